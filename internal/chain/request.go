@@ -1,0 +1,76 @@
+package chain
+
+import (
+	"errors"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// Write is a client's request to the head. Writes run in the order given.
+//
+// Both methods are called from inside the Replica, so they must not block or
+// call back into it.
+type Write interface {
+	// Execute runs the request against the newest state, committed or not, and
+	// keeps the reply (W1). It is called at most once. It returns the effects,
+	// which it must not touch again; none, if the request changes nothing.
+	Execute(state kv.Reader) kv.Batch
+	// Done is called once. With nil, the kept reply may go to the client (W4).
+	Done(error)
+}
+
+// Read is a client's read that could not be answered at once.
+type Read interface {
+	// Keys returns the kv keys that it reads, or nil if it may read any.
+	Keys() [][]byte
+	// Ready is called once, from inside the Replica, so it must not block or call
+	// back. With a nil error, the caller reads the committed state, then or at
+	// any later time, and answers if the Gate then confirms the ticket (R1).
+	Ready(Ticket, error)
+}
+
+// Ticket shows that a read was admitted. It is void once the replica has left the chain (R5).
+type Ticket uint64
+
+// TryAgain is the error for a request that certainly had no effect. It says why.
+type TryAgain string
+
+func (t TryAgain) Error() string { return "TRYAGAIN " + string(t) }
+
+const (
+	ErrNoLease       TryAgain = "this replica has no lease on its view"
+	ErrMemberMissing TryAgain = "a member of the chain is missing"
+	ErrNoMajority    TryAgain = "the chain is missing a member and the manager has no majority"
+	ErrChanging      TryAgain = "the chain is changing its view"
+	ErrOverloaded    TryAgain = "the chain is overloaded"
+)
+
+var (
+	// ErrElsewhere says that the request had no effect, and belongs on another node.
+	ErrElsewhere = errors.New("this replica does not serve the request")
+	// ErrInDoubt says that the write was logged, and may or may not commit (W4).
+	ErrInDoubt = errors.New("INDOUBT the write may or may not have been applied; send it again with the same request ID")
+)
+
+// Status is what PICKET VIEW and the metrics show of a replica.
+type Status struct {
+	View      uint64
+	Role      Role
+	Lease     bool
+	Committed uint64
+	// Uncommitted counts the entries that are logged here but not known to be committed.
+	Uncommitted int
+	// Answered counts the questions that this replica has answered as the tail (R2).
+	Answered uint64
+}
+
+// Role is a replica's part in its chain. The only member of a chain is its head.
+type Role string
+
+const (
+	Head    Role = "head"
+	Middle  Role = "middle"
+	Tail    Role = "tail"
+	Learner Role = "learner"
+	None    Role = "none"
+)

@@ -1,0 +1,45 @@
+// Package kv is the shape of a chain's state, as commands see it and as the
+// store keeps it: ordered keys, each with ordered fields, each with a value.
+// A key exists while it has a field. Both orders are bytewise.
+package kv
+
+// A key's first byte is its space. The store may treat spaces differently.
+const (
+	// SpaceChain holds a few small keys about the chain itself.
+	SpaceChain byte = 'c'
+	// SpaceData holds users' keys. They are read often, and worth caching.
+	SpaceData byte = 'd'
+	// SpaceReceipt holds request IDs that are remembered for good.
+	// Here and in SpaceTimed a key has one empty field, and most lookups miss.
+	SpaceReceipt byte = 'r'
+	// SpaceTimed holds request IDs that carry a time, oldest first (W6).
+	SpaceTimed byte = 't'
+)
+
+// Reader reads one chain's state. It returns no errors: a node that cannot
+// read its disk stops. No method keeps its arguments. A slice that Get returns
+// stays valid until the Reader is closed, and one passed to yield until yield
+// returns. The caller must not change them, nor use the Reader inside yield.
+type Reader interface {
+	Get(key, field []byte) (value []byte, ok bool)
+	// Fields yields the key's fields that are at least from, in order.
+	Fields(key, from []byte, yield func(field, value []byte) bool)
+	// Keys yields the keys of from's space that are at least from, in order.
+	Keys(from []byte, yield func(key []byte) bool)
+}
+
+// Reading is a Reader of committed state that must be closed.
+type Reading interface {
+	Reader
+	Close()
+}
+
+// Isolation says how much of a Reading must belong to one instant.
+type Isolation bool
+
+const (
+	// EachKey shows each key as of one instant, though not all at the same one.
+	EachKey Isolation = false
+	// AllKeys shows the whole chain as of one instant. It costs more.
+	AllKeys Isolation = true
+)

@@ -1,0 +1,73 @@
+package view
+
+import (
+	"net"
+	"strconv"
+)
+
+// Map is what the manager tells a node. It is never changed once built.
+type Map struct {
+	// Version grows with every change. A node ignores a Map older than its own.
+	Version  uint64              `json:"version"`
+	Settings Settings            `json:"settings"`
+	Nodes    map[string]NodeInfo `json:"nodes"`
+	Chains   []Assignment        `json:"chains"` // indexed by ChainID
+}
+
+// Assignment is the manager's word on one chain.
+type Assignment struct {
+	// View is the newest view. Its number is 0 until the chain's first view is issued.
+	View View `json:"view"`
+	// Learners are the nodes that are to copy the chain. Before the first view,
+	// they are the nodes that are to start a replica and report its incarnation.
+	Learners []Learner `json:"learners,omitempty"`
+	// Recovering asks every member of View that still runs to stop serving, draw
+	// a new incarnation and report its log (C3).
+	Recovering bool `json:"recovering,omitempty"`
+	// Whole says that View is open and at full strength, so that a node which is
+	// neither a member nor a learner may drop its copy (C4).
+	Whole bool `json:"whole,omitempty"`
+}
+
+// Learner is a node that is copying a chain.
+type Learner struct {
+	Node   string `json:"node"`
+	Source string `json:"source,omitempty"` // the member to copy from, while it answers
+}
+
+// NodeInfo says where a node is.
+type NodeInfo struct {
+	Name    string `json:"name"`
+	Addr    string `json:"addr"` // advertised host and first port
+	Machine string `json:"machine,omitempty"`
+	Zone    string `json:"zone,omitempty"`
+}
+
+// Port is one of the ports in a row that a process listens on.
+type Port int
+
+// A node's ports.
+const (
+	HeadPort      Port = iota // clients; listed for the chains that the node heads
+	ReplicaPort               // clients; listed for its other chains
+	PeerPort                  // other nodes, and the managers' calls to witnesses
+	NodeAdminPort             // metrics, health and profiles
+)
+
+// A manager's ports.
+const (
+	ControlPort      Port = iota // nodes, other managers and admin commands
+	RaftPort                     // Raft
+	ManagerAdminPort             // the status page, metrics, health and profiles
+)
+
+// At returns the address of this port for the process whose first port is addr.
+// A malformed addr comes back as it is, for Dial or Listen to complain about.
+func (p Port) At(addr string) string {
+	host, port, err := net.SplitHostPort(addr)
+	first, badPort := strconv.Atoi(port)
+	if err != nil || badPort != nil {
+		return addr
+	}
+	return net.JoinHostPort(host, strconv.Itoa(first+int(p)))
+}

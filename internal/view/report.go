@@ -1,0 +1,49 @@
+package view
+
+// NodeReport is what a node tells the leading manager: at once when something
+// that the planner uses has changed, and otherwise a few times a lease period.
+type NodeReport struct {
+	Node NodeInfo `json:"node"`
+	// Cluster is the cluster that the node's disk belongs to; empty for a new disk.
+	Cluster string `json:"cluster,omitempty"`
+	// Leaving asks to be taken out of every chain, because the process is about to stop.
+	Leaving bool `json:"leaving,omitempty"`
+	// Replicas has one report for each chain that the node holds data of, is
+	// named in, or is to learn.
+	Replicas []Report `json:"replicas"`
+}
+
+// Report is one replica's account of itself and of its chain-mates.
+type Report struct {
+	Chain       ChainID     `json:"chain"`
+	Incarnation Incarnation `json:"incarnation"`
+	// View is the newest view that the replica knows. The rest of the report is
+	// evidence about that view only (M2).
+	View Number `json:"view"`
+	// Opened is the newest view that this incarnation saw open as a member.
+	// The member is proven if Opened is at least its Since.
+	Opened Number `json:"opened,omitempty"`
+
+	// Silent lists the members that have stopped answering this member.
+	Silent []string `json:"silent,omitempty"`
+	// Slow lists the members, perhaps this one too, that answer but hold up the
+	// chain: a slow disk, late answers, or a log too old to be brought level.
+	Slow []string `json:"slow,omitempty"`
+	// Writable says that this replica is the head and would take a write now.
+	Writable bool `json:"writable,omitempty"`
+
+	// Log is where the log ends. Only a replica that is not a member sets it, and
+	// only while all of that log is on its disk (C3).
+	Log *Position `json:"log,omitempty"`
+	// Level says that this learner is ready to join View: it is nearly level with
+	// its source, every member answers it, and its start-up wait is over (C1, L3).
+	Level bool `json:"level,omitempty"`
+	// Copy is the progress of the snapshot that this learner is receiving.
+	Copy *Progress `json:"copy,omitempty"`
+}
+
+// Progress counts the bytes of a copy. Total is an estimate.
+type Progress struct {
+	Done  int64 `json:"done"`
+	Total int64 `json:"total"`
+}

@@ -1,0 +1,24 @@
+package view
+
+import "time"
+
+// Settings are fixed when a cluster is created. The lease's safety rests on
+// every process using the same ones, so only the manager hands them out.
+type Settings struct {
+	Cluster  string    `json:"cluster"` // a random ID, so that no process joins the wrong cluster
+	Created  time.Time `json:"created"`
+	Chains   int       `json:"chains"`
+	Replicas int       `json:"replicas"`
+	// MinReplicas is the fewest proven members that may carry a chain on (V2, L2, C3).
+	MinReplicas int `json:"min_replicas"`
+	// ShortChainWrites lifts W5: a chain that lacks a member takes writes
+	// without asking whether the manager has a majority.
+	ShortChainWrites bool          `json:"short_chain_writes"`
+	Lease            time.Duration `json:"lease"`
+	RequestRetention time.Duration `json:"request_retention"`
+}
+
+// DefaultSettings returns everything but the cluster's identity and birth.
+func DefaultSettings() Settings {
+	return Settings{Chains: 400, Replicas: 5, MinReplicas: 1, Lease: time.Second, RequestRetention: 24 * time.Hour}
+}

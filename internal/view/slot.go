@@ -1,0 +1,44 @@
+package view
+
+import "bytes"
+
+// SlotCount is Redis Cluster's number of hash slots.
+const SlotCount = 16384
+
+// Slot is a Redis Cluster hash slot.
+type Slot uint16
+
+// SlotOf returns the slot of a key. Only a {hash tag} counts, if the key has one.
+func SlotOf(key []byte) Slot {
+	if _, rest, ok := bytes.Cut(key, []byte{'{'}); ok {
+		if end := bytes.IndexByte(rest, '}'); end > 0 {
+			key = rest[:end]
+		}
+	}
+	var crc uint16
+	for _, b := range key {
+		crc = crc<<8 ^ crc16[byte(crc>>8)^b]
+	}
+	return Slot(crc % SlotCount)
+}
+
+// Chain returns the chain that owns the slot in a cluster of so many chains.
+func (s Slot) Chain(chains int) ChainID { return ChainID(int(s) * chains / SlotCount) }
+
+// Slots returns the first and last slot of the chain in a cluster of so many chains.
+func (c ChainID) Slots(chains int) (first, last Slot) {
+	start := func(chain int) int { return (chain*SlotCount + chains - 1) / chains }
+	return Slot(start(int(c))), Slot(start(int(c)+1) - 1)
+}
+
+// crc16 is the table for CRC-16/XMODEM.
+var crc16 = func() (table [256]uint16) {
+	for i := range table {
+		crc := uint16(i) << 8
+		for range 8 {
+			crc = crc<<1 ^ 0x1021*(crc>>15)
+		}
+		table[i] = crc
+	}
+	return table
+}()
