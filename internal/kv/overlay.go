@@ -1,0 +1,203 @@
+package kv
+
+import (
+	"unsafe"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Overlay holds the effects of entries that the store has not applied yet, so
+// that the head can run a write against its newest state (W1).
+//
+// Only the newest change to each field is kept. Every Op says what a field
+// ends up as, whatever it held before, so it does not matter how many of the
+// entries the base has applied already. Forget is ignored: the keys that it
+// removes are never looked up again (W6).
+//
+// The zero Overlay is empty. It is not safe for concurrent use.
+type Overlay struct {
+	keys  map[string]*pendingKey
+	spare []*pendingKey // empty, so that a steady stream of writes allocates nothing
+	view  overlaid
+}
+
+// Bounds on what an idle Overlay keeps for reuse. A node has hundreds of them.
+const (
+	maxSpareKeys   = 32
+	maxSpareFields = 8
+)
+
+type pendingKey struct {
+	newest  view.Seq // the last entry that touched the key
+	cleared view.Seq // the last entry that cleared it, or 0; while set, the base is hidden
+	fields  map[string]pendingField
+	grown   bool // fields has been too large to be worth reusing
+}
+
+type pendingField struct {
+	seq     view.Seq
+	value   []byte
+	deleted bool
+}
+
+// Add lays the entry's effects on top. Entries come in order, and the batch
+// must never change afterwards.
+func (o *Overlay) Add(seq view.Seq, b Batch) {
+	for op := range b.Ops() {
+		if op.Kind == Forget {
+			continue
+		}
+		key := o.pending(op.Key)
+		key.newest = seq
+		if op.Kind == Clear {
+			key.cleared = seq
+			clear(key.fields)
+			continue
+		}
+		key.fields[borrow(op.Field)] = pendingField{seq: seq, value: op.Value, deleted: op.Kind == Delete}
+		key.grown = key.grown || len(key.fields) > maxSpareFields
+	}
+}
+
+// Remove drops the oldest entry, once every base that will be used has applied
+// it. What later entries have overwritten stays.
+func (o *Overlay) Remove(seq view.Seq, b Batch) {
+	for op := range b.Ops() {
+		switch key := o.keys[string(op.Key)]; {
+		case key == nil:
+		case key.newest == seq:
+			delete(o.keys, string(op.Key))
+			o.recycle(key)
+		case op.Kind == Clear:
+			if key.cleared == seq {
+				key.cleared = 0
+			}
+		case key.fields[string(op.Field)].seq == seq:
+			delete(key.fields, string(op.Field))
+		}
+	}
+}
+
+// Reset drops every entry.
+func (o *Overlay) Reset() { *o = Overlay{} }
+
+// Over returns base with the overlay's entries applied. The Reader is valid
+// until the next call of Over or Reset.
+func (o *Overlay) Over(base Reader) Reader {
+	o.view = overlaid{overlay: o, base: base}
+	return &o.view
+}
+
+func (o *Overlay) pending(name []byte) *pendingKey {
+	key := o.keys[string(name)]
+	if key != nil {
+		return key
+	}
+	if last := len(o.spare) - 1; last >= 0 {
+		key, o.spare = o.spare[last], o.spare[:last]
+	} else {
+		key = &pendingKey{fields: map[string]pendingField{}}
+	}
+	if o.keys == nil {
+		o.keys = map[string]*pendingKey{}
+	}
+	o.keys[borrow(name)] = key
+	return key
+}
+
+func (o *Overlay) recycle(key *pendingKey) {
+	if !key.grown && len(o.spare) < maxSpareKeys {
+		clear(key.fields)
+		key.cleared = 0
+		o.spare = append(o.spare, key)
+	}
+}
+
+// borrow makes a map key of bytes that never change, without copying them.
+func borrow(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// overlaid is an Overlay together with its base.
+type overlaid struct {
+	overlay *Overlay
+	base    Reader
+}
+
+func (v *overlaid) Get(key, field []byte) ([]byte, bool) {
+	if pending := v.overlay.keys[string(key)]; pending != nil {
+		if f, ok := pending.fields[string(field)]; ok {
+			return f.value, !f.deleted
+		}
+		if pending.cleared != 0 {
+			return nil, false
+		}
+	}
+	return v.base.Get(key, field)
+}
+
+func (v *overlaid) Fields(key, from []byte, yield func(field, value []byte) bool) {
+	pending := v.overlay.keys[string(key)]
+	if pending == nil {
+		v.base.Fields(key, from, yield)
+		return
+	}
+	var changes []change
+	for _, name := range sortedFrom(pending.fields, from) {
+		f := pending.fields[name]
+		changes = append(changes, change{name, f.value, f.deleted})
+	}
+	merge(changes, yield, func(yield func(field, value []byte) bool) {
+		if pending.cleared == 0 {
+			v.base.Fields(key, from, yield)
+		}
+	})
+}
+
+func (v *overlaid) Keys(from []byte, yield func(key []byte) bool) {
+	// Whether a pending key exists may depend on the base, which cannot be
+	// asked while it yields. So that is settled first.
+	var changes []change
+	for _, name := range sortedFrom(v.overlay.keys, from) {
+		if name[0] != from[0] {
+			break
+		}
+		gone := true
+		v.Fields([]byte(name), nil, func(_, _ []byte) bool { gone = false; return false })
+		changes = append(changes, change{name: name, deleted: gone})
+	}
+	merge(changes, func(key, _ []byte) bool { return yield(key) }, func(yield func(key, _ []byte) bool) {
+		v.base.Keys(from, func(key []byte) bool { return yield(key, nil) })
+	})
+}
+
+// change is what the overlay says of one key or field.
+type change struct {
+	name    string
+	value   []byte
+	deleted bool
+}
+
+// merge yields what base yields, with the sorted changes applied.
+func merge(changes []change, yield func(name, value []byte) bool, base func(func(name, value []byte) bool)) {
+	more := true
+	yieldChange := func() {
+		c := changes[0]
+		changes = changes[1:]
+		more = c.deleted || yield([]byte(c.name), c.value)
+	}
+	base(func(name, value []byte) bool {
+		for more && len(changes) > 0 && changes[0].name < string(name) {
+			yieldChange()
+		}
+		switch {
+		case !more:
+		case len(changes) > 0 && changes[0].name == string(name):
+			yieldChange()
+		default:
+			more = yield(name, value)
+		}
+		return more
+	})
+	for more && len(changes) > 0 {
+		yieldChange()
+	}
+}
