@@ -1,0 +1,70 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// ErrConflict says that a change was made from a State that has since moved on.
+var ErrConflict = errors.New("the cluster changed meanwhile")
+
+// Change is one step from a State to the next. Exactly one field is set.
+type Change struct {
+	// Init creates the cluster's chains, with no nodes yet.
+	Init *view.Settings `json:"init,omitempty"`
+	// Node replaces a node's record.
+	Node *NodeChange `json:"node,omitempty"`
+	// Chain replaces the record whose Revision is one less (V1).
+	Chain *Chain `json:"chain,omitempty"`
+}
+
+// NodeChange replaces the record From, which is zero for a new node, by To.
+type NodeChange struct {
+	From Node `json:"from,omitzero"`
+	To   Node `json:"to"`
+}
+
+// Apply returns the State after all of the changes. If any of them conflicts,
+// it returns s itself, and an error that wraps [ErrConflict].
+func (s *State) Apply(changes []Change) (*State, error) {
+	next := &State{Version: s.Version + 1, Settings: s.Settings, Nodes: s.Nodes, Chains: slices.Clone(s.Chains)}
+	if slices.ContainsFunc(changes, func(c Change) bool { return c.Node != nil }) {
+		next.Nodes = make(map[string]Node, len(s.Nodes)+1)
+		maps.Copy(next.Nodes, s.Nodes)
+	}
+	for _, c := range changes {
+		if err := next.apply(c); err != nil {
+			return s, err
+		}
+	}
+	return next, nil
+}
+
+func (s *State) apply(c Change) error {
+	switch {
+	case c.Init != nil:
+		if s.Initialized() {
+			return fmt.Errorf("%w: it has been initialized", ErrConflict)
+		}
+		s.Settings = *c.Init
+		for id := range s.Settings.Chains {
+			s.Chains = append(s.Chains, &Chain{View: view.View{Chain: view.ChainID(id)}})
+		}
+	case c.Node != nil:
+		if s.Nodes[c.Node.To.Name] != c.Node.From {
+			return fmt.Errorf("%w: node %s", ErrConflict, c.Node.To.Name)
+		}
+		s.Nodes[c.Node.To.Name] = c.Node.To
+	case c.Chain != nil:
+		id := int(c.Chain.View.Chain)
+		if id >= len(s.Chains) || s.Chains[id].Revision+1 != c.Chain.Revision {
+			return fmt.Errorf("%w: chain %d", ErrConflict, id)
+		}
+		s.Chains[id] = c.Chain
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Observations is what one leader has heard since it took the lead. A new leader
+// starts afresh (M1). It is not safe for concurrent use.
+type Observations struct {
+	began time.Time
+	nodes map[string]*heard
+}
+
+// heard is the latest word from one node.
+type heard struct {
+	report       *view.NodeReport
+	at           time.Time
+	steadySince  time.Time // the start of the current unbroken run of reports
+	disconnected bool
+	replicas     []testimony // sorted by chain
+}
+
+// testimony is a replica's report, and how long it has been saying the same.
+type testimony struct {
+	*view.Report
+	silentSince, slowSince time.Time
+}
+
+// NewObservations returns the observations of a manager that takes the lead now.
+func NewObservations(now time.Time) *Observations {
+	return &Observations{began: now, nodes: map[string]*heard{}}
+}
+
+// Hear records a node's report, which must not be changed afterwards.
+func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
+	before := o.nodes[report.Node.Name]
+	if before == nil {
+		before = &heard{disconnected: true}
+	}
+	h := &heard{report: report, at: now, steadySince: before.steadySince, replicas: make([]testimony, len(report.Replicas))}
+	if before.disconnected {
+		h.steadySince = now
+	}
+	for i := range report.Replicas {
+		t := testimony{Report: &report.Replicas[i], silentSince: now, slowSince: now}
+		if was := before.replica(t.Chain); was != nil && was.View == t.View {
+			if slices.Equal(was.Silent, t.Silent) {
+				t.silentSince = was.silentSince
+			}
+			if slices.Equal(was.Slow, t.Slow) {
+				t.slowSince = was.slowSince
+			}
+		}
+		h.replicas[i] = t
+	}
+	slices.SortFunc(h.replicas, func(a, b testimony) int { return cmp.Compare(a.Chain, b.Chain) })
+	o.nodes[report.Node.Name] = h
+}
+
+// Disconnect records that the node's connection to the leader has closed. Calling
+// it is optional: it spares the planner the wait for the last report to grow old.
+func (o *Observations) Disconnect(node string) {
+	if h := o.nodes[node]; h != nil {
+		h.disconnected = true
+	}
+}
+
+// Latest returns the node's last report and when it came, or nil.
+func (o *Observations) Latest(node string) (*view.NodeReport, time.Time) {
+	if h := o.nodes[node]; h != nil {
+		return h.report, h.at
+	}
+	return nil, time.Time{}
+}
+
+// Reaches reports whether the leader is in touch with the node.
+func (o *Observations) Reaches(s *State, node string, now time.Time) bool {
+	h := o.nodes[node]
+	return h != nil && !h.disconnected && now.Sub(h.at) < cmp.Or(s.Settings.Lease, view.DefaultSettings().Lease)
+}
+
+func (h *heard) replica(chain view.ChainID) *testimony {
+	i, ok := slices.BinarySearchFunc(h.replicas, chain, func(t testimony, c view.ChainID) int { return cmp.Compare(t.Chain, c) })
+	if !ok {
+		return nil
+	}
+	return &h.replicas[i]
+}

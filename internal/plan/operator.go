@@ -1,0 +1,67 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// ErrInitialized says that the cluster has its chains already.
+var ErrInitialized = errors.New("the cluster is already initialized")
+
+// Init returns the changes that create a cluster. [Next] then places its chains
+// on the nodes that have reported.
+func Init(s *State, settings view.Settings) ([]Change, error) {
+	switch {
+	case s.Initialized():
+		return nil, ErrInitialized
+	case settings.Chains < 1 || settings.Chains > view.SlotCount:
+		return nil, fmt.Errorf("a cluster has 1 to %d chains, not %d", view.SlotCount, settings.Chains)
+	case settings.Replicas < 1 || settings.Replicas > maxReplicas:
+		return nil, fmt.Errorf("a chain has 1 to %d replicas, not %d", maxReplicas, settings.Replicas)
+	case settings.MinReplicas < 1 || settings.MinReplicas > settings.Replicas:
+		return nil, fmt.Errorf("min-replicas must be between 1 and the %d replicas, not %d", settings.Replicas, settings.MinReplicas)
+	case settings.Lease <= 0:
+		return nil, fmt.Errorf("the lease must be longer than %v", settings.Lease)
+	case len(s.Nodes) < settings.Replicas:
+		return nil, fmt.Errorf("%d replicas need as many nodes, but only %d have reported; start more nodes, or ask for fewer replicas",
+			settings.Replicas, len(s.Nodes))
+	}
+	return []Change{{Init: &settings}}, nil
+}
+
+// MarkLost returns the changes that record the operator's word that a node is
+// powered off or wiped, so that no chain waits for its log (C3).
+func MarkLost(s *State, seen *Observations, name string, now time.Time) ([]Change, error) {
+	if seen.Reaches(s, name, now) {
+		return nil, fmt.Errorf("node %s is still reporting, so it is not lost; power it off first, or drain it", name)
+	}
+	return changeNode(s, name, func(n *Node) { n.Lost = true })
+}
+
+// Drain returns the changes that start to empty a node, or that let it take replicas again.
+func Drain(s *State, name string, drained bool) ([]Change, error) {
+	others := 0
+	for _, n := range s.Nodes {
+		if n.Name != name && !n.Drained && !n.Lost {
+			others++
+		}
+	}
+	if _, known := s.Nodes[name]; known && drained && others < s.Settings.Replicas {
+		return nil, fmt.Errorf("draining %s would leave %d nodes for chains of %d replicas; start another node first",
+			name, others, s.Settings.Replicas)
+	}
+	return changeNode(s, name, func(n *Node) { n.Drained = drained })
+}
+
+func changeNode(s *State, name string, edit func(*Node)) ([]Change, error) {
+	from, ok := s.Nodes[name]
+	if !ok {
+		return nil, fmt.Errorf("there is no node named %q; `picket status` lists them", name)
+	}
+	to := from
+	edit(&to)
+	return []Change{{Node: &NodeChange{From: from, To: to}}}, nil
+}

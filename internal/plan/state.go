@@ -1,0 +1,112 @@
+// Package plan decides which nodes hold which chain: placement, failover, repair
+// and balance (rules V1, V2, V6, C1 to C4, M1, M2 and M4).
+//
+// It does no I/O, reads no clock and draws nothing at random. The managers
+// replicate a [State]; their leader collects [Observations], asks [Next] for
+// changes, and has every manager [State.Apply] them.
+package plan
+
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// State is all that the managers remember. It is never changed once built, so
+// it may be shared freely. The zero State is a cluster that awaits [Init].
+type State struct {
+	// Version counts the batches of changes that have been applied.
+	Version  uint64          `json:"version"`
+	Settings view.Settings   `json:"settings"`
+	Nodes    map[string]Node `json:"nodes"`
+	Chains   []*Chain        `json:"chains"` // indexed by view.ChainID
+}
+
+// Node is a node that has reported at least once.
+type Node struct {
+	view.NodeInfo
+	// Drained nodes give up their replicas and take no new ones.
+	Drained bool `json:"drained,omitempty"`
+	// Lost is the operator's word that the node is powered off or wiped (C3).
+	// It is withdrawn when the node reports again.
+	Lost bool `json:"lost,omitempty"`
+}
+
+// Chain is what the managers remember of one chain.
+type Chain struct {
+	// Revision counts the changes to this record, for compare-and-swap (V1).
+	Revision uint64    `json:"revision"`
+	View     view.View `json:"view"`
+	Learners []Learner `json:"learners,omitempty"`
+
+	// Opened is the newest view that is known to have opened.
+	Opened view.Number `json:"opened,omitempty"`
+	// Former lists the nodes that View leaves out but some view from Opened
+	// onward names. Any of them may hold the best log, so C3 waits for them too.
+	Former []string `json:"former,omitempty"`
+	// Recovered is the newest view that C3 issued. Its head counts as proven.
+	Recovered view.Number `json:"recovered,omitempty"`
+	// Recovering says that C3 has asked the members of View for their logs.
+	Recovering bool `json:"recovering,omitempty"`
+
+	// Absent lists the nodes that left a place in View empty, and get it back if they return soon.
+	Absent []Absence `json:"absent,omitempty"`
+	// History holds the last few views, oldest first.
+	History []Event `json:"history,omitempty"`
+}
+
+// Learner is a node that is to copy a chain and then join it (C1).
+type Learner struct {
+	view.Learner
+	// Replaces names the member that leaves in the view in which the learner joins.
+	Replaces string `json:"replaces,omitempty"`
+	// Returning says that the node holds a recent copy, and should need no snapshot.
+	Returning bool      `json:"returning,omitempty"`
+	Since     time.Time `json:"since"`
+}
+
+// Absence records that a node was taken out of a chain.
+type Absence struct {
+	Node  string    `json:"node"`
+	Since time.Time `json:"since"`
+	// Slow says that the node was still answering, but held the chain up.
+	Slow bool `json:"slow,omitempty"`
+}
+
+// Event records why a view was issued.
+type Event struct {
+	View    view.Number `json:"view"`
+	At      time.Time   `json:"at"`
+	Members []string    `json:"members"`
+	Reason  string      `json:"reason"`
+}
+
+// Initialized reports whether [Init] has been applied.
+func (s *State) Initialized() bool { return len(s.Chains) > 0 }
+
+// Map returns what the nodes are to be told.
+func (s *State) Map() *view.Map {
+	m := &view.Map{
+		Version:  s.Version,
+		Settings: s.Settings,
+		Nodes:    make(map[string]view.NodeInfo, len(s.Nodes)),
+		Chains:   make([]view.Assignment, len(s.Chains)),
+	}
+	for name, n := range s.Nodes {
+		m.Nodes[name] = n.NodeInfo
+	}
+	for id, c := range s.Chains {
+		a := view.Assignment{View: c.View, Recovering: c.Recovering}
+		a.Whole = c.open() && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
+		for _, l := range c.Learners {
+			a.Learners = append(a.Learners, l.Learner)
+		}
+		m.Chains[id] = a
+	}
+	return m
+}
+
+// open reports whether the newest view is an ordinary one that is known to have opened.
+func (c *Chain) open() bool {
+	return c.View.Number > 0 && c.Opened == c.View.Number && !c.View.Provisional
+}
