@@ -1,0 +1,39 @@
+// Package fault breaks a process's links and its disk from the inside, so that
+// a drill needs no root.
+//
+// A drill runs a Board. A process that is started with --faults attaches an
+// Injector to it, and wraps its network and its file system in that. Without
+// the flag nothing is wrapped.
+package fault
+
+import "time"
+
+// Faults is all that is wrong with one process. The zero value is health.
+type Faults struct {
+	// Links has the state of the connections that the process dials, by the
+	// address dialled. Every connection is dialled by someone, and only that
+	// side knows who is at the other end, so it acts for both directions.
+	Links map[string]Link `json:"links,omitempty"`
+	Disk  Disk            `json:"disk"`
+}
+
+// Link is the two directions of a connection, as its dialler sees them.
+type Link struct {
+	Out Lane `json:"out"`
+	In  Lane `json:"in"`
+}
+
+// Lane is one direction of a connection.
+type Lane struct {
+	// Cut holds everything back, the connection's opening and closing included,
+	// and tells nobody. What was held arrives after the cut, as TCP would resend it.
+	Cut   bool          `json:"cut,omitempty"`
+	Delay time.Duration `json:"delay,omitempty"`
+}
+
+// Disk is the state of a node's disk.
+type Disk struct {
+	SyncDelay time.Duration `json:"sync_delay,omitempty"`
+	// Full fails every write with ENOSPC.
+	Full bool `json:"full,omitempty"`
+}

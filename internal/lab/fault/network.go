@@ -1,0 +1,112 @@
+package fault
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+// A lane holds this much before its sender feels it, as socket buffers would.
+const (
+	chunkSize  = 64 << 10
+	laneChunks = 256
+)
+
+// Network returns the network as the Link faults leave it.
+func (i *Injector) Network(inner transport.Network) transport.Network { return network{inner, i} }
+
+type network struct {
+	transport.Network
+	injector *Injector
+}
+
+func outward(l Link) Lane { return l.Out }
+func inward(l Link) Lane  { return l.In }
+
+func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if _, err := n.injector.awaitOpen(ctx, addr, outward); err != nil {
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	socket, err := n.Network.Dial(ctx, addr)
+	if err != nil {
+		// The refusal of a dead process is a packet too.
+		n.injector.awaitOpen(ctx, addr, inward)
+		return nil, err
+	}
+	// The caller gets one end of a pipe, which knows about deadlines, and two
+	// lanes join the other end to the socket.
+	near, far := net.Pipe()
+	open, closed := context.WithCancel(context.Background())
+	go n.injector.carry(context.Background(), socket, far, addr, outward)
+	go n.injector.carry(open, far, socket, addr, inward)
+	return &conn{Conn: near, socket: socket, closed: closed}, nil
+}
+
+type conn struct {
+	net.Conn
+	socket net.Conn
+	closed func()
+}
+
+func (c *conn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
+func (c *conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+
+func (c *conn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+// awaitOpen waits while the lane is cut.
+func (i *Injector) awaitOpen(ctx context.Context, addr string, direction func(Link) Lane) (Lane, error) {
+	for {
+		orders := i.orders.Load()
+		if lane := direction(orders.Links[addr]); !lane.Cut {
+			return lane, nil
+		}
+		select {
+		case <-orders.replaced:
+		case <-ctx.Done():
+			return Lane{}, ctx.Err()
+		}
+	}
+}
+
+// chunk is bytes on their way. One without any stands for the end of the stream.
+type chunk struct {
+	data []byte
+	sent time.Time
+}
+
+// carry runs one lane until its source ends or ctx does, and then closes its destination.
+func (i *Injector) carry(ctx context.Context, to io.WriteCloser, from io.Reader, addr string, direction func(Link) Lane) {
+	chunks := make(chan chunk, laneChunks)
+	go func() {
+		defer close(chunks)
+		for buffer := make([]byte, chunkSize); ; {
+			n, err := from.Read(buffer)
+			if n > 0 {
+				chunks <- chunk{bytes.Clone(buffer[:n]), time.Now()}
+			}
+			if err != nil {
+				chunks <- chunk{nil, time.Now()}
+				return
+			}
+		}
+	}()
+	for c := range chunks {
+		lane, err := i.awaitOpen(ctx, addr, direction)
+		if err == nil {
+			time.Sleep(lane.Delay - time.Since(c.sent))
+		}
+		// After a failure the rest is dropped. The opposite lane reports the end.
+		if err != nil || c.data == nil {
+			to.Close()
+		} else {
+			to.Write(c.data)
+		}
+	}
+}
