@@ -1,0 +1,218 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const (
+	callTimeout = 2 * time.Second
+	// stragglerWait is how long Status waits for other managers once it has an answer.
+	stragglerWait = 400 * time.Millisecond
+	retryDelay    = 50 * time.Millisecond
+)
+
+// Client makes admin calls. It is safe for concurrent use.
+type Client struct {
+	managers []string
+	http     *http.Transport
+}
+
+// InitRequest creates a cluster once so many nodes report.
+type InitRequest struct {
+	Nodes int `json:"nodes"`
+	// Settings need no Cluster or Created: the manager fills them in.
+	Settings view.Settings `json:"settings"`
+}
+
+// NodeRequest names a node to declare lost or to drain.
+type NodeRequest struct {
+	Node string `json:"node"`
+	// Undo takes a drain back.
+	Undo bool `json:"undo,omitempty"`
+}
+
+// NewClient returns a client of the managers at these addresses.
+func NewClient(managers []string, network transport.Network) *Client {
+	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		return network.Dial(ctx, addr)
+	}
+	return &Client{managers: managers, http: &http.Transport{DialContext: dial, IdleConnTimeout: 10 * time.Second}}
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Init waits for the nodes, and creates the cluster unless it exists with these
+// settings. If waiting is not nil, it hears each new reason for the wait.
+// The chains open soon after: see Await.
+func (c *Client) Init(ctx context.Context, request InitRequest, waiting func(reason string)) error {
+	return c.command(ctx, InitPath, request, waiting)
+}
+
+// Lost declares that a node is powered off or wiped (C3).
+func (c *Client) Lost(ctx context.Context, node string) error {
+	return c.command(ctx, LostPath, NodeRequest{Node: node}, nil)
+}
+
+// Drain starts to move every replica off a node.
+func (c *Client) Drain(ctx context.Context, node string) error {
+	return c.command(ctx, DrainPath, NodeRequest{Node: node}, nil)
+}
+
+// Undrain lets a drained node take replicas again.
+func (c *Client) Undrain(ctx context.Context, node string) error {
+	return c.command(ctx, DrainPath, NodeRequest{Node: node, Undo: true}, nil)
+}
+
+// Await polls until the status satisfies done, such as (*Status).Writable.
+func (c *Client) Await(ctx context.Context, done func(*Status) bool) (*Status, error) {
+	for {
+		status, err := c.Status(ctx)
+		if err == nil && done(status) {
+			return status, nil
+		}
+		if err != nil && CodeOf(err) != Unavailable {
+			return nil, err
+		}
+		if !sleep(ctx, 2*retryDelay) {
+			if err == nil && len(status.Problems) > 0 {
+				err = errors.New(status.Problems[0].What)
+			}
+			return status, errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+// Status asks every manager, and returns the leader's answer or else the newest.
+// It fails only if none answers.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var best *Status
+	var failures []error
+	selves := map[string]ManagerStatus{}
+	answers := askAll[Status](ctx, c, StatusPath, struct{}{})
+	for range c.managers {
+		answer := <-answers
+		if answer.err != nil {
+			failures = append(failures, answer.err)
+			continue
+		}
+		status := &answer.reply
+		if best == nil {
+			defer time.AfterFunc(stragglerWait, cancel).Stop()
+		}
+		if best == nil || status.Leader != "" || best.Leader == "" && status.Version > best.Version {
+			best = status
+		}
+		if i := slices.IndexFunc(status.Managers, func(m ManagerStatus) bool { return m.Name == status.From }); i >= 0 {
+			selves[status.From] = status.Managers[i]
+		}
+	}
+	if best == nil {
+		return nil, fmt.Errorf("no manager answers, so the cluster's state is unknown; whole chains serve without the managers; "+
+			"check --managers, and that they run:\n%w", errors.Join(failures...))
+	}
+	for i, manager := range best.Managers {
+		if self, ok := selves[manager.Name]; ok {
+			best.Managers[i] = self
+		}
+	}
+	return best, nil
+}
+
+// command repeats an idempotent call until the leader carries it out or refuses it.
+func (c *Client) command(ctx context.Context, path string, request any, waiting func(string)) error {
+	var told string
+	for {
+		err := c.askLeader(ctx, path, request)
+		if err == nil || CodeOf(err) != Unavailable {
+			return err
+		}
+		if ctx.Err() == nil && err.Error() != told {
+			if told = err.Error(); waiting != nil {
+				waiting(told)
+			}
+		}
+		if !sleep(ctx, retryDelay) {
+			return fmt.Errorf("%w: %s", ctx.Err(), told)
+		}
+	}
+}
+
+// ErrNotLeader is a manager's answer to a command that only the leader carries out.
+var ErrNotLeader = Errorf(Unavailable, "no manager leads a majority")
+
+// askLeader asks every manager at once, so that a paused one delays nothing.
+func (c *Client) askLeader(ctx context.Context, path string, request any) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failure := errors.New("no manager answers")
+	answers := askAll[struct{}](ctx, c, path, request)
+	for range c.managers {
+		answer := <-answers
+		refusal, refused := errors.AsType[*Error](answer.err)
+		switch {
+		case answer.err == nil:
+			return nil
+		case refused && *refusal == *ErrNotLeader:
+			failure = ErrNotLeader
+		case refused:
+			return refusal
+		}
+	}
+	return failure
+}
+
+type answer[Reply any] struct {
+	reply Reply
+	err   error
+}
+
+func askAll[Reply any](ctx context.Context, c *Client, path string, request any) <-chan answer[Reply] {
+	answers := make(chan answer[Reply], len(c.managers))
+	for _, addr := range c.managers {
+		go func() {
+			var a answer[Reply]
+			if err := c.Call(ctx, addr, path, request, &a.reply); err != nil {
+				a.err = fmt.Errorf("%s: %w", addr, err)
+			}
+			answers <- a
+		}()
+	}
+	return answers
+}
+
+// Call makes one call to one manager. It is the other side of Handle.
+func (c *Client) Call(ctx context.Context, addr, path string, request, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	post, err := newRequest(ctx, addr, path, bytes.NewReader(encodeLine(request)))
+	if err != nil {
+		return err
+	}
+	// Every call is idempotent, so net/http may repeat one that met a stale connection.
+	post.Header["Idempotency-Key"] = nil
+	response, err := c.http.RoundTrip(post)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return readError(response)
+	}
+	return json.NewDecoder(response.Body).Decode(reply)
+}

@@ -1,0 +1,166 @@
+package control
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+const redialDelay = 100 * time.Millisecond
+
+// link keeps a stream open to one manager. Its session's lock guards it.
+type link struct {
+	session  *Session
+	addr     string
+	due      signal // there may be something to send
+	term     uint64 // the term in which the manager says it leads, or 0
+	lastSent time.Time
+}
+
+// watched reports whether this manager gets our reports and sends us maps.
+// With no leader they all do, so that each can show the cluster's true state.
+func (l *link) watched() bool { return l.session.leader == l || l.session.leader == nil }
+
+func (l *link) run(ctx context.Context) error {
+	s := l.session
+	for complained := false; ; complained = true {
+		greeted, err := l.converse(ctx)
+		s.mu.Lock()
+		s.setTerm(l, 0)
+		serving := s.latest != nil
+		s.mu.Unlock()
+		if ctx.Err() != nil {
+			return nil
+		}
+		// A manager that was started wrongly must not stop nodes that serve.
+		if code := CodeOf(err); code == NameTaken || code != Unavailable && !serving {
+			return fmt.Errorf("manager at %s: %w", l.addr, err)
+		}
+		if greeted || !complained {
+			s.options.Logger.Warn("cannot reach a manager; still trying", "manager", l.addr, "error", err)
+		}
+		if !sleep(ctx, redialDelay) {
+			return nil
+		}
+	}
+}
+
+// converse runs one stream until it fails.
+func (l *link) converse(ctx context.Context) (greeted bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := l.open(ctx)
+	if err != nil {
+		return false, err
+	}
+	// The first answer may wait for an earlier process of our name to fall silent.
+	for patience := 2 * silenceLimit; ; patience = silenceLimit {
+		var message fromManager
+		if err := stream.receive(&message, patience); err != nil {
+			return greeted, err
+		}
+		if err := l.session.receive(l, message); err != nil {
+			return greeted, err
+		}
+		// Reports follow only the manager's answer, so a stream that waited in a
+		// paused manager's backlog never brings one that is out of date.
+		if !greeted {
+			greeted = true
+			stopped := make(chan struct{})
+			go func() { l.speak(ctx, stream); stream.Close(); close(stopped) }()
+			defer func() { cancel(); <-stopped }()
+		}
+	}
+}
+
+// open returns a stream that is closed when ctx ends.
+func (l *link) open(ctx context.Context) (*stream, error) {
+	request, err := newRequest(ctx, l.addr, SessionPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", "picket")
+	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := l.session.options.Network.Dial(dialing, l.addr)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(silenceLimit / 2))
+	if err := request.Write(conn); err != nil {
+		return nil, err
+	}
+	reader := bufio.NewReader(conn)
+	response, err := http.ReadResponse(reader, request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		return nil, readError(response)
+	}
+	l.session.mu.Lock()
+	hello := l.session.hello
+	l.session.mu.Unlock()
+	stream := newStream(conn, reader)
+	return stream, stream.send(hello)
+}
+
+// told is what one stream has carried so far.
+type told struct {
+	term, beats, question uint64
+	watch                 bool
+	report                []byte
+}
+
+func (l *link) speak(ctx context.Context, stream *stream) {
+	var told told
+	// The timer keeps the stream alive even if taking a report is slow.
+	idle := time.NewTimer(silenceLimit / 2)
+	defer idle.Stop()
+	for overdue := false; ; {
+		for _, message := range l.compose(&told, overdue) {
+			if stream.send(message) != nil {
+				return
+			}
+			if message.Question == 0 {
+				idle.Reset(silenceLimit / 2)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.due:
+			overdue = false
+		case <-idle.C:
+			overdue = true
+		}
+	}
+}
+
+func (l *link) compose(told *told, overdue bool) (messages []fromNode) {
+	s := l.session
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.leader == l && s.asked > max(told.question, s.confirmed, s.denied) {
+		told.question = s.asked
+		messages = append(messages, fromNode{Question: s.asked})
+	}
+	turned := told.term != l.term || told.watch != l.watched()
+	if !turned && !overdue && told.beats == s.beats {
+		return messages
+	}
+	message := fromNode{Term: l.term, Watch: l.watched(), CPUSeconds: CPUSeconds()}
+	if s.latest != nil {
+		message.Have = s.latest.Version
+	}
+	if message.Watch && (turned || !bytes.Equal(told.report, s.report)) {
+		message.Report, told.report = s.report, s.report
+	}
+	told.term, told.watch, told.beats, l.lastSent = message.Term, message.Watch, s.beats, time.Now()
+	return append(messages, message)
+}

@@ -1,0 +1,249 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const (
+	// reportGap is the least time between two reports, and gatherDelay lets the
+	// changes that one event causes in many replicas share the first.
+	reportGap   = 10 * time.Millisecond
+	gatherDelay = 2 * time.Millisecond
+
+	longestBeat     = 500 * time.Millisecond
+	questionTimeout = time.Second
+)
+
+// ErrNoMajority means that no manager confirmed that it leads a majority.
+var ErrNoMajority = errors.New("no manager has confirmed a majority")
+
+// SessionOptions say whom a Session talks to, and for whom.
+type SessionOptions struct {
+	Managers []string
+	Network  transport.Network
+	Logger   *slog.Logger
+	// Report is called for each report that is sent. It may overlap with OnMap.
+	Report func() view.NodeReport
+	// OnMap is called with one map at a time. Versions only grow. An error ends Run.
+	OnMap func(*view.Map) error
+}
+
+// Session is a node's side of its talk with the managers.
+type Session struct {
+	options SessionOptions
+	changed signal // the report is out of date
+	mapped  signal // latest has not been handed to OnMap
+
+	mu     sync.Mutex
+	links  []*link
+	leader *link // the link that claims the highest term, or nil
+	latest *view.Map
+	hello  hello
+	report []byte // the newest view.NodeReport, encoded
+	beats  uint64 // counts the reports taken, changed or not
+
+	// Calls of ConfirmMajority are numbered, and an answer covers all up to its number.
+	asked, confirmed, denied uint64
+	answered                 chan struct{} // closed and replaced at each answer
+}
+
+// NewSession returns a session that does nothing until Run.
+func NewSession(options SessionOptions) *Session {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	return &Session{options: options, changed: newSignal(), mapped: newSignal(), answered: make(chan struct{})}
+}
+
+// Run keeps in touch with the managers until ctx ends, and then returns nil.
+// It returns early only for what retrying cannot mend.
+func (s *Session) Run(parent context.Context) error {
+	ctx, fail := context.WithCancelCause(parent)
+	defer fail(nil)
+	s.takeReport()
+	var running sync.WaitGroup
+	s.mu.Lock()
+	for _, addr := range s.options.Managers {
+		l := &link{session: s, addr: addr, due: newSignal()}
+		s.links = append(s.links, l)
+		running.Go(func() { fail(l.run(ctx)) })
+	}
+	s.mu.Unlock()
+	running.Go(func() { fail(s.deliverMaps(ctx)) })
+	s.takeReports(ctx)
+	running.Wait()
+	if parent.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+// Changed has a report sent soon. It never blocks.
+func (s *Session) Changed() { s.changed.wake() }
+
+// ConfirmMajority returns nil once the leader, asked after this call began, has
+// confirmed its majority (W5). It fails at once while no manager claims to lead.
+func (s *Session) ConfirmMajority(ctx context.Context) error {
+	timeout := time.NewTimer(questionTimeout)
+	defer timeout.Stop()
+	s.mu.Lock()
+	if s.leader == nil {
+		s.mu.Unlock()
+		return ErrNoMajority
+	}
+	s.asked++
+	question := s.asked
+	s.leader.due.wake()
+	for s.confirmed < question && s.denied < question {
+		answered := s.answered
+		s.mu.Unlock()
+		select {
+		case <-answered:
+		case <-timeout.C:
+			return ErrNoMajority
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		s.mu.Lock()
+	}
+	defer s.mu.Unlock()
+	if s.confirmed < question {
+		return ErrNoMajority
+	}
+	return nil
+}
+
+func (s *Session) takeReports(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.changed:
+			sleep(ctx, gatherDelay)
+		case <-time.After(s.beat() - reportGap):
+		}
+		s.takeReport()
+		sleep(ctx, reportGap)
+	}
+}
+
+func (s *Session) beat() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.latest == nil {
+		return longestBeat
+	}
+	return min(s.latest.Settings.Lease/2, longestBeat)
+}
+
+func (s *Session) takeReport() {
+	select {
+	case <-s.changed: // This report covers it.
+	default:
+	}
+	report := s.options.Report()
+	encoded := bytes.TrimSpace(encodeLine(report))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report, s.hello = encoded, hello{Node: report.Node, Cluster: report.Cluster}
+	s.beats++
+	for _, l := range s.links {
+		if l.watched() || time.Since(l.lastSent) >= longestBeat {
+			l.due.wake()
+		}
+	}
+}
+
+// deliverMaps runs apart from the links, so that a slow OnMap delays no heartbeat.
+func (s *Session) deliverMaps(ctx context.Context) error {
+	var delivered *view.Map
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.mapped:
+		}
+		s.mu.Lock()
+		latest := s.latest
+		s.mu.Unlock()
+		if latest == delivered {
+			continue
+		}
+		if err := s.options.OnMap(latest); err != nil {
+			return err
+		}
+		delivered = latest
+		s.Changed()
+	}
+}
+
+// receive takes a manager's message.
+func (s *Session) receive(from *link, message fromManager) error {
+	if message.Refusal != nil {
+		return message.Refusal
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if u := message.Update; u != nil {
+		if err := s.checkCluster(u.Map.Settings.Cluster); err != nil {
+			return err
+		}
+		if s.latest == nil || u.Map.Version > s.latest.Version {
+			s.latest = u.apply(s.latest)
+			s.mapped.wake()
+		}
+	}
+	s.answer(message.Confirmed, message.Denied)
+	s.setTerm(from, message.Term)
+	return nil
+}
+
+func (s *Session) checkCluster(theirs string) error {
+	ours := s.hello.Cluster
+	if s.latest != nil {
+		ours = s.latest.Settings.Cluster
+	}
+	return checkCluster(s.hello.Node.Name, ours, theirs)
+}
+
+func checkCluster(node, nodes, managers string) error {
+	if nodes == "" || managers == "" || nodes == managers {
+		return nil
+	}
+	return &Error{WrongCluster, fmt.Sprintf("node %s holds data of cluster %s, but the manager runs cluster %s; "+
+		"nothing was changed; correct --managers, or use an empty --dir to join as a new node", node, nodes, managers)}
+}
+
+func (s *Session) answer(confirmed, denied uint64) {
+	if confirmed > s.confirmed || denied > s.denied {
+		s.confirmed, s.denied = max(s.confirmed, confirmed), max(s.denied, denied)
+		close(s.answered)
+		s.answered = make(chan struct{})
+	}
+}
+
+// setTerm notes what a manager claims, and turns to whichever now claims the most.
+func (s *Session) setTerm(of *link, term uint64) {
+	if of.term == term {
+		return
+	}
+	of.term = term
+	s.leader = nil
+	for _, l := range s.links {
+		if l.term > 0 && (s.leader == nil || l.term > s.leader.term) {
+			s.leader = l
+		}
+		l.due.wake()
+	}
+	if s.leader == nil {
+		s.answer(0, s.asked)
+	}
+}

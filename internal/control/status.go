@@ -1,0 +1,89 @@
+package control
+
+import "github.com/tallow-arcade/picket/internal/view"
+
+// Status is the cluster as a manager sees it, and what `picket status --json` prints.
+type Status struct {
+	// Problems is empty when all is well. The gravest comes first.
+	Problems []Problem `json:"problems"`
+	// Leader is the manager that has just confirmed its majority. If there is
+	// none it is empty, and the rest is what From last knew.
+	Leader string `json:"leader"`
+	From   string `json:"from"`
+	// Version is the map's. It and Settings are zero before `picket init`.
+	Version  uint64          `json:"version"`
+	Settings view.Settings   `json:"settings,omitzero"`
+	Managers []ManagerStatus `json:"managers"`
+	Nodes    []NodeStatus    `json:"nodes"`
+	Chains   []ChainStatus   `json:"chains"`
+}
+
+// Problem is something that is wrong, and what mends it.
+type Problem struct {
+	What string `json:"what"`
+	Fix  string `json:"fix"`
+}
+
+// ManagerStatus describes one manager.
+type ManagerStatus struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	Up   bool   `json:"up"`
+	// CPUSeconds is what the process has used since it started, or 0 if unknown.
+	CPUSeconds float64 `json:"cpu_seconds,omitempty"`
+}
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	view.NodeInfo
+	Up         bool    `json:"up"` // it is reporting
+	Draining   bool    `json:"draining,omitempty"`
+	Lost       bool    `json:"lost,omitempty"`
+	Replicas   int     `json:"replicas"`
+	Heads      int     `json:"heads"`
+	CPUSeconds float64 `json:"cpu_seconds,omitempty"` // as of its last report
+}
+
+// ChainStatus describes one chain.
+type ChainStatus struct {
+	ID       view.ChainID `json:"id"`
+	Slots    [2]view.Slot `json:"slots"`
+	View     view.Number  `json:"view"`
+	Members  []string     `json:"members"` // head first
+	Learners []string     `json:"learners"`
+	Writable bool         `json:"writable"`
+	// Open says that a member has seen the view's marker commit.
+	Open bool `json:"open"`
+	// Recovering says that the chain lost too many members at once (C3).
+	Recovering bool `json:"recovering,omitempty"`
+	// Silent lists the members that their chain-mates do not hear.
+	Silent []string `json:"silent,omitempty"`
+	Copies []Copy   `json:"copies,omitempty"`
+}
+
+// Copy is the progress of one learner's snapshot.
+type Copy struct {
+	Node   string `json:"node"`
+	Source string `json:"source"`
+	view.Progress
+}
+
+// Writable reports whether the cluster exists and every chain takes writes.
+func (s *Status) Writable() bool {
+	for _, chain := range s.Chains {
+		if !chain.Writable {
+			return false
+		}
+	}
+	return len(s.Chains) > 0
+}
+
+// Whole reports whether every chain takes writes and has all its members.
+func (s *Status) Whole() bool {
+	for _, chain := range s.Chains {
+		if len(chain.Members) < s.Settings.Replicas {
+			return false
+		}
+	}
+	return s.Writable()
+}
