@@ -1,0 +1,89 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Admin returns a client of the managers.
+func (c *Cluster) Admin() *control.Client { return c.admin }
+
+// Init creates the cluster, unless it exists with the same settings.
+func (c *Cluster) Init(ctx context.Context) error {
+	return c.unlessCrashed(ctx, func(ctx context.Context) error {
+		return c.admin.Init(ctx, control.InitRequest{Nodes: c.config.Nodes, Settings: c.config.Settings}, nil)
+	})
+}
+
+// Status returns what `picket status` would print.
+func (c *Cluster) Status(ctx context.Context) (*control.Status, error) { return c.admin.Status(ctx) }
+
+// Await waits for a status that satisfies done. It gives up if a process crashes;
+// calling Kill on one that has crashed says that this was expected.
+//
+// The managers learn of a fault a moment after it happens. So after one, wait
+// first for something that shows they know, such as a newer view.
+func (c *Cluster) Await(ctx context.Context, done func(*control.Status) bool) (status *control.Status, err error) {
+	err = c.unlessCrashed(ctx, func(ctx context.Context) error {
+		status, err = c.admin.Await(ctx, done)
+		return err
+	})
+	return status, err
+}
+
+// WaitWritable waits until every chain takes writes.
+func (c *Cluster) WaitWritable(ctx context.Context) error {
+	_, err := c.Await(ctx, (*control.Status).Writable)
+	return err
+}
+
+// WaitWhole waits until every chain takes writes and has all its members.
+func (c *Cluster) WaitWhole(ctx context.Context) error {
+	_, err := c.Await(ctx, (*control.Status).Whole)
+	return err
+}
+
+// ChainOf returns the chain that holds a key.
+func (c *Cluster) ChainOf(key string) view.ChainID {
+	return view.SlotOf([]byte(key)).Chain(c.config.Settings.Chains)
+}
+
+// Members returns the members of a key's chain, head first, once it takes writes.
+func (c *Cluster) Members(ctx context.Context, key string) ([]*Process, error) {
+	chain := c.ChainOf(key)
+	status, err := c.Await(ctx, func(s *control.Status) bool {
+		return int(chain) < len(s.Chains) && s.Chains[chain].Writable
+	})
+	if err != nil {
+		return nil, fmt.Errorf("waiting for chain %d: %w", chain, err)
+	}
+	var members []*Process
+	for _, name := range status.Chains[chain].Members {
+		members = append(members, c.Process(name))
+	}
+	return members, nil
+}
+
+// unlessCrashed cuts a wait short when a process crashes, and says why it did.
+func (c *Cluster) unlessCrashed(ctx context.Context, wait func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- wait(ctx) }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(100 * time.Millisecond):
+			if crash := c.Crashed(); crash != nil {
+				cancel()
+				<-result
+				return crash
+			}
+		}
+	}
+}

@@ -1,0 +1,116 @@
+// Package clustertest starts clusters of real processes for tests.
+package clustertest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+)
+
+// Patience bounds every wait. It catches a hang, and says nothing of speed.
+const Patience = 2 * time.Minute
+
+// binaryDir is where Binary builds. Main makes and removes it.
+var binaryDir string
+
+// Main runs a package's tests and cleans up after Binary. Call it from TestMain.
+func Main(m *testing.M) {
+	var err error
+	if binaryDir, err = os.MkdirTemp("", "picket-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDir)
+	m.Run()
+}
+
+// Binary builds picket, once, and returns its path. It has the race detector if the test has.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if binaryDir == "" {
+		t.Fatal("call clustertest.Main from TestMain")
+	}
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(binaryDir, "picket")
+	race := fmt.Sprint("-race=", raceDetector())
+	if out, err := exec.Command("go", "build", race, "-o", path, "github.com/tallow-arcade/picket/cmd/picket").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building picket: %w\n%s", err, out)
+	}
+	return path, nil
+})
+
+func raceDetector() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// Start starts a cluster that ends with the test. Its defaults suit a small,
+// busy machine: few chains, a long lease and a small cache.
+//
+// The test fails if a process crashed or reported a data race, and a failed
+// test shows the end of every log.
+func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
+	t.Helper()
+	config.Binary, config.Dir = Binary(t), t.TempDir()
+	config.Cache = cmp.Or(config.Cache, "32MiB")
+	config.Settings.Chains = cmp.Or(config.Settings.Chains, 8)
+	config.Settings.Lease = cmp.Or(config.Settings.Lease, 2*time.Second)
+	c, err := cluster.Launch(config)
+	Must(t, err)
+	t.Cleanup(func() { finish(t, c) })
+	Must(t, c.Init(Context(t)))
+	Must(t, c.WaitWritable(Context(t)))
+	return c
+}
+
+func finish(t testing.TB, c *cluster.Cluster) {
+	if err := c.Crashed(); err != nil {
+		t.Error(err)
+	}
+	c.KillAll()
+	c.Close()
+	for _, p := range c.Processes() {
+		log, _ := os.ReadFile(p.LogPath())
+		if _, race, found := strings.Cut(string(log), "WARNING: DATA RACE"); found {
+			race, _, _ = strings.Cut(race, "==================")
+			t.Errorf("%s has a data race:%s", p.Name, race)
+		}
+	}
+	if t.Failed() {
+		for _, p := range c.Processes() {
+			t.Logf("the end of %s's log:\n%s", p.Name, p.LogTail(20))
+		}
+	}
+}
+
+// Context returns a context that ends with the test, or after Patience.
+func Context(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Must ends the test on an error.
+func Must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
