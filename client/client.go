@@ -1,0 +1,134 @@
+// Package client is the Go client for Picket.
+//
+// Any Redis Cluster client works with Picket. This one adds what money needs:
+// every write is a [Txn] with a request ID, so it can be sent again through a
+// failover and still be applied at most once.
+//
+//	buy := client.NewTxn().
+//		Require(client.Value("{p:42}:wallet").AtLeast(300)).
+//		DecrBy("{p:42}:wallet", 300).
+//		HIncrBy("{p:42}:inventory", "sword", 1)
+//	replies, err := c.Commit(ctx, buy)
+//
+// Reads are spread over all the replicas of a key, and every one is current.
+//
+// Each call retries until it has a final answer or its context ends, so give
+// the context a deadline. Test its error with [errors.Is].
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/rueidis"
+)
+
+// Options says how to connect. The zero value suits `picket dev`.
+type Options struct {
+	// TLS, if set, secures every connection. Its RootCAs must hold the cluster's CA.
+	TLS *tls.Config
+	// Username and Password are those of a line in the nodes' users file.
+	Username, Password string
+}
+
+// Client is a handle on one cluster. It is safe for concurrent use, and calls
+// from many goroutines share pipelined connections, so a program needs only one.
+type Client struct {
+	seeds  []string
+	links  *links
+	routes atomic.Pointer[routes]
+	stale  chan struct{} // asks for fresh routes
+	close  context.CancelFunc
+}
+
+// Dial connects to the cluster that any of the given nodes belongs to. It fails
+// if none of them answers. The context bounds this call only.
+func Dial(ctx context.Context, addrs []string, options Options) (*Client, error) {
+	if len(addrs) == 0 {
+		return nil, errors.New("picket: Dial needs the address of at least one node")
+	}
+	c := &Client{seeds: slices.Clone(addrs), links: newLinks(options), stale: make(chan struct{}, 1)}
+	if err := c.refresh(ctx, addrs); err != nil {
+		c.links.close()
+		return nil, err
+	}
+	var open context.Context
+	open, c.close = context.WithCancel(context.Background())
+	go c.keepRoutesFresh(open)
+	return c, nil
+}
+
+// Close drops every connection. Calls that are under way end with [ErrClosed].
+func (c *Client) Close() {
+	c.close()
+	c.links.close()
+}
+
+// kind says where a request goes, and whether a lost reply leaves it in doubt.
+type kind bool
+
+const (
+	read  kind = false
+	write kind = true
+)
+
+// do sends a request until it gets a final answer. That is safe only because
+// every request is a read or carries a request ID.
+func (c *Client) do(ctx context.Context, kind kind, key string, words ...string) (rueidis.RedisMessage, error) {
+	var (
+		last    error  // why the latest attempt failed
+		inDoubt bool   // some attempt may have been applied
+		movedTo string // where the latest attempt was told to go
+	)
+	for attempt := 0; pause(ctx, attempt); attempt++ {
+		addr := movedTo
+		if addr == "" {
+			addr = c.pick(kind, key)
+		}
+		reply, err := c.links.send(ctx, addr, kind, words)
+		if err == nil {
+			return reply, nil
+		}
+		failure := judge(err)
+		inDoubt = inDoubt || kind == write && failure.mayHaveApplied
+		if !failure.retry {
+			if inDoubt && !failure.outcome {
+				return reply, fmt.Errorf("%w: %w", ErrInDoubt, failure.err)
+			}
+			return reply, failure.err
+		}
+		if ctx.Err() == nil || last == nil {
+			last = fmt.Errorf("%s: %v", addr, err)
+		}
+		movedTo = failure.movedTo
+		c.askForRoutes()
+	}
+	verdict := ErrUnavailable
+	if inDoubt {
+		verdict = ErrInDoubt
+	}
+	if last == nil {
+		return rueidis.RedisMessage{}, fmt.Errorf("%w: %w", verdict, ctx.Err())
+	}
+	return rueidis.RedisMessage{}, fmt.Errorf("%w: %w; last try: %v", verdict, ctx.Err(), last)
+}
+
+// pause waits before an attempt, and reports whether there is time left for it.
+// The first retry goes at once, since another replica can usually serve it.
+func pause(ctx context.Context, attempt int) bool {
+	if attempt >= 2 {
+		const first, longest = 4 * time.Millisecond, 200 * time.Millisecond
+		limit := min(first<<min(attempt-2, 10), longest)
+		select {
+		case <-time.After(limit/2 + rand.N(limit/2)):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/redis/rueidis"
+)
+
+// What became of a call. When its context ends first, the error is
+// [ErrUnavailable] or [ErrInDoubt], and also matches the context's error.
+var (
+	// ErrNotFound says that a read found no such key or field.
+	ErrNotFound = errors.New("picket: not found")
+	// ErrRefused says that a condition did not hold, so nothing was applied.
+	// That is final: the same Txn gets the same answer. See [RefusedError].
+	ErrRefused = errors.New("picket: refused")
+	// ErrUnavailable says that this call certainly applied nothing. It says
+	// nothing about an earlier call with the same Txn.
+	ErrUnavailable = errors.New("picket: unavailable")
+	// ErrInDoubt says that a Txn may or may not have been applied.
+	// Commit it again, with the same ID, to find out.
+	ErrInDoubt = errors.New("picket: in doubt")
+	// ErrIDReused says that the request ID was used before with other steps.
+	ErrIDReused = errors.New("picket: request ID reused")
+	// ErrIDExpired says that the request ID is too old for the cluster to tell
+	// whether it was applied. This call did not apply it.
+	ErrIDExpired = errors.New("picket: request ID expired")
+	// ErrWrongType says that a key holds another type than the command needs.
+	ErrWrongType = errors.New("picket: wrong type")
+	// ErrCrossSlot says that the keys of one request do not share a {hash tag}.
+	ErrCrossSlot = errors.New("picket: keys in different slots")
+	// ErrDenied says that the password is wrong, or the user may not do this.
+	ErrDenied = errors.New("picket: access denied")
+	// ErrInvalid says that the request cannot be run as it is: it is malformed
+	// or too large, or a number overflows or is not one. Nothing was applied.
+	ErrInvalid = errors.New("picket: invalid request")
+	// ErrClosed says that the Client is closed.
+	ErrClosed = errors.New("picket: client closed")
+)
+
+// RefusedError says which condition of a Txn did not hold. It matches [ErrRefused].
+type RefusedError struct {
+	Step   int    // the index of the step, counting from 0 like the replies
+	Reason string // the server's words
+}
+
+func (e *RefusedError) Error() string { return fmt.Sprintf("%v: %s", ErrRefused, e.Reason) }
+func (e *RefusedError) Unwrap() error { return ErrRefused }
+
+// failure is what one failed attempt means.
+type failure struct {
+	retry          bool
+	movedTo        string
+	mayHaveApplied bool
+
+	// If there is to be no retry:
+	err     error
+	outcome bool // err is the request's own outcome, which ends any earlier doubt
+}
+
+// unsentError marks a failure to connect: the request never left.
+type unsentError struct{ error }
+
+func (e unsentError) Unwrap() error { return e.error }
+
+func judge(err error) failure {
+	if errors.Is(err, ErrClosed) {
+		return failure{err: ErrClosed}
+	}
+	_, unsent := err.(unsentError)
+	reply, answered := errors.AsType[*rueidis.RedisError](err)
+	if !answered {
+		return failure{retry: true, mayHaveApplied: !unsent}
+	}
+
+	prefix, text, _ := strings.Cut(reply.Error(), " ")
+	explained := func(err error) error { return fmt.Errorf("%w: %s", err, text) }
+	switch prefix {
+	case "TRYAGAIN", "CLUSTERDOWN":
+		return failure{retry: true}
+	case "MOVED":
+		addr, _ := reply.IsMoved()
+		return failure{retry: true, movedTo: addr}
+	case "INDOUBT":
+		return failure{retry: true, mayHaveApplied: true}
+	case "REFUSED":
+		refusal := &RefusedError{Reason: text}
+		fmt.Sscanf(text, "step %d", &refusal.Step)
+		refusal.Step-- // The server counts from 1.
+		return failure{err: refusal, outcome: true}
+	case "IDREUSED":
+		return failure{err: explained(ErrIDReused), outcome: true}
+	case "WRONGTYPE":
+		return failure{err: explained(ErrWrongType), outcome: true}
+	case "CROSSSLOT":
+		return failure{err: explained(ErrCrossSlot), outcome: true}
+	case "IDEXPIRED":
+		return failure{err: explained(ErrIDExpired)}
+	case "NOAUTH", "NOPERM", "WRONGPASS":
+		return failure{err: explained(ErrDenied)}
+	}
+	if unsent { // The node turned the connection away, perhaps for having too many.
+		return failure{retry: true}
+	}
+	// rueidis has dropped the prefix ERR.
+	return failure{err: fmt.Errorf("%w: %s", ErrInvalid, reply.Error()), outcome: true}
+}

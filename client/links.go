@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/redis/rueidis"
+)
+
+const (
+	// attemptTimeout is when a node counts as gone. One that runs answers within 1.5 s.
+	attemptTimeout = 2 * time.Second
+	// shunFor is how long other replicas are preferred to one that failed.
+	shunFor = time.Second
+)
+
+// links holds the connections, each made when it is first needed.
+//
+// They are rueidis's single-node clients. Its cluster client gives all the
+// chains of one head the same replicas, and learns of a new head up to a second late.
+type links struct {
+	options Options
+
+	mu      sync.RWMutex
+	open    map[linkID]*link // nil once closed
+	shunned map[string]time.Time
+}
+
+// Replies on a connection keep their order, so reads get one of their own
+// rather than wait behind a write's disk syncs.
+type linkID struct {
+	addr string
+	kind kind
+}
+
+type link struct {
+	dialed chan struct{} // closed once conn and err are set
+	conn   rueidis.Client
+	err    error
+}
+
+func newLinks(options Options) *links {
+	return &links{options: options, open: map[linkID]*link{}, shunned: map[string]time.Time{}}
+}
+
+// send makes one attempt. A nil reply is no error.
+func (ls *links) send(caller context.Context, addr string, kind kind, words []string) (reply rueidis.RedisMessage, err error) {
+	id := linkID{addr, kind}
+	l := ls.get(id)
+	if l == nil {
+		return reply, ErrClosed
+	}
+	ctx, cancel := context.WithTimeout(caller, attemptTimeout)
+	defer cancel()
+
+	select {
+	case <-l.dialed:
+	case <-ctx.Done():
+		return reply, unsentError{ctx.Err()}
+	}
+	if l.err != nil {
+		return reply, unsentError{l.err}
+	}
+	result := l.conn.Do(ctx, l.conn.B().Arbitrary(words...).Build())
+	if result.NonRedisError() != nil && caller.Err() == nil {
+		ls.drop(id, l)
+	}
+	if reply, err = result.ToMessage(); rueidis.IsRedisNil(err) {
+		err = nil
+	}
+	return reply, err
+}
+
+func (ls *links) get(id linkID) *link {
+	ls.mu.RLock()
+	l := ls.open[id]
+	ls.mu.RUnlock()
+	if l != nil {
+		return l
+	}
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if l = ls.open[id]; l == nil && ls.open != nil {
+		l = &link{dialed: make(chan struct{})}
+		ls.open[id] = l
+		go ls.dial(id, l)
+	}
+	return l
+}
+
+func (ls *links) dial(id linkID, l *link) {
+	defer close(l.dialed)
+	l.conn, l.err = rueidis.NewClient(rueidis.ClientOption{
+		InitAddress:       []string{id.addr},
+		ForceSingleClient: true,
+		TLSConfig:         ls.options.TLS,
+		Username:          ls.options.Username,
+		Password:          ls.options.Password,
+		Dialer:            net.Dialer{Timeout: attemptTimeout, KeepAlive: 15 * time.Second},
+		DisableCache:      true, // A cached value would not be current.
+		DisableRetry:      true,
+		AlwaysPipelining:  true, // Else one caller's deadline would close the connection for all.
+		PipelineMultiplex: -1,
+		// A client may reach thousands of nodes, and the defaults take 1 MiB for each.
+		ReadBufferEachConn:  32 << 10,
+		WriteBufferEachConn: 32 << 10,
+	})
+	if l.err != nil {
+		ls.drop(id, l)
+	}
+}
+
+// drop gives up on a link, so that the next attempt at its address dials anew.
+func (ls *links) drop(id linkID, l *link) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.open[id] == l {
+		delete(ls.open, id)
+		ls.shunned[id.addr] = time.Now().Add(shunFor)
+		go l.close()
+	}
+}
+
+// prefer returns the first address from addrs[start] on, going round, that has
+// not failed lately; or addrs[start] if all have.
+func (ls *links) prefer(addrs []string, start int) string {
+	ls.mu.RLock()
+	defer ls.mu.RUnlock()
+	for i := range addrs {
+		addr := addrs[(start+i)%len(addrs)]
+		if until, shunned := ls.shunned[addr]; !shunned || time.Now().After(until) {
+			return addr
+		}
+	}
+	return addrs[start]
+}
+
+func (ls *links) close() {
+	ls.mu.Lock()
+	open := ls.open
+	ls.open = nil
+	ls.mu.Unlock()
+	var wg sync.WaitGroup
+	for _, l := range open {
+		wg.Go(l.close)
+	}
+	wg.Wait()
+}
+
+func (l *link) close() {
+	<-l.dialed
+	if l.conn != nil {
+		l.conn.Close()
+	}
+}
