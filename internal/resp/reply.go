@@ -1,0 +1,63 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+)
+
+// ReplyReader splits another node's output into replies, without decoding them.
+// It knows RESP2 and RESP3, less the pushes, attributes and streams that no node sends.
+type ReplyReader struct {
+	buffer
+	// A reply that is not whole yet has been framed up to scanned, and lacks so many values from there.
+	scanned, missing int
+}
+
+// NewReplyReader returns a reader of src.
+func NewReplyReader(src io.Reader) *ReplyReader { return &ReplyReader{buffer: buffer{src: src}} }
+
+// Next returns the next reply, or nil if Fill must come first. It is valid until then.
+func (r *ReplyReader) Next() ([]byte, error) {
+	in := r.unread()
+	for r.missing = max(r.missing, 1); r.missing > 0; {
+		size, children, err := frameValue(in[r.scanned:])
+		if size == 0 {
+			return nil, err
+		}
+		r.scanned += size
+		r.missing += children - 1
+	}
+	reply := in[:r.scanned]
+	r.start += r.scanned
+	r.scanned = 0
+	return reply, nil
+}
+
+// frameValue measures the first value, less the values inside it. The size is 0 if it is not whole yet.
+func frameValue(in []byte) (size, children int, err error) {
+	if len(in) == 0 {
+		return 0, 0, nil
+	}
+	switch in[0] {
+	case '+', '-', ':', '_', ',', '#', '(':
+		return bytes.IndexByte(in, '\n') + 1, 0, nil
+	case '$', '=', '!', '*', '~', '%':
+	default:
+		return 0, 0, ProtocolError(fmt.Sprintf("no reply starts with %+q", in[0]))
+	}
+	n, size, ok := header(in)
+	switch {
+	case !ok || n > maxBulk:
+		return 0, 0, ProtocolError("invalid length in a reply")
+	case size == 0 || n < 0:
+		return size, 0, nil
+	case in[0] == '*' || in[0] == '~':
+		return size, n, nil
+	case in[0] == '%':
+		return size, 2 * n, nil
+	case size+n+2 > len(in):
+		return 0, 0, nil
+	}
+	return size + n + 2, 0, nil
+}

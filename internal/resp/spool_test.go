@@ -1,0 +1,69 @@
+package resp
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestSpoolTakesWhatTheSocketCannot(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	socket, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	limits := &SpoolLimits{Each: 64 << 20, Total: 64 << 20, Stall: time.Minute}
+	spool := NewSpool(socket, limits)
+	sent := make([]byte, 32<<20)
+	rand.Read(sent)
+	for chunk := range slices.Chunk(sent, 100_000) {
+		if _, err := spool.Write(chunk); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if limits.Held() == 0 {
+		t.Fatal("the socket took everything, so the spool was not tested")
+	}
+	go func() {
+		spool.Drain()
+		spool.Close()
+	}()
+	if got, err := io.ReadAll(client); err != nil || !bytes.Equal(got, sent) || limits.Held() != 0 {
+		t.Fatalf("got %d of %d bytes, with %d still held: %v", len(got), len(sent), limits.Held(), err)
+	}
+}
+
+func TestSpoolHoldsBackAndThenDropsAClientThatReadsNothing(t *testing.T) {
+	for _, limits := range []*SpoolLimits{{Each: 10, Total: 1000}, {Each: 1000, Total: 10}} {
+		synctest.Test(t, func(t *testing.T) {
+			limits.Stall = time.Minute
+			socket, _ := net.Pipe()
+			spool, start := NewSpool(socket, limits), time.Now()
+			spool.Write(make([]byte, 6))
+			spool.Write(make([]byte, 6))
+			if time.Since(start) != 0 {
+				t.Error("a write within the limits waited")
+			}
+			_, err := spool.Write(make([]byte, 6))
+			if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(start) != time.Minute || limits.Held() != 0 {
+				t.Errorf("after %v, with %d bytes held: %v", time.Since(start), limits.Held(), err)
+			}
+		})
+	}
+}
