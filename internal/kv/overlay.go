@@ -78,6 +78,16 @@ func (o *Overlay) Remove(seq view.Seq, b Batch) {
 	}
 }
 
+// Overwritten reports whether a later entry has made the entry's op pointless.
+// The entry must be in the overlay.
+func (o *Overlay) Overwritten(seq view.Seq, op Op) bool {
+	key := o.keys[string(op.Key)]
+	if op.Kind == Clear {
+		return key.cleared != seq
+	}
+	return op.Kind != Forget && key.fields[string(op.Field)].seq != seq
+}
+
 // Reset drops every entry.
 func (o *Overlay) Reset() { *o = Overlay{} }
 

@@ -1,0 +1,118 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// collection is a hash or a set. A set is a hash whose values are empty.
+//
+// Finding a member proves the key's type, so the header is read only on a miss,
+// and written only when the count changes.
+type collection struct {
+	x       *execution
+	key     []byte
+	keyType keyType
+}
+
+func (x *execution) hash(c call) collection { return collection{x, c.key(), typeHash} }
+func (x *execution) set(c call) collection  { return collection{x, c.key(), typeSet} }
+
+func (c collection) count() int { return c.x.expect(c.key, c.keyType).count() }
+
+// field returns the member's kv field, which is valid until the next call.
+func (c collection) field(name []byte) []byte {
+	c.x.field = appendMember(c.x.field[:0], c.keyType, name)
+	return c.x.field
+}
+
+// probe looks for a member. After a miss, the caller must still check the key's type.
+func (c collection) probe(name []byte) ([]byte, bool) { return c.x.get(c.key, c.field(name)) }
+
+func (c collection) get(name []byte) ([]byte, bool) {
+	value, found := c.probe(name)
+	if !found {
+		c.x.expect(c.key, c.keyType)
+	}
+	return value, found
+}
+
+func (c collection) has(name []byte) bool {
+	_, found := c.get(name)
+	return found
+}
+
+// put sets a member. If it is new, the caller must resize.
+func (c collection) put(name, value []byte) { c.x.change(kv.Put, c.key, c.field(name), value) }
+
+func (c collection) remove(names [][]byte) result {
+	removed := 0
+	for _, name := range names {
+		if _, found := c.probe(name); found {
+			c.x.change(kv.Delete, c.key, c.field(name), nil)
+			removed++
+		}
+	}
+	if removed == 0 {
+		c.x.expect(c.key, c.keyType)
+	}
+	c.resize(-removed)
+	return integer(removed)
+}
+
+// resize changes the count, and with that checks the key's type.
+func (c collection) resize(by int) {
+	if by == 0 {
+		return
+	}
+	old := c.x.expect(c.key, c.keyType)
+	count := old.count() + by
+	if count == 0 {
+		c.x.deleteHeader(c.key)
+		return
+	}
+	var body [binary.MaxVarintLen64]byte
+	c.x.putHeader(c.key, old, header{c.keyType, binary.AppendUvarint(body[:0], uint64(count))})
+}
+
+// parts says what a reply shows of each member.
+type parts struct{ names, values bool }
+
+var (
+	onlyNames      = parts{names: true}
+	onlyValues     = parts{values: true}
+	namesAndValues = parts{names: true, values: true}
+)
+
+func (p parts) append(out, field, value []byte) []byte {
+	if p.names {
+		out = AppendBulk(out, field[memberPrefixLen:])
+	}
+	if p.values {
+		out = AppendBulk(out, value)
+	}
+	return out
+}
+
+// listing is the state of an appendAll. A closure in its place would be allocated on every read.
+type listing struct {
+	parts parts
+	out   []byte
+	visit func(field, value []byte) bool // the execution's visitMember
+}
+
+func (c collection) appendAll(out []byte, show parts) []byte {
+	x := c.x
+	x.field = append(x.field[:0], byte(c.keyType))
+	x.listing.parts, x.listing.out = show, out
+	x.state.Fields(c.key, x.field, x.listing.visit)
+	out, x.listing.out = x.listing.out, nil
+	return out
+}
+
+func (x *execution) visitMember(field, value []byte) bool {
+	x.countRead(len(field) + len(value))
+	x.listing.out = x.listing.parts.append(x.listing.out, field, value)
+	return x.err == nil
+}

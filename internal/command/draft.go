@@ -1,0 +1,50 @@
+package command
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// draft collects a request's effects, and shows them to its later steps.
+type draft struct {
+	encoded kv.Batch
+	ops     []kv.Batch // each Op alone; ops[i] is the overlay's entry i+1
+	overlay kv.Overlay
+}
+
+func (d *draft) over(base kv.Reader) kv.Reader { return d.overlay.Over(base) }
+
+func (d *draft) size() int { return len(d.encoded) }
+
+func (d *draft) add(op kv.Op) {
+	start := len(d.encoded)
+	d.encoded.Add(op)
+	d.ops = append(d.ops, d.encoded[start:])
+	d.overlay.Add(view.Seq(len(d.ops)), d.encoded[start:])
+}
+
+// take empties the draft, and returns a copy of the Ops that were not
+// overwritten. Each one that is left out saves a write on every replica.
+func (d *draft) take() kv.Batch {
+	for i, encoded := range d.ops {
+		seq := view.Seq(i + 1)
+		for op := range encoded.Ops() {
+			if d.overlay.Overwritten(seq, op) {
+				d.ops[i] = nil
+			}
+		}
+		d.overlay.Remove(seq, encoded)
+	}
+	effects := slices.Concat(d.ops...)
+	d.encoded, d.ops = d.encoded[:0], d.ops[:0]
+	return effects
+}
+
+func (d *draft) discard() {
+	for i, encoded := range d.ops {
+		d.overlay.Remove(view.Seq(i+1), encoded)
+	}
+	d.encoded, d.ops = d.encoded[:0], d.ops[:0]
+}

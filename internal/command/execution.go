@@ -1,0 +1,126 @@
+package command
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// execution is one run of a request.
+//
+// Its first error sticks. From then on reads find nothing and writes are
+// dropped, and in the end the error replaces the reply and all effects. So a
+// command is written as if nothing could fail, in the order of Redis's checks.
+type execution struct {
+	state     kv.Reader // with the draft laid over it, in a write
+	err       error
+	bytesRead int
+
+	draft     draft
+	keysAdded int64 // less those removed
+
+	listing               listing
+	field, value, outcome []byte // scratch
+}
+
+func newExecution() *execution {
+	x := &execution{}
+	x.listing.visit = x.visitMember
+	return x
+}
+
+func (x *execution) begin(state kv.Reader) { x.state, x.err, x.bytesRead = state, nil, 0 }
+
+// writers saves each of the many Requests that wait for a commit from holding scratch space.
+var writers = sync.Pool{New: func() any { return newExecution() }}
+
+func beginWrite(state kv.Reader) *execution {
+	x := writers.Get().(*execution)
+	x.begin(x.draft.over(state))
+	return x
+}
+
+// finishWrite returns the effects. The execution must not be used again.
+func (x *execution) finishWrite() kv.Batch {
+	if x.keysAdded != 0 {
+		x.value = binary.AppendVarint(x.value[:0], Size(x.state)+x.keysAdded)
+		x.draft.add(kv.Op{Kind: kv.Put, Key: sizeKey, Value: x.value})
+		x.keysAdded = 0
+	}
+	effects := x.draft.take()
+	const maxPooled = 256 << 10
+	if cap(x.draft.encoded)+cap(x.value)+cap(x.outcome) <= maxPooled {
+		x.begin(x.draft.over(nil))
+		writers.Put(x)
+	}
+	return effects
+}
+
+// run appends the reply to one command.
+func (x *execution) run(c call, p Protocol, out []byte) []byte {
+	start := len(out)
+	if c.single != nil {
+		out = c.single(x, c).encode(out, p)
+	} else {
+		out = c.list(x, c, p, out)
+	}
+	if x.err != nil {
+		x.rollBack()
+		return AppendError(out[:start], x.err.Error())
+	}
+	return out
+}
+
+func (x *execution) fail(err error) {
+	if x.err == nil {
+		x.err = err
+	}
+}
+
+func (x *execution) rollBack() {
+	x.draft.discard()
+	x.keysAdded = 0
+}
+
+func (x *execution) get(key, field []byte) ([]byte, bool) {
+	if x.err != nil {
+		return nil, false
+	}
+	value, found := x.state.Get(key, field)
+	x.countRead(len(value))
+	return value, found
+}
+
+func (x *execution) countRead(size int) {
+	if x.bytesRead += size; x.bytesRead > maxRead {
+		x.fail(errReadsTooMuch)
+	}
+}
+
+func (x *execution) change(kind kv.Kind, key, field, value []byte) {
+	if x.err != nil {
+		return
+	}
+	x.draft.add(kv.Op{Kind: kind, Key: key, Field: field, Value: value})
+	if x.draft.size() > maxEffects {
+		x.fail(errWritesTooMuch)
+	}
+}
+
+// integer parses an argument or a stored value, or else fails with err.
+func (x *execution) integer(text []byte, err error) int64 {
+	n, ok := parseInt(text)
+	if !ok {
+		x.fail(err)
+	}
+	return n
+}
+
+// sum adds, and fails on overflow.
+func (x *execution) sum(a, b int64) int64 {
+	if (a+b > a) != (b > 0) {
+		x.fail(errOverflow)
+	}
+	return a + b
+}

@@ -1,0 +1,75 @@
+package command
+
+import "strconv"
+
+func hget(x *execution, c call) result    { return bulkOrNull(x.hash(c).get(c.args[1])) }
+func hexists(x *execution, c call) result { return boolean(x.hash(c).has(c.args[1])) }
+func hlen(x *execution, c call) result    { return integer(x.hash(c).count()) }
+func hdel(x *execution, c call) result    { return x.hash(c).remove(c.args[1:]) }
+
+func hmget(x *execution, c call, p Protocol, out []byte) []byte {
+	x.expect(c.key(), typeHash)
+	out = AppendArray(out, len(c.args[1:]))
+	for _, name := range c.args[1:] {
+		out = bulkOrNull(x.hash(c).probe(name)).encode(out, p)
+	}
+	return out
+}
+
+func hgetall(x *execution, c call, p Protocol, out []byte) []byte {
+	hash := x.hash(c)
+	return hash.appendAll(AppendMap(out, p, hash.count()), namesAndValues)
+}
+
+func hkeys(x *execution, c call, _ Protocol, out []byte) []byte {
+	hash := x.hash(c)
+	return hash.appendAll(AppendArray(out, hash.count()), onlyNames)
+}
+
+func hvals(x *execution, c call, _ Protocol, out []byte) []byte {
+	hash := x.hash(c)
+	return hash.appendAll(AppendArray(out, hash.count()), onlyValues)
+}
+
+func hscan(x *execution, c call, _ Protocol, out []byte) []byte {
+	return x.hash(c).scan(out, c.args[1], c.args[2:], namesAndValues)
+}
+
+func hset(x *execution, c call) result {
+	hash, added := x.hash(c), 0
+	for pairs := c.args[1:]; len(pairs) > 0; pairs = pairs[2:] {
+		if _, found := hash.probe(pairs[0]); !found {
+			added++
+		}
+		hash.put(pairs[0], pairs[1])
+	}
+	hash.resize(added)
+	return integer(added)
+}
+
+func hmset(x *execution, c call) result {
+	hset(x, c)
+	return okay
+}
+
+func hsetnx(x *execution, c call) result {
+	hash := x.hash(c)
+	_, found := hash.probe(c.args[1])
+	if !found {
+		hash.put(c.args[1], c.args[2])
+		hash.resize(1)
+	}
+	return boolean(!found)
+}
+
+func hincrby(x *execution, c call) result {
+	hash, n := x.hash(c), x.integer(c.args[2], errNotInteger)
+	if old, found := hash.probe(c.args[1]); found {
+		n = x.sum(x.integer(old, errHashNotInteger), n)
+	} else {
+		hash.resize(1)
+	}
+	x.value = strconv.AppendInt(x.value[:0], n, 10)
+	hash.put(c.args[1], x.value)
+	return integer(n)
+}

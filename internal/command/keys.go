@@ -1,0 +1,115 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// Size returns the number of users' keys in one chain, for DBSIZE. It takes one Get.
+func Size(state kv.Reader) int64 {
+	stored, _ := state.Get(sizeKey, nil)
+	size, _ := binary.Varint(stored)
+	return size
+}
+
+// header is what a key's empty field holds.
+type header struct {
+	keyType keyType
+	body    []byte // a string, or a collection's count
+}
+
+func parseHeader(stored []byte, found bool) header {
+	if !found {
+		return header{}
+	}
+	return header{keyType(stored[0]), stored[1:]}
+}
+
+func (h header) exists() bool { return h.keyType != typeNone }
+
+func (h header) count() int {
+	n, _ := binary.Uvarint(h.body)
+	return int(n)
+}
+
+func (x *execution) header(key []byte) header { return parseHeader(x.get(key, nil)) }
+
+// expect returns the header of a key that is missing or of that type, or else fails.
+func (x *execution) expect(key []byte, t keyType) header {
+	h := x.header(key)
+	if h.exists() && h.keyType != t {
+		x.fail(errWrongType)
+		return header{}
+	}
+	return h
+}
+
+// putHeader replaces the key's old header.
+func (x *execution) putHeader(key []byte, old, h header) {
+	if !old.exists() {
+		x.keysAdded++
+	}
+	x.value = append(append(x.value[:0], byte(h.keyType)), h.body...)
+	x.change(kv.Put, key, nil, x.value)
+}
+
+func (x *execution) deleteHeader(key []byte) {
+	x.keysAdded--
+	x.change(kv.Delete, key, nil, nil)
+}
+
+// Clear becomes a range tombstone, which every later read of its neighbourhood
+// pays for, so a small collection is deleted field by field. A request that is
+// large already stops doing so, which bounds its work and its effects.
+const (
+	maxCountToUnpick = 32
+	maxOpsToUnpick   = 1024
+)
+
+// remove removes a key that exists.
+func (x *execution) remove(key []byte, h header) {
+	switch {
+	case h.keyType == typeString:
+		x.deleteHeader(key)
+	case h.count() <= maxCountToUnpick && len(x.draft.ops) < maxOpsToUnpick:
+		var fields [][]byte
+		x.state.Fields(key, []byte{byte(h.keyType)}, func(field, _ []byte) bool {
+			fields = append(fields, bytes.Clone(field))
+			return true
+		})
+		for _, field := range fields {
+			x.change(kv.Delete, key, field, nil)
+		}
+		x.deleteHeader(key)
+	default:
+		x.keysAdded--
+		x.change(kv.Clear, key, nil, nil)
+	}
+}
+
+func del(x *execution, c call) result {
+	removed := 0
+	for _, key := range c.keys {
+		if h := x.header(key); h.exists() {
+			x.remove(key, h)
+			removed++
+		}
+	}
+	return integer(removed)
+}
+
+func exists(x *execution, c call) result {
+	found := 0
+	for _, key := range c.keys {
+		if x.header(key).exists() {
+			found++
+		}
+	}
+	return integer(found)
+}
+
+func typeOf(x *execution, c call) result {
+	return result{kind: resultStatus, text: []byte(x.header(c.key()).keyType.String())}
+}

@@ -1,0 +1,89 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// How a chain's state lies in kv. All of this is part of the disk format.
+//
+//	kv key                        field                 value
+//	'd' slot(2) hash(4) key       (empty)               's' the string
+//	                              (empty)               'h' or 'm', count of members
+//	                              'h' hash(3) field     the field's value
+//	                              'm' hash(3) member    (empty)
+//	'r' slot(2) request ID        (empty)               a receipt
+//	't' UUIDv7(16) slot(2)        (empty)               a receipt
+//	'c' 'h'                       (empty)               the horizon (W6)
+//	'c' 'n'                       (empty)               count of users' keys
+//
+// The hashes give every key and member a place that fits in a number, which is
+// all that a scan's cursor may be. A member's field starts with its key's type,
+// so finding the member proves the type, and a hit takes one Get.
+const (
+	keyPrefixLen    = 1 + 2 + 4
+	memberPrefixLen = 1 + 3
+)
+
+var (
+	horizonKey = []byte{kv.SpaceChain, 'h'}
+	sizeKey    = []byte{kv.SpaceChain, 'n'}
+)
+
+// keyType is the type of a user's key.
+type keyType byte
+
+const (
+	typeNone   keyType = 0
+	typeString keyType = 's'
+	typeHash   keyType = 'h'
+	typeSet    keyType = 'm'
+)
+
+// String returns the name that TYPE gives.
+func (t keyType) String() string {
+	switch t {
+	case typeString:
+		return "string"
+	case typeHash:
+		return "hash"
+	case typeSet:
+		return "set"
+	default:
+		return "none"
+	}
+}
+
+// A key's place has 46 bits, so that it survives clients that hold a cursor in a float.
+const keyHashBits = 32
+
+func appendKey(out []byte, slot view.Slot, name []byte) []byte {
+	return append(appendKeyPlace(out, CursorAt(slot)|xxhash.Sum64(name)>>(64-keyHashBits)), name...)
+}
+
+func appendKeyPlace(out []byte, place uint64) []byte {
+	out = binary.BigEndian.AppendUint16(append(out, kv.SpaceData), uint16(place>>keyHashBits))
+	return binary.BigEndian.AppendUint32(out, uint32(place))
+}
+
+func keyPlace(key []byte) uint64 {
+	return uint64(binary.BigEndian.Uint16(key[1:]))<<keyHashBits | uint64(binary.BigEndian.Uint32(key[3:]))
+}
+
+const memberHashBits = 24
+
+func appendMember(out []byte, t keyType, name []byte) []byte {
+	return append(appendMemberPlace(out, t, xxhash.Sum64(name)>>(64-memberHashBits)), name...)
+}
+
+func appendMemberPlace(out []byte, t keyType, place uint64) []byte {
+	return binary.BigEndian.AppendUint32(out, uint32(t)<<memberHashBits|uint32(place))
+}
+
+func memberPlace(field []byte) uint64 {
+	return uint64(binary.BigEndian.Uint32(field) & (1<<memberHashBits - 1))
+}

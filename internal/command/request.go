@@ -1,0 +1,154 @@
+// Package command says what a client's request means: state goes in, and
+// effects and a reply come out. It does no I/O, and reads no clock.
+//
+// Commands behave as in Redis 7.2. docs/commands.md describes them for users,
+// and layout.go shows how their data lies in kv.
+package command
+
+import (
+	"hash"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Request is a parsed command on one slot. The zero Request is ready for Parse,
+// and reusing one saves every allocation. It is not safe for concurrent use.
+type Request struct {
+	slot  view.Slot
+	keys  [][]byte // kv keys, which point into arena
+	arena []byte
+
+	call call // the command, unless this is a TXN
+	txn  txn
+
+	hasher    hash.Hash
+	execution *execution
+}
+
+// call is a command with its arguments, the name left out.
+type call struct {
+	*spec
+	args [][]byte
+	keys [][]byte // the kv key of each argument that is a key
+}
+
+// key returns the kv key of a command that has only one.
+func (c call) key() []byte { return c.keys[0] }
+
+// maxKeptArena keeps one huge request from pinning memory for as long as its connection lives.
+const maxKeptArena = 16 << 10
+
+// Parse checks all that can be checked without the state. The error's text is
+// the reply. args, which has at least the command's name, must stay unchanged
+// for as long as the Request is used.
+func (r *Request) Parse(args [][]byte) (err error) {
+	if cap(r.arena) > maxKeptArena {
+		*r = Request{}
+	}
+	r.keys, r.arena, r.call, r.txn.steps = r.keys[:0], r.arena[:0], call{}, r.txn.steps[:0]
+
+	size := 0
+	for _, arg := range args {
+		size += len(arg)
+	}
+	switch spec := lookup(args[0]); {
+	case size > MaxRequest:
+		return errRequestTooLarge
+	case spec != nil:
+		r.call, err = r.parseCall(spec, args[1:])
+		return err
+	case is(args[0], "txn"):
+		return r.parseTxn(args[1:])
+	case is(args[0], "fcall"):
+		return r.parseFcall(args[1:])
+	default:
+		return unknown(args)
+	}
+}
+
+func (r *Request) parseCall(s *spec, args [][]byte) (call, error) {
+	if !s.takes(len(args)) {
+		return call{}, WrongArity(s.name)
+	}
+	first := len(r.keys)
+	for i, arg := range args {
+		switch role := s.role(i); {
+		case role == 'k':
+			if err := r.addKey(arg); err != nil {
+				return call{}, err
+			}
+		case role == 'f' && len(arg) > MaxKey:
+			return call{}, errFieldTooLong
+		case len(arg) > MaxValue:
+			return call{}, errValueTooLong
+		}
+	}
+	return call{spec: s, args: args, keys: r.keys[first:]}, nil
+}
+
+// addKey adds a user's key. The request's first key decides its slot.
+func (r *Request) addKey(name []byte) error {
+	if len(name) > MaxKey {
+		return errKeyTooLong
+	}
+	slot := view.SlotOf(name)
+	if len(r.keys) > 0 && slot != r.slot {
+		return errCrossSlot
+	}
+	start := len(r.arena)
+	r.slot, r.arena = slot, appendKey(r.arena, slot, name)
+	r.keys = append(r.keys, r.arena[start:])
+	return nil
+}
+
+// Slot returns the slot of all the request's keys.
+func (r *Request) Slot() view.Slot { return r.slot }
+
+// IsWrite reports whether the request may change the state, and so belongs on the head.
+func (r *Request) IsWrite() bool { return r.isTxn() || r.call.write }
+
+func (r *Request) isTxn() bool { return r.call.spec == nil }
+
+// Keys returns the kv keys of the data that the request reads, a TXN's receipt
+// included. They are valid until the next Parse.
+func (r *Request) Keys() [][]byte { return r.keys }
+
+// Isolation returns the least that Read needs of its state.
+func (r *Request) Isolation() kv.Isolation {
+	if len(r.keys) > 1 {
+		return kv.AllKeys
+	}
+	return kv.EachKey
+}
+
+// Read runs a request that is not a write, and appends its reply to out.
+// It may be called again, on a newer state.
+func (r *Request) Read(state kv.Reader, p Protocol, out []byte) []byte {
+	if r.IsWrite() {
+		panic("command: Read of a write")
+	}
+	if r.execution == nil {
+		r.execution = newExecution()
+	}
+	x := r.execution
+	x.begin(state)
+	out = x.run(r.call, p, out)
+	x.state = nil
+	return out
+}
+
+// Execute runs any request, and appends its reply to out. The effects are the
+// caller's to keep; there are none if the request changed nothing.
+func (r *Request) Execute(state kv.Reader, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
+	if !r.IsWrite() {
+		return nil, r.Read(state, p, out)
+	}
+	x := beginWrite(state)
+	if r.isTxn() {
+		out = x.runTxn(&r.txn, p, out)
+	} else {
+		out = x.run(r.call, p, out)
+	}
+	return x.finishWrite(), out
+}

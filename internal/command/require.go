@@ -1,0 +1,61 @@
+package command
+
+import (
+	"bytes"
+	"strings"
+)
+
+// condition is the start of: REQUIRE op operand read-command
+type condition struct {
+	op      string // lower case; empty in a step that is a write
+	operand []byte
+}
+
+func parseCondition(op, operand []byte) (condition, error) {
+	for _, name := range [...]string{"eq", "ne"} {
+		if is(op, name) {
+			return condition{name, operand}, nil
+		}
+	}
+	for _, name := range [...]string{"lt", "le", "ge", "gt"} {
+		if is(op, name) {
+			if _, ok := parseInt(operand); !ok {
+				return condition{}, errNotInteger
+			}
+			return condition{name, operand}, nil
+		}
+	}
+	return condition{}, errorf("ERR REQUIRE compares with LT, LE, GE, GT, EQ or NE, not '%s'", clip(op, 32))
+}
+
+// holds compares the reply, on the left, with the operand.
+func (c condition) holds(x *execution, reply result) bool {
+	operand, numeric := parseInt(c.operand)
+	if c.op == "eq" || c.op == "ne" {
+		equal := reply.kind != resultNull && bytes.Equal(reply.text, c.operand)
+		if reply.kind == resultInt { // An integer has only one text.
+			equal = numeric && reply.number == operand
+		}
+		return equal == (c.op == "eq")
+	}
+	n := reply.number // 0 for nil
+	if reply.kind != resultInt && reply.kind != resultNull {
+		n = x.integer(reply.text, errNotInteger)
+	}
+	switch c.op {
+	case "lt":
+		return n < operand
+	case "le":
+		return n <= operand
+	case "ge":
+		return n >= operand
+	default:
+		return n > operand
+	}
+}
+
+// refusal quotes no key or value: it is kept in the receipt, perhaps for good.
+func (s *step) refusal(number int) error {
+	return errorf("REFUSED step %d: REQUIRE %s on %s does not hold",
+		number, strings.ToUpper(s.require.op), strings.ToUpper(s.name))
+}

@@ -1,0 +1,91 @@
+package command
+
+import "encoding/binary"
+
+// result is a reply of one value, before it is encoded for a protocol.
+// Every write has such a reply, and so has every read that REQUIRE accepts.
+type result struct {
+	kind   resultKind
+	number int64
+	text   []byte
+}
+
+// resultKind's values are part of the disk format, in receipts.
+type resultKind byte
+
+const (
+	resultNull resultKind = iota
+	resultOK
+	resultInt
+	resultBulk
+	resultStatus
+	resultError
+)
+
+var (
+	null = result{kind: resultNull}
+	okay = result{kind: resultOK}
+)
+
+func integer[N int | int64](n N) result { return result{kind: resultInt, number: int64(n)} }
+
+func boolean(b bool) result {
+	if b {
+		return integer(1)
+	}
+	return integer(0)
+}
+
+func bulkOrNull(text []byte, found bool) result {
+	if !found {
+		return null
+	}
+	return result{kind: resultBulk, text: text}
+}
+
+// encode appends the result as a client sees it.
+func (r result) encode(out []byte, p Protocol) []byte {
+	switch r.kind {
+	case resultNull:
+		return AppendNull(out, p)
+	case resultOK:
+		return append(out, "+OK\r\n"...)
+	case resultInt:
+		return AppendInt(out, r.number)
+	case resultBulk:
+		return AppendBulk(out, r.text)
+	case resultStatus:
+		return appendLine(out, '+', r.text)
+	default:
+		return appendLine(out, '-', r.text)
+	}
+}
+
+// pack appends the result as a receipt holds it.
+func (r result) pack(out []byte) []byte {
+	out = append(out, byte(r.kind))
+	switch r.kind {
+	case resultNull, resultOK:
+		return out
+	case resultInt:
+		return binary.AppendVarint(out, r.number)
+	default:
+		return append(binary.AppendUvarint(out, uint64(len(r.text))), r.text...)
+	}
+}
+
+// unpack undoes one pack.
+func unpack(packed []byte) (r result, rest []byte) {
+	r.kind, rest = resultKind(packed[0]), packed[1:]
+	switch r.kind {
+	case resultNull, resultOK:
+		return r, rest
+	case resultInt:
+		number, n := binary.Varint(rest)
+		return integer(number), rest[n:]
+	default:
+		size, n := binary.Uvarint(rest)
+		r.text = rest[n:][:size]
+		return r, rest[n:][size:]
+	}
+}

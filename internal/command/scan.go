@@ -1,0 +1,185 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A cursor is the place (see layout.go) at which the next page starts. Places
+// never change, and a page never ends between two names that share one. So a
+// name that is there throughout a scan is returned exactly once, whichever
+// replica serves each page, and no node remembers anything.
+const (
+	defaultPage = 10
+	maxPage     = 1000
+	maxPageSize = 4 << 20
+	// wholeCollection is the largest collection that is returned at once, whatever
+	// COUNT says. Callers have come to rely on Redis doing so.
+	wholeCollection = 128
+)
+
+// Scan is a parsed SCAN. It points into its arguments.
+type Scan struct {
+	// Cursor is where Page starts. The caller moves it on, from chain to chain.
+	Cursor uint64
+
+	count    int
+	pattern  []byte // nil for any
+	typeName []byte // nil for any
+}
+
+// ParseScan parses a whole SCAN request. The error's text is the reply.
+func ParseScan(args [][]byte) (Scan, error) {
+	if len(args) < 2 {
+		return Scan{}, WrongArity("scan")
+	}
+	cursor, err := strconv.ParseUint(string(args[1]), 10, 64)
+	if err != nil || cursor>>keyHashBits >= view.SlotCount {
+		return Scan{}, errCursor
+	}
+	s, err := parseScanOptions(args[2:], true)
+	s.Cursor = cursor
+	return s, err
+}
+
+func parseScanOptions(words [][]byte, allowType bool) (Scan, error) {
+	s := Scan{count: defaultPage}
+	for ; len(words) > 0; words = words[2:] {
+		switch {
+		case len(words) < 2:
+			return s, errSyntax
+		case len(words[1]) > MaxKey:
+			return s, errFieldTooLong
+		case is(words[0], "count"):
+			count, ok := parseInt(words[1])
+			if !ok {
+				return s, errNotInteger
+			}
+			if count < 1 {
+				return s, errSyntax
+			}
+			s.count = int(min(count, maxPage))
+		case is(words[0], "match"):
+			s.pattern = nonNil(words[1])
+		case is(words[0], "type") && allowType:
+			s.typeName = nonNil(words[1])
+		default:
+			return s, errSyntax
+		}
+	}
+	return s, nil
+}
+
+func nonNil(word []byte) []byte {
+	if word == nil {
+		return []byte{}
+	}
+	return word
+}
+
+// CursorAt returns the SCAN cursor that starts at the slot.
+func CursorAt(slot view.Slot) uint64 { return uint64(slot) << keyHashBits }
+
+// Slot returns the cursor's slot, and with that the chain whose state Page needs.
+func (s Scan) Slot() view.Slot { return view.Slot(s.Cursor >> keyHashBits) }
+
+// Page returns one chain's next keys, and the cursor after them, which is 0 at
+// the end of that chain. It may read any key, and kv.EachKey is enough.
+func (s Scan) Page(state kv.Reader) (names [][]byte, next uint64) {
+	var keys [][]byte
+	pager := pager{left: s.count}
+	state.Keys(appendKeyPlace(nil, s.Cursor), func(key []byte) bool {
+		if !pager.admit(keyPlace(key)) {
+			return false
+		}
+		if s.matches(key[keyPrefixLen:]) {
+			keys = append(keys, bytes.Clone(key))
+		}
+		return true
+	})
+	for _, key := range keys {
+		if s.typeName != nil {
+			if h := parseHeader(state.Get(key, nil)); !h.exists() || !is(s.typeName, h.keyType.String()) {
+				continue
+			}
+		}
+		names = append(names, key[keyPrefixLen:])
+	}
+	return names, pager.next
+}
+
+func (s Scan) matches(name []byte) bool { return s.pattern == nil || globMatch(s.pattern, name) }
+
+// AppendScan appends SCAN's reply.
+func AppendScan(out []byte, next uint64, names [][]byte) []byte {
+	out = appendScanHeader(out, next, len(names))
+	for _, name := range names {
+		out = AppendBulk(out, name)
+	}
+	return out
+}
+
+func appendScanHeader(out []byte, next uint64, items int) []byte {
+	return AppendArray(AppendBulk(AppendArray(out, 2), strconv.FormatUint(next, 10)), items)
+}
+
+// scan appends the reply to HSCAN or SSCAN.
+func (c collection) scan(out, cursor []byte, options [][]byte, show parts) []byte {
+	from, err := strconv.ParseUint(string(cursor), 10, 64)
+	if err != nil {
+		c.x.fail(errCursor)
+	}
+	count := c.count()
+	if count == 0 { // Redis does not look at the options then.
+		return appendScanHeader(out, 0, 0)
+	}
+	s, err := parseScanOptions(options, false)
+	if err != nil {
+		c.x.fail(err)
+	}
+	if err != nil || from >= 1<<memberHashBits {
+		return appendScanHeader(out, 0, 0)
+	}
+	pager := pager{left: s.count}
+	if count <= wholeCollection {
+		pager.left = count
+	}
+	start, items := len(out), 0
+	c.x.state.Fields(c.key, appendMemberPlace(nil, c.keyType, from), func(field, value []byte) bool {
+		if !pager.admit(memberPlace(field)) {
+			return false
+		}
+		if s.matches(field[memberPrefixLen:]) {
+			out = show.append(out, field, value)
+			items++
+		}
+		if c.x.countRead(len(field) + len(value)); c.x.bytesRead > maxPageSize {
+			pager.left = 0
+		}
+		return c.x.err == nil
+	})
+	if show == namesAndValues {
+		items *= 2
+	}
+	return slices.Insert(out, start, appendScanHeader(nil, pager.next, items)...)
+}
+
+// pager decides where a page ends.
+type pager struct {
+	left int    // names that the page still has room for
+	last uint64 // the place of the latest one
+	next uint64 // the next page's cursor, or 0 if there is none
+}
+
+func (p *pager) admit(place uint64) bool {
+	if p.left <= 0 && place != p.last {
+		p.next = place
+		return false
+	}
+	p.left, p.last = p.left-1, place
+	return true
+}

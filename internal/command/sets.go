@@ -1,0 +1,36 @@
+package command
+
+func sismember(x *execution, c call) result { return boolean(x.set(c).has(c.args[1])) }
+func scard(x *execution, c call) result     { return integer(x.set(c).count()) }
+func srem(x *execution, c call) result      { return x.set(c).remove(c.args[1:]) }
+
+func smismember(x *execution, c call, p Protocol, out []byte) []byte {
+	x.expect(c.key(), typeSet)
+	out = AppendArray(out, len(c.args[1:]))
+	for _, name := range c.args[1:] {
+		_, found := x.set(c).probe(name)
+		out = boolean(found).encode(out, p)
+	}
+	return out
+}
+
+func smembers(x *execution, c call, p Protocol, out []byte) []byte {
+	set := x.set(c)
+	return set.appendAll(AppendSet(out, p, set.count()), onlyNames)
+}
+
+func sscan(x *execution, c call, _ Protocol, out []byte) []byte {
+	return x.set(c).scan(out, c.args[1], c.args[2:], onlyNames)
+}
+
+func sadd(x *execution, c call) result {
+	set, added := x.set(c), 0
+	for _, name := range c.args[1:] {
+		if _, found := set.probe(name); !found {
+			set.put(name, nil)
+			added++
+		}
+	}
+	set.resize(added)
+	return integer(added)
+}

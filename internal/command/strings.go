@@ -1,0 +1,125 @@
+package command
+
+import (
+	"math"
+	"slices"
+	"strconv"
+)
+
+// putString makes the key a string, whatever it was.
+func (x *execution) putString(key []byte, old header, value []byte) {
+	if old.exists() && old.keyType != typeString {
+		x.remove(key, old)
+		old = header{}
+	}
+	x.putHeader(key, old, header{typeString, value})
+}
+
+func get(x *execution, c call) result {
+	h := x.expect(c.key(), typeString)
+	return bulkOrNull(h.body, h.exists())
+}
+
+func mget(x *execution, c call, p Protocol, out []byte) []byte {
+	out = AppendArray(out, len(c.keys))
+	for _, key := range c.keys {
+		h := x.header(key)
+		out = bulkOrNull(h.body, h.keyType == typeString).encode(out, p)
+	}
+	return out
+}
+
+func strlen(x *execution, c call) result { return integer(len(x.expect(c.key(), typeString).body)) }
+
+func set(x *execution, c call) result {
+	var ifAbsent, ifPresent, returnOld bool
+	for _, option := range c.args[2:] {
+		switch {
+		case is(option, "nx") && !ifPresent:
+			ifAbsent = true
+		case is(option, "xx") && !ifAbsent:
+			ifPresent = true
+		case is(option, "get"):
+			returnOld = true
+		case is(option, "keepttl"): // There is never one to lose.
+		case is(option, "ex"), is(option, "px"), is(option, "exat"), is(option, "pxat"):
+			x.fail(errNoExpiry)
+		default:
+			x.fail(errSyntax)
+		}
+	}
+	old := x.header(c.key())
+	if returnOld && old.exists() && old.keyType != typeString {
+		x.fail(errWrongType)
+	}
+	skip := ifAbsent && old.exists() || ifPresent && !old.exists()
+	if !skip {
+		x.putString(c.key(), old, c.args[1])
+	}
+	switch {
+	case returnOld:
+		return bulkOrNull(old.body, old.exists())
+	case skip:
+		return null
+	default:
+		return okay
+	}
+}
+
+func setnx(x *execution, c call) result {
+	old := x.header(c.key())
+	if !old.exists() {
+		x.putString(c.key(), old, c.args[1])
+	}
+	return boolean(!old.exists())
+}
+
+func mset(x *execution, c call) result {
+	for i, key := range c.keys {
+		x.putString(key, x.header(key), c.args[2*i+1])
+	}
+	return okay
+}
+
+func getdel(x *execution, c call) result {
+	old := x.expect(c.key(), typeString)
+	if old.exists() {
+		x.remove(c.key(), old)
+	}
+	return bulkOrNull(old.body, old.exists())
+}
+
+func appendString(x *execution, c call) result {
+	old := x.expect(c.key(), typeString)
+	value := slices.Concat(old.body, c.args[1])
+	if len(value) > MaxValue {
+		x.fail(errValueTooLong)
+	}
+	x.putString(c.key(), old, value)
+	return integer(len(value))
+}
+
+func incr(x *execution, c call) result { return x.addTo(c.key(), 1) }
+func decr(x *execution, c call) result { return x.addTo(c.key(), -1) }
+
+func incrby(x *execution, c call) result {
+	return x.addTo(c.key(), x.integer(c.args[1], errNotInteger))
+}
+
+func decrby(x *execution, c call) result {
+	amount := x.integer(c.args[1], errNotInteger)
+	if amount == math.MinInt64 {
+		x.fail(errDecrement)
+	}
+	return x.addTo(c.key(), -amount)
+}
+
+func (x *execution) addTo(key []byte, amount int64) result {
+	old := x.expect(key, typeString)
+	if old.exists() {
+		amount = x.sum(x.integer(old.body, errNotInteger), amount)
+	}
+	var digits [20]byte
+	x.putString(key, old, strconv.AppendInt(digits[:0], amount, 10))
+	return integer(amount)
+}

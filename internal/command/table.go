@@ -1,0 +1,124 @@
+package command
+
+import "strings"
+
+// spec describes a command that runs on one slot.
+type spec struct {
+	name string // lower case
+	// args has a letter for each argument that must be there, and more for each
+	// of a group that may follow any number of times: k for a key, f for a field
+	// or something as short, v for a value.
+	args, more string
+	write      bool
+
+	// A command has one of these.
+	single func(x *execution, c call) result
+	list   func(x *execution, c call, p Protocol, out []byte) []byte
+}
+
+var specs = []spec{
+	{name: "get", args: "k", single: get},
+	{name: "mget", args: "k", more: "k", list: mget},
+	{name: "strlen", args: "k", single: strlen},
+	{name: "set", args: "kv", more: "v", write: true, single: set},
+	{name: "setnx", args: "kv", write: true, single: setnx},
+	{name: "mset", args: "kv", more: "kv", write: true, single: mset},
+	{name: "getdel", args: "k", write: true, single: getdel},
+	{name: "append", args: "kv", write: true, single: appendString},
+	{name: "incr", args: "k", write: true, single: incr},
+	{name: "decr", args: "k", write: true, single: decr},
+	{name: "incrby", args: "kv", write: true, single: incrby},
+	{name: "decrby", args: "kv", write: true, single: decrby},
+
+	{name: "hget", args: "kf", single: hget},
+	{name: "hexists", args: "kf", single: hexists},
+	{name: "hlen", args: "k", single: hlen},
+	{name: "hmget", args: "kf", more: "f", list: hmget},
+	{name: "hgetall", args: "k", list: hgetall},
+	{name: "hkeys", args: "k", list: hkeys},
+	{name: "hvals", args: "k", list: hvals},
+	{name: "hscan", args: "kf", more: "f", list: hscan},
+	{name: "hset", args: "kfv", more: "fv", write: true, single: hset},
+	{name: "hmset", args: "kfv", more: "fv", write: true, single: hmset},
+	{name: "hsetnx", args: "kfv", write: true, single: hsetnx},
+	{name: "hdel", args: "kf", more: "f", write: true, single: hdel},
+	{name: "hincrby", args: "kfv", write: true, single: hincrby},
+
+	{name: "sismember", args: "kf", single: sismember},
+	{name: "scard", args: "k", single: scard},
+	{name: "smismember", args: "kf", more: "f", list: smismember},
+	{name: "smembers", args: "k", list: smembers},
+	{name: "sscan", args: "kf", more: "f", list: sscan},
+	{name: "sadd", args: "kf", more: "f", write: true, single: sadd},
+	{name: "srem", args: "kf", more: "f", write: true, single: srem},
+
+	{name: "exists", args: "k", more: "k", single: exists},
+	{name: "type", args: "k", single: typeOf},
+	{name: "del", args: "k", more: "k", write: true, single: del},
+	{name: "unlink", args: "k", more: "k", write: true, single: del},
+}
+
+var specByName = func() map[string]*spec {
+	byName := map[string]*spec{}
+	for i := range specs {
+		byName[specs[i].name] = &specs[i]
+	}
+	return byName
+}()
+
+// lookup finds a command by its name in any case, or returns nil.
+func lookup(name []byte) *spec {
+	var folded [16]byte
+	if len(name) > len(folded) {
+		return nil
+	}
+	for i, c := range name {
+		folded[i] = lower(c)
+	}
+	return specByName[string(folded[:len(name)])]
+}
+
+// takes reports whether the command can have n arguments.
+func (s *spec) takes(n int) bool {
+	extra := n - len(s.args)
+	return extra == 0 || extra > 0 && s.more != "" && extra%len(s.more) == 0
+}
+
+// role returns the letter of the i'th argument.
+func (s *spec) role(i int) byte {
+	if i < len(s.args) {
+		return s.args[i]
+	}
+	return s.more[(i-len(s.args))%len(s.more)]
+}
+
+// Info is what COMMAND says of a command.
+type Info struct {
+	Name  string // lower case
+	Arity int    // counts the name; -n means at least n
+	Flags []string
+	// The name is at 0. A LastKey of -1 is the end of the request.
+	FirstKey, LastKey, Step int
+}
+
+// Table lists the commands that Parse knows. SCAN and DBSIZE are not among
+// them, since they span chains: see Scan and Size.
+func Table() []Info {
+	var table []Info
+	for _, s := range specs {
+		info := Info{Name: s.name, Arity: 1 + len(s.args), Flags: []string{"readonly"}, FirstKey: 1, LastKey: 1, Step: 1}
+		if s.write {
+			info.Flags = []string{"write"}
+		}
+		if s.more != "" {
+			info.Arity = -info.Arity
+		}
+		if strings.Contains(s.more, "k") {
+			info.LastKey, info.Step = -1, len(s.more)
+		}
+		table = append(table, info)
+	}
+	return append(table,
+		Info{Name: "txn", Arity: -5, Flags: []string{"write"}, FirstKey: 1, LastKey: 1, Step: 1},
+		Info{Name: "fcall", Arity: -3, Flags: []string{"write"}, FirstKey: 3, LastKey: 3, Step: 1})
+}

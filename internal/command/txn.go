@@ -1,0 +1,139 @@
+package command
+
+import (
+	"fmt"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// txn is a parsed TXN.
+type txn struct {
+	receiptKey []byte
+	digest     digest
+	steps      []step
+}
+
+// step is a write, or else a read with a condition on its reply.
+type step struct {
+	call
+	require condition
+}
+
+// parseFcall parses what follows the name in: FCALL txn 1 key request-id steps...
+func (r *Request) parseFcall(args [][]byte) error {
+	switch {
+	case len(args) < 2:
+		return WrongArity("fcall")
+	case !is(args[0], "txn"):
+		return errNoFunction
+	case !is(args[1], "1"):
+		return errorf("ERR txn takes exactly one key: FCALL txn 1 <key> <request-id> <steps>")
+	}
+	return r.parseTxn(args[2:])
+}
+
+// parseTxn parses what follows the name in: TXN key request-id steps...
+func (r *Request) parseTxn(args [][]byte) error {
+	if len(args) < 4 {
+		return WrongArity("txn")
+	}
+	key, id, words := args[0], args[1], args[2:]
+	if err := r.addKey(key); err != nil {
+		return err
+	}
+	if len(id) == 0 || len(id) > MaxID {
+		return errIDLength
+	}
+	// The key only routes. What the TXN reads in its place is its receipt.
+	r.arena = appendReceiptKey(r.arena[:0], r.slot, id)
+	r.keys[0], r.txn.receiptKey = r.arena, r.arena
+
+	for len(words) > 0 {
+		number := len(r.txn.steps) + 1
+		n, ok := parseInt(words[0])
+		if !ok || n < 1 || n >= int64(len(words)) {
+			return inStep(number, errorf("ERR expected a word count and that many words, not '%s'", clip(words[0], 32)))
+		}
+		step, err := r.parseStep(words[1 : 1+n])
+		if err != nil {
+			return inStep(number, err)
+		}
+		r.txn.steps, words = append(r.txn.steps, step), words[1+n:]
+	}
+	r.digestSteps()
+	return nil
+}
+
+func (r *Request) parseStep(words [][]byte) (s step, err error) {
+	required := is(words[0], "require")
+	if required {
+		if len(words) < 4 {
+			return s, WrongArity("require")
+		}
+		if s.require, err = parseCondition(words[1], words[2]); err != nil {
+			return s, err
+		}
+		words = words[3:]
+	}
+	switch spec := lookup(words[0]); {
+	case required && (spec == nil || spec.write || spec.single == nil):
+		return s, errorf("ERR REQUIRE needs a read command that returns one value, not '%s'", clip(words[0], 32))
+	case !required && (spec == nil || !spec.write):
+		return s, errorf("ERR a step must be a write command or REQUIRE, not '%s'", clip(words[0], 32))
+	default:
+		s.call, err = r.parseCall(spec, words[1:])
+		return s, err
+	}
+}
+
+// inStep keeps the error's start, which is what clients match on. Steps count from 1.
+func inStep(number int, err error) error { return fmt.Errorf("%w (TXN step %d)", err, number) }
+
+// runTxn appends the reply to a TXN, which it runs only if its ID is new.
+func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
+	// The horizon comes first, so the answer does not depend on whether the
+	// store has got round to forgetting (W6).
+	if expired(x.state, t.receiptKey) {
+		return AppendError(out, errIDExpired.Error())
+	}
+	stored, seen := x.state.Get(t.receiptKey, nil)
+	if !seen {
+		stored = x.runSteps(t)
+		x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: stored})
+	}
+	if receipt(stored).digest() != t.digest {
+		return AppendError(out, errIDReused.Error())
+	}
+	return receipt(stored).appendReply(out, p)
+}
+
+// runSteps leaves the effects of all the steps in the draft, or of none.
+func (x *execution) runSteps(t *txn) receipt {
+	x.outcome = append(x.outcome[:0], t.digest[:]...)
+	for i := range t.steps {
+		if err := x.runStep(i+1, &t.steps[i]); err != nil {
+			x.rollBack()
+			x.outcome = result{kind: resultError, text: []byte(err.Error())}.pack(x.outcome[:len(t.digest)])
+			break
+		}
+	}
+	return x.outcome
+}
+
+func (x *execution) runStep(number int, s *step) error {
+	reply := s.single(x, s.call)
+	if !s.write {
+		if !s.require.holds(x, reply) && x.err == nil {
+			return s.refusal(number)
+		}
+		reply = okay
+	}
+	x.outcome = reply.pack(x.outcome)
+	if x.draft.size()+len(x.outcome) > maxEffects {
+		x.fail(errWritesTooMuch)
+	}
+	if x.err != nil {
+		return inStep(number, x.err)
+	}
+	return nil
+}
