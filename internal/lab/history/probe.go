@@ -1,0 +1,174 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Config describes a Probe.
+type Config struct {
+	// Seeds are the first ports of some nodes.
+	Seeds   []string
+	Network transport.Network
+	// Run names the accounts. It must be new to the cluster, and the same for
+	// all the Probes whose records are to be merged.
+	Run string
+	// Pace is the mean time between an account's writes. Reads are four times as many.
+	Pace       time.Duration
+	ClockError time.Duration
+}
+
+const (
+	// One account in hotEvery goes hotFactor times as fast, so that its key is often dirty.
+	hotEvery  = 50
+	hotFactor = 20
+
+	reroutePause = 150 * time.Millisecond
+)
+
+// Probe is a crowd of clients that record everything.
+type Probe struct {
+	config   Config
+	accounts []*account // by chain
+
+	stopClients, stopRouting func()
+
+	mu   sync.Mutex
+	idle map[string][]*conn
+	ops  []Op
+}
+
+// Start sets clients to work on every chain. They go on until Finish or Close.
+func Start(ctx context.Context, config Config) (*Probe, error) {
+	p := &Probe{config: config, idle: map[string][]*conn{}}
+	if err := p.openAccounts(ctx); err != nil {
+		return nil, err
+	}
+	// Several, so that a node which does not answer holds up only one.
+	const routers = 8
+	p.stopRouting = spawn(ctx, slices.Repeat([]func(context.Context){func(ctx context.Context) {
+		for rest(ctx, routers*reroutePause, nil) {
+			p.reroute(ctx)
+		}
+	}}, routers))
+
+	var clients []func(context.Context)
+	for _, a := range p.accounts {
+		for _, client := range []func(context.Context, *account){p.writer, p.straggler, p.reader, p.reader} {
+			clients = append(clients, func(ctx context.Context) { client(ctx, a) })
+		}
+	}
+	p.stopClients = spawn(ctx, clients)
+	return p, nil
+}
+
+func spawn(ctx context.Context, tasks []func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	for _, task := range tasks {
+		wg.Go(func() { task(ctx) })
+	}
+	return func() { cancel(); wg.Wait() }
+}
+
+func (p *Probe) openAccounts(ctx context.Context) error {
+	var members map[view.Slot][]string
+	err := errors.New("no address was given")
+	for i := 0; i < len(p.config.Seeds) && err != nil; i++ {
+		members, err = p.askMembers(ctx, p.config.Seeds[i])
+	}
+	if err != nil {
+		return fmt.Errorf("no node would list the chains: %w", err)
+	}
+	p.accounts = make([]*account, len(members))
+	for n, missing := 0, len(members); missing > 0; n++ {
+		tag := fmt.Sprintf("{probe:%s:%d}", p.config.Run, n)
+		chain := view.SlotOf([]byte(tag)).Chain(len(members))
+		if p.accounts[chain] != nil {
+			continue
+		}
+		first, _ := chain.Slots(len(members))
+		if members[first] == nil {
+			return errors.New("some chains have no members yet; wait until `picket status` shows them all")
+		}
+		a := &account{chain: chain, balanceKey: tag + ":balance", receiptsKey: tag + ":receipts",
+			pace: p.config.Pace, stir: make(chan struct{}), route: route{members: members[first]}}
+		if chain%hotEvery == 0 {
+			a.pace /= hotFactor
+		}
+		p.accounts[chain] = a
+		missing--
+	}
+	return nil
+}
+
+// Ops returns the ops that have ended so far. The caller must not change them.
+func (p *Probe) Ops() []Op {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clip(p.ops)
+}
+
+// Finish stops the clients, settles every doubt, repeats some old requests, and
+// audits every replica. It keeps trying until ctx ends; Check tells what it missed.
+func (p *Probe) Finish(ctx context.Context) Record {
+	defer p.Close()
+	p.stopClients()
+	p.eachAccount(func(a *account) {
+		for _, request := range slices.Concat(a.doubts, a.settled) {
+			p.insist(ctx, a, 0, Op{Kind: Write, Request: request, Again: true})
+		}
+	})
+	time.Sleep(2 * p.config.ClockError) // The audits must be after the writes by any clock.
+	p.eachAccount(func(a *account) {
+		for place := range a.currentRoute().members {
+			p.insist(ctx, a, place, Op{Kind: Audit})
+			p.insist(ctx, a, place, Op{Kind: Read})
+		}
+	})
+	return Record{Header{Run: p.config.Run, Chains: len(p.accounts), ClockError: p.config.ClockError}, p.Ops()}
+}
+
+func (p *Probe) eachAccount(do func(*account)) {
+	var group errgroup.Group
+	group.SetLimit(32)
+	for _, a := range p.accounts {
+		group.Go(func() error { do(a); return nil })
+	}
+	group.Wait()
+}
+
+// insist sends the op to whichever member has that place in the chain, until it is served.
+func (p *Probe) insist(ctx context.Context, a *account, place int, op Op) {
+	for ctx.Err() == nil {
+		members := a.currentRoute().members
+		op.Node = members[min(place, len(members)-1)]
+		if outcome := p.exchange(ctx, a, op).Outcome; outcome.Final() || outcome == Unexpected {
+			return
+		}
+		rest(ctx, retryPause, nil)
+	}
+}
+
+// Close stops the Probe without an audit.
+func (p *Probe) Close() {
+	p.stopClients()
+	p.stopRouting()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, idle := range p.idle {
+		for _, c := range idle {
+			c.socket.Close()
+		}
+	}
+	clear(p.idle)
+}
