@@ -1,0 +1,83 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// ErrPassed says that the chain had applied later entries before DigestAt was called.
+var ErrPassed = errors.New("the chain is past that entry")
+
+// Digest hashes the applied state. Replicas at equal positions have equal digests.
+func (c *Chain) Digest() (view.Position, [32]byte) {
+	for {
+		if position, sum, err := c.freeze().digest(context.Background()); err == nil {
+			return position, sum
+		}
+	}
+}
+
+// DigestAt hashes the state just after the entry at seq, and waits for that entry
+// if need be. To compare replicas while they serve, ask each for the same seq: a
+// little ahead of the commit point on a busy chain, and that point on an idle one.
+func (c *Chain) DigestAt(ctx context.Context, seq view.Seq) (view.Position, [32]byte, error) {
+	taken := c.pauseAt(ctx, seq)
+	select {
+	case <-ctx.Done():
+		return view.Position{}, [32]byte{}, ctx.Err()
+	case f := <-taken:
+		if f.position.Seq != seq {
+			f.close()
+			return f.position, [32]byte{}, ErrPassed
+		}
+		return f.digest(ctx)
+	}
+}
+
+// digest hashes the state, and closes it.
+func (f *frozen) digest(ctx context.Context) (view.Position, [32]byte, error) {
+	defer f.close()
+	hash := sha256.New()
+	err := f.eachChunk(func(chunk []byte) error {
+		hash.Write(chunk)
+		return ctx.Err()
+	})
+	return f.position, [32]byte(hash.Sum(nil)), err
+}
+
+// pause asks the applier to end a batch at one entry, and to freeze the state there.
+type pause struct {
+	chain *Chain
+	seq   view.Seq
+	ctx   context.Context
+	taken chan *frozen
+}
+
+func (c *Chain) pauseAt(ctx context.Context, seq view.Seq) <-chan *frozen {
+	p := &pause{chain: c, seq: seq, ctx: ctx, taken: make(chan *frozen)}
+	c.store.applier.queue.push(func(jobs []applyJob) []applyJob { return append(jobs, applyJob{pause: p}) })
+	return p.taken
+}
+
+func (a *applier) due(p *pause) bool { return a.seq(p.chain) >= p.seq || p.ctx.Err() != nil }
+
+// tryTake reports whether the pause is over.
+func (p *pause) tryTake() bool {
+	if p.ctx.Err() != nil {
+		return true
+	} else if view.Seq(p.chain.applied.Load()) < p.seq {
+		return false
+	}
+	f := p.chain.freeze()
+	go func() {
+		select {
+		case p.taken <- f:
+		case <-p.ctx.Done():
+			f.close()
+		}
+	}()
+	return true
+}

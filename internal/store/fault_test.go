@@ -1,0 +1,194 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// crashPoints clones a disk before each write operation, as a power cut then would leave it.
+type crashPoints struct {
+	disk   *vfs.MemFS
+	mu     sync.Mutex
+	on     bool
+	clones []*vfs.MemFS
+}
+
+func newCrashPoints() (*crashPoints, vfs.FS) {
+	p := &crashPoints{disk: vfs.NewCrashableMem()}
+	random := rand.New(rand.NewPCG(1, 2))
+	return p, errorfs.Wrap(p.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.on && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			p.clones = append(p.clones, p.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(p.clones) % 3), RNG: random}))
+		}
+		return nil
+	}))
+}
+
+// during returns the disks that a power cut during run might leave.
+func (p *crashPoints) during(run func()) []*vfs.MemFS {
+	p.mu.Lock()
+	p.on, p.clones = true, nil
+	p.mu.Unlock()
+	run()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.on = false
+	return p.clones
+}
+
+// wholeLog checks that the chain's state is that of a prefix of log, and its
+// unapplied entries the next ones. It returns how much of log the chain has.
+func (s *testStore) wholeLog(c view.ChainID, log []kv.Entry) (n int, ok bool) {
+	applied, unapplied := s.Chain(c).Recover()
+	n = int(applied.Seq) + len(unapplied)
+	return n, n <= len(log) && slices.EqualFunc(unapplied, log[applied.Seq:n], sameEntry) &&
+		bytes.Equal(s.dump(c, kv.EachKey), stateAfter(log[:applied.Seq]).Dump())
+}
+
+func TestPowerCutDuringWrites(t *testing.T) {
+	t.Parallel()
+	points, disk := newCrashPoints()
+	opts := testOptions(disk)
+	opts.LogBytes = 64 << 10
+	s := open(t, opts)
+	defer s.Close()
+	stuck := []kv.Entry{entry(1, put("dstuck", "", noise(0, 100))), entry(2)}
+	must(t, s.append(2, stuck...))
+	var log []kv.Entry
+	for i := 1; i <= 14; i++ {
+		for _, opts.FS = range points.during(func() {
+			log = append(log, s.fill(1, i, i, 9000)...)
+			if i%7 == 3 {
+				must(t, s.db.Flush())
+			}
+		}) {
+			after := open(t, opts)
+			if n, ok := after.wholeLog(1, log); !ok || n < i-1 {
+				t.Fatalf("a cut during entry %d left %d entries; sound: %v", i, n, ok)
+			}
+			if n, ok := after.wholeLog(2, stuck); !ok || n != len(stuck) {
+				t.Fatalf("a cut during entry %d left %d of another chain's unapplied entries", i, n)
+			}
+			must(t, after.Close())
+		}
+	}
+}
+
+func TestPowerCutDuringInstall(t *testing.T) {
+	t.Parallel()
+	source := open(t, testOptions(vfs.NewMem()))
+	defer source.Close()
+	newLog := source.fill(1, 1, 2, 2000)
+
+	points, disk := newCrashPoints()
+	s := open(t, testOptions(disk))
+	defer s.Close()
+	oldLog := append(s.fill(1, 1, 3, 50), entry(4))
+	must(t, s.append(1, oldLog[3]))
+	for i, disk := range points.during(func() { s.install(1, source.snapshot(1)) }) {
+		after := open(t, testOptions(disk))
+		nOld, isOld := after.wholeLog(1, oldLog)
+		nNew, isNew := after.wholeLog(1, newLog)
+		if !(isOld && nOld == len(oldLog)) && !(isNew && nNew == len(newLog)) {
+			t.Fatalf("cut %d left neither the old chain nor the new", i)
+		}
+		must(t, after.Close())
+	}
+}
+
+func TestFailedSyncIsNeverReported(t *testing.T) {
+	var full atomic.Bool
+	s := open(t, testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))))
+	s.fill(1, 1, 2, 10)
+	full.Store(true)
+	err := s.append(1, entry(3))
+	wantError(t, err, "no space left")
+	if errors.Is(err, ErrDamaged) {
+		t.Fatalf("a full disk counts as damage: %v", err)
+	}
+}
+
+func filesUnder(t *testing.T, disk vfs.FS, dir string) (paths []string) {
+	names, err := disk.List(dir)
+	must(t, err)
+	slices.Sort(names)
+	for _, name := range names {
+		path := disk.PathJoin(dir, name)
+		if info, _ := disk.Stat(path); info.IsDir() {
+			paths = append(paths, filesUnder(t, disk, path)...)
+		} else {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// TestFlippedBits flips a bit in each stored copy of some values. The store
+// must give the true value or report damage, and a snapshot likewise.
+func TestFlippedBits(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	log := slices.Concat(s.fill(1, 1, 3, 200), s.fill(1, 4, 6, 5000))
+	must(t, s.db.Flush())
+	log = append(log, s.fill(1, 7, 40, 5000)...)
+	must(t, s.Close())
+
+	flips := 0
+	for _, path := range filesUnder(t, disk, "node/data") {
+		for _, seq := range []int{2, 5, 8} {
+			clone := disk.CrashClone(vfs.CrashCloneCfg{})
+			data, err := clone.UnsafeGetFileDataBuffer(path)
+			at := bytes.Index(data, noise(seq, 32))
+			if err != nil || at < 0 {
+				continue
+			}
+			data[at] ^= 4
+			flips++
+			if err := readEverything(t, clone, log); !errors.Is(err, ErrDamaged) {
+				t.Errorf("entry %d flipped in %s: got %v", seq, path, err)
+			}
+		}
+	}
+	if flips < 3 {
+		t.Fatalf("found only %d values to damage", flips)
+	}
+}
+
+func readEverything(t *testing.T, disk vfs.FS, log []kv.Entry) error {
+	s, err := tryOpen(t, testOptions(disk))
+	if err != nil {
+		return err
+	}
+	var wrong error
+	if err := s.try(func() {
+		s.snapshot(1)
+		entries := s.Chain(1).Entries(1, 1<<30)
+		if n, ok := s.wholeLog(1, log); !ok || n != len(log) || !slices.EqualFunc(entries, log[:len(entries)], sameEntry) {
+			wrong = fmt.Errorf("wrong data, with %d of %d entries", n, len(log))
+		}
+	}); err != nil {
+		return err
+	}
+	return errors.Join(wrong, s.Close())
+}

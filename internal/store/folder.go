@@ -1,0 +1,170 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// formatVersion covers everything in the folder.
+const formatVersion = 1
+
+// What the folder holds.
+const (
+	lockFile     = "lock"
+	identityFile = "identity.json"
+	damagedDir   = "damaged" // the last dataDir that Quarantine set aside
+	dataDir      = "data"    // holds the following, so that one rename takes them all
+	stateDir     = "state"
+	incomingDir  = "incoming"
+)
+
+func (o Options) path(names ...string) string {
+	return o.FS.PathJoin(append([]string{o.Dir}, names...)...)
+}
+
+func lockFolder(o Options) (io.Closer, error) {
+	if err := makeDir(o.FS, o.Dir); err != nil {
+		return nil, fmt.Errorf("cannot create the data folder: %w", err)
+	}
+	lock, err := o.FS.Lock(o.path(lockFile))
+	if _, unopened := errors.AsType[*fs.PathError](err); unopened {
+		return nil, fmt.Errorf("cannot use the data folder: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("data folder %s is in use (%w); nothing was changed; "+
+			"stop the process that has it, or choose another --dir", o.Dir, err)
+	}
+	return lock, nil
+}
+
+func prepareFolders(o Options) error {
+	if err := o.FS.RemoveAll(o.path(dataDir, incomingDir)); err != nil {
+		return err
+	}
+	return makeDir(o.FS, o.path(dataDir, incomingDir))
+}
+
+// Quarantine sets a damaged store's data aside, in place of any set aside
+// before. The next Open finds the same identity and no chains.
+func Quarantine(opts Options) error {
+	o := opts.withDefaults()
+	lock, err := lockFolder(o)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if _, err := o.FS.Stat(o.path(dataDir)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := o.FS.RemoveAll(o.path(damagedDir)); err != nil {
+		return err
+	}
+	if err := o.FS.Rename(o.path(dataDir), o.path(damagedDir)); err != nil {
+		return err
+	}
+	o.Logger.Warn("set damaged data aside; delete it when it is of no more interest", "path", o.path(damagedDir))
+	return syncDir(o.FS, o.Dir)
+}
+
+type identity struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	Node    string `json:"node"`
+}
+
+// Identity returns whose data this is. Both names are empty before the first Claim.
+func (s *Store) Identity() (cluster, node string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.identity.Cluster, s.identity.Node
+}
+
+// Claim binds the folder for good to one node of one cluster.
+func (s *Store) Claim(cluster, node string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	have, want := s.identity, identity{formatVersion, cluster, node}
+	switch {
+	case have == want:
+		return nil
+	case have.Cluster != "" && have.Cluster != cluster:
+		return fmt.Errorf("%s holds data of cluster %s, but the managers run cluster %s; nothing was changed; "+
+			"correct --managers, or use an empty --dir to join as a new node", s.opts.Dir, have.Cluster, cluster)
+	case have.Node != "" && have.Node != node:
+		return fmt.Errorf("%s holds data of node %s, but this node is %s; nothing was changed; "+
+			"correct --name or --dir", s.opts.Dir, have.Node, node)
+	}
+	if err := want.save(s.opts); err != nil {
+		return s.explain(err)
+	}
+	s.identity = want
+	return nil
+}
+
+func loadIdentity(o Options) (identity, error) {
+	f, err := o.FS.Open(o.path(identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		id := identity{Format: formatVersion}
+		return id, id.save(o)
+	} else if err != nil {
+		return identity{}, err
+	}
+	defer f.Close()
+	var id identity
+	if err := json.NewDecoder(f).Decode(&id); err != nil {
+		return id, fmt.Errorf("cannot read %s (%w); nothing was changed; "+
+			"restore that file, or use an empty --dir to copy the data afresh", identityFile, err)
+	}
+	if id.Format != formatVersion {
+		return id, fmt.Errorf("the data has format version %d, but this build reads version %d; nothing was changed; "+
+			"run the build that wrote it, or use an empty --dir to copy the data afresh", id.Format, formatVersion)
+	}
+	return id, nil
+}
+
+func (id identity) save(o Options) error {
+	draft := o.path(identityFile + ".new")
+	f, err := o.FS.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(f).Encode(id), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := o.FS.Rename(draft, o.path(identityFile)); err != nil {
+		return err
+	}
+	return syncDir(o.FS, o.Dir)
+}
+
+// makeDir creates dir and its missing parents so that they outlast a power cut.
+func makeDir(disk vfs.FS, dir string) error {
+	info, err := disk.Stat(dir)
+	if err == nil && !info.IsDir() {
+		return &fs.PathError{Op: "mkdir", Path: dir, Err: syscall.ENOTDIR}
+	}
+	parent := disk.PathDir(dir)
+	if !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := makeDir(disk, parent); err != nil {
+		return err
+	}
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(disk, parent)
+}
+
+func syncDir(disk vfs.FS, dir string) error {
+	f, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Install replaces the chain's state with the snapshot and empties its log, in
+// one durable step (C1). It first waits for the queued Appends and Applies, and
+// for their Events. It uses the snapshot up, even if it fails.
+func (c *Chain) Install(s *Snapshot) error {
+	defer s.Discard()
+	if s.chain != c {
+		panic("store: a snapshot is installed in another chain than received it")
+	}
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
+	c.store.log.queue.drain()
+	c.store.applier.queue.drain()
+	if err := c.replace(s); err != nil {
+		return c.store.explain(fmt.Errorf("replacing chain %d: %w", c.id, err))
+	}
+	return nil
+}
+
+// Drop empties the chain, in the way of Install.
+func (c *Chain) Drop() error { return c.Install(&Snapshot{chain: c}) }
+
+func (c *Chain) replace(s *Snapshot) error {
+	if err := s.set(prefix(c.id, tagApplied), appendPosition(nil, s.Position)); err != nil {
+		return err
+	}
+	if err := s.finishTable(); err != nil {
+		return err
+	}
+	old := c.applied.Swap(0) // Entries and trims find nothing meanwhile.
+	c.store.log.forget(c)
+	span := pebble.KeyRange{Start: prefix(c.id, tagStart), End: prefix(c.id, tagEnd)}
+	if _, err := c.store.db.IngestAndExcise(context.Background(), s.paths, nil, nil, span); err != nil {
+		c.applied.Store(old)
+		return err
+	}
+	s.paths, c.timedFloor = nil, nil
+	c.last.Store(uint64(s.Position.Seq))
+	c.applied.Store(uint64(s.Position.Seq))
+	return nil
+}

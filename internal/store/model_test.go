@@ -1,0 +1,240 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// TestAgainstModel drives a store with random logs, snapshots and power cuts,
+// and compares it with kv.Memory after every step.
+func TestAgainstModel(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		m := &model{disk: vfs.NewCrashableMem(), chains: map[view.ChainID]*modelChain{}}
+		m.logBytes = rapid.SampledFrom([]int64{64 << 10, 8 << 20}).Draw(t, "logBytes")
+		for _, id := range modelChains {
+			m.chains[id] = &modelChain{}
+		}
+		m.open(t)
+		defer func() { m.store.Close() }()
+		t.Repeat(rapid.StateMachineActions(m))
+	})
+}
+
+var modelChains = []view.ChainID{0, 255, 256}
+
+type model struct {
+	disk     *vfs.MemFS
+	logBytes int64
+	store    *testStore
+	chains   map[view.ChainID]*modelChain
+	views    view.Number
+	saved    []savedChain
+}
+
+type modelChain struct {
+	log       []kv.Entry // from Seq 1
+	installed int        // how many of them came in a snapshot
+	applied   int
+	committed int // the most that were ever applied
+}
+
+type savedChain struct {
+	id     view.ChainID
+	log    []kv.Entry
+	stream []byte
+}
+
+func (c *modelChain) position(n int) view.Position {
+	if n == 0 {
+		return view.Position{}
+	}
+	return c.log[n-1].Position
+}
+
+var (
+	// The names are short and full of the bytes that the key encoding treats specially.
+	nameGen = rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 2)
+	keyGen  = rapid.Custom(func(t *rapid.T) []byte {
+		return append([]byte{rapid.SampledFrom([]byte("ddtcr")).Draw(t, "space")}, nameGen.Draw(t, "name")...)
+	})
+	effectsGen = rapid.Custom(func(t *rapid.T) (effects kv.Batch) {
+		for range rapid.IntRange(0, 5).Draw(t, "ops") {
+			op := kv.Op{Key: keyGen.Draw(t, "key"), Field: nameGen.Draw(t, "field")}
+			op.Kind = rapid.SampledFrom([]kv.Kind{kv.Put, kv.Put, kv.Put, kv.Delete, kv.Clear, kv.Forget}).Draw(t, "kind")
+			if op.Kind == kv.Put {
+				op.Value = noise(rapid.IntRange(0, 99).Draw(t, "seed"), rapid.SampledFrom([]int{0, 3, 8, 2000, 20000}).Draw(t, "size"))
+				if rapid.IntRange(0, 40).Draw(t, "many") == 20 {
+					for i := range maxPointDeletes + 1 {
+						effects.Add(put(string(op.Key), fmt.Sprint(i), nil))
+					}
+				}
+			}
+			effects.Add(op)
+		}
+		return effects
+	})
+)
+
+func (m *model) open(t *rapid.T) {
+	opts := testOptions(m.disk)
+	opts.LogBytes = m.logBytes
+	m.store = open(t, opts)
+}
+
+func (m *model) draw(t *rapid.T) (view.ChainID, *modelChain) {
+	id := rapid.SampledFrom(modelChains).Draw(t, "chain")
+	return id, m.chains[id]
+}
+
+// extend logs new entries after the first keep.
+func (m *model) extend(t *rapid.T, id view.ChainID, keep int) {
+	c := m.chains[id]
+	c.log = slices.Clone(c.log[:keep])
+	m.views++
+	for _, effects := range rapid.SliceOfN(effectsGen, 1, 4).Draw(t, "effects") {
+		prev := c.position(len(c.log))
+		c.log = append(c.log, kv.Entry{Position: view.Position{View: m.views, Seq: prev.Seq + 1}, PrevView: prev.View, Effects: effects})
+	}
+	must(t, m.store.append(id, c.log[keep:]...))
+}
+
+func (m *model) applyUpTo(t *rapid.T, id view.ChainID, n int) {
+	if c := m.chains[id]; n > c.applied {
+		must(t, m.store.apply(id, c.log[c.applied:n]...))
+		c.applied, c.committed = n, max(n, c.committed)
+	}
+}
+
+func (m *model) Append(t *rapid.T) {
+	id, c := m.draw(t)
+	m.extend(t, id, rapid.IntRange(c.committed, len(c.log)).Draw(t, "keep"))
+}
+
+func (m *model) Apply(t *rapid.T) {
+	id, c := m.draw(t)
+	m.applyUpTo(t, id, rapid.IntRange(c.applied, len(c.log)).Draw(t, "upTo"))
+}
+
+func (m *model) Commit(t *rapid.T) {
+	id, c := m.draw(t)
+	for range rapid.IntRange(1, 3).Draw(t, "times") {
+		m.extend(t, id, len(c.log))
+		m.applyUpTo(t, id, len(c.log))
+	}
+}
+
+func (m *model) Flush(t *rapid.T) { must(t, m.store.db.Flush()) }
+
+func (m *model) Save(t *rapid.T) {
+	id, c := m.draw(t)
+	m.saved = append(m.saved, savedChain{id, c.log[:c.applied], m.store.snapshot(id)})
+}
+
+func (m *model) Replace(t *rapid.T) {
+	var saved savedChain
+	if i := rapid.IntRange(0, len(m.saved)).Draw(t, "saved"); i < len(m.saved) {
+		saved = m.saved[i]
+		m.store.install(saved.id, saved.stream)
+	} else {
+		saved.id, _ = m.draw(t)
+		must(t, m.store.Chain(saved.id).Drop())
+	}
+	n := len(saved.log)
+	m.chains[saved.id] = &modelChain{log: saved.log, installed: n, applied: n, committed: n}
+}
+
+func (m *model) CutPower(t *rapid.T) {
+	m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{
+		UnsyncedDataPercent: rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "kept"),
+		RNG:                 rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+	})
+	must(t, m.store.Close())
+	m.open(t)
+	for _, id := range modelChains {
+		// Applying needs no sync, so it may fall back. The log may not.
+		c := m.chains[id]
+		applied, _ := m.store.Chain(id).Recover()
+		if int(applied.Seq) < c.installed || int(applied.Seq) > c.committed {
+			t.Fatalf("chain %d recovered at %v, outside [%d, %d]", id, applied, c.installed, c.committed)
+		}
+		c.applied = int(applied.Seq)
+	}
+}
+
+func (m *model) Check(t *rapid.T) {
+	var withData []view.ChainID
+	for _, id := range modelChains {
+		c := m.chains[id]
+		if len(c.log) > 0 {
+			withData = append(withData, id)
+		}
+		applied, unapplied := m.store.Chain(id).Recover()
+		if applied != c.position(c.applied) || !slices.EqualFunc(unapplied, c.log[c.applied:], sameEntry) {
+			t.Fatalf("chain %d has %v and %d more; want %v and %d", id, applied, len(unapplied), c.position(c.applied), len(c.log)-c.applied)
+		}
+	}
+	if got := m.store.Chains(); !slices.Equal(got, withData) {
+		t.Fatalf("Chains() = %v, want %v", got, withData)
+	}
+	if backlog := m.store.Backlog(); backlog != 0 {
+		t.Fatalf("backlog is %d at rest", backlog)
+	}
+	id, c := m.draw(t)
+	m.checkEntries(t, id, c)
+	m.checkState(t, id, stateAfter(c.log[:c.applied]))
+}
+
+func (m *model) checkEntries(t *rapid.T, id view.ChainID, c *modelChain) {
+	from := rapid.IntRange(1, len(c.log)+1).Draw(t, "from")
+	got := m.store.Chain(id).Entries(view.Seq(from), rapid.SampledFrom([]int{0, 5000, 1 << 30}).Draw(t, "maxBytes"))
+	if from <= c.installed || from > c.applied {
+		if got != nil {
+			t.Fatalf("Entries(%d) came from outside (%d, %d]", from, c.installed, c.applied)
+		}
+		return
+	}
+	want := c.log[from-1 : c.applied]
+	trimmed := m.logBytes < 1<<20
+	if len(got) == 0 && !trimmed || len(got) > len(want) || !slices.EqualFunc(got, want[:len(got)], sameEntry) {
+		t.Fatalf("Entries(%d) gave %d entries that are not the log's", from, len(got))
+	}
+}
+
+func (m *model) checkState(t *rapid.T, id view.ChainID, want *kv.Memory) {
+	isolation := kv.Isolation(rapid.Bool().Draw(t, "allKeys"))
+	if !bytes.Equal(m.store.dump(id, isolation), want.Dump()) {
+		t.Fatalf("chain %d differs from the model", id)
+	}
+	r := m.store.Chain(id).Read(isolation)
+	defer r.Close()
+	for range 3 {
+		key, field := keyGen.Draw(t, "key"), nameGen.Draw(t, "field")
+		if got, want := probe(r, key, field), probe(want, key, field); !slices.Equal(got, want) {
+			t.Fatalf("around %q %q: got %.20q, want %.20q", key, field, got, want)
+		}
+	}
+}
+
+// probe uses each of a Reader's methods, and stops the scans early.
+func probe(r kv.Reader, key, field []byte) (seen []string) {
+	value, ok := r.Get(key, field)
+	r.Fields(key, field, func(field, value []byte) bool {
+		seen = append(seen, string(field), string(value))
+		return len(seen) < 4
+	})
+	r.Keys(key, func(key []byte) bool {
+		seen = append(seen, string(key))
+		return len(seen) < 7
+	})
+	return append(seen, fmt.Sprint(ok), string(value))
+}

@@ -1,0 +1,210 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func wantError(t *testing.T, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Fatalf("got error %v, want one with %q", err, text)
+	}
+}
+
+func TestFolder(t *testing.T) {
+	opts := testOptions(nil)
+	opts.Dir = t.TempDir() + "/new/node"
+	s := open(t, opts)
+	must(t, s.Claim("blue", "n1"))
+	s.commit(3, entry(1, put("dk", "", nil)))
+	_, err := tryOpen(t, opts)
+	wantError(t, err, "is in use")
+	wantError(t, Quarantine(opts), "is in use")
+	must(t, s.Close())
+
+	for range 2 {
+		must(t, Quarantine(opts))
+		s = open(t, opts)
+		if cluster, node := s.Identity(); cluster != "blue" || node != "n1" || len(s.Chains()) > 0 {
+			t.Fatalf("after Quarantine: %s, %s, chains %v", cluster, node, s.Chains())
+		}
+		must(t, s.Claim("blue", "n1"))
+		wantError(t, s.Claim("red", "n1"), "data of cluster blue")
+		wantError(t, s.Claim("blue", "n2"), "data of node n1")
+		must(t, s.Close())
+	}
+
+	must(t, identity{Format: 99}.save(opts.withDefaults()))
+	_, err = tryOpen(t, opts)
+	wantError(t, err, "format version 99")
+}
+
+// fill commits the entries from..to, each with a key of its own.
+func (s *testStore) fill(c view.ChainID, from, to, size int) (entries []kv.Entry) {
+	for i := from; i <= to; i++ {
+		entries = append(entries, entry(view.Seq(i), put(fmt.Sprint("d", i), "", noise(i, size))))
+		s.commit(c, entries[len(entries)-1])
+	}
+	return entries
+}
+
+func TestBadSnapshotsAreRefused(t *testing.T) {
+	s := open(t, testOptions(vfs.NewMem()))
+	defer s.Close()
+	s.fill(1, 1, 3, 20)
+	stream := s.snapshot(1)
+	refuse := func(c view.ChainID, what string, bad []byte) {
+		if _, err := s.Chain(c).ReceiveSnapshot(bytes.NewReader(bad), nil); !errors.Is(err, ErrBadSnapshot) || errors.Is(err, ErrDamaged) {
+			t.Fatalf("%s: got %v", what, err)
+		}
+	}
+	refuse(2, "another chain's", stream)
+	for i := range stream {
+		refuse(1, fmt.Sprint("cut at ", i), stream[:i])
+		flipped := bytes.Clone(stream)
+		flipped[i] ^= 0x10
+		refuse(1, fmt.Sprint("flipped at ", i), flipped)
+	}
+	if left, _ := s.opts.FS.List(s.opts.path(dataDir, incomingDir)); len(left) > 0 {
+		t.Fatalf("left behind: %v", left)
+	}
+}
+
+// onWrite runs a function before its first write.
+type onWrite struct {
+	io.Writer
+	once sync.Once
+	run  func()
+}
+
+func (w *onWrite) Write(p []byte) (int, error) {
+	w.once.Do(w.run)
+	return w.Writer.Write(p)
+}
+
+func TestSnapshotHoldsTheLogWithinABound(t *testing.T) {
+	opts := testOptions(vfs.NewMem())
+	opts.LogBytes = 1 << 20
+	source, learner := open(t, opts), open(t, testOptions(vfs.NewMem()))
+	defer source.Close()
+	defer learner.Close()
+	source.fill(1, 1, 100, 16<<10)
+	if source.Chain(1).Entries(1, 0) != nil || source.Chain(1).Entries(60, 0) == nil {
+		t.Fatal("the log does not keep about LogBytes")
+	}
+
+	var stream bytes.Buffer
+	must(t, source.Chain(1).WriteSnapshot(&onWrite{Writer: &stream, run: func() { source.fill(1, 101, 220, 16<<10) }}))
+	learner.install(1, stream.Bytes())
+	learner.commit(1, source.Chain(1).Entries(101, 1<<30)...)
+	wantAt, want := source.Chain(1).Digest()
+	if at, got := learner.Chain(1).Digest(); at != wantAt || got != want {
+		t.Fatalf("the learner is at %v with %x, the source at %v with %x", at, got, wantAt, want)
+	}
+
+	source.fill(1, 221, 500, 16<<10)
+	if source.Chain(1).Entries(101, 0) != nil {
+		t.Fatal("a snapshot holds the log without bound")
+	}
+}
+
+func TestSnapshotOfReplacedChainFails(t *testing.T) {
+	s := open(t, testOptions(vfs.NewMem()))
+	defer s.Close()
+	s.fill(1, 1, 3, 20)
+	must(t, s.db.Flush())
+	err := s.Chain(1).WriteSnapshot(&onWrite{Writer: io.Discard, run: func() {
+		must(t, s.Chain(1).Drop())
+		must(t, s.db.Flush())
+	}})
+	if !errors.Is(err, ErrReplaced) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestDigestAt(t *testing.T) {
+	s := open(t, testOptions(vfs.NewMem()))
+	defer s.Close()
+	entries := s.fill(1, 1, 2, 20)
+	_, want := s.Chain(1).Digest()
+	if _, got, err := s.Chain(1).DigestAt(t.Context(), 2); err != nil || got != want {
+		t.Fatalf("on an idle chain: %x, %v", got, err)
+	}
+	entries = slices.Concat(entries, s.fill(1, 3, 4, 20))
+	if _, later := s.Chain(1).Digest(); later == want {
+		t.Fatal("different states have one digest")
+	}
+	if _, _, err := s.Chain(1).DigestAt(t.Context(), 2); !errors.Is(err, ErrPassed) {
+		t.Fatalf("behind the chain: %v", err)
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, _, err := s.Chain(1).DigestAt(ended, 9); !errors.Is(err, context.Canceled) {
+		t.Fatalf("cancelled: %v", err)
+	}
+
+	// Chain 2 passes the entry in the middle of one Apply.
+	taken := s.Chain(2).pauseAt(t.Context(), 2)
+	s.commit(2, entries...)
+	if at, got, err := (<-taken).digest(t.Context()); err != nil || at.Seq != 2 || got != want {
+		t.Fatalf("on a busy chain: %v, %x, %v", at, got, err)
+	}
+}
+
+// TestReadsSeeWholeEntries has every entry write its Seq to two fields of each
+// of three keys: one small, one with a large value, and one that it clears first.
+func TestReadsSeeWholeEntries(t *testing.T) {
+	s := open(t, testOptions(vfs.NewMem()))
+	defer s.Close()
+	keys := []string{"dsmall", "dlarge", "dcleared"}
+	const last = 1000
+	var readers sync.WaitGroup
+	for _, isolation := range []kv.Isolation{kv.EachKey, kv.EachKey, kv.AllKeys} {
+		readers.Go(func() {
+			for floor := view.Seq(0); floor < last && !t.Failed(); {
+				s.await(func() bool { return s.synced[1] > uint64(floor) })
+				s.update(func() { floor = max(floor, s.applied[1]) })
+				r := s.Chain(1).Read(isolation)
+				seen := map[string]string{}
+				for _, field := range []string{"a", "b"} {
+					for _, key := range keys {
+						value, _ := r.Get([]byte(key), []byte(field))
+						if isolation == kv.AllKeys {
+							key = "all"
+						}
+						if before, ok := seen[key]; ok && before != string(value) || floor > 0 && string(value) < fmt.Sprintf("%05d", floor) {
+							t.Errorf("%s is %q after %q, with %d applied", key, value, before, floor)
+						}
+						seen[key] = string(value)
+					}
+				}
+				r.Close()
+			}
+		})
+	}
+	for seq := view.Seq(1); seq <= last; seq++ {
+		ops := []kv.Op{{Kind: kv.Clear, Key: []byte("dcleared")}}
+		if seq == 1 {
+			ops = append(ops, put("dlarge", "z", noise(0, 100<<10)))
+		}
+		for _, key := range keys {
+			ops = append(ops, put(key, "a", fmt.Appendf(nil, "%05d", seq)), put(key, "b", fmt.Appendf(nil, "%05d", seq)))
+		}
+		s.commit(1, entry(seq, ops...))
+	}
+	must(t, s.append(1))
+	readers.Wait()
+}
