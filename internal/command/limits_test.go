@@ -1,0 +1,71 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+func TestLimits(t *testing.T) {
+	key, value := "{t}"+strings.Repeat("k", MaxKey-3), strings.Repeat("v", MaxValue)
+	d := newDB(t)
+	var getdels [][]string
+	for i := range 9 {
+		d.do("SET", "{t}"+strconv.Itoa(i), value[10:])
+		getdels = append(getdels, []string{"GETDEL", "{t}" + strconv.Itoa(i)})
+	}
+	manyMembers := []string{"SADD", key}
+	for i := range 9000 {
+		manyMembers = append(manyMembers, strconv.Itoa(i))
+	}
+	before := space(d.state, kv.SpaceData)
+
+	for _, c := range []struct {
+		want  error
+		words []string
+	}{
+		{errKeyTooLong, []string{"GET", key + "x"}},
+		{errKeyTooLong, []string{"TXN", key + "x", "id", "2", "INCR", "{t}"}},
+		{errFieldTooLong, []string{"HSET", "h", "a", "1", key + "x", "1"}},
+		{errFieldTooLong, []string{"SCAN", "0", "MATCH", key + "x"}},
+		{errValueTooLong, []string{"SET", "k", value + "x"}},
+		{errValueTooLong, []string{"APPEND", "{t}0", "01234567890"}},
+		{errIDLength, txnOf(key[:MaxID+1], []string{"INCR", "{t}n"})},
+		{errRequestTooLarge, []string{"MSET", "k", value, "k", value, "k", value, "k", value}},
+		{errWritesTooMuch, manyMembers},
+		{errWritesTooMuch, txnOf("appends", slices.Repeat([][]string{{"APPEND", "{t}0", "x"}}, 9)...)},
+		{errWritesTooMuch, txnOf("getdels", getdels...)},
+		{errReadsTooMuch, append([]string{"EXISTS"}, slices.Repeat([]string{"{t}0"}, 130)...)},
+	} {
+		if got := d.do(c.words...); !got.failed() || !strings.HasPrefix(got.text, c.want.Error()) || len(d.effects) > 200 {
+			t.Errorf("%.20q: got %.100v and %d bytes of effects, want %v", c.words[:2], got.String(), len(d.effects), c.want)
+		}
+	}
+	if !bytes.Equal(before, space(d.state, kv.SpaceData)) {
+		t.Error("a refused request changed data")
+	}
+
+	for _, words := range [][]string{
+		{"HSET", key, key, value},
+		{"APPEND", "{t}0", "0123456789"},
+		txnOf(key[:MaxID], getdels[:7]...),
+	} {
+		if got := d.do(words...); got.failed() {
+			t.Errorf("%.20q at the limit: %v", words, got)
+		}
+	}
+}
+
+func TestOnlyAnUnknownNameIsErrUnknown(t *testing.T) {
+	var r Request
+	for line, want := range map[string]bool{"PING": true, "GET": false, "TXN k id 1 PING": false, "FCALL f 0": false} {
+		if err := r.Parse(toArgs(strings.Fields(line)...)); err == nil || errors.Is(err, ErrUnknown) != want {
+			t.Errorf("%s: %v", line, err)
+		}
+	}
+}

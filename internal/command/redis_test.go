@@ -1,0 +1,135 @@
+package command
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// redis is a connection to a real redis-server.
+type redis struct {
+	conn net.Conn
+	in   *bufio.Reader
+}
+
+func startRedis(t *testing.T) *redis {
+	if _, err := exec.LookPath("redis-server"); err != nil {
+		t.Skip("redis-server is not installed")
+	}
+	dir, err := os.MkdirTemp("", "redis") // t.TempDir can be too long for a socket's path.
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	socket := filepath.Join(dir, "socket")
+	server := exec.CommandContext(t.Context(), "redis-server", "--port", "0", "--unixsocket", socket, "--save", "", "--dir", dir)
+	log, err := server.StdoutPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { server.Wait() })
+	lines := bufio.NewScanner(log)
+	for lines.Scan() && !strings.Contains(strings.ToLower(lines.Text()), "ready to accept connections") {
+	}
+	conn, err := net.Dial("unix", socket)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return &redis{conn, bufio.NewReader(conn)}
+}
+
+func (r *redis) do(t fatal, words ...string) reply {
+	request := AppendArray(nil, len(words))
+	for _, word := range words {
+		request = AppendBulk(request, word)
+	}
+	if _, err := r.conn.Write(request); err != nil {
+		t.Fatalf("%v", err)
+	}
+	answer, err := readReply(r.in)
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+	return answer
+}
+
+// canonical sorts the replies whose order Redis leaves open.
+func canonical(command string, r reply) string {
+	width := map[string]int{"hgetall": 2, "hscan": 2, "hkeys": 1, "hvals": 1, "smembers": 1, "sscan": 1, "scan": 1}[command]
+	if width == 0 || r.failed() {
+		return r.String()
+	}
+	var cursor string
+	if strings.HasSuffix(command, "scan") {
+		cursor, r = r.items[0].String(), r.items[1]
+	}
+	var members []string
+	for member := range slices.Chunk(r.items, width) {
+		members = append(members, fmt.Sprint(member))
+	}
+	slices.Sort(members)
+	return fmt.Sprintf("%s %c%v", cursor, r.marker, members)
+}
+
+func TestAgainstRedis(t *testing.T) {
+	server := startRedis(t)
+	compare := func(d *db, words ...string) {
+		command := strings.ToLower(words[0])
+		got, want := canonical(command, d.do(words...)), canonical(command, server.do(d.t, words...))
+		if got != want {
+			d.t.Fatalf("%q\n  got: %s\nRedis: %s", words, got, want)
+		}
+	}
+	fresh := func(t *rapid.T) *db {
+		d := newDB(t)
+		d.protocol = rapid.SampledFrom([]Protocol{RESP2, RESP3}).Draw(t, "protocol")
+		server.do(t, "HELLO", strconv.Itoa(int(d.protocol)))
+		server.do(t, "FLUSHALL")
+		return d
+	}
+
+	t.Run("commands", rapid.MakeCheck(func(t *rapid.T) {
+		d := fresh(t)
+		for range 150 {
+			compare(d, drawCommand(t, rapid.SampledFrom(specs).Draw(t, "command"))...)
+		}
+		d.checkCounts()
+		compare(d, "DBSIZE")
+		compare(d, "SCAN", "0", "COUNT", "1000", "TYPE", rapid.SampledFrom([]string{"string", "HASH", "set"}).Draw(t, "type"))
+		compare(d, "NOPE", "a\nb", strings.Repeat("x", 200), "c")
+	}))
+
+	t.Run("patterns", rapid.MakeCheck(func(t *rapid.T) {
+		d := fresh(t)
+		compare(d, append([]string{"SADD", "s", "a", "b", "ab"}, rapid.SliceOfN(somePatterns, 20, 40).Draw(t, "members")...)...)
+		for range 30 {
+			compare(d, "SSCAN", "s", "0", "COUNT", "1000", "MATCH", somePatterns.Draw(t, "pattern"))
+		}
+	}))
+
+	t.Run("table", func(t *testing.T) {
+		for _, info := range Table() {
+			if lookup([]byte(info.Name)) == nil {
+				continue // TXN and FCALL are ours.
+			}
+			want := server.do(t, "COMMAND", "INFO", info.Name).items[0].items
+			got := fmt.Sprintf("[:%d +%s :%d :%d :%d]", info.Arity, info.Flags[0], info.FirstKey, info.LastKey, info.Step)
+			if want := fmt.Sprint([]reply{want[1], want[2].items[0], want[3], want[4], want[5]}); got != want {
+				t.Errorf("%s: got %s, Redis has %s", info.Name, got, want)
+			}
+		}
+	})
+}

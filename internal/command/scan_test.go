@@ -1,0 +1,83 @@
+package command
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func TestScansReturnWhatStaysExactlyOnceWhileTheRestChanges(t *testing.T) {
+	for _, c := range []struct{ add, remove, scan string }{
+		{"SET %s 1", "DEL %s", "SCAN %s COUNT 7"},
+		{"HSET h %s 1", "HDEL h %s", "HSCAN h %s COUNT 7"},
+		{"SADD s %s", "SREM s %s", "SSCAN s %s COUNT 7"},
+	} {
+		d := newDB(t)
+		do := func(format, word string) reply { return d.do(strings.Fields(fmt.Sprintf(format, word))...) }
+		const names = 200
+		for i := range names {
+			do(c.add, fmt.Sprint("stays", i))
+			do(c.add, fmt.Sprint("goes", i))
+		}
+		seen, pages := map[string]int{}, 0
+		for cursor := "0"; pages == 0 || cursor != "0"; pages++ {
+			page := do(c.scan, cursor)
+			cursor = page.items[0].text
+			for _, item := range page.items[1].items {
+				seen[item.text]++
+			}
+			do(c.remove, fmt.Sprint("goes", pages))
+			do(c.add, fmt.Sprint("comes", pages))
+		}
+		for i := range names {
+			if n := seen[fmt.Sprint("stays", i)]; n != 1 {
+				t.Errorf("%s returned a name %d times", c.scan, n)
+			}
+		}
+		if pages < names/7 {
+			t.Errorf("%s took only %d pages", c.scan, pages)
+		}
+	}
+}
+
+func TestPageNeverEndsBetweenMembersThatShareAPlace(t *testing.T) {
+	d := newDB(t)
+	byPlace, words := map[uint64]string{}, []string{"SADD", "s"}
+	for i := 0; len(words) <= 2+wholeCollection; i++ {
+		name := strconv.Itoa(i)
+		place := memberPlace(appendMember(nil, typeSet, []byte(name)))
+		if twin, taken := byPlace[place]; taken {
+			words = append(words, twin, name)
+		}
+		byPlace[place] = name
+	}
+	d.do(words...)
+	if page := d.do("SSCAN", "s", "0", "COUNT", "1"); len(page.items[1].items) != 2 {
+		t.Errorf("got %v, want one pair", page)
+	}
+}
+
+func TestSmallCollectionIsScannedAtOnce(t *testing.T) {
+	d := newDB(t)
+	for i := range wholeCollection {
+		d.do("SADD", "s", strconv.Itoa(i))
+	}
+	if page := d.do("SSCAN", "s", "0", "COUNT", "1"); page.items[0].text != "0" || len(page.items[1].items) != wholeCollection {
+		t.Errorf("got %v", page)
+	}
+}
+
+func TestCursorNamesItsSlot(t *testing.T) {
+	d := newDB(t)
+	d.do("SET", "foo", "1")
+	slot := view.SlotOf([]byte("foo"))
+	for from, want := range map[view.Slot]int{slot: 1, slot + 1: 0, view.SlotCount - 1: 0} {
+		scan, err := ParseScan(toArgs("SCAN", strconv.FormatUint(CursorAt(from), 10)))
+		if names, next := scan.Page(d.state); err != nil || scan.Slot() != from || len(names) != want || next != 0 {
+			t.Errorf("from slot %d: slot %d, %q, next %d, %v", from, scan.Slot(), names, next, err)
+		}
+	}
+}

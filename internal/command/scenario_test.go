@@ -1,0 +1,103 @@
+package command
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// TestScenarios runs the stories in testdata/scenarios. Regenerate them with -rewrite.
+//
+//	run [resp3] [effects]   a command on each line; an indented line continues the last
+//	horizon ms=N            raises the horizon
+//	dump                    shows the whole state
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
+		d := newDB(t)
+		datadriven.RunTest(t, path, func(t *testing.T, td *datadriven.TestData) string {
+			defer d.checkCounts()
+			switch td.Cmd {
+			case "run":
+				return d.runScript(td)
+			case "horizon":
+				var ms int64
+				td.ScanArgs(t, "ms", &ms)
+				d.state.Apply(RaiseHorizon(time.UnixMilli(ms)))
+				return Horizon(d.state).UTC().Format(time.RFC3339Nano)
+			case "dump":
+				return describe(d.state.Dump())
+			}
+			t.Fatalf("unknown directive %s", td.Cmd)
+			return ""
+		})
+	})
+}
+
+func (d *db) runScript(td *datadriven.TestData) string {
+	d.protocol = RESP2
+	if td.HasArg("resp3") {
+		d.protocol = RESP3
+	}
+	var out strings.Builder
+	for line := range strings.Lines(strings.ReplaceAll(td.Input, "\n ", " ")) {
+		words := strings.Fields(line)
+		for i := range words {
+			words[i] = strings.Trim(words[i], `"`)
+		}
+		fmt.Fprintln(&out, d.do(words...))
+		if td.HasArg("effects") {
+			out.WriteString(describe(d.effects))
+		}
+	}
+	return out.String()
+}
+
+// describe shows each Op, with the hashes in keys and fields left out.
+func describe(b kv.Batch) string {
+	var out strings.Builder
+	for op := range b.Ops() {
+		fmt.Fprint(&out, "  ", [...]string{kv.Put: "put", kv.Delete: "delete", kv.Clear: "clear"}[op.Kind], " ")
+		switch op.Key[0] {
+		case kv.SpaceData:
+			out.Write(op.Key[keyPrefixLen:])
+		case kv.SpaceReceipt:
+			fmt.Fprintf(&out, "receipt %s", op.Key[3:])
+		case kv.SpaceTimed:
+			fmt.Fprintf(&out, "timed receipt %x", op.Key[1:17])
+		default:
+			fmt.Fprintf(&out, "chain %s", op.Key[1:])
+		}
+		if len(op.Field) > 0 {
+			fmt.Fprintf(&out, " [%s]", op.Field[memberPrefixLen:])
+		}
+		switch {
+		case op.Kind != kv.Put:
+		case op.Key[0] == kv.SpaceData:
+			fmt.Fprintf(&out, " = %q", op.Value)
+		default:
+			fmt.Fprintf(&out, " = %d bytes", len(op.Value))
+		}
+		out.WriteByte('\n')
+	}
+	return out.String()
+}
+
+// The bytes below are on users' disks. A change to them needs a new format version.
+func TestDiskFormatIsStable(t *testing.T) {
+	d := newDB(t)
+	d.do(strings.Fields("TXN {t} id 5 REQUIRE GE 0 GET {t}s 3 INCRBY {t}s 7 4 HSET {t}h f v 3 SADD {t}m x 2 GETDEL {t}s")...)
+	d.do(strings.Fields("TXN {t} 00000000-03e8-7000-8000-000000000001 4 SET {t}s v GET")...)
+	d.state.Apply(RaiseHorizon(time.UnixMilli(999)))
+	datadriven.RunTest(t, "testdata/format", func(*testing.T, *datadriven.TestData) string {
+		var out strings.Builder
+		for op := range d.state.Dump().Ops() {
+			fmt.Fprintf(&out, "%x [%x] [%x]\n", op.Key, op.Field, op.Value)
+		}
+		return out.String()
+	})
+}
