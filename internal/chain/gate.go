@@ -1,0 +1,92 @@
+package chain
+
+import (
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Gate lets clean reads through without entering the Replica, so that they
+// never queue behind a write. Admit and Confirm are safe for concurrent use.
+//
+// Reads see only the applied state. That state is current for a key unless an
+// entry that touches the key may have committed and is not yet applied. CRAQ
+// calls a key dirty from when such an entry arrives. But no entry commits before
+// this member has passed the durable mark for it (W3), so the key is dirty only
+// from then on, and reads do not wait for the disks of the members upstream.
+type Gate struct {
+	// tenure is the ticket of the reads now admitted, or 0 while none are.
+	tenure    atomic.Uint64
+	leaseEnds atomic.Int64
+	applied   atomic.Uint64
+	passed    atomic.Uint64 // the highest mark passed in any view of this tenure
+	// touched holds, by hash of the key, the newest passed entry that touches it.
+	// Nothing needs clearing: a key is clean once applied has caught up. Keys
+	// that share a place cost each other a question, never a right answer.
+	touched [512]atomic.Uint64
+
+	tenures uint64
+}
+
+// Admit lets a read go ahead if its keys (nil for any key) are clean.
+func (g *Gate) Admit(keys [][]byte) (Ticket, bool) {
+	tenure := g.tenure.Load()
+	clean := g.passed.Load() <= g.applied.Load() || uint64(g.newest(keys)) <= g.applied.Load()
+	return Ticket(tenure), tenure != 0 && clean
+}
+
+// Confirm is R1's check, made after the read with a fresh reading of the clock.
+func (g *Gate) Confirm(now Time, ticket Ticket) bool {
+	return int64(now) < g.leaseEnds.Load() && g.tenure.Load() == uint64(ticket)
+}
+
+// newest returns the last entry that touches the keys and may have committed.
+func (g *Gate) newest(keys [][]byte) view.Seq {
+	if keys == nil {
+		return view.Seq(g.passed.Load())
+	}
+	var newest uint64
+	for _, key := range keys {
+		newest = max(newest, g.place(key).Load())
+	}
+	return view.Seq(newest)
+}
+
+func (g *Gate) place(key []byte) *atomic.Uint64 {
+	return &g.touched[xxhash.Sum64(key)%uint64(len(g.touched))]
+}
+
+// pass marks keys dirty. It must come before the mark leaves this member.
+func (g *Gate) pass(l *log, mark view.Seq) {
+	passed := max(view.Seq(g.passed.Load()), l.applied.Seq)
+	if mark <= passed {
+		return
+	}
+	for _, e := range l.between(passed, mark) {
+		for op := range e.Effects.Ops() {
+			g.place(op.Key).Store(uint64(e.Seq))
+		}
+	}
+	g.passed.Store(uint64(mark))
+}
+
+func (g *Gate) open() {
+	if g.tenure.Load() == 0 {
+		g.tenures++
+		g.tenure.Store(g.tenures)
+	}
+}
+
+// close voids every ticket (R5), and forgets entries that may now be cut.
+func (g *Gate) close(applied view.Seq) {
+	g.tenure.Store(0)
+	for i := range g.touched {
+		if g.touched[i].Load() != 0 {
+			g.touched[i].Store(0)
+		}
+	}
+	g.passed.Store(0)
+	g.applied.Store(uint64(applied))
+}

@@ -1,0 +1,159 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const (
+	// An empty learner takes a snapshot rather than replay more entries than this.
+	maxReplayFromNothing = 1000
+	// A learner fetches more only when less than this waits for its disk.
+	maxLearnerBacklog = 4 * maxMessageBytes
+)
+
+// learner is a replica that is copying the chain (C1). It pulls, so its source
+// keeps no state for it and never waits for it.
+type learner struct {
+	learning bool
+	source   string // the manager's choice
+	// skipped counts the members that were tried instead and did not answer.
+	skipped   int
+	unfedFor  int // beats
+	fetchDue  bool
+	fetching  bool
+	level     bool           // the last Feed held all that the source had committed
+	copying   *view.Progress // set while the Host fetches a snapshot
+	replacing bool           // set while the Host replaces or drops the data
+}
+
+func (r *Replica) assignLearner(learners []view.Learner) {
+	i := slices.IndexFunc(learners, func(l view.Learner) bool { return l.Node == r.node })
+	if i < 0 {
+		r.learning, r.level = false, false
+		return
+	}
+	if source := learners[i].Source; source != r.source {
+		r.source, r.skipped = source, 0
+	}
+	if !r.learning {
+		r.learning, r.fetchDue, r.fetching = true, true, false
+		r.askForPromises()
+		r.host.Changed()
+	}
+}
+
+func (r *Replica) isLearner() bool { return r.learning && !r.isMember() }
+
+func (r *Replica) isBusy() bool { return r.copying != nil || r.replacing }
+
+func (r *Replica) fetch() {
+	if !r.learning || !r.fetchDue || r.fetching || r.isBusy() || len(r.mates) == 0 || r.view.Provisional {
+		return
+	}
+	committed := r.log.between(r.log.applied.Seq, r.log.committed)
+	if sizeOf(committed) > maxLearnerBacklog || r.host.Overloaded() {
+		return
+	}
+	r.fetchDue, r.fetching = false, true
+	first := max(slices.IndexFunc(r.mates, func(m mate) bool { return m.Node == r.source }), 0)
+	source := &r.mates[(first+r.skipped)%len(r.mates)]
+	r.send(source, Message{Kind: Fetch, Last: r.log.last(), Matched: r.log.at(r.log.committed)})
+}
+
+// repeatFetch turns to another member if the source has stopped answering. The
+// manager may have no majority with which to choose one.
+func (r *Replica) repeatFetch() {
+	r.fetching = false
+	if !r.isLearner() || r.isBusy() {
+		r.unfedFor = 0
+	} else if r.unfedFor++; r.unfedFor > silentAfter {
+		r.unfedFor, r.level = 0, false
+		r.skipped++
+	}
+}
+
+// onFetch sends committed entries only, and only from a proven member (C1).
+func (r *Replica) onFetch(from string, m *Message) {
+	if !r.Proven() {
+		return
+	}
+	committed := r.log.at(r.log.committed)
+	feed := Message{Kind: Feed, Last: committed, TooFar: true}
+	if m.Last.Seq > 0 || committed.Seq <= maxReplayFromNothing {
+		var met bool
+		feed.Matched, feed.Entries, met = r.continuation(m, committed.Seq)
+		feed.Commit, feed.TooFar = committed.Seq, !met
+	}
+	r.reply(from, m, feed)
+}
+
+func (r *Replica) onFeed(from string, m *Message) {
+	if !r.isLearner() || r.isBusy() { // C1: a member ignores feeds.
+		return
+	}
+	r.fetching = false
+	if m.TooFar {
+		r.level = false
+		if m.Last.Compare(r.log.last()) > 0 {
+			r.copying = new(view.Progress)
+			r.host.FetchSnapshot(from)
+		}
+		return
+	}
+	agreed := m.Matched
+	if r.accept(m.Entries) {
+		agreed = m.Entries[len(m.Entries)-1].Position
+	}
+	if r.log.holds(agreed) {
+		r.log.committed = max(r.log.committed, min(agreed.Seq, m.Commit))
+		r.level = r.log.committed >= m.Commit
+		r.fetchDue, r.unfedFor = !r.level, 0
+	}
+}
+
+// mayJoin reports whether joining now would cost the chain nothing but a moment.
+func (r *Replica) mayJoin() bool {
+	return r.isLearner() && r.level && !r.isBusy() && r.now >= r.startupEnds && !r.host.SlowDisk() &&
+		!slices.ContainsFunc(r.mates, func(m mate) bool { return !m.heard || r.isSilent(m) || m.lateness >= slowLateness/2 })
+}
+
+// Copied notes a snapshot's progress, and reports whether it is still wanted.
+func (r *Replica) Copied(progress view.Progress) bool {
+	r.copying = &progress
+	return r.isLearner()
+}
+
+// Install reports whether the Host is to replace the replica's data with a
+// snapshot that ends at p. It must end later than the log does (C1): the log
+// may be what a recovery is counting on.
+func (r *Replica) Install(now Time, p view.Position) bool {
+	r.observe(now)
+	if r.isMember() || r.replacing || p.Compare(r.log.last()) <= 0 {
+		return false
+	}
+	r.replace(p)
+	return true
+}
+
+// dropCopy is C4. A log that reaches into this view belongs to a node that has
+// been, or is about to be, in a later one, of which the manager has yet to tell.
+func (r *Replica) dropCopy() {
+	if last := r.log.last(); last.Seq > 0 && last.View < r.view.Number && !r.isBusy() {
+		r.replace(view.Position{})
+		r.host.Drop()
+	}
+}
+
+func (r *Replica) replace(p view.Position) {
+	r.replacing = true
+	r.log.reset(p)
+}
+
+// Replaced ends a Host.FetchSnapshot, whatever came of it, or a Host.Drop.
+func (r *Replica) Replaced(now Time) {
+	r.observe(now)
+	r.copying, r.replacing = nil, false
+	r.advance()
+}

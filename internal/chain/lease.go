@@ -1,0 +1,166 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// MaxDrift is how much faster or slower than true time any clock may run.
+// It is the only assumption about time that safety rests on.
+const MaxDrift = 0.01
+
+const (
+	// beatsPerLease is how often a member asks for promises (L1).
+	beatsPerLease = 8
+	// marginDivisor takes 1/32 off a held promise, which is more than twice MaxDrift (L2).
+	marginDivisor = 32
+	// silentAfter unanswered asks, a mate is reported. That leaves a third of the
+	// lease for the manager to remove it before reads would stop.
+	silentAfter = 4
+	// A mate's lateness rises by two for each ask that it answers after the next
+	// beat, and falls by one for each that it answers in time.
+	slowLateness = 16
+	maxLateness  = 24
+)
+
+type leases struct {
+	// beats counts rounds of asking. Silence is measured in these rather than in
+	// time, so a process that wakes from a pause accuses nobody.
+	beats  uint64
+	period Time // which beatEvery the last round fell in
+
+	leaseEnds   Time // L2
+	anySilent   bool
+	given       []promise
+	startupEnds Time // until then, this replica has promised everyone (L3)
+}
+
+// promise is "until then, I will help open no view that leaves you out" (L1).
+type promise struct {
+	node        string
+	incarnation view.Incarnation
+	until       Time
+}
+
+// contact is how a mate has been answering.
+type contact struct {
+	promisedUntil Time
+	answered      uint64 // the last beat that it answered
+	lateness      int
+	heard         bool
+	slowDisk      bool
+}
+
+func (r *Replica) beatEvery() Time { return r.settings.Lease / beatsPerLease }
+
+func (r *Replica) hasLease() bool { return r.now < r.leaseEnds }
+
+func (r *Replica) isSilent(m mate) bool { return m.silent(r.beats) }
+
+func (c *contact) silent(beats uint64) bool { return c.unanswered(beats) >= silentAfter }
+
+// unanswered leaves out the newest beat, whose answers are still on their way.
+func (c *contact) unanswered(beats uint64) uint64 { return max(beats-c.answered, 1) - 1 }
+
+func (r *Replica) renewLease() {
+	r.given = slices.DeleteFunc(r.given, func(p promise) bool { return p.until <= r.now })
+	if !r.isMember() && !r.learning {
+		return
+	}
+	r.beats++
+	for i := range r.mates {
+		switch m := &r.mates[i]; {
+		case m.unanswered(r.beats) == 0:
+			m.lateness = max(m.lateness-1, 0)
+		case !m.silent(r.beats):
+			m.lateness = min(m.lateness+2, maxLateness)
+		}
+	}
+	r.anySilent = slices.ContainsFunc(r.mates, r.isSilent)
+	r.askForPromises()
+}
+
+// askForPromises is L1. A learner asks too, to find out whether every member
+// hears it: if not, it would only be removed again as soon as it had joined.
+func (r *Replica) askForPromises() {
+	if !r.isMember() && !r.learning {
+		return
+	}
+	for i := range r.mates {
+		r.send(&r.mates[i], Message{Kind: Ask, ID: r.beats, Asked: r.now})
+	}
+}
+
+// onAsk promises only to a member of the newest view (L1).
+func (r *Replica) onAsk(from string, sender *mate, m *Message) {
+	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, SlowDisk: r.host.SlowDisk()}
+	if sender != nil {
+		grant.Promised = true
+		r.promise(from, m.From)
+	}
+	if r.isOpen() {
+		grant.Commit = r.log.committed // in case the tail's own word was lost
+	}
+	r.reply(from, m, grant)
+}
+
+func (r *Replica) promise(node string, incarnation view.Incarnation) {
+	until := r.now + r.settings.Lease
+	for i := range r.given {
+		if p := &r.given[i]; p.incarnation == incarnation && p.node == node {
+			p.until = until
+			return
+		}
+	}
+	r.given = append(r.given, promise{node, incarnation, until})
+}
+
+// onGrant counts a promise from when it was asked for (L2).
+func (r *Replica) onGrant(sender *mate, m *Message) {
+	sender.answered, sender.heard, sender.slowDisk = max(sender.answered, m.ID), true, m.SlowDisk
+	if r.anySilent {
+		r.anySilent = slices.ContainsFunc(r.mates, r.isSilent)
+	}
+	if m.Promised {
+		lease := r.settings.Lease
+		sender.promisedUntil = max(sender.promisedUntil, m.Asked+lease-lease/marginDivisor)
+		r.publishLease()
+	}
+	if m.View == r.view.Number {
+		r.learnCommit(m.Commit)
+	}
+}
+
+func (r *Replica) onHandBack(from string, m *Message) {
+	r.given = slices.DeleteFunc(r.given, func(p promise) bool { return p.node == from && p.incarnation == m.From })
+}
+
+// publishLease works out when the view lease ends (L2). The next view keeps
+// MinReplicas members, so promises from all but fewer than that many suffice.
+func (r *Replica) publishLease() {
+	had := r.hasLease()
+	ends := make([]Time, 0, 8)
+	for _, m := range r.mates {
+		ends = append(ends, m.promisedUntil)
+	}
+	slices.Sort(ends)
+	switch spare := r.settings.MinReplicas - 1; {
+	case !r.isMember():
+		r.leaseEnds = 0
+	case spare < len(ends):
+		r.leaseEnds = ends[spare]
+	default:
+		r.leaseEnds = never
+	}
+	r.gate.leaseEnds.Store(int64(r.leaseEnds))
+	r.readsMayMove = r.readsMayMove || !had
+}
+
+// boundByPromise reports whether someone that this view leaves out may still
+// hold this replica's promise (L3).
+func (r *Replica) boundByPromise() bool {
+	return r.now < r.startupEnds || slices.ContainsFunc(r.given, func(p promise) bool {
+		return r.now < p.until && r.view.Index(p.node, p.incarnation) < 0
+	})
+}

@@ -1,0 +1,185 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// log is the part of a replica's log that is not yet in its state.
+//
+// Invariant: applied.Seq <= applying <= min(committed, synced), and neither
+// committed nor synced passes the last entry.
+type log struct {
+	applied view.Position
+	entries []kv.Entry // those after applied
+	bytes   int
+
+	applying  view.Seq // handed to the Host to apply
+	committed view.Seq
+	synced    view.Seq
+	// cuts counts the times that entries were replaced, so that a sync of the
+	// old ones is not taken for a sync of the new.
+	cuts uint64
+}
+
+func (l *log) reset(applied view.Position) {
+	*l = log{applied: applied, applying: applied.Seq, committed: applied.Seq, synced: applied.Seq, cuts: l.cuts + 1}
+}
+
+func (l *log) last() view.Position { return l.at(l.applied.Seq + view.Seq(len(l.entries))) }
+
+// at returns the position of an entry from applied to last.
+func (l *log) at(seq view.Seq) view.Position {
+	if seq == l.applied.Seq {
+		return l.applied
+	}
+	return l.entries[seq-l.applied.Seq-1].Position
+}
+
+func (l *log) holds(p view.Position) bool {
+	return p.Seq >= l.applied.Seq && p.Seq <= l.last().Seq && l.at(p.Seq) == p
+}
+
+// between returns the entries in (after, upTo].
+func (l *log) between(after, upTo view.Seq) []kv.Entry {
+	return l.entries[after-l.applied.Seq : upTo-l.applied.Seq]
+}
+
+func (l *log) add(entries []kv.Entry) {
+	l.entries = append(l.entries, entries...)
+	l.bytes += sizeOf(entries)
+}
+
+// cut removes the entries after seq.
+func (l *log) cut(seq view.Seq) {
+	gone := l.between(seq, l.last().Seq)
+	l.bytes -= sizeOf(gone)
+	l.entries = slices.Delete(l.entries, len(l.entries)-len(gone), len(l.entries))
+	l.synced = min(l.synced, seq)
+	l.cuts++
+}
+
+// forget removes the entries up to seq, which the state now shows.
+func (l *log) forget(seq view.Seq) {
+	gone := l.between(l.applied.Seq, seq)
+	l.bytes -= sizeOf(gone)
+	l.applied = l.at(seq)
+	l.entries = slices.Delete(l.entries, 0, len(gone))
+}
+
+// A ticket is the count of cuts above the sequence number. 48 bits last a
+// chain 900 years at 10,000 writes a second.
+const ticketSeqBits = 48
+
+func (l *log) ticket(seq view.Seq) uint64 { return l.cuts<<ticketSeqBits | uint64(seq) }
+
+func (l *log) noteSynced(ticket uint64) {
+	if seq := view.Seq(ticket & (1<<ticketSeqBits - 1)); ticket == l.ticket(seq) {
+		l.synced = max(l.synced, seq)
+	}
+}
+
+func sizeOf(entries []kv.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += e.Size()
+	}
+	return bytes
+}
+
+// maxMessageBytes keeps a catch-up from holding up the other chains on its link.
+const maxMessageBytes = 256 << 10
+
+// oneMessage returns as many of the entries as fit in a message, and at least one.
+func oneMessage(entries []kv.Entry) []kv.Entry {
+	bytes := 0
+	for i, e := range entries {
+		if bytes += e.Size(); bytes > maxMessageBytes && i > 0 {
+			return entries[:i]
+		}
+	}
+	return entries
+}
+
+// Synced says that the Append with this ticket, and all before it, are on disk.
+func (r *Replica) Synced(now Time, ticket uint64) {
+	r.observe(now)
+	r.log.noteSynced(ticket)
+	r.advance()
+}
+
+// Applied says that the state shows every entry up to seq.
+func (r *Replica) Applied(now Time, seq view.Seq) {
+	r.observe(now)
+	if seq <= r.log.applied.Seq || seq > r.log.applying {
+		return // It speaks of a state that has since been replaced.
+	}
+	if r.isHead() {
+		for _, e := range r.log.between(r.log.applied.Seq, seq) {
+			r.overlay.Remove(e.Seq, e.Effects)
+		}
+	}
+	r.log.forget(seq)
+	r.gate.applied.Store(uint64(seq))
+	r.readsMayMove = true
+	r.advance()
+}
+
+// applyCommitted keeps the state from running ahead of the log on disk, and out
+// of provisional views, whose commits may yet be undone (V6).
+func (r *Replica) applyCommitted() {
+	upTo := min(r.log.committed, r.log.synced)
+	if upTo > r.log.applying && !r.view.Provisional {
+		r.host.Apply(r.log.between(r.log.applying, upTo))
+		r.log.applying = upTo
+	}
+}
+
+// persist adds entries to the end of the log.
+func (r *Replica) persist(entries ...kv.Entry) {
+	before := r.log.last().Seq
+	r.log.add(entries)
+	last := r.log.last().Seq
+	r.host.Append(r.log.between(before, last), r.log.ticket(last))
+}
+
+// accept takes entries from another replica, if they continue this log. It cuts
+// the log back only at an entry that conflicts with one of them (V4).
+func (r *Replica) accept(entries []kv.Entry) bool {
+	for len(entries) > 0 && entries[0].Seq <= r.log.committed {
+		entries = entries[1:]
+	}
+	if len(entries) == 0 || !r.log.holds(entries[0].Prev()) {
+		return false
+	}
+	for len(entries) > 0 && r.log.holds(entries[0].Position) {
+		entries = entries[1:]
+	}
+	if len(entries) > 0 {
+		if keep := entries[0].Seq - 1; keep < r.log.last().Seq {
+			r.log.cut(keep)
+			r.failRepliesAfter(keep)
+		}
+		r.persist(entries...)
+	}
+	return true
+}
+
+// continuation finds where another replica's log meets this one, and returns a
+// message's worth of the entries from there to upTo. The other log's end may be
+// entries that were never committed, so the point up to which it is known to
+// agree comes second.
+func (r *Replica) continuation(m *Message, upTo view.Seq) (met view.Position, entries []kv.Entry, ok bool) {
+	for _, p := range [...]view.Position{m.Last, m.Matched} {
+		if r.log.holds(p) {
+			return p, oneMessage(r.log.between(p.Seq, max(p.Seq, upTo))), true
+		}
+		if p.Seq < r.log.applied.Seq {
+			if old := r.host.Entries(p.Seq+1, maxMessageBytes); len(old) > 0 && old[0].Prev() == p {
+				return p, old, true
+			}
+		}
+	}
+	return view.Position{}, nil, false
+}

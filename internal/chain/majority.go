@@ -1,0 +1,81 @@
+package chain
+
+import "github.com/tallow-arcade/picket/internal/view"
+
+// majority is W5: a chain that lacks a member takes writes only while the
+// manager has a majority. The manager only ever answers yes.
+type majority struct {
+	lastMajorityQuestion uint64
+	lastMajorityAnswer   uint64
+	majorityInFlight     bool
+	// unconfirmedSince is when the oldest unanswered question was asked, or never.
+	unconfirmedSince Time
+	// relaying is set while the head seems unable to reach the manager by itself.
+	relaying bool
+}
+
+// MajorityQuestion says who is to hear the manager's answer.
+type MajorityQuestion struct {
+	Node        string
+	Incarnation view.Incarnation
+	ID          uint64
+}
+
+func (r *Replica) needsMajority() bool {
+	return len(r.view.Members) < r.settings.Replicas && !r.settings.ShortChainWrites
+}
+
+// majorityDeadline is to an absent majority what deadline is to a blocked chain.
+func (r *Replica) majorityDeadline() Time {
+	if !r.needsMajority() {
+		return never
+	}
+	return min(r.now, r.unconfirmedSince) + patience
+}
+
+// askMajority keeps one question in flight, which later writes cannot share (R3).
+func (r *Replica) askMajority() {
+	if r.majorityInFlight {
+		return
+	}
+	r.majorityInFlight = true
+	r.lastMajorityQuestion++
+	r.unconfirmedSince = min(r.unconfirmedSince, r.now)
+	r.host.ConfirmMajority(MajorityQuestion{r.node, r.incarnation, r.lastMajorityQuestion})
+	if r.relaying {
+		for i := range r.mates {
+			r.send(&r.mates[i], Message{Kind: AskMajority, ID: r.lastMajorityQuestion})
+		}
+	}
+}
+
+// repeatMajorityQuestion goes on asking while writes are being refused, so that
+// the head knows at once when the majority is back.
+func (r *Replica) repeatMajorityQuestion() {
+	switch {
+	case !r.isHead() || !r.needsMajority():
+		r.majorityInFlight, r.unconfirmedSince = false, never
+	case r.now-r.unconfirmedSince >= r.beatEvery():
+		r.majorityInFlight, r.relaying = false, true
+		r.askMajority()
+	}
+}
+
+// MajorityConfirmed brings the answer to Host.ConfirmMajority.
+func (r *Replica) MajorityConfirmed(now Time, q MajorityQuestion) {
+	r.observe(now)
+	if asker := r.mate(q.Node, q.Incarnation); asker != nil {
+		r.send(asker, Message{Kind: Majority, ID: q.ID})
+	} else if q.Node == r.node && q.Incarnation == r.incarnation {
+		r.relaying = false
+		r.onMajority(q.ID)
+		r.advance()
+	}
+}
+
+func (r *Replica) onMajority(id uint64) {
+	if id > r.lastMajorityAnswer {
+		r.lastMajorityAnswer = id
+		r.majorityInFlight, r.unconfirmedSince = false, never
+	}
+}

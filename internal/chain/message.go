@@ -1,0 +1,68 @@
+package chain
+
+import (
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Kind says what a Message is. The values are part of the wire format.
+type Kind uint8
+
+// The kinds of message, with the fields that each uses.
+const (
+	News        Kind = iota + 1 // nothing but the view (V3)
+	Ask                         // for a promise (L1): ID, Asked
+	Grant                       // ID, Asked, Promised, SlowDisk, Commit
+	HandBack                    // the sender's incarnation is over (L3)
+	Append                      // to the successor (W2, W3): Entries, Last, Mark
+	Want                        // to the predecessor, for what the sender lacks (V4): Last, Matched
+	Commit                      // from the tail to all (W4): Commit
+	Question                    // to the tail (R2): ID
+	Answer                      // ID, Commit
+	AskMajority                 // from the head, to be relayed to the manager (W5): ID
+	Majority                    // ID
+	Fetch                       // from a learner (C1): Last, Matched
+	Feed                        // Entries, Last, Matched, Commit, TooFar
+)
+
+// Message goes from one replica to another of the same chain.
+type Message struct {
+	Kind     Kind
+	Chain    view.ChainID
+	From, To view.Incarnation
+	// View is the number of the sender's newest view. NewView is that view in
+	// full, unless the receiver is known to have it.
+	View    view.Number
+	NewView *view.View
+
+	ID    uint64 // pairs an answer with its question
+	Asked Time   // on the asker's clock, and only the asker reads it
+
+	Entries []kv.Entry
+	Last    view.Position // where the sender's log ends; in a Feed, its committed part
+	Matched view.Position // up to where the two logs are known to agree
+	Mark    view.Seq      // the durable mark
+	Commit  view.Seq      // the commit point
+
+	Promised bool // unset for a learner, which only checks that it is heard
+	SlowDisk bool
+	TooFar   bool // the logs do not meet, so the learner needs a snapshot
+}
+
+func (r *Replica) send(to *mate, m Message) {
+	r.post(to.Node, to.Incarnation, to.knowsView, m)
+}
+
+func (r *Replica) reply(node string, to *Message, m Message) {
+	r.post(node, to.From, to.View, m)
+}
+
+func (r *Replica) post(node string, to view.Incarnation, knowsView view.Number, m Message) {
+	m.Chain, m.From, m.To, m.View = r.chain, r.incarnation, to, r.view.Number
+	if knowsView < r.view.Number {
+		m.NewView = r.view
+	}
+	r.outgoing = m
+	r.host.Send(node, &r.outgoing)
+	r.outgoing.Entries = nil
+}

@@ -1,0 +1,119 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const maxWaitingReads = 1 << 15
+
+type reads struct {
+	waiting []waitingRead
+	// readsMayMove is set by whatever may release a waiting read.
+	readsMayMove bool
+
+	lastQuestion     uint64 // IDs never repeat within an incarnation (R3)
+	lastAnswer       uint64
+	questionInFlight bool
+	answersGiven     uint64
+}
+
+type waitingRead struct {
+	Read
+	deadline Time
+	// question is the first whose answer will do: one sent after the read arrived
+	// (R3). It is 0 until the member is proven and can tell what is dirty.
+	question uint64
+	// needs is the entry that must be applied before the read goes ahead (R4).
+	needs view.Seq
+}
+
+// Await admits a read that the Gate did not.
+func (r *Replica) Await(now Time, read Read) {
+	r.observe(now)
+	if len(r.waiting) >= maxWaitingReads {
+		read.Ready(0, ErrOverloaded)
+		return
+	}
+	if w := (waitingRead{Read: read, deadline: r.deadline()}); !r.settleRead(&w) {
+		r.waiting = append(r.waiting, w)
+	}
+}
+
+func (r *Replica) releaseReads() {
+	r.readsMayMove = false
+	kept := 0
+	for i := range r.waiting {
+		if !r.settleRead(&r.waiting[i]) {
+			r.waiting[kept] = r.waiting[i]
+			kept++
+		}
+	}
+	r.waiting = slices.Delete(r.waiting, kept, len(r.waiting))
+}
+
+// settleRead ends the read if it can, and otherwise moves it along.
+func (r *Replica) settleRead(w *waitingRead) bool {
+	switch {
+	case !r.isMember():
+		w.Ready(0, ErrElsewhere)
+	case r.Proven() && r.isCurrentFor(w) && r.hasLease(): // R1
+		w.Ready(Ticket(r.gate.tenure.Load()), nil)
+	case r.now >= w.deadline:
+		w.Ready(0, cmp.Or(r.blockage(), ErrOverloaded))
+	default:
+		return false
+	}
+	return true
+}
+
+// isCurrentFor reports whether the applied state has every write to the read's
+// keys that had committed when it arrived. It asks the tail if need be (R2).
+func (r *Replica) isCurrentFor(w *waitingRead) bool {
+	if w.question == 0 {
+		w.question, w.needs = r.lastQuestion+1, r.gate.newest(w.Keys())
+	}
+	if r.lastAnswer >= w.question {
+		w.needs = min(w.needs, r.log.committed)
+	}
+	if w.needs > r.log.committed {
+		r.askTail()
+	}
+	return w.needs <= r.log.applied.Seq
+}
+
+// askTail keeps one question in flight (R3). Until the view opens the tail would
+// not answer, and when it does, every entry from before commits anyway.
+func (r *Replica) askTail() {
+	if !r.questionInFlight && r.isOpen() && !r.isTail() {
+		r.questionInFlight = true
+		r.lastQuestion++
+		r.send(r.tail(), Message{Kind: Question, ID: r.lastQuestion})
+	}
+}
+
+func (r *Replica) onQuestion(sender *mate, m *Message) {
+	if r.isOpen() { // R2
+		r.answersGiven++
+		r.send(sender, Message{Kind: Answer, ID: m.ID, Commit: r.log.committed})
+	}
+}
+
+// onAnswer commits up to the tail's point. The read can then use the ordinary
+// committed state, and no replica has to keep old versions of a key.
+func (r *Replica) onAnswer(m *Message) {
+	r.learnCommit(m.Commit)
+	r.lastAnswer = max(r.lastAnswer, m.ID)
+	r.questionInFlight = r.questionInFlight && m.ID != r.lastQuestion
+	r.readsMayMove = true
+}
+
+// restartReads treats the waiting reads as if they had just arrived, since what
+// they were waiting for may be cut from the log (R5).
+func (r *Replica) restartReads() {
+	for i := range r.waiting {
+		r.waiting[i].question = 0
+	}
+}

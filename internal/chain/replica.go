@@ -1,0 +1,251 @@
+// Package chain is one replica of one chain: the V, L, W, R and C rules of
+// docs/protocol.md.
+//
+// It does no I/O and reads no clock. Each method of Replica is an event, with
+// the time at which it happened, and whatever must follow goes out through the
+// Host. The node and the simulator are both Hosts, and so run the same code.
+//
+// An event only records what it learned and then calls advance, which does
+// everything that has become possible. No rule thus depends on which event
+// happened to come last.
+package chain
+
+import (
+	"math"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Time is a reading of a clock that never jumps and runs through a suspend (L2).
+type Time = time.Duration
+
+const never Time = math.MaxInt64
+
+// TickEvery is how often a Host should call Tick.
+const TickEvery = 25 * time.Millisecond
+
+// Host is the world around a replica. No method may block for long, or call
+// back into the Replica before it returns.
+type Host interface {
+	// Send may lose, delay, repeat or reorder the message. It must not keep m or
+	// m.Entries, though it may keep what they point to.
+	Send(node string, m *Message)
+
+	// Append logs the entries, replacing any from the first one's Seq on, and
+	// then calls Synced with the ticket. It must not keep the slice.
+	Append(entries []kv.Entry, ticket uint64)
+	// Apply adds committed entries to the state, and then calls Applied.
+	// It must not keep the slice.
+	Apply(entries []kv.Entry)
+	// Entries returns applied entries from the disk, or nil if from is no longer kept.
+	Entries(from view.Seq, maxBytes int) []kv.Entry
+	// State opens the applied state.
+	State(kv.Isolation) kv.Reading
+	// Overloaded reports whether the disk has more work queued than it should.
+	Overloaded() bool
+	// SlowDisk reports whether syncs have been slow for some time (M2).
+	SlowDisk() bool
+
+	// FetchSnapshot copies the chain from a node, offers the copy to Install,
+	// installs it if told to, and in any case ends with Replaced.
+	FetchSnapshot(source string)
+	// Drop deletes the log and the state, and then calls Replaced.
+	Drop()
+
+	// ConfirmMajority asks the leading manager to confirm its majority, and
+	// calls MajorityConfirmed if it does (W5).
+	ConfirmMajority(MajorityQuestion)
+	// Changed says that the manager should get a new Report.
+	Changed()
+
+	NewIncarnation() view.Incarnation
+	// TimeOfDay serves only to age request IDs (W6). It may jump.
+	TimeOfDay() time.Time
+}
+
+// Config is what a replica starts from.
+type Config struct {
+	Chain    view.ChainID
+	Node     string
+	Settings view.Settings
+	// Started is when the process started. Its predecessor may have made promises until then (L3).
+	Started Time
+	// Applied and Unapplied are what the disk holds.
+	Applied   view.Position
+	Unapplied []kv.Entry
+}
+
+// Replica is not safe for concurrent use, but its Gate is.
+type Replica struct {
+	host     Host
+	chain    view.ChainID
+	node     string
+	settings view.Settings
+	// now never goes back, even if events arrive with their times out of order.
+	now Time
+	// blockedSince is when the chain stopped being able to commit, or never.
+	blockedSince Time
+	// outgoing is reused for every message, so that sending allocates nothing.
+	outgoing Message
+	reported summary
+
+	log  log
+	gate Gate
+	membership
+	leases
+	replication
+	writes
+	reads
+	majority
+	horizon
+	learner
+}
+
+// New starts a replica as a new incarnation, which is in no view (C2).
+func New(config Config, host Host) *Replica {
+	r := &Replica{host: host, chain: config.Chain, node: config.Node, settings: config.Settings, blockedSince: never}
+	r.log.reset(config.Applied)
+	r.log.add(config.Unapplied)
+	r.log.synced = r.log.last().Seq
+	r.view, r.place = &view.View{Chain: config.Chain}, -1
+	r.incarnation = host.NewIncarnation()
+	r.startupEnds = config.Started + config.Settings.Lease
+	r.unconfirmedSince = never
+	return r
+}
+
+// Gate returns the part of the replica that clean reads use.
+func (r *Replica) Gate() *Gate { return &r.gate }
+
+// Tick lets time pass.
+func (r *Replica) Tick(now Time) {
+	r.observe(now)
+	if period := r.now / r.beatEvery(); period != r.period {
+		r.period = period
+		r.beat()
+	}
+	r.fetchDue = true
+	r.advance()
+	r.releaseReads()
+	r.expireWrites()
+	r.reportChanges()
+}
+
+// beat repeats whatever may have been lost.
+func (r *Replica) beat() {
+	r.renewLease()
+	r.probeSuccessor()
+	r.lastWant = want{}
+	r.questionInFlight = false
+	r.repeatMajorityQuestion()
+	r.repeatFetch()
+}
+
+// Receive handles a message from a replica on another node.
+func (r *Replica) Receive(now Time, from string, m *Message) {
+	r.observe(now)
+	if m.NewView != nil {
+		r.adopt(m.NewView) // V3
+	}
+	r.dispatch(from, m)
+	r.advance()
+}
+
+func (r *Replica) dispatch(from string, m *Message) {
+	sender := r.mate(from, m.From)
+	if sender != nil {
+		sender.knowsView = max(sender.knowsView, m.View)
+	}
+	forUs := m.To == r.incarnation && m.View <= r.view.Number
+	switch {
+	case m.Kind == HandBack:
+		r.onHandBack(from, m)
+	// A promise names no view, so leases need not lapse while news of one spreads.
+	case forUs && m.Kind == Ask:
+		r.onAsk(from, sender, m)
+	case forUs && m.Kind == Grant && sender != nil:
+		r.onGrant(sender, m)
+	case m.View < r.view.Number:
+		r.reply(from, m, Message{Kind: News}) // V3
+	case !forUs:
+	case m.Kind == Fetch:
+		r.onFetch(from, m)
+	case m.Kind == Feed:
+		r.onFeed(from, m)
+	case sender != nil && r.isMember():
+		r.fromMate(sender, m)
+	}
+}
+
+// fromMate handles a message between two members of the same view.
+func (r *Replica) fromMate(sender *mate, m *Message) {
+	switch m.Kind {
+	case Append:
+		r.onAppend(m)
+	case Want:
+		r.onWant(m)
+	case Commit:
+		r.learnCommit(m.Commit)
+	case Question:
+		r.onQuestion(sender, m)
+	case Answer:
+		r.onAnswer(m)
+	case AskMajority:
+		r.host.ConfirmMajority(MajorityQuestion{Node: sender.Node, Incarnation: sender.Incarnation, ID: m.ID})
+	case Majority:
+		r.onMajority(m.ID)
+	}
+}
+
+func (r *Replica) observe(now Time) { r.now = max(r.now, now) }
+
+// advance does all that the rules now allow.
+func (r *Replica) advance() {
+	if r.isMember() {
+		r.appendMarker()
+		r.askForMissing()
+		r.passMark()
+		r.noteBlockage()
+		r.runWrites()
+		r.forward()
+		r.releaseReplies()
+	} else {
+		r.fetch()
+	}
+	r.applyCommitted()
+	if r.readsMayMove {
+		r.releaseReads()
+	}
+}
+
+// blockage says why the chain cannot commit a new entry, as far as this member can tell.
+func (r *Replica) blockage() TryAgain {
+	switch {
+	case r.anySilent:
+		return ErrMemberMissing
+	case !r.hasLease():
+		return ErrNoLease
+	case !r.isOpen() || r.view.Provisional: // V5, V6
+		return ErrChanging
+	}
+	return ""
+}
+
+func (r *Replica) noteBlockage() {
+	if r.blockage() == "" {
+		r.blockedSince = never
+	} else {
+		r.blockedSince = min(r.blockedSince, r.now)
+	}
+}
+
+// patience is how long a request may wait. It outlasts a failover, and leaves
+// time to answer within 1.5 s.
+const patience = 1300 * time.Millisecond
+
+// deadline is when a request that arrives now gives up. Once a chain has been
+// blocked for longer than a failover takes, requests fail at once: replies keep
+// their order, so waiting would stall a connection's other chains as well.
+func (r *Replica) deadline() Time { return min(r.now, r.blockedSince) + patience }

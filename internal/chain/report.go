@@ -1,0 +1,89 @@
+package chain
+
+import "github.com/tallow-arcade/picket/internal/view"
+
+// summary is the part of a Report that changes without a new view, in a form
+// that is cheap to compare on every tick.
+type summary struct {
+	silent, slow uint64 // by index in mates
+	slowDisk     bool
+	writable     bool
+	level        bool
+	logKnown     bool
+}
+
+func (r *Replica) summarize() summary {
+	if !r.isMember() {
+		// A learner's log grows all the time, and only a recovery waits for word of it.
+		return summary{level: r.mayJoin(), logKnown: !r.learning && r.logIsOnDisk()}
+	}
+	s := summary{slowDisk: r.host.SlowDisk()}
+	s.writable = r.isHead() && r.blockage() == "" && r.now < r.majorityDeadline()
+	for i := range r.mates {
+		switch m := &r.mates[i]; {
+		case m.silent(r.beats):
+			s.silent |= 1 << i
+		case m.slowDisk || m.lateness >= slowLateness || r.stranded && m == r.successor():
+			s.slow |= 1 << i
+		}
+	}
+	return s
+}
+
+func (r *Replica) logIsOnDisk() bool { return !r.replacing && r.log.synced == r.log.last().Seq }
+
+func (r *Replica) reportChanges() {
+	if s := r.summarize(); s != r.reported {
+		r.reported = s
+		r.host.Changed()
+	}
+}
+
+// Report is the replica's evidence for the manager (M2).
+func (r *Replica) Report(now Time) view.Report {
+	r.observe(now)
+	s := r.summarize()
+	report := view.Report{
+		Chain: r.chain, Incarnation: r.incarnation, View: r.view.Number, Opened: r.opened,
+		Writable: s.writable, Level: s.level, Copy: r.copying,
+	}
+	if !r.isMember() && r.logIsOnDisk() {
+		report.Log = new(r.log.last())
+	}
+	if s.slowDisk {
+		report.Slow = append(report.Slow, r.node)
+	}
+	for i, m := range r.mates {
+		if s.silent&(1<<i) != 0 {
+			report.Silent = append(report.Silent, m.Node)
+		}
+		if s.slow&(1<<i) != 0 {
+			report.Slow = append(report.Slow, m.Node)
+		}
+	}
+	return report
+}
+
+// Status describes the replica to people and tools.
+func (r *Replica) Status(now Time) Status {
+	r.observe(now)
+	return Status{
+		View: uint64(r.view.Number), Role: r.role(), Lease: r.hasLease(),
+		Committed: uint64(r.log.committed), Uncommitted: int(r.log.last().Seq - r.log.committed),
+		Answered: r.answersGiven,
+	}
+}
+
+func (r *Replica) role() Role {
+	switch {
+	case r.isHead():
+		return Head
+	case r.isTail():
+		return Tail
+	case r.isMember():
+		return Middle
+	case r.learning:
+		return Learner
+	}
+	return None
+}

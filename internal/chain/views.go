@@ -1,0 +1,183 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// membership is a replica's place in its newest view.
+type membership struct {
+	incarnation view.Incarnation
+	view        *view.View
+	place       int    // index in view.Members, or -1
+	mates       []mate // the view's members on other nodes, in order
+	// marker is the Seq of this view's marker, or 0 until this member holds it.
+	marker view.Seq
+	// opened is the newest view that this incarnation has seen open.
+	opened view.Number
+}
+
+// mate is another member of the view.
+type mate struct {
+	view.Member
+	knowsView view.Number
+	contact
+}
+
+// View returns the newest view that the replica knows. It must not be changed.
+func (r *Replica) View() *view.View { return r.view }
+
+func (r *Replica) isMember() bool { return r.place >= 0 }
+func (r *Replica) isHead() bool   { return r.place == 0 }
+func (r *Replica) isTail() bool   { return r.isMember() && r.place == len(r.view.Members)-1 }
+func (r *Replica) isOpen() bool   { return r.marker > 0 && r.log.committed >= r.marker }
+
+// Proven reports whether this is a member that holds every committed write, in
+// a chain that is past its provisional views.
+func (r *Replica) Proven() bool {
+	return r.isMember() && r.opened >= r.since() && !r.view.Provisional
+}
+
+func (r *Replica) since() view.Number {
+	if !r.isMember() {
+		return 0
+	}
+	return r.view.Members[r.place].Since
+}
+
+func (r *Replica) predecessor() *mate { return &r.mates[r.place-1] }
+func (r *Replica) successor() *mate   { return &r.mates[r.place] }
+func (r *Replica) tail() *mate        { return &r.mates[len(r.mates)-1] }
+
+func (r *Replica) mate(node string, incarnation view.Incarnation) *mate {
+	for i := range r.mates {
+		if m := &r.mates[i]; m.Incarnation == incarnation && m.Node == node {
+			return m
+		}
+	}
+	return nil
+}
+
+// Assign takes the manager's word on the chain, which may be out of date.
+func (r *Replica) Assign(now Time, a *view.Assignment) {
+	r.observe(now)
+	r.adopt(new(a.View)) // A copy, or it would keep the whole map alive.
+	r.assignLearner(a.Learners)
+	if a.View.Number == r.view.Number {
+		switch {
+		case a.Recovering && r.isMember(): // C3
+			r.enter(r.view, -1)
+		case a.Whole && !r.isMember() && !r.learning:
+			r.dropCopy()
+		}
+	}
+	r.advance()
+}
+
+// adopt moves to a view if it is newer (V3).
+func (r *Replica) adopt(v *view.View) {
+	if v.Number > r.view.Number {
+		r.enter(v, v.Index(r.node, r.incarnation))
+	}
+}
+
+// enter takes a place in a view, or none.
+func (r *Replica) enter(v *view.View, place int) {
+	wasHead, since, wasProvisional := r.isHead(), r.since(), r.view.Provisional
+	leaving := r.isMember() && place < 0
+	r.view, r.place, r.marker = v, place, 0
+	r.meetMates()
+
+	if wasProvisional {
+		r.log.committed = r.log.applied.Seq // V6: the next head need not hold what committed here.
+	}
+	if r.since() != since || wasProvisional {
+		r.gate.close(r.log.applied.Seq)
+		r.restartReads() // R5
+	}
+	if leaving {
+		r.failRepliesAfter(0) // R5
+		r.retire()
+	}
+	if r.isHead() != wasHead {
+		r.changeHead()
+	}
+	r.replication = replication{matched: r.log.committed}
+	r.questionInFlight, r.readsMayMove, r.level = false, true, false
+	r.blockedSince = never
+	r.publishLease()
+	r.openGate()
+	r.askForPromises()
+	r.host.Changed()
+}
+
+// meetMates keeps what is known of the members that stay.
+func (r *Replica) meetMates() {
+	var mates []mate
+	for _, member := range r.view.Members {
+		if member.Node == r.node {
+			continue
+		}
+		next := mate{contact: contact{answered: r.beats}}
+		if known := r.mate(member.Node, member.Incarnation); known != nil {
+			next = *known
+		}
+		next.Member = member
+		mates = append(mates, next)
+	}
+	r.mates = mates
+	r.anySilent = slices.ContainsFunc(mates, r.isSilent)
+}
+
+// retire ends this incarnation. The gate is closed by now, so it can hand back
+// the promises it holds, and the next view need not wait for them (L3).
+func (r *Replica) retire() {
+	for i := range r.mates {
+		r.send(&r.mates[i], Message{Kind: HandBack})
+		r.mates[i].knowsView, r.mates[i].contact = 0, contact{answered: r.beats}
+	}
+	r.incarnation, r.opened, r.anySilent = r.host.NewIncarnation(), 0, false
+}
+
+// appendMarker starts a new view at its head (V4). An empty head may start only
+// a new chain: a chain that has held data never restarts empty (C3).
+func (r *Replica) appendMarker() {
+	if r.isHead() && r.marker == 0 && !r.replacing && (r.view.Provisional || r.log.last().Seq > 0) {
+		r.append(nil)
+		r.noteMarker()
+	}
+}
+
+// noteMarker looks for this view's marker, from which on the successor is sent entries (V4).
+func (r *Replica) noteMarker() {
+	if r.marker > 0 {
+		return
+	}
+	for _, e := range r.log.entries {
+		if e.View == r.view.Number {
+			r.marker, r.sent = e.Seq, e.Seq-1
+			return
+		}
+	}
+}
+
+// learnCommit raises the commit point to one that a member of this open view has reached.
+func (r *Replica) learnCommit(point view.Seq) {
+	if r.marker == 0 || point < r.marker || point <= r.log.committed {
+		return
+	}
+	r.log.committed = min(point, r.log.last().Seq)
+	if r.opened < r.view.Number {
+		r.opened = r.view.Number
+		r.openGate()
+		r.host.Changed()
+	}
+}
+
+func (r *Replica) openGate() {
+	if r.Proven() {
+		r.gate.open()
+		r.readsMayMove = true
+	}
+}

@@ -1,0 +1,156 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Beyond these bounds, the head refuses writes as overloaded.
+const (
+	maxWaitingWrites  = 1 << 13
+	maxUnappliedBytes = 16 << 20
+)
+
+type writes struct {
+	held []heldWrite // not yet executed, oldest first
+	owed []owedReply // executed, in the order of their entries
+	// overlay has, at the head, the effects of every entry not yet applied (W1).
+	overlay kv.Overlay
+}
+
+type heldWrite struct {
+	Write
+	deadline Time
+	question uint64 // the first majority question sent after the write arrived (W5)
+}
+
+type owedReply struct {
+	Write
+	deadline Time
+	restsOn  view.Seq
+	logged   bool // restsOn is the write's own entry
+}
+
+// Write takes a client's request, if this is the head.
+func (r *Replica) Write(now Time, w Write) {
+	r.observe(now)
+	switch {
+	case !r.isHead():
+		w.Done(ErrElsewhere)
+		return
+	case len(r.held)+len(r.owed) >= maxWaitingWrites:
+		w.Done(ErrOverloaded)
+		return
+	}
+	deadline := min(r.deadline(), r.majorityDeadline())
+	r.held = append(r.held, heldWrite{w, deadline, r.lastMajorityQuestion + 1})
+	r.advance()
+	if r.now >= deadline {
+		r.expireWrites()
+	}
+}
+
+// runWrites executes the held writes that the rules allow, in order.
+func (r *Replica) runWrites() {
+	if !r.isHead() || r.blockage() != "" {
+		return
+	}
+	r.raiseHorizon()
+	ran := 0
+	for _, w := range r.held {
+		if r.needsMajority() && r.lastMajorityAnswer < w.question { // W5
+			r.askMajority()
+			break
+		}
+		r.execute(w)
+		ran++
+	}
+	r.held = slices.Delete(r.held, 0, ran)
+}
+
+// execute is W1.
+func (r *Replica) execute(w heldWrite) {
+	if r.log.bytes > maxUnappliedBytes || r.host.Overloaded() {
+		w.Done(ErrOverloaded)
+		return
+	}
+	state := r.host.State(kv.EachKey)
+	effects := w.Execute(r.overlay.Over(state))
+	state.Close()
+	if len(effects) > 0 {
+		r.append(effects)
+	}
+	r.owed = append(r.owed, owedReply{w.Write, w.deadline, r.log.last().Seq, len(effects) > 0})
+}
+
+// append makes the next entry. Only the head does.
+func (r *Replica) append(effects kv.Batch) {
+	last := r.log.last()
+	entry := kv.Entry{Position: view.Position{View: r.view.Number, Seq: last.Seq + 1}, PrevView: last.View, Effects: effects}
+	r.overlay.Add(entry.Seq, effects)
+	r.persist(entry)
+}
+
+// releaseReplies is W4. A reply that changed nothing obeys R1, like a read.
+func (r *Replica) releaseReplies() {
+	if len(r.owed) == 0 || r.owed[0].restsOn > r.log.committed {
+		return
+	}
+	r.owed = slices.DeleteFunc(r.owed, func(w owedReply) bool {
+		due := w.restsOn <= r.log.committed && (w.logged || r.hasLease())
+		if due {
+			w.Done(nil)
+		}
+		return due
+	})
+}
+
+func (r *Replica) expireWrites() {
+	r.held = slices.DeleteFunc(r.held, func(w heldWrite) bool {
+		if r.now >= w.deadline {
+			w.Done(cmp.Or(r.blockage(), ErrNoMajority))
+		}
+		return r.now >= w.deadline
+	})
+	r.failReplies(func(w owedReply) bool { return r.now >= w.deadline })
+}
+
+// failRepliesAfter gives up on the replies that rest on entries after seq (R5).
+func (r *Replica) failRepliesAfter(seq view.Seq) {
+	r.failReplies(func(w owedReply) bool { return w.restsOn > seq })
+}
+
+func (r *Replica) failReplies(fails func(owedReply) bool) {
+	r.owed = slices.DeleteFunc(r.owed, func(w owedReply) bool {
+		switch {
+		case !fails(w):
+			return false
+		case w.logged:
+			w.Done(ErrInDoubt) // W4: never TRYAGAIN
+		default:
+			w.Done(cmp.Or(r.blockage(), ErrOverloaded))
+		}
+		return true
+	})
+}
+
+// changeHead follows this member's becoming the head, or ceasing to be.
+// A former head that stays in the chain still owes its replies: if it sees an
+// entry commit before that entry is cut, the write happened as it said.
+func (r *Replica) changeHead() {
+	for _, w := range r.held {
+		w.Done(ErrElsewhere)
+	}
+	r.held = nil
+	r.overlay.Reset()
+	r.horizon = horizon{raisedAt: r.now}
+	r.majorityInFlight, r.unconfirmedSince = false, never
+	if r.isHead() {
+		for _, e := range r.log.entries {
+			r.overlay.Add(e.Seq, e.Effects)
+		}
+	}
+}
