@@ -4,9 +4,14 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Network dials and listens.
@@ -15,11 +20,21 @@ type Network interface {
 	Listen(addr string) (net.Listener, error)
 }
 
+// unacknowledgedTimeout ends a connection that is cut off. Left alone, TCP would
+// back off for minutes, and stay silent long after the partition had healed.
+const unacknowledgedTimeout = 3 * time.Second
+
 // TCP is the plain Network.
 type TCP struct{}
 
 func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		var err error
+		return cmp.Or(socket.Control(func(fd uintptr) {
+			err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+		}), err)
+	}}
+	return dialer.DialContext(ctx, "tcp", addr)
 }
 
 func (TCP) Listen(addr string) (net.Listener, error) {

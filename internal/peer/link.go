@@ -1,0 +1,105 @@
+package peer
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+const (
+	maxQueuedBytes = 16 << 20
+	// maxSpareBytes is the largest buffer that a link keeps after a burst.
+	maxSpareBytes = 1 << 20
+	writeTimeout  = 3 * time.Second
+	redialAfter   = 50 * time.Millisecond
+	idleTimeout   = 30 * time.Second
+)
+
+// link queues the messages for one node. It has a goroutine and a connection
+// only while it is in use.
+type link struct {
+	mesh *Mesh
+	node string
+	wake chan struct{}
+
+	mu      sync.Mutex
+	queue   []byte
+	running bool
+}
+
+func (l *link) send(m *chain.Message) {
+	l.mu.Lock()
+	wasEmpty := len(l.queue) == 0
+	if len(l.queue) < maxQueuedBytes {
+		l.queue = appendFrame(l.queue, m)
+	}
+	if !l.running {
+		l.running = true
+		go l.run()
+	}
+	l.mu.Unlock()
+	if wasEmpty {
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// run serves one connection. When that ends, what is queued is dropped, and the
+// next message dials again.
+func (l *link) run() {
+	conn, err := l.mesh.Dial(l.mesh.ctx, l.node, transport.Messages)
+	if err == nil {
+		if err = l.pump(conn); err != nil {
+			l.mesh.Logger.Info("lost the link to a node", "peer", l.node, "error", err)
+		}
+		conn.Close()
+	} else {
+		time.Sleep(redialAfter)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue, l.running = nil, false
+}
+
+// pump writes whatever has been queued since its last write, so the busier the
+// link is, the more messages share a system call.
+func (l *link) pump(conn net.Conn) error {
+	idle := time.NewTicker(idleTimeout)
+	defer idle.Stop()
+	var batch []byte
+	var deadline time.Time
+	for used := false; ; {
+		if cap(batch) > maxSpareBytes {
+			batch = nil
+		}
+		l.mu.Lock()
+		batch, l.queue = l.queue, batch[:0]
+		l.mu.Unlock()
+
+		if len(batch) > 0 {
+			used = true
+			if time.Until(deadline) < writeTimeout/2 { // Setting it for each write would cost a timer each.
+				deadline = time.Now().Add(writeTimeout)
+				conn.SetWriteDeadline(deadline)
+			}
+			if _, err := conn.Write(batch); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-l.wake:
+		case <-idle.C:
+			if !used {
+				return nil
+			}
+			used = false
+		case <-l.mesh.ctx.Done():
+			return nil
+		}
+	}
+}

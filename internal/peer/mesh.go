@@ -1,0 +1,54 @@
+// Package peer carries the replicas' messages between nodes, over one
+// connection each way for all the chains that two nodes share.
+//
+// It promises nothing: when a connection breaks or its queue is full, messages
+// are dropped, and package chain sends again what matters.
+package peer
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Options configure a Mesh.
+type Options struct {
+	Network transport.Network
+	Logger  *slog.Logger
+	Cluster string
+	Self    view.NodeInfo
+	// Lookup returns the address of a node as the manager last gave it, or "".
+	Lookup func(node string) string
+	// Deliver takes a message, which it must not keep. The time was read after
+	// the message had arrived.
+	Deliver func(now chain.Time, from string, m *chain.Message)
+	Now     func() chain.Time
+}
+
+// Mesh is one node's links to the others. It connects only to those that it has something to say to.
+type Mesh struct {
+	Options
+	ctx   context.Context
+	links sync.Map // by node name
+	// heardAt has the address that each node gave when it last connected. It may
+	// be newer than the manager's word, or the only word during an outage.
+	heardAt sync.Map
+}
+
+// NewMesh returns a Mesh that lasts until ctx ends.
+func NewMesh(ctx context.Context, options Options) *Mesh {
+	return &Mesh{Options: options, ctx: ctx}
+}
+
+// Send queues a message, and never blocks.
+func (m *Mesh) Send(node string, message *chain.Message) {
+	l, ok := m.links.Load(node)
+	if !ok {
+		l, _ = m.links.LoadOrStore(node, &link{mesh: m, node: node, wake: make(chan struct{}, 1)})
+	}
+	l.(*link).send(message)
+}
