@@ -1,0 +1,122 @@
+package transport_test
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/certs"
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func issue(t *testing.T, ca *certs.Authority, role transport.Role, life time.Duration, hosts ...string) string {
+	dir := t.TempDir()
+	if err := ca.Issue(dir, certs.Request{Role: role, Name: "test", Hosts: hosts, Life: life}); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+// impostor presents its certificate whether or not it was asked for, and believes anyone.
+func impostor(dir string) *tls.Config {
+	config := &tls.Config{InsecureSkipVerify: true}
+	if dir != "" {
+		pair := must(tls.LoadX509KeyPair(filepath.Join(dir, transport.CertificateFile), filepath.Join(dir, transport.KeyFile)))
+		config.Certificates = []tls.Certificate{pair}
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
+	}
+	return config
+}
+
+// echoOnce serves the listener until the test ends.
+func echoOnce(t *testing.T, listener net.Listener) (addr string) {
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			io.CopyN(conn, conn, 1)
+			conn.Close()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func heard(conn net.Conn, err error) bool {
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	conn.Write([]byte{'x'})
+	_, err = conn.Read(make([]byte, 1))
+	return err == nil
+}
+
+func TestWhoGetsIn(t *testing.T) {
+	const here = "127.0.0.1"
+	ca, otherCA := must(certs.NewAuthority(t.TempDir())), must(certs.NewAuthority(t.TempDir()))
+	ours := issue(t, ca, transport.Server, time.Hour, here)
+	network := transport.TLS{Inner: transport.TCP{}, Credentials: must(transport.LoadCredentials(ours, transport.Server))}
+	ports := map[string]string{
+		"servers": echoOnce(t, must(network.Listen(here+":0"))),
+		"admins":  echoOnce(t, must(transport.ListenFor(transport.Admins, network, here+":0"))),
+		"anyone":  echoOnce(t, must(transport.ListenFor(transport.Anyone, network, here+":0"))),
+	}
+
+	for _, who := range []struct {
+		name, dir string
+		enters    string // the ports that let it in
+		believed  bool   // when it answers our call
+	}{
+		{"a server", ours, "servers admins anyone", true},
+		{"a server for another host", issue(t, ca, transport.Server, time.Hour, "elsewhere"), "servers admins anyone", false},
+		{"an admin", issue(t, ca, transport.Admin, time.Hour, here), "admins anyone", false},
+		{"another role of our CA's", issue(t, ca, "web", time.Hour, here), "", false},
+		{"an expired server", issue(t, ca, transport.Server, -time.Minute, here), "", false},
+		{"another cluster's server", issue(t, otherCA, transport.Server, time.Hour, here), "", false},
+		{"no certificate", "", "anyone", false},
+	} {
+		for port, addr := range ports {
+			if got := heard(tls.Dial("tcp", addr, impostor(who.dir))); got != strings.Contains(who.enters, port) {
+				t.Errorf("%s on the port for %s: let in = %v", who.name, port, got)
+			}
+		}
+		theirs := echoOnce(t, tls.NewListener(must(net.Listen("tcp", here+":0")), impostor(who.dir)))
+		if got := heard(network.Dial(t.Context(), theirs)); got != who.believed {
+			t.Errorf("calling %s: believed = %v", who.name, got)
+		}
+	}
+}
+
+func TestUselessCredentialsAreRefusedAtOnce(t *testing.T) {
+	ca := must(certs.NewAuthority(t.TempDir()))
+	for want, dir := range map[string]string{
+		"no such file":   t.TempDir(),
+		`"picket-admin"`: issue(t, ca, transport.Admin, time.Hour),
+		"expired":        issue(t, ca, transport.Server, -time.Minute, "host"),
+	} {
+		if _, err := transport.LoadCredentials(dir, transport.Server); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %s", err, want)
+		}
+	}
+}
+
+func TestIsLoopback(t *testing.T) {
+	for addr, want := range map[string]bool{
+		"127.0.0.1:1": true, "127.9.9.9:1": true, "[::1]:1": true, "localhost:1": true,
+		":1": false, "0.0.0.0:1": false, "[::]:1": false, "10.0.0.1:1": false, "127.0.0.1.example.com:1": false,
+	} {
+		if transport.IsLoopback(addr) != want {
+			t.Errorf("IsLoopback(%q) is not %v", addr, want)
+		}
+	}
+}
