@@ -1,0 +1,36 @@
+# `make test` is all that a change must pass. It installs what it lacks.
+
+SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
+
+.PHONY: build test lint tools clean
+
+build:
+	go build -trimpath -o bin/picket ./cmd/picket
+
+# One package at a time: several start clusters, whose leases need some CPU.
+test: lint tools
+	go test -race -p 1 -timeout 30m ./...
+
+lint:
+	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go vet ./...
+	go tool staticcheck ./...
+
+# Each line names a Debian package, after a command that fails without it.
+MISSING = $(strip \
+	$(shell command -v gcc >/dev/null || echo gcc libc6-dev) \
+	$(shell command -v redis-cli >/dev/null || echo redis-tools) \
+	$(shell /usr/bin/python3 -c 'import redis' 2>/dev/null || echo python3-redis) \
+	$(shell command -v npm >/dev/null || echo npm))
+
+tools:
+	$(if $(MISSING),$(SUDO) apt-get update -qq && \
+		$(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(MISSING))
+	@$(MAKE) --silent test/clients/node_modules
+
+test/clients/node_modules: test/clients/package-lock.json
+	cd test/clients && npm ci --no-audit --no-fund --ignore-scripts
+	touch $@
+
+clean:
+	rm -rf bin test/clients/node_modules
