@@ -1,0 +1,123 @@
+package workload
+
+import (
+	"errors"
+	"math"
+	"time"
+)
+
+// The limits on the 99th percentile of latency.
+const (
+	ReadLimit  = 5 * time.Millisecond
+	WriteLimit = 25 * time.Millisecond
+)
+
+// Config shapes the workload. Start from DefaultConfig.
+type Config struct {
+	// Seed names the players and decides their data. With 0, Load draws a new one.
+	Seed    uint64 `json:"seed"`
+	Players int    `json:"players"`
+	// Zipf is the skew of the players' popularity; 0 makes them all alike.
+	Zipf float64 `json:"zipf"`
+	// HotShift, if set, is how often other players become the popular ones.
+	HotShift        time.Duration `json:"hot_shift_ns"`
+	InventoryMedian int           `json:"inventory_median"`
+	InventoryMax    int           `json:"inventory_max"`
+	SaveBytes       int           `json:"save_bytes"` // the mean
+	ReadsPerWrite   float64       `json:"reads_per_write"`
+
+	// Rate is the operations that arrive each second, over all parts.
+	Rate float64 `json:"rate"`
+	// InFlight, if set, closes the loop: Rate is ignored, and this part keeps so many operations open.
+	InFlight int `json:"in_flight"`
+	// Lanes is how many sets of connections the generator uses; 0 suits the rate.
+	Lanes int `json:"lanes"`
+	// Tick is the least time between two flushes of a lane; 0 suits the rate.
+	Tick time.Duration `json:"tick_ns"`
+
+	Warmup time.Duration `json:"warmup_ns"`
+	// Duration is how long Drive measures; 0 means until its context ends.
+	Duration time.Duration `json:"duration_ns"`
+	// Interval is the step of the timeline.
+	Interval time.Duration `json:"interval_ns"`
+
+	// Part, counted from 0, is this generator's place among Parts that share
+	// a Seed. Each owns its players outright, and so can check them alone.
+	Part  int `json:"part"`
+	Parts int `json:"parts"`
+
+	// OnProgress hears how far a stage has come.
+	OnProgress func(stage string, done, total int) `json:"-"`
+	// OnInterval hears each step of the timeline as it ends.
+	OnInterval func(Interval) `json:"-"`
+	// OnError hears of every failed attempt that Drive measures, one at a time. It must not block.
+	OnError func(Failure) `json:"-"`
+}
+
+// DefaultConfig is the store workload at its peak.
+func DefaultConfig() Config {
+	return Config{
+		Players:         20_000,
+		Zipf:            0.8,
+		InventoryMedian: 60,
+		InventoryMax:    2000,
+		SaveBytes:       10_500,
+		ReadsPerWrite:   24,
+		Rate:            625_000,
+		Duration:        30 * time.Second,
+		Interval:        time.Second,
+		Parts:           1,
+	}
+}
+
+// Validate says what is wrong with the configuration.
+func (c Config) Validate() error {
+	switch {
+	case c.Part < 0 || c.Part >= c.Parts:
+		return errors.New("the part must be one of the parts")
+	case c.Parts > 1 && c.Seed == 0:
+		return errors.New("the parts of one run need a shared seed")
+	case c.Players < c.Parts:
+		return errors.New("there must be at least one player for each part")
+	case c.InventoryMedian < 1 || c.InventoryMax < c.InventoryMedian:
+		return errors.New("the median inventory must be between 1 and the largest")
+	case c.SaveBytes < minSaveBytes || c.SaveBytes > maxSaveBytes:
+		return errors.New("the mean save must be between 100 and 500,000 bytes")
+	case c.Rate <= 0 && c.InFlight <= 0:
+		return errors.New("the rate must be above zero")
+	case c.Interval < 10*time.Millisecond:
+		return errors.New("the interval must be at least 10ms")
+	case min(c.Zipf, c.ReadsPerWrite) < 0 || min(c.InFlight, c.Lanes) < 0 || min(c.HotShift, c.Tick, c.Warmup, c.Duration) < 0:
+		return errors.New("no count or time may be negative")
+	}
+	return nil
+}
+
+// lanes returns how many lanes carry this part's rate. Each stands for one game
+// back end, with its own connections.
+func (c Config) lanes(rate float64) int {
+	const (
+		ratePerLane     = 125_000
+		inFlightPerLane = 256
+		mostLanes       = 16
+	)
+	switch {
+	case c.InFlight > 0 && c.Lanes > 0:
+		return min(c.Lanes, c.InFlight)
+	case c.InFlight > 0:
+		return min((c.InFlight+inFlightPerLane-1)/inFlightPerLane, mostLanes)
+	case c.Lanes > 0:
+		return c.Lanes
+	}
+	return int(min(math.Ceil(rate/ratePerLane), mostLanes))
+}
+
+// tick returns the time between a lane's flushes. A back end that pipelines by
+// itself batches more the busier it is, and sends at once when it is idle.
+// The wait counts as latency.
+func (c Config) tick(laneRate float64) time.Duration {
+	if c.Tick > 0 {
+		return c.Tick
+	}
+	return min(time.Duration(4*laneRate), 500*time.Microsecond)
+}

@@ -1,0 +1,147 @@
+package workload
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+)
+
+// drainTime is how long Drive waits for the operations that are open at its end.
+const drainTime = 2 * time.Second
+
+// Drive runs the traffic for the warm-up and then the duration, or until ctx
+// ends, and returns the figures. The result's Ledger is for Check to fill.
+func (w *Workload) Drive(ctx context.Context) *Result { return w.drive(ctx, w.config) }
+
+func (w *Workload) drive(ctx context.Context, c Config) *Result {
+	rate := c.Rate * w.draw.share
+	count := c.lanes(rate)
+	laneRate := rate / float64(count)
+	r := newRecorder(w, w.now()+c.Warmup)
+	end := time.Duration(math.MaxInt64)
+	if c.Duration > 0 {
+		end = r.start + c.Duration
+	}
+
+	var lanes sync.WaitGroup
+	for i := range count {
+		l := w.newLane(r)
+		lanes.Go(func() {
+			if c.InFlight > 0 {
+				l.saturate(ctx, (c.InFlight+i)/count, end)
+			} else {
+				l.pace(ctx, laneRate, c.tick(laneRate), end)
+			}
+			drain, cancel := context.WithTimeout(context.Background(), drainTime)
+			defer cancel()
+			l.awaitRoom(drain, 1)
+			l.close()
+		})
+	}
+
+	result := &Result{Config: c, Started: w.born.Add(r.start), Generator: Generator{Lanes: count}}
+	if c.InFlight == 0 {
+		result.Generator.TickMs = ms(c.tick(laneRate))
+	}
+	if w.sleepUntil(ctx, r.start) {
+		w.observe(ctx, r, result, end)
+	}
+	lanes.Wait()
+	r.report(result)
+	return result
+}
+
+// observe cuts the timeline and meters the servers until the end.
+func (w *Workload) observe(ctx context.Context, r *recorder, result *Result, end time.Duration) {
+	const longestTimeline = 10_000 // a run with no duration keeps the latest intervals
+	c := result.Config
+	meter, ownCPU := startMeter(w.store, c.Part == 0), processCPU()
+	for from, running := r.start, true; running && from < end; {
+		to := min(from+c.Interval, end)
+		if running = w.sleepUntil(ctx, to); !running {
+			to = w.now()
+		}
+		interval := r.cut(from, to)
+		result.Timeline = append(result.Timeline[max(0, len(result.Timeline)+1-longestTimeline):], interval)
+		result.Seconds = (to - r.start).Seconds()
+		if c.OnInterval != nil {
+			c.OnInterval(interval)
+		}
+		if c.Duration > 0 {
+			w.progress("running", int((to - r.start).Milliseconds()), int(c.Duration.Milliseconds()))
+		}
+		from = to
+	}
+	result.Generator.CPUSeconds = (processCPU() - ownCPU).Seconds()
+	result.Server = meter.stop()
+}
+
+func (w *Workload) sleepUntil(ctx context.Context, when time.Duration) bool {
+	select {
+	case <-time.After(when - w.now()):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// pace is the open loop. Arrivals are a Poisson process that never waits for
+// the store, so a stall shows in the latency of all that should have been sent.
+func (l *lane) pace(ctx context.Context, rate float64, tick, end time.Duration) {
+	const (
+		backlogSeconds = 2
+		longestSleep   = 5 * time.Millisecond // retries wait for the lane to wake
+	)
+	w := l.workload
+	writeRate := rate / (w.config.ReadsPerWrite + 1)
+	backlog := [classes]int{reads: int(backlogSeconds * (rate - writeRate)), writes: int(backlogSeconds * writeRate)}
+	gap := func() time.Duration { return time.Duration(l.random.ExpFloat64() / rate * float64(time.Second)) }
+	alarm := newAlarm(w.now, tick)
+	defer alarm.close()
+
+	for due := w.now() + gap(); due < end && ctx.Err() == nil; {
+		now := w.now()
+		for ; due <= now && due < end; due += gap() {
+			l.arrive(due, now, backlog)
+		}
+		l.conn.Flush()
+		l.collect(now)
+		alarm.sleepUntil(max(now+tick, min(due, now+longestSleep)))
+	}
+}
+
+// saturate is the closed loop: each operation that finishes makes room for the next.
+func (l *lane) saturate(ctx context.Context, inFlight int, end time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, end-l.workload.now())
+	defer cancel()
+	for l.awaitRoom(ctx, inFlight) {
+		now := l.workload.now()
+		if now >= end {
+			return
+		}
+		l.arrive(now, now, [classes]int{inFlight, inFlight})
+	}
+}
+
+// arrive begins the next operation, or drops it if the backlog is full. Each chain
+// has some room of its own, so that one which is stuck cannot shut out the others.
+func (l *lane) arrive(due, now time.Duration, backlog [classes]int) {
+	const roomPerChain = 64
+	if len(l.free) == 0 {
+		l.free = append(l.free, new(Op))
+	}
+	op := l.free[len(l.free)-1]
+	l.workload.choose(op, l.random, due)
+	op.sent = now
+	c := op.Kind.class()
+	full := l.open[c] >= backlog[c] && l.openByChain[c][op.Player.chain] >= roomPerChain
+	if full || !l.workload.claim(op, l.random) {
+		op.ended, op.err = now, Backlog+" the generator dropped it"
+		l.recorder.record([]*Op{op}, func(*Op) bool { return false })
+		return
+	}
+	l.free = l.free[:len(l.free)-1]
+	op.begin(l.workload)
+	l.send(op)
+}

@@ -1,0 +1,87 @@
+package wire
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallow-arcade/picket/internal/lab/workload"
+)
+
+// sharedClients is a workload.Conn for back ends that do not pipeline. Each
+// node has a pool of connections for all lanes, and they take turns.
+type sharedClients struct {
+	store  *Store
+	open   sync.WaitGroup
+	closed atomic.Bool
+}
+
+type job struct {
+	op   *workload.Op
+	from *sharedClients
+}
+
+func (c *sharedClients) Send(op *workload.Op) {
+	const queuedJobs = 16 << 10
+	n := c.store.route(op)
+	if n == nil {
+		return
+	}
+	n.startClients.Do(func() {
+		n.jobs = make(chan job, queuedJobs)
+		for range c.store.clientsPerNode {
+			c.store.background.Go(func() { c.store.runClient(n) })
+		}
+	})
+	c.open.Add(1)
+	select {
+	case n.jobs <- job{op, c}:
+	default:
+		op.Fail(workload.Backlog + " every connection to the node is busy")
+		c.open.Done()
+	}
+}
+
+func (c *sharedClients) Flush() {}
+
+func (c *sharedClients) Close() {
+	c.closed.Store(true)
+	c.open.Wait()
+}
+
+func (s *Store) runClient(n *node) {
+	var k *socket // closes with s.ctx
+	ops := make([]*workload.Op, 1)
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case j := <-n.jobs:
+			if ops[0] = j.op; j.from.closed.Load() {
+				j.op.Fail(errClosed)
+			} else {
+				k = s.exchange(n, k, ops)
+			}
+			j.from.open.Done()
+		}
+	}
+}
+
+// exchange makes one round trip, and returns the socket to use next time, or nil.
+func (s *Store) exchange(n *node, k *socket, ops []*workload.Op) *socket {
+	if k == nil {
+		var failure string
+		if k, failure = s.reach(s.ctx, n); k == nil {
+			failAll(ops, failure)
+			return nil
+		}
+	}
+	k.encode(ops)
+	if k.flush() != nil {
+		k.close() // so receive fails too, and ends the operation
+	}
+	if k.receive(ops) != nil {
+		s.shun(n)
+		return nil
+	}
+	return k
+}

@@ -1,0 +1,175 @@
+package wire
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tallow-arcade/picket/internal/lab/workload"
+)
+
+// pipelines is a workload.Conn with two connections to each node that it uses.
+// Replies keep their order, so a read must not share one with writes.
+type pipelines struct {
+	store   *Store
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	pipes   []*pipe // for each node: its reads', and its writes'
+	filling []*pipe // those with a batch to flush
+}
+
+// A pipe is a connection that is dialled again whenever it is needed and broken.
+type pipe struct {
+	node   *node
+	batch  *batch
+	outbox chan *batch
+}
+
+type batch struct{ ops []*workload.Op }
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) release() {
+	b.ops = b.ops[:0]
+	batches.Put(b)
+}
+
+// queuedBatches bounds each of a pipe's two queues. Beyond it batches grow, within the workload's own backlog.
+const queuedBatches = 256
+
+func newPipelines(s *Store) *pipelines {
+	c := &pipelines{store: s}
+	c.ctx, c.cancel = context.WithCancel(s.ctx)
+	return c
+}
+
+func (c *pipelines) Send(op *workload.Op) {
+	n := c.store.route(op)
+	if n == nil {
+		return
+	}
+	i := 2 * n.index
+	if op.Kind.IsWrite() {
+		i++
+	}
+	for len(c.pipes) <= i {
+		c.pipes = append(c.pipes, nil)
+	}
+	p := c.pipes[i]
+	if p == nil {
+		p = &pipe{node: n, outbox: make(chan *batch, queuedBatches)}
+		c.pipes[i] = p
+		c.running.Go(func() { c.send(p) })
+	}
+	if p.batch == nil {
+		p.batch = batches.Get().(*batch)
+		c.filling = append(c.filling, p)
+	}
+	p.batch.ops = append(p.batch.ops, op)
+}
+
+// Flush leaves the writing to each pipe's goroutine, so a node that has stopped reading holds up no other.
+func (c *pipelines) Flush() {
+	c.filling = slices.DeleteFunc(c.filling, func(p *pipe) bool {
+		select {
+		case p.outbox <- p.batch:
+			p.batch = nil
+			return true
+		default:
+			return false
+		}
+	})
+}
+
+func (c *pipelines) Close() {
+	c.cancel()
+	for _, p := range c.filling {
+		failAll(p.batch.ops, errClosed)
+	}
+	for _, p := range c.pipes {
+		if p != nil {
+			close(p.outbox)
+		}
+	}
+	c.running.Wait()
+}
+
+const errClosed = workload.Timeout + " the run ended first"
+
+// send writes a pipe's batches, and passes each on to the goroutine that reads its replies.
+func (c *pipelines) send(p *pipe) {
+	var s *session
+	defer func() { s.end() }()
+	for b := range p.outbox {
+		for len(p.outbox) > 0 {
+			more := <-p.outbox
+			b.ops = append(b.ops, more.ops...)
+			more.release()
+		}
+		if s == nil || s.ctx.Err() != nil {
+			s.end()
+			var failure string
+			if s, failure = c.open(p.node); s == nil {
+				failAll(b.ops, failure)
+				b.release()
+				continue
+			}
+		}
+		s.encode(b.ops)
+		s.sent <- b
+		if s.flush() != nil {
+			s.close() // so the reader fails too, and ends the operations
+		}
+	}
+}
+
+// A session is the life of one of a pipe's sockets.
+type session struct {
+	*socket
+	ctx  context.Context // ends when the socket breaks
+	sent chan *batch
+}
+
+func (c *pipelines) open(n *node) (_ *session, failure string) {
+	k, failure := c.store.reach(c.ctx, n)
+	if k == nil {
+		return nil, failure
+	}
+	ctx, broken := context.WithCancel(c.ctx)
+	s := &session{k, ctx, make(chan *batch, queuedBatches)}
+	c.running.Go(func() {
+		defer broken()
+		defer s.close()
+		for b := range s.sent {
+			if s.receive(b.ops) != nil && ctx.Err() == nil {
+				c.store.shun(n)
+				broken()
+			}
+			b.release()
+		}
+	})
+	return s, ""
+}
+
+func (s *session) end() {
+	if s != nil {
+		close(s.sent)
+	}
+}
+
+// reach connects to a node, or says why not.
+func (s *Store) reach(ctx context.Context, n *node) (_ *socket, failure string) {
+	if n.down.Load() {
+		return nil, errDown
+	}
+	k, err := s.connect(ctx, n.addr)
+	switch {
+	case err == nil:
+		return k, ""
+	case ctx.Err() != nil:
+		return nil, errClosed
+	}
+	s.shun(n)
+	return nil, workload.Unreachable + " " + err.Error()
+}

@@ -1,0 +1,139 @@
+// Package wire carries the workload to a cluster over RESP.
+//
+// It is not built on a Redis client, because the generator has to deliver a
+// million operations a second on the cores that the servers leave it. It
+// encodes and decodes in place, and allocates nothing for a read.
+package wire
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// ReadFrom says which members of a chain get its reads.
+type ReadFrom string
+
+const (
+	AllReplicas ReadFrom = "all"
+	Head        ReadFrom = "head"
+	Tail        ReadFrom = "tail"
+)
+
+// Options say how to reach a cluster. Only Addrs is required.
+type Options struct {
+	Addrs    []string // of any nodes
+	Managers []string // to count their CPU time too
+	// Network carries the connections to the nodes, and AdminNetwork those to the managers.
+	Network, AdminNetwork transport.Network
+	TLS                   *tls.Config
+	User, Password        string
+
+	ReadFrom ReadFrom
+	// Clients, if set, replaces the pipelined connections by so many in all, each with one request in flight.
+	Clients int
+	// Timeout is how long a connection may be silent while it owes a reply.
+	// The default of 2 s is a little more than a node ever holds a request.
+	Timeout time.Duration
+	// RedisReplicas, if set, says that this is Redis Cluster with a function named
+	// txn. A write then counts only once WAIT has confirmed so many replicas.
+	RedisReplicas int
+}
+
+// Store is a cluster, as a workload.Store.
+type Store struct {
+	options Options
+	admin   *control.Client // nil without managers
+	chains  int
+	chainOf [view.SlotCount]uint16 // as of Dial
+	routes  atomic.Pointer[routes]
+	stale   chan struct{} // asks for new routes
+
+	ctx        context.Context // ends with Close
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	clientsPerNode int
+
+	mu     sync.Mutex
+	nodes  []*node // every one that was ever listed
+	byAddr map[string]*node
+}
+
+// Dial learns the cluster's layout. It connects to a node only once there is something to send it.
+func Dial(ctx context.Context, options Options) (*Store, error) {
+	if len(options.Addrs) == 0 {
+		return nil, errors.New("no node's address was given")
+	}
+	options.Network = cmp.Or[transport.Network](options.Network, transport.TCP{})
+	options.AdminNetwork = cmp.Or[transport.Network](options.AdminNetwork, transport.TCP{})
+	options.Timeout = cmp.Or(options.Timeout, 2*time.Second)
+	s := &Store{options: options, stale: make(chan struct{}, 1), byAddr: map[string]*node{}}
+	s.routes.Store(new(routes))
+
+	var failures []error
+	for _, addr := range options.Addrs {
+		ranges, err := s.askLayout(ctx, addr)
+		if err == nil {
+			err = s.numberChains(ranges)
+		}
+		if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", addr, err))
+			continue
+		}
+		s.adopt(ranges)
+		s.clientsPerNode = (options.Clients + len(s.nodes) - 1) / len(s.nodes)
+		if len(options.Managers) > 0 {
+			s.admin = control.NewClient(options.Managers, options.AdminNetwork)
+		}
+		s.ctx, s.cancel = context.WithCancel(context.Background())
+		s.background.Go(s.followLayout)
+		return s, nil
+	}
+	return nil, fmt.Errorf("no node gave the cluster's layout; check the addresses, and that the cluster is ready:\n%w", errors.Join(failures...))
+}
+
+// Close ends the store's own work. Close its Conns first.
+func (s *Store) Close() {
+	s.cancel()
+	s.background.Wait()
+	if s.admin != nil {
+		s.admin.Close()
+	}
+}
+
+// Chains implements workload.Store.
+func (s *Store) Chains() int { return s.chains }
+
+// ChainOf implements workload.Store.
+func (s *Store) ChainOf(slot view.Slot) int { return int(s.chainOf[slot]) }
+
+// Open implements workload.Store.
+func (s *Store) Open() workload.Conn {
+	if s.options.Clients > 0 {
+		return &sharedClients{store: s}
+	}
+	return newPipelines(s)
+}
+
+func (s *Store) isRedis() bool { return s.options.RedisReplicas > 0 }
+
+// pause returns false if the store closes first.
+func (s *Store) pause(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-s.ctx.Done():
+		return false
+	}
+}

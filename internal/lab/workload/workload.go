@@ -1,0 +1,161 @@
+// Package workload is the traffic of a game store: players who look at their
+// wallets and inventories, buy items and save games. It measures how a store
+// carries that traffic, and checks every answer against what it has sent.
+//
+// A run is Load, then Drive or Search, then Check. docs/benchmarks.md describes
+// the traffic and the figures.
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Workload is a set of players in a store, and the record of what was done to them.
+// Call one of its methods at a time.
+type Workload struct {
+	config  Config
+	store   Store
+	players []Player // the most popular first, until the hot set moves
+	draw    popularity
+	saves   saveMaker
+	born    time.Time
+	lanes   uint64 // how many were ever opened, so that each has its own random numbers
+
+	mu         sync.Mutex
+	unresolved []*Op // writes that had no final reply when their lane closed
+	wrong      int64
+	examples   []string
+}
+
+// Load writes fresh players to the store. It retries until ctx ends.
+func Load(ctx context.Context, store Store, config Config) (*Workload, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	for config.Seed == 0 {
+		config.Seed = rand.Uint64N(1 << 48) // short, and exact in every JSON reader
+	}
+	w := &Workload{
+		config:  config,
+		store:   store,
+		players: newPlayers(config, store),
+		draw:    newPopularity(config),
+		saves:   newSaveMaker(config),
+		born:    time.Now(),
+	}
+	const inFlight = 512 // about 4 MB
+	if left := w.chores(ctx, inFlight, w.eachPlayer("loading", (*Player).enrolment)); left != "" {
+		return nil, fmt.Errorf("loading players: %w; %s", context.Cause(ctx), left)
+	}
+	if w.wrong > 0 {
+		return nil, errors.New("loading players: " + w.examples[0])
+	}
+	return w, nil
+}
+
+// Check waits for a final reply to every write, reads every player back, and
+// gives the verdict on that and on every answer since Load. If ctx ends first,
+// the ledger is not correct.
+func (w *Workload) Check(ctx context.Context) Ledger {
+	const inFlight = 512
+	left := w.resolve(ctx)
+	if left == "" {
+		left = w.chores(ctx, inFlight, w.eachPlayer("checking", (*Player).audit))
+	}
+	ledger := Ledger{
+		Correct:    left == "" && w.wrong == 0,
+		Wrong:      w.wrong,
+		Examples:   w.examples,
+		Unresolved: len(w.unresolved),
+		Unfinished: left,
+	}
+	if left == "" {
+		ledger.Players = len(w.players)
+	}
+	return ledger
+}
+
+// resolve sends the writes that are in doubt again, each with its own ID.
+func (w *Workload) resolve(ctx context.Context) (left string) {
+	const inFlight = 512
+	doubtful := w.unresolved
+	w.unresolved = nil
+	left = w.chores(ctx, inFlight, func(yield func(*Op) bool) {
+		for len(doubtful) > 0 && yield(doubtful[0]) {
+			doubtful = doubtful[1:]
+		}
+	})
+	w.unresolved = append(w.unresolved, doubtful...)
+	return left
+}
+
+// chores carries out operations that are not measured, retrying reads as well
+// as writes. If ctx ends first, it says what stood in the way.
+func (w *Workload) chores(ctx context.Context, inFlight int, ops iter.Seq[*Op]) (left string) {
+	l := w.newLane(nil)
+	finished := true
+	for op := range ops {
+		if finished = l.awaitRoom(ctx, inFlight); !finished {
+			break
+		}
+		l.send(op)
+	}
+	finished = finished && l.awaitRoom(ctx, 1)
+	obstacle := l.lastError
+	l.close()
+	switch {
+	case finished:
+		return ""
+	case obstacle == "":
+		return "no request had failed"
+	}
+	return "the last error was: " + obstacle
+}
+
+// eachPlayer yields the operations that plan lists for each player, and reports progress.
+func (w *Workload) eachPlayer(stage string, plan func(*Player) []*Op) iter.Seq[*Op] {
+	return func(yield func(*Op) bool) {
+		for i := range w.players {
+			for _, op := range plan(&w.players[i]) {
+				op.begin(w)
+				if !yield(op) {
+					return
+				}
+			}
+			w.progress(stage, i+1, len(w.players))
+		}
+	}
+}
+
+func (w *Workload) progress(stage string, done, total int) {
+	if w.config.OnProgress != nil {
+		w.config.OnProgress(stage, done, total)
+	}
+}
+
+// now is the clock of every time that an Op holds.
+func (w *Workload) now() time.Duration { return time.Since(w.born) }
+
+// convict records an answer that no correct store could have given.
+func (w *Workload) convict(op *Op, complaint string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.wrong++
+	if len(w.examples) < maxExamples {
+		w.examples = append(w.examples, fmt.Sprintf("%s of %s on chain %d, answered by %s at %s: %s",
+			op.Kind, op.Player.Tag, op.Player.chain, op.Node, time.Now().Format("15:04:05.000"), complaint))
+	}
+}
+
+func (w *Workload) leaveUnresolved(ops []*Op) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.unresolved = append(w.unresolved, slices.DeleteFunc(ops, func(op *Op) bool { return !op.Kind.IsWrite() })...)
+}
