@@ -18,7 +18,8 @@ type Change struct {
 	Init *view.Settings `json:"init,omitempty"`
 	// Node replaces a node's record.
 	Node *NodeChange `json:"node,omitempty"`
-	// Chain replaces the record whose Revision is one less (V1).
+	// Chain replaces the record whose Revision is one less (V1). Its History
+	// holds only what is to be added, which keeps a failover's batch small.
 	Chain *Chain `json:"chain,omitempty"`
 }
 
@@ -64,7 +65,10 @@ func (s *State) apply(c Change) error {
 		if id >= len(s.Chains) || s.Chains[id].Revision+1 != c.Chain.Revision {
 			return fmt.Errorf("%w: chain %d", ErrConflict, id)
 		}
-		s.Chains[id] = c.Chain
+		next := *c.Chain
+		next.History = slices.Concat(s.Chains[id].History, next.History)
+		next.History = next.History[max(0, len(next.History)-historyLength):]
+		s.Chains[id] = &next
 	}
 	return nil
 }

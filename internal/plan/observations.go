@@ -19,12 +19,12 @@ type Observations struct {
 type heard struct {
 	report       *view.NodeReport
 	at           time.Time
-	steadySince  time.Time // the start of the current unbroken run of reports
+	copyingAt    time.Time // when it last reported a snapshot on its way in
 	disconnected bool
 	replicas     []testimony // sorted by chain
 }
 
-// testimony is a replica's report, and how long it has been saying the same.
+// testimony is a replica's report, and since when it has been accusing someone in that view.
 type testimony struct {
 	*view.Report
 	silentSince, slowSince time.Time
@@ -39,21 +39,21 @@ func NewObservations(now time.Time) *Observations {
 func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 	before := o.nodes[report.Node.Name]
 	if before == nil {
-		before = &heard{disconnected: true}
+		before = &heard{}
 	}
-	h := &heard{report: report, at: now, steadySince: before.steadySince, replicas: make([]testimony, len(report.Replicas))}
-	if before.disconnected {
-		h.steadySince = now
-	}
+	h := &heard{report: report, at: now, copyingAt: before.copyingAt, replicas: make([]testimony, len(report.Replicas))}
 	for i := range report.Replicas {
 		t := testimony{Report: &report.Replicas[i], silentSince: now, slowSince: now}
 		if was := before.replica(t.Chain); was != nil && was.View == t.View {
-			if slices.Equal(was.Silent, t.Silent) {
+			if overlap(was.Silent, t.Silent) {
 				t.silentSince = was.silentSince
 			}
-			if slices.Equal(was.Slow, t.Slow) {
+			if overlap(was.Slow, t.Slow) {
 				t.slowSince = was.slowSince
 			}
+		}
+		if t.Copy != nil {
+			h.copyingAt = now
 		}
 		h.replicas[i] = t
 	}
@@ -89,4 +89,8 @@ func (h *heard) replica(chain view.ChainID) *testimony {
 		return nil
 	}
 	return &h.replicas[i]
+}
+
+func overlap(a, b []string) bool {
+	return slices.ContainsFunc(a, func(name string) bool { return slices.Contains(b, name) })
 }

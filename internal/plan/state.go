@@ -43,16 +43,26 @@ type Chain struct {
 	Opened view.Number `json:"opened,omitempty"`
 	// Former lists the nodes that View leaves out but some view from Opened
 	// onward names. Any of them may hold the best log, so C3 waits for them too.
-	Former []string `json:"former,omitempty"`
-	// Recovered is the newest view that C3 issued. Its head counts as proven.
-	Recovered view.Number `json:"recovered,omitempty"`
+	Former []Former `json:"former,omitempty"`
+	// Chosen is the member whose log C3 last chose. It counts as proven.
+	Chosen view.Member `json:"chosen,omitzero"`
 	// Recovering says that C3 has asked the members of View for their logs.
 	Recovering bool `json:"recovering,omitempty"`
 
-	// Absent lists the nodes that left a place in View empty, and get it back if they return soon.
-	Absent []Absence `json:"absent,omitempty"`
+	// Vacated is when the chain last fell below full strength.
+	Vacated time.Time `json:"vacated,omitzero"`
+	// Shunned lists the nodes that have lately held the chain up.
+	Shunned []Shun `json:"shunned,omitempty"`
+	// Heir is the member that is on its way to the front, one view at a time.
+	Heir string `json:"heir,omitempty"`
 	// History holds the last few views, oldest first.
 	History []Event `json:"history,omitempty"`
+}
+
+// Former is a node that was last named in view Until.
+type Former struct {
+	Node  string      `json:"node"`
+	Until view.Number `json:"until"`
 }
 
 // Learner is a node that is to copy a chain and then join it (C1).
@@ -65,12 +75,11 @@ type Learner struct {
 	Since     time.Time `json:"since"`
 }
 
-// Absence records that a node was taken out of a chain.
-type Absence struct {
-	Node  string    `json:"node"`
-	Since time.Time `json:"since"`
-	// Slow says that the node was still answering, but held the chain up.
-	Slow bool `json:"slow,omitempty"`
+// Shun keeps a node out of a chain for a time that doubles with each strike.
+type Shun struct {
+	Node    string    `json:"node"`
+	Since   time.Time `json:"since"`
+	Strikes int       `json:"strikes"`
 }
 
 // Event records why a view was issued.
@@ -97,7 +106,7 @@ func (s *State) Map() *view.Map {
 	}
 	for id, c := range s.Chains {
 		a := view.Assignment{View: c.View, Recovering: c.Recovering}
-		a.Whole = c.open() && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
+		a.Whole = c.open() && !c.View.Provisional && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
 		for _, l := range c.Learners {
 			a.Learners = append(a.Learners, l.Learner)
 		}
@@ -106,7 +115,10 @@ func (s *State) Map() *view.Map {
 	return m
 }
 
-// open reports whether the newest view is an ordinary one that is known to have opened.
-func (c *Chain) open() bool {
-	return c.View.Number > 0 && c.Opened == c.View.Number && !c.View.Provisional
+// open reports whether the newest view is known to have opened.
+func (c *Chain) open() bool { return c.View.Number > 0 && c.Opened == c.View.Number }
+
+// unborn reports whether the chain has never had an ordinary view, and so holds no data (V6).
+func (c *Chain) unborn() bool {
+	return c.View.Number == 0 || c.View.Provisional && c.Chosen == view.Member{}
 }

@@ -1,0 +1,195 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Balancing cannot oscillate. Every move lowers, in this order of precedence:
+// the replicas on drained nodes, the chains' crowding, and the sums of the squares
+// of the nodes' replicas, heads and tails. A move may upset only what comes later.
+
+// healthy reports whether the chain is whole, and every member has just said so.
+func (c *draft) healthy() bool {
+	if c.issued || !c.open() || c.View.Provisional || c.Recovering || len(c.members) < c.settings.Replicas || len(c.Learners) > 0 {
+		return false
+	}
+	return c.everyone() == c.those(func(m *member) bool {
+		return m.says != nil && m.says.Opened == c.View.Number && len(m.says.Silent) == 0 &&
+			m.node.present && !m.node.leaving && !m.node.slow
+	})
+}
+
+func (c *draft) quiet() bool {
+	return c.exceeds(c.leading, quietFor) && c.passed(c.changedAt, quietFor) && c.healthy()
+}
+
+// moveReplicas starts copies that will replace badly placed members.
+func (p *planner) moveReplicas() {
+	room := p.room()
+	for _, c := range p.chains {
+		if !c.quiet() {
+			continue
+		}
+		members := c.nodesOf(c.everyone())
+		slices.SortStableFunc(members, func(a, b *node) int { return -compareMisplaced(a, b, members) })
+		if len(members) > p.settings.Replicas {
+			members[0].addReplicas(-1)
+			c.issue(c.everyone()&^c.named([]string{members[0].Name}), nil, members[0].Name+" was replaced")
+			continue
+		}
+		for _, from := range members {
+			if to := c.betterThan(from, members, room); to != nil {
+				c.addLearner(to, Learner{Replaces: from.Name})
+				break
+			}
+		}
+	}
+}
+
+func compareMisplaced(a, b *node, members []*node) int {
+	if a.Drained != b.Drained {
+		if a.Drained {
+			return 1
+		}
+		return -1
+	}
+	return cmp.Or(cmp.Compare(a.crowding(members), b.crowding(members)), cmp.Compare(a.replicas, b.replicas))
+}
+
+// room sums up where replicas could go, so that a settled cluster of thousands
+// of nodes is not searched once for every replica.
+type room struct {
+	fewestReplicas int
+	machines       map[*domain]bool
+	zones          map[*domain]bool
+}
+
+func (p *planner) room() room {
+	r := room{fewestReplicas: 1 << 30, machines: map[*domain]bool{}, zones: map[*domain]bool{}}
+	for _, n := range p.nodes {
+		if n.usable() && n.copiesIn < min(minWindow+n.copiesDone, maxMoveWindow) {
+			r.fewestReplicas = min(r.fewestReplicas, n.replicas)
+			r.machines[n.machine], r.zones[n.zone] = true, true
+		}
+	}
+	return r
+}
+
+// mayImprove is false only if no node would be a better place than from.
+func (r room) mayImprove(from *node, members []*node) bool {
+	if len(r.machines) == 0 {
+		return false
+	}
+	emptier := func(domains map[*domain]bool, of func(*node) *domain) bool {
+		holds := func(d *domain) (count int) {
+			for _, m := range members {
+				if of(m) == d {
+					count++
+				}
+			}
+			return count
+		}
+		if here := holds(of(from)); here > 1 {
+			for d := range domains {
+				if holds(d) < here-1 {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	return from.Drained || from.replicas > r.fewestReplicas+1 ||
+		emptier(r.machines, func(n *node) *domain { return n.machine }) ||
+		emptier(r.zones, func(n *node) *domain { return n.zone })
+}
+
+// betterThan returns a node that should take from's place now, or nil.
+func (c *draft) betterThan(from *node, members []*node, r room) *node {
+	if !r.mayImprove(from, members) {
+		return nil
+	}
+	others, source := without(members, func(n *node) bool { return n == from }), c.idlestSource()
+	to := c.bestNode(others, func(n *node) bool { return n != from && !n.slow && n.mayCopyFrom(source, maxMoveWindow) })
+	if to == nil {
+		return nil
+	}
+	was, will := from.crowding(others), to.crowding(others)
+	if from.Drained || will < was || will == was && from.replicas > to.replicas+1 {
+		return to
+	}
+	return nil
+}
+
+// rearrange evens out heads, and then tails. V2 lets a member move only to the
+// end, so a member becomes head when all those before it have moved in turn.
+func (p *planner) rearrange() {
+	if p.settings.Replicas <= p.settings.MinReplicas {
+		return // V2 needs every member to stay in place.
+	}
+	busy, heirs := 0, 0
+	for _, c := range p.chains {
+		c.advanceHeir()
+		if c.Heir != "" {
+			heirs++
+		}
+		if c.Heir != "" || !c.passed(c.changedAt, settleFor) {
+			busy++
+		}
+	}
+	for _, c := range p.chains {
+		if busy < maxRearranging && c.Heir == "" && c.quiet() && c.chooseHeir() {
+			busy, heirs = busy+1, heirs+1
+		}
+	}
+	for _, c := range p.chains {
+		if busy < maxRearranging && heirs == 0 && c.quiet() && c.moveTail() {
+			busy++
+		}
+	}
+}
+
+func (c *draft) chooseHeir() bool {
+	head := c.members[0].node
+	heir := slices.MinFunc(c.members, func(a, b member) int { return cmp.Compare(a.node.heads, b.node.heads) }).node
+	if head.heads <= heir.heads+1 || heir.Drained {
+		return false
+	}
+	head.heads--
+	heir.heads++
+	c.Heir = heir.Name
+	c.moveToEnd(0, "to even out heads")
+	return true
+}
+
+// advanceHeir moves the next head out of the heir's way, or gives up if the chain is in trouble.
+func (c *draft) advanceHeir() {
+	switch {
+	case c.Heir == "":
+	case c.members[0].Node == c.Heir || !c.View.Names(c.Heir) || !c.healthy() && c.passed(c.changedAt, quietFor):
+		c.Heir, c.changed = "", true
+	case c.healthy():
+		c.moveToEnd(0, "to even out heads")
+	}
+}
+
+func (c *draft) moveTail() bool {
+	tail := c.members[len(c.members)-1].node
+	next := slices.MinFunc(c.members[1:], func(a, b member) int { return cmp.Compare(a.node.tails, b.node.tails) })
+	if tail.tails <= next.node.tails+1 || next.node.Drained {
+		return false
+	}
+	tail.tails--
+	next.node.tails++
+	c.moveToEnd(c.View.Index(next.Node, next.Incarnation), "to even out tails")
+	return true
+}
+
+// moveToEnd keeps the member's incarnation, so no promise has to run out (L3).
+// It joins anew, though, and is unproven until the view opens.
+func (c *draft) moveToEnd(i int, why string) {
+	m := c.members[i].Member
+	c.issue(c.everyone()&^(1<<i), []view.Member{m}, m.Node+" moved to the end "+why)
+}

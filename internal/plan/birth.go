@@ -1,0 +1,80 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// needsFirstView reports whether a new chain has no members left to build on (V6).
+func (c *draft) needsFirstView() bool {
+	return c.unborn() && c.those(func(m *member) bool { return !m.gone && !m.node.away }) == 0
+}
+
+// issueFirstView names the nodes that place has chosen, once each has started a replica.
+func (c *draft) issueFirstView() {
+	c.setLearners(without(c.Learners, func(l Learner) bool { return c.byName[l.Node].away }))
+	var offers []offer
+	for _, l := range c.Learners {
+		t := c.outsiderReport(c.byName[l.Node])
+		if t == nil {
+			return
+		}
+		offers = append(offers, offer{c.byName[l.Node], t.Incarnation, *cmp.Or(t.Log, &view.Position{})})
+	}
+	if len(offers) == 0 {
+		return
+	}
+	sortByLog(offers) // An earlier attempt may have left markers behind.
+	var members []view.Member
+	for _, o := range offers[:min(len(offers), c.settings.Replicas)] {
+		members = append(members, view.Member{Node: o.node.Name, Incarnation: o.incarnation})
+	}
+	c.issue(0, members, "created")
+}
+
+// place chooses the nodes of each chain that has none, and lists them as its learners.
+func (p *planner) place() {
+	if slices.ContainsFunc(p.nodes, func(n *node) bool { return !n.reached && !n.away }) {
+		return // Placing now might leave a healthy node empty.
+	}
+	for _, c := range p.chains {
+		if c.issued || len(c.Learners) > 0 || !c.needsFirstView() {
+			continue
+		}
+		var chosen []*node
+		for range p.settings.Replicas {
+			if n := c.bestNode(chosen, func(*node) bool { return true }); n != nil {
+				n.addReplicas(1)
+				chosen = append(chosen, n)
+			}
+		}
+		var learners []Learner
+		for _, n := range c.order(chosen) {
+			learners = append(learners, Learner{Learner: view.Learner{Node: n.Name}, Since: p.now})
+		}
+		c.setLearners(learners)
+	}
+}
+
+// order gives the ends of a new chain to the nodes that have the fewest such ends.
+// The middle is shuffled, so that a dead node's heads pass to all of the others.
+func (c *draft) order(nodes []*node) []*node {
+	if len(nodes) == 0 {
+		return nil
+	}
+	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(c.lot(a), c.lot(b)) })
+	head := slices.MinFunc(nodes, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.heads, b.heads), cmp.Compare(a.machine.heads*b.machine.nodes, b.machine.heads*a.machine.nodes))
+	})
+	head.heads++
+	head.machine.heads++
+	rest := without(nodes, func(n *node) bool { return n == head })
+	if len(rest) == 0 {
+		return nodes
+	}
+	tail := slices.MinFunc(rest, func(a, b *node) int { return cmp.Or(cmp.Compare(a.tails, b.tails), cmp.Compare(a.heads, b.heads)) })
+	tail.tails++
+	return slices.Concat([]*node{head}, without(rest, func(n *node) bool { return n == tail }), []*node{tail})
+}

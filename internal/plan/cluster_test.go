@@ -1,0 +1,199 @@
+package plan
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const step = 50 * time.Millisecond
+
+// cluster runs the planner against idealized nodes. The real replicas meet the
+// planner in internal/lab/sim.
+type cluster struct {
+	t            testing.TB
+	state        *State
+	seen         *Observations
+	now, began   time.Time
+	nodes        []*fakeNode
+	byName       map[string]*fakeNode
+	cuts         map[[2]string]time.Time // since when the first has not heard the second
+	incarnations view.Incarnation
+	copyTime     time.Duration
+	story        []string
+	views        int
+}
+
+type fakeNode struct {
+	info                view.NodeInfo
+	diedAt              time.Time
+	dead, mute, leaving bool
+	slow                bool
+	lag                 time.Duration // how much later than the others it notices a silence
+	replicas            map[view.ChainID]*fakeReplica
+}
+
+type fakeReplica struct {
+	incarnation view.Incarnation
+	member      bool
+	opened      view.Number
+	log         view.Position
+	learning    time.Duration
+}
+
+func newCluster(t testing.TB) *cluster {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	return &cluster{t: t, state: &State{}, seen: NewObservations(now), now: now, began: now,
+		byName: map[string]*fakeNode{}, cuts: map[[2]string]time.Time{}, copyTime: 2 * step}
+}
+
+func (c *cluster) add(info view.NodeInfo) {
+	n := &fakeNode{info: info, replicas: map[view.ChainID]*fakeReplica{}}
+	c.nodes, c.byName[info.Name] = append(c.nodes, n), n
+}
+
+func (c *cluster) draw(r *fakeReplica) {
+	c.incarnations++
+	*r = fakeReplica{incarnation: c.incarnations, log: r.log}
+}
+
+// apply sends the changes through JSON, as Raft does.
+func (c *cluster) apply(changes []Change) {
+	var decoded []Change
+	encoded, err := json.Marshal(changes)
+	if err == nil {
+		err = json.Unmarshal(encoded, &decoded)
+	}
+	before := c.state
+	if err == nil {
+		c.state, err = before.Apply(decoded)
+	}
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	for id, was := range before.Chains {
+		c.tell(was, c.state.Chains[id])
+	}
+}
+
+func (c *cluster) tell(was, is *Chain) {
+	say := func(format string, args ...any) {
+		c.story = append(c.story, fmt.Sprintf("%5.2fs ", c.now.Sub(c.began).Seconds())+fmt.Sprintf(format, args...))
+	}
+	if is.View.Number != was.View.Number {
+		c.views++
+		kind := map[bool]string{true: "provisional "}[is.View.Provisional]
+		say("%s%v (%s)", kind, is.View, is.History[len(is.History)-1].Reason)
+	}
+	if is.Recovering && !was.Recovering {
+		say("members are asked for their logs")
+	}
+	for _, l := range is.Learners {
+		if l.Source != "" && !slices.ContainsFunc(was.Learners, func(w Learner) bool { return w.Learner == l.Learner }) {
+			say("%s learns from %s", l.Node, l.Source)
+		}
+	}
+}
+
+func (c *cluster) run(d time.Duration) {
+	for end := c.now.Add(d); c.now.Before(end); {
+		c.now = c.now.Add(step)
+		c.report()
+		if changes := Next(c.state, c.seen, c.now); len(changes) > 0 {
+			c.apply(changes)
+		}
+	}
+}
+
+func (c *cluster) report() {
+	m := c.state.Map()
+	for _, a := range m.Chains {
+		named := a.View.Nodes()
+		for _, l := range a.Learners {
+			named = append(named, l.Node)
+		}
+		for _, name := range named {
+			if n := c.byName[name]; !n.dead && n.replicas[a.View.Chain] == nil {
+				n.replicas[a.View.Chain] = &fakeReplica{}
+				c.draw(n.replicas[a.View.Chain])
+			}
+		}
+	}
+	for _, n := range c.nodes {
+		if n.dead {
+			continue
+		}
+		report := &view.NodeReport{Node: n.info, Leaving: n.leaving}
+		for id, r := range n.replicas {
+			a := &m.Chains[id]
+			if a.View.Index(n.info.Name, r.incarnation) >= 0 && !a.Recovering {
+				report.Replicas = append(report.Replicas, c.asMember(n, r, a))
+			} else if a.Whole && !learns(n, a) && !a.View.Names(n.info.Name) {
+				delete(n.replicas, id) // C4
+			} else {
+				report.Replicas = append(report.Replicas, c.asOutsider(n, r, a))
+			}
+		}
+		if !n.mute {
+			c.seen.Hear(report, c.now)
+		}
+	}
+}
+
+func learns(n *fakeNode, a *view.Assignment) bool {
+	return slices.ContainsFunc(a.Learners, func(l view.Learner) bool { return l.Node == n.info.Name })
+}
+
+// silentSince says since when n has had no answer from the member.
+func (c *cluster) silentSince(n *fakeNode, chain view.ChainID, m view.Member) (time.Time, bool) {
+	if other := c.byName[m.Node]; other.dead || other.replicas[chain].incarnation != m.Incarnation {
+		return other.diedAt, true
+	}
+	since, cut := c.cuts[[2]string{n.info.Name, m.Node}]
+	return since, cut
+}
+
+func (c *cluster) asMember(n *fakeNode, r *fakeReplica, a *view.Assignment) view.Report {
+	r.member = true
+	report := view.Report{Chain: a.View.Chain, Incarnation: r.incarnation, View: a.View.Number}
+	open := true
+	for _, m := range a.View.Members {
+		if since, silent := c.silentSince(n, a.View.Chain, m); silent {
+			open = false
+			if c.now.Sub(since) >= c.state.Settings.Lease/2+n.lag {
+				report.Silent = append(report.Silent, m.Node)
+			}
+		} else if c.byName[m.Node].slow {
+			report.Slow = append(report.Slow, m.Node)
+		}
+	}
+	if open && r.opened != a.View.Number {
+		r.opened, r.log = a.View.Number, view.Position{View: a.View.Number, Seq: 100}
+	}
+	report.Opened, report.Writable = r.opened, open && !a.View.Provisional && a.View.Members[0].Node == n.info.Name
+	return report
+}
+
+func (c *cluster) asOutsider(n *fakeNode, r *fakeReplica, a *view.Assignment) view.Report {
+	if r.member || a.View.Index(n.info.Name, r.incarnation) >= 0 {
+		c.draw(r)
+	}
+	log := r.log
+	report := view.Report{Chain: a.View.Chain, Incarnation: r.incarnation, View: a.View.Number, Log: &log}
+	if !learns(n, a) || a.Recovering {
+		return report
+	}
+	if r.learning += step; r.log.Seq == 0 && r.learning < c.copyTime {
+		report.Copy = &view.Progress{Done: int64(r.learning), Total: int64(c.copyTime)}
+		return report
+	}
+	report.Level = !slices.ContainsFunc(a.View.Members, func(m view.Member) bool {
+		_, silent := c.silentSince(n, a.View.Chain, m)
+		return silent
+	})
+	return report
+}

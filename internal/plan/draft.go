@@ -1,0 +1,206 @@
+package plan
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// draft is the next record of one chain. It shares its slices with the stored
+// record, so they are replaced and never edited.
+type draft struct {
+	*planner
+	Chain
+	members   []member // of View
+	changedAt time.Time
+	changed   bool
+	issued    bool // View is new in this batch
+}
+
+// member is a member of the newest view, with the evidence on it.
+type member struct {
+	view.Member
+	node *node
+	// says is its testimony on this view, if the leader reaches it and it has one.
+	says *testimony
+	// gone says that this incarnation has certainly ended.
+	gone bool
+}
+
+// group is a set of members, a bit for each place in the view.
+type group uint16
+
+func (g group) has(i int) bool { return g&(1<<i) != 0 }
+func (g group) size() int      { return bits.OnesCount16(uint16(g)) }
+
+func (p *planner) newDraft(stored *Chain) *draft {
+	c := &draft{planner: p, Chain: *stored}
+	if n := len(c.History); n > 0 {
+		c.changedAt = c.History[n-1].At
+	}
+	c.History = nil
+	c.readMembers()
+	c.noteOpened()
+	for _, m := range c.among(c.blamed(0)) {
+		m.node.slow = true
+	}
+	return c
+}
+
+func (c *draft) readMembers() {
+	c.members = make([]member, len(c.View.Members))
+	for i, named := range c.View.Members {
+		m := member{Member: named, node: c.byName[named.Node]}
+		// A view is issued after its members have started. So another incarnation
+		// that knows this view is a later one, however long its report was delayed.
+		t := c.testimonyOf(m.node)
+		m.gone = m.node.Lost || t != nil && t.Incarnation != m.Incarnation
+		if !m.gone && m.node.reached {
+			m.says = t
+		}
+		c.members[i] = m
+	}
+}
+
+// lastWordOf returns the node's latest report on this chain, or nil.
+func (c *draft) lastWordOf(n *node) *testimony {
+	if n.heard == nil {
+		return nil
+	}
+	return n.heard.replica(c.View.Chain)
+}
+
+// testimonyOf returns the node's latest report on this chain, if it is about the newest view.
+func (c *draft) testimonyOf(n *node) *testimony {
+	if t := c.lastWordOf(n); t != nil && t.View == c.View.Number {
+		return t
+	}
+	return nil
+}
+
+// outsiderReport is testimonyOf for a replica that is not a member.
+func (c *draft) outsiderReport(n *node) *testimony {
+	if t := c.testimonyOf(n); t != nil && c.View.Index(n.Name, t.Incarnation) < 0 {
+		return t
+	}
+	return nil
+}
+
+// noteOpened stores what the members say has opened, and lets C3 forget the views before it.
+func (c *draft) noteOpened() {
+	opened := c.Opened
+	for _, m := range c.members {
+		if t := c.lastWordOf(m.node); t != nil && t.Opened <= c.View.Number {
+			opened = max(opened, t.Opened)
+		}
+	}
+	if opened == c.Opened {
+		return
+	}
+	c.Opened, c.changed = opened, true
+	// A view of fewer than min-replicas must not become the only place to look for the data.
+	if !c.View.Provisional {
+		c.Former = without(c.Former, func(f Former) bool { return f.Until < opened })
+	}
+}
+
+func (c *draft) everyone() group { return 1<<len(c.members) - 1 }
+
+func (c *draft) those(match func(*member) bool) (g group) {
+	for i := range c.members {
+		if match(&c.members[i]) {
+			g |= 1 << i
+		}
+	}
+	return g
+}
+
+func (c *draft) named(names []string) group {
+	return c.those(func(m *member) bool { return slices.Contains(names, m.Node) })
+}
+
+func (c *draft) among(g group) iter.Seq2[int, *member] {
+	return func(yield func(int, *member) bool) {
+		for i := range c.members {
+			if g.has(i) && !yield(i, &c.members[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (c *draft) names(g group) (names []string) {
+	for _, m := range c.among(g) {
+		names = append(names, m.Node)
+	}
+	return names
+}
+
+func (c *draft) list(g group) string { return strings.Join(c.names(g), ", ") }
+
+func (c *draft) running() group { return c.those(func(m *member) bool { return !m.gone }) }
+func (c *draft) present() group {
+	return c.those(func(m *member) bool { return !m.gone && m.node.present })
+}
+
+// proven returns the members that hold every committed write. A view opens only
+// once all of its members have synced its marker, so one's word proves them all.
+func (c *draft) proven() group {
+	return c.those(func(m *member) bool { return !m.gone && (m.Since <= c.Opened || m.Member == c.Chosen) })
+}
+
+// mayKeep is V2: it reports whether a view of these members can carry the chain on.
+func (c *draft) mayKeep(keep group) bool {
+	if c.unborn() {
+		return keep != 0 // V6
+	}
+	return (keep & c.proven()).size() >= min(c.settings.MinReplicas, len(c.members))
+}
+
+// issue makes the next view: the members kept, in their order, and then the newcomers (V2).
+func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
+	next := view.View{Chain: c.View.Chain, Number: c.View.Number + 1}
+	for _, m := range c.among(keep) {
+		next.Members = append(next.Members, m.Member)
+	}
+	for _, m := range newcomers {
+		m.Since = next.Number
+		next.Members = append(next.Members, m)
+	}
+	k := c.settings.MinReplicas
+	next.Provisional = len(next.Members) < k || c.unborn() && (keep&c.proven()).size() < k
+
+	c.Former = without(c.Former, func(f Former) bool { return next.Names(f.Node) })
+	for _, m := range c.members {
+		if !next.Names(m.Node) && !c.unborn() {
+			c.Former = append(c.Former, Former{Node: m.Node, Until: c.View.Number})
+		}
+	}
+	if full := c.settings.Replicas; len(next.Members) < full && len(c.members) >= full {
+		c.Vacated = c.now
+	}
+	c.Learners = without(c.Learners, func(l Learner) bool { return next.Names(l.Node) })
+	c.View, c.History = next, []Event{{View: next.Number, At: c.now, Members: next.Nodes(), Reason: reason}}
+	c.changedAt, c.changed, c.issued = c.now, true, true
+	c.readMembers()
+}
+
+func (c *draft) setLearners(learners []Learner) {
+	if !slices.Equal(learners, c.Learners) {
+		c.Learners, c.changed = learners, true
+	}
+}
+
+// without returns a copy of list that lacks the matching items.
+func without[T any](list []T, match func(T) bool) (rest []T) {
+	for _, item := range list {
+		if !match(item) {
+			rest = append(rest, item)
+		}
+	}
+	return rest
+}

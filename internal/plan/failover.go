@@ -1,0 +1,125 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+)
+
+// accusations holds, for each place in the view, the members that it calls silent.
+type accusations [maxReplicas + 1]group
+
+// silences gathers what the running members say of each other.
+func (c *draft) silences() (accused accusations, accusers group) {
+	running := c.running()
+	for i, m := range c.members {
+		if m.says != nil && len(m.says.Silent) > 0 {
+			if accused[i] = c.named(m.says.Silent) & running &^ (1 << i); accused[i] != 0 {
+				accusers |= 1 << i
+			}
+		}
+	}
+	return accused, accusers
+}
+
+// disputed reports whether some member is gone, or cannot hear another.
+func (c *draft) disputed() bool {
+	_, accusers := c.silences()
+	return accusers != 0 || c.running() != c.everyone()
+}
+
+// removeFailed is M2 for members that are gone, silent or cut off.
+func (c *draft) removeFailed() bool {
+	keep := c.running()
+	if accused, accusers := c.silences(); accusers != 0 {
+		if best := c.bestGroup(accused, accusers); best != 0 && c.heardEnough(best, accused, accusers) {
+			keep = best
+		}
+	}
+	if keep == c.everyone() || keep&c.present() == 0 || !c.mayKeep(keep) {
+		return false
+	}
+	var reasons []string
+	if gone := c.everyone() &^ c.running(); gone != 0 {
+		reasons = append(reasons, c.list(gone)+" restarted or lost")
+	}
+	if silent := c.running() &^ keep; silent != 0 {
+		reasons = append(reasons, c.list(silent)+" silent or cut off")
+	}
+	c.issue(keep, nil, strings.Join(reasons, "; "))
+	return true
+}
+
+// bestGroup returns the best group that can all hear each other, satisfies V2
+// and includes a node that the leader hears, or 0 if there is none.
+//
+// Size alone would mislead: the dead accuse nobody, so four dead members make a
+// larger group than the one that survived them. What counts first is how many
+// are known to live, because the leader hears them, or because a member of the
+// group that has noticed the trouble does not blame them for it.
+func (c *draft) bestGroup(accused accusations, accusers group) (best group) {
+	running, present, proven := c.running(), c.present(), c.proven()
+	var bestScore [5]int
+	for g := running; g != 0; g = (g - 1) & running {
+		var blamed group
+		for i := range c.among(g) {
+			blamed |= accused[i]
+		}
+		if blamed&g != 0 || g&present == 0 || !c.mayKeep(g) {
+			continue
+		}
+		alive := g & present
+		if g&accusers != 0 {
+			alive = g
+		}
+		// Of equals, the smallest bit set keeps the members nearest the head.
+		score := [...]int{alive.size(), (g & present).size(), g.size(), (g & proven).size(), -int(g)}
+		if best == 0 || slices.Compare(score[:], bestScore[:]) > 0 {
+			best, bestScore = g, score
+		}
+	}
+	return best
+}
+
+// heardEnough reports whether the evidence for keeping just this group can be
+// acted on. Reports arrive one at a time, and the first may be the odd one out.
+func (c *draft) heardEnough(keep group, accused accusations, accusers group) bool {
+	convicted := true
+	for suspect := range c.among(c.running() &^ keep) {
+		votes := 0
+		for i := range c.among(accusers) {
+			if accused[i].has(suspect) {
+				votes++
+			}
+		}
+		convicted = convicted && 2*votes > len(c.members)
+	}
+	if convicted {
+		return true
+	}
+	wait := hearing
+	if 2*keep.size() < c.running().size() {
+		if !c.exceeds(c.leading, 1) { // The others may not have found this leader yet.
+			return false
+		}
+		wait = minorityHearing
+	}
+	for _, m := range c.among(accusers) {
+		if c.passed(m.says.silentSince, wait) {
+			return true
+		}
+	}
+	return false
+}
+
+// removeLeaving takes out the members that are about to stop. If that would leave
+// too few, the whole cluster is probably stopping: they all stay, so that all of
+// their disks count when it starts again (C3).
+func (c *draft) removeLeaving() bool {
+	leaving := c.those(func(m *member) bool { return m.node.leaving })
+	keep := c.running() &^ leaving
+	if leaving == 0 || keep.size() < c.safeSize() || keep&c.present() == 0 || !c.mayKeep(keep) {
+		return false
+	}
+	c.issue(keep, nil, c.list(leaving)+" stopping")
+	return true
+}

@@ -1,0 +1,60 @@
+package plan
+
+import "time"
+
+// leases is a length of time in lease periods, so that a cluster with another
+// lease keeps the same proportions. No safety rule rests on any of these.
+type leases float64
+
+func (l leases) of(lease time.Duration) time.Duration {
+	return time.Duration(float64(l) * float64(lease))
+}
+
+const (
+	// A node is present if it has reported this recently. Live nodes report four
+	// times a lease; a dead one has been quiet for longer by the time it is accused.
+	presentFor leases = 0.35
+	// A node is away once it has not reported for this long.
+	awayAfter leases = 2
+
+	// An accusation that lacks a majority waits this long for the other side of the story.
+	hearing leases = 0.15
+	// One that would leave only a minority of the members waits longer.
+	minorityHearing leases = 0.5
+
+	// A member must be slow for this long before it is removed.
+	slowFor leases = 1
+	// A newcomer that keeps its view from opening is removed after this long, come what may.
+	overdueAfter leases = 3
+	// A node that held a chain up stays out of it for this long, doubled for each further strike.
+	shunFor leases = 5
+
+	// An empty place is kept this long for a node that still has the data.
+	grace leases = 4
+	// A learner that is neither level nor copying for this long gives way to another.
+	stuckAfter leases = 10
+
+	// A chain is rearranged only after it has been left alone for this long.
+	quietFor leases = 2
+	// A change of view counts against maxRearranging for this long.
+	settleFor leases = 0.25
+	// A finished copy widens its node's window for this long.
+	creditFor leases = 2
+)
+
+const (
+	// maxReplicas bounds a chain's length, so that M2 can try every group of its members.
+	maxReplicas   = 9
+	maxStrikes    = 4
+	historyLength = 8
+
+	// A node's window is how many copies it may be given at once, in or out. It
+	// starts at minWindow and grows by one for each copy just finished: small
+	// chains go by in a rush, while large ones wait here, where the neediest can go first.
+	minWindow       = 4
+	maxRepairWindow = 64
+	maxMoveWindow   = 16
+
+	// maxRearranging bounds the chains that change their order at one time.
+	maxRearranging = 16
+)

@@ -1,0 +1,120 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+)
+
+// load is what a node will hold once the moves under way have finished.
+type load struct {
+	replicas, heads, tails int
+	// The snapshots that it has been told to take or give, and those it has just taken.
+	copiesIn, copiesOut, copiesDone int
+	feeds                           int // the learners that it is the source of
+}
+
+func (n *node) addReplicas(count int) {
+	n.replicas += count
+	n.machine.replicas += count
+}
+
+func (p *planner) tally() {
+	for _, c := range p.chains {
+		for _, m := range c.members {
+			m.node.addReplicas(1)
+			if m.Since == c.View.Number && m.Since > c.members[0].Since && !c.passed(c.changedAt, creditFor) {
+				m.node.copiesDone++
+			}
+		}
+		if len(c.members) > 0 {
+			c.byName[cmp.Or(c.Heir, c.members[0].Node)].heads++
+			c.members[len(c.members)-1].node.tails++
+		}
+		for _, l := range c.Learners {
+			p.count(l, 1)
+		}
+	}
+}
+
+// count adds a learner to the loads, or with -1 takes it off.
+func (p *planner) count(l Learner, sign int) {
+	n := p.byName[l.Node]
+	n.addReplicas(sign)
+	if l.Replaces != "" {
+		p.byName[l.Replaces].addReplicas(-sign)
+	}
+	if source := p.byName[l.Source]; source != nil {
+		source.feeds += sign
+		if !l.Returning {
+			n.copiesIn += sign
+			source.copiesOut += sign
+		}
+	}
+}
+
+// crowding says how much a node has in common with the others of a chain.
+// Sharing one machine is worse than sharing a zone with all of them.
+type crowding int
+
+const sharedMachine crowding = 4 * maxReplicas
+
+func (n *node) crowding(others []*node) (c crowding) {
+	for _, o := range others {
+		if o != n && o.machine == n.machine {
+			c += sharedMachine
+		}
+		if o != n && o.zone == n.zone {
+			c++
+		}
+	}
+	return c
+}
+
+// bestNode returns the node that should join the others in this chain: one of
+// those that crowd them least, and of these the emptiest. It returns nil rather
+// than settle for a more crowded place because no better one is ready.
+func (c *draft) bestNode(others []*node, ready func(*node) bool) (best *node) {
+	least := crowding(1 << 30)
+	for _, n := range c.nodes {
+		if !n.usable() {
+			continue
+		}
+		crowding := n.crowding(others)
+		if crowding > least || slices.Contains(others, n) || c.shuns(n) {
+			continue
+		}
+		if crowding < least {
+			least, best = crowding, nil
+		}
+		if ready(n) && (best == nil || c.emptier(n, best)) {
+			best = n
+		}
+	}
+	return best
+}
+
+func (c *draft) emptier(a, b *node) bool {
+	if a.replicas != b.replicas {
+		return a.replicas < b.replicas
+	}
+	// Machines fill up evenly, or the last chains would find room on only one.
+	if x, y := a.machine.replicas*b.machine.nodes, b.machine.replicas*a.machine.nodes; x != y {
+		return x < y
+	}
+	return c.lot(a) < c.lot(b)
+}
+
+// lot breaks ties differently in each chain, so that a node shares its chains with many others.
+func (c *draft) lot(n *node) uint64 {
+	x := n.hash + uint64(c.View.Chain)*0x9e3779b97f4a7c15 // SplitMix64
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func (c *draft) nodesOf(g group) (nodes []*node) {
+	for _, m := range c.among(g) {
+		nodes = append(nodes, m.node)
+	}
+	return nodes
+}

@@ -1,0 +1,89 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// offer is a replica outside the view, with the log that it could bring to the next one.
+type offer struct {
+	node        *node
+	incarnation view.Incarnation
+	log         view.Position
+}
+
+// needsRecovery is C3's condition. Only members that are certainly gone count
+// against the chain: one that is merely unheard may be serving clients.
+func (c *draft) needsRecovery() bool {
+	return c.Recovering || c.running() != c.everyone() && !c.mayKeep(c.running())
+}
+
+// recover is C3. It asks for the logs, and issues a view once it has them all.
+func (c *draft) recover() {
+	offers, missing := c.offers()
+	if len(missing) > 0 || len(offers) == 0 {
+		c.askForLogs()
+		return
+	}
+	best := offers[0]
+	var members []view.Member
+	for _, o := range offers {
+		// With min-replicas above 1, V2 could not drop a follower that turned out to
+		// be too far behind, so those that lack anything come back as learners.
+		if len(members) < c.settings.Replicas && (c.settings.MinReplicas == 1 || o.log == best.log) {
+			members = append(members, view.Member{Node: o.node.Name, Incarnation: o.incarnation})
+		}
+	}
+	c.Recovering, c.Learners, c.Heir = false, nil, ""
+	c.issue(0, members, fmt.Sprintf("recovered from the log of %s, which ends at %v", best.node.Name, best.log))
+	c.Chosen = c.View.Members[0]
+}
+
+// offers returns the logs that can be used, best first, and the nodes to wait for.
+func (c *draft) offers() (offers []offer, missing []string) {
+	asked := c.View.Nodes()
+	for _, f := range c.Former {
+		asked = append(asked, f.Node)
+	}
+	for _, name := range asked {
+		n := c.byName[name]
+		switch t := c.outsiderReport(n); {
+		case n.Lost:
+		case t == nil || t.Log == nil:
+			missing = append(missing, name)
+		case t.Log.Seq > 0:
+			offers = append(offers, offer{n, t.Incarnation, *t.Log})
+		}
+	}
+	if len(offers) == 0 {
+		return nil, missing
+	}
+	sortByLog(offers)
+	// A node that has stopped again since it reported matters only if its log was the best.
+	best := offers[0]
+	offers = without(offers, func(o offer) bool { return !o.node.reached || o.node.leaving })
+	if len(offers) == 0 || offers[0].log != best.log {
+		missing = append(missing, best.node.Name)
+	}
+	return offers, missing
+}
+
+// askForLogs fences the members that still run. It lists the former members as
+// learners, since a node with an empty disk reports only on chains that name it.
+func (c *draft) askForLogs() {
+	var learners []Learner
+	for _, f := range c.Former {
+		learners = append(learners, Learner{Learner: view.Learner{Node: f.Node}})
+	}
+	c.setLearners(learners)
+	if !c.Recovering {
+		c.Recovering, c.changed = true, true
+	}
+}
+
+// sortByLog puts the best log first. Equal logs keep their order, and so heads stay even.
+func sortByLog(offers []offer) {
+	slices.SortStableFunc(offers, func(a, b offer) int { return b.log.Compare(a.log) })
+}

@@ -1,0 +1,189 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// admitLearners adds the learners that are level to the end of the chain (C1).
+func (c *draft) admitLearners() bool {
+	keep := c.everyone()
+	var newcomers []view.Member
+	var reasons []string
+	for _, l := range c.Learners {
+		n := c.byName[l.Node]
+		t := c.outsiderReport(n)
+		if t == nil || !t.Level || !n.present || !n.usable() {
+			continue
+		}
+		reason := l.Node + " joined"
+		if keep.size()+len(newcomers) >= c.settings.Replicas {
+			replaced := c.named([]string{l.Replaces})
+			if replaced == 0 || len(c.members) > c.settings.Replicas {
+				continue
+			}
+			if c.mayKeep(keep &^ replaced) { // Otherwise the chain is one too long for a view.
+				keep &^= replaced
+				reason += " in place of " + l.Replaces
+			}
+		}
+		newcomers = append(newcomers, view.Member{Node: l.Node, Incarnation: t.Incarnation})
+		reasons = append(reasons, reason)
+	}
+	if len(newcomers) == 0 {
+		return false
+	}
+	c.issue(keep, newcomers, strings.Join(reasons, "; "))
+	return true
+}
+
+// repair finds learners for the chains that lack members, the shortest first.
+// It reports whether none of them is waiting for its turn to be copied.
+func (p *planner) repair() (done bool) {
+	var short []*draft
+	for _, c := range p.chains {
+		if !c.Recovering && !c.needsFirstView() {
+			c.reviewLearners()
+			if len(c.members) < p.settings.Replicas && c.sources() != 0 {
+				short = append(short, c)
+			}
+		}
+	}
+	slices.SortStableFunc(short, func(a, b *draft) int { return cmp.Compare(len(a.members), len(b.members)) })
+	holders := p.holders(short)
+	done = true
+	for _, c := range short {
+		c.welcomeBack(holders[c.View.Chain])
+		if c.passed(c.Vacated, grace) || len(c.members) < p.safeSize() {
+			done = c.findSpares() && done
+		}
+	}
+	return done
+}
+
+// sources returns the members that a learner could copy from.
+func (c *draft) sources() group {
+	return c.proven() & c.those(func(m *member) bool { return m.node.reached && !m.node.leaving })
+}
+
+// reviewLearners drops the learners that are dead or not needed, and replaces lost sources.
+func (c *draft) reviewLearners() {
+	var learners []Learner
+	for _, l := range c.Learners {
+		c.count(l, -1)
+		n := c.byName[l.Node]
+		if !c.View.Names(l.Replaces) || len(c.members) < c.settings.Replicas {
+			l.Replaces = ""
+		}
+		if n.away || n.leaving || n.Drained || c.View.Names(l.Node) || l.Replaces == "" && len(c.members) >= c.settings.Replicas {
+			continue
+		}
+		if l.Replaces != "" && c.stuck(l) {
+			c.shun(l.Node)
+			continue
+		}
+		if !c.View.Names(l.Source) && c.sources() != 0 {
+			l.Source = c.idlestSource().Name
+		}
+		c.count(l, 1)
+		learners = append(learners, l)
+	}
+	c.setLearners(learners)
+}
+
+// stuck reports whether a learner is getting nowhere, perhaps because it cannot hear a member.
+func (c *draft) stuck(l Learner) bool {
+	n := c.byName[l.Node]
+	return n.heard != nil && c.exceeds(c.leading, stuckAfter) && c.passed(l.Since, stuckAfter) && c.passed(n.heard.copyingAt, stuckAfter)
+}
+
+// idlestSource prefers, of equals, the one nearest the tail, which commits first.
+func (c *draft) idlestSource() *node {
+	sources := c.nodesOf(c.sources())
+	slices.Reverse(sources)
+	return slices.MinFunc(sources, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.copiesOut, b.copiesOut), cmp.Compare(a.feeds, b.feeds))
+	})
+}
+
+// holders finds the nodes outside these chains that still have a copy of them (C4).
+func (p *planner) holders(chains []*draft) map[view.ChainID][]*node {
+	if len(chains) == 0 {
+		return nil
+	}
+	holders := map[view.ChainID][]*node{}
+	for _, n := range p.nodes {
+		if !n.usable() {
+			continue
+		}
+		for _, t := range n.heard.replicas {
+			if int(t.Chain) >= len(p.chains) {
+				continue
+			}
+			if c := p.chains[t.Chain]; t.View == c.View.Number && !c.View.Names(n.Name) && t.Log != nil && t.Log.Seq > 0 {
+				holders[t.Chain] = append(holders[t.Chain], n)
+			}
+		}
+	}
+	return holders
+}
+
+// welcomeBack makes learners of nodes that need only the entries they missed (C2).
+// No window limits them, and they race any spare that has already started.
+func (c *draft) welcomeBack(holders []*node) {
+	room := c.settings.Replicas - len(c.members)
+	for _, l := range c.Learners {
+		if l.Returning {
+			room--
+		}
+	}
+	for _, n := range holders {
+		if room > 0 && !c.shuns(n) && !slices.ContainsFunc(c.Learners, func(l Learner) bool { return l.Node == n.Name }) {
+			c.addLearner(n, Learner{Returning: true})
+			room--
+		}
+	}
+}
+
+// findSpares starts a copy for each empty place, and reports whether none has to wait for a window.
+func (c *draft) findSpares() bool {
+	for {
+		active := without(c.Learners, c.stuck)
+		if len(c.members)+len(active) >= c.settings.Replicas {
+			return true
+		}
+		others := c.nodesOf(c.everyone())
+		for _, l := range c.Learners {
+			others = append(others, c.byName[l.Node])
+		}
+		busy, source := false, c.idlestSource()
+		n := c.bestNode(others, func(n *node) bool {
+			ready := n.mayCopyFrom(source, maxRepairWindow)
+			busy = busy || !ready
+			return ready
+		})
+		if n == nil {
+			return !busy
+		}
+		if i := slices.IndexFunc(c.Learners, c.stuck); i >= 0 {
+			c.count(c.Learners[i], -1)
+			c.shun(c.Learners[i].Node)
+			c.setLearners(slices.Concat(c.Learners[:i], c.Learners[i+1:]))
+		}
+		c.addLearner(n, Learner{})
+	}
+}
+
+func (n *node) mayCopyFrom(source *node, maxWindow int) bool {
+	window := min(minWindow+n.copiesDone, maxWindow)
+	return n.copiesIn < window && source.copiesOut < window
+}
+
+func (c *draft) addLearner(n *node, l Learner) {
+	l.Node, l.Source, l.Since = n.Name, c.idlestSource().Name, c.now
+	c.count(l, 1)
+	c.setLearners(append(slices.Clip(c.Learners), l))
+}

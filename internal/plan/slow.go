@@ -1,0 +1,82 @@
+package plan
+
+// blamed returns the members that have been called slow for at least so long.
+// To a slow node everyone else seems slow, so a member that blames most of its
+// chain is believed only about itself, unless most members do the same.
+func (c *draft) blamed(atLeast leases) (slow group) {
+	sweeping := 0
+	for i, m := range c.members {
+		if m.says == nil || len(m.says.Slow) == 0 || !c.passed(m.says.slowSince, atLeast) {
+			continue
+		}
+		named := c.named(m.says.Slow)
+		if named.size() > 1 && 2*named.size() > len(c.members) {
+			sweeping++
+			named &= 1 << i
+		}
+		slow |= named
+	}
+	if 2*sweeping > len(c.members) {
+		return c.everyone()
+	}
+	return slow
+}
+
+// removeSlow is M2 for members that answer, but hold up the chain.
+func (c *draft) removeSlow() bool {
+	if c.blamed(0) == 0 || c.disputed() {
+		return false
+	}
+	// After C3 a follower's log may be too old to be brought level. It needs a snapshot.
+	unproven := c.everyone() &^ c.proven()
+	followers := unproven & c.those(func(m *member) bool { return m.Since == c.Chosen.Since })
+	if stale := followers & c.blamed(hearing); stale != 0 && c.mayKeep(c.everyone()&^stale) {
+		c.issue(c.everyone()&^stale, nil, c.list(stale)+" too far behind")
+		return true
+	}
+
+	// When most of the members are blamed, here or in any other chain, the cause is
+	// overload or a shared disk, and removing one would only add a copy to the load.
+	slow := c.blamed(slowFor)
+	suspects := c.those(func(m *member) bool { return m.node.slow })
+	if 2*suspects.size() >= len(c.members) || len(c.members)-slow.size() < c.safeSize() || !c.mayKeep(c.everyone()&^slow) {
+		slow = unproven & c.blamed(overdueAfter)
+	}
+	keep := c.everyone() &^ slow
+	switch {
+	case slow == 0 || keep&c.present() == 0:
+		return false
+	case !c.mayKeep(keep): // The view can neither open nor shrink.
+		c.recover()
+		return true
+	}
+	for _, m := range c.among(slow) {
+		c.shun(m.Node)
+	}
+	c.issue(keep, nil, c.list(slow)+" slow")
+	return true
+}
+
+// shun keeps the node out of this chain for a while, and longer each time.
+func (c *draft) shun(name string) {
+	strikes := 0
+	c.Shunned = without(c.Shunned, func(s Shun) bool {
+		forgiven := c.passed(s.Since, shunFor*(1<<maxStrikes))
+		if s.Node == name && !forgiven {
+			strikes = s.Strikes
+		}
+		return s.Node == name || forgiven
+	})
+	c.Shunned = append(c.Shunned, Shun{Node: name, Since: c.now, Strikes: min(strikes+1, maxStrikes)})
+	c.changed = true
+}
+
+// shuns reports whether the node must stay out. A chain that is dangerously short takes anyone.
+func (c *draft) shuns(n *node) bool {
+	for _, s := range c.Shunned {
+		if s.Node == n.Name && !c.passed(s.Since, shunFor*leases(int(1)<<(s.Strikes-1))) {
+			return len(c.members) >= c.safeSize()
+		}
+	}
+	return false
+}

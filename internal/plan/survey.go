@@ -1,0 +1,94 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// planner holds one call's reading of the state and the observations.
+type planner struct {
+	settings view.Settings
+	now      time.Time
+	leading  time.Duration
+	nodes    []*node // sorted by name
+	byName   map[string]*node
+	chains   []*draft
+}
+
+// node is a registered node as the leader sees it now.
+type node struct {
+	Node
+	heard         *heard // nil if this leader has not heard from it
+	hash          uint64
+	machine, zone *domain
+
+	// The degrees of being in touch. A node that is neither reached nor away may be either.
+	present, reached, away bool
+	leaving                bool
+	slow                   bool // some chain blames it
+
+	load
+}
+
+// domain is a set of nodes that fail together.
+type domain struct {
+	nodes           int
+	replicas, heads int
+}
+
+func survey(s *State, seen *Observations, now time.Time) *planner {
+	p := &planner{settings: s.Settings, now: now, leading: now.Sub(seen.began), byName: make(map[string]*node, len(s.Nodes))}
+	machines, zones := map[string]*domain{}, map[string]*domain{}
+	nodes := make([]node, len(s.Nodes))
+	for i, name := range slices.Sorted(maps.Keys(s.Nodes)) {
+		n := &nodes[i]
+		n.Node, n.heard, n.hash = s.Nodes[name], seen.nodes[name], xxhash.Sum64String(name)
+		n.machine, n.zone = enter(machines, cmp.Or(n.Machine, name)), enter(zones, n.Zone)
+		quiet := p.leading
+		if n.heard != nil {
+			quiet, n.leaving = now.Sub(n.heard.at), n.heard.report.Leaving
+		}
+		n.reached = seen.Reaches(s, name, now)
+		n.present = n.reached && !p.exceeds(quiet, presentFor)
+		n.Lost = n.Lost && !n.reached
+		n.away = n.Lost || p.exceeds(quiet, awayAfter)
+		p.nodes, p.byName[name] = append(p.nodes, n), n
+	}
+	for _, c := range s.Chains {
+		p.chains = append(p.chains, p.newDraft(c))
+	}
+	return p
+}
+
+func enter(domains map[string]*domain, name string) *domain {
+	d := domains[name]
+	if d == nil {
+		d = &domain{}
+		domains[name] = d
+	}
+	d.nodes++
+	return d
+}
+
+// usable reports whether the node may be given a replica.
+func (n *node) usable() bool { return n.reached && !n.leaving && !n.Drained }
+
+func (p *planner) exceeds(d time.Duration, limit leases) bool { return d >= limit.of(p.settings.Lease) }
+
+// passed reports whether so long has gone by since t. An earlier leader may have
+// stored a t that lies in this one's future; it then counts from the change of leader.
+func (p *planner) passed(t time.Time, limit leases) bool {
+	if t.After(p.now) {
+		return p.exceeds(p.leading, limit)
+	}
+	return p.exceeds(p.now.Sub(t), limit)
+}
+
+// safeSize is the fewest members that the planner leaves a chain when it has the choice.
+func (p *planner) safeSize() int { return max(p.settings.MinReplicas, (p.settings.Replicas+1)/2) }
