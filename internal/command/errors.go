@@ -20,49 +20,44 @@ const (
 	maxRead    = 128 << 20
 )
 
-// Errors whose texts are Redis's.
+// An error's text goes to the client as it is. These are Redis's.
 var (
-	errWrongType      = wireError("WRONGTYPE Operation against a key holding the wrong kind of value")
-	errCrossSlot      = wireError("CROSSSLOT Keys in request don't hash to the same slot")
-	errSyntax         = wireError("ERR syntax error")
-	errNotInteger     = wireError("ERR value is not an integer or out of range")
-	errHashNotInteger = wireError("ERR hash value is not an integer")
-	errOverflow       = wireError("ERR increment or decrement would overflow")
-	errDecrement      = wireError("ERR decrement would overflow")
-	errCursor         = wireError("ERR invalid cursor")
-	errNoFunction     = wireError("ERR Function not found")
+	errWrongType      = errors.New("WRONGTYPE Operation against a key holding the wrong kind of value")
+	errCrossSlot      = errors.New("CROSSSLOT Keys in request don't hash to the same slot")
+	errSyntax         = errors.New("ERR syntax error")
+	errNotInteger     = errors.New("ERR value is not an integer or out of range")
+	errHashNotInteger = errors.New("ERR hash value is not an integer")
+	errOverflow       = errors.New("ERR increment or decrement would overflow")
+	errDecrement      = errors.New("ERR decrement would overflow")
+	errCursor         = errors.New("ERR invalid cursor")
+	errNoFunction     = errors.New("ERR Function not found")
 )
 
 // Errors of Picket's own.
 var (
-	errKeyTooLong      = wireError("ERR key exceeds maximum allowed size (1 KiB)")
-	errFieldTooLong    = wireError("ERR field, member or pattern exceeds maximum allowed size (1 KiB)")
-	errValueTooLong    = wireError("ERR string exceeds maximum allowed size (1 MiB)")
-	errRequestTooLarge = wireError("ERR request exceeds maximum allowed size (4 MiB)")
-	errWritesTooMuch   = wireError("ERR request would write more than 8 MiB; split it up")
-	errReadsTooMuch    = wireError("ERR request would read more than 128 MiB; split it up, or use HSCAN or SSCAN")
-	errNoExpiry        = wireError("ERR syntax error: keys do not expire in Picket")
-	errIDLength        = wireError("ERR request ID must be 1 to 128 bytes")
-	errIDReused        = wireError("IDREUSED this request ID was used with other steps")
-	errIDExpired       = wireError("IDEXPIRED this request ID is older than the request retention, so it may have been applied")
+	errKeyTooLong      = errors.New("ERR key exceeds maximum allowed size (1 KiB)")
+	errFieldTooLong    = errors.New("ERR field, member or pattern exceeds maximum allowed size (1 KiB)")
+	errValueTooLong    = errors.New("ERR string exceeds maximum allowed size (1 MiB)")
+	errRequestTooLarge = errors.New("ERR request exceeds maximum allowed size (4 MiB)")
+	errWritesTooMuch   = errors.New("ERR request would write more than 8 MiB; split it up")
+	errReadsTooMuch    = errors.New("ERR request would read more than 128 MiB; split it up, or use HSCAN or SSCAN")
+	errNoExpiry        = errors.New("ERR syntax error: keys do not expire in Picket")
+	errIDLength        = errors.New("ERR request ID must be 1 to 128 bytes")
+	errIDReused        = errors.New("IDREUSED this request ID was used with other steps")
+	errIDExpired       = errors.New("IDEXPIRED this request ID is older than the request retention, so it may have been applied")
 )
-
-// wireError is an error whose text goes to the client as it is.
-type wireError string
-
-func (e wireError) Error() string { return string(e) }
-
-func errorf(format string, args ...any) error { return wireError(fmt.Sprintf(format, args...)) }
 
 // WrongArity returns Redis's error for a command with too few or too many arguments.
 func WrongArity(name string) error {
-	return errorf("ERR wrong number of arguments for '%s' command", name)
+	return fmt.Errorf("ERR wrong number of arguments for '%s' command", name)
 }
 
 // ErrUnknown matches Parse's error for a command that is not in the Table.
 var ErrUnknown = errors.New("unknown command")
 
-type unknownError struct{ wireError }
+type unknownError string
+
+func (e unknownError) Error() string { return string(e) }
 
 func (unknownError) Is(target error) bool { return target == ErrUnknown }
 
@@ -76,8 +71,7 @@ func unknown(args [][]byte) error {
 		}
 		quoted = fmt.Appendf(quoted, "'%s' ", clip(arg, most-len(quoted)))
 	}
-	text := fmt.Sprintf("ERR unknown command '%s', with args beginning with: %s", clip(args[0], most), quoted)
-	return unknownError{wireError(text)}
+	return unknownError(fmt.Sprintf("ERR unknown command '%s', with args beginning with: %s", clip(args[0], most), quoted))
 }
 
 func clip(word []byte, most int) []byte { return word[:min(len(word), most)] }

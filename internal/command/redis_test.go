@@ -66,6 +66,18 @@ func (r *redis) do(t fatal, words ...string) reply {
 	return answer
 }
 
+// complete follows a scan's cursor to its end, since Redis may end a page anywhere.
+func (r *redis) complete(t fatal, words ...string) reply {
+	whole := r.do(t, words...)
+	cursorAt := map[string]int{"scan": 1, "hscan": 2, "sscan": 2}[strings.ToLower(words[0])]
+	for cursorAt > 0 && !whole.failed() && whole.items[0].text != "0" {
+		page := r.do(t, slices.Replace(slices.Clone(words), cursorAt, cursorAt+1, whole.items[0].text)...)
+		whole.items[0] = page.items[0]
+		whole.items[1].items = append(whole.items[1].items, page.items[1].items...)
+	}
+	return whole
+}
+
 // canonical sorts the replies whose order Redis leaves open.
 func canonical(command string, r reply) string {
 	width := map[string]int{"hgetall": 2, "hscan": 2, "hkeys": 1, "hvals": 1, "smembers": 1, "sscan": 1, "scan": 1}[command]
@@ -88,7 +100,7 @@ func TestAgainstRedis(t *testing.T) {
 	server := startRedis(t)
 	compare := func(d *db, words ...string) {
 		command := strings.ToLower(words[0])
-		got, want := canonical(command, d.do(words...)), canonical(command, server.do(d.t, words...))
+		got, want := canonical(command, d.do(words...)), canonical(command, server.complete(d.t, words...))
 		if got != want {
 			d.t.Fatalf("%q\n  got: %s\nRedis: %s", words, got, want)
 		}

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 )
 
@@ -25,7 +26,7 @@ func parseCondition(op, operand []byte) (condition, error) {
 			return condition{name, operand}, nil
 		}
 	}
-	return condition{}, errorf("ERR REQUIRE compares with LT, LE, GE, GT, EQ or NE, not '%s'", clip(op, 32))
+	return condition{}, fmt.Errorf("ERR REQUIRE compares with LT, LE, GE, GT, EQ or NE, not '%s'", clip(op, 32))
 }
 
 // holds compares the reply, on the left, with the operand.
@@ -56,6 +57,6 @@ func (c condition) holds(x *execution, reply result) bool {
 
 // refusal quotes no key or value: it is kept in the receipt, perhaps for good.
 func (s *step) refusal(number int) error {
-	return errorf("REFUSED step %d: REQUIRE %s on %s does not hold",
+	return fmt.Errorf("REFUSED step %d: REQUIRE %s on %s does not hold",
 		number, strings.ToUpper(s.require.op), strings.ToUpper(s.name))
 }

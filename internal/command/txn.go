@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -27,7 +28,7 @@ func (r *Request) parseFcall(args [][]byte) error {
 	case !is(args[0], "txn"):
 		return errNoFunction
 	case !is(args[1], "1"):
-		return errorf("ERR txn takes exactly one key: FCALL txn 1 <key> <request-id> <steps>")
+		return errors.New("ERR txn takes exactly one key: FCALL txn 1 <key> <request-id> <steps>")
 	}
 	return r.parseTxn(args[2:])
 }
@@ -52,7 +53,7 @@ func (r *Request) parseTxn(args [][]byte) error {
 		number := len(r.txn.steps) + 1
 		n, ok := parseInt(words[0])
 		if !ok || n < 1 || n >= int64(len(words)) {
-			return inStep(number, errorf("ERR expected a word count and that many words, not '%s'", clip(words[0], 32)))
+			return inStep(number, fmt.Errorf("ERR expected a word count and that many words, not '%s'", clip(words[0], 32)))
 		}
 		step, err := r.parseStep(words[1 : 1+n])
 		if err != nil {
@@ -77,9 +78,9 @@ func (r *Request) parseStep(words [][]byte) (s step, err error) {
 	}
 	switch spec := lookup(words[0]); {
 	case required && (spec == nil || spec.write || spec.single == nil):
-		return s, errorf("ERR REQUIRE needs a read command that returns one value, not '%s'", clip(words[0], 32))
+		return s, fmt.Errorf("ERR REQUIRE needs a read command that returns one value, not '%s'", clip(words[0], 32))
 	case !required && (spec == nil || !spec.write):
-		return s, errorf("ERR a step must be a write command or REQUIRE, not '%s'", clip(words[0], 32))
+		return s, fmt.Errorf("ERR a step must be a write command or REQUIRE, not '%s'", clip(words[0], 32))
 	default:
 		s.call, err = r.parseCall(spec, words[1:])
 		return s, err
