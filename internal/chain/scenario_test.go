@@ -1,0 +1,162 @@
+package chain_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// TestScenarios runs the stories in testdata. `go test -rewrite` records their
+// output anew; read the difference before keeping it.
+//
+// "start a b c" begins a story with an open chain of those members. Each "run"
+// has a script with one of these on each line:
+//
+//	a: SET k v         a client's command at a
+//	view a c           the manager issues the next view and tells everyone
+//	view a c / a       ... or only those after the slash; a+ joins anew; "provisional" may come first
+//	learn d a          the manager has d copy the chain from a
+//	fence a, whole a   the manager tells a of a recovery, or that the chain is whole
+//	hold a>b [kind]    holds back messages; either end may be left out
+//	hold a disk        holds back a's syncs, or its snapshot
+//	release, lose      lets all that was held happen, or drops the messages
+//	pause a, resume a, restart a, wipe a, trim a
+//	majority on|off, wait 1s, jump 24h
+//	show, report a, horizon a, answers a
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		var w *world
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			if d.Cmd == "start" {
+				w = start(t, d)
+			}
+			for line := range strings.Lines(d.Input) {
+				if err := w.do(strings.TrimSpace(line)); err != nil {
+					d.Fatalf(t, "%q: %v", line, err)
+				}
+				w.settle()
+			}
+			defer w.out.Reset()
+			return w.out.String()
+		})
+	})
+}
+
+func start(t *testing.T, d *datadriven.TestData) *world {
+	w := &world{settings: view.DefaultSettings()}
+	w.settings.Created = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	d.MaybeScanArgs(t, "min-replicas", &w.settings.MinReplicas)
+	d.MaybeScanArgs(t, "short-chain-writes", &w.settings.ShortChainWrites)
+	d.MaybeScanArgs(t, "retention", &w.settings.RequestRetention)
+	var members []string
+	for _, arg := range d.CmdArgs {
+		if len(arg.Vals) == 0 {
+			members = append(members, arg.Key)
+		}
+	}
+	w.settings.Replicas = len(members)
+	if len(members) > 0 {
+		w.issue(append([]string{"provisional"}, members...))
+		w.wait(w.settings.Lease)
+		w.issue(members)
+		w.settle()
+	}
+	return w
+}
+
+func (w *world) issue(words []string) {
+	next := view.View{Number: w.newest.Number + 1, Provisional: words[0] == "provisional"}
+	if next.Provisional {
+		words = words[1:]
+	}
+	var told []string
+	if slash := slices.Index(words, "/"); slash >= 0 {
+		words, told = words[:slash], words[slash+1:]
+	}
+	for _, word := range words {
+		name, anew := strings.CutSuffix(word, "+")
+		member := view.Member{Node: name, Incarnation: w.node(name).Report(w.now).Incarnation, Since: next.Number}
+		if i := w.newest.Index(name, member.Incarnation); i >= 0 && !anew {
+			member = w.newest.Members[i]
+		}
+		next.Members = append(next.Members, member)
+	}
+	w.newest = next
+	for _, n := range w.nodes {
+		if !n.paused && (told == nil || slices.Contains(told, n.name)) {
+			n.Assign(w.now, &view.Assignment{View: next})
+		}
+	}
+}
+
+func (w *world) do(line string) error {
+	if name, text, ok := strings.Cut(line, ": "); ok {
+		return w.node(name).request(text)
+	}
+	words := strings.Fields(line)
+	switch verb, args := words[0], words[1:]; verb {
+	case "view":
+		w.issue(args)
+	case "hold":
+		from, to, _ := strings.Cut(args[0], ">")
+		w.holds = append(w.holds, hold{from, to, strings.Join(args[1:], "")})
+	case "lose":
+		w.pending = slices.DeleteFunc(w.pending, func(s step) bool { return s.from != s.to })
+		fallthrough
+	case "release":
+		w.holds = nil
+	case "majority":
+		w.noMajority = args[0] == "off"
+	case "wait", "jump":
+		d, err := time.ParseDuration(args[0])
+		if verb == "jump" {
+			w.clockJump += d
+		} else {
+			w.wait(d)
+		}
+		return err
+	case "show":
+		for _, n := range w.nodes {
+			s := n.Status(w.now)
+			w.printf("%s: view %d %s lease=%t committed=%d uncommitted=%d", n.name, s.View, s.Role, s.Lease, s.Committed, s.Uncommitted)
+		}
+	default:
+		return w.node(args[0]).do(verb, args[1:])
+	}
+	return nil
+}
+
+func (n *node) do(verb string, args []string) error {
+	switch verb {
+	case "learn":
+		n.Assign(n.now, &view.Assignment{View: n.newest, Learners: []view.Learner{{Node: n.name, Source: args[0]}}})
+	case "fence", "whole":
+		n.Assign(n.now, &view.Assignment{View: n.newest, Recovering: verb == "fence", Whole: verb == "whole"})
+	case "pause", "resume":
+		n.paused = verb == "pause"
+	case "wipe":
+		n.wipe()
+		n.start()
+	case "restart":
+		n.start()
+	case "trim":
+		n.trim()
+	case "report":
+		r := n.Report(n.now)
+		n.printf("%s reports: view %d opened=%d silent=%v slow=%v log=%v level=%t", n.name, r.View, r.Opened, r.Silent, r.Slow, r.Log, r.Level)
+	case "horizon":
+		n.printf("horizon: %v after the cluster's birth", command.Horizon(n.state).Sub(n.settings.Created))
+	case "answers":
+		n.printf("%s has answered %d questions", n.name, n.Status(n.now).Answered)
+	default:
+		return fmt.Errorf("no such verb")
+	}
+	return nil
+}

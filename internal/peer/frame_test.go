@@ -1,0 +1,95 @@
+package peer
+
+import (
+	"bytes"
+	"io"
+	"reflect"
+	"slices"
+	"testing"
+	"testing/iotest"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// fullMessage sets every field, with a value of so many bytes in its entry.
+func fullMessage(valueBytes int) chain.Message {
+	var effects kv.Batch
+	effects.Add(kv.Op{Kind: kv.Put, Key: []byte("dkey"), Value: make([]byte, valueBytes)})
+	return chain.Message{
+		Kind: chain.Feed, Chain: 399, From: 1 << 52, To: 2, View: 7,
+		NewView: &view.View{Chain: 399, Number: 7, Members: []view.Member{{Node: "n1", Incarnation: 2, Since: 3}}},
+		ID:      4, Asked: 5, Mark: 6, Commit: 8, Promised: true, SlowDisk: true, TooFar: true,
+		Last: view.Position{View: 7, Seq: 11}, Matched: view.Position{View: 6, Seq: 9},
+		Entries: []kv.Entry{
+			{Position: view.Position{View: 7, Seq: 10}, PrevView: 6},
+			{Position: view.Position{View: 7, Seq: 11}, PrevView: 7, Effects: effects},
+		},
+	}
+}
+
+func receiveAll(stream io.Reader) (got []chain.Message, err error) {
+	mesh := Mesh{Options: Options{
+		Now: func() chain.Time { return 0 },
+		Deliver: func(_ chain.Time, _ string, m *chain.Message) {
+			got = append(got, *m)
+			got[len(got)-1].Entries = slices.Clone(m.Entries)
+		},
+	}}
+	return got, mesh.Receive("n1", stream)
+}
+
+func TestMessagesSurviveTheWire(t *testing.T) {
+	sent := []chain.Message{fullMessage(1), fullMessage(3 * readBuffer), fullMessage(readBuffer - 200), fullMessage(0)}
+	for field, value := range reflect.ValueOf(sent[0]).Fields() {
+		if value.IsZero() {
+			t.Fatalf("fullMessage leaves out %s", field.Name)
+		}
+	}
+	var stream []byte
+	for _, m := range sent {
+		stream = appendFrame(stream, &m)
+	}
+	for _, reader := range []io.Reader{bytes.NewReader(stream), iotest.HalfReader(bytes.NewReader(stream))} {
+		if got, err := receiveAll(reader); err != io.EOF || !reflect.DeepEqual(got, sent) {
+			t.Errorf("the %d messages received differ from the %d sent (%v)", len(got), len(sent), err)
+		}
+	}
+}
+
+func TestFlippedBitIsNeverDelivered(t *testing.T) {
+	frame := appendFrame(nil, new(fullMessage(4)))
+	for bit := range 8 * len(frame) {
+		damaged := bytes.Clone(frame)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if got, _ := receiveAll(bytes.NewReader(damaged)); len(got) > 0 {
+			t.Fatalf("delivered a message with bit %d flipped", bit)
+		}
+	}
+}
+
+func TestUnknownFieldsAreSkipped(t *testing.T) {
+	sent := fullMessage(1)
+	encoded := appendNumber(appendMessage(nil, &sent), 100, 1)
+	encoded = protowire.AppendString(protowire.AppendTag(encoded, 101, protowire.BytesType), "from a later release")
+	var got chain.Message
+	if err := decodeMessage(encoded, &got); err != nil || !reflect.DeepEqual(got, sent) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	f.Add(appendMessage(nil, new(fullMessage(4))))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var first, second chain.Message
+		if decodeMessage(encoded, &first) != nil {
+			return
+		}
+		if err := decodeMessage(appendMessage(nil, &first), &second); err != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%+v came back as %+v, %v", first, second, err)
+		}
+	})
+}
