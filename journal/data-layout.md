@@ -19,7 +19,7 @@ These were reasoned. Only the chosen side was built, so no option here lost to a
 | Deleting a collection | Row by row up to 32 members, else one Clear | Clear is a range tombstone, which later reads pay for. A generation number in each row needs the header on every read, and a garbage collector. 32 is a guess |
 | Cursors | Keys are ordered by slot and a 32-bit hash, members by a 24-bit hash, and the cursor is that number | A name does not fit in a number, and a table of open cursors would tie a scan to one node. The price is 3 or 4 random bytes a row, and a player's keys are not neighbours on disk |
 | DBSIZE | A count for each chain, one more Op when a key appears or goes | Counting on demand reads 750,000 keys a chain |
-| Receipts | 16 bytes of SHA-256 and the replies packed, free of any RESP version | RESP text is 23 bytes for a purchase against 9, and would need translating for a repeat on the other version. A 64-bit or non-cryptographic digest would let a crafted request pass as a repeat |
+| Receipts | 16 bytes of SHA-256 and the replies packed, free of any RESP version | RESP text is 23 bytes for a purchase against 8, and would need translating for a repeat on the other version. A 64-bit or non-cryptographic digest would let a crafted request pass as a repeat |
 | UUIDv7 IDs | Their 16 bytes lead the key, so one Forget drops all the old ones | With the slot first, each raise of the horizon would need 41 range deletions a chain |
 
 A TXN's first reply is rendered from its receipt, as every repeat is, so the two cannot differ. One
@@ -41,7 +41,7 @@ Pebble. The range of three runs, on a 32-core virtual machine that was busy with
 | A purchase of four steps, with a new entitlement | 3.0–3.8 µs | 1 (176 bytes) | 7 | 5 |
 | A TXN that sets a new 10 KB save | 14–17 µs | 1 | | |
 
-A purchase's receipt has a key of 19 bytes and a value of 25. `cost_test.go` holds the Gets and Ops fixed
+A purchase's receipt has a key of 19 bytes and a value of 24. `cost_test.go` holds the Gets and Ops fixed
 at 100 and at 5,000 members. The digest is taken in Parse, outside the chain's lock.
 
 ## What went wrong
