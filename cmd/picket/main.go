@@ -13,6 +13,9 @@ import (
 
 // commands has a field for each subcommand, and each subcommand has a file.
 type commands struct {
+	Manager managerCommands `cmd:"" help:"Run a manager, which issues the chains' views."`
+	Init    initCommand     `cmd:"" help:"Create the cluster once its nodes are running."`
+	Status  statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`
 }
 
 func main() {

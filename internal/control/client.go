@@ -19,6 +19,8 @@ const (
 	callTimeout = 2 * time.Second
 	// stragglerWait is how long Status waits for other managers once it has an answer.
 	stragglerWait = 400 * time.Millisecond
+	// shortestLease leaves room for the gaps between reports and between plans.
+	shortestLease = 50 * time.Millisecond
 	retryDelay    = 50 * time.Millisecond
 )
 
@@ -33,6 +35,19 @@ type InitRequest struct {
 	Nodes int `json:"nodes"`
 	// Settings need no Cluster or Created: the manager fills them in.
 	Settings view.Settings `json:"settings"`
+}
+
+// Check refuses what need not wait for any node to be found wrong.
+func (r InitRequest) Check() error {
+	switch s := r.Settings; {
+	case r.Nodes < s.Replicas:
+		return Errorf(Invalid, "%d nodes cannot hold %d replicas of a chain; raise --nodes or lower --replicas", r.Nodes, s.Replicas)
+	case s.Lease < shortestLease:
+		return Errorf(Invalid, "--lease must be at least %v, not %v", shortestLease, s.Lease)
+	case s.RequestRetention <= 0:
+		return Errorf(Invalid, "--request-retention must be more than %v", s.RequestRetention)
+	}
+	return nil
 }
 
 // NodeRequest names a node to declare lost or to drain.
@@ -59,6 +74,9 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // settings. If waiting is not nil, it hears each new reason for the wait.
 // The chains open soon after: see Await.
 func (c *Client) Init(ctx context.Context, request InitRequest, waiting func(reason string)) error {
+	if err := request.Check(); err != nil {
+		return err
+	}
 	return c.command(ctx, InitPath, request, waiting)
 }
 
@@ -104,7 +122,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	var best *Status
 	var failures []error
 	selves := map[string]ManagerStatus{}
-	answers := askAll[Status](ctx, c, StatusPath, struct{}{})
+	answers := askAll[Status](ctx, c, StatusPath, StatusRequest{})
 	for range c.managers {
 		answer := <-answers
 		if answer.err != nil {
@@ -115,7 +133,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		if best == nil {
 			defer time.AfterFunc(stragglerWait, cancel).Stop()
 		}
-		if best == nil || status.Leader != "" || best.Leader == "" && status.Version > best.Version {
+		if best == nil || status.outranks(best) {
 			best = status
 		}
 		if i := slices.IndexFunc(status.Managers, func(m ManagerStatus) bool { return m.Name == status.From }); i >= 0 {
@@ -154,7 +172,7 @@ func (c *Client) command(ctx context.Context, path string, request any, waiting 
 }
 
 // ErrNotLeader is a manager's answer to a command that only the leader carries out.
-var ErrNotLeader = Errorf(Unavailable, "no manager leads a majority")
+var ErrNotLeader = Errorf(Unavailable, "none of these managers leads a majority")
 
 // askLeader asks every manager at once, so that a paused one delays nothing.
 func (c *Client) askLeader(ctx context.Context, path string, request any) error {

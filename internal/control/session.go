@@ -141,7 +141,7 @@ func (s *Session) beat() time.Duration {
 	if s.latest == nil {
 		return longestBeat
 	}
-	return min(s.latest.Settings.Lease/2, longestBeat)
+	return min(s.latest.Settings.Lease/3, longestBeat)
 }
 
 func (s *Session) takeReport() {

@@ -2,12 +2,18 @@ package control
 
 import "github.com/tallow-arcade/picket/internal/view"
 
+// StatusRequest asks a manager for the Status.
+type StatusRequest struct {
+	// Relayed says that a follower asks on a caller's behalf, so the request goes no further.
+	Relayed bool `json:"relayed,omitempty"`
+}
+
 // Status is the cluster as a manager sees it, and what `picket status --json` prints.
 type Status struct {
 	// Problems is empty when all is well. The gravest comes first.
 	Problems []Problem `json:"problems"`
 	// Leader is the manager that has just confirmed its majority. If there is
-	// none it is empty, and the rest is what From last knew.
+	// none it is empty, and the rest is what From, which answered, last knew.
 	Leader string `json:"leader"`
 	From   string `json:"from"`
 	// Version is the map's. It and Settings are zero before `picket init`.
@@ -52,6 +58,9 @@ type ChainStatus struct {
 	Members  []string     `json:"members"` // head first
 	Learners []string     `json:"learners"`
 	Writable bool         `json:"writable"`
+	// Health is a plan.Health, and Problem says in a few words why it is not "whole".
+	Health  string `json:"health"`
+	Problem string `json:"problem,omitempty"`
 	// Open says that a member has seen the view's marker commit.
 	Open bool `json:"open"`
 	// Recovering says that the chain lost too many members at once (C3).
@@ -66,6 +75,14 @@ type Copy struct {
 	Node   string `json:"node"`
 	Source string `json:"source"`
 	view.Progress
+}
+
+// outranks reports whether s is the better of two managers' answers.
+func (s *Status) outranks(o *Status) bool {
+	if (s.Leader == "") != (o.Leader == "") {
+		return s.Leader != ""
+	}
+	return s.Version > o.Version
 }
 
 // Writable reports whether the cluster exists and every chain takes writes.

@@ -72,8 +72,8 @@ func (n Note) Covers(o Note) bool {
 // for that manager. The zero Note only reads.
 type NoteRequest struct {
 	Manager string `json:"manager"`
-	Group   string `json:"group,omitempty"`   // for witnesses, which may outlive the managers
-	Cluster string `json:"cluster,omitempty"` // for other managers, which refuse a stranger
+	Addr    string `json:"addr"`            // so that a manager that was replaced can be refused
+	Group   string `json:"group,omitempty"` // empty while the manager does not know its own
 	Note    Note   `json:"note"`
 }
 

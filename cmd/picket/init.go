@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+type initCommand struct {
+	adminFlags
+	Nodes            int           `required:"" help:"Wait for this many nodes before placing the chains."`
+	Chains           int           `default:"400" help:"Number of chains. It cannot be changed later."`
+	Replicas         int           `default:"5" help:"Replicas of each chain."`
+	MinReplicas      int           `default:"1" help:"Fewest replicas that may carry a chain on. With 2, a chain with a silent member serves reads through a manager outage, but losing all but one replica needs an operator."`
+	ShortChainWrites string        `enum:"majority,always" default:"majority" help:"When a chain that lacks a member takes writes: while the managers have a 'majority', or 'always'."`
+	Lease            time.Duration `default:"1s" help:"Lease period. A failover takes about this long."`
+	RequestRetention time.Duration `default:"24h" help:"How long UUIDv7 request IDs are remembered."`
+	Timeout          time.Duration `help:"Give up after this long. Default: keep waiting."`
+}
+
+func (c *initCommand) Help() string {
+	return "Creates the cluster, and returns once every chain takes writes. " +
+		"It is safe to run again: with the same settings it changes nothing."
+}
+
+func (c *initCommand) Run(ctx context.Context) error {
+	request := control.InitRequest{Nodes: c.Nodes, Settings: view.Settings{
+		Chains: c.Chains, Replicas: c.Replicas, MinReplicas: c.MinReplicas,
+		ShortChainWrites: c.ShortChainWrites == "always", Lease: c.Lease, RequestRetention: c.RequestRetention,
+	}}
+	return c.withClient(ctx, c.Timeout, func(ctx context.Context, client *control.Client) error {
+		if err := client.Init(ctx, request, func(reason string) { fmt.Println("waiting:", reason) }); err != nil {
+			return err
+		}
+		fmt.Println("waiting: the chains are opening")
+		status, err := client.Await(ctx, (*control.Status).Writable)
+		if err != nil {
+			return fmt.Errorf("the cluster exists, but not every chain takes writes; see `picket status`: %w", err)
+		}
+		fmt.Printf("ready: cluster %s has %d chains of %d on %d nodes\n",
+			status.Settings.Cluster, len(status.Chains), status.Settings.Replicas, len(status.Nodes))
+		return nil
+	})
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/tallow-arcade/picket/internal/manager"
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+type managerCommands struct {
+	Run managerCommand `cmd:"" default:"withargs" help:"Run a manager. The word 'run' may be left out."`
+}
+
+type managerCommand struct {
+	Name      string            `required:"" help:"This manager's name, as in --peers."`
+	Dir       string            `required:"" type:"path" help:"Folder for its data. It is created if need be."`
+	Listen    string            `required:"" placeholder:"HOST:PORT" help:"First of three ports in a row: control, Raft and the status page."`
+	Peers     map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every manager, this one included: one, three or five. Default: this one alone."`
+	Advertise string            `placeholder:"HOST" help:"The host by which others reach this manager. Default: as in --peers."`
+}
+
+func (c *managerCommand) Run(ctx context.Context) error {
+	_, port, err := net.SplitHostPort(c.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen must be HOST:PORT: %w", err)
+	}
+	if len(c.Peers) == 0 {
+		c.Peers = map[string]string{c.Name: c.Listen}
+	}
+	if c.Advertise != "" && c.Peers[c.Name] != "" {
+		c.Peers[c.Name] = net.JoinHostPort(c.Advertise, port)
+	}
+	return manager.Run(ctx, manager.Options{Name: c.Name, Dir: c.Dir, Listen: c.Listen, Peers: c.Peers,
+		Network: transport.TCP{}, Logger: slog.With("manager", c.Name)})
+}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/control"
+)
+
+type nodeLostCommand struct {
+	adminFlags
+	Node string `arg:"" help:"The node's name."`
+}
+
+func (c *nodeLostCommand) Help() string {
+	return "Lost means powered off or wiped. A chain that lost all its members at once waits for every one of them, " +
+		"because any might hold the last writes. This tells it to go on without this node. " +
+		"If the node in fact still runs, or held the only current disk, acknowledged writes can be lost."
+}
+
+func (c *nodeLostCommand) Run(ctx context.Context) error {
+	return c.withClient(ctx, leaderPatience, func(ctx context.Context, client *control.Client) error {
+		if err := client.Lost(ctx, c.Node); err != nil {
+			return err
+		}
+		fmt.Printf("%s is declared lost, which means powered off or wiped; no chain waits for it any longer\n", c.Node)
+		return nil
+	})
+}
+
+type nodeDrainCommand struct {
+	adminFlags
+	Node   string `arg:"" help:"The node's name."`
+	Undo   bool   `help:"Let the node take replicas again."`
+	NoWait bool   `help:"Return at once, while the replicas move."`
+}
+
+func (c *nodeDrainCommand) Help() string {
+	return "Each replica is copied to another node before it leaves, so no chain runs short. " +
+		"The drain goes on if this command is interrupted."
+}
+
+func (c *nodeDrainCommand) Run(ctx context.Context) error {
+	err := c.withClient(ctx, leaderPatience, func(ctx context.Context, client *control.Client) error {
+		if c.Undo {
+			return client.Undrain(ctx, c.Node)
+		}
+		return client.Drain(ctx, c.Node)
+	})
+	switch {
+	case err != nil:
+		return err
+	case c.Undo:
+		fmt.Println(c.Node, "takes replicas again")
+		return nil
+	case c.NoWait:
+		fmt.Println(c.Node, "is draining; `picket status` shows how far")
+		return nil
+	}
+	return c.withClient(ctx, 0, c.awaitEmpty)
+}
+
+func (c *nodeDrainCommand) awaitEmpty(ctx context.Context, client *control.Client) error {
+	var node control.NodeStatus
+	_, err := client.Await(ctx, func(s *control.Status) bool {
+		i := slices.IndexFunc(s.Nodes, func(n control.NodeStatus) bool { return n.Name == c.Node })
+		if i < 0 || s.Leader == "" {
+			return false
+		}
+		if left := s.Nodes[i].Replicas; left > 0 && left != node.Replicas {
+			fmt.Printf("%s: %d replicas left\n", c.Node, left)
+		}
+		node = s.Nodes[i]
+		// Until the views without the node have opened, a chain may still need its disk.
+		return !node.Draining || node.Replicas == 0 && s.Whole()
+	})
+	if err != nil {
+		return err
+	}
+	if !node.Draining {
+		return fmt.Errorf("the drain of %s was undone", c.Node)
+	}
+	fmt.Println(c.Node, "is empty, and may be stopped")
+	return nil
+}

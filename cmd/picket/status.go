@@ -1,0 +1,142 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/tallow-arcade/picket/internal/control"
+)
+
+// longestTable is the most rows that a table has without --all.
+const longestTable = 20
+
+type statusCommand struct {
+	adminFlags
+	JSON bool `help:"Print everything, as JSON."`
+	All  bool `help:"List every node and chain, not only those that need a look."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	return c.withClient(ctx, 0, func(ctx context.Context, client *control.Client) error {
+		status, err := client.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return json.NewEncoder(os.Stdout).Encode(status)
+		}
+		c.print(os.Stdout, status)
+		return nil
+	})
+}
+
+func (c *statusCommand) print(out io.Writer, s *control.Status) {
+	printVerdict(out, s)
+
+	var rows []string
+	for _, m := range s.Managers {
+		state := "not answering"
+		if m.Name == s.Leader {
+			state = "leads"
+		} else if m.Up {
+			state = "up"
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", m.Name, m.Addr, state))
+	}
+	c.table(out, "MANAGER\tADDRESS\tSTATE", rows)
+
+	rows = nil
+	for _, n := range s.Nodes {
+		if state := nodeState(n); c.All || len(s.Nodes) <= longestTable || state != "up" {
+			place := cmp.Or(strings.Trim(n.Zone+"/"+n.Machine, "/"), "-")
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s", n.Name, n.Addr, place, n.Replicas, n.Heads, state))
+		}
+	}
+	c.table(out, "NODE\tADDRESS\tMACHINE\tREPLICAS\tHEADS\tSTATE", rows)
+
+	rows = nil
+	var copies []string
+	for _, chain := range s.Chains {
+		if c.All || !chain.Writable || chain.Problem != "" {
+			rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%s\t%s", chain.ID, chain.View, cmp.Or(strings.Join(chain.Members, " > "), "-"),
+				cmp.Or(strings.Join(chain.Learners, ", "), "-"), chainState(chain)))
+		}
+		for _, copying := range chain.Copies {
+			copies = append(copies, fmt.Sprintf("%d\t%s\t%s\t%s", chain.ID, copying.Source, copying.Node, copyProgress(copying)))
+		}
+	}
+	c.table(out, "CHAIN\tVIEW\tMEMBERS\tLEARNERS\tSTATE", rows)
+	c.table(out, "COPY OF CHAIN\tFROM\tTO\tPROGRESS", copies)
+}
+
+func printVerdict(out io.Writer, s *control.Status) {
+	if len(s.Problems) == 0 {
+		fmt.Fprintf(out, "All is well: %d chains of %d on %d nodes take reads and writes.\n", len(s.Chains), s.Settings.Replicas, len(s.Nodes))
+		return
+	}
+	writable := 0
+	for _, chain := range s.Chains {
+		if chain.Writable {
+			writable++
+		}
+	}
+	fmt.Fprintf(out, "Not all is well: %d of %d chains take writes", writable, len(s.Chains))
+	if s.Leader == "" {
+		fmt.Fprintf(out, ", as far as %s knows", s.From)
+	}
+	fmt.Fprintln(out, ".")
+	for _, problem := range s.Problems {
+		fmt.Fprintf(out, "\n  * %s\n    Fix: %s\n", problem.What, problem.Fix)
+	}
+}
+
+func (c *statusCommand) table(out io.Writer, heading string, rows []string) {
+	if len(rows) == 0 {
+		return
+	}
+	shown := rows
+	if !c.All {
+		shown = rows[:min(len(rows), longestTable)]
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
+	fmt.Fprintf(table, "\n%s\n%s\n", heading, strings.Join(shown, "\n"))
+	table.Flush()
+	if hidden := len(rows) - len(shown); hidden > 0 {
+		fmt.Fprintf(out, "... and %d more; --all lists them\n", hidden)
+	}
+}
+
+func nodeState(n control.NodeStatus) string {
+	switch {
+	case n.Lost:
+		return "lost"
+	case n.Draining && n.Replicas == 0:
+		return "drained"
+	case !n.Up:
+		return "not reporting"
+	case n.Draining:
+		return "draining"
+	}
+	return "up"
+}
+
+func chainState(chain control.ChainStatus) string {
+	if chain.Writable {
+		return chain.Health
+	}
+	return chain.Health + ", not writable"
+}
+
+func copyProgress(c control.Copy) string {
+	const width = 20
+	total := max(c.Total, c.Done, 1) // Total is an estimate.
+	filled := int(c.Done * width / total)
+	return fmt.Sprintf("[%s%s] %3d%% of about %.1f MB", strings.Repeat("#", filled), strings.Repeat(".", width-filled),
+		c.Done*100/total, float64(total)/1e6)
+}

@@ -1,0 +1,192 @@
+package manager
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+
+	"github.com/tallow-arcade/picket/internal/control"
+)
+
+const (
+	raftTimeout  = 5 * time.Second
+	raftPoolSize = 2
+	raftRedial   = 50 * time.Millisecond
+)
+
+var errBelowFloor = errors.New("the candidate knows less than this manager once did (M3)")
+
+// gate is Raft's transport, with rule M3 in it: nothing leaves before a quorum
+// holds this manager's note, and no candidate below its floor gets a hearing.
+type gate struct {
+	*raft.NetworkTransport
+	ctx      context.Context
+	manager  *manager
+	floor    control.Note
+	incoming chan raft.RPC
+}
+
+func newGate(ctx context.Context, m *manager, listener net.Listener, floor control.Note, logger hclog.Logger) *gate {
+	g := &gate{ctx: ctx, manager: m, floor: floor, incoming: make(chan raft.RPC)}
+	g.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream:  &streams{Listener: listener, ctx: ctx, roster: m.roster, network: m.Network},
+		MaxPool: raftPoolSize,
+		Timeout: raftTimeout,
+		Logger:  logger,
+	})
+	go g.receive()
+	return g
+}
+
+// judgeVote refuses a vote that this manager may already have cast, and any
+// candidate that lacks an entry which this manager may have helped to commit.
+func (g *gate) judgeVote(request any) error {
+	switch r := request.(type) {
+	case *raft.RequestVoteRequest:
+		if r.Term <= g.floor.Term || (control.LogPosition{Term: r.LastLogTerm, Index: r.LastLogIndex}).Less(g.floor.Log) {
+			return errBelowFloor
+		}
+	case *raft.RequestPreVoteRequest:
+		// A pre-vote binds nobody, and its term must pass: it is the only way for
+		// a candidate with the better log and a lower term to catch up.
+		if (control.LogPosition{Term: r.LastLogTerm, Index: r.LastLogIndex}).Less(g.floor.Log) {
+			return errBelowFloor
+		}
+	}
+	return nil
+}
+
+// vouch waits until the note covers what the request, or the reply to it, could
+// claim. A heartbeat claims only a term, so a slow sync of the log deposes nobody.
+func (g *gate) vouch(request any) error {
+	ctx, cancel := context.WithTimeout(g.ctx, raftTimeout)
+	defer cancel()
+	r, isAppend := request.(*raft.AppendEntriesRequest)
+	heartbeat := isAppend && r.PrevLogEntry == 0 && len(r.Entries) == 0
+	return g.manager.notary.sync(ctx, !heartbeat)
+}
+
+func (g *gate) Consumer() <-chan raft.RPC { return g.incoming }
+
+func (g *gate) receive() {
+	for {
+		select {
+		case <-g.ctx.Done():
+			return
+		case rpc := <-g.NetworkTransport.Consumer():
+			if err := g.judgeVote(rpc.Command); err != nil {
+				rpc.Respond(nil, err)
+				continue
+			}
+			select {
+			case g.incoming <- g.holdReply(rpc):
+			case <-g.ctx.Done():
+			}
+		}
+	}
+}
+
+func (g *gate) SetHeartbeatHandler(handle func(raft.RPC)) {
+	g.NetworkTransport.SetHeartbeatHandler(func(rpc raft.RPC) { handle(g.holdReply(rpc)) })
+}
+
+// holdReply returns the same call, with a reply that waits for the note.
+func (g *gate) holdReply(rpc raft.RPC) raft.RPC {
+	replies := make(chan raft.RPCResponse, 1)
+	go func() {
+		var reply raft.RPCResponse
+		select {
+		case reply = <-replies:
+		case <-g.ctx.Done():
+			return
+		}
+		if r, ok := reply.Response.(*raft.InstallSnapshotResponse); ok && r.Success {
+			request := rpc.Command.(*raft.InstallSnapshotRequest)
+			g.manager.notary.stored(control.Note{Log: control.LogPosition{Term: request.LastLogTerm, Index: request.LastLogIndex}})
+		}
+		if err := g.vouch(rpc.Command); err != nil {
+			reply = raft.RPCResponse{Error: err}
+		}
+		rpc.RespChan <- reply
+	}()
+	return raft.RPC{Command: rpc.Command, Reader: rpc.Reader, RespChan: replies}
+}
+
+// insist repeats a leader's call for as long as it leads in that term. If the
+// library saw the failures it would back off for up to 10 s, and nothing can
+// interrupt that when the follower returns.
+func (g *gate) insist(term uint64, request any, call func() error) error {
+	for {
+		err := g.vouch(request)
+		if err == nil {
+			err = call()
+		}
+		if err == nil || !sleep(g.ctx, raftRedial) {
+			return err
+		}
+		if r := g.manager.raft.Load(); r == nil || r.State() != raft.Leader || r.CurrentTerm() != term {
+			return err
+		}
+	}
+}
+
+// attempt makes a call that is soon out of date. It tries again only to get past
+// pooled connections to a process that has since restarted.
+func (g *gate) attempt(request any, call func() error) (err error) {
+	if err := g.judgeVote(request); err != nil {
+		return err
+	}
+	if err := g.vouch(request); err != nil {
+		return err
+	}
+	for range raftPoolSize + 1 {
+		if err = call(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+	return g.insist(request.Term, request, func() error {
+		ticket := g.manager.majority.ticket()
+		err := g.NetworkTransport.AppendEntries(id, to, request, reply)
+		if err == nil && reply.Term == request.Term {
+			g.manager.majority.followed(id, request.Term, ticket)
+		}
+		return err
+	})
+}
+
+// AppendEntriesPipeline declines: a leader has one decision in flight at a time.
+func (g *gate) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {
+	return nil, raft.ErrPipelineReplicationNotSupported
+}
+
+func (g *gate) InstallSnapshot(id raft.ServerID, to raft.ServerAddress, request *raft.InstallSnapshotRequest, reply *raft.InstallSnapshotResponse, data io.Reader) error {
+	snapshot, err := io.ReadAll(data)
+	if err != nil {
+		return err
+	}
+	return g.insist(request.Term, request, func() error {
+		return g.NetworkTransport.InstallSnapshot(id, to, request, reply, bytes.NewReader(snapshot))
+	})
+}
+
+func (g *gate) RequestVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
+	return g.attempt(request, func() error { return g.NetworkTransport.RequestVote(id, to, request, reply) })
+}
+
+func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
+	return g.attempt(request, func() error { return g.NetworkTransport.RequestPreVote(id, to, request, reply) })
+}
+
+func (g *gate) TimeoutNow(id raft.ServerID, to raft.ServerAddress, request *raft.TimeoutNowRequest, reply *raft.TimeoutNowResponse) error {
+	return g.attempt(request, func() error { return g.NetworkTransport.TimeoutNow(id, to, request, reply) })
+}

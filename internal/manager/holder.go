@@ -1,0 +1,130 @@
+package manager
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+)
+
+const (
+	// noteRefresh bounds how long a holder whose own disk was lost stays ignorant.
+	noteRefresh = time.Second
+	noteRetry   = 100 * time.Millisecond
+	// noteTimeout is short so that a call lost in a partition does not delay the
+	// election after it. A slow holder still finishes, and answers the retry at once.
+	noteTimeout = 600 * time.Millisecond
+)
+
+// holder is a manager or a witness that keeps our note. The notary's lock guards it.
+type holder struct {
+	due      signal
+	dismiss  context.CancelFunc
+	answered bool         // ever
+	holds    control.Note // its last answer
+	err      error        // of the last call
+}
+
+func (h *holder) up() bool { return h.answered && h.err == nil }
+
+type holdFunc func(context.Context, control.NoteRequest) (control.Note, error)
+
+// run keeps every holder told of the note, until ctx ends.
+func (n *notary) run(ctx context.Context) {
+	var couriers sync.WaitGroup
+	defer couriers.Wait()
+	for name, h := range n.managers {
+		couriers.Go(func() {
+			n.keepTold(ctx, name, h, func(ctx context.Context, request control.NoteRequest) (held control.Note, err error) {
+				err = n.client.Call(ctx, n.roster.addr(name), control.NotesPath, request, &held)
+				return held, err
+			})
+		})
+	}
+	for {
+		panel := n.hireWitnesses(ctx, &couriers)
+		// With its panel on its own disk, a manager can start beside one whose disk is empty.
+		if _, err := n.held.Hold(control.NoteRequest{Manager: n.roster.self, Note: control.Note{Panel: panel}}); err != nil {
+			n.logger.Error("cannot store the list of witnesses", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.rehire:
+		}
+	}
+}
+
+func (n *notary) hireWitnesses(ctx context.Context, couriers *sync.WaitGroup) control.Panel {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	wanted := slices.Concat(n.note.Panel.Witnesses, n.note.Panel.Previous)
+	for addr, h := range n.witnesses {
+		if !slices.Contains(wanted, addr) {
+			h.dismiss()
+			delete(n.witnesses, addr)
+		}
+	}
+	for _, addr := range wanted {
+		if n.witnesses[addr] != nil {
+			continue
+		}
+		ctx, dismiss := context.WithCancel(ctx)
+		h := &holder{due: newSignal(), dismiss: dismiss}
+		n.witnesses[addr] = h
+		couriers.Go(func() {
+			witness := control.WitnessClient{Network: n.network, Addr: addr}
+			defer witness.Close()
+			n.keepTold(ctx, addr, h, witness.Hold)
+		})
+	}
+	return n.note.Panel
+}
+
+func (n *notary) keepTold(ctx context.Context, name string, h *holder, hold holdFunc) {
+	for {
+		n.mu.Lock()
+		request := control.NoteRequest{Manager: n.roster.self, Addr: n.roster.given[n.roster.self], Group: n.note.Panel.Group, Note: n.note}
+		n.mu.Unlock()
+		call, cancel := context.WithTimeout(ctx, noteTimeout)
+		held, err := hold(call, request)
+		cancel()
+		if ctx.Err() != nil {
+			return
+		}
+		if n.record(h, held, err) {
+			n.logger.Warn("a holder of this manager's note does not take it; still trying", "holder", name, "error", err)
+		}
+		if err == nil {
+			h.due.wait(ctx, noteRefresh)
+		} else if sleep(ctx, noteRetry/4) { // Two managers that refuse each other must not spin.
+			h.due.wait(ctx, noteRetry)
+		}
+	}
+}
+
+// record takes the outcome of one call, and reports whether it is a new kind of failure.
+func (n *notary) record(h *holder, held control.Note, err error) (newFailure bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	close(n.news)
+	n.news = make(chan struct{})
+	newFailure = err != nil && (h.err == nil || control.CodeOf(h.err) != control.CodeOf(err))
+	if h.err = err; err != nil {
+		return newFailure
+	}
+	h.answered, h.holds = true, held
+	if n.floor == nil {
+		n.raise(held)
+	}
+	// An earlier life of this manager began a change of panel that no quorum saw. Outbid it.
+	if panel := n.note.Panel; panel.Epoch > 0 && held.Panel.Epoch >= panel.Epoch && !reflect.DeepEqual(held.Panel, panel) {
+		panel.Epoch = held.Panel.Epoch + 1
+		n.raise(control.Note{Panel: panel})
+	}
+	n.stepPanel()
+	return false
+}

@@ -1,0 +1,133 @@
+package manager
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/plan"
+)
+
+const (
+	// planGap lets the reports of one event share a round, and planTick serves
+	// the planner's time-outs while no report changes.
+	planGap  = 10 * time.Millisecond
+	planTick = 50 * time.Millisecond
+)
+
+// followLeadership runs lead for as long as Raft says that this manager leads.
+func (m *manager) followLeadership(ctx context.Context, r *raft.Raft) {
+	resign := func() {}
+	for {
+		select {
+		case <-ctx.Done():
+			resign()
+			return
+		case leading := <-r.LeaderCh():
+			resign()
+			if leading {
+				resign = inBackground(ctx, func(ctx context.Context) { m.lead(ctx, r) })
+			}
+		}
+	}
+}
+
+func inBackground(ctx context.Context, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work(ctx)
+	}()
+	return func() { cancel(); <-done }
+}
+
+func (m *manager) lead(ctx context.Context, r *raft.Raft) {
+	term := r.CurrentTerm()
+	// The planner must start from all that earlier leaders committed.
+	for await(ctx, r.Barrier(0)) != nil {
+		if !sleep(ctx, planTick) {
+			return
+		}
+	}
+	m.Logger.Info("this manager leads", "term", term)
+	m.announce(term)
+	defer m.Logger.Warn("this manager no longer leads", "term", term)
+	defer m.announce(0)
+	defer inBackground(ctx, m.tendWitnesses)()
+	for m.reported.wait(ctx, planTick) {
+		began := time.Now()
+		var thought time.Duration
+		err := m.decide(ctx, func(s *state, v sight) (decision, error) {
+			defer func() { thought = time.Since(v.now) }()
+			return decision{Changes: plan.Next(s.Plan, v.seen, v.now)}, nil
+		})
+		if err != nil && ctx.Err() == nil {
+			m.Logger.Warn("a round of changes was not committed", "error", err)
+		}
+		// However many reports come, planning takes at most a third of a core.
+		sleep(ctx, max(planGap, 3*thought)-time.Since(began))
+	}
+}
+
+func (m *manager) announce(term uint64) {
+	m.observer.lead(term)
+	m.majority.lead(term)
+	m.hub.Lead(term)
+}
+
+// decide commits what choose makes of the present state, as one Raft entry (V1).
+func (m *manager) decide(ctx context.Context, choose func(*state, sight) (decision, error)) (err error) {
+	m.deciding.Lock()
+	defer m.deciding.Unlock()
+	var d decision
+	before := m.machine.state()
+	m.observer.look(before.Plan, func(v sight) {
+		if err = control.ErrNotLeader; v.leading {
+			d, err = choose(before, v)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	entry, err := json.Marshal(d)
+	if err != nil || string(entry) == "{}" {
+		return err
+	}
+	began := time.Now()
+	future := m.raft.Load().Apply(entry, 0)
+	if err := await(ctx, future); err != nil {
+		return err
+	}
+	if void, ok := future.Response().(error); ok {
+		return void
+	}
+	m.logViews(before.Plan, d.Changes, time.Since(began))
+	return nil
+}
+
+// logViews writes one line for each reason, since a round may change 400 chains.
+func (m *manager) logViews(before *plan.State, changes []plan.Change, took time.Duration) {
+	var reasons []string
+	chains := map[string][]int{}
+	for _, change := range changes {
+		c := change.Chain
+		if c == nil || len(c.History) == 0 || int(c.View.Chain) >= len(before.Chains) || c.View.Number == before.Chains[c.View.Chain].View.Number {
+			continue
+		}
+		reason := c.History[len(c.History)-1].Reason
+		if !slices.Contains(reasons, reason) {
+			reasons = append(reasons, reason)
+		}
+		chains[reason] = append(chains[reason], int(c.View.Chain))
+	}
+	for _, reason := range reasons {
+		m.Logger.Info("issued views", "reason", reason, "count", len(chains[reason]), "chains", abridge(chains[reason]),
+			slog.Duration("commit", took.Round(100*time.Microsecond)))
+	}
+}

@@ -1,0 +1,234 @@
+// Package manager is the process that issues views: Raft around the planner (M1),
+// guarded against its own old disk (M3), with the admin API and the status page.
+//
+//	nodes ──reports──► control.Hub ──► observer ──► plan.Next ──► Raft
+//	      ◄───maps──── control.Hub ◄────────────── machine ◄──────┘
+//
+// Every Raft message passes through a gate, which holds it until the notary has
+// had others remember what this manager has seen.
+package manager
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// electionTimeout is what a follower waits for its leader, at least; at most it
+// is three times that. It leaves room for two elections in the 3 s that chains
+// may take to resume after a majority's return.
+const electionTimeout = 300 * time.Millisecond
+
+// Options describe one manager.
+type Options struct {
+	Name string
+	Dir  string
+	// Listen is the host and first port to listen on.
+	Listen string
+	// Peers has every manager's address by name, this one's included.
+	Peers   map[string]string
+	Network transport.Network
+	Logger  *slog.Logger
+}
+
+// manager ties the parts together. Only Run makes one.
+type manager struct {
+	Options
+	roster   *roster
+	client   *control.Client // for calls to other managers
+	folder   *folder
+	machine  *machine
+	notary   *notary
+	hub      *control.Hub
+	observer *observer
+	majority *majority
+	reported signal // the planner has news
+
+	// raft is nil until the floor is known.
+	raft atomic.Pointer[raft.Raft]
+	// deciding is held from reading the state to committing a change to it.
+	deciding sync.Mutex
+}
+
+// Run runs a manager until ctx ends, and then returns nil.
+func Run(ctx context.Context, options Options) error {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	roster, err := newRoster(options.Name, options.Peers)
+	if err != nil {
+		return err
+	}
+	folder, err := openFolder(options.Dir, roster, options.Logger)
+	if err != nil {
+		return err
+	}
+	defer folder.close()
+	var listeners [view.RaftPort + 1]net.Listener
+	for port := range listeners {
+		if listeners[port], err = options.Network.Listen(view.Port(port).At(options.Listen)); err != nil {
+			return err
+		}
+		defer listeners[port].Close()
+	}
+
+	m := &manager{Options: options, roster: roster, folder: folder, reported: newSignal()}
+	m.client = control.NewClient(nil, options.Network)
+	defer m.client.Close()
+	m.majority = newMajority(len(options.Peers))
+	m.hub = control.NewHub(control.HubOptions{OnReport: m.reported.wake, Confirm: m.majority.confirm})
+	defer m.hub.Close()
+	m.observer = newObserver(m.hub)
+	if m.notary, err = newNotary(roster, folder.notes, m.client, options.Network, options.Logger); err != nil {
+		return err
+	}
+	m.machine = newMachine(m.applied)
+	if err := folder.replay(m.machine); err != nil {
+		return err
+	}
+	return m.run(ctx, listeners[:])
+}
+
+func (m *manager) run(ctx context.Context, listeners []net.Listener) error {
+	// The parts outlive ctx by the moment that it takes to hand the lead over.
+	alive, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var parts sync.WaitGroup
+	defer parts.Wait()
+	defer stop()
+	parts.Go(func() { serve(alive, listeners[view.ControlPort], m.controlAPI()) })
+	parts.Go(func() { m.notary.run(alive) })
+
+	floor, err := m.notary.readFloor(ctx)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return fmt.Errorf("%s: %w", m.Dir, err)
+	}
+	m.Logger.Info("a quorum has told this manager its floor", "term", floor.Term, "log", floor.Log)
+	r, err := m.startRaft(alive, listeners[view.RaftPort], floor)
+	if err != nil {
+		return err
+	}
+	m.applied(m.machine.state())
+	parts.Go(func() { m.majority.run(alive, func() { r.VerifyLeader() }) })
+	parts.Go(func() { m.followLeadership(alive, r) })
+
+	<-ctx.Done()
+	if r.State() == raft.Leader && len(m.Peers) > 1 {
+		handover, cancel := context.WithTimeout(alive, electionTimeout)
+		await(handover, r.LeadershipTransfer()) // If it fails, the others hold an election.
+		cancel()
+	}
+	stop()
+	return r.Shutdown().Error()
+}
+
+func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor control.Note) (*raft.Raft, error) {
+	config := raft.DefaultConfig()
+	config.LocalID = raft.ServerID(m.Name)
+	config.Logger = raftLogger(m.Logger)
+	config.HeartbeatTimeout = electionTimeout
+	config.ElectionTimeout = electionTimeout
+	config.LeaderLeaseTimeout = electionTimeout
+	// Part of a batch could cut a follower's log back below its floor (M3), so
+	// batches are as long as the library allows, and the log is kept shorter.
+	config.MaxAppendEntries = 1024
+	config.SnapshotInterval = 5 * time.Second
+	config.SnapshotThreshold = 256
+	config.TrailingLogs = 256
+
+	store := notedStore{m.folder.log, m.notary}
+	gate := newGate(ctx, m, listener, floor, config.Logger)
+	// Every manager writes the same first entry, so an empty disk can do no harm by it.
+	err := raft.BootstrapCluster(config, store, store, m.folder.snapshots, gate, m.roster.configuration())
+	if errors.Is(err, raft.ErrCantBootstrap) {
+		err = nil
+	}
+	if err == nil {
+		err = store.resume(floor, m.folder.snapshots)
+	}
+	var r *raft.Raft
+	if err == nil {
+		r, err = raft.NewRaft(config, m.machine, store, store, m.folder.snapshots, gate)
+	}
+	if err != nil {
+		gate.Close()
+		return nil, fmt.Errorf("starting Raft in %s: %w", m.Dir, err)
+	}
+	m.raft.Store(r)
+	return r, nil
+}
+
+// applied passes a newly committed state on to the parts that follow it.
+func (m *manager) applied(s *state) {
+	m.roster.move(s.Moved)
+	if m.raft.Load() == nil {
+		return
+	}
+	m.folder.markApplied(s.Applied)
+	m.notary.appoint(s.Group, s.Witnesses)
+	if m.notary.atFloor() && s.Plan.Initialized() {
+		m.hub.Publish(s.Plan.Map())
+	}
+}
+
+func serve(ctx context.Context, listener net.Listener, handler http.Handler) {
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 5 * time.Second,
+		IdleTimeout:       time.Minute,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+	}
+	context.AfterFunc(ctx, func() { server.Close() })
+	server.Serve(listener)
+}
+
+// await is future.Error, but gives up with ctx: the library never answers some
+// futures once it has shut down.
+func await(ctx context.Context, future raft.Future) error {
+	result := make(chan error, 1)
+	go func() { result <- future.Error() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// signal wakes one goroutine. Wake-ups that it has not yet seen merge into one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) wake() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait returns at a wake-up or after d, and reports whether ctx still runs.
+// The nil signal only sleeps.
+func (s signal) wait(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-s:
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func sleep(ctx context.Context, d time.Duration) bool { return signal(nil).wait(ctx, d) }

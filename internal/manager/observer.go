@@ -1,0 +1,59 @@
+package manager
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/plan"
+)
+
+// observer hands the nodes' reports to the planner. It fetches them when they are
+// needed, so that no node's stream ever waits for a round of planning.
+type observer struct {
+	hub *control.Hub
+
+	mu    sync.Mutex
+	term  uint64 // the term in which this manager leads, or 0
+	seen  *plan.Observations
+	heard map[string]control.Heard // what seen has been given
+}
+
+func newObserver(hub *control.Hub) *observer {
+	o := &observer{hub: hub}
+	o.lead(0)
+	return o
+}
+
+// lead forgets everything: a new leader has heard nothing yet (M2).
+func (o *observer) lead(term uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.term, o.seen, o.heard = term, plan.NewObservations(time.Now()), map[string]control.Heard{}
+}
+
+// sight is the observer's knowledge, lent for the length of one call.
+type sight struct {
+	seen    *plan.Observations
+	heard   map[string]control.Heard
+	now     time.Time
+	leading bool
+}
+
+func (o *observer) look(s *plan.State, use func(sight)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, heard := range o.hub.Heard() {
+		name, cluster := heard.Report.Node.Name, heard.Report.Cluster
+		stranger := s.Initialized() && cluster != "" && cluster != s.Settings.Cluster
+		if stranger || o.term != 0 && heard.Term != o.term || heard == o.heard[name] {
+			continue
+		}
+		o.heard[name] = heard
+		o.seen.Hear(heard.Report, heard.At)
+		if !heard.Connected {
+			o.seen.Disconnect(name)
+		}
+	}
+	use(sight{seen: o.seen, heard: o.heard, now: time.Now(), leading: o.term != 0})
+}

@@ -1,0 +1,126 @@
+package manager
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/plan"
+)
+
+// findings are what a manager knows beyond the rest of its control.Status.
+type findings struct {
+	alarm                  error
+	diagnoses              []plan.Diagnosis
+	witnessesUp, witnesses int
+	nodesHoldData          bool
+}
+
+// problems says what is wrong and what mends it, gravest first.
+func problems(s *control.Status, f findings) []control.Problem {
+	found := []control.Problem{}
+	add := func(what, fix string) { found = append(found, control.Problem{What: what, Fix: fix}) }
+	var managersDown, nodesDown []string
+	for _, m := range s.Managers {
+		if !m.Up {
+			managersDown = append(managersDown, m.Name)
+		}
+	}
+	for _, n := range s.Nodes {
+		if retired := n.Lost || n.Draining && n.Replicas == 0; !n.Up && !retired {
+			nodesDown = append(nodesDown, n.Name)
+		}
+	}
+
+	if s.Leader == "" {
+		fix := "An election takes about a second. If this lasts, check the network between the managers, and that most nodes run."
+		if len(managersDown) > 0 {
+			fix = "Start " + abridge(managersDown) + " with `picket manager`, or mend the network to them."
+		}
+		add("The managers have no majority. Membership is frozen: whole chains serve, and the others wait.", fix)
+	}
+	switch {
+	case len(s.Chains) > 0 && f.alarm != nil:
+		add(fmt.Sprintf("No views are issued, because %v.", f.alarm), "Stop every manager, empty their folders, start them, and run `picket manager rebuild`.")
+	case len(s.Chains) == 0 && f.nodesHoldData:
+		add("The nodes hold data, but the managers know of no cluster.", "If every manager's disk was lost, run `picket manager rebuild`.")
+	case len(s.Chains) == 0:
+		add(fmt.Sprintf("The cluster has no chains yet; %s reported.", counted(len(s.Nodes), "node")), "Run `picket init --nodes N`.")
+	}
+	found = append(found, chainProblems(s, f.diagnoses)...)
+	if len(nodesDown) > 0 {
+		add(fmt.Sprintf("Not reporting: %s (%s).", counted(len(nodesDown), "node"), abridge(nodesDown)),
+			"Start each with `picket node`. If one is gone for good, power it off and run `picket node lost NAME`.")
+	}
+	if len(managersDown) > 0 && s.Leader != "" {
+		add(fmt.Sprintf("Not answering: %s (%s).", counted(len(managersDown), "manager"), abridge(managersDown)),
+			"Start each with `picket manager`; an empty folder will do. If its machine is gone, run `picket manager replace`.")
+	}
+	if f.witnesses > 0 && f.witnessesUp <= f.witnesses/2 {
+		add(fmt.Sprintf("Only %d of the managers' %d witnesses answer, so the managers cannot spare one of their own.", f.witnessesUp, f.witnesses),
+			"Start the nodes that are down, and check that managers can reach each node's third port.")
+	}
+	return found
+}
+
+// chainProblems has one entry for all the chains that have the same trouble.
+func chainProblems(s *control.Status, diagnoses []plan.Diagnosis) (found []control.Problem) {
+	type trouble struct {
+		writable        bool
+		problem, remedy string
+	}
+	var troubles []trouble
+	chains, awaited := map[trouble][]int{}, map[trouble][]string{}
+	for id, d := range diagnoses {
+		t := trouble{s.Chains[id].Writable, d.Problem, d.Remedy}
+		if t.writable && d.Health == plan.Whole {
+			continue
+		}
+		if chains[t] == nil {
+			if t.writable {
+				troubles = append(troubles, t)
+			} else {
+				troubles = slices.Insert(troubles, 0, t)
+			}
+		}
+		chains[t], awaited[t] = append(chains[t], id), append(awaited[t], d.WaitingFor...)
+	}
+	for _, t := range troubles {
+		effect, fix := "not writable", "None needed: this mends by itself."
+		if t.writable {
+			effect = "still writable"
+		}
+		if s.Leader == "" {
+			fix = "This waits for the managers' majority."
+		}
+		what := fmt.Sprintf("%s (%s), %s: %s", counted(len(chains[t]), "chain"), abridge(chains[t]), effect, cmp.Or(t.problem, "the head has no lease"))
+		if nodes := awaited[t]; len(nodes) > 0 {
+			slices.SortFunc(nodes, compareNames)
+			what += "; waiting for " + abridge(slices.Compact(nodes))
+		}
+		found = append(found, control.Problem{What: what + ".", Fix: cmp.Or(t.remedy, fix)})
+	}
+	return found
+}
+
+func counted(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}
+
+// abridge lists the first few items.
+func abridge[T any](items []T) string {
+	const shown = 5
+	var words []string
+	for _, item := range items[:min(len(items), shown)] {
+		words = append(words, fmt.Sprint(item))
+	}
+	if len(items) > shown {
+		words = append(words, "...")
+	}
+	return strings.Join(words, ", ")
+}

@@ -1,0 +1,71 @@
+package manager
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/hashicorp/raft"
+)
+
+// roster says who the managers are and where. Raft knows them by name alone, and
+// the names never change: a replacement is the same voter with an empty disk, at
+// a new address, which is a case that M3 covers already.
+type roster struct {
+	self  string
+	names []string // sorted
+	given map[string]string
+
+	mu    sync.Mutex
+	moved map[string]string // by `picket manager replace`; outranks given
+}
+
+func newRoster(self string, peers map[string]string) (*roster, error) {
+	if n := len(peers); n != 1 && n != 3 && n != 5 {
+		return nil, fmt.Errorf("a cluster has one, three or five managers, but --peers lists %d", n)
+	}
+	if peers[self] == "" {
+		return nil, fmt.Errorf("--peers must list this manager too, as %s=HOST:PORT", self)
+	}
+	taken := map[string]bool{}
+	for name, addr := range peers {
+		if _, _, err := net.SplitHostPort(addr); err != nil || taken[addr] {
+			return nil, fmt.Errorf("--peers must give %s a HOST:PORT of its own, not %q", name, addr)
+		}
+		taken[addr] = true
+	}
+	return &roster{self: self, names: slices.Sorted(maps.Keys(peers)), given: peers}, nil
+}
+
+func (r *roster) others() []string {
+	return slices.DeleteFunc(slices.Clone(r.names), func(name string) bool { return name == r.self })
+}
+
+func (r *roster) addr(name string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return cmp.Or(r.moved[name], r.given[name])
+}
+
+// replaced reports whether the manager of that name has been moved away from addr.
+func (r *roster) replaced(name, addr string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.moved[name] != "" && r.moved[name] != addr
+}
+
+func (r *roster) move(moved map[string]string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.moved = moved
+}
+
+func (r *roster) configuration() (c raft.Configuration) {
+	for _, name := range r.names {
+		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(name), Address: raft.ServerAddress(name)})
+	}
+	return c
+}

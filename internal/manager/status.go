@@ -1,0 +1,134 @@
+package manager
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/plan"
+)
+
+// relayTimeout is how long a follower waits for its leader's status before it gives its own.
+const relayTimeout = 350 * time.Millisecond
+
+func (m *manager) status(ctx context.Context, request control.StatusRequest) (*control.Status, error) {
+	r := m.raft.Load()
+	if r == nil {
+		return nil, control.Errorf(control.Unavailable, "manager %s is starting, and waits for every other manager, "+
+			"or for one and most witnesses (the first start needs every manager)", m.Name)
+	}
+	if !m.notary.atFloor() {
+		return nil, control.Errorf(control.Unavailable, "manager %s has an old or empty disk, and waits for a manager "+
+			"that has what it lacks; start the others", m.Name)
+	}
+	status := new(control.Status)
+	_, leader := r.LeaderWithID()
+	if leader == "" || string(leader) == m.Name || request.Relayed || m.askLeader(ctx, string(leader), status) != nil {
+		status = m.ownStatus(m.majority.confirm(ctx) == nil)
+	}
+	status.From = m.Name
+	for i := range status.Managers {
+		if manager := &status.Managers[i]; manager.Name == m.Name {
+			manager.Up, manager.CPUSeconds = true, control.CPUSeconds()
+		}
+	}
+	return status, nil
+}
+
+func (m *manager) askLeader(ctx context.Context, leader string, status *control.Status) error {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	return m.client.Call(ctx, m.roster.addr(leader), control.StatusPath, control.StatusRequest{Relayed: true}, status)
+}
+
+func (m *manager) ownStatus(leading bool) *control.Status {
+	s := m.machine.state().Plan
+	status := &control.Status{Settings: s.Settings}
+	if leading {
+		status.Leader = m.Name
+	}
+	if s.Initialized() {
+		status.Version = s.Version
+	}
+	for _, name := range m.roster.names {
+		up := name == m.Name || m.notary.answering(name)
+		status.Managers = append(status.Managers, control.ManagerStatus{Name: name, Addr: m.roster.addr(name), Up: up})
+	}
+	var f findings
+	f.witnessesUp, f.witnesses = m.notary.witnessesUp()
+	m.observer.look(s, func(v sight) {
+		f.alarm, f.diagnoses = plan.Alarm(s, v.seen), plan.Diagnose(s, v.seen, v.now)
+		status.Nodes = nodeStatuses(s, v)
+		status.Chains = chainStatuses(s, v, f.diagnoses, leading)
+		for _, heard := range v.heard {
+			f.nodesHoldData = f.nodesHoldData || heard.Report.Cluster != ""
+		}
+	})
+	status.Problems = problems(status, f)
+	return status
+}
+
+func nodeStatuses(s *plan.State, v sight) []control.NodeStatus {
+	replicas, heads := map[string]int{}, map[string]int{}
+	for _, c := range s.Chains {
+		for i, member := range c.View.Members {
+			if replicas[member.Node]++; i == 0 {
+				heads[member.Node]++
+			}
+		}
+	}
+	nodes := []control.NodeStatus{}
+	for _, name := range slices.SortedFunc(maps.Keys(s.Nodes), compareNames) {
+		n := s.Nodes[name]
+		nodes = append(nodes, control.NodeStatus{NodeInfo: n.NodeInfo, Up: v.seen.Reaches(s, name, v.now), Draining: n.Drained,
+			Lost: n.Lost, Replicas: replicas[name], Heads: heads[name], CPUSeconds: v.heard[name].CPUSeconds})
+	}
+	return nodes
+}
+
+// compareNames puts n9 before n10.
+func compareNames(a, b string) int {
+	if len(a) != len(b) {
+		return len(a) - len(b)
+	}
+	return slices.Compare([]byte(a), []byte(b))
+}
+
+func chainStatuses(s *plan.State, v sight, diagnoses []plan.Diagnosis, leading bool) []control.ChainStatus {
+	chains := make([]control.ChainStatus, len(diagnoses))
+	for id, d := range diagnoses {
+		c := s.Chains[id]
+		// A short chain's head cannot know that its question would go unanswered (W5).
+		permitted := leading || s.Settings.ShortChainWrites || len(c.View.Members) >= s.Settings.Replicas
+		chain := control.ChainStatus{ID: c.View.Chain, View: c.View.Number, Members: c.View.Nodes(), Learners: []string{},
+			Writable: d.Writable && permitted, Health: string(d.Health), Problem: d.Problem,
+			Open: c.View.Number > 0 && c.Opened == c.View.Number, Recovering: c.Recovering}
+		chain.Slots[0], chain.Slots[1] = chain.ID.Slots(len(chains))
+		for _, learner := range c.Learners {
+			chain.Learners = append(chain.Learners, learner.Node)
+		}
+		for _, copying := range d.Copies {
+			if copying.Progress != nil {
+				chain.Copies = append(chain.Copies, control.Copy{Node: copying.Node, Source: copying.Source, Progress: *copying.Progress})
+			}
+		}
+		chains[id] = chain
+	}
+	for name, heard := range v.heard {
+		if !v.seen.Reaches(s, name, v.now) {
+			continue
+		}
+		for _, report := range heard.Report.Replicas {
+			if int(report.Chain) < len(chains) && report.View == chains[report.Chain].View {
+				chain := &chains[report.Chain]
+				chain.Open = chain.Open || chain.View > 0 && report.Opened == chain.View
+				if len(report.Silent) > 0 {
+					chain.Silent = slices.Compact(slices.Sorted(slices.Values(append(chain.Silent, report.Silent...))))
+				}
+			}
+		}
+	}
+	return chains
+}

@@ -1,0 +1,67 @@
+package manager
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/hashicorp/raft"
+	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
+
+	"github.com/tallow-arcade/picket/internal/control"
+)
+
+// termKey is where the Raft library keeps its term.
+var termKey = []byte("CurrentTerm")
+
+// notedStore tells the notary of each term and entry that Raft has stored (M3).
+type notedStore struct {
+	*raftboltdb.BoltStore
+	notary *notary
+}
+
+func (s notedStore) SetUint64(key []byte, value uint64) error {
+	err := s.BoltStore.SetUint64(key, value)
+	if err == nil && bytes.Equal(key, termKey) {
+		s.notary.stored(control.Note{Term: value})
+	}
+	return err
+}
+
+func (s notedStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
+
+func (s notedStore) StoreLogs(entries []*raft.Log) error {
+	err := s.BoltStore.StoreLogs(entries)
+	if err == nil && len(entries) > 0 {
+		last := entries[len(entries)-1]
+		s.notary.stored(control.Note{Log: control.LogPosition{Term: last.Term, Index: last.Index}})
+	}
+	return err
+}
+
+// resume raises the stored term to the floor's, and notes what the disk holds.
+func (s notedStore) resume(floor control.Note, snapshots raft.SnapshotStore) error {
+	term, err := s.GetUint64(termKey)
+	if err != nil && !errors.Is(err, raftboltdb.ErrKeyNotFound) {
+		return err
+	}
+	if err := s.SetUint64(termKey, max(term, floor.Term)); err != nil {
+		return err
+	}
+	taken, err := snapshots.List()
+	if err != nil {
+		return err
+	}
+	if len(taken) > 0 {
+		s.notary.stored(control.Note{Log: control.LogPosition{Term: taken[0].Term, Index: taken[0].Index}})
+	}
+	index, err := s.LastIndex()
+	if err != nil || index == 0 {
+		return err
+	}
+	var last raft.Log
+	if err := s.GetLog(index, &last); err != nil {
+		return err
+	}
+	s.notary.stored(control.Note{Log: control.LogPosition{Term: last.Term, Index: last.Index}})
+	return nil
+}
