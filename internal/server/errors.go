@@ -1,0 +1,36 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+)
+
+const (
+	errNoMap       chain.TryAgain = "this node has not heard from a manager yet, or the cluster awaits picket init"
+	errNoView      chain.TryAgain = "the chain has no members yet"
+	errNotPlaced   chain.TryAgain = "the chain is changing its view, or its members cannot be reached"
+	errReadLate    chain.TryAgain = "the chain did not answer the read in time"
+	errUnreachable chain.TryAgain = "the node that serves this key cannot be reached"
+	errLinkFull    chain.TryAgain = "the node that serves this key is overloaded"
+	errSwamped     chain.TryAgain = "overloaded: too many large replies wait on this connection"
+	errStopping    chain.TryAgain = "this node is shutting down"
+)
+
+// redisError is a reply in Redis's words, or in their manner where Redis has none.
+type redisError string
+
+func (e redisError) Error() string { return string(e) }
+
+const (
+	errClusterDown redisError = "CLUSTERDOWN " + redisError(errNoMap)
+	errNoAuth      redisError = "NOAUTH Authentication required."
+	errWrongPass   redisError = "WRONGPASS invalid username-password pair or user is disabled."
+	errSyntax      redisError = "ERR syntax error"
+	errNotInteger  redisError = "ERR value is not an integer or out of range"
+	errNoMulti     redisError = "ERR MULTI is not supported, and no command runs until EXEC or DISCARD; use TXN"
+	errNoCaching   redisError = "ERR client-side caching is not supported, since a cached read could be stale"
+)
+
+var errTooLarge = fmt.Errorf("ERR request exceeds maximum allowed size (%d MiB)", command.MaxRequest>>20)

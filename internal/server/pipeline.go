@@ -1,0 +1,288 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const (
+	// A connection is not read while its reply queue holds maxQueued bytes,
+	// or minQueued while all the node's queues together hold nodeQueued.
+	maxQueued  = 16 << 20
+	minQueued  = 32 << 10
+	nodeQueued = 256 << 20
+	// Nobody knows a reply's size before its read has run, so a queue can outgrow its limit.
+	// At swampedAt times the limit, reads whose replies would have to wait fail instead.
+	swampedAt = 4
+)
+
+// pipeline keeps a connection's replies in order while its requests run side by side.
+//
+// The goroutine that reads the socket answers a clean read on the spot, straight into
+// the output. Any other request becomes a call in the reply queue, and the goroutine
+// reads on. A second goroutine, started with the first call, wakes when a replica or
+// a link has reported. Whichever of the two is at work holds conn.mu, so all of this
+// is plain sequential code, and neither ever waits for a request while it holds it.
+type pipeline struct {
+	first, last *call            // the reply queue; the first has not finished
+	lanes       map[uint32]*lane // by slot, in a type that maps are quick with
+	shrunk      sync.Cond        // the queue has shrunk
+	queued      atomic.Int64     // its bytes
+	published   int64            // how many of them Server.queued knows of
+
+	inbox   inbox
+	reports []*call // scratch
+	due     []*lane // scratch
+	// awaits are Awaits that have not reported, and were made since the socket was last read.
+	awaits []*call
+
+	alarm   *time.Timer
+	alarmAt time.Duration // 0 while it is not set
+	pump    sync.WaitGroup
+
+	now     time.Duration
+	arrived time.Duration // when the present batch of requests did
+}
+
+// submit runs the data command in c.request, whose words are given.
+func (c *conn) submit(words [][]byte) error {
+	m := c.server.Backend.Map()
+	if m == nil || len(m.Chains) == 0 {
+		return errNoMap
+	}
+	slot, write := c.request.Slot(), c.request.IsWrite()
+	id := slot.Chain(len(m.Chains))
+	if c.nudged(slot) {
+		if err := c.redirect(slot); err != chain.ErrChanging {
+			return err
+		}
+	}
+	l := c.lanes[uint32(slot)]
+	if l == nil {
+		if !write && c.readAtOnce(id) {
+			c.sample(words, write, c.arrived)
+			return nil
+		}
+		if c.maybeNudge(m, slot, write) {
+			return c.redirect(slot)
+		}
+		l = c.newLane(slot, id)
+	}
+	call := newCall(c, words)
+	if c.first == nil {
+		c.first = call
+	} else {
+		c.last.next = call
+	}
+	c.last = call
+	l.push(call)
+	c.advance(l)
+	return errQueued
+}
+
+func (c *conn) readAtOnce(id view.ChainID) bool {
+	replica := c.server.Backend.Replica(id)
+	if replica == nil {
+		return false
+	}
+	ticket, ok := replica.Admit(c.request.Keys())
+	return ok && c.read(&c.request, replica, ticket, c.protocol)
+}
+
+// read appends an admitted read's reply to the output, unless the lease turns out to be gone (R1).
+func (c *conn) read(request *command.Request, replica Replica, ticket chain.Ticket, protocol command.Protocol) bool {
+	mark := len(c.out)
+	state := replica.State(request.Isolation())
+	c.out = request.Read(state, protocol, c.out)
+	state.Close()
+	if !replica.Confirm(ticket) {
+		c.out = c.out[:mark]
+		return false
+	}
+	return true
+}
+
+func (c *conn) newLane(slot view.Slot, id view.ChainID) *lane {
+	if c.lanes == nil {
+		c.startPump()
+	}
+	l := lanePool.Get().(*lane)
+	l.slot, l.chain = slot, id
+	c.lanes[uint32(slot)] = l
+	return l
+}
+
+func (c *conn) startPump() {
+	c.lanes = map[uint32]*lane{}
+	c.inbox.wake = make(chan struct{}, 1)
+	c.alarm = time.AfterFunc(time.Hour, func() { signal(c.inbox.wake) })
+	c.pump.Go(func() {
+		for over := false; !over; {
+			<-c.inbox.wake
+			c.lock()
+			c.progress()
+			over = c.lanes == nil
+			c.unlock()
+			c.shrunk.Signal()
+		}
+	})
+}
+
+// stopPump waits for every reply, and then for the second goroutine to end.
+func (c *conn) stopPump() {
+	c.lock()
+	c.waitForReplies()
+	if c.lanes != nil {
+		c.lanes = nil
+		c.alarm.Stop()
+		signal(c.inbox.wake)
+	}
+	c.unlock()
+	c.pump.Wait()
+	c.server.queued.Add(-c.published)
+}
+
+// progress takes in the reports, and does all that they and the clock allow.
+func (c *conn) progress() {
+	c.now = c.server.now()
+	if c.lanes == nil {
+		return
+	}
+	c.forgetAwaits()
+	c.reports = c.inbox.take(c.reports[:0])
+	for _, call := range c.reports {
+		c.takeReport(call)
+	}
+	clear(c.reports)
+	if c.alarmAt != 0 && c.now >= c.alarmAt {
+		c.alarmAt = 0
+		for _, l := range c.lanes {
+			c.markDue(l)
+		}
+	}
+	for _, l := range c.due {
+		l.due = false
+		c.advance(l)
+	}
+	c.due = c.due[:0]
+	// A read that put off running may have come to the front.
+	for before := (*call)(nil); c.first != nil && c.first != before; {
+		before = c.first
+		c.advance(before.lane)
+	}
+}
+
+// takeReport applies a report to its call, and to the reads that shared its Await.
+func (c *conn) takeReport(leader *call) {
+	c.queued.Add(int64(-len(leader.result)))
+	for call := leader; call != nil; {
+		if call.lane != nil { // Otherwise it came too late.
+			call.ticket, call.err = leader.ticket, leader.err
+			call.grow(len(call.result))
+			call.lane.setStage(call, reported)
+			c.markDue(call.lane)
+		}
+		call, call.nextSharer = call.nextSharer, nil
+	}
+}
+
+func (c *conn) markDue(l *lane) {
+	if !l.due {
+		l.due = true
+		c.due = append(c.due, l)
+	}
+}
+
+func (c *conn) forgetAwaits() {
+	clear(c.awaits)
+	c.awaits = c.awaits[:0]
+}
+
+// wakeBy has every lane advanced at the given time or before. The alarm is never put
+// back, so a busy connection sets it about once a second rather than once a request.
+func (c *conn) wakeBy(at time.Duration) {
+	if c.alarmAt == 0 || at < c.alarmAt {
+		c.alarmAt = at
+		c.alarm.Reset(at - c.server.now())
+	}
+}
+
+func (c *conn) fail(call *call, err error) {
+	if turnedAway(err) {
+		err = c.redirect(call.lane.slot)
+	}
+	mark := len(c.out)
+	c.out = command.AppendError(c.out, err.Error())
+	c.finishFrom(call, mark)
+}
+
+func (c *conn) finish(call *call, reply []byte) {
+	mark := len(c.out)
+	c.out = append(c.out, reply...)
+	c.finishFrom(call, mark)
+}
+
+// finishFrom ends the first call of a lane, with the reply that is in the output from mark on.
+func (c *conn) finishFrom(call *call, mark int) {
+	l := call.lane
+	l.count(call, -1)
+	if l.first, call.lane = call.nextInLane, nil; l.held == call {
+		l.held = l.first
+	}
+	c.countError(mark)
+	if call != c.first {
+		call.reply = c.setAside(call, call.reply, mark)
+		return
+	}
+	for c.first != nil && c.first.lane == nil {
+		call := c.first
+		c.first = call.next
+		c.out = append(append(c.out, call.reply...), call.behind...)
+		c.sample(call.words, call.write, call.arrived)
+		call.free()
+		if len(c.out) >= flushAt {
+			c.flush()
+		}
+	}
+}
+
+// setAside moves a reply whose turn has not come from the end of the output into a call's buffer.
+func (c *conn) setAside(call *call, buffer []byte, mark int) []byte {
+	call.grow(len(c.out) - mark)
+	buffer = append(buffer, c.out[mark:]...)
+	c.out = c.out[:mark]
+	return buffer
+}
+
+func (c *conn) queueLimit() int64 {
+	if c.server.queued.Load() >= nodeQueued {
+		return minQueued
+	}
+	return maxQueued
+}
+
+func (c *conn) full() bool { return c.first != nil && c.queued.Load() >= c.queueLimit() }
+
+// swamped may be called from any goroutine.
+func (c *conn) swamped() bool {
+	return c.queued.Load() >= swampedAt*max(c.queueLimit(), command.MaxValue)
+}
+
+// waitWhile lets the second goroutine work. Every call finishes in time, so the wait ends.
+func (c *conn) waitWhile(condition func() bool) {
+	for c.progress(); condition(); c.progress() {
+		c.unlock()
+		c.mu.Lock()
+		if condition() {
+			c.shrunk.Wait()
+		}
+		c.takeOutput()
+	}
+}
+
+func (c *conn) waitForReplies() { c.waitWhile(func() bool { return c.first != nil }) }

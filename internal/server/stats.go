@@ -1,0 +1,168 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Stats counts what a Server has done since it started.
+type Stats struct {
+	Clients  int    // connected now, other nodes aside
+	Accepted uint64 // connections, other nodes' included
+	Rejected uint64 // connections beyond MaxClients
+	// Reads and Writes count clients' data commands at the node that they reached
+	// first, whatever the outcome, so that they add up over a cluster.
+	Reads, Writes uint64
+	// Awaited counts the reads that a local replica could not admit at once.
+	Awaited   uint64
+	Forwarded uint64 // each attempt
+	// Errors counts the error replies to clients by their first word.
+	Errors map[string]uint64
+	errors [len(errorPrefixes)]uint64
+	// QueuedBytes waits for replies; SpooledBytes waits for clients to read.
+	QueuedBytes, SpooledBytes int64
+
+	// The rest comes from one request in SampleEvery.
+	ReadLatency, WriteLatency Histogram
+	HotKeys                   []HotKey // of the last few seconds, hottest first
+}
+
+// SampleEvery is the mean number of requests for each one that is timed.
+const SampleEvery = 64
+
+// LatencyBounds are the upper bounds of a Histogram's buckets.
+var LatencyBounds = [...]time.Duration{
+	50 * time.Microsecond, 100 * time.Microsecond, 250 * time.Microsecond, 500 * time.Microsecond,
+	time.Millisecond, 2500 * time.Microsecond, 5 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond,
+	50 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, 1500 * time.Millisecond,
+}
+
+// Histogram holds the times from a request's arrival until its reply was next to be sent.
+type Histogram struct {
+	Buckets [len(LatencyBounds) + 1]uint64 // not cumulative; the last has no bound
+	Count   uint64
+	Sum     time.Duration
+}
+
+// HotKey is a key with its estimated requests a second on this node.
+type HotKey struct {
+	Key  string
+	Rate float64
+}
+
+// Stats may be called at any time. It does not hold up requests.
+func (s *Server) Stats() Stats {
+	s.mu.Lock()
+	stats := s.closed
+	stats.Clients, stats.Accepted = s.clients, uint64(s.lastID)
+	for c := range s.conns {
+		c.counts.addTo(&stats)
+	}
+	s.mu.Unlock()
+	stats.QueuedBytes, stats.SpooledBytes = s.queued.Load(), s.spools.Held()
+	stats.Errors = map[string]uint64{}
+	for i, prefix := range errorPrefixes {
+		stats.Errors[prefix] = stats.errors[i]
+	}
+	s.samples.addTo(&stats, s.now())
+	return stats
+}
+
+// errorPrefixes starts with ERR, which also counts any that is not listed.
+var errorPrefixes = [...]string{
+	"ERR", "TRYAGAIN", "MOVED", "INDOUBT", "REFUSED", "IDREUSED", "IDEXPIRED",
+	"WRONGTYPE", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGPASS", "CLUSTERDOWN",
+}
+
+// counts belongs to one connection, so no two cores fight over it.
+type counts struct {
+	reads, writes, awaited, forwarded atomic.Uint64
+	errors                            [len(errorPrefixes)]atomic.Uint64
+}
+
+func (c *counts) addError(reply []byte) {
+	prefix, _, _ := bytes.Cut(reply[1:], []byte(" "))
+	c.errors[max(0, slices.Index(errorPrefixes[:], string(prefix)))].Add(1)
+}
+
+func (c *counts) addTo(stats *Stats) {
+	stats.Reads += c.reads.Load()
+	stats.Writes += c.writes.Load()
+	stats.Awaited += c.awaited.Load()
+	stats.Forwarded += c.forwarded.Load()
+	for i := range c.errors {
+		stats.errors[i] += c.errors[i].Load()
+	}
+}
+
+// sampled picks requests at random, since a fixed stride would lock on to a client's pattern.
+func sampled() bool { return rand.Uint32()%SampleEvery == 0 }
+
+const (
+	hotKeysKept   = 64
+	hotKeysShown  = 10
+	hotKeysWindow = 5 * time.Second
+)
+
+// samples gathers the sampled requests of all connections.
+type samples struct {
+	mu            sync.Mutex
+	reads, writes Histogram
+	// keys is a Misra-Gries summary of the present window: a key that makes up more
+	// than 1/hotKeysKept of it is certain to be there, and no count is too high.
+	keys        map[string]int
+	windowStart time.Duration
+	hottest     []HotKey // of the window before
+}
+
+func (s *samples) add(key []byte, write bool, arrived, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := &s.reads
+	if write {
+		h = &s.writes
+	}
+	bucket, _ := slices.BinarySearch(LatencyBounds[:], now-arrived)
+	h.Buckets[bucket]++
+	h.Count++
+	h.Sum += now - arrived
+
+	s.roll(now)
+	if len(s.keys) < hotKeysKept || s.keys[string(key)] > 0 {
+		s.keys[string(key)]++
+		return
+	}
+	for key := range s.keys {
+		if s.keys[key]--; s.keys[key] == 0 {
+			delete(s.keys, key)
+		}
+	}
+}
+
+// roll starts a new window if one is due.
+func (s *samples) roll(now time.Duration) {
+	window := now - s.windowStart
+	if s.keys != nil && window < hotKeysWindow {
+		return
+	}
+	var hottest []HotKey
+	for key, count := range s.keys {
+		if count > 1 { // One sample says nothing about a rate.
+			hottest = append(hottest, HotKey{key, float64(count*SampleEvery) / window.Seconds()})
+		}
+	}
+	slices.SortFunc(hottest, func(a, b HotKey) int { return cmp.Compare(b.Rate, a.Rate) })
+	s.hottest, s.keys, s.windowStart = hottest[:min(len(hottest), hotKeysShown)], map[string]int{}, now
+}
+
+func (s *samples) addTo(stats *Stats, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.roll(now)
+	stats.ReadLatency, stats.WriteLatency, stats.HotKeys = s.reads, s.writes, slices.Clone(s.hottest)
+}

@@ -1,0 +1,197 @@
+package server
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// endpoint is one client port of a node. Redis clients take every address to be either
+// a master or a replica, so each node shows as two: one of each.
+type endpoint struct {
+	id   string
+	host string
+	port int
+}
+
+func endpointOf(node view.NodeInfo, port view.Port) endpoint {
+	host, number, _ := net.SplitHostPort(port.At(node.Addr))
+	n, _ := strconv.Atoi(number)
+	return endpoint{id: endpointID(node.Name, port), host: host, port: n}
+}
+
+// endpointID looks like a Redis node's ID, and stays the same for as long as the node's name does.
+func endpointID(node string, port view.Port) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s/%d", node, port))
+	return fmt.Sprintf("%x", sum[:20])
+}
+
+// String puts no brackets around an IPv6 host, as Redis does not.
+func (e endpoint) String() string { return e.host + ":" + strconv.Itoa(e.port) }
+
+// topology is a Map in Redis Cluster's terms. It is built once, when a client first asks.
+type topology struct {
+	of       *view.Map
+	slots    []byte              // the reply to CLUSTER SLOTS
+	ranges   map[string][]string // the slots that each node heads
+	follows  map[string]string   // the head whose replica each node claims to be
+	assigned int                 // slots
+}
+
+func newTopology(m *view.Map) *topology {
+	t := &topology{of: m, ranges: map[string][]string{}, follows: map[string]string{}}
+	var entries []byte
+	chains := 0
+	shared := map[[2]string]int{} // chains, by member and head
+	for id, assignment := range m.Chains {
+		nodes := assignment.View.Nodes()
+		if len(nodes) == 0 {
+			continue
+		}
+		first, last := view.ChainID(id).Slots(len(m.Chains))
+		head := nodes[0]
+		chains++
+		t.assigned += int(last-first) + 1
+		t.ranges[head] = append(t.ranges[head], fmt.Sprintf("%d-%d", first, last))
+
+		entries = command.AppendArray(entries, 2+len(nodes))
+		entries = command.AppendInt(command.AppendInt(entries, int64(first)), int64(last))
+		entries = appendEndpoint(entries, endpointOf(m.Nodes[head], view.HeadPort))
+		for _, node := range nodes[1:] {
+			entries = appendEndpoint(entries, endpointOf(m.Nodes[node], view.ReplicaPort))
+			// CLUSTER NODES gives a replica one master, so name the one whose reads it can serve most of.
+			if shared[[2]string{node, head}]++; shared[[2]string{node, head}] > shared[[2]string{node, t.follows[node]}] {
+				t.follows[node] = head
+			}
+		}
+	}
+	t.slots = append(command.AppendArray(nil, chains), entries...)
+	return t
+}
+
+func appendEndpoint(out []byte, e endpoint) []byte {
+	out = command.AppendBulk(command.AppendArray(out, 3), e.host)
+	return command.AppendBulk(command.AppendInt(out, int64(e.port)), e.id)
+}
+
+// currentTopology returns nil until the node has a map.
+func (s *Server) currentTopology() *topology {
+	m := s.Backend.Map()
+	if m == nil || len(m.Chains) == 0 {
+		return nil
+	}
+	t := s.topology.Load()
+	if t == nil || t.of != m {
+		t = newTopology(m)
+		s.topology.Store(t)
+	}
+	return t
+}
+
+// fetchTopology is currentTopology for a client that will route by it.
+func (c *conn) fetchTopology() (*topology, error) {
+	t := c.server.currentTopology()
+	if t == nil {
+		return nil, errClusterDown
+	}
+	c.nudge.followsMap, c.nudge.mapSeen = true, t.of.Version
+	return t, nil
+}
+
+func (c *conn) clusterSlots([][]byte) error {
+	t, err := c.fetchTopology()
+	if err == nil {
+		c.out = append(c.out, t.slots...)
+	}
+	return err
+}
+
+func (c *conn) clusterNodes([][]byte) error {
+	t, err := c.fetchTopology()
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	line := func(name string, port view.Port, flags, master string, ranges []string) {
+		if name == c.server.Name && port == c.port {
+			flags = "myself," + flags
+		}
+		e, bus := endpointOf(t.of.Nodes[name], port), endpointOf(t.of.Nodes[name], view.PeerPort)
+		state := strings.Join(append([]string{"connected"}, ranges...), " ")
+		fmt.Fprintf(&text, "%s %s@%d %s %s 0 0 %d %s\n", e.id, e, bus.port, flags, master, t.of.Version, state)
+	}
+	// A node that is in no chain may be dead, and tools would stumble over it.
+	for _, name := range slices.Sorted(maps.Keys(t.of.Nodes)) {
+		self := name == c.server.Name
+		if t.ranges[name] != nil || self && c.port == view.HeadPort {
+			line(name, view.HeadPort, "master", "-", t.ranges[name])
+		}
+		if head := t.follows[name]; head != "" {
+			line(name, view.ReplicaPort, "slave", endpointID(head, view.HeadPort), nil)
+		} else if self && c.port == view.ReplicaPort {
+			line(name, view.ReplicaPort, "master", "-", nil)
+		}
+	}
+	c.out = command.AppendVerbatim(c.out, c.protocol, text.String())
+	return nil
+}
+
+func (c *conn) clusterInfo([][]byte) error {
+	t := c.server.currentTopology()
+	if t == nil {
+		t = newTopology(&view.Map{})
+	}
+	state := "fail"
+	if t.assigned == view.SlotCount {
+		state = "ok"
+	}
+	c.out = command.AppendVerbatim(c.out, c.protocol, infoLines(
+		"cluster_state", state, "cluster_slots_assigned", t.assigned, "cluster_slots_ok", t.assigned,
+		"cluster_slots_pfail", 0, "cluster_slots_fail", 0,
+		"cluster_known_nodes", len(t.ranges)+len(t.follows), "cluster_size", len(t.ranges),
+		"cluster_current_epoch", t.of.Version, "cluster_my_epoch", t.of.Version))
+	return nil
+}
+
+func (c *conn) clusterKeySlot(args [][]byte) error {
+	c.out = command.AppendInt(c.out, int64(view.SlotOf(args[0])))
+	return nil
+}
+
+func (c *conn) clusterMyID([][]byte) error {
+	c.out = command.AppendBulk(c.out, endpointID(c.server.Name, c.port))
+	return nil
+}
+
+func (c *conn) picketView(args [][]byte) error {
+	backend := c.server.Backend
+	m := backend.Map()
+	if m == nil || len(m.Chains) == 0 {
+		return errNoMap
+	}
+	id := view.SlotOf(args[0]).Chain(len(m.Chains))
+	status := chain.Status{Role: chain.None}
+	if replica := backend.Replica(id); replica != nil {
+		status = replica.Status()
+	} else if v := backend.View(id); v != nil {
+		status.View = uint64(v.Number)
+	}
+	c.appendPairs("chain", int64(id), "view", int64(status.View), "role", string(status.Role),
+		"lease", count(status.Lease), "committed", int64(status.Committed))
+	return nil
+}
+
+func count(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}
