@@ -13,6 +13,7 @@ import (
 
 // commands has a field for each subcommand, and each subcommand has a file.
 type commands struct {
+	Node    nodeCommands    `cmd:"" help:"Run a node, which holds data and serves clients."`
 	Manager managerCommands `cmd:"" help:"Run a manager, which issues the chains' views."`
 	Init    initCommand     `cmd:"" help:"Create the cluster once its nodes are running."`
 	Status  statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/tallow-arcade/picket/internal/node"
+	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+type nodeCommands struct {
+	Run   nodeRunCommand   `cmd:"" default:"withargs" help:"Run a node. This is what \"picket node\" does by itself."`
+	Lost  nodeLostCommand  `cmd:"" help:"Declare a node gone for good, so that chains which wait for it can recover."`
+	Drain nodeDrainCommand `cmd:"" help:"Move every replica off a node."`
+}
+
+type nodeRunCommand struct {
+	Name      string   `required:"" help:"This node's name, unique in the cluster."`
+	Dir       string   `required:"" type:"path" help:"The data folder."`
+	Listen    string   `required:"" placeholder:"HOST:PORT" help:"The first of four ports: clients, clients again, peers, admin."`
+	Advertise string   `placeholder:"HOST" help:"The name by which others reach this node, if not that of --listen."`
+	Managers  []string `required:"" placeholder:"HOST:PORT" help:"The managers' addresses."`
+	Machine   string   `help:"The machine that this node runs on. A chain's replicas are kept on different ones."`
+	Zone      string   `help:"The zone that this node runs in. A chain's replicas are spread over them."`
+	Cache     byteSize `default:"1GiB" help:"Memory for caching data. The node uses at most about 1 GiB more."`
+	CopyRate  byteSize `default:"200MiB" help:"The most snapshot data that this node sends, and receives, in a second."`
+}
+
+func (c *nodeRunCommand) Help() string {
+	return "A node holds replicas of many chains and serves clients. On SIGTERM it leaves its chains first, " +
+		"so that they carry on without a pause. On SIGINT it stops at once."
+}
+
+func (c *nodeRunCommand) Run(signalled context.Context) error {
+	addr, err := advertised(c.Listen, c.Advertise)
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", c.Name)
+	ctx, stop := signal.NotifyContext(context.WithoutCancel(signalled), os.Interrupt)
+	defer stop()
+	terminated, stop := signal.NotifyContext(context.WithoutCancel(signalled), syscall.SIGTERM)
+	defer stop()
+
+	return node.Run(ctx, node.Options{
+		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
+		Listen: c.Listen, Managers: c.Managers, Dir: c.Dir,
+		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate),
+		Network: transport.TCP{}, Logger: logger, Leave: terminated.Done(),
+		Crash: func(err error) { crash(logger, err) },
+	})
+}
+
+// crash ends a node whose disk has failed. Damage is something that a new run
+// can mend, so the process starts itself again rather than count on a supervisor.
+func crash(logger *slog.Logger, err error) {
+	if errors.Is(err, store.ErrDamaged) {
+		logger.Error("found damaged data; none of it was served; starting again to replace it", "error", err)
+		self, unknown := os.Executable()
+		err = cmp.Or(unknown, syscall.Exec(self, os.Args, os.Environ()))
+	}
+	logger.Error("the disk failed, so this node stops; its chains go on without it, and nothing acknowledged is lost; "+
+		"mend the disk or make room, then start it again", "error", err)
+	os.Exit(1)
+}

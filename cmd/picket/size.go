@@ -1,0 +1,28 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// byteSize is a flag such as 512MiB or 5GB.
+type byteSize int64
+
+var byteUnits = map[string]float64{
+	"": 1, "b": 1, "kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12,
+	"k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40,
+	"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40,
+}
+
+func (s *byteSize) UnmarshalText(text []byte) error {
+	lower := strings.ToLower(string(text))
+	digits := strings.TrimRight(lower, "bikmgt")
+	count, err := strconv.ParseFloat(digits, 64)
+	bytes := count * byteUnits[lower[len(digits):]]
+	if err != nil || !(bytes >= 1 && bytes < 1<<62) {
+		return fmt.Errorf("%q is not a size such as 512MiB or 5GB", text)
+	}
+	*s = byteSize(bytes)
+	return nil
+}

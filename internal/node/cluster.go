@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"net"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/server"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// cluster is what a node has once a manager has told it which cluster it is in.
+type cluster struct {
+	mesh   *peer.Mesh
+	latest atomic.Pointer[view.Map]
+	views  []atomic.Pointer[view.View] // the newest from any source, by chain
+	// A replica, once made, stays until the process ends, even without data:
+	// it must remember its promises (L3).
+	replicas []atomic.Pointer[replica]
+}
+
+// onMap takes the manager's word. The session calls it from one goroutine.
+func (n *node) onMap(m *view.Map) error {
+	c := n.cluster.Load()
+	if c == nil {
+		if err := n.store.Claim(m.Settings.Cluster, n.Info.Name); err != nil {
+			return err
+		}
+		c = n.join(m)
+	}
+	c.latest.Store(m)
+	for id := range m.Chains {
+		a := &m.Chains[id]
+		learns := slices.ContainsFunc(a.Learners, func(l view.Learner) bool { return l.Node == n.Info.Name })
+		if c.replicas[id].Load() == nil && (learns || a.View.Names(n.Info.Name)) {
+			c.replicas[id].Store(n.newReplica(view.ChainID(id), m.Settings))
+			n.session.Changed()
+		}
+		if r := c.replicas[id].Load(); r != nil {
+			r.with(func(logic *chain.Replica) { logic.Assign(now(), a) })
+		} else if a.View.Number > c.views[id].Load().Number {
+			c.noteView(new(a.View))
+		}
+	}
+	return nil
+}
+
+func (n *node) join(m *view.Map) *cluster {
+	c := &cluster{
+		views:    make([]atomic.Pointer[view.View], m.Settings.Chains),
+		replicas: make([]atomic.Pointer[replica], m.Settings.Chains),
+	}
+	c.latest.Store(m)
+	c.mesh = peer.NewMesh(n.ctx, peer.Options{
+		Network: n.Network, Logger: n.Logger, Cluster: m.Settings.Cluster, Self: n.Info,
+		Lookup:  func(node string) string { return c.latest.Load().Nodes[node].Addr },
+		Deliver: c.deliver, Now: now,
+	})
+	for id := range c.views {
+		c.views[id].Store(&view.View{Chain: view.ChainID(id)})
+	}
+	for _, id := range n.store.Chains() {
+		c.replicas[id].Store(n.newReplica(id, m.Settings))
+	}
+	n.cluster.Store(c)
+	n.session.Changed()
+	n.Logger.Info("joined the cluster", "cluster", m.Settings.Cluster, "chains_on_disk", len(n.store.Chains()))
+	return c
+}
+
+func (c *cluster) noteView(v *view.View) {
+	for newest := &c.views[v.Chain]; ; {
+		if known := newest.Load(); v.Number <= known.Number || newest.CompareAndSwap(known, v) {
+			return
+		}
+	}
+}
+
+func (c *cluster) replica(id view.ChainID) *replica {
+	if c == nil || int(id) >= len(c.replicas) {
+		return nil
+	}
+	return c.replicas[id].Load()
+}
+
+func (c *cluster) deliver(now chain.Time, from string, m *chain.Message) {
+	if r := c.replica(m.Chain); r != nil {
+		r.with(func(logic *chain.Replica) { logic.Receive(now, from, m) })
+	}
+}
+
+// replicas yields this node's replicas.
+func (n *node) replicas() iter.Seq[*replica] {
+	return func(yield func(*replica) bool) {
+		c := n.cluster.Load()
+		for id := 0; c != nil && id < len(c.replicas); id++ {
+			if r := c.replicas[id].Load(); r != nil && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// These methods make a node a server.Backend.
+
+func (n *node) Map() *view.Map {
+	if c := n.cluster.Load(); c != nil {
+		return c.latest.Load()
+	}
+	return nil
+}
+
+func (n *node) View(id view.ChainID) *view.View { return n.cluster.Load().views[id].Load() }
+
+func (n *node) Replica(id view.ChainID) server.Replica {
+	if r := n.cluster.Load().replica(id); r != nil {
+		return r
+	}
+	return nil
+}
+
+func (n *node) DialForward(ctx context.Context, node string) (net.Conn, error) {
+	c := n.cluster.Load()
+	if c == nil {
+		return nil, errNotJoined
+	}
+	return c.mesh.Dial(ctx, node, transport.Forward)
+}
+
+var errNotJoined = errors.New("this node has not heard from a manager yet")

@@ -1,0 +1,167 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A snapshot has a connection of its own, so that it never delays a message.
+// The learner names a chain. The source sends copyQueued until it is that
+// learner's turn, then copyBegins and the snapshot.
+const (
+	copyQueued = '.'
+	copyBegins = '!'
+
+	maxCopies      = 2 // in, and out, at a time
+	copyChunk      = 256 << 10
+	copySilence    = 5 * time.Second
+	retryCopyAfter = 200 * time.Millisecond
+)
+
+type copyRequest struct {
+	Chain view.ChainID `json:"chain"`
+}
+
+// copies holds a node's limits on snapshots in one direction.
+type copies struct {
+	turns chan struct{}
+	rate  *rate.Limiter
+}
+
+func newCopies(bytesPerSecond int64) copies {
+	return copies{make(chan struct{}, maxCopies), rate.NewLimiter(rate.Limit(bytesPerSecond), copyChunk)}
+}
+
+// copyFrom is the learner's side of C1.
+func (r *replica) copyFrom(source string) error {
+	n := r.node
+	select {
+	case n.copiesIn.turns <- struct{}{}:
+		defer func() { <-n.copiesIn.turns }()
+	case <-n.ctx.Done():
+		return nil
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	progress := func(p view.Progress) {
+		r.with(func(logic *chain.Replica) {
+			if !logic.Copied(p) {
+				cancel()
+			}
+		})
+	}
+	progress(view.Progress{})
+
+	conn, err := n.cluster.Load().mesh.Dial(ctx, source, transport.Snapshot)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if err := peer.WriteJSON(conn, copyRequest{r.id}); err != nil {
+		return err
+	}
+	stream := bufio.NewReaderSize(paced{ctx, conn, n.copiesIn.rate}, copyChunk)
+	if err := awaitTurn(stream); err != nil {
+		return err
+	}
+	began := time.Now()
+	snapshot, err := r.disk.ReceiveSnapshot(stream, progress)
+	if err != nil {
+		return err
+	}
+
+	var wanted bool
+	r.with(func(logic *chain.Replica) { wanted = logic.Install(now(), snapshot.Position) })
+	if !wanted {
+		snapshot.Discard()
+		return nil
+	}
+	n.check(r.disk.Install(snapshot))
+	n.Logger.Info("copied a chain", "chain", r.id, "source", source, "position", snapshot.Position, "took", time.Since(began))
+	return nil
+}
+
+func awaitTurn(stream io.ByteReader) error {
+	for {
+		switch signal, err := stream.ReadByte(); {
+		case err != nil:
+			return fmt.Errorf("the source gave no copy: %w", err)
+		case signal == copyBegins:
+			return nil
+		}
+	}
+}
+
+// serveCopy is the source's side.
+func (n *node) serveCopy(conn net.Conn) error {
+	var request copyRequest
+	if err := peer.ReadJSON(conn, &request); err != nil {
+		return err
+	}
+	stream := paced{n.ctx, conn, n.copiesOut.rate}
+	for queued := true; queued; {
+		select {
+		case n.copiesOut.turns <- struct{}{}:
+			queued = false
+		case <-time.After(copySilence / 5):
+			if _, err := stream.Write([]byte{copyQueued}); err != nil {
+				return err
+			}
+		}
+	}
+	defer func() { <-n.copiesOut.turns }()
+
+	var proven bool
+	r := n.cluster.Load().replica(request.Chain)
+	if r != nil {
+		r.with(func(logic *chain.Replica) { proven = logic.Proven() })
+	}
+	if !proven {
+		return errors.New("asked for a copy of a chain of which this node is no proven member")
+	}
+	if _, err := stream.Write([]byte{copyBegins}); err != nil {
+		return err
+	}
+	return r.disk.WriteSnapshot(stream)
+}
+
+// paced throttles a connection, and gives up on it when it falls silent.
+type paced struct {
+	ctx  context.Context
+	conn net.Conn
+	rate *rate.Limiter
+}
+
+func (p paced) Read(b []byte) (int, error) {
+	p.conn.SetReadDeadline(time.Now().Add(copySilence))
+	n, err := p.conn.Read(b[:min(len(b), copyChunk)])
+	if err != nil {
+		return n, err
+	}
+	return n, p.rate.WaitN(p.ctx, n)
+}
+
+func (p paced) Write(b []byte) (written int, err error) {
+	for written < len(b) && err == nil {
+		chunk := b[written:min(len(b), written+copyChunk)]
+		if err = p.rate.WaitN(p.ctx, len(chunk)); err == nil {
+			var n int
+			p.conn.SetWriteDeadline(time.Now().Add(copySilence))
+			n, err = p.conn.Write(chunk)
+			written += n
+		}
+	}
+	return written, err
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Beyond maxDiskBacklog, the node takes no more entries until its disk has caught up.
+const maxDiskBacklog = 64 << 20
+
+// damagedFile tells the next start that this run found damage.
+const damagedFile = "DAMAGED"
+
+// openStore sets damaged data aside. The node then comes back empty and copies
+// its chains afresh, which the protocol allows of any node at any time (C2).
+func (n *node) openStore() (err error) {
+	options := store.Options{Dir: n.Dir, FS: n.FS, CacheBytes: n.CacheBytes, Logger: n.Logger, Events: diskEvents{n}}
+	note := filepath.Join(n.Dir, damagedFile)
+	damage, unmarked := os.ReadFile(note)
+	if unmarked != nil {
+		if n.store, err = store.Open(options); !errors.Is(err, store.ErrDamaged) {
+			return err
+		}
+		damage = []byte(err.Error())
+	}
+	n.Logger.Error("the data is damaged; setting it aside to copy it afresh from other nodes", "damage", string(damage))
+	if err := store.Quarantine(options); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(note); err != nil {
+		return err
+	}
+	n.store, err = store.Open(options)
+	return err
+}
+
+// check stops the node on an error from its disk. After a failed sync nobody
+// can say what the disk holds, so nothing more may be acknowledged.
+func (n *node) check(err error) {
+	if err == nil {
+		return
+	}
+	if errors.Is(err, store.ErrDamaged) {
+		// If this fails too, the next run finds the same damage for itself.
+		_ = os.WriteFile(filepath.Join(n.Dir, damagedFile), []byte(err.Error()), 0o644)
+	}
+	n.Crash(err)
+}
+
+type diskEvents struct{ node *node }
+
+func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
+	e.node.cluster.Load().replica(id).with(func(logic *chain.Replica) { logic.Synced(now(), ticket) })
+}
+
+func (e diskEvents) Applied(id view.ChainID, seq view.Seq) {
+	e.node.cluster.Load().replica(id).with(func(logic *chain.Replica) { logic.Applied(now(), seq) })
+}
+
+func (e diskEvents) Failed(err error) { e.node.check(err) }
+
+// diskWatch tells a slow disk from a hiccup (M2). Its debt grows while syncs
+// are slow, and shrinks at half that speed while they are not.
+type diskWatch struct{ debt time.Duration }
+
+// sample is called on every tick, and reports whether the disk counts as slow.
+func (w *diskWatch) sample(disk *store.Store, lease time.Duration) bool {
+	if disk.Backlog() > 0 && disk.SyncLag() > lease/16 {
+		w.debt = min(w.debt+chain.TickEvery, 4*lease)
+	} else {
+		w.debt = max(w.debt-chain.TickEvery/2, 0)
+	}
+	return w.debt >= 2*lease
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+)
+
+const (
+	// leavePatience is how long a leaving node waits for the manager to take it out
+	// of another chain. The manager may have no majority, or need this node to stay.
+	leavePatience = 2 * time.Second
+	// finishTimeout covers the requests in flight, which are answered within 1.5 s.
+	finishTimeout = 2 * time.Second
+)
+
+// leave has the manager take this node out of its chains while it can still hand
+// its promises back (L3), so that they need not wait out a lease.
+func (n *node) leave(ctx context.Context) {
+	n.Logger.Info("leaving its chains before it stops")
+	n.leaving.Store(true)
+	n.session.Changed()
+	left, giveUp := n.memberships(), time.Now().Add(leavePatience)
+	for left > 0 && ctx.Err() == nil {
+		if time.Now().After(giveUp) {
+			n.Logger.Warn("stopping although it is still a member; those chains will treat it as failed", "chains", left)
+			return
+		}
+		time.Sleep(chain.TickEvery)
+		if still := n.memberships(); still < left {
+			left, giveUp = still, time.Now().Add(leavePatience)
+		}
+	}
+	time.Sleep(2 * chain.TickEvery) // for the last hand-backs to leave
+}
+
+func (n *node) memberships() (count int) {
+	for r := range n.replicas() {
+		if role := r.Status().Role; role != chain.Learner && role != chain.None {
+			count++
+		}
+	}
+	return count
+}

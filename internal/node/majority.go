@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+)
+
+const (
+	maxMajorityQuestions = 1 << 14
+	majorityTimeout      = 500 * time.Millisecond
+)
+
+type majorityQuestion struct {
+	asker *replica
+	chain.MajorityQuestion
+}
+
+// askMajority may drop the question. The head asks again.
+func (n *node) askMajority(asker *replica, q chain.MajorityQuestion) {
+	select {
+	case n.majorityQuestions <- majorityQuestion{asker, q}:
+	default:
+	}
+}
+
+// confirmMajorities puts the questions of all this node's chains to the manager
+// as one (W5). Only those asked before the call began share its answer.
+func (n *node) confirmMajorities(ctx context.Context) {
+	var asked []majorityQuestion
+	for {
+		select {
+		case q := <-n.majorityQuestions:
+			asked = append(asked[:0], q)
+		case <-ctx.Done():
+			return
+		}
+		for range len(n.majorityQuestions) {
+			asked = append(asked, <-n.majorityQuestions)
+		}
+		call, cancel := context.WithTimeout(ctx, majorityTimeout)
+		err := n.session.ConfirmMajority(call)
+		cancel()
+		if err != nil {
+			continue
+		}
+		for _, q := range asked {
+			q.asker.with(func(logic *chain.Replica) { logic.MajorityConfirmed(now(), q.MajorityQuestion) })
+		}
+	}
+}

@@ -1,0 +1,158 @@
+// Package node runs one process's replicas over its disk and its links. It is
+// wiring: package chain decides, and this package carries the decisions out.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/server"
+	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Options configure a node.
+type Options struct {
+	Info     view.NodeInfo
+	Listen   string // the first of its ports
+	Managers []string
+	Dir      string
+
+	CacheBytes         int64
+	CopyBytesPerSecond int64
+
+	Network transport.Network // to other nodes and the managers
+	FS      vfs.FS            // nil for the real one
+	Logger  *slog.Logger
+	// Leave asks the node to leave its chains and then stop.
+	Leave <-chan struct{}
+	// Crash ends the process when the disk fails, and must not return.
+	Crash func(error)
+}
+
+type node struct {
+	Options
+	started chain.Time
+	// ctx ends when the node stops, and workers must end before its store closes.
+	ctx     context.Context
+	workers sync.WaitGroup
+
+	store   *store.Store
+	witness *control.Witness
+	session *control.Session
+	server  *server.Server
+	cluster atomic.Pointer[cluster]
+
+	majorityQuestions   chan majorityQuestion
+	copiesIn, copiesOut copies
+	slowDisk, leaving   atomic.Bool
+}
+
+// Run runs a node until ctx ends, or until it has left as Options.Leave asked.
+func Run(ctx context.Context, options Options) error {
+	n := &node{
+		Options:           options,
+		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
+		copiesIn:          newCopies(options.CopyBytesPerSecond),
+		copiesOut:         newCopies(options.CopyBytesPerSecond),
+	}
+	var listeners [view.PeerPort + 1]net.Listener
+	for port := range view.PeerPort + 1 {
+		network := transport.Network(transport.TCP{})
+		if port == view.PeerPort {
+			network = n.Network
+		}
+		listener, err := network.Listen(port.At(n.Listen))
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		listeners[port] = listener
+	}
+
+	err := n.openStore()
+	if err != nil {
+		return err
+	}
+	defer n.store.Close()
+	// Only now, holding the folder's lock, is it certain that the last process has ended (L3).
+	n.started = now()
+	if cluster, _ := n.store.Identity(); cluster != "" {
+		if err := n.store.Claim(cluster, n.Info.Name); err != nil {
+			return err
+		}
+	}
+	if n.witness, err = control.OpenWitness(n.Dir); err != nil {
+		return err
+	}
+	n.session = control.NewSession(control.SessionOptions{
+		Managers: n.Managers, Network: n.Network, Logger: n.Logger, Report: n.report, OnMap: n.onMap,
+	})
+	n.server = server.New(server.Options{Name: n.Info.Name, Backend: n, Logger: n.Logger})
+
+	var stop context.CancelFunc
+	n.ctx, stop = context.WithCancel(context.WithoutCancel(ctx))
+	failed := make(chan error, 3)
+	n.background(func() { failed <- n.session.Run(n.ctx) })
+	n.background(func() { failed <- n.server.Serve(listeners[view.HeadPort], view.HeadPort) })
+	n.background(func() { failed <- n.server.Serve(listeners[view.ReplicaPort], view.ReplicaPort) })
+	n.background(func() { n.acceptPeers(listeners[view.PeerPort]) })
+	n.background(func() { n.confirmMajorities(n.ctx) })
+	n.background(func() { n.tick(n.ctx) })
+	n.Logger.Info("started", "listen", n.Listen, "dir", n.Dir)
+
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	case <-n.Leave:
+		n.leave(ctx)
+	}
+	finish, cancel := context.WithTimeout(ctx, finishTimeout)
+	defer cancel()
+	n.server.Shutdown(finish)
+	stop()
+	listeners[view.PeerPort].Close()
+	n.workers.Wait()
+	return err
+}
+
+func (n *node) background(work func()) { n.workers.Go(work) }
+
+func (n *node) tick(ctx context.Context) {
+	ticker := time.NewTicker(chain.TickEvery)
+	defer ticker.Stop()
+	var disk diskWatch
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if m := n.Map(); m != nil {
+			n.slowDisk.Store(disk.sample(n.store, m.Settings.Lease))
+		}
+		at := now()
+		for r := range n.replicas() {
+			r.with(func(logic *chain.Replica) { logic.Tick(at) })
+		}
+	}
+}
+
+func (n *node) report() view.NodeReport {
+	report := view.NodeReport{Node: n.Info, Leaving: n.leaving.Load()}
+	report.Cluster, _ = n.store.Identity()
+	at := now()
+	for r := range n.replicas() {
+		r.with(func(logic *chain.Replica) { report.Replicas = append(report.Replicas, logic.Report(at)) })
+	}
+	return report
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+// acceptPeers serves the peer port until the listener is closed.
+func (n *node) acceptPeers(listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // Most likely out of file descriptors, which passes.
+			n.Logger.Warn("cannot accept a peer", "error", err)
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		n.background(func() {
+			defer conn.Close()
+			defer context.AfterFunc(n.ctx, func() { conn.Close() })()
+			err := n.servePeer(conn)
+			if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, errNotJoined) && n.ctx.Err() == nil {
+				n.Logger.Warn("dropped a peer's connection", "remote", conn.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+func (n *node) servePeer(conn net.Conn) error {
+	purpose, err := transport.ReadGreeting(conn)
+	if err != nil {
+		return err
+	}
+	if purpose == transport.Witness {
+		n.witness.Serve(conn) // M3: even before this node has joined.
+		return nil
+	}
+	c := n.cluster.Load()
+	if c == nil {
+		return errNotJoined
+	}
+	from, err := c.mesh.ReadHello(conn)
+	if err != nil {
+		return err
+	}
+	switch purpose {
+	case transport.Messages:
+		return c.mesh.Receive(from, conn)
+	case transport.Snapshot:
+		return n.serveCopy(conn)
+	case transport.Forward:
+		n.server.ServeForwarded(conn)
+		return nil
+	}
+	return fmt.Errorf("%s asked for %q, which this release does not know", from, purpose)
+}

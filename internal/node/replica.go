@@ -1,0 +1,105 @@
+package node
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// replica joins a chain.Replica to this node's disk and links. It has no
+// goroutine: whichever one has an event for it takes its lock and runs it.
+type replica struct {
+	node *node
+	id   view.ChainID
+	disk *store.Chain
+	gate *chain.Gate
+
+	mu    sync.Mutex
+	logic *chain.Replica
+}
+
+func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
+	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
+	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Started: n.started}
+	config.Applied, config.Unapplied = r.disk.Recover()
+	r.logic = chain.New(config, host{r})
+	r.gate = r.logic.Gate()
+	return r
+}
+
+// with runs an event.
+func (r *replica) with(event func(*chain.Replica)) {
+	r.mu.Lock()
+	event(r.logic)
+	r.mu.Unlock()
+}
+
+// These methods make a replica a server.Replica.
+
+func (r *replica) Admit(keys [][]byte) (chain.Ticket, bool) { return r.gate.Admit(keys) }
+func (r *replica) Confirm(ticket chain.Ticket) bool         { return r.gate.Confirm(now(), ticket) }
+func (r *replica) State(isolation kv.Isolation) kv.Reading  { return r.disk.Read(isolation) }
+
+func (r *replica) Await(read chain.Read) {
+	r.with(func(logic *chain.Replica) { logic.Await(now(), read) })
+}
+
+func (r *replica) Write(write chain.Write) {
+	r.with(func(logic *chain.Replica) { logic.Write(now(), write) })
+}
+
+func (r *replica) Status() (status chain.Status) {
+	r.with(func(logic *chain.Replica) { status = logic.Status(now()) })
+	return status
+}
+
+// host is the replica as a chain.Host. Its methods run under the replica's lock.
+type host struct{ *replica }
+
+func (h host) Send(node string, m *chain.Message) { h.node.cluster.Load().mesh.Send(node, m) }
+
+func (h host) Append(entries []kv.Entry, ticket uint64) { h.disk.Append(entries, ticket) }
+func (h host) Apply(entries []kv.Entry)                 { h.disk.Apply(entries) }
+
+func (h host) Entries(from view.Seq, maxBytes int) []kv.Entry { return h.disk.Entries(from, maxBytes) }
+
+func (h host) Overloaded() bool { return h.node.store.Backlog() > maxDiskBacklog }
+func (h host) SlowDisk() bool   { return h.node.slowDisk.Load() }
+
+func (h host) FetchSnapshot(source string) {
+	h.replace(func() {
+		if err := h.copyFrom(source); err != nil {
+			h.node.Logger.Warn("a copy failed and will start again", "chain", h.id, "source", source, "error", err)
+			time.Sleep(retryCopyAfter)
+		}
+	})
+}
+
+func (h host) Drop() {
+	h.replace(func() { h.node.check(h.disk.Drop()) })
+}
+
+func (h host) replace(work func()) {
+	h.node.background(func() {
+		work()
+		h.with(func(logic *chain.Replica) { logic.Replaced(now()) })
+	})
+}
+
+func (h host) ConfirmMajority(q chain.MajorityQuestion) { h.node.askMajority(h.replica, q) }
+
+func (h host) Changed() {
+	h.node.cluster.Load().noteView(h.logic.View())
+	h.node.session.Changed()
+}
+
+// NewIncarnation draws from the runtime's generator, which the system seeds.
+// Tools read incarnations from JSON, where only 53 bits are exact.
+func (h host) NewIncarnation() view.Incarnation { return view.Incarnation(rand.Uint64N(1<<53-1) + 1) }
+
+func (h host) TimeOfDay() time.Time { return time.Now() }
