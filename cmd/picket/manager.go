@@ -20,6 +20,7 @@ type managerCommand struct {
 	Listen    string            `required:"" placeholder:"HOST:PORT" help:"First of three ports in a row: control, Raft and the status page."`
 	Peers     map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every manager, this one included: one, three or five. Default: this one alone."`
 	Advertise string            `placeholder:"HOST" help:"The host by which others reach this manager. Default: as in --peers."`
+	serverSecurity
 }
 
 func (c *managerCommand) Run(ctx context.Context) error {
@@ -33,6 +34,10 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if c.Advertise != "" && c.Peers[c.Name] != "" {
 		c.Peers[c.Name] = net.JoinHostPort(c.Advertise, port)
 	}
+	network, err := c.secure(c.Listen, transport.TCP{})
+	if err != nil {
+		return err
+	}
 	return manager.Run(ctx, manager.Options{Name: c.Name, Dir: c.Dir, Listen: c.Listen, Peers: c.Peers,
-		Network: transport.TCP{}, Logger: slog.With("manager", c.Name)})
+		Network: network, Logger: slog.With("manager", c.Name)})
 }

@@ -166,7 +166,7 @@ func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.R
 func readError(response *http.Response) error {
 	refusal := new(Error)
 	if json.NewDecoder(io.LimitReader(response.Body, maxMessage)).Decode(refusal) != nil || refusal.Code == "" {
-		return fmt.Errorf("it answered %q, which is not what a manager's first port says", response.Status)
+		return fmt.Errorf("it answered %q, so it is not a manager's first port, or it uses TLS and needs other --certs", response.Status)
 	}
 	return refusal
 }

@@ -10,13 +10,14 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func (m *manager) controlAPI() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(control.SessionPath, m.hub)
-	mux.Handle(control.NotesPath, control.Handle(m.notary.hold))
+	mux.Handle(control.SessionPath, transport.Only(transport.Server, m.hub))
+	mux.Handle(control.NotesPath, transport.Only(transport.Server, control.Handle(m.notary.hold)))
 	mux.Handle(control.StatusPath, control.Handle(m.status))
 	mux.Handle(control.InitPath, command(m, m.initialize))
 	mux.Handle(control.LostPath, command(m, markLost))

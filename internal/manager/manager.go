@@ -76,8 +76,8 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer folder.close()
 	var listeners [view.RaftPort + 1]net.Listener
-	for port := range listeners {
-		if listeners[port], err = options.Network.Listen(view.Port(port).At(options.Listen)); err != nil {
+	for port, guests := range [len(listeners)]transport.Guests{view.ControlPort: transport.Admins, view.RaftPort: transport.NoGuests} {
+		if listeners[port], err = transport.ListenFor(guests, options.Network, view.Port(port).At(options.Listen)); err != nil {
 			return err
 		}
 		defer listeners[port].Close()

@@ -38,19 +38,20 @@ func (t TLS) Listen(addr string) (net.Listener, error) {
 	return t.listen(addr, t.Credentials.mutual(Server))
 }
 
-// Guests says who besides servers may connect to an HTTP port.
+// Guests says who besides servers may connect to a port.
 type Guests int
 
 const (
-	Admins Guests = iota // holders of an Admin certificate
-	Anyone               // also callers with no certificate, such as health checks
+	NoGuests Guests = iota
+	Admins          // holders of an Admin certificate
+	Anyone          // also callers with no certificate, such as health checks
 )
 
-// ListenFor is network.Listen for an HTTP port that lets guests in. Its handlers
-// must be behind Only, unless every guest may call them.
+// ListenFor is network.Listen for a port that may let guests in. Its HTTP
+// handlers must be behind Only, unless every guest may call them.
 func ListenFor(guests Guests, network Network, addr string) (net.Listener, error) {
 	t, secure := network.(TLS)
-	if !secure {
+	if !secure || guests == NoGuests {
 		return network.Listen(addr)
 	}
 	config := t.Credentials.mutual(Server, Admin)

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+// serverSecurity is the flags that nodes and managers share.
+type serverSecurity struct {
+	Certs    string `group:"Security" placeholder:"DIR" help:"Credentials from 'picket certs server'. They turn on TLS for every port."`
+	Insecure bool   `group:"Security" help:"Listen beyond loopback even without TLS and passwords."`
+}
+
+// renewalWarning is how long before its certificate expires a starting process says so.
+const renewalWarning = 30 * 24 * time.Hour
+
+// secure returns the network of a process that is to listen on an address.
+func (f serverSecurity) secure(listen string, plain transport.Network) (transport.Network, error) {
+	if f.Certs == "" {
+		return plain, f.allowOpen(listen, "--certs", "forge views and entries")
+	}
+	credentials, err := transport.LoadCredentials(f.Certs, transport.Server)
+	if err != nil {
+		return nil, err
+	}
+	if expiry := credentials.Certificate().NotAfter; time.Until(expiry) < renewalWarning {
+		slog.Warn("the certificate expires soon; issue a new one and restart", "expires", expiry)
+	}
+	return transport.TLS{Inner: plain, Credentials: credentials}, nil
+}
+
+func (f serverSecurity) allowOpen(listen, missing, harm string) error {
+	if f.Insecure || transport.IsLoopback(listen) {
+		return nil
+	}
+	return fmt.Errorf("refusing to listen on %s without %s: anyone who reaches it could %s; "+
+		"see docs/security.md, or give --insecure on a network that you trust", listen, missing, harm)
+}
