@@ -11,14 +11,26 @@ import (
 
 type initCommand struct {
 	adminFlags
-	Nodes            int           `required:"" help:"Wait for this many nodes before placing the chains."`
+	Nodes int `required:"" help:"Wait for this many nodes before placing the chains."`
+	settingsFlags
+	Timeout time.Duration `help:"Give up after this long. Default: keep waiting."`
+}
+
+// settingsFlags are a new cluster's settings.
+type settingsFlags struct {
 	Chains           int           `default:"400" help:"Number of chains. It cannot be changed later."`
 	Replicas         int           `default:"5" help:"Replicas of each chain."`
 	MinReplicas      int           `default:"1" help:"Fewest replicas that may carry a chain on. With 2, a chain with a silent member serves reads through a manager outage, but losing all but one replica needs an operator."`
 	ShortChainWrites string        `enum:"majority,always" default:"majority" help:"When a chain that lacks a member takes writes: while the managers have a 'majority', or 'always'."`
 	Lease            time.Duration `default:"1s" help:"Lease period. A failover takes about this long."`
 	RequestRetention time.Duration `default:"24h" help:"How long UUIDv7 request IDs are remembered."`
-	Timeout          time.Duration `help:"Give up after this long. Default: keep waiting."`
+}
+
+func (f settingsFlags) settings() view.Settings {
+	return view.Settings{
+		Chains: f.Chains, Replicas: f.Replicas, MinReplicas: f.MinReplicas,
+		ShortChainWrites: f.ShortChainWrites == "always", Lease: f.Lease, RequestRetention: f.RequestRetention,
+	}
 }
 
 func (c *initCommand) Help() string {
@@ -27,10 +39,7 @@ func (c *initCommand) Help() string {
 }
 
 func (c *initCommand) Run(ctx context.Context) error {
-	request := control.InitRequest{Nodes: c.Nodes, Settings: view.Settings{
-		Chains: c.Chains, Replicas: c.Replicas, MinReplicas: c.MinReplicas,
-		ShortChainWrites: c.ShortChainWrites == "always", Lease: c.Lease, RequestRetention: c.RequestRetention,
-	}}
+	request := control.InitRequest{Nodes: c.Nodes, Settings: c.settings()}
 	return c.withClient(ctx, c.Timeout, func(ctx context.Context, client *control.Client) error {
 		if err := client.Init(ctx, request, func(reason string) { fmt.Println("waiting:", reason) }); err != nil {
 			return err

@@ -13,10 +13,14 @@ import (
 
 // commands has a field for each subcommand, and each subcommand has a file.
 type commands struct {
+	Dev     devCommand      `cmd:"" help:"Run a whole cluster on this machine."`
 	Node    nodeCommands    `cmd:"" help:"Run a node, which holds data and serves clients."`
 	Manager managerCommands `cmd:"" help:"Run a manager, which issues the chains' views."`
 	Init    initCommand     `cmd:"" help:"Create the cluster once its nodes are running."`
 	Status  statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`
+	Certs   certsCommand    `cmd:"" help:"Make a certificate authority, and credentials for machines and operators."`
+	User    userCommand     `cmd:"" help:"Make a line of the users file, with a hashed password."`
+	Version versionCommand  `cmd:"" help:"Print the release, and the versions of its formats."`
 }
 
 func main() {

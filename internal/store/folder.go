@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// formatVersion covers everything in the folder.
-const formatVersion = 1
+// FormatVersion covers everything in the folder.
+const FormatVersion = 1
 
 // What the folder holds.
 const (
@@ -88,7 +88,7 @@ func (s *Store) Identity() (cluster, node string) {
 func (s *Store) Claim(cluster, node string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	have, want := s.identity, identity{formatVersion, cluster, node}
+	have, want := s.identity, identity{FormatVersion, cluster, node}
 	switch {
 	case have == want:
 		return nil
@@ -109,7 +109,7 @@ func (s *Store) Claim(cluster, node string) error {
 func loadIdentity(o Options) (identity, error) {
 	f, err := o.FS.Open(o.path(identityFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		id := identity{Format: formatVersion}
+		id := identity{Format: FormatVersion}
 		return id, id.save(o)
 	} else if err != nil {
 		return identity{}, err
@@ -120,9 +120,9 @@ func loadIdentity(o Options) (identity, error) {
 		return id, fmt.Errorf("cannot read %s (%w); nothing was changed; "+
 			"restore that file, or use an empty --dir to copy the data afresh", identityFile, err)
 	}
-	if id.Format != formatVersion {
+	if id.Format != FormatVersion {
 		return id, fmt.Errorf("the data has format version %d, but this build reads version %d; nothing was changed; "+
-			"run the build that wrote it, or use an empty --dir to copy the data afresh", id.Format, formatVersion)
+			"run the build that wrote it, or use an empty --dir to copy the data afresh", id.Format, FormatVersion)
 	}
 	return id, nil
 }

@@ -14,6 +14,7 @@ import (
 // take the port of a process while it is down.
 const (
 	defaultPort     = 7000
+	claimPort       = 6899
 	portsPerProcess = 4
 	managersBelow   = 100 // the first manager's port is this far below the first node's
 )
@@ -27,12 +28,12 @@ func (c *Config) address(role Role, i int) string {
 	return net.JoinHostPort(c.Host, strconv.Itoa(port))
 }
 
-// reserveHost picks a loopback address that no other cluster uses. Listening
-// on the port below the managers' is the claim; closing gives it up.
-func reserveHost(firstPort int) (host string, claim net.Listener, err error) {
+// ReserveHost picks a loopback address that no other cluster uses. Listening
+// on an agreed port is the claim; closing gives it up.
+func ReserveHost() (host string, claim net.Listener, err error) {
 	for range 100 {
 		host = fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
-		claim, err = net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(firstPort-managersBelow-1)))
+		claim, err = net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(claimPort)))
 		if err == nil {
 			return host, claim, nil
 		}

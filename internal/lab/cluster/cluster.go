@@ -14,7 +14,6 @@ import (
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 // Cluster is a set of local processes. Its methods are safe for concurrent use.
@@ -22,6 +21,7 @@ type Cluster struct {
 	config    Config
 	hostClaim net.Listener // nil if Config chose the host
 	managers  []*Process
+	access    Access
 	admin     *control.Client
 
 	mu    sync.Mutex
@@ -60,7 +60,7 @@ func (c *Cluster) launch() (err error) {
 		return err
 	}
 	if c.config.Host == "" {
-		if c.config.Host, c.hostClaim, err = reserveHost(c.config.Port); err != nil {
+		if c.config.Host, c.hostClaim, err = ReserveHost(); err != nil {
 			return err
 		}
 	}
@@ -70,10 +70,13 @@ func (c *Cluster) launch() (err error) {
 	if err := os.MkdirAll(c.config.Dir, 0o755); err != nil {
 		return err
 	}
+	if c.access, err = c.config.openAccess(); err != nil {
+		return err
+	}
 	for i := range c.config.Managers {
 		c.managers = append(c.managers, c.newManager(i))
 	}
-	c.admin = control.NewClient(c.ManagerAddrs(), transport.TCP{})
+	c.admin = control.NewClient(c.ManagerAddrs(), c.access.Network)
 	for i := range c.config.Nodes {
 		c.nodes = append(c.nodes, c.newNode(i))
 	}
@@ -187,6 +190,9 @@ func (c *Cluster) newNode(i int) *Process {
 	if c.config.Zones > 0 {
 		args = append(args, "--zone", fmt.Sprint("zone", machine%c.config.Zones+1))
 	}
+	if c.config.TLS {
+		args = append(args, "--users", c.config.secret("users"))
+	}
 	if c.config.Cache != "" {
 		args = append(args, "--cache", c.config.Cache)
 	}
@@ -197,6 +203,9 @@ func (c *Cluster) newProcess(role Role, i int, args ...string) *Process {
 	name := fmt.Sprintf("%c%d", role[0], i+1)
 	p := &Process{Name: name, Role: role, Addr: c.config.address(role, i), Dir: filepath.Join(c.config.Dir, name)}
 	p.Argv = append([]string{c.config.Binary, string(role), "--name", name, "--dir", p.Dir, "--listen", p.Addr}, args...)
+	if c.config.TLS {
+		p.Argv = append(p.Argv, "--certs", c.config.secret("server"))
+	}
 	if c.config.Prepare != nil {
 		c.config.Prepare(p)
 	}

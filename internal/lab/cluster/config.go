@@ -34,6 +34,8 @@ type Config struct {
 	Settings view.Settings
 	// Cache is each node's --cache, such as "64MiB".
 	Cache string
+	// TLS turns on mutual TLS, and TLS and AUTH for clients. See Cluster.Access.
+	TLS bool
 	// Prepare may change a process's Argv and Env before its first start.
 	Prepare func(*Process)
 }
@@ -58,7 +60,7 @@ func (c *Config) complete() (err error) {
 		return fmt.Errorf("%d nodes cannot hold chains of %d replicas; raise --nodes or lower --replicas", c.Nodes, s.Replicas)
 	case c.Managers < 1 || c.Managers*portsPerProcess > managersBelow:
 		return fmt.Errorf("cannot run %d managers; use 3 or 5", c.Managers)
-	case c.Port <= managersBelow+1 || c.Port+c.Nodes*portsPerProcess > 1<<16:
+	case c.Port <= managersBelow || c.Port+c.Nodes*portsPerProcess > 1<<16:
 		return fmt.Errorf("port %d leaves no room for the managers' ports %d below it and %d ports for each node above it",
 			c.Port, managersBelow, portsPerProcess)
 	}

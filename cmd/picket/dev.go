@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+type devCommand struct {
+	Nodes    int    `default:"5" help:"How many nodes to run."`
+	Managers int    `default:"3" env:"-" help:"How many managers to run."` // Elsewhere PICKET_MANAGERS holds addresses.
+	Dir      string `default:"picket-data" help:"The folder for data, logs and cluster.json."`
+	Host     string `default:"127.0.0.1" help:"The loopback address to listen on."`
+	Port     int    `default:"7000" help:"The first node's port. Each node takes four, and the managers start 100 lower."`
+	Cache    string `placeholder:"SIZE" help:"Each node's cache, such as 1GiB."`
+	TLS      bool   `help:"Make certificates and a password, and require them."`
+	Traffic  bool   `help:"Run a light store workload, and check every answer."`
+	settingsFlags
+}
+
+func (c *devCommand) Help() string {
+	return "Each manager and node is a process of its own, listed in DIR/cluster.json, so you can kill one and watch. " +
+		"None is restarted for you. Ctrl-C stops them all, and the next run picks the same data up."
+}
+
+func (c *devCommand) Run(ctx context.Context) error {
+	began := time.Now()
+	local, err := cluster.Start(ctx, cluster.Config{
+		Dir: c.Dir, Host: c.Host, Port: c.Port, Nodes: c.Nodes, Managers: c.Managers,
+		Settings: c.settings(), Cache: c.Cache, TLS: c.TLS,
+	})
+	switch {
+	case errors.Is(err, cluster.ErrPortTaken):
+		return fmt.Errorf("%w; stop what listens there, perhaps another `picket dev`, or give another --port", err)
+	case err != nil && ctx.Err() != nil:
+		return nil
+	case err != nil:
+		return err
+	}
+	welcome(local, time.Since(began))
+
+	go reportDeaths(ctx, local)
+	if c.Traffic {
+		err = runTraffic(ctx, local)
+	} else {
+		<-ctx.Done()
+	}
+	return errors.Join(err, local.Close())
+}
+
+func welcome(local *cluster.Cluster, took time.Duration) {
+	config, access := local.Config(), local.Access()
+	host, port, _ := net.SplitHostPort(local.NodeAddrs()[0])
+	cli := fmt.Sprintf("redis-cli -h %s -p %s", host, port)
+	status := "picket status --managers " + strings.Join(local.ManagerAddrs(), ",")
+	scheme := "http"
+	if config.TLS {
+		cli = fmt.Sprintf("REDISCLI_AUTH=$(cat %s) %s --tls --cacert %s", access.PasswordFile, cli, access.CAFile)
+		status += " --certs " + access.AdminCerts
+		scheme = "https"
+	}
+	fmt.Printf(`ready in %.1f s: %d chains of %d on %d nodes, with %d managers
+
+  connect      %s
+  status       %s
+  status page  %s://%s
+  processes    %s, and a log for each beside it
+
+`, took.Seconds(), config.Settings.Chains, config.Settings.Replicas, config.Nodes, config.Managers,
+		cli, status, scheme, view.ManagerAdminPort.At(local.ManagerAddrs()[0]), filepath.Join(config.Dir, "cluster.json"))
+}
+
+// reportDeaths says when a process ends, and how to bring it back.
+func reportDeaths(ctx context.Context, local *cluster.Cluster) {
+	told := map[*cluster.Process]bool{}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(250 * time.Millisecond):
+		}
+		for _, p := range local.Processes() {
+			if !told[p] && p.Crashed() != nil {
+				told[p] = true
+				fmt.Printf("%s%s has ended; see %s, or start it again with:\n  %s\n", clearLine(), p.Name, p.LogPath(), strings.Join(p.Argv, " "))
+			}
+		}
+	}
+}
