@@ -31,6 +31,7 @@ type nodeRunCommand struct {
 	Zone      string   `help:"The zone that this node runs in. A chain's replicas are spread over them."`
 	Cache     byteSize `default:"1GiB" help:"Memory for caching data. The node uses at most about 1 GiB more."`
 	CopyRate  byteSize `default:"200MiB" help:"The most snapshot data that this node sends, and receives, in a second."`
+	nodeSecurity
 }
 
 func (c *nodeRunCommand) Help() string {
@@ -40,6 +41,14 @@ func (c *nodeRunCommand) Help() string {
 
 func (c *nodeRunCommand) Run(signalled context.Context) error {
 	addr, err := advertised(c.Listen, c.Advertise)
+	if err != nil {
+		return err
+	}
+	network, err := c.secure(c.Listen, transport.TCP{})
+	if err != nil {
+		return err
+	}
+	clientTLS, users, err := c.forClients(c.Listen, network)
 	if err != nil {
 		return err
 	}
@@ -53,7 +62,8 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
 		Listen: c.Listen, Managers: c.Managers, Dir: c.Dir,
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate),
-		Network: transport.TCP{}, Logger: logger, Leave: terminated.Done(),
+		Network: network, ClientTLS: clientTLS, Users: users,
+		Logger: logger, Leave: terminated.Done(),
 		Crash: func(err error) { crash(logger, err) },
 	})
 }

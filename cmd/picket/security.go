@@ -1,10 +1,12 @@
 package main
 
 import (
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/server"
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
@@ -38,4 +40,24 @@ func (f serverSecurity) allowOpen(listen, missing, harm string) error {
 	}
 	return fmt.Errorf("refusing to listen on %s without %s: anyone who reaches it could %s; "+
 		"see docs/security.md, or give --insecure on a network that you trust", listen, missing, harm)
+}
+
+// nodeSecurity adds what a node needs for its clients.
+type nodeSecurity struct {
+	serverSecurity
+	Users string `group:"Security" placeholder:"FILE" help:"Lines from 'picket user'. Clients must then AUTH."`
+}
+
+// forClients returns server.Options' TLS and Users, given what secure returned.
+func (f nodeSecurity) forClients(listen string, network transport.Network) (config *tls.Config, users *server.Users, err error) {
+	if secure, ok := network.(transport.TLS); ok {
+		config = secure.Credentials.ForClients()
+	}
+	if f.Users == "" {
+		return config, nil, f.allowOpen(listen, "--users", "read and write every key")
+	}
+	if users, err = server.LoadUsers(f.Users); err != nil {
+		return nil, nil, fmt.Errorf("the users file cannot be used: %w; make its lines with `picket user`", err)
+	}
+	return config, users, nil
 }

@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"sync"
@@ -33,6 +34,9 @@ type Options struct {
 	Network transport.Network // to other nodes and the managers
 	FS      vfs.FS            // nil for the real one
 	Logger  *slog.Logger
+	// ClientTLS and Users, if set, guard the client ports.
+	ClientTLS *tls.Config
+	Users     *server.Users
 	// Leave asks the node to leave its chains and then stop.
 	Leave <-chan struct{}
 	// Crash ends the process when the disk fails, and must not return.
@@ -97,7 +101,7 @@ func Run(ctx context.Context, options Options) error {
 	n.session = control.NewSession(control.SessionOptions{
 		Managers: n.Managers, Network: n.Network, Logger: n.Logger, Report: n.report, OnMap: n.onMap,
 	})
-	n.server = server.New(server.Options{Name: n.Info.Name, Backend: n, Logger: n.Logger})
+	n.server = server.New(server.Options{Name: n.Info.Name, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users})
 
 	var stop context.CancelFunc
 	n.ctx, stop = context.WithCancel(context.WithoutCancel(ctx))
