@@ -87,7 +87,7 @@ func (op *Op) judge(reply *Reply) (complaint string) {
 }
 
 func (op *Op) judgeWrite(reply *Reply) string {
-	least, most := op.walletBounds() // both allow for this write, and for its absence
+	least, most := op.walletBounds() // this write counts as sent, and not as acknowledged
 	switch {
 	case reply.Declined && op.Kind == Enrol:
 		return "the player exists already; use a new seed"
@@ -96,7 +96,7 @@ func (op *Op) judgeWrite(reply *Reply) string {
 	case reply.Declined:
 		return ""
 	case op.Kind == Credit:
-		return between("the wallet", reply.Balance, max(least, 0), most)
+		return between("the wallet", reply.Balance, max(least, 0)+op.Amount, most)
 	case op.Kind == Purchase:
 		if complaint := between("the wallet", reply.Balance, max(least, 0), most-op.Amount); complaint != "" {
 			return complaint

@@ -107,6 +107,7 @@ func (l *lane) pace(ctx context.Context, rate float64, tick, end time.Duration) 
 		}
 		l.conn.Flush()
 		l.collect(now)
+		l.conn.Flush() // the retries
 		alarm.sleepUntil(max(now+tick, min(due, now+longestSleep)))
 	}
 }

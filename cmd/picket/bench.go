@@ -1,0 +1,196 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/lab/workload/wire"
+)
+
+// benchCommand's flags are how releases are compared, so they may be added to but not changed.
+type benchCommand struct {
+	Store benchRunCommand   `cmd:"" name:"run" default:"withargs" help:"Run the store workload against a cluster, and check every answer."`
+	Merge benchMergeCommand `cmd:"" help:"Join the result files of a run's parts into one result and one verdict."`
+}
+
+type benchRunCommand struct {
+	Addr     []string `group:"Cluster" default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"Any of the nodes (default: ${default})."`
+	Managers []string `group:"Cluster" placeholder:"HOST:PORT" help:"The managers, to count their CPU time too."`
+	User     string   `group:"Cluster" help:"The user for AUTH."`
+	Password string   `group:"Cluster" help:"The password for AUTH."`
+	TLSCA    string   `group:"Cluster" name:"tls-ca" env:"PICKET_TLS_CA" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this certificate authority."`
+
+	Rate     float64       `group:"Load" default:"625000" help:"Operations a second, arriving whether or not the cluster keeps up."`
+	Duration time.Duration `group:"Load" default:"30s" help:"How long to measure; 0 for until interrupted."`
+	Warmup   time.Duration `group:"Load" default:"5s" help:"How long to run before measuring."`
+	InFlight int           `group:"Load" placeholder:"N" xor:"loop" help:"Saturate: ignore --rate, and keep N operations open."`
+	Search   bool          `group:"Load" xor:"loop,parts" help:"Find the highest rate within the limits, starting at --rate. Each step takes --warmup and --duration."`
+	Steps    int           `group:"Load" default:"10" help:"The most steps of a search."`
+
+	Players         int           `group:"Workload" default:"20000" help:"Fresh players to load, about 50 KB each."`
+	ReadsPerWrite   float64       `group:"Workload" default:"24" help:"Reads for each write."`
+	Zipf            float64       `group:"Workload" default:"0.8" help:"The skew of the players' popularity; 0 for none."`
+	HotShift        time.Duration `group:"Workload" placeholder:"10s" help:"Make other players the popular ones this often."`
+	InventoryMedian int           `group:"Workload" default:"60" help:"Items in the median inventory."`
+	InventoryMax    int           `group:"Workload" default:"2000" help:"Items in the largest inventory."`
+	SaveBytes       int           `group:"Workload" default:"10500" help:"The mean size of a saved game."`
+	Seed            uint64        `group:"Workload" placeholder:"N" help:"Names the players, so it must be new to the cluster (default: random)."`
+
+	ReadFrom wire.ReadFrom `group:"Connections" enum:"all,head,tail" default:"all" help:"Which replicas get the reads: all, head or tail."`
+	Clients  int           `group:"Connections" placeholder:"N" help:"Use N connections with one request in flight each, and no pipelining."`
+	Lanes    int           `group:"Connections" placeholder:"N" help:"Pipelined connections to each node, for reads and again for writes (default: one per 125,000 operations/s)."`
+	Tick     time.Duration `group:"Connections" placeholder:"500us" help:"The least time between a connection's flushes (default: up to 500us, with the rate)."`
+	Timeout  time.Duration `group:"Connections" default:"2s" help:"Give up on a connection that owes a reply and is silent for this long."`
+	Patience time.Duration `group:"Connections" default:"1m" help:"Give up loading or checking after this long without progress."`
+
+	Part    string `group:"Many machines" placeholder:"I/N" xor:"parts" help:"Be part I, counted from 0, of N that share --seed, --rate and --players."`
+	StartAt int64  `group:"Many machines" placeholder:"UNIX-SECONDS" help:"After loading, start the warm-up at this time."`
+
+	Interval    time.Duration `group:"Output" default:"1s" help:"The step of the timeline."`
+	benchOutput `group:"Output"`
+}
+
+func (b *benchRunCommand) Run(ctx context.Context) error {
+	config, err := b.config()
+	if err != nil {
+		return err
+	}
+	store, err := b.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	progress := newBenchProgress()
+	defer progress.finish()
+	config.OnProgress, config.OnInterval = progress.advance, progress.show
+
+	loading, stop := progress.watch(ctx, b.Patience)
+	w, err := workload.Load(loading, store, config)
+	if stop(); err != nil {
+		return err
+	}
+	if err := b.awaitStart(ctx); err != nil {
+		return err
+	}
+	var result *workload.Result
+	if b.Search {
+		result = w.Search(ctx, b.Steps)
+	} else {
+		result = w.Drive(ctx)
+	}
+	if ctx.Err() != nil {
+		b.Patience = min(b.Patience, 3*time.Second) // an interrupted run is still checked, if the cluster is there
+	}
+	checking, stop := progress.watch(context.WithoutCancel(ctx), b.Patience)
+	result.Ledger = w.Check(checking)
+	stop()
+	progress.finish()
+	return b.report(result)
+}
+
+func (b *benchRunCommand) config() (workload.Config, error) {
+	c := workload.Config{
+		Seed: b.Seed, Players: b.Players, Zipf: b.Zipf, HotShift: b.HotShift, ReadsPerWrite: b.ReadsPerWrite,
+		InventoryMedian: b.InventoryMedian, InventoryMax: b.InventoryMax, SaveBytes: b.SaveBytes,
+		Rate: b.Rate, InFlight: b.InFlight, Lanes: b.Lanes, Tick: b.Tick,
+		Warmup: b.Warmup, Duration: b.Duration, Interval: b.Interval, Parts: 1,
+	}
+	if b.Part != "" {
+		if _, err := fmt.Sscanf(b.Part, "%d/%d", &c.Part, &c.Parts); err != nil || c.Part < 0 || c.Part >= c.Parts {
+			return c, fmt.Errorf("--part %s: the parts of a run of 4 are 0/4, 1/4, 2/4 and 3/4", b.Part)
+		}
+	}
+	if b.Search && b.Duration == 0 {
+		return c, errors.New("--search needs a --duration for its steps")
+	}
+	return c, c.Validate()
+}
+
+func (b *benchRunCommand) dial(ctx context.Context) (*wire.Store, error) {
+	options := wire.Options{
+		Addrs: b.Addr, Managers: b.Managers, User: b.User, Password: b.Password,
+		ReadFrom: b.ReadFrom, Clients: b.Clients, Timeout: b.Timeout,
+	}
+	if b.TLSCA != "" {
+		pem, err := os.ReadFile(b.TLSCA)
+		if err != nil {
+			return nil, err
+		}
+		options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !options.TLS.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("--tls-ca: %s holds no certificate", b.TLSCA)
+		}
+	}
+	return wire.Dial(ctx, options)
+}
+
+func (b *benchRunCommand) awaitStart(ctx context.Context) error {
+	if b.StartAt == 0 {
+		return nil
+	}
+	wait := time.Until(time.Unix(b.StartAt, 0))
+	if wait < 0 {
+		return fmt.Errorf("loading ended %v after --start-at; allow it more time, and use a new --seed", -wait.Round(time.Millisecond))
+	}
+	select {
+	case <-time.After(wait):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+type benchMergeCommand struct {
+	Files []string `arg:"" type:"existingfile" help:"What each part wrote with --out."`
+	benchOutput
+}
+
+func (m *benchMergeCommand) Run() error {
+	var parts []*workload.Result
+	for _, name := range m.Files {
+		data, err := os.ReadFile(name)
+		if err != nil {
+			return err
+		}
+		part := new(workload.Result)
+		if err := json.Unmarshal(data, part); err != nil {
+			return fmt.Errorf("%s is not a result of picket bench: %w", name, err)
+		}
+		parts = append(parts, part)
+	}
+	result, err := workload.Merge(parts)
+	if err != nil {
+		return err
+	}
+	return m.report(result)
+}
+
+type benchOutput struct {
+	JSON bool   `help:"Print the result as JSON."`
+	Out  string `type:"path" placeholder:"FILE" help:"Also write the JSON to this file, with the figures of every chain."`
+}
+
+// report prints the result, and returns an error unless the ledger is correct.
+func (o benchOutput) report(result *workload.Result) error {
+	var unwritten error
+	if o.Out != "" {
+		data, err := json.Marshal(result)
+		unwritten = errors.Join(err, os.WriteFile(o.Out, append(data, '\n'), 0o644))
+	}
+	if o.JSON {
+		result.Chains = nil
+		out := json.NewEncoder(os.Stdout)
+		out.SetIndent("", "  ")
+		unwritten = errors.Join(unwritten, out.Encode(result))
+	} else {
+		result.Print(os.Stdout)
+	}
+	return errors.Join(result.Ledger.Err(), unwritten)
+}
