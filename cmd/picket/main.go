@@ -21,6 +21,7 @@ type commands struct {
 	Certs   certsCommand    `cmd:"" help:"Make a certificate authority, and credentials for machines and operators."`
 	User    userCommand     `cmd:"" help:"Make a line of the users file, with a hashed password."`
 	Version versionCommand  `cmd:"" help:"Print the release, and the versions of its formats."`
+	Bench   benchCommand    `cmd:"" help:"Measure a cluster under the store workload."`
 }
 
 func main() {

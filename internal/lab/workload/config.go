@@ -46,12 +46,17 @@ type Config struct {
 	Part  int `json:"part"`
 	Parts int `json:"parts"`
 
+	Hooks `json:"-"`
+}
+
+// Hooks let a caller follow a run. Each may be nil.
+type Hooks struct {
 	// OnProgress hears how far a stage has come.
-	OnProgress func(stage string, done, total int) `json:"-"`
+	OnProgress func(stage string, done, total int)
 	// OnInterval hears each step of the timeline as it ends.
-	OnInterval func(Interval) `json:"-"`
+	OnInterval func(Interval)
 	// OnError hears of every failed attempt that Drive measures, one at a time. It must not block.
-	OnError func(Failure) `json:"-"`
+	OnError func(Failure)
 }
 
 // DefaultConfig is the store workload at its peak.

@@ -40,7 +40,7 @@ func (w *Workload) drive(ctx context.Context, c Config) *Result {
 		})
 	}
 
-	result := &Result{Config: c, Started: w.born.Add(r.start), Generator: Generator{Lanes: count}}
+	result := &Result{Config: c, Store: w.store.String(), Started: w.born.Add(r.start), Generator: Generator{Lanes: count}}
 	if c.InFlight == 0 {
 		result.Generator.TickMs = ms(c.tick(laneRate))
 	}
@@ -49,6 +49,7 @@ func (w *Workload) drive(ctx context.Context, c Config) *Result {
 	}
 	lanes.Wait()
 	r.report(result)
+	result.Config.Hooks = Hooks{}
 	return result
 }
 

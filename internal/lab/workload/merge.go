@@ -19,6 +19,7 @@ func Merge(parts []*Result) (*Result, error) {
 	m := merger{parts: parts}
 	all := &Result{
 		Config:  first.Config,
+		Store:   first.Store,
 		Started: first.Started,
 		Seconds: first.Seconds,
 		Reads:   m.latency(totalDigits, func(r *Result) Latency { return r.Reads }),
@@ -70,7 +71,7 @@ func oneRun(parts []*Result) error {
 		switch skew := part.Started.Sub(first.Started).Abs(); {
 		case part.Config.Part != i:
 			return fmt.Errorf("part %d is missing or was given twice", i)
-		case !reflect.DeepEqual(config, first.Config) || len(part.Chains) != len(first.Chains):
+		case !reflect.DeepEqual(config, first.Config) || part.Store != first.Store || len(part.Chains) != len(first.Chains):
 			return fmt.Errorf("parts 0 and %d had different seeds, flags or clusters", i)
 		case len(part.Timeline) != len(first.Timeline):
 			return fmt.Errorf("parts 0 and %d ran for different times", i)

@@ -13,6 +13,7 @@ const maxExamples = 10
 // so its JSON may gain fields, but none may change.
 type Result struct {
 	Config  Config    `json:"config"`
+	Store   string    `json:"store"`
 	Started time.Time `json:"started"` // the end of the warm-up
 	Seconds float64   `json:"seconds"`
 

@@ -9,6 +9,8 @@ import (
 
 // Store is the system under test. Package wire has the one for Picket.
 type Store interface {
+	// String says how the store is reached, for the result.
+	String() string
 	// Chains counts the store's replication groups, and ChainOf finds a slot's.
 	// Neither may change during a run.
 	Chains() int

@@ -112,6 +112,14 @@ func (s *Store) Close() {
 	}
 }
 
+func (s *Store) String() string {
+	connections := "pipelined connections"
+	if s.options.Clients > 0 {
+		connections = fmt.Sprint(s.options.Clients, " connections with one request each")
+	}
+	return fmt.Sprintf("%d chains, reads from %s, %s", s.chains, cmp.Or(s.options.ReadFrom, AllReplicas), connections)
+}
+
 // Chains implements workload.Store.
 func (s *Store) Chains() int { return s.chains }
 
