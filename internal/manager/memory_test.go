@@ -1,0 +1,249 @@
+package manager
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// forget sets up M3's hard case. Only m1 and m2 store the views that empty n4.
+// Then all stop, and m2's disk is put back or wiped. It returns the version forgotten.
+func forget(c *cluster, disk string) uint64 {
+	c.init()
+	c.stop("m2")
+	restore := c.saveDisk("m2")
+	c.start("m2")
+	c.eventually("m2 is back", func() bool { _, err := c.statusOf("m2"); return err == nil })
+	c.stop("m3")
+	c.check(c.admin.Drain(c.ctx(), "n4"))
+	status := c.await("n4 is empty", func(s *control.Status) bool { return s.Nodes[3].Replicas == 0 && s.Whole() })
+	c.stop("m1", "m2")
+	if restore(); disk == "empty" {
+		c.wipe("m2")
+	}
+	return status.Version
+}
+
+func TestManagerThatForgotCannotMakeAMajority(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk+" disk", func(t *testing.T) {
+			c := newCluster(t, 3, 4)
+			version := forget(c, disk)
+			c.start("m2", "m3")
+			c.eventually("m2 knows that it forgot", func() bool {
+				_, err := c.statusOf("m2")
+				return err != nil && strings.Contains(err.Error(), "old or empty disk")
+			})
+			for range 10 { // Time for several elections.
+				if status, err := c.statusOf("m3"); err == nil && status.Leader != "" {
+					t.Fatal("m3 leads without the views that only m1 has")
+				}
+				if _, err := c.statusOf("m2"); err == nil {
+					t.Fatal("m2 answers below its floor")
+				}
+				time.Sleep(electionTimeout)
+			}
+
+			c.start("m1")
+			for _, name := range c.managers() {
+				c.eventually(name+" has the views", func() bool {
+					status, err := c.statusOf(name)
+					return err == nil && status.Version >= version && status.Nodes[3].Draining
+				})
+			}
+		})
+	}
+}
+
+// This is the test above with the notes destroyed too. It shows that the notes are
+// what saves the managers there, and that M4 is the next line of defence.
+func TestLeaderThatForgotRaisesAnAlarm(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	forget(c, "old")
+	for _, n := range c.nodes {
+		c.stop(n.info.Name)
+		c.check(os.Remove(filepath.Join(c.folder(n.info.Name), "notes.json")))
+		knows := n.latest
+		c.startNode(n)
+		n.onMap(knows)
+	}
+	c.start("m2", "m3")
+	alarmed := func(s *control.Status) bool {
+		return s.Leader != "" && len(s.Problems) > 0 && strings.Contains(s.Problems[0].What, "forgotten")
+	}
+	before := c.await("the alarm is raised", alarmed)
+	c.check(c.admin.Drain(c.ctx(), "n1"))
+	time.Sleep(10 * planTick)
+	for i, chain := range c.await("the alarm stays", alarmed).Chains {
+		if chain.View != before.Chains[i].View || len(chain.Learners) != len(before.Chains[i].Learners) {
+			t.Errorf("chain %d changed during the alarm", i)
+		}
+	}
+}
+
+func TestBareMajorityResumes(t *testing.T) {
+	t.Parallel()
+	for _, managers := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(managers, " managers"), func(t *testing.T) {
+			c := newCluster(t, managers, 4)
+			c.init()
+			c.stop(c.managers()...)
+			c.stop("n1") // A witness may be away too.
+			c.start(c.managers()[managers/2:]...)
+			c.check(c.admin.Drain(c.ctx(), "n4"))
+		})
+	}
+}
+
+func TestBareMajorityWaitsForItsWitnesses(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	c.init()
+	c.stop("m1", "m2", "m3", "n1", "n2")
+	c.start("m1", "m2")
+	time.Sleep(3 * electionTimeout)
+	if _, err := c.admin.Status(c.ctx()); err == nil || !strings.Contains(err.Error(), "most witnesses") {
+		t.Fatalf("with half the witnesses away, got %v", err)
+	}
+	c.startNode(c.nodes[0])
+	c.leader()
+}
+
+func TestEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	c.init()
+	for range 150 {
+		c.check(c.admin.Undrain(c.ctx(), "n1"))
+		c.check(c.admin.Undrain(c.ctx(), "n2"))
+	}
+	hasSnapshot := func(name string) bool {
+		found, _ := filepath.Glob(filepath.Join(c.folder(name), "snapshots", "*[0-9]", "meta.json"))
+		return len(found) > 0
+	}
+	c.eventually("the logs are cut", func() bool { return hasSnapshot("m1") && hasSnapshot("m2") })
+	version := c.await("a leader answers", func(s *control.Status) bool { return s.Leader != "" }).Version
+	c.stop("m3")
+	c.wipe("m3")
+	c.start("m3")
+	c.eventually("m3 is level", func() bool { s, err := c.statusOf("m3"); return err == nil && s.Version >= version })
+
+	c.stop("m1", "m2", "m3")
+	c.start("m2", "m3")
+	c.await("m2 and m3 carry on", func(s *control.Status) bool { return s.Leader != "" && s.Version >= version })
+}
+
+func TestWitnessesAreReplaced(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.init()
+	for range 3 {
+		c.addNode()
+	}
+	c.await("the new nodes report", func(s *control.Status) bool { return len(s.Nodes) == 6 })
+	for _, name := range []string{"n1", "n2", "n3"} {
+		c.check(c.admin.Drain(c.ctx(), name))
+	}
+	want := []string{c.nodes[3].info.Addr, c.nodes[4].info.Addr, c.nodes[5].info.Addr}
+	c.eventually("every manager holds every new panel", func() bool {
+		for _, holder := range c.managers() {
+			notes, err := control.OpenWitness(c.folder(holder))
+			c.check(err)
+			for _, name := range c.managers() {
+				note, _ := notes.Hold(control.NoteRequest{Manager: name})
+				if !slices.Equal(note.Panel.Witnesses, want) || note.Panel.Previous != nil {
+					return false
+				}
+			}
+		}
+		return true
+	})
+	c.stop("m1", "m2", "m3", "n1", "n2", "n3")
+	c.start("m1", "m2")
+	c.leader()
+}
+
+func TestQuorum(t *testing.T) {
+	roster, _ := newRoster("m1", map[string]string{"m1": ":1", "m2": ":2", "m3": ":3"})
+	for _, test := range []struct {
+		witnesses, previous, answer string
+		want                        bool
+	}{
+		{"", "", "m2", false},
+		{"", "", "m2 m3", true},
+		{"a b c", "", "m2 m3", true},
+		{"a b c", "", "m2 a b", true},
+		{"a b c", "", "m2 a", false},
+		{"a b c", "", "a b c", false},
+		{"a b c d", "", "m2 a b", false},
+		{"c d e", "a b c", "m2 c d e", false},
+		{"c d e", "a b c", "m2 a b c", false},
+		{"c d e", "a b c", "m2 a c d", true},
+	} {
+		n := notary{roster: roster, managers: map[string]*holder{"m2": {}, "m3": {}}, witnesses: map[string]*holder{}}
+		n.note.Panel.Witnesses = strings.Fields(test.witnesses)
+		if test.previous != "" {
+			n.note.Panel.Previous = strings.Fields(test.previous)
+		}
+		for _, name := range strings.Fields(test.answer) {
+			if n.managers[name] != nil {
+				n.managers[name].answered = true
+			} else {
+				n.witnesses[name] = &holder{answered: true}
+			}
+		}
+		if got := n.quorum(func(h *holder) bool { return h.answered }); got != test.want {
+			t.Errorf("%+v: got %v", test, got)
+		}
+	}
+}
+
+func TestVotesBelowTheFloor(t *testing.T) {
+	g := gate{floor: control.Note{Term: 6, Log: control.LogPosition{Term: 5, Index: 20}}}
+	for _, test := range []struct {
+		name    string
+		request any
+		refused bool
+	}{
+		{"level", &raft.RequestVoteRequest{Term: 7, LastLogTerm: 5, LastLogIndex: 20}, false},
+		{"a later term overwrote the floor", &raft.RequestVoteRequest{Term: 7, LastLogTerm: 6, LastLogIndex: 19}, false},
+		{"may have voted already", &raft.RequestVoteRequest{Term: 6, LastLogTerm: 5, LastLogIndex: 20}, true},
+		{"short log", &raft.RequestVoteRequest{Term: 7, LastLogTerm: 5, LastLogIndex: 19}, true},
+		{"long log of an earlier term", &raft.RequestVoteRequest{Term: 7, LastLogTerm: 4, LastLogIndex: 99}, true},
+		{"pre-vote with a short log", &raft.RequestPreVoteRequest{Term: 7, LastLogTerm: 5, LastLogIndex: 19}, true},
+		{"pre-vote of a manager one term behind", &raft.RequestPreVoteRequest{Term: 6, LastLogTerm: 5, LastLogIndex: 21}, false},
+	} {
+		if err := g.judgeVote(test.request); errors.Is(err, errBelowFloor) != test.refused {
+			t.Errorf("%s: got %v", test.name, err)
+		}
+	}
+}
+
+func TestChooseWitnesses(t *testing.T) {
+	for _, test := range []struct{ name, nodes, sitting, away, want string }{
+		{"one a machine", "a1 a2 b1 b2 c1 c2", "", "", "a1 b1 c1"},
+		{"too few machines", "a1 a2 a3 b1", "", "", "a1 a2 a3 b1"},
+		{"sitting ones stay", "a1 a2 b1 c1", "a2 b1 c1", "", "a2 b1 c1"},
+		{"a neighbour takes an empty seat", "a1 a2 b1 c1", "a1 b1 c1", "a1", "a2 b1 c1"},
+		{"nobody can take the seat", "a1 b1 c1 d1", "a1 b1 c1", "a1 d1", "a1 b1 c1"},
+		{"at most 15", "a b c d e f g h i j k l m n o p q", "", "", "a b c d e f g h i j k l m n o"},
+	} {
+		nodes := map[string]plan.Node{}
+		for _, name := range strings.Fields(test.nodes) {
+			nodes[name] = plan.Node{NodeInfo: view.NodeInfo{Name: name, Addr: name, Machine: name[:1]}}
+		}
+		got := chooseWitnesses(nodes, strings.Fields(test.sitting), func(node string) bool { return !strings.Contains(test.away, node) })
+		if strings.Join(got, " ") != test.want {
+			t.Errorf("%s: got %v, want %s", test.name, got, test.want)
+		}
+	}
+}
