@@ -23,8 +23,12 @@ type Time = time.Duration
 
 const never Time = math.MaxInt64
 
-// TickEvery is how often a Host should call Tick.
-const TickEvery = 25 * time.Millisecond
+const (
+	// TickEvery is how often a replica wants a Tick while its chain is changing.
+	TickEvery = 25 * time.Millisecond
+	// quietTickEvery is how late a request's deadline may be noticed otherwise.
+	quietTickEvery = 125 * time.Millisecond
+)
 
 // Host is the world around a replica. No method may block for long, or call
 // back into the Replica before it returns.
@@ -119,8 +123,9 @@ func New(config Config, host Host) *Replica {
 // Gate returns the part of the replica that clean reads use.
 func (r *Replica) Gate() *Gate { return &r.gate }
 
-// Tick lets time pass.
-func (r *Replica) Tick(now Time) {
+// Tick lets time pass, and returns when the replica wants the next. It wants
+// one within TickEvery of calling Host.Changed, too. Extra ones do no harm.
+func (r *Replica) Tick(now Time) (next Time) {
 	r.observe(now)
 	if period := r.now / r.beatEvery(); period != r.period {
 		r.period = period
@@ -131,6 +136,10 @@ func (r *Replica) Tick(now Time) {
 	r.releaseReads()
 	r.expireWrites()
 	r.reportChanges()
+	if r.isLearner() || r.isMember() && !r.isOpen() {
+		return r.now + TickEvery
+	}
+	return min((r.period+1)*r.beatEvery(), r.now+quietTickEvery)
 }
 
 // beat repeats whatever may have been lost.

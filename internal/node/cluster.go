@@ -43,12 +43,19 @@ func (n *node) onMap(m *view.Map) error {
 			n.session.Changed()
 		}
 		if r := c.replicas[id].Load(); r != nil {
-			r.with(func(logic *chain.Replica) { logic.Assign(now(), a) })
+			r.step(func(logic *chain.Replica) { logic.Assign(now(), a) })
 		} else if a.View.Number > c.views[id].Load().Number {
 			c.noteView(new(a.View))
 		}
 	}
+	n.flush()
 	return nil
+}
+
+func (n *node) flush() {
+	if c := n.cluster.Load(); c != nil {
+		c.mesh.Flush()
+	}
 }
 
 func (n *node) join(m *view.Map) *cluster {
@@ -91,7 +98,7 @@ func (c *cluster) replica(id view.ChainID) *replica {
 
 func (c *cluster) deliver(now chain.Time, from string, m *chain.Message) {
 	if r := c.replica(m.Chain); r != nil {
-		r.with(func(logic *chain.Replica) { logic.Receive(now, from, m) })
+		r.step(func(logic *chain.Replica) { logic.Receive(now, from, m) })
 	}
 }
 

@@ -67,14 +67,19 @@ func (e diskEvents) Failed(err error) { e.node.check(err) }
 
 // diskWatch tells a slow disk from a hiccup (M2). Its debt grows while syncs
 // are slow, and shrinks at half that speed while they are not.
-type diskWatch struct{ debt time.Duration }
+type diskWatch struct {
+	debt    time.Duration
+	sampled chain.Time
+}
 
 // sample is called on every tick, and reports whether the disk counts as slow.
-func (w *diskWatch) sample(disk *store.Store, lease time.Duration) bool {
+func (w *diskWatch) sample(now chain.Time, disk *store.Store, lease time.Duration) bool {
+	elapsed := min(now-w.sampled, lease/4) // A pause is no evidence against the disk.
+	w.sampled = now
 	if disk.Backlog() > 0 && disk.SyncLag() > lease/16 {
-		w.debt = min(w.debt+chain.TickEvery, 4*lease)
+		w.debt = min(w.debt+elapsed, 4*lease)
 	} else {
-		w.debt = max(w.debt-chain.TickEvery/2, 0)
+		w.debt = max(w.debt-elapsed/2, 0)
 	}
 	return w.debt >= 2*lease
 }

@@ -46,7 +46,8 @@ func (n *node) confirmMajorities(ctx context.Context) {
 			continue
 		}
 		for _, q := range asked {
-			q.asker.with(func(logic *chain.Replica) { logic.MajorityConfirmed(now(), q.MajorityQuestion) })
+			q.asker.step(func(logic *chain.Replica) { logic.MajorityConfirmed(now(), q.MajorityQuestion) })
 		}
+		n.flush()
 	}
 }

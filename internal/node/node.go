@@ -9,7 +9,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,6 +55,7 @@ type node struct {
 	server  *server.Server
 	cluster atomic.Pointer[cluster]
 
+	changed             chan struct{} // a replica wants a tick soon
 	majorityQuestions   chan majorityQuestion
 	copiesIn, copiesOut copies
 	slowDisk, leaving   atomic.Bool
@@ -65,6 +65,7 @@ type node struct {
 func Run(ctx context.Context, options Options) error {
 	n := &node{
 		Options:           options,
+		changed:           make(chan struct{}, 1),
 		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
 		copiesIn:          newCopies(options.CopyBytesPerSecond),
 		copiesOut:         newCopies(options.CopyBytesPerSecond),
@@ -131,32 +132,12 @@ func Run(ctx context.Context, options Options) error {
 
 func (n *node) background(work func()) { n.workers.Go(work) }
 
-func (n *node) tick(ctx context.Context) {
-	ticker := time.NewTicker(chain.TickEvery)
-	defer ticker.Stop()
-	var disk diskWatch
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
-		if m := n.Map(); m != nil {
-			n.slowDisk.Store(disk.sample(n.store, m.Settings.Lease))
-		}
-		at := now()
-		for r := range n.replicas() {
-			r.with(func(logic *chain.Replica) { logic.Tick(at) })
-		}
-	}
-}
-
 func (n *node) report() view.NodeReport {
 	report := view.NodeReport{Node: n.Info, Leaving: n.leaving.Load()}
 	report.Cluster, _ = n.store.Identity()
 	at := now()
 	for r := range n.replicas() {
-		r.with(func(logic *chain.Replica) { report.Replicas = append(report.Replicas, logic.Report(at)) })
+		r.step(func(logic *chain.Replica) { report.Replicas = append(report.Replicas, logic.Report(at)) })
 	}
 	return report
 }

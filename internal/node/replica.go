@@ -32,8 +32,14 @@ func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	return r
 }
 
-// with runs an event.
+// with runs an event, and sends the messages that it led to.
 func (r *replica) with(event func(*chain.Replica)) {
+	r.step(event)
+	r.node.flush()
+}
+
+// step runs one event of a batch. The caller flushes after the last.
+func (r *replica) step(event func(*chain.Replica)) {
 	r.mu.Lock()
 	event(r.logic)
 	r.mu.Unlock()
@@ -54,7 +60,7 @@ func (r *replica) Write(write chain.Write) {
 }
 
 func (r *replica) Status() (status chain.Status) {
-	r.with(func(logic *chain.Replica) { status = logic.Status(now()) })
+	r.step(func(logic *chain.Replica) { status = logic.Status(now()) })
 	return status
 }
 
@@ -95,7 +101,7 @@ func (h host) ConfirmMajority(q chain.MajorityQuestion) { h.node.askMajority(h.r
 
 func (h host) Changed() {
 	h.node.cluster.Load().noteView(h.logic.View())
-	h.node.session.Changed()
+	h.node.noteChange()
 }
 
 // NewIncarnation draws from the runtime's generator, which the system seeds.

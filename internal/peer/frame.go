@@ -56,6 +56,7 @@ func (m *Mesh) Receive(from string, conn io.Reader) error {
 			m.Deliver(now, from, &message)
 			rest = rest[end:]
 		}
+		m.Flush()
 		if needed <= len(usual) {
 			buffer = usual
 		} else if needed > len(buffer) {

@@ -30,9 +30,11 @@ type link struct {
 	running bool
 }
 
-func (l *link) send(m *chain.Message) {
+// enqueue reports whether the message is the first in the queue.
+func (l *link) enqueue(m *chain.Message) (first bool) {
 	l.mu.Lock()
-	wasEmpty := len(l.queue) == 0
+	defer l.mu.Unlock()
+	first = len(l.queue) == 0
 	if len(l.queue) < maxQueuedBytes {
 		l.queue = appendFrame(l.queue, m)
 	}
@@ -40,13 +42,7 @@ func (l *link) send(m *chain.Message) {
 		l.running = true
 		go l.run()
 	}
-	l.mu.Unlock()
-	if wasEmpty {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
-	}
+	return first
 }
 
 // run serves one connection. When that ends, what is queued is dropped, and the

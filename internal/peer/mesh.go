@@ -37,6 +37,9 @@ type Mesh struct {
 	// heardAt has the address that each node gave when it last connected. It may
 	// be newer than the manager's word, or the only word during an outage.
 	heardAt sync.Map
+
+	mu        sync.Mutex
+	unflushed []*link
 }
 
 // NewMesh returns a Mesh that lasts until ctx ends.
@@ -44,11 +47,29 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 	return &Mesh{Options: options, ctx: ctx}
 }
 
-// Send queues a message, and never blocks.
+// Send queues a message until the next Flush. It never blocks.
 func (m *Mesh) Send(node string, message *chain.Message) {
 	l, ok := m.links.Load(node)
 	if !ok {
 		l, _ = m.links.LoadOrStore(node, &link{mesh: m, node: node, wake: make(chan struct{}, 1)})
 	}
-	l.(*link).send(message)
+	if first := l.(*link).enqueue(message); first {
+		m.mu.Lock()
+		m.unflushed = append(m.unflushed, l.(*link))
+		m.mu.Unlock()
+	}
+}
+
+// Flush starts the queued messages on their way. Whoever has a batch of events
+// calls it after the last: waking a link costs far more than a message does.
+func (m *Mesh) Flush() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, l := range m.unflushed {
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
+	m.unflushed = m.unflushed[:0]
 }
