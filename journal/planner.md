@@ -25,7 +25,7 @@ They are soft state: a new leader starts with none, and that only delays it.
   them all. That fact is stored, and a new leader can act before it has heard everyone.
 - **C3 with `min-replicas` above 1.** The rule wanted at least k members in the recovered view. But a follower with an
   empty or old disk may need a snapshot, members take none, and V2 could not drop it again: the chain would be stuck. So
-  only logs equal to the best one follow, and a view of fewer than k is *provisional*. It serves nobody, and learners fill it.
+  only logs equal to the best one follow, and a view of fewer than k takes no writes until learners have filled it.
 - **C3 lists former members as learners**, since a wiped node reports only on chains that name it.
 - **`node lost` is withdrawn** when the node reports again. It returns as a learner, and the next C3 waits for it.
 

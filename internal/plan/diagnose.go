@@ -113,7 +113,7 @@ func (c *draft) diagnoseRecovery() Diagnosis {
 
 func (c *draft) diagnoseShort() Diagnosis {
 	d := Diagnosis{Health: Short, Problem: "lacks a member, and a replacement is catching up"}
-	if c.View.Provisional {
+	if len(c.members) < c.settings.MinReplicas {
 		d.Health = Down
 	}
 	for _, l := range c.Learners {

@@ -103,7 +103,7 @@ func (c *draft) noteOpened() {
 	}
 	c.Opened, c.changed = opened, true
 	// A view of fewer than min-replicas must not become the only place to look for the data.
-	if !c.View.Provisional {
+	if len(c.members) >= c.settings.MinReplicas {
 		c.Former = without(c.Former, func(f Former) bool { return f.Until < opened })
 	}
 }
@@ -158,6 +158,11 @@ func (c *draft) mayKeep(keep group) bool {
 	if c.unborn() {
 		return keep != 0 // V6
 	}
+	return c.keepsEnoughProven(keep)
+}
+
+// keepsEnoughProven allows for a view from C3 that has fewer than min-replicas members.
+func (c *draft) keepsEnoughProven(keep group) bool {
 	return (keep & c.proven()).size() >= min(c.settings.MinReplicas, len(c.members))
 }
 
@@ -171,8 +176,7 @@ func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
 		m.Since = next.Number
 		next.Members = append(next.Members, m)
 	}
-	k := c.settings.MinReplicas
-	next.Provisional = len(next.Members) < k || c.unborn() && (keep&c.proven()).size() < k
+	next.Provisional = c.unborn() && (keep == 0 || !c.keepsEnoughProven(keep))
 
 	c.Former = without(c.Former, func(f Former) bool { return next.Names(f.Node) })
 	for _, m := range c.members {

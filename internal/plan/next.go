@@ -46,7 +46,7 @@ func (c *draft) mend() {
 	case c.removeSlow():
 	case !c.open() || c.disputed():
 	case c.admitLearners():
-	case c.unborn() && len(c.members) >= c.settings.MinReplicas:
+	case c.unborn():
 		c.issue(c.everyone(), nil, "opened for clients") // V6
 	}
 }

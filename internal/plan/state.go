@@ -120,5 +120,5 @@ func (c *Chain) open() bool { return c.View.Number > 0 && c.Opened == c.View.Num
 
 // unborn reports whether the chain has never had an ordinary view, and so holds no data (V6).
 func (c *Chain) unborn() bool {
-	return c.View.Number == 0 || c.View.Provisional && c.Chosen == view.Member{}
+	return c.View.Number == 0 || c.View.Provisional
 }
