@@ -15,9 +15,11 @@ import (
 
 const (
 	// planGap lets the reports of one event share a round, and planTick serves
-	// the planner's time-outs while no report changes.
-	planGap  = 10 * time.Millisecond
-	planTick = 50 * time.Millisecond
+	// the planner's time-outs while no report changes. The longer none has, the
+	// longer the time-outs that are left, so the tick stretches to quietPlanTick.
+	planGap       = 10 * time.Millisecond
+	planTick      = 50 * time.Millisecond
+	quietPlanTick = 500 * time.Millisecond
 )
 
 // followLeadership runs lead for as long as Raft says that this manager leads.
@@ -60,7 +62,14 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 	defer m.Logger.Warn("this manager no longer leads", "term", term)
 	defer m.announce(0)
 	defer inBackground(ctx, m.tendWitnesses)()
-	for m.reported.wait(ctx, planTick) {
+	for lastNews := time.Now(); ; {
+		select {
+		case <-m.reported:
+			lastNews = time.Now()
+		case <-time.After(min(planTick+time.Since(lastNews)/4, quietPlanTick)):
+		case <-ctx.Done():
+			return
+		}
 		began := time.Now()
 		var thought time.Duration
 		err := m.decide(ctx, func(s *state, v sight) (decision, error) {

@@ -142,6 +142,8 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor co
 	config.HeartbeatTimeout = electionTimeout
 	config.ElectionTimeout = electionTimeout
 	config.LeaderLeaseTimeout = electionTimeout
+	// Only followers' copies of the map wait for this, and each round wakes all three managers.
+	config.CommitTimeout = 200 * time.Millisecond
 	// Part of a batch could cut a follower's log back below its floor (M3), so
 	// batches are as long as the library allows, and the log is kept shorter.
 	config.MaxAppendEntries = 1024
