@@ -19,7 +19,9 @@ and four times as long. Every pair of members has a link anyway, for leases.
 **A head is moved in one view (V2).** V2 keeps the order, so evening out heads would have meant removing
 one, copying, and adding it back, with the chain short meanwhile. Letting it join anew at the end is
 the same as those two views with nobody told of the first, which the model already allowed. It keeps
-its waiting replies (R5): an entry that it sees commit, uncut, is the entry it logged.
+its waiting replies (R5): an entry that it sees commit, uncut, is the entry it logged. At first a cut entry
+meant INDOUBT, and evening out heads under 800 writes/s gave one such error (measured). But once the marker
+that displaced it has committed, the entry never can, so the write now goes to the new head unnoticed.
 
 **Commits in provisional views can be undone (V6).** A provisional view can open without the manager's
 hearing of it, and be replaced by one with an empty head. Its members then held a *committed* marker that

@@ -96,8 +96,9 @@ func (r *Replica) enter(v *view.View, place int) {
 		r.gate.close(r.log.applied.Seq)
 		r.restartReads() // R5
 	}
+	r.undone = r.failReplies(r.undone, never)
 	if leaving {
-		r.failRepliesAfter(0) // R5
+		r.owed = r.failReplies(r.owed, never) // R5
 		r.retire()
 	}
 	if r.isHead() != wasHead {

@@ -17,6 +17,9 @@ const (
 type writes struct {
 	held []heldWrite // not yet executed, oldest first
 	owed []owedReply // executed, in the order of their entries
+	// undone are executed writes whose entries this view has cut. If it opens,
+	// they certainly never happened, and can be sent to the new head.
+	undone []owedReply
 	// overlay has, at the head, the effects of every entry not yet applied (W1).
 	overlay kv.Overlay
 }
@@ -96,6 +99,12 @@ func (r *Replica) append(effects kv.Batch) {
 
 // releaseReplies is W4. A reply that changed nothing obeys R1, like a read.
 func (r *Replica) releaseReplies() {
+	if len(r.undone) > 0 && r.isOpen() {
+		for _, w := range r.undone {
+			w.Done(ErrElsewhere)
+		}
+		r.undone = nil
+	}
 	if len(r.owed) == 0 || r.owed[0].restsOn > r.log.committed {
 		return
 	}
@@ -115,18 +124,22 @@ func (r *Replica) expireWrites() {
 		}
 		return r.now >= w.deadline
 	})
-	r.failReplies(func(w owedReply) bool { return r.now >= w.deadline })
+	r.owed, r.undone = r.failReplies(r.owed, r.now), r.failReplies(r.undone, r.now)
 }
 
-// failRepliesAfter gives up on the replies that rest on entries after seq (R5).
-func (r *Replica) failRepliesAfter(seq view.Seq) {
-	r.failReplies(func(w owedReply) bool { return w.restsOn > seq })
+// undoRepliesAfter sets aside the replies that rest on entries after seq (R5).
+func (r *Replica) undoRepliesAfter(seq view.Seq) {
+	if i := slices.IndexFunc(r.owed, func(w owedReply) bool { return w.restsOn > seq }); i >= 0 {
+		r.undone = append(r.undone, r.owed[i:]...)
+		r.owed = slices.Delete(r.owed, i, len(r.owed))
+	}
 }
 
-func (r *Replica) failReplies(fails func(owedReply) bool) {
-	r.owed = slices.DeleteFunc(r.owed, func(w owedReply) bool {
+// failReplies gives up on the replies that are due by then, and returns the rest.
+func (r *Replica) failReplies(replies []owedReply, then Time) []owedReply {
+	return slices.DeleteFunc(replies, func(w owedReply) bool {
 		switch {
-		case !fails(w):
+		case w.deadline > then:
 			return false
 		case w.logged:
 			w.Done(ErrInDoubt) // W4: never TRYAGAIN
