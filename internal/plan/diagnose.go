@@ -62,7 +62,12 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 	return all
 }
 
-const startOrDeclareLost = "start those nodes; for one that is powered off or wiped for good, run `picket node lost NAME`"
+func startOrDeclareLost(nodes []string) string {
+	if len(nodes) == 1 {
+		return "start " + nodes[0] + "; if it is powered off or wiped for good, run `picket node lost " + nodes[0] + "`"
+	}
+	return "start those nodes; for one that is powered off or wiped for good, run `picket node lost NAME`"
+}
 
 func (c *draft) diagnose() Diagnosis {
 	unheard := c.running() & c.those(func(m *member) bool { return !m.node.reached })
@@ -86,7 +91,7 @@ func (c *draft) diagnose() Diagnosis {
 			missing |= g
 		}
 		return Diagnosis{Health: Down, Problem: "too few members that hold every write are answering",
-			WaitingFor: c.names(missing), Remedy: startOrDeclareLost}
+			WaitingFor: c.names(missing), Remedy: startOrDeclareLost(c.names(missing))}
 	case c.disputed():
 		return Diagnosis{Health: Changing, Problem: "a member has failed, and is about to be removed"}
 	case !c.open():
@@ -103,7 +108,7 @@ func (c *draft) diagnoseRecovery() Diagnosis {
 	switch {
 	case len(missing) > 0:
 		return Diagnosis{Health: Down, Problem: "waits for every disk that may hold its newest write",
-			WaitingFor: missing, Remedy: startOrDeclareLost}
+			WaitingFor: missing, Remedy: startOrDeclareLost(missing)}
 	case len(offers) == 0:
 		return Diagnosis{Health: Down, Problem: "no node holds its data",
 			Remedy: "bring back one of its disks, or restore the cluster from a backup"}
