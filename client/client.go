@@ -49,6 +49,9 @@ type Client struct {
 
 // Dial connects to the cluster that any of the given nodes belongs to. It fails
 // if none of them answers. The context bounds this call only.
+//
+// The Client learns of other nodes every few seconds, and asks the given ones
+// again if those fail. So give several, or a DNS name that outlives any node.
 func Dial(ctx context.Context, addrs []string, options Options) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("picket: Dial needs the address of at least one node")

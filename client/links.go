@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -67,8 +68,12 @@ func (ls *links) send(caller context.Context, addr string, kind kind, words []st
 	if result.NonRedisError() != nil && caller.Err() == nil {
 		ls.drop(id, l)
 	}
-	if reply, err = result.ToMessage(); rueidis.IsRedisNil(err) {
-		err = nil
+	reply, err = result.ToMessage()
+	if rueidis.IsRedisNil(err) {
+		return reply, nil
+	}
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" { // rueidis redials a connection that broke while idle.
+		return reply, unsentError{err}
 	}
 	return reply, err
 }
