@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 	"github.com/tallow-arcade/picket/internal/lab/workload/wire"
+	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 // benchCommand's flags are how releases are compared, so they may be added to but not changed.
@@ -26,6 +26,7 @@ type benchRunCommand struct {
 	User     string   `group:"Cluster" help:"The user for AUTH."`
 	Password string   `group:"Cluster" help:"The password for AUTH."`
 	TLSCA    string   `group:"Cluster" name:"tls-ca" env:"PICKET_TLS_CA" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this certificate authority."`
+	Certs    string   `group:"Cluster" placeholder:"DIR" help:"Credentials from 'picket certs admin', if --managers use TLS."`
 
 	Rate     float64       `group:"Load" default:"625000" help:"Operations a second, arriving whether or not the cluster keeps up."`
 	Duration time.Duration `group:"Load" default:"30s" help:"How long to measure; 0 for until interrupted."`
@@ -118,14 +119,14 @@ func (b *benchRunCommand) dial(ctx context.Context) (*wire.Store, error) {
 		Addrs: b.Addr, Managers: b.Managers, User: b.User, Password: b.Password,
 		ReadFrom: b.ReadFrom, Clients: b.Clients, Timeout: b.Timeout,
 	}
+	var err error
+	if options.AdminNetwork, err = adminNetwork(b.Certs); err != nil {
+		return nil, err
+	}
 	if b.TLSCA != "" {
-		pem, err := os.ReadFile(b.TLSCA)
-		if err != nil {
+		options.TLS = new(tls.Config)
+		if options.TLS.RootCAs, err = transport.LoadAuthorities(b.TLSCA); err != nil {
 			return nil, err
-		}
-		options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !options.TLS.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("--tls-ca: %s holds no certificate", b.TLSCA)
 		}
 	}
 	return wire.Dial(ctx, options)
