@@ -1,0 +1,78 @@
+package test
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+)
+
+func TestDev(t *testing.T) {
+	ctx, dir := clustertest.Context(t), t.TempDir()
+	host, claim, err := cluster.ReserveHost()
+	must(t, err)
+	defer claim.Close()
+
+	// session runs `picket dev`, credits a wallet, and stops it with the signal.
+	session := func(stop syscall.Signal, wantCoins int64, flags ...string) {
+		var output string
+		dev := exec.CommandContext(ctx, clustertest.Binary(t),
+			append([]string{"dev", "--dir", dir, "--host", host, "--chains", "8", "--lease", "2s", "--cache", "32MiB"}, flags...)...)
+		dev.Stderr = os.Stderr
+		pipe, err := dev.StdoutPipe()
+		must(t, err)
+		must(t, dev.Start())
+		stdout := bufio.NewReader(pipe)
+		awaitLine := func(with string) {
+			for !strings.Contains(output, with) {
+				line, err := stdout.ReadString('\n')
+				must(t, err)
+				output += line
+			}
+		}
+		if awaitLine("\n"); !strings.HasPrefix(output, "ready") {
+			t.Fatalf("the first line is %q", output)
+		}
+
+		manifest, err := cluster.ReadManifest(dir)
+		must(t, err)
+		if manifest.Count(cluster.Node) != 5 || manifest.Count(cluster.Manager) != 3 {
+			t.Errorf("cluster.json has %+v", manifest)
+		}
+		store, err := client.Dial(ctx, []string{net.JoinHostPort(host, "7000")}, client.Options{})
+		must(t, err)
+		defer store.Close()
+		replies, err := store.Commit(ctx, client.NewTxn().IncrBy("wallet", 1))
+		if err != nil || replies[0].Int() != wantCoins {
+			t.Errorf("the wallet has %v (%v), want %d", replies, err, wantCoins)
+		}
+		if len(flags) > 0 {
+			awaitLine("writes/s")
+		}
+
+		must(t, dev.Process.Signal(stop))
+		io.Copy(io.Discard, stdout)
+		must(t, dev.Wait())
+		for _, p := range manifest.Processes {
+			if !filepath.IsAbs(p.Dir) || !filepath.IsAbs(p.Argv[0]) {
+				t.Errorf("%s has relative paths in cluster.json", p.Name)
+			}
+			if syscall.Kill(p.PID, 0) == nil {
+				t.Errorf("%s still runs", p.Name)
+			}
+		}
+	}
+
+	session(syscall.SIGTERM, 1)
+	session(syscall.SIGINT, 2, "--traffic")
+	expectRefusal(t, "holds a cluster that starts at", "dev", "--dir", dir, "--host", host, "--port", "8000")
+}
