@@ -22,6 +22,7 @@ type commands struct {
 	User    userCommand     `cmd:"" help:"Make a line of the users file, with a hashed password."`
 	Version versionCommand  `cmd:"" help:"Print the release, and the versions of its formats."`
 	Bench   benchCommand    `cmd:"" help:"Measure a cluster under the store workload."`
+	Drill   drillCommands   `cmd:"" help:"Break a cluster under load, and check every promise."`
 }
 
 func main() {

@@ -7,7 +7,6 @@ import (
 	"net"
 
 	"github.com/tallow-arcade/picket/internal/manager"
-	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 type managerCommands struct {
@@ -21,6 +20,7 @@ type managerCommand struct {
 	Peers     map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every manager, this one included: one, three or five. Default: this one alone."`
 	Advertise string            `placeholder:"HOST" help:"The host by which others reach this manager. Default: as in --peers."`
 	serverSecurity
+	faultFlags
 }
 
 func (c *managerCommand) Run(ctx context.Context) error {
@@ -34,7 +34,11 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if c.Advertise != "" && c.Peers[c.Name] != "" {
 		c.Peers[c.Name] = net.JoinHostPort(c.Advertise, port)
 	}
-	network, err := c.secure(c.Listen, transport.TCP{})
+	plain, _, err := c.surroundings(c.Name)
+	if err != nil {
+		return err
+	}
+	network, err := c.secure(c.Listen, plain)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/node"
 	"github.com/tallow-arcade/picket/internal/store"
-	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -32,6 +31,7 @@ type nodeRunCommand struct {
 	Cache     byteSize `default:"1GiB" help:"Memory for caching data. The node uses at most about 1 GiB more."`
 	CopyRate  byteSize `default:"200MiB" help:"The most snapshot data that this node sends, and receives, in a second."`
 	nodeSecurity
+	faultFlags
 }
 
 func (c *nodeRunCommand) Help() string {
@@ -44,7 +44,11 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 	if err != nil {
 		return err
 	}
-	network, err := c.secure(c.Listen, transport.TCP{})
+	plain, disk, err := c.surroundings(c.Name)
+	if err != nil {
+		return err
+	}
+	network, err := c.secure(c.Listen, plain)
 	if err != nil {
 		return err
 	}
@@ -62,7 +66,7 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
 		Listen: c.Listen, Managers: c.Managers, Dir: c.Dir,
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate),
-		Network: network, ClientTLS: clientTLS, Users: users,
+		Network: network, FS: disk, ClientTLS: clientTLS, Users: users,
 		Logger: logger, Leave: terminated.Done(),
 		Crash: func(err error) { crash(logger, err) },
 	})

@@ -1,0 +1,127 @@
+package drill
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// opsSince yields the probes' ops that were sent after a time, and have ended.
+func (r *run) opsSince(from history.Time) iter.Seq[*history.Op] {
+	return func(yield func(*history.Op) bool) {
+		ops := r.probe.Ops() // They are in the order of their returns, but for the recorders' own delays.
+		first := sort.Search(len(ops), func(i int) bool { return ops[i].Return > from.Add(-time.Second) })
+		for i := first; i < len(ops); i++ {
+			if ops[i].Call >= from && !yield(&ops[i]) {
+				return
+			}
+		}
+	}
+}
+
+// isNewWrite tells the ops that must be logged from those that an earlier entry can answer.
+func isNewWrite(op *history.Op) bool { return op.Kind == history.Write && !op.Again }
+
+// chains is some chains and their members, head first.
+type chains map[view.ChainID][]string
+
+func chainsWhere(status *control.Status, wanted func(control.ChainStatus) bool) chains {
+	found := chains{}
+	for _, c := range status.Chains {
+		if wanted(c) {
+			found[c.ID] = c.Members
+		}
+	}
+	return found
+}
+
+// owedBy reports whether the op went to a node that one of these chains has for such ops.
+func (r *run) owedBy(chains chains, op *history.Op) bool {
+	members := chains[op.Chain]
+	if op.Kind != history.Read {
+		members = members[:min(1, len(members))]
+	}
+	return slices.ContainsFunc(members, func(name string) bool { return r.cluster.Process(name).Addr == op.Node })
+}
+
+// expectService holds these chains to serving every request since a time.
+func (r *run) expectService(claim *history.Finding, chains chains, since history.Time) {
+	for op := range r.opsSince(since) {
+		if r.owedBy(chains, op) {
+			claim.Case(op.Outcome.Final(), "%v", op)
+		}
+	}
+	for chain := range chains {
+		failure := r.timeline.lastFailure(chain)
+		claim.Case(failure.at < since, "the store workload on chain %d at %v: %s", chain, failure.at, failure.text)
+	}
+}
+
+// expectFenced holds a node that has been cut off from its chain-mates since a time to serving nobody.
+func (r *run) expectFenced(p *cluster.Process, since history.Time) {
+	writes := r.claim(history.Fenced, "a head that is cut off, and believes in its old view, takes no write")
+	reads := r.claim(history.Fenced, "a replica that is cut off answers no read once its lease is over")
+	for op := range r.opsSince(since) {
+		switch {
+		case op.Node != p.Addr || op.Outcome == history.Moved:
+		case isNewWrite(op):
+			writes.Case(!op.Outcome.Final(), "%v", op)
+		case op.Call.Sub(since) > r.settings.Lease:
+			reads.Case(!op.Outcome.Final(), "%v", op)
+		}
+	}
+}
+
+// awaitWrites returns how long after a time the last chain acknowledged a new write.
+func (r *run) awaitWrites(since history.Time) (slowest time.Duration) {
+	r.poll("every chain to take a write", 200*time.Millisecond, func() error {
+		first := map[view.ChainID]time.Duration{}
+		for op := range r.opsSince(since) {
+			if _, seen := first[op.Chain]; !seen && isNewWrite(op) && op.Outcome.Final() {
+				first[op.Chain] = op.Return.Sub(since)
+				slowest = max(slowest, first[op.Chain])
+			}
+		}
+		if missing := r.settings.Chains - len(first); missing > 0 {
+			return fmt.Errorf("%d chains have not", missing)
+		}
+		return nil
+	})
+	slowest = slowest.Round(10 * time.Millisecond)
+	r.note("every chain has taken a write, the last after %v", slowest)
+	return slowest
+}
+
+// The time from a manager majority's return until every chain has taken a write.
+const (
+	resumePromise = 10 * time.Second
+	resumeAim     = 3 * time.Second
+)
+
+// restoreMajority starts managers, and holds the chains to resuming in time.
+func (r *run) restoreMajority(managers ...*cluster.Process) time.Duration {
+	returned := history.Now()
+	r.start(managers...)
+	took, limit := r.awaitWrites(returned), resumePromise
+	if r.options.Aims {
+		limit = resumeAim
+	}
+	r.claim(history.Frozen, "every chain takes a write within %v of the majority's return", limit).Case(took <= limit, "it took %v", took)
+	return took
+}
+
+// checkViews holds the leading managers' statuses against each other (V1, M3).
+func (r *run) checkViews() {
+	claim := r.claim(history.Fenced, "no leading manager forgets a view, or issues its number twice")
+	r.timeline.mu.Lock()
+	defer r.timeline.mu.Unlock()
+	claim.Cases += r.timeline.views.Cases
+	claim.Failures, claim.Examples = r.timeline.views.Failures, r.timeline.views.Examples
+}

@@ -1,0 +1,121 @@
+// Package drill breaks a cluster of real processes while it carries the store
+// workload, and gives a verdict on each of the store's promises.
+//
+// A drill is a short script over a run. The run starts the cluster and the
+// traffic before the script, and afterwards mends every fault, waits for the
+// repair, and checks the record of every client. The script adds the claims
+// that only its faults can test. docs/drills.md lists them.
+package drill
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Drill is one way to break a cluster.
+type Drill struct {
+	Name, Summary string
+
+	// The cluster that it needs. Zero takes the default.
+	nodes, chains int
+	prepare       func(*cluster.Process)
+
+	script func(*run)
+}
+
+const (
+	defaultNodes  = 7
+	defaultChains = 64
+	cacheMiB      = 64
+)
+
+// All returns every drill.
+func All() []Drill {
+	return []Drill{moment, kill, pause, partition, survivor, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, overload, chaos}
+}
+
+// Find returns the drill of that name.
+func Find(name string) (Drill, error) {
+	all := All()
+	i := slices.IndexFunc(all, func(d Drill) bool { return d.Name == name })
+	if i < 0 {
+		return Drill{}, fmt.Errorf("there is no drill named %q; `picket drill list` names them", name)
+	}
+	return all[i], nil
+}
+
+// Options adjust a drill. Only Dir is required.
+type Options struct {
+	// Seed chooses the victims and the store's traffic. Real processes do not
+	// replay, so the same seed gives the same faults but another history.
+	Seed uint64
+	// Dir is an empty folder for the cluster's data and logs.
+	Dir string
+	// Binary is the picket executable; by default this very program.
+	Binary string
+	// Settings are the cluster's. A zero field takes its default.
+	Settings view.Settings
+	// Rate is the store workload's operations a second; by default it suits the machine.
+	Rate float64
+	// For is how long a drill goes on if it has no natural end.
+	For time.Duration
+	// Aims holds the cluster to our own time limits, which are tighter than the
+	// promises and need a machine with cores to spare.
+	Aims bool
+	// Log hears of each event as it happens.
+	Log io.Writer
+}
+
+// Result is what came of a drill.
+type Result struct {
+	Drill    Drill
+	Options  Options
+	Findings history.Findings
+	Figures  []Figure
+	Record   history.Record
+	timeline *timeline
+}
+
+// Figure is something that a drill measured.
+type Figure struct{ Name, Value string }
+
+// Run carries out the drill. An error means that it could not be begun, or was
+// interrupted; a broken promise is in the Result.
+func (d Drill) Run(ctx context.Context, options Options) (*Result, error) {
+	const ratePerCore = 500
+	options.Rate = cmp.Or(options.Rate, ratePerCore*float64(runtime.NumCPU()))
+	options.Settings.Chains = cmp.Or(options.Settings.Chains, d.chains, defaultChains)
+	options.Log = cmp.Or(options.Log, io.Discard)
+
+	r := newRun(ctx, options)
+	defer r.close()
+	if err := r.open(d); err != nil {
+		return nil, err
+	}
+	r.perform(func(r *run) {
+		r.settle()
+		d.script(r)
+	})
+	r.perform((*run).recover)
+	record := r.judge()
+	r.options.Settings = r.settings
+	return &Result{d, r.options, r.findings, r.figures, record, r.timeline}, ctx.Err()
+}
+
+// Print writes the figures and the verdicts for a terminal.
+func (r *Result) Print(w io.Writer) {
+	for _, f := range r.Figures {
+		fmt.Fprintf(w, "%s: %s\n", f.Name, f.Value)
+	}
+	fmt.Fprintln(w)
+	r.Findings.Print(w)
+}

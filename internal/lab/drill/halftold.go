@@ -1,0 +1,93 @@
+package drill
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+)
+
+// leastHalfTold is the brief's number.
+const leastHalfTold = 30
+
+// beginHalfTold takes the majority away while the chains that are about to have
+// changed have some members on the new view and some on the old.
+//
+// Left alone, that state lasts a millisecond (V3). So no node hears the managers
+// until they have issued the views. Then half of the nodes do, and what these
+// send to the others is held back just until the majority is gone. That is well
+// under half a lease, or the chains that are whole would suffer too.
+func (o *outage) beginHalfTold(changed func(control.ChainStatus) bool) {
+	live := o.shuffled(o.nodes().without(o.failed...))
+	told, untold := live[:len(live)/2], live[len(live)/2:]
+
+	o.setLanes(o.managers(), live, blocked)
+	issued := o.await("the new views", func(s *control.Status) bool { return len(chainsWhere(s, changed)) >= 3*leastHalfTold })
+	changing := chainsWhere(issued, changed)
+
+	held := time.Now()
+	o.setLanes(told, untold, blocked)
+	o.setLanes(o.managers(), told, open)
+	o.poll("half of the nodes to be told", time.Millisecond, func() error {
+		for p, sights := range o.census(told) {
+			for id, members := range changing {
+				if slices.Contains(members, p.Name) && (sights[id] == nil || sights[id].View < issued.Chains[id].View) {
+					return fmt.Errorf("%s has not heard about chain %d", p.Name, id)
+				}
+			}
+		}
+		return nil
+	})
+	o.begin()
+	// Views only grow, so whoever is behind now was behind when the majority went.
+	behind := o.census(untold)
+	o.setLanes(told, untold, open)
+	heldFor := time.Since(held).Round(time.Millisecond)
+
+	halfTold := chainsWhere(issued, func(c control.ChainStatus) bool {
+		return changed(c) && told.anyIn(c.Members) && slices.ContainsFunc(c.Members, func(name string) bool {
+			sights := behind[o.cluster.Process(name)]
+			return sights != nil && sights[c.ID] != nil && sights[c.ID].View < c.View
+		})
+	})
+	o.note("%d chains were half told: %v had the new views and %v did not, with the links between held for %v", len(halfTold), told, untold, heldFor)
+	o.figure(o.heading("chains half told"), "%d", len(halfTold))
+	o.claim(history.Tested, "at least %d chains had members on both views when the majority went", leastHalfTold).
+		Case(len(halfTold) >= leastHalfTold, "only %d, in %s", len(halfTold), o.title)
+	if len(o.failed) > 0 {
+		o.expectEveryPlace(halfTold)
+	}
+}
+
+func (o *outage) expectEveryPlace(halfTold chains) {
+	places := map[int]int{}
+	for id := range halfTold {
+		places[slices.Index(o.before.Chains[id].Members, o.failed[0].Name)]++
+	}
+	o.claim(history.Tested, "those chains were losing heads, middles and tails").
+		Case(len(places) == o.settings.Replicas, "the chains by the place that they lost: %v", places)
+}
+
+// nodeInEveryPlace draws a node that holds each place in several chains. One
+// that has lately rejoined them may not, since it came in at the tail.
+func (r *run) nodeInEveryPlace() *cluster.Process {
+	const several = 5
+	status := r.status()
+	for _, p := range r.shuffled(r.nodes()) {
+		places := make([]int, r.settings.Replicas)
+		for _, c := range status.Chains {
+			if place := slices.Index(c.Members, p.Name); place >= 0 {
+				places[place]++
+			}
+		}
+		if slices.Min(places) >= several {
+			return p
+		}
+	}
+	r.must(errors.New("no node holds every place in the chains"))
+	return nil
+}

@@ -1,0 +1,97 @@
+package drill
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+)
+
+var moment = Drill{
+	Name:    "moment",
+	Summary: "The manager loses its majority while at least 30 of 400 chains are half told of a new view",
+	nodes:   8, // A node is then the head of 50 chains, the tail of 50, and not in 150.
+	chains:  400,
+	script: func(r *run) {
+		for _, act := range []func(*run){duringRemoval, duringJoin, withDeposedHeadAlive, beforeRemoval} {
+			act(r)
+			r.settle()
+		}
+	},
+}
+
+// duringRemoval is the moment as the brief tells it.
+func duringRemoval(r *run) {
+	victim := r.nodeInEveryPlace()
+	o := r.planOutage("a removal", victim)
+	r.kill(victim)
+	r.sleep(0.25) // Its chain-mates notice after half a lease.
+	o.beginHalfTold(o.removed)
+	o.endure()
+	o.end(o.dead...)
+	r.awaitWhole()
+	r.start(victim)
+}
+
+// duringJoin catches a returning node as it joins its chains again.
+func duringJoin(r *run) {
+	victim := r.anyNode()
+	o := r.planOutage("a join")
+	r.kill(victim)
+	without := r.awaitRemoval(victim)
+	r.start(victim)
+	r.await(victim.Name+" to be a learner", func(s *control.Status) bool {
+		return len(chainsWhere(s, func(c control.ChainStatus) bool { return slices.Contains(c.Learners, victim.Name) })) >= leastHalfTold
+	})
+	r.sleep(0.4) // It may join one lease after it started (L3).
+	o.beginHalfTold(func(c control.ChainStatus) bool {
+		return len(without.Chains[c.ID].Members) < r.settings.Replicas && slices.Contains(c.Members, victim.Name)
+	})
+	o.endure()
+	o.endBare()
+}
+
+// withDeposedHeadAlive has the failed node run on, cut off from all but its
+// clients, in the belief that it is still the head of its chains.
+func withDeposedHeadAlive(r *run) {
+	victim := r.nodeInEveryPlace()
+	o := r.planOutage("a removal of a node that runs on", victim)
+	r.isolate(victim)
+	isolated := history.Now()
+	r.sleep(0.25)
+	o.beginHalfTold(o.removed)
+	o.endure()
+	o.endBare()
+	r.expectFenced(victim, isolated)
+	o.expectStrayWrites(victim, isolated)
+	r.heal()
+}
+
+// beforeRemoval is the worst case: the node dies when nobody can remove it.
+func beforeRemoval(r *run) {
+	victim := r.anyNode()
+	o := r.planOutage("a death after the majority went", victim)
+	o.begin()
+	r.kill(victim)
+	o.since = history.Now()
+	o.endure()
+	o.end(o.dead...)
+	r.start(victim)
+}
+
+func (o *outage) removed(c control.ChainStatus) bool {
+	return o.failed.anyIn(o.before.Chains[c.ID].Members) && !o.failed.anyIn(c.Members)
+}
+
+func (o *outage) expectStrayWrites(deposed *cluster.Process, since history.Time) {
+	headed := chainsWhere(o.before, func(c control.ChainStatus) bool { return c.Members[0] == deposed.Name })
+	sent := 0
+	for op := range o.opsSince(since) {
+		if op.Kind == history.Write && o.owedBy(headed, op) && op.Outcome != history.Unsent {
+			sent++
+		}
+	}
+	o.figure(o.heading("writes sent to the deposed heads"), "%d, on %d chains", sent, len(headed))
+	o.claim(history.Tested, "clients kept writing to the deposed heads").Case(sent >= len(headed) && sent > 0, "only %d writes", sent)
+}

@@ -1,0 +1,173 @@
+package drill
+
+import (
+	"fmt"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const (
+	outageLeases = 10
+	// After so many leases of an outage, every view has spread and every promise to a failed node is over.
+	spreadLeases = 2
+)
+
+// outage is a time without a manager majority. Its claims are the table at the
+// end of docs/protocol.md.
+type outage struct {
+	*run
+	title  string
+	failed group // nodes that are dead or cut off
+	dead   group // managers
+
+	before  *control.Status
+	planned history.Time
+	since   history.Time
+}
+
+// planOutage is called on a settled cluster, before anything fails. The seed
+// decides whether the leader will be the manager that is left.
+func (r *run) planOutage(title string, failing ...*cluster.Process) *outage {
+	r.note("next: %s", title)
+	return &outage{run: r, title: title, failed: failing, dead: r.shuffled(r.managers())[1:], before: r.status(), planned: history.Now()}
+}
+
+func (o *outage) heading(figure string) string { return "In " + o.title + ", " + figure }
+
+func (o *outage) begin() {
+	o.kill(o.dead...)
+	o.since = history.Now()
+}
+
+// endure sits the outage out, and holds each kind of chain to what is promised of it.
+func (o *outage) endure() {
+	// Only now may the last manager speak again, so the nodes have told each other (V3).
+	o.sleep(spreadLeases / 2)
+	live := o.nodes().without(o.failed...)
+	o.setLanes(o.managers(), live, open)
+	o.sleep(spreadLeases / 2)
+	spread, early := history.Now(), o.census(live)
+	o.sleep(outageLeases - spreadLeases)
+	late := o.census(live)
+	o.expectNoNewView(early, late)
+	frozen := o.frozenViews(late)
+
+	isFull := func(c control.ChainStatus) bool {
+		return len(c.Members) >= o.settings.Replicas && !o.failed.anyIn(c.Members)
+	}
+	isNew := func(c control.ChainStatus) bool { return c.View > o.before.Chains[c.ID].View }
+	whole := chainsWhere(frozen, func(c control.ChainStatus) bool { return isFull(c) && !isNew(c) })
+	finished := chainsWhere(frozen, func(c control.ChainStatus) bool { return isFull(c) && isNew(c) })
+	short := chainsWhere(frozen, func(c control.ChainStatus) bool { return !isFull(c) && !o.failed.anyIn(c.Members) })
+	silent := chainsWhere(frozen, func(c control.ChainStatus) bool { return o.failed.anyIn(c.Members) })
+	o.note("%d chains stayed whole, %d finished a change by themselves, %d are short of a member, and %d have a silent one",
+		len(whole), len(finished), len(short), len(silent))
+
+	o.expectService(o.claim(history.Frozen, "whole chains serve reads and writes throughout, with no error"), whole, o.planned)
+	if len(finished) > 0 {
+		o.expectService(o.claim(history.Frozen, "a half-told view that has all its members opens without the manager"), finished, spread)
+	}
+	o.expectOfIncomplete("short of a member", short, spread, true, o.settings.ShortChainWrites)
+	o.expectOfIncomplete("with a silent member", silent, spread, o.settings.MinReplicas > 1, false)
+	o.countServed(spread)
+}
+
+func (r *run) expectNoNewView(early, late census) {
+	for id := range view.ChainID(r.settings.Chains) {
+		was, is := early.newest(id), late.newest(id)
+		r.claim(history.Frozen, "no view is issued").Case(is == was, "chain %d went from view %d to %d", id, was, is)
+	}
+}
+
+// frozenViews returns each chain as its members have it.
+func (o *outage) frozenViews(late census) *control.Status {
+	status := &control.Status{Chains: make([]control.ChainStatus, o.settings.Chains)}
+	for i := range status.Chains {
+		id := view.ChainID(i)
+		c := control.ChainStatus{ID: id, View: late.newest(id)}
+		if was := o.before.Chains[id]; c.View == was.View {
+			c.Members = was.Members
+		} else {
+			c.Members = late.members(id, c.View)
+		}
+		status.Chains[id] = c
+	}
+	return status
+}
+
+func (c census) newest(id view.ChainID) (newest view.Number) {
+	for _, sights := range c {
+		if sights[id] != nil {
+			newest = max(newest, sights[id].View)
+		}
+	}
+	return newest
+}
+
+// members returns the nodes that say they are in a view: the head, and then the others in any order.
+func (c census) members(id view.ChainID, number view.Number) []string {
+	var heads, others []string
+	for p, sights := range c {
+		switch s := sights[id]; {
+		case s == nil || s.View != number:
+		case s.Role == "head":
+			heads = append(heads, p.Name)
+		case s.Role == "middle" || s.Role == "tail":
+			others = append(others, p.Name)
+		}
+	}
+	return append(heads, others...)
+}
+
+// expectOfIncomplete holds chains that lack a member to serving or refusing, as the settings have it.
+func (o *outage) expectOfIncomplete(kind string, chains chains, spread history.Time, reads, writes bool) {
+	promise := func(served bool, what string) string {
+		if served {
+			return fmt.Sprintf("chains %s serve %s", kind, what)
+		}
+		return fmt.Sprintf("chains %s refuse %s with TRYAGAIN", kind, what)
+	}
+	for op := range o.opsSince(o.since) {
+		if chains[op.Chain] == nil {
+			continue
+		}
+		if isNewWrite(op) && !writes {
+			o.claim(history.Frozen, "no replica of a chain that lacks a member takes a write").Case(!op.Outcome.Final(), "%v", op)
+		}
+		if op.Call < spread || !o.owedBy(chains, op) || len(o.failed) > 0 && op.Node == o.failed[0].Addr {
+			continue
+		}
+		switch {
+		case op.Kind == history.Read:
+			o.claim(history.Frozen, "%s", promise(reads, "reads")).Case(reads && op.Outcome.Final() || !reads && op.Outcome == history.TryAgain, "%v", op)
+		case isNewWrite(op):
+			o.claim(history.Frozen, "%s", promise(writes, "writes")).Case(writes && op.Outcome.Final() || !writes && op.Outcome == history.TryAgain, "%v", op)
+		}
+	}
+}
+
+func (o *outage) countServed(since history.Time) {
+	reading, writing := map[view.ChainID]bool{}, map[view.ChainID]bool{}
+	for op := range o.opsSince(since) {
+		if op.Kind == history.Read && op.Outcome.Final() {
+			reading[op.Chain] = true
+		} else if isNewWrite(op) && op.Outcome.Final() {
+			writing[op.Chain] = true
+		}
+	}
+	o.figure(o.heading("chains in service"), "%d for reads and %d for writes", len(reading), len(writing))
+}
+
+func (o *outage) end(returning ...*cluster.Process) {
+	o.figure(o.heading(fmt.Sprintf("writes resume, with %d managers", len(o.managers())-len(o.dead)+len(returning))), "%v", o.restoreMajority(returning...))
+}
+
+// endBare has two managers of three finish the whole repair.
+func (o *outage) endBare() {
+	o.end(o.dead[0])
+	o.awaitWhole()
+	o.start(o.dead[1:]...)
+}

@@ -1,0 +1,90 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/lab/workload"
+)
+
+var overload = Drill{
+	Name:    "overload",
+	Summary: "Offer twice the load that the cluster can carry",
+	nodes:   5,
+	// With one core for each node, one machine can generate more than they can serve.
+	prepare: func(p *cluster.Process) { p.Env = append(p.Env, "GOMAXPROCS=1") },
+	script: func(r *run) {
+		before := r.status()
+		capacity := r.flood(3*time.Second, func(c *workload.Config) { c.InFlight = 4096 }).OpsPerSecond
+		r.sleep(2)
+
+		r.event(harm, "offer %.0f operations a second", 2*capacity)
+		began := history.Now()
+		result := r.flood(15*time.Second, func(c *workload.Config) { c.Rate = 2 * capacity })
+		r.figure("Operations a second", "%.0f at most, %.0f of %.0f under overload", capacity, result.OpsPerSecond, 2*capacity)
+		r.figure("Errors under overload", "%v", result.Errors)
+		expectPromptAnswers(r, began)
+		expectBoundedMemory(r)
+
+		const recovery = 5 * time.Second
+		r.wait(recovery)
+		recovered := history.Now()
+		r.sleep(2)
+		r.expectNoRemoval("no healthy member is removed", before)
+		all := chainsWhere(r.status(), func(control.ChainStatus) bool { return true })
+		r.expectService(r.claim(history.Recovers, "every chain serves with no error %v after the overload", recovery), all, recovered)
+	},
+}
+
+// flood drives other players than the run's own, with two reads for each write
+// so that the disks are pressed too. Their ledger is checked with the run's.
+func (r *run) flood(length time.Duration, shape func(*workload.Config)) *workload.Result {
+	config := r.workloadConfig()
+	config.Seed, config.ReadsPerWrite, config.Duration = 1+r.random.Uint64N(1<<48), 2, length
+	shape(&config)
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	players, err := workload.Load(ctx, r.store, config)
+	r.must(err)
+	r.players = append(r.players, players)
+	result := players.Drive(ctx)
+	r.event(cure, "the flood is over: %.0f operations a second were served", result.OpsPerSecond)
+	return result
+}
+
+func expectPromptAnswers(r *run, since history.Time) {
+	var slowest time.Duration
+	refused := 0
+	for op := range r.opsSince(since) {
+		slowest = max(slowest, op.Return.Sub(op.Call))
+		if op.Outcome == history.TryAgain {
+			refused++
+		}
+		if r.options.Aims {
+			r.claim(history.Recovers, "every probe is served or refused in time").Case(op.Outcome != history.Unanswered, "%v", op)
+		}
+	}
+	r.figure("Probes under overload", "%d got TRYAGAIN; the slowest took %v", refused, slowest.Round(time.Millisecond))
+}
+
+func expectBoundedMemory(r *run) {
+	const limitMiB = cacheMiB + 1024
+	peak := 0
+	for _, p := range r.nodes() {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
+		r.must(err)
+		_, line, _ := strings.Cut(string(status), "VmHWM:")
+		var kiB int
+		_, err = fmt.Sscan(line, &kiB)
+		r.must(err)
+		peak = max(peak, kiB>>10)
+	}
+	r.figure("Peak memory of a node", "%d MiB", peak)
+	r.claim(history.Recovers, "no node takes more memory than its cache and 1 GiB").Case(peak <= limitMiB, "one took %d MiB", peak)
+}

@@ -1,0 +1,52 @@
+package drill
+
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/fault"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+)
+
+var slow = Drill{
+	Name:    "slow",
+	Summary: "A node with a slow disk, and one that answers late, are removed rather than left to hold up their chains",
+	script: func(r *run) {
+		victim := r.anyNode()
+		r.slowDisk(victim, r.leases(0.5))
+		expectShunned(r, "a slow disk", victim)
+
+		victim = r.anyNode()
+		r.slowLinks(victim, r.leases(0.3)) // late, but never so late as to seem silent
+		expectShunned(r, "a slow node", victim)
+	},
+}
+
+func (r *run) slowDisk(p *cluster.Process, delay time.Duration) {
+	r.setDisks(group{p}, fault.Disk{SyncDelay: delay})
+	r.event(harm, "make each sync of %s take %v", p.Name, delay)
+}
+
+func (r *run) slowLinks(p *cluster.Process, delay time.Duration) {
+	r.setLanes(group{p}, r.everyone(), fault.Lane{Delay: delay})
+	r.event(harm, "delay all that %s sends by %v", p.Name, delay)
+}
+
+func expectShunned(r *run, title string, victim *cluster.Process) {
+	const removalLeases, watchLeases = 10, 12
+	slowed := time.Now()
+	r.awaitRemoval(victim)
+	took := time.Since(slowed).Round(10 * time.Millisecond)
+	r.figure("Removal of "+title, "after %v", took)
+	if r.options.Aims {
+		r.claim(history.Recovers, "it is removed within %d leases", removalLeases).Case(took <= r.leases(removalLeases), "%s: %v", title, took)
+	}
+	for range 2 * watchLeases {
+		r.sleep(0.5)
+		rejoined := chainsWhere(r.status(), func(c control.ChainStatus) bool { return group{victim}.anyIn(c.Members) })
+		r.claim(history.Recovers, "it stays out while it is slow").Case(len(rejoined) == 0, "%s is back in %d chains", title, len(rejoined))
+	}
+	r.heal()
+	r.settle()
+}
