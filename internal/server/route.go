@@ -132,7 +132,7 @@ func (c *conn) nudged(slot view.Slot) bool { return c.arrived < c.nudge.until &&
 // maybeNudge reports whether to answer a request with MOVED. Only one that arrived alone may be.
 func (c *conn) maybeNudge(m *view.Map, slot view.Slot, write bool) bool {
 	n := &c.nudge
-	if !n.followsMap {
+	if !n.followsMap || c.direct { // A direct connection gets a MOVED for each request that earns one, and no other.
 		return false
 	}
 	v, self := c.server.Backend.View(slot.Chain(len(m.Chains))), c.server.Name
