@@ -18,6 +18,9 @@ type commands struct {
 	Manager managerCommands `cmd:"" help:"Run a manager, which issues the chains' views."`
 	Init    initCommand     `cmd:"" help:"Create the cluster once its nodes are running."`
 	Status  statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`
+	Backup  backupCommand   `cmd:"" help:"Copy every chain into a folder, while the cluster serves."`
+	Restore restoreCommand  `cmd:"" help:"Fill a new, empty cluster from a backup."`
+	Verify  verifyCommand   `cmd:"" help:"Compare each chain's replicas, while they serve."`
 	Certs   certsCommand    `cmd:"" help:"Make a certificate authority, and credentials for machines and operators."`
 	User    userCommand     `cmd:"" help:"Make a line of the users file, with a hashed password."`
 	Version versionCommand  `cmd:"" help:"Print the release, and the versions of its formats."`

@@ -155,5 +155,6 @@ func (r *Replica) replace(p view.Position) {
 func (r *Replica) Replaced(now Time) {
 	r.observe(now)
 	r.copying, r.replacing = nil, false
+	r.reviewSeal()
 	r.advance()
 }

@@ -122,6 +122,9 @@ func (r *Replica) Applied(now Time, seq view.Seq) {
 	}
 	r.log.forget(seq)
 	r.gate.applied.Store(uint64(seq))
+	if r.sealed {
+		r.reviewSeal()
+	}
 	r.readsMayMove = true
 	r.advance()
 }
@@ -138,6 +141,9 @@ func (r *Replica) applyCommitted() {
 
 // persist adds entries to the end of the log.
 func (r *Replica) persist(entries ...kv.Entry) {
+	if hasRestoreStep(entries) {
+		r.seal()
+	}
 	before := r.log.last().Seq
 	r.log.add(entries)
 	last := r.log.last().Seq

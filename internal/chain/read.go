@@ -59,6 +59,8 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 	switch {
 	case !r.isMember():
 		w.Ready(0, ErrElsewhere)
+	case r.sealed:
+		w.Ready(0, ErrRestoring)
 	case r.Proven() && r.isCurrentFor(w) && r.hasLease(): // R1
 		w.Ready(Ticket(r.gate.tenure.Load()), nil)
 	case r.now >= w.deadline:

@@ -94,6 +94,8 @@ type Replica struct {
 	// outgoing is reused for every message, so that sending allocates nothing.
 	outgoing Message
 	reported summary
+	// sealed is set while the chain holds only part of a backup.
+	sealed bool
 
 	log  log
 	gate Gate
@@ -117,6 +119,7 @@ func New(config Config, host Host) *Replica {
 	r.incarnation = host.NewIncarnation()
 	r.startupEnds = config.Started + config.Settings.Lease
 	r.unconfirmedSince = never
+	r.reviewSeal()
 	return r
 }
 

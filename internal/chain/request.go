@@ -43,6 +43,7 @@ const (
 	ErrNoMajority    TryAgain = "the chain is missing a member and the manager has no majority"
 	ErrChanging      TryAgain = "the chain is changing its view"
 	ErrOverloaded    TryAgain = "the chain is overloaded"
+	ErrRestoring     TryAgain = "the chain is being restored from a backup"
 )
 
 var (

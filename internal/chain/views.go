@@ -177,7 +177,7 @@ func (r *Replica) learnCommit(point view.Seq) {
 }
 
 func (r *Replica) openGate() {
-	if r.Proven() {
+	if r.Proven() && !r.sealed {
 		r.gate.open()
 		r.readsMayMove = true
 	}

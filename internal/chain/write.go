@@ -76,6 +76,10 @@ func (r *Replica) runWrites() {
 
 // execute is W1.
 func (r *Replica) execute(w heldWrite) {
+	if r.sealedTo(w.Write) {
+		w.Done(ErrRestoring)
+		return
+	}
 	if r.log.bytes > maxUnappliedBytes || r.host.Overloaded() {
 		w.Done(ErrOverloaded)
 		return

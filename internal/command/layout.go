@@ -20,6 +20,7 @@ import (
 //	't' UUIDv7(16) slot(2)        (empty)               a receipt
 //	'c' 'h'                       (empty)               the horizon (W6)
 //	'c' 'n'                       (empty)               count of users' keys
+//	'c' 'r'                       (empty)               how far a restore has got
 //
 // The hashes give every key and member a place that fits in a number, which is
 // all that a scan's cursor may be. A member's field starts with its key's type,
@@ -30,8 +31,9 @@ const (
 )
 
 var (
-	horizonKey = []byte{kv.SpaceChain, 'h'}
-	sizeKey    = []byte{kv.SpaceChain, 'n'}
+	horizonKey     = []byte{kv.SpaceChain, 'h'}
+	sizeKey        = []byte{kv.SpaceChain, 'n'}
+	restorationKey = []byte{kv.SpaceChain, 'r'}
 )
 
 // keyType is the type of a user's key.

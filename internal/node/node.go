@@ -58,6 +58,7 @@ type node struct {
 	changed             chan struct{} // a replica wants a tick soon
 	majorityQuestions   chan majorityQuestion
 	copiesIn, copiesOut copies
+	operators           atomic.Int32
 	slowDisk, leaving   atomic.Bool
 }
 
@@ -76,7 +77,7 @@ func Run(ctx context.Context, options Options) error {
 		if port == view.PeerPort {
 			network = n.Network
 		}
-		listener, err := network.Listen(port.At(n.Listen))
+		listener, err := transport.ListenFor(transport.Admins, network, port.At(n.Listen))
 		if err != nil {
 			return err
 		}

@@ -38,6 +38,9 @@ func (n *node) servePeer(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
+	if purpose != transport.Operator && !transport.Holds(transport.Server, conn) {
+		return fmt.Errorf("only a server may ask for %q", purpose)
+	}
 	if purpose == transport.Witness {
 		n.witness.Serve(conn) // M3: even before this node has joined.
 		return nil
@@ -55,6 +58,8 @@ func (n *node) servePeer(conn net.Conn) error {
 		return c.mesh.Receive(from, conn)
 	case transport.Snapshot:
 		return n.serveCopy(conn)
+	case transport.Operator:
+		return n.serveOperator(c, conn)
 	case transport.Forward:
 		n.server.ServeForwarded(conn)
 		return nil

@@ -42,33 +42,25 @@ func (c *Chain) ReceiveSnapshot(r io.Reader, progress func(view.Progress)) (*Sna
 }
 
 func (s *Snapshot) receive(in *streamReader, progress func(view.Progress)) error {
-	header, err := in.header()
+	header, err := in.header(s.chain.id)
 	if err != nil {
 		return err
-	} else if header.chain != s.chain.id {
-		return fmt.Errorf("%w: it is of chain %d", ErrBadSnapshot, header.chain)
 	}
 	s.Position = header.position
-	for done := int64(0); ; {
-		chunk, err := in.chunk()
-		if err != nil {
-			return err
-		} else if len(chunk) == 0 {
-			return s.finishTable()
-		}
-		if err := s.addRows(chunk); err != nil {
-			return err
-		}
-		if done += int64(len(chunk)); progress != nil {
+	done := int64(0)
+	err = in.eachChunk(func(rows kv.Batch) error {
+		if done += int64(len(rows)); progress != nil {
 			progress(view.Progress{Done: done, Total: max(done, header.estimate)})
 		}
+		return s.addRows(rows)
+	})
+	if err != nil {
+		return err
 	}
+	return s.finishTable()
 }
 
 func (s *Snapshot) addRows(chunk kv.Batch) error {
-	if !chunk.Valid() {
-		return fmt.Errorf("%w: malformed rows", ErrBadSnapshot)
-	}
 	var row []byte
 	for op := range chunk.Ops() {
 		row = appendRow(row[:0], s.chain.id, op.Key, op.Field)

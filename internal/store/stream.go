@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -26,8 +27,9 @@ const (
 	streamVersion = 1
 	headerLen     = 4 + positionLen + 8
 
-	chunkBytes    = 256 << 10 // a chunk ends at the first row past this
-	maxChunkBytes = 16 << 20
+	chunkBytes = 256 << 10 // a chunk ends at the first row past this
+	// MaxChunkBytes leaves room for the largest row.
+	MaxChunkBytes = 16 << 20
 )
 
 // ErrBadSnapshot marks a stream that is not a whole and sound snapshot.
@@ -65,6 +67,17 @@ func (s *streamWriter) chunk(data []byte) error {
 	return err
 }
 
+// ScanSnapshot passes the chunks of a chain's snapshot to use, each once it has been
+// checked, and valid until use returns. It reads no byte past the snapshot's end.
+func ScanSnapshot(r io.Reader, chain view.ChainID, use func(rows kv.Batch) error) (view.Position, error) {
+	in := streamReader{r: r}
+	header, err := in.header(chain)
+	if err != nil {
+		return view.Position{}, err
+	}
+	return header.position, in.eachChunk(use)
+}
+
 // streamReader reads no byte past the snapshot's end.
 type streamReader struct {
 	r   io.Reader
@@ -72,7 +85,7 @@ type streamReader struct {
 	buf []byte
 }
 
-func (s *streamReader) header() (h streamHeader, err error) {
+func (s *streamReader) header(chain view.ChainID) (h streamHeader, err error) {
 	if err := s.fill(len(streamMagic)); err != nil {
 		return h, err
 	} else if string(s.buf) != streamMagic {
@@ -87,7 +100,25 @@ func (s *streamReader) header() (h streamHeader, err error) {
 	}
 	h.chain, h.position = view.ChainID(binary.BigEndian.Uint16(b[2:])), parsePosition(b[4:])
 	h.estimate = int64(binary.BigEndian.Uint64(b[4+positionLen:]))
+	if h.chain != chain {
+		return h, fmt.Errorf("%w: it is of chain %d", ErrBadSnapshot, h.chain)
+	}
 	return h, nil
+}
+
+func (s *streamReader) eachChunk(use func(kv.Batch) error) error {
+	for {
+		chunk, err := s.chunk()
+		if err != nil || len(chunk) == 0 {
+			return err
+		}
+		if !kv.Batch(chunk).Valid() {
+			return fmt.Errorf("%w: malformed rows", ErrBadSnapshot)
+		}
+		if err := use(chunk); err != nil {
+			return err
+		}
+	}
 }
 
 // chunk returns the next chunk's bytes, which are valid until the next call.
@@ -96,7 +127,7 @@ func (s *streamReader) chunk() ([]byte, error) {
 		return nil, err
 	}
 	size := binary.BigEndian.Uint32(s.buf)
-	if size > maxChunkBytes {
+	if size > MaxChunkBytes {
 		return nil, fmt.Errorf("%w: a chunk claims %d bytes", ErrBadSnapshot, size)
 	}
 	s.crc = crc32.Update(s.crc, castagnoli, s.buf)

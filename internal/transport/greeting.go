@@ -16,6 +16,7 @@ const (
 	Snapshot Purpose = 's' // a request for a copy of a chain
 	Forward  Purpose = 'f' // clients' requests that reached the wrong node
 	Witness  Purpose = 'w' // a manager's notes (M3)
+	Operator Purpose = 'o' // backup, restore and verify; the only purpose open to an admin
 )
 
 // WireVersion changes when a process could misread an older one's bytes.

@@ -47,8 +47,8 @@ const (
 	Anyone          // also callers with no certificate, such as health checks
 )
 
-// ListenFor is network.Listen for a port that may let guests in. Its HTTP
-// handlers must be behind Only, unless every guest may call them.
+// ListenFor is network.Listen for a port that may let guests in. Whatever
+// is not for every guest must be behind Only or Holds.
 func ListenFor(guests Guests, network Network, addr string) (net.Listener, error) {
 	t, secure := network.(TLS)
 	if !secure || guests == NoGuests {
@@ -71,6 +71,16 @@ func Only(role Role, handler http.Handler) http.Handler {
 		}
 		handler.ServeHTTP(w, r)
 	})
+}
+
+// Holds is Only for a connection that has been read from.
+func Holds(role Role, conn net.Conn) bool {
+	secure, ok := conn.(*tls.Conn)
+	if !ok {
+		return true
+	}
+	certificates := secure.ConnectionState().PeerCertificates
+	return len(certificates) > 0 && hasRole(certificates[0], role)
 }
 
 // IsLoopback reports whether only this machine can reach an address.

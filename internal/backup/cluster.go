@@ -1,0 +1,201 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Options say how to reach a cluster, and how hard to work it.
+type Options struct {
+	Managers []string
+	Network  transport.Network
+	// Parallel is the number of chains worked on at a time.
+	Parallel int
+	// BytesPerSecond limits a backup or a restore as a whole; 0 for no limit.
+	BytesPerSecond int64
+	// Progress, if set, is called from many goroutines.
+	Progress func(Progress)
+}
+
+// Progress says that Done more units of a stage are finished.
+type Progress struct {
+	Stage       string
+	Done, Total int64
+	InBytes     bool // or else in chains
+}
+
+func (o Options) report(p Progress) {
+	if o.Progress != nil {
+		o.Progress(p)
+	}
+}
+
+// A chain is tried for about half a minute, which outlasts any failover.
+const (
+	maxAttempts = 40
+	firstPause  = 10 * time.Millisecond
+	maxPause    = time.Second
+)
+
+// cluster is a command's handle on a running cluster.
+type cluster struct {
+	Options
+	settings view.Settings
+	admin    *control.Client
+	mesh     *peer.Mesh
+	status   atomic.Pointer[control.Status]
+	rate     *rate.Limiter
+}
+
+func connect(ctx context.Context, options Options) (*cluster, error) {
+	c := &cluster{Options: options, admin: control.NewClient(options.Managers, options.Network)}
+	status, err := c.admin.Status(ctx)
+	if err == nil && len(status.Chains) == 0 {
+		err = errors.New("the cluster has no chains yet; run `picket init` first")
+	}
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	c.status.Store(status)
+	c.settings = status.Settings
+	c.mesh = peer.NewMesh(ctx, peer.Options{Network: options.Network, Cluster: c.settings.Cluster, Lookup: c.addressOf})
+	c.rate = rate.NewLimiter(rate.Inf, 0)
+	if options.BytesPerSecond > 0 {
+		c.rate = rate.NewLimiter(rate.Limit(options.BytesPerSecond), store.MaxChunkBytes)
+		c.rate.AllowN(time.Now(), store.MaxChunkBytes) // It starts with no burst saved up.
+	}
+	return c, nil
+}
+
+func (c *cluster) close() { c.admin.Close() }
+
+func (c *cluster) addressOf(name string) string {
+	for _, node := range c.status.Load().Nodes {
+		if node.Name == name {
+			return node.Addr
+		}
+	}
+	return ""
+}
+
+// eachChain stops at the first error.
+func eachChain(ctx context.Context, chains, parallel int, work func(context.Context, view.ChainID) error) error {
+	group, failed := errgroup.WithContext(ctx)
+	group.SetLimit(max(parallel, 1))
+	for id := 0; id < chains && failed.Err() == nil; id++ {
+		group.Go(func() error {
+			if err := work(failed, view.ChainID(id)); err != nil {
+				return fmt.Errorf("chain %d: %w", id, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// stage works through the chains, and counts them as progress.
+func (c *cluster) stage(ctx context.Context, name string, work func(context.Context, view.ChainID) error) error {
+	total := int64(c.settings.Chains)
+	c.report(Progress{Stage: name, Total: total})
+	return eachChain(ctx, c.settings.Chains, c.Parallel, func(ctx context.Context, id view.ChainID) error {
+		err := work(ctx, id)
+		if err == nil {
+			c.report(Progress{Stage: name, Done: 1, Total: total})
+		}
+		return err
+	})
+}
+
+// retry calls try with the chain's newest members, head first, until it succeeds or fails for good.
+func (c *cluster) retry(ctx context.Context, id view.ChainID, try func(members []string, attempt int) error) error {
+	for attempt, pause := 0, firstPause; ; attempt, pause = attempt+1, min(2*pause, maxPause) {
+		err := errors.New("it has no members")
+		if members := c.status.Load().Chains[id].Members; len(members) > 0 {
+			err = try(members, attempt)
+		}
+		if refused, ok := errors.AsType[*refusal](err); err == nil || ok && refused.Final {
+			return err
+		}
+		if attempt == maxAttempts {
+			return fmt.Errorf("%w; gave up after %d attempts; see `picket status`", err, maxAttempts)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pause):
+		}
+		// Without the managers, the members that were last known are the best guess.
+		if status, err := c.admin.Status(ctx); err == nil && status.Settings.Cluster == c.settings.Cluster {
+			c.status.Store(status)
+		}
+	}
+}
+
+// link is a connection to a node.
+type link struct{ net.Conn }
+
+// talk gives use a link that breaks when ctx ends.
+func (c *cluster) talk(ctx context.Context, node string, use func(link) error) error {
+	conn, err := c.mesh.Dial(ctx, node, transport.Operator)
+	if err == nil {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		err = use(link{conn})
+	}
+	if err != nil {
+		return fmt.Errorf("on %s: %w", node, err)
+	}
+	return nil
+}
+
+// ask is talk for one request.
+func (c *cluster) ask(ctx context.Context, node string, r request) (answer reply, err error) {
+	err = c.talk(ctx, node, func(l link) error {
+		answer, err = l.call(r, nil)
+		return err
+	})
+	return answer, err
+}
+
+func (l link) call(r request, rows []byte) (reply, error) {
+	r.Size = uint32(len(rows))
+	l.SetWriteDeadline(time.Now().Add(nodeSilence))
+	if err := peer.WriteJSON(l, r); err != nil {
+		return reply{}, err
+	}
+	if _, err := l.Write(rows); err != nil {
+		return reply{}, err
+	}
+	for {
+		var answer reply
+		switch err := peer.ReadJSON(l, &answer); {
+		case err != nil:
+			return answer, err
+		case answer.Refusal != nil:
+			return answer, answer.Refusal
+		case !answer.Working:
+			return answer, nil
+		}
+	}
+}
+
+// stream returns what follows a reply.
+func (l link) stream() io.Reader { return impatient{l, nodeSilence} }

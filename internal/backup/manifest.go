@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const (
+	manifestName    = "manifest.json"
+	manifestVersion = 1
+)
+
+// Manifest describes a backup. It is written last, so a folder without one is no backup.
+type Manifest struct {
+	Version int `json:"version"`
+	// Began is on the command's clock. The backup has every write acknowledged before it.
+	Began    time.Time     `json:"began"`
+	Finished time.Time     `json:"finished"`
+	Settings view.Settings `json:"settings"`
+	Chains   []ChainFile   `json:"chains"` // indexed by ChainID
+}
+
+// ChainFile describes one chain's snapshot.
+type ChainFile struct {
+	Position view.Position `json:"position"`
+	Bytes    int64         `json:"bytes"`
+	SHA256   string        `json:"sha256"`
+}
+
+func chainPath(dir string, id view.ChainID) string {
+	return filepath.Join(dir, fmt.Sprintf("chain-%05d.snapshot", id))
+}
+
+// ID names the backup by its content.
+func (m *Manifest) ID() string {
+	sum := sha256.New()
+	for _, file := range m.Chains {
+		sum.Write([]byte(file.SHA256))
+	}
+	return hex.EncodeToString(sum.Sum(nil)[:8])
+}
+
+// Bytes is the size of all the chains' files.
+func (m *Manifest) Bytes() (total int64) {
+	for _, file := range m.Chains {
+		total += file.Bytes
+	}
+	return total
+}
+
+func readManifest(dir string) (*Manifest, error) {
+	path := filepath.Join(dir, manifestName)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s, so it is not a backup, or one that never finished", dir, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	m := new(Manifest)
+	switch err := json.Unmarshal(encoded, m); {
+	case err != nil:
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	case m.Version != manifestVersion:
+		return nil, fmt.Errorf("%s has version %d and this release reads %d; use the release that wrote it", path, m.Version, manifestVersion)
+	case len(m.Chains) != m.Settings.Chains:
+		return nil, fmt.Errorf("%s is damaged: it lists %d of %d chains", path, len(m.Chains), m.Settings.Chains)
+	}
+	return m, nil
+}
+
+// write makes the manifest appear whole, and only after the chains' files are safe.
+func (m *Manifest) write(dir string) error {
+	encoded, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, manifestName)
+	draft := path + ".draft"
+	if err := os.WriteFile(draft, append(encoded, '\n'), 0o600); err != nil {
+		return err
+	}
+	if err := syncPaths(draft, dir, filepath.Dir(filepath.Clean(dir))); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, path); err != nil {
+		return err
+	}
+	return syncPaths(dir)
+}
+
+func syncPaths(paths ...string) error {
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tally measures the bytes of a chain's file as they pass.
+type tally struct {
+	bytes int64
+	sum   hash.Hash
+}
+
+func newTally() *tally { return &tally{sum: sha256.New()} }
+
+func (t *tally) Write(b []byte) (int, error) {
+	t.bytes += int64(len(b))
+	return t.sum.Write(b)
+}
+
+func (t *tally) file(p view.Position) ChainFile {
+	return ChainFile{Position: p, Bytes: t.bytes, SHA256: hex.EncodeToString(t.sum.Sum(nil))}
+}

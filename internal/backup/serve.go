@@ -1,0 +1,177 @@
+package backup
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Replica is a node's replica of one chain. The methods are those of server.Replica, and one more.
+type Replica interface {
+	Await(chain.Read)
+	Confirm(chain.Ticket) bool
+	Write(chain.Write)
+	Status() chain.Status
+	Disk() *store.Chain
+}
+
+// Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
+func Serve(ctx context.Context, conn net.Conn, replicaOf func(view.ChainID) Replica) error {
+	for {
+		var r request
+		if err := peer.ReadJSON(conn, &r); err != nil {
+			return err
+		}
+		if r.Size > store.MaxChunkBytes {
+			return fmt.Errorf("a restore sent a chunk of %d bytes", r.Size)
+		}
+		rows := make([]byte, r.Size)
+		if _, err := io.ReadFull(impatient{conn, commandSilence}, rows); err != nil {
+			return err
+		}
+		var answer reply
+		var err error
+		switch replica := replicaOf(r.Chain); {
+		case replica == nil:
+			err = chain.ErrElsewhere
+		case r.Action == actSnapshot:
+			return sendSnapshot(ctx, conn, replica)
+		case r.Action == actPosition:
+			answer.Seq, err = position(ctx, replica)
+		case r.Action == actDigest:
+			answer.Digest, err = digest(ctx, conn, replica, r.Seq)
+		case r.Action == actInspect, r.Action == actSeal, r.Action == actFill:
+			answer.Restoration, err = runStep(ctx, replica, r, rows)
+		default:
+			err = final(fmt.Errorf("the node does not know %q; run the same release on both sides", r.Action))
+		}
+		if err := respond(conn, answer, err); err != nil {
+			return err
+		}
+	}
+}
+
+func respond(conn net.Conn, answer reply, err error) error {
+	if err != nil && !errors.As(err, &answer.Refusal) {
+		answer.Refusal = &refusal{Why: err.Error()}
+	}
+	conn.SetWriteDeadline(time.Now().Add(commandSilence))
+	return peer.WriteJSON(conn, answer)
+}
+
+// sendSnapshot is a read of every key (R1, R2), so the snapshot has every write
+// that was acknowledged before the request came.
+func sendSnapshot(ctx context.Context, conn net.Conn, replica Replica) error {
+	ticket, err := admit(ctx, replica)
+	if err != nil {
+		return respond(conn, reply{}, err)
+	}
+	return replica.Disk().WriteSnapshot(&confirmed{Writer: impatient{conn, commandSilence}, confirm: func() error {
+		if !replica.Confirm(ticket) {
+			return errors.Join(chain.ErrNoLease, respond(conn, reply{}, chain.ErrNoLease))
+		}
+		return respond(conn, reply{}, nil)
+	}})
+}
+
+// confirmed makes R1's check on the first write, by when the snapshot's instant is fixed.
+type confirmed struct {
+	io.Writer
+	confirm func() error
+}
+
+func (c *confirmed) Write(b []byte) (int, error) {
+	if confirm := c.confirm; confirm != nil {
+		c.confirm = nil
+		if err := confirm(); err != nil {
+			return 0, err
+		}
+	}
+	return c.Writer.Write(b)
+}
+
+// anyKey is a chain.Read.
+type anyKey struct {
+	ticket chain.Ticket
+	ready  chan error
+}
+
+func (*anyKey) Keys() [][]byte { return nil }
+
+func (a *anyKey) Ready(ticket chain.Ticket, err error) {
+	a.ticket = ticket
+	a.ready <- err
+}
+
+func admit(ctx context.Context, replica Replica) (chain.Ticket, error) {
+	read := &anyKey{ready: make(chan error, 1)}
+	replica.Await(read)
+	select {
+	case err := <-read.ready:
+		return read.ticket, err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+// position is answered only by a replica that would answer a read.
+func position(ctx context.Context, replica Replica) (view.Seq, error) {
+	_, err := admit(ctx, replica)
+	return view.Seq(replica.Status().Committed), err
+}
+
+// digest shows signs of life while it hashes, and so also learns if the command has gone.
+func digest(ctx context.Context, conn net.Conn, replica Replica, seq view.Seq) (string, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var sum [32]byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		_, sum, err = replica.Disk().DigestAt(ctx, seq)
+		done <- err
+	}()
+	for {
+		select {
+		case err := <-done:
+			switch {
+			case errors.Is(err, store.ErrPassed):
+				err = errPassed
+			case ctx.Err() != nil:
+				err = context.Cause(ctx)
+			}
+			return hex.EncodeToString(sum[:]), err
+		case <-time.After(workingEvery):
+			if view.Seq(replica.Status().Committed) < seq {
+				cancel(errNotReached)
+			} else if err := respond(conn, reply{Working: true}, nil); err != nil {
+				cancel(err)
+			}
+		}
+	}
+}
+
+// impatient gives up on a connection that falls silent.
+type impatient struct {
+	conn    net.Conn
+	silence time.Duration
+}
+
+func (i impatient) Read(b []byte) (int, error) {
+	i.conn.SetReadDeadline(time.Now().Add(i.silence))
+	return i.conn.Read(b)
+}
+
+func (i impatient) Write(b []byte) (int, error) {
+	i.conn.SetWriteDeadline(time.Now().Add(i.silence))
+	return i.conn.Write(b)
+}

@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// step is one request of a restore, as a chain.RestoreWrite. A step that was
+// taken before changes nothing, so the command may repeat any that is in doubt.
+type step struct {
+	request
+	rows kv.Batch
+
+	reached command.Restoration
+	refused error
+	done    chan error
+}
+
+func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (command.Restoration, error) {
+	if r.Backup == "" || !rows.Valid() {
+		return command.Restoration{}, final(errors.New("the node got a malformed request"))
+	}
+	s := &step{request: r, rows: rows, done: make(chan error, 1)}
+	head.Write(s)
+	select {
+	case err := <-s.done:
+		if err == nil && s.refused != nil {
+			err = final(s.refused)
+		}
+		return s.reached, err
+	case <-ctx.Done():
+		return command.Restoration{}, ctx.Err()
+	}
+}
+
+func (s *step) Restores()      {}
+func (s *step) Done(err error) { s.done <- err }
+
+func (s *step) Execute(state kv.Reader) kv.Batch {
+	s.reached = command.RestorationOf(state)
+	switch at := s.reached; {
+	case at.Backup == "" && !command.IsEmpty(state):
+		s.refused = errors.New("it is not empty")
+	case at.Backup == "" && s.Action == actSeal:
+		s.reached.Backup = s.Backup
+		return command.RestoreStep(s.reached, nil)
+	case at.Backup == "" && s.Action == actInspect:
+	case at.Backup != s.Backup:
+		s.refused = fmt.Errorf("it holds another backup, %q", at.Backup)
+	case s.Action != actFill || at.Done || s.Chunk < at.Chunks:
+	case s.Chunk > at.Chunks:
+		s.refused = fmt.Errorf("it was sent chunk %d but needs %d", s.Chunk, at.Chunks)
+	default:
+		s.reached.Chunks, s.reached.Done = at.Chunks+1, len(s.rows) == 0
+		return command.RestoreStep(s.reached, s.rows)
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Comparison is what Verify found in one chain.
+type Comparison struct {
+	Chain view.ChainID
+	Seq   view.Seq
+	// Groups has the members that agree with each other, the largest group first.
+	Groups [][]string
+	// Err says why the replicas could not be compared.
+	Err error
+}
+
+// Problem says what is wrong and what to do about it, or is empty.
+func (c Comparison) Problem() string {
+	switch {
+	case c.Err != nil:
+		return fmt.Sprintf("chain %d could not be compared: %v", c.Chain, c.Err)
+	case len(c.Groups) == 1:
+		return ""
+	}
+	most, odd := c.Groups[0], slices.Concat(c.Groups[1:]...)
+	if len(most) <= len(odd) {
+		return fmt.Sprintf("chain %d: at entry %d its replicas fall into groups %v, and none is a majority. "+
+			"Wipe nothing: copy each node's data folder aside, and read from each replica to see which is right (docs/backup.md)",
+			c.Chain, c.Seq, c.Groups)
+	}
+	return fmt.Sprintf("chain %d: at entry %d, %s differs from %s, and may be giving wrong answers. "+
+		"Stop %[3]s, move its data folder aside and start it again: it then copies its chains afresh. Then verify again",
+		c.Chain, c.Seq, strings.Join(odd, " and "), strings.Join(most, ", "))
+}
+
+// Verify compares each chain's replicas at one commit point, while they serve.
+// A chain that cannot be compared does not keep it from the others.
+func Verify(ctx context.Context, options Options) ([]Comparison, error) {
+	c, err := connect(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+	found := make([]Comparison, c.settings.Chains)
+	return found, c.stage(ctx, "comparing", func(ctx context.Context, id view.ChainID) error {
+		// The point must be one that no replica has passed by the time it is asked. On an
+		// idle chain that is the commit point, and on a busy one it is some way ahead.
+		ahead := view.Seq(0)
+		err := c.retry(ctx, id, func(members []string, _ int) (err error) {
+			found[id], err = c.compare(ctx, id, members, ahead)
+			if errors.Is(err, errPassed) {
+				ahead = max(4*ahead, 4)
+			} else {
+				ahead = 0
+			}
+			return err
+		})
+		found[id].Chain, found[id].Err = id, err
+		return ctx.Err()
+	})
+}
+
+func (c *cluster) compare(ctx context.Context, id view.ChainID, members []string, ahead view.Seq) (found Comparison, err error) {
+	answers, err := c.askAll(ctx, members, request{Action: actPosition, Chain: id})
+	if err != nil {
+		return found, err
+	}
+	for _, answer := range answers {
+		found.Seq = max(found.Seq, answer.Seq+ahead)
+	}
+	if answers, err = c.askAll(ctx, members, request{Action: actDigest, Chain: id, Seq: found.Seq}); err != nil {
+		return found, err
+	}
+	groupOf := map[string]int{}
+	for i, answer := range answers {
+		group, known := groupOf[answer.Digest]
+		if !known {
+			group, found.Groups = len(found.Groups), append(found.Groups, nil)
+			groupOf[answer.Digest] = group
+		}
+		found.Groups[group] = append(found.Groups[group], members[i])
+	}
+	slices.SortStableFunc(found.Groups, func(a, b []string) int { return len(b) - len(a) })
+	return found, nil
+}
+
+func (c *cluster) askAll(ctx context.Context, nodes []string, r request) ([]reply, error) {
+	answers := make([]reply, len(nodes))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, node := range nodes {
+		group.Go(func() (err error) {
+			answers[i], err = c.ask(ctx, node, r)
+			return err
+		})
+	}
+	return answers, group.Wait()
+}

@@ -1,0 +1,79 @@
+// Package backup is `picket backup`, `restore` and `verify`: both the command's
+// side and the node's. docs/backup.md describes them for operators.
+package backup
+
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A command dials a node's peer port, and sends requests one at a time.
+
+type action string
+
+const (
+	// actSnapshot is answered, and then the store's snapshot stream follows.
+	actSnapshot action = "snapshot"
+	// actPosition asks for the commit point.
+	actPosition action = "position"
+	// actDigest asks for a hash of the state at Seq.
+	actDigest action = "digest"
+
+	// actInspect asks the head whether actSeal would succeed.
+	actInspect action = "inspect"
+	// actSeal begins a restore, which closes the chain to clients.
+	actSeal action = "seal"
+	// actFill is followed by Size bytes of rows. With none, it ends the restore.
+	actFill action = "fill"
+)
+
+type request struct {
+	Action action       `json:"action"`
+	Chain  view.ChainID `json:"chain"`
+	Seq    view.Seq     `json:"seq,omitempty"`
+	Backup string       `json:"backup,omitempty"`
+	Chunk  uint64       `json:"chunk,omitempty"`
+	Size   uint32       `json:"size,omitempty"`
+}
+
+type reply struct {
+	// Working says that the real reply is still to come.
+	Working bool     `json:"working,omitempty"`
+	Refusal *refusal `json:"refusal,omitempty"`
+
+	Seq         view.Seq            `json:"seq,omitempty"`
+	Digest      string              `json:"digest,omitempty"`
+	Restoration command.Restoration `json:"restoration,omitzero"`
+}
+
+// refusal is an error that crosses the wire.
+type refusal struct {
+	Why string `json:"why"`
+	// Final says that trying again cannot help.
+	Final bool `json:"final,omitempty"`
+}
+
+func (r *refusal) Error() string { return r.Why }
+
+func (r *refusal) Is(target error) bool {
+	other, ok := target.(*refusal)
+	return ok && *r == *other
+}
+
+func final(err error) error { return &refusal{Why: err.Error(), Final: true} }
+
+var (
+	errPassed     = &refusal{Why: "the chain had passed the entry at which to compare"}
+	errNotReached = &refusal{Why: "the chain did not reach the entry at which to compare"}
+)
+
+const (
+	// workingEvery is well within the time that peer.ReadJSON waits.
+	workingEvery = time.Second
+	// nodeSilence is how long a command waits for a node that has stopped in mid-stream.
+	nodeSilence = 5 * time.Second
+	// commandSilence is longer, since the command is the side that throttles.
+	commandSilence = time.Minute
+)

@@ -1,0 +1,48 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// A backup is restored through the log, in many entries. From when a replica logs
+// the first until it has applied the last, it is sealed: it serves no client.
+
+// RestoreWrite is a step of a restore, and the only Write that a sealed chain takes.
+type RestoreWrite interface {
+	Write
+	Restores()
+}
+
+func (r *Replica) sealedTo(w Write) bool {
+	if !r.sealed {
+		return false
+	}
+	_, restores := w.(RestoreWrite)
+	return !restores
+}
+
+func hasRestoreStep(entries []kv.Entry) bool {
+	return slices.ContainsFunc(entries, func(e kv.Entry) bool { return command.IsRestoreStep(e.Effects) })
+}
+
+// seal voids the tickets too, since a read that holds one may run at any later time.
+func (r *Replica) seal() {
+	r.sealed, r.readsMayMove = true, true
+	r.gate.tenure.Store(0)
+}
+
+// reviewSeal works the seal out afresh, from the log and the state.
+func (r *Replica) reviewSeal() {
+	state := r.host.State(kv.EachKey)
+	underWay := command.RestorationOf(state).UnderWay()
+	state.Close()
+	if underWay || hasRestoreStep(r.log.entries) {
+		r.seal()
+	} else {
+		r.sealed = false
+		r.openGate()
+	}
+}

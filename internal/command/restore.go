@@ -1,0 +1,62 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// Restoration is how far a backup has been restored into a chain. It is part of
+// the state, so it moves in step with the rows, through failovers and copies.
+type Restoration struct {
+	Backup string `json:"backup,omitempty"` // empty if no restore ever began
+	Chunks uint64 `json:"chunks,omitempty"`
+	Done   bool   `json:"done,omitempty"`
+}
+
+// UnderWay reports whether the chain holds only part of a backup.
+func (r Restoration) UnderWay() bool { return r.Backup != "" && !r.Done }
+
+// RestorationOf reads a chain's Restoration.
+func RestorationOf(state kv.Reader) Restoration {
+	stored, found := state.Get(restorationKey, nil)
+	if !found {
+		return Restoration{}
+	}
+	return Restoration{Done: stored[0] == 1, Chunks: binary.BigEndian.Uint64(stored[1:]), Backup: string(stored[9:])}
+}
+
+// RestoreStep returns the effects that add a backup's rows and so bring the chain to r.
+// The horizon is one of those rows, so exactly the IDs that the backup had forgotten are refused (W6).
+func RestoreStep(r Restoration, rows kv.Batch) (effects kv.Batch) {
+	stored := []byte{0}
+	if r.Done {
+		stored[0] = 1
+	}
+	stored = append(binary.BigEndian.AppendUint64(stored, r.Chunks), r.Backup...)
+	effects.Add(kv.Op{Kind: kv.Put, Key: restorationKey, Value: stored})
+	for op := range rows.Ops() {
+		if !bytes.Equal(op.Key, restorationKey) { // The backed-up chain may itself have been restored.
+			effects.Add(op)
+		}
+	}
+	return effects
+}
+
+// IsRestoreStep reports whether the effects come from RestoreStep.
+func IsRestoreStep(effects kv.Batch) bool {
+	for first := range effects.Ops() {
+		return bytes.Equal(first.Key, restorationKey)
+	}
+	return false
+}
+
+// IsEmpty reports whether the chain has no user's key and no request ID.
+func IsEmpty(state kv.Reader) bool {
+	empty := true
+	for _, space := range []byte{kv.SpaceData, kv.SpaceReceipt, kv.SpaceTimed} {
+		state.Keys([]byte{space}, func([]byte) bool { empty = false; return false })
+	}
+	return empty
+}
