@@ -24,6 +24,7 @@ type call struct {
 	protocol command.Protocol
 	write    bool
 	arrived  time.Duration
+	repeats  int // the same request came so many more times, straight after it
 	size     int // what it adds to conn.queued
 
 	stage     stage

@@ -164,15 +164,15 @@ func (c *conn) replyFrom(mark int, err error) {
 	if err != nil {
 		c.out = command.AppendError(c.out[:mark], err.Error())
 	}
-	c.countError(mark)
+	c.countError(mark, 1)
 	if c.first != nil {
 		c.last.behind = c.setAside(c.last, c.last.behind, mark)
 	}
 }
 
-func (c *conn) countError(mark int) {
+func (c *conn) countError(mark, times int) {
 	if reply := c.out[mark:]; len(reply) > 0 && reply[0] == '-' && !c.fromNode() {
-		c.counts.addError(reply)
+		c.counts.addError(reply, times)
 	}
 }
 

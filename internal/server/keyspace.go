@@ -59,11 +59,11 @@ func (c *conn) scan(args [][]byte) error {
 	return nil
 }
 
-// headed yields the chains that the map, which is what clients route by, has this node head.
+// headed yields the chains that this node heads.
 func (s *Server) headed(m *view.Map, from view.ChainID) iter.Seq[view.ChainID] {
 	return func(yield func(view.ChainID) bool) {
 		for id := int(from); id < len(m.Chains); id++ {
-			members := m.Chains[id].View.Members
+			members := s.view(view.ChainID(id)).Members
 			if len(members) > 0 && members[0].Node == s.Name && !yield(view.ChainID(id)) {
 				return
 			}

@@ -149,11 +149,10 @@ func (c *conn) runRead(call *call) bool {
 
 // mayRestart reports whether a failed call had no effect, and could do better on another try.
 func (c *conn) mayRestart(call *call) bool {
-	if turnedAway(call.err) {
-		return !c.direct
+	if call.following { // A replica that refuses the write may still serve the read behind it.
+		return call.err != errSwamped
 	}
-	// A chain that refuses the write that this read followed may still serve reads.
-	return call.following && call.err != errSwamped
+	return turnedAway(call.err) && !c.direct
 }
 
 // restart makes every call of the lane a held one again, once all have reported.

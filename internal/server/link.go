@@ -103,7 +103,7 @@ type link struct {
 	broken bool
 	out    []byte
 	calls  []*call // those that await a reply, oldest first
-	unsent int     // how many of the newest calls are still in out
+	unsent int     // how many of the newest calls have not been written
 }
 
 // send reports to the call exactly once, and does not block.
@@ -150,8 +150,14 @@ func (l *link) carry(ctx context.Context, socket net.Conn) error {
 }
 
 func (l *link) writeRequests(ctx context.Context, socket net.Conn) error {
-	for batch := fmt.Appendf(nil, "HELLO %d\r\n", l.protocol); ; {
-		if _, err := socket.Write(batch); err != nil {
+	batch, calls := fmt.Appendf(nil, "HELLO %d\r\n", l.protocol), 0
+	for {
+		if n, err := socket.Write(batch); err != nil {
+			if n == 0 { // Nothing of this batch left, so its writes are not in doubt.
+				l.mu.Lock()
+				l.unsent += calls
+				l.mu.Unlock()
+			}
 			return err
 		}
 		select {
@@ -160,7 +166,8 @@ func (l *link) writeRequests(ctx context.Context, socket net.Conn) error {
 			return nil
 		}
 		l.mu.Lock()
-		batch, l.out, l.unsent = l.out, reuse(batch, keptOutput), 0
+		batch, l.out = l.out, reuse(batch, keptOutput)
+		calls, l.unsent = l.unsent, 0
 		l.mu.Unlock()
 	}
 }

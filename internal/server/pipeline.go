@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,6 +74,10 @@ func (c *conn) submit(words [][]byte) error {
 			return c.redirect(slot)
 		}
 		l = c.newLane(slot, id)
+	} else if c.repeatsLast(words) {
+		c.counts.awaited.Add(1)
+		c.last.repeats++
+		return errQueued
 	}
 	call := newCall(c, words)
 	if c.first == nil {
@@ -83,6 +89,13 @@ func (c *conn) submit(words [][]byte) error {
 	l.push(call)
 	c.advance(l)
 	return errQueued
+}
+
+// repeatsLast reports whether a request can have the very reply of the one before it,
+// which is a read whose Await it could share. A pipeline of a hot key's reads then runs once.
+func (c *conn) repeatsLast(words [][]byte) bool {
+	last := c.last
+	return len(last.behind) == 0 && slices.Contains(c.awaits, last) && slices.EqualFunc(last.words, words, bytes.Equal)
 }
 
 func (c *conn) readAtOnce(id view.ChainID) bool {
@@ -234,20 +247,25 @@ func (c *conn) finishFrom(call *call, mark int) {
 	if l.first, call.lane = call.nextInLane, nil; l.held == call {
 		l.held = l.first
 	}
-	c.countError(mark)
-	if call != c.first {
+	c.countError(mark, 1+call.repeats)
+	if call != c.first || call.repeats > 0 {
 		call.reply = c.setAside(call, call.reply, mark)
-		return
 	}
 	for c.first != nil && c.first.lane == nil {
 		call := c.first
 		c.first = call.next
-		c.out = append(append(c.out, call.reply...), call.behind...)
-		c.sample(call.words, call.write, call.arrived)
-		call.free()
-		if len(c.out) >= flushAt {
-			c.flush()
+		for range 1 + call.repeats {
+			c.emit(call.reply)
+			c.sample(call.words, call.write, call.arrived)
 		}
+		c.emit(call.behind)
+		call.free()
+	}
+}
+
+func (c *conn) emit(reply []byte) {
+	if c.out = append(c.out, reply...); len(c.out) >= flushAt {
+		c.flush()
 	}
 }
 

@@ -30,17 +30,25 @@ type detour struct {
 	pauseUntil time.Duration
 }
 
+// view returns the newest view of a chain. It has no members if the chain has had none yet.
+func (s *Server) view(id view.ChainID) *view.View {
+	if v := s.Backend.View(id); v != nil {
+		return v
+	}
+	return &view.View{Chain: id}
+}
+
 // route returns the link that a call should take, or nil for the local replica.
 func (c *conn) route(l *lane, call *call, following bool) (*link, error) {
 	if following && l.link == nil || !following && c.direct {
 		return nil, nil
 	}
-	v, self := c.server.Backend.View(l.chain), c.server.Name
+	v, self := c.server.view(l.chain), c.server.Name
 	key := linkKey{protocol: call.protocol, writes: call.write || following}
 	switch {
 	case following:
 		key.node = l.link.node
-	case v == nil || len(v.Members) == 0:
+	case len(v.Members) == 0:
 		return nil, errNoView
 	case l.detour.node != "" && l.within == v.Number:
 		key.node = l.detour.node
@@ -67,8 +75,8 @@ func (c *conn) reroute(l *lane, err error) {
 	if l.link != nil {
 		failed = l.link.node
 	}
-	v := c.server.Backend.View(l.chain)
-	if v == nil || len(v.Members) == 0 {
+	v := c.server.view(l.chain)
+	if len(v.Members) == 0 {
 		return
 	}
 	nodes := v.Nodes()
@@ -90,8 +98,8 @@ func (c *conn) reroute(l *lane, err error) {
 // Another node gets the head's name, and a client its address.
 func (c *conn) redirect(slot view.Slot) error {
 	m := c.server.Backend.Map()
-	v := c.server.Backend.View(slot.Chain(len(m.Chains)))
-	if v == nil || len(v.Members) == 0 {
+	v := c.server.view(slot.Chain(len(m.Chains)))
+	if len(v.Members) == 0 {
 		return errNoView
 	}
 	head := v.Members[0].Node
@@ -135,8 +143,8 @@ func (c *conn) maybeNudge(m *view.Map, slot view.Slot, write bool) bool {
 	if !n.followsMap || c.direct { // A direct connection gets a MOVED for each request that earns one, and no other.
 		return false
 	}
-	v, self := c.server.Backend.View(slot.Chain(len(m.Chains))), c.server.Name
-	if v == nil || len(v.Members) == 0 || v.Members[0].Node == self || !write && v.Names(self) {
+	v, self := c.server.view(slot.Chain(len(m.Chains))), c.server.Name
+	if len(v.Members) == 0 || v.Members[0].Node == self || !write && v.Names(self) {
 		return false
 	}
 	n.misrouted++

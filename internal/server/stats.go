@@ -85,9 +85,9 @@ type counts struct {
 	errors                            [len(errorPrefixes)]atomic.Uint64
 }
 
-func (c *counts) addError(reply []byte) {
+func (c *counts) addError(reply []byte, times int) {
 	prefix, _, _ := bytes.Cut(reply[1:], []byte(" "))
-	c.errors[max(0, slices.Index(errorPrefixes[:], string(prefix)))].Add(1)
+	c.errors[max(0, slices.Index(errorPrefixes[:], string(prefix)))].Add(uint64(times))
 }
 
 func (c *counts) addTo(stats *Stats) {

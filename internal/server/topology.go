@@ -37,22 +37,29 @@ func endpointID(node string, port view.Port) string {
 // String puts no brackets around an IPv6 host, as Redis does not.
 func (e endpoint) String() string { return e.host + ":" + strconv.Itoa(e.port) }
 
-// topology is a Map in Redis Cluster's terms. It is built once, when a client first asks.
+// topology is a Map in Redis Cluster's terms, with any newer views that the node has
+// heard of from others (V3). It is built once, when a client first asks.
 type topology struct {
 	of       *view.Map
+	views    []*view.View        // by chain
 	slots    []byte              // the reply to CLUSTER SLOTS
 	ranges   map[string][]string // the slots that each node heads
 	follows  map[string]string   // the head whose replica each node claims to be
 	assigned int                 // slots
 }
 
-func newTopology(m *view.Map) *topology {
+func (s *Server) newTopology(m *view.Map) *topology {
 	t := &topology{of: m, ranges: map[string][]string{}, follows: map[string]string{}}
 	var entries []byte
 	chains := 0
 	shared := map[[2]string]int{} // chains, by member and head
-	for id, assignment := range m.Chains {
-		nodes := assignment.View.Nodes()
+	for id := range m.Chains {
+		v := s.view(view.ChainID(id))
+		t.views = append(t.views, v)
+		nodes := v.Nodes()
+		if slices.ContainsFunc(nodes, func(node string) bool { return m.Nodes[node].Addr == "" }) {
+			nodes = m.Chains[id].View.Nodes() // The newer view names a node whose address has yet to come.
+		}
 		if len(nodes) == 0 {
 			continue
 		}
@@ -89,11 +96,20 @@ func (s *Server) currentTopology() *topology {
 		return nil
 	}
 	t := s.topology.Load()
-	if t == nil || t.of != m {
-		t = newTopology(m)
+	if t == nil || t.of != m || s.hasNewerViews(t) {
+		t = s.newTopology(m)
 		s.topology.Store(t)
 	}
 	return t
+}
+
+func (s *Server) hasNewerViews(t *topology) bool {
+	for id, v := range t.views {
+		if s.view(view.ChainID(id)).Number != v.Number {
+			return true
+		}
+	}
+	return false
 }
 
 // fetchTopology is currentTopology for a client that will route by it.
@@ -147,7 +163,7 @@ func (c *conn) clusterNodes([][]byte) error {
 func (c *conn) clusterInfo([][]byte) error {
 	t := c.server.currentTopology()
 	if t == nil {
-		t = newTopology(&view.Map{})
+		t = &topology{of: &view.Map{}}
 	}
 	state := "fail"
 	if t.assigned == view.SlotCount {
@@ -181,8 +197,9 @@ func (c *conn) picketView(args [][]byte) error {
 	status := chain.Status{Role: chain.None}
 	if replica := backend.Replica(id); replica != nil {
 		status = replica.Status()
-	} else if v := backend.View(id); v != nil {
-		status.View = uint64(v.Number)
+	}
+	if status.Role == chain.None {
+		status.View = max(status.View, uint64(c.server.view(id).Number))
 	}
 	c.appendPairs("chain", int64(id), "view", int64(status.View), "role", string(status.Role),
 		"lease", count(status.Lease), "committed", int64(status.Committed))

@@ -1,0 +1,329 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// cluster is real Servers over fake replicas. Nodes a, b and c hold both chains, which
+// a and b head; d holds nothing. The key "b" is on chain 0, and the key "a" on chain 1.
+type cluster struct {
+	t      testing.TB
+	chains [2]*fakeChain
+	nodes  map[string]*fakeNode
+}
+
+func newCluster(t testing.TB, options Options) *cluster {
+	c := &cluster{t: t, nodes: map[string]*fakeNode{}}
+	for i := range c.chains {
+		c.chains[i] = &fakeChain{committed: kv.NewMemory(), newest: kv.NewMemory(), dirty: map[string]bool{}}
+	}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		n := &fakeNode{cluster: c, name: name}
+		for i, chain := range c.chains {
+			n.replicas[i] = &fakeReplica{chain, name}
+		}
+		options.Name, options.Backend = name, n
+		n.server = New(options)
+		c.nodes[name] = n
+		t.Cleanup(func() { n.server.Shutdown(context.Background()) })
+	}
+	c.chains[0].setMembers("a", "b", "c")
+	c.chains[1].setMembers("b", "c", "a")
+	c.tell("a", "b", "c", "d")
+	return c
+}
+
+// simulate runs a test on a fake clock, over pipes.
+func simulate(t *testing.T, test func(*testing.T, *cluster)) {
+	synctest.Test(t, func(t *testing.T) { test(t, newCluster(t, Options{})) })
+}
+
+// tell gives the nodes a map of the present views.
+func (c *cluster) tell(nodes ...string) {
+	m := &view.Map{Nodes: map[string]view.NodeInfo{}}
+	for name := range c.nodes {
+		m.Nodes[name] = view.NodeInfo{Name: name, Addr: name + ":7000"}
+	}
+	for _, chain := range c.chains {
+		v := chain.view.Load()
+		m.Version += uint64(v.Number)
+		m.Chains = append(m.Chains, view.Assignment{View: *v})
+	}
+	for _, name := range nodes {
+		c.nodes[name].known.Store(m)
+	}
+}
+
+type fakeNode struct {
+	cluster  *cluster
+	name     string
+	server   *Server
+	replicas [2]Replica
+	known    atomic.Pointer[view.Map]
+	heard    [2]atomic.Pointer[view.View] // overrules the map
+
+	mu      sync.Mutex
+	down    bool
+	mute    bool
+	sockets []net.Conn
+}
+
+func (n *fakeNode) Map() *view.Map { return n.known.Load() }
+
+func (n *fakeNode) View(id view.ChainID) *view.View {
+	return cmp.Or(n.heard[id].Load(), &n.Map().Chains[id].View)
+}
+
+func (n *fakeNode) Replica(id view.ChainID) Replica {
+	if n.name == "d" {
+		return nil
+	}
+	return n.replicas[id]
+}
+
+func (n *fakeNode) DialForward(_ context.Context, name string) (net.Conn, error) {
+	far := n.cluster.nodes[name]
+	far.mu.Lock()
+	defer far.mu.Unlock()
+	if far.down {
+		return nil, errors.New("connection refused")
+	}
+	ours, theirs := net.Pipe()
+	far.sockets = append(far.sockets, theirs)
+	if !far.mute {
+		go far.server.ServeForwarded(theirs)
+	}
+	return ours, nil
+}
+
+// cut breaks the links to the node, and decides whether new ones are refused.
+func (n *fakeNode) cut(down bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, socket := range n.sockets {
+		socket.Close()
+	}
+	n.down, n.sockets = down, nil
+}
+
+// fakeChain is all the replicas of a chain in one. It commits at once unless it is held.
+type fakeChain struct {
+	view      atomic.Pointer[view.View]
+	unconfirm atomic.Int32 // so many Confirms will fail
+
+	stateMu   sync.RWMutex
+	committed *kv.Memory
+
+	mu      sync.RWMutex
+	newest  *kv.Memory
+	held    bool
+	refusal error // for every write
+	dirty   map[string]bool
+	effects kv.Batch
+	writes  []chain.Write
+	reads   []chain.Read
+}
+
+func (f *fakeChain) setMembers(nodes ...string) {
+	v := &view.View{Number: 1}
+	if old := f.view.Load(); old != nil {
+		v.Number = old.Number + 1
+	}
+	for _, node := range nodes {
+		v.Members = append(v.Members, view.Member{Node: node})
+	}
+	f.view.Store(v)
+}
+
+func (f *fakeChain) locked(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+func (f *fakeChain) hold()   { f.locked(func() { f.held = true }) }
+func (f *fakeChain) commit() { f.locked(f.commitLocked) }
+
+func (f *fakeChain) commitLocked() {
+	f.stateMu.Lock()
+	f.committed.Apply(f.effects)
+	f.stateMu.Unlock()
+	for _, write := range f.writes {
+		write.Done(nil)
+	}
+	for _, read := range f.reads {
+		read.Ready(1, nil)
+	}
+	f.effects, f.writes, f.reads = nil, nil, f.reads[:0]
+	clear(f.dirty)
+}
+
+// wantWaiting checks how many Writes and Awaits wait for a commit once all has come to rest.
+func (f *fakeChain) wantWaiting(t *testing.T, writes, reads int) {
+	t.Helper()
+	synctest.Wait()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.writes) != writes || len(f.reads) != reads {
+		t.Fatalf("%d writes and %d reads wait, want %d and %d", len(f.writes), len(f.reads), writes, reads)
+	}
+}
+
+type fakeReplica struct {
+	*fakeChain
+	node string
+}
+
+func (r *fakeReplica) Admit(keys [][]byte) (chain.Ticket, bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	dirty := keys == nil && len(r.dirty) > 0 || slices.ContainsFunc(keys, func(key []byte) bool { return r.dirty[string(key)] })
+	return 1, !dirty && r.view.Load().Names(r.node)
+}
+
+func (r *fakeReplica) Await(read chain.Read) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.view.Load().Names(r.node) {
+		read.Ready(0, chain.ErrElsewhere)
+	} else if r.held {
+		r.reads = append(r.reads, read)
+	} else {
+		read.Ready(1, nil)
+	}
+}
+
+func (r *fakeReplica) Write(write chain.Write) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.view.Load().Members[0].Node != r.node {
+		write.Done(chain.ErrElsewhere)
+		return
+	}
+	if r.refusal != nil {
+		write.Done(r.refusal)
+		return
+	}
+	effects := write.Execute(r.newest)
+	r.newest.Apply(effects)
+	for op := range effects.Ops() {
+		r.dirty[string(op.Key)] = true
+	}
+	r.effects, r.writes = append(r.effects, effects...), append(r.writes, write)
+	if !r.held {
+		r.commitLocked()
+	}
+}
+
+type fakeReading fakeChain
+
+func (r *fakeReplica) State(kv.Isolation) kv.Reading {
+	r.stateMu.RLock()
+	return (*fakeReading)(r.fakeChain)
+}
+
+func (r *fakeReading) Close()                                    { r.stateMu.RUnlock() }
+func (r *fakeReading) Get(key, field []byte) ([]byte, bool)      { return r.committed.Get(key, field) }
+func (r *fakeReading) Keys(from []byte, yield func([]byte) bool) { r.committed.Keys(from, yield) }
+func (r *fakeReading) Fields(key, from []byte, yield func(_, _ []byte) bool) {
+	r.committed.Fields(key, from, yield)
+}
+
+func (r *fakeReplica) Confirm(ticket chain.Ticket) bool {
+	return ticket == 1 && (r.unconfirm.Load() == 0 || r.unconfirm.Add(-1) < 0)
+}
+
+func (r *fakeReplica) Status() chain.Status {
+	return chain.Status{View: uint64(r.view.Load().Number), Role: chain.Middle, Lease: true, Committed: 9, Answered: 3}
+}
+
+// client speaks in inline commands, and shows replies with a space for each line break.
+type client struct {
+	t       testing.TB
+	socket  net.Conn
+	replies *resp.ReplyReader
+}
+
+func newClient(t testing.TB, socket net.Conn) *client {
+	t.Cleanup(func() { socket.Close() })
+	return &client{t, socket, resp.NewReplyReader(socket)}
+}
+
+func (c *cluster) pipe(node string) net.Conn {
+	ours, theirs := net.Pipe()
+	go c.nodes[node].server.serve(theirs, view.HeadPort)
+	return ours
+}
+
+func (c *cluster) connect(node string) *client { return newClient(c.t, c.pipe(node)) }
+
+// listen serves a real port, and returns its address.
+func (c *cluster) listen(node string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	go c.nodes[node].server.Serve(listener, view.HeadPort)
+	return listener.Addr().String()
+}
+
+func (c *cluster) dial(node string) net.Conn {
+	socket, err := net.Dial("tcp", c.listen(node))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return socket
+}
+
+// send writes the requests as one batch.
+func (c *client) send(requests ...string) *client {
+	c.t.Helper()
+	if _, err := fmt.Fprint(c.socket, strings.Join(requests, "\r\n")+"\r\n"); err != nil {
+		c.t.Fatal(err)
+	}
+	return c
+}
+
+func (c *client) reply() string {
+	c.socket.SetReadDeadline(time.Now().Add(time.Minute))
+	for {
+		reply, err := c.replies.Next()
+		if reply != nil {
+			return strings.ReplaceAll(strings.TrimSuffix(string(reply), "\r\n"), "\r\n", " ")
+		}
+		if err == nil {
+			err = c.replies.Fill()
+		}
+		if err != nil {
+			return err.Error()
+		}
+	}
+}
+
+// want checks the next replies. One that ends in "..." needs only to start so.
+func (c *client) want(replies ...string) *client {
+	c.t.Helper()
+	for i, want := range replies {
+		got := c.reply()
+		if prefix, open := strings.CutSuffix(want, "..."); got != want && !(open && strings.HasPrefix(got, prefix)) {
+			c.t.Fatalf("reply %d is %.300q, want %.300q", i+1, got, want)
+		}
+	}
+	return c
+}

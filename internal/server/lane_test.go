@@ -1,0 +1,270 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+)
+
+func TestWritesAndReadsOfASlotShareOneCommit(t *testing.T) {
+	for _, node := range []string{"a", "b", "d"} { // the head, another member, and no member
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.chains[0].hold()
+			client := c.connect(node).send("GET a", "INCR b", "GET b", "PING", "INCR b", "GET a", "GET b")
+			c.chains[0].wantWaiting(t, 4, 0)
+			c.chains[0].commit()
+			client.want("$-1", ":1", "$1 1", "+PONG", ":2", "$-1", "$1 2")
+		})
+	}
+}
+
+// dirty leaves the key "b" with the uncommitted value 1.
+func (c *cluster) dirty(t *testing.T) {
+	c.chains[0].hold()
+	c.connect("a").send("SET b 1")
+	c.chains[0].wantWaiting(t, 1, 0)
+}
+
+func TestAWriteWaitsForEarlierReadsOfItsSlotOnly(t *testing.T) {
+	for _, node := range []string{"a", "b", "d"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.dirty(t)
+			c.chains[1].hold()
+			client := c.connect(node).send("GET b", "GET {b}clean", "MSET b 2 {b}clean 2", "GET b", "SET a 1")
+			c.chains[0].wantWaiting(t, 1, 1)
+			c.chains[1].wantWaiting(t, 1, 0)
+			c.chains[0].commit()
+			client.want("$1 1", "$-1")
+			c.chains[0].wantWaiting(t, 2, 0)
+			c.chains[0].commit()
+			c.chains[1].commit()
+			client.want("+OK", "$1 2", "+OK")
+		})
+	}
+}
+
+func TestACleanReadRunsAfterTheWaitingReadBeforeIt(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.dirty(t)
+		client := c.connect("b").send("GET b", "GET {b}other")
+		c.chains[0].wantWaiting(t, 1, 1)
+		c.connect("a").send("MSET b 2 {b}other 2")
+		c.chains[0].wantWaiting(t, 2, 1)
+		c.chains[0].commit()
+		client.want("$1 2", "$1 2")
+	})
+}
+
+func TestReadsShareOnlyAnAwaitMadeAfterTheyArrived(t *testing.T) { // R3
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.dirty(t)
+		client := c.connect("b").send("GET b", "GET a", "STRLEN b", "GET b")
+		c.chains[0].wantWaiting(t, 1, 1)
+		client.send("GET b", "GET b", "PING", "GET b")
+		c.chains[0].wantWaiting(t, 1, 2)
+		client.send("GET b", "GET b").send("GET b")
+		c.chains[0].wantWaiting(t, 1, 4)
+		c.chains[0].commit()
+		client.want("$1 1", "$-1", ":1", "$1 1", "$1 1", "$1 1", "+PONG", "$1 1", "$1 1", "$1 1", "$1 1")
+	})
+}
+
+func TestAReadIsThrownAwayIfTheLeaseIsGone(t *testing.T) { // R1
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].hold()
+		c.chains[0].unconfirm.Store(2)
+		client := c.connect("b").send("GET b")
+		c.chains[0].wantWaiting(t, 0, 1)
+		c.connect("a").send("SET b 1")
+		c.chains[0].wantWaiting(t, 1, 1)
+		c.chains[0].commit()
+		client.want("$1 1")
+	})
+}
+
+func TestAReadBehindARefusedWriteIsServed(t *testing.T) {
+	for _, node := range []string{"a", "d"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.chains[0].refusal = chain.ErrNoMajority
+			c.connect(node).send("SET b 1", "GET b", "SET b 2", "GET b").want("-TRYAGAIN...", "$-1", "-TRYAGAIN...", "$-1")
+		})
+	}
+}
+
+func TestAStuckChainFailsItsOwnRequestsInTime(t *testing.T) {
+	for _, node := range []string{"a", "b", "d"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.dirty(t)
+			start := time.Now()
+			client := c.connect(node).send("SET a 1", "GET b", "SET b 2", "SET f 1", "GET a")
+			client.want("+OK", "-TRYAGAIN...", "-TRYAGAIN...", "-INDOUBT...", "$1 1")
+			if waited := time.Since(start); waited > 1500*time.Millisecond {
+				t.Errorf("the replies took %v", waited)
+			}
+			c.chains[0].commit() // The late reports must do no harm.
+			client.send("GET b", "GET f").want("$1 1", "$1 1")
+		})
+	}
+}
+
+func TestRequestsFindTheHeadWithAStaleView(t *testing.T) { // V3
+	for _, node := range []string{"a", "b", "c", "d"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.chains[0].setMembers("c", "b")
+			c.tell("b")
+			c.nodes["a"].cut(true)
+			c.connect(node).send("GET b", "INCR b", "GET b", "INCR b").want("$-1", ":1", "$1 1", ":2")
+		})
+	}
+}
+
+func TestAWriteIsHeldAcrossAFailover(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["a"].cut(true)
+		client := c.connect("d").send("INCR b", "INCR b")
+		time.Sleep(time.Second)
+		c.chains[0].setMembers("b", "c")
+		c.tell("d")
+		client.want(":1", ":2")
+
+		c.nodes["b"].cut(true)
+		client.send("INCR b").want("-TRYAGAIN...")
+	})
+}
+
+// overtaken is a replica that becomes the head just after it has turned one write away.
+type overtaken struct {
+	Replica
+	done bool
+}
+
+func (o *overtaken) Write(write chain.Write) {
+	if o.done {
+		o.Replica.Write(write)
+	} else {
+		o.done = true
+		write.Done(chain.ErrElsewhere)
+	}
+}
+
+func TestAWriteIsNotRetriedOnceALaterOneWentThrough(t *testing.T) {
+	for _, node := range []string{"a", "d"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.nodes["a"].replicas[0] = &overtaken{Replica: c.nodes["a"].replicas[0]}
+			c.connect(node).send("SET b 1", "SET b 2").want("-TRYAGAIN...", "+OK").send("GET b").want("$1 2")
+		})
+	}
+}
+
+func TestAForwardedWriteThatWasSentIsInDoubt(t *testing.T) { // W4
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].hold()
+		client := c.connect("d").send("INCR b")
+		c.chains[0].wantWaiting(t, 1, 0)
+		c.nodes["a"].cut(false)
+		client.want("-INDOUBT...")
+		c.chains[0].wantWaiting(t, 1, 0)
+	})
+}
+
+func TestLinksCloseWhenSilentOrIdle(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		open := func() int {
+			synctest.Wait()
+			links := c.nodes["d"].server.links
+			links.mu.Lock()
+			defer links.mu.Unlock()
+			return len(links.open)
+		}
+		c.nodes["a"].mute = true
+		client := c.connect("d").send("SET a 1", "SET b 1").want("+OK", "-INDOUBT...")
+		if time.Sleep(2 * linkSilence); open() != 1 {
+			t.Errorf("%d links are open, want only the one that works", open())
+		}
+		if time.Sleep(linkIdle); open() != 0 {
+			t.Error("an idle link is still open")
+		}
+		client.send("SET a 2").want("+OK")
+	})
+}
+
+func TestForwardingKeepsEachClientsProtocol(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("d").send("HSET b f v", "HGETALL b", "HELLO 3", "HGETALL b", "GET a").
+			want(":1", "*2 $1 f $1 v", "%7...", "%1 $1 f $1 v", "_")
+	})
+}
+
+func TestDirectNeverForwards(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		moved := "-MOVED 3300 a:7000"
+		c.connect("b").send("PICKET DIRECT", "SET b 1", "GET b").want("+OK", moved, "$-1")
+		c.connect("d").send("PICKET DIRECT", "SET b 1", "GET b").want("+OK", moved, moved)
+		c.chains[0].setMembers("b", "c")
+		c.connect("a").send("PICKET DIRECT", "SET b 1", "GET b").want("+OK", "-TRYAGAIN...", "-TRYAGAIN...")
+	})
+}
+
+func TestOnlyClientsThatFollowTheMapAreMoved(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		plain, follower := c.connect("a"), c.connect("a").send("CLUSTER SLOTS").want("*2...")
+		c.chains[0].setMembers("b", "c", "a")
+		c.tell("a")
+		for range 2 * nudgeAfter {
+			plain.send("SET b 1").want("+OK")
+		}
+		follower.send("SET b 2", "SET b 3").want("+OK", "+OK")
+		moved := "-MOVED 3300 b:7000"
+		follower.send("SET b 4").want(moved)
+		follower.send("GET b", "SET f 1").want(moved, "+OK") // The read must not overtake the write.
+		time.Sleep(nudgeFor)
+		follower.send("SET b 5").want("+OK")
+	})
+}
+
+func TestAFullQueueHoldsTheClientBack(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].hold()
+		const writes = 100
+		c.nodes["a"].server.queued.Add(nodeQueued)
+		client := c.connect("a")
+		go client.send(slices.Repeat([]string{"SET b " + strings.Repeat("x", 1000)}, writes)...)
+		for left := writes; left > 0; {
+			synctest.Wait()
+			waiting := len(c.chains[0].writes)
+			if waiting == 0 || waiting > minQueued/2000+1 {
+				t.Fatalf("%d writes are under way", waiting)
+			}
+			c.chains[0].commit()
+			client.want(slices.Repeat([]string{"+OK"}, waiting)...)
+			left -= waiting
+		}
+	})
+}
+
+func TestLargeRepliesDoNotPileUp(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("b")
+		for range 16 {
+			client.send("APPEND b " + strings.Repeat("x", 60_000)).want(":...")
+		}
+		c.nodes["b"].server.queued.Add(nodeQueued)
+		c.chains[0].hold()
+		c.chains[1].hold()
+		c.connect("a").send("APPEND b x")
+		c.chains[0].wantWaiting(t, 1, 0)
+		client.send("SET a 1").send(slices.Repeat([]string{"GET b", "get b"}, 10)...)
+		c.chains[0].wantWaiting(t, 1, 1)
+		c.chains[0].commit()
+		synctest.Wait()
+		if queued := c.nodes["b"].server.Stats().QueuedBytes - nodeQueued; queued < 1<<20 || queued > 6<<20 {
+			t.Errorf("%d bytes of replies wait behind the write", queued)
+		}
+		c.chains[1].commit()
+		client.want("+OK").want(slices.Repeat([]string{"$960001 xxx..."}, 20)...)
+	})
+}

@@ -1,0 +1,199 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/resp"
+)
+
+func encode(words ...string) []byte {
+	var request [][]byte
+	for _, word := range words {
+		request = append(request, []byte(word))
+	}
+	return resp.AppendRequest(nil, request)
+}
+
+func TestAHugePipelineIsWrittenBeforeAnyReplyIsRead(t *testing.T) {
+	checkHugePipeline(t, newClient(t, newCluster(t, Options{}).dial("a")))
+}
+
+func checkHugePipeline(t *testing.T, client *client) {
+	text := strings.Repeat("x", 100_000)
+	client.socket.SetWriteDeadline(time.Now().Add(time.Minute))
+	if _, err := client.socket.Write(bytes.Repeat(encode("ECHO", text), 300)); err != nil {
+		t.Fatal(err)
+	}
+	client.want(slices.Repeat([]string{"$100000 " + text}, 300)...)
+}
+
+func TestAnOversizedRequestFailsAlone(t *testing.T) {
+	client := newClient(t, newCluster(t, Options{}).dial("a"))
+	client.socket.Write(slices.Concat(encode("SET", "b", "1"), encode("SET", "b", strings.Repeat("x", maxRequest)), encode("GET", "b")))
+	client.want("+OK", "-ERR request exceeds...", "$1 1")
+}
+
+func TestMaxClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, Options{MaxClients: 1})
+		first := c.connect("a").send("PING").want("+PONG")
+		c.connect("a").want("-ERR max number of clients reached")
+		c.connect("d").send("SET b 1").want("+OK") // Other nodes do not count.
+		first.socket.Close()
+		synctest.Wait()
+		c.connect("a").send("PING").want("+PONG")
+	})
+}
+
+func TestShutdownAnswersWhatItHasRead(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].hold()
+		c.chains[1].hold()
+		idle, busy := c.connect("a"), c.connect("a").send("SET b 1", "SET a 1")
+		c.chains[1].wantWaiting(t, 1, 0)
+		stopped := make(chan error)
+		go func() { stopped <- c.nodes["a"].server.Shutdown(t.Context()) }()
+		idle.want("EOF")
+		c.chains[0].commit()
+		c.chains[1].commit()
+		busy.want("+OK", "+OK", "EOF")
+		if err := <-stopped; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestShutdownCutsAClientThatDoesNotRead(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("a").send("PING")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		start := time.Now()
+		if err := c.nodes["a"].server.Shutdown(ctx); err != context.DeadlineExceeded || time.Since(start) != time.Second {
+			t.Errorf("after %v: %v", time.Since(start), err)
+		}
+	})
+}
+
+func TestStatsFindTheHotKey(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		socket := c.pipe("a")
+		go io.Copy(io.Discard, socket)
+		const pairs = 20_000
+		var requests []byte
+		for i := range pairs {
+			requests = fmt.Appendf(requests, "GET hot\nGET cold%d\n", i)
+		}
+		socket.Write(requests)
+		time.Sleep(hotKeysWindow)
+		stats := c.nodes["a"].server.Stats()
+		if stats.Reads != 2*pairs || stats.ReadLatency.Count == 0 || len(stats.HotKeys) != 1 || stats.HotKeys[0].Key != "hot" {
+			t.Fatalf("%+v", stats)
+		}
+		if share := stats.HotKeys[0].Rate * hotKeysWindow.Seconds() / pairs; share < 0.5 || share > 1.5 {
+			t.Errorf("the estimate is %.2f of the true rate", share)
+		}
+	})
+}
+
+// Each client pipelines INCRs and GETs of counters of its own, while heads move, links
+// break and leases lapse. Every reply must fit with all the replies before it.
+func TestOrderHoldsThroughChanges(t *testing.T) {
+	c := newCluster(t, Options{})
+	names := []string{"a", "b", "c", "d"}
+	var changes atomic.Int64
+	var clients, faults sync.WaitGroup
+	for i := range 8 {
+		client := newClient(t, c.dial(names[i%4]))
+		clients.Go(func() {
+			counters := []*counter{{key: fmt.Sprint("{a}", i)}, {key: fmt.Sprint("{b}", i)}}
+			sent, checked := 0, 0
+			for (sent < 500 || changes.Load() < 50) && !t.Failed() {
+				size := 1 + rand.N(20)
+				sent, checked = sent+size, checked+checkBatch(t, client, counters, size)
+			}
+			if checked < sent/2 {
+				t.Errorf("only %d of %d requests succeeded", checked, sent)
+			}
+		})
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	for _, chain := range c.chains {
+		chain.hold()
+	}
+	faults.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Microsecond) {
+			switch chain := c.chains[rand.N(2)]; rand.N(30) {
+			case 0:
+				order := rand.Perm(3)
+				chain.setMembers(names[order[0]], names[order[1]])
+				changes.Add(1)
+			case 1, 2:
+				c.tell(names[rand.N(4)])
+			case 3:
+				c.nodes[names[rand.N(3)]].cut(false)
+			case 4:
+				chain.unconfirm.Store(3)
+			default:
+				chain.commit()
+			}
+		}
+	})
+	clients.Wait()
+	stop()
+	faults.Wait()
+}
+
+// counter is what a client can know of a key that only it increments.
+type counter struct {
+	key         string
+	least, most int
+}
+
+func checkBatch(t *testing.T, client *client, counters []*counter, size int) (checked int) {
+	var requests []string
+	var targets []*counter
+	for range size {
+		target := counters[rand.N(len(counters))]
+		requests, targets = append(requests, []string{"INCR ", "GET "}[rand.N(2)]+target.key), append(targets, target)
+	}
+	client.send(requests...)
+	for i, target := range targets {
+		reply, write := client.reply(), strings.HasPrefix(requests[i], "INCR")
+		if strings.HasPrefix(reply, "-TRYAGAIN") {
+			continue
+		}
+		if write && strings.HasPrefix(reply, "-INDOUBT") {
+			target.most++
+			continue
+		}
+		if write {
+			target.least, target.most = target.least+1, target.most+1
+		}
+		n, err := strconv.Atoi(reply[strings.LastIndexAny(reply, ": ")+1:])
+		if reply != "$-1" && err != nil || n < target.least || n > target.most {
+			t.Errorf("request %d of %q got %q, want %d to %d", i+1, requests, reply, target.least, target.most)
+			return checked
+		}
+		target.least = n
+		checked++
+	}
+	for _, target := range counters {
+		if target.most > target.least { // A write in doubt may land at any time, and would blunt the check.
+			*target = counter{key: fmt.Sprint(target.key[:len("{a}")], rand.Uint64())}
+		}
+	}
+	return checked
+}
