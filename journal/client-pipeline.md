@@ -1,0 +1,73 @@
+# The client pipeline
+
+## The problem
+
+One connection carries clean reads, which take under a microsecond, among writes and dirty reads, which
+take a millisecond, or 1.4 s on a chain in trouble. Replies must keep their order, each slot's commands
+must take effect in order, pipelined writes must share syncs, and everything is answered within 1.5 s.
+
+## Options (reasoned; only the last was built)
+
+- **One request at a time**, as in redcon's handler loop. Each pipelined write pays for a sync of its own,
+  and ten requests to a stuck chain take 14 s.
+- **A goroutine for each request.** Every clean read pays for a hand-off, and order within a slot still needs a mechanism.
+- **One queue, drained in order by a second goroutine.** This was the plan. But a write that waits for an earlier
+  read of its slot then waits for everything before that read too. One stuck chain would use up the time
+  of other chains' writes, and whole chains must see no error while another fails over.
+- **A reply queue, and beside it a lane for each slot with unfinished requests** (`internal/server/lane.go`).
+  Order of effect is the lane's business, and order of replies the queue's. A clean read on a slot with no
+  lane touches neither. Both goroutines work under one lock, taken once a batch, so the rules are sequential code.
+
+## Measured
+
+`go test -run '^$' -bench . -cpu 1 ./internal/server`, on a 32-core virtual machine that was busy with other work.
+Ranges are of three runs. The replica is a fake over `kv.Memory` that answers an Await at once, so these
+are the server's own costs, without the store or the round trip to the tail.
+
+| A GET | No kernel, batches of 32 | Over TCP with the client on the same core: batches of 32 | one at a time |
+|---|---|---|---|
+| clean | 0.34 to 0.38 µs | 0.94 to 0.99 µs | 18 to 19 µs |
+| dirty, sharing an Await | 0.65 to 0.67 µs | 1.1 to 1.2 µs (two runs) | 20 µs |
+| dirty, and identical to the one before | 0.17 to 0.19 µs | 0.89 to 0.90 µs | |
+| forwarded over an in-memory pipe, both nodes | | 1.4 to 2.3 µs | 29 to 32 µs |
+
+No local read allocates. An idle connection that has read and written holds 15 KB, the client's end included.
+
+Sharing an Await alone left a hot key at about 78% of its clean rate over TCP, against an aim of 90%. The
+profile was flat: a second parse, a copy, the pool. So a read that is identical to the waiting one just
+before it, from the same read of the socket, now gets a copy of that reply. That is safe for R3's reason:
+both had arrived before the Await was made. It helps only runs of identical reads. A hot key's reads that are
+mixed with others still cost 0.3 µs more each than clean ones.
+
+## Choices that went with it (reasoned)
+
+- **A request that is turned away starts again with all that are behind it in its lane**, unless one of those
+  is a write that may have taken effect. Then it gets TRYAGAIN, since a retry would reorder the two.
+- **A link between nodes never reconnects**, and a lane uses one link at a time. So a write cannot be overtaken
+  by a later one on a fresh connection while it is still unanswered.
+- **A forwarded request follows MOVED, and tries the next member if one is unreachable.** During a manager
+  outage a node outside the chain may never get the new view, but the members have it (V3).
+- **MOVED goes only to a connection that has itself sent a cluster command.** Going by the client's host would
+  reach more of a cluster client's connections, but also plain clients on that host, for which MOVED is an error.
+  The others are forwarded until their client refreshes for its own reasons.
+- **A MOVED reorders a pipeline**: the client sends that command again after the ones behind it have run.
+  So only a request that arrived alone gets one, and its slot's next requests are MOVED too, for a second.
+- **The spool is under TLS**, because a TLS write cannot be left half done and taken up again.
+
+## What went wrong
+
+- A node that was forwarded a write looked at its own view before it asked its replica, so a new head whose
+  view lagged sent the write back. Now the replica decides. That change in turn made a direct connection's read
+  inherit the MOVED of the write before it. Tests caught both.
+- A write was INDOUBT as soon as it was handed to the socket, even if the socket took none of it. One run in
+  several of the failover test hit that. Such a write is now routed again.
+
+To see that the tests can fail, eleven rules of the lane, the link and the queue were broken by hand, one at a
+time. The tests caught each.
+
+## Not solved
+
+- Replies on a link keep their order, so a write to a stuck chain delays other clients' forwarded writes to that
+  node by up to 1.4 s. Tagged replies would mend it, at the price of a second protocol.
+- A client with one request in flight costs two reads and a write in system calls, since Go tries a read before it parks.
+- Half-received requests are bounded for each connection, at 8 MiB of buffer, but not for the node as a whole.
