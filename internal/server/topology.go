@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -49,10 +50,10 @@ type topology struct {
 }
 
 func (s *Server) newTopology(m *view.Map) *topology {
-	t := &topology{of: m, ranges: map[string][]string{}, follows: map[string]string{}}
+	t := &topology{of: m, ranges: map[string][]string{}}
 	var entries []byte
 	chains := 0
-	shared := map[[2]string]int{} // chains, by member and head
+	shared := map[string]map[string]int{}
 	for id := range m.Chains {
 		v := s.view(view.ChainID(id))
 		t.views = append(t.views, v)
@@ -74,14 +75,30 @@ func (s *Server) newTopology(m *view.Map) *topology {
 		entries = appendEndpoint(entries, endpointOf(m.Nodes[head], view.HeadPort))
 		for _, node := range nodes[1:] {
 			entries = appendEndpoint(entries, endpointOf(m.Nodes[node], view.ReplicaPort))
-			// CLUSTER NODES gives a replica one master, so name the one whose reads it can serve most of.
-			if shared[[2]string{node, head}]++; shared[[2]string{node, head}] > shared[[2]string{node, t.follows[node]}] {
-				t.follows[node] = head
+			if shared[node] == nil {
+				shared[node] = map[string]int{}
 			}
+			shared[node][head]++
 		}
 	}
 	t.slots = append(command.AppendArray(nil, chains), entries...)
+	t.follows = chooseMasters(shared)
 	return t
+}
+
+// chooseMasters takes the number of chains by member and head. CLUSTER NODES gives a replica
+// one master, so each gets the head whose reads it can serve most of, and ties are spread out.
+func chooseMasters(shared map[string]map[string]int) map[string]string {
+	follows, followers := map[string]string{}, map[string]int{}
+	for _, node := range slices.Sorted(maps.Keys(shared)) {
+		chains := shared[node]
+		head := slices.MaxFunc(slices.Sorted(maps.Keys(chains)), func(a, b string) int {
+			return cmp.Or(cmp.Compare(chains[a], chains[b]), cmp.Compare(followers[b], followers[a]))
+		})
+		follows[node] = head
+		followers[head]++
+	}
+	return follows
 }
 
 func appendEndpoint(out []byte, e endpoint) []byte {
