@@ -41,16 +41,22 @@ func (c *initCommand) Help() string {
 func (c *initCommand) Run(ctx context.Context) error {
 	request := control.InitRequest{Nodes: c.Nodes, Settings: c.settings()}
 	return c.withClient(ctx, c.Timeout, func(ctx context.Context, client *control.Client) error {
-		if err := client.Init(ctx, request, func(reason string) { fmt.Println("waiting:", reason) }); err != nil {
+		if err := client.Init(ctx, request, printWaiting); err != nil {
 			return err
 		}
-		fmt.Println("waiting: the chains are opening")
-		status, err := client.Await(ctx, (*control.Status).Writable)
-		if err != nil {
-			return fmt.Errorf("the cluster exists, but not every chain takes writes; see `picket status`: %w", err)
-		}
-		fmt.Printf("ready: cluster %s has %d chains of %d on %d nodes\n",
-			status.Settings.Cluster, len(status.Chains), status.Settings.Replicas, len(status.Nodes))
-		return nil
+		return awaitChains(ctx, client)
 	})
+}
+
+func printWaiting(reason string) { fmt.Println("waiting:", reason) }
+
+func awaitChains(ctx context.Context, client *control.Client) error {
+	printWaiting("the chains are opening")
+	status, err := client.Await(ctx, (*control.Status).Writable)
+	if err != nil {
+		return fmt.Errorf("the cluster exists, but not every chain takes writes; see `picket status`: %w", err)
+	}
+	fmt.Printf("ready: cluster %s has %d chains of %d on %d nodes\n",
+		status.Settings.Cluster, len(status.Chains), status.Settings.Replicas, len(status.Nodes))
+	return nil
 }

@@ -57,6 +57,18 @@ type NodeRequest struct {
 	Undo bool `json:"undo,omitempty"`
 }
 
+// ReplaceRequest gives a manager's name to a new process at another address.
+type ReplaceRequest struct {
+	Manager string `json:"manager"`
+	Addr    string `json:"addr"`
+}
+
+// RebuildRequest has managers that know nothing take a cluster over from its nodes.
+type RebuildRequest struct {
+	// Lost lists the nodes that are powered off or wiped. All others must report.
+	Lost []string `json:"lost,omitempty"`
+}
+
 // NewClient returns a client of the managers at these addresses.
 func NewClient(managers []string, network transport.Network) *Client {
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -93,6 +105,17 @@ func (c *Client) Drain(ctx context.Context, node string) error {
 // Undrain lets a drained node take replicas again.
 func (c *Client) Undrain(ctx context.Context, node string) error {
 	return c.command(ctx, DrainPath, NodeRequest{Node: node, Undo: true}, nil)
+}
+
+// Replace moves a manager that is gone for good to a new address.
+func (c *Client) Replace(ctx context.Context, request ReplaceRequest) error {
+	return c.command(ctx, ReplacePath, request, nil)
+}
+
+// Rebuild waits for every node, and then starts the recovery of every chain.
+// waiting is as for Init.
+func (c *Client) Rebuild(ctx context.Context, request RebuildRequest, waiting func(reason string)) error {
+	return c.command(ctx, RebuildPath, request, waiting)
 }
 
 // Await polls until the status satisfies done, such as (*Status).Writable.

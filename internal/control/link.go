@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -18,6 +20,25 @@ type link struct {
 	due      signal // there may be something to send
 	term     uint64 // the term in which the manager says it leads, or 0
 	lastSent time.Time
+	intro    intro
+	learned  bool // the address came from a manager, not from the flags
+}
+
+var errDuplicate = errors.New("another link leads to the same manager")
+
+// meet takes a manager's intro, and opens links to the replacements that it names.
+func (l *link) meet(intro intro) error {
+	s := l.session
+	if l.learned && slices.ContainsFunc(s.links, func(o *link) bool { return !o.learned && o.intro.Process == intro.Process }) {
+		return errDuplicate
+	}
+	l.intro = intro
+	for _, addr := range intro.Moved {
+		if !slices.ContainsFunc(s.links, func(o *link) bool { return o.addr == addr }) {
+			s.start(&link{session: s, addr: addr, due: newSignal(), learned: true})
+		}
+	}
+	return nil
 }
 
 // watched reports whether this manager gets our reports and sends us maps.
@@ -32,7 +53,7 @@ func (l *link) run(ctx context.Context) error {
 		s.setTerm(l, 0)
 		serving := s.latest != nil
 		s.mu.Unlock()
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || errors.Is(err, errDuplicate) {
 			return nil
 		}
 		// A manager that was started wrongly must not stop nodes that serve.
@@ -115,6 +136,7 @@ type told struct {
 	term, beats, question uint64
 	watch                 bool
 	report                []byte
+	traffic               *Traffic
 }
 
 func (l *link) speak(ctx context.Context, stream *stream) {
@@ -160,6 +182,12 @@ func (l *link) compose(told *told, overdue bool) (messages []fromNode) {
 	}
 	if message.Watch && (turned || !bytes.Equal(told.report, s.report)) {
 		message.Report, told.report = s.report, s.report
+	}
+	if message.Watch && told.traffic != s.traffic {
+		message.Traffic, told.traffic = s.traffic, s.traffic
+	}
+	if turned && l.term > 0 && l.intro.Blank {
+		message.Recollection = s.recollection
 	}
 	told.term, told.watch, told.beats, l.lastSent = message.Term, message.Watch, s.beats, time.Now()
 	return append(messages, message)

@@ -21,6 +21,7 @@ const (
 	gatherDelay = 2 * time.Millisecond
 
 	longestBeat     = 500 * time.Millisecond
+	trafficPeriod   = 900 * time.Millisecond
 	questionTimeout = time.Second
 )
 
@@ -36,21 +37,29 @@ type SessionOptions struct {
 	Report func() view.NodeReport
 	// OnMap is called with one map at a time. Versions only grow. An error ends Run.
 	OnMap func(*view.Map) error
+	// Dir, if set, is where the node's view.Recollection is kept.
+	Dir string
+	// Traffic, if set, is called about once a second.
+	Traffic func() Traffic
 }
 
 // Session is a node's side of its talk with the managers.
 type Session struct {
 	options SessionOptions
-	changed signal // the report is out of date
-	mapped  signal // latest has not been handed to OnMap
+	changed signal      // the report is out of date
+	mapped  signal      // latest has not been handed to OnMap
+	start   func(*link) // set by Run
 
-	mu     sync.Mutex
-	links  []*link
-	leader *link // the link that claims the highest term, or nil
-	latest *view.Map
-	hello  hello
-	report []byte // the newest view.NodeReport, encoded
-	beats  uint64 // counts the reports taken, changed or not
+	mu           sync.Mutex
+	links        []*link
+	leader       *link // the link that claims the highest term, or nil
+	latest       *view.Map
+	hello        hello
+	report       []byte // the newest view.NodeReport, encoded
+	beats        uint64 // counts the reports taken, changed or not
+	traffic      *Traffic
+	trafficAt    time.Time
+	recollection *view.Recollection
 
 	// Calls of ConfirmMajority are numbered, and an answer covers all up to its number.
 	asked, confirmed, denied uint64
@@ -68,13 +77,22 @@ func NewSession(options SessionOptions) *Session {
 func (s *Session) Run(parent context.Context) error {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
+	if err := s.recall(); err != nil {
+		return err
+	}
 	s.takeReport()
 	var running sync.WaitGroup
+	s.start = func(l *link) {
+		s.links = append(s.links, l)
+		running.Go(func() {
+			if err := l.run(ctx); err != nil {
+				fail(err)
+			}
+		})
+	}
 	s.mu.Lock()
 	for _, addr := range s.options.Managers {
-		l := &link{session: s, addr: addr, due: newSignal()}
-		s.links = append(s.links, l)
-		running.Go(func() { fail(l.run(ctx)) })
+		s.start(&link{session: s, addr: addr, due: newSignal()})
 	}
 	s.mu.Unlock()
 	running.Go(func() { fail(s.deliverMaps(ctx)) })
@@ -88,6 +106,13 @@ func (s *Session) Run(parent context.Context) error {
 
 // Changed has a report sent soon. It never blocks.
 func (s *Session) Changed() { s.changed.wake() }
+
+// HasLeader reports whether the node is in touch with a manager that claims to lead.
+func (s *Session) HasLeader() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.leader != nil
+}
 
 // ConfirmMajority returns nil once the leader, asked after this call began, has
 // confirmed its majority (W5). It fails at once while no manager claims to lead.
@@ -151,8 +176,13 @@ func (s *Session) takeReport() {
 	}
 	report := s.options.Report()
 	encoded := bytes.TrimSpace(encodeLine(report))
+	traffic := s.traffic
+	if s.options.Traffic != nil && time.Since(s.trafficAt) >= trafficPeriod {
+		traffic, s.trafficAt = new(s.options.Traffic()), time.Now()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.traffic = traffic
 	s.report, s.hello = encoded, hello{Node: report.Node, Cluster: report.Cluster}
 	s.beats++
 	for _, l := range s.links {
@@ -177,6 +207,9 @@ func (s *Session) deliverMaps(ctx context.Context) error {
 		if latest == delivered {
 			continue
 		}
+		if err := s.recollect(latest); err != nil {
+			return err
+		}
 		if err := s.options.OnMap(latest); err != nil {
 			return err
 		}
@@ -192,6 +225,11 @@ func (s *Session) receive(from *link, message fromManager) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if message.Intro != nil {
+		if err := from.meet(*message.Intro); err != nil {
+			return err
+		}
+	}
 	if u := message.Update; u != nil {
 		if err := s.checkCluster(u.Map.Settings.Cluster); err != nil {
 			return err

@@ -22,6 +22,10 @@ type Status struct {
 	Managers []ManagerStatus `json:"managers"`
 	Nodes    []NodeStatus    `json:"nodes"`
 	Chains   []ChainStatus   `json:"chains"`
+	// Traffic is the sum over the nodes.
+	Traffic Traffic `json:"traffic"`
+	// Alarm says that a node knows a view which the managers do not (M4).
+	Alarm bool `json:"alarm,omitempty"`
 }
 
 // Problem is something that is wrong, and what mends it.
@@ -48,6 +52,8 @@ type NodeStatus struct {
 	Replicas   int     `json:"replicas"`
 	Heads      int     `json:"heads"`
 	CPUSeconds float64 `json:"cpu_seconds,omitempty"` // as of its last report
+	// Requests is the reads and writes a second that clients send to this node.
+	Requests float64 `json:"requests,omitempty"`
 }
 
 // ChainStatus describes one chain.

@@ -46,6 +46,8 @@ const (
 	InitPath    = "/init"
 	LostPath    = "/lost"
 	DrainPath   = "/drain"
+	ReplacePath = "/replace"
+	RebuildPath = "/rebuild"
 )
 
 // hello is a node's first message on a stream.
@@ -65,6 +67,10 @@ type fromNode struct {
 	Have  uint64 `json:"have,omitempty"`
 	// Report is a view.NodeReport. It is left out if it has not changed.
 	Report json.RawMessage `json:"report,omitempty"`
+	// Recollection goes once to a leader that has no map.
+	Recollection *view.Recollection `json:"recollection,omitempty"`
+	// Traffic comes about once a second.
+	Traffic *Traffic `json:"traffic,omitempty"`
 	// CPUSeconds is what the process has used since it started.
 	CPUSeconds float64 `json:"cpu,omitempty"`
 	// Question stands for every call of ConfirmMajority up to this number. A
@@ -79,6 +85,14 @@ type fromManager struct {
 	Confirmed uint64  `json:"confirmed,omitempty"` // a question, answered yes
 	Denied    uint64  `json:"denied,omitempty"`    // a question, answered no
 	Refusal   *Error  `json:"refusal,omitempty"`   // ends the stream
+	Intro     *intro  `json:"intro,omitempty"`     // in the first message, and when it changes
+}
+
+// intro is what a manager says of itself and its peers.
+type intro struct {
+	Process uint64   `json:"process"`         // drawn at random, to tell two addresses of one manager
+	Blank   bool     `json:"blank,omitempty"` // it has no map
+	Moved   []string `json:"moved,omitempty"` // the addresses of managers that replaced others
 }
 
 // Code says what kind of Error a manager answered with.

@@ -4,8 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"maps"
+	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
@@ -22,6 +26,8 @@ func (m *manager) controlAPI() http.Handler {
 	mux.Handle(control.InitPath, command(m, m.initialize))
 	mux.Handle(control.LostPath, command(m, markLost))
 	mux.Handle(control.DrainPath, command(m, drain))
+	mux.Handle(control.ReplacePath, command(m, m.replace))
+	mux.Handle(control.RebuildPath, command(m, m.rebuild))
 	return mux
 }
 
@@ -95,4 +101,54 @@ func markLost(request control.NodeRequest, s *state, v sight) (decision, error) 
 
 func drain(request control.NodeRequest, s *state, _ sight) (decision, error) {
 	return planned(plan.Drain(s.Plan, request.Node, !request.Undo))
+}
+
+// replace moves a name to a new address. Raft and M3 see no more than a manager
+// that comes back with an empty disk.
+func (m *manager) replace(request control.ReplaceRequest, s *state, _ sight) (decision, error) {
+	name := request.Manager
+	if _, _, err := net.SplitHostPort(request.Addr); err != nil {
+		return decision{}, control.Errorf(control.Invalid, "%q is not a HOST:PORT", request.Addr)
+	}
+	switch {
+	case m.Peers[name] == "":
+		return decision{}, control.Errorf(control.Invalid, "the managers are %s; none is named %q", strings.Join(m.roster.names, ", "), name)
+	case m.roster.addr(name) == request.Addr:
+		return decision{}, nil
+	case name == m.Name || m.notary.answering(name):
+		// It may have stopped a moment ago, so the caller asks again for a while.
+		return decision{}, control.Errorf(control.Unavailable, "%s still runs at %s; stop it for good first", name, m.roster.addr(name))
+	}
+	for _, other := range m.roster.names {
+		if m.roster.addr(other) == request.Addr {
+			return decision{}, control.Errorf(control.Invalid, "%s is the address of %s", request.Addr, other)
+		}
+	}
+	moved := map[string]string{}
+	maps.Copy(moved, s.Moved)
+	moved[name] = request.Addr
+	return decision{Moved: moved}, nil
+}
+
+func (m *manager) rebuild(request control.RebuildRequest, s *state, v sight) (decision, error) {
+	if s.Plan.Initialized() {
+		return decision{}, control.Errorf(control.Invalid, "these managers know cluster %s, so there is nothing to rebuild", s.Plan.Settings.Cluster)
+	}
+	var recollections []*view.Recollection
+	for _, heard := range v.heard {
+		if heard.Recollection != nil {
+			recollections = append(recollections, heard.Recollection)
+		}
+	}
+	changes, err := plan.Rebuild(s.Plan, v.seen, recollections, request.Lost, v.now)
+	if errors.Is(err, plan.ErrNodesMissing) {
+		return decision{}, err
+	}
+	d, err := planned(changes, err)
+	if err != nil {
+		return d, err
+	}
+	// A new group, so that no old manager is let in, and no witness's old note counts.
+	d.Group, d.Witnesses = recollections[0].Settings.Cluster+"-"+randomID()[:4], m.chooseWitnesses(s, v)
+	return d, nil
 }

@@ -58,6 +58,12 @@ func (m *majority) lead(term uint64) {
 	m.heard.wake()
 }
 
+func (m *majority) leading() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.term != 0
+}
+
 // confirm returns nil if a majority accepted this manager's lead after the call began.
 func (m *majority) confirm(ctx context.Context) error {
 	m.mu.Lock()

@@ -14,8 +14,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
-	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -75,8 +77,10 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer folder.close()
-	var listeners [view.RaftPort + 1]net.Listener
-	for port, guests := range [len(listeners)]transport.Guests{view.ControlPort: transport.Admins, view.RaftPort: transport.NoGuests} {
+	var listeners [view.ManagerAdminPort + 1]net.Listener
+	for port, guests := range [len(listeners)]transport.Guests{
+		view.ControlPort: transport.Admins, view.RaftPort: transport.NoGuests, view.ManagerAdminPort: transport.Anyone,
+	} {
 		if listeners[port], err = transport.ListenFor(guests, options.Network, view.Port(port).At(options.Listen)); err != nil {
 			return err
 		}
@@ -106,7 +110,8 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) error {
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	defer stop()
-	parts.Go(func() { serve(alive, listeners[view.ControlPort], m.controlAPI()) })
+	parts.Go(func() { monitor.Serve(alive, listeners[view.ControlPort], m.controlAPI(), m.Logger) })
+	parts.Go(func() { monitor.Serve(alive, listeners[view.ManagerAdminPort], m.adminSite(), m.Logger) })
 	parts.Go(func() { m.notary.run(alive) })
 
 	floor, err := m.notary.readFloor(ctx)
@@ -176,6 +181,7 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor co
 // applied passes a newly committed state on to the parts that follow it.
 func (m *manager) applied(s *state) {
 	m.roster.move(s.Moved)
+	m.hub.Introduce(slices.Sorted(maps.Values(s.Moved)))
 	if m.raft.Load() == nil {
 		return
 	}
@@ -184,17 +190,6 @@ func (m *manager) applied(s *state) {
 	if m.notary.atFloor() && s.Plan.Initialized() {
 		m.hub.Publish(s.Plan.Map())
 	}
-}
-
-func serve(ctx context.Context, listener net.Listener, handler http.Handler) {
-	server := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: 5 * time.Second,
-		IdleTimeout:       time.Minute,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-	}
-	context.AfterFunc(ctx, func() { server.Close() })
-	server.Serve(listener)
 }
 
 // await is future.Error, but gives up with ctx: the library never answers some

@@ -64,7 +64,7 @@ func (n *notary) hold(_ context.Context, request control.NoteRequest) (control.N
 		return control.Note{}, control.Errorf(control.WrongCluster, "this folder is of cluster %s, but manager %s runs cluster %s",
 			request.Group, n.roster.self, group)
 	case n.roster.replaced(request.Manager, request.Addr):
-		return control.Note{}, control.Errorf(control.Unavailable, "%s is now at %s, not %s; see `picket manager replace`",
+		return control.Note{}, control.Errorf(control.Invalid, "`picket manager replace` has moved %s to %s, and this process is at %s",
 			request.Manager, n.roster.addr(request.Manager), request.Addr)
 	}
 	request.Group = "" // A manager with an empty disk must find its note without it.

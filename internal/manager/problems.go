@@ -29,7 +29,7 @@ func problems(s *control.Status, f findings) []control.Problem {
 		}
 	}
 	for _, n := range s.Nodes {
-		if retired := n.Lost || n.Draining && n.Replicas == 0; !n.Up && !retired {
+		if missed(n) {
 			nodesDown = append(nodesDown, n.Name)
 		}
 	}
@@ -42,8 +42,9 @@ func problems(s *control.Status, f findings) []control.Problem {
 		add("The managers have no majority. Membership is frozen: whole chains serve, and the others wait.", fix)
 	}
 	switch {
-	case len(s.Chains) > 0 && f.alarm != nil:
-		add(fmt.Sprintf("No views are issued, because %v.", f.alarm), "Stop every manager, empty their folders, start them, and run `picket manager rebuild`.")
+	case s.Alarm:
+		add(fmt.Sprintf("Alarm: %v.", f.alarm),
+			"Without a newer disk, stop every manager, empty their folders, start them, and run `picket manager rebuild`.")
 	case len(s.Chains) == 0 && f.nodesHoldData:
 		add("The nodes hold data, but the managers know of no cluster.", "If every manager's disk was lost, run `picket manager rebuild`.")
 	case len(s.Chains) == 0:
@@ -64,6 +65,9 @@ func problems(s *control.Status, f findings) []control.Problem {
 	}
 	return found
 }
+
+// missed reports whether a node is away that should not be.
+func missed(n control.NodeStatus) bool { return !n.Up && !n.Lost && !(n.Draining && n.Replicas == 0) }
 
 // chainProblems has one entry for all the chains that have the same trouble.
 func chainProblems(s *control.Status, diagnoses []plan.Diagnosis) (found []control.Problem) {

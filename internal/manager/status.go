@@ -14,17 +14,11 @@ import (
 const relayTimeout = 350 * time.Millisecond
 
 func (m *manager) status(ctx context.Context, request control.StatusRequest) (*control.Status, error) {
-	r := m.raft.Load()
-	if r == nil {
-		return nil, control.Errorf(control.Unavailable, "manager %s is starting, and waits for every other manager, "+
-			"or for one and most witnesses (the first start needs every manager)", m.Name)
-	}
-	if !m.notary.atFloor() {
-		return nil, control.Errorf(control.Unavailable, "manager %s has an old or empty disk, and waits for a manager "+
-			"that has what it lacks; start the others", m.Name)
+	if err := m.ready(); err != nil {
+		return nil, err
 	}
 	status := new(control.Status)
-	_, leader := r.LeaderWithID()
+	_, leader := m.raft.Load().LeaderWithID()
 	if leader == "" || string(leader) == m.Name || request.Relayed || m.askLeader(ctx, string(leader), status) != nil {
 		status = m.ownStatus(m.majority.confirm(ctx) == nil)
 	}
@@ -62,10 +56,16 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 		f.alarm, f.diagnoses = plan.Alarm(s, v.seen), plan.Diagnose(s, v.seen, v.now)
 		status.Nodes = nodeStatuses(s, v)
 		status.Chains = chainStatuses(s, v, f.diagnoses, leading)
-		for _, heard := range v.heard {
+		var traffic []*control.Traffic
+		for name, heard := range v.heard {
 			f.nodesHoldData = f.nodesHoldData || heard.Report.Cluster != ""
+			if heard.Traffic != nil && v.seen.Reaches(s, name, v.now) {
+				traffic = append(traffic, heard.Traffic)
+			}
 		}
+		status.Traffic = control.SumTraffic(traffic)
 	})
+	status.Alarm = f.alarm != nil && s.Initialized()
 	status.Problems = problems(status, f)
 	return status
 }
@@ -82,8 +82,12 @@ func nodeStatuses(s *plan.State, v sight) []control.NodeStatus {
 	nodes := []control.NodeStatus{}
 	for _, name := range slices.SortedFunc(maps.Keys(s.Nodes), compareNames) {
 		n := s.Nodes[name]
-		nodes = append(nodes, control.NodeStatus{NodeInfo: n.NodeInfo, Up: v.seen.Reaches(s, name, v.now), Draining: n.Drained,
-			Lost: n.Lost, Replicas: replicas[name], Heads: heads[name], CPUSeconds: v.heard[name].CPUSeconds})
+		node := control.NodeStatus{NodeInfo: n.NodeInfo, Up: v.seen.Reaches(s, name, v.now), Draining: n.Drained,
+			Lost: n.Lost, Replicas: replicas[name], Heads: heads[name], CPUSeconds: v.heard[name].CPUSeconds}
+		if traffic := v.heard[name].Traffic; node.Up && traffic != nil {
+			node.Requests = traffic.Reads + traffic.Writes
+		}
+		nodes = append(nodes, node)
 	}
 	return nodes
 }
@@ -131,4 +135,17 @@ func chainStatuses(s *plan.State, v sight, diagnoses []plan.Diagnosis, leading b
 		}
 	}
 	return chains
+}
+
+// ready says why this manager's word cannot be trusted yet, if it cannot (M3).
+func (m *manager) ready() error {
+	if m.raft.Load() == nil {
+		return control.Errorf(control.Unavailable, "manager %s is starting, and waits for every other manager, "+
+			"or for one and most witnesses (the first start needs every manager)", m.Name)
+	}
+	if !m.notary.atFloor() {
+		return control.Errorf(control.Unavailable, "manager %s has an old or empty disk, and waits for a manager "+
+			"that has what it lacks; start the others", m.Name)
+	}
+	return nil
 }

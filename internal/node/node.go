@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/server"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/transport"
@@ -85,8 +86,13 @@ func Run(ctx context.Context, options Options) error {
 		listeners[port] = listener
 	}
 
-	err := n.openStore()
+	admin, err := transport.ListenFor(transport.Anyone, n.Network, view.NodeAdminPort.At(n.Listen))
 	if err != nil {
+		return err
+	}
+	defer admin.Close()
+
+	if err = n.openStore(); err != nil {
 		return err
 	}
 	defer n.store.Close()
@@ -102,6 +108,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	n.session = control.NewSession(control.SessionOptions{
 		Managers: n.Managers, Network: n.Network, Logger: n.Logger, Report: n.report, OnMap: n.onMap,
+		Dir: n.Dir, Traffic: n.trafficMeter(),
 	})
 	n.server = server.New(server.Options{Name: n.Info.Name, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users})
 
@@ -114,6 +121,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { n.acceptPeers(listeners[view.PeerPort]) })
 	n.background(func() { n.confirmMajorities(n.ctx) })
 	n.background(func() { n.tick(n.ctx) })
+	n.background(func() { monitor.Serve(n.ctx, admin, monitor.Handler(n.ready, n.measure), n.Logger) })
 	n.Logger.Info("started", "listen", n.Listen, "dir", n.Dir)
 
 	select {
@@ -136,6 +144,10 @@ func (n *node) background(work func()) { n.workers.Go(work) }
 func (n *node) report() view.NodeReport {
 	report := view.NodeReport{Node: n.Info, Leaving: n.leaving.Load()}
 	report.Cluster, _ = n.store.Identity()
+	if n.cluster.Load() == nil {
+		report.Stored = n.store.Chains()
+		return report
+	}
 	at := now()
 	for r := range n.replicas() {
 		r.step(func(logic *chain.Replica) { report.Replicas = append(report.Replicas, logic.Report(at)) })

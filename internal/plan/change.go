@@ -16,6 +16,8 @@ var ErrConflict = errors.New("the cluster changed meanwhile")
 type Change struct {
 	// Init creates the cluster's chains, with no nodes yet.
 	Init *view.Settings `json:"init,omitempty"`
+	// Rebuild takes the place of a State that has no chains, version and all.
+	Rebuild *State `json:"rebuild,omitempty"`
 	// Node replaces a node's record.
 	Node *NodeChange `json:"node,omitempty"`
 	// Chain replaces the record whose Revision is one less (V1). Its History
@@ -55,6 +57,12 @@ func (s *State) apply(c Change) error {
 		for id := range s.Settings.Chains {
 			s.Chains = append(s.Chains, &Chain{View: view.View{Chain: view.ChainID(id)}})
 		}
+	case c.Rebuild != nil:
+		if s.Initialized() {
+			return fmt.Errorf("%w: it has been initialized", ErrConflict)
+		}
+		*s = *c.Rebuild
+		s.Nodes, s.Chains = maps.Clone(s.Nodes), slices.Clone(s.Chains)
 	case c.Node != nil:
 		if s.Nodes[c.Node.To.Name] != c.Node.From {
 			return fmt.Errorf("%w: node %s", ErrConflict, c.Node.To.Name)

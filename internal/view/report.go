@@ -11,7 +11,21 @@ type NodeReport struct {
 	// Replicas has one report for each chain that the node holds data of, is
 	// named in, or is to learn.
 	Replicas []Report `json:"replicas"`
+	// Stored lists the chains on the node's disk, while it has no map and so no replicas.
+	Stored []ChainID `json:"stored,omitempty"`
 }
+
+// Recollection is what a node keeps of the map on its disk, for the day when
+// every manager's disk is lost.
+type Recollection struct {
+	Settings Settings `json:"settings"`
+	Nodes    []string `json:"nodes"`
+	// Version is less than RecollectionLag behind any map that the node has acted on.
+	Version uint64 `json:"version"`
+}
+
+// RecollectionLag spares a node a disk write for each new map.
+const RecollectionLag = 10_000
 
 // Report is one replica's account of itself and of its chain-mates.
 type Report struct {

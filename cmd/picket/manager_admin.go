@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+)
+
+type managerReplaceCommand struct {
+	adminFlags
+	Manager string `arg:"" help:"The manager's name. The new process takes it over."`
+	Addr    string `arg:"" help:"The new process's HOST:PORT, as it will stand in --peers."`
+	NoWait  bool   `help:"Return without waiting for the new process."`
+}
+
+func (c *managerReplaceCommand) Help() string {
+	return "Stop the old process for good first: two running managers of one name could vote twice. " +
+		"A manager that keeps its address needs no command; start it with an empty folder."
+}
+
+func (c *managerReplaceCommand) Run(ctx context.Context) error {
+	err := c.withClient(ctx, leaderPatience, func(ctx context.Context, client *control.Client) error {
+		if err := client.Replace(ctx, control.ReplaceRequest{Manager: c.Manager, Addr: c.Addr}); err != nil {
+			return err
+		}
+		status, err := client.Await(ctx, func(s *control.Status) bool { return s.Leader != "" })
+		if err != nil {
+			return err
+		}
+		var peers []string
+		for _, manager := range status.Managers {
+			peers = append(peers, manager.Name+"="+manager.Addr)
+		}
+		fmt.Printf("%s now belongs at %s. Start it there with an empty folder:\n\n"+
+			"    picket manager --name %[1]s --dir DIR --listen %[2]s --peers %s\n\n"+
+			"Running processes have been told. Correct their --peers and --managers before their next start.\n",
+			c.Manager, c.Addr, strings.Join(peers, ","))
+		return nil
+	})
+	if err != nil || c.NoWait {
+		return err
+	}
+	// A manager gives no status until it holds all that its name ever knew (M3).
+	newcomer := c.adminFlags
+	newcomer.Managers = []string{c.Addr}
+	return newcomer.withClient(ctx, 0, func(ctx context.Context, client *control.Client) error {
+		if _, err := client.Await(ctx, func(s *control.Status) bool { return s.Leader != "" }); err != nil {
+			return err
+		}
+		fmt.Println(c.Manager, "has caught up")
+		return nil
+	})
+}
+
+type managerRebuildCommand struct {
+	adminFlags
+	Lost    []string      `placeholder:"NODE" help:"Nodes that are powered off or wiped, and will not report. If one in fact runs, or held the only current disk of a chain, acknowledged writes can be lost."`
+	Timeout time.Duration `help:"Give up after this long. Default: keep waiting."`
+}
+
+func (c *managerRebuildCommand) Help() string {
+	return "First stop every old manager, and start all the managers with empty folders. " +
+		"The command waits until every node has reported. Then each chain pauses for a moment, " +
+		"and starts again from its best log. No acknowledged write is lost. Drains must be asked for again."
+}
+
+func (c *managerRebuildCommand) Run(ctx context.Context) error {
+	return c.withClient(ctx, c.Timeout, func(ctx context.Context, client *control.Client) error {
+		if err := client.Rebuild(ctx, control.RebuildRequest{Lost: c.Lost}, printWaiting); err != nil {
+			return err
+		}
+		return awaitChains(ctx, client)
+	})
+}

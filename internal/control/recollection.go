@@ -1,0 +1,50 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const recollectionFile = "recollection.json"
+
+// recall loads what an earlier run kept of the map.
+func (s *Session) recall() error {
+	if s.options.Dir == "" {
+		return nil
+	}
+	data, err := os.ReadFile(filepath.Join(s.options.Dir, recollectionFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if kept := new(view.Recollection); json.Unmarshal(data, kept) == nil {
+		s.recollection = kept
+	} // A damaged one is replaced with the first map, and every other node has a copy.
+	return nil
+}
+
+// recollect brings the recollection up to date, before the node acts on the map.
+func (s *Session) recollect(m *view.Map) error {
+	// Nodes never leave the map, so their number tells whether there are new ones.
+	if kept := s.recollection; s.options.Dir == "" || kept != nil && kept.Settings.Cluster == m.Settings.Cluster &&
+		len(m.Nodes) <= len(kept.Nodes) && m.Version < kept.Version+view.RecollectionLag {
+		return nil
+	}
+	next := &view.Recollection{Settings: m.Settings, Nodes: slices.Sorted(maps.Keys(m.Nodes)), Version: m.Version}
+	if err := ReplaceFile(filepath.Join(s.options.Dir, recollectionFile), encodeLine(next)); err != nil {
+		return fmt.Errorf("storing the cluster's settings: %w", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recollection = next
+	return nil
+}

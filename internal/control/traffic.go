@@ -1,0 +1,62 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const hotKeysShown = 10
+
+// Traffic is what clients did in about the last second. It is for people to look
+// at; no decision rests on it. Rates are per second.
+type Traffic struct {
+	Reads  float64 `json:"reads,omitempty"`
+	Writes float64 `json:"writes,omitempty"`
+	// Failures are the replies TRYAGAIN and INDOUBT.
+	Failures     float64  `json:"failures,omitempty"`
+	ReadLatency  Latency  `json:"read_latency,omitempty"`
+	WriteLatency Latency  `json:"write_latency,omitempty"`
+	HotKeys      []HotKey `json:"hot_keys,omitempty"` // hottest first
+}
+
+// Latency counts sampled requests by the upper bound of the time that they took.
+type Latency map[time.Duration]uint64
+
+// HotKey is a key, perhaps cut short, with its estimated rate of requests.
+type HotKey struct {
+	Key   string       `json:"key"`
+	Chain view.ChainID `json:"chain"`
+	Rate  float64      `json:"rate"`
+}
+
+// SumTraffic adds up the traffic of several nodes.
+func SumTraffic(parts []*Traffic) Traffic {
+	sum := Traffic{ReadLatency: Latency{}, WriteLatency: Latency{}}
+	keys := map[string]HotKey{}
+	for _, part := range parts {
+		sum.Reads += part.Reads
+		sum.Writes += part.Writes
+		sum.Failures += part.Failures
+		sum.ReadLatency.add(part.ReadLatency)
+		sum.WriteLatency.add(part.WriteLatency)
+		for _, hot := range part.HotKeys {
+			hot.Rate += keys[hot.Key].Rate
+			keys[hot.Key] = hot
+		}
+	}
+	sum.HotKeys = slices.SortedFunc(maps.Values(keys), func(a, b HotKey) int {
+		return cmp.Or(cmp.Compare(b.Rate, a.Rate), cmp.Compare(a.Key, b.Key))
+	})
+	sum.HotKeys = sum.HotKeys[:min(len(sum.HotKeys), hotKeysShown)]
+	return sum
+}
+
+func (l Latency) add(more Latency) {
+	for bound, count := range more {
+		l[bound] += count
+	}
+}

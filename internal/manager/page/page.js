@@ -1,0 +1,170 @@
+// The status page. It polls this manager and draws what it is told. Names and
+// keys come from outside, so they only ever become text nodes, never markup.
+
+const pollEvery = 500; // ms
+const samplesKept = 240;
+
+const $ = id => document.getElementById(id);
+
+function el(tag, attributes, ...children) {
+  const element = tag === "svg" || tag === "polyline"
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+const span = (classes, ...children) => el("span", {class: classes}, ...children);
+const chainLink = id => el("a", {href: `#${id}`}, id);
+const number = n => Math.round(n).toLocaleString("en");
+const withCode = text => text.split("`").map((part, i) => i % 2 ? el("code", {}, part) : part);
+
+function drawTable(id, headings, rows, ifEmpty) {
+  const row = (tag, cells) => el("tr", {}, ...cells.map(cell => el(tag, {}, cell)));
+  $(id).replaceChildren(...rows.length
+    ? [row("th", headings), ...rows.map(cells => row("td", cells))]
+    : [row("td", [span("faint", ifEmpty)])]);
+}
+
+function drawVerdict(tone, headline, problems) {
+  $("verdict").className = `card ${tone}`;
+  $("headline").textContent = headline;
+  document.title = `Picket: ${headline}`;
+  $("problems").replaceChildren(...problems.map(p => el("li", {}, p.what, " ", span("faint", ...withCode(p.fix)))));
+}
+
+function drawSummary({problems, leader, from, managers, settings, nodes, chains}) {
+  const writable = chains.filter(c => c.writable).length;
+  if (problems.length === 0) drawVerdict("good", `All is well: ${chains.length} chains take reads and writes`, []);
+  else drawVerdict(leader && writable === chains.length ? "warn" : "bad", `${writable} of ${chains.length} chains take writes`, problems);
+
+  $("cluster").textContent = settings
+    ? `cluster ${settings.cluster} · ${nodes.length} nodes · ${settings.replicas} replicas · seen from ${from}` : "";
+  $("managers").replaceChildren(
+    leader ? span("chip loud good", "Manager majority") : span("chip loud bad", "No manager majority"),
+    ...managers.map(m => el("span", {class: `chip dot ${m.up ? "good" : "bad"}`, title: m.addr},
+      m.name === leader ? `${m.name} leads` : m.up ? m.name : `${m.name} is down`)));
+}
+
+// Rates and latency.
+
+const samples = [];
+
+// quantile returns a bucket's upper bound, in ms. Only one request in 64 is timed,
+// so it looks at the last few seconds.
+function quantile(field, q) {
+  const counts = new Map();
+  for (const sample of samples.slice(-6)) {
+    for (const [bound, count] of Object.entries(sample[field] ?? {})) counts.set(+bound, (counts.get(+bound) ?? 0) + count);
+  }
+  let left = q * [...counts.values()].reduce((a, b) => a + b, 0);
+  return ([...counts].sort((a, b) => a[0] - b[0]).find(([, count]) => (left -= count) <= 0)?.[0] ?? 0) / 1e6;
+}
+
+function tile(title, tone, field, value, aside) {
+  const top = Math.max(...samples.map(s => s[field] ?? 0)) || 1;
+  const step = 100 / Math.max(samples.length - 1, 20);
+  const points = samples.map((s, i) => `${100 - (samples.length - 1 - i) * step},${1 - (s[field] ?? 0) / top}`);
+  return el("section", {class: `card ${tone}`}, el("h3", {}, title), el("strong", {}, value), span("faint", aside),
+    el("svg", {viewBox: "0 0 100 1", preserveAspectRatio: "none"}, el("polyline", {points: points.join(" ")})));
+}
+
+function drawTraffic(traffic) {
+  if (samples.push(traffic) > samplesKept) samples.shift();
+  const rate = (title, tone, field) => tile(title, tone, field, number(traffic[field] ?? 0), "a second");
+  const latency = (title, field) => {
+    const p99 = traffic[`${field}_p99`] = quantile(field, 0.99);
+    return tile(title, "busy", `${field}_p99`, p99 ? `≤ ${p99} ms` : "–", p99 ? `median ≤ ${quantile(field, 0.5)}` : "");
+  };
+  $("tiles").replaceChildren(rate("Reads", "good", "reads"), rate("Writes", "good", "writes"),
+    latency("Read p99", "read_latency"), latency("Write p99", "write_latency"), rate("Told to retry", "bad", "failures"));
+  drawTable("keys", ["Key", "Chain", "Requests/s"],
+    (traffic.hot_keys ?? []).map(k => [el("code", {}, k.key), chainLink(k.chain), number(k.rate)]), "No key stands out.");
+}
+
+// Chains.
+
+const conditions = {good: "whole", busy: "short, takes writes", warn: "short, reads only", bad: "stalled", unknown: "not heard from"};
+
+function toneOf(chain) {
+  if (chain.health === "unheard") return "unknown";
+  if (chain.writable && !chain.silent) return chain.health === "short" ? "busy" : "good";
+  return chain.health === "short" ? "warn" : "bad";
+}
+
+function drawChains({chains, settings}) {
+  const fences = $("chains");
+  if (fences.children.length !== chains.length) fences.replaceChildren(...chains.map(c => el("a", {href: `#${c.id}`})));
+  const counts = {};
+  for (const chain of chains) {
+    const fence = fences.children[chain.id], tone = toneOf(chain);
+    counts[tone] = (counts[tone] ?? 0) + 1;
+    fence.className = tone;
+    fence.title = `Chain ${chain.id}, view ${chain.view}: ${chain.problem ?? chain.health}`;
+    fence.ariaCurrent = chain.id === chosen() ? "true" : null;
+    const pickets = [...chain.members.map(m => chain.silent?.includes(m) ? "silent" : ""), ...chain.learners.map(() => "learner")];
+    while (pickets.length < settings.replicas) pickets.push("gap");
+    if (fence.dataset.pickets !== pickets.join()) {
+      fence.dataset.pickets = pickets.join();
+      fence.replaceChildren(...pickets.map(kind => el("i", {class: kind})));
+    }
+  }
+  $("legend").replaceChildren(...Object.entries(conditions).filter(([tone]) => counts[tone])
+    .map(([tone, name]) => span(`dot ${tone}`, `${counts[tone]} ${name}`)));
+
+  drawTable("copies", ["Chain", "From → to", "Progress", "MB"], chains.flatMap(chain => (chain.copies ?? []).map(c => [
+    chainLink(chain.id), `${c.source} → ${c.node}`, el("progress", {value: c.done, max: Math.max(c.total, c.done, 1)}),
+    `${(c.done / 1e6).toFixed(1)} of ${(c.total / 1e6).toFixed(1)}`,
+  ])), "No snapshot is being copied.");
+}
+
+const chosen = () => Number(location.hash.slice(1)) || 0;
+
+async function drawDetail({chains}) {
+  const chain = chains[chosen()];
+  if (!chain) return;
+  const history = await ask(`history/${chain.id}`) ?? [];
+  $("chain-title").textContent = `Chain ${chain.id}`;
+  $("chain-facts").textContent = `view ${chain.view} · slots ${chain.slots.join("–")}`;
+  const members = chain.members.map(m => span(`chip dot ${chain.silent?.includes(m) ? "bad" : "good"}`, m));
+  $("members").replaceChildren(...members.flatMap((m, i) => i ? [span("faint", "→"), m] : [m]),
+    ...chain.learners.map(l => span("chip dot busy", `${l} learns`)));
+  $("chain-state").replaceChildren(span(`dot ${toneOf(chain)}`, chain.writable ? "Takes writes" : "Takes no writes"),
+    span("faint", chain.problem ? `: ${chain.problem}` : ""));
+  $("history").replaceChildren(...history.reverse().map(event => el("li", {},
+    el("strong", {}, event.view), span("", event.members.join(" → ")),
+    span("faint", new Date(event.at).toLocaleTimeString("en-GB")), span("faint", event.reason))));
+}
+
+function drawNodes({nodes}) {
+  const state = n => n.lost ? ["unknown", "lost"] : n.draining ? ["busy", n.replicas ? "draining" : "drained"]
+    : n.up ? ["good", ""] : ["bad", "not reporting"];
+  drawTable("nodes", ["Node", "Replicas", "Heads", "Requests/s"], nodes.toSorted((a, b) => a.up - b.up).map(n => {
+    const [tone, word] = state(n);
+    return [el("span", {class: `dot ${tone}`, title: n.addr}, n.name, " ", span("faint", word)), n.replicas, n.heads, number(n.requests ?? 0)];
+  }), "No node has reported.");
+}
+
+async function ask(path) {
+  const response = await fetch(path, {signal: AbortSignal.timeout(3000)});
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+async function poll() {
+  try {
+    const status = await ask("status.json");
+    drawSummary(status);
+    drawTraffic(status.traffic);
+    drawChains(status);
+    drawNodes(status);
+    await drawDetail(status);
+    document.body.className = "";
+  } catch (error) {
+    document.body.className = "stale";
+    drawVerdict("unknown", "This manager gives no status", [{what: `${error.message}.`, fix: "Every manager serves this page; try another."}]);
+  }
+  setTimeout(poll, pollEvery);
+}
+
+poll();

@@ -1,0 +1,61 @@
+// Package monitor is what every process serves on its admin port: health checks,
+// Prometheus metrics and profiles.
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+// Handler serves /healthz and /readyz to anyone, and /metrics and /debug/pprof/ to
+// admins. ready says why the process should get no work, and measure runs at each scrape.
+func Handler(ready func() error, measure func(Metrics)) *http.ServeMux {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector(measure), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	for path, handler := range map[string]http.HandlerFunc{
+		"/metrics":             promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP,
+		"/debug/pprof/":        pprof.Index,
+		"/debug/pprof/profile": pprof.Profile,
+		"/debug/pprof/symbol":  pprof.Symbol,
+		"/debug/pprof/trace":   pprof.Trace,
+	} {
+		mux.Handle(path, transport.Only(transport.Admin, handler))
+	}
+	return mux
+}
+
+// Serve serves HTTP until ctx ends, which also ends every request.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) {
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 5 * time.Second,
+		IdleTimeout:       time.Minute,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); ctx.Err() == nil {
+		logger.Error("a port has stopped serving", "addr", listener.Addr(), "error", err)
+	}
+}

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/monitor"
+	"github.com/tallow-arcade/picket/internal/server"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// ready does not depend on the managers once there is a map: whole chains need none.
+func (n *node) ready() error {
+	switch {
+	case n.Map() == nil:
+		return errNotJoined
+	case n.leaving.Load():
+		return errors.New("this node is leaving its chains, and will stop")
+	}
+	return nil
+}
+
+func (n *node) measure(m monitor.Metrics) {
+	m.Flag("node_ready", "Whether the node has a map and is not stopping.", n.ready() == nil)
+	m.Flag("node_has_leader", "Whether the node is in touch with a leading manager.", n.session.HasLeader())
+	n.measureClients(m)
+	n.measureReplicas(m)
+
+	m.Flag("disk_slow", "Whether the node tells the managers that its disk is slow.", n.slowDisk.Load())
+	m.Gauge("disk_backlog_bytes", "Entries that wait to be synced.", float64(n.store.Backlog()))
+	m.Gauge("disk_sync_lag_seconds", "How long entries wait to be synced.", n.store.SyncLag().Seconds())
+	var disk syscall.Statfs_t
+	if syscall.Statfs(n.Dir, &disk) == nil {
+		m.Gauge("disk_free_bytes", "Room left on the data folder's file system.", float64(disk.Bavail)*float64(disk.Bsize))
+		m.Gauge("disk_size_bytes", "Size of the data folder's file system.", float64(disk.Blocks)*float64(disk.Bsize))
+	}
+}
+
+func (n *node) measureClients(m monitor.Metrics) {
+	stats := n.server.Stats()
+	m.Gauge("clients", "Connected clients.", float64(stats.Clients))
+	m.Counter("clients_rejected_total", "Connections beyond the limit.", stats.Rejected)
+	const requests, durations = "Data commands that reached this node first.", "Time to answer a sample of the requests."
+	m.Counter("requests_total", requests, stats.Reads, "kind", "read")
+	m.Counter("requests_total", requests, stats.Writes, "kind", "write")
+	for kind, h := range map[string]server.Histogram{"read": stats.ReadLatency, "write": stats.WriteLatency} {
+		m.Histogram("request_duration_seconds", durations, server.LatencyBounds[:], h.Buckets[:], h.Sum, "kind", kind)
+	}
+	m.Counter("reads_awaited_total", "Reads that had to wait, mostly for a dirty key.", stats.Awaited)
+	m.Counter("requests_forwarded_total", "Attempts to pass a request to another node.", stats.Forwarded)
+	for prefix, count := range stats.Errors {
+		m.Counter("errors_total", "Error replies, by their first word.", count, "prefix", prefix)
+	}
+}
+
+func (n *node) measureReplicas(m monitor.Metrics) {
+	roles := map[chain.Role]int{chain.Head: 0, chain.Middle: 0, chain.Tail: 0, chain.Learner: 0, chain.None: 0}
+	var leaseless, uncommitted int
+	var answered uint64
+	for r := range n.replicas() {
+		status := r.Status()
+		roles[status.Role]++
+		uncommitted += status.Uncommitted
+		answered += status.Answered
+		if !status.Lease && status.Role != chain.Learner && status.Role != chain.None {
+			leaseless++
+		}
+	}
+	for role, count := range roles {
+		m.Gauge("replicas", "Replicas on this node, by role.", float64(count), "role", string(role))
+	}
+	m.Gauge("members_without_lease", "Members that refuse reads because their lease has expired.", float64(leaseless))
+	m.Gauge("entries_uncommitted", "Entries that are logged here but not known to be committed.", float64(uncommitted))
+	m.Counter("tail_answers_total", "Questions about the commit point that this node answered as a tail.", answered)
+}
+
+// trafficMeter returns a function that tells what clients did since its last call.
+func (n *node) trafficMeter() func() control.Traffic {
+	var before server.Stats
+	since := time.Now()
+	return func() control.Traffic {
+		stats, seconds := n.server.Stats(), time.Since(since).Seconds()
+		failures := func(s server.Stats) uint64 { return s.Errors["TRYAGAIN"] + s.Errors["INDOUBT"] }
+		traffic := control.Traffic{
+			Reads:        float64(stats.Reads-before.Reads) / seconds,
+			Writes:       float64(stats.Writes-before.Writes) / seconds,
+			Failures:     float64(failures(stats)-failures(before)) / seconds,
+			ReadLatency:  latencySince(before.ReadLatency, stats.ReadLatency),
+			WriteLatency: latencySince(before.WriteLatency, stats.WriteLatency),
+		}
+		if m := n.Map(); m != nil {
+			for _, hot := range stats.HotKeys {
+				const shown = 80
+				traffic.HotKeys = append(traffic.HotKeys, control.HotKey{Key: strings.ToValidUTF8(hot.Key[:min(len(hot.Key), shown)], "?"),
+					Chain: view.SlotOf([]byte(hot.Key)).Chain(m.Settings.Chains), Rate: hot.Rate})
+			}
+		}
+		before, since = stats, time.Now()
+		return traffic
+	}
+}
+
+// latencySince counts the bucket without a bound into the last one that has one.
+func latencySince(before, after server.Histogram) control.Latency {
+	latency := control.Latency{}
+	for i, count := range after.Buckets {
+		if count > before.Buckets[i] {
+			latency[server.LatencyBounds[min(i, len(server.LatencyBounds)-1)]] += count - before.Buckets[i]
+		}
+	}
+	return latency
+}
