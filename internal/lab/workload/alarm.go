@@ -1,9 +1,6 @@
 package workload
 
-import (
-	"runtime"
-	"time"
-)
+import "time"
 
 // An alarm wakes a lane on time. Go's own timers are up to a millisecond late on
 // Linux, which is ten times the latency of a read.
@@ -13,12 +10,12 @@ type alarm struct {
 	early time.Duration
 }
 
-func newAlarm(now func() time.Duration, tick time.Duration) *alarm {
-	// Even the kernel's timer takes about this long to wake an idle core. A lane
-	// that sends each request by itself wakes early, and spins through the rest.
-	const wakeUp = 80 * time.Microsecond
+func newAlarm(now func() time.Duration, rate float64) *alarm {
+	// Even the kernel's timer takes a while to wake an idle core. At a light
+	// load, a lane can afford to wake that much early and spin through the rest.
+	const wakeUp, lightLoad = 80 * time.Microsecond, 2500
 	a := &alarm{now: now, timer: newFineTimer()}
-	if tick < wakeUp {
+	if rate <= lightLoad {
 		a.early = wakeUp
 	}
 	return a
@@ -29,7 +26,6 @@ func (a *alarm) sleepUntil(when time.Duration) {
 		a.timer.sleep(wait)
 	}
 	for a.now() < when {
-		runtime.Gosched()
 	}
 }
 

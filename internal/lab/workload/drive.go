@@ -98,7 +98,7 @@ func (l *lane) pace(ctx context.Context, rate float64, tick, end time.Duration) 
 	writeRate := rate / (w.config.ReadsPerWrite + 1)
 	backlog := [classes]int{reads: int(backlogSeconds * (rate - writeRate)), writes: int(backlogSeconds * writeRate)}
 	gap := func() time.Duration { return time.Duration(l.random.ExpFloat64() / rate * float64(time.Second)) }
-	alarm := newAlarm(w.now, tick)
+	alarm := newAlarm(w.now, rate)
 	defer alarm.close()
 
 	for due := w.now() + gap(); due < end && ctx.Err() == nil; {
