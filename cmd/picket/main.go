@@ -26,6 +26,7 @@ type commands struct {
 	Version versionCommand  `cmd:"" help:"Print the release, and the versions of its formats."`
 	Bench   benchCommand    `cmd:"" help:"Measure a cluster under the store workload."`
 	Drill   drillCommands   `cmd:"" help:"Break a cluster under load, and check every promise."`
+	Sim     simCommand      `cmd:"" help:"Run the protocol in a simulated world of faults, and check every promise."`
 }
 
 func main() {

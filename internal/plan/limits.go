@@ -11,9 +11,9 @@ func (l leases) of(lease time.Duration) time.Duration {
 }
 
 const (
-	// A node is present if it has reported this recently. Live nodes report four
+	// A node is present if it has reported this recently. Live nodes report three
 	// times a lease; a dead one has been quiet for longer by the time it is accused.
-	presentFor leases = 0.35
+	presentFor leases = 0.45
 	// A node is away once it has not reported for this long.
 	awayAfter leases = 2
 

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// account is a player: a wallet, and a hash that counts how often each order was applied.
+type account struct {
+	oracle         *oracle
+	wallet, ledger string
+	reads          [2]*command.Request // by operationKind
+	orders         []*order
+	record         []porcupine.Operation
+}
+
+// newAccounts gives each chain two, so that one can be dirty while the other is clean.
+func (w *world) newAccounts() {
+	for player, missing := 0, 2*len(w.chains); missing > 0; player++ {
+		tag := fmt.Sprintf("{p:%d}", player)
+		if o := w.chains[view.SlotOf([]byte(tag)).Chain(len(w.chains))]; len(o.accounts) < 2 {
+			a := &account{oracle: o, wallet: tag + ":wallet", ledger: tag + ":orders"}
+			a.reads = [2]*command.Request{parse("GET " + a.wallet), parse("HLEN " + a.ledger)}
+			o.accounts = append(o.accounts, a)
+			missing--
+		}
+	}
+}
+
+func parse(text string) *command.Request {
+	request := new(command.Request)
+	if err := request.Parse(bytes.Fields([]byte(text))); err != nil {
+		panic(err)
+	}
+	return request
+}
+
+// number returns the first integer in a reply, or 0 if there is none.
+func number(reply []byte) int {
+	for line := range bytes.Lines(reply) {
+		if strings.IndexByte("*$+", line[0]) < 0 {
+			n, _ := strconv.Atoi(string(bytes.Trim(line, ":\r\n")))
+			return n
+		}
+	}
+	return 0
+}
+
+type operationKind int
+
+const (
+	readWallet operationKind = iota
+	countOrders
+	applied     // result is the new balance
+	declined    // for lack of money
+	unwitnessed // applied, but no client saw the reply
+)
+
+type operation struct {
+	kind           operationKind
+	amount, result int
+}
+
+type balance struct{ wallet, orders int }
+
+// accountModel is what a single copy of an account would do.
+var accountModel = porcupine.Model{
+	Init: func() any { return balance{} },
+	Step: func(state, input, _ any) (bool, any) {
+		was, op := state.(balance), input.(operation)
+		is := balance{was.wallet + op.amount, was.orders + 1}
+		switch op.kind {
+		case readWallet:
+			return op.result == was.wallet, state
+		case countOrders:
+			return op.result == was.orders, state
+		case declined:
+			return is.wallet < 0, state
+		}
+		return is.wallet >= 0 && (op.kind == unwitnessed || op.result == is.wallet), is
+	},
+}
+
+// moment orders what clients do, even within one instant of simulated time.
+func (w *world) moment() int64 {
+	w.clients.moments++
+	return w.clients.moments
+}
+
+func (a *account) witness(op operation, began int64) {
+	a.record = append(a.record, porcupine.Operation{Input: op, Call: began, Return: a.oracle.moment()})
+}
+
+// checkLedgers compares what clients were told with the chains' final state.
+func (w *world) checkLedgers() {
+	for _, o := range w.chains {
+		for _, a := range o.accounts {
+			for _, order := range a.orders {
+				a.checkOrder(order)
+			}
+		}
+	}
+}
+
+func (a *account) checkOrder(order *order) {
+	times := number(parse("HGET "+a.ledger+" "+order.id).Read(a.oracle.state, command.RESP2, nil))
+	switch {
+	case times > 1:
+		a.oracle.fail(AtMostOnce, "%s was applied %d times", order.id, times)
+	case order.reply != nil && (times == 1) != (order.reply[0] == '*'):
+		a.oracle.fail(NothingLost, "%s was answered %q, and applied %d times", order.id, order.reply, times)
+	case order.reply == nil && times == 1:
+		a.record = append(a.record, porcupine.Operation{Input: operation{kind: unwitnessed, amount: order.amount}, Call: order.began, Return: math.MaxInt64})
+	}
+}
+
+func (w *world) checkLinearizable() {
+	for _, o := range w.chains {
+		for _, a := range o.accounts {
+			if !porcupine.CheckOperations(accountModel, a.record) {
+				w.fail(Linearizable, "no order explains the %d operations on %s and %s", len(a.record), a.wallet, a.ledger)
+			}
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const (
+	resumeWithin = 10 * time.Second // the brief's promise
+	// mendWithin, in leases, outlasts the longest time for which the planner shuns a node.
+	mendWithin = 60
+)
+
+// calm ends every fault, and requires that everything mends.
+func (w *world) calm() {
+	outage := !w.manager.leading && w.chance(0.5)
+	w.endFaults()
+	if outage {
+		w.manager.loseMajority()
+		w.checkWholeChainsServe()
+		w.manager.elect()
+	}
+	w.checkResumption()
+	w.checkMending()
+	if w.chance(0.1) {
+		w.checkSettling()
+	}
+}
+
+func (w *world) endFaults() {
+	w.tracef("the faults end")
+	for len(w.nemesis.active) > 0 {
+		end := *w.nemesis.active[0]
+		w.nemesis.active = w.nemesis.active[1:]
+		end()
+	}
+}
+
+func (o *oracle) servedSince(t time.Duration) bool {
+	return o.lastWriteServed > t && o.lastReadServed > t
+}
+
+// checkWholeChainsServe is the first two rows of the protocol's table of outages.
+func (w *world) checkWholeChainsServe() {
+	w.run(w.leases(0.5)) // for half-told views to spread
+	since := w.now
+	var idle *oracle
+	served := w.runUntil(resumeWithin, func() bool {
+		for _, o := range w.chains {
+			if !o.needsNoManager() {
+				continue
+			}
+			if w.reach(WholeServedAlone); !o.servedSince(since) {
+				idle = o
+				return false
+			}
+		}
+		return true
+	})
+	if !served {
+		w.fail(WholeServes, "chain %d does not", idle.id)
+	}
+}
+
+// needsNoManager reports whether the newest view that any replica knows is
+// full, and its members all run and can all be brought level.
+func (o *oracle) needsNoManager() bool {
+	newest := &view.View{}
+	for _, r := range o.replicas {
+		if v := r.logic.View(); v.Number > newest.Number {
+			newest = v
+		}
+	}
+	able := 0
+	for _, r := range o.replicas {
+		if newest.Index(r.info.Name, r.incarnation) >= 0 && len(r.logic.Report(r.time()).Slow) == 0 {
+			able++
+		}
+	}
+	return !newest.Provisional && able == o.shape.settings.Replicas
+}
+
+func (w *world) checkResumption() {
+	since := w.now
+	idle := func(o *oracle) bool { return !o.servedSince(since) }
+	if !w.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(w.chains, idle) }) {
+		id := slices.IndexFunc(w.chains, idle)
+		w.fail(Resumes, "chain %d is %+v", id, w.diagnose()[id])
+	}
+	w.result.Resumed = w.now - since
+}
+
+func (w *world) diagnose() []plan.Diagnosis {
+	return plan.Diagnose(w.manager.state, w.manager.seen, w.manager.time())
+}
+
+// checkMending waits for each chain to be whole, and compares its members' states.
+func (w *world) checkMending() {
+	for _, o := range w.chains {
+		if !w.runUntil(w.leases(mendWithin), o.isWhole) {
+			w.fail(Recovers, "chain %d is %+v", o.id, w.diagnose()[o.id])
+		}
+		for _, r := range o.replicas {
+			s := r.stored()
+			if int(s.applied) == len(o.history) && !bytes.Equal(s.open().Dump(), o.state.Dump()) {
+				w.fail(OneHistory, "%v has another state after %d entries", r, s.applied)
+			}
+		}
+	}
+}
+
+func (o *oracle) isWhole() bool {
+	proven := 0
+	for _, r := range o.replicas {
+		if r.logic.Proven() && !o.leavesOut(r) {
+			proven++
+		}
+	}
+	a := &o.manager.current.Chains[o.id]
+	return a.Whole && a.View.Number == o.current.Number && proven == o.shape.settings.Replicas
+}
+
+// checkSettling sees that the planner's balancing comes to an end.
+func (w *world) checkSettling() {
+	restless := func(o *oracle) bool { return w.now-o.issuedAt < w.leases(4) }
+	if !w.runUntil(w.leases(mendWithin), func() bool { return !slices.ContainsFunc(w.chains, restless) }) {
+		w.fail(Recovers, "chain %d keeps changing", slices.IndexFunc(w.chains, restless))
+	}
+}

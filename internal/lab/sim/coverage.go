@@ -1,0 +1,85 @@
+package sim
+
+// State is a situation that is hard to get into, and where bugs would hide.
+type State int
+
+// The hard states. String says what each is.
+const (
+	HalfToldNoMajority State = iota
+	ViewSpreadAlone
+	ShortWriteRefused
+	ShortWriteTaken
+	MajorityRelayed
+	WholeServedAlone
+	DeposedUnaware
+	DeposedHeadAsked
+	LeaseLapsedInRead
+	UnopenedReplaced
+	OneMemberLeft
+	HeadMoved
+	HandedBack
+	Joined
+	SnapshotInstalled
+	CopyDropped
+	LogCut
+	Recovered
+	RecoveredAcrossViews
+	RecoveredWithoutLost
+	LostReturned
+	UnsyncedLost
+	OldDisk
+	EmptyDisk
+	LastDiskLeft
+	BirthRetried
+	TailAnswered
+	InDoubt
+	RepeatedInLaterView
+	IDExpired
+	states
+)
+
+var stateNames = [states]string{
+	HalfToldNoMajority:   "no majority, with a chain's members split between two views",
+	ViewSpreadAlone:      "a view spread between replicas with no majority (V3)",
+	ShortWriteRefused:    "a short chain refused a write for lack of a majority (W5)",
+	ShortWriteTaken:      "a short chain took one, with short-chain-writes=always",
+	MajorityRelayed:      "a member relayed the manager's answer to its head (W5)",
+	WholeServedAlone:     "a whole chain was required to serve with no majority",
+	DeposedUnaware:       "a view opened while a running member had not heard of its removal",
+	DeposedHeadAsked:     "a write reached a head that a later one had replaced",
+	LeaseLapsedInRead:    "a read was admitted, and then failed its lease check (R1)",
+	UnopenedReplaced:     "a view was replaced before it opened",
+	OneMemberLeft:        "a chain was down to one member",
+	HeadMoved:            "a head moved to the end of its chain",
+	HandedBack:           "promises were handed back (L3)",
+	Joined:               "a learner joined (C1)",
+	SnapshotInstalled:    "a snapshot was installed",
+	CopyDropped:          "a former member dropped its copy (C4)",
+	LogCut:               "a log was cut back (V4)",
+	Recovered:            "a chain restarted from the best log (C3)",
+	RecoveredAcrossViews: "... and waited for members of more than one view",
+	RecoveredWithoutLost: "... without a node that was declared lost",
+	LostReturned:         "a lost node came back with its disk",
+	UnsyncedLost:         "a crash dropped unsynced entries",
+	OldDisk:              "a node came back on an old disk",
+	EmptyDisk:            "a node came back on an empty disk",
+	LastDiskLeft:         "a disk was spared only because it was a chain's last",
+	BirthRetried:         "a provisional view was replaced by another (V6)",
+	TailAnswered:         "the tail answered a question on a dirty key (R2)",
+	InDoubt:              "a write ended INDOUBT",
+	RepeatedInLaterView:  "a request ID was repeated in a later view than logged it",
+	IDExpired:            "a request ID was refused as too old (W6)",
+}
+
+func (s State) String() string { return stateNames[s] }
+
+// Coverage says, by State, which a run reached.
+type Coverage [states]bool
+
+func (w *world) reach(s State) { w.result.Reached[s] = true }
+
+func (w *world) reachIf(reached bool, s State) {
+	if reached {
+		w.reach(s)
+	}
+}

@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// node stands in for internal/node: a machine's clock and disk, and the process on them.
+type node struct {
+	*world
+	info  view.NodeInfo
+	clock clock
+	disk  disk
+	// writtenOff says that the operator may declare the node lost, so no promise rests on its disk.
+	writtenOff bool
+
+	life int // counts the starts
+	process
+}
+
+// process is what a crash destroys.
+type process struct {
+	up, paused, leaving bool
+	deferred            []event
+	started             chain.Time
+	mapVersion          uint64
+	replicas            []*replica
+	tickDue             time.Duration
+	reportDue           bool
+	reading             int // reads in flight
+}
+
+// clock runs at its own rate, and has a time of day that may be anything.
+type clock struct {
+	setAt, reading time.Duration
+	rate           float64
+	dayOffset      time.Duration
+}
+
+func (c *clock) read(now time.Duration) chain.Time {
+	return c.reading + time.Duration(float64(now-c.setAt)*c.rate)
+}
+
+// drift gives the clock a new rate. The bounds are where the bugs are.
+func (n *node) drift() {
+	n.clock.reading, n.clock.setAt = n.time(), n.now
+	n.clock.rate = oneOf(n.world, 1-chain.MaxDrift, 1, 1+chain.MaxDrift)
+}
+
+func (n *node) time() chain.Time { return n.clock.read(n.now) }
+
+func (n *node) String() string { return n.info.Name }
+
+func (w *world) addNode(machine int) {
+	name := fmt.Sprint("n", len(w.nodes)+1)
+	n := &node{world: w, info: view.NodeInfo{Name: name, Machine: fmt.Sprint("m", machine)}}
+	n.disk.node, n.disk.chains = n, map[view.ChainID]*stored{}
+	n.clock.reading = w.upTo(time.Hour)
+	n.drift()
+	w.nodes, w.byName[name] = append(w.nodes, n), n
+	n.start()
+}
+
+// after schedules a step of the running process.
+func (n *node) after(d time.Duration, run func()) {
+	n.queue.push(event{at: n.now + d, node: n, life: n.life, run: run})
+}
+
+func (n *node) every(period time.Duration, run func()) {
+	var repeat func()
+	repeat = func() {
+		run()
+		n.after(period, repeat)
+	}
+	n.after(n.upTo(period), repeat)
+}
+
+func (n *node) start() {
+	n.life++
+	n.process = process{up: true, started: n.time()}
+	n.tick()
+	n.every(n.shape.settings.Lease/3, n.report)
+	n.every(100*ms, n.readSomething)
+	n.changed()
+}
+
+// tick gives the replicas no more ticks than they ask for.
+func (n *node) tick() {
+	now := n.time()
+	next := now + time.Second
+	for _, r := range n.replicas {
+		next = min(next, r.logic.Tick(now))
+		r.inspect()
+	}
+	n.tickWithin(next - now + n.upTo(2*ms))
+}
+
+func (n *node) tickWithin(d time.Duration) {
+	if due := n.now + d; n.tickDue == 0 || due < n.tickDue {
+		n.tickDue = due
+		n.after(d, func() {
+			if n.tickDue == due {
+				n.tickDue = 0
+				n.tick()
+			}
+		})
+	}
+}
+
+func (n *node) crash() {
+	for _, r := range n.replicas {
+		r.oracle.replicas = slices.DeleteFunc(r.oracle.replicas, func(o *replica) bool { return o == r })
+	}
+	n.disk.losePower()
+	n.process = process{}
+}
+
+// resume runs what fell due during a pause, in any order.
+func (n *node) resume() {
+	for _, e := range n.deferred {
+		e.at = n.now + n.upTo(2*ms)
+		n.queue.push(e)
+	}
+	n.paused, n.deferred = false, nil
+}
+
+func (n *node) replica(id view.ChainID) *replica {
+	for _, r := range n.replicas {
+		if r.oracle.id == id {
+			return r
+		}
+	}
+	return nil
+}
+
+func (n *node) onMap(m *view.Map) {
+	if m.Version <= n.mapVersion {
+		return
+	}
+	n.mapVersion = m.Version
+	for id := range m.Chains {
+		a, r := &m.Chains[id], n.replica(view.ChainID(id))
+		if r == nil && (n.isNamedIn(a) || len(n.disk.chains[a.View.Chain].log()) > 0) {
+			r = n.startReplica(a.View.Chain)
+		}
+		if r != nil {
+			r.logic.Assign(n.time(), a)
+			r.inspect()
+		}
+	}
+}
+
+func (n *node) isNamedIn(a *view.Assignment) bool {
+	return a.View.Names(n.info.Name) || slices.ContainsFunc(a.Learners, func(l view.Learner) bool { return l.Node == n.info.Name })
+}
+
+func (n *node) changed() {
+	n.tickWithin(chain.TickEvery)
+	if !n.reportDue {
+		n.reportDue = true
+		n.after(n.upTo(10*ms), n.report)
+	}
+}
+
+func (n *node) report() {
+	n.reportDue = false
+	report := &view.NodeReport{Node: n.info, Leaving: n.leaving, Replicas: make([]view.Report, len(n.replicas))}
+	for i, r := range n.replicas {
+		report.Replicas[i] = r.logic.Report(n.time())
+	}
+	version := n.mapVersion
+	n.transmit(n, nil, func() { n.manager.hear(n, report, version) })
+}

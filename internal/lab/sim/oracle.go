@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Check is something that must hold in every run.
+type Check string
+
+// The brief's promises come first. The rest catch a broken rule at the step
+// that breaks it, even in a run where no client happens to suffer.
+const (
+	TailCommits  Check = "a write is acknowledged only after the tail commits it"
+	NothingLost  Check = "no committed write is lost while a replica of the current view survives"
+	Linearizable Check = "each key is linearizable"
+	NewestView   Check = "no replica acts on a view older than the newest it has seen"
+	LeaseFences  Check = "a replica that the current view leaves out answers no read"
+	ShortRefuses Check = "a short chain refuses writes while the manager has no majority"
+	WholeServes  Check = "a whole chain serves while the manager has no majority"
+	Resumes      Check = "writes resume within 10 s"
+	AtMostOnce   Check = "a request ID is applied at most once"
+
+	OneHead     Check = "no replica takes a write from an earlier head once a later one has taken one"
+	OneHistory  Check = "every replica holds the same committed history"
+	OnEveryDisk Check = "an entry commits only once every member has synced it"
+	EnoughDisks Check = "no write is taken by fewer than min-replicas members"
+	TryAgain    Check = "a write that was logged never fails with TRYAGAIN"
+	Horizon     Check = "the horizon never falls, and rises at most twice as fast as time"
+	Recovers    Check = "every chain becomes whole and then stays as it is"
+	NoPanic     Check = "nothing panics"
+)
+
+// oracle knows the truth about one chain, which no process does.
+type oracle struct {
+	*world
+	id       view.ChainID
+	replicas []*replica // those that run
+	accounts []*account
+
+	current *view.View // the newest view that has opened
+	writing *view.View // the newest view whose head has taken a write
+	history []kv.Entry // all that has committed
+	state   *kv.Memory // as of the end of history
+	horizon time.Time
+	synced  map[*node]view.Position // the best log that each has ever had on disk
+
+	issuedAt        time.Duration
+	lastWriteServed time.Duration // when the newest write that was acknowledged had arrived
+	lastReadServed  time.Duration
+}
+
+func newOracle(w *world, id int) *oracle {
+	return &oracle{world: w, id: view.ChainID(id), current: &view.View{}, writing: &view.View{},
+		state: kv.NewMemory(), synced: map[*node]view.Position{}}
+}
+
+func (o *oracle) committed(p view.Position) bool { return positionAt(o.history, p.Seq) == p }
+
+func (o *oracle) last() view.Position { return positionAt(o.history, view.Seq(len(o.history))) }
+
+func (o *oracle) noteSynced(n *node, p view.Position) {
+	if p.Compare(o.synced[n]) > 0 {
+		o.synced[n] = p
+	}
+}
+
+// inspect follows every event of a replica.
+func (r *replica) inspect() {
+	if committed := view.Seq(r.logic.Status(r.time()).Committed); !r.logic.View().Provisional {
+		if p := positionAt(r.log, committed); p != r.checked {
+			r.checked = p
+			r.oracle.checkCommit(r, p)
+		}
+	}
+	if v := r.logic.View(); r.hasNews && v.Number > r.oracle.current.Number && r.logic.Report(r.time()).Opened == v.Number {
+		r.oracle.checkOpening(v)
+	}
+	r.hasNews = false
+}
+
+// checkCommit sees that a replica's commit point lies on the history, or extends it as the tail.
+func (o *oracle) checkCommit(r *replica, p view.Position) {
+	v, known := r.logic.View(), o.last()
+	isTail := r.place() == len(v.Members)-1
+	switch {
+	case r.stale && !isTail:
+		o.fail(NewestView, "%v commits %v on the word of an older view", r, p)
+	case o.committed(p):
+		return
+	case p.Seq <= known.Seq || positionAt(r.log, known.Seq) != known:
+		o.fail(NothingLost, "%v commits %v in view %d, and lacks %v", r, p, v.Number, known)
+	case !isTail:
+		o.fail(TailCommits, "%v commits %v before its tail", r, p)
+	}
+	for _, m := range v.Members {
+		if o.synced[o.byName[m.Node]].Compare(p) < 0 {
+			o.fail(OnEveryDisk, "%v commits %v, which %s has not synced", r, p, m.Node)
+		}
+	}
+	for _, e := range r.log[known.Seq:p.Seq] {
+		o.history = append(o.history, e)
+		o.state.Apply(e.Effects)
+	}
+	o.checkHorizon()
+}
+
+// checkHorizon is W6.
+func (o *oracle) checkHorizon() {
+	horizon := command.Horizon(o.state)
+	limit := epoch.Add(time.Duration(2*(1+chain.MaxDrift)*float64(o.now)) - o.shape.settings.RequestRetention)
+	if horizon.Before(o.horizon) || horizon.After(limit) {
+		o.fail(Horizon, "chain %d's went from %v to %v", o.id, o.horizon, horizon)
+	}
+	o.horizon = horizon
+}
+
+// checkOpening is L3: by the time a view opens, those it leaves out have stopped serving.
+func (o *oracle) checkOpening(v *view.View) {
+	o.tracef("chain %d: view %d opens", o.id, v.Number)
+	o.current = v
+	for _, r := range o.replicas {
+		if !o.leavesOut(r) {
+			continue
+		}
+		o.reachIf(r.place() >= 0, DeposedUnaware)
+		if ticket, _ := r.logic.Gate().Admit(nil); ticket != 0 && r.logic.Gate().Confirm(r.time(), ticket) {
+			o.fail(LeaseFences, "%v holds a lease on view %d as view %d opens", r, r.logic.View().Number, v.Number)
+		}
+	}
+}
+
+func (o *oracle) leavesOut(r *replica) bool { return o.current.Index(r.info.Name, r.incarnation) < 0 }
+
+// checkAppend is V3 and L4.
+func (o *oracle) checkAppend(r *replica, entries []kv.Entry) {
+	v, place := r.logic.View(), r.place()
+	o.reachIf(int(entries[0].Seq) <= len(r.log), LogCut)
+	if r.stale && place != 0 {
+		o.fail(NewestView, "%v logs %v from an older view than its own, %d", r, entries[0].Position, v.Number)
+	}
+	if place < 0 || !slices.ContainsFunc(entries, func(e kv.Entry) bool { return len(e.Effects) > 0 }) {
+		return
+	}
+	if v.Number < o.writing.Number && v.Members[0] != o.writing.Members[0] {
+		o.fail(OneHead, "%v logs %v in view %d, after the head of view %d took a write", r, entries[0].Position, v.Number, o.writing.Number)
+	}
+	if place == 0 && v.Number > o.writing.Number {
+		o.writing = v
+	}
+}
+
+// checkWrite sees that a head may log a client's write that arrived at the given time (W5).
+func (o *oracle) checkWrite(r *replica, arrived time.Duration) {
+	v, settings := r.logic.View(), o.shape.settings
+	if len(v.Members) < settings.MinReplicas {
+		o.fail(EnoughDisks, "%v logs a write in %v", r, v)
+	}
+	if len(v.Members) < settings.Replicas && !o.manager.leading && o.manager.lastLed < arrived {
+		if !settings.ShortChainWrites {
+			o.fail(ShortRefuses, "%v logs a write in %v", r, v)
+		}
+		o.reach(ShortWriteTaken)
+	}
+}
+
+// survivesWithout reports whether the promises still hold if the node's disk goes:
+// another member of the current view must hold all that has committed.
+func (o *oracle) survivesWithout(n *node) bool {
+	return o.current.Number == 0 || slices.ContainsFunc(o.current.Members, func(m view.Member) bool {
+		other := o.byName[m.Node]
+		log := other.disk.chains[o.id].log()
+		return other != n && !other.writtenOff && len(log) > 0 && positionAt(log, o.last().Seq) == o.last()
+	})
+}
+
+func (o *oracle) noteIssued(was, is *plan.Chain) {
+	o.tracef("chain %d: %v (%s)", o.id, is.View, is.History[len(is.History)-1].Reason)
+	o.issuedAt = o.now
+	if was.View.Number == 0 || was.View.Provisional {
+		o.reachIf(was.View.Provisional && is.View.Provisional, BirthRetried)
+		return
+	}
+	members := is.View.Members
+	last := members[len(members)-1]
+	recovered := members[0].Since == is.View.Number
+	o.reachIf(was.View.Number > o.current.Number, UnopenedReplaced)
+	o.reachIf(len(members) == 1, OneMemberLeft)
+	o.reachIf(recovered, Recovered)
+	o.reachIf(recovered && len(was.Former) > 0, RecoveredAcrossViews)
+	o.reachIf(recovered && slices.ContainsFunc(was.View.Members, func(m view.Member) bool { return o.manager.state.Nodes[m.Node].Lost }), RecoveredWithoutLost)
+	if !recovered && last.Since == is.View.Number {
+		place := was.View.Index(last.Node, last.Incarnation)
+		o.reachIf(place < 0, Joined)
+		o.reachIf(place == 0, HeadMoved)
+	}
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// replica is the chain.Host of one chain.Replica.
+type replica struct {
+	*node
+	oracle *oracle
+	logic  *chain.Replica
+
+	// What the oracle has seen of it.
+	log         []kv.Entry // the whole log, synced or not
+	incarnation view.Incarnation
+	checked     view.Position // its commit point
+	hasNews     bool
+	// stale is set while it handles a message from a view older than its own.
+	stale bool
+}
+
+func (n *node) startReplica(id view.ChainID) *replica {
+	if n.disk.chains[id] == nil {
+		n.disk.chains[id] = &stored{}
+	}
+	s := n.disk.chains[id]
+	r := &replica{node: n, oracle: n.chains[id], log: slices.Clone(s.entries)}
+	r.logic = chain.New(chain.Config{
+		Chain: id, Node: n.info.Name, Settings: n.shape.settings, Started: n.started,
+		Applied: positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
+	}, r)
+	n.replicas, r.oracle.replicas = append(n.replicas, r), append(r.oracle.replicas, r)
+	n.changed()
+	return r
+}
+
+func (r *replica) String() string { return fmt.Sprintf("%v/chain %d", r.node, r.oracle.id) }
+
+func (r *replica) stored() *stored { return r.disk.chains[r.oracle.id] }
+
+// place is the replica's index in its newest view, or -1.
+func (r *replica) place() int { return r.logic.View().Index(r.info.Name, r.incarnation) }
+
+func (r *replica) Send(name string, m *chain.Message) {
+	sent, to := *m, r.byName[name]
+	sent.Entries = slices.Clone(m.Entries)
+	r.reachIf(m.Kind == chain.HandBack, HandedBack)
+	r.reachIf(m.Kind == chain.Answer, TailAnswered)
+	r.reachIf(m.Kind == chain.Majority, MajorityRelayed)
+	r.transmit(r.node, to, func() {
+		if receiver := to.replica(sent.Chain); receiver != nil {
+			receiver.receive(r.info.Name, &sent)
+		}
+	})
+}
+
+func (r *replica) receive(from string, m *chain.Message) {
+	if r.options.Verbose {
+		r.tracef("    %v <- %s: %s", r, from, describe(m))
+	}
+	before := r.logic.View().Number
+	r.stale = m.View < before
+	r.logic.Receive(r.time(), from, m)
+	after := r.logic.View().Number
+	if m.NewView != nil && after < m.NewView.Number {
+		r.fail(NewestView, "%v was sent view %d, but stays in %d", r, m.NewView.Number, after)
+	}
+	r.reachIf(after > before && !r.manager.leading, ViewSpreadAlone)
+	r.inspect()
+	r.stale = false
+}
+
+func describe(m *chain.Message) string {
+	kinds := []string{"", "News", "Ask", "Grant", "HandBack", "Append", "Want", "Commit", "Question", "Answer", "AskMajority", "Majority", "Fetch", "Feed"}
+	return fmt.Sprintf("%s view=%d id=%d entries=%d last=%v matched=%v mark=%d commit=%d promised=%t too-far=%t",
+		kinds[m.Kind], m.View, m.ID, len(m.Entries), m.Last, m.Matched, m.Mark, m.Commit, m.Promised, m.TooFar)
+}
+
+func (r *replica) Append(entries []kv.Entry, ticket uint64) {
+	r.oracle.checkAppend(r, entries)
+	r.log = spliced(r.log, entries)
+	r.disk.append(job{r, slices.Clone(entries), ticket})
+}
+
+func (r *replica) Apply(entries []kv.Entry) {
+	r.disk.apply(job{replica: r, entries: slices.Clone(entries)})
+}
+
+// Entries returns just a few, so that a catch-up takes several messages.
+func (r *replica) Entries(from view.Seq, _ int) []kv.Entry {
+	if s := r.stored(); from > s.trimmed && from <= s.applied {
+		return slices.Clone(s.entries[from-1 : min(s.applied, from+7)])
+	}
+	return nil
+}
+
+type reading struct{ *kv.Memory }
+
+func (reading) Close() {}
+
+func (r *replica) State(kv.Isolation) kv.Reading { return reading{r.stored().open()} }
+func (r *replica) Overloaded() bool              { return r.disk.overloaded }
+func (r *replica) SlowDisk() bool                { return r.disk.slow }
+
+func (r *replica) FetchSnapshot(name string) {
+	source := r.byName[name]
+	r.after(r.hop(), func() {
+		from := source.replica(r.oracle.id)
+		if from == nil || source.paused || !r.linked(r.node, source) || !r.linked(source, r.node) || !from.logic.Proven() {
+			r.after(200*ms, r.replaced)
+			return
+		}
+		snapshot := slices.Clone(from.stored().entries[:from.stored().applied])
+		from.stored().heldUntil = r.now + 2*r.shape.copyTime + time.Second
+		r.after(r.about(r.shape.copyTime), func() { r.install(snapshot) })
+	})
+}
+
+func (r *replica) install(snapshot []kv.Entry) {
+	// The node stops a copy that is no longer wanted, but may be too late.
+	stopped := !r.logic.Copied(view.Progress{Done: 1, Total: 1}) && r.chance(0.5)
+	if stopped || !r.logic.Install(r.time(), positionAt(snapshot, view.Seq(len(snapshot)))) {
+		r.replaced()
+		return
+	}
+	r.reach(SnapshotInstalled)
+	r.replace(snapshot)
+	r.inspect()
+}
+
+func (r *replica) Drop() {
+	r.reach(CopyDropped)
+	r.replace(nil)
+}
+
+func (r *replica) replace(snapshot []kv.Entry) {
+	r.tracef("%v replaces its data by %d entries", r, len(snapshot))
+	r.log = snapshot
+	r.after(r.about(20*ms), func() {
+		r.disk.replace(r.oracle.id, snapshot)
+		r.replaced()
+	})
+}
+
+func (r *replica) replaced() {
+	r.logic.Replaced(r.time())
+	r.inspect()
+}
+
+func (r *replica) ConfirmMajority(q chain.MajorityQuestion) {
+	life := r.life
+	r.transmit(r.node, nil, func() {
+		if !r.manager.leading {
+			return
+		}
+		r.transmit(nil, r.node, func() {
+			if r.life == life {
+				r.logic.MajorityConfirmed(r.time(), q)
+				r.inspect()
+			}
+		})
+	})
+}
+
+func (r *replica) Changed() {
+	r.hasNews = true
+	r.changed()
+}
+
+func (r *replica) NewIncarnation() view.Incarnation {
+	r.incarnation = view.Incarnation(1 + r.rand.Uint64N(1<<53))
+	return r.incarnation
+}
+
+func (r *replica) TimeOfDay() time.Time { return epoch.Add(r.now + r.clock.dayOffset) }

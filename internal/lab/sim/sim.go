@@ -1,0 +1,109 @@
+// Package sim runs the shipped chain, command and plan code in a made-up world
+// of faulty networks, disks and clocks, and checks the store's promises.
+//
+// A run has one goroutine and one source of randomness, so its seed replays it
+// exactly. docs/simulator.md says what is modelled and what is not.
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Options fix parts of the world that the seed would otherwise choose.
+type Options struct {
+	Nodes, Machines, Chains int
+	// Trace is told the story of the run. With Verbose it gets every message too.
+	Trace   io.Writer
+	Verbose bool
+}
+
+// Result is what one seed showed.
+type Result struct {
+	Seed      uint64
+	Failure   *Failure // nil if every check passed
+	Reached   Coverage
+	Simulated time.Duration
+	Events    uint64
+	// Resumed is how long after the last fault ended every chain had taken a write.
+	Resumed time.Duration
+}
+
+// Failure is the first check that a run failed.
+type Failure struct {
+	Check  Check
+	At     time.Duration
+	Detail string
+}
+
+func (f *Failure) Error() string {
+	return fmt.Sprintf("at %v, not true that %s: %s", f.At, f.Check, f.Detail)
+}
+
+// Run plays one seed: a time of faults, and then a calm in which all must mend.
+func Run(seed uint64, options Options) Result {
+	w := newWorld(seed, options)
+	return w.play(func() {
+		w.injectFaults()
+		w.calm()
+	})
+}
+
+func (w *world) play(story func()) Result {
+	func() {
+		defer func() {
+			if p := recover(); p != nil && w.result.Failure == nil {
+				w.result.Failure = &Failure{NoPanic, w.now, fmt.Sprintf("%v\n%s", p, debug.Stack())}
+			}
+		}()
+		story()
+		w.checkLedgers()
+		w.checkLinearizable()
+	}()
+	w.result.Simulated = w.now
+	return w.result
+}
+
+// shape is the kind of cluster that a seed draws. Seeds differ widely, since a
+// bug that needs a slow network hides in every run that has a fast one.
+type shape struct {
+	settings        view.Settings
+	nodes, machines int
+	latency         time.Duration // the mean of one hop
+	syncTime        time.Duration
+	copyTime        time.Duration
+	thinkTime       time.Duration // between one client's writes
+	keptEntries     view.Seq      // how much of the applied log a disk keeps
+	// lopsided starts all chains on the same head, so that the planner moves heads.
+	lopsided bool
+}
+
+var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+const ms = time.Millisecond
+
+func (w *world) drawShape(o Options) shape {
+	s := shape{
+		settings:    view.DefaultSettings(),
+		nodes:       cmp.Or(o.Nodes, oneOf(w, 5, 5, 6, 6, 7, 8)),
+		latency:     oneOf(w, ms/5, ms, 4*ms, 12*ms),
+		syncTime:    oneOf(w, ms/5, 2*ms, 10*ms),
+		copyTime:    oneOf(w, 10*ms, 100*ms, 600*ms),
+		thinkTime:   oneOf(w, 60*ms, 150*ms, 300*ms),
+		keptEntries: oneOf[view.Seq](w, 6, 30, 1<<20),
+		lopsided:    w.chance(0.3) && o.Chains == 0,
+	}
+	s.machines = cmp.Or(o.Machines, s.nodes)
+	s.settings.Created = epoch
+	s.settings.Chains = cmp.Or(o.Chains, oneOf(w, 2, 2, 2, 3))
+	s.settings.MinReplicas = oneOf(w, 1, 1, 2)
+	s.settings.ShortChainWrites = w.chance(0.3)
+	s.settings.Lease = oneOf(w, 400*ms, 400*ms, time.Second)
+	s.settings.RequestRetention = oneOf(w, 2*time.Second, 24*time.Hour)
+	return s
+}
