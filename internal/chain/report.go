@@ -7,6 +7,7 @@ import "github.com/tallow-arcade/picket/internal/view"
 type summary struct {
 	silent, slow uint64 // by index in mates
 	slowDisk     bool
+	stranded     bool
 	writable     bool
 	level        bool
 	logKnown     bool
@@ -17,13 +18,14 @@ func (r *Replica) summarize() summary {
 		// A learner's log grows all the time, and only a recovery waits for word of it.
 		return summary{level: r.mayJoin(), logKnown: !r.learning && r.logIsOnDisk()}
 	}
-	s := summary{slowDisk: r.host.SlowDisk()}
+	// Once the view is open the successor is level, whatever a delayed Want may say.
+	s := summary{slowDisk: r.host.SlowDisk(), stranded: r.stranded && !r.isOpen()}
 	s.writable = r.isHead() && r.blockage() == "" && r.now < r.majorityDeadline()
 	for i := range r.mates {
 		switch m := &r.mates[i]; {
 		case m.silent(r.beats):
 			s.silent |= 1 << i
-		case m.slowDisk || m.lateness >= slowLateness || r.stranded && m == r.successor():
+		case m.slowDisk || m.lateness >= slowLateness:
 			s.slow |= 1 << i
 		}
 	}
@@ -49,6 +51,9 @@ func (r *Replica) Report(now Time) view.Report {
 	}
 	if !r.isMember() && r.logIsOnDisk() {
 		report.Log = new(r.log.last())
+	}
+	if s.stranded {
+		report.Stranded = r.successor().Node
 	}
 	if s.slowDisk {
 		report.Slow = append(report.Slow, r.node)

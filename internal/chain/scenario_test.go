@@ -151,6 +151,9 @@ func (n *node) do(verb string, args []string) error {
 	case "report":
 		r := n.Report(n.now)
 		n.printf("%s reports: view %d opened=%d silent=%v slow=%v log=%v level=%t", n.name, r.View, r.Opened, r.Silent, r.Slow, r.Log, r.Level)
+		if r.Stranded != "" {
+			n.printf("%s cannot bring %s level", n.name, r.Stranded)
+		}
 	case "horizon":
 		n.printf("horizon: %v after the cluster's birth", command.Horizon(n.state).Sub(n.settings.Created))
 	case "answers":

@@ -32,7 +32,7 @@ type fakeNode struct {
 	info                view.NodeInfo
 	diedAt              time.Time
 	dead, mute, leaving bool
-	slow                bool
+	slow, behind        bool
 	lag                 time.Duration // how much later than the others it notices a silence
 	replicas            map[view.ChainID]*fakeReplica
 }
@@ -161,7 +161,13 @@ func (c *cluster) asMember(n *fakeNode, r *fakeReplica, a *view.Assignment) view
 	r.member = true
 	report := view.Report{Chain: a.View.Chain, Incarnation: r.incarnation, View: a.View.Number}
 	open := true
-	for _, m := range a.View.Members {
+	for i, m := range a.View.Members {
+		if c.byName[m.Node].behind && i > 0 && m.Since == a.View.Number {
+			open = false
+			if a.View.Members[i-1].Node == n.info.Name {
+				report.Stranded = m.Node
+			}
+		}
 		if since, silent := c.silentSince(n, a.View.Chain, m); silent {
 			open = false
 			if c.now.Sub(since) >= c.state.Settings.Lease/2+n.lag {

@@ -95,7 +95,7 @@ func (c *draft) diagnose() Diagnosis {
 	case c.disputed():
 		return Diagnosis{Health: Changing, Problem: "a member has failed, and is about to be removed"}
 	case !c.open():
-		behind := c.those(func(m *member) bool { return m.says == nil }) | c.blamed(0)
+		behind := c.those(func(m *member) bool { return m.says == nil }) | c.blamed(0) | c.stranded()
 		return Diagnosis{Health: Changing, Problem: "its newest view has not opened yet", WaitingFor: c.names(behind)}
 	case len(c.members) < c.settings.Replicas:
 		return c.diagnoseShort()

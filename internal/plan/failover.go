@@ -111,6 +111,30 @@ func (c *draft) heardEnough(keep group, accused accusations, accusers group) boo
 	return false
 }
 
+// stranded returns the newcomers that their predecessors cannot bring level.
+func (c *draft) stranded() (g group) {
+	for _, m := range c.members {
+		if m.says != nil && m.says.Stranded != "" {
+			g |= c.named([]string{m.says.Stranded})
+		}
+	}
+	return g &^ c.proven()
+}
+
+// removeStranded does not wait: the view cannot open, and only a learner can take a snapshot.
+func (c *draft) removeStranded() bool {
+	stranded := c.stranded()
+	switch keep := c.running() &^ stranded; {
+	case stranded == 0:
+		return false
+	case c.mayKeep(keep):
+		c.issue(keep, nil, c.list(stranded)+" too far behind")
+	default: // The view can neither open nor shrink.
+		c.recover()
+	}
+	return true
+}
+
 // removeLeaving takes out the members that are about to stop. If that would leave
 // too few, the whole cluster is probably stopping: they all stay, so that all of
 // their disks count when it starts again (C3).

@@ -24,8 +24,6 @@ const (
 
 	// A member must be slow for this long before it is removed.
 	slowFor leases = 1
-	// A newcomer that keeps its view from opening is removed after this long, come what may.
-	overdueAfter leases = 3
 	// A node that held a chain up stays out of it for this long, doubled for each further strike.
 	shunFor leases = 5
 

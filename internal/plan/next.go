@@ -42,6 +42,7 @@ func (c *draft) mend() {
 	case c.needsRecovery():
 		c.recover()
 	case c.removeFailed():
+	case c.removeStranded():
 	case c.removeLeaving():
 	case c.removeSlow():
 	case !c.open() || c.disputed():

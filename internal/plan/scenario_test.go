@@ -22,6 +22,7 @@ import (
 //	cut NODE from NODE...        both ways; heal ends every fault but a death
 //	mute NODE...                 the leader no longer hears it
 //	slow|stop|add NODE...        stop asks to leave
+//	behind NODE...               if it joins, it cannot be brought level
 //	lag NODE DURATION            it notices silences later than the others
 //	lost|drain NODE              the operator's commands
 //	elect                        a new leader takes over
@@ -123,7 +124,7 @@ func (c *cluster) do(verb string, args []string) {
 	case "heal":
 		clear(c.cuts)
 		for _, n := range c.nodes {
-			n.mute, n.slow = false, false
+			n.mute, n.slow, n.behind = false, false, false
 		}
 	case "log":
 		number, _ := strconv.Atoi(args[1])
@@ -170,6 +171,8 @@ func (c *cluster) doTo(verb, name string) {
 		n.mute = true
 	case "slow":
 		n.slow = true
+	case "behind":
+		n.behind = true
 	case "stop":
 		n.leaving = true
 	default:

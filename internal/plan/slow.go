@@ -24,31 +24,15 @@ func (c *draft) blamed(atLeast leases) (slow group) {
 
 // removeSlow is M2 for members that answer, but hold up the chain.
 func (c *draft) removeSlow() bool {
-	if c.blamed(0) == 0 || c.disputed() {
+	slow := c.blamed(slowFor)
+	keep := c.everyone() &^ slow
+	if slow == 0 || c.disputed() || keep.size() < c.safeSize() || keep&c.present() == 0 || !c.mayKeep(keep) {
 		return false
 	}
-	// After C3 a follower's log may be too old to be brought level. It needs a snapshot.
-	unproven := c.everyone() &^ c.proven()
-	followers := unproven & c.those(func(m *member) bool { return m.Since == c.Chosen.Since })
-	if stale := followers & c.blamed(hearing); stale != 0 && c.mayKeep(c.everyone()&^stale) {
-		c.issue(c.everyone()&^stale, nil, c.list(stale)+" too far behind")
-		return true
-	}
-
 	// When most of the members are blamed, here or in any other chain, the cause is
 	// overload or a shared disk, and removing one would only add a copy to the load.
-	slow := c.blamed(slowFor)
-	suspects := c.those(func(m *member) bool { return m.node.slow })
-	if 2*suspects.size() >= len(c.members) || len(c.members)-slow.size() < c.safeSize() || !c.mayKeep(c.everyone()&^slow) {
-		slow = unproven & c.blamed(overdueAfter)
-	}
-	keep := c.everyone() &^ slow
-	switch {
-	case slow == 0 || keep&c.present() == 0:
+	if suspects := c.those(func(m *member) bool { return m.node.slow }); 2*suspects.size() >= len(c.members) {
 		return false
-	case !c.mayKeep(keep): // The view can neither open nor shrink.
-		c.recover()
-		return true
 	}
 	for _, m := range c.among(slow) {
 		c.shun(m.Node)

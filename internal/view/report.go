@@ -41,8 +41,11 @@ type Report struct {
 	// Silent lists the members that have stopped answering this member.
 	Silent []string `json:"silent,omitempty"`
 	// Slow lists the members, perhaps this one too, that answer but hold up the
-	// chain: a slow disk, late answers, or a log too old to be brought level.
+	// chain: a slow disk, or late answers.
 	Slow []string `json:"slow,omitempty"`
+	// Stranded names this member's successor if that lacks entries which this one
+	// no longer keeps. The view then cannot open (V4).
+	Stranded string `json:"stranded,omitempty"`
 	// Writable says that this replica is the head and would take a write now.
 	Writable bool `json:"writable,omitempty"`
 

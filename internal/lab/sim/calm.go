@@ -77,7 +77,7 @@ func (o *oracle) needsNoManager() bool {
 	}
 	able := 0
 	for _, r := range o.replicas {
-		if newest.Index(r.info.Name, r.incarnation) >= 0 && len(r.logic.Report(r.time()).Slow) == 0 {
+		if newest.Index(r.info.Name, r.incarnation) >= 0 && r.logic.Report(r.time()).Stranded == "" {
 			able++
 		}
 	}
