@@ -3,10 +3,12 @@ package test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Each change runs under traffic that may lose no request. With -v it shows the slowest write.
@@ -18,20 +20,7 @@ func TestPlannedChanges(t *testing.T) {
 		ledger.check()
 	}
 
-	change("a rolling restart", func() {
-		for _, p := range c.Processes() {
-			must(t, p.Stop())
-			if p.Role == cluster.Node {
-				// It has left by itself: nobody has had to find it dead.
-				status := await(t, c, "there is a leader", func(s *control.Status) bool { return s.Leader != "" })
-				if n := replicasOn(status, p); n > 0 {
-					t.Errorf("%s stopped while it was in %d chains", p.Name, n)
-				}
-			}
-			must(t, p.Start())
-			await(t, c, "all is well", func(s *control.Status) bool { return s.Whole() && len(s.Problems) == 0 })
-		}
-	})
+	change("a rolling restart", func() { restartEach(t, c) })
 
 	change("a new node", func() {
 		_, err := c.AddNode()
@@ -55,4 +44,33 @@ func TestPlannedChanges(t *testing.T) {
 		awaitWhole(t, c)
 	})
 	expectRefusal(t, "start another node first", "node", "drain", c.Nodes()[1].Name, "--managers", managers(c))
+}
+
+// BenchmarkRollingRestart restarts a cluster of default settings under about 8,000 writes a second.
+func BenchmarkRollingRestart(b *testing.B) {
+	c := clustertest.Start(b, cluster.Config{Settings: view.DefaultSettings()})
+	ledger := newLedger(b, c)
+	calm := ledger.during(func() { time.Sleep(5 * time.Second) })
+	var slowest time.Duration
+	for b.Loop() {
+		slowest = max(slowest, ledger.during(func() { restartEach(b, c) }))
+	}
+	ledger.check()
+	b.ReportMetric(float64(calm.Milliseconds()), "calm-slowest-ms")
+	b.ReportMetric(float64(slowest.Milliseconds()), "slowest-write-ms")
+}
+
+func restartEach(t testing.TB, c *cluster.Cluster) {
+	for _, p := range c.Processes() {
+		must(t, p.Stop())
+		if p.Role == cluster.Node {
+			// It has left by itself: nobody has had to find it dead.
+			status := await(t, c, "there is a leader", func(s *control.Status) bool { return s.Leader != "" })
+			if n := replicasOn(status, p); n > 0 {
+				t.Errorf("%s stopped while it was in %d chains", p.Name, n)
+			}
+		}
+		must(t, p.Start())
+		picket(t, c, "status", "--wait", clustertest.Patience.String())
+	}
 }

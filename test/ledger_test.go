@@ -18,14 +18,14 @@ import (
 // ledger has each of some players earn one coin at a time through the Go
 // client. Only one goroutine writes each wallet, so every answer is known in advance.
 type ledger struct {
-	t       *testing.T
+	t       testing.TB
 	cluster *cluster.Cluster
 	store   *client.Client
-	coins   [32]int64 // with eight chains, several players on each
+	coins   []int64 // by player
 }
 
-func newLedger(t *testing.T, c *cluster.Cluster) *ledger {
-	return &ledger{t: t, cluster: c, store: dial(t, c)}
+func newLedger(t testing.TB, c *cluster.Cluster) *ledger {
+	return &ledger{t: t, cluster: c, store: dial(t, c), coins: make([]int64, max(32, c.Config().Settings.Chains))}
 }
 
 // earn commits a player's n'th coin, perhaps not for the first time.
@@ -108,7 +108,7 @@ func (l *ledger) check() {
 }
 
 // expectOnEveryReplica tries again when a member refuses to answer, never when it answers wrongly.
-func expectOnEveryReplica(t *testing.T, c *cluster.Cluster, key, want string) {
+func expectOnEveryReplica(t testing.TB, c *cluster.Cluster, key, want string) {
 	t.Helper()
 	eventually(t, func(ctx context.Context) error {
 		members, err := c.Members(ctx, key)

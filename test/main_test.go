@@ -24,7 +24,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 var must = clustertest.Must
 
 // run runs a program that must succeed, and returns its output.
-func run(t *testing.T, program string, args ...string) string {
+func run(t testing.TB, program string, args ...string) string {
 	t.Helper()
 	cmd := exec.CommandContext(clustertest.Context(t), program, args...)
 	var stderr strings.Builder
@@ -37,13 +37,13 @@ func run(t *testing.T, program string, args ...string) string {
 }
 
 // picket runs an admin command that must succeed.
-func picket(t *testing.T, c *cluster.Cluster, args ...string) string {
+func picket(t testing.TB, c *cluster.Cluster, args ...string) string {
 	t.Helper()
 	return run(t, clustertest.Binary(t), append(args, "--managers", managers(c), "--certs", c.Access().AdminCerts)...)
 }
 
 // expectRefusal runs picket, which must fail by itself with an error that says so.
-func expectRefusal(t *testing.T, saying string, args ...string) {
+func expectRefusal(t testing.TB, saying string, args ...string) {
 	t.Helper()
 	ctx := clustertest.Context(t)
 	out, err := exec.CommandContext(ctx, clustertest.Binary(t), args...).CombinedOutput()
@@ -54,7 +54,7 @@ func expectRefusal(t *testing.T, saying string, args ...string) {
 
 func managers(c *cluster.Cluster) string { return strings.Join(c.ManagerAddrs(), ",") }
 
-func dial(t *testing.T, c *cluster.Cluster) *client.Client {
+func dial(t testing.TB, c *cluster.Cluster) *client.Client {
 	t.Helper()
 	store, err := client.Dial(clustertest.Context(t), c.NodeAddrs(), client.Options{TLS: c.Access().TLS, Password: c.Access().Password})
 	must(t, err)
@@ -68,7 +68,7 @@ func direct(c *cluster.Cluster, node *cluster.Process) *redis.Client {
 		OnConnect: func(ctx context.Context, conn *redis.Conn) error { return conn.Do(ctx, "PICKET", "DIRECT").Err() }})
 }
 
-func await(t *testing.T, c *cluster.Cluster, what string, done func(*control.Status) bool) *control.Status {
+func await(t testing.TB, c *cluster.Cluster, what string, done func(*control.Status) bool) *control.Status {
 	t.Helper()
 	status, err := c.Await(clustertest.Context(t), done)
 	if err != nil {
@@ -87,18 +87,18 @@ func replicasOn(status *control.Status, node *cluster.Process) (n int) {
 	return n
 }
 
-func awaitRemoval(t *testing.T, c *cluster.Cluster, node *cluster.Process) {
+func awaitRemoval(t testing.TB, c *cluster.Cluster, node *cluster.Process) {
 	t.Helper()
 	await(t, c, node.Name+" is in no chain", func(s *control.Status) bool { return s.Writable() && replicasOn(s, node) == 0 })
 }
 
-func awaitWhole(t *testing.T, c *cluster.Cluster) {
+func awaitWhole(t testing.TB, c *cluster.Cluster) {
 	t.Helper()
 	await(t, c, "every chain is whole", (*control.Status).Whole)
 }
 
 // eventually retries what may fail for a while, such as a direct read from a replica that has just joined.
-func eventually(t *testing.T, try func(context.Context) error) {
+func eventually(t testing.TB, try func(context.Context) error) {
 	t.Helper()
 	ctx := clustertest.Context(t)
 	for err := try(ctx); err != nil; err = try(ctx) {

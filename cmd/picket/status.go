@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
 )
@@ -18,13 +19,17 @@ const longestTable = 20
 
 type statusCommand struct {
 	adminFlags
-	JSON bool `help:"Print everything, as JSON."`
-	All  bool `help:"List every node and chain, not only those that need a look."`
+	JSON bool          `help:"Print everything, as JSON."`
+	All  bool          `help:"List every node and chain, not only those that need a look."`
+	Wait time.Duration `placeholder:"10m" help:"First wait up to this long for all to be well, and fail if it is not. For scripts that restart one process after another."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	return c.withClient(ctx, 0, func(ctx context.Context, client *control.Client) error {
+	return c.withClient(ctx, c.Wait, func(ctx context.Context, client *control.Client) error {
 		status, err := client.Status(ctx)
+		if c.Wait > 0 {
+			status, err = client.Await(ctx, func(s *control.Status) bool { return len(s.Problems) == 0 })
+		}
 		if err != nil {
 			return err
 		}
