@@ -66,12 +66,12 @@ func (w *world) checkWholeChainsServe() {
 	}
 }
 
-// needsNoManager reports whether the newest view that any replica knows is
-// full, and its members all run and can all be brought level.
+// needsNoManager reports whether the newest view that one of its own members
+// knows is full, and they all run and can all be brought level.
 func (o *oracle) needsNoManager() bool {
 	newest := &view.View{}
 	for _, r := range o.replicas {
-		if v := r.logic.View(); v.Number > newest.Number {
+		if v := r.logic.View(); v.Number > newest.Number && r.place() >= 0 {
 			newest = v
 		}
 	}

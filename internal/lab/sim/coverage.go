@@ -33,6 +33,7 @@ const (
 	BirthRetried
 	TailAnswered
 	InDoubt
+	CutWritePassedOn
 	RepeatedInLaterView
 	IDExpired
 	states
@@ -67,6 +68,7 @@ var stateNames = [states]string{
 	BirthRetried:         "a provisional view was replaced by another (V6)",
 	TailAnswered:         "the tail answered a question on a dirty key (R2)",
 	InDoubt:              "a write ended INDOUBT",
+	CutWritePassedOn:     "a former head sent a write whose entry was cut to the new head",
 	RepeatedInLaterView:  "a request ID was repeated in a later view than logged it",
 	IDExpired:            "a request ID was refused as too old (W6)",
 }

@@ -31,7 +31,7 @@ const (
 	OneHistory  Check = "every replica holds the same committed history"
 	OnEveryDisk Check = "an entry commits only once every member has synced it"
 	EnoughDisks Check = "no write is taken by fewer than min-replicas members"
-	TryAgain    Check = "a write that was logged never fails with TRYAGAIN"
+	TryAgain    Check = "a write that may have happened fails only with INDOUBT"
 	Horizon     Check = "the horizon never falls, and rises at most twice as fast as time"
 	Recovers    Check = "every chain becomes whole and then stays as it is"
 	NoPanic     Check = "nothing panics"
@@ -49,7 +49,9 @@ type oracle struct {
 	history []kv.Entry // all that has committed
 	state   *kv.Memory // as of the end of history
 	horizon time.Time
-	synced  map[*node]view.Position // the best log that each has ever had on disk
+	// disowned are entries whose clients were told that they certainly had no effect.
+	disowned []view.Position
+	synced   map[*node]view.Position // the best log that each has ever had on disk
 
 	issuedAt        time.Duration
 	lastWriteServed time.Duration // when the newest write that was acknowledged had arrived

@@ -83,6 +83,12 @@ type shape struct {
 	lopsided bool
 }
 
+func (s shape) String() string {
+	return fmt.Sprintf("%d nodes, %d chains, min-replicas %d, short-chain-writes %t, lease %v, retention %v; a hop takes %v, a sync %v, a copy %v; %d entries are kept",
+		s.nodes, s.settings.Chains, s.settings.MinReplicas, s.settings.ShortChainWrites, s.settings.Lease, s.settings.RequestRetention,
+		s.latency, s.syncTime, s.copyTime, s.keptEntries)
+}
+
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 const ms = time.Millisecond

@@ -33,7 +33,7 @@ func newWorld(seed uint64, options Options) *world {
 
 // boot starts the processes and the clients.
 func (w *world) boot() {
-	w.tracef("%+v", w.shape)
+	w.tracef("%v", w.shape)
 	w.manager.world = w
 	for id := range w.shape.settings.Chains {
 		w.chains = append(w.chains, newOracle(w, id))

@@ -171,6 +171,9 @@ func (at *attempt) Done(err error) {
 	switch {
 	case errors.Is(err, chain.ErrInDoubt):
 		at.reach(InDoubt)
+	case errors.Is(err, chain.ErrElsewhere) && at.logged.Seq > 0:
+		at.reach(CutWritePassedOn)
+		at.oracle.disowned = append(at.oracle.disowned, at.logged)
 	case err != nil && at.logged.Seq > 0:
 		at.fail(TryAgain, "%v logged %v, and says %v", at.replica, at.logged, err)
 	case err != nil:
