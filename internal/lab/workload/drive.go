@@ -18,15 +18,17 @@ func (w *Workload) drive(ctx context.Context, c Config) *Result {
 	rate := c.Rate * w.draw.share
 	count := c.lanes(rate)
 	laneRate := rate / float64(count)
-	r := newRecorder(w, w.now()+c.Warmup)
+	start := w.now() + c.Warmup
 	end := time.Duration(math.MaxInt64)
 	if c.Duration > 0 {
-		end = r.start + c.Duration
+		end = start + c.Duration
 	}
 
 	var lanes sync.WaitGroup
+	var rs recorders
 	for i := range count {
-		l := w.newLane(r)
+		rs = append(rs, newRecorder(w, start))
+		l := w.newLane(rs[i])
 		lanes.Go(func() {
 			if c.InFlight > 0 {
 				l.saturate(ctx, (c.InFlight+i)/count, end)
@@ -40,37 +42,38 @@ func (w *Workload) drive(ctx context.Context, c Config) *Result {
 		})
 	}
 
-	result := &Result{Config: c, Store: w.store.String(), Started: w.born.Add(r.start), Generator: Generator{Lanes: count}}
+	result := &Result{Config: c, Store: w.store.String(), Started: w.born.Add(start), Generator: Generator{Lanes: count}}
 	if c.InFlight == 0 {
 		result.Generator.TickMs = ms(c.tick(laneRate))
 	}
-	if w.sleepUntil(ctx, r.start) {
-		w.observe(ctx, r, result, end)
+	if w.sleepUntil(ctx, start) {
+		w.observe(ctx, rs, result, start, end)
 	}
 	lanes.Wait()
-	r.report(result)
+	rs.report(result)
 	result.Config.Hooks = Hooks{}
 	return result
 }
 
 // observe cuts the timeline and meters the servers until the end.
-func (w *Workload) observe(ctx context.Context, r *recorder, result *Result, end time.Duration) {
+func (w *Workload) observe(ctx context.Context, rs recorders, result *Result, start, end time.Duration) {
 	const longestTimeline = 10_000 // a run with no duration keeps the latest intervals
 	c := result.Config
 	meter, ownCPU := startMeter(w.store, c.Part == 0), processCPU()
-	for from, running := r.start, true; running && from < end; {
+	for from, running := start, true; running && from < end; {
 		to := min(from+c.Interval, end)
 		if running = w.sleepUntil(ctx, to); !running {
 			to = w.now()
 		}
-		interval := r.cut(from, to)
+		interval := rs.cut(from, to)
 		result.Timeline = append(result.Timeline[max(0, len(result.Timeline)+1-longestTimeline):], interval)
-		result.Seconds = (to - r.start).Seconds()
+		result.Operations += interval.Reads.Count - interval.Reads.Failed + interval.Writes.Count - interval.Writes.Failed
+		result.Seconds = (to - start).Seconds()
 		if c.OnInterval != nil {
 			c.OnInterval(interval)
 		}
 		if c.Duration > 0 {
-			w.progress("running", int((to - r.start).Milliseconds()), int(c.Duration.Milliseconds()))
+			w.progress("running", int((to - start).Milliseconds()), int(c.Duration.Milliseconds()))
 		}
 		from = to
 	}

@@ -62,10 +62,14 @@ func (g *gauge) absorb(l Latency) error {
 	if err != nil {
 		return fmt.Errorf("a histogram is damaged: %w", err)
 	}
-	g.micros.Merge(micros)
-	g.late += l.Late
-	g.failed += l.Failed
+	g.merge(&gauge{micros, l.Late, l.Failed})
 	return nil
+}
+
+func (g *gauge) merge(other *gauge) {
+	g.micros.Merge(other.micros)
+	g.late += other.late
+	g.failed += other.failed
 }
 
 func ms(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

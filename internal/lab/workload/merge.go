@@ -43,6 +43,7 @@ func Merge(parts []*Result) (*Result, error) {
 		all.Timeline = append(all.Timeline, interval)
 	}
 	for _, part := range parts {
+		all.Operations += part.Operations
 		all.Declines += part.Declines
 		all.Repeats += part.Repeats
 		all.Slowest = slowest(append(all.Slowest, part.Slowest...))

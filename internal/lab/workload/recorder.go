@@ -11,37 +11,53 @@ import (
 // unmeasured is the due time of an operation that has been recorded already.
 const unmeasured = time.Duration(math.MinInt64)
 
-// A recorder takes the figures of one Drive. Each lane locks it once a tick.
+// A recorder takes one lane's figures. With one for all lanes, its lock would
+// be the generator's limit.
 type recorder struct {
 	workload *Workload
-	start    time.Duration // what was due before this is warm-up
+	start    time.Duration // what ends before this is warm-up
 
-	mu             sync.Mutex
-	total          [classes]*gauge
-	interval       [classes]*gauge
-	chains         [][classes]*gauge
-	lag            *gauge
-	errors         map[string]int64
-	intervalErrors map[string]int64
-	declines       int64
-	repeats        int64
-	slowest        []Request // the slowest first
+	total    figures
+	chains   [][classes]*gauge
+	lag      *gauge
+	declines int64
+	repeats  int64
+	slowest  []Request // the slowest first
+
+	mu       sync.Mutex // only interval is read while the lane runs
+	interval figures
+}
+
+// figures are the operations and failed attempts of a stretch of time.
+type figures struct {
+	gauges [classes]*gauge
+	errors map[string]int64
+}
+
+func newFigures(digits int) figures {
+	return figures{[classes]*gauge{newGauge(digits), newGauge(digits)}, map[string]int64{}}
+}
+
+func (f figures) merge(other figures) {
+	for c := range classes {
+		f.gauges[c].merge(other.gauges[c])
+	}
+	for kind, count := range other.errors {
+		f.errors[kind] += count
+	}
 }
 
 func newRecorder(w *Workload, start time.Duration) *recorder {
 	r := &recorder{
-		workload:       w,
-		start:          start,
-		chains:         make([][classes]*gauge, w.store.Chains()),
-		lag:            newGauge(intervalDigits),
-		errors:         map[string]int64{},
-		intervalErrors: map[string]int64{},
+		workload: w,
+		start:    start,
+		total:    newFigures(totalDigits),
+		interval: newFigures(intervalDigits),
+		chains:   make([][classes]*gauge, w.store.Chains()),
+		lag:      newGauge(intervalDigits),
 	}
-	for c := range classes {
-		r.total[c], r.interval[c] = newGauge(totalDigits), newGauge(intervalDigits)
-		for i := range r.chains {
-			r.chains[i][c] = newGauge(chainDigits)
-		}
+	for i := range r.chains {
+		r.chains[i] = newFigures(chainDigits).gauges
 	}
 	return r
 }
@@ -51,7 +67,7 @@ func (r *recorder) record(ops []*Op, willRetry func(*Op) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, op := range ops {
-		if op.due < r.start {
+		if op.ended < r.start || op.due == unmeasured {
 			continue
 		}
 		if op.err != "" {
@@ -69,7 +85,7 @@ func (r *recorder) abandon(ops []*Op, now time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, op := range ops {
-		if op.due >= r.start {
+		if op.due != unmeasured {
 			op.ended, op.troubled = now, true
 			r.finish(op)
 		}
@@ -79,9 +95,11 @@ func (r *recorder) abandon(ops []*Op, now time.Duration) {
 func (r *recorder) recordError(op *Op) {
 	kind := prefix(op.err)
 	op.troubled = op.troubled || kind != "MOVED"
-	r.errors[kind]++
-	r.intervalErrors[kind]++
+	r.total.errors[kind]++
+	r.interval.errors[kind]++
 	if hear := r.workload.config.OnError; hear != nil {
+		r.workload.mu.Lock()
+		defer r.workload.mu.Unlock()
 		hear(Failure{r.workload.born.Add(op.ended), op.Kind, op.Player.chain, op.Node, op.err})
 	}
 }
@@ -93,8 +111,8 @@ func (r *recorder) finish(op *Op) {
 		counted = max(took, 2*limits[c]) // or a store could meet the limits by failing fast
 	}
 	late := counted > limits[c]
-	r.total[c].add(counted, late, failed)
-	r.interval[c].add(counted, late, failed)
+	r.total.gauges[c].add(counted, late, failed)
+	r.interval.gauges[c].add(counted, late, failed)
 	r.chains[op.Player.chain][c].add(counted, late, failed)
 	r.lag.add(op.sent-op.due, false, false)
 	if op.outcome.declined {
@@ -121,31 +139,47 @@ func slowest(requests []Request) []Request {
 	return requests[:min(len(requests), maxExamples)]
 }
 
+// recorders are those of one Drive.
+type recorders []*recorder
+
 // cut ends a step of the timeline.
-func (r *recorder) cut(from, to time.Duration) Interval {
-	fresh := [classes]*gauge{newGauge(intervalDigits), newGauge(intervalDigits)}
-	r.mu.Lock()
-	gauges, errors := r.interval, r.intervalErrors
-	r.interval, r.intervalErrors = fresh, map[string]int64{}
-	r.mu.Unlock()
+func (rs recorders) cut(from, to time.Duration) Interval {
+	sum := newFigures(intervalDigits)
+	for _, r := range rs {
+		taken := newFigures(intervalDigits)
+		r.mu.Lock()
+		taken, r.interval = r.interval, taken
+		r.mu.Unlock()
+		sum.merge(taken)
+	}
 	return Interval{
-		AtSeconds: (from - r.start).Seconds(),
+		AtSeconds: (from - rs[0].start).Seconds(),
 		Seconds:   (to - from).Seconds(),
-		Reads:     r.summary(gauges[reads]),
-		Writes:    r.summary(gauges[writes]),
-		Errors:    errors,
+		Reads:     rs.summary(sum.gauges[reads]),
+		Writes:    rs.summary(sum.gauges[writes]),
+		Errors:    sum.errors,
 	}
 }
 
 // report fills in the result once every lane has closed.
-func (r *recorder) report(result *Result) {
-	result.Reads, result.Writes = r.summary(r.total[reads]), r.summary(r.total[writes])
-	result.Generator.Lag = r.summary(r.lag)
-	result.Errors, result.Declines, result.Repeats, result.Slowest = r.errors, r.declines, r.repeats, r.slowest
-	for id, gauges := range r.chains {
-		result.Chains = append(result.Chains, Chain{id, r.summary(gauges[reads]), r.summary(gauges[writes])})
+func (rs recorders) report(result *Result) {
+	sum := newRecorder(rs[0].workload, rs[0].start)
+	for _, r := range rs {
+		sum.total.merge(r.total)
+		sum.lag.merge(r.lag)
+		for id, gauges := range r.chains {
+			figures{gauges: sum.chains[id]}.merge(figures{gauges: gauges})
+		}
+		result.Declines += r.declines
+		result.Repeats += r.repeats
+		result.Slowest = slowest(append(result.Slowest, r.slowest...))
+	}
+	result.Reads, result.Writes = rs.summary(sum.total.gauges[reads]), rs.summary(sum.total.gauges[writes])
+	result.Errors, result.Generator.Lag = sum.total.errors, rs.summary(sum.lag)
+	for id, gauges := range sum.chains {
+		result.Chains = append(result.Chains, Chain{id, rs.summary(gauges[reads]), rs.summary(gauges[writes])})
 	}
 	result.derive()
 }
 
-func (r *recorder) summary(g *gauge) Latency { return g.summary(r.workload.config.Parts > 1) }
+func (rs recorders) summary(g *gauge) Latency { return g.summary(rs[0].workload.config.Parts > 1) }

@@ -17,7 +17,9 @@ type Result struct {
 	Started time.Time `json:"started"` // the end of the warm-up
 	Seconds float64   `json:"seconds"`
 
-	// OpsPerSecond counts the operations that got a final reply, and no repeats.
+	// Operations counts those that got a final reply within Seconds, and no repeats.
+	// The latencies also cover those that were open at the end.
+	Operations   int64   `json:"operations"`
 	OpsPerSecond float64 `json:"ops_per_second"`
 	// OpsPerCPUSecond divides those by the CPU time of nodes and managers; 0 if that is unknown.
 	OpsPerCPUSecond float64 `json:"ops_per_cpu_second"`
@@ -146,7 +148,7 @@ func (l Ledger) Err() error {
 
 // derive works out the figures that follow from the others.
 func (r *Result) derive() {
-	answered := float64(r.Reads.Count - r.Reads.Failed + r.Writes.Count - r.Writes.Failed)
+	answered := float64(r.Operations)
 	if r.Seconds > 0 {
 		r.OpsPerSecond = answered / r.Seconds
 	}

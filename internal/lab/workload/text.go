@@ -13,12 +13,12 @@ import (
 func (r *Result) Print(out io.Writer) {
 	r.printSearch(out)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\tper second\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tlate\tfailed\t")
+	fmt.Fprintln(table, "\tcount\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tlate\tfailed\t")
 	for _, row := range []struct {
 		name string
 		Latency
 	}{{"reads ", r.Reads}, {"writes", r.Writes}} {
-		fmt.Fprintf(table, "%s\t%s\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f%%\t%s\t\n", row.name, Grouped(r.perSecond(float64(row.Count-row.Failed))),
+		fmt.Fprintf(table, "%s\t%s\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f%%\t%s\t\n", row.name, Grouped(row.Count),
 			row.P50Ms, row.P99Ms, row.P999Ms, row.MaxMs, 100*float64(row.Late)/float64(max(row.Count, 1)), Grouped(row.Failed))
 	}
 	table.Flush()
