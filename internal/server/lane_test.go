@@ -204,6 +204,12 @@ func TestDirectNeverForwards(t *testing.T) {
 		moved := "-MOVED 3300 a:7000"
 		c.connect("b").send("PICKET DIRECT", "SET b 1", "GET b").want("+OK", moved, "$-1")
 		c.connect("d").send("PICKET DIRECT", "SET b 1", "GET b").want("+OK", moved, moved)
+		// Having asked for the map does not make one MOVED spread to the requests after it.
+		follower := c.connect("b").send("PICKET DIRECT", "CLUSTER SLOTS").want("+OK", "*2...")
+		for range 2 * nudgeAfter {
+			follower.send("SET b 1").want(moved)
+			follower.send("GET b").want("$-1")
+		}
 		c.chains[0].setMembers("b", "c")
 		c.connect("a").send("PICKET DIRECT", "SET b 1", "GET b").want("+OK", "-TRYAGAIN...", "-TRYAGAIN...")
 	})

@@ -7,6 +7,7 @@ import (
 	"image"
 	"image/color"
 	"image/png"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/lab/history"
 )
@@ -25,7 +26,7 @@ var heatColours = color.Palette{
 	writesServed:  color.RGBA{0x8f, 0xd1, 0xb0, 0xff},
 }
 
-// heatmap draws a row for each chain and a column for each tick, as a data URL.
+// heatmap draws a row for each chain and two columns for each tick, as a data URL.
 func (a axis) heatmap(record history.Record) template.URL {
 	columns := max(int(min(a.end.Sub(a.start)/(tick/2), 2*chartWidth)), 1)
 	// Each cell holds the latest news of its chain. Its writer tries again at once
@@ -51,8 +52,11 @@ func (a axis) heatmap(record history.Record) template.URL {
 	picture := image.NewPaletted(image.Rect(0, 0, columns, record.Chains), heatColours)
 	for chain := range record.Chains {
 		reads, writes := true, true
-		for column, cell := range cells[chain*columns:][:columns] {
-			reads, writes = cell.read || reads && !cell.readFailed, cell.write || writes && !cell.writeFailed
+		row := cells[chain*columns:][:columns]
+		for column, cell := range row {
+			// A replica that was cut off refuses reads, while the chain's others serve them.
+			readSoon := slices.ContainsFunc(row[column:min(column+3, columns)], func(n news) bool { return n.read })
+			reads, writes = cell.read || reads && (readSoon || !cell.readFailed), cell.write || writes && !cell.writeFailed
 			switch {
 			case writes:
 				picture.SetColorIndex(column, chain, writesServed)

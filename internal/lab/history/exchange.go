@@ -24,6 +24,9 @@ func (p *Probe) exchange(ctx context.Context, a *account, op Op) Op {
 	if op.Return == 0 {
 		op.Return, op.Error = Now(), err.Error()
 	}
+	if op.Outcome == Moved {
+		a.doubtRoute(op)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.ops = append(p.ops, op)

@@ -28,6 +28,15 @@ func (r route) succeededBy(number view.Number, members []string) route {
 	return route{number, members, remember(r.deposed, r.members[:1], members[:1]), remember(r.former, r.members, members)}
 }
 
+// doubtRoute lets the next node that is asked overrule the route, if the head has disowned it.
+func (a *account) doubtRoute(moved Op) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if moved.Node == a.route.members[0] || moved.Kind == Audit {
+		a.route.view = 0
+	}
+}
+
 // Look asks a node about every chain at once. A Sight is nil where the node knows no view.
 func (p *Probe) Look(ctx context.Context, node string) ([]*Sight, error) {
 	c, err := p.borrow(ctx, node)
