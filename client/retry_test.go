@@ -1,0 +1,124 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+)
+
+// hangUp in a script drops the connection instead of answering.
+const hangUp = "hang up"
+
+// scriptedNode owns every slot, and gives each TXN or GET the next answer of a
+// script. When the script has run out, it ends the caller's context.
+type scriptedNode struct {
+	net.Listener
+	giveUp func()
+
+	mu       sync.Mutex
+	script   []string
+	requests [][]string
+}
+
+func (n *scriptedNode) serve(conn net.Conn) {
+	defer conn.Close()
+	for in := bufio.NewReader(conn); ; {
+		var count, size int
+		if _, err := fmt.Fscanf(in, "*%d\r\n", &count); err != nil {
+			return
+		}
+		words := make([]string, count)
+		for i := range words {
+			fmt.Fscanf(in, "$%d\r\n", &size)
+			word := make([]byte, size+2)
+			io.ReadFull(in, word)
+			words[i] = string(word[:size])
+		}
+		answer := n.answer(words)
+		if answer == hangUp {
+			return
+		}
+		io.WriteString(conn, answer+"\r\n")
+	}
+}
+
+func (n *scriptedNode) answer(words []string) (answer string) {
+	switch words[0] {
+	case "HELLO":
+		return "%1\r\n+proto\r\n:3"
+	case "CLUSTER":
+		return fmt.Sprintf("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:%d", n.Addr().(*net.TCPAddr).Port)
+	case "TXN", "GET":
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.requests = append(n.requests, words)
+		if len(n.script) == 0 {
+			n.giveUp()
+			return hangUp
+		}
+		answer, n.script = n.script[0], n.script[1:]
+		return answer
+	}
+	return "+OK"
+}
+
+func TestWhatARetryConcludes(t *testing.T) {
+	const applied = "*1\r\n:1"
+	for name, test := range map[string]struct {
+		script  []string
+		read    bool
+		want    error
+		inDoubt bool
+	}{
+		"through every passing failure": {script: []string{"-TRYAGAIN a", hangUp, "-INDOUBT b", "-MOVED 1 127.0.0.1:1", applied}},
+		"a refusal ends the doubt":      {script: []string{"-INDOUBT a", "-REFUSED step 1: b"}, want: ErrRefused},
+		"so does an error in a step":    {script: []string{hangUp, "-ERR overflow"}, want: ErrInvalid},
+		"an expired ID does not":        {script: []string{"-INDOUBT a", "-IDEXPIRED b"}, want: ErrIDExpired, inDoubt: true},
+		"nor does a denial":             {script: []string{hangUp, "-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied, inDoubt: true},
+		"TRYAGAIN raises no doubt":      {script: []string{"-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied},
+		"nor does a failed dial":        {script: []string{"-MOVED 1 127.0.0.1:1", "-NOPERM b"}, want: ErrDenied},
+		"giving up on a write":          {script: []string{"-TRYAGAIN a"}, want: context.Canceled, inDoubt: true},
+		"giving up on a read":           {script: []string{hangUp}, read: true, want: ErrUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer listener.Close()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			node := &scriptedNode{Listener: listener, giveUp: cancel, script: test.script}
+			go func() {
+				for conn, err := node.Accept(); err == nil; conn, err = node.Accept() {
+					go node.serve(conn)
+				}
+			}()
+			c, err := Dial(ctx, []string{node.Addr().String()}, Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+
+			if test.read {
+				_, err = c.Get(ctx, "k")
+			} else {
+				_, err = c.Commit(ctx, NewTxn().IncrBy("k", 1))
+			}
+			if !errors.Is(err, test.want) || errors.Is(err, ErrInDoubt) != test.inDoubt {
+				t.Errorf("got %v, want %v with doubt = %v", err, test.want, test.inDoubt)
+			}
+			node.mu.Lock()
+			defer node.mu.Unlock()
+			if len(node.script) > 0 || len(slices.CompactFunc(node.requests, slices.Equal)) != 1 {
+				t.Errorf("the node got %q, and had yet to say %q", node.requests, node.script)
+			}
+		})
+	}
+}
