@@ -78,6 +78,25 @@ func TestSecurity(t *testing.T) {
 		}
 	})
 
+	t.Run("profiles are for admins, and health for anyone", func(t *testing.T) {
+		for _, addr := range []string{view.NodeAdminPort.At(node.Addr), view.ManagerAdminPort.At(manager.Addr)} {
+			for _, try := range []struct{ path, credentials, want string }{
+				{"/healthz", "", "200"},
+				{"/debug/pprof/heap", admin, "200"},
+				{"/debug/pprof/heap", member, "403"},
+				{"/debug/pprof/heap", "", "403"},
+				{"/metrics", "", "403"},
+			} {
+				conn := presenting(t, connect(t, addr), try.credentials)
+				fmt.Fprintf(conn, "GET %s HTTP/1.0\r\n\r\n", try.path)
+				var version, status string
+				if fmt.Fscan(conn, &version, &status); status != try.want {
+					t.Errorf("%s%s answers the holder of %q with %q", addr, try.path, try.credentials, status)
+				}
+			}
+		}
+	})
+
 	t.Run("clients need TLS and a password", func(t *testing.T) {
 		for name, options := range map[string]client.Options{
 			"no password":      {TLS: access.TLS},

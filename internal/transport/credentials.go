@@ -25,7 +25,7 @@ const (
 	// Server is a node or a manager. One role serves both, because any node may
 	// pass a view on (V3): a second role would promise more than it could keep.
 	Server Role = "picket-server"
-	// Admin is an operator, who may give the managers commands and take profiles,
+	// Admin is an operator, who may give commands and take backups and profiles,
 	// but can send no view, promise, entry, report or vote.
 	Admin Role = "picket-admin"
 )

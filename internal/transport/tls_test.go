@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -94,6 +95,23 @@ func TestWhoGetsIn(t *testing.T) {
 		if got := heard(network.Dial(t.Context(), theirs)); got != who.believed {
 			t.Errorf("calling %s: believed = %v", who.name, got)
 		}
+	}
+}
+
+// The middle step of replacing a CA: both are trusted, and both have servers.
+func TestTwoAuthoritiesAtOnce(t *testing.T) {
+	var dirs []string
+	var both []byte
+	for range 2 {
+		dir := issue(t, must(certs.NewAuthority(t.TempDir())), transport.Server, time.Hour, "127.0.0.1")
+		dirs, both = append(dirs, dir), append(both, must(os.ReadFile(filepath.Join(dir, transport.AuthorityFile)))...)
+	}
+	network := func(dir string) transport.Network {
+		os.WriteFile(filepath.Join(dir, transport.AuthorityFile), both, 0o644)
+		return transport.TLS{Inner: transport.TCP{}, Credentials: must(transport.LoadCredentials(dir, transport.Server))}
+	}
+	if !heard(network(dirs[0]).Dial(t.Context(), echoOnce(t, must(network(dirs[1]).Listen("127.0.0.1:0"))))) {
+		t.Error("they cannot talk")
 	}
 }
 
