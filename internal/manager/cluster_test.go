@@ -236,7 +236,9 @@ func (c *cluster) startNode(n *fakeNode) {
 	c.check(err)
 	n.latest = nil
 	n.session = control.NewSession(control.SessionOptions{Managers: c.addrs(), Network: transport.TCP{},
-		Logger: c.logger(name), Report: n.report, OnMap: n.onMap})
+		Logger: c.logger(name), Report: n.report, OnMap: n.onMap, Traffic: func() control.Traffic {
+			return control.Traffic{Reads: 800, HotKeys: []control.HotKey{{Key: "<img src=x>", Rate: 1}}}
+		}})
 	c.spawn(name, func(ctx context.Context) error {
 		var serving sync.WaitGroup
 		defer serving.Wait()

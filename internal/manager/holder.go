@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// noteRefresh bounds how long a holder whose own disk was lost stays ignorant.
-	noteRefresh = time.Second
-	noteRetry   = 100 * time.Millisecond
+	// A refresh bounds how long a holder whose own disk was lost stays ignorant.
+	// The managers' calls are also how each knows that the others are up.
+	managerRefresh = 250 * time.Millisecond
+	witnessRefresh = time.Second
+	noteRetry      = 100 * time.Millisecond
 	// noteTimeout is short so that a call lost in a partition does not delay the
 	// election after it. A slow holder still finishes, and answers the retry at once.
 	noteTimeout = 600 * time.Millisecond
@@ -38,7 +40,7 @@ func (n *notary) run(ctx context.Context) {
 	defer couriers.Wait()
 	for name, h := range n.managers {
 		couriers.Go(func() {
-			n.keepTold(ctx, name, h, func(ctx context.Context, request control.NoteRequest) (held control.Note, err error) {
+			n.keepTold(ctx, name, h, managerRefresh, func(ctx context.Context, request control.NoteRequest) (held control.Note, err error) {
 				err = n.client.Call(ctx, n.roster.addr(name), control.NotesPath, request, &held)
 				return held, err
 			})
@@ -78,13 +80,13 @@ func (n *notary) hireWitnesses(ctx context.Context, couriers *sync.WaitGroup) co
 		couriers.Go(func() {
 			witness := control.WitnessClient{Network: n.network, Addr: addr}
 			defer witness.Close()
-			n.keepTold(ctx, addr, h, witness.Hold)
+			n.keepTold(ctx, addr, h, witnessRefresh, witness.Hold)
 		})
 	}
 	return n.note.Panel
 }
 
-func (n *notary) keepTold(ctx context.Context, name string, h *holder, hold holdFunc) {
+func (n *notary) keepTold(ctx context.Context, name string, h *holder, refresh time.Duration, hold holdFunc) {
 	for {
 		n.mu.Lock()
 		request := control.NoteRequest{Manager: n.roster.self, Addr: n.roster.given[n.roster.self], Group: n.note.Panel.Group, Note: n.note}
@@ -99,7 +101,7 @@ func (n *notary) keepTold(ctx context.Context, name string, h *holder, hold hold
 			n.logger.Warn("a holder of this manager's note does not take it; still trying", "holder", name, "error", err)
 		}
 		if err == nil {
-			h.due.wait(ctx, noteRefresh)
+			h.due.wait(ctx, refresh)
 		} else if sleep(ctx, noteRetry/4) { // Two managers that refuse each other must not spin.
 			h.due.wait(ctx, noteRetry)
 		}

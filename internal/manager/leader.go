@@ -95,10 +95,11 @@ func (m *manager) decide(ctx context.Context, choose func(*state, sight) (decisi
 	m.deciding.Lock()
 	defer m.deciding.Unlock()
 	var d decision
-	before := m.machine.state()
-	m.observer.look(before.Plan, func(v sight) {
+	var before *plan.State
+	m.observer.look(func(s *state, v sight) {
+		before = s.Plan
 		if err = control.ErrNotLeader; v.leading {
-			d, err = choose(before, v)
+			d, err = choose(s, v)
 		}
 	})
 	if err != nil {
@@ -116,7 +117,7 @@ func (m *manager) decide(ctx context.Context, choose func(*state, sight) (decisi
 	if void, ok := future.Response().(error); ok {
 		return void
 	}
-	m.logViews(before.Plan, d.Changes, time.Since(began))
+	m.logViews(before, d.Changes, time.Since(began))
 	return nil
 }
 

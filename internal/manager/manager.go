@@ -93,11 +93,11 @@ func Run(ctx context.Context, options Options) error {
 	m.majority = newMajority(len(options.Peers))
 	m.hub = control.NewHub(control.HubOptions{OnReport: m.reported.wake, Confirm: m.majority.confirm})
 	defer m.hub.Close()
-	m.observer = newObserver(m.hub)
 	if m.notary, err = newNotary(roster, folder.notes, m.client, options.Network, options.Logger); err != nil {
 		return err
 	}
 	m.machine = newMachine(m.applied)
+	m.observer = newObserver(m.hub, m.machine)
 	if err := folder.replay(m.machine); err != nil {
 		return err
 	}

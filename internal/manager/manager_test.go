@@ -2,11 +2,14 @@ package manager
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 func wantError(t *testing.T, err error, text string) {
@@ -138,4 +141,53 @@ func TestRefusesTheWrongFolder(t *testing.T) {
 	other.init()
 	other.stop("m1")
 	wantError(t, run(func(o *Options) { o.Dir = other.folder("m1") }), "this folder is of cluster")
+}
+
+// A follower that missed its leader's last word once raised M4's alarm, and advised a rebuild.
+func TestFollowerBehindTheNodesRaisesNoAlarm(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	c.init()
+	behind := c.managers(c.leader())[0]
+	c.eventually("the follower has the map", func() bool { s, err := c.statusOf(behind); return err == nil && s.Version > 0 })
+	c.cutOff(behind, true)
+	c.check(c.admin.Drain(c.ctx(), "n4"))
+	c.await("n4 is empty", func(s *control.Status) bool { return s.Nodes[3].Replicas == 0 && s.Whole() })
+	c.stop(c.managers(behind)...)
+	status := c.await("the follower hears of newer views", func(s *control.Status) bool {
+		return slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return strings.Contains(c.Problem, "newer view") })
+	})
+	if status.Alarm {
+		t.Errorf("a false alarm: %+v", status.Problems)
+	}
+}
+
+func TestReplace(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	c.init()
+	request := control.ReplaceRequest{Manager: "m3", Addr: c.addr(6920)}
+	wantError(t, c.admin.Replace(c.ctx(), control.ReplaceRequest{Manager: "m4", Addr: request.Addr}), `none is named "m4"`)
+	c.eventually("a running manager is not replaced", func() bool {
+		err := c.admin.Call(c.ctx(), c.peers[c.leader()], control.ReplacePath, request, new(struct{}))
+		if err == nil {
+			t.Fatal("a manager was replaced while it ran")
+		}
+		return strings.Contains(err.Error(), "still runs")
+	})
+	old := c.options("m3")
+	c.stop("m3")
+	c.check(c.admin.Replace(c.ctx(), request))
+
+	replacement := c.options("m3")
+	replacement.Dir, replacement.Listen, replacement.Peers = t.TempDir(), request.Addr, maps.Clone(c.peers)
+	replacement.Peers["m3"] = request.Addr
+	c.spawn("m3", func(ctx context.Context) error { return Run(ctx, replacement) })
+	c.admin = control.NewClient([]string{request.Addr}, transport.TCP{})
+	c.await("the replacement has caught up", func(s *control.Status) bool { return len(s.Problems) == 0 })
+	wantError(t, Run(c.ctx(), old), "has moved m3")
+
+	// m2 starts with its old flags, and no node was ever given the new address.
+	c.stop("m1", "m2")
+	c.await("the nodes report to the replacement", func(s *control.Status) bool { return s.Leader == "" && s.Whole() })
+	c.start("m2")
+	c.leader()
 }

@@ -11,7 +11,8 @@ import (
 // observer hands the nodes' reports to the planner. It fetches them when they are
 // needed, so that no node's stream ever waits for a round of planning.
 type observer struct {
-	hub *control.Hub
+	hub     *control.Hub
+	machine *machine
 
 	mu    sync.Mutex
 	term  uint64 // the term in which this manager leads, or 0
@@ -19,8 +20,8 @@ type observer struct {
 	heard map[string]control.Heard // what seen has been given
 }
 
-func newObserver(hub *control.Hub) *observer {
-	o := &observer{hub: hub}
+func newObserver(hub *control.Hub, machine *machine) *observer {
+	o := &observer{hub: hub, machine: machine}
 	o.lead(0)
 	return o
 }
@@ -40,10 +41,14 @@ type sight struct {
 	leading bool
 }
 
-func (o *observer) look(s *plan.State, use func(sight)) {
+func (o *observer) look(use func(*state, sight)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, heard := range o.hub.Heard() {
+	// In the other order, a report could know a view that the state does not (M4).
+	reports := o.hub.Heard()
+	current := o.machine.state()
+	s := current.Plan
+	for _, heard := range reports {
 		name, cluster := heard.Report.Node.Name, heard.Report.Cluster
 		stranger := s.Initialized() && cluster != "" && cluster != s.Settings.Cluster
 		if stranger || o.term != 0 && heard.Term != o.term || heard == o.heard[name] {
@@ -55,5 +60,5 @@ func (o *observer) look(s *plan.State, use func(sight)) {
 			o.seen.Disconnect(name)
 		}
 	}
-	use(sight{seen: o.seen, heard: o.heard, now: time.Now(), leading: o.term != 0})
+	use(current, sight{seen: o.seen, heard: o.heard, now: time.Now(), leading: o.term != 0})
 }

@@ -95,6 +95,8 @@ func chainProblems(s *control.Status, diagnoses []plan.Diagnosis) (found []contr
 		effect, fix := "not writable", "None needed: this mends by itself."
 		if t.writable {
 			effect = "still writable"
+		} else if diagnoses[chains[t][0]].Health == plan.Unheard {
+			effect = "not known to be writable"
 		}
 		if s.Leader == "" {
 			fix = "This waits for the managers' majority."
@@ -124,7 +126,7 @@ func abridge[T any](items []T) string {
 		words = append(words, fmt.Sprint(item))
 	}
 	if len(items) > shown {
-		words = append(words, "...")
+		return fmt.Sprintf("%s and %d more", strings.Join(words, ", "), len(items)-shown)
 	}
 	return strings.Join(words, ", ")
 }

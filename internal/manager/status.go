@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
@@ -38,22 +39,27 @@ func (m *manager) askLeader(ctx context.Context, leader string, status *control.
 }
 
 func (m *manager) ownStatus(leading bool) *control.Status {
-	s := m.machine.state().Plan
-	status := &control.Status{Settings: s.Settings}
-	if leading {
-		status.Leader = m.Name
-	}
-	if s.Initialized() {
-		status.Version = s.Version
-	}
+	status := new(control.Status)
 	for _, name := range m.roster.names {
 		up := name == m.Name || m.notary.answering(name)
 		status.Managers = append(status.Managers, control.ManagerStatus{Name: name, Addr: m.roster.addr(name), Up: up})
 	}
 	var f findings
 	f.witnessesUp, f.witnesses = m.notary.witnessesUp()
-	m.observer.look(s, func(v sight) {
-		f.alarm, f.diagnoses = plan.Alarm(s, v.seen), plan.Diagnose(s, v.seen, v.now)
+	m.observer.look(func(current *state, v sight) {
+		s := current.Plan
+		if leading = leading && v.leading; leading {
+			status.Leader = m.Name
+		}
+		if s.Initialized() {
+			status.Version, status.Settings = s.Version, s.Settings
+		}
+		f.diagnoses = plan.Diagnose(s, v.seen, v.now)
+		if !leading {
+			markOutdated(s, v, f.diagnoses)
+		} else if s.Initialized() {
+			f.alarm = plan.Alarm(s, v.seen)
+		}
 		status.Nodes = nodeStatuses(s, v)
 		status.Chains = chainStatuses(s, v, f.diagnoses, leading)
 		var traffic []*control.Traffic
@@ -65,9 +71,21 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 		}
 		status.Traffic = control.SumTraffic(traffic)
 	})
-	status.Alarm = f.alarm != nil && s.Initialized()
+	status.Alarm = f.alarm != nil
 	status.Problems = problems(status, f)
 	return status
+}
+
+// markOutdated owns up to the chains on which the nodes are ahead of this manager.
+// For one that does not lead, that is no alarm: it missed its leader's last word.
+func markOutdated(s *plan.State, v sight, diagnoses []plan.Diagnosis) {
+	for _, heard := range v.heard {
+		for _, report := range heard.Report.Replicas {
+			if int(report.Chain) < len(s.Chains) && report.View > s.Chains[report.Chain].View.Number {
+				diagnoses[report.Chain] = plan.Diagnosis{Health: plan.Unheard, Problem: "has a newer view than this manager knows"}
+			}
+		}
+	}
 }
 
 func nodeStatuses(s *plan.State, v sight) []control.NodeStatus {
@@ -97,7 +115,7 @@ func compareNames(a, b string) int {
 	if len(a) != len(b) {
 		return len(a) - len(b)
 	}
-	return slices.Compare([]byte(a), []byte(b))
+	return strings.Compare(a, b)
 }
 
 func chainStatuses(s *plan.State, v sight, diagnoses []plan.Diagnosis, leading bool) []control.ChainStatus {

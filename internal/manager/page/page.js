@@ -84,7 +84,7 @@ function drawTraffic(traffic) {
 
 // Chains.
 
-const conditions = {good: "whole", busy: "short, takes writes", warn: "short, reads only", bad: "stalled", unknown: "not heard from"};
+const conditions = {good: "whole", busy: "short, takes writes", warn: "short, reads only", bad: "stalled", unknown: "unknown"};
 
 function toneOf(chain) {
   if (chain.health === "unheard") return "unknown";
@@ -129,7 +129,7 @@ async function drawDetail({chains}) {
   const members = chain.members.map(m => span(`chip dot ${chain.silent?.includes(m) ? "bad" : "good"}`, m));
   $("members").replaceChildren(...members.flatMap((m, i) => i ? [span("faint", "→"), m] : [m]),
     ...chain.learners.map(l => span("chip dot busy", `${l} learns`)));
-  $("chain-state").replaceChildren(span(`dot ${toneOf(chain)}`, chain.writable ? "Takes writes" : "Takes no writes"),
+  $("chain-state").replaceChildren(span(`dot ${toneOf(chain)}`, chain.writable ? "Takes writes" : chain.health === "unheard" ? "Unknown" : "Takes no writes"),
     span("faint", chain.problem ? `: ${chain.problem}` : ""));
   $("history").replaceChildren(...history.reverse().map(event => el("li", {},
     el("strong", {}, event.view), span("", event.members.join(" → ")),

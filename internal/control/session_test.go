@@ -1,0 +1,194 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Managers that skip different versions take turns to update one node.
+func TestUpdatesRebuildTheMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var feeds [3]feed
+		var held *view.Map
+		truth := newMap("c")
+		for range 40 {
+			next := *truth
+			next.Version++
+			next.Chains = slices.Clone(truth.Chains)
+			switch a := &next.Chains[rapid.IntRange(0, 3).Draw(t, "chain")]; rapid.IntRange(0, 2).Draw(t, "change") {
+			case 0:
+				a.View = view.View{Number: a.View.Number + 1, Members: []view.Member{{Node: fmt.Sprint(next.Version)}}}
+			case 1:
+				a.Whole = !a.Whole
+			case 2:
+				next.Nodes = map[string]view.NodeInfo{"n1": {Addr: rapid.SampledFrom([]string{"a", "b"}).Draw(t, "addr")}}
+			}
+			truth = &next
+			for i := range feeds {
+				if rapid.Bool().Draw(t, "hears") {
+					feeds[i].advance(truth)
+				}
+			}
+			var have uint64
+			if held != nil {
+				have = held.Version - min(held.Version, rapid.Uint64Range(0, 2).Draw(t, "lag"))
+			}
+			if f := &feeds[rapid.IntRange(0, 2).Draw(t, "sender")]; f.latest != nil && (held == nil || f.latest.Version > held.Version) {
+				if held = f.since(have).apply(held); !reflect.DeepEqual(held, f.latest) {
+					t.Fatalf("got %+v, want %+v", held, f.latest)
+				}
+			}
+		}
+	})
+}
+
+func newMap(cluster string) *view.Map {
+	return &view.Map{Version: 1, Settings: view.Settings{Cluster: cluster, Chains: 4, Lease: time.Second},
+		Nodes: map[string]view.NodeInfo{"n1": {}}, Chains: make([]view.Assignment, 4)}
+}
+
+func newTestHub(t *testing.T, confirm func(context.Context) error) (*Hub, string) {
+	hub := NewHub(HubOptions{OnReport: func() {}, Confirm: confirm})
+	server := httptest.NewServer(hub)
+	t.Cleanup(func() { hub.Close(); server.Close() })
+	return hub, server.Listener.Addr().String()
+}
+
+// run starts a session, and returns it with the outcome of its Run.
+func run(t *testing.T, report view.NodeReport, managers ...string) (*Session, chan error) {
+	session := NewSession(SessionOptions{Managers: managers, Network: transport.TCP{}, Logger: slog.New(slog.DiscardHandler),
+		Report: func() view.NodeReport { return report }, OnMap: func(*view.Map) error { return nil }})
+	ended := make(chan error, 1)
+	go func() { ended <- session.Run(t.Context()) }()
+	return session, ended
+}
+
+func nodeAt(addr string) view.NodeReport {
+	return view.NodeReport{Node: view.NodeInfo{Name: "n1", Addr: addr}}
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("never: %s", what)
+		}
+	}
+}
+
+func heardFrom(hub *Hub, addr string, term uint64) func() bool {
+	return func() bool {
+		return slices.ContainsFunc(hub.Heard(), func(h Heard) bool { return h.Report.Node.Addr == addr && h.Term == term })
+	}
+}
+
+func TestSessionTurnsToTheHighestTerm(t *testing.T) {
+	var asked atomic.Bool
+	old, oldAddr := newTestHub(t, func(ctx context.Context) error {
+		asked.Store(true)
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	next, nextAddr := newTestHub(t, func(context.Context) error { return nil })
+	session, _ := run(t, nodeAt("a:1"), oldAddr, nextAddr)
+	eventually(t, "with no leader, all hear the node", heardFrom(next, "a:1", 0))
+	if err := session.ConfirmMajority(t.Context()); !errors.Is(err, ErrNoMajority) {
+		t.Fatalf("with no leader, got %v", err)
+	}
+
+	old.Lead(2)
+	eventually(t, "the leader hears the node", heardFrom(old, "a:1", 2))
+	answer := make(chan error)
+	go func() { answer <- session.ConfirmMajority(t.Context()) }()
+	eventually(t, "the old leader sits on the question", asked.Load)
+	next.Lead(3)
+	if err := <-answer; err != nil {
+		t.Fatalf("the question did not follow the lead: %v", err)
+	}
+	eventually(t, "the new leader hears the node", heardFrom(next, "a:1", 3))
+}
+
+func TestQuestionNeverSharesAConfirmationThatHasBegun(t *testing.T) {
+	begun, verdicts := make(chan bool), make(chan error)
+	hub, addr := newTestHub(t, func(context.Context) error { begun <- true; return <-verdicts })
+	hub.Lead(2)
+	session, _ := run(t, nodeAt("a:1"), addr)
+	eventually(t, "the node has a leader", session.HasLeader)
+	first, second := make(chan error), make(chan error)
+	go func() { first <- session.ConfirmMajority(t.Context()) }()
+	<-begun
+	go func() { second <- session.ConfirmMajority(t.Context()) }()
+	eventually(t, "the second question arrives", func() bool {
+		hub.mu.Lock()
+		defer hub.mu.Unlock()
+		return hub.guests["n1"].question == 2
+	})
+	verdicts <- nil
+	<-begun
+	verdicts <- ErrNotLeader
+	if first, second := <-first, <-second; first != nil || second == nil {
+		t.Fatalf("got %v and %v, want a yes and a no", first, second)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	hub, addr := newTestHub(t, nil)
+	hub.Publish(newMap("ours"))
+	stranger := nodeAt("a:1")
+	stranger.Cluster = "theirs"
+	if _, ended := run(t, stranger, addr); CodeOf(<-ended) != WrongCluster {
+		t.Error("a node of another cluster was not refused")
+	}
+
+	_, incumbent := run(t, nodeAt("a:1"), addr)
+	eventually(t, "the first n1 reports", heardFrom(hub, "a:1", 0))
+	if _, ended := run(t, nodeAt("b:1"), addr); CodeOf(<-ended) != NameTaken || len(incumbent) > 0 {
+		t.Error("of two nodes with one name, the second must give way")
+	}
+
+	future := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Set(versionHeader, "0")
+		hub.ServeHTTP(w, r)
+	}))
+	defer future.Close()
+	if _, ended := run(t, nodeAt("a:1"), future.Listener.Addr().String()); !strings.Contains(fmt.Sprint(<-ended), "same release") {
+		t.Error("another protocol version was not refused")
+	}
+}
+
+func TestWitnessKeepsEachMaximum(t *testing.T) {
+	dir := t.TempDir()
+	hold := func(group string, note Note) Note {
+		witness, err := OpenWitness(dir)
+		if err == nil {
+			note, err = witness.Hold(NoteRequest{Manager: "m1", Group: group, Note: note})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return note
+	}
+	hold("g", Note{Term: 9, Log: LogPosition{Term: 3, Index: 50}})
+	hold("g", Note{Term: 4, Log: LogPosition{Term: 4, Index: 20}})
+	if got := hold("g", Note{}); got.Term != 9 || got.Log != (LogPosition{Term: 4, Index: 20}) {
+		t.Errorf("got %+v", got)
+	}
+	if got := hold("rebuilt", Note{}); got.Term != 0 {
+		t.Errorf("a new group of managers inherited %+v", got)
+	}
+}
