@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -25,7 +24,8 @@ type guest struct {
 	question, confirmed, denied uint64
 }
 
-// ServeHTTP turns a request for SessionPath into a stream, and serves it.
+// ServeHTTP turns a request for SessionPath into a stream, and serves it
+// until it fails or the request's context ends.
 func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !checkVersion(w, r) {
 		return
@@ -36,6 +36,7 @@ func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
+	defer context.AfterFunc(r.Context(), func() { conn.Close() })()
 	g := &guest{stream: newStream(conn, buffered), due: newSignal(), asking: newSignal(), spoke: time.Now()}
 	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: picket\r\n\r\n"
 	if g.stream.sendLine([]byte(accepted)) != nil || g.stream.receive(&g.hello, silenceLimit) != nil {
@@ -76,9 +77,6 @@ func (h *Hub) admit(ctx context.Context, g *guest) error {
 func (h *Hub) tryAdmit(g *guest, arrived time.Time) (bool, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.closed {
-		return false, errors.New("the manager is stopping")
-	}
 	if err := h.checkCluster(g.Node.Name, g.Cluster); err != nil {
 		return false, err
 	}

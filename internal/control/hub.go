@@ -35,7 +35,6 @@ type Hub struct {
 	guests   map[string]*guest
 	heard    map[string]Heard
 	flushDue bool
-	closed   bool
 }
 
 // Heard is the last word from a node.
@@ -132,14 +131,4 @@ func (h *Hub) Heard() []Heard {
 		all = append(all, heard)
 	}
 	return all
-}
-
-// Close ends every stream, and refuses new ones.
-func (h *Hub) Close() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.closed = true
-	for _, g := range h.guests {
-		g.stream.Close()
-	}
 }

@@ -65,7 +65,7 @@ func newMap(cluster string) *view.Map {
 func newTestHub(t *testing.T, confirm func(context.Context) error) (*Hub, string) {
 	hub := NewHub(HubOptions{OnReport: func() {}, Confirm: confirm})
 	server := httptest.NewServer(hub)
-	t.Cleanup(func() { hub.Close(); server.Close() })
+	t.Cleanup(server.Close)
 	return hub, server.Listener.Addr().String()
 }
 

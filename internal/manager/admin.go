@@ -37,7 +37,13 @@ func command[Request any](m *manager, choose func(Request, *state, sight) (decis
 		if err := m.majority.confirm(ctx); err != nil {
 			return struct{}{}, err
 		}
-		return struct{}{}, m.decide(ctx, func(s *state, v sight) (decision, error) { return choose(request, s, v) })
+		if err := m.decide(ctx, func(s *state, v sight) (decision, error) { return choose(request, s, v) }); err != nil {
+			return struct{}{}, err
+		}
+		// Followers learn of a commit with the next entry, and the operator's next step
+		// may count on their knowing. The decision stands even if this one fails.
+		await(ctx, m.raft.Load().Barrier(0))
+		return struct{}{}, nil
 	})
 }
 

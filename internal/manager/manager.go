@@ -92,7 +92,6 @@ func Run(ctx context.Context, options Options) error {
 	defer m.client.Close()
 	m.majority = newMajority(len(options.Peers))
 	m.hub = control.NewHub(control.HubOptions{OnReport: m.reported.wake, Confirm: m.majority.confirm})
-	defer m.hub.Close()
 	if m.notary, err = newNotary(roster, folder.notes, m.client, options.Network, options.Logger); err != nil {
 		return err
 	}
@@ -104,7 +103,15 @@ func Run(ctx context.Context, options Options) error {
 	return m.run(ctx, listeners[:])
 }
 
-func (m *manager) run(ctx context.Context, listeners []net.Listener) error {
+func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error) {
+	ctx, quit := context.WithCancel(ctx)
+	defer quit()
+	var refusal error
+	defer func() {
+		if refusal != nil {
+			err = fmt.Errorf("%s: %w; correct --peers or --dir, or start with an empty folder", m.Dir, refusal)
+		}
+	}()
 	// The parts outlive ctx by the moment that it takes to hand the lead over.
 	alive, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var parts sync.WaitGroup
@@ -113,13 +120,11 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) error {
 	parts.Go(func() { monitor.Serve(alive, listeners[view.ControlPort], m.controlAPI(), m.Logger) })
 	parts.Go(func() { monitor.Serve(alive, listeners[view.ManagerAdminPort], m.adminSite(), m.Logger) })
 	parts.Go(func() { m.notary.run(alive) })
+	parts.Go(func() { refusal = m.notary.awaitRefusal(alive); quit() })
 
 	floor, err := m.notary.readFloor(ctx)
 	if err != nil {
-		if ctx.Err() != nil {
-			return nil
-		}
-		return fmt.Errorf("%s: %w", m.Dir, err)
+		return nil // ctx has ended.
 	}
 	m.Logger.Info("a quorum has told this manager its floor", "term", floor.Term, "log", floor.Log)
 	r, err := m.startRaft(alive, listeners[view.RaftPort], floor)

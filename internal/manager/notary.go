@@ -2,7 +2,6 @@ package manager
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -78,11 +77,7 @@ func (n *notary) readFloor(ctx context.Context) (floor control.Note, err error) 
 	})
 	defer reminder.Stop()
 	answered := func(h *holder) bool { return h.answered }
-	var refusal error
 	err = n.await(ctx, func() bool {
-		if refusal = n.refusal(); refusal != nil {
-			return true
-		}
 		// The other managers are a quorum by themselves, but their disks may be
 		// old too, so the witnesses get their chance to say more.
 		heardOut := n.mostWitnesses(answered) ||
@@ -94,21 +89,20 @@ func (n *notary) readFloor(ctx context.Context) (floor control.Note, err error) 
 		n.floor = &floor
 		return true
 	})
-	if refusal != nil {
-		return floor, fmt.Errorf("%w; nothing was changed; correct --peers or --dir, or start with an empty folder", refusal)
-	}
 	return floor, err
 }
 
-// refusal returns the reason, if most managers will have nothing to do with this one.
-func (n *notary) refusal() (reason error) {
-	refusals := 0
-	for _, h := range n.managers {
-		if h.err != nil && control.CodeOf(h.err) != control.Unavailable {
-			refusals, reason = refusals+1, h.err
+// awaitRefusal returns the reason once most managers will have nothing to do
+// with this one, or nil when ctx ends.
+func (n *notary) awaitRefusal(ctx context.Context) (reason error) {
+	refuses := func(h *holder) bool {
+		if h.err == nil || control.CodeOf(h.err) == control.Unavailable {
+			return false
 		}
+		reason = h.err
+		return true
 	}
-	if refusals <= len(n.roster.names)/2 {
+	if n.await(ctx, func() bool { return count(n.managers, n.roster.names, refuses) > len(n.roster.names)/2 }) != nil {
 		return nil
 	}
 	return reason

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,16 +46,30 @@ func Handler(ready func() error, measure func(Metrics)) *http.ServeMux {
 	return mux
 }
 
-// Serve serves HTTP until ctx ends, which also ends every request.
+// Serve serves HTTP until ctx ends, which also ends every request. It returns
+// after the last handler, so that none touches a folder that has been unlocked.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) {
+	var handling sync.RWMutex
+	defer func() {
+		<-ctx.Done()
+		handling.Lock()
+		defer handling.Unlock()
+	}()
 	server := &http.Server{
-		Handler:           handler,
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			handling.RLock()
+			defer handling.RUnlock()
+			if ctx.Err() != nil {
+				panic(http.ErrAbortHandler)
+			}
+			handler.ServeHTTP(w, r)
+		}),
 		ReadHeaderTimeout: 5 * time.Second,
 		IdleTimeout:       time.Minute,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
+	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); ctx.Err() == nil {
 		logger.Error("a port has stopped serving", "addr", listener.Addr(), "error", err)
 	}

@@ -1,0 +1,112 @@
+# Prometheus alert rules. docs/runbook.md has an entry for each.
+# Scrape every manager and every node. The rules expect one cluster.
+groups:
+  - name: picket-managers
+    rules:
+      - alert: PicketNoManagerMajority
+        expr: absent(picket_manager_leading == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No manager leads a majority, so no failed replica is replaced.
+          runbook: docs/runbook.md#picketnomanagermajority
+      - alert: PicketViewsForgotten
+        expr: picket_manager_alarm == 1
+        labels: {severity: page}
+        annotations:
+          summary: A node knows a view that the managers do not, so they issue none.
+          runbook: docs/runbook.md#picketviewsforgotten
+      - alert: PicketManagerDown
+        expr: picket_managers_down > 0 or picket_manager_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A manager is down or cannot vote, so the majority has less to spare.
+          runbook: docs/runbook.md#picketmanagerdown
+      - alert: PicketWitnessesDown
+        expr: picket_witnesses > 0 and picket_witnesses_up <= picket_witnesses / 2
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no majority of its witnesses, so it needs every other manager."
+          runbook: docs/runbook.md#picketwitnessesdown
+
+  - name: picket-chains
+    rules:
+      - alert: PicketChainsUnwritable
+        expr: picket_chains_unwritable > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} chains take no writes."
+          runbook: docs/runbook.md#picketchainsunwritable
+      - alert: PicketChainAtRisk
+        expr: picket_chain_fewest_members < picket_chain_replicas / 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A chain has lost most of its members, and has {{ $value }} left.
+          runbook: docs/runbook.md#picketchainatrisk
+      - alert: PicketChainsShort
+        expr: picket_chains{health="short"} > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} chains still lack a member."
+          runbook: docs/runbook.md#picketchainsshort
+      - alert: PicketViewsChurning
+        expr: increase(picket_views_total[10m]) > sum without (health) (picket_chains)
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Members keep leaving and joining chains.
+          runbook: docs/runbook.md#picketviewschurning
+
+  - name: picket-nodes
+    rules:
+      - alert: PicketNodeDown
+        expr: picket_nodes_down > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes do not report to the managers."
+          runbook: docs/runbook.md#picketnodedown
+      - alert: PicketLeasesExpired
+        expr: picket_members_without_lease > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} refuse reads."
+          runbook: docs/runbook.md#picketleasesexpired
+      - alert: PicketDiskFilling
+        expr: picket_disk_free_bytes / picket_disk_size_bytes < 0.2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
+          runbook: docs/runbook.md#picketdiskfilling
+      - alert: PicketDiskSlow
+        expr: avg_over_time(picket_disk_slow[10m]) > 0.1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} syncs so slowly that it holds up its chains."
+          runbook: docs/runbook.md#picketdiskslow
+
+  - name: picket-clients
+    rules:
+      - alert: PicketRequestsFailing
+        expr: sum(rate(picket_errors_total{prefix=~"TRYAGAIN|INDOUBT"}[2m])) / sum(rate(picket_requests_total[2m])) > 0.01
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests are told to retry."
+          runbook: docs/runbook.md#picketrequestsfailing
+      - alert: PicketRequestsSlow
+        expr: >
+          histogram_quantile(0.99, sum by (kind, le) (rate(picket_request_duration_seconds_bucket{kind="read"}[5m]))) > 0.005
+          or histogram_quantile(0.99, sum by (kind, le) (rate(picket_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.025
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of a {{ $labels.kind }} is {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#picketrequestsslow

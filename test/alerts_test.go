@@ -1,0 +1,48 @@
+package test
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// An alert on a metric that nobody exports would never fire.
+func TestAlertsHaveMetricsAndRunbookEntries(t *testing.T) {
+	const path = "../deploy/alerts.yml"
+	run(t, "promtool", "check", "rules", "--lint-fatal", path)
+	rules, err := os.ReadFile(path)
+	must(t, err)
+	runbook, err := os.ReadFile("../docs/runbook.md")
+	must(t, err)
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(string(rules), -1) {
+		if !strings.Contains(string(runbook), "### "+alert[1]+"\n") {
+			t.Errorf("the runbook has no entry for %s", alert[1])
+		}
+	}
+
+	c := clustertest.Start(t, cluster.Config{Managers: 1})
+	var exported []byte
+	for _, addr := range []string{view.ManagerAdminPort.At(c.ManagerAddrs()[0]), view.NodeAdminPort.At(c.NodeAddrs()[0])} {
+		for _, path := range []string{"/healthz", "/readyz", "/debug/pprof/", "/metrics"} {
+			response, err := http.Get("http://" + addr + path)
+			must(t, err)
+			body, err := io.ReadAll(response.Body)
+			if response.Body.Close(); err != nil || response.StatusCode != http.StatusOK {
+				t.Fatalf("%s%s: %s, %v", addr, path, response.Status, err)
+			}
+			exported = append(exported, body...)
+		}
+	}
+	for _, metric := range regexp.MustCompile(`picket_\w+`).FindAll(append(rules, runbook...), -1) {
+		if !regexp.MustCompile(`\b` + string(metric) + `\b`).Match(exported) {
+			t.Errorf("no process exports %s", metric)
+		}
+	}
+}
