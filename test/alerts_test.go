@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -13,11 +14,18 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+const alertRules = "../deploy/alerts.yml"
+
+func TestAlertsPassPromtool(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("needs promtool, which .ci/run installs")
+	}
+	run(t, "promtool", "check", "rules", "--lint-fatal", alertRules)
+}
+
 // An alert on a metric that nobody exports would never fire.
 func TestAlertsHaveMetricsAndRunbookEntries(t *testing.T) {
-	const path = "../deploy/alerts.yml"
-	run(t, "promtool", "check", "rules", "--lint-fatal", path)
-	rules, err := os.ReadFile(path)
+	rules, err := os.ReadFile(alertRules)
 	must(t, err)
 	runbook, err := os.ReadFile("../docs/runbook.md")
 	must(t, err)

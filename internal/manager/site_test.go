@@ -47,7 +47,7 @@ func TestHealthAndMetrics(t *testing.T) {
 func TestPageInABrowser(t *testing.T) {
 	browser, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("needs chromium, which `make test` installs")
+		t.Skip("needs chromium, which .ci/run installs")
 	}
 	c := launch(t, 3, 3) // Not in parallel, since a browser is greedy.
 	c.init()

@@ -18,7 +18,7 @@ var ErrNodesMissing = errors.New("every node must report, or be named in --lost"
 const era = 1_000_000
 
 // Rebuild returns the change that takes a cluster over from its nodes, after the
-// managers have lost all that they knew.
+// managers have lost all that they knew (M5).
 //
 // It does not try to work out the old views, since the newest might have reached
 // nobody yet. It outnumbers them all with a view that names no running replica,
