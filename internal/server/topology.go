@@ -219,7 +219,7 @@ func (c *conn) picketView(args [][]byte) error {
 		status.View = max(status.View, uint64(c.server.view(id).Number))
 	}
 	c.appendPairs("chain", int64(id), "view", int64(status.View), "role", string(status.Role),
-		"lease", count(status.Lease), "committed", int64(status.Committed))
+		"lease", count(status.Lease), "committed", int64(status.Committed), "uncommitted", int64(status.Uncommitted))
 	return nil
 }
 

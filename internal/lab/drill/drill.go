@@ -27,6 +27,7 @@ type Drill struct {
 
 	// The cluster that it needs. Zero takes the default.
 	nodes, chains int
+	rate          float64
 	prepare       func(*cluster.Process)
 
 	script func(*run)
@@ -40,7 +41,7 @@ const (
 
 // All returns every drill.
 func All() []Drill {
-	return []Drill{moment, kill, pause, partition, survivor, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, overload, chaos}
+	return []Drill{moment, kill, pause, partition, survivor, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, overload, hotKey, catchUp, chaos}
 }
 
 // Find returns the drill of that name.
@@ -68,6 +69,8 @@ type Options struct {
 	Rate float64
 	// For is how long a drill goes on if it has no natural end.
 	For time.Duration
+	// Size scales the data and the load of hot-key and catch-up; by default 1, the real size.
+	Size float64
 	// Aims holds the cluster to our own time limits, which are tighter than the
 	// promises and need a machine with cores to spare.
 	Aims bool
@@ -92,8 +95,9 @@ type Figure struct{ Name, Value string }
 // interrupted; a broken promise is in the Result.
 func (d Drill) Run(ctx context.Context, options Options) (*Result, error) {
 	const ratePerCore = 500
-	options.Rate = cmp.Or(options.Rate, ratePerCore*float64(runtime.NumCPU()))
+	options.Rate = cmp.Or(options.Rate, d.rate, ratePerCore*float64(runtime.NumCPU()))
 	options.Settings.Chains = cmp.Or(options.Settings.Chains, d.chains, defaultChains)
+	options.Size = cmp.Or(options.Size, 1)
 	options.Log = cmp.Or(options.Log, io.Discard)
 
 	r := newRun(ctx, options)

@@ -77,14 +77,22 @@ func expectBoundedMemory(r *run) {
 	const limitMiB = cacheMiB + 1024
 	peak := 0
 	for _, p := range r.nodes() {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
+		used, err := memoryMiB(p, "VmHWM")
 		r.must(err)
-		_, line, _ := strings.Cut(string(status), "VmHWM:")
-		var kiB int
-		_, err = fmt.Sscan(line, &kiB)
-		r.must(err)
-		peak = max(peak, kiB>>10)
+		peak = max(peak, used)
 	}
 	r.figure("Peak memory of a node", "%d MiB", peak)
 	r.claim(history.Recovers, "no node takes more memory than its cache and 1 GiB").Case(peak <= limitMiB, "one took %d MiB", peak)
+}
+
+// memoryMiB reads a field of the kernel's account of a process.
+func memoryMiB(p *cluster.Process, field string) (int, error) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
+	if err != nil {
+		return 0, err
+	}
+	_, line, _ := strings.Cut(string(status), field+":")
+	var kiB int
+	_, err = fmt.Sscan(line, &kiB)
+	return kiB >> 10, err
 }
