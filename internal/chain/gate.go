@@ -27,8 +27,14 @@ type Gate struct {
 	// that share a place cost each other a question, never a right answer.
 	touched [512]atomic.Uint64
 
+	failingOver atomic.Bool
+
 	tenures uint64
 }
+
+// FailingOver reports whether the chain has lost a member, so that a read which
+// is waiting may have to wait for a lease to run out.
+func (g *Gate) FailingOver() bool { return g.failingOver.Load() }
 
 // Admit lets a read go ahead if its keys (nil for any key) are clean.
 func (g *Gate) Admit(keys [][]byte) (Ticket, bool) {

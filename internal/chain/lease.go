@@ -50,6 +50,7 @@ type contact struct {
 	lateness      int
 	heard         bool
 	slowDisk      bool
+	refused       bool // its node has refused a connection since it last answered
 }
 
 func (r *Replica) beatEvery() Time { return r.settings.Lease / beatsPerLease }
@@ -58,7 +59,7 @@ func (r *Replica) hasLease() bool { return r.now < r.leaseEnds }
 
 func (r *Replica) isSilent(m mate) bool { return m.silent(r.beats) }
 
-func (c *contact) silent(beats uint64) bool { return c.unanswered(beats) >= silentAfter }
+func (c *contact) silent(beats uint64) bool { return c.refused || c.unanswered(beats) >= silentAfter }
 
 // unanswered leaves out the newest beat, whose answers are still on their way.
 func (c *contact) unanswered(beats uint64) uint64 { return max(beats-c.answered, 1) - 1 }
@@ -119,6 +120,7 @@ func (r *Replica) promise(node string, incarnation view.Incarnation) {
 // onGrant counts a promise from when it was asked for (L2).
 func (r *Replica) onGrant(sender *mate, m *Message) {
 	sender.answered, sender.heard, sender.slowDisk = max(sender.answered, m.ID), true, m.SlowDisk
+	sender.refused = false
 	if r.anySilent {
 		r.anySilent = slices.ContainsFunc(r.mates, r.isSilent)
 	}
@@ -129,6 +131,20 @@ func (r *Replica) onGrant(sender *mate, m *Message) {
 	}
 	if m.View == r.view.Number {
 		r.learnCommit(m.Commit)
+	}
+}
+
+// Refused says that nothing listens at a node's address. Its process is almost
+// surely dead, so it counts as silent at once. That is only evidence for the
+// manager (M2): a firewall can say the same, so promises to it still stand.
+func (r *Replica) Refused(now Time, node string) {
+	r.observe(now)
+	for i := range r.mates {
+		if m := &r.mates[i]; m.Node == node && m.heard && !m.refused {
+			m.refused, r.anySilent = true, true
+			r.host.Changed()
+			r.advance()
+		}
 	}
 }
 

@@ -86,18 +86,20 @@ func (r *Replica) isCurrentFor(w *waitingRead) bool {
 	return w.needs <= r.log.applied.Seq
 }
 
-// askTail keeps one question in flight (R3). Until the view opens the tail would
-// not answer, and when it does, every entry from before commits anyway.
+// askTail keeps one question in flight (R3).
 func (r *Replica) askTail() {
-	if !r.questionInFlight && r.isOpen() && !r.isTail() {
+	if !r.questionInFlight && !r.isTail() {
 		r.questionInFlight = true
 		r.lastQuestion++
 		r.send(r.tail(), Message{Kind: Question, ID: r.lastQuestion})
 	}
 }
 
+// onQuestion answers only if the tail knows the true commit point (R2). It does
+// once the view is open. Before that, an earlier tail may have committed any
+// entry whose mark this member passed, but none if it passed no more than it knows committed.
 func (r *Replica) onQuestion(sender *mate, m *Message) {
-	if r.isOpen() { // R2
+	if r.isOpen() || r.Proven() && r.gate.newest(nil) <= r.log.committed {
 		r.answersGiven++
 		r.send(sender, Message{Kind: Answer, ID: m.ID, Commit: r.log.committed})
 	}
@@ -107,6 +109,7 @@ func (r *Replica) onQuestion(sender *mate, m *Message) {
 // committed state, and no replica has to keep old versions of a key.
 func (r *Replica) onAnswer(m *Message) {
 	r.learnCommit(m.Commit)
+	r.log.committed = max(r.log.committed, m.Commit) // Short of the marker too: both logs are proven.
 	r.lastAnswer = max(r.lastAnswer, m.ID)
 	r.questionInFlight = r.questionInFlight && m.ID != r.lastQuestion
 	r.readsMayMove = true

@@ -251,6 +251,9 @@ func (r *Replica) noteBlockage() {
 	} else {
 		r.blockedSince = min(r.blockedSince, r.now)
 	}
+	if failing := r.anySilent || !r.isOpen() && r.boundByPromise(); failing != r.gate.FailingOver() {
+		r.gate.failingOver.Store(failing)
+	}
 }
 
 // patience is how long a request may wait. It outlasts a failover, and leaves

@@ -27,7 +27,7 @@ import (
 //	hold a>b [kind]    holds back messages; either end may be left out
 //	hold a disk        holds back a's syncs, or its snapshot
 //	release, lose      lets all that was held happen, or drops the messages
-//	pause a, resume a, restart a, wipe a, trim a
+//	pause a, resume a, restart a, wipe a, trim a, refuse a
 //	majority on|off, wait 1s, jump 24h
 //	show, report a, horizon a, answers a
 func TestScenarios(t *testing.T) {
@@ -146,6 +146,10 @@ func (n *node) do(verb string, args []string) error {
 		n.start()
 	case "restart":
 		n.start()
+	case "refuse":
+		for _, other := range n.nodes {
+			other.Refused(n.now, n.name)
+		}
 	case "trim":
 		n.trim()
 	case "report":

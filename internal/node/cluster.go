@@ -67,7 +67,7 @@ func (n *node) join(m *view.Map) *cluster {
 	c.mesh = peer.NewMesh(n.ctx, peer.Options{
 		Network: n.Network, Logger: n.Logger, Cluster: m.Settings.Cluster, Self: n.Info,
 		Lookup:  func(node string) string { return c.latest.Load().Nodes[node].Addr },
-		Deliver: c.deliver, Now: now,
+		Deliver: c.deliver, Refused: n.onRefused, Now: now,
 	})
 	for id := range c.views {
 		c.views[id].Store(&view.View{Chain: view.ChainID(id)})
@@ -100,6 +100,13 @@ func (c *cluster) deliver(now chain.Time, from string, m *chain.Message) {
 	if r := c.replica(m.Chain); r != nil {
 		r.step(func(logic *chain.Replica) { logic.Receive(now, from, m) })
 	}
+}
+
+func (n *node) onRefused(node string) {
+	for r := range n.replicas() {
+		r.step(func(logic *chain.Replica) { logic.Refused(now(), node) })
+	}
+	n.flush()
 }
 
 // replicas yields this node's replicas.

@@ -49,6 +49,7 @@ func (r *replica) step(event func(*chain.Replica)) {
 
 func (r *replica) Admit(keys [][]byte) (chain.Ticket, bool) { return r.gate.Admit(keys) }
 func (r *replica) Confirm(ticket chain.Ticket) bool         { return r.gate.Confirm(now(), ticket) }
+func (r *replica) FailingOver() bool                        { return r.gate.FailingOver() }
 func (r *replica) State(isolation kv.Isolation) kv.Reading  { return r.disk.Read(isolation) }
 
 func (r *replica) Await(read chain.Read) {

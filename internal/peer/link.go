@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"errors"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -55,6 +57,9 @@ func (l *link) run() {
 		}
 		conn.Close()
 	} else {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			l.mesh.Refused(l.node)
+		}
 		time.Sleep(redialAfter)
 	}
 	l.mu.Lock()

@@ -26,6 +26,8 @@ type Options struct {
 	// Deliver takes a message, which it must not keep. The time was read after
 	// the message had arrived.
 	Deliver func(now chain.Time, from string, m *chain.Message)
+	// Refused says that nothing listens where a node should.
+	Refused func(node string)
 	Now     func() chain.Time
 }
 

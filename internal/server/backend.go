@@ -39,6 +39,8 @@ type Replica interface {
 	State(kv.Isolation) kv.Reading
 	// Confirm checks the lease after a read (R1). It takes no lock.
 	Confirm(chain.Ticket) bool
+	// FailingOver reports whether a waiting read may be in for a long wait. It takes no lock.
+	FailingOver() bool
 	// Write hands a request to the head. It may execute before Write returns.
 	Write(chain.Write)
 	Status() chain.Status

@@ -12,6 +12,7 @@ const (
 	errNoView      chain.TryAgain = "the chain has no members yet"
 	errNotPlaced   chain.TryAgain = "the chain is changing its view, or its members cannot be reached"
 	errReadLate    chain.TryAgain = "the chain did not answer the read in time"
+	errGaveWay     chain.TryAgain = "the key was being written when its chain lost a member"
 	errUnreachable chain.TryAgain = "the node that serves this key cannot be reached"
 	errLinkFull    chain.TryAgain = "the node that serves this key is overloaded"
 	errSwamped     chain.TryAgain = "overloaded: too many large replies wait on this connection"

@@ -124,8 +124,9 @@ func (n *fakeNode) cut(down bool) {
 
 // fakeChain is all the replicas of a chain in one. It commits at once unless it is held.
 type fakeChain struct {
-	view      atomic.Pointer[view.View]
-	unconfirm atomic.Int32 // so many Confirms will fail
+	view        atomic.Pointer[view.View]
+	unconfirm   atomic.Int32 // so many Confirms will fail
+	failingOver atomic.Bool
 
 	stateMu   sync.RWMutex
 	committed *kv.Memory
@@ -248,6 +249,8 @@ func (r *fakeReading) Fields(key, from []byte, yield func(_, _ []byte) bool) {
 func (r *fakeReplica) Confirm(ticket chain.Ticket) bool {
 	return ticket == 1 && (r.unconfirm.Load() == 0 || r.unconfirm.Add(-1) < 0)
 }
+
+func (r *fakeReplica) FailingOver() bool { return r.failingOver.Load() }
 
 func (r *fakeReplica) Status() chain.Status {
 	return chain.Status{View: uint64(r.view.Load().Number), Role: chain.Middle, Lease: true, Committed: 9, Answered: 3}

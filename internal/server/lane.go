@@ -14,6 +14,8 @@ const (
 	// startWithin is how long a request may be held. A write that started later
 	// would likely end INDOUBT, where it can still get a clean TRYAGAIN.
 	startWithin = 1300 * time.Millisecond
+	// giveWayAfter is how long a read may hold up a busy connection while its chain fails over.
+	giveWayAfter = 20 * time.Millisecond
 	// A lane that has been turned away freeBounces times pauses before each further try.
 	freeBounces = 2
 	bouncePause = 10 * time.Millisecond
@@ -92,6 +94,9 @@ func (c *conn) advance(l *lane) {
 	for l.first != nil {
 		if !c.settleFirst(l) && !c.startHeld(l) {
 			c.wakeBy(l.first.deadline())
+			if c.holdsUpOthers(l.first) {
+				c.wakeBy(c.now + giveWayAfter)
+			}
 			return
 		}
 	}
@@ -117,6 +122,8 @@ func (c *conn) settleFirst(l *lane) bool {
 		return c.restart(l)
 	case call.stage == reported:
 		c.fail(call, call.err)
+	case c.holdsUpOthers(call) && c.now >= call.arrived+giveWayAfter && call.replica.FailingOver():
+		c.fail(call, errGaveWay)
 	case !late:
 		return false
 	case call.stage == held:
@@ -127,6 +134,13 @@ func (c *conn) settleFirst(l *lane) bool {
 		c.fail(call, errReadLate)
 	}
 	return true
+}
+
+// holdsUpOthers reports whether a read waits with many replies queued behind it.
+// A key that was being written when its tail died cannot be read for up to a lease.
+// Such a read is worth holding on its own, but not at the price of all the others.
+func (c *conn) holdsUpOthers(call *call) bool {
+	return call == c.first && call.reading && call.stage == inFlight && c.queued.Load() >= minQueued
 }
 
 // runRead answers an admitted read from the local replica.

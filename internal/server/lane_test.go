@@ -274,3 +274,20 @@ func TestLargeRepliesDoNotPileUp(t *testing.T) {
 		client.want("+OK").want(slices.Repeat([]string{"$960001 xxx..."}, 20)...)
 	})
 }
+
+func TestAReadGivesWayOnlyInAFailoverAndOnlyToManyOthers(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.dirty(t)
+		alone := c.connect("b").send("GET b")
+		busy := c.connect("b").send("GET b").send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 1<<10)}, 64)...)
+		time.Sleep(5*giveWayAfter + giveWayAfter/2)
+		c.chains[0].failingOver.Store(true)
+		began := time.Now()
+		busy.want("-"+errGaveWay.Error(), "$1024...")
+		if waited := time.Since(began); waited == 0 || waited > giveWayAfter {
+			t.Errorf("it gave way %v after the failover began", waited)
+		}
+		c.chains[0].commit()
+		alone.want("$1 1")
+	})
+}

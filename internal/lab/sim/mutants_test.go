@@ -44,6 +44,7 @@ var mutants = []mutant{
 	{"R1 only a proven member reads", "chain/views.go", "r.opened >= r.since() && ", ""},
 	{"R1 check the lease after reading", "chain/gate.go", "int64(now) < g.leaseEnds.Load() && ", ""},
 	{"R2 ask about a dirty key", "chain/read.go", "if r.lastAnswer >= w.question {", "if true {"},
+	{"R2 answer only what the tail knows", "chain/read.go", "r.Proven() && r.gate.newest(nil) <= r.log.committed", "r.Proven()"},
 	{"R3 share only the next question", "chain/read.go", "r.lastQuestion+1", "max(r.lastQuestion, 1)"},
 	{"R4 wait until the entry is applied", "chain/read.go", "return w.needs <= r.log.applied.Seq", "return w.needs <= r.log.committed"},
 	{"R5 void the reads of an earlier tenure", "chain/gate.go", " && g.tenure.Load() == uint64(ticket)", ""},

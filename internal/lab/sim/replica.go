@@ -56,6 +56,9 @@ func (r *replica) Send(name string, m *chain.Message) {
 	r.transmit(r.node, to, func() {
 		if receiver := to.replica(sent.Chain); receiver != nil {
 			receiver.receive(r.info.Name, &sent)
+		} else if r.node.replica(sent.Chain) == r && !r.node.paused && r.chance(0.1) {
+			r.logic.Refused(r.time(), name)
+			r.inspect()
 		}
 	})
 }
