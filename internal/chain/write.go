@@ -12,6 +12,8 @@ import (
 const (
 	maxWaitingWrites  = 1 << 13
 	maxUnappliedBytes = 16 << 20
+	// So many uncommitted writes are too many once the oldest has used up a quarter of its patience.
+	longQueue = 32
 )
 
 type writes struct {
@@ -80,7 +82,7 @@ func (r *Replica) execute(w heldWrite) {
 		w.Done(ErrRestoring)
 		return
 	}
-	if r.log.bytes > maxUnappliedBytes || r.host.Overloaded() {
+	if r.log.bytes > maxUnappliedBytes || r.host.Overloaded() || r.fallingBehind() {
 		w.Done(ErrOverloaded)
 		return
 	}
@@ -91,6 +93,15 @@ func (r *Replica) execute(w heldWrite) {
 		r.append(effects)
 	}
 	r.owed = append(r.owed, owedReply{w.Write, w.deadline, r.log.last().Seq, len(effects) > 0})
+}
+
+// fallingBehind reports whether writes arrive faster than the chain commits them.
+// Logging more would leave them all INDOUBT, where a refusal is prompt and certain.
+// A member that has just stopped answering is another matter: a failover will
+// commit the whole queue at once.
+func (r *Replica) fallingBehind() bool {
+	return len(r.owed) >= longQueue && r.owed[0].deadline-r.now < patience*3/4 && r.owed[0].restsOn > r.log.committed &&
+		!slices.ContainsFunc(r.mates, func(m mate) bool { return m.unanswered(r.beats) > 0 })
 }
 
 // append makes the next entry. Only the head does.

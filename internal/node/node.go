@@ -56,11 +56,11 @@ type node struct {
 	server  *server.Server
 	cluster atomic.Pointer[cluster]
 
-	changed             chan struct{} // a replica wants a tick soon
-	majorityQuestions   chan majorityQuestion
-	copiesIn, copiesOut copies
-	operators           atomic.Int32
-	slowDisk, leaving   atomic.Bool
+	changed                 chan struct{} // a replica wants a tick soon
+	majorityQuestions       chan majorityQuestion
+	copiesIn, copiesOut     copies
+	operators               atomic.Int32
+	slowDisk, leaving, busy atomic.Bool
 }
 
 // Run runs a node until ctx ends, or until it has left as Options.Leave asked.
@@ -142,7 +142,7 @@ func Run(ctx context.Context, options Options) error {
 func (n *node) background(work func()) { n.workers.Go(work) }
 
 func (n *node) report() view.NodeReport {
-	report := view.NodeReport{Node: n.Info, Leaving: n.leaving.Load()}
+	report := view.NodeReport{Node: n.Info, Leaving: n.leaving.Load(), Busy: n.busy.Load()}
 	report.Cluster, _ = n.store.Identity()
 	if n.cluster.Load() == nil {
 		report.Stored = n.store.Chains()

@@ -13,7 +13,7 @@ func (n *node) tick(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var disk diskWatch
-	var next chain.Time
+	next, busyUntil := now(), chain.Time(0)
 	for {
 		select {
 		case <-timer.C:
@@ -24,15 +24,22 @@ func (n *node) tick(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		at := now()
-		if m := n.Map(); m != nil {
-			n.slowDisk.Store(disk.sample(at, n.store, m.Settings.Lease))
-		}
+		at, due := now(), next
 		next = at + time.Second
 		for r := range n.replicas() {
 			r.step(func(logic *chain.Replica) { next = min(next, logic.Tick(at)) })
 		}
 		n.flush()
+		if m := n.Map(); m != nil {
+			lease := m.Settings.Lease
+			n.slowDisk.Store(disk.sample(at, n.store, lease))
+			if now()-due > lease/16 { // long before its chain-mates would call it silent
+				busyUntil = now() + 2*lease
+			}
+			if busy := at < busyUntil; n.busy.Swap(busy) != busy {
+				n.session.Changed()
+			}
+		}
 		timer.Reset(next - now())
 	}
 }

@@ -1,5 +1,5 @@
-// Package peer carries the replicas' messages between nodes, over one
-// connection each way for all the chains that two nodes share.
+// Package peer carries the replicas' messages between nodes, over two
+// connections each way for all the chains that two nodes share.
 //
 // It promises nothing: when a connection breaks or its queue is full, messages
 // are dropped, and package chain sends again what matters.
@@ -35,7 +35,7 @@ type Options struct {
 type Mesh struct {
 	Options
 	ctx   context.Context
-	links sync.Map // by node name
+	links sync.Map // by route
 	// heardAt has the address that each node gave when it last connected. It may
 	// be newer than the manager's word, or the only word during an outage.
 	heardAt sync.Map
@@ -49,11 +49,19 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 	return &Mesh{Options: options, ctx: ctx}
 }
 
+// route names a link. Lease messages have their own: behind a long queue of
+// entries they would make a busy node seem dead (M2).
+type route struct {
+	node   string
+	leases bool
+}
+
 // Send queues a message until the next Flush. It never blocks.
 func (m *Mesh) Send(node string, message *chain.Message) {
-	l, ok := m.links.Load(node)
+	to := route{node, message.Kind == chain.Ask || message.Kind == chain.Grant}
+	l, ok := m.links.Load(to)
 	if !ok {
-		l, _ = m.links.LoadOrStore(node, &link{mesh: m, node: node, wake: make(chan struct{}, 1)})
+		l, _ = m.links.LoadOrStore(to, &link{mesh: m, node: node, wake: make(chan struct{}, 1)})
 	}
 	if first := l.(*link).enqueue(message); first {
 		m.mu.Lock()

@@ -32,7 +32,7 @@ type fakeNode struct {
 	info                view.NodeInfo
 	diedAt              time.Time
 	dead, mute, leaving bool
-	slow, behind        bool
+	slow, behind, busy  bool
 	lag                 time.Duration // how much later than the others it notices a silence
 	replicas            map[view.ChainID]*fakeReplica
 }
@@ -127,7 +127,7 @@ func (c *cluster) report() {
 		if n.dead {
 			continue
 		}
-		report := &view.NodeReport{Node: n.info, Leaving: n.leaving}
+		report := &view.NodeReport{Node: n.info, Leaving: n.leaving, Busy: n.busy}
 		for id, r := range n.replicas {
 			a := &m.Chains[id]
 			if a.View.Index(n.info.Name, r.incarnation) >= 0 && !a.Recovering {

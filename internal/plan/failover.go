@@ -93,11 +93,13 @@ func (c *draft) heardEnough(keep group, accused accusations, accusers group) boo
 		}
 		convicted = convicted && 2*votes > len(c.members)
 	}
-	if convicted {
-		return true
-	}
 	wait := hearing
-	if 2*keep.size() < c.running().size() {
+	switch unreached := c.those(func(m *member) bool { return !m.node.reached }); {
+	case c.overloaded() && unreached&c.running()&^keep == 0:
+		wait = overloadHearing
+	case convicted:
+		return true
+	case 2*keep.size() < c.running().size():
 		if !c.exceeds(c.leading, 1) { // The others may not have found this leader yet.
 			return false
 		}

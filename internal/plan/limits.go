@@ -21,6 +21,8 @@ const (
 	hearing leases = 0.15
 	// One that would leave only a minority of the members waits longer.
 	minorityHearing leases = 0.5
+	// Under overload, one against a node that still reports must stand unchanged for this long.
+	overloadHearing leases = 3
 
 	// A member must be slow for this long before it is removed.
 	slowFor leases = 1

@@ -22,6 +22,7 @@ import (
 //	cut NODE from NODE...        both ways; heal ends every fault but a death
 //	mute NODE...                 the leader no longer hears it
 //	slow|stop|add NODE...        stop asks to leave
+//	busy NODE...                 it is short of CPU
 //	behind NODE...               if it joins, it cannot be brought level
 //	lag NODE DURATION            it notices silences later than the others
 //	lost|drain NODE              the operator's commands
@@ -167,6 +168,8 @@ func (c *cluster) doTo(verb, name string) {
 				r.log = view.Position{}
 			}
 		}
+	case "busy":
+		n.busy = true
 	case "mute":
 		n.mute = true
 	case "slow":

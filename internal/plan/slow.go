@@ -31,7 +31,7 @@ func (c *draft) removeSlow() bool {
 	}
 	// When most of the members are blamed, here or in any other chain, the cause is
 	// overload or a shared disk, and removing one would only add a copy to the load.
-	if suspects := c.those(func(m *member) bool { return m.node.slow }); 2*suspects.size() >= len(c.members) {
+	if suspects := c.those(func(m *member) bool { return m.node.slow }); 2*suspects.size() >= len(c.members) || c.overloaded() {
 		return false
 	}
 	for _, m := range c.among(slow) {
@@ -39,6 +39,13 @@ func (c *draft) removeSlow() bool {
 	}
 	c.issue(keep, nil, c.list(slow)+" slow")
 	return true
+}
+
+// overloaded reports whether most members are short of CPU. Any of them may then
+// answer late for a while, and a repair would only add to their work.
+func (c *draft) overloaded() bool {
+	busy := c.those(func(m *member) bool { return m.node.reached && m.node.heard.report.Busy })
+	return 2*busy.size() >= len(c.members)
 }
 
 // shun keeps the node out of this chain for a while, and longer each time.

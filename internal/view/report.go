@@ -8,6 +8,8 @@ type NodeReport struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Leaving asks to be taken out of every chain, because the process is about to stop.
 	Leaving bool `json:"leaving,omitempty"`
+	// Busy says that the process is so short of CPU that its timers run late.
+	Busy bool `json:"busy,omitempty"`
 	// Replicas has one report for each chain that the node holds data of, is
 	// named in, or is to learn.
 	Replicas []Report `json:"replicas"`

@@ -29,6 +29,8 @@ var overload = Drill{
 		result := r.flood(15*time.Second, func(c *workload.Config) { c.Rate = 2 * capacity })
 		r.figure("Operations a second", "%.0f at most, %.0f of %.0f under overload", capacity, result.OpsPerSecond, 2*capacity)
 		r.figure("Errors under overload", "%v", result.Errors)
+		r.claim(history.Tested, "the cluster could not carry what was offered").
+			Case(result.OpsPerSecond < 0.9*2*capacity, "it served %.0f of %.0f a second", result.OpsPerSecond, 2*capacity)
 		expectPromptAnswers(r, began)
 		expectBoundedMemory(r)
 

@@ -1,0 +1,24 @@
+package chain_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+)
+
+func TestALongQueueRefusesWritesOnlyWhileEveryMemberAnswers(t *testing.T) {
+	for trouble, refuses := range map[string]bool{"hold c disk": true, "pause c": false} {
+		w := start(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{{Key: "a"}, {Key: "b"}, {Key: "c"}}})
+		script := trouble + "\n" + strings.Repeat("a: INCR coins\n", 100) + "wait 400ms\na: DECR coins"
+		for line := range strings.SplitSeq(script, "\n") {
+			if err := w.do(line); err != nil {
+				t.Fatal(err)
+			}
+			w.settle()
+		}
+		if got := w.out.String(); (got == "a: DECR coins => TRYAGAIN the chain is overloaded\n") != refuses || !refuses && got != "" {
+			t.Errorf("after %q: %q", trouble, got)
+		}
+	}
+}

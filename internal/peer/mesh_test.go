@@ -1,0 +1,52 @@
+package peer
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// echo is a Network on which a mesh reaches only itself.
+type echo struct {
+	transport.Network
+	mesh *Mesh
+}
+
+func (e *echo) Dial(context.Context, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	go func() {
+		transport.ReadGreeting(far)
+		from, _ := e.mesh.ReadHello(far)
+		e.mesh.Receive(from, far)
+	}()
+	return near, nil
+}
+
+func TestLeaseMessagesDoNotWaitBehindEntries(t *testing.T) {
+	network, asked := new(echo), make(chan struct{})
+	network.mesh = NewMesh(t.Context(), Options{
+		Network: network, Logger: slog.New(slog.DiscardHandler), Self: view.NodeInfo{Name: "n1"},
+		Lookup: func(string) string { return "n1:7000" },
+		Now:    func() chain.Time { return 0 },
+		Deliver: func(_ chain.Time, _ string, m *chain.Message) {
+			if m.Kind == chain.Ask {
+				close(asked)
+			}
+			<-t.Context().Done() // The receiver is stuck on this message.
+		},
+	})
+	network.mesh.Send("n1", &chain.Message{Kind: chain.Append})
+	network.mesh.Send("n1", &chain.Message{Kind: chain.Ask})
+	network.mesh.Flush()
+	select {
+	case <-asked:
+	case <-time.After(time.Minute):
+		t.Fatal("the request for a promise never arrived")
+	}
+}
