@@ -49,7 +49,8 @@ type conn struct {
 	inBatch  int             // its place among those that arrived together, from 1
 	session
 	pipeline
-	nudge nudge
+	nudge  nudge
+	streak streak
 }
 
 func newConn(s *Server, socket net.Conn, port view.Port) *conn {
@@ -145,6 +146,7 @@ func (c *conn) dispatch(words [][]byte) error {
 				c.waitForReplies()
 				mark = len(c.out)
 			}
+			c.endStreak()
 			err = c.runOwn(own, words)
 		}
 	}
@@ -216,6 +218,7 @@ func (c *conn) unlock() {
 // flush waits only for a client that is far behind with its reading.
 // If it fails, the spool has closed the socket, and the next read fails too.
 func (c *conn) flush() {
+	c.endStreak()
 	if len(c.out) > 0 {
 		c.stream.Write(c.out)
 		c.out = c.out[:0]

@@ -109,6 +109,7 @@ func (c *conn) readAtOnce(id view.ChainID) bool {
 
 // read appends an admitted read's reply to the output, unless the lease turns out to be gone (R1).
 func (c *conn) read(request *command.Request, replica Replica, ticket chain.Ticket, protocol command.Protocol) bool {
+	c.countRead()
 	mark := len(c.out)
 	state := replica.State(request.Isolation())
 	c.out = request.Read(state, protocol, c.out)

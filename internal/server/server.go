@@ -41,6 +41,7 @@ type Server struct {
 	spools   resp.SpoolLimits
 	queued   atomic.Int64 // the bytes in all reply queues, as of each one's last batch
 	links    *links
+	turns    *turns
 	topology atomic.Pointer[topology]
 	samples  samples
 
@@ -63,6 +64,7 @@ func New(options Options) *Server {
 		started: time.Now(),
 		spools:  resp.SpoolLimits{Each: 64 << 20, Total: 256 << 20, Stall: 30 * time.Second},
 		links:   newLinks(options.Backend, options.Logger),
+		turns:   newTurns(),
 		conns:   map[*conn]struct{}{},
 	}
 }
@@ -172,6 +174,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	})
 	s.serving.Wait()
 	s.links.close()
+	s.turns.close()
 	if !spare() {
 		return ctx.Err()
 	}
