@@ -2,7 +2,6 @@ package chain
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/view"
@@ -77,9 +76,6 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 func (r *Replica) isCurrentFor(w *waitingRead) bool {
 	if w.question == 0 {
 		w.question, w.needs = r.lastQuestion+1, r.gate.newest(w.Keys())
-		if w.needs > r.log.committed { // A question of its own, and only the answer will do.
-			w.needs, r.questionInFlight = math.MaxUint64, false
-		}
 	}
 	if r.lastAnswer >= w.question {
 		w.needs = min(w.needs, r.log.committed)
@@ -116,10 +112,7 @@ func (r *Replica) onAnswer(m *Message) {
 	r.log.committed = max(r.log.committed, m.Commit) // Short of the marker too: both logs are proven.
 	r.lastAnswer = max(r.lastAnswer, m.ID)
 	r.questionInFlight = r.questionInFlight && m.ID != r.lastQuestion
-	// Answers come in order, so there is no need to look at every waiting read for each.
-	for len(r.waiting) > 0 && r.settleRead(&r.waiting[0]) {
-		r.waiting = r.waiting[1:]
-	}
+	r.readsMayMove = true
 }
 
 // restartReads treats the waiting reads as if they had just arrived, since what

@@ -223,7 +223,7 @@ func (c *conn) startHeld(l *lane) bool {
 }
 
 // maxSharedAwaits bounds the search for an Await to share.
-const maxSharedAwaits = 0
+const maxSharedAwaits = 8
 
 // admit gets a local read its ticket. A hot key is dirty all the time, so its reads
 // share an Await where they can. That is safe if they arrived before it was made (R3).
