@@ -80,9 +80,7 @@ func (r *Replica) isCurrentFor(w *waitingRead) bool {
 	if r.lastAnswer >= w.question {
 		w.needs = min(w.needs, r.log.committed)
 	}
-	if w.needs > r.log.committed {
-		r.askTail()
-	}
+	// R4 alone: no question.
 	return w.needs <= r.log.applied.Seq
 }
 
