@@ -80,7 +80,9 @@ func (r *Replica) isCurrentFor(w *waitingRead) bool {
 	if r.lastAnswer >= w.question {
 		w.needs = min(w.needs, r.log.committed)
 	}
-	// R4 alone: no question.
+	if w.needs > r.log.committed {
+		r.askTail()
+	}
 	return w.needs <= r.log.applied.Seq
 }
 
