@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -26,12 +27,13 @@ type simCommand struct {
 
 	Nodes    int `help:"Fix the number of nodes, at least 5. Default: each seed draws 5 to 8." placeholder:"N"`
 	Machines int `help:"Fix the number of machines, whose nodes fail together. Default: one for each node." placeholder:"N"`
+	Replicas int `help:"Give each chain this many replicas, up to 5." default:"5"`
 	Chains   int `help:"Fix the number of chains. Default: each seed draws 2 or 3." placeholder:"N"`
 }
 
 func (c *simCommand) Validate() error {
-	if c.Nodes != 0 && c.Nodes < 5 || min(c.Machines, c.Chains, c.Workers) < 0 {
-		return fmt.Errorf("--nodes must be at least 5, and no count may be negative")
+	if c.Nodes != 0 && c.Nodes < 5 || c.Replicas > 5 || min(c.Replicas, c.Machines, c.Chains, c.Workers) < 0 {
+		return errors.New("--nodes must be at least 5 and --replicas at most 5, and no count may be negative")
 	}
 	return nil
 }
@@ -40,7 +42,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 	// A seed makes much garbage and keeps little, so collections would be endless.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(1 << 30)
-	options := sim.Options{Nodes: c.Nodes, Machines: c.Machines, Chains: c.Chains}
+	options := sim.Options{Nodes: c.Nodes, Machines: c.Machines, Chains: c.Chains, Replicas: c.Replicas}
 	if c.Seed != nil && c.Seeds == 0 && c.For == 0 {
 		return c.replay(options)
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -103,9 +102,6 @@ func (a *account) witness(op operation, began int64) {
 // checkLedgers compares what clients were told with the chains' final state.
 func (w *world) checkLedgers() {
 	for _, o := range w.chains {
-		if i := slices.IndexFunc(o.disowned, o.committed); i >= 0 {
-			w.fail(TryAgain, "chain %d committed %v, whose client was sent elsewhere", o.id, o.disowned[i])
-		}
 		for _, a := range o.accounts {
 			for _, order := range a.orders {
 				a.checkOrder(order)

@@ -29,6 +29,9 @@ func (w *world) calm() {
 	if w.chance(0.1) {
 		w.checkSettling()
 	}
+	if w.chance(0.1) {
+		w.checkFailover()
+	}
 }
 
 func (w *world) endFaults() {
@@ -91,7 +94,7 @@ func (w *world) checkResumption() {
 		id := slices.IndexFunc(w.chains, idle)
 		w.fail(Resumes, "chain %d is %+v", id, w.diagnose()[id])
 	}
-	w.result.Resumed = w.now - since
+	w.result.Resumed = max(w.result.Resumed, w.now-since)
 }
 
 func (w *world) diagnose() []plan.Diagnosis {
@@ -129,5 +132,20 @@ func (w *world) checkSettling() {
 	restless := func(o *oracle) bool { return w.now-o.issuedAt < w.leases(4) }
 	if !w.runUntil(w.leases(mendWithin), func() bool { return !slices.ContainsFunc(w.chains, restless) }) {
 		w.fail(Recovers, "chain %d keeps changing", slices.IndexFunc(w.chains, restless))
+	}
+}
+
+// checkFailover kills as many nodes as the chains can spare, for good and with no operator to help.
+func (w *world) checkFailover() {
+	settled := func() bool {
+		return !slices.ContainsFunc(w.chains, func(o *oracle) bool { return !o.isWhole() }) && w.manager.proposed == nil
+	}
+	if spare := w.shape.settings.Replicas - w.shape.settings.MinReplicas; spare > 0 && w.runUntil(w.leases(mendWithin), settled) {
+		members := oneOf(w, w.chains...).current.Members
+		for _, i := range w.rand.Perm(len(members))[:1+w.rand.IntN(spare)] {
+			w.tracef("%s dies for good", members[i].Node)
+			w.byName[members[i].Node].crash()
+		}
+		w.checkResumption()
 	}
 }

@@ -43,6 +43,7 @@ func (w *world) injectFaults() {
 		if n := oneOf(w, w.nodes...); n.disk.backup == nil || w.chance(0.3) {
 			n.disk.backup = copyOf(n.disk.chains)
 		}
+		w.diagnose() // `picket status` must cope with any state.
 		oneOf(w, w.nemesis.mix...)(w, w.victims(w.nodes))
 	}
 	w.nemesis.trap = 0

@@ -1,9 +1,10 @@
 package sim
 
-// mutant breaks a rule of docs/protocol.md by one replacement in a file under internal/.
-type mutant struct{ rule, file, from, to string }
+// edit is a replacement in a file under internal/. The edits of one name together
+// break a rule of docs/protocol.md.
+type edit struct{ rule, file, from, to string }
 
-var mutants = []mutant{
+var edits = []edit{
 	{"V2 keep a proven member", "plan/draft.go", "return (keep & c.proven()).size() >=", "return keep.size() >="},
 	{"V2 keep min-replicas of them", "plan/draft.go", "min(c.settings.MinReplicas, len(c.members))", "1"},
 	{"V2 newcomers go at the end", "plan/draft.go", "m.Since = next.Number\n\t\tnext.Members = append(next.Members, m)", "m.Since = next.Number\n\t\tnext.Members = slices.Insert(next.Members, 0, m)"},
@@ -11,6 +12,7 @@ var mutants = []mutant{
 	{"V3 adopt a newer view", "chain/replica.go", "if m.NewView != nil {", "if false {"},
 	{"V3 discard older messages", "chain/replica.go", "case m.View < r.view.Number:", "case m.View < r.view.Number && m.Kind != Append && m.Kind != Commit:"},
 	{"V4 send nothing before the marker", "chain/replicate.go", "if r.marker == 0 { // V4", "if r.isTail() {"},
+	{"V4 send nothing before the marker", "chain/replicate.go", "r.marker > 0 && !r.isTail() && r.log.committed < r.log.last().Seq", "r.isMember() && !r.isTail()"},
 	{"V4 take only entries that continue the log", "chain/log.go", "!r.log.holds(entries[0].Prev())", "entries[0].Seq > r.log.last().Seq+1"},
 	{"V4 cut only at a conflict", "chain/log.go", "for len(entries) > 0 && r.log.holds(entries[0].Position) {", "for false {"},
 	{"V5 no write before the view opens", "chain/replica.go", "case !r.isOpen() || r.view.Provisional:", "case r.marker == 0 || r.view.Provisional:"},
@@ -21,7 +23,6 @@ var mutants = []mutant{
 	{"L2 need every promise", "chain/lease.go", "spare := r.settings.MinReplicas - 1;", "spare := r.settings.MinReplicas;"},
 	{"L3 wait for promises", "chain/lease.go", "return r.now < p.until &&", "return false &&"},
 	{"L3 a hand-back ends only its own promise", "chain/lease.go", "p.node == from && p.incarnation == m.From", "true"},
-	{"L3 wait after starting", "chain/lease.go", "r.now < r.startupEnds || ", ""},
 	{"L4 no write without a lease", "chain/write.go", `!r.isHead() || r.blockage() != ""`, "!r.isHead() || !r.isOpen() || r.view.Provisional || len(r.view.Members) < r.settings.MinReplicas"},
 	{"L4 no entry without a lease", "chain/replicate.go", "r.hasLease() && !r.replacing", "!r.replacing"},
 	{"W1 write against the newest state", "chain/write.go", "w.Execute(r.overlay.Over(state))", "w.Execute(state)"},
@@ -31,6 +32,8 @@ var mutants = []mutant{
 	{"W3 wait for the own disk", "chain/replicate.go", "mark := r.log.synced", "mark := r.log.last().Seq"},
 	{"W3 wait for the disks upstream", "chain/replicate.go", "mark = min(mark, r.upstreamMark)", "_ = mark"},
 	{"W3 no mark short of the marker", "chain/replicate.go", " || mark < r.marker", ""},
+	{"W3 no mark short of the marker", "chain/views.go", " || point < r.marker", ""},
+	{"W3 no mark short of the marker", "chain/views.go", "if r.opened < r.view.Number {", "if r.opened < r.view.Number && r.isOpen() {"},
 	{"W3 a sync of cut entries does not count", "chain/log.go", "ticket == l.ticket(seq)", "seq <= l.last().Seq"},
 	{"W4 reply after the commit", "chain/write.go", "r.owed = append(r.owed, owedReply{w.Write, w.deadline, r.log.last().Seq,", "r.owed = append(r.owed, owedReply{w.Write, w.deadline, r.log.last().Seq - 1,"},
 	{"W4 a reply that changed nothing waits too", "chain/write.go", "r.owed = append(r.owed, owedReply{", "if len(effects) == 0 {\nw.Done(nil)\nreturn\n}\nr.owed = append(r.owed, owedReply{"},

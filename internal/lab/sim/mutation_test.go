@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -21,9 +22,12 @@ var caught = regexp.MustCompile(`seed (\d+): caught by \[(.*)\]`)
 // the original, so the product needs no switches. Without -long it checks only
 // that each mutant still fits the source.
 func TestEachBrokenRuleIsCaught(t *testing.T) {
-	for _, m := range mutants {
-		t.Run(m.rule, func(t *testing.T) {
-			overlay := m.write(t)
+	for i, e := range edits {
+		if i > 0 && edits[i-1].rule == e.rule {
+			continue
+		}
+		t.Run(e.rule, func(t *testing.T) {
+			overlay := breakRule(t, e.rule)
 			if !*long {
 				return
 			}
@@ -38,25 +42,30 @@ func TestEachBrokenRuleIsCaught(t *testing.T) {
 	}
 }
 
-// write returns the path of an overlay for the go command.
-func (m mutant) write(t *testing.T) string {
+// breakRule returns the path of an overlay for the go command.
+func breakRule(t *testing.T, rule string) string {
 	must := func(err error) {
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	original, err := filepath.Abs(filepath.Join("..", "..", m.file))
-	must(err)
-	source, err := os.ReadFile(original)
-	must(err)
-	if n := strings.Count(string(source), m.from); n != 1 {
-		t.Fatalf("%s has %q %d times; make this entry of mutants_test.go break the rule as it is now written", m.file, m.from, n)
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		if e.rule != rule {
+			continue
+		}
+		original, err := filepath.Abs(filepath.Join("..", "..", e.file))
+		must(err)
+		source, err := os.ReadFile(cmp.Or(replace[original], original))
+		must(err)
+		if n := strings.Count(string(source), e.from); n != 1 {
+			t.Fatalf("%s has %q %d times; make this entry of mutants_test.go break the rule as it is now written", e.file, e.from, n)
+		}
+		replace[original] = filepath.Join(dir, filepath.Base(original))
+		must(os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.from, e.to, 1)), 0o644))
 	}
-	dir := t.TempDir()
-	broken, overlay := filepath.Join(dir, "broken.go"), filepath.Join(dir, "overlay.json")
-	must(os.WriteFile(broken, []byte(strings.Replace(string(source), m.from, m.to, 1)), 0o644))
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: broken}})
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
 	must(err)
-	must(os.WriteFile(overlay, replace, 0o644))
-	return overlay
+	must(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
+	return filepath.Join(dir, "overlay.json")
 }

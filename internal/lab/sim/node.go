@@ -115,6 +115,9 @@ func (n *node) crash() {
 	for _, r := range n.replicas {
 		r.oracle.replicas = slices.DeleteFunc(r.oracle.replicas, func(o *replica) bool { return o == r })
 	}
+	if n.chance(0.5) { // A killed process closes its connections. A machine without power does not.
+		n.manager.seen.Disconnect(n.info.Name)
+	}
 	n.disk.losePower()
 	n.process = process{}
 }

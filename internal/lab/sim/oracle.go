@@ -49,9 +49,7 @@ type oracle struct {
 	history []kv.Entry // all that has committed
 	state   *kv.Memory // as of the end of history
 	horizon time.Time
-	// disowned are entries whose clients were told that they certainly had no effect.
-	disowned []view.Position
-	synced   map[*node]view.Position // the best log that each has ever had on disk
+	synced  map[*node]view.Position // the best log that each has ever had on disk
 
 	issuedAt        time.Duration
 	lastWriteServed time.Duration // when the newest write that was acknowledged had arrived

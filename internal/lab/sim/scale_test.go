@@ -9,7 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// TestTheMomentAtFullSize runs 400 chains on 2,000 nodes. Three machines die, and
+// TestTheMomentAtFullSize runs 400 chains on 2,000 nodes. Four machines die, and
 // the manager loses its majority with the new views half told.
 func TestTheMomentAtFullSize(t *testing.T) {
 	if !*long {
@@ -28,12 +28,12 @@ func TestTheMomentAtFullSize(t *testing.T) {
 		before := w.manager.state
 		var dead []string
 		for _, n := range w.nodes {
-			if slices.Contains([]string{"m1", "m2", "m3"}, n.info.Machine) {
+			if slices.Contains([]string{"m1", "m2", "m3", "m4"}, n.info.Machine) {
 				n.crash()
 				dead = append(dead, n.info.Name)
 			}
 		}
-		w.loseMajorityAtNextViews(30)
+		w.loseMajorityAtNextViews(65)
 		w.run(w.shape.latency) // Half of those maps have arrived, and no replica has passed one on.
 		if t.Logf("%d nodes died, and %d chains were left half told", len(dead), w.halfTold()); w.halfTold() < 30 {
 			t.Error("the moment needs 30")

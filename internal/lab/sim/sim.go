@@ -17,7 +17,7 @@ import (
 
 // Options fix parts of the world that the seed would otherwise choose.
 type Options struct {
-	Nodes, Machines, Chains int
+	Nodes, Machines, Chains, Replicas int
 	// Trace is told the story of the run. With Verbose it gets every message too.
 	Trace   io.Writer
 	Verbose bool
@@ -107,7 +107,8 @@ func (w *world) drawShape(o Options) shape {
 	s.machines = cmp.Or(o.Machines, s.nodes)
 	s.settings.Created = epoch
 	s.settings.Chains = cmp.Or(o.Chains, oneOf(w, 2, 2, 2, 3))
-	s.settings.MinReplicas = oneOf(w, 1, 1, 2)
+	s.settings.Replicas = cmp.Or(o.Replicas, s.settings.Replicas)
+	s.settings.MinReplicas = min(oneOf(w, 1, 1, 2), s.settings.Replicas)
 	s.settings.ShortChainWrites = w.chance(0.3)
 	s.settings.Lease = oneOf(w, 400*ms, 400*ms, time.Second)
 	s.settings.RequestRetention = oneOf(w, 2*time.Second, 24*time.Hour)

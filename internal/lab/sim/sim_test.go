@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"flag"
 	"runtime"
 	"strings"
@@ -14,7 +15,13 @@ var (
 
 // TestSeeds also fails if the faults have stopped reaching some hard state.
 func TestSeeds(t *testing.T) {
-	summary := Campaign{Seeds: *seeds, Workers: runtime.GOMAXPROCS(0)}.Run(t.Context())
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	summary := Campaign{Seeds: *seeds, Workers: runtime.GOMAXPROCS(0), Finished: func(r Result) {
+		if r.Failure != nil {
+			stop()
+		}
+	}}.Run(ctx)
 	for _, r := range summary.Failures {
 		t.Errorf("seed %d: caught by [%s]\n%v", r.Seed, r.Failure.Check, r.Failure)
 	}

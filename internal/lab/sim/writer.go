@@ -173,13 +173,20 @@ func (at *attempt) Done(err error) {
 		at.reach(InDoubt)
 	case errors.Is(err, chain.ErrElsewhere) && at.logged.Seq > 0:
 		at.reach(CutWritePassedOn)
-		at.oracle.disowned = append(at.oracle.disowned, at.logged)
+		at.world.after(0, at.disown)
 	case err != nil && at.logged.Seq > 0:
 		at.fail(TryAgain, "%v logged %v, and says %v", at.replica, at.logged, err)
 	case err != nil:
 		at.reachIf(errors.Is(err, chain.ErrNoMajority), ShortWriteRefused)
 	default:
 		at.world.after(0, at.acknowledge) // once the oracle has seen this event
+	}
+}
+
+// disown sees that an entry can never commit: a later view has committed without it.
+func (at *attempt) disown() {
+	if at.oracle.committed(at.logged) || at.oracle.last().View <= at.logged.View {
+		at.fail(TryAgain, "%v logged %v, and sends its client elsewhere", at.replica, at.logged)
 	}
 }
 
