@@ -83,22 +83,26 @@ func (c *draft) bestGroup(accused accusations, accusers group) (best group) {
 // heardEnough reports whether the evidence for keeping just this group can be
 // acted on. Reports arrive one at a time, and the first may be the odd one out.
 func (c *draft) heardEnough(keep group, accused accusations, accusers group) bool {
-	convicted := true
+	fewestVotes := len(c.members)
 	for suspect := range c.among(c.running() &^ keep) {
 		votes := 0
-		for i := range c.among(accusers) {
+		for i := range c.among(keep) {
 			if accused[i].has(suspect) {
 				votes++
 			}
 		}
-		convicted = convicted && 2*votes > len(c.members)
+		fewestVotes = min(fewestVotes, votes)
 	}
 	wait := hearing
 	switch unreached := c.those(func(m *member) bool { return !m.node.reached }); {
 	case c.overloaded() && unreached&c.running()&^keep == 0:
 		wait = overloadHearing
-	case convicted:
+	case 2*fewestVotes > len(c.members):
 		return true
+	case fewestVotes == 0:
+		// Someone is to go merely for accusing. Were the others alive, they would
+		// soon accuse it in turn; more likely their last reports were slow to arrive.
+		wait = oneSidedHearing
 	case 2*keep.size() < c.running().size():
 		if !c.exceeds(c.leading, 1) { // The others may not have found this leader yet.
 			return false

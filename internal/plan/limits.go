@@ -12,7 +12,7 @@ func (l leases) of(lease time.Duration) time.Duration {
 
 const (
 	// A node is present if it has reported this recently. Live nodes report three
-	// times a lease; a dead one has been quiet for longer by the time it is accused.
+	// times a lease.
 	presentFor leases = 0.45
 	// A node is away once it has not reported for this long.
 	awayAfter leases = 2
@@ -21,6 +21,8 @@ const (
 	hearing leases = 0.15
 	// One that would leave only a minority of the members waits longer.
 	minorityHearing leases = 0.5
+	// And one that would remove a member whom nobody accuses, longer still.
+	oneSidedHearing leases = 3
 	// Under overload, one against a node that still reports must stand unchanged for this long.
 	overloadHearing leases = 3
 

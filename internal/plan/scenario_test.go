@@ -24,7 +24,8 @@ import (
 //	slow|stop|add NODE...        stop asks to leave
 //	busy NODE...                 it is short of CPU
 //	behind NODE...               if it joins, it cannot be brought level
-//	lag NODE DURATION            it notices silences later than the others
+//	deaf NODE...                 it hears nobody, though all hear it
+//	lag NODE DURATION            it notices silences later than the others, or sooner
 //	lost|drain NODE              the operator's commands
 //	elect                        a new leader takes over
 //	run DURATION                 prints the views, if there is only one chain
@@ -176,6 +177,12 @@ func (c *cluster) doTo(verb, name string) {
 		n.slow = true
 	case "behind":
 		n.behind = true
+	case "deaf":
+		for _, other := range c.nodes {
+			if other != n {
+				c.cuts[[2]string{name, other.info.Name}] = c.now
+			}
+		}
 	case "stop":
 		n.leaving = true
 	default:
