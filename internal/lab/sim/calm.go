@@ -26,10 +26,8 @@ func (w *world) calm() {
 	}
 	w.checkResumption()
 	w.checkMending()
-	if w.chance(0.1) {
+	if w.chance(0.15) {
 		w.checkSettling()
-	}
-	if w.chance(0.1) {
 		w.checkFailover()
 	}
 }
@@ -84,7 +82,7 @@ func (o *oracle) needsNoManager() bool {
 			able++
 		}
 	}
-	return !newest.Provisional && able == o.shape.settings.Replicas
+	return !newest.Provisional && able == len(newest.Members) && able >= o.shape.settings.Replicas
 }
 
 func (w *world) checkResumption() {
@@ -129,18 +127,18 @@ func (o *oracle) isWhole() bool {
 
 // checkSettling sees that the planner's balancing comes to an end.
 func (w *world) checkSettling() {
-	restless := func(o *oracle) bool { return w.now-o.issuedAt < w.leases(4) }
+	restless := func(o *oracle) bool {
+		return w.now-o.issuedAt < w.leases(4) || !o.isWhole() || len(w.manager.state.Chains[o.id].Learners) > 0
+	}
 	if !w.runUntil(w.leases(mendWithin), func() bool { return !slices.ContainsFunc(w.chains, restless) }) {
 		w.fail(Recovers, "chain %d keeps changing", slices.IndexFunc(w.chains, restless))
 	}
 }
 
 // checkFailover kills as many nodes as the chains can spare, for good and with no operator to help.
+// The cluster must be at rest: a move that happens to take out the only survivor needs an operator.
 func (w *world) checkFailover() {
-	settled := func() bool {
-		return !slices.ContainsFunc(w.chains, func(o *oracle) bool { return !o.isWhole() }) && w.manager.proposed == nil
-	}
-	if spare := w.shape.settings.Replicas - w.shape.settings.MinReplicas; spare > 0 && w.runUntil(w.leases(mendWithin), settled) {
+	if spare := w.shape.settings.Replicas - w.shape.settings.MinReplicas; spare > 0 {
 		members := oneOf(w, w.chains...).current.Members
 		for _, i := range w.rand.Perm(len(members))[:1+w.rand.IntN(spare)] {
 			w.tracef("%s dies for good", members[i].Node)
