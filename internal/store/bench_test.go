@@ -1,0 +1,210 @@
+//go:build linux
+
+package store
+
+import (
+	"flag"
+	"io"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+var (
+	playersFlag = flag.Int("players", 20000, "players in the benchmarks, 50 KB each")
+	itemsFlag   = flag.Int("items", 60, "median size of an inventory")
+	cacheFlag   = flag.Int64("cache", 1024, "CacheBytes in MiB")
+	writesFlag  = flag.Int("writes", 25000, "entries a second in BenchmarkPeak")
+	readsFlag   = flag.Int("reads", 120000, "reads a second in BenchmarkPeak")
+)
+
+// BenchmarkPeak offers one node's share of the peak to a store on the real disk.
+// An iteration is one second, so run it with -benchtime 60x. The cores include
+// the load's own. Run five at once to share a disk as five nodes do.
+func BenchmarkPeak(b *testing.B) {
+	n := newBenchNode(b, 400)
+	stop := n.offer(*writesFlag, *readsFlag)
+	time.Sleep(10 * time.Second) // fills the caches
+	n.resetLatencies()
+	cpu, written := usage()
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	cpuAfter, writtenAfter := usage()
+	stop()
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(cpuAfter-cpu)/float64(b.Elapsed()), "cores")
+	b.ReportMetric(float64(writtenAfter-written)/1e6/b.Elapsed().Seconds(), "disk-MB/s")
+	n.report(b)
+}
+
+// BenchmarkCopy copies a chain between two stores, while the source takes writes and reads.
+func BenchmarkCopy(b *testing.B) {
+	n := newBenchNode(b, 1)
+	target, err := Open(Options{Dir: b.TempDir(), Events: n})
+	must(b, err)
+	defer target.Close()
+	stop := n.offer(600, 1500)
+	time.Sleep(5 * time.Second)
+	b.Logf("sync p99 without a copy: %d µs", n.resetLatencies())
+	for b.Loop() {
+		r, w := io.Pipe()
+		go func() { w.CloseWithError(n.chains[0].WriteSnapshot(w)) }()
+		snapshot, err := target.Chain(0).ReceiveSnapshot(r, func(p view.Progress) { b.SetBytes(p.Done) })
+		must(b, err)
+		must(b, target.Chain(0).Install(snapshot))
+	}
+	stop()
+	n.report(b)
+}
+
+// benchNode plays the node: it applies each entry as soon as it is synced.
+type benchNode struct {
+	b      *testing.B
+	store  *Store
+	chains []*benchChain
+
+	mu                   sync.Mutex
+	syncs, applies, read *hdrhistogram.Histogram // µs from when each was due
+}
+
+type benchChain struct {
+	*Chain
+	last      view.Seq
+	unsynced  []kv.Entry
+	unapplied []time.Time // when each entry after applied was due
+	applied   view.Seq
+}
+
+func newBenchNode(b *testing.B, chains int) *benchNode {
+	n := &benchNode{b: b}
+	n.syncs, n.applies, n.read = hdrhistogram.New(1, 60e6, 2), hdrhistogram.New(1, 60e6, 2), hdrhistogram.New(1, 60e6, 2)
+	var err error
+	n.store, err = Open(Options{Dir: b.TempDir(), CacheBytes: *cacheFlag << 20, Events: n})
+	must(b, err)
+	b.Cleanup(func() { n.store.Close() })
+	for id := range chains {
+		n.chains = append(n.chains, &benchChain{Chain: n.store.Chain(view.ChainID(id))})
+	}
+	p := newPlayers(*playersFlag, chains, *itemsFlag)
+	for player := range p.count {
+		n.append(p.chain(player), p.create(player), time.Now())
+		for n.store.Backlog() > 8<<20 || player == p.count-1 && n.store.Backlog() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	time.Sleep(time.Second)
+	return n
+}
+
+func (n *benchNode) append(id view.ChainID, effects kv.Batch, due time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c, e := n.chains[id], entry(n.chains[id].last+1)
+	c.last, e.Effects = e.Seq, effects
+	c.unsynced, c.unapplied = append(c.unsynced, e), append(c.unapplied, due)
+	c.Append(c.unsynced[len(c.unsynced)-1:], uint64(e.Seq))
+}
+
+func (n *benchNode) Synced(id view.ChainID, ticket uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c := n.chains[id]
+	done := c.unsynced[:len(c.unsynced)-int(uint64(c.last)-ticket)]
+	for _, e := range done {
+		n.syncs.RecordValue(time.Since(c.unapplied[e.Seq-c.applied-1]).Microseconds())
+	}
+	c.Apply(done)
+	c.unsynced = append(c.unsynced[:0], c.unsynced[len(done):]...)
+}
+
+func (n *benchNode) Applied(id view.ChainID, seq view.Seq) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c := n.chains[id]
+	for _, due := range c.unapplied[:seq-c.applied] {
+		n.applies.RecordValue(time.Since(due).Microseconds())
+	}
+	c.unapplied, c.applied = append(c.unapplied[:0], c.unapplied[seq-c.applied:]...), seq
+}
+
+func (n *benchNode) Failed(err error) { panic(err) }
+
+// offer starts an open-loop load of so many writes and reads a second.
+func (n *benchNode) offer(writes, reads int) (stop func()) {
+	var stopped atomic.Bool
+	var running sync.WaitGroup
+	pace := func(rate int, do func(p *players, player int, due time.Time)) {
+		p := newPlayers(*playersFlag, len(n.chains), *itemsFlag)
+		running.Go(func() {
+			for due := time.Now(); rate > 0 && !stopped.Load(); due = due.Add(time.Second / time.Duration(rate)) {
+				if time.Until(due) > 0 {
+					// Go's own sleep takes a millisecond, which would do the store's batching for it.
+					syscall.Nanosleep(&syscall.Timespec{Nsec: int64(max(time.Until(due), 200*time.Microsecond))}, nil)
+				}
+				do(p, p.draw(), due)
+			}
+		})
+	}
+	pace(writes, func(p *players, player int, due time.Time) {
+		effects, request := p.write(player)
+		if id := p.chain(player); id%5 == 0 { // The node heads a fifth of its chains.
+			r := n.chains[id].Read(kv.EachKey)
+			r.Get(request, nil)
+			p.read(r, player)
+			r.Close()
+		}
+		n.append(p.chain(player), effects, due)
+	})
+	for range 2 {
+		pace(reads/2, func(p *players, player int, due time.Time) {
+			r := n.chains[p.chain(player)].Read(kv.EachKey)
+			if !p.read(r, player) {
+				n.b.Errorf("player %d lost data", player)
+			}
+			r.Close()
+			if p.IntN(16) == 0 {
+				n.mu.Lock()
+				n.read.RecordValue(time.Since(due).Microseconds())
+				n.mu.Unlock()
+			}
+		})
+	}
+	return func() { stopped.Store(true); running.Wait() }
+}
+
+func (n *benchNode) resetLatencies() (syncP99 int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	syncP99 = n.syncs.ValueAtQuantile(99)
+	n.syncs.Reset()
+	n.applies.Reset()
+	n.read.Reset()
+	return syncP99
+}
+
+func (n *benchNode) report(b *testing.B) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for name, h := range map[string]*hdrhistogram.Histogram{"sync": n.syncs, "apply": n.applies, "read": n.read} {
+		b.ReportMetric(float64(h.ValueAtQuantile(99))/1000, name+"-p99-ms")
+	}
+	b.ReportMetric(float64(n.syncs.ValueAtQuantile(50))/1000, "sync-p50-ms")
+	b.ReportMetric(float64(n.applies.Max())/1000, "apply-max-ms")
+	var u syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &u)
+	b.ReportMetric(float64(u.Maxrss)/1024, "peak-MiB")
+}
+
+func usage() (cpu time.Duration, writtenBytes int64) {
+	var u syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &u)
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()), u.Oublock * 512
+}
