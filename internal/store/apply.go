@@ -48,13 +48,14 @@ func (a *applier) apply(jobs []applyJob) {
 			a.pauses = append(a.pauses, job.pause)
 		} else {
 			a.add(job.chain, job.entry)
+			a.size += int64(job.entry.Size())
 		}
 		if a.batch.Len() >= maxBatchBytes || slices.ContainsFunc(a.pauses, a.due) {
-			a.commit()
+			a.commit(a.store.opts.Events.Applied)
 			a.pauses = slices.DeleteFunc(a.pauses, (*pause).tryTake)
 		}
 	}
-	a.commit()
+	a.commit(a.store.opts.Events.Applied)
 }
 
 // seq is where the chain will stand after the batch.
@@ -73,7 +74,6 @@ func (a *applier) add(c *Chain, e kv.Entry) {
 		a.store.check(a.addOp(c, op))
 	}
 	a.reached[c] = e.Position
-	a.size += int64(e.Size())
 }
 
 func (a *applier) addOp(c *Chain, op kv.Op) error {
@@ -133,13 +133,13 @@ func (a *applier) deleteRows(start, end []byte) error {
 }
 
 // commit shows the batch to readers, with the positions that it brings the chains to.
-func (a *applier) commit() {
+func (a *applier) commit(applied func(view.ChainID, view.Seq)) {
 	if len(a.reached) == 0 {
 		return
 	}
 	s := a.store
 	for c, position := range a.reached {
-		a.row = appendPosition(appendPrefix(a.row[:0], c.id, tagApplied), position)
+		a.row = checkpoint{position, c.generation.Load()}.appendTo(appendPrefix(a.row[:0], c.id, tagCheckpoint))
 		s.check(a.batch.Set(a.row[:prefixLen], a.row[prefixLen:], nil))
 	}
 	s.check(a.batch.Commit(pebble.NoSync))
@@ -149,7 +149,7 @@ func (a *applier) commit() {
 	s.backlog.Add(-a.size)
 	for c, position := range a.reached {
 		c.applied.Store(uint64(position.Seq))
-		s.opts.Events.Applied(c.id, position.Seq)
+		applied(c.id, position.Seq)
 	}
 	a.size = 0
 	clear(a.reached)

@@ -29,9 +29,9 @@ func (c *Chain) DigestAt(ctx context.Context, seq view.Seq) (view.Position, [32]
 	case <-ctx.Done():
 		return view.Position{}, [32]byte{}, ctx.Err()
 	case f := <-taken:
-		if f.position.Seq != seq {
+		if f.at.Seq != seq {
 			f.close()
-			return f.position, [32]byte{}, ErrPassed
+			return f.at.Position, [32]byte{}, ErrPassed
 		}
 		return f.digest(ctx)
 	}
@@ -45,7 +45,7 @@ func (f *frozen) digest(ctx context.Context) (view.Position, [32]byte, error) {
 		hash.Write(chunk)
 		return ctx.Err()
 	})
-	return f.position, [32]byte(hash.Sum(nil)), err
+	return f.at.Position, [32]byte(hash.Sum(nil)), err
 }
 
 // pause asks the applier to end a batch at one entry, and to freeze the state there.

@@ -20,6 +20,7 @@ func (s *Store) engineOptions() *pebble.Options {
 	o := &pebble.Options{
 		FS:                 s.opts.FS,
 		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
 		// Pebble takes its memtables out of the cache's budget.
 		CacheSize:                   s.opts.CacheBytes + 2*memTableBytes,
 		MemTableSize:                memTableBytes,
@@ -41,6 +42,8 @@ func (s *Store) engineOptions() *pebble.Options {
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
+	// An ingest that waits among the memtables would be durable only through the WAL.
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.EnableColumnarBlocks = func() bool { return true }
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{

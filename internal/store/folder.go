@@ -12,7 +12,7 @@ import (
 )
 
 // FormatVersion covers everything in the folder.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // What the folder holds.
 const (
@@ -21,6 +21,7 @@ const (
 	damagedDir   = "damaged" // the last dataDir that Quarantine set aside
 	dataDir      = "data"    // holds the following, so that one rename takes them all
 	stateDir     = "state"
+	logDir       = "log"
 	incomingDir  = "incoming"
 )
 
@@ -46,7 +47,7 @@ func prepareFolders(o Options) error {
 	if err := o.FS.RemoveAll(o.path(dataDir, incomingDir)); err != nil {
 		return err
 	}
-	return makeDir(o.FS, o.path(dataDir, incomingDir))
+	return errors.Join(makeDir(o.FS, o.path(dataDir, incomingDir)), makeDir(o.FS, o.path(dataDir, logDir)))
 }
 
 // Quarantine sets a damaged store's data aside, in place of any set aside

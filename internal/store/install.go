@@ -29,21 +29,31 @@ func (c *Chain) Install(s *Snapshot) error {
 func (c *Chain) Drop() error { return c.Install(&Snapshot{chain: c}) }
 
 func (c *Chain) replace(s *Snapshot) error {
-	if err := s.set(prefix(c.id, tagApplied), appendPosition(nil, s.Position)); err != nil {
+	at := checkpoint{s.Position, c.generation.Load() + 1}
+	if err := s.set(prefix(c.id, tagCheckpoint), at.appendTo(nil)); err != nil {
 		return err
 	}
 	if err := s.finishTable(); err != nil {
 		return err
 	}
-	old := c.applied.Swap(0) // Entries and trims find nothing meanwhile.
-	c.store.log.forget(c)
-	span := pebble.KeyRange{Start: prefix(c.id, tagStart), End: prefix(c.id, tagEnd)}
-	if _, err := c.store.db.IngestAndExcise(context.Background(), s.paths, nil, nil, span); err != nil {
-		c.applied.Store(old)
+	if err := c.flush(); err != nil {
 		return err
 	}
-	s.paths, c.timedFloor = nil, nil
-	c.last.Store(uint64(s.Position.Seq))
-	c.applied.Store(uint64(s.Position.Seq))
+	span := pebble.KeyRange{Start: prefix(c.id, tagStart), End: prefix(c.id, tagEnd)}
+	if _, err := c.store.db.IngestAndExcise(context.Background(), s.paths, nil, nil, span); err != nil {
+		return err
+	}
+	s.paths = nil
+	c.startAt(at)
 	return nil
+}
+
+// flush gets the chain's rows out of the memtables. An ingest would do so too,
+// but it holds up every other chain's Applies meanwhile.
+func (c *Chain) flush() error {
+	flushed, err := c.store.flushed(c)
+	if err != nil || uint64(flushed[c].Seq) == c.applied.Load() {
+		return err
+	}
+	return c.store.db.Flush()
 }

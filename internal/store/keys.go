@@ -10,17 +10,15 @@ import (
 // Pebble's keys start with the chain, so that one span holds all of a chain
 // and can be replaced in one step:
 //
-//	chain 'a'                      the applied position
-//	chain 'l' seq                  a log entry
+//	chain 'c'                      the checkpoint
 //	chain 'r' key 0x00 0x01 field  a row of the state
 //
 // A zero byte in a key is written 0x00 0xff, which keeps the order of keys.
 const (
-	tagStart   = 0x00
-	tagApplied = 'a'
-	tagLog     = 'l'
-	tagRow     = 'r'
-	tagEnd     = 0xff
+	tagStart      = 0x00
+	tagCheckpoint = 'c'
+	tagRow        = 'r'
+	tagEnd        = 0xff
 
 	prefixLen = 3
 )
@@ -32,10 +30,6 @@ func appendPrefix(dst []byte, chain view.ChainID, tag byte) []byte {
 }
 
 func prefix(chain view.ChainID, tag byte) []byte { return appendPrefix(nil, chain, tag) }
-
-func appendLogKey(dst []byte, chain view.ChainID, seq view.Seq) []byte {
-	return binary.BigEndian.AppendUint64(appendPrefix(dst, chain, tagLog), uint64(seq))
-}
 
 // appendRow appends the Pebble key of a field. With no field, it is the lowest of the key's rows.
 func appendRow(dst []byte, chain view.ChainID, key, field []byte) []byte {

@@ -1,141 +1,120 @@
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
-	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
+	"errors"
+	"fmt"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// logJob is an entry to log or, if that is zero, the end of an Append.
+// sealDelay is how soon an empty frame follows the last one of a burst. Until
+// then, damage to that one would pass for a write that a crash cut short.
+const sealDelay = time.Second
+
+// logJob is an entry to log; or with none, the end of an Append; or with no chain either, a call to seal.
 type logJob struct {
-	chain  *Chain
-	entry  kv.Entry
-	ticket uint64
+	chain      *Chain
+	entry      kv.Entry
+	ticket     uint64
+	generation uint64
 }
 
-// trimsPerLog is how many steps the oldest entries take to leave the log.
-const trimsPerLog = 4
-
 // logWriter commits all the Appends that gathered during one sync with the next.
+// Its fields, but for queue and timer, belong to its goroutine.
 type logWriter struct {
 	store *Store
 	queue *queue[logJob]
 	timer syncTimer
+	pacer pacer
 
-	tickets   map[*Chain]uint64
-	sinceTrim int64
+	full    []segment // oldest first
+	current *openSegment
+	spare   chan *openSegment // the next, which is prepared in the background
 
-	mu sync.Mutex
-	// marks holds each chain's applied Seq at the last few trims, oldest first.
-	marks map[*Chain][]view.Seq
+	frame   frame
+	chains  []*Chain // of frame.records
+	buffer  []byte
+	tickets map[*Chain]uint64
+
+	unsealed, sealDue bool
 }
 
 func newLogWriter(s *Store) *logWriter {
-	return &logWriter{store: s, queue: newQueue[logJob](), tickets: map[*Chain]uint64{}, marks: map[*Chain][]view.Seq{}}
+	return &logWriter{store: s, queue: newQueue[logJob](), spare: make(chan *openSegment, 1), tickets: map[*Chain]uint64{}}
 }
 
 func (w *logWriter) write(jobs []logJob) {
 	s := w.store
-	batch := s.db.NewBatch()
-	var size int64
-	for _, job := range jobs {
-		if job.entry.Seq == 0 {
-			w.tickets[job.chain] = job.ticket
-			continue
-		}
-		s.check(job.chain.logEntry(batch, job.entry))
-		size += int64(job.entry.Size())
-	}
 	w.timer.start()
-	s.check(batch.Commit(pebble.Sync))
+	if w.current.used >= w.current.size {
+		s.check(w.rotate())
+	}
+	var size int64
+	seal := false
+	for _, job := range jobs {
+		switch {
+		case job.chain == nil:
+			seal, w.sealDue = true, false
+		case job.entry.Seq == 0:
+			w.tickets[job.chain] = job.ticket
+		default:
+			w.add(job.chain, job.generation, job.entry)
+			size += int64(job.entry.Size())
+		}
+	}
+	entries := len(w.frame.records)
+	if entries > 0 || seal {
+		s.check(w.commit())
+	}
 	w.timer.stop()
-	batch.Close()
 
 	s.backlog.Add(-size)
 	for c, ticket := range w.tickets {
 		s.opts.Events.Synced(c.id, ticket)
 	}
 	clear(w.tickets)
-	if w.sinceTrim += size; w.sinceTrim >= s.opts.LogBytes/trimsPerLog {
-		w.sinceTrim = 0
-		s.check(w.trim())
+	if w.unsealed && !w.sealDue {
+		w.sealDue = true
+		time.AfterFunc(sealDelay, func() { w.queue.push(func(jobs []logJob) []logJob { return append(jobs, logJob{}) }) })
 	}
+	time.Sleep(w.pacer.pause(time.Now(), entries))
 }
 
-func (c *Chain) logEntry(batch *pebble.Batch, e kv.Entry) error {
-	var buf [prefixLen + 8]byte
-	key := appendLogKey(buf[:0], c.id, e.Seq)
-	if last := view.Seq(c.last.Swap(uint64(e.Seq))); last > e.Seq {
-		if err := batch.DeleteRange(key, prefix(c.id, tagLog+1), nil); err != nil {
-			return err
-		}
-	}
-	op := batch.SetDeferred(len(key), 16+len(e.Effects))
-	copy(op.Key, key)
-	binary.BigEndian.PutUint64(op.Value, uint64(e.View))
-	binary.BigEndian.PutUint64(op.Value[8:], uint64(e.PrevView))
-	copy(op.Value[16:], e.Effects)
-	return op.Finish()
+func (w *logWriter) add(c *Chain, generation uint64, e kv.Entry) {
+	w.frame.records = append(w.frame.records, record{c.id, generation, view.Seq(c.applied.Load()), e})
+	w.chains = append(w.chains, c)
 }
 
-// trim deletes the entries that were applied LogBytes ago.
-func (w *logWriter) trim() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	batch := w.store.db.NewBatch()
-	defer batch.Close()
-	for _, c := range w.store.allChains() {
-		marks := append(w.marks[c], view.Seq(c.applied.Load()))
-		var upTo view.Seq
-		for len(marks) > trimsPerLog && (!c.holds.need(marks[0]) || len(marks) > heldLogFactor*trimsPerLog) {
-			upTo, marks = marks[0], marks[1:]
-		}
-		w.marks[c] = marks
-		if upTo > 0 {
-			if err := batch.DeleteRange(prefix(c.id, tagLog), appendLogKey(nil, c.id, upTo+1), nil); err != nil {
-				return err
-			}
+// commit writes and syncs the frame. A segment grows if its last frame needs it to.
+func (w *logWriter) commit() error {
+	size := roundToPage(w.frame.size())
+	if len(w.buffer) < size || len(w.buffer) > max(4*size, 4<<20) {
+		w.buffer = alignedBuffer(2 * size)
+	}
+	w.frame.number++
+	w.frame.encode(w.buffer[:size], w.current.segmentID, w.current.used)
+	if err := writeAndSync(w.current.file, w.buffer[:size], w.current.used); err != nil {
+		return err
+	}
+	w.current.used += size
+
+	for i, c := range w.chains {
+		if r := &w.frame.records[i]; !c.log.add(r, w.frame.places[i]) {
+			panic(fmt.Sprintf("store: chain %d appends entry %d after a gap", c.id, r.entry.Seq))
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	w.unsealed = len(w.chains) > 0
+	clear(w.frame.records)
+	w.frame.records, w.chains = w.frame.records[:0], w.chains[:0]
+	return nil
 }
 
-// forget keeps the marks of a log that is being replaced from trimming the new one.
-func (w *logWriter) forget(c *Chain) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	delete(w.marks, c)
-}
-
-// readLog returns the entries in [from, to] that the log has, within maxBytes but at least one.
-func (c *Chain) readLog(from, to view.Seq, maxBytes int) ([]kv.Entry, error) {
-	if from > to {
-		return nil, nil
+func (w *logWriter) close() (err error) {
+	w.queue.close()
+	if w.unsealed {
+		err = w.commit()
 	}
-	it, err := c.store.db.NewIter(&pebble.IterOptions{
-		LowerBound: appendLogKey(nil, c.id, from),
-		UpperBound: appendLogKey(nil, c.id, to+1),
-	})
-	if err != nil {
-		return nil, err
-	}
-	var entries []kv.Entry
-	for it.First(); it.Valid(); it.Next() {
-		value, err := it.ValueAndErr()
-		if err != nil {
-			break // Close returns it
-		}
-		e := kv.Entry{PrevView: view.Number(binary.BigEndian.Uint64(value[8:])), Effects: bytes.Clone(value[16:])}
-		e.View, e.Seq = view.Number(binary.BigEndian.Uint64(value)), view.Seq(binary.BigEndian.Uint64(it.Key()[prefixLen:]))
-		if maxBytes -= e.Size(); maxBytes < 0 && len(entries) > 0 {
-			break
-		}
-		entries = append(entries, e)
-	}
-	return entries, it.Close()
+	return errors.Join(err, w.current.file.Close(), (<-w.spare).file.Close())
 }

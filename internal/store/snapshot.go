@@ -23,7 +23,7 @@ func (c *Chain) WriteSnapshot(w io.Writer) error {
 	c.store.check(err)
 
 	out := streamWriter{w: w}
-	if err := out.header(streamHeader{c.id, f.position, int64(estimate)}); err != nil {
+	if err := out.header(streamHeader{c.id, f.at.Position, int64(estimate)}); err != nil {
 		return err
 	}
 	if err := f.eachChunk(out.chunk); err != nil {
@@ -36,14 +36,14 @@ func (c *Chain) WriteSnapshot(w io.Writer) error {
 type frozen struct {
 	chain    *Chain
 	snapshot *pebble.Snapshot
-	position view.Position
+	at       checkpoint
 }
 
 func (c *Chain) freeze() *frozen {
 	snapshot := c.store.db.NewSnapshot()
-	position, err := c.appliedIn(snapshot)
+	at, err := c.checkpointIn(snapshot)
 	c.store.check(err)
-	return &frozen{c, snapshot, position}
+	return &frozen{c, snapshot, at}
 }
 
 func (f *frozen) close() { f.chain.store.check(f.snapshot.Close()) }
@@ -54,10 +54,10 @@ func (f *frozen) eachChunk(use func([]byte) error) error {
 	for next := prefix(f.chain.id, tagRow); next != nil; {
 		chunk = chunk[:0]
 		next = f.fill(&chunk, next)
-		// An excise cuts through Pebble's snapshots, and takes the position with it.
-		position, err := f.chain.appliedIn(f.snapshot)
+		// An excise cuts through Pebble's snapshots, and takes the checkpoint with it.
+		at, err := f.chain.checkpointIn(f.snapshot)
 		f.chain.store.check(err)
-		if position != f.position {
+		if at != f.at {
 			return ErrReplaced
 		}
 		if len(chunk) > 0 {

@@ -3,7 +3,8 @@
 //
 // Two goroutines do all the writing. The log writer gathers every chain's
 // Appends into one write and one sync. The applier gathers their Applies into
-// one Pebble batch, which needs no sync because the log can repeat it.
+// one Pebble batch. Pebble keeps no log of its own: what a crash takes from its
+// memtables is applied again from ours.
 package store
 
 import (
@@ -108,15 +109,15 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	s.log, s.applier = newLogWriter(s), newApplier(s)
-	return s.loadChains()
+	return s.recover()
 }
 
 // Close finishes the queued Appends and Applies, and closes the folder.
 // Every Reading, snapshot and digest must have ended.
 func (s *Store) Close() error {
-	s.log.queue.close()
+	err := s.log.close()
 	s.applier.queue.close()
-	return errors.Join(s.db.Close(), s.lock.Close())
+	return errors.Join(err, s.db.Flush(), s.db.Close(), s.lock.Close())
 }
 
 // Chain returns the chain's part of the store, which is empty at first.
@@ -133,7 +134,7 @@ func (s *Store) Chain(id view.ChainID) *Chain {
 func (s *Store) Chains() []view.ChainID {
 	var ids []view.ChainID
 	for _, c := range s.allChains() {
-		if c.last.Load() > 0 {
+		if _, _, last := c.log.span(); last > 0 {
 			ids = append(ids, c.id)
 		}
 	}
