@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/tallow-arcade/picket/internal/node"
@@ -55,6 +56,9 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 	clientTLS, users, err := c.forClients(c.Listen, network)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(store.HeapLimit(int64(c.Cache)))
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", c.Name)
 	ctx, stop := signal.NotifyContext(context.WithoutCancel(signalled), os.Interrupt)

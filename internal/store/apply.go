@@ -1,23 +1,17 @@
 package store
 
 import (
-	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-const (
-	// maxBatchBytes ends a batch at the next entry, so that a backlog shows progress.
-	maxBatchBytes = 1 << 20
-	// maxPointDeletes is the most rows that are deleted one by one. A range
-	// tombstone costs the same for any number, but slows every read of its memtable.
-	maxPointDeletes = 256
-)
+// maxEdits is the most changes that one entry makes to cached blocks. Each copies
+// its block, so a larger entry evicts its keys instead.
+const maxEdits = 32
 
 // applyJob is an entry to apply, or a request to pause at one.
 type applyJob struct {
@@ -26,131 +20,135 @@ type applyJob struct {
 	pause *pause
 }
 
-// applier turns committed entries into rows.
+// applier shows committed entries to readers. It changes the cache at once, and
+// leaves Pebble's share pending. Its fields, but for queue, belong to its goroutine.
 type applier struct {
 	store *Store
 	queue *queue[applyJob]
 
-	batch   *pebble.Batch
-	size    int64                    // of the entries in batch
-	reached map[*Chain]view.Position // by the entries in batch
+	reached map[*Chain]view.Seq // since the last report
+	waiting []*Chain            // to be spilled, oldest first
 	pauses  []*pause
-	row     []byte
+	edits   []edit
+}
+
+// edit is a key's next block, or nil to evict it.
+type edit struct {
+	hash  uint64
+	block block
 }
 
 func newApplier(s *Store) *applier {
-	return &applier{store: s, queue: newQueue[applyJob](), batch: s.db.NewIndexedBatch(), reached: map[*Chain]view.Position{}}
+	return &applier{store: s, queue: newQueue[applyJob](), reached: map[*Chain]view.Seq{}}
 }
 
-func (a *applier) apply(jobs []applyJob) {
-	for _, job := range jobs {
+func (a *applier) serve(jobs []applyJob) {
+	var size int64
+	for i, job := range jobs {
 		if job.pause != nil {
 			a.pauses = append(a.pauses, job.pause)
 		} else {
-			a.add(job.chain, job.entry)
-			a.size += int64(job.entry.Size())
+			a.apply(job.chain, job.entry)
+			a.reached[job.chain] = job.entry.Seq
+			size += int64(job.entry.Size())
 		}
-		if a.batch.Len() >= maxBatchBytes || slices.ContainsFunc(a.pauses, a.due) {
-			a.commit(a.store.opts.Events.Applied)
-			a.pauses = slices.DeleteFunc(a.pauses, (*pause).tryTake)
+		a.pauses = slices.DeleteFunc(a.pauses, (*pause).tryTake)
+		if size < maxChainPendingBytes && i < len(jobs)-1 {
+			continue
 		}
+		a.store.backlog.Add(-size)
+		for c, seq := range a.reached {
+			a.store.opts.Events.Applied(c.id, seq)
+		}
+		for c := range a.reached {
+			a.spillIfDue(c)
+		}
+		clear(a.reached)
+		size = 0
 	}
-	a.commit(a.store.opts.Events.Applied)
 }
 
-// seq is where the chain will stand after the batch.
-func (a *applier) seq(c *Chain) view.Seq {
-	if p, ok := a.reached[c]; ok {
-		return p.Seq
+// spillIfDue keeps what is pending within bounds, for a chain that has just grown and in all.
+func (a *applier) spillIfDue(c *Chain) {
+	if c.pending.full() {
+		c.spill()
+	} else if !c.waiting {
+		c.waiting, a.waiting = true, append(a.waiting, c)
 	}
-	return view.Seq(c.applied.Load())
+	for a.store.pendingBytes.Load() > maxPendingBytes && len(a.waiting) > 0 {
+		c, a.waiting = a.waiting[0], a.waiting[1:]
+		c.waiting = false
+		c.spill()
+	}
 }
 
-func (a *applier) add(c *Chain, e kv.Entry) {
-	if at := a.seq(c); e.Seq != at+1 {
+func (a *applier) apply(c *Chain, e kv.Entry) {
+	if at := view.Seq(c.applied.Load()); e.Seq != at+1 {
 		panic(fmt.Sprintf("store: chain %d applies entry %d after %d", c.id, e.Seq, at))
 	}
+	cache, owner, p := a.store.cache, c.owner(), &c.pending
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	edits := 0
 	for op := range e.Effects.Ops() {
-		a.store.check(a.addOp(c, op))
-	}
-	a.reached[c] = e.Position
-}
-
-func (a *applier) addOp(c *Chain, op kv.Op) error {
-	switch op.Kind {
-	case kv.Put:
-		a.row = appendRow(a.row[:0], c.id, op.Key, op.Field)
-		if op.Key[0] == kv.SpaceTimed && bytes.Compare(a.row, c.timedFloor) < 0 {
-			c.timedFloor = bytes.Clone(a.row)
+		hash := cache.hash(owner, op.Key)
+		if op.Kind == kv.Forget {
+			hash = anyTimedKey
+		} else if op.Key[0] == kv.SpaceTimed {
+			c.timedCeiling.Store(max(c.timedCeiling.Load(), timedRank(op.Key)))
+		} else if cacheable(op.Key) {
+			edits++
+			a.edit(owner, hash, op, edits > maxEdits)
 		}
-		return a.batch.Set(a.row, op.Value, nil)
-	case kv.Delete:
-		a.row = appendRow(a.row[:0], c.id, op.Key, op.Field)
-		return a.batch.Delete(a.row, nil)
-	case kv.Clear:
-		return a.deleteRows(appendRow(nil, c.id, op.Key, nil), appendKeyEnd(nil, c.id, op.Key))
-	default:
-		return a.forget(c, op.Key)
+		p.touch(hash)
 	}
+	// Only now, so that a key shows all of the entry or none of it.
+	for _, edit := range a.edits {
+		cache.set(edit.hash, edit.block)
+	}
+	clear(a.edits)
+	a.edits = a.edits[:0]
+
+	p.add(e)
+	a.store.pendingBytes.Add(int64(e.Size()))
+	c.applied.Store(uint64(e.Seq))
 }
 
-func (a *applier) forget(c *Chain, below []byte) error {
-	start, end := c.timedFloor, appendRow(nil, c.id, below, nil)
-	if start == nil {
-		start = append(prefix(c.id, tagRow), kv.SpaceTimed)
+func (a *applier) edit(o owner, hash uint64, op kv.Op, evict bool) {
+	i := slices.IndexFunc(a.edits, func(e edit) bool { return e.hash == hash })
+	var b block
+	if i >= 0 {
+		b = a.edits[i].block
+	} else {
+		b = a.store.cache.peek(hash)
 	}
-	if below[0] > kv.SpaceTimed {
-		end = append(prefix(c.id, tagRow), kv.SpaceTimed+1)
-	}
-	if bytes.Compare(start, end) >= 0 {
-		return nil
-	}
-	c.timedFloor = end
-	return a.deleteRows(start, end)
-}
-
-func (a *applier) deleteRows(start, end []byte) error {
-	it, err := a.batch.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
-		return err
-	}
-	var rows [][]byte
-	for it.First(); it.Valid() && len(rows) <= maxPointDeletes; it.Next() {
-		rows = append(rows, bytes.Clone(it.Key()))
-	}
-	if err := it.Close(); err != nil {
-		return err
-	}
-	if len(rows) > maxPointDeletes {
-		return a.batch.DeleteRange(start, end, nil)
-	}
-	for _, row := range rows {
-		if err := a.batch.Delete(row, nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// commit shows the batch to readers, with the positions that it brings the chains to.
-func (a *applier) commit(applied func(view.ChainID, view.Seq)) {
-	if len(a.reached) == 0 {
+	switch {
+	case !b.is(o, op.Key), b.huge() && op.Kind != kv.Clear:
 		return
+	case evict:
+		b = nil
+	case op.Kind == kv.Clear:
+		b = b.emptied()
+	default:
+		b = b.with(op.Field, op.Value, op.Kind == kv.Put)
 	}
-	s := a.store
-	for c, position := range a.reached {
-		a.row = checkpoint{position, c.generation.Load()}.appendTo(appendPrefix(a.row[:0], c.id, tagCheckpoint))
-		s.check(a.batch.Set(a.row[:prefixLen], a.row[prefixLen:], nil))
+	switch {
+	case i >= 0:
+		a.edits[i].block = b
+	case evict:
+		a.store.cache.set(hash, nil) // A reader that misses it waits for the whole entry.
+	default:
+		a.edits = append(a.edits, edit{hash, b})
 	}
-	s.check(a.batch.Commit(pebble.NoSync))
-	a.batch.Close()
-	a.batch = s.db.NewIndexedBatch()
+}
 
-	s.backlog.Add(-a.size)
-	for c, position := range a.reached {
-		c.applied.Store(uint64(position.Seq))
-		applied(c.id, position.Seq)
-	}
-	a.size = 0
-	clear(a.reached)
+func cacheable(key []byte) bool {
+	return (key[0] == kv.SpaceData || key[0] == kv.SpaceChain) && len(key) <= maxBlockKeyBytes
+}
+
+// timedRank is a number that never falls as keys of SpaceTimed rise. It is above 0.
+func timedRank(key []byte) uint64 {
+	var first [8]byte
+	copy(first[:], key[1:])
+	return max(binary.BigEndian.Uint64(first[:]), 1)
 }

@@ -5,6 +5,7 @@ package store
 import (
 	"flag"
 	"io"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -86,6 +87,7 @@ type benchChain struct {
 func newBenchNode(b *testing.B, chains int) *benchNode {
 	n := &benchNode{b: b}
 	n.syncs, n.applies, n.read = hdrhistogram.New(1, 60e6, 2), hdrhistogram.New(1, 60e6, 2), hdrhistogram.New(1, 60e6, 2)
+	debug.SetMemoryLimit(HeapLimit(*cacheFlag << 20))
 	var err error
 	n.store, err = Open(Options{Dir: b.TempDir(), CacheBytes: *cacheFlag << 20, Events: n})
 	must(b, err)

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -21,17 +23,38 @@ type Chain struct {
 	replacing sync.Mutex // held through Install and Drop
 	holds     holds
 
-	// timedFloor is a row below which SpaceTimed is empty, so that Forget need
-	// not walk over what it deleted before. It belongs to the applier.
-	timedFloor []byte
+	pending pending
+	waiting bool // whether it is in applier.waiting
+
+	// No key of SpaceTimed has a timedRank above timedCeiling, or a row below
+	// timedFloor. The one spares most lookups a trip to Pebble, and the other
+	// spares Forget a walk over what it deleted before.
+	timedCeiling atomic.Uint64
+	timedFloor   []byte // under pending.spilling
 }
 
-// startAt makes the chain continue from the checkpoint, with an empty log.
-func (c *Chain) startAt(at checkpoint) {
+func (c *Chain) owner() owner { return owner(c.generation.Load()<<16 | uint64(c.id)) }
+
+// startAt makes the chain continue from the rows that Pebble has, with an empty log.
+func (c *Chain) startAt(at checkpoint) error {
+	it, err := c.store.db.NewIter(&pebble.IterOptions{
+		LowerBound: spaceStart(c.id, kv.SpaceTimed),
+		UpperBound: spaceStart(c.id, kv.SpaceTimed+1),
+	})
+	if err != nil {
+		return err
+	}
+	var ceiling uint64
+	if it.Last() {
+		key, _ := splitRow(nil, it.Key())
+		ceiling = timedRank(key)
+	}
+	c.timedCeiling.Store(ceiling)
+	c.timedFloor = nil
 	c.log.reset(at)
 	c.generation.Store(at.generation)
 	c.applied.Store(uint64(at.Seq))
-	c.timedFloor = nil
+	return it.Close()
 }
 
 // Append logs entries, and has Events.Synced called with the ticket once they

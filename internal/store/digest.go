@@ -48,7 +48,7 @@ func (f *frozen) digest(ctx context.Context) (view.Position, [32]byte, error) {
 	return f.at.Position, [32]byte(hash.Sum(nil)), err
 }
 
-// pause asks the applier to end a batch at one entry, and to freeze the state there.
+// pause asks the applier to freeze the state just after one entry.
 type pause struct {
 	chain *Chain
 	seq   view.Seq
@@ -61,8 +61,6 @@ func (c *Chain) pauseAt(ctx context.Context, seq view.Seq) <-chan *frozen {
 	c.store.applier.queue.push(func(jobs []applyJob) []applyJob { return append(jobs, applyJob{pause: p}) })
 	return p.taken
 }
-
-func (a *applier) due(p *pause) bool { return a.seq(p.chain) >= p.seq || p.ctx.Err() != nil }
 
 // tryTake reports whether the pause is over.
 func (p *pause) tryTake() bool {

@@ -16,18 +16,23 @@ const (
 	separateFrom = 1 << 10
 )
 
+// engineOptions favour writing, since the cache of keys spares Pebble most reads.
 func (s *Store) engineOptions() *pebble.Options {
 	o := &pebble.Options{
-		FS:                 s.opts.FS,
+		FS:                 bufferedFS{s.opts.FS},
 		FormatMajorVersion: pebble.FormatValueSeparation,
+		Comparer:           comparer,
 		DisableWAL:         true,
 		// Pebble takes its memtables out of the cache's budget.
-		CacheSize:                   s.opts.CacheBytes + 2*memTableBytes,
+		CacheSize:                   s.opts.blockCacheBytes() + 2*memTableBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       100,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		Logger:                      engineLogger{s},
+		// Every flush spans all chains, so each compaction out of L0 rewrites the whole level below.
+		L0CompactionThreshold:      8,
+		L0StopWritesThreshold:      100,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		Logger:                     engineLogger{s},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry for ever, and hide a full disk behind a stall.
 			BackgroundError: func(err error) {
@@ -41,16 +46,27 @@ func (s *Store) engineOptions() *pebble.Options {
 			},
 		},
 	}
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
+	// The other levels follow from these.
+	o.TargetFileSizes[0] = 16 << 20
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+
+	o.Experimental.ReadSamplingMultiplier = -1 // no compactions for reads' sake
+	o.Experimental.EnableColumnarBlocks = func() bool { return true }
 	// An ingest that waits among the memtables would be durable only through the WAL.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	o.Experimental.EnableColumnarBlocks = func() bool { return true }
+	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		// Pebble would take a key's later fields for old versions, and store them out of the way.
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled:               true,
-			MinimumSize:           separateFrom,
-			MaxBlobReferenceDepth: 10,
-			RewriteMinimumAge:     5 * time.Minute,
+			Enabled:     true,
+			MinimumSize: separateFrom,
+			// Large values are read one at a time, so they gain nothing from being
+			// gathered into few files. They are rewritten to reclaim space.
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     time.Minute,
 			TargetGarbageRatio:    0.3,
 		}
 	}

@@ -74,7 +74,7 @@ func TestPowerCutDuringWrites(t *testing.T) {
 		for _, opts.FS = range points.during(func() {
 			log = append(log, s.fill(1, i, i, 9000)...)
 			if i%7 == 3 {
-				must(t, s.db.Flush())
+				must(t, s.flush())
 			}
 		}) {
 			after := open(t, opts)
@@ -150,7 +150,7 @@ func TestFlippedBits(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s := open(t, testOptions(disk))
 	log := slices.Concat(s.fill(1, 1, 3, 200), s.fill(1, 4, 6, 5000))
-	must(t, s.db.Flush())
+	must(t, s.flush())
 	log = append(log, s.fill(1, 7, 40, 5000)...)
 	must(t, s.Close())
 

@@ -47,7 +47,8 @@ func prepareFolders(o Options) error {
 	if err := o.FS.RemoveAll(o.path(dataDir, incomingDir)); err != nil {
 		return err
 	}
-	return errors.Join(makeDir(o.FS, o.path(dataDir, incomingDir)), makeDir(o.FS, o.path(dataDir, logDir)))
+	return errors.Join(makeDir(o.FS, o.path(dataDir, incomingDir)), makeDir(o.FS, o.path(dataDir, logDir)),
+		makeDir(o.FS, o.path(dataDir, stateDir)), syncManifests(o))
 }
 
 // Quarantine sets a damaged store's data aside, in place of any set aside

@@ -44,13 +44,14 @@ func (c *Chain) replace(s *Snapshot) error {
 		return err
 	}
 	s.paths = nil
-	c.startAt(at)
+	c.store.check(c.startAt(at))
 	return nil
 }
 
 // flush gets the chain's rows out of the memtables. An ingest would do so too,
 // but it holds up every other chain's Applies meanwhile.
 func (c *Chain) flush() error {
+	c.spill()
 	flushed, err := c.store.flushed(c)
 	if err != nil || uint64(flushed[c].Seq) == c.applied.Load() {
 		return err

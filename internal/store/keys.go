@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -49,6 +51,24 @@ func appendKeyEnd(dst []byte, chain view.ChainID, key []byte) []byte {
 	dst[len(dst)-1]++
 	return dst
 }
+
+func spaceStart(chain view.ChainID, space byte) []byte { return append(prefix(chain, tagRow), space) }
+
+// comparer orders keys bytewise, and tells Pebble where a row's key ends. Its
+// bloom filters then hold keys rather than rows, and serve a scan of one key too.
+var comparer = func() *pebble.Comparer {
+	c := *pebble.DefaultComparer
+	c.Name = "picket.rows"
+	c.Split = func(row []byte) int {
+		if len(row) > prefixLen {
+			if i := bytes.Index(row[prefixLen:], keyTerminator); i >= 0 {
+				return prefixLen + i + len(keyTerminator)
+			}
+		}
+		return len(row)
+	}
+	return &c
+}()
 
 // splitRow undoes appendRow. It appends the key to dst; the field points into row.
 func splitRow(dst, row []byte) (key, field []byte) {

@@ -21,24 +21,26 @@ func TestAgainstModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{disk: vfs.NewCrashableMem(), chains: map[view.ChainID]*modelChain{}}
 		m.logBytes = rapid.SampledFrom([]int64{64 << 10, 8 << 20}).Draw(t, "logBytes")
+		m.cacheBytes = rapid.SampledFrom([]int64{64 << 10, 16 << 20}).Draw(t, "cacheBytes")
 		for _, id := range modelChains {
 			m.chains[id] = &modelChain{}
 		}
 		m.open(t)
-		defer func() { m.store.Close() }()
 		t.Repeat(rapid.StateMachineActions(m))
+		must(t, m.store.Close())
 	})
 }
 
 var modelChains = []view.ChainID{0, 255, 256}
 
 type model struct {
-	disk     *vfs.MemFS
-	logBytes int64
-	store    *testStore
-	chains   map[view.ChainID]*modelChain
-	views    view.Number
-	saved    []savedChain
+	disk       *vfs.MemFS
+	logBytes   int64
+	cacheBytes int64
+	store      *testStore
+	chains     map[view.ChainID]*modelChain
+	views      view.Number
+	saved      []savedChain
 }
 
 type modelChain struct {
@@ -87,7 +89,7 @@ var (
 
 func (m *model) open(t *rapid.T) {
 	opts := testOptions(m.disk)
-	opts.LogBytes = m.logBytes
+	opts.LogBytes, opts.CacheBytes = m.logBytes, m.cacheBytes
 	m.store = open(t, opts)
 }
 
@@ -133,7 +135,7 @@ func (m *model) Commit(t *rapid.T) {
 	}
 }
 
-func (m *model) Flush(t *rapid.T) { must(t, m.store.db.Flush()) }
+func (m *model) Flush(t *rapid.T) { must(t, m.store.flush()) }
 
 func (m *model) Save(t *rapid.T) {
 	id, c := m.draw(t)
@@ -169,9 +171,28 @@ func (m *model) CutPower(t *rapid.T) {
 		}
 		c.applied = int(applied.Seq)
 	}
+	m.CheckAll(t)
 }
 
+// Check reads only a few keys, so that most entries stay pending from step to step.
 func (m *model) Check(t *rapid.T) {
+	id, c := m.draw(t)
+	want := stateAfter(c.log[:c.applied])
+	for range 4 {
+		key, field := keyGen.Draw(t, "key"), nameGen.Draw(t, "field")
+		r := m.store.Chain(id).Read(kv.EachKey)
+		if got, want := probe(r, key, field), probe(want, key, field); !slices.Equal(got, want) {
+			t.Fatalf("%q at %q: got %.20q, want %.20q", key, field, got, want)
+		}
+		r.Close()
+	}
+	if backlog := m.store.Backlog(); backlog != 0 {
+		t.Fatalf("backlog is %d at rest", backlog)
+	}
+	m.checkEntries(t, id, c)
+}
+
+func (m *model) CheckAll(t *rapid.T) {
 	var withData []view.ChainID
 	for _, id := range modelChains {
 		c := m.chains[id]
@@ -186,12 +207,10 @@ func (m *model) Check(t *rapid.T) {
 	if got := m.store.Chains(); !slices.Equal(got, withData) {
 		t.Fatalf("Chains() = %v, want %v", got, withData)
 	}
-	if backlog := m.store.Backlog(); backlog != 0 {
-		t.Fatalf("backlog is %d at rest", backlog)
-	}
 	id, c := m.draw(t)
-	m.checkEntries(t, id, c)
-	m.checkState(t, id, stateAfter(c.log[:c.applied]))
+	if !bytes.Equal(m.store.dump(id, kv.Isolation(rapid.Bool().Draw(t, "allKeys"))), stateAfter(c.log[:c.applied]).Dump()) {
+		t.Fatalf("chain %d differs from the model", id)
+	}
 }
 
 func (m *model) checkEntries(t *rapid.T, id view.ChainID, c *modelChain) {
@@ -210,31 +229,12 @@ func (m *model) checkEntries(t *rapid.T, id view.ChainID, c *modelChain) {
 	}
 }
 
-func (m *model) checkState(t *rapid.T, id view.ChainID, want *kv.Memory) {
-	isolation := kv.Isolation(rapid.Bool().Draw(t, "allKeys"))
-	if !bytes.Equal(m.store.dump(id, isolation), want.Dump()) {
-		t.Fatalf("chain %d differs from the model", id)
-	}
-	r := m.store.Chain(id).Read(isolation)
-	defer r.Close()
-	for range 3 {
-		key, field := keyGen.Draw(t, "key"), nameGen.Draw(t, "field")
-		if got, want := probe(r, key, field), probe(want, key, field); !slices.Equal(got, want) {
-			t.Fatalf("around %q %q: got %.20q, want %.20q", key, field, got, want)
-		}
-	}
-}
-
-// probe uses each of a Reader's methods, and stops the scans early.
+// probe reads one field, and the few from there on.
 func probe(r kv.Reader, key, field []byte) (seen []string) {
 	value, ok := r.Get(key, field)
 	r.Fields(key, field, func(field, value []byte) bool {
 		seen = append(seen, string(field), string(value))
-		return len(seen) < 4
-	})
-	r.Keys(key, func(key []byte) bool {
-		seen = append(seen, string(key))
-		return len(seen) < 7
+		return len(seen) < 8
 	})
 	return append(seen, fmt.Sprint(ok), string(value))
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -8,95 +9,192 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
-// maxPooledBytes keeps one large read from pinning its buffer in the pool.
-const maxPooledBytes = 64 << 10
+const (
+	// maxSources is how many keys a reading fixes one by one, before it fixes the whole chain.
+	maxSources = 16
+	// maxPooledBytes keeps one large read from pinning its buffer in the pool.
+	maxPooledBytes = 128 << 10
+)
 
-// reading reads through one iterator, which fixes the instant that it shows.
+// reading remembers where it first found each key, and so shows it as of one instant.
 type reading struct {
-	chain *Chain
-	it    *pebble.Iterator
+	chain   *Chain
+	owner   owner
+	sources []source
+	whole   source // for the keys that are not in sources, once it has an iterator
 
-	lower, upper, key []byte
-	values            []byte // the copies that Get has returned
+	loaded       fields
+	lower, upper []byte
+	copies       []byte // of keys, and of the values that Get has returned from an iterator
 }
 
-var readings = sync.Pool{New: func() any { return new(reading) }}
+// source is a key's fields, or an iterator that has them.
+type source struct {
+	key    []byte
+	fields fields
+	it     *pebble.Iterator
+}
+
+var readings = sync.Pool{New: func() any { return &reading{sources: make([]source, 0, maxSources)} }}
 
 // Read returns the committed state. It shows at least what Events.Applied has
-// reported, and never waits for an Apply.
+// reported, and never waits for the queue of Applies. EachKey is served from the
+// cache where it can be; AllKeys, and Keys, always go to Pebble.
 func (c *Chain) Read(isolation kv.Isolation) kv.Reading {
 	r := readings.Get().(*reading)
-	r.chain = c
+	r.chain, r.owner = c, c.owner()
 	if isolation == kv.AllKeys {
-		r.open()
+		r.fixWhole()
 	}
 	return r
 }
 
-func (r *reading) open() {
+func (r *reading) newIterator() *pebble.Iterator {
 	it, err := r.chain.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	r.chain.store.check(err)
-	r.it = it
+	return it
 }
 
-// bounded returns the iterator, held to the rows from r.lower up to r.upper.
-func (r *reading) bounded() *pebble.Iterator {
-	if r.it == nil {
-		r.open()
+func (r *reading) fixWhole() *source {
+	if r.whole.it == nil {
+		r.chain.spill()
+		r.whole.it = r.newIterator()
 	}
-	r.it.SetBounds(r.lower, r.upper)
-	return r.it
+	return &r.whole
 }
 
-func (r *reading) value() []byte {
-	value, err := r.it.ValueAndErr()
+func (r *reading) source(key []byte) *source {
+	for i := range r.sources {
+		if bytes.Equal(r.sources[i].key, key) {
+			return &r.sources[i]
+		}
+	}
+	if r.whole.it != nil || len(r.sources) == maxSources {
+		return r.fixWhole()
+	}
+	r.sources = append(r.sources, r.find(key))
+	return &r.sources[len(r.sources)-1]
+}
+
+func (r *reading) find(key []byte) source {
+	c, cache := r.chain, r.chain.store.cache
+	if key[0] == kv.SpaceTimed && timedRank(key) > c.timedCeiling.Load() {
+		return source{key: r.copy(key)} // as most new request IDs are
+	}
+	hash, rows := cache.hash(r.owner, key), 0
+	if cacheable(key) {
+		if b := cache.get(hash); !b.is(r.owner, key) {
+			rows = cache.missed(hash)
+		} else if !b.huge() {
+			return source{key: b.key(), fields: b.fields()}
+		}
+	}
+	spills := c.settle(key, hash)
+	it := r.newIterator()
+	if rows > 0 {
+		if b := r.load(it, key, rows); b != nil && b.huge() {
+			// This mark cannot go stale, so it need not lose a race with the writes of a hot key.
+			c.store.cache.set(hash, b)
+		} else if b != nil {
+			c.fill(hash, b, spills)
+			c.store.check(it.Close())
+			return source{key: b.key(), fields: b.fields()}
+		}
+	}
+	return source{key: r.copy(key), it: it}
+}
+
+// load reads a key into a block. It returns nil if the key has too many rows.
+func (r *reading) load(it *pebble.Iterator, key []byte, rows int) block {
+	f, fits := &r.loaded, true
+	f.ends, f.data = f.ends[:0], f.data[:0]
+	r.scan(it, key, nil, func(field, value []byte) bool {
+		fits = f.add(field, value)
+		return fits && f.len() <= rows
+	})
+	switch {
+	case !fits:
+		return appendBlockHeader(nil, r.owner, key, hugeCount)
+	case f.len() > rows:
+		return nil
+	}
+	return newBlock(r.owner, key, f)
+}
+
+func (r *reading) copy(b []byte) []byte {
+	r.copies = append(r.copies, b...)
+	return r.copies[len(r.copies)-len(b) : len(r.copies) : len(r.copies)]
+}
+
+func (r *reading) value(it *pebble.Iterator) []byte {
+	value, err := it.ValueAndErr()
 	r.chain.store.check(err)
 	return value
 }
 
 func (r *reading) Get(key, field []byte) ([]byte, bool) {
+	s := r.source(key)
+	if s.it == nil {
+		return s.fields.get(field)
+	}
 	r.lower = appendRow(r.lower[:0], r.chain.id, key, field)
 	r.upper = append(append(r.upper[:0], r.lower...), 0)
-	if it := r.bounded(); !it.SeekPrefixGE(r.lower) {
-		r.chain.store.check(it.Error())
+	if s.it.SetBounds(r.lower, r.upper); !s.it.SeekPrefixGE(r.lower) {
+		r.chain.store.check(s.it.Error())
 		return nil, false
 	}
-	start := len(r.values)
-	r.values = append(r.values, r.value()...)
-	return r.values[start:len(r.values):len(r.values)], true
+	return r.copy(r.value(s.it)), true
 }
 
 func (r *reading) Fields(key, from []byte, yield func(field, value []byte) bool) {
+	s := r.source(key)
+	if s.it != nil {
+		r.scan(s.it, key, from, yield)
+		return
+	}
+	for i, _ := s.fields.search(from); i < s.fields.len() && yield(s.fields.at(i)); {
+		i++
+	}
+}
+
+func (r *reading) scan(it *pebble.Iterator, key, from []byte, yield func(field, value []byte) bool) {
 	r.lower = appendRow(r.lower[:0], r.chain.id, key, from)
 	r.upper = appendKeyEnd(r.upper[:0], r.chain.id, key)
-	it := r.bounded()
-	for it.First(); it.Valid() && yield(it.Key()[len(r.upper):], r.value()); {
+	it.SetBounds(r.lower, r.upper)
+	for it.SeekPrefixGE(r.lower); it.Valid() && yield(it.Key()[len(r.upper):], r.value(it)); {
 		it.Next()
 	}
 	r.chain.store.check(it.Error())
 }
 
 func (r *reading) Keys(from []byte, yield func(key []byte) bool) {
-	id := r.chain.id
+	id, it := r.chain.id, r.fixWhole().it
 	r.lower = appendRow(r.lower[:0], id, from, nil)
-	r.upper = append(appendPrefix(r.upper[:0], id, tagRow), from[0]+1)
-	it := r.bounded()
+	it.SetBounds(r.lower, spaceStart(id, from[0]+1))
+	var key []byte
 	for it.First(); it.Valid(); it.SeekGE(r.lower) {
-		r.key, _ = splitRow(r.key[:0], it.Key())
-		if !yield(r.key) {
+		if key, _ = splitRow(key[:0], it.Key()); !yield(key) {
 			return
 		}
-		r.lower = appendKeyEnd(r.lower[:0], id, r.key)
+		r.lower = appendKeyEnd(r.lower[:0], id, key)
 	}
 	r.chain.store.check(it.Error())
 }
 
 func (r *reading) Close() {
-	if r.it != nil {
-		r.chain.store.check(r.it.Close())
+	for i := range r.sources {
+		r.release(&r.sources[i])
 	}
-	r.chain, r.it, r.values = nil, nil, r.values[:0]
-	if cap(r.values) <= maxPooledBytes {
+	r.release(&r.whole)
+	r.chain, r.sources, r.copies = nil, r.sources[:0], r.copies[:0]
+	if cap(r.copies) <= maxPooledBytes {
 		readings.Put(r)
 	}
+}
+
+func (r *reading) release(s *source) {
+	if s.it != nil {
+		r.chain.store.check(s.it.Close())
+	}
+	*s = source{}
 }

@@ -16,6 +16,7 @@ import (
 // Recover returns what the disk holds: the position that Read shows, and the
 // entries after it, which may or may not be committed. Call it while the chain is at rest.
 func (c *Chain) Recover() (applied view.Position, unapplied []kv.Entry) {
+	c.spill()
 	at, err := c.checkpointIn(c.store.db)
 	c.store.check(err)
 	unapplied, err = c.readAfter(at.Position, math.MaxUint64, math.MaxInt)
@@ -73,6 +74,9 @@ func (s *Store) recover() error {
 			return err
 		}
 	}
+	if err := s.db.Flush(); err != nil { // so that the next start need not replay it all again
+		return err
+	}
 
 	// The log goes on in a new segment, so that a torn frame is never written over.
 	w, number := s.log, uint32(1)
@@ -105,7 +109,9 @@ func (r *recovery) loadCheckpoints() error {
 		if c.flushed, err = checkpointIn(it, c.id); err != nil {
 			return err
 		}
-		c.startAt(c.flushed)
+		if err := c.startAt(c.flushed); err != nil {
+			return err
+		}
 		found = it.SeekGE(prefix(c.id, tagEnd))
 	}
 	return it.Error()
@@ -187,13 +193,19 @@ func (r *recovery) syncWhatWasFound() error {
 			return err
 		}
 	}
+	return syncDir(o.FS, o.path(dataDir, logDir))
+}
+
+// syncManifests makes sure of a flush or an Install that the last process had
+// not finished syncing. Pebble would take it for durable.
+func syncManifests(o Options) error {
 	names, err := o.FS.List(o.path(dataDir, stateDir))
 	for _, name := range names {
 		if strings.HasPrefix(name, "MANIFEST-") {
 			err = errors.Join(err, syncFile(o.FS, o.path(dataDir, stateDir, name)))
 		}
 	}
-	return errors.Join(err, syncDir(o.FS, o.path(dataDir, logDir)))
+	return err
 }
 
 // replay applies again the entries that are known to have been applied.
@@ -203,14 +215,14 @@ func (c *recoveredChain) replay() error {
 		return damaged("chain %d is applied up to %v, but its log runs from %d to %d", c.id, at, base+1, last)
 	}
 	for at.Seq < c.committed {
-		entries, err := c.readAfter(at, c.committed, maxBatchBytes)
+		entries, err := c.readAfter(at, c.committed, maxChainPendingBytes)
 		if err != nil {
 			return err
 		}
 		for _, e := range entries {
-			a.add(c.Chain, e)
+			a.apply(c.Chain, e)
 		}
-		a.commit(func(view.ChainID, view.Seq) {})
+		c.spill()
 		at = entries[len(entries)-1].Position
 	}
 	_, err := c.readAfter(at, math.MaxUint64, math.MaxInt)

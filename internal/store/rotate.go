@@ -50,7 +50,7 @@ func (w *logWriter) prepareSpare(retired []segment, flush bool) {
 	s, after := w.store, w.current.segment
 	go func() {
 		if flush {
-			s.check(s.db.Flush())
+			s.check(s.flush())
 		}
 		spare, err := prepareSegment(s.opts, after.number+1, s.opts.segmentSizeAfter(after.size), retired)
 		s.check(err)

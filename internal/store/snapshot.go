@@ -40,6 +40,7 @@ type frozen struct {
 }
 
 func (c *Chain) freeze() *frozen {
+	c.spill()
 	snapshot := c.store.db.NewSnapshot()
 	at, err := c.checkpointIn(snapshot)
 	c.store.check(err)

@@ -47,6 +47,18 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
+// Most of CacheBytes goes to whole keys. Pebble's blocks need less, since the
+// kernel's cache is behind them. The last eighth is slack for the collector.
+func (o Options) keyCacheBytes() int64   { return o.CacheBytes / 8 * 6 }
+func (o Options) blockCacheBytes() int64 { return o.CacheBytes / 8 }
+
+// HeapLimit is the value for debug.SetMemoryLimit that keeps a process with one
+// Store within cacheBytes and 1 GiB. The cache of keys is on Go's heap, and the
+// collector would otherwise let it double; Pebble's memory is not.
+func HeapLimit(cacheBytes int64) int64 {
+	return cacheBytes - Options{CacheBytes: cacheBytes}.blockCacheBytes() + 640<<20
+}
+
 // Events is how the store reports back. Synced and Applied are called with no
 // lock held, and may use any method but those that wait for the store's own
 // goroutines: Install, Drop, DigestAt and Close.
@@ -67,11 +79,13 @@ type Store struct {
 	lock    io.Closer
 	engine  *pebble.Options
 	db      *pebble.DB
+	cache   *cache
 	log     *logWriter
 	applier *applier
 
-	backlog  atomic.Int64
-	incoming atomic.Uint64 // names the files of snapshots being received
+	backlog      atomic.Int64
+	pendingBytes atomic.Int64
+	incoming     atomic.Uint64 // names the files of snapshots being received
 
 	mu       sync.Mutex
 	identity identity
@@ -93,7 +107,7 @@ func Open(opts Options) (*Store, error) {
 		return nil, s.explain(err)
 	}
 	go s.log.queue.serve(s.log.write)
-	go s.applier.queue.serve(s.applier.apply)
+	go s.applier.queue.serve(s.applier.serve)
 	return s, nil
 }
 
@@ -104,6 +118,7 @@ func (s *Store) open() (err error) {
 	if err := prepareFolders(s.opts); err != nil {
 		return err
 	}
+	s.cache = newCache(s.opts.keyCacheBytes())
 	s.engine = s.engineOptions()
 	if s.db, err = pebble.Open(s.opts.path(dataDir, stateDir), s.engine); err != nil {
 		return err
@@ -117,7 +132,7 @@ func (s *Store) open() (err error) {
 func (s *Store) Close() error {
 	err := s.log.close()
 	s.applier.queue.close()
-	return errors.Join(err, s.db.Flush(), s.db.Close(), s.lock.Close())
+	return errors.Join(err, s.flush(), s.db.Close(), s.lock.Close())
 }
 
 // Chain returns the chain's part of the store, which is empty at first.

@@ -125,10 +125,10 @@ func TestSnapshotOfReplacedChainFails(t *testing.T) {
 	s := open(t, testOptions(vfs.NewMem()))
 	defer s.Close()
 	s.fill(1, 1, 3, 20)
-	must(t, s.db.Flush())
+	must(t, s.flush())
 	err := s.Chain(1).WriteSnapshot(&onWrite{Writer: io.Discard, run: func() {
 		must(t, s.Chain(1).Drop())
-		must(t, s.db.Flush())
+		must(t, s.flush())
 	}})
 	if !errors.Is(err, ErrReplaced) {
 		t.Fatalf("got %v", err)

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func TestBlockEdits(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		key := []byte("dk")
+		b, want := newBlock(7, key, &fields{}), kv.NewMemory()
+		for range 30 {
+			op := kv.Op{Kind: rapid.SampledFrom([]kv.Kind{kv.Put, kv.Delete}).Draw(t, "kind"), Key: key, Field: nameGen.Draw(t, "field")}
+			op.Value = rapid.SliceOfN(rapid.Byte(), 0, 5).Draw(t, "value")
+			before, old := bytes.Clone(b), b
+			b = b.with(op.Field, op.Value, op.Kind == kv.Put)
+			want.Apply(entry(1, op).Effects)
+
+			var got kv.Batch
+			f := b.fields()
+			for i := range f.len() {
+				field, value := f.at(i)
+				got.Add(put("dk", string(field), value))
+			}
+			if !bytes.Equal(got, want.Dump()) || !bytes.Equal(before, old) || b.size() != len(b) || !b.is(7, key) {
+				t.Fatalf("after %v: %q", op, b)
+			}
+		}
+	})
+}
+
+func cachingStore(t *testing.T) *testStore {
+	opts := testOptions(vfs.NewMem())
+	opts.CacheBytes = 16 << 20
+	s := open(t, opts)
+	t.Cleanup(func() { must(t, s.Close()) })
+	return s
+}
+
+func (s *testStore) get(c view.ChainID, key, field string) string {
+	r := s.Chain(c).Read(kv.EachKey)
+	defer r.Close()
+	value, _ := r.Get([]byte(key), []byte(field))
+	return string(value)
+}
+
+func (s *testStore) cached(c view.ChainID, key string) block {
+	return s.cache.peek(s.cache.hash(s.Chain(c).owner(), []byte(key)))
+}
+
+func TestFillLosesToApply(t *testing.T) {
+	for _, spilled := range []bool{false, true} {
+		s := cachingStore(t)
+		c, key := s.Chain(1), []byte("dk")
+		hash := s.cache.hash(c.owner(), key)
+		spills, stale := c.settle(key, hash), newBlock(c.owner(), key, &fields{})
+		s.commit(1, entry(1, put("dk", "", []byte("new"))))
+		if spilled {
+			c.spill()
+		}
+		c.fill(hash, stale, spills)
+		if got := s.get(1, "dk", ""); got != "new" {
+			t.Fatalf("spilled %v: read %q", spilled, got)
+		}
+	}
+}
+
+func TestKeyOutgrowsTheCache(t *testing.T) {
+	s := cachingStore(t)
+	s.get(1, "dk", "")
+	for i := range 60 {
+		value := noise(i, 1000)
+		s.commit(1, entry(view.Seq(i+1), put("dk", fmt.Sprint(i), value)))
+		if b := s.cached(1, "dk"); b.huge() != (i >= 48) || s.get(1, "dk", fmt.Sprint(i)) != string(value) {
+			t.Fatalf("with %d fields, the block has %d", i+1, b.count())
+		}
+	}
+	s.commit(1, entry(61, kv.Op{Kind: kv.Clear, Key: []byte("dk")}, put("dk", "a", []byte("b"))))
+	if s.cached(1, "dk").count() != 1 || s.get(1, "dk", "0") != "" {
+		t.Fatal("a cleared key is still huge, or still has its fields")
+	}
+}
+
+func TestCacheKeepsHotKeysWithinItsSize(t *testing.T) {
+	const size = 4 << 20
+	c, hot := newCache(size), []byte("dhot")
+	set := func(key []byte) {
+		var f fields
+		f.add(nil, make([]byte, 500))
+		c.set(c.hash(0, key), newBlock(0, key, &f))
+	}
+	set(hot)
+	for i := range 50000 {
+		set(fmt.Append(nil, "d", i))
+		if !c.get(c.hash(0, hot)).is(0, hot) {
+			t.Fatalf("lost the hot key after %d cold ones", i)
+		}
+	}
+	held := 0
+	for i := range 50000 {
+		held += len(c.peek(c.hash(0, fmt.Append(nil, "d", i))))
+	}
+	if held > size || held < size/2 {
+		t.Fatalf("holds %d bytes of %d", held, size)
+	}
+}
+
+func TestFullCacheLoadsOnlyWhatMissesPayFor(t *testing.T) {
+	c := newCache(0)
+	var rows []int
+	for range 8 {
+		rows = append(rows, c.missed(42)/rowsPerMiss)
+	}
+	if !slices.Equal(rows, []int{0, 2, 0, 4, 0, 0, 0, 8}) {
+		t.Fatalf("got %v", rows)
+	}
+}
+
+func TestKeysStartAnywhere(t *testing.T) {
+	s := cachingStore(t)
+	s.commit(1, entry(1, put("ca", "", nil), put("da", "x", nil), put("da", "y", nil), put("da\x00", "", nil), put("db", "", nil), put("ra", "", nil)))
+	r := s.Chain(1).Read(kv.EachKey)
+	defer r.Close()
+	for from, want := range map[string][]string{"d": {"da", "da\x00"}, "da\x00": {"da\x00", "db"}, "da\x01": {"db"}, "dc": nil} {
+		var got []string
+		r.Keys([]byte(from), func(key []byte) bool { got = append(got, string(key)); return len(got) < 2 })
+		if !slices.Equal(got, want) {
+			t.Errorf("from %q: got %q, want %q", from, got, want)
+		}
+	}
+}
