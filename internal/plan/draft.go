@@ -48,6 +48,11 @@ func (p *planner) newDraft(stored *Chain) *draft {
 	for _, m := range c.among(c.blamed(0)) {
 		m.node.slow = true
 	}
+	for _, s := range c.Shunned {
+		if n := c.byName[s.Node]; n != nil && !c.forgiven(s) {
+			n.suspect = true
+		}
+	}
 	return c
 }
 

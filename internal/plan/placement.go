@@ -94,6 +94,10 @@ func (c *draft) bestNode(others []*node, ready func(*node) bool) (best *node) {
 }
 
 func (c *draft) emptier(a, b *node) bool {
+	// A slow node is empty because its chains threw it out, and then none is left to blame it.
+	if a.suspect != b.suspect {
+		return b.suspect
+	}
 	if a.replicas != b.replicas {
 		return a.replicas < b.replicas
 	}

@@ -52,7 +52,7 @@ func (c *draft) overloaded() bool {
 func (c *draft) shun(name string) {
 	strikes := 0
 	c.Shunned = without(c.Shunned, func(s Shun) bool {
-		forgiven := c.passed(s.Since, shunFor*(1<<maxStrikes))
+		forgiven := c.forgiven(s)
 		if s.Node == name && !forgiven {
 			strikes = s.Strikes
 		}
@@ -61,6 +61,8 @@ func (c *draft) shun(name string) {
 	c.Shunned = append(c.Shunned, Shun{Node: name, Since: c.now, Strikes: min(strikes+1, maxStrikes)})
 	c.changed = true
 }
+
+func (p *planner) forgiven(s Shun) bool { return p.passed(s.Since, shunFor*(1<<maxStrikes)) }
 
 // shuns reports whether the node must stay out. A chain that is dangerously short takes anyone.
 func (c *draft) shuns(n *node) bool {

@@ -32,6 +32,7 @@ type node struct {
 	present, reached, away bool
 	leaving                bool
 	slow                   bool // some chain blames it
+	suspect                bool // some chain has lately removed it for that
 
 	load
 }
