@@ -11,6 +11,10 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+// quietAnswers is the least time between answers to heartbeats. They only show
+// that the stream is alive, and each costs both sides a wake-up.
+const quietAnswers = 750 * time.Millisecond
+
 // guest is one node's stream. The hub's lock guards it.
 type guest struct {
 	hello
@@ -18,7 +22,7 @@ type guest struct {
 	due    signal // there may be something to send
 	asking signal // question has grown
 
-	spoke                       time.Time
+	spoke, answered             time.Time
 	watch, introduced           bool
 	version                     uint64 // the newest map that the node has or was sent
 	question, confirmed, denied uint64
@@ -137,8 +141,12 @@ func (h *Hub) receive(g *guest, message fromNode) error {
 		g.asking.wake()
 		return nil
 	}
+	turned := message.Watch != g.watch
 	g.spoke, g.watch, g.version = time.Now(), message.Watch, max(g.version, message.Have)
-	g.due.wake()
+	if h.behind(g) && turned || g.spoke.Sub(g.answered) >= quietAnswers {
+		g.answered = g.spoke
+		g.due.wake()
+	}
 	heard := h.heard[name]
 	if report != nil {
 		heard.Report = report

@@ -15,13 +15,12 @@ const redialDelay = 100 * time.Millisecond
 
 // link keeps a stream open to one manager. Its session's lock guards it.
 type link struct {
-	session  *Session
-	addr     string
-	due      signal // there may be something to send
-	term     uint64 // the term in which the manager says it leads, or 0
-	lastSent time.Time
-	intro    intro
-	learned  bool // the address came from a manager, not from the flags
+	session *Session
+	addr    string
+	due     signal // there may be something to send
+	term    uint64 // the term in which the manager says it leads, or 0
+	intro   intro
+	learned bool // the address came from a manager, not from the flags
 }
 
 var errDuplicate = errors.New("another link leads to the same manager")
@@ -141,7 +140,7 @@ type told struct {
 
 func (l *link) speak(ctx context.Context, stream *stream) {
 	var told told
-	// The timer keeps the stream alive even if taking a report is slow.
+	// The timer keeps the stream alive if it is not watched, or taking a report is slow.
 	idle := time.NewTimer(silenceLimit / 2)
 	defer idle.Stop()
 	for overdue := false; ; {
@@ -189,6 +188,6 @@ func (l *link) compose(told *told, overdue bool) (messages []fromNode) {
 	if turned && l.term > 0 && l.intro.Blank {
 		message.Recollection = s.recollection
 	}
-	told.term, told.watch, told.beats, l.lastSent = message.Term, message.Watch, s.beats, time.Now()
+	told.term, told.watch, told.beats = message.Term, message.Watch, s.beats
 	return append(messages, message)
 }

@@ -186,7 +186,7 @@ func (s *Session) takeReport() {
 	s.report, s.hello = encoded, hello{Node: report.Node, Cluster: report.Cluster}
 	s.beats++
 	for _, l := range s.links {
-		if l.watched() || time.Since(l.lastSent) >= longestBeat {
+		if l.watched() {
 			l.due.wake()
 		}
 	}

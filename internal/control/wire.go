@@ -56,8 +56,7 @@ type hello struct {
 	Cluster string        `json:"cluster,omitempty"`
 }
 
-// fromNode is each later message. The manager answers every one but a bare
-// question, so a message with nothing new in it is a heartbeat.
+// fromNode is each later message. One with nothing new in it is a heartbeat.
 type fromNode struct {
 	// Term is the term in which the node takes this manager to lead, or 0.
 	Term uint64 `json:"term,omitempty"`
