@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -214,6 +215,7 @@ type fakeNode struct {
 	info    view.NodeInfo
 	session *control.Session
 	witness *control.Witness
+	stuck   atomic.Bool // its copies stay half done
 
 	mu     sync.Mutex
 	latest *view.Map
@@ -285,6 +287,9 @@ func (n *fakeNode) report() view.NodeReport {
 			r.Opened, r.Writable = r.View, place == 0 && !a.View.Provisional
 		} else if slices.ContainsFunc(a.Learners, func(l view.Learner) bool { return l.Node == n.info.Name }) {
 			r.Level, r.Log = true, &view.Position{}
+			if n.stuck.Load() {
+				r.Level, r.Copy = false, &view.Progress{Done: 2.5e9, Total: 5e9}
+			}
 		} else {
 			continue
 		}

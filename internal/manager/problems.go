@@ -101,7 +101,7 @@ func chainProblems(s *control.Status, diagnoses []plan.Diagnosis) (found []contr
 		if s.Leader == "" {
 			fix = "This waits for the managers' majority."
 		}
-		what := fmt.Sprintf("%s (%s), %s: %s", counted(len(chains[t]), "chain"), abridge(chains[t]), effect, cmp.Or(t.problem, "the head has no lease"))
+		what := fmt.Sprintf("%s (%s), %s: %s", counted(len(chains[t]), "chain"), abridge(chains[t]), effect, cmp.Or(t.problem, "its head is not ready"))
 		if nodes := awaited[t]; len(nodes) > 0 {
 			slices.SortFunc(nodes, compareNames)
 			what += "; waiting for " + abridge(slices.Compact(nodes))

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -49,7 +50,7 @@ func TestPageInABrowser(t *testing.T) {
 	if err != nil {
 		t.Skip("needs chromium, which .ci/run installs")
 	}
-	c := launch(t, 3, 3) // Not in parallel, since a browser is greedy.
+	c := launch(t, 3, 4) // Not in parallel, since a browser is greedy.
 	c.init()
 	shows := func(manager string, texts ...string) {
 		t.Helper()
@@ -62,7 +63,14 @@ func TestPageInABrowser(t *testing.T) {
 			}
 		}
 	}
-	shows("m1", `<a href="#7"`, "slots 14336–16383", "opened for clients", "2,400", "&lt;img src=x&gt;")
+	for _, n := range c.nodes {
+		n.stuck.Store(true)
+	}
+	c.check(c.admin.Drain(c.ctx(), "n4"))
+	c.await("a copy is under way", func(s *control.Status) bool {
+		return slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return len(c.Copies) > 0 })
+	})
+	shows("m1", "draining", "2500.0 of 5000.0", `<a href="#7"`, "slots 14336–16383", "opened for clients", "3,200", "&lt;img src=x&gt;")
 
 	c.stop("m2", "m3")
 	c.await("m1 knows that it is alone", func(s *control.Status) bool { return s.Leader == "" && !s.Managers[1].Up })

@@ -74,7 +74,7 @@ function drawTraffic(traffic) {
   const rate = (title, tone, field) => tile(title, tone, field, number(traffic[field] ?? 0), "a second");
   const latency = (title, field) => {
     const p99 = traffic[`${field}_p99`] = quantile(field, 0.99);
-    return tile(title, "busy", `${field}_p99`, p99 ? `≤ ${p99} ms` : "–", p99 ? `median ≤ ${quantile(field, 0.5)}` : "");
+    return tile(title, "busy", `${field}_p99`, p99 ? `≤ ${p99} ms` : "–", p99 ? `p50 ≤ ${quantile(field, 0.5)}` : "");
   };
   $("tiles").replaceChildren(rate("Reads", "good", "reads"), rate("Writes", "good", "writes"),
     latency("Read p99", "read_latency"), latency("Write p99", "write_latency"), rate("Told to retry", "bad", "failures"));
