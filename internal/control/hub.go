@@ -81,6 +81,7 @@ func (h *Hub) Introduce(moved []string) {
 func (h *Hub) reintroduce() {
 	for _, g := range h.guests {
 		g.introduced = false
+		g.due.wake()
 	}
 }
 

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -22,6 +23,12 @@ import (
 
 // patience only ends a test that would otherwise hang.
 const patience = time.Minute
+
+// These tests mostly wait for timers, so more can run at once than there are cores.
+func TestMain(m *testing.M) {
+	flag.Set("test.parallel", "6")
+	m.Run()
+}
 
 // cluster is real managers in this process, on real sockets and disks, with
 // nodes that have a real session and witness but only pretend to hold chains.

@@ -123,7 +123,7 @@ func TestBareMajorityWaitsForItsWitnesses(t *testing.T) {
 func TestEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 	c := newCluster(t, 3, 4)
 	c.init()
-	for range 150 {
+	for range 75 { // Each command is two entries, and a snapshot takes 256.
 		c.check(c.admin.Undrain(c.ctx(), "n1"))
 		c.check(c.admin.Undrain(c.ctx(), "n2"))
 	}
