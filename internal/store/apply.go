@@ -27,7 +27,6 @@ type applier struct {
 	queue *queue[applyJob]
 
 	reached map[*Chain]view.Seq // since the last report
-	waiting []*Chain            // to be spilled, oldest first
 	pauses  []*pause
 	edits   []edit
 }
@@ -61,24 +60,10 @@ func (a *applier) serve(jobs []applyJob) {
 			a.store.opts.Events.Applied(c.id, seq)
 		}
 		for c := range a.reached {
-			a.spillIfDue(c)
+			a.store.spiller.notice(c)
 		}
 		clear(a.reached)
 		size = 0
-	}
-}
-
-// spillIfDue keeps what is pending within bounds, for a chain that has just grown and in all.
-func (a *applier) spillIfDue(c *Chain) {
-	if c.pending.full() {
-		c.spill()
-	} else if !c.waiting {
-		c.waiting, a.waiting = true, append(a.waiting, c)
-	}
-	for a.store.pendingBytes.Load() > maxPendingBytes && len(a.waiting) > 0 {
-		c, a.waiting = a.waiting[0], a.waiting[1:]
-		c.waiting = false
-		c.spill()
 	}
 }
 

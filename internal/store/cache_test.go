@@ -137,3 +137,21 @@ func TestKeysStartAnywhere(t *testing.T) {
 		}
 	}
 }
+
+func TestPendingStaysBounded(t *testing.T) {
+	t.Parallel()
+	s := cachingStore(t)
+	const chains = 64
+	e := entry(1, put("dk", "", noise(0, 400<<10)))
+	for range 2 { // too little for any one chain to spill
+		for c := range view.ChainID(chains) {
+			must(t, s.apply(c, e))
+		}
+		e.Seq, e.PrevView = e.Seq+1, 1
+	}
+	s.applier.queue.drain()
+	s.spiller.queue.drain()
+	if got := s.pendingBytes.Load(); got > maxPendingBytes+maxChainPendingBytes || got < maxPendingBytes/2 {
+		t.Fatalf("%d bytes are pending", got)
+	}
+}

@@ -24,7 +24,7 @@ type Chain struct {
 	holds     holds
 
 	pending pending
-	waiting bool // whether it is in applier.waiting
+	waiting atomic.Bool // whether it is in spiller.waiting
 
 	// No key of SpaceTimed has a timedRank above timedCeiling, or a row below
 	// timedFloor. The one spares most lookups a trip to Pebble, and the other

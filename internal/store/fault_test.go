@@ -29,7 +29,7 @@ type crashPoints struct {
 func newCrashPoints() (*crashPoints, vfs.FS) {
 	p := &crashPoints{disk: vfs.NewCrashableMem()}
 	random := rand.New(rand.NewPCG(1, 2))
-	return p, errorfs.Wrap(p.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return p, errorfs.Wrap(steadyLinks{p.disk, &p.mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if p.on && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -37,6 +37,18 @@ func newCrashPoints() (*crashPoints, vfs.FS) {
 		}
 		return nil
 	}))
+}
+
+// steadyLinks keeps clones out of a Link, where MemFS takes its read lock twice and would deadlock.
+type steadyLinks struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (fs steadyLinks) Link(oldName, newName string) error {
+	fs.cloning.Lock()
+	defer fs.cloning.Unlock()
+	return fs.FS.Link(oldName, newName)
 }
 
 // during returns the disks that a power cut during run might leave.

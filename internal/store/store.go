@@ -1,10 +1,11 @@
 // Package store is one node's disk: the log and the committed state of all its
 // chains, and snapshots of that state.
 //
-// Two goroutines do all the writing. The log writer gathers every chain's
-// Appends into one write and one sync. The applier gathers their Applies into
-// one Pebble batch. Pebble keeps no log of its own: what a crash takes from its
-// memtables is applied again from ours.
+// An entry passes through three goroutines. The log writer (log.go) gathers every
+// chain's Appends into one write and one sync. The applier (apply.go) shows
+// committed entries to readers, through a cache of whole keys. The spiller
+// (pending.go) later hands their rows to Pebble. Pebble keeps no log of its own:
+// what a crash takes from memory is applied again from ours (recover.go).
 package store
 
 import (
@@ -82,6 +83,7 @@ type Store struct {
 	cache   *cache
 	log     *logWriter
 	applier *applier
+	spiller *spiller
 
 	backlog      atomic.Int64
 	pendingBytes atomic.Int64
@@ -108,6 +110,7 @@ func Open(opts Options) (*Store, error) {
 	}
 	go s.log.queue.serve(s.log.write)
 	go s.applier.queue.serve(s.applier.serve)
+	go s.spiller.queue.serve(s.spiller.serve)
 	return s, nil
 }
 
@@ -124,6 +127,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	s.log, s.applier = newLogWriter(s), newApplier(s)
+	s.spiller = &spiller{store: s, queue: newQueue[*Chain]()}
 	return s.recover()
 }
 
@@ -132,6 +136,7 @@ func (s *Store) open() (err error) {
 func (s *Store) Close() error {
 	err := s.log.close()
 	s.applier.queue.close()
+	s.spiller.queue.close()
 	return errors.Join(err, s.flush(), s.db.Close(), s.lock.Close())
 }
 

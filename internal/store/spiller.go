@@ -1,0 +1,47 @@
+package store
+
+import "slices"
+
+// overrun is how far what is pending may exceed its bounds before the applier waits for Pebble.
+const overrun = 3
+
+// spiller keeps what is pending within bounds. It has a goroutine of its own,
+// so that Pebble's pauses do not hold up Applies, and the reads that wait for them.
+type spiller struct {
+	store   *Store
+	queue   *queue[*Chain]
+	waiting []*Chain // oldest first
+}
+
+// notice is called by the applier for a chain that has grown. It seldom wakes the spiller.
+func (s *spiller) notice(c *Chain) {
+	total := s.store.pendingBytes.Load()
+	if !c.waiting.Load() || c.pending.exceeds(1) || total > maxPendingBytes+maxChainPendingBytes {
+		s.queue.push(func(chains []*Chain) []*Chain {
+			if slices.Contains(chains, c) {
+				return chains
+			}
+			return append(chains, c)
+		})
+	}
+	if total > overrun*maxPendingBytes || c.pending.exceeds(overrun) {
+		s.queue.drain()
+	}
+}
+
+func (s *spiller) serve(grown []*Chain) {
+	for _, c := range grown {
+		if !c.waiting.Swap(true) {
+			s.waiting = append(s.waiting, c)
+		}
+		if c.pending.exceeds(1) {
+			c.spill()
+		}
+	}
+	for s.store.pendingBytes.Load() > maxPendingBytes && len(s.waiting) > 0 {
+		c := s.waiting[0]
+		s.waiting = s.waiting[1:]
+		c.waiting.Store(false)
+		c.spill()
+	}
+}
