@@ -18,7 +18,7 @@ type Step struct {
 // steps. It starts at the configured rate, and each step is a Drive with its own
 // warm-up. It returns the best step's result, or the last one's if none passed.
 func (w *Workload) Search(ctx context.Context, mostSteps int) *Result {
-	const stride, precision = 1.5, 1.05
+	const stride, precision = 1.4, 1.05
 	var best *Result
 	var steps []Step
 	passed, failed := 0.0, math.Inf(1)
