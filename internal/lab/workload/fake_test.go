@@ -25,6 +25,7 @@ type fake struct {
 	state    *kv.Memory
 	meddle   func(*call) // nil for an honest cluster
 	password string
+	redis    bool // replicas are listed on their own ports
 	calls    int
 	enough   func() // called after each call
 }
@@ -137,7 +138,10 @@ func (f *fake) slots() []byte {
 		first, last := view.ChainID(chain).Slots(2)
 		out = command.AppendInt(command.AppendInt(command.AppendArray(out, 5), int64(first)), int64(last))
 		for place, node := range []int{chain, 1 - chain, 2} {
-			port := f.listeners[node].Addr().(*net.TCPAddr).Port + min(place, int(view.ReplicaPort))
+			port := f.listeners[node].Addr().(*net.TCPAddr).Port
+			if place > 0 && !f.redis {
+				port += int(view.ReplicaPort)
+			}
 			out = command.AppendInt(command.AppendBulk(command.AppendArray(out, 2), "127.0.0.1"), int64(port))
 		}
 	}

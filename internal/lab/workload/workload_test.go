@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -85,6 +86,31 @@ func TestWritesAreRetriedWithTheirIDs(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRedisWritesCountOnlyOnceReplicated(t *testing.T) {
+	confirming := func(replicas func() int) func(*call) {
+		return func(c *call) {
+			if c.run(); c.name() == "WAIT" {
+				c.reply = fmt.Appendf(nil, ":%d\r\n", replicas())
+			}
+		}
+	}
+	f, waits := startFake(t), 0
+	f.set(func() { f.redis, f.meddle = true, confirming(func() int { return 2 }) })
+	config := small()
+	config.Duration = 50 * time.Millisecond
+	w := f.load(t, wire.Options{RedisReplicas: 2}, config)
+	f.set(func() { f.meddle = confirming(func() int { waits++; return min(waits, 2) }) })
+	for doubted := false; !doubted; { // until a run was long enough to write
+		doubted = w.Drive(t.Context()).Errors["INDOUBT"] > 0
+		f.set(func() {
+			if !doubted && waits > 0 {
+				t.Fatal("a write counted although WAIT confirmed too few replicas")
+			}
+		})
+	}
+	must(t, w.Check(t.Context()).Err())
 }
 
 func TestFailingFastIsLate(t *testing.T) {

@@ -102,6 +102,9 @@ func (c *pipelines) send(p *pipe) {
 	var s *session
 	defer func() { s.end() }()
 	for b := range p.outbox {
+		if s != nil && s.waits(b.ops) {
+			s.owed.Wait() // Redis reads nothing behind a WAIT, so let what gathers meanwhile share the next one
+		}
 		for len(p.outbox) > 0 {
 			more := <-p.outbox
 			b.ops = append(b.ops, more.ops...)
@@ -117,6 +120,7 @@ func (c *pipelines) send(p *pipe) {
 			}
 		}
 		s.encode(b.ops)
+		s.owed.Add(1)
 		s.sent <- b
 		if s.flush() != nil {
 			s.close() // so the reader fails too, and ends the operations
@@ -129,6 +133,7 @@ type session struct {
 	*socket
 	ctx  context.Context // ends when the socket breaks
 	sent chan *batch
+	owed sync.WaitGroup // the batches that were sent and have not ended
 }
 
 func (c *pipelines) open(n *node) (_ *session, failure string) {
@@ -137,7 +142,7 @@ func (c *pipelines) open(n *node) (_ *session, failure string) {
 		return nil, failure
 	}
 	ctx, broken := context.WithCancel(c.ctx)
-	s := &session{k, ctx, make(chan *batch, queuedBatches)}
+	s := &session{socket: k, ctx: ctx, sent: make(chan *batch, queuedBatches)}
 	c.running.Go(func() {
 		defer broken()
 		defer s.close()
@@ -147,6 +152,7 @@ func (c *pipelines) open(n *node) (_ *session, failure string) {
 				broken()
 			}
 			b.release()
+			s.owed.Done()
 		}
 	})
 	return s, ""
