@@ -2,7 +2,7 @@
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build test lint tools clean
+.PHONY: build compare test lint tools clean
 
 build:
 	go build -trimpath -o bin/picket ./cmd/picket
@@ -10,11 +10,20 @@ build:
 # One package at a time: several start clusters, whose leases need some CPU.
 test: lint tools
 	go test -race -p 1 -timeout 30m ./...
+	go -C compare test ./...
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
+	go -C compare vet ./...
 	go tool staticcheck ./...
+
+# Picket beside etcd and Redis Cluster; see compare/README.md. Flags go in ARGS.
+compare: build
+	@command -v redis-server >/dev/null || { $(SUDO) apt-get update -qq && \
+		$(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends redis-server; }
+	go -C compare build -o ../bin/etcd go.etcd.io/etcd/server/v3
+	go -C compare run . $(ARGS)
 
 # Each line names a Debian package, after a command that fails without it.
 MISSING = $(strip \

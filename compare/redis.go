@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/lab/workload/wire"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+//go:embed txn.lua
+var txnFunction string
+
+// redisSettings sync every write, and turn off all else that would cost Redis time.
+const redisSettings = `--cluster-enabled yes --appendonly yes --appendfsync always
+	--auto-aof-rewrite-percentage 0 --latency-tracking no --repl-diskless-sync-delay 0 --cluster-allow-replica-migration no`
+
+func startRedis(ctx context.Context, c *comparison, dir string) (_ workload.Store, _ func(), err error) {
+	if _, err := exec.LookPath("redis-server"); err != nil {
+		return nil, nil, fmt.Errorf("%w; install Redis 7, as with: apt-get install redis-server", err)
+	}
+	servers := newProcesses()
+	defer func() {
+		if err != nil {
+			servers.kill()
+		}
+	}()
+	var addrs []string
+	for i := range c.RedisShards * copies {
+		port := strconv.Itoa(firstPort + i)
+		addrs = append(addrs, net.JoinHostPort(c.Host, port))
+		args := append(strings.Fields(redisSettings), "--save", "", "--port", port,
+			"--bind", c.Host, "--bind-source-addr", c.Host, "--cluster-announce-ip", c.Host, "--protected-mode", "no")
+		if err := servers.start(filepath.Join(dir, port), "redis-server", args...); err != nil {
+			return nil, nil, err
+		}
+	}
+	if err := formRedisCluster(ctx, servers, addrs); err != nil {
+		return nil, nil, err
+	}
+	store, err := wire.Dial(ctx, wire.Options{Addrs: addrs[:1], ReadFrom: wire.Head, RedisReplicas: copies - 1})
+	if err != nil {
+		return nil, nil, err
+	}
+	return store, func() { store.Close(); servers.kill() }, nil
+}
+
+// redisCluster is servers being made into a cluster. The first fifth of them are the primaries.
+type redisCluster struct {
+	ctx     context.Context
+	shards  int
+	servers []*redis.Client
+}
+
+func formRedisCluster(ctx context.Context, running *processes, addrs []string) error {
+	c := redisCluster{ctx: ctx, shards: len(addrs) / copies}
+	for _, addr := range addrs {
+		server := redis.NewClient(&redis.Options{Addr: addr, Protocol: 2, DisableIdentity: true})
+		defer server.Close()
+		c.servers = append(c.servers, server)
+	}
+	for _, step := range []func(int) error{c.listening, c.takeSlots, c.meetPrimaries, c.follow, c.ready} {
+		for i := range c.servers {
+			if err := running.await(ctx, func() error { return step(i) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c redisCluster) listening(i int) error {
+	conn, err := net.Dial("tcp", c.servers[i].Options().Addr)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
+func (c redisCluster) takeSlots(i int) error {
+	if i >= c.shards {
+		return nil
+	}
+	return c.servers[i].ClusterAddSlotsRange(c.ctx, i*view.SlotCount/c.shards, (i+1)*view.SlotCount/c.shards-1).Err()
+}
+
+// meetPrimaries is faster than gossip.
+func (c redisCluster) meetPrimaries(i int) (err error) {
+	for primary := range min(i, c.shards) {
+		err = errors.Join(err, c.meet(i, primary))
+	}
+	return err
+}
+
+func (c redisCluster) meet(i, other int) error {
+	host, port, _ := net.SplitHostPort(c.servers[other].Options().Addr)
+	return c.servers[i].ClusterMeet(c.ctx, host, port).Err()
+}
+
+func (c redisCluster) follow(i int) error {
+	if i < c.shards {
+		return nil
+	}
+	primary, err := c.servers[i%c.shards].ClusterMyID(c.ctx).Result()
+	if err != nil {
+		return err
+	}
+	return c.servers[i].ClusterReplicate(c.ctx, primary).Err()
+}
+
+// ready says whether a primary serves and has all its replicas, or a replica is
+// listed by the first server, which is how its CPU time comes to be counted.
+func (c redisCluster) ready(i int) error {
+	server, addr := c.servers[i], c.servers[i].Options().Addr
+	if i < c.shards {
+		if strings.Count(server.Info(c.ctx, "replication").Val(), "state=online") < copies-1 ||
+			!strings.Contains(server.ClusterInfo(c.ctx).Val(), "cluster_state:ok") {
+			for primary := range c.shards {
+				c.meet(primary, i) // again, or it takes gossip 20 s to tell who has which slots
+			}
+			return fmt.Errorf("%s lacks a replica, or part of the layout", addr)
+		}
+		return server.FunctionLoadReplace(c.ctx, txnFunction).Err()
+	}
+	//lint:ignore SA1019 the workload routes by CLUSTER SLOTS, so that is what must list it
+	for _, slots := range c.servers[0].ClusterSlots(c.ctx).Val() {
+		if slices.ContainsFunc(slots.Nodes, func(n redis.ClusterNode) bool { return n.Addr == addr }) {
+			return nil
+		}
+	}
+	for replica := i; replica < len(c.servers); replica++ {
+		c.meet(replica, 0)
+	}
+	return fmt.Errorf("%s is not listed as a replica", addr)
+}
