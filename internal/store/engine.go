@@ -19,7 +19,7 @@ const (
 // engineOptions favour writing, since the cache of keys spares Pebble most reads.
 func (s *Store) engineOptions() *pebble.Options {
 	o := &pebble.Options{
-		FS:                 bufferedFS{s.opts.FS},
+		FS:                 blobCheckFS{bufferedFS{s.opts.FS}, s},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Comparer:           comparer,
 		DisableWAL:         true,

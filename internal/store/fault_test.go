@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -184,6 +185,34 @@ func TestFlippedBits(t *testing.T) {
 	}
 	if flips < 3 {
 		t.Fatalf("found only %d values to damage", flips)
+	}
+}
+
+func TestSpoiledFiles(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	log := s.fill(1, 1, 3, 5000)
+	must(t, s.Close())
+	for name, spoil := range map[string]func(disk *vfs.MemFS, path string, data []byte){
+		"missing":    func(disk *vfs.MemFS, path string, _ []byte) { disk.Remove(path) },
+		"bad footer": func(_ *vfs.MemFS, _ string, data []byte) { data[len(data)-20] ^= 1 },
+		"cut short": func(disk *vfs.MemFS, path string, data []byte) {
+			f, _ := disk.Create(path, vfs.WriteCategoryUnspecified)
+			f.Write(data[:len(data)/2])
+			f.Close()
+		},
+	} {
+		for _, suffix := range []string{".sst", ".blob"} {
+			clone := disk.CrashClone(vfs.CrashCloneCfg{})
+			paths := filesUnder(t, clone, "node/data")
+			path := paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, suffix) })]
+			data, _ := clone.UnsafeGetFileDataBuffer(path)
+			spoil(clone, path, data)
+			if err := readEverything(t, clone, log); !errors.Is(err, ErrDamaged) {
+				t.Errorf("%s %s: got %v", path, name, err)
+			}
+		}
 	}
 }
 

@@ -126,12 +126,6 @@ func (r *reading) copy(b []byte) []byte {
 	return r.copies[len(r.copies)-len(b) : len(r.copies) : len(r.copies)]
 }
 
-func (r *reading) value(it *pebble.Iterator) []byte {
-	value, err := it.ValueAndErr()
-	r.chain.store.check(err)
-	return value
-}
-
 func (r *reading) Get(key, field []byte) ([]byte, bool) {
 	s := r.source(key)
 	if s.it == nil {
@@ -143,7 +137,7 @@ func (r *reading) Get(key, field []byte) ([]byte, bool) {
 		r.chain.store.check(s.it.Error())
 		return nil, false
 	}
-	return r.copy(r.value(s.it)), true
+	return r.copy(r.chain.store.value(s.it)), true
 }
 
 func (r *reading) Fields(key, from []byte, yield func(field, value []byte) bool) {
@@ -161,7 +155,7 @@ func (r *reading) scan(it *pebble.Iterator, key, from []byte, yield func(field, 
 	r.lower = appendRow(r.lower[:0], r.chain.id, key, from)
 	r.upper = appendKeyEnd(r.upper[:0], r.chain.id, key)
 	it.SetBounds(r.lower, r.upper)
-	for it.SeekPrefixGE(r.lower); it.Valid() && yield(it.Key()[len(r.upper):], r.value(it)); {
+	for it.SeekPrefixGE(r.lower); it.Valid() && yield(it.Key()[len(r.upper):], r.chain.store.value(it)); {
 		it.Next()
 	}
 	r.chain.store.check(it.Error())

@@ -83,8 +83,7 @@ func (f *frozen) fill(chunk *kv.Batch, from []byte) (next []byte) {
 			break
 		}
 		op.Key, op.Field = splitRow(op.Key[:0], it.Key())
-		op.Value, err = it.ValueAndErr()
-		s.check(err)
+		op.Value = s.value(it)
 		chunk.Add(op)
 	}
 	s.check(it.Close())

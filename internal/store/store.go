@@ -123,7 +123,9 @@ func (s *Store) open() (err error) {
 	}
 	s.cache = newCache(s.opts.keyCacheBytes())
 	s.engine = s.engineOptions()
-	if s.db, err = pebble.Open(s.opts.path(dataDir, stateDir), s.engine); err != nil {
+	if s.db, err = pebble.Open(s.opts.path(dataDir, stateDir), s.engine); lostFile(err) {
+		return damaged("%v", err)
+	} else if err != nil {
 		return err
 	}
 	s.log, s.applier = newLogWriter(s), newApplier(s)
