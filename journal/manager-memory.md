@@ -34,6 +34,9 @@ process is gone. `TestReplace` showed the gap: the old process, started just aft
 follower that had not yet heard of the commit, and then ran on. Now a command returns after a further entry has told the
 followers, and a manager that most others refuse stops whenever it finds out, not only at start-up.
 
+The same test found that nodes heard of the new address only with the next answer to a heartbeat, and so never if the
+other managers stopped first. Five of six batches of eight runs failed; with the address sent at once, 90 runs of 90 pass.
+
 ## Rebuilding
 
 Two ways were weighed. Adopting the newest view that any node reports would pause nothing. But the newest view may
