@@ -14,19 +14,20 @@ import (
 // leastHalfTold is the brief's number.
 const leastHalfTold = 30
 
-// beginHalfTold takes the majority away while the chains that are about to have
-// changed have some members on the new view and some on the old.
+// beginHalfTold sets off a change of views, and takes the majority away while the
+// chains that have changed have some members on the new view and some on the old.
 //
 // Left alone, that state lasts a millisecond (V3). So no node hears the managers
 // until they have issued the views. Then half of the nodes do, and what these
 // send to the others is held back just until the majority is gone. That is well
 // under half a lease, or the chains that are whole would suffer too.
-func (o *outage) beginHalfTold(changed func(control.ChainStatus) bool) {
+func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) bool) {
 	live := o.shuffled(o.nodes().without(o.failed...))
 	told, untold := live[:len(live)/2], live[len(live)/2:]
 
 	o.setLanes(o.managers(), live, blocked)
-	issued := o.await("the new views", func(s *control.Status) bool { return len(chainsWhere(s, changed)) >= 3*leastHalfTold })
+	cause()
+	issued := o.await("the new views", func(s *control.Status) bool { return len(chainsWhere(s, changed)) >= 2*leastHalfTold })
 	changing := chainsWhere(issued, changed)
 
 	held := time.Now()

@@ -14,9 +14,10 @@ var moment = Drill{
 	nodes:   8, // A node is then the head of 50 chains, the tail of 50, and not in 150.
 	chains:  400,
 	script: func(r *run) {
-		for _, act := range []func(*run){duringRemoval, duringJoin, withDeposedHeadAlive, beforeRemoval} {
-			act(r)
+		duringRemoval(r)
+		for _, act := range []func(*run){duringJoin, withDeposedHeadAlive, beforeRemoval} {
 			r.settle()
+			act(r)
 		}
 	},
 }
@@ -25,9 +26,7 @@ var moment = Drill{
 func duringRemoval(r *run) {
 	victim := r.nodeInEveryPlace()
 	o := r.planOutage("a removal", victim)
-	r.kill(victim)
-	r.sleep(0.25) // Its chain-mates notice after half a lease.
-	o.beginHalfTold(o.removed)
+	o.beginHalfTold(func() { r.kill(victim) }, o.removed)
 	o.endure()
 	o.end(o.dead...)
 	r.awaitWhole()
@@ -38,15 +37,17 @@ func duringRemoval(r *run) {
 func duringJoin(r *run) {
 	victim := r.anyNode()
 	o := r.planOutage("a join")
+	// A learner may not join until it hears every member, so this holds it at the door.
+	others := r.nodes().without(victim)
 	r.kill(victim)
-	without := r.awaitRemoval(victim)
+	r.setLanes(others, group{victim}, blocked)
 	r.start(victim)
-	r.await(victim.Name+" to be a learner", func(s *control.Status) bool {
-		return len(chainsWhere(s, func(c control.ChainStatus) bool { return slices.Contains(c.Learners, victim.Name) })) >= leastHalfTold
+	learning := r.await(victim.Name+" to be a learner", func(s *control.Status) bool {
+		return len(chainsWhere(s, func(c control.ChainStatus) bool { return slices.Contains(c.Learners, victim.Name) })) >= 2*leastHalfTold
 	})
-	r.sleep(0.4) // It may join one lease after it started (L3).
-	o.beginHalfTold(func(c control.ChainStatus) bool {
-		return len(without.Chains[c.ID].Members) < r.settings.Replicas && slices.Contains(c.Members, victim.Name)
+	r.sleep(1) // L3's wait after a start
+	o.beginHalfTold(func() { r.setLanes(others, group{victim}, open) }, func(c control.ChainStatus) bool {
+		return !slices.Contains(learning.Chains[c.ID].Members, victim.Name) && slices.Contains(c.Members, victim.Name)
 	})
 	o.endure()
 	o.endBare()
@@ -57,10 +58,8 @@ func duringJoin(r *run) {
 func withDeposedHeadAlive(r *run) {
 	victim := r.nodeInEveryPlace()
 	o := r.planOutage("a removal of a node that runs on", victim)
-	r.isolate(victim)
-	isolated := history.Now()
-	r.sleep(0.25)
-	o.beginHalfTold(o.removed)
+	var isolated history.Time
+	o.beginHalfTold(func() { r.isolate(victim); isolated = history.Now() }, o.removed)
 	o.endure()
 	o.endBare()
 	r.expectFenced(victim, isolated)
