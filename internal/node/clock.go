@@ -1,6 +1,8 @@
 package node
 
 import (
+	"unsafe"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -10,7 +12,8 @@ import (
 // stands still while the machine is suspended, which would stretch a lease.
 func now() chain.Time {
 	var t unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &t); err != nil {
+	// A raw call, since it cannot block and every read makes one.
+	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&t)), 0); err != 0 {
 		panic(err)
 	}
 	return chain.Time(t.Nano())

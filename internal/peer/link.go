@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/pace"
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
@@ -17,7 +18,14 @@ const (
 	maxSpareBytes = 1 << 20
 	writeTimeout  = 3 * time.Second
 	redialAfter   = 50 * time.Millisecond
-	idleTimeout   = 30 * time.Second
+
+	idleTimeout = 30 * time.Second
+)
+
+// From busyRate steps of replication a second, a link rests between writes.
+const (
+	busyRate = 1000
+	linkRest = 500 * time.Microsecond
 )
 
 // link queues the messages for one node. It has a goroutine and a connection
@@ -26,17 +34,26 @@ type link struct {
 	mesh *Mesh
 	node string
 	wake chan struct{}
+	// hurry ends a rest. Reads wait for questions and answers, and have no time to spare.
+	hurry chan struct{}
 
 	mu      sync.Mutex
 	queue   []byte
+	steps   int // entries, marks and commit points in queue
+	urgent  bool
 	running bool
 }
 
-// enqueue reports whether the message is the first in the queue.
-func (l *link) enqueue(m *chain.Message) (first bool) {
+// enqueue reports whether the link needs a flush that it did not need before.
+func (l *link) enqueue(m *chain.Message) (needsFlush bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	first = len(l.queue) == 0
+	urgent := m.Kind == chain.Question || m.Kind == chain.Answer
+	needsFlush = len(l.queue) == 0 || urgent && !l.urgent
+	l.urgent = l.urgent || urgent
+	if m.Kind == chain.Append || m.Kind == chain.Commit {
+		l.steps++
+	}
 	if len(l.queue) < maxQueuedBytes {
 		l.queue = appendFrame(l.queue, m)
 	}
@@ -44,7 +61,23 @@ func (l *link) enqueue(m *chain.Message) (first bool) {
 		l.running = true
 		go l.run()
 	}
-	return first
+	return needsFlush
+}
+
+func (l *link) flush() {
+	l.mu.Lock()
+	urgent := l.urgent
+	l.mu.Unlock()
+	if signal(l.wake); urgent {
+		signal(l.hurry)
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 // run serves one connection. When that ends, what is queued is dropped, and the
@@ -73,6 +106,8 @@ func (l *link) pump(conn net.Conn) error {
 	idle := time.NewTicker(idleTimeout)
 	defer idle.Stop()
 	var batch []byte
+	var load pace.Meter
+	rest := time.NewTimer(0)
 	var deadline time.Time
 	for used := false; ; {
 		if cap(batch) > maxSpareBytes {
@@ -80,6 +115,8 @@ func (l *link) pump(conn net.Conn) error {
 		}
 		l.mu.Lock()
 		batch, l.queue = l.queue, batch[:0]
+		steps := l.steps
+		l.steps, l.urgent = 0, false
 		l.mu.Unlock()
 
 		if len(batch) > 0 {
@@ -90,6 +127,13 @@ func (l *link) pump(conn net.Conn) error {
 			}
 			if _, err := conn.Write(batch); err != nil {
 				return err
+			}
+			if load.Add(time.Now(), steps) >= busyRate {
+				rest.Reset(linkRest)
+				select {
+				case <-rest.C:
+				case <-l.hurry:
+				}
 			}
 		}
 		select {

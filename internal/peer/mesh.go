@@ -61,9 +61,9 @@ func (m *Mesh) Send(node string, message *chain.Message) {
 	to := route{node, message.Kind == chain.Ask || message.Kind == chain.Grant}
 	l, ok := m.links.Load(to)
 	if !ok {
-		l, _ = m.links.LoadOrStore(to, &link{mesh: m, node: node, wake: make(chan struct{}, 1)})
+		l, _ = m.links.LoadOrStore(to, &link{mesh: m, node: node, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1)})
 	}
-	if first := l.(*link).enqueue(message); first {
+	if l.(*link).enqueue(message) {
 		m.mu.Lock()
 		m.unflushed = append(m.unflushed, l.(*link))
 		m.mu.Unlock()
@@ -76,10 +76,7 @@ func (m *Mesh) Flush() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, l := range m.unflushed {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+		l.flush()
 	}
 	m.unflushed = m.unflushed[:0]
 }

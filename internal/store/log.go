@@ -6,12 +6,19 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/pace"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // sealDelay is how soon an empty frame follows the last one of a burst. Until
 // then, damage to that one would pass for a write that a crash cut short.
 const sealDelay = time.Second
+
+// From busyRate entries a second, the log rests between syncs.
+const (
+	busyRate = 5000
+	syncRest = time.Millisecond
+)
 
 // logJob is an entry to log; or with none, the end of an Append; or with no chain either, a call to seal.
 type logJob struct {
@@ -27,7 +34,7 @@ type logWriter struct {
 	store *Store
 	queue *queue[logJob]
 	timer syncTimer
-	pacer pacer
+	load  pace.Meter
 
 	full    []segment // oldest first
 	current *openSegment
@@ -79,7 +86,9 @@ func (w *logWriter) write(jobs []logJob) {
 		w.sealDue = true
 		time.AfterFunc(sealDelay, func() { w.queue.push(func(jobs []logJob) []logJob { return append(jobs, logJob{}) }) })
 	}
-	time.Sleep(w.pacer.pause(time.Now(), entries))
+	if w.load.Add(time.Now(), entries) >= busyRate {
+		time.Sleep(syncRest)
+	}
 }
 
 func (w *logWriter) add(c *Chain, generation uint64, e kv.Entry) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -72,18 +71,5 @@ func TestStuckChainDoesNotPinTheLog(t *testing.T) {
 	defer s.Close()
 	if applied, unapplied := s.Chain(2).Recover(); applied.Seq != 1 || !slices.EqualFunc(unapplied, stuck[1:], sameEntry) {
 		t.Fatalf("recovered %v and %v", applied, unapplied)
-	}
-}
-
-func TestPacerRestsOnlyUnderLoad(t *testing.T) {
-	for rate, want := range map[int]time.Duration{1000: 0, 25000: syncPause} {
-		var p pacer
-		var got time.Duration
-		for ms := range 100 {
-			got = p.pause(time.UnixMilli(int64(ms)), rate/1000)
-		}
-		if got != want {
-			t.Errorf("at %d entries a second: rests %v", rate, got)
-		}
 	}
 }

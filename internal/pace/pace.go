@@ -1,0 +1,27 @@
+// Package pace tells a busy loop from a quiet one.
+//
+// A system call, and the wake-ups around it, cost as much CPU as dozens of the
+// entries or messages that it carries. A loop that is busy therefore rests
+// between calls, so that each carries more. One that is quiet never waits.
+package pace
+
+import (
+	"math"
+	"time"
+)
+
+// horizon is how long work counts as recent.
+const horizon = 10 * time.Millisecond
+
+// Meter measures the recent rate of work. Its zero value is ready.
+type Meter struct {
+	recent float64 // items, each fading over horizon
+	last   time.Time
+}
+
+// Add counts items of work, and returns the recent rate in items a second.
+func (m *Meter) Add(now time.Time, items int) float64 {
+	m.recent = m.recent*math.Exp(-float64(now.Sub(m.last))/float64(horizon)) + float64(items)
+	m.last = now
+	return m.recent / horizon.Seconds()
+}
