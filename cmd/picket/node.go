@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
+	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/node"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -57,9 +57,7 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(store.HeapLimit(int64(c.Cache)))
-	}
+	footprint.LimitHeap(store.HeapLimit(int64(c.Cache)))
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", c.Name)
 	ctx, stop := signal.NotifyContext(context.WithoutCancel(signalled), os.Interrupt)
 	defer stop()

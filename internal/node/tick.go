@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/footprint"
 )
 
 // tick lets time pass for all replicas at once, so that their lease messages
@@ -13,6 +14,7 @@ func (n *node) tick(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var disk diskWatch
+	threads := footprint.NewThreads(now())
 	next, busyUntil := now(), chain.Time(0)
 	for {
 		select {
@@ -30,6 +32,7 @@ func (n *node) tick(ctx context.Context) {
 			r.step(func(logic *chain.Replica) { next = min(next, logic.Tick(at)) })
 		}
 		n.flush()
+		threads.Adjust(at)
 		if m := n.Map(); m != nil {
 			lease := m.Settings.Lease
 			n.slowDisk.Store(disk.sample(at, n.store, lease))

@@ -1,0 +1,69 @@
+package footprint
+
+import (
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	minThreads   = 4
+	samplePeriod = 100 * time.Millisecond
+	// Threads grow by half once they are this busy, and shrink toward the fewest
+	// that would have been comfortable for the last shrinkAfter.
+	crowded     = 0.85
+	comfortable = 0.70
+	shrinkAfter = time.Second
+)
+
+// Threads keeps GOMAXPROCS a little above what the process uses. Whenever a
+// goroutine becomes ready, Go wakes an idle thread if it has one, although a busy
+// thread would often have got to it within microseconds. With far more threads
+// than work, that waking and going back to sleep takes a fifth of a node's CPU.
+type Threads struct {
+	count, most int
+	recent      usage // since the last sample
+	settled     usage // since count last changed, or could have
+}
+
+// usage is a moment, and the process's CPU time until then.
+type usage struct{ at, cpu time.Duration }
+
+func (u usage) coresSince(earlier usage) float64 {
+	return float64(u.cpu-earlier.cpu) / float64(u.at-earlier.at)
+}
+
+// NewThreads starts from the runtime's own choice, which is also the most it will allow.
+func NewThreads(now time.Duration) *Threads {
+	count, start := runtime.GOMAXPROCS(0), usage{now, cpuTime()}
+	return &Threads{count: count, most: count, recent: start, settled: start}
+}
+
+// Adjust should be called several times a second.
+func (t *Threads) Adjust(now time.Duration) {
+	if t.most <= minThreads || now-t.recent.at < samplePeriod || os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	before := t.count
+	if t.sample(usage{now, cpuTime()}); t.count != before {
+		runtime.GOMAXPROCS(t.count)
+	}
+}
+
+func (t *Threads) sample(u usage) {
+	if u.coresSince(t.recent) > crowded*float64(t.count) {
+		t.count, t.settled = min(t.count+t.count/2, t.most), u
+	} else if u.at-t.settled.at >= shrinkAfter {
+		enough := int(u.coresSince(t.settled)/comfortable) + 1
+		t.count, t.settled = min(t.count, max(enough, t.count/2, minThreads)), u
+	}
+	t.recent = u
+}
+
+func cpuTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Every kernel has this clock.
+	return time.Duration(used.Nano())
+}
