@@ -59,10 +59,6 @@ func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
 	e.node.cluster.Load().replica(id).with(func(logic *chain.Replica) { logic.Synced(now(), ticket) })
 }
 
-func (e diskEvents) Applied(id view.ChainID, seq view.Seq) {
-	e.node.cluster.Load().replica(id).with(func(logic *chain.Replica) { logic.Applied(now(), seq) })
-}
-
 func (e diskEvents) Failed(err error) { e.node.check(err) }
 
 // diskWatch tells a slow disk from a hiccup (M2). Its debt grows while syncs

@@ -21,6 +21,8 @@ type replica struct {
 
 	mu    sync.Mutex
 	logic *chain.Replica
+	// justApplied is for the logic to hear of once the present event has returned.
+	justApplied view.Seq
 }
 
 func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
@@ -42,6 +44,11 @@ func (r *replica) with(event func(*chain.Replica)) {
 func (r *replica) step(event func(*chain.Replica)) {
 	r.mu.Lock()
 	event(r.logic)
+	for r.justApplied != 0 {
+		seq := r.justApplied
+		r.justApplied = 0
+		r.logic.Applied(0, seq) // It needs no newer time than the event's.
+	}
 	r.mu.Unlock()
 }
 
@@ -71,7 +78,11 @@ type host struct{ *replica }
 func (h host) Send(node string, m *chain.Message) { h.node.cluster.Load().mesh.Send(node, m) }
 
 func (h host) Append(entries []kv.Entry, ticket uint64) { h.disk.Append(entries, ticket) }
-func (h host) Apply(entries []kv.Entry)                 { h.disk.Apply(entries) }
+
+func (h host) Apply(entries []kv.Entry) {
+	h.disk.Apply(entries)
+	h.justApplied = entries[len(entries)-1].Seq
+}
 
 func (h host) Entries(from view.Seq, maxBytes int) []kv.Entry { return h.disk.Entries(from, maxBytes) }
 

@@ -13,65 +13,30 @@ import (
 // its block, so a larger entry evicts its keys instead.
 const maxEdits = 32
 
-// applyJob is an entry to apply, or a request to pause at one.
-type applyJob struct {
-	chain *Chain
-	entry kv.Entry
-	pause *pause
-}
-
-// applier shows committed entries to readers. It changes the cache at once, and
-// leaves Pebble's share pending. Its fields, but for queue, belong to its goroutine.
-type applier struct {
-	store *Store
-	queue *queue[applyJob]
-
-	reached map[*Chain]view.Seq // since the last report
-	pauses  []*pause
-	edits   []edit
-}
-
 // edit is a key's next block, or nil to evict it.
 type edit struct {
 	hash  uint64
 	block block
 }
 
-func newApplier(s *Store) *applier {
-	return &applier{store: s, queue: newQueue[applyJob](), reached: map[*Chain]view.Seq{}}
-}
-
-func (a *applier) serve(jobs []applyJob) {
-	var size int64
-	for i, job := range jobs {
-		if job.pause != nil {
-			a.pauses = append(a.pauses, job.pause)
-		} else {
-			a.apply(job.chain, job.entry)
-			a.reached[job.chain] = job.entry.Seq
-			size += int64(job.entry.Size())
+// Apply makes entries part of what Read shows. They must be committed, synced,
+// and the next in order. It changes only memory, and leaves Pebble's share
+// pending. Calls for one chain must not overlap.
+func (c *Chain) Apply(entries []kv.Entry) {
+	for _, e := range entries {
+		c.apply(e)
+		if c.pauses.any.Load() {
+			c.pauses.take()
 		}
-		a.pauses = slices.DeleteFunc(a.pauses, (*pause).tryTake)
-		if size < maxChainPendingBytes && i < len(jobs)-1 {
-			continue
-		}
-		a.store.backlog.Add(-size)
-		for c, seq := range a.reached {
-			a.store.opts.Events.Applied(c.id, seq)
-		}
-		for c := range a.reached {
-			a.store.spiller.notice(c)
-		}
-		clear(a.reached)
-		size = 0
 	}
+	c.store.spiller.notice(c)
 }
 
-func (a *applier) apply(c *Chain, e kv.Entry) {
+func (c *Chain) apply(e kv.Entry) {
 	if at := view.Seq(c.applied.Load()); e.Seq != at+1 {
 		panic(fmt.Sprintf("store: chain %d applies entry %d after %d", c.id, e.Seq, at))
 	}
-	cache, owner, p := a.store.cache, c.owner(), &c.pending
+	cache, owner, p := c.store.cache, c.owner(), &c.pending
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	edits := 0
@@ -83,29 +48,29 @@ func (a *applier) apply(c *Chain, e kv.Entry) {
 			c.timedCeiling.Store(max(c.timedCeiling.Load(), timedRank(op.Key)))
 		} else if cacheable(op.Key) {
 			edits++
-			a.edit(owner, hash, op, edits > maxEdits)
+			c.edit(owner, hash, op, edits > maxEdits)
 		}
 		p.touch(hash)
 	}
 	// Only now, so that a key shows all of the entry or none of it.
-	for _, edit := range a.edits {
+	for _, edit := range c.edits {
 		cache.set(edit.hash, edit.block)
 	}
-	clear(a.edits)
-	a.edits = a.edits[:0]
+	clear(c.edits)
+	c.edits = c.edits[:0]
 
 	p.add(e)
-	a.store.pendingBytes.Add(int64(e.Size()))
+	c.store.pendingBytes.Add(int64(e.Size()))
 	c.applied.Store(uint64(e.Seq))
 }
 
-func (a *applier) edit(o owner, hash uint64, op kv.Op, evict bool) {
-	i := slices.IndexFunc(a.edits, func(e edit) bool { return e.hash == hash })
+func (c *Chain) edit(o owner, hash uint64, op kv.Op, evict bool) {
+	i := slices.IndexFunc(c.edits, func(e edit) bool { return e.hash == hash })
 	var b block
 	if i >= 0 {
-		b = a.edits[i].block
+		b = c.edits[i].block
 	} else {
-		b = a.store.cache.peek(hash)
+		b = c.store.cache.peek(hash)
 	}
 	switch {
 	case !b.is(o, op.Key), b.huge() && op.Kind != kv.Clear:
@@ -119,11 +84,11 @@ func (a *applier) edit(o owner, hash uint64, op kv.Op, evict bool) {
 	}
 	switch {
 	case i >= 0:
-		a.edits[i].block = b
+		c.edits[i].block = b
 	case evict:
-		a.store.cache.set(hash, nil) // A reader that misses it waits for the whole entry.
+		c.store.cache.set(hash, nil) // A reader that misses it waits for the whole entry.
 	default:
-		a.edits = append(a.edits, edit{hash, b})
+		c.edits = append(c.edits, edit{hash, b})
 	}
 }
 

@@ -125,12 +125,7 @@ func (n *benchNode) Synced(id view.ChainID, ticket uint64) {
 	}
 	c.Apply(done)
 	c.unsynced = append(c.unsynced[:0], c.unsynced[len(done):]...)
-}
-
-func (n *benchNode) Applied(id view.ChainID, seq view.Seq) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	c := n.chains[id]
+	seq := view.Seq(ticket)
 	for _, due := range c.unapplied[:seq-c.applied] {
 		n.applies.RecordValue(time.Since(due).Microseconds())
 	}

@@ -149,7 +149,6 @@ func TestPendingStaysBounded(t *testing.T) {
 		}
 		e.Seq, e.PrevView = e.Seq+1, 1
 	}
-	s.applier.queue.drain()
 	s.spiller.queue.drain()
 	if got := s.pendingBytes.Load(); got > maxPendingBytes+maxChainPendingBytes || got < maxPendingBytes/2 {
 		t.Fatalf("%d bytes are pending", got)

@@ -23,6 +23,8 @@ type Chain struct {
 	replacing sync.Mutex // held through Install and Drop
 	holds     holds
 
+	edits   []edit // Apply's scratch
+	pauses  pauses
 	pending pending
 	waiting atomic.Bool // whether it is in spiller.waiting
 
@@ -67,18 +69,6 @@ func (c *Chain) Append(entries []kv.Entry, ticket uint64) {
 			jobs = append(jobs, logJob{chain: c, entry: e, generation: c.generation.Load()})
 		}
 		return append(jobs, logJob{chain: c, ticket: ticket})
-	})
-}
-
-// Apply makes entries part of what Read shows, and has Events.Applied called.
-// They must be committed, synced, and the next in order. Apply never blocks.
-func (c *Chain) Apply(entries []kv.Entry) {
-	c.store.backlog.Add(sizeOf(entries))
-	c.store.applier.queue.push(func(jobs []applyJob) []applyJob {
-		for _, e := range entries {
-			jobs = append(jobs, applyJob{chain: c, entry: e})
-		}
-		return jobs
 	})
 }
 

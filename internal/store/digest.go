@@ -4,6 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -48,7 +51,7 @@ func (f *frozen) digest(ctx context.Context) (view.Position, [32]byte, error) {
 	return f.at.Position, [32]byte(hash.Sum(nil)), err
 }
 
-// pause asks the applier to freeze the state just after one entry.
+// pause asks Apply to freeze the state just after one entry.
 type pause struct {
 	chain *Chain
 	seq   view.Seq
@@ -58,8 +61,26 @@ type pause struct {
 
 func (c *Chain) pauseAt(ctx context.Context, seq view.Seq) <-chan *frozen {
 	p := &pause{chain: c, seq: seq, ctx: ctx, taken: make(chan *frozen)}
-	c.store.applier.queue.push(func(jobs []applyJob) []applyJob { return append(jobs, applyJob{pause: p}) })
+	c.pauses.mu.Lock()
+	c.pauses.waiting = append(c.pauses.waiting, p)
+	c.pauses.any.Store(true)
+	c.pauses.mu.Unlock()
+	c.pauses.take()
 	return p.taken
+}
+
+// pauses are those that wait on one chain.
+type pauses struct {
+	any     atomic.Bool
+	mu      sync.Mutex
+	waiting []*pause
+}
+
+func (p *pauses) take() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.waiting = slices.DeleteFunc(p.waiting, (*pause).tryTake)
+	p.any.Store(len(p.waiting) > 0)
 }
 
 // tryTake reports whether the pause is over.

@@ -68,7 +68,6 @@ func (s *testStore) update(change func()) {
 }
 
 func (s *testStore) Synced(c view.ChainID, ticket uint64) { s.update(func() { s.synced[c] = ticket }) }
-func (s *testStore) Applied(c view.ChainID, seq view.Seq) { s.update(func() { s.applied[c] = seq }) }
 
 func (s *testStore) Failed(err error) {
 	s.update(func() { s.failure = err })
@@ -106,9 +105,10 @@ func (s *testStore) append(c view.ChainID, entries ...kv.Entry) error {
 }
 
 func (s *testStore) apply(c view.ChainID, entries ...kv.Entry) error {
-	s.update(func() { delete(s.applied, c) })
-	s.Chain(c).Apply(entries)
-	return s.await(func() bool { return s.applied[c] == entries[len(entries)-1].Seq })
+	return s.try(func() {
+		s.Chain(c).Apply(entries)
+		s.update(func() { s.applied[c] = entries[len(entries)-1].Seq })
+	})
 }
 
 // commit logs and applies entries.

@@ -8,7 +8,7 @@ import (
 )
 
 // Install replaces the chain's state with the snapshot and empties its log, in
-// one durable step (C1). It first waits for the queued Appends and Applies, and
+// one durable step (C1). It first waits for the queued Appends, and
 // for their Events. It uses the snapshot up, even if it fails.
 func (c *Chain) Install(s *Snapshot) error {
 	defer s.Discard()
@@ -18,7 +18,6 @@ func (c *Chain) Install(s *Snapshot) error {
 	c.replacing.Lock()
 	defer c.replacing.Unlock()
 	c.store.log.queue.drain()
-	c.store.applier.queue.drain()
 	if err := c.replace(s); err != nil {
 		return c.store.explain(fmt.Errorf("replacing chain %d: %w", c.id, err))
 	}

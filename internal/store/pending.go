@@ -39,11 +39,11 @@ func (p *pending) touch(hash uint64) { p.keys = append(p.keys, hash) }
 
 func (p *pending) add(e kv.Entry) { p.entries, p.bytes = append(p.entries, e), p.bytes+e.Size() }
 
-// exceeds reports whether the chain holds so many times its share.
-func (p *pending) exceeds(times int) bool {
+// full reports whether the chain holds its share.
+func (p *pending) full() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.bytes >= times*maxChainPendingBytes || len(p.keys) >= times*maxChainPendingKeys
+	return p.bytes >= maxChainPendingBytes || len(p.keys) >= maxChainPendingKeys
 }
 
 // settle makes sure that Pebble shows everything applied so far to one key.

@@ -210,7 +210,7 @@ func syncManifests(o Options) error {
 
 // replay applies again the entries that are known to have been applied.
 func (c *recoveredChain) replay() error {
-	at, a := c.flushed.Position, c.store.applier
+	at := c.flushed.Position
 	if _, base, last := c.log.span(); base > at.Seq || last < max(at.Seq, c.committed) {
 		return damaged("chain %d is applied up to %v, but its log runs from %d to %d", c.id, at, base+1, last)
 	}
@@ -220,7 +220,7 @@ func (c *recoveredChain) replay() error {
 			return err
 		}
 		for _, e := range entries {
-			a.apply(c.Chain, e)
+			c.apply(e)
 		}
 		c.spill()
 		at = entries[len(entries)-1].Position

@@ -2,9 +2,6 @@ package store
 
 import "slices"
 
-// overrun is how far what is pending may exceed its bounds before the applier waits for Pebble.
-const overrun = 3
-
 // spiller keeps what is pending within bounds. It has a goroutine of its own,
 // so that Pebble's pauses do not hold up Applies, and the reads that wait for them.
 type spiller struct {
@@ -13,19 +10,16 @@ type spiller struct {
 	waiting []*Chain // oldest first
 }
 
-// notice is called by the applier for a chain that has grown. It seldom wakes the spiller.
+// notice is called by Apply for a chain that has grown. It seldom wakes the spiller.
 func (s *spiller) notice(c *Chain) {
 	total := s.store.pendingBytes.Load()
-	if !c.waiting.Load() || c.pending.exceeds(1) || total > maxPendingBytes+maxChainPendingBytes {
+	if !c.waiting.Load() || c.pending.full() || total > maxPendingBytes+maxChainPendingBytes {
 		s.queue.push(func(chains []*Chain) []*Chain {
 			if slices.Contains(chains, c) {
 				return chains
 			}
 			return append(chains, c)
 		})
-	}
-	if total > overrun*maxPendingBytes || c.pending.exceeds(overrun) {
-		s.queue.drain()
 	}
 }
 
@@ -34,7 +28,7 @@ func (s *spiller) serve(grown []*Chain) {
 		if !c.waiting.Swap(true) {
 			s.waiting = append(s.waiting, c)
 		}
-		if c.pending.exceeds(1) {
+		if c.pending.full() {
 			c.spill()
 		}
 	}

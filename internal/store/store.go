@@ -1,8 +1,8 @@
 // Package store is one node's disk: the log and the committed state of all its
 // chains, and snapshots of that state.
 //
-// An entry passes through three goroutines. The log writer (log.go) gathers every
-// chain's Appends into one write and one sync. The applier (apply.go) shows
+// An entry passes through three stages. The log writer (log.go) gathers every
+// chain's Appends into one write and one sync. Apply (apply.go) shows
 // committed entries to readers, through a cache of whole keys. The spiller
 // (pending.go) later hands their rows to Pebble. Pebble keeps no log of its own:
 // what a crash takes from memory is applied again from ours (recover.go).
@@ -60,14 +60,12 @@ func HeapLimit(cacheBytes int64) int64 {
 	return cacheBytes - Options{CacheBytes: cacheBytes}.blockCacheBytes() + 640<<20
 }
 
-// Events is how the store reports back. Synced and Applied are called with no
+// Events is how the store reports back. Synced is called with no
 // lock held, and may use any method but those that wait for the store's own
 // goroutines: Install, Drop, DigestAt and Close.
 type Events interface {
 	// Synced says that the chain's Appends, up to the one with this ticket, are on disk.
 	Synced(chain view.ChainID, ticket uint64)
-	// Applied says that Read now shows all the chain's entries up to seq.
-	Applied(chain view.ChainID, seq view.Seq)
 	// Failed reports a failed read, write or sync, or ErrDamaged. It may be called
 	// from any goroutine that uses the store, from several at once, and during
 	// Open. It must not return, since its caller has nothing true to go on with.
@@ -82,7 +80,6 @@ type Store struct {
 	db      *pebble.DB
 	cache   *cache
 	log     *logWriter
-	applier *applier
 	spiller *spiller
 
 	backlog      atomic.Int64
@@ -109,7 +106,6 @@ func Open(opts Options) (*Store, error) {
 		return nil, s.explain(err)
 	}
 	go s.log.queue.serve(s.log.write)
-	go s.applier.queue.serve(s.applier.serve)
 	go s.spiller.queue.serve(s.spiller.serve)
 	return s, nil
 }
@@ -128,16 +124,15 @@ func (s *Store) open() (err error) {
 	} else if err != nil {
 		return err
 	}
-	s.log, s.applier = newLogWriter(s), newApplier(s)
+	s.log = newLogWriter(s)
 	s.spiller = &spiller{store: s, queue: newQueue[*Chain]()}
 	return s.recover()
 }
 
-// Close finishes the queued Appends and Applies, and closes the folder.
+// Close finishes the queued Appends, and closes the folder.
 // Every Reading, snapshot and digest must have ended.
 func (s *Store) Close() error {
 	err := s.log.close()
-	s.applier.queue.close()
 	s.spiller.queue.close()
 	return errors.Join(err, s.flush(), s.db.Close(), s.lock.Close())
 }
@@ -170,9 +165,11 @@ func (s *Store) allChains() []*Chain {
 	return slices.Collect(maps.Values(s.chains))
 }
 
-// Backlog is the size of the entries that wait to be synced or applied.
+// Backlog is the size of the entries that wait to be synced, or overdue for Pebble.
 // Append and Apply never block, so the caller must use it to bound them.
-func (s *Store) Backlog() int64 { return s.backlog.Load() }
+func (s *Store) Backlog() int64 {
+	return s.backlog.Load() + max(s.pendingBytes.Load()-maxPendingBytes, 0)
+}
 
 // SyncLag is the longer of the last log sync and the one in progress.
 func (s *Store) SyncLag() time.Duration { return s.log.timer.lag() }
