@@ -57,7 +57,12 @@ func Dial(ctx context.Context, addrs []string, options Options) (*Client, error)
 		return nil, errors.New("picket: Dial needs the address of at least one node")
 	}
 	c := &Client{seeds: slices.Clone(addrs), links: newLinks(options), stale: make(chan struct{}, 1)}
-	if err := c.refresh(ctx, addrs); err != nil {
+	giveUp := time.Now().Add(connectTimeout)
+	err := c.refresh(ctx, addrs)
+	for errors.Is(err, errStillConnecting) && time.Now().Before(giveUp) {
+		err = c.refresh(ctx, addrs)
+	}
+	if err != nil {
 		c.links.close()
 		return nil, err
 	}

@@ -13,9 +13,14 @@ import (
 const (
 	// attemptTimeout is when a node counts as gone. One that runs answers within 1.5 s.
 	attemptTimeout = 2 * time.Second
+	// connectTimeout is longer, because a node checks a password with a slow hash, one
+	// at a time. A request does not wait that long, but tries another node meanwhile.
+	connectTimeout = 15 * time.Second
 	// shunFor is how long other replicas are preferred to one that failed.
 	shunFor = time.Second
 )
+
+var errStillConnecting = errors.New("the connection is not ready yet")
 
 // links holds the connections, each made when it is first needed.
 //
@@ -59,7 +64,11 @@ func (ls *links) send(caller context.Context, addr string, kind kind, words []st
 	select {
 	case <-l.dialed:
 	case <-ctx.Done():
-		return reply, unsentError{ctx.Err()}
+		if caller.Err() != nil {
+			return reply, unsentError{caller.Err()}
+		}
+		ls.shun(addr)
+		return reply, unsentError{errStillConnecting}
 	}
 	if l.err != nil {
 		return reply, unsentError{l.err}
@@ -103,7 +112,7 @@ func (ls *links) dial(id linkID, l *link) {
 		TLSConfig:         ls.options.TLS,
 		Username:          ls.options.Username,
 		Password:          ls.options.Password,
-		Dialer:            net.Dialer{Timeout: attemptTimeout, KeepAlive: 15 * time.Second},
+		Dialer:            net.Dialer{Timeout: connectTimeout, KeepAlive: 15 * time.Second},
 		DisableCache:      true, // A cached value would not be current.
 		DisableRetry:      true,
 		AlwaysPipelining:  true, // Else one caller's deadline would close the connection for all.
@@ -119,13 +128,19 @@ func (ls *links) dial(id linkID, l *link) {
 
 // drop gives up on a link, so that the next attempt at its address dials anew.
 func (ls *links) drop(id linkID, l *link) {
+	ls.shun(id.addr)
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.open[id] == l {
 		delete(ls.open, id)
-		ls.shunned[id.addr] = time.Now().Add(shunFor)
 		go l.close()
 	}
+}
+
+func (ls *links) shun(addr string) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.shunned[addr] = time.Now().Add(shunFor)
 }
 
 // prefer returns the first address from addrs[start] on, going round, that has
@@ -147,11 +162,9 @@ func (ls *links) close() {
 	open := ls.open
 	ls.open = nil
 	ls.mu.Unlock()
-	var wg sync.WaitGroup
 	for _, l := range open {
-		wg.Go(l.close)
+		go l.close() // It may still be connecting.
 	}
-	wg.Wait()
 }
 
 func (l *link) close() {

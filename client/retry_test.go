@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 )
 
 // hangUp in a script drops the connection instead of answering.
@@ -20,10 +21,32 @@ const hangUp = "hang up"
 type scriptedNode struct {
 	net.Listener
 	giveUp func()
+	// helloTakes stands for the check of a password.
+	helloTakes time.Duration
 
 	mu       sync.Mutex
 	script   []string
 	requests [][]string
+}
+
+// dial starts the node, and returns a client of it.
+func (n *scriptedNode) dial(t *testing.T) *Client {
+	var err error
+	if n.Listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { n.Close() })
+	go func() {
+		for conn, err := n.Accept(); err == nil; conn, err = n.Accept() {
+			go n.serve(conn)
+		}
+	}()
+	c, err := Dial(t.Context(), []string{n.Addr().String()}, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
 }
 
 func (n *scriptedNode) serve(conn net.Conn) {
@@ -51,6 +74,7 @@ func (n *scriptedNode) serve(conn net.Conn) {
 func (n *scriptedNode) answer(words []string) (answer string) {
 	switch words[0] {
 	case "HELLO":
+		time.Sleep(n.helloTakes)
 		return "%1\r\n+proto\r\n:3"
 	case "CLUSTER":
 		return fmt.Sprintf("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:%d", n.Addr().(*net.TCPAddr).Port)
@@ -87,25 +111,12 @@ func TestWhatARetryConcludes(t *testing.T) {
 		"giving up on a read":           {script: []string{hangUp}, read: true, want: ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer listener.Close()
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			node := &scriptedNode{Listener: listener, giveUp: cancel, script: test.script}
-			go func() {
-				for conn, err := node.Accept(); err == nil; conn, err = node.Accept() {
-					go node.serve(conn)
-				}
-			}()
-			c, err := Dial(ctx, []string{node.Addr().String()}, Options{})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer c.Close()
+			node := &scriptedNode{giveUp: cancel, script: test.script}
+			c := node.dial(t)
 
+			var err error
 			if test.read {
 				_, err = c.Get(ctx, "k")
 			} else {
@@ -121,4 +132,9 @@ func TestWhatARetryConcludes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDialOutwaitsASlowPasswordCheck(t *testing.T) {
+	node := &scriptedNode{helloTakes: attemptTimeout + 100*time.Millisecond}
+	node.dial(t)
 }

@@ -30,3 +30,7 @@ broken connection reports `ErrInDoubt` until it gets the request's own outcome; 
 **A wrong guess.** A test destroyed all five original nodes within a second of a spare's joining, and expected the
 same client to carry on. The chains did, on the spare alone; the client had never heard of it. No refresh rate
 closes that gap, so `Dial` documents it, and the test checks the spare through a new client.
+
+**A bug that load found.** Connecting had the same 2 s limit as a request. On two busy cores under the race detector,
+a node's first password check took longer, and `Dial` gave up on all five nodes. Connecting now has 15 s, and goes on
+in the background while requests try other nodes.
