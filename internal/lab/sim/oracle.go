@@ -29,6 +29,8 @@ const (
 
 	OneHead     Check = "no replica takes a write from an earlier head once a later one has taken one"
 	OneHistory  Check = "every replica holds the same committed history"
+	OnlyMembers Check = "a promise is given only to a member of the newest view"
+	ProvenKeeps Check = "a proven member never cuts its log"
 	OnEveryDisk Check = "an entry commits only once every member has synced it"
 	EnoughDisks Check = "no write is taken by fewer than min-replicas members"
 	TryAgain    Check = "a write that may have happened fails only with INDOUBT"
@@ -138,10 +140,14 @@ func (o *oracle) checkOpening(v *view.View) {
 
 func (o *oracle) leavesOut(r *replica) bool { return o.current.Index(r.info.Name, r.incarnation) < 0 }
 
-// checkAppend is V3 and L4.
+// checkAppend is V3, V4 and L4.
 func (o *oracle) checkAppend(r *replica, entries []kv.Entry) {
 	v, place := r.logic.View(), r.place()
-	o.reachIf(int(entries[0].Seq) <= len(r.log), LogCut)
+	if int(entries[0].Seq) <= len(r.log) {
+		if o.reach(LogCut); r.logic.Proven() {
+			o.fail(ProvenKeeps, "%v cuts its log at %d", r, entries[0].Seq)
+		}
+	}
 	if r.stale && place != 0 {
 		o.fail(NewestView, "%v logs %v from an older view than its own, %d", r, entries[0].Position, v.Number)
 	}

@@ -50,6 +50,9 @@ func (r *replica) place() int { return r.logic.View().Index(r.info.Name, r.incar
 func (r *replica) Send(name string, m *chain.Message) {
 	sent, to := *m, r.byName[name]
 	sent.Entries = slices.Clone(m.Entries)
+	if m.Promised && r.logic.View().Index(name, m.To) < 0 {
+		r.fail(OnlyMembers, "%v promises %s, which is not in %v", r, name, r.logic.View())
+	}
 	r.reachIf(m.Kind == chain.HandBack, HandedBack)
 	r.reachIf(m.Kind == chain.Answer, TailAnswered)
 	r.reachIf(m.Kind == chain.Majority, MajorityRelayed)
