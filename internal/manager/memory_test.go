@@ -247,3 +247,25 @@ func TestChooseWitnesses(t *testing.T) {
 		}
 	}
 }
+
+// Names often begin with the zone, so the first fifteen would all fail together.
+func TestWitnessesAreSpreadOverZones(t *testing.T) {
+	nodes := map[string]plan.Node{}
+	for i := range 120 {
+		zone, machine := fmt.Sprint(i%3), fmt.Sprint(i%60)
+		name := fmt.Sprintf("%s-%s-%d", zone, machine, i)
+		nodes[name] = plan.Node{NodeInfo: view.NodeInfo{Name: name, Addr: name, Machine: machine, Zone: zone}}
+	}
+	everyone := func(string) bool { return true }
+	chosen := chooseWitnesses(nodes, nil, everyone)
+	seats := map[string]int{}
+	for _, name := range chosen {
+		seats[nodes[name].Zone]++
+	}
+	if seats["0"] != 5 || seats["1"] != 5 || seats["2"] != 5 {
+		t.Errorf("the zones have %v seats, want five each", seats)
+	}
+	if again := chooseWitnesses(nodes, chosen, everyone); !slices.Equal(again, chosen) {
+		t.Errorf("the witnesses changed from %v to %v for no reason", chosen, again)
+	}
+}

@@ -45,7 +45,8 @@ func (m *manager) chooseWitnesses(s *state, v sight) []string {
 	})
 }
 
-// chooseWitnesses returns the addresses of up to 15 nodes on different machines.
+// chooseWitnesses returns the addresses of up to 15 nodes on different machines, spread
+// over the zones so that the loss of one, with its manager, leaves most of them.
 // Sitting witnesses stay if they can; one that is away stays until a seat is short.
 func chooseWitnesses(nodes map[string]plan.Node, sitting []string, present func(node string) bool) []string {
 	rank := func(n plan.Node) int {
@@ -62,6 +63,19 @@ func chooseWitnesses(nodes map[string]plan.Node, sitting []string, present func(
 	})
 	slices.SortFunc(candidates, func(a, b plan.Node) int {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.Name, b.Name))
+	})
+	// Deal the seats to the zones in turn, within each rank.
+	dealt, turn := map[string]int{}, map[string]int{}
+	machines := map[string]bool{}
+	for _, n := range candidates {
+		if machine := cmp.Or(n.Machine, n.Addr); !machines[machine] {
+			machines[machine] = true
+			dealt[n.Zone]++
+		}
+		turn[n.Name] = dealt[n.Zone]
+	}
+	slices.SortStableFunc(candidates, func(a, b plan.Node) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(turn[a.Name], turn[b.Name]))
 	})
 	chosen := seat(candidates, func(n plan.Node) string { return cmp.Or(n.Machine, n.Addr) })
 	if len(chosen) < 3 {
