@@ -37,9 +37,18 @@ func (r *Replica) Await(now Time, read Read) {
 		read.Ready(0, ErrOverloaded)
 		return
 	}
-	if w := (waitingRead{Read: read, deadline: r.deadline()}); !r.settleRead(&w) {
+	if w := (waitingRead{Read: read, deadline: r.readDeadline()}); !r.settleRead(&w) {
 		r.waiting = append(r.waiting, w)
 	}
+}
+
+// readDeadline lets a read wait for the tail's answer even on a chain that has
+// long been blocked for writes: with MinReplicas above 1, it may still hold its lease.
+func (r *Replica) readDeadline() Time {
+	if r.isMember() && r.hasLease() && !r.isTail() && !r.isSilent(*r.tail()) {
+		return r.now + patience
+	}
+	return r.deadline()
 }
 
 func (r *Replica) releaseReads() {
