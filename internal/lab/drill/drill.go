@@ -94,8 +94,7 @@ type Figure struct{ Name, Value string }
 // Run carries out the drill. An error means that it could not be begun, or was
 // interrupted; a broken promise is in the Result.
 func (d Drill) Run(ctx context.Context, options Options) (*Result, error) {
-	const ratePerCore = 500
-	options.Rate = cmp.Or(options.Rate, d.rate, ratePerCore*float64(runtime.NumCPU()))
+	options.Rate = cmp.Or(options.Rate, d.rate, defaultRate())
 	options.Settings.Chains = cmp.Or(options.Settings.Chains, d.chains, defaultChains)
 	options.Size = cmp.Or(options.Size, 1)
 	options.Log = cmp.Or(options.Log, io.Discard)
@@ -113,6 +112,16 @@ func (d Drill) Run(ctx context.Context, options Options) (*Result, error) {
 	record := r.judge()
 	r.options.Settings = r.settings
 	return &Result{d, r.options, r.findings, r.figures, record, r.timeline}, ctx.Err()
+}
+
+// Roomy reports whether this machine has cores to spare beside a drill's dozen processes.
+func Roomy() bool { return runtime.NumCPU() >= 8 }
+
+func defaultRate() float64 {
+	if Roomy() {
+		return 500 * float64(runtime.NumCPU())
+	}
+	return 200
 }
 
 // Print writes the figures and the verdicts for a terminal.

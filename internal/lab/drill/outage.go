@@ -2,6 +2,7 @@ package drill
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
@@ -130,6 +131,7 @@ func (o *outage) expectOfIncomplete(kind string, chains chains, spread history.T
 		}
 		return fmt.Sprintf("chains %s refuse %s with TRYAGAIN", kind, what)
 	}
+	tailless := map[view.ChainID]bool{} // whether each served its reads
 	for op := range o.opsSince(o.since) {
 		if chains[op.Chain] == nil {
 			continue
@@ -140,12 +142,21 @@ func (o *outage) expectOfIncomplete(kind string, chains chains, spread history.T
 		if op.Call < spread || !o.owedBy(chains, op) || len(o.failed) > 0 && op.Node == o.failed[0].Addr {
 			continue
 		}
-		switch {
+		switch members := chains[op.Chain]; {
+		case op.Kind == history.Read && reads && o.failed.anyIn(members[len(members)-1:]):
+			// Only the tail could say whether a write that was under way has committed (R2).
+			o.claim(history.Frozen, "chains with a silent tail serve reads, or refuse those of a dirty key with TRYAGAIN").
+				Case(op.Outcome.Final() || op.Outcome == history.TryAgain && (op.After == nil || op.After.Lease), "%v", op)
+			tailless[op.Chain] = tailless[op.Chain] || op.Outcome.Final()
 		case op.Kind == history.Read:
 			o.claim(history.Frozen, "%s", promise(reads, "reads")).Case(reads && op.Outcome.Final() || !reads && op.Outcome == history.TryAgain, "%v", op)
 		case isNewWrite(op):
 			o.claim(history.Frozen, "%s", promise(writes, "writes")).Case(writes && op.Outcome.Final() || !writes && op.Outcome == history.TryAgain, "%v", op)
 		}
+	}
+	if all := len(tailless); all > 0 {
+		maps.DeleteFunc(tailless, func(_ view.ChainID, served bool) bool { return !served })
+		o.claim(history.Frozen, "most of those chains serve their reads").Case(2*len(tailless) > all, "only %d of %d", len(tailless), all)
 	}
 }
 

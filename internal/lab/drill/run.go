@@ -112,10 +112,12 @@ func (r *run) workloadConfig() workload.Config {
 	return config
 }
 
-// probePace gives the probes about one write for every four operations of the store's, within reason.
+// probePace gives the probes one write for every four operations of the store's,
+// within bounds that keep each chain watched and a small machine from drowning.
 func (r *run) probePace() time.Duration {
-	writesPerSecond := min(max(r.options.Rate/4, 100), 800)
-	return max(time.Duration(float64(r.settings.Chains)/writesPerSecond*float64(time.Second)), 200*time.Millisecond)
+	chains := time.Duration(r.settings.Chains)
+	pace := chains * time.Second / time.Duration(min(max(r.options.Rate/4, 1), 800))
+	return min(max(pace, 200*time.Millisecond), max(time.Second, chains*5*time.Millisecond))
 }
 
 // background runs a task until the function that it returns is called, or the run ends.

@@ -15,8 +15,8 @@ import (
 
 const (
 	maxAmount = 1 << 40
-	// retryPause is how soon a writer tries again, and so how exactly the record
-	// shows when a chain resumed.
+	// retryPause is how soon a writer tries again, unless its pace is slow, and so
+	// how exactly the record shows when a chain resumed.
 	retryPause = 150 * time.Millisecond
 	// settledKept requests of each account are candidates for a repeat.
 	settledKept = 8
@@ -55,7 +55,7 @@ func (p *Probe) writer(ctx context.Context, a *account) {
 		}
 		result := p.write(ctx, a, op)
 		twin.Wait()
-		pause = min(a.pace, retryPause)
+		pause = min(a.pace, max(retryPause, a.pace/4))
 		if result.Kind == Write && result.Outcome.Final() && !result.Again {
 			pause = a.pace
 		}
