@@ -107,7 +107,7 @@ func (r *run) open(d Drill) (err error) {
 
 func (r *run) workloadConfig() workload.Config {
 	config := workload.DefaultConfig()
-	config.Seed, config.Players = r.options.Seed, max(500, 2*r.settings.Chains)
+	config.Seed, config.Players = r.options.Seed, min(8*r.settings.Chains, 800)
 	config.Rate, config.Duration, config.Interval = r.options.Rate, 0, tick
 	return config
 }

@@ -1,0 +1,83 @@
+package drill
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// TestMoment runs the command itself, with fewer chains so that two cores are
+// enough, and without the race detector, which would eat them both.
+func TestMoment(t *testing.T) {
+	dir := t.TempDir()
+	picket, report := filepath.Join(dir, "picket"), filepath.Join(dir, "report.html")
+	for _, argv := range [][]string{
+		{"go", "build", "-o", picket, "github.com/tallow-arcade/picket/cmd/picket"},
+		{picket, "drill", "moment", "--seed=1", "--chains=128", "--rate=200", "--no-aims", "--dir", dir, "--report", report},
+	} {
+		if out, err := exec.CommandContext(t.Context(), argv[0], argv[1:]...).CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+	}
+	html, err := os.ReadFile(report)
+	clustertest.Must(t, err)
+	for text, wanted := range map[string]bool{"were half told": true, "data:image/png": true, "NaN": false, "ZgotmplZ": false, "http": false} {
+		if strings.Contains(string(html), text) != wanted {
+			t.Errorf("the report has %q: %t", text, !wanted)
+		}
+	}
+}
+
+// small runs a drill on a few chains, with the race detector in every process if the test has it.
+func small(t *testing.T, d Drill) *Result {
+	var log strings.Builder
+	result, err := d.Run(t.Context(), Options{
+		Seed: 1, Dir: t.TempDir(), Binary: clustertest.Binary(t), Rate: 100, For: 10 * time.Second, Log: &log,
+		Settings: view.Settings{Chains: 8, Lease: 2 * time.Second},
+	})
+	clustertest.Must(t, err)
+	result.Print(&log)
+	t.Log("\n" + log.String())
+	return result
+}
+
+func TestChaos(t *testing.T) {
+	if !small(t, chaos).Findings.Hold() {
+		t.Fail()
+	}
+}
+
+// TestLostWritesFailADrill goes beyond what the store promises to survive: every
+// disk, the managers' too, goes back in time.
+func TestLostWritesFailADrill(t *testing.T) {
+	result := small(t, Drill{nodes: 5, script: func(r *run) {
+		r.kill(r.everyone()...)
+		var rollBacks []func() error
+		for _, p := range r.everyone() {
+			rollBack, err := p.SaveDisk()
+			r.must(err)
+			rollBacks = append(rollBacks, rollBack)
+		}
+		r.start(r.everyone()...)
+		r.awaitWrites(history.Now())
+		r.everyone().each((*cluster.Process).Kill)
+		for _, rollBack := range rollBacks {
+			r.must(rollBack())
+		}
+	}})
+	for _, v := range result.Findings.Verdicts() {
+		if (v.Promise == history.Durable || v.Promise == history.Linearizable) && v.Word() != "FAIL" {
+			t.Errorf("%s: %s", v.Word(), v.Promise)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+# Checking real processes
+
+**Where to put faults.** Packet filters and FUSE need root, and a proxy for each pair of processes cannot tell who
+dialled. Every connection has a dialler that knows both ends, so a wrapper around `Dial` cuts either direction.
+A process takes its orders from a socket and acknowledges them. A polled file was the first idea, but the moment
+must know that a link is held *now*, and lets it go 30 to 60 ms later.
+
+**A model that Porcupine can finish.** Its search is exponential in the ops that overlap, and a failover leaves many
+open for seconds. Three things keep it small, all reasoned beforehand:
+- All attempts at one request ID are one op, and the probes retry until they have its reply.
+- Amounts are random up to 2^40, so a balance never recurs and each reply fits in one place only.
+- For the same reason, only the first read of a balance to return and the last to be called need checking.
+
+The 636,000 requests of one `moment` are then checked in a few seconds.
+
+**The half-told state** is reached by holding links, as docs/drills.md describes. Holding them for the whole
+outage would be harsher, but whole chains share those links, and would lose their leases.
+My first script killed the node and held the managers back a quarter of a lease later, "before anyone notices".
+Then a refused connection came to count as silence at once, and the views were out before the hold. The drill failed
+with "0 chains were half told", which is what that check is for. Now the hold comes first, and a join is kept waiting
+by cutting the learner off, so neither depends on timing.
+
+A node that has just rejoined sits late in all its chains (once: 50 heads, 0, 2, 145, and 49 tails). The drill
+failed for want of second places, and now draws its victim from the nodes that hold every place.
+
+**Two cores.** With 400 chains and 1,000 store operations a second, two cores of a busy machine were saturated:
+whole chains gave errors and repairs took minutes. `make test` uses 128 chains, of which about 80 are half told, and 200 a second.
