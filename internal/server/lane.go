@@ -29,7 +29,8 @@ const (
 //     another route is held until the earlier ones have finished.
 //   - A read behind an unfinished write follows it to the head, so that
 //     write, read, write, read shares one sync.
-//   - Any other local read is admitted at once, but runs only when it is first.
+//   - Any other local read is admitted at once, but runs only when it is first. It is
+//     held behind one that followed a write, which may show what the state does not yet.
 //   - A write is held while such reads have yet to run.
 //   - A call that is turned away starts again, with all that are behind it,
 //     unless one of those is a write that may have taken effect.
@@ -43,11 +44,12 @@ type lane struct {
 	held        *call // the first that has not started; none after it has
 
 	// These describe the started calls.
-	link     *link // nil for the local replica
-	reads    int   // local reads
-	writes   int   // commands that may change something
-	inFlight int   // not reported on yet
-	applied  int   // writes that have reported a possible effect
+	link      *link // nil for the local replica
+	followers int   // reads that followed a write
+	reads     int   // local reads
+	writes    int   // commands that may change something
+	inFlight  int   // not reported on yet
+	applied   int   // writes that have reported a possible effect
 
 	detour
 	due bool // listed in conn.due
@@ -75,6 +77,8 @@ func (l *lane) count(call *call, n int) {
 		l.writes += n
 	} else if call.reading {
 		l.reads += n
+	} else if call.following {
+		l.followers += n
 	}
 	if call.stage == inFlight {
 		l.inFlight += n
@@ -140,7 +144,7 @@ func (c *conn) settleFirst(l *lane) bool {
 // A key that was being written when its tail died cannot be read for up to a lease.
 // Such a read is worth holding on its own, but not at the price of all the others.
 func (c *conn) holdsUpOthers(call *call) bool {
-	return call == c.first && call.reading && call.stage == inFlight && c.queued.Load() >= minQueued
+	return call == c.first && call.reading && call.replica != nil && call.stage == inFlight && c.queued.Load() >= minQueued
 }
 
 // runRead answers an admitted read from the local replica.
@@ -197,6 +201,9 @@ func (c *conn) startHeld(l *lane) bool {
 		return false
 	}
 	following := !call.write && l.writes > 0
+	if !call.write && !following && l.followers > 0 {
+		return false
+	}
 	link, err := c.route(l, call, following)
 	if call != l.first && (err != nil || link != l.link) || call.write && l.reads > 0 {
 		return false

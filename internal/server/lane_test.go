@@ -291,3 +291,42 @@ func TestAReadGivesWayOnlyInAFailoverAndOnlyToManyOthers(t *testing.T) {
 		alone.want("$1 1")
 	})
 }
+
+func TestAReadOfAChainWithNoReplicaHereHoldsUpOthers(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].setMembers("d")
+		c.tell("d")
+		c.connect("d").send("GET b").send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 1<<10)}, 64)...).
+			want("-TRYAGAIN...", "$1024...")
+	})
+}
+
+// A head replies as soon as an entry commits, which is a moment before its state shows it.
+func TestAReadIsNoOlderThanTheOneThatFollowedAWriteBeforeIt(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		f := c.chains[0]
+		f.hold()
+		client := c.connect("a").send("SET {b}other 1")
+		f.wantWaiting(t, 1, 0)
+		c.connect("a").send("SET b 1")
+		f.wantWaiting(t, 2, 0)
+		client.send("GET b")
+		f.wantWaiting(t, 3, 0)
+		replyTo := func(writes int, dirty bool) {
+			f.locked(func() {
+				f.dirty["b"] = dirty
+				for _, write := range f.writes[:writes] {
+					write.Done(nil)
+				}
+				f.writes = f.writes[writes:]
+			})
+			synctest.Wait()
+		}
+		replyTo(1, false) // The mark for "b" has yet to pass.
+		client.want("+OK").send("GET b")
+		synctest.Wait()
+		replyTo(2, true)
+		f.commit()
+		client.want("$1 1", "$1 1")
+	})
+}
