@@ -41,7 +41,7 @@ const (
 
 // All returns every drill.
 func All() []Drill {
-	return []Drill{moment, kill, pause, partition, survivor, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, overload, hotKey, catchUp, chaos}
+	return []Drill{moment, kill, pause, partition, survivor, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, overload, hotKey, catchUp, repair, chaos}
 }
 
 // Find returns the drill of that name.
