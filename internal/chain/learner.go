@@ -18,8 +18,9 @@ const (
 type learner struct {
 	learning bool
 	source   string // the manager's choice
-	// skipped counts the members that were tried instead and did not answer.
+	// skipped counts the members that were tried instead and did not help.
 	skipped   int
+	tooFarFor int // members in a row that no longer keep what this log lacks
 	unfedFor  int // beats
 	fetchDue  bool
 	fetching  bool
@@ -96,12 +97,10 @@ func (r *Replica) onFeed(from string, m *Message) {
 	r.fetching = false
 	if m.TooFar {
 		r.level = false
-		if m.Last.Compare(r.log.last()) > 0 {
-			r.copying = new(view.Progress)
-			r.host.FetchSnapshot(from)
-		}
+		r.onTooFar(from, m.Last)
 		return
 	}
+	r.tooFarFor = 0
 	agreed := m.Matched
 	if r.accept(m.Entries) {
 		agreed = m.Entries[len(m.Entries)-1].Position
@@ -110,6 +109,21 @@ func (r *Replica) onFeed(from string, m *Message) {
 		r.log.committed = max(r.log.committed, min(agreed.Seq, m.Commit))
 		r.level = r.log.committed >= m.Commit
 		r.fetchDue, r.unfedFor = !r.level, 0
+	}
+}
+
+// onTooFar asks every other member before it settles for a snapshot: one that
+// has itself just been copied keeps no entries from before that.
+func (r *Replica) onTooFar(from string, committed view.Position) {
+	switch last := r.log.last(); {
+	case committed.Compare(last) <= 0:
+	case last.Seq > 0 && r.tooFarFor < len(r.mates):
+		r.tooFarFor++
+		r.skipped++
+		r.fetchDue, r.unfedFor = true, 0
+	default:
+		r.tooFarFor, r.copying = 0, new(view.Progress)
+		r.host.FetchSnapshot(from)
 	}
 }
 
