@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,11 +13,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-const (
-	tableBytes = 64 << 20
-	// copySyncBytes keeps a copy's dirty pages few, since the log's syncs wait behind them.
-	copySyncBytes = 1 << 20
-)
+const tableBytes = 64 << 20
 
 // Snapshot is a chain's state in tables beside the data, ready for Install or Discard.
 type Snapshot struct {
@@ -87,7 +82,7 @@ func (s *Snapshot) set(key, value []byte) error {
 			return err
 		}
 		s.paths = append(s.paths, path)
-		s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(&steadyFile{File: file}),
+		s.table = sstable.NewWriter(newSteadyFile(file),
 			store.engine.MakeWriterOptions(len(store.engine.Levels)-1, store.db.TableFormat()))
 	}
 	return s.table.Set(key, value)
@@ -111,18 +106,4 @@ func (s *Snapshot) Discard() {
 	if s.paths = nil; err != nil {
 		opts.Logger.Warn("could not discard a snapshot cleanly; the next start will", "chain", s.chain.id, "err", err)
 	}
-}
-
-// steadyFile syncs as it goes.
-type steadyFile struct {
-	vfs.File
-	unsynced int
-}
-
-func (f *steadyFile) Write(p []byte) (int, error) {
-	n, err := f.File.Write(p)
-	if f.unsynced += n; err == nil && f.unsynced >= copySyncBytes {
-		f.unsynced, err = 0, f.SyncData()
-	}
-	return n, err
 }
