@@ -127,8 +127,9 @@ func (o *oracle) isWhole() bool {
 
 // checkSettling sees that the planner's balancing comes to an end.
 func (w *world) checkSettling() {
+	since := w.now // Evidence from the faults may lead to a view for some leases yet.
 	restless := func(o *oracle) bool {
-		return w.now-o.issuedAt < w.leases(4) || !o.isWhole() || len(w.manager.state.Chains[o.id].Learners) > 0
+		return w.now-max(o.issuedAt, since) < w.leases(4) || !o.isWhole() || len(w.manager.state.Chains[o.id].Learners) > 0
 	}
 	if !w.runUntil(w.leases(mendWithin), func() bool { return !slices.ContainsFunc(w.chains, restless) }) {
 		w.fail(Recovers, "chain %d keeps changing", slices.IndexFunc(w.chains, restless))

@@ -30,6 +30,7 @@ const (
 	OneHead     Check = "no replica takes a write from an earlier head once a later one has taken one"
 	OneHistory  Check = "every replica holds the same committed history"
 	OnlyMembers Check = "a promise is given only to a member of the newest view"
+	MarkerFirst Check = "no mark is passed on that falls short of its view's marker"
 	ProvenKeeps Check = "a proven member never cuts its log"
 	OnEveryDisk Check = "an entry commits only once every member has synced it"
 	EnoughDisks Check = "no write is taken by fewer than min-replicas members"

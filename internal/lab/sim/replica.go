@@ -53,6 +53,9 @@ func (r *replica) Send(name string, m *chain.Message) {
 	if m.Promised && r.logic.View().Index(name, m.To) < 0 {
 		r.fail(OnlyMembers, "%v promises %s, which is not in %v", r, name, r.logic.View())
 	}
+	if m.Mark > 0 && positionAt(r.log, m.Mark).View != m.View {
+		r.fail(MarkerFirst, "%v passes mark %d in view %d", r, m.Mark, m.View)
+	}
 	r.reachIf(m.Kind == chain.HandBack, HandedBack)
 	r.reachIf(m.Kind == chain.Answer, TailAnswered)
 	r.reachIf(m.Kind == chain.Majority, MajorityRelayed)
