@@ -314,7 +314,9 @@ func TestAReadIsNoOlderThanTheOneThatFollowedAWriteBeforeIt(t *testing.T) {
 		f.wantWaiting(t, 3, 0)
 		replyTo := func(writes int, dirty bool) {
 			f.locked(func() {
-				f.dirty["b"] = dirty
+				for key := range f.dirty {
+					f.dirty[key] = dirty
+				}
 				for _, write := range f.writes[:writes] {
 					write.Done(nil)
 				}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -29,33 +31,47 @@ func (d blobCheckFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 
 func (d blobCheckFS) Unwrap() vfs.FS { return d.FS }
 
-// value returns the iterator's value. Pebble also panics, without trying to
-// open it, at a blob file that was already missing when it started.
-func (s *Store) value(it *pebble.Iterator) []byte {
-	defer func() {
-		if p := recover(); p == "unknown metadata type: <nil>" {
-			s.check(damaged("a blob file is missing"))
-		} else if p != nil {
-			panic(p)
+// inspectState opens Pebble to read only, so that no compaction starts, and finds the damage
+// that would otherwise end every start: Pebble does not count a missing, cut or garbled file
+// as corruption, and does not look for its blob files until it needs one, when it panics.
+func (s *Store) inspectState() error {
+	options, dir := s.engineOptions(), s.opts.path(dataDir, stateDir)
+	options.ReadOnly = true
+	db, err := pebble.Open(dir, options)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return checkNoTables(s.opts.FS, dir)
+	} else if err != nil {
+		return asDamage(err)
+	}
+	for blob := range db.DebugCurrentVersion().BlobFiles.All() {
+		if _, err := s.opts.FS.Stat(s.opts.FS.PathJoin(dir, blob.Physical.FileNum.String()+".blob")); err != nil {
+			return errors.Join(asDamage(err), db.Close())
 		}
-	}()
-	value, err := it.ValueAndErr()
-	s.check(err)
-	return value
+	}
+	return db.Close()
 }
 
-// lostFile reports whether pebble.Open failed at a file that is missing or cut
-// short, which Pebble does not count as corruption.
-func lostFile(err error) bool {
-	return err != nil && (errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch"))
+// checkNoTables keeps Pebble from starting afresh, and deleting the tables, for want of its marker file.
+func checkNoTables(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
+		return damaged("%s has tables, but nothing that lists them", dir)
+	}
+	return err
+}
+
+// asDamage blames an error on what the files hold, unless the system refused to read them.
+func asDamage(err error) error {
+	if _, refused := errors.AsType[syscall.Errno](err); refused && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return damaged("%v", err)
 }
 
 func checkBlobFooter(disk vfs.FS, name string) error {
 	f, err := disk.Open(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return damaged("%v", err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return asDamage(err)
 	}
 	defer f.Close()
 	readable, err := sstable.NewSimpleReadable(f)

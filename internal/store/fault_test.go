@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -113,14 +114,22 @@ func TestPowerCutDuringInstall(t *testing.T) {
 	defer s.Close()
 	oldLog := append(s.fill(1, 1, 3, 50), entry(4))
 	must(t, s.append(1, oldLog[3]))
+	olds, news := 0, 0
 	for i, disk := range points.during(func() { s.install(1, source.snapshot(1)) }) {
 		after := open(t, testOptions(disk))
 		nOld, isOld := after.wholeLog(1, oldLog)
 		nNew, isNew := after.wholeLog(1, newLog)
 		if !(isOld && nOld == len(oldLog)) && !(isNew && nNew == len(newLog)) {
 			t.Fatalf("cut %d left neither the old chain nor the new", i)
+		} else if isOld && nOld == len(oldLog) {
+			olds++
+		} else {
+			news++
 		}
 		must(t, after.Close())
+	}
+	if olds == 0 || news == 0 {
+		t.Fatalf("%d cuts left the old chain and %d the new, so they missed the moment", olds, news)
 	}
 }
 
@@ -188,33 +197,63 @@ func TestFlippedBits(t *testing.T) {
 	}
 }
 
+var spoilings = map[string]func(disk *vfs.MemFS, path string, data []byte){
+	"missing":    func(disk *vfs.MemFS, path string, _ []byte) { disk.Remove(path) },
+	"bad footer": func(_ *vfs.MemFS, _ string, data []byte) { flip(data, len(data)-20) },
+	"garbled": func(_ *vfs.MemFS, _ string, data []byte) {
+		for i := 0; i < len(data); i += 7 {
+			flip(data, i)
+		}
+	},
+	"cut short": func(disk *vfs.MemFS, path string, data []byte) {
+		f, _ := disk.Create(path, vfs.WriteCategoryUnspecified)
+		f.Write(data[:len(data)/2])
+		f.Close()
+	},
+}
+
+func flip(data []byte, at int) {
+	if at >= 0 {
+		data[at] ^= 1
+	}
+}
+
+// TestSpoiledFiles spoils each file in each way. Any error but ErrDamaged would come
+// again on every start. A file that holds no rows may leave the disk of an earlier day.
 func TestSpoiledFiles(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewCrashableMem()
 	s := open(t, testOptions(disk))
 	log := s.fill(1, 1, 3, 5000)
 	must(t, s.Close())
-	for name, spoil := range map[string]func(disk *vfs.MemFS, path string, data []byte){
-		"missing":    func(disk *vfs.MemFS, path string, _ []byte) { disk.Remove(path) },
-		"bad footer": func(_ *vfs.MemFS, _ string, data []byte) { data[len(data)-20] ^= 1 },
-		"cut short": func(disk *vfs.MemFS, path string, data []byte) {
-			f, _ := disk.Create(path, vfs.WriteCategoryUnspecified)
-			f.Write(data[:len(data)/2])
-			f.Close()
-		},
-	} {
-		for _, suffix := range []string{".sst", ".blob"} {
+	for name, spoil := range spoilings {
+		for _, path := range filesUnder(t, disk, "node/data") {
 			clone := disk.CrashClone(vfs.CrashCloneCfg{})
-			paths := filesUnder(t, clone, "node/data")
-			path := paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, suffix) })]
 			data, _ := clone.UnsafeGetFileDataBuffer(path)
 			spoil(clone, path, data)
-			if err := readEverything(t, clone, log); !errors.Is(err, ErrDamaged) {
+			err := readEverything(t, clone, log)
+			rows := strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob")
+			if !errors.Is(err, ErrDamaged) && (rows || err != nil && err != errOlder) {
 				t.Errorf("%s %s: got %v", path, name, err)
 			}
 		}
 	}
 }
+
+// A compaction may be the first to look for a blob file, and Pebble then panics.
+func TestOpenFindsAMissingBlobFile(t *testing.T) {
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	s.fill(1, 1, 3, 5000)
+	must(t, s.Close())
+	paths := filesUnder(t, disk, "node/data")
+	must(t, disk.Remove(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".blob") })]))
+	if _, err := tryOpen(t, testOptions(disk)); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+var errOlder = errors.New("sound data, but not all of it")
 
 func readEverything(t *testing.T, disk vfs.FS, log []kv.Entry) error {
 	s, err := tryOpen(t, testOptions(disk))
@@ -225,11 +264,13 @@ func readEverything(t *testing.T, disk vfs.FS, log []kv.Entry) error {
 	if err := s.try(func() {
 		s.snapshot(1)
 		entries := s.Chain(1).Entries(1, 1<<30)
-		if n, ok := s.wholeLog(1, log); !ok || n != len(log) || !slices.EqualFunc(entries, log[:len(entries)], sameEntry) {
+		if n, ok := s.wholeLog(1, log); !ok || !slices.EqualFunc(entries, log[:len(entries)], sameEntry) {
 			wrong = fmt.Errorf("wrong data, with %d of %d entries", n, len(log))
+		} else if n < len(log) {
+			wrong = errOlder
 		}
 	}); err != nil {
 		return err
 	}
-	return errors.Join(wrong, s.Close())
+	return cmp.Or(s.Close(), wrong)
 }

@@ -27,6 +27,7 @@ func TestAgainstModel(t *testing.T) {
 		}
 		m.open(t)
 		t.Repeat(rapid.StateMachineActions(m))
+		m.CheckAll(t)
 		must(t, m.store.Close())
 	})
 }
@@ -207,10 +208,33 @@ func (m *model) CheckAll(t *rapid.T) {
 	if got := m.store.Chains(); !slices.Equal(got, withData) {
 		t.Fatalf("Chains() = %v, want %v", got, withData)
 	}
-	id, c := m.draw(t)
-	if !bytes.Equal(m.store.dump(id, kv.Isolation(rapid.Bool().Draw(t, "allKeys"))), stateAfter(c.log[:c.applied]).Dump()) {
+	for _, id := range modelChains {
+		m.checkState(t, id, stateAfter(m.chains[id].log[:m.chains[id].applied]))
+	}
+}
+
+func (m *model) checkState(t *rapid.T, id view.ChainID, want *kv.Memory) {
+	isolation := kv.Isolation(rapid.Bool().Draw(t, "allKeys"))
+	if !bytes.Equal(m.store.dump(id, isolation), want.Dump()) {
 		t.Fatalf("chain %d differs from the model", id)
 	}
+	r := m.store.Chain(id).Read(isolation)
+	defer r.Close()
+	for range 3 {
+		key, field := keyGen.Draw(t, "key"), nameGen.Draw(t, "field")
+		if got, want := append(probe(r, key, field), keysFrom(r, key)...), append(probe(want, key, field), keysFrom(want, key)...); !slices.Equal(got, want) {
+			t.Fatalf("around %q %q: got %.20q, want %.20q", key, field, got, want)
+		}
+	}
+}
+
+// keysFrom stops its scan early.
+func keysFrom(r kv.Reader, from []byte) (keys []string) {
+	r.Keys(from, func(key []byte) bool {
+		keys = append(keys, string(key))
+		return len(keys) < 3
+	})
+	return keys
 }
 
 func (m *model) checkEntries(t *rapid.T, id view.ChainID, c *modelChain) {

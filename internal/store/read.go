@@ -121,6 +121,12 @@ func (r *reading) load(it *pebble.Iterator, key []byte, rows int) block {
 	return newBlock(r.owner, key, f)
 }
 
+func (s *Store) value(it *pebble.Iterator) []byte {
+	value, err := it.ValueAndErr()
+	s.check(err)
+	return value
+}
+
 func (r *reading) copy(b []byte) []byte {
 	r.copies = append(r.copies, b...)
 	return r.copies[len(r.copies)-len(b) : len(r.copies) : len(r.copies)]

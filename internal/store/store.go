@@ -117,11 +117,12 @@ func (s *Store) open() (err error) {
 	if err := prepareFolders(s.opts); err != nil {
 		return err
 	}
+	if err := s.inspectState(); err != nil {
+		return err
+	}
 	s.cache = newCache(s.opts.keyCacheBytes())
 	s.engine = s.engineOptions()
-	if s.db, err = pebble.Open(s.opts.path(dataDir, stateDir), s.engine); lostFile(err) {
-		return damaged("%v", err)
-	} else if err != nil {
+	if s.db, err = pebble.Open(s.opts.path(dataDir, stateDir), s.engine); err != nil {
 		return err
 	}
 	s.log = newLogWriter(s)
