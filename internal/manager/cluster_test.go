@@ -244,8 +244,16 @@ func (c *cluster) startNode(n *fakeNode) {
 	n.witness, err = control.OpenWitness(c.folder(name))
 	c.check(err)
 	n.latest = nil
+	var told uint64
+	onMap := func(m *view.Map) error { // The session may not lean on onMap's own care.
+		if m.Version < told {
+			return fmt.Errorf("%s was given map %d after map %d", name, m.Version, told)
+		}
+		told = m.Version
+		return n.onMap(m)
+	}
 	n.session = control.NewSession(control.SessionOptions{Managers: c.addrs(), Network: transport.TCP{},
-		Logger: c.logger(name), Report: n.report, OnMap: n.onMap, Traffic: func() control.Traffic {
+		Logger: c.logger(name), Report: n.report, OnMap: onMap, Traffic: func() control.Traffic {
 			return control.Traffic{Reads: 800, HotKeys: []control.HotKey{{Key: "<img src=x>", Rate: 1}}}
 		}})
 	c.spawn(name, func(ctx context.Context) error {

@@ -137,6 +137,9 @@ func TestEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 	c.wipe("m3")
 	c.start("m3")
 	c.eventually("m3 is level", func() bool { s, err := c.statusOf("m3"); return err == nil && s.Version >= version })
+	if !hasSnapshot("m3") {
+		t.Fatal("m3 caught up from the log, so no snapshot was tested")
+	}
 
 	c.stop("m1", "m2", "m3")
 	c.start("m2", "m3")
