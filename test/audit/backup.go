@@ -1,0 +1,61 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+)
+
+// picket runs an operator's command on a cluster.
+func picket(c *cluster.Cluster, args ...string) error {
+	args = append(args, "--managers", strings.Join(c.ManagerAddrs(), ","))
+	if out, err := exec.Command(c.Config().Binary, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("picket %s: %w\n%s", args[0], err, out)
+	}
+	return nil
+}
+
+func (a *audit) backupDir() string { return filepath.Join(a.Config().Dir, "backup") }
+
+func (a *audit) backUp() {
+	must(os.RemoveAll(a.backupDir()))
+	victim, stopped := a.some(a.Nodes(), 1)[0], make(chan error)
+	go func() { stopped <- victim.Stop() }()
+	a.backupBegan = a.now()
+	must(picket(a.Cluster, "backup", a.backupDir()))
+	a.backupEnded = a.now()
+	must(<-stopped)
+}
+
+// restore reads the last backup through a new cluster. What it holds must pass for
+// a read that was made while the backup ran, and it must know the IDs from before.
+func (a *audit) restore(accounts map[string][]op) {
+	config := a.Config()
+	config.Dir, config.Host, config.Nodes, config.Prepare = filepath.Join(config.Dir, "restored"), "", replicas, nil
+	config.Cache = "16MiB"
+	ctx, cancel := patiently()
+	defer cancel()
+	restored, err := cluster.Start(ctx, config)
+	must(err)
+	defer restored.Close()
+	must(picket(restored, "restore", a.backupDir()))
+	c := a.connect(restored.Nodes()[0], false)
+	defer c.close()
+	for account, earlier := range accounts {
+		ops := everything(account)
+		for _, o := range earlier {
+			if o.args[0] == "TXN" && misuse(o.args) == "" && o.final() && o.done < a.backupBegan && len(ops) < 10 {
+				ops = append(ops, o)
+			}
+		}
+		insist(c, ops)
+		for i := range ops {
+			ops[i].node, ops[i].call, ops[i].done = "the backup", a.backupBegan, a.backupEnded
+		}
+		a.add(ops)
+	}
+}

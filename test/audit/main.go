@@ -1,0 +1,222 @@
+// Command audit checks Picket's promises from the outside. It records what clients send
+// and get back while processes fail, and shares no checking code with the drills.
+//
+//	go run ./test/audit -seed 1 -duration 5m
+//
+// The seed fixes the faults and each client's choices, but not their timing.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/fault"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const (
+	nodes, chains, replicas = 7, 16, 5
+	lease                   = time.Second
+	patience                = 2 * time.Minute // catches a hang, and says nothing of speed
+)
+
+type audit struct {
+	*cluster.Cluster
+	*recorder
+	board *fault.Board
+	rand  *rand.Rand
+
+	claims                   []claim
+	failures                 []error
+	shortChains              int
+	backupBegan, backupEnded time.Duration
+}
+
+func main() {
+	seed := flag.Uint64("seed", 1, "chooses the faults and the commands")
+	duration := flag.Duration("duration", 2*time.Minute, "how long to go on starting faults")
+	pause := flag.Duration("pause", 10*time.Millisecond, "a client's mean pause between pipelines; the record stays in memory")
+	flag.Parse()
+	dir, err := os.MkdirTemp("", "picket-audit-")
+	must(err)
+	fmt.Printf("seed %d; data and logs are in %s, and stay if the audit fails\n", *seed, dir)
+
+	a := start(dir, *seed)
+	ctx, stop := context.WithCancel(context.Background())
+	var clients sync.WaitGroup
+	again := make(chan op, 256)
+	for i := range 6 * nodes { // on each node, half direct and a third read-only
+		t := &traffic{rand.New(rand.NewPCG(*seed, uint64(i+1))), a.recorder, a.connect(a.Nodes()[i/6], i%2 == 0), i%3 == 0, again}
+		clients.Go(func() { t.run(ctx, *pause) })
+	}
+	for a.now() < *duration {
+		for _, i := range a.rand.Perm(len(episodes)) {
+			if a.now() < *duration {
+				a.sleep(2 * time.Second)
+				fmt.Printf("%9.1fs %s\n", a.now().Seconds(), episodes[i].name)
+				episodes[i].run(a)
+				a.mend()
+			}
+		}
+	}
+	stop()
+	clients.Wait()
+	a.finish()
+	a.KillAll()
+	must(a.judge())
+	must(os.RemoveAll(dir))
+}
+
+func start(dir string, seed uint64) *audit {
+	binary := filepath.Join(dir, "picket")
+	build := exec.Command("go", "build", "-o", binary, "github.com/tallow-arcade/picket/cmd/picket")
+	build.Stderr = os.Stderr
+	must(build.Run())
+	board, err := fault.NewBoard()
+	must(err)
+	ctx, cancel := patiently()
+	defer cancel()
+	c, err := cluster.Start(ctx, cluster.Config{
+		Dir: dir, Binary: binary, Nodes: nodes, Settings: view.Settings{Chains: chains, Replicas: replicas, Lease: lease},
+		Prepare: func(p process) {
+			p.Argv = append(p.Argv, "--faults", board.Addr())
+			if p.Role == cluster.Node { // A cache that is always full takes other paths than one with some room.
+				p.Argv = append(p.Argv, "--cache", []string{"2MiB", "16MiB"}[number(p.Name[1:])%2])
+			}
+		},
+	})
+	must(err)
+	return &audit{Cluster: c, recorder: &recorder{began: time.Now()}, board: board, rand: rand.New(rand.NewPCG(seed, 0))}
+}
+
+func (a *audit) connect(p process, direct bool) *conn {
+	return &conn{node: p.Name, addr: p.Addr, direct: direct, now: a.now}
+}
+
+// heal ends every fault.
+func (a *audit) heal() {
+	must(a.Crashed())
+	for _, p := range a.Processes() {
+		p.Resume()
+	}
+	a.board.Change(names(a.Processes()), func(_ string, faults *fault.Faults) { *faults = fault.Faults{} })
+	must(a.StartAll())
+}
+
+// mend heals, and waits until the managers and the nodes themselves say that every chain is whole.
+func (a *audit) mend() {
+	a.heal()
+	ctx, cancel := patiently()
+	defer cancel()
+	_, err := a.Await(ctx, func(s *control.Status) bool {
+		return s.Leader != "" && s.Whole() && !slices.ContainsFunc(s.Managers, func(m control.ManagerStatus) bool { return !m.Up }) &&
+			!slices.ContainsFunc(a.views(), func(v chainView) bool { return v.members < replicas })
+	})
+	must(err)
+}
+
+// finish sends every TXN that is in doubt again, and reads everything from every replica.
+func (a *audit) finish() {
+	accounts := byAccount(a.ops)
+	if a.backupEnded > 0 {
+		a.restore(accounts)
+	}
+	c := a.connect(a.Nodes()[0], false)
+	for _, ops := range accounts {
+		ops = slices.DeleteFunc(ops, func(o op) bool { return o.args[0] != "TXN" || o.final() || o.turnedAway() })
+		for ops := range slices.Chunk(ops, 64) {
+			insist(c, ops)
+			a.add(ops)
+		}
+	}
+	var readers sync.WaitGroup
+	for _, p := range a.Nodes() {
+		readers.Go(func() {
+			c := a.connect(p, true)
+			for account := range accounts {
+				if ops := everything(account); c.send(ops) {
+					a.add(ops)
+				}
+			}
+		})
+	}
+	readers.Wait()
+	for account := range accounts {
+		ops := everything(account)
+		insist(c, ops)
+		a.add(ops)
+	}
+	a.failures = append(a.failures, picket(a.Cluster, "verify"), a.Crashed())
+}
+
+// insist sends ops that are safe to repeat until all have a final reply. They count as sent at the first attempt.
+func insist(c *conn, ops []op) {
+	began := c.now()
+	for !c.send(ops) || slices.ContainsFunc(ops, func(o op) bool { return !o.final() }) {
+		if time.Sleep(100 * time.Millisecond); c.now()-began > patience {
+			must(fmt.Errorf("a whole cluster does not answer %v", &ops[0]))
+		}
+	}
+	for i := range ops {
+		ops[i].call = began
+	}
+}
+
+func (a *audit) judge() error {
+	accounts := byAccount(a.ops)
+	for _, ops := range accounts {
+		a.failures = append(a.failures, checkAccount(ops))
+	}
+	for _, c := range a.claims {
+		a.failures = append(a.failures, c.check(a.ops))
+		if c.served = !c.served; c.check(a.ops) == nil {
+			a.failures = append(a.failures, fmt.Errorf("the opposite passes for true: %s", c.text))
+		}
+	}
+	tally := map[string]int{}
+	for _, o := range a.ops {
+		switch {
+		case o.reply[0] == '-':
+			var prefix string
+			fmt.Sscan(o.reply[1:], &prefix)
+			tally[prefix]++
+		case tokenOf(o.args) != "":
+			tally["writes"]++
+		default:
+			tally["reads"]++
+		}
+	}
+	fmt.Printf("%d commands on %d accounts: %v\n%d claims about leases and outages; %d times a chain was short in an outage\n",
+		len(a.ops), len(accounts), tally, len(a.claims), a.shortChains)
+	if failures := slices.DeleteFunc(a.failures, func(err error) bool { return err == nil }); len(failures) > 0 {
+		return fmt.Errorf("%d findings, among them:\n%w", len(failures), errors.Join(failures[:min(len(failures), 20)]...))
+	}
+	if err := errors.Join(checkChecker(accounts)...); err != nil {
+		return err
+	}
+	fmt.Printf("every promise held, and the checker caught all %d forgeries\n", len(forgeries))
+	return nil
+}
+
+func patiently() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), patience)
+}
+
+// must ends the audit, and with it every process that it started.
+func must(err error) {
+	if err != nil {
+		fmt.Println("FAILED:", err)
+		os.Exit(1)
+	}
+}
