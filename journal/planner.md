@@ -19,6 +19,10 @@ We chose 3. One death is decided by the third report, with no timer. The cost is
 lease longer. The timer needs to know since when an accusation has stood, so the leader's `Observations` track that.
 They are soft state: a new leader starts with none, and that only delays it.
 
+That was not enough. It assumed that the dead fall quiet well before they are accused, but a refused connection accuses at
+once, and the simulator had a survivor removed in favour of four dead members (seed 8846). Now a member goes only if one of
+those that stay accuses it, or after three leases.
+
 ## Departures from the rules as first written (reasoned; the simulator runs them)
 
 - **Proven is inferred.** A view opens only when all its members have synced its marker, so one member's word proves
