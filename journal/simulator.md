@@ -38,7 +38,7 @@ not even a failure: it showed as the slowest seed to resume, 6.7 s where the wor
 - Its disk trimmed the log during a snapshot, which the store does not. Learners copied for ever.
 - It required a chain to serve in a view that only a non-member had heard of (seed 43003).
 - It counted a logged write that was sent elsewhere as a false TRYAGAIN. It now requires that a later view has committed without that entry.
-- It dealt the unattended deaths while the planner was still moving members, or acting on old evidence (seeds 13136, 216314, 304329, 341814:
-  the last three in a first run of 450,000). With `min-replicas` 2, three deaths in the 100 ms before such a view leave too few proven
+- It dealt the unattended deaths while the planner was still moving members, or acting on old evidence (seeds 13136, 216314, 304329, 341814, 415517:
+  the last four in a first run of 450,000). With `min-replicas` 2, three deaths in the 100 ms before such a view leave too few proven
   members. We see no safe way round it: those three might be alive behind a partition, holding leases. The deaths now follow four quiet
   leases, and the race is listed as a limit.
