@@ -73,7 +73,7 @@ func (r *run) compareReads(title string, c *crowd, rate float64) *spells {
 	const spell = 700 * time.Millisecond
 	rounds := max(int(3*r.options.Size), 1)
 	compare := func(shape shape) (clean, hot *spells) {
-		r.note("%s: %v", title, shape)
+		r.note("%s, %s", title, shape.name)
 		clean, hot = newSpells(), newSpells()
 		for range rounds {
 			r.read(c, shape, spell, clean)
@@ -87,6 +87,7 @@ func (r *run) compareReads(title string, c *crowd, rate float64) *spells {
 	clean, hot := compare(c.pipelined)
 	r.figure(title+", another key of the chain", "p99 %.2f ms against %.2f on its own connection, and %.2f against %.2f behind a read of the hot key",
 		hot.apart.ms(99), clean.apart.ms(99), hot.behind.ms(99), clean.behind.ms(99))
+	compare(c.varied)
 	_, single := compare(c.single)
 	r.figure(title+", claims", "%.0f a minute, p99 %.1f ms; the head has an uncommitted one %.0f%% of the time (%.0f%% beside the lighter readers)",
 		hot.claims.perMinute(), hot.claims.ms(99), 100*hot.dirtyShare(), 100*single.dirtyShare())

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -14,8 +15,8 @@ import (
 
 // crowd is the readers of a hot key, with their lines to each member of its chain.
 type crowd struct {
-	hot, quiet        *drop
-	pipelined, single shape
+	hot, quiet                *drop
+	pipelined, varied, single shape
 
 	lines         [][]*line // by member
 	apart, behind []*line   // the same, for the quiet key
@@ -26,6 +27,9 @@ type crowd struct {
 type shape struct {
 	name         string
 	lines, depth int
+	// varied keeps each request unlike the one before. A node runs a row of equal waiting
+	// reads only once, which is no help when each player asks about themselves.
+	varied bool
 }
 
 func (s shape) String() string {
@@ -35,7 +39,8 @@ func (s shape) String() string {
 func (r *run) gatherCrowd(hot, quiet *drop) *crowd {
 	lines := max(int(16*float64(nodeCores())*r.options.Size), 1)
 	depth := max(int(128*r.options.Size), 2)
-	c := &crowd{hot: hot, quiet: quiet, pipelined: shape{"pipelined", lines, depth}, single: shape{"one in flight", lines, 1}}
+	c := &crowd{hot: hot, quiet: quiet, pipelined: shape{"pipelined", lines, depth, false},
+		varied: shape{"pipelined and varied", lines, depth, true}, single: shape{"one in flight", lines, 1, false}}
 	members := r.membersOf(hot.key)
 	for _, member := range members {
 		var own []*line
@@ -71,10 +76,10 @@ func (r *run) read(c *crowd, shape shape, length time.Duration, s *spells) {
 	var readers []*reader
 	for member, lines := range c.lines {
 		for _, l := range lines[:shape.lines] {
-			readers = append(readers, newReader(l, s.reads, 0, slices.Repeat([]*drop{c.hot}, shape.depth)...))
+			readers = append(readers, newReader(l, s.reads, 0, shape.varied, slices.Repeat([]*drop{c.hot}, shape.depth)...))
 		}
-		readers = append(readers, newReader(c.apart[member], s.apart, bystanderPause, c.quiet),
-			newReader(c.behind[member], s.behind, bystanderPause, c.hot, c.quiet))
+		readers = append(readers, newReader(c.apart[member], s.apart, bystanderPause, false, c.quiet),
+			newReader(c.behind[member], s.behind, bystanderPause, false, c.hot, c.quiet))
 	}
 
 	questions, began := r.questionsAnswered(c), time.Now()
@@ -137,10 +142,14 @@ type reader struct {
 	current, served history.Finding
 }
 
-func newReader(l *line, total latencies, pause time.Duration, batch ...*drop) *reader {
+func newReader(l *line, total latencies, pause time.Duration, varied bool, batch ...*drop) *reader {
 	r := &reader{line: l, batch: batch, pause: pause, own: newLatencies(), total: total}
-	for _, d := range batch {
-		r.requests = append(r.requests, d.readRequest()...)
+	for i, d := range batch {
+		request := d.readRequest()
+		if varied && i%2 == 1 {
+			request = bytes.ToLower(request) // The keys are in lower case already.
+		}
+		r.requests = append(r.requests, request...)
 	}
 	return r
 }
