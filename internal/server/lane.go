@@ -239,7 +239,6 @@ func (c *conn) admit(call *call) {
 		if leader.sameKeys(call) && leader.replica == call.replica {
 			c.counts.awaited.Add(1)
 			call.nextSharer, leader.nextSharer = leader.nextSharer, call
-			c.noteSharer(leader, call)
 			return
 		}
 	}
