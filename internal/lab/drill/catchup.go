@@ -34,7 +34,7 @@ var catchUp = Drill{
 		nodes := r.shuffled(r.nodes())
 		r.destroy(nodes[1:]...)
 		r.awaitRemoval(nodes[1:]...)
-		b := bulk{seed: r.options.Seed, requests: max(int(bulkKeys*r.options.Size)/bulkPerRequest, 1)}
+		b := bulk{seed: r.options.Seed, requests: max(int(bulkKeys*r.options.Size)/bulkPerRequest, tooManyToReplay)}
 		r.load(b, nodes[0])
 		restoreRate := r.stretchCopies(b, nodes[1:])
 

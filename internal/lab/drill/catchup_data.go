@@ -14,6 +14,9 @@ const (
 	bulkKeys       = 750_000
 	bulkValueBytes = 5_000_000_000 / bulkKeys
 	bulkPerRequest = 5
+
+	// An empty learner takes a snapshot of a chain with so many entries, and replays a shorter one.
+	tooManyToReplay = 1100
 )
 
 // bulk is the chain's data: incompressible values that a seed gives again, so the drill need not keep them.

@@ -52,16 +52,14 @@ var repair = Drill{
 // mostCopies is a node's limit of two, and as many again: status is made of reports from different moments.
 const mostCopies = 4
 
-// fillChains gives each chain more entries than a learner would replay in place of a snapshot.
 func (r *run) fillChains() {
-	const entries = 1100
 	value := strings.Repeat(rand.Text(), 80)
 	filled := map[view.ChainID]bool{}
 	for n := 0; len(filled) < r.settings.Chains; n++ {
 		tag := fmt.Sprintf("{fill:%d}", n)
 		if chain := r.cluster.ChainOf(tag); !filled[chain] {
 			filled[chain] = true
-			r.askMany(r.membersOf(tag)[0], entries, r.claim(history.Tested, "the data was loaded"), func(i int) ([]byte, string) {
+			r.askMany(r.membersOf(tag)[0], tooManyToReplay, r.claim(history.Tested, "the data was loaded"), func(i int) ([]byte, string) {
 				return encode("SET", fmt.Sprint(tag, i), value), "+OK"
 			})
 		}
