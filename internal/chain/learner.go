@@ -130,7 +130,12 @@ func (r *Replica) onTooFar(from string, committed view.Position) {
 // mayJoin reports whether joining now would cost the chain nothing but a moment.
 func (r *Replica) mayJoin() bool {
 	return r.isLearner() && r.level && !r.isBusy() && r.now >= r.startupEnds && !r.host.SlowDisk() &&
-		!slices.ContainsFunc(r.mates, func(m mate) bool { return !m.heard || r.isSilent(m) || m.lateness >= slowLateness/2 })
+		!slices.ContainsFunc(r.mates, func(m mate) bool { return !m.answersPromptly(r.beats) })
+}
+
+// answersPromptly looks at the newest answer too, since a new learner has had no time to gather lateness.
+func (c *contact) answersPromptly(beats uint64) bool {
+	return c.heard && !c.silent(beats) && c.unanswered(beats) == 0 && c.lateness < slowLateness/2
 }
 
 // Copied notes a snapshot's progress, and reports whether it is still wanted.

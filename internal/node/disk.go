@@ -62,20 +62,24 @@ func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
 func (e diskEvents) Failed(err error) { e.node.check(err) }
 
 // diskWatch tells a slow disk from a hiccup (M2). Its debt grows while syncs
-// are slow, and shrinks at half that speed while they are not.
+// are slow, and shrinks at half that speed while they are not. A node that was
+// removed has little to sync, and that must not pass for a cure.
 type diskWatch struct {
 	debt    time.Duration
 	sampled chain.Time
 }
 
 // sample is called on every tick, and reports whether the disk counts as slow.
-func (w *diskWatch) sample(now chain.Time, disk *store.Store, lease time.Duration) bool {
+func (w *diskWatch) sample(now chain.Time, working bool, syncLag, lease time.Duration) bool {
 	elapsed := min(now-w.sampled, lease/4) // A pause is no evidence against the disk.
 	w.sampled = now
-	if disk.Backlog() > 0 && disk.SyncLag() > lease/16 {
-		w.debt = min(w.debt+elapsed, 4*lease)
-	} else {
+	switch {
+	case syncLag <= lease/16:
 		w.debt = max(w.debt-elapsed/2, 0)
+	case working:
+		w.debt = min(w.debt+elapsed, 4*lease)
+	default: // The last sync was slow. On an idle cluster no other may ever come.
+		w.debt = max(w.debt-elapsed/32, 0)
 	}
 	return w.debt >= 2*lease
 }

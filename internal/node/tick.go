@@ -35,7 +35,7 @@ func (n *node) tick(ctx context.Context) {
 		threads.Adjust(at)
 		if m := n.Map(); m != nil {
 			lease := m.Settings.Lease
-			n.slowDisk.Store(disk.sample(at, n.store, lease))
+			n.slowDisk.Store(disk.sample(at, n.store.Backlog() > 0, n.store.SyncLag(), lease))
 			if now()-due > lease/16 { // long before its chain-mates would call it silent
 				busyUntil = now() + 2*lease
 			}

@@ -94,8 +94,8 @@ func (c *draft) heardEnough(keep group, accused accusations, accusers group) boo
 		fewestVotes = min(fewestVotes, votes)
 	}
 	wait := hearing
-	switch unreached := c.those(func(m *member) bool { return !m.node.reached }); {
-	case c.overloaded() && unreached&c.running()&^keep == 0:
+	switch gone := c.those(func(m *member) bool { return !m.node.connected() }); {
+	case c.overloaded() && gone&c.running()&^keep == 0:
 		wait = overloadHearing
 	case 2*fewestVotes > len(c.members):
 		return true
