@@ -3,7 +3,7 @@
 **Where to put faults.** Packet filters and FUSE need root, and a proxy for each pair of processes cannot tell who
 dialled. Every connection has a dialler that knows both ends, so a wrapper around `Dial` cuts either direction.
 A process takes its orders from a socket and acknowledges them. A polled file was the first idea, but the moment
-must know that a link is held *now*, and lets it go 30 to 60 ms later.
+must know that a link is held *now*.
 
 **A model that Porcupine can finish.** Its search is exponential in the ops that overlap, and a failover leaves many
 open for seconds. Three things keep it small, all reasoned beforehand:
@@ -13,8 +13,9 @@ open for seconds. Three things keep it small, all reasoned beforehand:
 
 The 636,000 requests of one `moment` are then checked in a few seconds.
 
-**The half-told state** is reached by holding links, as docs/drills.md describes. Holding them for the whole
-outage would be harsher, but whole chains share those links, and would lose their leases.
+**The half-told state** was first reached by cutting the links between the told and the untold nodes, for 30 to 60 ms.
+Whole chains share those links. On a busy machine the cut once lasted 572 ms, and the drill itself gave them errors.
+Now a node can be made deaf to some chains only, so the split lasts a whole lease and touches nothing else.
 My first script killed the node and held the managers back a quarter of a lease later, "before anyone notices".
 Then a refused connection came to count as silence at once, and the views were out before the hold. The drill failed
 with "0 chains were half told", which is what that check is for. Now the hold comes first, and a join is kept waiting

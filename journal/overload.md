@@ -26,6 +26,11 @@ asks takes each replica's lock in turn. No queue of ours can be reordered to men
 
 The last two were added together, so their shares of the result are not measured.
 
+The drill later turned out to offer too little, and now doubles the load until the cluster falls behind. At that load
+INDOUBT is back (19,000, beside 89,000 TRYAGAIN), and one run at a machine load of 120 removed a node. My guess is that
+its reports were over a lease late, so under overload a node now counts as reporting for two. That did not cure it:
+the next run, at a load of 125, removed a node from 7 chains and gave 83,000 INDOUBT. The cause is still open.
+
 **Reasoned and not built.** Holding writes instead of refusing them releases them in a burst with no time left,
 which is INDOUBT again. Counting any traffic from a node as an answer would hide a link that is cut one way.
 A longer lease would slow every failover for the sake of a rare state.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/fault"
 	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // faultFlags let a drill break a process's links and disk.
@@ -12,14 +13,20 @@ type faultFlags struct {
 	Faults string `hidden:"" env:"-" placeholder:"HOST:PORT" help:"Take faults from the drill that listens here."`
 }
 
-// surroundings returns the network and the file system that the named process is to use.
-func (f faultFlags) surroundings(name string) (transport.Network, vfs.FS, error) {
+// surroundings are the parts of a process that a drill can break.
+type surroundings struct {
+	network transport.Network
+	disk    vfs.FS
+	deaf    func(from string, chain view.ChainID) bool
+}
+
+func (f faultFlags) surroundings(name string) (surroundings, error) {
 	if f.Faults == "" {
-		return transport.TCP{}, vfs.Default, nil
+		return surroundings{network: transport.TCP{}, disk: vfs.Default}, nil
 	}
 	injector, err := fault.Attach(f.Faults, name)
 	if err != nil {
-		return nil, nil, err
+		return surroundings{}, err
 	}
-	return injector.Network(transport.TCP{}), injector.FS(vfs.Default), nil
+	return surroundings{injector.Network(transport.TCP{}), injector.FS(vfs.Default), injector.Deaf}, nil
 }

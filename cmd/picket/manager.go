@@ -36,11 +36,11 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if c.Advertise != "" && c.Peers[c.Name] != "" {
 		c.Peers[c.Name] = net.JoinHostPort(c.Advertise, port)
 	}
-	plain, _, err := c.surroundings(c.Name)
+	around, err := c.surroundings(c.Name)
 	if err != nil {
 		return err
 	}
-	network, err := c.secure(c.Listen, plain)
+	network, err := c.secure(c.Listen, around.network)
 	if err != nil {
 		return err
 	}

@@ -45,11 +45,11 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 	if err != nil {
 		return err
 	}
-	plain, disk, err := c.surroundings(c.Name)
+	around, err := c.surroundings(c.Name)
 	if err != nil {
 		return err
 	}
-	network, err := c.secure(c.Listen, plain)
+	network, err := c.secure(c.Listen, around.network)
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
 		Listen: c.Listen, Managers: c.Managers, Dir: c.Dir,
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate),
-		Network: network, FS: disk, ClientTLS: clientTLS, Users: users,
+		Network: network, FS: around.disk, Deaf: around.deaf, ClientTLS: clientTLS, Users: users,
 		Logger: logger, Leave: terminated.Done(),
 		Crash: func(err error) { crash(logger, err) },
 	})

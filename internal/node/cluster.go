@@ -64,10 +64,18 @@ func (n *node) join(m *view.Map) *cluster {
 		replicas: make([]atomic.Pointer[replica], m.Settings.Chains),
 	}
 	c.latest.Store(m)
+	deliver := c.deliver
+	if n.Deaf != nil {
+		deliver = func(now chain.Time, from string, m *chain.Message) {
+			if !n.Deaf(from, m.Chain) {
+				c.deliver(now, from, m)
+			}
+		}
+	}
 	c.mesh = peer.NewMesh(n.ctx, peer.Options{
 		Network: n.Network, Logger: n.Logger, Cluster: m.Settings.Cluster, Self: n.Info,
 		Lookup:  func(node string) string { return c.latest.Load().Nodes[node].Addr },
-		Deliver: c.deliver, Refused: n.onRefused, Now: now,
+		Deliver: deliver, Refused: n.onRefused, Now: now,
 	})
 	for id := range c.views {
 		c.views[id].Store(&view.View{Chain: view.ChainID(id)})

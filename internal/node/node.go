@@ -33,7 +33,9 @@ type Options struct {
 
 	Network transport.Network // to other nodes and the managers
 	FS      vfs.FS            // nil for the real one
-	Logger  *slog.Logger
+	// Deaf, if set, picks messages from other nodes to be lost. It is for drills.
+	Deaf   func(from string, chain view.ChainID) bool
+	Logger *slog.Logger
 	// ClientTLS and Users, if set, guard the client ports.
 	ClientTLS *tls.Config
 	Users     *server.Users

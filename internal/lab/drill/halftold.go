@@ -8,7 +8,9 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/fault"
 	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // leastHalfTold is the brief's number.
@@ -18,9 +20,8 @@ const leastHalfTold = 30
 // chains that have changed have some members on the new view and some on the old.
 //
 // Left alone, that state lasts a millisecond (V3). So no node hears the managers
-// until they have issued the views. Then half of the nodes do, and what these
-// send to the others is held back just until the majority is gone. That is well
-// under half a lease, or the chains that are whole would suffer too.
+// until they have issued the views. Then half of the nodes do, and the others lose
+// what these say about the changed chains, until a lease after the majority is gone.
 func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) bool) {
 	live := o.shuffled(o.nodes().without(o.failed...))
 	told, untold := live[:len(live)/2], live[len(live)/2:]
@@ -30,10 +31,13 @@ func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) b
 	issued := o.await("the new views", func(s *control.Status) bool { return len(chainsWhere(s, changed)) >= 2*leastHalfTold })
 	changing := chainsWhere(issued, changed)
 
-	held := time.Now()
-	o.setLanes(told, untold, blocked)
+	deafness := fault.Deafness{Nodes: told.names(), Chains: map[view.ChainID]bool{}}
+	for id := range changing {
+		deafness.Chains[id] = true
+	}
+	o.board.Change(untold.names(), func(_ string, faults *fault.Faults) { faults.Deafness = deafness })
 	o.setLanes(o.managers(), told, open)
-	o.poll("half of the nodes to be told", time.Millisecond, func() error {
+	o.poll("half of the nodes to be told", 10*time.Millisecond, func() error {
 		for p, sights := range o.census(told) {
 			for id, members := range changing {
 				if slices.Contains(members, p.Name) && (sights[id] == nil || sights[id].View < issued.Chains[id].View) {
@@ -44,10 +48,10 @@ func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) b
 		return nil
 	})
 	o.begin()
+	o.sleep(1) // Clients now work on chains whose members disagree.
 	// Views only grow, so whoever is behind now was behind when the majority went.
 	behind := o.census(untold)
-	o.setLanes(told, untold, open)
-	heldFor := time.Since(held).Round(time.Millisecond)
+	o.board.Change(untold.names(), func(_ string, faults *fault.Faults) { faults.Deafness = fault.Deafness{} })
 
 	halfTold := chainsWhere(issued, func(c control.ChainStatus) bool {
 		return changed(c) && told.anyIn(c.Members) && slices.ContainsFunc(c.Members, func(name string) bool {
@@ -55,7 +59,7 @@ func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) b
 			return sights != nil && sights[c.ID] != nil && sights[c.ID].View < c.View
 		})
 	})
-	o.note("%d chains were half told: %v had the new views and %v did not, with the links between held for %v", len(halfTold), told, untold, heldFor)
+	o.note("%d chains were half told: %v had the new views and %v did not, for a whole lease", len(halfTold), told, untold)
 	o.figure(o.heading("chains half told"), "%d", len(halfTold))
 	o.claim(history.Tested, "at least %d chains had members on both views when the majority went", leastHalfTold).
 		Case(len(halfTold) >= leastHalfTold, "only %d, in %s", len(halfTold), o.title)

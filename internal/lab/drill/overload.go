@@ -21,7 +21,7 @@ var overload = Drill{
 	prepare: func(p *cluster.Process) { p.Env = append(p.Env, "GOMAXPROCS=1") },
 	script: func(r *run) {
 		before := r.status()
-		capacity := r.flood(3*time.Second, func(c *workload.Config) { c.InFlight = 4096 }).OpsPerSecond
+		capacity := measureCapacity(r)
 		r.sleep(2)
 
 		r.event(harm, "offer %.0f operations a second", 2*capacity)
@@ -42,6 +42,20 @@ var overload = Drill{
 		all := chainsWhere(r.status(), func(control.ChainStatus) bool { return true })
 		r.expectService(r.claim(history.Recovers, "every chain serves with no error %v after the overload", recovery), all, recovered)
 	},
+}
+
+// measureCapacity doubles the load until the cluster falls well behind it. The
+// closed loop alone finds too little, since a busier node batches more.
+func measureCapacity(r *run) float64 {
+	const step = 3 * time.Second
+	capacity := r.flood(step, func(c *workload.Config) { c.InFlight = 4096 }).OpsPerSecond
+	for {
+		offered := 2 * capacity
+		served := r.flood(step, func(c *workload.Config) { c.Rate = offered }).OpsPerSecond
+		if capacity = max(capacity, served); served < 0.75*offered {
+			return capacity
+		}
+	}
 }
 
 // flood drives other players than the run's own, with two reads for each write

@@ -13,13 +13,10 @@ var slow = Drill{
 	Name:    "slow",
 	Summary: "A node with a slow disk, and one that answers late, are removed rather than left to hold up their chains",
 	script: func(r *run) {
-		victim := r.anyNode()
-		r.slowDisk(victim, r.leases(0.5))
-		expectShunned(r, "a slow disk", victim)
-
-		victim = r.anyNode()
-		r.slowLinks(victim, r.leases(0.3)) // late, but never so late as to seem silent
-		expectShunned(r, "a slow node", victim)
+		victims := r.shuffled(r.nodes())
+		expectShunned(r, "a slow disk", victims[0], func() { r.slowDisk(victims[0], r.leases(0.5)) })
+		// It is late, but never so late as to seem silent.
+		expectShunned(r, "a slow node", victims[1], func() { r.slowLinks(victims[1], r.leases(0.3)) })
 	},
 }
 
@@ -33,8 +30,13 @@ func (r *run) slowLinks(p *cluster.Process, delay time.Duration) {
 	r.event(harm, "delay all that %s sends by %v", p.Name, delay)
 }
 
-func expectShunned(r *run, title string, victim *cluster.Process) {
+func expectShunned(r *run, title string, victim *cluster.Process, slowDown func()) {
 	const removalLeases, watchLeases = 10, 12
+	memberships := func() int {
+		return len(chainsWhere(r.status(), func(c control.ChainStatus) bool { return group{victim}.anyIn(c.Members) }))
+	}
+	r.claim(history.Tested, "the slow node had chains to hold up").Case(memberships() > 0, "%s had none", victim.Name)
+	slowDown()
 	slowed := time.Now()
 	r.awaitRemoval(victim)
 	took := time.Since(slowed).Round(10 * time.Millisecond)
@@ -44,8 +46,8 @@ func expectShunned(r *run, title string, victim *cluster.Process) {
 	}
 	for range 2 * watchLeases {
 		r.sleep(0.5)
-		rejoined := chainsWhere(r.status(), func(c control.ChainStatus) bool { return group{victim}.anyIn(c.Members) })
-		r.claim(history.Recovers, "it stays out while it is slow").Case(len(rejoined) == 0, "%s is back in %d chains", title, len(rejoined))
+		rejoined := memberships()
+		r.claim(history.Recovers, "it stays out while it is slow").Case(rejoined == 0, "%s is back in %d chains", title, rejoined)
 	}
 	r.heal()
 	r.settle()

@@ -6,15 +6,27 @@
 // the flag nothing is wrapped.
 package fault
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
 
 // Faults is all that is wrong with one process. The zero value is health.
 type Faults struct {
 	// Links has the state of the connections that the process dials, by the
 	// address dialled. Every connection is dialled by someone, and only that
 	// side knows who is at the other end, so it acts for both directions.
-	Links map[string]Link `json:"links,omitempty"`
-	Disk  Disk            `json:"disk"`
+	Links    map[string]Link `json:"links,omitempty"`
+	Disk     Disk            `json:"disk"`
+	Deafness Deafness        `json:"deafness"`
+}
+
+// Deafness has a node lose what some nodes say about some chains. Unlike a cut,
+// it spares the other chains that share those links.
+type Deafness struct {
+	Nodes  []string              `json:"nodes,omitempty"`
+	Chains map[view.ChainID]bool `json:"chains,omitempty"`
 }
 
 // Link is the two directions of a connection, as its dialler sees them.

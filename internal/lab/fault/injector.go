@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Injector does to its own process what a Board tells it to.
@@ -61,6 +64,12 @@ func (i *Injector) set(faults Faults) {
 	if old := i.orders.Swap(&orders{faults, make(chan struct{})}); old != nil {
 		close(old.replaced)
 	}
+}
+
+// Deaf reports whether a message is to be lost.
+func (i *Injector) Deaf(from string, chain view.ChainID) bool {
+	deafness := &i.orders.Load().Deafness
+	return deafness.Chains[chain] && slices.Contains(deafness.Nodes, from)
 }
 
 // FS returns the file system as the Disk fault leaves it.
