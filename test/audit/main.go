@@ -64,6 +64,7 @@ func main() {
 		for _, i := range a.rand.Perm(len(episodes)) {
 			if a.now() < *duration {
 				a.sleep(2 * time.Second)
+				a.mend() // A member may have been removed meanwhile, for having been slow in the last episode.
 				fmt.Printf("%9.1fs %s\n", a.now().Seconds(), episodes[i].name)
 				episodes[i].run(a)
 				a.mend()
