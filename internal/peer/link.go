@@ -25,7 +25,7 @@ const (
 // From busyRate steps of replication a second, a link rests between writes.
 const (
 	busyRate = 1000
-	linkRest = 500 * time.Microsecond
+	linkRest = time.Millisecond
 )
 
 // link queues the messages for one node. It has a goroutine and a connection

@@ -7,7 +7,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -39,26 +38,17 @@ type Spool struct {
 	chunks  [][]byte
 	held    int64 // in chunks or being written; the goroutine runs while it is above 0
 	err     error
-
-	// The write that does not block. Its closure and arguments live here, so that it allocates nothing.
-	raw     syscall.RawConn
-	attempt func(fd uintptr) bool
-	unsent  []byte
 }
 
-// NewSpool wraps conn. If that is no plain socket, every write goes through the goroutine.
+// tryWriter is a connection that can write without waiting, as transport.TCP's can.
+type tryWriter interface {
+	TryWrite([]byte) (int, error)
+}
+
+// NewSpool wraps conn. If that is no tryWriter, every write goes through the goroutine.
 func NewSpool(conn net.Conn, limits *SpoolLimits) *Spool {
 	s := &Spool{Conn: conn, limits: limits}
 	s.changed.L = &s.mu
-	if socket, ok := conn.(*net.TCPConn); ok {
-		s.raw, _ = socket.SyscallConn()
-	}
-	s.attempt = func(fd uintptr) bool {
-		if n, err := syscall.Write(int(fd), s.unsent); err == nil {
-			s.unsent = s.unsent[n:]
-		}
-		return true // The goroutine meets any error again, and deals with it.
-	}
 	return s
 }
 
@@ -73,10 +63,9 @@ func (s *Spool) Write(p []byte) (int, error) {
 		return 0, s.err
 	}
 	rest := p
-	if s.held == 0 && s.raw != nil {
-		s.unsent = p
-		s.raw.Write(s.attempt)
-		rest, s.unsent = s.unsent, nil
+	if socket, ok := s.Conn.(tryWriter); ok && s.held == 0 {
+		n, _ := socket.TryWrite(p) // The goroutine meets any error again, and deals with it.
+		rest = p[n:]
 	}
 	if len(rest) > 0 {
 		if s.held == 0 {

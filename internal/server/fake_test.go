@@ -18,6 +18,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/view"
+
+	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 // cluster is real Servers over fake replicas. Nodes a, b and c hold both chains, which
@@ -278,7 +280,7 @@ func (c *cluster) connect(node string) *client { return newClient(c.t, c.pipe(no
 
 // listen serves a real port, and returns its address.
 func (c *cluster) listen(node string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := transport.TCP{}.Listen("127.0.0.1:0")
 	if err != nil {
 		c.t.Fatal(err)
 	}

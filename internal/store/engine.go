@@ -28,7 +28,7 @@ func (s *Store) engineOptions() *pebble.Options {
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		// Every flush spans all chains, so each compaction out of L0 rewrites the whole level below.
-		L0CompactionThreshold:      8,
+		L0CompactionThreshold:      16,
 		L0StopWritesThreshold:      100,
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },

@@ -34,7 +34,7 @@ func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 		}), err)
 	}}
-	return dialer.DialContext(ctx, "tcp", addr)
+	return newSocket(dialer.DialContext(ctx, "tcp", addr))
 }
 
 func (TCP) Listen(addr string) (net.Listener, error) {
@@ -42,5 +42,5 @@ func (TCP) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; a process uses up to four ports in a row, so free this one or choose others", err)
 	}
-	return listener, nil
+	return socketListener{listener}, nil
 }
