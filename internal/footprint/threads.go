@@ -9,13 +9,15 @@ import (
 )
 
 const (
-	minThreads   = 4
+	minThreads = 4
+	// spareThreads keep a compaction or the collector from holding up the network.
+	spareThreads = 3
 	samplePeriod = 100 * time.Millisecond
-	// Threads grow by half once they are this busy, and shrink toward the fewest
-	// that would have been comfortable for the last shrinkAfter.
+	// Threads grow by half once they are this busy, and otherwise move toward the
+	// number that would have been comfortable for the last settleAfter.
 	crowded     = 0.85
 	comfortable = 0.70
-	shrinkAfter = time.Second
+	settleAfter = time.Second
 )
 
 // Threads keeps GOMAXPROCS a little above what the process uses. Whenever a
@@ -55,9 +57,9 @@ func (t *Threads) Adjust(now time.Duration) {
 func (t *Threads) sample(u usage) {
 	if u.coresSince(t.recent) > crowded*float64(t.count) {
 		t.count, t.settled = min(t.count+t.count/2, t.most), u
-	} else if u.at-t.settled.at >= shrinkAfter {
-		enough := int(u.coresSince(t.settled)/comfortable) + 1
-		t.count, t.settled = min(t.count, max(enough, t.count/2, minThreads)), u
+	} else if u.at-t.settled.at >= settleAfter {
+		enough := int(u.coresSince(t.settled)/comfortable) + spareThreads
+		t.count, t.settled = min(t.most, max(enough, t.count/2, minThreads)), u
 	}
 	t.recent = u
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,30 +19,40 @@ const (
 	maxSpareBytes = 1 << 20
 	writeTimeout  = 3 * time.Second
 	redialAfter   = 50 * time.Millisecond
+	idleTimeout   = 30 * time.Second
 
-	idleTimeout = 30 * time.Second
-)
-
-// From busyRate steps of replication a second, a link rests between writes.
-const (
+	// From busyRate steps of replication a second, a link rests between writes.
 	busyRate = 1000
-	linkRest = time.Millisecond
+	linkRest = 500 * time.Microsecond
 )
 
 // link queues the messages for one node. It has a goroutine and a connection
 // only while it is in use.
+//
+// On a quiet link, whoever flushes also writes, which is quickest. A busy one is
+// left to its goroutine, which rests between writes so that each carries more.
+// Questions and answers never wait for that, since reads are waiting for them.
 type link struct {
-	mesh *Mesh
-	node string
-	wake chan struct{}
-	// hurry ends a rest. Reads wait for questions and answers, and have no time to spare.
-	hurry chan struct{}
+	mesh        *Mesh
+	node        string
+	wake, hurry chan struct{}
+	busy, used  atomic.Bool
 
 	mu      sync.Mutex
 	queue   []byte
-	steps   int // entries, marks and commit points in queue
+	steps   int // the entries, marks and commit points in queue
 	urgent  bool
 	running bool
+
+	writing sync.Mutex // guards the rest
+	direct  transport.TryWriter
+	batch   []byte // taken from the queue
+	written int
+	load    pace.Meter
+}
+
+func newLink(mesh *Mesh, node string) *link {
+	return &link{mesh: mesh, node: node, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1)}
 }
 
 // enqueue reports whether the link needs a flush that it did not need before.
@@ -68,6 +79,9 @@ func (l *link) flush() {
 	l.mu.Lock()
 	urgent := l.urgent
 	l.mu.Unlock()
+	if (urgent || !l.busy.Load()) && l.tryWrite() {
+		return
+	}
 	if signal(l.wake); urgent {
 		signal(l.hurry)
 	}
@@ -80,15 +94,44 @@ func signal(c chan<- struct{}) {
 	}
 }
 
+// tryWrite reports whether it sent the whole queue without waiting.
+func (l *link) tryWrite() bool {
+	if !l.writing.TryLock() {
+		return false
+	}
+	defer l.writing.Unlock()
+	if l.direct == nil || l.written < len(l.batch) {
+		return false
+	}
+	l.takeQueue()
+	l.written, _ = l.direct.TryWrite(l.batch) // The goroutine meets any error again.
+	return l.written == len(l.batch)
+}
+
+func (l *link) takeQueue() {
+	if cap(l.batch) > maxSpareBytes {
+		l.batch = nil
+	}
+	l.mu.Lock()
+	l.batch, l.queue, l.written = l.queue, l.batch[:0], 0
+	steps := l.steps
+	l.steps, l.urgent = 0, false
+	l.mu.Unlock()
+	l.used.Store(true)
+	l.busy.Store(l.load.Add(time.Now(), steps) >= busyRate)
+}
+
 // run serves one connection. When that ends, what is queued is dropped, and the
 // next message dials again.
 func (l *link) run() {
 	conn, err := l.mesh.Dial(l.mesh.ctx, l.node, transport.Messages)
 	if err == nil {
+		l.attach(conn)
 		if err = l.pump(conn); err != nil {
 			l.mesh.Logger.Info("lost the link to a node", "peer", l.node, "error", err)
 		}
 		conn.Close()
+		l.attach(nil)
 	} else {
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			l.mesh.Refused(l.node)
@@ -100,51 +143,63 @@ func (l *link) run() {
 	l.queue, l.running = nil, false
 }
 
-// pump writes whatever has been queued since its last write, so the busier the
-// link is, the more messages share a system call.
-func (l *link) pump(conn net.Conn) error {
-	idle := time.NewTicker(idleTimeout)
-	defer idle.Stop()
-	var batch []byte
-	var load pace.Meter
-	rest := time.NewTimer(0)
-	var deadline time.Time
-	for used := false; ; {
-		if cap(batch) > maxSpareBytes {
-			batch = nil
-		}
-		l.mu.Lock()
-		batch, l.queue = l.queue, batch[:0]
-		steps := l.steps
-		l.steps, l.urgent = 0, false
-		l.mu.Unlock()
+func (l *link) attach(conn net.Conn) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.direct, _ = conn.(transport.TryWriter) // TLS is not one.
+	l.batch, l.written = nil, 0
+}
 
-		if len(batch) > 0 {
-			used = true
-			if time.Until(deadline) < writeTimeout/2 { // Setting it for each write would cost a timer each.
-				deadline = time.Now().Add(writeTimeout)
-				conn.SetWriteDeadline(deadline)
-			}
-			if _, err := conn.Write(batch); err != nil {
-				return err
-			}
-			if load.Add(time.Now(), steps) >= busyRate {
-				rest.Reset(linkRest)
-				select {
-				case <-rest.C:
-				case <-l.hurry:
-				}
+func (l *link) pump(conn net.Conn) error {
+	idle, rest := time.NewTicker(idleTimeout), time.NewTimer(0)
+	defer idle.Stop()
+	for {
+		if err := l.write(conn); err != nil {
+			return err
+		}
+		if l.busy.Load() {
+			rest.Reset(linkRest)
+			select {
+			case <-rest.C:
+			case <-l.hurry:
 			}
 		}
-		select {
-		case <-l.wake:
-		case <-idle.C:
-			if !used {
+		for woken := false; !woken; {
+			select {
+			case <-l.wake:
+				woken = true
+			case <-idle.C:
+				if !l.used.Swap(false) {
+					return nil
+				}
+			case <-l.mesh.ctx.Done():
 				return nil
 			}
-			used = false
-		case <-l.mesh.ctx.Done():
-			return nil
 		}
 	}
+}
+
+// write sends what tryWrite left over, and then the queue.
+func (l *link) write(conn net.Conn) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if err := l.finishBatch(conn); err != nil {
+		return err
+	}
+	l.takeQueue()
+	if l.direct != nil {
+		l.written, _ = l.direct.TryWrite(l.batch) // This spares most writes a deadline's timer.
+	}
+	return l.finishBatch(conn)
+}
+
+func (l *link) finishBatch(conn net.Conn) error {
+	if l.written == len(l.batch) {
+		return nil
+	}
+	conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+	defer conn.SetWriteDeadline(time.Time{})
+	n, err := conn.Write(l.batch[l.written:])
+	l.written += n
+	return err
 }

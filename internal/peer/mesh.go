@@ -61,7 +61,7 @@ func (m *Mesh) Send(node string, message *chain.Message) {
 	to := route{node, message.Kind == chain.Ask || message.Kind == chain.Grant}
 	l, ok := m.links.Load(to)
 	if !ok {
-		l, _ = m.links.LoadOrStore(to, &link{mesh: m, node: node, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1)})
+		l, _ = m.links.LoadOrStore(to, newLink(m, node))
 	}
 	if l.(*link).enqueue(message) {
 		m.mu.Lock()
@@ -71,12 +71,18 @@ func (m *Mesh) Send(node string, message *chain.Message) {
 }
 
 // Flush starts the queued messages on their way. Whoever has a batch of events
-// calls it after the last: waking a link costs far more than a message does.
+// calls it after the last: a system call costs far more than a message does.
 func (m *Mesh) Flush() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, l := range m.unflushed {
+	for l := m.nextUnflushed(); l != nil; l = m.nextUnflushed() {
 		l.flush()
 	}
-	m.unflushed = m.unflushed[:0]
+}
+
+func (m *Mesh) nextUnflushed() (l *link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if last := len(m.unflushed) - 1; last >= 0 {
+		l, m.unflushed = m.unflushed[last], m.unflushed[:last]
+	}
+	return l
 }

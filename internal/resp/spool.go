@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 // SpoolLimits bounds a node's spools, each and together.
@@ -40,12 +42,7 @@ type Spool struct {
 	err     error
 }
 
-// tryWriter is a connection that can write without waiting, as transport.TCP's can.
-type tryWriter interface {
-	TryWrite([]byte) (int, error)
-}
-
-// NewSpool wraps conn. If that is no tryWriter, every write goes through the goroutine.
+// NewSpool wraps conn. If that is no TryWriter, every write goes through the goroutine.
 func NewSpool(conn net.Conn, limits *SpoolLimits) *Spool {
 	s := &Spool{Conn: conn, limits: limits}
 	s.changed.L = &s.mu
@@ -63,7 +60,7 @@ func (s *Spool) Write(p []byte) (int, error) {
 		return 0, s.err
 	}
 	rest := p
-	if socket, ok := s.Conn.(tryWriter); ok && s.held == 0 {
+	if socket, ok := s.Conn.(transport.TryWriter); ok && s.held == 0 {
 		n, _ := socket.TryWrite(p) // The goroutine meets any error again, and deals with it.
 		rest = p[n:]
 	}

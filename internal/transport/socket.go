@@ -93,7 +93,12 @@ func (s *socket) Read(b []byte) (int, error) {
 
 func (s *socket) Write(b []byte) (int, error) { return s.write(b, s.out.untilReady) }
 
-// TryWrite writes as much as the socket takes without waiting.
+// TryWriter is a connection that can write without waiting, as those of TCP can.
+type TryWriter interface {
+	// TryWrite writes as much as the connection takes at once, which may be nothing.
+	TryWrite([]byte) (int, error)
+}
+
 func (s *socket) TryWrite(b []byte) (int, error) { return s.write(b, s.out.once) }
 
 func (s *socket) write(b []byte, attempt func(uintptr) bool) (written int, err error) {
