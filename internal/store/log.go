@@ -36,9 +36,10 @@ type logWriter struct {
 	timer syncTimer
 	load  pace.Meter
 
-	full    []segment // oldest first
-	current *openSegment
-	spare   chan *openSegment // the next, which is prepared in the background
+	full     []segment // oldest first
+	current  *openSegment
+	spare    chan *openSegment // the next, which is prepared in the background
+	retiring chan retirement   // nil unless segments are about to be retired
 
 	frame   frame
 	chains  []*Chain // of frame.records
@@ -57,6 +58,8 @@ func (w *logWriter) write(jobs []logJob) {
 	w.timer.start()
 	if w.current.used >= w.current.size {
 		s.check(w.rotate())
+	} else if len(w.retiring) > 0 {
+		s.check(w.finishRetiring())
 	}
 	var size int64
 	seal := false
@@ -122,6 +125,9 @@ func (w *logWriter) commit() error {
 
 func (w *logWriter) close() (err error) {
 	w.queue.close()
+	if err := w.finishRetiring(); err != nil {
+		return err
+	}
 	if w.unsealed {
 		err = w.commit()
 	}

@@ -1,30 +1,55 @@
 package store
 
 import (
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// rotate moves on to the spare segment, and retires the oldest.
+// retirement is the oldest segments, and what Pebble had flushed when they expired.
+type retirement struct {
+	segments []segment
+	flushed  map[*Chain]checkpoint
+}
+
+// rotate moves on to the spare segment, and starts to retire the oldest.
 func (w *logWriter) rotate() error {
+	if err := w.finishRetiring(); err != nil {
+		return err
+	}
 	old := w.current
 	old.size = old.used
 	w.full, w.current = append(w.full, old.segment), <-w.spare
 	if err := old.file.Close(); err != nil {
 		return err
 	}
-	chains := w.store.allChains()
-	retired := slices.Clone(w.full[:w.expired(chains)])
-	if len(retired) == 0 {
+	s, chains := w.store, w.store.allChains()
+	expired := slices.Clone(w.full[:w.expired(chains)])
+	if len(expired) == 0 {
 		w.prepareSpare(nil, false)
 		return nil
 	}
-	flushed, err := w.store.flushed(chains...)
-	if err != nil {
-		return err
+	// Looking up every chain takes many milliseconds, for which no write should wait.
+	retiring := make(chan retirement, 1)
+	w.retiring = retiring
+	go func() {
+		flushed, err := s.flushed(chains...)
+		s.check(err)
+		retiring <- retirement{expired, flushed}
+	}()
+	return nil
+}
+
+// finishRetiring frees the segments that rotate found expired, if it found any.
+func (w *logWriter) finishRetiring() error {
+	if w.retiring == nil {
+		return nil
 	}
+	r := <-w.retiring
+	w.retiring = nil
+	retired, flushed, chains := r.segments, r.flushed, slices.Collect(maps.Keys(r.flushed))
 	// Applied entries must stay until Pebble has their effects in a table. With
 	// few or small writes that takes a nudge, and they go at the next turn.
 	unflushed := slices.IndexFunc(retired, func(s segment) bool {
