@@ -31,6 +31,7 @@ type call struct {
 	reading   bool // it started as a local read
 	following bool // it started as a read behind a write
 	replica   Replica
+	sharers   int // of its Await
 
 	result []byte
 	ticket chain.Ticket

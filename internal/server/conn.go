@@ -103,6 +103,7 @@ func (c *conn) serveBatch() error {
 	defer c.unlock()
 	c.progress()
 	c.forgetAwaits()
+	c.crowd = crowd{}
 	c.arrived = c.now
 	for c.inBatch = 1; ; c.inBatch++ {
 		if len(c.out) >= flushAt || c.full() {
@@ -138,6 +139,8 @@ func (c *conn) dispatch(words [][]byte) error {
 	switch {
 	case err == nil:
 		if err = c.permit(words[0]); err == nil {
+			c.waitForCrowd()
+			mark = len(c.out)
 			err = c.submit(words)
 		}
 	case errors.Is(err, command.ErrUnknown):

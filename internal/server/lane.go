@@ -239,6 +239,7 @@ func (c *conn) admit(call *call) {
 		if leader.sameKeys(call) && leader.replica == call.replica {
 			c.counts.awaited.Add(1)
 			call.nextSharer, leader.nextSharer = leader.nextSharer, call
+			c.noteSharer(leader, call)
 			return
 		}
 	}

@@ -42,6 +42,7 @@ type pipeline struct {
 	due     []*lane // scratch
 	// awaits are Awaits that have not reported, and were made since the socket was last read.
 	awaits []*call
+	crowd  crowd
 
 	alarm   *time.Timer
 	alarmAt time.Duration // 0 while it is not set
@@ -103,7 +104,10 @@ func (c *conn) readAtOnce(id view.ChainID) bool {
 	if replica == nil {
 		return false
 	}
-	ticket, ok := replica.Admit(c.request.Keys())
+	ticket, ok := c.crowd.ticket, true
+	if ticket == 0 || replica != c.crowd.replica || !c.crowd.reads(c.request.Keys()) {
+		ticket, ok = replica.Admit(c.request.Keys())
+	}
 	return ok && c.read(&c.request, replica, ticket, c.protocol)
 }
 
@@ -193,6 +197,7 @@ func (c *conn) progress() {
 
 // takeReport applies a report to its call, and to the reads that shared its Await.
 func (c *conn) takeReport(leader *call) {
+	c.crowd.noteReport(leader)
 	c.queued.Add(int64(-len(leader.result)))
 	for call := leader; call != nil; {
 		if call.lane != nil { // Otherwise it came too late.
