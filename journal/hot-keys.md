@@ -1,0 +1,76 @@
+# Reading a hot key
+
+## The problem
+
+A drop sends 50,000 TXNs a minute to one key. Its reads should keep 90% of their clean rate, and the tail
+must not pay for each. `picket drill hot-key` alternates spells with and without claims, on five nodes that
+readers saturate, and holds every answer between what any client had seen and what had been sent.
+Slow disks are 2.4 ms a sync, and slow links 1 ms each way. In **every** run below, healthy ones too, the head had an
+uncommitted entry at least 95% of the time. That counts the whole chain, which takes a few other writes a second.
+
+## Three designs (measured)
+
+A quiet 32-core machine, four cores a node, 64 connections of 128 reads on each replica. Medians of three
+alternating runs, with ranges. This was before the value cache, so the clean rate was 2.6 to 3.1 million a second.
+
+| Share of the clean rate | A question for each read (2670d43) | Shared questions, R3 (**kept**) | R4 alone (b070812) |
+|---|---|---|---|
+| Healthy | 62% (56–62) | 309% (291–314) | 125% (104–129) |
+| Slow disks | 59% (58–63) | 390% (388–406) | 159% (149–178) |
+| Slow links | 60% (58–61) | 171% (165–251) | 157% (100–210) |
+| Read p99, healthy (clean: 35 ms) | 63 ms | 25 ms | 49 ms |
+| Questions a second, healthy | 665,000 | 2,500 | 0 |
+| Reads a second under ten times the claims | 1.4 million | 8.7 million | 2.9 million |
+| One in flight: healthy, slow disks, slow links | 59%, 65%, 30% | 60%, 64%, 29% | 58%, 60%, 29% |
+| One in flight: questions a second; p99 on slow links | 129,000; 5.3 ms | 5,900; 6.7 ms | 0; 7.9 ms |
+
+The shared design was measured as b070812 with its one change undone.
+
+**The figures above 100% flatter the last two columns.** The server runs a row of *equal* waiting reads once, and
+these clients send nothing else. I first took 309% for a fault in the drill. The drill now also has clients whose
+requests differ (below). The first column's 60% is close to the paper's 67%.
+
+R3 beats R4 alone because a question takes two hops and a commit up to five. It also serves reads while a
+write is stuck, which R4 alone cannot (reasoned here; `internal/chain/testdata` has the scenarios).
+
+## The scheduler was the real queue (measured)
+
+At first a question took as long as a client's whole turn-around, 15 ms, even on loopback. Go polls the network
+only when it has nothing to run, so each message between replicas waited for every busy client.
+`internal/server/turns.go` has deep pipelines take turns, handed on through a pipe. In the same alternating runs:
+
+| | Without turns | With |
+|---|---|---|
+| Share: healthy, slow disks, slow links | 93%, 103%, 88% | 309%, 390%, 171% |
+| Clean rate, healthy | 2.96 million | 3.01 million |
+| p99 of another key of the chain: clean, hot | 34 ms, 24 ms | 12 ms, 16 ms |
+| Claims' p99: usual rate, ten times | 151 ms, 196 ms | 113 ms, 104 ms |
+
+Not built: a plain semaphore, which hands over without a poll, and keeping a core free, which costs that core.
+
+## With the value cache (measured on a machine with a load of 45 to 150, so trust only the pattern)
+
+The cache made clean reads several times cheaper, and so the bar higher. Two cores a node (`GOMAXPROCS=16`).
+Queueing a read now costs as much as running it, so `crowd.go` holds a batch back and runs the rest on one ticket.
+One run showed no gain, and I took it out (fd7ea40). More runs did, and it is back.
+
+| Share of the clean rate | Healthy | Slow disks | Slow links |
+|---|---|---|---|
+| Equal requests, before `crowd.go` (4 runs) | 85–121% | 94–127% | 56–59% |
+| Equal requests, **now** (3 runs) | 84–137% | 89–149% | **62–72%** |
+| Requests that differ, before | 57–64% | 53–67% | 46–52% |
+| Requests that differ, **now** | **65–75%** | **65–79%** | **53–57%** |
+| One in flight (4 runs) | 50–55% | 58–72% | 28–43% |
+
+The tail answered at most 6,800 questions a second, at up to 12.8 million reads. Another key's p99 on its own
+connection was lower with the key hot than clean; behind a hot read it was up to three times higher, since replies keep their order.
+Ten times the claims (over 490,000 a minute) ran with none lost, doubled or retried, on a counter and on a set of
+a million. The slowest took 260 ms, beside saturating readers.
+
+## What is still missed
+
+**The 90% holds, at the median, only for equal requests on fast links.** The rest is reasoned. A dirty read must
+wait for a round trip, and on average for half of the one in flight. Clients that keep a fixed number in flight
+lose that time: 20,000 in flight and a wait of 4 ms allow 5 million a second, whatever the server does.
+Worth trying next: a new question every few hundred microseconds, in place of one in flight. And the second
+table needs repeating on a quiet machine.
