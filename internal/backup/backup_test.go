@@ -3,21 +3,23 @@ package backup_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -249,7 +251,7 @@ func TestVerifyNamesTheOddOneOut(t *testing.T) {
 		must(t, odd.Start())
 		must(t, s.WaitWhole(ctx))
 	}
-	rejoin(func() { tamper(t, odd, "swooden", "sgolden") })
+	rejoin(func() { tamper(t, odd, s.ChainOf(key(0, "sword")), "wooden", "golden") })
 	s.startTraffic()
 	out, err := s.picket("verify")
 	if err == nil || strings.Count(out, "n2 differs from") != 1 || !strings.Contains(out, "Stop n2") {
@@ -259,19 +261,33 @@ func TestVerifyNamesTheOddOneOut(t *testing.T) {
 	s.expectEqualReplicas()
 }
 
-func tamper(t *testing.T, node *cluster.Process, from, to string) {
-	db, err := pebble.Open(filepath.Join(node.Dir, "data", "state"), &pebble.Options{ErrorIfNotExists: true})
+// tamper replaces a stopped node's chain with a copy at the same position, in which one value differs.
+func tamper(t *testing.T, node *cluster.Process, id view.ChainID, from, to string) {
+	disk, err := store.Open(store.Options{Dir: node.Dir, Logger: slog.New(slog.DiscardHandler), Events: noEvents{}})
 	must(t, err)
-	it, err := db.NewIter(nil)
-	must(t, err)
-	for it.First(); it.Valid() && string(it.Value()) != from; {
-		it.Next()
-	}
-	if !it.Valid() {
+	chain := disk.Chain(id)
+	var sound bytes.Buffer
+	must(t, chain.WriteSnapshot(&sound))
+	forged := bytes.Replace(sound.Bytes(), []byte(from), []byte(to), 1)
+	if bytes.Equal(forged, sound.Bytes()) {
 		t.Fatalf("%s holds no %q", node.Name, from)
 	}
-	must(t, errors.Join(db.Set(it.Key(), []byte(to), pebble.Sync), it.Close(), db.Close()))
+	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	for _, rest, _ := bytes.Cut(forged, []byte("\n")); len(rest) > 0; {
+		end := 4 + binary.BigEndian.Uint32(rest)
+		sum.Write(rest[:end])
+		binary.BigEndian.PutUint32(rest[end:], sum.Sum32())
+		rest = rest[end+4:]
+	}
+	snapshot, err := chain.ReceiveSnapshot(bytes.NewReader(forged), nil)
+	must(t, err)
+	must(t, errors.Join(chain.Install(snapshot), disk.Close()))
 }
+
+type noEvents struct{}
+
+func (noEvents) Synced(view.ChainID, uint64) {}
+func (noEvents) Failed(err error)            { panic(err) }
 
 func TestNoMajorityMeansNoWipe(t *testing.T) {
 	problem := backup.Comparison{Groups: [][]string{{"n1", "n2"}, {"n3", "n4"}, {"n5"}}}.Problem()
