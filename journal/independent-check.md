@@ -1,0 +1,92 @@
+# An independent check
+
+Written by someone who wrote none of the system, from its documents. Run it again with
+
+    go run ./test/audit -seed 1 -duration 5m
+
+It starts 7 nodes and 3 managers with 16 chains, and caches of 2 and 16 MiB. 42 clients, six on each node, send plain
+commands and TXNs: direct and forwarded, alone and pipelined, with IDs retried, repeated, raced and misused. Every write
+appends a token to its account's log, so the last read of that log gives the order of writes, and no search is needed. A
+model of the commands replays that order, and must explain every reply within its time and its place in its pipeline.
+
+## What was run
+
+| Commit | Seed | Faults for | Episodes | Commands | Reads served | Writes acknowledged | INDOUBT or no reply |
+|---|---|---|---|---|---|---|---|
+| 781b3e5 | 1 | 90 s | 11 | 1,078,302 | 618,613 | 107,924 | 908 |
+| 781b3e5 | 3 | 5 min | 38 | 3,206,232 | 1,777,563 | 346,674 | 3,506 |
+| 781b3e5 | 4, `-pause 1ms` | 2 min | 16 | 4,521,405 | 2,359,496 | 211,438 | 1,551 |
+| cb7d01d | 5 | 3 min | 24 | 2,358,255 | 1,301,216 | 269,412 | 2,398 |
+
+Writes include repeats. Most other commands got MOVED, since direct clients ask at random. The machine was shared and overloaded.
+Each kind of episode ran 10 to 12 times: the managers killed or cut off within 2 s of a node's wiping; a node cut off from all
+but its clients; ten overlapping kills, pauses, partitions, one-way cuts, delays and slow disks; four nodes wiped at once; everything
+killed and three disks rolled back; a file garbled, halved or removed; a manager wiped during a node's pause; SIGTERM during a backup.
+
+## The promises
+
+| Promise | Source | Verdict |
+|---|---|---|
+| No acknowledged write is lost while one replica of the current view keeps its disk | brief, promises.md | Held |
+| Each key is linearizable from any replica, and no value that was read is undone | brief | Held |
+| The keys of one command or TXN are read or written at one instant | commands.md | Held |
+| A replica without its lease serves nothing | brief | Held |
+| No replica acts on an old view, or takes a write from an old head | brief | No effect seen; clients see no more than that |
+| Without a majority, views are frozen and short chains acknowledge no write | brief | Held, on 136 short chains; tried with plain writes |
+| Whole chains serve meanwhile | promises.md | Held, but the test is weak: one read and one write each in 4 s |
+| Writes resume within 10 s of the majority's return | brief | Held, on every chain in 12 outages |
+| A request ID is applied at most once, and a repeat gets the first reply, even a refusal | brief, commands.md | Held |
+| Other steps under a used ID get IDREUSED, and an old UUIDv7 gets IDEXPIRED | commands.md | Held |
+| TRYAGAIN, MOVED and REFUSED mean no effect; a node never applies a plain write twice | commands.md | Held |
+| A pipeline's commands on one slot take effect in order | commands.md | Held in the record; **one breach found by reading**, and mended |
+| A learner misses no write; replicas are equal; `verify` says so | brief, backup.md | Held, on chains of a few MB |
+| A node with an old, empty or damaged disk comes back by itself, and serves nothing wrong | promises.md | Held; **two crash loops mended** |
+| A manager with an old or empty disk does no harm | protocol.md | Held |
+| A backup is one commit point per chain, with all that was acknowledged before it, and the IDs | backup.md | Held, for each run's last backup, restored to a new cluster |
+| No client can crash a node | implied | **Failed within 20 s of the first run**; mended |
+
+**Not checked here:** read throughput on a hot key; a 5 GB copy; 400 chains; an answer within 1.5 s; scans; RESP3; the limits on
+sizes and memory; all of security.md; forgetting IDs after 24 h; `min-replicas` 2; `node lost`, `drain`, `manager replace` and
+`rebuild`; an interrupted restore; clock rates. A kill is no power cut, since the kernel keeps what was not synced, and no run
+filled the 1 GiB log, so no segment was retired. Other tests cover most of these, but they are their authors' own.
+
+## Can it fail?
+
+Every run ends by doctoring its own record in nine ways, and by inverting each claim about leases and outages, and fails unless the
+checker objects. I also broke the system in five ways, with one run of 5 to 32 s each:
+
+| Mutant | Result |
+|---|---|
+| The cache is filled even if the key has changed | Caught: stale reads |
+| A read does not check the lease | Caught: stale reads |
+| A short chain does not ask for the majority | Caught |
+| A forwarded write that may have left is sent again | Caught: a write out of order |
+| A write does not wait for the reads before it in its pipeline | **Missed.** It must commit before they run, which is rare. A server test covers it |
+
+## Findings
+
+The bugs are in [bugs.md](../docs/bugs.md). Reading the store's cache, spills, rotation, recovery and Install found no wrong answer.
+
+- **Seed 5 first failed with nine chains gone, and the fault was the audit's.** It saw every chain whole, waited up to 2 s, and wiped four
+  nodes. Meanwhile two others had been removed as slow, over a second after their faults had ended, so every member of those views was
+  wiped. The store stayed down, as it should. The audit now looks again just before each episode, and excuses nothing. The lesson is real,
+  though: removing slow members spends the margin that promise 1 rests on. promises.md now says so.
+- Nothing scrubs. Damage in a table is found when it is read, which may be when that replica is the last. Run `picket verify` now and then.
+- A garbled `identity.json` or `notes.json` still stops every start, on purpose, with a message that says what to do.
+
+## Tests that their authors changed
+
+| Change | Verdict |
+|---|---|
+| `TestPowerCutDuringInstall` takes no clone inside `Link` | As strict: one is still taken before and after. It now also demands both outcomes |
+| The store's model compares in full only now and then | **Weaker:** `Keys` from a middle key and probes under `AllKeys` were gone, and a run could end uncompared. Restored, and for every chain |
+| The store's harness, once `Apply` was synchronous | As strict |
+| The managers' fake node keeps its newest map | Right, but it would hide a session that went back. That is now an error |
+| The managers' snapshot test sends 150 commands | Enough, narrowly, and nothing checked that a snapshot was sent. Now something does |
+| `TestSpareReplacesALostNode` dials anew | As strict about the data. A client that outlives every node it knew is no longer tried |
+| `TestSecurity`'s probes | Sound: each must also let a server in. An admin's access to backups on the peer port is not probed there |
+| `TestAgainstRedis` follows Redis's cursor | As strict. It skipped without `redis-server`, which CI now installs |
+| `moment` holds the managers first (079f0e0) | As strict: 30 half-told chains are still demanded |
+| Drills on small machines (3290da5) | **Lighter** after a failure: 200 a second, from 1,000 on two cores. Unchanged from eight cores up |
+| Reads behind a silent tail (3290da5) | Weaker, with a promise that was corrected. It does not check that a refused key was dirty |
+| The simulator rests before unattended deaths (e3cff05, 1bd4304) | **Narrower** after failures. The race that it avoids is real, and is now a stated limit |
