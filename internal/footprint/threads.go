@@ -11,7 +11,7 @@ import (
 const (
 	minThreads = 4
 	// spareThreads keep a compaction or the collector from holding up the network.
-	spareThreads = 3
+	spareThreads = 2
 	samplePeriod = 100 * time.Millisecond
 	// Threads grow by half once they are this busy, and otherwise move toward the
 	// number that would have been comfortable for the last settleAfter.

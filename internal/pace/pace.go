@@ -25,3 +25,12 @@ func (m *Meter) Add(now time.Time, items int) float64 {
 	m.last = now
 	return m.recent / horizon.Seconds()
 }
+
+// Rest returns how long to rest at a rate of work, where full is the rate that
+// earns the longest rest. Below a third of that, latency matters more than CPU.
+func Rest(rate, full float64, longest time.Duration) time.Duration {
+	if rate < full/3 {
+		return 0
+	}
+	return time.Duration(min(rate/full, 1) * float64(longest))
+}

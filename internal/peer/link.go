@@ -21,9 +21,9 @@ const (
 	redialAfter   = 50 * time.Millisecond
 	idleTimeout   = 30 * time.Second
 
-	// From busyRate steps of replication a second, a link rests between writes.
-	busyRate = 1000
-	linkRest = 500 * time.Microsecond
+	// At busyRate steps of replication a second, a link rests for linkRest between writes.
+	busyRate = 15000
+	linkRest = 2 * time.Millisecond
 )
 
 // link queues the messages for one node. It has a goroutine and a connection
@@ -36,7 +36,8 @@ type link struct {
 	mesh        *Mesh
 	node        string
 	wake, hurry chan struct{}
-	busy, used  atomic.Bool
+	rest        atomic.Int64 // a time.Duration; 0 on a quiet link
+	used        atomic.Bool
 
 	mu      sync.Mutex
 	queue   []byte
@@ -79,7 +80,7 @@ func (l *link) flush() {
 	l.mu.Lock()
 	urgent := l.urgent
 	l.mu.Unlock()
-	if (urgent || !l.busy.Load()) && l.tryWrite() {
+	if (urgent || l.rest.Load() == 0) && l.tryWrite() {
 		return
 	}
 	if signal(l.wake); urgent {
@@ -118,7 +119,7 @@ func (l *link) takeQueue() {
 	l.steps, l.urgent = 0, false
 	l.mu.Unlock()
 	l.used.Store(true)
-	l.busy.Store(l.load.Add(time.Now(), steps) >= busyRate)
+	l.rest.Store(int64(pace.Rest(l.load.Add(time.Now(), steps), busyRate, linkRest)))
 }
 
 // run serves one connection. When that ends, what is queued is dropped, and the
@@ -157,8 +158,8 @@ func (l *link) pump(conn net.Conn) error {
 		if err := l.write(conn); err != nil {
 			return err
 		}
-		if l.busy.Load() {
-			rest.Reset(linkRest)
+		if d := time.Duration(l.rest.Load()); d > 0 {
+			rest.Reset(d)
 			select {
 			case <-rest.C:
 			case <-l.hurry:

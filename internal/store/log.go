@@ -14,10 +14,10 @@ import (
 // then, damage to that one would pass for a write that a crash cut short.
 const sealDelay = time.Second
 
-// From busyRate entries a second, the log rests between syncs.
+// At busyRate entries a second, the log rests for syncRest between syncs.
 const (
-	busyRate = 5000
-	syncRest = time.Millisecond
+	busyRate = 24000
+	syncRest = 2500 * time.Microsecond
 )
 
 // logJob is an entry to log; or with none, the end of an Append; or with no chain either, a call to seal.
@@ -89,9 +89,7 @@ func (w *logWriter) write(jobs []logJob) {
 		w.sealDue = true
 		time.AfterFunc(sealDelay, func() { w.queue.push(func(jobs []logJob) []logJob { return append(jobs, logJob{}) }) })
 	}
-	if w.load.Add(time.Now(), entries) >= busyRate {
-		time.Sleep(syncRest)
-	}
+	time.Sleep(pace.Rest(w.load.Add(time.Now(), entries), busyRate, syncRest))
 }
 
 func (w *logWriter) add(c *Chain, generation uint64, e kv.Entry) {
