@@ -29,11 +29,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// electionTimeout is what a follower waits for its leader, at least; at most it
-// is three times that. It leaves room for two elections in the 3 s that chains
-// may take to resume after a majority's return.
-const electionTimeout = 300 * time.Millisecond
-
 // Options describe one manager.
 type Options struct {
 	Name string
@@ -137,7 +132,7 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 
 	<-ctx.Done()
 	if r.State() == raft.Leader && len(m.Peers) > 1 {
-		handover, cancel := context.WithTimeout(alive, electionTimeout)
+		handover, cancel := context.WithTimeout(alive, raftTimer)
 		await(handover, r.LeadershipTransfer()) // If it fails, the others hold an election.
 		cancel()
 	}
@@ -149,9 +144,9 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor co
 	config := raft.DefaultConfig()
 	config.LocalID = raft.ServerID(m.Name)
 	config.Logger = raftLogger(m.Logger)
-	config.HeartbeatTimeout = electionTimeout
-	config.ElectionTimeout = electionTimeout
-	config.LeaderLeaseTimeout = electionTimeout
+	config.HeartbeatTimeout = raftTimer
+	config.ElectionTimeout = raftTimer
+	config.LeaderLeaseTimeout = raftTimer
 	// Only followers' copies of the map wait for this, and each round wakes all three managers.
 	config.CommitTimeout = 200 * time.Millisecond
 	// Part of a batch could cut a follower's log back below its floor (M3), so
@@ -161,7 +156,7 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor co
 	config.SnapshotThreshold = 256
 	config.TrailingLogs = 256
 
-	store := notedStore{m.folder.log, m.notary}
+	store := notedStore{m.folder.log, m.notary, new(timers)}
 	gate := newGate(ctx, m, listener, floor, config.Logger)
 	// Every manager writes the same first entry, so an empty disk can do no harm by it.
 	err := raft.BootstrapCluster(config, store, store, m.folder.snapshots, gate, m.roster.configuration())
@@ -179,6 +174,7 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor co
 		gate.Close()
 		return nil, fmt.Errorf("starting Raft in %s: %w", m.Dir, err)
 	}
+	store.timers.govern(r)
 	m.raft.Store(r)
 	return r, nil
 }

@@ -53,7 +53,7 @@ func TestManagerThatForgotCannotMakeAMajority(t *testing.T) {
 				if _, err := c.statusOf("m2"); err == nil {
 					t.Fatal("m2 answers below its floor")
 				}
-				time.Sleep(electionTimeout)
+				time.Sleep(raftTimer)
 			}
 
 			c.start("m1")
@@ -112,7 +112,7 @@ func TestBareMajorityWaitsForItsWitnesses(t *testing.T) {
 	c.init()
 	c.stop("m1", "m2", "m3", "n1", "n2")
 	c.start("m1", "m2")
-	time.Sleep(3 * electionTimeout)
+	time.Sleep(3 * raftTimer)
 	if _, err := c.admin.Status(c.ctx()); err == nil || !strings.Contains(err.Error(), "most witnesses") {
 		t.Fatalf("with half the witnesses away, got %v", err)
 	}

@@ -3,6 +3,7 @@ package manager
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
@@ -13,14 +14,18 @@ import (
 // termKey is where the Raft library keeps its term.
 var termKey = []byte("CurrentTerm")
 
-// notedStore tells the notary of each term and entry that Raft has stored (M3).
+// notedStore tells the notary of each term and entry that Raft has stored (M3),
+// and timers of how long that took.
 type notedStore struct {
 	*raftboltdb.BoltStore
 	notary *notary
+	timers *timers
 }
 
 func (s notedStore) SetUint64(key []byte, value uint64) error {
+	began := time.Now()
 	err := s.BoltStore.SetUint64(key, value)
+	s.timers.wrote(began, time.Now())
 	if err == nil && bytes.Equal(key, termKey) {
 		s.notary.stored(control.Note{Term: value})
 	}
@@ -30,7 +35,9 @@ func (s notedStore) SetUint64(key []byte, value uint64) error {
 func (s notedStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
 func (s notedStore) StoreLogs(entries []*raft.Log) error {
+	began := time.Now()
 	err := s.BoltStore.StoreLogs(entries)
+	s.timers.wrote(began, time.Now())
 	if err == nil && len(entries) > 0 {
 		last := entries[len(entries)-1]
 		s.notary.stored(control.Note{Log: control.LogPosition{Term: last.Term, Index: last.Index}})

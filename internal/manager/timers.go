@@ -1,0 +1,64 @@
+package manager
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+const (
+	// raftTimer is what a follower waits for its leader, at least; at most it is three
+	// times that. A leader waits as long for its followers, and a candidate for votes.
+	raftTimer = 500 * time.Millisecond
+	// A leader sends a heartbeat every tenth or fifth of the followers' wait, but the
+	// library cannot change how long it waits for their answers.
+	longestFollowerWait  = 3 * raftTimer
+	longestCandidateWait = 10 * raftTimer
+
+	// An election is five synced writes in a row: the candidate's term and its note,
+	// then the voter's term and the two halves of its vote. Notes may queue, too.
+	writesPerElection = 8
+	// A slow write is forgotten at the first one that comes this much later.
+	rememberSlowWrite = 30 * time.Second
+)
+
+// timers stretches Raft's waits to suit the disk. A candidate that gives up
+// before its votes are synced starts another term, which costs as many syncs
+// again, so with fixed timers a slow disk elects nobody.
+type timers struct {
+	mu      sync.Mutex
+	slowest time.Duration
+	at      time.Time
+	raft    *raft.Raft // nil until it has started
+}
+
+// wrote is told of each synced write of Raft's.
+func (t *timers) wrote(began, ended time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if took := ended.Sub(began); took > t.slowest || ended.Sub(t.at) > rememberSlowWrite {
+		t.slowest, t.at = took, ended
+		t.apply()
+	}
+}
+
+func (t *timers) govern(r *raft.Raft) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.raft = r
+	t.apply()
+}
+
+func (t *timers) waits() (follower, candidate time.Duration) {
+	election := max(raftTimer, writesPerElection*t.slowest)
+	return min(election, longestFollowerWait), min(election, longestCandidateWait)
+}
+
+func (t *timers) apply() {
+	if t.raft != nil {
+		config := t.raft.ReloadableConfig()
+		config.HeartbeatTimeout, config.ElectionTimeout = t.waits()
+		_ = t.raft.ReloadConfig(config) // It refuses only waits that are out of order.
+	}
+}
