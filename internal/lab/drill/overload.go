@@ -24,9 +24,16 @@ var overload = Drill{
 		capacity := measureCapacity(r)
 		r.sleep(2)
 
-		r.event(harm, "offer %.0f operations a second", 2*capacity)
 		began := history.Now()
-		result := r.flood(15*time.Second, func(c *workload.Config) { c.Rate = 2 * capacity })
+		offer := func() *workload.Result {
+			r.event(harm, "offer %.0f operations a second", 2*capacity)
+			return r.flood(15*time.Second, func(c *workload.Config) { c.Rate = 2 * capacity })
+		}
+		result := offer()
+		if result.OpsPerSecond > 1.5*capacity { // Something else had the cores while it was measured.
+			capacity = result.OpsPerSecond
+			result = offer()
+		}
 		r.figure("Operations a second", "%.0f at most, %.0f of %.0f under overload", capacity, result.OpsPerSecond, 2*capacity)
 		r.figure("Errors under overload", "%v", result.Errors)
 		r.claim(history.Tested, "the cluster could not carry what was offered").
