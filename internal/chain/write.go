@@ -98,10 +98,10 @@ func (r *Replica) execute(w heldWrite) {
 // fallingBehind reports whether writes arrive faster than the chain commits them.
 // Logging more would leave them all INDOUBT, where a refusal is prompt and certain.
 // A member that has just stopped answering is another matter: a failover will
-// commit the whole queue at once.
+// commit the whole queue at once. One that has long been late is merely busy.
 func (r *Replica) fallingBehind() bool {
 	return len(r.owed) >= longQueue && r.owed[0].deadline-r.now < patience*3/4 && r.owed[0].restsOn > r.log.committed &&
-		!slices.ContainsFunc(r.mates, func(m mate) bool { return m.unanswered(r.beats) > 0 })
+		!slices.ContainsFunc(r.mates, func(m mate) bool { return m.justStopped(r.beats) })
 }
 
 // append makes the next entry. Only the head does.

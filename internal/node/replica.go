@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -63,8 +64,16 @@ func (r *replica) Await(read chain.Read) {
 	r.with(func(logic *chain.Replica) { logic.Await(now(), read) })
 }
 
+// On a busy node, a client gives way to other work after about so many writes.
+const writesPerYield = 32
+
 func (r *replica) Write(write chain.Write) {
 	r.with(func(logic *chain.Replica) { logic.Write(now(), write) })
+	// Go sets a goroutine aside after 10 ms, wherever it is. One that runs a long pipeline
+	// would often hold a replica's lock just then, and the lease rounds would wait for it.
+	if r.node.busy.Load() && rand.N(writesPerYield) == 0 {
+		runtime.Gosched()
+	}
 }
 
 func (r *replica) Status() (status chain.Status) {

@@ -25,6 +25,9 @@ const (
 	oneSidedHearing leases = 3
 	// Under overload, one against a node that still reports must stand unchanged for this long.
 	overloadHearing leases = 3
+	// An overload counts for this long after it was last reported. Members drain their
+	// queues at different times, and a call of "slow" takes up to four leases to fade.
+	overloadFades leases = 5
 
 	// A member must be slow for this long before it is removed.
 	slowFor leases = 1

@@ -20,6 +20,7 @@ type heard struct {
 	report       *view.NodeReport
 	at           time.Time
 	copyingAt    time.Time // when it last reported a snapshot on its way in
+	busyAt       time.Time // when it last reported that it was short of CPU
 	disconnected bool
 	replicas     []testimony // sorted by chain
 }
@@ -41,7 +42,10 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 	if before == nil {
 		before = &heard{}
 	}
-	h := &heard{report: report, at: now, copyingAt: before.copyingAt, replicas: make([]testimony, len(report.Replicas))}
+	h := &heard{report: report, at: now, copyingAt: before.copyingAt, busyAt: before.busyAt, replicas: make([]testimony, len(report.Replicas))}
+	if report.Busy {
+		h.busyAt = now
+	}
 	for i := range report.Replicas {
 		t := testimony{Report: &report.Replicas[i], silentSince: now, slowSince: now}
 		if was := before.replica(t.Chain); was != nil && was.View == t.View {

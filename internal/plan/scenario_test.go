@@ -171,6 +171,8 @@ func (c *cluster) doTo(verb, name string) {
 		}
 	case "busy":
 		n.busy = true
+	case "idle":
+		n.busy = false
 	case "mute":
 		n.mute = true
 	case "slow":

@@ -41,15 +41,16 @@ func (c *draft) removeSlow() bool {
 	return true
 }
 
-// overloaded reports whether most members are short of CPU. Any of them may then
-// answer late for a while, and a repair would only add to their work.
+// overloaded reports whether most members are short of CPU, or lately were. Any of them
+// may then answer late for a while, and a repair would only add to their work.
 func (c *draft) overloaded() bool {
-	busy := c.those(func(m *member) bool { return m.node.connected() && m.node.heard.report.Busy })
+	busy := c.those(func(m *member) bool { return m.node.heard != nil && !c.passed(m.node.heard.busyAt, overloadFades) })
 	return 2*busy.size() >= len(c.members)
 }
 
-// connected is more patient than reached, since a busy node's reports are late too.
-func (n *node) connected() bool { return n.heard != nil && !n.heard.disconnected && !n.away }
+// connected is more patient than reached, since a busy node's reports are late too,
+// as is its first to a new leader.
+func (n *node) connected() bool { return !n.away && (n.heard == nil || !n.heard.disconnected) }
 
 // shun keeps the node out of this chain for a while, and longer each time.
 func (c *draft) shun(name string) {
