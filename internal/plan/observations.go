@@ -73,14 +73,6 @@ func (o *Observations) Disconnect(node string) {
 	}
 }
 
-// Latest returns the node's last report and when it came, or nil.
-func (o *Observations) Latest(node string) (*view.NodeReport, time.Time) {
-	if h := o.nodes[node]; h != nil {
-		return h.report, h.at
-	}
-	return nil, time.Time{}
-}
-
 // Reaches reports whether the leader is in touch with the node.
 func (o *Observations) Reaches(s *State, node string, now time.Time) bool {
 	h := o.nodes[node]

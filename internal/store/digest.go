@@ -14,18 +14,10 @@ import (
 // ErrPassed says that the chain had applied later entries before DigestAt was called.
 var ErrPassed = errors.New("the chain is past that entry")
 
-// Digest hashes the applied state. Replicas at equal positions have equal digests.
-func (c *Chain) Digest() (view.Position, [32]byte) {
-	for {
-		if position, sum, err := c.freeze().digest(context.Background()); err == nil {
-			return position, sum
-		}
-	}
-}
-
 // DigestAt hashes the state just after the entry at seq, and waits for that entry
-// if need be. To compare replicas while they serve, ask each for the same seq: a
-// little ahead of the commit point on a busy chain, and that point on an idle one.
+// if need be. Replicas at equal positions have equal digests. To compare them while
+// they serve, ask each for the same seq: a little ahead of the commit point on a
+// busy chain, and that point on an idle one.
 func (c *Chain) DigestAt(ctx context.Context, seq view.Seq) (view.Position, [32]byte, error) {
 	taken := c.pauseAt(ctx, seq)
 	select {

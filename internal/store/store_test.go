@@ -110,8 +110,8 @@ func TestSnapshotHoldsTheLogWithinABound(t *testing.T) {
 	must(t, source.Chain(1).WriteSnapshot(&onWrite{Writer: &stream, run: func() { source.fill(1, 101, 220, 16<<10) }}))
 	learner.install(1, stream.Bytes())
 	learner.commit(1, source.Chain(1).Entries(101, 1<<30)...)
-	wantAt, want := source.Chain(1).Digest()
-	if at, got := learner.Chain(1).Digest(); at != wantAt || got != want {
+	wantAt, want := digestNow(t, source.Chain(1))
+	if at, got := digestNow(t, learner.Chain(1)); at != wantAt || got != want {
 		t.Fatalf("the learner is at %v with %x, the source at %v with %x", at, got, wantAt, want)
 	}
 
@@ -135,16 +135,23 @@ func TestSnapshotOfReplacedChainFails(t *testing.T) {
 	}
 }
 
+func digestNow(t *testing.T, c *Chain) (view.Position, [32]byte) {
+	t.Helper()
+	position, sum, err := c.freeze().digest(t.Context())
+	must(t, err)
+	return position, sum
+}
+
 func TestDigestAt(t *testing.T) {
 	s := open(t, testOptions(vfs.NewMem()))
 	defer s.Close()
 	entries := s.fill(1, 1, 2, 20)
-	_, want := s.Chain(1).Digest()
+	_, want := digestNow(t, s.Chain(1))
 	if _, got, err := s.Chain(1).DigestAt(t.Context(), 2); err != nil || got != want {
 		t.Fatalf("on an idle chain: %x, %v", got, err)
 	}
 	entries = slices.Concat(entries, s.fill(1, 3, 4, 20))
-	if _, later := s.Chain(1).Digest(); later == want {
+	if _, later := digestNow(t, s.Chain(1)); later == want {
 		t.Fatal("different states have one digest")
 	}
 	if _, _, err := s.Chain(1).DigestAt(t.Context(), 2); !errors.Is(err, ErrPassed) {
