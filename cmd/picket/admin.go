@@ -13,7 +13,7 @@ const leaderPatience = 10 * time.Second
 
 // adminFlags are shared by the commands that call the managers.
 type adminFlags struct {
-	Managers []string `required:"" placeholder:"HOST:PORT" help:"The managers' addresses, separated by commas."`
+	Managers []string `required:"" placeholder:"HOST:PORT" help:"Every manager's address, separated by commas."`
 	Certs    string   `placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
 }
 

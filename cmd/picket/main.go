@@ -32,6 +32,9 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
 	cli := kong.Parse(new(commands),
 		kong.Name("picket"),
 		kong.Description("A replicated key-value store that speaks the Redis Cluster protocol."),

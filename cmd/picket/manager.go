@@ -10,7 +10,7 @@ import (
 )
 
 type managerCommands struct {
-	Run     managerCommand        `cmd:"" default:"withargs" help:"Run a manager. The word 'run' may be left out."`
+	Run     managerCommand        `cmd:"" default:"withargs" help:"Run a manager. 'run' may be left out."`
 	Replace managerReplaceCommand `cmd:"" help:"Swap a manager whose machine is gone for a new one."`
 	Rebuild managerRebuildCommand `cmd:"" help:"Rebuild the views from the nodes, after every manager's disk was lost."`
 }

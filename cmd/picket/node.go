@@ -16,7 +16,7 @@ import (
 )
 
 type nodeCommands struct {
-	Run   nodeRunCommand   `cmd:"" default:"withargs" help:"Run a node. This is what \"picket node\" does by itself."`
+	Run   nodeRunCommand   `cmd:"" default:"withargs" help:"Run a node. 'run' may be left out."`
 	Lost  nodeLostCommand  `cmd:"" help:"Declare a node gone for good, so that chains which wait for it can recover."`
 	Drain nodeDrainCommand `cmd:"" help:"Move every replica off a node."`
 }

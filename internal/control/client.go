@@ -210,7 +210,7 @@ func (c *Client) askLeader(ctx context.Context, path string, request any) error 
 		case answer.err == nil:
 			return nil
 		case refused && *refusal == *ErrNotLeader:
-			failure = ErrNotLeader
+			failure = fmt.Errorf("%w; list every manager in --managers, and see `picket status`", ErrNotLeader)
 		case refused:
 			return refusal
 		}
