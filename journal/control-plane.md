@@ -53,4 +53,4 @@ every session's copy of each early map, so the figure may say more about it than
 
 An idle leader of `picket dev` first took 12% of a core, and 6% once the planner's tick stretched while nothing changes
 and Raft's commit timer was slowed. Most of the rest is wake-ups for Raft's heartbeats, which the library fixes at a tenth
-of the 300 ms election time-out.
+of the election time-out. That was 300 ms for all the figures here, and is [now 500](election-timers.md).

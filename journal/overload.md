@@ -26,14 +26,39 @@ asks takes each replica's lock in turn. No queue of ours can be reordered to men
 
 The last two were added together, so their shares of the result are not measured.
 
-The drill later turned out to offer too little, and now doubles the load until the cluster falls behind. At that load
-INDOUBT is back (19,000, beside 89,000 TRYAGAIN), and one run at a machine load of 120 removed a node. My guess is that
-its reports were over a lease late, so under overload a node now counts as reporting for two. That did not cure it:
-the next run, at a load of 125, removed a node from 7 chains and gave 83,000 INDOUBT. The cause is still open.
+## At a real overload
+
+The drill later turned out to offer too little, and now doubles the load until the cluster falls behind. INDOUBT came
+back (19,000 to 83,000), and so did removals. I guessed that reports were over a lease late, and let a node count as
+reporting for two. That did not cure it. `--seed 6` under `taskset` on two cores showed three causes.
+
+1. **Old evidence.** Two members were removed as slow 3 s *after* the flood. The others had stopped saying "busy", but
+   a call of "slow" takes longer to fade. The planner now remembers an overload for five leases.
+2. **Shedding was off when it was needed.** It required every member to have answered the last ask, which under
+   overload is rare. A member that has been late for longer than a sudden death could explain now counts as answering.
+3. **Lease rounds waited for locks,** about twice as long as for the CPU. Go sets a goroutine aside after 10 ms, and
+   one that runs a pipeline of writes is then likely to hold a replica's lock (reasoned). On a busy node it now yields
+   every 32 writes or so, outside the lock. A node that is not busy pays one atomic load.
+
+One run each, side by side, on two cores each. Other work shared those cores, so the rates say little.
+
+| | Served a second | INDOUBT | Rounds over 100 ms late | Their wait for locks | Slowest probe |
+|---|--:|--:|--:|--:|--:|
+| 1 | 33,000 | 34,730 | 188 | 28 s | 1.78 s |
+| 1 and 2 | 55,000 | 0 | 238 | 32 s | 1.77 s |
+| 1, 2 and 3 (chosen) | 86,000 | 0 | 64 | 9 s | 1.00 s |
+| And readers of entries yield too | 56,000 | 51 | 76 | 10 s | 1.54 s |
+
+The chosen code then passed on two cores, on 32, and on eight shared with 24 spinning processes (1,147 INDOUBT
+beside 98,000 TRYAGAIN). The removals as *silent* at a machine load of 125 were not seen again, before or after the
+change, so that 3 cures them is an inference. A node that gets no CPU for two leases is still removed.
+
+The sockets' raw system calls do not wake Go's monitor thread, which preempts and polls the network. They cannot
+starve the rounds, since it never sleeps past the next timer, and the ticker always has one (reasoned).
 
 **Reasoned and not built.** Holding writes instead of refusing them releases them in a burst with no time left,
 which is INDOUBT again. Counting any traffic from a node as an answer would hide a link that is cut one way.
 A longer lease would slow every failover for the sake of a rare state.
 
 **The price.** During overload a partition between two nodes takes 3.5 leases to mend instead of 0.6, and a slow
-disk is put up with until the overload ends.
+disk is put up with until five leases after the overload.

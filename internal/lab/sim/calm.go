@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 func (w *world) calm() {
 	outage := !w.manager.leading && w.chance(0.5)
 	w.endFaults()
+	ended := w.now
 	if outage {
 		w.manager.loseMajority()
 		w.checkWholeChainsServe()
@@ -29,6 +31,9 @@ func (w *world) calm() {
 	if w.chance(0.15) {
 		w.checkSettling()
 		w.checkFailover()
+	} else if w.chance(0.15) {
+		w.run(max(ended+w.leases(2)-w.now, 0)) // A member may yet be removed for a cut that has just healed.
+		w.checkFailoverAmidChanges()
 	}
 }
 
@@ -139,12 +144,37 @@ func (w *world) checkSettling() {
 // checkFailover kills as many nodes as the chains can spare, for good and with no operator to help.
 // The cluster must be at rest: a move that happens to take out the only survivor needs an operator.
 func (w *world) checkFailover() {
+	w.killSpares()
+	w.checkResumption()
+}
+
+// checkFailoverAmidChanges does not wait for rest. It excuses only a chain in which
+// the planner chose just then to move or drop a member that it did not think dead.
+func (w *world) checkFailoverAmidChanges() {
+	if slices.ContainsFunc(w.chains, func(o *oracle) bool { return !o.isWhole() }) {
+		return
+	}
+	before, since := w.manager.state, w.now
+	w.killSpares()
+	idle := func(o *oracle) bool {
+		return !o.servedSince(since) && !slices.ContainsFunc(w.manager.state.Chains[o.id].History, func(e plan.Event) bool {
+			return e.View == before.Chains[o.id].View.Number+1 && byChoice.MatchString(e.Reason)
+		})
+	}
+	if !w.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(w.chains, idle) }) {
+		id := slices.IndexFunc(w.chains, idle)
+		w.fail(Resumes, "chain %d is %+v", id, w.diagnose()[id])
+	}
+}
+
+var byChoice = regexp.MustCompile(`moved to the end|in place of|was replaced|stopping|slow`)
+
+func (w *world) killSpares() {
 	if spare := w.shape.settings.Replicas - w.shape.settings.MinReplicas; spare > 0 {
 		members := oneOf(w, w.chains...).current.Members
 		for _, i := range w.rand.Perm(len(members))[:1+w.rand.IntN(spare)] {
 			w.tracef("%s dies for good", members[i].Node)
 			w.byName[members[i].Node].crash()
 		}
-		w.checkResumption()
 	}
 }
