@@ -33,8 +33,8 @@ func (c *backupCommand) Run(ctx context.Context) error {
 
 type restoreCommand struct {
 	Folder   string   `arg:"" type:"path" help:"The backup's folder."`
-	Managers []string `xor:"target" required:"" placeholder:"HOST:PORT" help:"The new cluster's managers, separated by commas."`
-	Check    bool     `xor:"target" required:"" help:"Only check that the backup is whole and sound. This needs no cluster."`
+	Managers []string `placeholder:"HOST:PORT" help:"The new cluster's managers, separated by commas."`
+	Check    bool     `help:"Only check that the backup is whole and sound. This needs no cluster."`
 	Certs    string   `placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
 	Rate     byteSize `default:"200MiB" help:"The most to send in a second. Every replica writes it."`
 	Parallel int      `default:"4" help:"Chains to fill at a time."`
@@ -49,6 +49,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	action, outcome := backup.Restore, "restored"
 	if c.Check {
 		action, outcome = backup.Check, "sound:"
+	} else if len(c.Managers) == 0 {
+		return errors.New("give the new cluster's --managers, or --check to read the backup alone")
 	}
 	m, err := withBars(adminFlags{Managers: c.Managers, Certs: c.Certs}, c.Parallel, c.Rate, func(o backup.Options) (*backup.Manifest, error) {
 		return action(ctx, o, c.Folder)
