@@ -5,7 +5,7 @@ to five are the tests: the target dies; the leader dies and then the majority; t
 alone and measured. Then the other four are destroyed, and every byte and request ID is read from the newcomer.
 
 The chain takes the store workload at 60 writes and 1,500 reads a second, 60 timed claims a second, and the
-recording probes, which is about three times the writes of the brief. It needs 30 GB of disk and seven minutes.
+recording probes, which is about three times the required writes. It needs 30 GB of disk and seven minutes.
 
 ## Measured
 

@@ -27,19 +27,19 @@ killed and three disks rolled back; a file garbled, halved or removed; a manager
 
 | Promise | Source | Verdict |
 |---|---|---|
-| No acknowledged write is lost while one replica of the current view keeps its disk | brief, promises.md | Held |
-| Each key is linearizable from any replica, and no value that was read is undone | brief | Held |
+| No acknowledged write is lost while one replica of the current view keeps its disk | promises.md | Held |
+| Each key is linearizable from any replica, and no value that was read is undone | promises.md | Held |
 | The keys of one command or TXN are read or written at one instant | commands.md | Held |
-| A replica without its lease serves nothing | brief | Held |
-| No replica acts on an old view, or takes a write from an old head | brief | No effect seen; clients see no more than that |
-| Without a majority, views are frozen and short chains acknowledge no write | brief | Held, on 136 short chains; tried with plain writes |
+| A replica without its lease serves nothing | promises.md | Held |
+| No replica acts on an old view, or takes a write from an old head | promises.md | No effect seen; clients see no more than that |
+| Without a majority, views are frozen and short chains acknowledge no write | promises.md | Held, on 136 short chains; tried with plain writes |
 | Whole chains serve meanwhile | promises.md | Held, but the test is weak: one read and one write each in 4 s |
-| Writes resume within 10 s of the majority's return | brief | Held, on every chain in 12 outages |
-| A request ID is applied at most once, and a repeat gets the first reply, even a refusal | brief, commands.md | Held |
+| Writes resume within 10 s of the majority's return | promises.md | Held, on every chain in 12 outages |
+| A request ID is applied at most once, and a repeat gets the first reply, even a refusal | promises.md, commands.md | Held |
 | Other steps under a used ID get IDREUSED, and an old UUIDv7 gets IDEXPIRED | commands.md | Held |
 | TRYAGAIN, MOVED and REFUSED mean no effect; a node never applies a plain write twice | commands.md | Held |
 | A pipeline's commands on one slot take effect in order | commands.md | Held in the record; **one breach found by reading**, and mended |
-| A learner misses no write; replicas are equal; `verify` says so | brief, backup.md | Held, on chains of a few MB |
+| A learner misses no write; replicas are equal; `verify` says so | promises.md, backup.md | Held, on chains of a few MB |
 | A node with an old, empty or damaged disk comes back by itself, and serves nothing wrong | promises.md | Held; **two crash loops mended** |
 | A manager with an old or empty disk does no harm | protocol.md | Held |
 | A backup is one commit point per chain, with all that was acknowledged before it, and the IDs | backup.md | Held, for each run's last backup, restored to a new cluster |
@@ -90,3 +90,15 @@ The bugs are in [bugs.md](../docs/bugs.md). Reading the store's cache, spills, r
 | Drills on small machines (3290da5) | **Lighter** after a failure: 200 a second, from 1,000 on two cores. Unchanged from eight cores up |
 | Reads behind a silent tail (3290da5) | Weaker, with a promise that was corrected. It does not check that a refused key was dirty |
 | The simulator rests before unattended deaths (e3cff05, 1bd4304) | **Narrower** after failures. The race that it avoids is real, and is now a stated limit |
+
+These came later, and were judged by another reader who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| The audit looks again just before each episode (cb7d01d) | As strict: no check changed, and an episode was always meant to start on a whole cluster. It cannot notice a healthy member's removal between episodes, and never could |
+| The late snapshot goes to a wiped learner (2479b17) | As strict: before and after, it fails only if *both* of `Install`'s guards are removed. **Tightened:** each guard now has a scenario that fails without it alone, and one of them is a learner with a log again |
+| `tamper` forges the odd replica through the store (f3b3c69) | As strict. With a digest made blind to that one value, `verify` finds all equal and the test fails, so the forgery changes nothing else |
+| The small `catch-up` loads at least 1,100 entries, from 300 (f14eebd) | Stricter: a shorter chain is replayed, and has no copy to interrupt. Each fault must still be shown to come in the middle of one |
+| `moment` makes nodes deaf to the changed chains, in place of cutting links (0cc9de1) | Stricter: 30 chains must still be split a whole lease later. Whole chains no longer suffer the cut, which no promise covers. The watch for new views begins three leases into the outage, not two |
+| `slow` takes two different victims (0cc9de1) | Stricter: a victim that had already left every chain used to pass |
+| `overload` doubles the load until the cluster falls behind, and offers more if it catches up (0cc9de1, 5e1002b) | Stricter: the load only rises, no limit moved, and a removal during any flood still fails it |

@@ -1,6 +1,6 @@
 # What to serve while the manager has no majority
 
-The brief has chains that lack a member refuse writes. Two settings trade that away, and the default of each had to be chosen.
+Promise 4 has chains that lack a member refuse writes. Two settings trade that away, and the default of each had to be chosen.
 
 **Measured** with `picket drill moment --rate 4000`, 400 chains on 8 nodes, so that one node is in 250. One run of each
 (seeds 11, 11 and 12) on a busy machine. Each cell is the chains that served reads / writes in a 10 s outage.
@@ -21,10 +21,10 @@ only the tail knows whether it committed (R2). That was the probes' key on 10 of
 the likeliest to be hit. The first run also found dirty reads refused needlessly when a *middle* member had died, which is mended.
 
 **What each costs** (reasoned).
-- `min-replicas` 2 gives up the brief's "as long as one replica survives" as a matter of course: with four of five lost,
+- `min-replicas` 2 gives up promise 1's "as long as one replica survives" as a matter of course: with four of five lost,
   the chain waits for an operator. In return no write ever rests on one disk. It sends no extra message.
-- `short-chain-writes=always` breaks the brief's promise of refusal, though no safety rule. Writes pile up on fewer
+- `short-chain-writes=always` breaks the promise of refusal, though no safety rule. Writes pile up on fewer
   disks while nobody can repair the chain. It spares short chains a round trip to the manager.
 
-**The defaults stay,** because they are what the brief promises. An operator who values taking purchases over the fifth
+**The defaults stay,** because they are what is promised. An operator who values taking purchases over the fifth
 copy should try `always` first: an outage that interrupts a repair is the case that it mends.

@@ -13,7 +13,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// leastHalfTold is the brief's number.
+// leastHalfTold is how many chains the design must bear being part-way through a change.
 const leastHalfTold = 30
 
 // beginHalfTold sets off a change of views, and takes the majority away while the

@@ -22,7 +22,7 @@ var moment = Drill{
 	},
 }
 
-// duringRemoval is the moment as the brief tells it.
+// duringRemoval is the moment itself: the majority goes while a dead node is being taken out.
 func duringRemoval(r *run) {
 	victim := r.nodeInEveryPlace()
 	o := r.planOutage("a removal", victim)

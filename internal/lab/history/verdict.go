@@ -15,7 +15,7 @@ const (
 	Fenced       Promise = "No replica acts on an old view, or reads without a lease"
 	Frozen       Promise = "Without a manager majority membership is frozen, and writes resume after it"
 	AtMostOnce   Promise = "A request ID is applied at most once"
-	// Recovers and Tested are not in the brief, but no drill passes without them.
+	// Recovers and Tested are not in docs/promises.md, but no drill passes without them.
 	Recovers Promise = "The cluster rides out the faults and repairs itself"
 	Tested   Promise = "The test did what it set out to"
 )

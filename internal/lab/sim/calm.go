@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	resumeWithin = 10 * time.Second // the brief's promise
+	resumeWithin = 10 * time.Second // promise 4
 	// mendWithin, in leases, outlasts the longest time for which the planner shuns a node.
 	mendWithin = 60
 )

@@ -14,7 +14,7 @@ import (
 // Check is something that must hold in every run.
 type Check string
 
-// The brief's promises come first. The rest catch a broken rule at the step
+// The store's promises come first. The rest catch a broken rule at the step
 // that breaks it, even in a run where no client happens to suffer.
 const (
 	TailCommits  Check = "a write is acknowledged only after the tail commits it"

@@ -1,0 +1,40 @@
+# Journal
+
+One entry for each design decision: the problem, what was tried, the numbers, and what went wrong.
+Each keeps what was measured apart from what was only reasoned.
+
+## The protocol
+
+- [protocol-changes](protocol-changes.md): where the rules depart from their first design, and why
+- [outage-settings](outage-settings.md): what to serve while the manager has no majority
+- [overload](overload.md): telling a busy node from a broken one, and shedding writes
+- [hot-keys](hot-keys.md): three ways to read a key that is nearly always dirty
+- [catch-up](catch-up.md): copying 5 GB under load
+
+## The manager
+
+- [planner](planner.md): whom to remove, where to copy, and how fast
+- [manager-memory](manager-memory.md): a manager that comes back with an old disk, and all of them with none
+- [control-plane](control-plane.md): how nodes and managers talk, and what 2,000 nodes cost the leader
+
+## Storage
+
+- [log-placement](log-placement.md): the log inside Pebble or beside it
+- [value-cache](value-cache.md): a cache of whole keys, or Pebble's alone
+- [rows-or-packed](rows-or-packed.md): small collections as rows or as one value
+- [data-layout](data-layout.md): how keys, collections and request IDs lie in the store
+
+## Clients and operators
+
+- [client-pipeline](client-pipeline.md): running one connection's requests side by side, and answering in order
+- [go-client](go-client.md): why the Go client routes by itself
+- [security](security.md): two roles in certificates, and passwords for clients
+- [backup](backup.md): backup, restore and verify, while the cluster serves
+
+## Checking and measuring
+
+- [simulator](simulator.md): the shipped protocol under seeded faults, and what its mutants taught
+- [drills](drills.md): breaking real processes, and checking what their clients saw
+- [independent-check](independent-check.md): a verdict on each promise, and on each test that was changed after it failed
+- [load-generator](load-generator.md): offering peak load on time, and checking every answer
+- [comparison](comparison.md): setting up etcd and Redis fairly
