@@ -90,7 +90,10 @@ func TestBadInput(t *testing.T) {
 		otherLedger.payEveryone()
 		stranger := other.Nodes()[0]
 		must(t, stranger.Interrupt())
-		expectRefusal(t, "holds data of cluster", again(stranger, "--managers", managers(c))...)
+		// A second --managers would add to the list, and a node that has reached its own managers ignores strangers.
+		args := again(stranger)
+		args[slices.Index(args, "--managers")+1] = managers(c)
+		expectRefusal(t, "holds data of cluster", args...)
 		must(t, stranger.Start())
 		otherLedger.check()
 	})
