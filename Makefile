@@ -1,16 +1,28 @@
-# `make test` is all that a change must pass. It installs what it lacks.
+# `make test` is all that a change must pass. It installs what it lacks, and takes
+# about ten minutes on two cores from a cold start. .ci/run adds the longer runs.
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build compare test lint tools clean
+.PHONY: build compare test test-long lint tools clean
 
 build:
 	go build -trimpath -o bin/picket ./cmd/picket
 
+# These tests of real processes take 20 s or more each, and are left to `make test-long`.
+LONG := HotKey CatchUp LostWritesFailADrill ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
+	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost SpareReplacesALostNode Dev
+LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
+
 # One package at a time: several start clusters, whose leases need some CPU.
+GO_TEST := go test -race -vet=off -p 1 -timeout 30m
+
 test: lint tools
-	go test -race -p 1 -timeout 30m ./...
+	go build -race ./...
+	$(GO_TEST) -skip $(LONG_PATTERN) ./...
 	go -C compare test ./...
+
+test-long: tools
+	$(GO_TEST) -run $(LONG_PATTERN) ./...
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
