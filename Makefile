@@ -8,9 +8,9 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 build:
 	go build -trimpath -o bin/picket ./cmd/picket
 
-# These tests of real processes take 20 s or more each, and are left to `make test-long`.
+# These tests of real processes take 15 s to a minute each, and are left to `make test-long`.
 LONG := HotKey CatchUp LostWritesFailADrill ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
-	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost SpareReplacesALostNode Dev
+	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost NodeReturns SpareReplacesALostNode Security Dev
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
 # One package at a time: several start clusters, whose leases need some CPU.
