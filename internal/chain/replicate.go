@@ -70,12 +70,12 @@ func (r *Replica) onWant(m *Message) {
 	}
 }
 
-// forward sends entries on once this member has synced them, so their mark travels with them.
+// forward sends new entries on without waiting for this member's disk (W2).
 func (r *Replica) forward() {
 	if r.marker == 0 || r.isTail() { // V4
 		return
 	}
-	last := max(r.log.synced, r.sent)
+	last := r.log.last().Seq
 	for r.sent < last || r.markSent < r.mark {
 		entries := oneMessage(r.log.between(r.sent, last))
 		r.sent, r.markSent = r.sent+view.Seq(len(entries)), r.mark
