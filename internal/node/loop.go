@@ -7,9 +7,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-const sharedLoops = 4
-
-// loop is a goroutine that runs the frequent events of some replicas.
+// loop is a goroutine that runs the frequent events of one replica.
 type loop chan event
 
 type event struct {
@@ -19,9 +17,8 @@ type event struct {
 
 // loopFor is called from one goroutine.
 func (n *node) loopFor(id view.ChainID) loop {
-	id %= sharedLoops
 	if n.loops[id] == nil {
-		l := make(loop, 4096)
+		l := make(loop, 256)
 		n.loops[id] = l
 		n.background(func() { l.run(n.ctx, n) })
 	}
