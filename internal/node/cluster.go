@@ -106,9 +106,7 @@ func (c *cluster) replica(id view.ChainID) *replica {
 
 func (c *cluster) deliver(now chain.Time, from string, m *chain.Message) {
 	if r := c.replica(m.Chain); r != nil {
-		kept := *m
-		kept.Entries = slices.Clone(m.Entries)
-		r.post(func(logic *chain.Replica) { logic.Receive(now, from, &kept) })
+		r.step(func(logic *chain.Replica) { logic.Receive(now, from, m) })
 	}
 }
 

@@ -56,7 +56,7 @@ func (n *node) check(err error) {
 type diskEvents struct{ node *node }
 
 func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
-	e.node.cluster.Load().replica(id).post(func(logic *chain.Replica) { logic.Synced(now(), ticket) })
+	e.node.cluster.Load().replica(id).with(func(logic *chain.Replica) { logic.Synced(now(), ticket) })
 }
 
 func (e diskEvents) Failed(err error) { e.node.check(err) }

@@ -56,7 +56,6 @@ type node struct {
 	witness *control.Witness
 	session *control.Session
 	server  *server.Server
-	loops   map[view.ChainID]loop
 	cluster atomic.Pointer[cluster]
 
 	changed                 chan struct{} // a replica wants a tick soon
@@ -71,7 +70,6 @@ func Run(ctx context.Context, options Options) error {
 	n := &node{
 		Options:           options,
 		changed:           make(chan struct{}, 1),
-		loops:             map[view.ChainID]loop{},
 		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
 		copiesIn:          newCopies(options.CopyBytesPerSecond),
 		copiesOut:         newCopies(options.CopyBytesPerSecond),

@@ -19,7 +19,6 @@ type replica struct {
 	id   view.ChainID
 	disk *store.Chain
 	gate *chain.Gate
-	loop loop
 
 	mu    sync.Mutex
 	logic *chain.Replica
@@ -28,7 +27,7 @@ type replica struct {
 }
 
 func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
-	r := &replica{node: n, id: id, disk: n.store.Chain(id), loop: n.loopFor(id)}
+	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
 	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Started: n.started}
 	config.Applied, config.Unapplied = r.disk.Recover()
 	r.logic = chain.New(config, host{r})
@@ -62,14 +61,14 @@ func (r *replica) FailingOver() bool                        { return r.gate.Fail
 func (r *replica) State(isolation kv.Isolation) kv.Reading  { return r.disk.Read(isolation) }
 
 func (r *replica) Await(read chain.Read) {
-	r.post(func(logic *chain.Replica) { logic.Await(now(), read) })
+	r.with(func(logic *chain.Replica) { logic.Await(now(), read) })
 }
 
 // On a busy node, a client gives way to other work after about so many writes.
 const writesPerYield = 32
 
 func (r *replica) Write(write chain.Write) {
-	r.post(func(logic *chain.Replica) { logic.Write(now(), write) })
+	r.with(func(logic *chain.Replica) { logic.Write(now(), write) })
 	// Go sets a goroutine aside after 10 ms, wherever it is. One that runs a long pipeline
 	// would often hold a replica's lock just then, and the lease rounds would wait for it.
 	if r.node.busy.Load() && rand.N(writesPerYield) == 0 {
