@@ -102,3 +102,15 @@ These came later, and were judged by another reader who wrote none of them.
 | `moment` makes nodes deaf to the changed chains, in place of cutting links (0cc9de1) | Stricter: 30 chains must still be split a whole lease later. Whole chains no longer suffer the cut, which no promise covers. The watch for new views begins three leases into the outage, not two |
 | `slow` takes two different victims (0cc9de1) | Stricter: a victim that had already left every chain used to pass |
 | `overload` doubles the load until the cluster falls behind, and offers more if it catches up (0cc9de1, 5e1002b) | Stricter: the load only rises, no limit moved, and a removal during any flood still fails it |
+
+The drills had a third review, for whether any change asks less of the system.
+
+| Change | Verdict |
+|---|---|
+| `moment` picks a victim that holds all five places | Stricter: heads, middles and tails are all lost, and that is checked |
+| It holds the managers back before the fault, and splits chains with the `Deaf` hook | Sound. The hook only loses messages, as a network may; the split is counted from the nodes' own answers |
+| With `min-replicas` 2, a chain with a silent tail may refuse reads | Weaker, and rightly: only the tail knows a dirty key's fate (R2). The lease must hold and most such chains must serve. The drill cannot tell that a refused key was dirty; `internal/chain/testdata/outage` covers the rule |
+| Small machines run 128 chains at 200 operations a second | Weaker in load, with the same claims and the same 30 chains. It does not stand in for a full-size run |
+| `overload` offers more | Stricter: it fails unless the cluster falls behind, and it found three bugs |
+| `slow` uses two victims | Stricter: a victim that was still shunned had no chains, and would pass untested |
+| Probes refresh their route after MOVED | Sound: the MOVED is still recorded, and still fails a claim of service |
