@@ -140,13 +140,13 @@ func (l *lane) arrive(due, now time.Duration, backlog [classes]int) {
 	l.workload.choose(op, l.random, due)
 	op.sent = now
 	c := op.Kind.class()
-	full := l.open[c] >= backlog[c] && l.openByChain[c][op.Player.chain] >= roomPerChain
-	if full || !l.workload.claim(op, l.random) {
+	if l.open[c] >= backlog[c] && l.openByChain[c][op.Player.chain] >= roomPerChain {
 		op.ended, op.err = now, Backlog+" the generator dropped it"
 		l.recorder.record([]*Op{op}, func(*Op) bool { return false })
 		return
 	}
 	l.free = l.free[:len(l.free)-1]
+	l.workload.claim(op, l.random)
 	op.begin(l.workload)
 	l.send(op)
 }

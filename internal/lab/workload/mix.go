@@ -74,19 +74,22 @@ func (w *Workload) choose(op *Op, random *rand.Rand, due time.Duration) {
 	op.twice = random.IntN(100) == 0
 }
 
-// claim finds a WriteSave a save that is not being written. If its own is,
-// someone else saves in its place; if that fails too, the store is far behind.
-func (w *Workload) claim(op *Op, random *rand.Rand) (ok bool) {
+// claim finds a WriteSave a save that is not being written. If its own is, someone
+// else saves in its place. If many are, as when some chains refuse writes, the
+// player gets a credit instead, so that the chain is sent a write all the same.
+func (w *Workload) claim(op *Op, random *rand.Rand) {
 	const tries = 8
 	if op.Kind != WriteSave {
-		return true
+		return
 	}
+	first := op.Player
 	for range tries {
+		var ok bool
 		if op.version, ok = op.Player.claimSave(op.Save); ok {
-			return true
+			return
 		}
 		op.Player = &w.players[w.draw.player(random, op.due)]
 		op.Save = random.IntN(len(op.Player.saves))
 	}
-	return false
+	*op = Op{Player: first, Kind: Credit, Amount: 500, due: op.due, sent: op.sent, twice: op.twice}
 }
