@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -15,6 +16,7 @@ type sharedClients struct {
 	closed atomic.Bool
 }
 
+// job is an operation for a client, or with none, the word to stop.
 type job struct {
 	op   *workload.Op
 	from *sharedClients
@@ -30,6 +32,7 @@ func (c *sharedClients) Send(op *workload.Op) {
 		n.jobs = make(chan job, queuedJobs)
 		for range c.store.clientsPerNode {
 			c.store.background.Go(func() { c.store.runClient(n) })
+			context.AfterFunc(c.store.ctx, func() { n.jobs <- job{} })
 		}
 	})
 	c.open.Add(1)
@@ -51,18 +54,14 @@ func (c *sharedClients) Close() {
 func (s *Store) runClient(n *node) {
 	var k *socket // closes with s.ctx
 	ops := make([]*workload.Op, 1)
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case j := <-n.jobs:
-			if ops[0] = j.op; j.from.closed.Load() {
-				j.op.Fail(errClosed)
-			} else {
-				k = s.exchange(n, k, ops)
-			}
-			j.from.open.Done()
+	// Thousands of clients selecting on the one context would all queue for its lock.
+	for j := <-n.jobs; j.op != nil; j = <-n.jobs {
+		if ops[0] = j.op; j.from.closed.Load() {
+			j.op.Fail(errClosed)
+		} else {
+			k = s.exchange(n, k, ops)
 		}
+		j.from.open.Done()
 	}
 }
 
