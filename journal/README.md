@@ -6,6 +6,8 @@ Each keeps what was measured apart from what was only reasoned.
 ## The protocol
 
 - [protocol-changes](protocol-changes.md): where the rules depart from their first design, and why
+- [replication](replication.md): syncing side by side or hop by hop; a goroutine for each chain, or none
+- [lease](lease.md): how long a failover takes, and keeping reads going through it
 - [outage-settings](outage-settings.md): what to serve while the manager has no majority
 - [overload](overload.md): telling a busy node from a broken one, and shedding writes
 - [hot-keys](hot-keys.md): three ways to read a key that is nearly always dirty
@@ -38,5 +40,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [drills](drills.md): breaking real processes, and checking what their clients saw
 - [independent-check](independent-check.md): a verdict on each promise, and on each test that was changed after it failed
 - [scaling](scaling.md): what 10 and 100 separate machines showed, and what is still open
+- [baseline](baseline.md): the first version that did everything, and its figures
+- [cpu](cpu.md): from 20 cores and falling behind to 14 and within the limits
 - [load-generator](load-generator.md): offering peak load on time, and checking every answer
 - [comparison](comparison.md): setting up etcd and Redis fairly

@@ -1,0 +1,52 @@
+# Where a node's CPU goes
+
+The aim was 625,000 operations a second on at most 14 cores, with p99 under 5 ms for reads and 25 ms for writes. With the
+[log](log-placement.md) and the [cache](value-cache.md) in place, the cluster first took 20 cores and could not keep up.
+
+Everything here is **measured** unless it says otherwise, on a 32-core virtual machine, with `perf` and with throw-away
+histograms inside one node. The steps are single runs of 12 to 24 s, and runs of one build differ by about 7% in CPU and
+by much more in p99. So small steps below are not proven one by one. The end result is in [docs/speed.md](../docs/speed.md).
+
+| Step | Operations per CPU second | Read p99 | Write p99 |
+|---|---|---|---|
+| Start | 34,700, falling behind | 4,600 ms | 740 ms |
+| Links rest 0.5 ms between writes | 35,900 | 28 | 53 |
+| `GOMAXPROCS` 4 rather than 32 | 44,600 | 29 | 50 |
+| Heap in huge pages (on a quieter host) | 46,500 | 6.5 | 19 |
+| Apply on the spot; raw socket calls; 6 threads | 43,600 | 5.7 | 30 |
+| Log rotation off the write path; direct writes on links; 3 lanes of load, not 5 | 41,900 | 4.7 | 11 |
+| Rests of 2 ms on links and 2.5 ms in the log; 5 threads; 3 lanes | 46,900 | 3.2 | 11 |
+
+**Waking threads cost more than the work.** At a third of the load the nodes still used 8.6 cores against 13.6. Go wakes
+an idle thread whenever a goroutine becomes ready, and in a virtual machine that is dear. Fewer threads gave the largest
+single gain, 20%. But with four, a compaction and the collector left none for the network, and any one node's stall reaches
+every connection through the reads of dirty keys. So `footprint.Threads` follows the load and keeps two spare: 5 at peak.
+
+**Batches.** A link or the log rests between system calls in proportion to its rate, and not at all when quiet (`pace`).
+That spends the writes' latency budget, which was ample, and none of the reads': questions to the tail do not wait. Making
+them wait too, with 0.5 ms rests, was as cheap (48,000) and had a worse read p99 (3.9 ms).
+
+**A spike each second in write latency.** The log's syncs were quick, so I blamed the disk. It was the log's rotation, which
+looked up 400 chains in Pebble between two syncs: 10 to 30 ms. It now does that beside them.
+
+**Huge pages** cut the share of cache lookups from 4.7% to 2.9% of a node. But the first touch of one seems to take up to 10 ms
+here, under a replica's lock (reasoned: the stalls came only while the heap grew). A goroutine now touches them ahead of need.
+That did **not** cure the first run on a newly started machine, whose read p99 is still 20 to 60 ms for its first half minute or so.
+
+## Guesses that were wrong, or gave nothing that could be told from noise
+
+- The collector. It is 2% of the CPU, and `GOGC` 400 or off changed nothing. The cache holds no pointers.
+- Raw system calls on sockets, and applying entries without a goroutine. Both remove hand-offs, and the second removed code,
+  but neither showed a gain by itself.
+- A 2 GiB cache. Misses are cheap enough, and the growing heap made latency worse.
+
+## Why not 90,000
+
+A profile near the end had no peak left to take: 34% in system calls, 14% in the scheduler, 16% running reads, 15% receiving
+and applying entries, 11% in compactions, 6% in the log (some overlap). A third of the CPU is thus the kernel's, for some
+20,000 small socket batches a second on each node. Halving the total would take one thread for each core doing its own
+polling, or `io_uring`, in place of Go's scheduler. That was not built. Clients that pipeline more deeply get part of it for free:
+with one lane of load the figure was 62,000, though outside the latency limits.
+
+Each read's lease check is a system call, 3% in all. One reading of the clock for each batch would be as safe (reasoned),
+but R1 is easier to trust as it stands, and was left alone.
