@@ -68,12 +68,27 @@ func (o *outage) endure() {
 		len(whole), len(finished), len(short), len(silent))
 
 	o.expectService(o.claim(history.Frozen, "whole chains serve reads and writes throughout, with no error"), whole, o.planned)
+	o.expectNoHold(whole)
 	if len(finished) > 0 {
 		o.expectService(o.claim(history.Frozen, "a half-told view that has all its members opens without the manager"), finished, spread)
 	}
 	o.expectOfIncomplete("short of a member", short, spread, true, o.settings.ShortChainWrites)
 	o.expectOfIncomplete("with a silent member", silent, spread, o.settings.MinReplicas > 1, false)
 	o.countServed(spread)
+}
+
+// expectNoHold sees that whole chains do not wait for the others. It goes by the
+// probes, since the store workload's replies queue behind those of other chains.
+func (o *outage) expectNoHold(whole chains) {
+	if !o.options.Aims {
+		return
+	}
+	claim := o.claim(history.Frozen, "whole chains answer within a lease on a connection of their own")
+	for op := range o.opsSince(o.planned) {
+		if o.owedBy(whole, op) {
+			claim.Case(op.Return.Sub(op.Call) < o.settings.Lease, "%v", op)
+		}
+	}
 }
 
 func (r *run) expectNoNewView(early, late census) {
