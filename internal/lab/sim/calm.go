@@ -149,7 +149,7 @@ func (w *world) checkFailover() {
 }
 
 // checkFailoverAmidChanges does not wait for rest. It excuses only a chain in which
-// the planner chose just then to move or drop a member that it did not think dead.
+// the planner chose just then to move or drop a live member, and so kept too few live ones for V2.
 func (w *world) checkFailoverAmidChanges() {
 	if slices.ContainsFunc(w.chains, func(o *oracle) bool { return !o.isWhole() }) {
 		return
@@ -157,9 +157,17 @@ func (w *world) checkFailoverAmidChanges() {
 	before, since := w.manager.state, w.now
 	w.killSpares()
 	idle := func(o *oracle) bool {
-		return !o.servedSince(since) && !slices.ContainsFunc(w.manager.state.Chains[o.id].History, func(e plan.Event) bool {
-			return e.View == before.Chains[o.id].View.Number+1 && byChoice.MatchString(e.Reason)
+		was, is := before.Chains[o.id], w.manager.state.Chains[o.id]
+		chosen := slices.ContainsFunc(is.History, func(e plan.Event) bool {
+			return e.View == was.View.Number+1 && byChoice.MatchString(e.Reason)
 		})
+		keptAlive := 0
+		for _, m := range is.View.Members {
+			if m.Since <= was.View.Number && w.byName[m.Node].up {
+				keptAlive++
+			}
+		}
+		return !o.servedSince(since) && !(chosen && keptAlive < w.shape.settings.MinReplicas)
 	}
 	if !w.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(w.chains, idle) }) {
 		id := slices.IndexFunc(w.chains, idle)
