@@ -43,3 +43,5 @@ A delayed report from an incarnation *older* than the one in the view is also in
 **Requests wait only while the trouble is new.** Replies on a connection keep their order. If every
 request to a broken chain waited its 1.3 s, one such chain would stall a client's other 399 all through a
 manager outage. So the wait counts from when the chain got stuck, and after that a request fails at once.
+At first each new view, and then the wait for the manager, started that count again. `moment` showed connections
+stalled for 4 s on end (measured). Now one count covers them all, and a short chain asks for the majority even with no write waiting.

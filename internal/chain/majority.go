@@ -49,14 +49,16 @@ func (r *Replica) askMajority() {
 	}
 }
 
-// repeatMajorityQuestion goes on asking while writes are being refused, so that
-// the head knows at once when the majority is back.
+// repeatMajorityQuestion asks whether or not there are writes, so that the head
+// knows at once when the majority is gone, and when it is back.
 func (r *Replica) repeatMajorityQuestion() {
 	switch {
 	case !r.isHead() || !r.needsMajority():
 		r.majorityInFlight, r.unconfirmedSince = false, never
 	case r.now-r.unconfirmedSince >= r.beatEvery():
 		r.majorityInFlight, r.relaying = false, true
+		fallthrough
+	default:
 		r.askMajority()
 	}
 }

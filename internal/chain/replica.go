@@ -247,6 +247,10 @@ func (r *Replica) blockage() TryAgain {
 
 func (r *Replica) noteBlockage() {
 	if r.blockage() == "" {
+		if r.blockedSince != never && r.isHead() && r.needsMajority() {
+			r.askMajority() // For writes, the trouble lasts until this is answered.
+			r.unconfirmedSince = min(r.unconfirmedSince, r.blockedSince)
+		}
 		r.blockedSince = never
 	} else {
 		r.blockedSince = min(r.blockedSince, r.now)

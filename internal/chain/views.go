@@ -106,7 +106,9 @@ func (r *Replica) enter(v *view.View, place int) {
 	}
 	r.replication = replication{matched: r.log.committed}
 	r.questionInFlight, r.readsMayMove, r.level = false, true, false
-	r.blockedSince = never
+	if r.since() != since {
+		r.blockedSince = never // A new view alone does not end the trouble, or renew anyone's patience.
+	}
 	r.publishLease()
 	r.openGate()
 	r.askForPromises()
