@@ -130,21 +130,17 @@ func (l *lane) saturate(ctx context.Context, inFlight int, end time.Duration) {
 }
 
 // arrive begins the next operation, or drops it if the backlog is full. Each chain
-// has room of its own, so that one which is stuck cannot shut out the others. That
-// room is the chain's share of the backlog: replies keep their order, so a sound
-// chain's may wait 1.5 s behind those of a stuck one on the same connection.
+// has some room of its own, so that one which is stuck cannot shut out the others.
 func (l *lane) arrive(due, now time.Duration, backlog [classes]int) {
-	const leastRoom = 64
+	const roomPerChain = 64
 	if len(l.free) == 0 {
 		l.free = append(l.free, new(Op))
 	}
 	op := l.free[len(l.free)-1]
 	l.workload.choose(op, l.random, due)
 	op.sent = now
-	c, chain := op.Kind.class(), op.Player.chain
-	l.arrivals++
-	l.arrivalsByChain[chain]++
-	if l.open[c] >= backlog[c] && int(l.openByChain[c][chain]) >= max(leastRoom, backlog[c]*l.arrivalsByChain[chain]/l.arrivals) {
+	c := op.Kind.class()
+	if l.open[c] >= backlog[c] && l.openByChain[c][op.Player.chain] >= roomPerChain {
 		op.ended, op.err = now, Backlog+" the generator dropped it"
 		l.recorder.record([]*Op{op}, func(*Op) bool { return false })
 		return

@@ -16,9 +16,6 @@ type lane struct {
 	recorder *recorder // nil for chores
 	random   *rand.Rand
 
-	arrivals        int
-	arrivalsByChain []int
-
 	open        [classes]int // operations that have begun and not finished
 	openByChain [classes][]int32
 	resting     []*Op // failed, and waiting for their next attempt
@@ -42,7 +39,6 @@ func (w *Workload) newLane(r *recorder) *lane {
 		random:   rand.New(rand.NewPCG(w.config.Seed, w.lanes<<32|uint64(w.config.Part))),
 		wake:     make(chan struct{}, 1),
 	}
-	l.arrivalsByChain = make([]int, w.store.Chains())
 	for c := range classes {
 		l.openByChain[c] = make([]int32, w.store.Chains())
 	}
