@@ -114,3 +114,38 @@ The drills had a third review, for whether any change asks less of the system.
 | `overload` offers more | Stricter: it fails unless the cluster falls behind, and it found three bugs |
 | `slow` uses two victims | Stricter: a victim that was still shunned had no chains, and would pass untested |
 | Probes refresh their route after MOVED | Sound: the MOVED is still recorded, and still fails a claim of service |
+
+## Repeated after the last fixes
+
+By a second reader who wrote none of the system, with the audit unchanged, on a machine with 2 to 4 times as much work as cores.
+
+| Commit | Seed | Faults for | Episodes | Commands | Reads served | Writes acknowledged | INDOUBT or no reply |
+|---|---|---|---|---|---|---|---|
+| 72b0b56 | 6 | 4 min | 31 | 2,799,620 | 1,486,614 | 281,559 | 2,998 |
+| 72b0b56 | 7 | 4 min | 29 | 1,958,140 | 1,057,496 | 167,922 | 2,923 |
+
+Both passed at the first try, and caught all nine forgeries. Each kind of episode ran 7 or 8 times.
+
+| Promise | Verdict |
+|---|---|
+| 1. No acknowledged write is lost | Held |
+| 2. Each key is linearizable | Held |
+| 3. Views are fenced | A node without its lease served nothing. No effect of an old view or head was seen |
+| 4. Frozen without a majority; writes within 10 s after | Held, in 7 outages and on 85 short chains |
+| 5. A request ID is applied at most once | Held |
+| The other rows of the table of promises above | Held, within the same limits |
+
+That table covers every promise of promises.md and of the brief. What was not checked above is still not: of the brief's three
+failures at scale, the hot key's throughput, the 5 GB copy and the 30 half-told chains rest on the drills.
+
+| Change to a test | Verdict |
+|---|---|
+| A credit when no save is free (7dae0db) | As strict, but **its diagnosis was wrong**. All four failures were on the chain of the most popular player, and a model of the saves fails only 2% of runs. That chain's replies waited up to 1.44 s behind broken chains', for over 3 s on end, with 67 open against a room of 64. The store was mended (dc20bd0) |
+| That room widened to a chain's share of the backlog (304023c, my own) | **Weaker, and taken back.** I took the wait for unavoidable. The claim that it added stays: whole chains answer within a lease on a connection of their own |
+| `TestBadInput`'s stranger gets only foreign managers (df80ff0) | As strict: the same refusal and the same check of the data. No test now gives a node a list that mixes two clusters |
+| `checkFailoverAmidChanges` (1861b8a) | An addition, but **its excuse was too wide**: any chain with a move or a removal by choice. In 17,883 seeds that covered 93 chains, and one needed it. Now too few kept members must be alive as well (0c73e15), and those seeds pass. It still waits two leases after the faults |
+| `overload` floods again (5e1002b) | As strict: once only, with more load, and the claims on memory, answers and removals span both floods |
+
+With the room of 64 back and the store mended, `moment` dropped nothing on whole chains on the four seeds that had failed. **Seed 7003 missed
+our own aim of 3 s** for writes to resume, with 4.19 s in one of its four outages; the promise is 10 s. The machine's load was
+over 100 on 32 cores. The cause was not established, and the run was not repeated.
