@@ -67,6 +67,10 @@ func (s *Store) runClient(n *node) {
 
 // exchange makes one round trip, and returns the socket to use next time, or nil.
 func (s *Store) exchange(n *node, k *socket, ops []*workload.Op) *socket {
+	if k != nil && k.outlived(n) {
+		k.close()
+		k = nil
+	}
 	if k == nil {
 		var failure string
 		if k, failure = s.reach(s.ctx, n); k == nil {

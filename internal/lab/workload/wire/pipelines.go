@@ -110,7 +110,7 @@ func (c *pipelines) send(p *pipe) {
 			b.ops = append(b.ops, more.ops...)
 			more.release()
 		}
-		if s == nil || s.ctx.Err() != nil {
+		if s == nil || s.ctx.Err() != nil || s.outlived(p.node) {
 			s.end()
 			var failure string
 			if s, failure = c.open(p.node); s == nil {
@@ -169,9 +169,11 @@ func (s *Store) reach(ctx context.Context, n *node) (_ *socket, failure string) 
 	if n.down.Load() {
 		return nil, errDown
 	}
+	outages := n.outages.Load()
 	k, err := s.connect(ctx, n.addr)
 	switch {
 	case err == nil:
+		k.outages = outages
 		return k, ""
 	case ctx.Err() != nil:
 		return nil, errClosed
@@ -179,3 +181,6 @@ func (s *Store) reach(ctx context.Context, n *node) (_ *socket, failure string) 
 	s.shun(n)
 	return nil, workload.Unreachable + " " + err.Error()
 }
+
+// outlived reports whether another connection to the node has failed since this one was opened.
+func (k *socket) outlived(n *node) bool { return k.outages != n.outages.Load() }

@@ -26,6 +26,9 @@ type node struct {
 	addr  string
 	// down is set from a connection's failure until the node answers a PING.
 	down atomic.Bool
+	// outages counts the times that it has gone down. A socket that was idle then may
+	// lead to a process that has died, and would say so only at the cost of a request.
+	outages atomic.Int32
 
 	startClients sync.Once
 	jobs         chan job
@@ -76,6 +79,7 @@ func (s *Store) shun(n *node) {
 	if n.down.Swap(true) {
 		return
 	}
+	n.outages.Add(1)
 	s.background.Go(func() {
 		for {
 			if _, err := s.ask(s.ctx, n.addr, "PING"); err == nil || !s.pause(probeGap) {

@@ -19,6 +19,8 @@ type socket struct {
 	out   encoder
 	in    decoder
 	held  []heldReply
+
+	outages int32 // of its node, when it was opened
 }
 
 // heldReply is a write's reply from Redis, which counts only once WAIT has answered.
