@@ -28,6 +28,7 @@ type Gate struct {
 	touched [512]atomic.Uint64
 
 	failingOver atomic.Bool
+	headLostAt  atomic.Int64 // 0 unless another member is the head, and is silent
 
 	tenures uint64
 }
@@ -35,6 +36,13 @@ type Gate struct {
 // FailingOver reports whether the chain has lost a member, so that a read which
 // is waiting may have to wait for a lease to run out.
 func (g *Gate) FailingOver() bool { return g.failingOver.Load() }
+
+// HeadLost reports whether the head has fallen silent, and if so when. A write
+// that is passed on to it now would most likely end in doubt.
+func (g *Gate) HeadLost() (at Time, lost bool) {
+	at = Time(g.headLostAt.Load())
+	return at, at != 0
+}
 
 // Admit lets a read go ahead if its keys (nil for any key) are clean.
 func (g *Gate) Admit(keys [][]byte) (Ticket, bool) {

@@ -10,7 +10,7 @@ const (
 	// An empty learner takes a snapshot rather than replay more entries than this.
 	maxReplayFromNothing = 1000
 	// A learner fetches more only when less than this waits for its disk.
-	maxLearnerBacklog = 4 * maxMessageBytes
+	maxLearnerBacklog = 4 * MaxMessageBytes
 )
 
 // learner is a replica that is copying the chain (C1). It pulls, so its source

@@ -31,7 +31,7 @@ type leases struct {
 	period Time // which beatEvery the last round fell in
 
 	leaseEnds   Time // L2
-	anySilent   bool
+	anySilent   bool // set by noteSilence
 	given       []promise
 	startupEnds Time // until then, this replica has promised everyone (L3)
 }
@@ -83,8 +83,18 @@ func (r *Replica) renewLease() {
 			m.lateness = min(m.lateness+2, maxLateness)
 		}
 	}
-	r.anySilent = slices.ContainsFunc(r.mates, r.isSilent)
+	r.noteSilence()
 	r.askForPromises()
+}
+
+// noteSilence follows whatever may have made a mate silent, or heard again.
+func (r *Replica) noteSilence() {
+	r.anySilent = slices.ContainsFunc(r.mates, r.isSilent)
+	if lost := r.place > 0 && r.isSilent(r.mates[0]); !lost {
+		r.gate.headLostAt.Store(0)
+	} else {
+		r.gate.headLostAt.CompareAndSwap(0, int64(r.now))
+	}
 }
 
 // askForPromises is L1. A learner asks too, to find out whether every member
@@ -127,7 +137,7 @@ func (r *Replica) onGrant(sender *mate, m *Message) {
 	sender.answered, sender.heard, sender.slowDisk = max(sender.answered, m.ID), true, m.SlowDisk
 	sender.refused = false
 	if r.anySilent {
-		r.anySilent = slices.ContainsFunc(r.mates, r.isSilent)
+		r.noteSilence()
 	}
 	if m.Promised {
 		lease := r.settings.Lease
@@ -146,7 +156,8 @@ func (r *Replica) Refused(now Time, node string) {
 	r.observe(now)
 	for i := range r.mates {
 		if m := &r.mates[i]; m.Node == node && m.heard && !m.refused {
-			m.refused, r.anySilent = true, true
+			m.refused = true
+			r.noteSilence()
 			r.host.Changed()
 			r.advance()
 		}
@@ -169,10 +180,12 @@ func (r *Replica) publishLease() {
 	switch spare := r.settings.MinReplicas - 1; {
 	case !r.isMember():
 		r.leaseEnds = 0
-	case spare < len(ends):
-		r.leaseEnds = ends[spare]
-	default:
+	case spare >= len(ends):
 		r.leaseEnds = never
+	case !had && ends[spare] < r.now+r.beatEvery():
+		r.leaseEnds = 0 // A promise so late would only make the lease flicker.
+	default:
+		r.leaseEnds = ends[spare]
 	}
 	r.gate.leaseEnds.Store(int64(r.leaseEnds))
 	r.readsMayMove = r.readsMayMove || !had

@@ -88,14 +88,14 @@ func sizeOf(entries []kv.Entry) (bytes int) {
 	return bytes
 }
 
-// maxMessageBytes keeps a catch-up from holding up the other chains on its link.
-const maxMessageBytes = 256 << 10
+// MaxMessageBytes keeps a catch-up from holding up the other chains on its link.
+const MaxMessageBytes = 256 << 10
 
 // oneMessage returns as many of the entries as fit in a message, and at least one.
 func oneMessage(entries []kv.Entry) []kv.Entry {
 	bytes := 0
 	for i, e := range entries {
-		if bytes += e.Size(); bytes > maxMessageBytes && i > 0 {
+		if bytes += e.Size(); bytes > MaxMessageBytes && i > 0 {
 			return entries[:i]
 		}
 	}
@@ -182,7 +182,7 @@ func (r *Replica) continuation(m *Message, upTo view.Seq) (met view.Position, en
 			return p, oneMessage(r.log.between(p.Seq, max(p.Seq, upTo))), true
 		}
 		if p.Seq < r.log.applied.Seq {
-			if old := r.host.Entries(p.Seq+1, maxMessageBytes); len(old) > 0 && old[0].Prev() == p {
+			if old := r.host.Entries(p.Seq+1, MaxMessageBytes); len(old) > 0 && old[0].Prev() == p {
 				return p, old, true
 			}
 		}

@@ -1,10 +1,6 @@
 package chain
 
-import (
-	"slices"
-
-	"github.com/tallow-arcade/picket/internal/view"
-)
+import "github.com/tallow-arcade/picket/internal/view"
 
 // membership is a replica's place in its newest view.
 type membership struct {
@@ -130,7 +126,7 @@ func (r *Replica) meetMates() {
 		mates = append(mates, next)
 	}
 	r.mates = mates
-	r.anySilent = slices.ContainsFunc(mates, r.isSilent)
+	r.noteSilence()
 }
 
 // retire ends this incarnation. The gate is closed by now, so it can hand back
@@ -140,7 +136,8 @@ func (r *Replica) retire() {
 		r.send(&r.mates[i], Message{Kind: HandBack})
 		r.mates[i].knowsView, r.mates[i].contact = 0, contact{answered: r.beats}
 	}
-	r.incarnation, r.opened, r.anySilent = r.host.NewIncarnation(), 0, false
+	r.incarnation, r.opened = r.host.NewIncarnation(), 0
+	r.noteSilence()
 }
 
 // appendMarker starts a new view at its head (V4). An empty head may start only

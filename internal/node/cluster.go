@@ -105,7 +105,11 @@ func (c *cluster) replica(id view.ChainID) *replica {
 }
 
 func (c *cluster) deliver(now chain.Time, from string, m *chain.Message) {
-	if r := c.replica(m.Chain); r != nil {
+	switch r := c.replica(m.Chain); {
+	case r == nil:
+	case r.needsLookup(m):
+		r.lookUp(from, *m)
+	default:
 		r.step(func(logic *chain.Replica) { logic.Receive(now, from, m) })
 	}
 }

@@ -61,6 +61,7 @@ type node struct {
 	changed                 chan struct{} // a replica wants a tick soon
 	majorityQuestions       chan majorityQuestion
 	copiesIn, copiesOut     copies
+	lookups                 lookups
 	operators               atomic.Int32
 	slowDisk, leaving, busy atomic.Bool
 }
@@ -73,6 +74,7 @@ func Run(ctx context.Context, options Options) error {
 		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
 		copiesIn:          newCopies(options.CopyBytesPerSecond),
 		copiesOut:         newCopies(options.CopyBytesPerSecond),
+		lookups:           lookups{turns: make(chan struct{}, maxLookups)},
 	}
 	var listeners [view.PeerPort + 1]net.Listener
 	for port := range view.PeerPort + 1 {

@@ -24,6 +24,7 @@ type replica struct {
 	logic *chain.Replica
 	// justApplied is for the logic to hear of once the present event has returned.
 	justApplied view.Seq
+	lookedUp    []kv.Entry // for the present event
 }
 
 func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
@@ -60,6 +61,14 @@ func (r *replica) Confirm(ticket chain.Ticket) bool         { return r.gate.Conf
 func (r *replica) FailingOver() bool                        { return r.gate.FailingOver() }
 func (r *replica) State(isolation kv.Isolation) kv.Reading  { return r.disk.Read(isolation) }
 
+func (r *replica) HeadLost() (ago time.Duration, lost bool) {
+	at, lost := r.gate.HeadLost()
+	if !lost {
+		return 0, false
+	}
+	return now() - at, true
+}
+
 func (r *replica) Await(read chain.Read) {
 	r.with(func(logic *chain.Replica) { logic.Await(now(), read) })
 }
@@ -92,8 +101,6 @@ func (h host) Apply(entries []kv.Entry) {
 	h.disk.Apply(entries)
 	h.justApplied = entries[len(entries)-1].Seq
 }
-
-func (h host) Entries(from view.Seq, maxBytes int) []kv.Entry { return h.disk.Entries(from, maxBytes) }
 
 func (h host) Overloaded() bool { return h.node.store.Backlog() > maxDiskBacklog }
 func (h host) SlowDisk() bool   { return h.node.slowDisk.Load() }

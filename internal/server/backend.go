@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -41,6 +42,8 @@ type Replica interface {
 	Confirm(chain.Ticket) bool
 	// FailingOver reports whether a waiting read may be in for a long wait. It takes no lock.
 	FailingOver() bool
+	// HeadLost reports whether the chain's head has fallen silent, and how long ago. It takes no lock.
+	HeadLost() (ago time.Duration, lost bool)
 	// Write hands a request to the head. It may execute before Write returns.
 	Write(chain.Write)
 	Status() chain.Status

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -82,7 +83,8 @@ type fakeNode struct {
 
 	mu      sync.Mutex
 	down    bool
-	mute    bool
+	mute    bool // it says nothing after its greeting
+	paused  bool // it accepts connections, and says nothing at all
 	sockets []net.Conn
 }
 
@@ -108,7 +110,13 @@ func (n *fakeNode) DialForward(_ context.Context, name string) (net.Conn, error)
 	}
 	ours, theirs := net.Pipe()
 	far.sockets = append(far.sockets, theirs)
-	if !far.mute {
+	switch {
+	case far.paused:
+		go io.Copy(io.Discard, theirs)
+	case far.mute:
+		go io.Copy(io.Discard, theirs)
+		go io.WriteString(theirs, "+OK\r\n")
+	default:
 		go far.server.ServeForwarded(theirs)
 	}
 	return ours, nil
@@ -129,6 +137,7 @@ type fakeChain struct {
 	view        atomic.Pointer[view.View]
 	unconfirm   atomic.Int32 // so many Confirms will fail
 	failingOver atomic.Bool
+	headLostAt  atomic.Pointer[time.Time]
 
 	stateMu   sync.RWMutex
 	committed *kv.Memory
@@ -253,6 +262,13 @@ func (r *fakeReplica) Confirm(ticket chain.Ticket) bool {
 }
 
 func (r *fakeReplica) FailingOver() bool { return r.failingOver.Load() }
+
+func (r *fakeReplica) HeadLost() (time.Duration, bool) {
+	if at := r.headLostAt.Load(); at != nil {
+		return time.Since(*at), true
+	}
+	return 0, false
+}
 
 func (r *fakeReplica) Status() chain.Status {
 	return chain.Status{View: uint64(r.view.Load().Number), Role: chain.Middle, Lease: true, Committed: 9, Answered: 3}

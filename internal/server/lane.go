@@ -205,6 +205,10 @@ func (c *conn) startHeld(l *lane) bool {
 		return false
 	}
 	link, err := c.route(l, call, following)
+	if err == errAwaitHead {
+		c.wakeBy(c.now + bouncePause)
+		return false
+	}
 	if call != l.first && (err != nil || link != l.link) || call.write && l.reads > 0 {
 		return false
 	}

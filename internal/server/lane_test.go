@@ -136,6 +136,58 @@ func TestAWriteIsHeldAcrossAFailover(t *testing.T) {
 	})
 }
 
+func TestAWriteWaitsForASilentHeadToBeReplaced(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["a"].mute = true
+		c.chains[0].headLostAt.Store(new(time.Now()))
+		client := c.connect("c").send("INCR b")
+		time.Sleep(time.Second)
+		c.chains[0].setMembers("b", "c")
+		c.tell("c")
+		c.chains[0].headLostAt.Store(nil)
+		client.want(":1")
+	})
+}
+
+func TestAHeadThatIsLongGoneHoldsUpNoOtherChain(t *testing.T) {
+	for _, node := range []string{"c", "d"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.nodes["a"].cut(true)
+			c.chains[0].headLostAt.Store(new(time.Now()))
+			time.Sleep(startWithin)
+			began := time.Now()
+			c.connect(node).send("INCR b").want("-TRYAGAIN...")
+			if waited := time.Since(began); waited > 0 {
+				t.Errorf("node %s took %v to refuse", node, waited)
+			}
+		})
+	}
+}
+
+func TestANodeThatNeverAnsweredPutsNoWriteInDoubt(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["a"].paused = true
+		c.chains[0].setMembers("b", "c")
+		c.tell("b")
+		c.connect("d").send("INCR b").want(":1")
+	})
+}
+
+func TestADetourEndsWhenItLeadsNowhere(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		// The head is b, but b turns a write away once, and c still believes in a.
+		c.chains[0].setMembers("b", "c")
+		c.tell("b")
+		c.nodes["a"].mute = true
+		c.nodes["b"].replicas[0] = &overtaken{Replica: c.nodes["b"].replicas[0]}
+		client := c.connect("b").send("INCR b")
+		time.Sleep(time.Second)
+		client.send("INCR b") // It keeps the lane alive.
+		time.Sleep(answerWithin - time.Second)
+		client.send("INCR b").want("-INDOUBT...", "-INDOUBT...", ":1")
+	})
+}
+
 // overtaken is a replica that becomes the head just after it has turned one write away.
 type overtaken struct {
 	Replica

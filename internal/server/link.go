@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	dialTimeout = 500 * time.Millisecond
+	dialTimeout = 500 * time.Millisecond // the greeting included
 	// linkSilence is how long a node may owe a reply before its link counts as broken.
 	// A node that runs answers sooner, whatever state its chains are in.
 	linkSilence = 2 * time.Second
@@ -76,10 +76,11 @@ func (ls *links) get(key linkKey) *link {
 
 func (ls *links) run(l *link) {
 	ctx, cancel := context.WithTimeout(ls.ctx, dialTimeout)
+	greetBy, _ := ctx.Deadline()
 	socket, err := ls.backend.DialForward(ctx, l.node)
 	cancel()
 	if err == nil {
-		err = l.carry(ls.ctx, socket)
+		err = l.carry(ls.ctx, socket, greetBy)
 	}
 	ls.logger.Debug("stopped forwarding", "to", l.node, "reason", err)
 	ls.mu.Lock()
@@ -139,19 +140,52 @@ func (l *link) failAll() {
 }
 
 // carry runs the link until it breaks or idles.
-func (l *link) carry(ctx context.Context, socket net.Conn) error {
+func (l *link) carry(ctx context.Context, socket net.Conn, greetBy time.Time) error {
 	ctx, end := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { socket.Close() })
+	replies := resp.NewReplyReader(socket)
+	if err := l.greet(socket, replies, greetBy); err != nil {
+		end(err)
+		return err
+	}
 	var writer sync.WaitGroup
 	writer.Go(func() { end(l.writeRequests(ctx, socket)) })
-	end(l.readReplies(socket))
+	end(l.readReplies(socket, replies))
 	writer.Wait()
 	return context.Cause(ctx)
 }
 
+// greet comes before any call is sent. A node that is paused or cut off may still
+// accept connections, and every write that was sent to it would be in doubt.
+func (l *link) greet(socket net.Conn, replies *resp.ReplyReader, by time.Time) error {
+	socket.SetDeadline(by)
+	defer socket.SetDeadline(time.Time{})
+	_, err := fmt.Fprintf(socket, "HELLO %d\r\n", l.protocol)
+	var reply []byte
+	for reply == nil && err == nil {
+		if err = replies.Fill(); err == nil {
+			reply, err = replies.Next()
+		}
+	}
+	if err == nil && reply[0] == '-' {
+		return fmt.Errorf("greeted with %q", reply)
+	}
+	return err
+}
+
 func (l *link) writeRequests(ctx context.Context, socket net.Conn) error {
-	batch, calls := fmt.Appendf(nil, "HELLO %d\r\n", l.protocol), 0
+	var batch []byte
 	for {
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return nil
+		}
+		l.mu.Lock()
+		batch, l.out = l.out, reuse(batch, keptOutput)
+		calls := l.unsent
+		l.unsent = 0
+		l.mu.Unlock()
 		if n, err := socket.Write(batch); err != nil {
 			if n == 0 { // Nothing of this batch left, so its writes are not in doubt.
 				l.mu.Lock()
@@ -160,32 +194,18 @@ func (l *link) writeRequests(ctx context.Context, socket net.Conn) error {
 			}
 			return err
 		}
-		select {
-		case <-l.wake:
-		case <-ctx.Done():
-			return nil
-		}
-		l.mu.Lock()
-		batch, l.out = l.out, reuse(batch, keptOutput)
-		calls, l.unsent = l.unsent, 0
-		l.mu.Unlock()
 	}
 }
 
-func (l *link) readReplies(socket net.Conn) error {
-	replies := resp.NewReplyReader(socket)
-	for greeted := false; ; {
+func (l *link) readReplies(socket net.Conn, replies *resp.ReplyReader) error {
+	for {
 		reply, err := replies.Next()
 		switch {
 		case err != nil:
 		case reply == nil:
 			err = l.fill(socket, replies)
-		case greeted:
-			err = l.deliver(reply)
-		case reply[0] == '-':
-			err = fmt.Errorf("greeted with %q", reply)
 		default:
-			greeted = true
+			err = l.deliver(reply)
 		}
 		if err != nil {
 			return err

@@ -235,6 +235,7 @@ func (c *conn) fail(call *call, err error) {
 	if turnedAway(err) {
 		err = c.redirect(call.lane.slot)
 	}
+	call.lane.detour.node = "" // It may lead nowhere, and the lane of a hot slot never ends.
 	mark := len(c.out)
 	c.out = command.AppendError(c.out, err.Error())
 	c.finishFrom(call, mark)

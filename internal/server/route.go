@@ -38,10 +38,35 @@ func (s *Server) view(id view.ChainID) *view.View {
 	return &view.View{Chain: id}
 }
 
+// errAwaitHead says that a write is to be held until its chain has a head that answers.
+var errAwaitHead = errors.New("the head is silent")
+
+// checkHead keeps a write from being sent to a head that this node knows to be silent. It may
+// wait out a failover. Once that is overdue it fails at once, or it would hold up its
+// connection's other chains for as long as the manager has no majority.
+func (s *Server) checkHead(id view.ChainID) error {
+	replica := s.Backend.Replica(id)
+	if replica == nil {
+		return nil
+	}
+	switch ago, lost := replica.HeadLost(); {
+	case !lost:
+		return nil
+	case ago < startWithin:
+		return errAwaitHead
+	}
+	return chain.ErrMemberMissing
+}
+
 // route returns the link that a call should take, or nil for the local replica.
 func (c *conn) route(l *lane, call *call, following bool) (*link, error) {
 	if following && l.link == nil || !following && c.direct {
 		return nil, nil
+	}
+	if call.write {
+		if err := c.server.checkHead(l.chain); err != nil {
+			return nil, err
+		}
 	}
 	v, self := c.server.view(l.chain), c.server.Name
 	key := linkKey{protocol: call.protocol, writes: call.write || following}
@@ -104,6 +129,9 @@ func (c *conn) redirect(slot view.Slot) error {
 	}
 	head := v.Members[0].Node
 	if c.fromNode() {
+		if err := c.server.checkHead(v.Chain); err == chain.ErrMemberMissing {
+			return err
+		}
 		return fmt.Errorf("MOVED %d %s", slot, head)
 	}
 	node, known := m.Nodes[head]

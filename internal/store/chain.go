@@ -79,6 +79,9 @@ func sizeOf(entries []kv.Entry) (size int64) {
 	return size
 }
 
+// Applied returns the last entry that Read shows.
+func (c *Chain) Applied() view.Seq { return view.Seq(c.applied.Load()) }
+
 // Entries returns applied entries in a row, starting at from: as many as fit
 // in maxBytes, but at least one. It returns nil if the log does not have from.
 func (c *Chain) Entries(from view.Seq, maxBytes int) []kv.Entry {

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// maxLookups is how many learners' entries a node reads from its disk at a time.
+const maxLookups = 8
+
+// lookups reads old entries for the replicas that ask for them, before the asked replica
+// hears the request. A node that returns asks for those of all its chains at once. Read
+// under each replica's lock, they would hold up its clients, the link and the lease rounds.
+type lookups struct {
+	turns    chan struct{}
+	underWay sync.Map // by asker; a repeated request is dropped, which bounds the goroutines
+}
+
+type asker struct {
+	node  string
+	chain view.ChainID
+}
+
+// needsLookup reports whether the message asks for entries that are only on disk.
+func (r *replica) needsLookup(m *chain.Message) bool {
+	return (m.Kind == chain.Fetch || m.Kind == chain.Want) && m.Last.Seq < r.disk.Applied()
+}
+
+// lookUp delivers such a message once its entries are at hand.
+func (r *replica) lookUp(from string, m chain.Message) {
+	n, who := r.node, asker{from, r.id}
+	if _, repeated := n.lookups.underWay.LoadOrStore(who, true); repeated {
+		return
+	}
+	m.Entries = nil // They belong to the link.
+	n.background(func() {
+		entries := r.readFor(&m)
+		n.lookups.underWay.Delete(who)
+		r.with(func(logic *chain.Replica) {
+			r.lookedUp = entries
+			logic.Receive(now(), from, &m)
+			r.lookedUp = nil
+		})
+	})
+}
+
+func (r *replica) readFor(m *chain.Message) []kv.Entry {
+	if turns := r.node.lookups.turns; m.Kind == chain.Fetch { // A Want's chain is waiting for it.
+		turns <- struct{}{}
+		defer func() { <-turns }()
+	}
+	return r.disk.Entries(m.Last.Seq+1, chain.MaxMessageBytes)
+}
+
+// Entries has to read the disk itself only for a log that ends in entries that were cut.
+func (h host) Entries(from view.Seq, maxBytes int) []kv.Entry {
+	if len(h.lookedUp) > 0 && h.lookedUp[0].Seq == from {
+		return h.lookedUp
+	}
+	return h.disk.Entries(from, maxBytes)
+}
