@@ -27,6 +27,8 @@ import (
 	"time"
 
 	"github.com/redis/rueidis"
+
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Options says how to connect. The zero value suits `picket dev`.
@@ -43,7 +45,7 @@ type Client struct {
 	seeds  []string
 	links  *links
 	routes atomic.Pointer[routes]
-	stale  chan struct{} // asks for fresh routes
+	stale  wait.Signal // asks for fresh routes
 	close  context.CancelFunc
 }
 
@@ -56,7 +58,7 @@ func Dial(ctx context.Context, addrs []string, options Options) (*Client, error)
 	if len(addrs) == 0 {
 		return nil, errors.New("picket: Dial needs the address of at least one node")
 	}
-	c := &Client{seeds: slices.Clone(addrs), links: newLinks(options), stale: make(chan struct{}, 1)}
+	c := &Client{seeds: slices.Clone(addrs), links: newLinks(options), stale: wait.NewSignal()}
 	giveUp := time.Now().Add(connectTimeout)
 	err := c.refresh(ctx, addrs)
 	for errors.Is(err, errStillConnecting) && time.Now().Before(giveUp) {
@@ -115,7 +117,7 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 			last = fmt.Errorf("%s: %v", addr, err)
 		}
 		movedTo = failure.movedTo
-		c.askForRoutes()
+		c.stale.Wake()
 	}
 	verdict := ErrUnavailable
 	if inDoubt {
@@ -133,10 +135,7 @@ func pause(ctx context.Context, attempt int) bool {
 	if attempt >= 2 {
 		const first, longest = 4 * time.Millisecond, 200 * time.Millisecond
 		limit := min(first<<min(attempt-2, 10), longest)
-		select {
-		case <-time.After(limit/2 + rand.N(limit/2)):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, limit/2+rand.N(limit/2))
 	}
 	return ctx.Err() == nil
 }

@@ -44,21 +44,8 @@ func (c *Client) pick(kind kind, key string) string {
 	}
 }
 
-func (c *Client) askForRoutes() {
-	select {
-	case c.stale <- struct{}{}:
-	default:
-	}
-}
-
 func (c *Client) keepRoutesFresh(ctx context.Context) {
-	for {
-		select {
-		case <-c.stale:
-		case <-time.After(refreshEvery):
-		case <-ctx.Done():
-			return
-		}
+	for c.stale.Wait(ctx, refreshEvery) {
 		// Ask one node, and another next time, since this one may be cut off. If it
 		// fails, the old routes stay, and requests that fail on them will ask again.
 		known := slices.Concat(c.routes.Load().nodes, c.seeds)

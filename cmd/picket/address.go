@@ -6,15 +6,23 @@ import (
 	"net"
 )
 
-// advertised returns the address at which others reach a process.
-func advertised(listen, advertise string) (string, error) {
-	host, port, err := net.SplitHostPort(listen)
-	if err != nil {
-		return "", fmt.Errorf("--listen needs HOST:PORT: %w", err)
+// listenAddr is the flag --listen.
+type listenAddr struct{ host, port string }
+
+func (a *listenAddr) UnmarshalText(text []byte) (err error) {
+	if a.host, a.port, err = net.SplitHostPort(string(text)); err != nil {
+		return fmt.Errorf("%q is not a HOST:PORT", text)
 	}
-	host = cmp.Or(advertise, host)
+	return nil
+}
+
+func (a listenAddr) String() string { return net.JoinHostPort(a.host, a.port) }
+
+// advertised returns the address at which others reach a process, given its --advertise.
+func (a listenAddr) advertised(host string) (string, error) {
+	host = cmp.Or(host, a.host)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return "", fmt.Errorf("--listen %s names no address that others can dial; add --advertise HOST", listen)
+		return "", fmt.Errorf("--listen %s names no address that others can dial; add --advertise HOST", a)
 	}
-	return net.JoinHostPort(host, port), nil
+	return net.JoinHostPort(host, a.port), nil
 }

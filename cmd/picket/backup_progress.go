@@ -18,7 +18,7 @@ func withBars[Result any](f adminFlags, parallel int, rate byteSize, run func(ba
 		return none, err
 	}
 	var stages stageBars
-	if info, err := os.Stderr.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+	if isTerminal(os.Stderr) {
 		stages.bars = mpb.New(mpb.WithOutput(os.Stderr), mpb.WithWidth(60))
 		defer stages.bars.Wait()
 		defer stages.endBar()

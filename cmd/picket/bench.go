@@ -12,6 +12,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 	"github.com/tallow-arcade/picket/internal/lab/workload/wire"
 	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // benchCommand's flags are how releases are compared, so they may be added to but not changed.
@@ -68,7 +69,7 @@ func (b *benchRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	progress := newBenchProgress()
+	progress := new(benchProgress)
 	defer progress.finish()
 	config.OnProgress, config.OnInterval = progress.advance, progress.show
 
@@ -136,16 +137,12 @@ func (b *benchRunCommand) awaitStart(ctx context.Context) error {
 	if b.StartAt == 0 {
 		return nil
 	}
-	wait := time.Until(time.Unix(b.StartAt, 0))
-	if wait < 0 {
-		return fmt.Errorf("loading ended %v after --start-at; allow it more time, and use a new --seed", -wait.Round(time.Millisecond))
+	left := time.Until(time.Unix(b.StartAt, 0))
+	if left < 0 {
+		return fmt.Errorf("loading ended %v after --start-at; allow it more time, and use a new --seed", -left.Round(time.Millisecond))
 	}
-	select {
-	case <-time.After(wait):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	wait.Sleep(ctx, left)
+	return ctx.Err()
 }
 
 type benchMergeCommand struct {

@@ -14,16 +14,10 @@ import (
 
 // benchProgress shows a run on standard error: a line for each interval, and on a terminal a bar below them.
 type benchProgress struct {
-	terminal bool
 	stage    string
 	bars     *mpb.Progress // nil between stages
 	bar      *mpb.Bar
 	advanced func()
-}
-
-func newBenchProgress() *benchProgress {
-	info, err := os.Stderr.Stat()
-	return &benchProgress{terminal: err == nil && info.Mode()&os.ModeCharDevice != 0}
 }
 
 func (p *benchProgress) advance(stage string, done, total int) {
@@ -44,7 +38,7 @@ func (p *benchProgress) advance(stage string, done, total int) {
 
 func (p *benchProgress) begin(stage string, total int) {
 	p.stage = stage
-	if p.terminal {
+	if isTerminal(os.Stderr) {
 		p.bars = mpb.New(mpb.WithOutput(os.Stderr), mpb.WithWidth(60))
 		p.bar = p.bars.AddBar(int64(total), mpb.BarRemoveOnComplete(),
 			mpb.PrependDecorators(decor.Name(stage)), mpb.AppendDecorators(decor.Percentage()))

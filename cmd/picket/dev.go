@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 type devCommand struct {
@@ -80,12 +81,7 @@ func welcome(local *cluster.Cluster, took time.Duration) {
 // reportDeaths says when a process ends, and how to bring it back.
 func reportDeaths(ctx context.Context, local *cluster.Cluster) {
 	told := map[*cluster.Process]bool{}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(250 * time.Millisecond):
-		}
+	for wait.Sleep(ctx, 250*time.Millisecond) {
 		for _, p := range local.Processes() {
 			if !told[p] && p.Crashed() != nil {
 				told[p] = true

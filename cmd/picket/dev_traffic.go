@@ -59,15 +59,7 @@ func printInterval(i workload.Interval) {
 	}
 	fmt.Printf("%s%5.0f reads/s, p99 %4.1f ms | %4.0f writes/s, p99 %4.1f ms | %d errors",
 		clearLine(), perSecond(i.Reads), i.Reads.P99Ms, perSecond(i.Writes), i.Writes.P99Ms, errors)
-	if clearLine() == "" {
+	if !isTerminal(os.Stdout) {
 		fmt.Println()
 	}
-}
-
-// clearLine lets a terminal's last line be written over. In a file, lines stay.
-func clearLine() string {
-	if info, err := os.Stdout.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-		return "\r\x1b[K"
-	}
-	return ""
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/history"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 type drillCommands struct {
@@ -107,10 +108,7 @@ func (c *drillRecordCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("recording for %v\n", c.For)
-	select {
-	case <-time.After(c.For):
-	case <-ctx.Done():
-	}
+	wait.Sleep(ctx, c.For)
 	audit, cancel := context.WithTimeout(lasting, c.Patience)
 	defer cancel()
 	record := probe.Finish(audit)

@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"net"
 
 	"github.com/tallow-arcade/picket/internal/manager"
 )
@@ -18,23 +16,21 @@ type managerCommands struct {
 type managerCommand struct {
 	Name      string            `required:"" help:"This manager's name, as in --peers."`
 	Dir       string            `required:"" type:"path" help:"Folder for its data. It is created if need be."`
-	Listen    string            `required:"" placeholder:"HOST:PORT" help:"First of three ports in a row: control, Raft and the status page."`
+	Listen    listenAddr        `required:"" placeholder:"HOST:PORT" help:"First of three ports in a row: control, Raft and the status page."`
 	Peers     map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every manager, this one included: one, three or five. Default: this one alone."`
 	Advertise string            `placeholder:"HOST" help:"The host by which others reach this manager. Default: as in --peers."`
 	serverSecurity
 	faultFlags
 }
 
-func (c *managerCommand) Run(ctx context.Context) error {
-	_, port, err := net.SplitHostPort(c.Listen)
-	if err != nil {
-		return fmt.Errorf("--listen must be HOST:PORT: %w", err)
-	}
+func (c *managerCommand) Run(ctx context.Context) (err error) {
 	if len(c.Peers) == 0 {
-		c.Peers = map[string]string{c.Name: c.Listen}
+		c.Peers = map[string]string{c.Name: c.Listen.String()}
 	}
 	if c.Advertise != "" && c.Peers[c.Name] != "" {
-		c.Peers[c.Name] = net.JoinHostPort(c.Advertise, port)
+		if c.Peers[c.Name], err = c.Listen.advertised(c.Advertise); err != nil {
+			return err
+		}
 	}
 	around, err := c.surroundings(c.Name)
 	if err != nil {
@@ -44,6 +40,6 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return manager.Run(ctx, manager.Options{Name: c.Name, Dir: c.Dir, Listen: c.Listen, Peers: c.Peers,
+	return manager.Run(ctx, manager.Options{Name: c.Name, Dir: c.Dir, Listen: c.Listen.String(), Peers: c.Peers,
 		Network: network, Logger: slog.With("manager", c.Name)})
 }

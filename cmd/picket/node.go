@@ -22,15 +22,15 @@ type nodeCommands struct {
 }
 
 type nodeRunCommand struct {
-	Name      string   `required:"" help:"This node's name, unique in the cluster."`
-	Dir       string   `required:"" type:"path" help:"The data folder."`
-	Listen    string   `required:"" placeholder:"HOST:PORT" help:"The first of four ports: clients, clients again, peers, admin."`
-	Advertise string   `placeholder:"HOST" help:"The name by which others reach this node, if not that of --listen."`
-	Managers  []string `required:"" placeholder:"HOST:PORT" help:"The managers' addresses."`
-	Machine   string   `help:"The machine that this node runs on. A chain's replicas are kept on different ones."`
-	Zone      string   `help:"The zone that this node runs in. A chain's replicas are spread over them."`
-	Cache     byteSize `default:"1GiB" help:"Memory for caching data. The node uses at most about 1 GiB more."`
-	CopyRate  byteSize `default:"200MiB" help:"The most snapshot data that this node sends, and receives, in a second."`
+	Name      string     `required:"" help:"This node's name, unique in the cluster."`
+	Dir       string     `required:"" type:"path" help:"The data folder."`
+	Listen    listenAddr `required:"" placeholder:"HOST:PORT" help:"The first of four ports: clients, clients again, peers, admin."`
+	Advertise string     `placeholder:"HOST" help:"The name by which others reach this node, if not that of --listen."`
+	Managers  []string   `required:"" placeholder:"HOST:PORT" help:"The managers' addresses."`
+	Machine   string     `help:"The machine that this node runs on. A chain's replicas are kept on different ones."`
+	Zone      string     `help:"The zone that this node runs in. A chain's replicas are spread over them."`
+	Cache     byteSize   `default:"1GiB" help:"Memory for caching data. The node uses at most about 1 GiB more."`
+	CopyRate  byteSize   `default:"200MiB" help:"The most snapshot data that this node sends, and receives, in a second."`
 	nodeSecurity
 	faultFlags
 }
@@ -41,7 +41,7 @@ func (c *nodeRunCommand) Help() string {
 }
 
 func (c *nodeRunCommand) Run(signalled context.Context) error {
-	addr, err := advertised(c.Listen, c.Advertise)
+	addr, err := c.Listen.advertised(c.Advertise)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 
 	return node.Run(ctx, node.Options{
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
-		Listen: c.Listen, Managers: c.Managers, Dir: c.Dir,
+		Listen: c.Listen.String(), Managers: c.Managers, Dir: c.Dir,
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate),
 		Network: network, FS: around.disk, Deaf: around.deaf, ClientTLS: clientTLS, Users: users,
 		Logger: logger, Leave: terminated.Done(),

@@ -20,7 +20,7 @@ type serverSecurity struct {
 const renewalWarning = 30 * 24 * time.Hour
 
 // secure returns the network of a process that is to listen on an address.
-func (f serverSecurity) secure(listen string, plain transport.Network) (transport.Network, error) {
+func (f serverSecurity) secure(listen listenAddr, plain transport.Network) (transport.Network, error) {
 	if f.Certs == "" {
 		return plain, f.allowOpen(listen, "--certs", "forge views and entries")
 	}
@@ -34,8 +34,8 @@ func (f serverSecurity) secure(listen string, plain transport.Network) (transpor
 	return transport.TLS{Inner: plain, Credentials: credentials}, nil
 }
 
-func (f serverSecurity) allowOpen(listen, missing, harm string) error {
-	if f.Insecure || transport.IsLoopback(listen) {
+func (f serverSecurity) allowOpen(listen listenAddr, missing, harm string) error {
+	if f.Insecure || transport.IsLoopback(listen.String()) {
 		return nil
 	}
 	return fmt.Errorf("refusing to listen on %s without %s: anyone who reaches it could %s; "+
@@ -49,7 +49,7 @@ type nodeSecurity struct {
 }
 
 // forClients returns server.Options' TLS and Users, given what secure returned.
-func (f nodeSecurity) forClients(listen string, network transport.Network) (config *tls.Config, users *server.Users, err error) {
+func (f nodeSecurity) forClients(listen listenAddr, network transport.Network) (config *tls.Config, users *server.Users, err error) {
 	if secure, ok := network.(transport.TLS); ok {
 		config = secure.Credentials.ForClients()
 	}

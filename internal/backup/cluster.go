@@ -17,6 +17,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Options say how to reach a cluster, and how hard to work it.
@@ -137,10 +138,8 @@ func (c *cluster) retry(ctx context.Context, id view.ChainID, try func(members [
 		if attempt == maxAttempts {
 			return fmt.Errorf("%w; gave up after %d attempts; see `picket status`", err, maxAttempts)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pause) {
 			return ctx.Err()
-		case <-time.After(pause):
 		}
 		// Without the managers, the members that were last known are the best guess.
 		if status, err := c.admin.Status(ctx); err == nil && status.Settings.Cluster == c.settings.Cluster {

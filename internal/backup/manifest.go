@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/durable"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -84,31 +85,10 @@ func (m *Manifest) write(dir string) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, manifestName)
-	draft := path + ".draft"
-	if err := os.WriteFile(draft, append(encoded, '\n'), 0o600); err != nil {
+	if err := errors.Join(durable.SyncDir(dir), durable.SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
 		return err
 	}
-	if err := syncPaths(draft, dir, filepath.Dir(filepath.Clean(dir))); err != nil {
-		return err
-	}
-	if err := os.Rename(draft, path); err != nil {
-		return err
-	}
-	return syncPaths(dir)
-}
-
-func syncPaths(paths ...string) error {
-	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return durable.ReplaceFile(filepath.Join(dir, manifestName), append(encoded, '\n'))
 }
 
 // tally measures the bytes of a chain's file as they pass.

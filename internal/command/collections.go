@@ -43,6 +43,16 @@ func (c collection) has(name []byte) bool {
 	return found
 }
 
+// appendEach appends an array with a reply for each name, whether or not it is a member.
+func (c collection) appendEach(out []byte, p Protocol, names [][]byte, reply func(value []byte, found bool) result) []byte {
+	c.x.expect(c.key, c.keyType)
+	out = AppendArray(out, len(names))
+	for _, name := range names {
+		out = reply(c.probe(name)).encode(out, p)
+	}
+	return out
+}
+
 // put sets a member. If it is new, the caller must resize.
 func (c collection) put(name, value []byte) { c.x.change(kv.Put, c.key, c.field(name), value) }
 

@@ -8,12 +8,7 @@ func hlen(x *execution, c call) result    { return integer(x.hash(c).count()) }
 func hdel(x *execution, c call) result    { return x.hash(c).remove(c.args[1:]) }
 
 func hmget(x *execution, c call, p Protocol, out []byte) []byte {
-	x.expect(c.key(), typeHash)
-	out = AppendArray(out, len(c.args[1:]))
-	for _, name := range c.args[1:] {
-		out = bulkOrNull(x.hash(c).probe(name)).encode(out, p)
-	}
-	return out
+	return x.hash(c).appendEach(out, p, c.args[1:], bulkOrNull)
 }
 
 func hgetall(x *execution, c call, p Protocol, out []byte) []byte {

@@ -5,13 +5,7 @@ func scard(x *execution, c call) result     { return integer(x.set(c).count()) }
 func srem(x *execution, c call) result      { return x.set(c).remove(c.args[1:]) }
 
 func smismember(x *execution, c call, p Protocol, out []byte) []byte {
-	x.expect(c.key(), typeSet)
-	out = AppendArray(out, len(c.args[1:]))
-	for _, name := range c.args[1:] {
-		_, found := x.set(c).probe(name)
-		out = boolean(found).encode(out, p)
-	}
-	return out
+	return x.set(c).appendEach(out, p, c.args[1:], func(_ []byte, found bool) result { return boolean(found) })
 }
 
 func smembers(x *execution, c call, p Protocol, out []byte) []byte {

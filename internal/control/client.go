@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -128,7 +129,7 @@ func (c *Client) Await(ctx context.Context, done func(*Status) bool) (*Status, e
 		if err != nil && CodeOf(err) != Unavailable {
 			return nil, err
 		}
-		if !sleep(ctx, 2*retryDelay) {
+		if !wait.Sleep(ctx, 2*retryDelay) {
 			if err == nil && len(status.Problems) > 0 {
 				err = errors.New(status.Problems[0].What)
 			}
@@ -188,7 +189,7 @@ func (c *Client) command(ctx context.Context, path string, request any, waiting 
 				waiting(told)
 			}
 		}
-		if !sleep(ctx, retryDelay) {
+		if !wait.Sleep(ctx, retryDelay) {
 			return fmt.Errorf("%w: %s", ctx.Err(), told)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // quietAnswers is the least time between answers to heartbeats. They only show
@@ -19,8 +20,8 @@ const quietAnswers = 750 * time.Millisecond
 type guest struct {
 	hello
 	stream *stream
-	due    signal // there may be something to send
-	asking signal // question has grown
+	due    wait.Signal // there may be something to send
+	asking wait.Signal // question has grown
 
 	spoke, answered             time.Time
 	watch, introduced           bool
@@ -41,7 +42,7 @@ func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(r.Context(), func() { conn.Close() })()
-	g := &guest{stream: newStream(conn, buffered), due: newSignal(), asking: newSignal(), spoke: time.Now()}
+	g := &guest{stream: newStream(conn, buffered), due: wait.NewSignal(), asking: wait.NewSignal(), spoke: time.Now()}
 	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: picket\r\n\r\n"
 	if g.stream.sendLine([]byte(accepted)) != nil || g.stream.receive(&g.hello, silenceLimit) != nil {
 		return
@@ -72,7 +73,7 @@ func (h *Hub) admit(ctx context.Context, g *guest) error {
 		if admitted || err != nil {
 			return err
 		}
-		if !sleep(ctx, redialDelay) {
+		if !wait.Sleep(ctx, redialDelay) {
 			return ctx.Err()
 		}
 	}
@@ -97,7 +98,7 @@ func (h *Hub) tryAdmit(g *guest, arrived time.Time) (bool, error) {
 		old.stream.Close()
 	}
 	h.guests[g.Node.Name] = g
-	g.due.wake()
+	g.due.Wake()
 	return true, nil
 }
 
@@ -138,14 +139,14 @@ func (h *Hub) receive(g *guest, message fromNode) error {
 	}
 	if message.Question > 0 {
 		g.question = message.Question
-		g.asking.wake()
+		g.asking.Wake()
 		return nil
 	}
 	turned := message.Watch != g.watch
 	g.spoke, g.watch, g.version = time.Now(), message.Watch, max(g.version, message.Have)
 	if h.behind(g) && turned || g.spoke.Sub(g.answered) >= quietAnswers {
 		g.answered = g.spoke
-		g.due.wake()
+		g.due.Wake()
 	}
 	heard := h.heard[name]
 	if report != nil {
@@ -223,6 +224,6 @@ func (h *Hub) answerQuestions(ctx context.Context, g *guest) {
 			g.denied = question
 		}
 		h.mu.Unlock()
-		g.due.wake()
+		g.due.Wake()
 	}
 }

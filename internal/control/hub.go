@@ -64,7 +64,7 @@ func (h *Hub) Lead(term uint64) {
 	h.term = term
 	clear(h.updates)
 	for _, g := range h.guests {
-		g.due.wake()
+		g.due.Wake()
 	}
 }
 
@@ -81,7 +81,7 @@ func (h *Hub) Introduce(moved []string) {
 func (h *Hub) reintroduce() {
 	for _, g := range h.guests {
 		g.introduced = false
-		g.due.wake()
+		g.due.Wake()
 	}
 }
 
@@ -99,7 +99,7 @@ func (h *Hub) Publish(m *view.Map) {
 	clear(h.updates)
 	for name := range h.feed.advance(m) {
 		if g := h.guests[name]; g != nil && g.watch {
-			g.due.wake()
+			g.due.Wake()
 		}
 	}
 	if !h.flushDue {
@@ -114,7 +114,7 @@ func (h *Hub) flush() {
 	h.flushDue = false
 	for _, g := range h.guests {
 		if h.behind(g) {
-			g.due.wake()
+			g.due.Wake()
 		}
 	}
 }

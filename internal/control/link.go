@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const redialDelay = 100 * time.Millisecond
@@ -17,8 +19,8 @@ const redialDelay = 100 * time.Millisecond
 type link struct {
 	session *Session
 	addr    string
-	due     signal // there may be something to send
-	term    uint64 // the term in which the manager says it leads, or 0
+	due     wait.Signal // there may be something to send
+	term    uint64      // the term in which the manager says it leads, or 0
 	intro   intro
 	learned bool // the address came from a manager, not from the flags
 }
@@ -34,7 +36,7 @@ func (l *link) meet(intro intro) error {
 	l.intro = intro
 	for _, addr := range intro.Moved {
 		if !slices.ContainsFunc(s.links, func(o *link) bool { return o.addr == addr }) {
-			s.start(&link{session: s, addr: addr, due: newSignal(), learned: true})
+			s.start(&link{session: s, addr: addr, due: wait.NewSignal(), learned: true})
 		}
 	}
 	return nil
@@ -62,7 +64,7 @@ func (l *link) run(ctx context.Context) error {
 		if greeted || !complained {
 			s.options.Logger.Warn("cannot reach a manager; still trying", "manager", l.addr, "error", err)
 		}
-		if !sleep(ctx, redialDelay) {
+		if !wait.Sleep(ctx, redialDelay) {
 			return nil
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/durable"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -40,7 +41,7 @@ func (s *Session) recollect(m *view.Map) error {
 		return nil
 	}
 	next := &view.Recollection{Settings: m.Settings, Nodes: slices.Sorted(maps.Keys(m.Nodes)), Version: m.Version}
-	if err := ReplaceFile(filepath.Join(s.options.Dir, recollectionFile), encodeLine(next)); err != nil {
+	if err := durable.ReplaceFile(filepath.Join(s.options.Dir, recollectionFile), encodeLine(next)); err != nil {
 		return fmt.Errorf("storing the cluster's settings: %w", err)
 	}
 	s.mu.Lock()

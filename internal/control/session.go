@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -46,8 +47,8 @@ type SessionOptions struct {
 // Session is a node's side of its talk with the managers.
 type Session struct {
 	options SessionOptions
-	changed signal      // the report is out of date
-	mapped  signal      // latest has not been handed to OnMap
+	changed wait.Signal // the report is out of date
+	mapped  wait.Signal // latest has not been handed to OnMap
 	start   func(*link) // set by Run
 
 	mu           sync.Mutex
@@ -69,7 +70,7 @@ type Session struct {
 // NewSession returns a session that does nothing until Run.
 func NewSession(options SessionOptions) *Session {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	return &Session{options: options, changed: newSignal(), mapped: newSignal(), answered: make(chan struct{})}
+	return &Session{options: options, changed: wait.NewSignal(), mapped: wait.NewSignal(), answered: make(chan struct{})}
 }
 
 // Run keeps in touch with the managers until ctx ends, and then returns nil.
@@ -92,7 +93,7 @@ func (s *Session) Run(parent context.Context) error {
 	}
 	s.mu.Lock()
 	for _, addr := range s.options.Managers {
-		s.start(&link{session: s, addr: addr, due: newSignal()})
+		s.start(&link{session: s, addr: addr, due: wait.NewSignal()})
 	}
 	s.mu.Unlock()
 	running.Go(func() { fail(s.deliverMaps(ctx)) })
@@ -105,7 +106,7 @@ func (s *Session) Run(parent context.Context) error {
 }
 
 // Changed has a report sent soon. It never blocks.
-func (s *Session) Changed() { s.changed.wake() }
+func (s *Session) Changed() { s.changed.Wake() }
 
 // HasLeader reports whether the node is in touch with a manager that claims to lead.
 func (s *Session) HasLeader() bool {
@@ -126,7 +127,7 @@ func (s *Session) ConfirmMajority(ctx context.Context) error {
 	}
 	s.asked++
 	question := s.asked
-	s.leader.due.wake()
+	s.leader.due.Wake()
 	for s.confirmed < question && s.denied < question {
 		answered := s.answered
 		s.mu.Unlock()
@@ -152,11 +153,11 @@ func (s *Session) takeReports(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.changed:
-			sleep(ctx, gatherDelay)
+			wait.Sleep(ctx, gatherDelay)
 		case <-time.After(s.beat() - reportGap):
 		}
 		s.takeReport()
-		sleep(ctx, reportGap)
+		wait.Sleep(ctx, reportGap)
 	}
 }
 
@@ -187,7 +188,7 @@ func (s *Session) takeReport() {
 	s.beats++
 	for _, l := range s.links {
 		if l.watched() {
-			l.due.wake()
+			l.due.Wake()
 		}
 	}
 }
@@ -236,7 +237,7 @@ func (s *Session) receive(from *link, message fromManager) error {
 		}
 		if s.latest == nil || u.Map.Version > s.latest.Version {
 			s.latest = u.apply(s.latest)
-			s.mapped.wake()
+			s.mapped.Wake()
 		}
 	}
 	s.answer(message.Confirmed, message.Denied)
@@ -279,7 +280,7 @@ func (s *Session) setTerm(of *link, term uint64) {
 		if l.term > 0 && (s.leader == nil || l.term > s.leader.term) {
 			s.leader = l
 		}
-		l.due.wake()
+		l.due.Wake()
 	}
 	if s.leader == nil {
 		s.answer(0, s.asked)

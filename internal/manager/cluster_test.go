@@ -19,6 +19,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/fault"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // patience only ends a test that would otherwise hang.
@@ -205,7 +206,7 @@ func (c *cluster) leader() string {
 func (c *cluster) eventually(what string, done func() bool) {
 	c.Helper()
 	for ctx := c.ctx(); !done(); {
-		if !sleep(ctx, 10*time.Millisecond) {
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
 			c.Fatalf("never: %s", what)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/durable"
 )
 
 // diskFormat changes when a manager could misread an older one's folder.
@@ -73,7 +74,7 @@ func checkLabel(dir string, want label) error {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		data, _ = json.Marshal(want)
-		return control.ReplaceFile(path, data)
+		return durable.ReplaceFile(path, data)
 	}
 	var got label
 	if err == nil {

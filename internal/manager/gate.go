@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -127,7 +128,7 @@ func (g *gate) insist(term uint64, request any, call func() error) error {
 		if err == nil {
 			err = call()
 		}
-		if err == nil || !sleep(g.ctx, raftRedial) {
+		if err == nil || !wait.Sleep(g.ctx, raftRedial) {
 			return err
 		}
 		if r := g.manager.raft.Load(); r == nil || r.State() != raft.Leader || r.CurrentTerm() != term {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 // holder is a manager or a witness that keeps our note. The notary's lock guards it.
 type holder struct {
-	due      signal
+	due      wait.Signal
 	dismiss  context.CancelFunc
 	answered bool         // ever
 	holds    control.Note // its last answer
@@ -75,7 +76,7 @@ func (n *notary) hireWitnesses(ctx context.Context, couriers *sync.WaitGroup) co
 			continue
 		}
 		ctx, dismiss := context.WithCancel(ctx)
-		h := &holder{due: newSignal(), dismiss: dismiss}
+		h := &holder{due: wait.NewSignal(), dismiss: dismiss}
 		n.witnesses[addr] = h
 		couriers.Go(func() {
 			witness := control.WitnessClient{Network: n.network, Addr: addr}
@@ -101,9 +102,9 @@ func (n *notary) keepTold(ctx context.Context, name string, h *holder, refresh t
 			n.logger.Warn("a holder of this manager's note does not take it; still trying", "holder", name, "error", err)
 		}
 		if err == nil {
-			h.due.wait(ctx, refresh)
-		} else if sleep(ctx, noteRetry/4) { // Two managers that refuse each other must not spin.
-			h.due.wait(ctx, noteRetry)
+			h.due.Wait(ctx, refresh)
+		} else if wait.Sleep(ctx, noteRetry/4) { // Two managers that refuse each other must not spin.
+			h.due.Wait(ctx, noteRetry)
 		}
 	}
 }

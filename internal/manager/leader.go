@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -53,7 +54,7 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 	term := r.CurrentTerm()
 	// The planner must start from all that earlier leaders committed.
 	for await(ctx, r.Barrier(0)) != nil {
-		if !sleep(ctx, planTick) {
+		if !wait.Sleep(ctx, planTick) {
 			return
 		}
 	}
@@ -80,7 +81,7 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 			m.Logger.Warn("a round of changes was not committed", "error", err)
 		}
 		// However many reports come, planning takes at most a third of a core.
-		sleep(ctx, max(planGap, 3*thought)-time.Since(began))
+		wait.Sleep(ctx, max(planGap, 3*thought)-time.Since(began))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // majority answers W5's question: does this manager lead a majority, now?
@@ -19,8 +20,8 @@ import (
 type majority struct {
 	needed  int // followers
 	tickets atomic.Uint64
-	asked   signal
-	heard   signal
+	asked   wait.Signal
+	heard   wait.Signal
 
 	mu        sync.Mutex
 	term      uint64 // the term in which this manager leads, or 0
@@ -36,7 +37,7 @@ type round struct {
 }
 
 func newMajority(managers int) *majority {
-	return &majority{needed: managers / 2, asked: newSignal(), heard: newSignal(), followers: map[raft.ServerID]acknowledgement{}}
+	return &majority{needed: managers / 2, asked: wait.NewSignal(), heard: wait.NewSignal(), followers: map[raft.ServerID]acknowledgement{}}
 }
 
 func (m *majority) ticket() uint64 { return m.tickets.Add(1) }
@@ -47,7 +48,7 @@ func (m *majority) followed(id raft.ServerID, term, ticket uint64) {
 	defer m.mu.Unlock()
 	if ticket > m.followers[id].ticket {
 		m.followers[id] = acknowledgement{term, ticket}
-		m.heard.wake()
+		m.heard.Wake()
 	}
 }
 
@@ -55,7 +56,7 @@ func (m *majority) lead(term uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.term = term
-	m.heard.wake()
+	m.heard.Wake()
 }
 
 func (m *majority) leading() bool {
@@ -73,7 +74,7 @@ func (m *majority) confirm(ctx context.Context) error {
 	}
 	if m.next == nil {
 		m.next = &round{done: make(chan struct{})}
-		m.asked.wake()
+		m.asked.Wake()
 	}
 	r := m.next
 	m.mu.Unlock()
@@ -118,7 +119,7 @@ func (m *majority) collect(ctx context.Context, question uint64) error {
 		if term != 0 && answers >= m.needed {
 			return nil
 		}
-		if term == 0 || !m.heard.wait(ctx, time.Second) {
+		if term == 0 || !m.heard.Wait(ctx, time.Second) {
 			return control.ErrNotLeader
 		}
 	}

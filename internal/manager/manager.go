@@ -27,6 +27,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Options describe one manager.
@@ -52,7 +53,7 @@ type manager struct {
 	hub      *control.Hub
 	observer *observer
 	majority *majority
-	reported signal // the planner has news
+	reported wait.Signal // the planner has news
 
 	// raft is nil until the floor is known.
 	raft atomic.Pointer[raft.Raft]
@@ -82,11 +83,11 @@ func Run(ctx context.Context, options Options) error {
 		defer listeners[port].Close()
 	}
 
-	m := &manager{Options: options, roster: roster, folder: folder, reported: newSignal()}
+	m := &manager{Options: options, roster: roster, folder: folder, reported: wait.NewSignal()}
 	m.client = control.NewClient(nil, options.Network)
 	defer m.client.Close()
 	m.majority = newMajority(len(options.Peers))
-	m.hub = control.NewHub(control.HubOptions{OnReport: m.reported.wake, Confirm: m.majority.confirm})
+	m.hub = control.NewHub(control.HubOptions{OnReport: m.reported.Wake, Confirm: m.majority.confirm})
 	if m.notary, err = newNotary(roster, folder.notes, m.client, options.Network, options.Logger); err != nil {
 		return err
 	}
@@ -205,28 +206,3 @@ func await(ctx context.Context, future raft.Future) error {
 		return ctx.Err()
 	}
 }
-
-// signal wakes one goroutine. Wake-ups that it has not yet seen merge into one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) wake() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait returns at a wake-up or after d, and reports whether ctx still runs.
-// The nil signal only sleeps.
-func (s signal) wait(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-s:
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-func sleep(ctx context.Context, d time.Duration) bool { return signal(nil).wait(ctx, d) }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // notary has others remember this manager's note, and holds the other managers'
@@ -23,7 +24,7 @@ type notary struct {
 	client  *control.Client
 	network transport.Network
 	logger  *slog.Logger
-	rehire  signal // the panel has changed
+	rehire  wait.Signal // the panel has changed
 
 	mu        sync.Mutex
 	note      control.Note  // what we ask others to hold; it covers floor and disk
@@ -37,10 +38,10 @@ type notary struct {
 }
 
 func newNotary(roster *roster, held *control.Witness, client *control.Client, network transport.Network, logger *slog.Logger) (*notary, error) {
-	n := &notary{roster: roster, held: held, client: client, network: network, logger: logger, rehire: newSignal(),
+	n := &notary{roster: roster, held: held, client: client, network: network, logger: logger, rehire: wait.NewSignal(),
 		managers: map[string]*holder{}, witnesses: map[string]*holder{}, news: make(chan struct{})}
 	for _, name := range roster.others() {
-		n.managers[name] = &holder{due: newSignal()}
+		n.managers[name] = &holder{due: wait.NewSignal()}
 	}
 	var err error
 	n.note, err = held.Hold(control.NoteRequest{Manager: roster.self})
@@ -52,7 +53,7 @@ func (n *notary) hold(_ context.Context, request control.NoteRequest) (control.N
 	n.mu.Lock()
 	group, sender := n.note.Panel.Group, n.managers[request.Manager]
 	if sender != nil && sender.err != nil {
-		sender.due.wake() // It seems to be back.
+		sender.due.Wake() // It seems to be back.
 	}
 	n.mu.Unlock()
 	switch {
@@ -233,13 +234,13 @@ func (n *notary) raise(by control.Note) {
 		return
 	}
 	if by.Panel.Epoch > n.note.Panel.Epoch {
-		n.rehire.wake()
+		n.rehire.Wake()
 	}
 	n.note = n.note.Merge(by)
 	for _, h := range n.managers {
-		h.due.wake()
+		h.due.Wake()
 	}
 	for _, h := range n.witnesses {
-		h.due.wake()
+		h.due.Wake()
 	}
 }

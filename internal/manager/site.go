@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/monitor"
-	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
@@ -52,59 +51,4 @@ func (m *manager) adminSite() http.Handler {
 func writeJSON(w http.ResponseWriter, value any) {
 	w.Header().Set("Content-Type", "application/json")
 	json.NewEncoder(w).Encode(value)
-}
-
-func (m *manager) measure(out monitor.Metrics) {
-	leading := m.majority.leading()
-	out.Flag("manager_ready", "Whether this manager's log has reached its floor.", m.ready() == nil)
-	out.Flag("manager_leading", "Whether this manager leads a majority.", leading)
-	up, all := m.notary.witnessesUp()
-	out.Gauge("witnesses", "Nodes that are to hold this manager's note.", float64(all))
-	out.Gauge("witnesses_up", "Witnesses that answer this manager.", float64(up))
-	out.Gauge("map_version", "Version of the newest map that this manager knows.", float64(m.machine.state().Plan.Version))
-	// Only the leader speaks for the cluster, so that nothing is counted three times.
-	if leading {
-		measureCluster(out, m.ownStatus(true))
-	}
-}
-
-func measureCluster(out monitor.Metrics, s *control.Status) {
-	out.Flag("manager_alarm", "Whether a node knows a view that the managers have forgotten.", s.Alarm)
-	var managersDown, nodesDown, unwritable, copies, toCopy float64
-	var views uint64
-	for _, manager := range s.Managers {
-		if !manager.Up {
-			managersDown++
-		}
-	}
-	for _, node := range s.Nodes {
-		if missed(node) {
-			nodesDown++
-		}
-	}
-	chains := map[plan.Health]float64{plan.Whole: 0, plan.Starting: 0, plan.Unheard: 0, plan.Short: 0, plan.Changing: 0, plan.Down: 0}
-	fewest := s.Settings.Replicas
-	for _, chain := range s.Chains {
-		chains[plan.Health(chain.Health)]++
-		views += uint64(chain.View)
-		fewest = min(fewest, len(chain.Members))
-		if !chain.Writable {
-			unwritable++
-		}
-		for _, c := range chain.Copies {
-			copies, toCopy = copies+1, toCopy+float64(max(c.Total-c.Done, 0))
-		}
-	}
-	out.Gauge("managers_down", "Managers that do not answer the leader.", managersDown)
-	out.Gauge("nodes", "Nodes that have ever reported.", float64(len(s.Nodes)))
-	out.Gauge("nodes_down", "Nodes that do not report, and are neither drained nor declared lost.", nodesDown)
-	for health, count := range chains {
-		out.Gauge("chains", "Chains, by health.", count, "health", string(health))
-	}
-	out.Gauge("chains_unwritable", "Chains that take no writes.", unwritable)
-	out.Gauge("chain_replicas", "Members that a chain should have.", float64(s.Settings.Replicas))
-	out.Gauge("chain_fewest_members", "Members of the shortest chain.", float64(fewest))
-	out.Counter("views_total", "Sum of the chains' view numbers.", views)
-	out.Gauge("copies", "Snapshots that are being copied.", copies)
-	out.Gauge("copy_remaining_bytes", "Estimate of what those copies have left.", toCopy)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -18,10 +19,10 @@ const (
 
 // tendWitnesses replaces witnesses that have gone, while every manager answers (M3).
 func (m *manager) tendWitnesses(ctx context.Context) {
-	if len(m.Peers) == 1 || !sleep(ctx, witnessPatience) {
+	if len(m.Peers) == 1 || !wait.Sleep(ctx, witnessPatience) {
 		return
 	}
-	for sleep(ctx, time.Second) {
+	for wait.Sleep(ctx, time.Second) {
 		if slices.ContainsFunc(m.roster.others(), func(name string) bool { return !m.notary.answering(name) }) {
 			continue
 		}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tallow-arcade/picket/internal/backup"
+)
+
+type restoreCommand struct {
+	Folder   string   `arg:"" type:"path" help:"The backup's folder."`
+	Managers []string `placeholder:"HOST:PORT" help:"The new cluster's managers, separated by commas."`
+	Check    bool     `help:"Only check that the backup is whole and sound. This needs no cluster."`
+	Certs    string   `placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
+	Rate     byteSize `default:"200MiB" help:"The most to send in a second. Every replica writes it."`
+	Parallel int      `default:"4" help:"Chains to fill at a time."`
+}
+
+func (c *restoreCommand) Help() string {
+	return "The cluster must be empty, and have as many chains as the backup. A chain refuses clients " +
+		"until all of it is there. If this command is interrupted, run it again: it carries on."
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	action, outcome := backup.Restore, "restored"
+	if c.Check {
+		action, outcome = backup.Check, "sound:"
+	} else if len(c.Managers) == 0 {
+		return errors.New("give the new cluster's --managers, or --check to read the backup alone")
+	}
+	m, err := withBars(adminFlags{Managers: c.Managers, Certs: c.Certs}, c.Parallel, c.Rate, func(o backup.Options) (*backup.Manifest, error) {
+		return action(ctx, o, c.Folder)
+	})
+	if err == nil {
+		fmt.Println(outcome, describeBackup(m))
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+)
+
+// Handle serves one call of the admin API.
+func Handle[Request, Reply any](call func(context.Context, Request) (Reply, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !checkVersion(w, r) {
+			return
+		}
+		var request Request
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessage)).Decode(&request); err != nil {
+			writeError(w, Errorf(Invalid, "malformed request: %v", err))
+			return
+		}
+		reply, err := call(r.Context(), request)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(reply)
+	}
+}
+
+func checkVersion(w http.ResponseWriter, r *http.Request) bool {
+	theirs := r.Header.Get(versionHeader)
+	if theirs == strconv.Itoa(ProtocolVersion) {
+		return true
+	}
+	writeError(w, Errorf(WrongVersion, "the manager speaks control protocol %d and the caller speaks %q; run the same release on both",
+		ProtocolVersion, theirs))
+	return false
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	status := http.StatusBadRequest
+	if CodeOf(err) == Unavailable {
+		status = http.StatusServiceUnavailable
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(Error{Code: CodeOf(err), Message: err.Error()})
+}
+
+func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+path, body)
+	if err != nil {
+		return nil, Errorf(Invalid, "%q is not a manager's HOST:PORT", addr)
+	}
+	request.Header.Set(versionHeader, strconv.Itoa(ProtocolVersion))
+	return request, nil
+}
+
+func readError(response *http.Response) error {
+	refusal := new(Error)
+	if json.NewDecoder(io.LimitReader(response.Body, maxMessage)).Decode(refusal) != nil || refusal.Code == "" {
+		return fmt.Errorf("it answered %q, so it is not a manager's first port, or it uses TLS and needs other --certs", response.Status)
+	}
+	return refusal
+}

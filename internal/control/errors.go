@@ -1,0 +1,38 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code says what kind of Error a manager answered with.
+type Code string
+
+const (
+	WrongVersion Code = "wrong-version"
+	WrongCluster Code = "wrong-cluster"
+	NameTaken    Code = "name-taken"
+	Invalid      Code = "invalid"     // the request will never succeed as it is
+	Unavailable  Code = "unavailable" // ask another manager, or ask again later
+)
+
+// Error is a manager's refusal.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf makes an Error.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// CodeOf returns the code of a manager's refusal. Any other failure counts as Unavailable.
+func CodeOf(err error) Code {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Code
+	}
+	return Unavailable
+}
