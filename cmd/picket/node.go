@@ -58,7 +58,7 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 		return err
 	}
 	footprint.LimitHeap(store.HeapLimit(int64(c.Cache)))
-	logger := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", c.Name)
+	logger := slog.With("node", c.Name)
 	ctx, stop := signal.NotifyContext(context.WithoutCancel(signalled), os.Interrupt)
 	defer stop()
 	terminated, stop := signal.NotifyContext(context.WithoutCancel(signalled), syscall.SIGTERM)

@@ -16,10 +16,10 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-const (
-	manifestName    = "manifest.json"
-	manifestVersion = 1
-)
+// FormatVersion changes when a release could misread an older one's backup.
+const FormatVersion = 1
+
+const manifestName = "manifest.json"
 
 // Manifest describes a backup. It is written last, so a folder without one is no backup.
 type Manifest struct {
@@ -71,8 +71,8 @@ func readManifest(dir string) (*Manifest, error) {
 	switch err := json.Unmarshal(encoded, m); {
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
-	case m.Version != manifestVersion:
-		return nil, fmt.Errorf("%s has version %d and this release reads %d; use the release that wrote it", path, m.Version, manifestVersion)
+	case m.Version != FormatVersion:
+		return nil, fmt.Errorf("%s has version %d and this release reads %d; use the release that wrote it", path, m.Version, FormatVersion)
 	case len(m.Chains) != m.Settings.Chains:
 		return nil, fmt.Errorf("%s is damaged: it lists %d of %d chains", path, len(m.Chains), m.Settings.Chains)
 	}

@@ -30,7 +30,7 @@ func Take(ctx context.Context, options Options, dir string) (*Manifest, error) {
 		return nil, fmt.Errorf("%s is not empty, and a backup never overwrites; choose a new folder", dir)
 	}
 
-	m := &Manifest{Version: manifestVersion, Began: began, Settings: c.settings, Chains: make([]ChainFile, c.settings.Chains)}
+	m := &Manifest{Version: FormatVersion, Began: began, Settings: c.settings, Chains: make([]ChainFile, c.settings.Chains)}
 	err = c.stage(ctx, "copying", func(ctx context.Context, id view.ChainID) error {
 		return c.retry(ctx, id, func(members []string, attempt int) (err error) {
 			source := members[(int(id)+attempt)%len(members)]

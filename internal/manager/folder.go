@@ -19,8 +19,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/durable"
 )
 
-// diskFormat changes when a manager could misread an older one's folder.
-const diskFormat = 1
+// FormatVersion changes when a manager could misread an older one's folder.
+const FormatVersion = 1
 
 // folder is a manager's data folder, locked for this process.
 type folder struct {
@@ -54,7 +54,7 @@ func openFolder(dir string, roster *roster, logger *slog.Logger) (_ *folder, err
 	if err := syscall.Flock(int(f.applied.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, fmt.Errorf("%s is in use by another manager (%w); stop that one, or choose another --dir", dir, err)
 	}
-	if err := checkLabel(dir, label{diskFormat, roster.self, roster.names}); err != nil {
+	if err := checkLabel(dir, label{FormatVersion, roster.self, roster.names}); err != nil {
 		return nil, err
 	}
 	if f.notes, err = control.OpenWitness(dir); err != nil {

@@ -3,6 +3,8 @@ package manager
 import (
 	"context"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -136,6 +138,10 @@ func TestRefusesTheWrongFolder(t *testing.T) {
 	c.stop("m1")
 	wantError(t, run(func(o *Options) { o.Name = "m2" }), "belongs to manager m1, not m2")
 	wantError(t, run(func(o *Options) { o.Peers = map[string]string{"m1": o.Listen} }), "belongs to the managers m1,m2,m3")
+
+	later := t.TempDir()
+	c.check(os.WriteFile(filepath.Join(later, "manager.json"), []byte(`{"format":99}`), 0o600))
+	wantError(t, run(func(o *Options) { o.Dir = later }), "has disk format 99")
 
 	other := launch(t, 3, 3)
 	other.init()
