@@ -46,9 +46,14 @@ func TestPlannedChanges(t *testing.T) {
 	expectRefusal(t, "start another node first", "node", "drain", c.Nodes()[1].Name, "--managers", managers(c))
 }
 
-// BenchmarkRollingRestart restarts a cluster of default settings under about 8,000 writes a second.
+// BenchmarkRollingRestart restarts a cluster of default settings under about 7,000 writes a second.
 func BenchmarkRollingRestart(b *testing.B) {
-	c := clustertest.Start(b, cluster.Config{Settings: view.DefaultSettings()})
+	b.Run("plain", func(b *testing.B) { benchmarkRollingRestart(b, false) })
+	b.Run("tls", func(b *testing.B) { benchmarkRollingRestart(b, true) })
+}
+
+func benchmarkRollingRestart(b *testing.B, tls bool) {
+	c := clustertest.Start(b, cluster.Config{Settings: view.DefaultSettings(), TLS: tls})
 	ledger := newLedger(b, c)
 	calm := ledger.during(func() { time.Sleep(5 * time.Second) })
 	var slowest time.Duration
