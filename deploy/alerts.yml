@@ -1,5 +1,7 @@
 # Prometheus alert rules. docs/runbook.md has an entry for each.
-# Scrape every manager and every node. The rules expect one cluster.
+# Scrape every manager and every node, as prometheus.yml does. The rules expect one cluster.
+# Only the leading manager reports on the cluster. max() and sum() drop its name, or
+# each change of leader would start an alert's wait again.
 groups:
   - name: picket-managers
     rules:
@@ -11,13 +13,13 @@ groups:
           summary: No manager leads a majority, so no failed replica is replaced.
           runbook: docs/runbook.md#picketnomanagermajority
       - alert: PicketViewsForgotten
-        expr: picket_manager_alarm == 1
+        expr: max(picket_manager_alarm) == 1
         labels: {severity: page}
         annotations:
           summary: A node knows a view that the managers do not, so they issue none.
           runbook: docs/runbook.md#picketviewsforgotten
       - alert: PicketManagerDown
-        expr: picket_managers_down > 0 or picket_manager_ready == 0
+        expr: max(picket_managers_down) > 0 or picket_manager_ready == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -34,28 +36,28 @@ groups:
   - name: picket-chains
     rules:
       - alert: PicketChainsUnwritable
-        expr: picket_chains_unwritable > 0
+        expr: max(picket_chains_unwritable) > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} chains take no writes."
           runbook: docs/runbook.md#picketchainsunwritable
       - alert: PicketChainAtRisk
-        expr: picket_chain_fewest_members < picket_chain_replicas / 2
+        expr: max(picket_chain_fewest_members) < max(picket_chain_replicas) / 2
         for: 1m
         labels: {severity: page}
         annotations:
           summary: A chain has lost most of its members, and has {{ $value }} left.
           runbook: docs/runbook.md#picketchainatrisk
       - alert: PicketChainsShort
-        expr: picket_chains{health="short"} > 0
+        expr: max(picket_chains{health="short"}) > 0
         for: 30m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} chains still lack a member."
           runbook: docs/runbook.md#picketchainsshort
       - alert: PicketViewsChurning
-        expr: increase(picket_views_total[10m]) > sum without (health) (picket_chains)
+        expr: sum(increase(picket_views_total[10m])) > sum(picket_chains)
         for: 30m
         labels: {severity: ticket}
         annotations:
@@ -65,7 +67,7 @@ groups:
   - name: picket-nodes
     rules:
       - alert: PicketNodeDown
-        expr: picket_nodes_down > 0
+        expr: max(picket_nodes_down) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -91,6 +93,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} syncs so slowly that it holds up its chains."
           runbook: docs/runbook.md#picketdiskslow
+      - alert: PicketCertificateExpiring
+        expr: picket_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#picketcertificateexpiring
 
   - name: picket-clients
     rules:

@@ -10,6 +10,7 @@ func (m *manager) measure(out monitor.Metrics) {
 	leading := m.majority.leading()
 	out.Flag("manager_ready", "Whether this manager's log has reached its floor.", m.ready() == nil)
 	out.Flag("manager_leading", "Whether this manager leads a majority.", leading)
+	out.Certificate(m.Network)
 	up, all := m.notary.witnessesUp()
 	out.Gauge("witnesses", "Nodes that are to hold this manager's note.", float64(all))
 	out.Gauge("witnesses_up", "Witnesses that answer this manager.", float64(up))

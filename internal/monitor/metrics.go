@@ -1,9 +1,12 @@
 package monitor
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 // Metrics takes the values of one scrape. They are read from the process's own
@@ -41,6 +44,15 @@ func (m Metrics) Histogram(name, help string, bounds []time.Duration, counts []u
 		}
 	}
 	m.out <- prometheus.MustNewConstHistogram(describe(name, help, labels), total, sum.Seconds(), buckets)
+}
+
+// Certificate reports how long the process's certificate lasts. Without TLS, that is for ever.
+func (m Metrics) Certificate(network transport.Network) {
+	remaining := math.Inf(1)
+	if secure, ok := network.(transport.TLS); ok {
+		remaining = time.Until(secure.Credentials.Certificate().NotAfter).Seconds()
+	}
+	m.Gauge("certificate_remaining_seconds", "Time until this process's certificate expires.", remaining)
 }
 
 func describe(name, help string, labels []string) *prometheus.Desc {
