@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"text/tabwriter"
 	"time"
@@ -121,6 +122,7 @@ type drillCheckCommand struct {
 }
 
 func (c *drillCheckCommand) Run() (err error) {
+	signal.Reset() // There is nothing to tidy up, so a signal may end the process at once.
 	records := make([]history.Record, len(c.Files))
 	for i, file := range c.Files {
 		if records[i], err = history.Load(file); err != nil {

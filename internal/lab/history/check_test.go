@@ -181,6 +181,20 @@ func TestMergeAllowsForClocksAndNoMore(t *testing.T) {
 	}
 }
 
+func TestWideClocksDoNotExcuseAReadWithoutALease(t *testing.T) {
+	for _, lease := range []bool{true, false} {
+		s := newStory()
+		s.read(111).watch(&Sight{Process: "p", View: 5, Role: "tail", Lease: lease})
+		s.ClockError = time.Second
+		s.now = s.now.Add(2 * s.ClockError)
+		s.audit()
+		merged, err := Merge(s.Record)
+		if err != nil || Check(merged).Hold() != lease {
+			t.Errorf("with lease=%v: %v, broken: %q", lease, err, broken(merged))
+		}
+	}
+}
+
 func TestSaveAndLoad(t *testing.T) {
 	s := newStory()
 	s.audit()

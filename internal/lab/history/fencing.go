@@ -36,7 +36,7 @@ func checkFencing(findings *Findings, ops []*Op) {
 		case before != after || !op.Outcome.Final():
 		case op.Kind == Write || op.Kind == Peek:
 			headed.Case(before.Role == "head", "%v, as %+v", op, before)
-		case op.Return.Sub(op.Call) < shortestLease:
+		case op.took() < shortestLease:
 			leased.Case(before.Lease && before.Role != "none" && before.Role != "learner", "%v, as %+v", op, before)
 		}
 	}

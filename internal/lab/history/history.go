@@ -50,7 +50,12 @@ type Op struct {
 	// Before and After are set for some ops.
 	Before *Sight `json:"before,omitempty"`
 	After  *Sight `json:"after,omitempty"`
+
+	widened time.Duration // by Merge, at both ends together
 }
+
+// took is how long the op lasted by the clock that timed it, which needs no allowance.
+func (op *Op) took() time.Duration { return op.Return.Sub(op.Call) - op.widened }
 
 // Request is a TXN that changes the balance by Amount, unless that would overdraw it.
 type Request struct {

@@ -11,26 +11,44 @@ import (
 const porcupinePatience = time.Minute
 
 // accountModel is an account on a single machine. Its state is the balance. An
-// input is a *fate, or nil for a read, and an output is the op with the reply.
+// input is a *fate, which is nil for a read, and an output is the op with the reply.
 var accountModel = porcupine.Model{
 	Init: func() any { return int64(0) },
-	Step: func(state, input, output any) (bool, any) {
-		balance, reply := state.(int64), output.(*Op)
-		write, ok := input.(*fate)
-		if !ok {
-			return reply.Balance == balance, balance
-		}
-		// A write with no reply fits anywhere, also after everything else, which is as good as never.
-		if balance+write.Amount < 0 {
-			return reply == nil || reply.Outcome == Refused, balance
-		}
-		balance += write.Amount
-		return reply == nil || reply.Outcome == OK && reply.Balance == balance, balance
-	},
+	Step: func(state, input, output any) (bool, any) { return step(state.(int64), input.(*fate), output.(*Op)) },
+}
+
+func step(balance int64, write *fate, reply *Op) (fits bool, after int64) {
+	if write == nil {
+		return reply.Balance == balance, balance
+	}
+	// A write with no reply fits anywhere, also after everything else, which is as good as never.
+	if balance+write.Amount < 0 {
+		return reply == nil || reply.Outcome == Refused, balance
+	}
+	balance += write.Amount
+	return reply == nil || reply.Outcome == OK && reply.Balance == balance, balance
 }
 
 func checkLinearizable(findings *Findings, ops []*Op, fates map[string]*fate) {
-	var history []porcupine.Operation
+	history := operations(ops, fates)
+	if len(history) == 0 {
+		return
+	}
+	model, history := inTurns(accountModel, history, evidentOrder(history))
+
+	order := findings.Claim(Linearizable, "Porcupine finds one order for all the reads and writes of each chain's account")
+	switch result, info := porcupine.CheckOperationsVerbose(model, history, porcupinePatience); result {
+	case porcupine.Ok:
+		order.Case(true, "")
+	case porcupine.Illegal:
+		order.Case(false, "no order explains %v", firstMisfit(history, info))
+	default:
+		order.Case(false, "Porcupine gave up on chain %d", ops[0].Chain)
+	}
+}
+
+// operations puts an account's requests and reads in accountModel's terms.
+func operations(ops []*Op, fates map[string]*fate) (history []porcupine.Operation) {
 	for _, f := range fates {
 		if f.earliest == never {
 			continue
@@ -42,21 +60,9 @@ func checkLinearizable(findings *Findings, ops []*Op, fates map[string]*fate) {
 		history = append(history, porcupine.Operation{Input: f, Call: int64(f.earliest), Output: f.final, Return: int64(end)})
 	}
 	for _, read := range tellingReads(ops) {
-		history = append(history, porcupine.Operation{Call: int64(read.Call), Output: read, Return: int64(read.Return)})
+		history = append(history, porcupine.Operation{Input: (*fate)(nil), Call: int64(read.Call), Output: read, Return: int64(read.Return)})
 	}
-	if len(history) == 0 {
-		return
-	}
-
-	order := findings.Claim(Linearizable, "Porcupine finds one order for all the reads and writes of each chain's account")
-	switch result, info := porcupine.CheckOperationsVerbose(accountModel, history, porcupinePatience); result {
-	case porcupine.Ok:
-		order.Case(true, "")
-	case porcupine.Illegal:
-		order.Case(false, "no order explains %v", firstMisfit(history, info))
-	default:
-		order.Case(false, "Porcupine gave up on chain %d", ops[0].Chain)
-	}
+	return history
 }
 
 // tellingReads keeps two reads of each balance: the first to return and the last

@@ -38,6 +38,7 @@ func Merge(records ...Record) (Record, error) {
 		}
 		for _, op := range r.Ops {
 			op.Call, op.Return = op.Call.Add(-r.ClockError), op.Return.Add(r.ClockError)
+			op.widened += 2 * r.ClockError
 			merged.Ops = append(merged.Ops, op)
 		}
 	}
