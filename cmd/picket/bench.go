@@ -52,8 +52,10 @@ type benchRunCommand struct {
 	Timeout  time.Duration `group:"Connections" default:"2s" help:"Give up on a connection that owes a reply and is silent for this long."`
 	Patience time.Duration `group:"Connections" default:"1m" help:"Give up loading or checking after this long without progress."`
 
-	Part    string `group:"Many machines" placeholder:"I/N" xor:"parts" help:"Be part I, counted from 0, of N that share --seed, --rate and --players."`
-	StartAt int64  `group:"Many machines" placeholder:"UNIX-SECONDS" help:"After loading, start the warm-up at this time."`
+	Part      string `group:"Many machines" placeholder:"I/N" xor:"parts" help:"Be part I, counted from 0, of N that share --seed, --rate and --players."`
+	StartAt   int64  `group:"Many machines" placeholder:"UNIX-SECONDS" help:"After loading, start the warm-up at this time."`
+	OwnChains bool   `group:"Many machines" help:"Give each part the players of its own share of the chains."`
+	Unmetered bool   `group:"Many machines" help:"Do not ask every node for its CPU time."`
 
 	Interval    time.Duration `group:"Output" default:"1s" help:"The step of the timeline."`
 	benchOutput `group:"Output"`
@@ -103,6 +105,7 @@ func (b *benchRunCommand) config() (workload.Config, error) {
 		InventoryMedian: b.InventoryMedian, InventoryMax: b.InventoryMax, SaveBytes: b.SaveBytes,
 		Rate: b.Rate, InFlight: b.InFlight, Lanes: b.Lanes, Tick: b.Tick,
 		Warmup: b.Warmup, Duration: b.Duration, Interval: b.Interval, Parts: 1,
+		OwnChains: b.OwnChains, Unmetered: b.Unmetered,
 	}
 	if b.Part != "" {
 		if _, err := fmt.Sscanf(b.Part, "%d/%d", &c.Part, &c.Parts); err != nil || c.Part < 0 || c.Part >= c.Parts {

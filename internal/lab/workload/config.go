@@ -45,6 +45,10 @@ type Config struct {
 	// a Seed. Each owns its players outright, and so can check them alone.
 	Part  int `json:"part"`
 	Parts int `json:"parts"`
+	// OwnChains puts this part's players on chains of its own, so that it talks to few nodes.
+	OwnChains bool `json:"own_chains,omitempty"`
+	// Unmetered leaves the servers' CPU time uncounted, which spares part 0 a connection to every node.
+	Unmetered bool `json:"unmetered,omitempty"`
 
 	Hooks `json:"-"`
 }

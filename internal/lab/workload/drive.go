@@ -59,7 +59,7 @@ func (w *Workload) drive(ctx context.Context, c Config) *Result {
 func (w *Workload) observe(ctx context.Context, rs recorders, result *Result, start, end time.Duration) {
 	const longestTimeline = 10_000 // a run with no duration keeps the latest intervals
 	c := result.Config
-	meter, ownCPU := startMeter(w.store, c.Part == 0), processCPU()
+	meter, ownCPU := startMeter(w.store, c.Part == 0 && !c.Unmetered), processCPU()
 	for from, running := start, true; running && from < end; {
 		to := min(from+c.Interval, end)
 		if running = w.sleepUntil(ctx, to); !running {

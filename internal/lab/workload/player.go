@@ -51,6 +51,11 @@ func newPlayers(c Config, store Store) []Player {
 		p.Tag = fmt.Sprintf("{p%x:%d}", c.Seed, p.number)
 		p.Slot = view.SlotOf([]byte(p.Tag))
 		p.chain = store.ChainOf(p.Slot)
+		for try, owners := 0, min(c.Parts, store.Chains()); c.OwnChains && p.chain%owners != c.Part%owners; try++ {
+			p.Tag = fmt.Sprintf("{p%x:%d.%d}", c.Seed, p.number, try)
+			p.Slot = view.SlotOf([]byte(p.Tag))
+			p.chain = store.ChainOf(p.Slot)
+		}
 		p.opening = 1000 + random.Int64N(19_000)
 		p.ownedItems = min(logNormal(c.InventoryMedian, inventorySpread, p.number, math.Phi), c.InventoryMax)
 		p.ownedEntitlements = logNormal(entitlementMedian, entitlementSpread, p.number, math.Sqrt2)
