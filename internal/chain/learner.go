@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -54,7 +55,7 @@ func (r *Replica) fetch() {
 		return
 	}
 	committed := r.log.between(r.log.applied.Seq, r.log.committed)
-	if sizeOf(committed) > maxLearnerBacklog || r.host.Overloaded() {
+	if kv.SizeOf(committed) > maxLearnerBacklog || r.host.Overloaded() {
 		return
 	}
 	r.fetchDue, r.fetching = false, true

@@ -49,13 +49,13 @@ func (l *log) between(after, upTo view.Seq) []kv.Entry {
 
 func (l *log) add(entries []kv.Entry) {
 	l.entries = append(l.entries, entries...)
-	l.bytes += sizeOf(entries)
+	l.bytes += kv.SizeOf(entries)
 }
 
 // cut removes the entries after seq.
 func (l *log) cut(seq view.Seq) {
 	gone := l.between(seq, l.last().Seq)
-	l.bytes -= sizeOf(gone)
+	l.bytes -= kv.SizeOf(gone)
 	l.entries = slices.Delete(l.entries, len(l.entries)-len(gone), len(l.entries))
 	l.synced = min(l.synced, seq)
 	l.cuts++
@@ -64,7 +64,7 @@ func (l *log) cut(seq view.Seq) {
 // forget removes the entries up to seq, which the state now shows.
 func (l *log) forget(seq view.Seq) {
 	gone := l.between(l.applied.Seq, seq)
-	l.bytes -= sizeOf(gone)
+	l.bytes -= kv.SizeOf(gone)
 	l.applied = l.at(seq)
 	l.entries = slices.Delete(l.entries, 0, len(gone))
 }
@@ -79,13 +79,6 @@ func (l *log) noteSynced(ticket uint64) {
 	if seq := view.Seq(ticket & (1<<ticketSeqBits - 1)); ticket == l.ticket(seq) {
 		l.synced = max(l.synced, seq)
 	}
-}
-
-func sizeOf(entries []kv.Entry) (bytes int) {
-	for _, e := range entries {
-		bytes += e.Size()
-	}
-	return bytes
 }
 
 // MaxMessageBytes keeps a catch-up from holding up the other chains on its link.

@@ -75,3 +75,6 @@ const (
 	Learner Role = "learner"
 	None    Role = "none"
 )
+
+// IsMember reports whether the role is a place in the view.
+func (r Role) IsMember() bool { return r != Learner && r != None }

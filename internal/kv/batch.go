@@ -22,6 +22,14 @@ func (e Entry) Prev() view.Position { return view.Position{View: e.PrevView, Seq
 // Size is roughly what the entry takes in memory, on disk or on the wire.
 func (e Entry) Size() int { return len(e.Effects) + 48 }
 
+// SizeOf is the Size of all the entries.
+func SizeOf(entries []Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += e.Size()
+	}
+	return bytes
+}
+
 // Kind says what an Op does. The values are part of the disk and wire formats.
 type Kind byte
 

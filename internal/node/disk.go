@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -38,6 +39,13 @@ func (n *node) openStore() (err error) {
 	}
 	n.store, err = store.Open(options)
 	return err
+}
+
+// warmCache is cut short where the small keys lie far apart among large ones.
+func (n *node) warmCache() {
+	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
+	defer cancel()
+	n.store.Warm(ctx)
 }
 
 // check stops the node on an error from its disk. After a failed sync nobody

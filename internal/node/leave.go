@@ -37,7 +37,7 @@ func (n *node) leave(ctx context.Context) {
 
 func (n *node) memberships() (count int) {
 	for r := range n.replicas() {
-		if role := r.Status().Role; role != chain.Learner && role != chain.None {
+		if r.Status().Role.IsMember() {
 			count++
 		}
 	}

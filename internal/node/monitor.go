@@ -27,6 +27,7 @@ func (n *node) ready() error {
 func (n *node) measure(m monitor.Metrics) {
 	m.Flag("node_ready", "Whether the node has a map and is not stopping.", n.ready() == nil)
 	m.Flag("node_has_leader", "Whether the node is in touch with a leading manager.", n.session.HasLeader())
+	m.Certificate(n.Network)
 	n.measureClients(m)
 	n.measureReplicas(m)
 
@@ -66,7 +67,7 @@ func (n *node) measureReplicas(m monitor.Metrics) {
 		roles[status.Role]++
 		uncommitted += status.Uncommitted
 		answered += status.Answered
-		if !status.Lease && status.Role != chain.Learner && status.Role != chain.None {
+		if !status.Lease && status.Role.IsMember() {
 			leaseless++
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Options configure a node.
@@ -58,7 +59,7 @@ type node struct {
 	server  *server.Server
 	cluster atomic.Pointer[cluster]
 
-	changed                 chan struct{} // a replica wants a tick soon
+	changed                 wait.Signal // a replica wants a tick soon
 	majorityQuestions       chan majorityQuestion
 	copiesIn, copiesOut     copies
 	lookups                 lookups
@@ -70,7 +71,7 @@ type node struct {
 func Run(ctx context.Context, options Options) error {
 	n := &node{
 		Options:           options,
-		changed:           make(chan struct{}, 1),
+		changed:           wait.NewSignal(),
 		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
 		copiesIn:          newCopies(options.CopyBytesPerSecond),
 		copiesOut:         newCopies(options.CopyBytesPerSecond),
@@ -125,6 +126,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { n.acceptPeers(listeners[view.PeerPort]) })
 	n.background(func() { n.confirmMajorities(n.ctx) })
 	n.background(func() { n.tick(n.ctx) })
+	n.background(n.warmCache)
 	n.background(func() { monitor.Serve(n.ctx, admin, monitor.Handler(n.ready, n.measure), n.Logger) })
 	n.Logger.Info("started", "listen", n.Listen, "dir", n.Dir)
 

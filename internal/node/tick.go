@@ -50,8 +50,5 @@ func (n *node) tick(ctx context.Context) {
 // noteChange follows a change in a replica's view, role or health.
 func (n *node) noteChange() {
 	n.session.Changed()
-	select {
-	case n.changed <- struct{}{}:
-	default:
-	}
+	n.changed.Wake()
 }

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -32,7 +31,8 @@ const (
 	fieldTooFar
 	fieldMatchedView
 	fieldMatchedSeq
-	fieldNewView // JSON, as the manager sends it; rare
+	fieldMember // repeated, for NewView; incarnation and since as varints, then the node's name
+	fieldProvisional
 )
 
 // maxMembers keeps a view within what chain can hold.
@@ -58,19 +58,37 @@ func appendMessage(b []byte, m *chain.Message) []byte {
 	b = appendNumber(b, fieldMatchedView, uint64(m.Matched.View))
 	b = appendNumber(b, fieldMatchedSeq, uint64(m.Matched.Seq))
 	for _, e := range m.Entries {
-		header := make([]byte, 0, 32)
-		for _, n := range [...]uint64{uint64(e.View), uint64(e.Seq), uint64(e.PrevView)} {
-			header = protowire.AppendVarint(header, n)
-		}
-		b = protowire.AppendTag(b, fieldEntry, protowire.BytesType)
-		b = protowire.AppendVarint(b, uint64(len(header)+len(e.Effects)))
-		b = append(append(b, header...), e.Effects...)
+		b = appendRecord(b, fieldEntry, e.Effects, uint64(e.View), uint64(e.Seq), uint64(e.PrevView))
 	}
 	if m.NewView != nil {
-		encoded, _ := json.Marshal(m.NewView) // Numbers and strings cannot fail.
-		b = protowire.AppendBytes(protowire.AppendTag(b, fieldNewView, protowire.BytesType), encoded)
+		for _, member := range m.NewView.Members {
+			b = appendRecord(b, fieldMember, []byte(member.Node), uint64(member.Incarnation), uint64(member.Since))
+		}
+		b = appendNumber(b, fieldProvisional, protowire.EncodeBool(m.NewView.Provisional))
 	}
 	return b
+}
+
+// appendRecord appends a field that holds some numbers, and then a body.
+func appendRecord(b []byte, field protowire.Number, body []byte, numbers ...uint64) []byte {
+	header := make([]byte, 0, 32)
+	for _, n := range numbers {
+		header = protowire.AppendVarint(header, n)
+	}
+	b = protowire.AppendVarint(protowire.AppendTag(b, field, protowire.BytesType), uint64(len(header)+len(body)))
+	return append(append(b, header...), body...)
+}
+
+// splitRecord fills in a record's numbers, and returns its body.
+func splitRecord(b []byte, numbers []uint64) (body []byte, ok bool) {
+	for i := range numbers {
+		n, size := protowire.ConsumeVarint(b)
+		if size < 0 {
+			return nil, false
+		}
+		numbers[i], b = n, b[size:]
+	}
+	return b, true
 }
 
 func appendNumber(b []byte, field protowire.Number, n uint64) []byte {
@@ -111,8 +129,10 @@ func decodeMessage(b []byte, m *chain.Message) error {
 		}
 		b = b[size:]
 	}
-	if v := m.NewView; v != nil && (v.Chain != m.Chain || v.Number != m.View || !wellFormed(v)) {
-		return errMalformed
+	if v := m.NewView; v != nil {
+		if v.Chain, v.Number = m.Chain, m.View; len(v.Members) == 0 {
+			return errMalformed
+		}
 	}
 	return nil
 }
@@ -151,14 +171,22 @@ func setNumber(m *chain.Message, field protowire.Number, n uint64) {
 		m.Matched.View = view.Number(n)
 	case fieldMatchedSeq:
 		m.Matched.Seq = view.Seq(n)
+	case fieldProvisional:
+		newViewOf(m).Provisional = n != 0
 	}
+}
+
+func newViewOf(m *chain.Message) *view.View {
+	if m.NewView == nil {
+		m.NewView = new(view.View)
+	}
+	return m.NewView
 }
 
 func setBytes(m *chain.Message, field protowire.Number, b []byte) bool {
 	switch field {
-	case fieldNewView:
-		m.NewView = new(view.View)
-		return json.Unmarshal(b, m.NewView) == nil
+	case fieldMember:
+		return addMember(newViewOf(m), b)
 	case fieldEntry:
 		e, ok := decodeEntry(b)
 		if n := len(m.Entries); !ok || n > 0 && e.Prev() != m.Entries[n-1].Position {
@@ -171,25 +199,22 @@ func setBytes(m *chain.Message, field protowire.Number, b []byte) bool {
 
 func decodeEntry(b []byte) (kv.Entry, bool) {
 	var header [3]uint64
-	for i := range header {
-		n, size := protowire.ConsumeVarint(b)
-		if size < 0 {
-			return kv.Entry{}, false
-		}
-		header[i], b = n, b[size:]
-	}
+	b, ok := splitRecord(b, header[:])
 	e := kv.Entry{Position: view.Position{View: view.Number(header[0]), Seq: view.Seq(header[1])}, PrevView: view.Number(header[2])}
 	if len(b) > 0 {
 		e.Effects = bytes.Clone(b)
 	}
-	return e, e.Seq > 0 && e.Effects.Valid()
+	return e, ok && e.Seq > 0 && e.Effects.Valid()
 }
 
-// wellFormed reports whether the view has members, each on a node of its own.
-func wellFormed(v *view.View) bool {
-	nodes := make(map[string]bool)
-	for _, member := range v.Members {
-		nodes[member.Node] = true
+// addMember refuses a second member on one node.
+func addMember(v *view.View, b []byte) bool {
+	var header [2]uint64
+	name, ok := splitRecord(b, header[:])
+	node := string(name)
+	if !ok || v.Names(node) || len(v.Members) == maxMembers {
+		return false
 	}
-	return len(nodes) == len(v.Members) && len(nodes) > 0 && len(nodes) <= maxMembers
+	v.Members = append(v.Members, view.Member{Node: node, Incarnation: view.Incarnation(header[0]), Since: view.Number(header[1])})
+	return true
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/pace"
 	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -35,7 +36,7 @@ const (
 type link struct {
 	mesh        *Mesh
 	node        string
-	wake, hurry chan struct{}
+	wake, hurry wait.Signal
 	rest        atomic.Int64 // a time.Duration; 0 on a quiet link
 	used        atomic.Bool
 
@@ -53,7 +54,7 @@ type link struct {
 }
 
 func newLink(mesh *Mesh, node string) *link {
-	return &link{mesh: mesh, node: node, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1)}
+	return &link{mesh: mesh, node: node, wake: wait.NewSignal(), hurry: wait.NewSignal()}
 }
 
 // enqueue reports whether the link needs a flush that it did not need before.
@@ -83,15 +84,8 @@ func (l *link) flush() {
 	if (urgent || l.rest.Load() == 0) && l.tryWrite() {
 		return
 	}
-	if signal(l.wake); urgent {
-		signal(l.hurry)
-	}
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+	if l.wake.Wake(); urgent {
+		l.hurry.Wake()
 	}
 }
 

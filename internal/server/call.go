@@ -9,6 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // call is a request that could not be answered at once. It is in its connection's
@@ -37,8 +38,8 @@ type call struct {
 	ticket chain.Ticket
 	err    error
 
-	// reply is its own reply, and behind those of later requests that needed no call.
-	reply, behind []byte
+	reply  []byte
+	behind int // the bytes of conn.waiting that follow its reply
 
 	lane                         *lane // nil once it has finished
 	next, nextInLane, nextSharer *call
@@ -91,12 +92,12 @@ func (c *call) grow(bytes int) {
 
 func (c *call) free() {
 	c.conn.queued.Add(int64(-c.size))
-	if c.stage == inFlight || c.size > keptInCall {
+	if c.stage == inFlight || c.size-c.behind > keptInCall {
 		return // If it was given up on, its report is still to come.
 	}
 	*c = call{
 		words: c.words[:0], arena: c.arena[:0], request: c.request,
-		result: reuse(c.result, keptInCall), reply: c.reply[:0], behind: c.behind[:0],
+		result: reuse(c.result, keptInCall), reply: c.reply[:0],
 	}
 	callPool.Put(c)
 }
@@ -156,14 +157,14 @@ func (c *call) Done(err error) {
 type inbox struct {
 	mu    sync.Mutex
 	calls []*call
-	wake  chan struct{}
+	wake  wait.Signal
 }
 
 func (in *inbox) put(call *call) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.calls = append(in.calls, call); len(in.calls) == 1 {
-		signal(in.wake)
+		in.wake.Wake()
 	}
 }
 
@@ -174,11 +175,4 @@ func (in *inbox) take(empty []*call) []*call {
 	calls := in.calls
 	in.calls = empty
 	return calls
-}
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

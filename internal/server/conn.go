@@ -171,7 +171,7 @@ func (c *conn) replyFrom(mark int, err error) {
 	}
 	c.countError(mark, 1)
 	if c.first != nil {
-		c.last.behind = c.setAside(c.last, c.last.behind, mark)
+		c.putBehind(mark)
 	}
 }
 

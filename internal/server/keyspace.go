@@ -15,7 +15,7 @@ import (
 
 func (c *conn) dbSize([][]byte) error {
 	m := c.server.Backend.Map()
-	if m == nil || len(m.Chains) == 0 {
+	if !hasChains(m) {
 		return errNoMap
 	}
 	var total, size int64
@@ -35,7 +35,7 @@ func (c *conn) scan(args [][]byte) error {
 		return err
 	}
 	m := c.server.Backend.Map()
-	if m == nil || len(m.Chains) == 0 {
+	if !hasChains(m) {
 		return errNoMap
 	}
 	var names [][]byte

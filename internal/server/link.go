@@ -14,6 +14,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -67,7 +68,7 @@ func (ls *links) get(key linkKey) *link {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.open[key] == nil {
-		l := &link{linkKey: key, wake: make(chan struct{}, 1)}
+		l := &link{linkKey: key, wake: wait.NewSignal()}
 		ls.open[key] = l
 		ls.running.Go(func() { ls.run(l) })
 	}
@@ -98,7 +99,7 @@ func (ls *links) close() {
 // requests that are sent over the same link arrive in order or not at all.
 type link struct {
 	linkKey
-	wake chan struct{}
+	wake wait.Signal
 
 	mu     sync.Mutex
 	broken bool
@@ -120,7 +121,7 @@ func (l *link) send(call *call) {
 		l.out = resp.AppendRequest(l.out, call.words)
 		l.calls = append(l.calls, call)
 		if l.unsent++; l.unsent == 1 {
-			signal(l.wake)
+			l.wake.Wake()
 		}
 	}
 }

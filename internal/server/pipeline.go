@@ -10,6 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -33,6 +34,7 @@ const (
 type pipeline struct {
 	first, last *call            // the reply queue; the first has not finished
 	lanes       map[uint32]*lane // by slot, in a type that maps are quick with
+	waiting     *bytes.Buffer    // replies that needed no call but are behind one, if any
 	shrunk      sync.Cond        // the queue has shrunk
 	queued      atomic.Int64     // its bytes
 	published   int64            // how many of them Server.queued knows of
@@ -55,7 +57,7 @@ type pipeline struct {
 // submit runs the data command in c.request, whose words are given.
 func (c *conn) submit(words [][]byte) error {
 	m := c.server.Backend.Map()
-	if m == nil || len(m.Chains) == 0 {
+	if !hasChains(m) {
 		return errNoMap
 	}
 	slot, write := c.request.Slot(), c.request.IsWrite()
@@ -96,7 +98,7 @@ func (c *conn) submit(words [][]byte) error {
 // which is a read whose Await it could share. A pipeline of a hot key's reads then runs once.
 func (c *conn) repeatsLast(words [][]byte) bool {
 	last := c.last
-	return len(last.behind) == 0 && slices.Contains(c.awaits, last) && slices.EqualFunc(last.words, words, bytes.Equal)
+	return last.behind == 0 && slices.Contains(c.awaits, last) && slices.EqualFunc(last.words, words, bytes.Equal)
 }
 
 func (c *conn) readAtOnce(id view.ChainID) bool {
@@ -137,8 +139,8 @@ func (c *conn) newLane(slot view.Slot, id view.ChainID) *lane {
 
 func (c *conn) startPump() {
 	c.lanes = map[uint32]*lane{}
-	c.inbox.wake = make(chan struct{}, 1)
-	c.alarm = time.AfterFunc(time.Hour, func() { signal(c.inbox.wake) })
+	c.inbox.wake = wait.NewSignal()
+	c.alarm = time.AfterFunc(time.Hour, c.inbox.wake.Wake)
 	c.pump.Go(func() {
 		for over := false; !over; {
 			<-c.inbox.wake
@@ -158,7 +160,7 @@ func (c *conn) stopPump() {
 	if c.lanes != nil {
 		c.lanes = nil
 		c.alarm.Stop()
-		signal(c.inbox.wake)
+		c.inbox.wake.Wake()
 	}
 	c.unlock()
 	c.pump.Wait()
@@ -256,7 +258,7 @@ func (c *conn) finishFrom(call *call, mark int) {
 	}
 	c.countError(mark, 1+call.repeats)
 	if call != c.first || call.repeats > 0 {
-		call.reply = c.setAside(call, call.reply, mark)
+		call.reply = append(call.reply, c.takeBack(call, mark)...)
 	}
 	for c.first != nil && c.first.lane == nil {
 		call := c.first
@@ -265,7 +267,7 @@ func (c *conn) finishFrom(call *call, mark int) {
 			c.emit(call.reply)
 			c.sample(call.words, call.write, call.arrived)
 		}
-		c.emit(call.behind)
+		c.emitBehind(call)
 		call.free()
 	}
 }
@@ -276,12 +278,35 @@ func (c *conn) emit(reply []byte) {
 	}
 }
 
-// setAside moves a reply whose turn has not come from the end of the output into a call's buffer.
-func (c *conn) setAside(call *call, buffer []byte, mark int) []byte {
-	call.grow(len(c.out) - mark)
-	buffer = append(buffer, c.out[mark:]...)
+// takeBack removes a reply whose turn has not come from the end of the output, and charges it to a call.
+func (c *conn) takeBack(call *call, mark int) []byte {
+	reply := c.out[mark:]
 	c.out = c.out[:mark]
-	return buffer
+	call.grow(len(reply))
+	return reply
+}
+
+var waitingPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// putBehind queues the reply that is in the output from mark on behind the last call.
+func (c *conn) putBehind(mark int) {
+	if c.waiting == nil {
+		c.waiting = waitingPool.Get().(*bytes.Buffer)
+	}
+	size, _ := c.waiting.Write(c.takeBack(c.last, mark))
+	c.last.behind += size
+}
+
+func (c *conn) emitBehind(call *call) {
+	if call.behind == 0 {
+		return
+	}
+	if c.emit(c.waiting.Next(call.behind)); c.waiting.Len() == 0 {
+		if c.waiting.Cap() <= keptOutput {
+			waitingPool.Put(c.waiting)
+		}
+		c.waiting = nil
+	}
 }
 
 func (c *conn) queueLimit() int64 {

@@ -30,6 +30,9 @@ type detour struct {
 	pauseUntil time.Duration
 }
 
+// hasChains is false until a manager has sent a map, and until picket init.
+func hasChains(m *view.Map) bool { return m != nil && len(m.Chains) > 0 }
+
 // view returns the newest view of a chain. It has no members if the chain has had none yet.
 func (s *Server) view(id view.ChainID) *view.View {
 	if v := s.Backend.View(id); v != nil {

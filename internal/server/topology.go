@@ -109,7 +109,7 @@ func appendEndpoint(out []byte, e endpoint) []byte {
 // currentTopology returns nil until the node has a map.
 func (s *Server) currentTopology() *topology {
 	m := s.Backend.Map()
-	if m == nil || len(m.Chains) == 0 {
+	if !hasChains(m) {
 		return nil
 	}
 	t := s.topology.Load()
@@ -207,7 +207,7 @@ func (c *conn) clusterMyID([][]byte) error {
 func (c *conn) picketView(args [][]byte) error {
 	backend := c.server.Backend
 	m := backend.Map()
-	if m == nil || len(m.Chains) == 0 {
+	if !hasChains(m) {
 		return errNoMap
 	}
 	id := view.SlotOf(args[0]).Chain(len(m.Chains))

@@ -73,6 +73,16 @@ func (c *cache) get(hash uint64) block {
 	return slot.block()
 }
 
+// hasRoom reports whether a block with this hash would push no other out.
+func (c *cache) hasRoom(hash uint64) bool {
+	s := c.shard(hash)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hasRoom()
+}
+
+func (s *shard) hasRoom() bool { return s.free > 2*maxBlockBytes }
+
 // missed counts a miss, and returns how many rows it is worth reading to cache
 // the key. A full cache spends on a key about what its recent misses have cost,
 // so that neither cold keys nor large ones make it worse than no cache.
@@ -80,7 +90,7 @@ func (c *cache) missed(hash uint64) (rows int) {
 	s := c.shard(hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.free > 2*maxBlockBytes {
+	if s.hasRoom() {
 		return math.MaxInt
 	}
 	m, tag := &s.misses[uint32(hash/cacheShards)%uint32(len(s.misses))], uint16(hash>>48)

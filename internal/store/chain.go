@@ -63,20 +63,13 @@ func (c *Chain) startAt(at checkpoint) error {
 // are on disk. The first replaces any entry with its Seq, and all after that.
 // Append keeps the entries' Effects, and never blocks.
 func (c *Chain) Append(entries []kv.Entry, ticket uint64) {
-	c.store.backlog.Add(sizeOf(entries))
+	c.store.backlog.Add(int64(kv.SizeOf(entries)))
 	c.store.log.queue.push(func(jobs []logJob) []logJob {
 		for _, e := range entries {
 			jobs = append(jobs, logJob{chain: c, entry: e, generation: c.generation.Load()})
 		}
 		return append(jobs, logJob{chain: c, ticket: ticket})
 	})
-}
-
-func sizeOf(entries []kv.Entry) (size int64) {
-	for _, e := range entries {
-		size += int64(e.Size())
-	}
-	return size
 }
 
 // Applied returns the last entry that Read shows.

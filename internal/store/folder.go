@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -123,8 +122,8 @@ func loadIdentity(o Options) (identity, error) {
 			"restore that file, or use an empty --dir to copy the data afresh", identityFile, err)
 	}
 	if id.Format != FormatVersion {
-		return id, fmt.Errorf("the data has format version %d, but this build reads version %d; nothing was changed; "+
-			"run the build that wrote it, or use an empty --dir to copy the data afresh", id.Format, FormatVersion)
+		return id, fmt.Errorf("the data has format version %d, but this release reads version %d; nothing was changed; "+
+			"run the release that wrote it, or use an empty --dir to copy the data afresh", id.Format, FormatVersion)
 	}
 	return id, nil
 }
@@ -142,31 +141,4 @@ func (id identity) save(o Options) error {
 		return err
 	}
 	return syncDir(o.FS, o.Dir)
-}
-
-// makeDir creates dir and its missing parents so that they outlast a power cut.
-func makeDir(disk vfs.FS, dir string) error {
-	info, err := disk.Stat(dir)
-	if err == nil && !info.IsDir() {
-		return &fs.PathError{Op: "mkdir", Path: dir, Err: syscall.ENOTDIR}
-	}
-	parent := disk.PathDir(dir)
-	if !errors.Is(err, fs.ErrNotExist) || parent == dir {
-		return err
-	}
-	if err := makeDir(disk, parent); err != nil {
-		return err
-	}
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return syncDir(disk, parent)
-}
-
-func syncDir(disk vfs.FS, dir string) error {
-	f, err := disk.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

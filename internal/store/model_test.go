@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -137,6 +138,8 @@ func (m *model) Commit(t *rapid.T) {
 }
 
 func (m *model) Flush(t *rapid.T) { must(t, m.store.flush()) }
+
+func (m *model) Warm(*rapid.T) { m.store.Warm(context.Background()) }
 
 func (m *model) Save(t *rapid.T) {
 	id, c := m.draw(t)

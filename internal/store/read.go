@@ -37,9 +37,8 @@ type source struct {
 
 var readings = sync.Pool{New: func() any { return &reading{sources: make([]source, 0, maxSources)} }}
 
-// Read returns the committed state. It shows at least every Apply that has
-// returned. EachKey is served from the
-// cache where it can be; AllKeys, and Keys, always go to Pebble.
+// Read returns the committed state. It shows at least every Apply that has returned.
+// EachKey is served from the cache where it can be; AllKeys, and Keys, always go to Pebble.
 func (c *Chain) Read(isolation kv.Isolation) kv.Reading {
 	r := readings.Get().(*reading)
 	r.chain, r.owner = c, c.owner()

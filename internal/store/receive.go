@@ -104,6 +104,6 @@ func (s *Snapshot) Discard() {
 		err = errors.Join(err, opts.FS.Remove(path))
 	}
 	if s.paths = nil; err != nil {
-		opts.Logger.Warn("could not discard a snapshot cleanly; the next start will", "chain", s.chain.id, "err", err)
+		opts.Logger.Warn("could not discard a snapshot cleanly; the next start will", "chain", s.chain.id, "error", err)
 	}
 }

@@ -2,12 +2,9 @@ package store
 
 import (
 	"errors"
-	"io"
 	"math"
 	"slices"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -227,29 +224,4 @@ func (c *recoveredChain) replay() error {
 	}
 	_, err := c.readAfter(at, math.MaxUint64, math.MaxInt)
 	return err
-}
-
-func readFile(disk vfs.FS, path string, data []byte, offset uint32) error {
-	f, err := disk.Open(path)
-	if err != nil {
-		return err
-	}
-	_, err = io.ReadFull(io.NewSectionReader(f, int64(offset), int64(len(data))), data)
-	return errors.Join(err, f.Close())
-}
-
-func rewrite(disk vfs.FS, path string, data []byte, offset uint32) error {
-	f, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(writeAndSync(f, data, int(offset)), f.Close())
-}
-
-func syncFile(disk vfs.FS, path string) error {
-	f, err := disk.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

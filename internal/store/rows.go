@@ -38,7 +38,7 @@ var runs = sync.Pool{New: func() any { return &run{cleared: map[string]int{}} }}
 
 // writeRows gives Pebble the entries' effects and the checkpoint after them, in one batch.
 func (c *Chain) writeRows(entries []kv.Entry) error {
-	r, batch := runs.Get().(*run), c.store.db.NewBatchWithSize(int(sizeOf(entries))+4096, pebble.WithMaxRetainedSizeBytes(4*maxChainPendingBytes))
+	r, batch := runs.Get().(*run), c.store.db.NewBatchWithSize(kv.SizeOf(entries)+4096, pebble.WithMaxRetainedSizeBytes(4*maxChainPendingBytes))
 	defer r.release()
 	defer batch.Close()
 	r.gather(c, entries)

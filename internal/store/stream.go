@@ -96,7 +96,7 @@ func (s *streamReader) header(chain view.ChainID) (h streamHeader, err error) {
 		return h, err
 	}
 	if len(b) != headerLen || binary.BigEndian.Uint16(b) != streamVersion {
-		return h, fmt.Errorf("%w: this build reads only format version %d; use the build that wrote it", ErrBadSnapshot, streamVersion)
+		return h, fmt.Errorf("%w: this release reads only format version %d; use the release that wrote it", ErrBadSnapshot, streamVersion)
 	}
 	h.chain, h.position = view.ChainID(binary.BigEndian.Uint16(b[2:])), parsePosition(b[4:])
 	h.estimate = int64(binary.BigEndian.Uint64(b[4+positionLen:]))

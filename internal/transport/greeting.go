@@ -20,7 +20,7 @@ const (
 )
 
 // WireVersion changes when a process could misread an older one's bytes.
-const WireVersion = 1
+const WireVersion = 2
 
 const (
 	magic           = "picket"

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // A lane is one goroutine's share of the traffic. It sees each operation
@@ -27,7 +29,7 @@ type lane struct {
 
 	mu       sync.Mutex
 	returned []*Op
-	wake     chan struct{}
+	wake     wait.Signal
 }
 
 func (w *Workload) newLane(r *recorder) *lane {
@@ -37,7 +39,7 @@ func (w *Workload) newLane(r *recorder) *lane {
 		conn:     w.store.Open(),
 		recorder: r,
 		random:   rand.New(rand.NewPCG(w.config.Seed, w.lanes<<32|uint64(w.config.Part))),
-		wake:     make(chan struct{}, 1),
+		wake:     wait.NewSignal(),
 	}
 	for c := range classes {
 		l.openByChain[c] = make([]int32, w.store.Chains())
@@ -69,10 +71,7 @@ func (l *lane) giveBack(op *Op) {
 	first := len(l.returned) == 1
 	l.mu.Unlock()
 	if first {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+		l.wake.Wake()
 	}
 }
 

@@ -48,13 +48,9 @@ func newPlayers(c Config, store Store) []Player {
 	for i := range players {
 		p := &players[i]
 		p.number = i*c.Parts + c.Part
-		p.Tag = fmt.Sprintf("{p%x:%d}", c.Seed, p.number)
-		p.Slot = view.SlotOf([]byte(p.Tag))
-		p.chain = store.ChainOf(p.Slot)
-		for try, owners := 0, min(c.Parts, store.Chains()); c.OwnChains && p.chain%owners != c.Part%owners; try++ {
-			p.Tag = fmt.Sprintf("{p%x:%d.%d}", c.Seed, p.number, try)
-			p.Slot = view.SlotOf([]byte(p.Tag))
-			p.chain = store.ChainOf(p.Slot)
+		p.setTag(fmt.Sprintf("{p%x:%d}", c.Seed, p.number), store)
+		for try := 0; c.OwnChains && !c.owns(p.chain, store.Chains()); try++ {
+			p.setTag(fmt.Sprintf("{p%x:%d.%d}", c.Seed, p.number, try), store)
 		}
 		p.opening = 1000 + random.Int64N(19_000)
 		p.ownedItems = min(logNormal(c.InventoryMedian, inventorySpread, p.number, math.Phi), c.InventoryMax)
@@ -65,6 +61,17 @@ func newPlayers(c Config, store Store) []Player {
 		p.saves = make([]tally, 4+p.number%2)
 	}
 	return players
+}
+
+func (p *Player) setTag(tag string, store Store) {
+	p.Tag, p.Slot = tag, view.SlotOf([]byte(tag))
+	p.chain = store.ChainOf(p.Slot)
+}
+
+// owns deals the chains out among the parts. If there are fewer chains than parts, parts share one.
+func (c Config) owns(chain, chains int) bool {
+	owners := min(c.Parts, chains)
+	return chain%owners == c.Part%owners
 }
 
 // logNormal returns a size for the nth player. It steps through the quantiles by

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // routes has each slot's members, head first. It is never changed once published.
@@ -82,7 +83,7 @@ func (s *Store) shun(n *node) {
 	n.outages.Add(1)
 	s.background.Go(func() {
 		for {
-			if _, err := s.ask(s.ctx, n.addr, "PING"); err == nil || !s.pause(probeGap) {
+			if _, err := s.ask(s.ctx, n.addr, "PING"); err == nil || !wait.Sleep(s.ctx, probeGap) {
 				n.down.Store(false)
 				return
 			}
@@ -90,12 +91,7 @@ func (s *Store) shun(n *node) {
 	})
 }
 
-func (s *Store) suspectRoutes() {
-	select {
-	case s.stale <- struct{}{}:
-	default:
-	}
-}
+func (s *Store) suspectRoutes() { s.stale.Wake() }
 
 // followLayout asks a node at random for the layout after each error, and once a
 // second anyway: a node forwards what it is not responsible for, without complaint.
@@ -104,13 +100,7 @@ func (s *Store) followLayout() {
 		leastGap = 25 * time.Millisecond
 		patience = 300 * time.Millisecond // another node will do, if this one is paused
 	)
-	for s.pause(leastGap) {
-		select {
-		case <-s.stale:
-		case <-time.After(time.Second):
-		case <-s.ctx.Done():
-			return
-		}
+	for wait.Sleep(s.ctx, leastGap) && s.stale.Wait(s.ctx, time.Second) {
 		nodes := slices.DeleteFunc(s.knownNodes(), func(n *node) bool { return n.down.Load() })
 		if len(nodes) == 0 {
 			continue

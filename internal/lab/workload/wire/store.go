@@ -19,6 +19,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // ReadFrom says which members of a chain get its reads.
@@ -57,7 +58,7 @@ type Store struct {
 	chains  int
 	chainOf [view.SlotCount]uint16 // as of Dial
 	routes  atomic.Pointer[routes]
-	stale   chan struct{} // asks for new routes
+	stale   wait.Signal // asks for new routes
 
 	ctx        context.Context // ends with Close
 	cancel     context.CancelFunc
@@ -78,7 +79,7 @@ func Dial(ctx context.Context, options Options) (*Store, error) {
 	options.Network = cmp.Or[transport.Network](options.Network, transport.TCP{})
 	options.AdminNetwork = cmp.Or[transport.Network](options.AdminNetwork, transport.TCP{})
 	options.Timeout = cmp.Or(options.Timeout, 2*time.Second)
-	s := &Store{options: options, stale: make(chan struct{}, 1), byAddr: map[string]*node{}}
+	s := &Store{options: options, stale: wait.NewSignal(), byAddr: map[string]*node{}}
 	s.routes.Store(new(routes))
 
 	var failures []error
@@ -135,13 +136,3 @@ func (s *Store) Open() workload.Conn {
 }
 
 func (s *Store) isRedis() bool { return s.options.RedisReplicas > 0 }
-
-// pause returns false if the store closes first.
-func (s *Store) pause(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-s.ctx.Done():
-		return false
-	}
-}
