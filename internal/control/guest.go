@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
@@ -67,6 +68,10 @@ func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // admit makes g the one stream of its node. Only that stream's reports count,
 // so a late report never replaces a newer one.
 func (h *Hub) admit(ctx context.Context, g *guest) error {
+	if g.Wire != transport.WireVersion {
+		return Errorf(WrongVersion, "the manager's release speaks wire version %d and this node speaks %d; run the same release on both",
+			transport.WireVersion, g.Wire)
+	}
 	arrived := time.Now()
 	for {
 		admitted, err := h.tryAdmit(g, arrived)

@@ -184,7 +184,7 @@ func (s *Session) takeReport() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.traffic = traffic
-	s.report, s.hello = encoded, hello{Node: report.Node, Cluster: report.Cluster}
+	s.report, s.hello = encoded, hello{Node: report.Node, Cluster: report.Cluster, Wire: transport.WireVersion}
 	s.beats++
 	for _, l := range s.links {
 		if l.watched() {

@@ -169,6 +169,9 @@ func TestRefusals(t *testing.T) {
 	if _, ended := run(t, nodeAt("a:1"), future.Listener.Addr().String()); !strings.Contains(fmt.Sprint(<-ended), "same release") {
 		t.Error("another protocol version was not refused")
 	}
+	if err := hub.admit(t.Context(), &guest{hello: hello{Wire: transport.WireVersion + 1}}); CodeOf(err) != WrongVersion {
+		t.Errorf("a node of another wire version got %v", err)
+	}
 }
 
 func TestWitnessKeepsEachMaximum(t *testing.T) {

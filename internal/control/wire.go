@@ -15,7 +15,7 @@ import (
 )
 
 // ProtocolVersion changes when a process could misread an older one's requests.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 const (
 	versionHeader = "Picket-Protocol"
@@ -46,6 +46,8 @@ const (
 type hello struct {
 	Node    view.NodeInfo `json:"node"`
 	Cluster string        `json:"cluster,omitempty"`
+	// Wire is its transport.WireVersion. With the wrong one it would be given replicas that reach no chain-mate.
+	Wire int `json:"wire"`
 }
 
 // fromNode is each later message. One with nothing new in it is a heartbeat.
