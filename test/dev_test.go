@@ -27,6 +27,7 @@ func TestDev(t *testing.T) {
 		var output string
 		dev := exec.CommandContext(ctx, clustertest.Binary(t),
 			append([]string{"dev", "--dir", dir, "--host", host, "--chains", "8", "--lease", "2s", "--cache", "32MiB"}, flags...)...)
+		dev.Env = append(os.Environ(), "PICKET_CERTS=on-call", "PICKET_MANAGERS=m1:6900") // as the runbook has them set
 		dev.Stderr = os.Stderr
 		pipe, err := dev.StdoutPipe()
 		must(t, err)

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -61,7 +62,7 @@ func (p *Process) Start() error {
 	defer log.Close()
 
 	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
-	cmd.Env = append(os.Environ(), p.Env...)
+	cmd.Env = append(slices.DeleteFunc(os.Environ(), setsAFlag), p.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	// Its own process group keeps a terminal's Ctrl-C from it, so that we choose
 	// the order of stopping. Pdeathsig leaves no orphan if we are killed.
@@ -86,6 +87,9 @@ func (p *Process) Start() error {
 	r.process, p.run = cmd.Process, r
 	return nil
 }
+
+// setsAFlag picks out the variables that an operator keeps for a real cluster, such as PICKET_CERTS.
+func setsAFlag(variable string) bool { return strings.HasPrefix(variable, "PICKET_") }
 
 // Kill ends the process with SIGKILL, and returns once it is gone.
 func (p *Process) Kill() { p.end(syscall.SIGKILL) }
