@@ -34,10 +34,14 @@ func (c *managerReplaceCommand) Run(ctx context.Context) error {
 		for _, manager := range status.Managers {
 			peers = append(peers, manager.Name+"="+manager.Addr)
 		}
+		flags := "--peers " + strings.Join(peers, ",")
+		if c.Certs != "" {
+			flags += " --certs MACHINE-CERTS"
+		}
 		fmt.Printf("%s now belongs at %s. Start it there with an empty folder:\n\n"+
-			"    picket manager --name %[1]s --dir DIR --listen %[2]s --peers %s\n\n"+
+			"    picket manager --name %[1]s --dir DIR --listen %[2]s %s\n\n"+
 			"Running processes have been told. Correct their --peers and --managers before their next start.\n",
-			c.Manager, c.Addr, strings.Join(peers, ","))
+			c.Manager, c.Addr, flags)
 		return nil
 	})
 	if err != nil || c.NoWait {

@@ -82,16 +82,16 @@ func (c *statusCommand) print(out io.Writer, s *control.Status) {
 
 func printVerdict(out io.Writer, s *control.Status) {
 	if len(s.Problems) == 0 {
-		fmt.Fprintf(out, "All is well: %d chains of %d on %d nodes take reads and writes.\n", len(s.Chains), s.Settings.Replicas, len(s.Nodes))
+		holders := count(s.Nodes, func(n control.NodeStatus) bool { return n.Replicas > 0 })
+		fmt.Fprintf(out, "All is well: %d chains of %d on %d nodes take reads and writes.\n", len(s.Chains), s.Settings.Replicas, holders)
 		return
 	}
-	writable := 0
-	for _, chain := range s.Chains {
-		if chain.Writable {
-			writable++
-		}
+	if len(s.Chains) == 0 {
+		fmt.Fprint(out, "Not all is well: the managers have no chains")
+	} else {
+		writable := count(s.Chains, func(c control.ChainStatus) bool { return c.Writable })
+		fmt.Fprintf(out, "Not all is well: %d of %d chains take writes", writable, len(s.Chains))
 	}
-	fmt.Fprintf(out, "Not all is well: %d of %d chains take writes", writable, len(s.Chains))
 	if s.Leader == "" {
 		fmt.Fprintf(out, ", as far as %s knows", s.From)
 	}
@@ -99,6 +99,15 @@ func printVerdict(out io.Writer, s *control.Status) {
 	for _, problem := range s.Problems {
 		fmt.Fprintf(out, "\n  * %s\n    Fix: %s\n", problem.What, problem.Fix)
 	}
+}
+
+func count[T any](items []T, counts func(T) bool) (n int) {
+	for _, item := range items {
+		if counts(item) {
+			n++
+		}
+	}
+	return n
 }
 
 func (c *statusCommand) table(out io.Writer, heading string, rows []string) {
