@@ -24,6 +24,11 @@ const (
 	flushAt    = 128 << 10 // a batch's replies take one write, unless they outgrow this
 	keptOutput = 2 * flushAt
 	linger     = 200 * time.Millisecond
+
+	// Replies wait for a read behind them that is younger than soon. They leave with the
+	// next event after that, or at longestHold: a timer for every batch would undo the gain.
+	soon        = time.Millisecond
+	longestHold = 10 * time.Millisecond
 )
 
 // conn is one connection, from a client or from another node.
@@ -42,7 +47,7 @@ type conn struct {
 
 	mu sync.Mutex // guards all below; take it with lock
 	// out is the replies that are in order and not yet written. It is
-	// borrowed along with mu, so that an idle connection holds none.
+	// borrowed only while it is needed, so that an idle connection holds none.
 	out      []byte
 	borrowed *[]byte
 	request  command.Request // the one that is being dispatched
@@ -201,15 +206,28 @@ func (c *conn) lock() {
 }
 
 func (c *conn) takeOutput() {
-	c.borrowed = outputPool.Get().(*[]byte)
-	c.out = *c.borrowed
+	if c.borrowed == nil {
+		c.borrowed = outputPool.Get().(*[]byte)
+		c.out = *c.borrowed
+	}
+}
+
+// restFollowsSoon reports whether the output stops short at a read that has only just asked
+// the tail. One write for the whole batch is then cheaper, for the client too, and ends no later.
+func (c *conn) restFollowsSoon() bool {
+	return len(c.out) > 0 && c.first != nil && c.first.reading && c.now < c.first.arrived+soon
 }
 
 func (c *conn) unlock() {
-	c.flush()
-	*c.borrowed = reuse(c.out, keptOutput)
-	outputPool.Put(c.borrowed)
-	c.out, c.borrowed = nil, nil
+	if c.restFollowsSoon() {
+		c.endStreak()
+		c.wakeBy(c.first.arrived + longestHold)
+	} else {
+		c.flush()
+		*c.borrowed = reuse(c.out, keptOutput)
+		outputPool.Put(c.borrowed)
+		c.out, c.borrowed = nil, nil
+	}
 	// All cores share the node's total, so it hears only of large changes.
 	if queued := c.queued.Load() / minQueued * minQueued; queued != c.published {
 		c.server.queued.Add(queued - c.published)

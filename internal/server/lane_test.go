@@ -47,6 +47,19 @@ func TestAWriteWaitsForEarlierReadsOfItsSlotOnly(t *testing.T) {
 	}
 }
 
+func TestRepliesDoNotWaitLongForAReadBehindThem(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].hold()
+		c.connect("a").send("SET b 1")
+		c.chains[0].wantWaiting(t, 1, 0)
+		began := time.Now()
+		c.connect("a").send("GET a", "GET b").want("$-1")
+		if waited := time.Since(began); waited != longestHold {
+			t.Errorf("the first reply came after %v", waited)
+		}
+	})
+}
+
 func TestACleanReadRunsAfterTheWaitingReadBeforeIt(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.dirty(t)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sys/cpu"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -13,12 +14,13 @@ import (
 // Chain is one chain's log and committed state. Its methods may be called at
 // the same time, except that Append and Apply must pause for Install and Drop.
 type Chain struct {
-	store *Store
-	id    view.ChainID
+	store      *Store
+	id         view.ChainID
+	generation atomic.Uint64    // see record
+	_          cpu.CacheLinePad // Every read looks at the above, and every write changes the rest.
 
-	log        logIndex
-	generation atomic.Uint64 // see record
-	applied    atomic.Uint64 // the Seq up to which Read shows the log
+	log     logIndex
+	applied atomic.Uint64 // the Seq up to which Read shows the log
 
 	replacing sync.Mutex // held through Install and Drop
 	holds     holds
