@@ -11,7 +11,7 @@ and disk were busy. Each figure is the slowest write of three restarts of all ei
 | Build | Plain | TLS and AUTH |
 |---|---|---|
 | 36ef4e8, on cores shared with other work and the disk's interrupts | **270 ms** | **278 ms** (two restarts, by a throw-away copy that timed each step) |
-| 4dc48f6, on other cores | 170, 193, 74 ms | 205, 87, 96 ms |
+| Just after 4dc48f6, on other cores | 170, 193, 74 ms | 205, 87, 96 ms |
 
 The two rows differ in build and in cores, so they do not show a gain. The aim of 250 ms holds on cores that are free, with
 little to spare. In the timed copy the slow writes began as a node left, or as it rejoined: all 400 chains change their view at
