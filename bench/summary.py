@@ -21,3 +21,5 @@ if name == "kill":
     for kind in ("reads", "writes"):
         counts = [interval[kind]["count"] // 100 for interval in result["timeline"][37:57]]
         print(f"  thousands of {kind} a second, in steps of 0.1 s:", *counts)
+        slowest = [max(interval[kind]["max_ms"] for interval in result["timeline"][at:at + 20]) for at in range(0, 240, 20)]
+        print(f"  the slowest {kind} in ms, in steps of 2 s:", *map(round, slowest))

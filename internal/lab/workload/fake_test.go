@@ -22,6 +22,7 @@ type fake struct {
 	listeners []net.Listener
 
 	mu       sync.Mutex
+	conns    [3][]net.Conn // by node
 	state    *kv.Memory
 	meddle   func(*call) // nil for an honest cluster
 	password string
@@ -73,6 +74,7 @@ func startFake(t *testing.T) *fake {
 				if err != nil {
 					return
 				}
+				f.set(func() { f.conns[node] = append(f.conns[node], conn) })
 				go f.serve(node, conn)
 			}
 		}()

@@ -88,6 +88,28 @@ func TestWritesAreRetriedWithTheirIDs(t *testing.T) {
 	}
 }
 
+func TestARestartFailsNoRequestOnTheConnectionsThatWereIdle(t *testing.T) {
+	for _, clients := range []int{0, 6} {
+		f, config := startFake(t), small()
+		config.InFlight = 1
+		w := f.load(t, wire.Options{Clients: clients}, config)
+		restarted := false
+		result := f.drive(t, w, 600, func(c *call) {
+			if restarted || c.number < 200 || !c.isWrite() {
+				c.run()
+				return
+			}
+			restarted = true
+			for _, conn := range f.conns[c.node] {
+				conn.Close()
+			}
+		})
+		if dropped := result.Errors[workload.Dropped]; dropped != 1 {
+			t.Errorf("with %d clients, %d requests were dropped, want only the one that was under way", clients, dropped)
+		}
+	}
+}
+
 func TestRedisWritesCountOnlyOnceReplicated(t *testing.T) {
 	confirming := func(replicas func() int) func(*call) {
 		return func(c *call) {
