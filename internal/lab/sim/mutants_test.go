@@ -56,7 +56,7 @@ var edits = []edit{
 	{"R5 a cut write is undone only once the view opens", "chain/write.go", "len(r.undone) > 0 && r.isOpen()", "len(r.undone) > 0"},
 	{"C1 a member takes no snapshot", "chain/learner.go", "if r.isMember() || r.replacing || p.Compare(r.log.last()) <= 0 {", "if r.replacing {"},
 	{"C1 a learner commits only what has", "chain/learner.go", "min(agreed.Seq, m.Commit)", "r.log.last().Seq"},
-	{"C2 draw a new incarnation on leaving", "chain/views.go", "r.host.NewIncarnation(), 0, false", "r.incarnation, 0, false"},
+	{"C2 draw a new incarnation on leaving", "chain/views.go", "r.host.NewIncarnation(), 0", "r.incarnation, 0"},
 	{"C3 wait for every member", "plan/recover.go", "if len(missing) > 0 || len(offers) == 0 {", "if len(missing) > 1 || len(offers) == 0 {"},
 	{"C3 wait for former members", "plan/recover.go", "asked = append(asked, f.Node)", "_ = f"},
 	{"C3 choose the best log", "plan/recover.go", "b.log.Compare(a.log)", "int(b.log.Seq) - int(a.log.Seq)"},
