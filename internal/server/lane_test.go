@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,6 +58,40 @@ func TestRepliesDoNotWaitLongForAReadBehindThem(t *testing.T) {
 		if waited := time.Since(began); waited != longestHold {
 			t.Errorf("the first reply came after %v", waited)
 		}
+	})
+}
+
+// farFromTail is a replica that has to ask its tail about every read.
+type farFromTail struct {
+	Replica
+	roundTrip time.Duration
+}
+
+func (farFromTail) Admit([][]byte) (chain.Ticket, bool) { return 0, false }
+
+func (r farFromTail) Await(read chain.Read) {
+	time.AfterFunc(r.roundTrip, func() { read.Ready(1, nil) })
+}
+
+func TestAStreamOfHotReadsDoesNotHoldRepliesBack(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const reads, roundTrip = 2000, soon / 2
+		a := c.nodes["a"]
+		a.replicas[0] = farFromTail{a.replicas[0], roundTrip}
+		client, began := c.connect("a"), time.Now()
+		var sender sync.WaitGroup
+		sender.Go(func() {
+			for range reads {
+				client.send("GET b")
+				time.Sleep(roundTrip * 2 / 3)
+			}
+		})
+		client.want("$-1")
+		if waited := time.Since(began); waited > roundTrip+longestHold {
+			t.Errorf("the first reply came after %v", waited)
+		}
+		client.want(slices.Repeat([]string{"$-1"}, reads-1)...)
+		sender.Wait()
 	})
 }
 

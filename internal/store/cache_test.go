@@ -92,6 +92,24 @@ func TestWarmCachesSmallKeysUntilTheCacheIsFull(t *testing.T) {
 	}
 }
 
+func TestWarmSeesAFieldThatIsAddedBetweenItsIterators(t *testing.T) {
+	s := cachingStore(t)
+	ops := []kv.Op{put("dz", "m", []byte("old"))}
+	for i := range warmRows / 2 {
+		ops = append(ops, put(fmt.Sprint("d", i), "", nil))
+	}
+	s.commit(1, entry(1, ops...))
+	next, _ := s.Chain(1).warm(spaceStart(1, kv.SpaceData))
+	if next == nil || s.cached(1, "dz") != nil {
+		t.Fatal("the first iterator should stop just before dz")
+	}
+	s.commit(1, entry(2, put("dz", "a", []byte("new"))))
+	s.Chain(1).warm(next)
+	if got := s.get(1, "dz", "a"); got != "new" {
+		t.Errorf("the field is %q", got)
+	}
+}
+
 func TestKeyOutgrowsTheCache(t *testing.T) {
 	s := cachingStore(t)
 	s.get(1, "dk", "")
