@@ -22,6 +22,7 @@ type lookups struct {
 type asker struct {
 	node  string
 	chain view.ChainID
+	kind  chain.Kind
 }
 
 // needsLookup reports whether the message asks for entries that are only on disk.
@@ -31,7 +32,7 @@ func (r *replica) needsLookup(m *chain.Message) bool {
 
 // lookUp delivers such a message once its entries are at hand.
 func (r *replica) lookUp(from string, m chain.Message) {
-	n, who := r.node, asker{from, r.id}
+	n, who := r.node, asker{from, r.id, m.Kind}
 	if _, repeated := n.lookups.underWay.LoadOrStore(who, true); repeated {
 		return
 	}

@@ -50,8 +50,12 @@ type conn struct {
 	// borrowed only while it is needed, so that an idle connection holds none.
 	out      []byte
 	borrowed *[]byte
-	request  command.Request // the one that is being dispatched
-	inBatch  int             // its place among those that arrived together, from 1
+	// holding is set while out waits for a read that arrived at heldSince.
+	holding   bool
+	heldSince time.Duration
+
+	request command.Request // the one that is being dispatched
+	inBatch int             // its place among those that arrived together, from 1
 	session
 	pipeline
 	nudge  nudge
@@ -215,13 +219,19 @@ func (c *conn) takeOutput() {
 // restFollowsSoon reports whether the output stops short at a read that has only just asked
 // the tail. One write for the whole batch is then cheaper, for the client too, and ends no later.
 func (c *conn) restFollowsSoon() bool {
-	return len(c.out) > 0 && c.first != nil && c.first.reading && c.now < c.first.arrived+soon
+	if len(c.out) == 0 || c.first == nil || !c.first.reading {
+		return false
+	}
+	if !c.holding { // Later reads must not renew the wait, or a stream of them would never end it.
+		c.holding, c.heldSince = true, c.first.arrived
+	}
+	return c.now < c.heldSince+soon
 }
 
 func (c *conn) unlock() {
 	if c.restFollowsSoon() {
 		c.endStreak()
-		c.wakeBy(c.first.arrived + longestHold)
+		c.wakeBy(c.heldSince + longestHold)
 	} else {
 		c.flush()
 		*c.borrowed = reuse(c.out, keptOutput)
@@ -240,7 +250,7 @@ func (c *conn) unlock() {
 // If it fails, the spool has closed the socket, and the next read fails too.
 func (c *conn) flush() {
 	c.endStreak()
-	if len(c.out) > 0 {
+	if c.holding = false; len(c.out) > 0 {
 		c.stream.Write(c.out)
 		c.out = c.out[:0]
 	}

@@ -26,7 +26,7 @@ func (s *Store) Warm(ctx context.Context) {
 	}
 }
 
-// warm caches some keys from a row on, and returns the first row that it left out, if any.
+// warm caches some keys from a row on, and returns where the first that it left out begins, if any.
 func (c *Chain) warm(from []byte) (next []byte, full bool) {
 	s, owner, spills := c.store, c.owner(), c.spill()
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: spaceStart(c.id, kv.SpaceData+1)})
@@ -37,10 +37,10 @@ func (c *Chain) warm(from []byte) (next []byte, full bool) {
 	var f fields
 	it.First()
 	for rows := 0; it.Valid(); rows += 1 + f.len() {
-		if rows >= warmRows {
-			return bytes.Clone(it.Key()), false
-		}
 		key, _ = splitRow(key[:0], it.Key())
+		if rows >= warmRows {
+			return appendRow(nil, c.id, key, nil), false // The key may have a lower field by then.
+		}
 		end = appendKeyEnd(end[:0], c.id, key)
 		hash := s.cache.hash(owner, key)
 		if !s.cache.hasRoom(hash) {

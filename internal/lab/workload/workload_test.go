@@ -93,9 +93,13 @@ func TestARestartFailsNoRequestOnTheConnectionsThatWereIdle(t *testing.T) {
 		f, config := startFake(t), small()
 		config.InFlight = 1
 		w := f.load(t, wire.Options{Clients: clients}, config)
-		restarted := false
+		restarted, lastID := false, ""
 		result := f.drive(t, w, 600, func(c *call) {
-			if restarted || c.number < 200 || !c.isWrite() {
+			first := c.isWrite() && string(c.words[2]) != lastID // A repeat's errors are not counted.
+			if first {
+				lastID = string(c.words[2])
+			}
+			if restarted || c.number < 200 || !first {
 				c.run()
 				return
 			}
