@@ -59,6 +59,14 @@ var episodes = []episode{
 		time.Sleep(2 * lease)
 	}},
 	{"a node stops on SIGTERM during a backup", (*audit).backUp},
+	{"three nodes return with their data", func(a *audit) {
+		for _, p := range a.some(a.Nodes(), nodes-replicas+1) { // so many that no chain is whole until one of them has rejoined it
+			p.Kill()
+		}
+		a.sleep(3 * lease)
+	}},
+	{"a head is paused, and other nodes forward its writes", (*audit).pauseHead},
+	{"a head falls silent while the managers have no majority", (*audit).loseHeadInOutage},
 }
 
 func (a *audit) some(processes []process, n int) []process {
@@ -204,7 +212,10 @@ func (a *audit) moment() {
 }
 
 // chainView is a chain's newest view, and how many running nodes say that they are its members.
-type chainView struct{ number, members int }
+type chainView struct {
+	number, members int
+	head            string
+}
 
 func (a *audit) views() []chainView {
 	views := make([]chainView, chains)
@@ -230,6 +241,9 @@ func (a *audit) views() []chainView {
 					*v = chainView{number: n}
 				}
 				v.members += count(n == v.number && says["role"] != "learner" && says["role"] != "none")
+				if n == v.number && says["role"] == "head" {
+					v.head = p.Name
+				}
 			}
 		}
 	}

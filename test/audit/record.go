@@ -20,7 +20,8 @@ const lost = "-LOST"
 type op struct {
 	account    string // the hash tag of its keys
 	node       string
-	pipeline   int // the same for commands that were sent together
+	direct     bool // the node was not to forward it
+	pipeline   int  // the same for commands that were sent together
 	call, done time.Duration
 	args       []string
 	reply      string
@@ -82,7 +83,7 @@ func (c *conn) send(ops []op) bool {
 	_, err := c.socket.Write(request)
 	for i := range ops {
 		o := &ops[i]
-		o.node, o.call, o.reply = c.node, call, lost
+		o.node, o.direct, o.call, o.reply = c.node, c.direct, call, lost
 		if err == nil {
 			var reply string
 			if reply, err = readReply(c.in); err == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -51,6 +52,9 @@ func (t *traffic) share(o op) {
 
 // batch is one command, or a pipeline of them that mostly keeps to one account.
 func (t *traffic) batch() []op {
+	if t.IntN(40) == 0 {
+		return t.rush()
+	}
 	ops := make([]op, 1+t.IntN(2)*t.IntN(16))
 	account := t.account()
 	for i := range ops {
@@ -65,11 +69,31 @@ func (t *traffic) batch() []op {
 	return ops
 }
 
+// rush is a long pipeline that keeps repeating one read of a hot key, since a node runs such reads
+// together. Between them come reads of other accounts, and writes that the later repeats must see.
+func (t *traffic) rush() []op {
+	hot := t.hotAccount()
+	repeated := op{account: hot, args: []string{"STRLEN", keysOf(hot)("log")}}
+	ops := slices.Repeat([]op{repeated}, 16+t.IntN(48))
+	for i := range ops {
+		if n, other := t.IntN(24), t.account(); n < 4 {
+			ops[i] = op{account: other, args: t.read(other)}
+		} else if n == 4 && !t.readOnly {
+			ops[i] = t.write(hot)
+		}
+	}
+	return ops
+}
+
+func (t *traffic) hotAccount() string {
+	return fmt.Sprint("hot", int(t.now()/(4*time.Second))+t.IntN(4))
+}
+
 // account chooses among a few hot accounts, which change so that no log gets long, some warm and many cold ones.
 func (t *traffic) account() string {
 	switch n := t.IntN(10); {
 	case n < 5:
-		return fmt.Sprint("hot", int(t.now()/(4*time.Second))+t.IntN(4))
+		return t.hotAccount()
 	case n < 7:
 		return fmt.Sprint("warm", t.IntN(32))
 	}
