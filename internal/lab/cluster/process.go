@@ -101,8 +101,22 @@ func (p *Process) Stop() error { return p.end(syscall.SIGTERM) }
 // Interrupt is like Stop with SIGINT, on which a node stops at once.
 func (p *Process) Interrupt() error { return p.end(syscall.SIGINT) }
 
-// Pause freezes the process with SIGSTOP.
-func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+// Pause freezes the process with SIGSTOP, and returns once that has reached every thread.
+func (p *Process) Pause() {
+	p.signal(syscall.SIGSTOP)
+	for giveUp := time.Now().Add(time.Second); p.mayRun() && time.Now().Before(giveUp); {
+		time.Sleep(100 * time.Microsecond)
+	}
+}
+
+// mayRun leaves out threads that wait for the disk: they stop before they leave the kernel.
+func (p *Process) mayRun() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.PID()))
+	return slices.ContainsFunc(threads, func(path string) bool {
+		status, _ := os.ReadFile(path)
+		return strings.Contains(string(status), "State:\tR") || strings.Contains(string(status), "State:\tS")
+	})
+}
 
 // Resume wakes a paused process.
 func (p *Process) Resume() { p.signal(syscall.SIGCONT) }

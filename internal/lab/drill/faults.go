@@ -59,6 +59,9 @@ func (r *run) kill(victims ...*cluster.Process) {
 		r.checkAlive(p)
 	}
 	group(victims).each((*cluster.Process).Kill)
+	for _, p := range victims {
+		r.store.Forget(p.Addr)
+	}
 	r.event(harm, "kill %v", group(victims))
 }
 

@@ -3,6 +3,7 @@ package drill
 import (
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
@@ -86,7 +87,7 @@ func (o *outage) expectNoHold(whole chains) {
 	claim := o.claim(history.Frozen, "whole chains answer within a lease on a connection of their own")
 	for op := range o.opsSince(o.planned) {
 		if o.owedBy(whole, op) {
-			claim.Case(op.Return.Sub(op.Call) < o.settings.Lease, "%v", op)
+			claim.Case(op.Return.Sub(op.Call) < min(o.settings.Lease, time.Second), "%v", op)
 		}
 	}
 }

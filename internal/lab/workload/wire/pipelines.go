@@ -182,5 +182,5 @@ func (s *Store) reach(ctx context.Context, n *node) (_ *socket, failure string) 
 	return nil, workload.Unreachable + " " + err.Error()
 }
 
-// outlived reports whether another connection to the node has failed since this one was opened.
+// outlived reports whether the node has gone down since this connection was opened.
 func (k *socket) outlived(n *node) bool { return k.outages != n.outages.Load() }

@@ -91,6 +91,16 @@ func (s *Store) shun(n *node) {
 	})
 }
 
+// Forget gives up the connections to a node that is known to have died. The routes
+// may drop it before any request has found that out.
+func (s *Store) Forget(addr string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := s.byAddr[addr]; n != nil {
+		n.outages.Add(1)
+	}
+}
+
 func (s *Store) suspectRoutes() { s.stale.Wake() }
 
 // followLayout asks a node at random for the layout after each error, and once a
