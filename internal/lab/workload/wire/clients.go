@@ -77,13 +77,13 @@ func (s *Store) exchange(n *node, k *socket, ops []*workload.Op) *socket {
 			failAll(ops, failure)
 			return nil
 		}
+		k.onBreak = func() { s.shun(n) }
 	}
 	k.encode(ops)
 	if k.flush() != nil {
 		k.close() // so receive fails too, and ends the operation
 	}
 	if k.receive(ops) != nil {
-		s.shun(n)
 		return nil
 	}
 	return k

@@ -143,14 +143,17 @@ func (c *pipelines) open(n *node) (_ *session, failure string) {
 	}
 	ctx, broken := context.WithCancel(c.ctx)
 	s := &session{socket: k, ctx: ctx, sent: make(chan *batch, queuedBatches)}
+	k.onBreak = func() {
+		if ctx.Err() == nil {
+			c.store.shun(n)
+			broken()
+		}
+	}
 	c.running.Go(func() {
 		defer broken()
 		defer s.close()
 		for b := range s.sent {
-			if s.receive(b.ops) != nil && ctx.Err() == nil {
-				c.store.shun(n)
-				broken()
-			}
+			s.receive(b.ops)
 			b.release()
 			s.owed.Done()
 		}

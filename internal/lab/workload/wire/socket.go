@@ -21,6 +21,8 @@ type socket struct {
 	held  []heldReply
 
 	outages int32 // of its node, when it was opened
+	// onBreak runs before the operations fail, so that their next attempts avoid this socket.
+	onBreak func()
 }
 
 // heldReply is a write's reply from Redis, which counts only once WAIT has answered.
@@ -152,6 +154,7 @@ func (k *socket) end(op *workload.Op, reply *workload.Reply, refusal string) {
 func (k *socket) abort(ops []*workload.Op) error {
 	err := k.in.err
 	k.close()
+	k.onBreak()
 	switch {
 	case errors.Is(err, errGarbled):
 		ops[0].Fail(workload.Garbled + " " + err.Error())
