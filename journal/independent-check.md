@@ -149,3 +149,63 @@ failures at scale, the hot key's throughput, the 5 GB copy and the 30 half-told 
 With the room of 64 back and the store mended, `moment` dropped nothing on whole chains on the four seeds that had failed. **Seed 7003 missed
 our own aim of 3 s** for writes to resume, with 4.19 s in one of its four outages; the promise is 10 s. The machine's load was
 over 100 on 32 cores. The cause was not established, and the run was not repeated.
+
+## Repeated after the warm-up, the silent-head check and held replies
+
+By a third reader who wrote none of the system. The audit reached those changes only by chance, so it gained three kinds of episode and
+one of pipeline, and lost no check:
+
+- Three nodes of seven are killed and return with their data, so every chain must take one back, with its cache freshly warmed.
+- A head is paused while other nodes forward its writes, and wakes after its removal.
+- A head is paused or killed while the managers have no majority.
+- One pipeline in 40 repeats a read of a hot key up to 63 times, among other reads and writes to that key.
+
+| Commit | Seed | Faults for | Episodes | Commands | Reads served | Writes acknowledged | INDOUBT or no reply |
+|---|---|---|---|---|---|---|---|
+| ee9a0f9, audit unchanged | 8 | 4 min | 29 | 2,672,204 | 1,475,584 | 294,762 | 2,751 |
+| ee9a0f9, audit extended | 1 | 2 min | 16 | 1,760,881 | 1,040,108 | 153,506 | 1,343 |
+| ee9a0f9, audit extended | 9 | 4 min | 32 | 3,221,242 | 1,871,084 | 294,613 | 3,253 |
+| 44bc171, after the fixes below | 10 | 4 min | 31 | 3,260,166 | 1,894,941 | 282,406 | 3,007 |
+| 44bc171 | 11 | 4 min | 31 | 3,136,858 | 1,797,437 | 275,589 | 2,675 |
+| 412a030 | 12 | 4 min | 31 | 3,194,060 | 1,827,510 | 283,882 | 2,668 |
+
+All passed at the first try and caught all nine forgeries, on a machine with up to four times as much work as cores. Two mutants were
+each caught in one run of about 40 s: a hot key's shared ticket that outlives a write in its pipeline, and a forwarded write that is sent again.
+
+| Promise, at 44bc171 and 412a030 | Verdict |
+|---|---|
+| 1. No acknowledged write is lost | Held |
+| 2. Each key is linearizable, and a command's keys are read or written at one instant | Held |
+| 3. Views are fenced | A node without its lease served nothing. No effect of an old view or a woken head was seen |
+| 4. Frozen without a majority; whole chains serve; writes within 10 s after | Held, in 9 outages and on 103 short chains. No chain with a silent head took a write in an outage |
+| 5. A request ID is applied at most once; IDREUSED and IDEXPIRED | Held |
+| TRYAGAIN, MOVED and REFUSED mean no effect; a pipeline's order on one slot | Held |
+| Any node serves any command, also after a head has moved | Held |
+| Learners, old and damaged disks, backups | Held, within the limits of the first check |
+| An answer within 1.5 s | Not checked by the audit. **One breach found by reading**, and mended |
+
+What the first check left out is still left out. The audit's clients wait for each pipeline's replies, so they could not have met the first of these:
+
+- **Held replies had no bound.** Each new read of a dirty key renewed the wait. In a steady stream of them the first reply came
+  after 667 ms, when the stream ended, and only 128 KiB of output would have ended it sooner. Mended in 1277f84.
+- **The warm-up could cache part of a key**, if a lower field was added between two iterators. No command could do that, since every key
+  has an empty field, which sorts first. Mended in 1277f84.
+
+| Change to a test | Verdict |
+|---|---|
+| The generator drops a socket that was idle while its node died (a541f1f) | The test was wrong. n3 was the head when it was killed, so a write could notice first. The EOF came 0.4 s after it rejoined as the tail, 26 s later, while one process answered every probe on both sides of that instant. The record does not name the socket, but a test reproduces it. As strict: a socket is given up only after another has failed a request |
+| That test (ee9a0f9) | **Flaky**, about 1 run in 100: it sometimes broke a deliberate repeat, whose errors are not counted. It now breaks a first attempt, and asserts the same |
+| A drill tells the generator whom it killed (fdb6972); a node is shunned before its requests fail (412a030) | As strict: only deaths that the drill caused are excused, and every request under way still fails |
+| `Pause` waits for every thread (fdb6972) | As strict: the fault is certain to have begun |
+| Porcupine is given the evident order (63a9c34) | As strict: it only rules orders out, every time and reply is still checked, and giving up still fails. **Stricter** on leases, which no merged record had tested |
+| The simulator's excuse (0c73e15) | Stricter: the old condition, and too few live members as well |
+| Whole chains answer within a lease on a connection of their own (304023c) | An addition, and each probe does have its connection to itself. It runs only with `--aims`, so not in `TestMoment`. It could not fail with a lease of 1.5 s or more; the limit is now at most 1 s (fdb6972) |
+| The `mute` fake node answers the greeting (5f5c577) | As strict: its one earlier test still demands INDOUBT and a closed link. A node that never answers now gets no write, which `paused` tests |
+| The C2 mutant follows a rewritten line (cb92054) | The same mutation, and still caught |
+
+Weaknesses of the drills that were found by reading, have not been seen, and are left:
+
+- `pause` could fail a correct node that reads a waiting request only after it has rejoined. Keeping it from the managers for those two leases would settle that.
+- In `moment`, the generator may take its routes from the isolated node, whose TRYAGAIN would then count against a chain that finished its change.
+- The claim that a node without a lease answers no read assumes that no lease lasts under 100 ms, which holds for `--lease` of 800 ms or more.
+- Errors on the generator's deliberate repeats, one write in 100, are not reported to a drill.
