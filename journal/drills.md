@@ -13,6 +13,13 @@ open for seconds. Three things keep it small, all reasoned beforehand:
 
 The 636,000 requests of one `moment` are then checked in a few seconds.
 
+That was not enough for two machines' records, merged with `--clock-error 100ms`. Every op is then 200 ms longer, dozens of refusals and reads
+overlap on a hot account, and Porcupine tries their subsets: it did not pass 8 chains of 400. A script that followed the balances
+passed all 400, but it would have been a second checker to trust. So the order that the balances fix is now a constraint on Porcupine's model
+([`turns.go`](../internal/lab/history/turns.go)). A constraint can only remove orders, so a mistake in it could fail a good record and never pass a bad one.
+Those 583,000 requests now pass in 6 s, and on 3,000 short random histories, good and bad, the verdict is that of Porcupine unaided.
+The order ends at a write that never got a reply and whose balance nobody saw, if a later write built on it. From there Porcupine searches as before.
+
 **The half-told state** was first reached by cutting the links between the told and the untold nodes, for 30 to 60 ms.
 Whole chains share those links. On a busy machine the cut once lasted 572 ms, and the drill itself gave them errors.
 Now a node can be made deaf to some chains only, so the split lasts a whole lease and touches nothing else.
