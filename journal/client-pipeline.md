@@ -65,6 +65,21 @@ mixed with others still cost 0.3 µs more each than clean ones.
 To see that the tests can fail, eleven rules of the lane, the link and the queue were broken by hand, one at a
 time. The tests caught each.
 
+## A silent head held up whole chains
+
+In 3 of 21 runs of `moment`, the generator dropped an operation of a whole chain, late in an outage. I had put it down to writes that
+wait out a failover at the head, and planned to make those give way. A log of every reply that took over 300 ms showed otherwise
+(measured): heads refused at once from 2 s into each outage. But one node answered ten writes a second after 1.3 to 1.45 s, for all
+ten seconds, with INDOUBT. All had been turned away once. One hot slot's lane had followed a stale MOVED to the head that was cut
+off, and a lane keeps its detour for as long as it has calls (reasoned from the rate, and then shown in a test). Three changes:
+
+- A detour ends when a call fails.
+- A link sends no call until the other node has answered its greeting, so a node that was silent from the start puts no write in doubt.
+- A member that knows its head to be silent does not forward to it. It holds the write for what is left of a failover, and after that
+  refuses at once. Without this, a client with no cluster mode had its connection held for 1.3 s by each write to a chain whose head was dead.
+
+`moment` then passed 20 new seeds in a row, twice. A node *outside* the chain still needs half a second to give up on a head that is cut off.
+
 ## Not solved
 
 - Replies on a link keep their order, so a write to a stuck chain delays other clients' forwarded writes to that

@@ -40,6 +40,24 @@ That did **not** cure the first run on a newly started machine, whose read p99 i
   but neither showed a gain by itself.
 - A 2 GiB cache. Misses are cheap enough, and the growing heap made latency worse.
 
+## A second round
+
+Runs of 9 to 45 s on a machine of their own. Its host was busy for some, which makes a node batch more and look cheaper, so only
+runs from the same quiet spell are compared.
+
+| Tried | Operations per CPU second | Read p99, ms | Kept |
+|---|---|---|---|
+| One buffer for a connection's waiting replies, in place of one for each call (three pairs; other changes came with it) | 43,400 to 43,600 → 44,100 to 44,800 | 4.2 to 4.7 → 4.1 to 4.5 | yes |
+| Building with a profile of the peak (`a4d9ff4`; three pairs) | 44,100 to 44,800 → 44,400 to 44,900 | the same | no: a cold build took five CPU minutes |
+| One spare thread, not two (three pairs, through compactions) | 44,300 to 46,400 → 45,900 to 48,400 | 3.8 to 6.1 → 4.8 to 14.9 | no |
+| One write for a batch that has a dirty read, and rests of 1 ms between a connection's batches of reads and 2 ms of writes (one pair) | 46,600 → 49,400 | 3.6 → 4.0 | the one write |
+
+The rests would cap a client that waits for each pipeline at a thousand pipelines a second (reasoned), so they were dropped. The one
+write saves about a sixth of a node's socket writes; its gain alone could not be told from noise. As first written it had a bug that
+no closed loop could show: each new dirty read renewed the wait, and a stream of them held a reply for 667 ms. A reviewer found it.
+
+Sending questions to the tail on the lease link, clear of the entries, was tried while the host was too busy to tell, and was not kept.
+
 ## Why not 90,000
 
 A profile near the end had no peak left to take: 34% in system calls, 14% in the scheduler, 16% running reads, 15% receiving

@@ -3,14 +3,12 @@ package chain_test
 import (
 	"strings"
 	"testing"
-
-	"github.com/cockroachdb/datadriven"
 )
 
 func TestALongQueueRefusesWritesOnlyWhileEveryMemberAnswers(t *testing.T) {
 	late := strings.Repeat("pause c\nwait 400ms\nresume c\n", 4)
 	for trouble, refuses := range map[string]bool{"hold c disk": true, "pause c": false, late + "pause c": true} {
-		w := start(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{{Key: "a"}, {Key: "b"}, {Key: "c"}}})
+		w := startABC(t)
 		script := trouble + "\n" + strings.Repeat("a: INCR coins\n", 100) + "wait 400ms\na: DECR coins"
 		for line := range strings.SplitSeq(script, "\n") {
 			if err := w.do(line); err != nil {

@@ -1,0 +1,45 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+)
+
+func startABC(t *testing.T) *world {
+	return start(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{{Key: "a"}, {Key: "b"}, {Key: "c"}}})
+}
+
+func TestAVeryLatePromiseStartsNoLease(t *testing.T) { // L2
+	for delay, leased := range map[time.Duration]bool{600 * time.Millisecond: true, 900 * time.Millisecond: false} {
+		w := startABC(t)
+		// c's last promise is asked for once its earlier ones are half spent, and no later ask reaches it.
+		w.holds = []hold{{from: "c", to: "a"}}
+		w.wait(500 * time.Millisecond)
+		w.holds = append(w.holds, hold{from: "a", to: "c"})
+		w.wait(delay)
+		if w.node("a").Status(w.now).Lease {
+			t.Fatal("the lease has not lapsed")
+		}
+		w.holds = w.holds[1:]
+		w.settle()
+		if got := w.node("a").Status(w.now).Lease; got != leased {
+			t.Errorf("after a delay of %v, the lease is %v", delay, got)
+		}
+	}
+}
+
+func TestAMemberKnowsWhenItsHeadFellSilent(t *testing.T) {
+	w := startABC(t)
+	b := w.node("b")
+	w.node("a").paused = true
+	w.wait(2 * time.Second)
+	if at, lost := b.Gate().HeadLost(); !lost || w.now-at < time.Second {
+		t.Errorf("lost: %v, %v ago", lost, w.now-at)
+	}
+	w.issue([]string{"b", "c"})
+	if _, lost := b.Gate().HeadLost(); lost {
+		t.Error("the new head takes itself for silent")
+	}
+}
