@@ -21,14 +21,7 @@ const (
 	// strangerTime is how long a connection may take over TLS and AUTH.
 	strangerTime = 30 * time.Second
 
-	flushAt    = 128 << 10 // a batch's replies take one write, unless they outgrow this
-	keptOutput = 2 * flushAt
-	linger     = 200 * time.Millisecond
-
-	// Replies wait for a read behind them that is younger than soon. They leave with the
-	// next event after that, or at longestHold: a timer for every batch would undo the gain.
-	soon        = time.Millisecond
-	longestHold = 10 * time.Millisecond
+	linger = 200 * time.Millisecond
 )
 
 // conn is one connection, from a client or from another node.
@@ -45,17 +38,10 @@ type conn struct {
 	stopping context.Context
 	stop     context.CancelFunc
 
-	mu sync.Mutex // guards all below; take it with lock
-	// out is the replies that are in order and not yet written. It is
-	// borrowed only while it is needed, so that an idle connection holds none.
-	out      []byte
-	borrowed *[]byte
-	// holding is set while out waits for a read that arrived at heldSince.
-	holding   bool
-	heldSince time.Duration
-
+	mu      sync.Mutex      // guards all below; take it with lock
 	request command.Request // the one that is being dispatched
 	inBatch int             // its place among those that arrived together, from 1
+	output
 	session
 	pipeline
 	nudge  nudge
@@ -200,60 +186,6 @@ func (c *conn) sample(words [][]byte, write bool, arrived time.Duration) {
 		key = words[3]
 	}
 	c.server.samples.add(key, write, arrived, c.server.now())
-}
-
-var outputPool = sync.Pool{New: func() any { return new([]byte) }}
-
-func (c *conn) lock() {
-	c.mu.Lock()
-	c.takeOutput()
-}
-
-func (c *conn) takeOutput() {
-	if c.borrowed == nil {
-		c.borrowed = outputPool.Get().(*[]byte)
-		c.out = *c.borrowed
-	}
-}
-
-// restFollowsSoon reports whether the output stops short at a read that has only just asked
-// the tail. One write for the whole batch is then cheaper, for the client too, and ends no later.
-func (c *conn) restFollowsSoon() bool {
-	if len(c.out) == 0 || c.first == nil || !c.first.reading {
-		return false
-	}
-	if !c.holding { // Later reads must not renew the wait, or a stream of them would never end it.
-		c.holding, c.heldSince = true, c.first.arrived
-	}
-	return c.now < c.heldSince+soon
-}
-
-func (c *conn) unlock() {
-	if c.restFollowsSoon() {
-		c.endStreak()
-		c.wakeBy(c.heldSince + longestHold)
-	} else {
-		c.flush()
-		*c.borrowed = reuse(c.out, keptOutput)
-		outputPool.Put(c.borrowed)
-		c.out, c.borrowed = nil, nil
-	}
-	// All cores share the node's total, so it hears only of large changes.
-	if queued := c.queued.Load() / minQueued * minQueued; queued != c.published {
-		c.server.queued.Add(queued - c.published)
-		c.published = queued
-	}
-	c.mu.Unlock()
-}
-
-// flush waits only for a client that is far behind with its reading.
-// If it fails, the spool has closed the socket, and the next read fails too.
-func (c *conn) flush() {
-	c.endStreak()
-	if c.holding = false; len(c.out) > 0 {
-		c.stream.Write(c.out)
-		c.out = c.out[:0]
-	}
 }
 
 // stopReading may be called from any goroutine.
