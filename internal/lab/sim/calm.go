@@ -39,6 +39,7 @@ func (w *world) calm() {
 
 func (w *world) endFaults() {
 	w.tracef("the faults end")
+	w.nemesis.over = true
 	for len(w.nemesis.active) > 0 {
 		end := *w.nemesis.active[0]
 		w.nemesis.active = w.nemesis.active[1:]

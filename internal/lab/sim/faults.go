@@ -10,6 +10,7 @@ import (
 
 // nemesis injects the faults.
 type nemesis struct {
+	over   bool    // the faults have ended
 	mix    []fault // this seed's own choice of faults, the likelier ones repeated
 	active []*func()
 	// trap is the chance that a new view brings a fault on at once.
@@ -143,6 +144,9 @@ func (n *node) restart() {
 		n.tracef("%v restarts on an empty disk", n)
 		n.reach(EmptyDisk)
 		clear(n.disk.chains)
+	}
+	for _, o := range n.chains {
+		o.noteRestart(n)
 	}
 	n.start()
 }

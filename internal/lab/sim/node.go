@@ -19,6 +19,8 @@ type node struct {
 	writtenOff bool
 
 	life int // counts the starts
+	// These number its reports: the last that it sent, and the newest that has arrived.
+	reportsSent, reportsHeard int
 	process
 }
 
@@ -175,6 +177,15 @@ func (n *node) report() {
 	for i, r := range n.replicas {
 		report.Replicas[i] = r.logic.Report(n.time())
 	}
-	version := n.mapVersion
-	n.transmit(n, nil, func() { n.manager.hear(n, report, version) })
+	n.reportsSent++
+	number, version := n.reportsSent, n.mapVersion
+	n.transmit(n, nil, func() {
+		// The real manager never hears a report after a newer one. While the faults last this one
+		// does, since no safety rule may rest on that. Afterwards it would be a fault that had not ended.
+		if number < n.reportsHeard && n.nemesis.over {
+			return
+		}
+		n.reportsHeard = max(n.reportsHeard, number)
+		n.manager.hear(n, report, version)
+	})
 }

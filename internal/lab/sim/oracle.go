@@ -53,6 +53,7 @@ type oracle struct {
 	state   *kv.Memory // as of the end of history
 	horizon time.Time
 	synced  map[*node]view.Position // the best log that each has ever had on disk
+	lostIn  map[*node]view.Number   // the view that was current when each last came back without all of history
 
 	issuedAt        time.Duration
 	lastWriteServed time.Duration // when the newest write that was acknowledged had arrived
@@ -61,7 +62,7 @@ type oracle struct {
 
 func newOracle(w *world, id int) *oracle {
 	return &oracle{world: w, id: view.ChainID(id), current: &view.View{}, writing: &view.View{},
-		state: kv.NewMemory(), synced: map[*node]view.Position{}}
+		state: kv.NewMemory(), synced: map[*node]view.Position{}, lostIn: map[*node]view.Number{}}
 }
 
 func (o *oracle) committed(p view.Position) bool { return positionAt(o.history, p.Seq) == p }
@@ -178,13 +179,24 @@ func (o *oracle) checkWrite(r *replica, arrived time.Duration) {
 }
 
 // survivesWithout reports whether the promises still hold if the node's disk goes:
-// another member of the current view must hold all that has committed.
+// another member of the current view must hold all that has committed. One that lost
+// its data and has copied it since is a learner, and no survivor of that view.
 func (o *oracle) survivesWithout(n *node) bool {
 	return o.current.Number == 0 || slices.ContainsFunc(o.current.Members, func(m view.Member) bool {
 		other := o.byName[m.Node]
-		log := other.disk.chains[o.id].log()
-		return other != n && !other.writtenOff && len(log) > 0 && positionAt(log, o.last().Seq) == o.last()
+		return other != n && !other.writtenOff && o.lostIn[other] != o.current.Number && o.holdsHistory(other)
 	})
+}
+
+func (o *oracle) holdsHistory(n *node) bool {
+	log := n.disk.chains[o.id].log()
+	return len(log) > 0 && positionAt(log, o.last().Seq) == o.last()
+}
+
+func (o *oracle) noteRestart(n *node) {
+	if !o.holdsHistory(n) {
+		o.lostIn[n] = o.current.Number
+	}
 }
 
 func (o *oracle) noteIssued(was, is *plan.Chain) {
