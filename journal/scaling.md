@@ -40,16 +40,36 @@ The other ten removals of the five minutes had no such witness, but the echo wat
 
 Reasoned, not built: wait longer when the manager still hears the accused. A chain takes no writes while a link is stalled, so that would lengthen
 every real partition to save a removal that heals in a second or two. The lease already sets this trade, and I left it there.
+With 3 s, nodes that were stopped for 1 s stayed and those stopped for 2 s went. The ten machines' stall of 1.9 s would thus still have cost removals.
 
 ## The read limit
 
 Reads missed 5 ms at p99 by 2.7 ms. On one machine at peak, `perf` gave Picket's own code 4.7% of the cores, its system calls 8.3%, the tunnel
 9.2% and kernel workers about 7%. The echo alone has a p99 of 5.8 ms. No change to the store could meet the limit there, so I made none.
 
-## Scaling at 43% of linear: open
+## Scaling at 43% of linear: one cause shown, one open
 
-I expected CPU to set the limit at every size. At 98 machines the nodes used half the CPU a machine that they did at 10. An open loop at rising rates would tell
-a slow machine from a limit of the store, and so would generators that each own a range of slots. Neither was run.
+I expected CPU to set the limit at every size. At 98 machines the nodes used half the CPU a machine that they did at 10. There were two suspects.
+
+**Batching fades as connections grow.** Shown twice, with [generators that own some chains](../docs/scaling.md#why-the-rate-bends): 2.4 times the rate on fixed cores, and
+1.6 times on 25 machines. It also explains the idle-looking nodes. On one-core machines at their limit, Picket had 17% of a server's core, the tunnel 20%
+and the kernel most of the rest that was used. Stolen time on the generators rose from 2% to 28% with the load, so part of it is probably the host's work on our own packets.
+
+**A closed loop piles up at the slowest machine.** Not shown. On one machine I stopped one node of 80 for 80 ms in every 100, and then for 200 ms in every 203.
+The median of six runs was 71,000 operations/s, against 64,000 without; with own chains, 142,000 against 153,000. That is all within the noise. Most likely a node
+with an eightieth of the load catches up in the moments that it gets, so this was a poor model of a slow machine. On 20 real ones the busiest was full while the median was a third idle,
+which fits the suspicion but does not test it.
+
+Still to run, on 100 machines: own chains against all, an open loop at rising rates, one large node a machine against 20 small ones, and ten
+separate clusters of ten side by side, which would show what the hosts themselves allow.
+
+## The runs that could not be made
+
+Requests for 1,000 machines, and later for 924, 500, 124 and 52, all failed to start any. Only a rehearsal on 29 ran, just before the last four. So nothing above
+154 machines is measured, and the 100-machine figures are still those of `4260dfe` and `f14eebd`.
+
+The rehearsal leaves two warnings for that run, both extrapolated. With 50 nodes the leading manager moved about 500 packets a second, so with 2,000 it may need more than a one-core machine's tunnel
+carries, which was about 20,000. And a one-core generator is about half busy at 3,000 operations/s, so the peak needs at least 200 of them.
 
 ## Smaller things
 
@@ -57,4 +77,3 @@ a slow machine from a limit of the store, and so would generators that each own 
 - The leader logs a view before the nodes hear of it. Killed at its 45th, it had told only 25 chains. That gave the moment a third kind of chain,
   whose new view only the dead leader knew to be committed.
 - The first run of the moment on 100 machines had no load but the recording clients, because the generators missed `--start-at` and rightly refused to run.
-- The run on 1,000 one-core machines was prepared, but no machine of that request could be started. A smaller one was not tried.
