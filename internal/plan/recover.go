@@ -61,7 +61,8 @@ func (c *draft) offers() (offers []offer, missing []string) {
 		return nil, missing
 	}
 	sortByLog(offers)
-	// A node that has stopped again since it reported matters only if its log was the best.
+	// A node that has stopped again matters only if the log that it reported was the best.
+	// It may have learned more since, but nothing that a surviving member lacks.
 	best := offers[0]
 	offers = without(offers, func(o offer) bool { return !o.node.reached || o.node.leaving })
 	if len(offers) == 0 || offers[0].log != best.log {
