@@ -187,6 +187,11 @@ func TestLiesAreCaught(t *testing.T) {
 	has := func(word string) func(*call) bool {
 		return func(c *call) bool { return bytes.Contains(bytes.Join(c.words, []byte(" ")), []byte(word)) }
 	}
+	// A purchase that is declined moves no coins, so to lose it would be no lie.
+	purchase := func(c *call) bool {
+		c.runOn(c.fake.state)
+		return has("DECRBY")(c) && !bytes.HasPrefix(c.reply, []byte("-REFUSED"))
+	}
 	lose := func(c *call) { c.runOn(c.fake.state) }
 	double := func(c *call) { // and gives the first reply
 		c.run()
@@ -210,7 +215,7 @@ func TestLiesAreCaught(t *testing.T) {
 	for name, meddle := range map[string]func(*call){
 		"a lost credit":            once(has(" INCRBY"), lose),
 		"a doubled credit":         once(has(" INCRBY"), double),
-		"a lost purchase":          once(has("DECRBY"), lose),
+		"a lost purchase":          once(purchase, lose),
 		"a needless refusal":       once(has(" INCRBY"), replies("-REFUSED step 1\r\n")),
 		"a final error":            once(has("DECRBY"), replies("-IDREUSED\r\n")),
 		"a reply of another shape": once(has("HGETALL"), replies(":1\r\n")),
