@@ -202,6 +202,7 @@ What the first check left out is still left out. The audit's clients wait for ea
 | Whole chains answer within a lease on a connection of their own (304023c) | An addition, and each probe does have its connection to itself. It runs only with `--aims`, so not in `TestMoment`. It could not fail with a lease of 1.5 s or more; the limit is now at most 1 s (fdb6972) |
 | The `mute` fake node answers the greeting (5f5c577) | As strict: its one earlier test still demands INDOUBT and a closed link. A node that never answers now gets no write, which `paused` tests |
 | The C2 mutant follows a rewritten line (cb92054) | The same mutation, and still caught |
+| `TestLiesAreCaught` loses a purchase that went through | The test was wrong: about 1 run in 100 "lost" a declined purchase, which is no lie. As strict, by another reader |
 
 Weaknesses of the drills that were found by reading, have not been seen, and are left:
 
