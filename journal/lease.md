@@ -4,7 +4,8 @@ When a member dies, its chain can take no write until the others' promises to it
 failover time, and the detector has to have the next view out before the survivors' own leases lapse, or their reads stop too.
 
 **One second, asked for eight times, silent after four unanswered asks.** That leaves a third of a lease for the manager,
-whose round takes 15 to 45 ms (measured). The first design's 2 s could not meet 1.5 s. Shorter leases were not run. Asks are
+whose round takes 15 to 45 ms (measured). The first design's 2 s could not meet 1.5 s. Half a second was run too: writes came back after 0.5 s at peak, and nobody was removed in two minutes. But pauses of a
+second are common on [real networks](scaling.md), and already remove members at this length. Asks are
 most of an idle node's CPU, 6% of a core with 400 replicas (measured), and `picket dev` is already near its budget of half a
 core. And the slowest stalls seen at peak, 100 to 200 ms on a crowded host, should stay well clear of the 500 ms that counts as silence.
 

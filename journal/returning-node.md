@@ -17,7 +17,7 @@ lock, on the goroutine that receives the link. So dirty reads, lease rounds and 
 | Entries are read before the lock is taken (`node/lookup.go`) | 1.2 s | 1.1 s | 45,000 | 2 s |
 | And the cache is warmed at start (`store/warm.go`) | 0.8 s | 1.6 s | 31,000 | |
 
-On a quiet machine, three runs of the last gave 0.3 to 0.5 s for the slowest read and 0.4 to 0.6 s for the slowest write during the
+On a quiet machine, five runs of the last gave 70 to 540 ms for the slowest read and 110 to 580 ms for the slowest write during the
 return. The TRYAGAINs that remain come in the failover, from [reads that give way](lease.md).
 
 ## Choices (reasoned)
