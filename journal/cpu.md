@@ -58,6 +58,11 @@ no closed loop could show: each new dirty read renewed the wait, and a stream of
 
 Sending questions to the tail on the lease link, clear of the entries, was tried while the host was too busy to tell, and was not kept.
 
+**Open: write latency in long runs.** Four runs of 2 to 13 minutes had a write p99 of 40 to 377 ms, where an earlier one had 21. To tell a
+regression from the disk, three builds ran in turn for 55 s after 50 s of warm-up. In the round that the host left fairly quiet, write p99 was 22 ms
+for `36ef4e8`, 21 ms for the present build, and 20 ms with Pebble's deletions paced at 32 MB/s. So no regression showed, and pacing gave
+nothing. In the other round all three were far outside, the old build furthest. What is missing is a long run that records each log sync's time beside the compactions.
+
 ## Why not 90,000
 
 A profile near the end had no peak left to take: 34% in system calls, 14% in the scheduler, 16% running reads, 15% receiving
