@@ -36,6 +36,9 @@ const (
 
 	// An empty place is kept this long for a node that still has the data.
 	grace leases = 4
+	// A chain then leaves the windows to a shorter one for this long. One failure empties
+	// its places over several rounds, and the first to be ready would fill every window.
+	yieldFor leases = 1
 	// A learner that is neither level nor copying for this long gives way to another.
 	stuckAfter leases = 10
 

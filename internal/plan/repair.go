@@ -55,9 +55,15 @@ func (p *planner) repair() (done bool) {
 	slices.SortStableFunc(short, func(a, b *draft) int { return cmp.Compare(len(a.members), len(b.members)) })
 	holders := p.holders(short)
 	done = true
+	inGrace := p.settings.Replicas // the fewest members of a chain that still keeps a place open
 	for _, c := range short {
 		c.welcomeBack(holders[c.View.Chain])
-		if c.passed(c.Vacated, grace) || len(c.members) < p.safeSize() {
+		switch size := len(c.members); {
+		case size >= p.safeSize() && !c.passed(c.Vacated, grace):
+			inGrace = min(inGrace, size)
+		case size > inGrace && !c.passed(c.Vacated, grace+yieldFor):
+			done = false
+		default:
 			done = c.findSpares() && done
 		}
 	}
