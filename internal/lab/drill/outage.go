@@ -2,7 +2,6 @@ package drill
 
 import (
 	"fmt"
-	"maps"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
@@ -170,10 +169,31 @@ func (o *outage) expectOfIncomplete(kind string, chains chains, spread history.T
 			o.claim(history.Frozen, "%s", promise(writes, "writes")).Case(writes && op.Outcome.Final() || !writes && op.Outcome == history.TryAgain, "%v", op)
 		}
 	}
-	if all := len(tailless); all > 0 {
-		maps.DeleteFunc(tailless, func(_ view.ChainID, served bool) bool { return !served })
-		o.claim(history.Frozen, "most of those chains serve their reads").Case(2*len(tailless) > all, "only %d of %d", len(tailless), all)
+	if len(tailless) > 0 {
+		o.expectOnlyDirtyKeysRefused(tailless)
 	}
+}
+
+// expectOnlyDirtyKeysRefused excuses a chain only for a write that its head logged before it could
+// know of the tail's death. How many have one is chance, but a head that was slow to notice would leave none without.
+func (o *outage) expectOnlyDirtyKeysRefused(served map[view.ChainID]bool) {
+	dirty := map[view.ChainID]bool{}
+	for op := range o.opsSince(o.planned.Add(-o.settings.Lease)) {
+		if op.Kind == history.Write && op.Outcome == history.InDoubt && op.Call.Sub(o.since) < o.settings.Lease*5/8 {
+			dirty[op.Chain] = true
+		}
+	}
+	var serving, unexplained []view.ChainID
+	for id, ok := range served {
+		if ok {
+			serving = append(serving, id)
+		} else if !dirty[id] {
+			unexplained = append(unexplained, id)
+		}
+	}
+	// In about one run of a hundred, a probe's key shares its place in the gate with a dirty one of the workload's.
+	o.claim(history.Frozen, "those chains serve their reads, unless a write was under way as the tail died").
+		Case(len(serving) > 0 && len(unexplained) <= 1, "%v served, and %v did not although no write was in doubt", serving, unexplained)
 }
 
 func (o *outage) countServed(since history.Time) {
