@@ -175,12 +175,15 @@ func (o *outage) expectOfIncomplete(kind string, chains chains, spread history.T
 }
 
 // expectOnlyDirtyKeysRefused excuses a chain only for a write that its head logged before it could
-// know of the tail's death. How many have one is chance, but a head that was slow to notice would leave none without.
+// know of the tail's death. How many chains have one is chance.
 func (o *outage) expectOnlyDirtyKeysRefused(served map[view.ChainID]bool) {
 	dirty := map[view.ChainID]bool{}
-	for op := range o.opsSince(o.planned.Add(-o.settings.Lease)) {
-		if op.Kind == history.Write && op.Outcome == history.InDoubt && op.Call.Sub(o.since) < o.settings.Lease*5/8 {
+	for op := range o.opsSince(o.planned.Add(-o.settings.Lease / 8)) {
+		if _, tailless := served[op.Chain]; tailless && isNewWrite(op) && op.Outcome == history.InDoubt {
 			dirty[op.Chain] = true
+			// An idle link takes three beats to find a node gone. Silence alone would take over four.
+			o.claim(history.Frozen, "their heads log no write once they could know of the death").
+				Case(op.Call.Sub(o.since) < o.settings.Lease*2/5, "%v", op)
 		}
 	}
 	var serving, unexplained []view.ChainID
