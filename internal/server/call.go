@@ -15,7 +15,7 @@ import (
 // call is a request that could not be answered at once. It is in its connection's
 // reply queue until its reply is sent, and in a lane until that reply is known.
 //
-// While it is in flight, a replica or a link owns its request, result, ticket and err.
+// While it is in flight, a replica, a link or a reader owns its request, result, ticket and err.
 // They come back through the connection's inbox.
 type call struct {
 	conn     *conn
@@ -49,7 +49,7 @@ type stage uint8
 
 const (
 	held     stage = iota // not started
-	inFlight              // a replica or a link will report on it
+	inFlight              // a replica, a link or a reader will report on it
 	reported
 )
 

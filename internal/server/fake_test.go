@@ -137,6 +137,7 @@ type fakeChain struct {
 	view        atomic.Pointer[view.View]
 	unconfirm   atomic.Int32 // so many Confirms will fail
 	failingOver atomic.Bool
+	diskDelay   atomic.Int64 // for each read
 	headLostAt  atomic.Pointer[time.Time]
 
 	stateMu   sync.RWMutex
@@ -246,6 +247,9 @@ func (r *fakeReplica) Write(write chain.Write) {
 type fakeReading fakeChain
 
 func (r *fakeReplica) State(kv.Isolation) kv.Reading {
+	if delay := r.diskDelay.Load(); delay > 0 {
+		time.Sleep(time.Duration(delay))
+	}
 	r.stateMu.RLock()
 	return (*fakeReading)(r.fakeChain)
 }

@@ -149,8 +149,15 @@ func (c *conn) holdsUpOthers(call *call) bool {
 
 // runRead answers an admitted read from the local replica.
 func (c *conn) runRead(call *call) bool {
+	if len(call.result) > 0 { // A reader has run it.
+		c.finish(call, call.result)
+		return true
+	}
 	if call != c.first && c.swamped() {
 		return false // Its reply would have to be kept. At the front it will go straight out.
+	}
+	if c.handOver(call) {
+		return true
 	}
 	mark := len(c.out)
 	switch {

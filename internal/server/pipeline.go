@@ -69,7 +69,7 @@ func (c *conn) submit(words [][]byte) error {
 	}
 	l := c.lanes[uint32(slot)]
 	if l == nil {
-		if !write && c.readAtOnce(id) {
+		if !write && c.streak.handOver == 0 && c.readAtOnce(id) {
 			c.sample(words, write, c.arrived)
 			return nil
 		}

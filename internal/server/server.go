@@ -42,6 +42,7 @@ type Server struct {
 	queued   atomic.Int64 // the bytes in all reply queues, as of each one's last batch
 	links    *links
 	turns    *turns
+	readers  readers
 	topology atomic.Pointer[topology]
 	samples  samples
 
@@ -175,6 +176,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.serving.Wait()
 	s.links.close()
 	s.turns.close()
+	s.readers.close()
 	if !spare() {
 		return ctx.Err()
 	}

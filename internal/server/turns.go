@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // Go looks at the network only when it has nothing left to run, or every 10 ms. So on a
@@ -22,13 +21,6 @@ type turns struct {
 	start sync.Once
 	bell  *os.File // nil until a turn is contended, or if no pipe could be had
 }
-
-const (
-	// A connection needs a turn once it has run twice so many reads in a row.
-	readsPerCheck = 4
-	// Reads that take longer than this are waiting for the disk, where they had better overlap.
-	quickRead = 20 * time.Microsecond
-)
 
 func newTurns() *turns {
 	t := &turns{free: make(chan struct{}, runtime.GOMAXPROCS(0))}
@@ -78,38 +70,4 @@ func (t *turns) listen(heard *os.File) {
 func (t *turns) close() {
 	t.start.Do(func() {})
 	t.bell.Close()
-}
-
-// streak is the reads that a connection has run since it last might have waited.
-type streak struct {
-	reads   int
-	checked time.Duration
-	hasTurn bool
-}
-
-// countRead comes before each read, and may wait for a turn.
-func (c *conn) countRead() {
-	s := &c.streak
-	// Most streaks are shorter than this, and never read the clock.
-	if s.reads++; s.reads%readsPerCheck != 0 {
-		return
-	}
-	now := c.server.now()
-	switch quick := s.checked != 0 && now-s.checked < readsPerCheck*quickRead; {
-	case quick && !s.hasTurn:
-		c.server.turns.take()
-		s.hasTurn, now = true, c.server.now()
-	case !quick && s.hasTurn:
-		c.server.turns.give()
-		s.hasTurn = false
-	}
-	s.checked = now
-}
-
-// endStreak must come before anything that may wait, or one client could hold up the rest.
-func (c *conn) endStreak() {
-	if c.streak.hasTurn {
-		c.server.turns.give()
-	}
-	c.streak = streak{}
 }

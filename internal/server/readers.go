@@ -1,0 +1,57 @@
+package server
+
+import "sync"
+
+const (
+	// readerCount is about as many reads as a disk serves at once.
+	readerCount   = 32
+	readerBacklog = 1024
+)
+
+// readers run the reads of connections that have found them slow, which mostly
+// means that they miss the cache. One after another, a pipeline of such reads would
+// keep to one core and one request to the disk, however many the node has.
+type readers struct {
+	start   sync.Once
+	calls   chan *call
+	running sync.WaitGroup
+}
+
+// offer reports whether a reader will run the call, which has its ticket, and report on it.
+func (r *readers) offer(c *call) bool {
+	r.start.Do(func() {
+		r.calls = make(chan *call, readerBacklog)
+		for range readerCount {
+			r.running.Go(r.serve)
+		}
+	})
+	select {
+	case r.calls <- c:
+		return true
+	default:
+		return false
+	}
+}
+
+// serve leaves a call without a result if there is no room for one, or if the
+// lease turns out to be gone (R1). The connection then sees to the read itself.
+func (r *readers) serve() {
+	for c := range r.calls {
+		if !c.conn.swamped() {
+			state := c.replica.State(c.request.Isolation())
+			result := c.request.Read(state, c.protocol, c.result)
+			if state.Close(); c.replica.Confirm(c.ticket) {
+				c.keep(result)
+			}
+		}
+		c.Done(nil)
+	}
+}
+
+// close must come after the last offer.
+func (r *readers) close() {
+	if r.calls != nil {
+		close(r.calls)
+	}
+	r.running.Wait()
+}
