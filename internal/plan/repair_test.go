@@ -1,0 +1,77 @@
+package plan
+
+import (
+	"testing"
+	"time"
+)
+
+// copying counts the chains of so many members that have a learner, and all those of that size.
+func (c *cluster) copying(members int) (begun, all int) {
+	for _, chain := range c.state.Chains {
+		if len(chain.View.Members) == members {
+			all++
+			begun += min(len(chain.Learners), 1)
+		}
+	}
+	return begun, all
+}
+
+// vacated returns when the first and the last chain of so many members lost their full strength.
+func (c *cluster) vacated(members int) (first, last time.Time) {
+	for _, chain := range c.state.Chains {
+		if at := chain.Vacated; len(chain.View.Members) == members {
+			if first.IsZero() || at.Before(first) {
+				first = at
+			}
+			if at.After(last) {
+				last = at
+			}
+		}
+	}
+	return first, last
+}
+
+func (c *cluster) runUntil(t time.Time) { c.run(t.Sub(c.now)) }
+
+// slowCopies makes a cluster in which no copy ends, so that none frees its window.
+func slowCopies(t *testing.T, chains, nodes int) (c *cluster, lease time.Duration) {
+	c = settled(t, chains, nodes, 0)
+	c.copyTime = time.Hour
+	return c, c.state.Settings.Lease
+}
+
+// A chain that loses two members needs the word of all three others, so it is the last to get its view.
+func TestTheShortestChainsGetTheWindowsAlthoughTheirPlacesWereEmptiedLater(t *testing.T) {
+	c, lease := slowCopies(t, 32, 9)
+	c.do("lag", []string{"c", "100ms"})
+	c.do("kill", []string{"a", "b"})
+	c.run(lease)
+	early, _ := c.vacated(4)
+	_, late := c.vacated(3)
+	if !late.After(early) {
+		t.Fatal("no chain that lacks two members was emptied after one that lacks one")
+	}
+
+	c.runUntil(late.Add(grace.of(lease) + step))
+	if begun, all := c.copying(3); begun < all {
+		t.Errorf("only %d of the %d chains that lack two members are being copied", begun, all)
+	}
+}
+
+func TestAChainYieldsToAShorterOneOnlyForAWhile(t *testing.T) {
+	c, lease := slowCopies(t, 48, 20) // so many nodes that there are windows for all
+	c.do("kill", []string{"a"})
+	c.run(3 * lease)
+	c.do("kill", []string{"b", "c"}) // Their places are kept until long after a's.
+	c.run(lease)
+	emptied, _ := c.vacated(4)
+
+	c.runUntil(emptied.Add((grace + yieldFor).of(lease) - step))
+	if begun, _ := c.copying(4); begun > 0 {
+		t.Errorf("%d chains that lack one member did not yield", begun)
+	}
+	c.run(2 * step)
+	if begun, _ := c.copying(4); begun == 0 {
+		t.Error("the chains that lack one member still yield")
+	}
+}
