@@ -74,7 +74,9 @@ func beforeRemoval(r *run) {
 	o.begin()
 	r.kill(victim)
 	o.since = history.Now()
+	expectRefusals := o.writeOnceNoticed(victim)
 	o.endure()
+	expectRefusals()
 	o.end(o.dead...)
 	r.start(victim)
 }

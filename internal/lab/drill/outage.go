@@ -174,31 +174,6 @@ func (o *outage) expectOfIncomplete(kind string, chains chains, spread history.T
 	}
 }
 
-// expectOnlyDirtyKeysRefused excuses a chain only for a write that its head logged before it could
-// know of the tail's death. How many chains have one is chance.
-func (o *outage) expectOnlyDirtyKeysRefused(served map[view.ChainID]bool) {
-	dirty := map[view.ChainID]bool{}
-	for op := range o.opsSince(o.planned.Add(-o.settings.Lease / 8)) {
-		if _, tailless := served[op.Chain]; tailless && isNewWrite(op) && op.Outcome == history.InDoubt {
-			dirty[op.Chain] = true
-			// An idle link takes three beats to find a node gone. Silence alone would take over four.
-			o.claim(history.Frozen, "their heads log no write once they could know of the death").
-				Case(op.Call.Sub(o.since) < o.settings.Lease*2/5, "%v", op)
-		}
-	}
-	var serving, unexplained []view.ChainID
-	for id, ok := range served {
-		if ok {
-			serving = append(serving, id)
-		} else if !dirty[id] {
-			unexplained = append(unexplained, id)
-		}
-	}
-	// In about one run of a hundred, a probe's key shares its place in the gate with a dirty one of the workload's.
-	o.claim(history.Frozen, "those chains serve their reads, unless a write was under way as the tail died").
-		Case(len(serving) > 0 && len(unexplained) <= 1, "%v served, and %v did not although no write was in doubt", serving, unexplained)
-}
-
 func (o *outage) countServed(since history.Time) {
 	reading, writing := map[view.ChainID]bool{}, map[view.ChainID]bool{}
 	for op := range o.opsSince(since) {

@@ -1,0 +1,88 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// With min-replicas above 1, a chain whose tail has died serves all but the keys that its head
+// wrote before it knew (R2). The head has so many leases to find out. An idle link takes three
+// beats of the eight to find a node gone, and silence alone would take over four.
+const noticeLeases = 0.4
+
+func (o *outage) headsNotice() *history.Finding {
+	return o.claim(history.Frozen, "their heads log no write once they could know of the death")
+}
+
+// writeOnceNoticed sends a write to each chain that has just lost this tail, as soon as its head
+// must know. The probes would miss a late head: each is still waiting for its first write.
+func (o *outage) writeOnceNoticed(tail *cluster.Process) (expectRefusals func()) {
+	type lateWrite struct {
+		chain view.ChainID
+		head  *line
+		reply string
+		err   error
+	}
+	var writes []*lateWrite
+	for _, c := range o.before.Chains {
+		if o.settings.MinReplicas > 1 && c.Members[len(c.Members)-1] == tail.Name {
+			writes = append(writes, &lateWrite{chain: c.ID, head: o.direct(o.cluster.Process(c.Members[0]))})
+		}
+	}
+	due := o.since.Add(o.leases(noticeLeases))
+	finish := o.background(func(context.Context) {
+		var writing sync.WaitGroup
+		for _, w := range writes {
+			writing.Go(func() {
+				request := encode("SET", o.keyOn(w.chain), "late")
+				time.Sleep(due.Sub(history.Now()))
+				w.reply, w.err = w.head.ask(request)
+			})
+		}
+		writing.Wait()
+	})
+	return func() {
+		finish()
+		for _, w := range writes {
+			o.headsNotice().Case(strings.HasPrefix(w.reply, "-TRYAGAIN"), "the head of chain %d answered %q: %v", w.chain, w.reply, w.err)
+		}
+	}
+}
+
+func (r *run) keyOn(chain view.ChainID) string {
+	for n := 0; ; n++ {
+		if key := fmt.Sprint("late:", n); r.cluster.ChainOf(key) == chain {
+			return key
+		}
+	}
+}
+
+// expectOnlyDirtyKeysRefused excuses a chain only for a write that its head logged before it could
+// know of the tail's death. How many chains have one is chance.
+func (o *outage) expectOnlyDirtyKeysRefused(served map[view.ChainID]bool) {
+	dirty := map[view.ChainID]bool{}
+	for op := range o.opsSince(o.planned.Add(-o.settings.Lease / 8)) {
+		if _, tailless := served[op.Chain]; tailless && isNewWrite(op) && op.Outcome == history.InDoubt {
+			dirty[op.Chain] = true
+			o.headsNotice().Case(op.Call.Sub(o.since) < o.leases(noticeLeases), "%v", op)
+		}
+	}
+	var serving, unexplained []view.ChainID
+	for id, ok := range served {
+		if ok {
+			serving = append(serving, id)
+		} else if !dirty[id] {
+			unexplained = append(unexplained, id)
+		}
+	}
+	// In about one run of a hundred, a probe's key shares its place in the gate with a dirty one of the workload's.
+	o.claim(history.Frozen, "those chains serve their reads, unless a write was under way as the tail died").
+		Case(len(serving) > 0 && len(unexplained) <= 1, "%v served, and %v did not although no write was in doubt", serving, unexplained)
+}
