@@ -1,14 +1,12 @@
 package drill
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
-	"github.com/tallow-arcade/picket/internal/lab/history"
 )
 
 // leases converts lease periods to time. Scripts count in them, so that they work with any --lease.
@@ -76,21 +74,4 @@ func (r *run) settle() *control.Status {
 	})
 	r.note("every chain is whole, and no view is changing")
 	return status
-}
-
-// census asks nodes directly what they know of every chain.
-type census map[*cluster.Process][]*history.Sight
-
-func (r *run) census(nodes group) census {
-	sights, errs := make([][]*history.Sight, len(nodes)), make([]error, len(nodes))
-	nodes.each(func(p *cluster.Process) {
-		i := slices.Index(nodes, p)
-		sights[i], errs[i] = r.probe.Look(r.ctx, p.Addr)
-	})
-	r.must(cmp.Or(errs...))
-	c := census{}
-	for i, p := range nodes {
-		c[p] = sights[i]
-	}
-	return c
 }

@@ -73,10 +73,6 @@ func (r *run) expectStop(p *cluster.Process) {
 		Case(strings.Contains(lastWords, "no space left"), "%s said: %s", p.Name, lastWords)
 }
 
-func (r *run) setDisks(nodes group, disk fault.Disk) {
-	r.board.Change(nodes.names(), func(_ string, faults *fault.Faults) { faults.Disk = disk })
-}
-
 var flippedBits = Drill{
 	Name:    "flipped-bits",
 	Summary: "Flip bits in a node's log, tables and blob files; the damage must be neither served nor copied, and must heal",

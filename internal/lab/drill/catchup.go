@@ -2,7 +2,6 @@ package drill
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -181,7 +180,7 @@ func (r *run) measureCopy(d *drop, target *cluster.Process) {
 	calm, busy := newClaims(), newClaims()
 	r.claimWhile(d, catchUpWrites, calm, func() { r.wait(max(time.Duration(20*r.options.Size), 1) * time.Second) })
 
-	members, since := chainsWhere(r.status(), func(control.ChainStatus) bool { return true }), history.Now()
+	members, since := everyChain(r.status()), history.Now()
 	growth := r.watchMemory(r.nodes().without(target))
 	var source *cluster.Process
 	var took time.Duration
@@ -202,23 +201,4 @@ func (r *run) measureCopy(d *drop, target *cluster.Process) {
 	r.figure("Memory", "the source grows by %d MiB, and the target takes %d MiB in all", growth()[source], peak)
 	r.figure("Writes during it", "median %.1f ms, p99 %.1f ms, the slowest of %d %.1f ms", busy.ms(50), busy.ms(99), busy.TotalCount(), busy.ms(100))
 	r.figure("Writes before it", "median %.1f ms, p99 %.1f ms, the slowest of %d %.1f ms", calm.ms(50), calm.ms(99), calm.TotalCount(), calm.ms(100))
-}
-
-// watchMemory returns a function that ends the watch, and gives each node's greatest growth in MiB.
-func (r *run) watchMemory(nodes group) func() map[*cluster.Process]int {
-	before, growth := map[*cluster.Process]int{}, map[*cluster.Process]int{}
-	for _, p := range nodes {
-		var err error
-		before[p], err = memoryMiB(p, "VmRSS")
-		r.must(err)
-	}
-	stop := r.background(func(ctx context.Context) {
-		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-			for _, p := range nodes {
-				now, _ := memoryMiB(p, "VmRSS") // A node that has died fails the drill anyway.
-				growth[p] = max(growth[p], now-before[p])
-			}
-		}
-	})
-	return func() map[*cluster.Process]int { stop(); return growth }
 }

@@ -3,7 +3,6 @@ package drill
 import (
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/history"
 )
 
@@ -51,15 +50,4 @@ func storm(r *run) {
 		harms[r.random.IntN(len(harms))]()
 		r.sleep(3 * r.random.Float64() * r.random.Float64())
 	}
-}
-
-func (r *run) restart(p *cluster.Process) {
-	r.kill(p)
-	r.start(p)
-}
-
-func (r *run) twoSides(g group) (a, b group) {
-	g = r.shuffled(g)
-	cut := 1 + r.random.IntN(len(g)-1)
-	return g[:cut], g[cut:]
 }

@@ -5,6 +5,9 @@
 // traffic before the script, and afterwards mends every fault, waits for the
 // repair, and checks the record of every client. The script adds the claims
 // that only its faults can test. docs/drills.md lists them.
+//
+// Scripts are written in the words of processes.go, links.go, disks.go and mend.go,
+// which cause and end faults, and of await.go and expect.go, which watch what follows.
 package drill
 
 import (
@@ -108,7 +111,7 @@ func (d Drill) Run(ctx context.Context, options Options) (*Result, error) {
 		r.settle()
 		d.script(r)
 	})
-	r.perform((*run).recover)
+	r.perform((*run).awaitRepair)
 	record := r.judge()
 	r.options.Settings = r.settings
 	return &Result{d, r.options, r.findings, r.figures, record, r.timeline}, ctx.Err()

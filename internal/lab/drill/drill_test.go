@@ -38,12 +38,12 @@ func TestMoment(t *testing.T) {
 	}
 }
 
-// small runs a drill on a few chains, with the race detector in every process if the test has it.
-func small(t *testing.T, d Drill) *Result {
+// small runs a drill on a light load, with the race detector in every process if the test has it.
+func small(t *testing.T, d Drill, chains int, size float64) *Result {
 	var log strings.Builder
 	result, err := d.Run(t.Context(), Options{
-		Seed: 1, Dir: t.TempDir(), Binary: clustertest.Binary(t), Rate: 100, For: 10 * time.Second, Log: &log,
-		Settings: view.Settings{Chains: 8, Lease: 2 * time.Second},
+		Seed: 1, Dir: t.TempDir(), Binary: clustertest.Binary(t), Rate: 100, For: 10 * time.Second, Size: size, Log: &log,
+		Settings: view.Settings{Chains: chains, Lease: 2 * time.Second},
 	})
 	clustertest.Must(t, err)
 	result.Print(&log)
@@ -51,8 +51,12 @@ func small(t *testing.T, d Drill) *Result {
 	return result
 }
 
-func TestChaos(t *testing.T) {
-	if !small(t, chaos).Findings.Hold() {
+func TestChaos(t *testing.T)   { expectPass(t, small(t, chaos, 8, 1)) }
+func TestHotKey(t *testing.T)  { expectPass(t, small(t, hotKey, hotKey.chains, 0.05)) }
+func TestCatchUp(t *testing.T) { expectPass(t, small(t, catchUp, catchUp.chains, 0.002)) }
+
+func expectPass(t *testing.T, result *Result) {
+	if !result.Findings.Hold() {
 		t.Fail()
 	}
 }
@@ -74,7 +78,7 @@ func TestLostWritesFailADrill(t *testing.T) {
 		for _, rollBack := range rollBacks {
 			r.must(rollBack())
 		}
-	}})
+	}}, 8, 1)
 	for _, v := range result.Findings.Verdicts() {
 		if (v.Promise == history.Durable || v.Promise == history.Linearizable) && v.Word() != "FAIL" {
 			t.Errorf("%s: %s", v.Word(), v.Promise)

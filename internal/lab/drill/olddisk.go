@@ -105,17 +105,3 @@ func (r *run) issueViews() {
 	r.start(victim)
 	r.settle()
 }
-
-// saveDisk restarts a process to copy its disk. rollBack kills it and puts that copy back.
-func (r *run) saveDisk(p *cluster.Process) (rollBack func()) {
-	r.kill(p)
-	restore, err := p.SaveDisk()
-	r.must(err)
-	r.note("copy the disk of %s", p.Name)
-	r.start(p)
-	return func() {
-		r.checkAlive(p)
-		r.must(restore())
-		r.event(harm, "kill %s, and put its old disk back", p.Name)
-	}
-}

@@ -91,13 +91,6 @@ func (o *outage) expectNoHold(whole chains) {
 	}
 }
 
-func (r *run) expectNoNewView(early, late census) {
-	for id := range view.ChainID(r.settings.Chains) {
-		was, is := early.newest(id), late.newest(id)
-		r.claim(history.Frozen, "no view is issued").Case(is == was, "chain %d went from view %d to %d", id, was, is)
-	}
-}
-
 // frozenViews returns each chain as its members have it.
 func (o *outage) frozenViews(late census) *control.Status {
 	status := &control.Status{Chains: make([]control.ChainStatus, o.settings.Chains)}
@@ -112,30 +105,6 @@ func (o *outage) frozenViews(late census) *control.Status {
 		status.Chains[id] = c
 	}
 	return status
-}
-
-func (c census) newest(id view.ChainID) (newest view.Number) {
-	for _, sights := range c {
-		if sights[id] != nil {
-			newest = max(newest, sights[id].View)
-		}
-	}
-	return newest
-}
-
-// members returns the nodes that say they are in a view: the head, and then the others in any order.
-func (c census) members(id view.ChainID, number view.Number) []string {
-	var heads, others []string
-	for p, sights := range c {
-		switch s := sights[id]; {
-		case s == nil || s.View != number:
-		case s.Role == "head":
-			heads = append(heads, p.Name)
-		case s.Role == "middle" || s.Role == "tail":
-			others = append(others, p.Name)
-		}
-	}
-	return append(heads, others...)
 }
 
 // expectOfIncomplete holds chains that lack a member to serving or refusing, as the settings have it.

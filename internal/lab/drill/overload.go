@@ -2,12 +2,8 @@ package drill
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"strings"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/history"
 	"github.com/tallow-arcade/picket/internal/lab/workload"
@@ -46,8 +42,7 @@ var overload = Drill{
 		recovered := history.Now()
 		r.sleep(2)
 		r.expectNoRemoval("no healthy member is removed", before)
-		all := chainsWhere(r.status(), func(control.ChainStatus) bool { return true })
-		r.expectService(r.claim(history.Recovers, "every chain serves with no error %v after the overload", recovery), all, recovered)
+		r.expectService(r.claim(history.Recovers, "every chain serves with no error %v after the overload", recovery), everyChain(r.status()), recovered)
 	},
 }
 
@@ -106,16 +101,4 @@ func expectBoundedMemory(r *run) {
 	}
 	r.figure("Peak memory of a node", "%d MiB", peak)
 	r.claim(history.Recovers, "no node takes more memory than its cache and 1 GiB").Case(peak <= limitMiB, "one took %d MiB", peak)
-}
-
-// memoryMiB reads a field of the kernel's account of a process.
-func memoryMiB(p *cluster.Process, field string) (int, error) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
-	if err != nil {
-		return 0, err
-	}
-	_, line, _ := strings.Cut(string(status), field+":")
-	var kiB int
-	_, err = fmt.Sscan(line, &kiB)
-	return kiB >> 10, err
 }

@@ -62,8 +62,7 @@ func cutFromManagers(r *run) {
 	r.partition(group{r.anyNode()}, r.managers())
 	r.sleep(6)
 	r.expectNoRemoval("a node that only the managers cannot reach stays in its chains (M2)", before)
-	all := chainsWhere(before, func(control.ChainStatus) bool { return true })
-	r.expectService(r.claim(history.Recovers, "its chains serve with no error meanwhile"), all, began)
+	r.expectService(r.claim(history.Recovers, "its chains serve with no error meanwhile"), everyChain(before), began)
 }
 
 // cutInTwo leaves the leader with a minority of the nodes, so that nearly every chain is split.
@@ -76,22 +75,9 @@ func cutInTwo(r *run) {
 	r.expectWritesGoOn()
 }
 
-func (r *run) cutOneWay(from, to group) {
-	r.setLanes(from, to, blocked)
-	r.event(harm, "cut what %v sends to %v", from, to)
-}
-
 // expectWritesGoOn fails a repair that mends the chains and then breaks them again.
 func (r *run) expectWritesGoOn() {
 	r.sleep(4)
 	took := r.awaitWrites(history.Now())
 	r.claim(history.Recovers, "every chain takes writes while the fault lasts").Case(took <= resumePromise, "one took %v", took)
-}
-
-// expectNoRemoval takes the status of a settled cluster, whose views change only for a fault.
-func (r *run) expectNoRemoval(claim string, before *control.Status) {
-	for _, c := range r.status().Chains {
-		was := before.Chains[c.ID]
-		r.claim(history.Recovers, "%s", claim).Case(c.View == was.View, "chain %d went from view %d %v to view %d %v", c.ID, was.View, was.Members, c.View, c.Members)
-	}
 }

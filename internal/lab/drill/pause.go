@@ -52,13 +52,3 @@ func pausePastLease(r *run, victim *cluster.Process) {
 		}
 	}
 }
-
-func (r *run) pause(p *cluster.Process) {
-	p.Pause()
-	r.event(harm, "pause %s", p.Name)
-}
-
-func (r *run) resume(p *cluster.Process) {
-	r.event(cure, "wake %s", p.Name)
-	p.Resume()
-}

@@ -3,11 +3,8 @@ package drill
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"regexp"
 	"runtime"
 	"sync"
 	"time"
@@ -154,57 +151,11 @@ func (r *run) must(err error) {
 	}
 }
 
+// claim returns the finding that a script adds its cases to. One that gets none fails.
 func (r *run) claim(promise history.Promise, claim string, args ...any) *history.Finding {
 	return r.findings.Claim(promise, fmt.Sprintf(claim, args...))
 }
 
 func (r *run) figure(name, value string, args ...any) {
 	r.figures = append(r.figures, Figure{name, fmt.Sprintf(value, args...)})
-}
-
-// recover ends every fault that the script left, and waits for the repair.
-func (r *run) recover() {
-	r.mend()
-	r.awaitWhole()
-	r.claim(history.Recovers, "every chain gets back to %d members", r.settings.Replicas).Case(true, "")
-	r.sleep(2)
-}
-
-// judge stops the traffic and checks all that was recorded.
-func (r *run) judge() history.Record {
-	r.note("checking")
-	r.timeline.end = history.Now()
-	r.stopTraffic()
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
-	defer cancel()
-	record := r.probe.Finish(ctx)
-	r.findings = append(r.findings, history.Check(record)...)
-	for _, players := range r.players {
-		ctx, cancel := context.WithTimeout(r.ctx, patience)
-		err := players.Check(ctx).Err()
-		cancel()
-		r.claim(history.Durable, "the store workload's answers, wallets and inventories match its ledger").Case(err == nil, "%v", err)
-	}
-	r.checkViews()
-	for _, p := range r.cluster.Processes() {
-		r.checkAlive(p)
-		r.checkLog(p)
-	}
-	return record
-}
-
-func (r *run) checkAlive(p *cluster.Process) {
-	err := p.Crashed()
-	r.claim(history.Recovers, "no process crashes").Case(err == nil, "%v", err)
-}
-
-var alarming = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
-
-// checkLog finds the crashes of processes that were killed or expected to stop anyway.
-func (r *run) checkLog(p *cluster.Process) {
-	log, err := os.ReadFile(p.LogPath())
-	if line := alarming.Find(log); line != nil {
-		err = errors.New(string(line))
-	}
-	r.claim(history.Recovers, "no process crashes").Case(err == nil, "%s: %v", p.LogPath(), err)
 }

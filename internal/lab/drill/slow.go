@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
-	"github.com/tallow-arcade/picket/internal/lab/fault"
 	"github.com/tallow-arcade/picket/internal/lab/history"
 )
 
@@ -18,16 +17,6 @@ var slow = Drill{
 		// It is late, but never so late as to seem silent.
 		expectShunned(r, "a slow node", victims[1], func() { r.slowLinks(victims[1], r.leases(0.3)) })
 	},
-}
-
-func (r *run) slowDisk(p *cluster.Process, delay time.Duration) {
-	r.setDisks(group{p}, fault.Disk{SyncDelay: delay})
-	r.event(harm, "make each sync of %s take %v", p.Name, delay)
-}
-
-func (r *run) slowLinks(p *cluster.Process, delay time.Duration) {
-	r.setLanes(group{p}, r.everyone(), fault.Lane{Delay: delay})
-	r.event(harm, "delay all that %s sends by %v", p.Name, delay)
 }
 
 func expectShunned(r *run, title string, victim *cluster.Process, slowDown func()) {

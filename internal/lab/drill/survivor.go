@@ -38,11 +38,3 @@ func (r *run) leaveOnly(survivors ...*cluster.Process) {
 	r.start(others...)
 	r.awaitWhole()
 }
-
-func (r *run) destroy(victims ...*cluster.Process) {
-	r.kill(victims...)
-	for _, p := range victims {
-		r.must(p.Wipe())
-	}
-	r.event(harm, "wipe the disk of %v", group(victims))
-}

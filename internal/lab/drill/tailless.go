@@ -2,7 +2,6 @@ package drill
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"sync"
 	"time"
@@ -52,14 +51,6 @@ func (o *outage) writeOnceNoticed(tail *cluster.Process) (expectRefusals func())
 		finish()
 		for _, w := range writes {
 			o.headsNotice().Case(strings.HasPrefix(w.reply, "-TRYAGAIN"), "the head of chain %d answered %q: %v", w.chain, w.reply, w.err)
-		}
-	}
-}
-
-func (r *run) keyOn(chain view.ChainID) string {
-	for n := 0; ; n++ {
-		if key := fmt.Sprint("late:", n); r.cluster.ChainOf(key) == chain {
-			return key
 		}
 	}
 }

@@ -3,7 +3,6 @@ package drill
 import (
 	"fmt"
 	"iter"
-	"slices"
 	"sort"
 	"time"
 
@@ -28,28 +27,6 @@ func (r *run) opsSince(from history.Time) iter.Seq[*history.Op] {
 
 // isNewWrite tells the ops that must be logged from those that an earlier entry can answer.
 func isNewWrite(op *history.Op) bool { return op.Kind == history.Write && !op.Again }
-
-// chains is some chains and their members, head first.
-type chains map[view.ChainID][]string
-
-func chainsWhere(status *control.Status, wanted func(control.ChainStatus) bool) chains {
-	found := chains{}
-	for _, c := range status.Chains {
-		if wanted(c) {
-			found[c.ID] = c.Members
-		}
-	}
-	return found
-}
-
-// owedBy reports whether the op went to a node that one of these chains has for such ops.
-func (r *run) owedBy(chains chains, op *history.Op) bool {
-	members := chains[op.Chain]
-	if op.Kind != history.Read {
-		members = members[:min(1, len(members))]
-	}
-	return slices.ContainsFunc(members, func(name string) bool { return r.cluster.Process(name).Addr == op.Node })
-}
 
 // expectService holds these chains to serving every request since a time.
 func (r *run) expectService(claim *history.Finding, chains chains, since history.Time) {
@@ -117,11 +94,10 @@ func (r *run) restoreMajority(managers ...*cluster.Process) time.Duration {
 	return took
 }
 
-// checkViews holds the leading managers' statuses against each other (V1, M3).
-func (r *run) checkViews() {
-	claim := r.claim(history.Fenced, "no leading manager forgets a view, or issues its number twice")
-	r.timeline.mu.Lock()
-	defer r.timeline.mu.Unlock()
-	claim.Cases += r.timeline.views.Cases
-	claim.Failures, claim.Examples = r.timeline.views.Failures, r.timeline.views.Examples
+// expectNoRemoval takes the status of a settled cluster, whose views change only for a fault.
+func (r *run) expectNoRemoval(claim string, before *control.Status) {
+	for _, c := range r.status().Chains {
+		was := before.Chains[c.ID]
+		r.claim(history.Recovers, "%s", claim).Case(c.View == was.View, "chain %d went from view %d %v to view %d %v", c.ID, was.View, was.Members, c.View, c.Members)
+	}
 }

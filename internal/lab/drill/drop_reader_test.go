@@ -5,27 +5,10 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/resp"
-	"github.com/tallow-arcade/picket/internal/view"
 )
-
-func TestHotKey(t *testing.T)  { scaledDown(t, hotKey, 0.05) }
-func TestCatchUp(t *testing.T) { scaledDown(t, catchUp, 0.002) }
-
-func scaledDown(t *testing.T, d Drill, size float64) {
-	var log strings.Builder
-	result, err := d.Run(t.Context(), Options{
-		Seed: 1, Dir: t.TempDir(), Binary: clustertest.Binary(t), Rate: 100, Size: size, Log: &log,
-		Settings: view.Settings{Lease: 2 * time.Second},
-	})
-	clustertest.Must(t, err)
-	if result.Print(&log); !result.Findings.Hold() {
-		t.Error("\n" + log.String())
-	}
-}
 
 // TestWrongReadsOfADropAreCaught plays a node that answers a drop's readers as it is told.
 func TestWrongReadsOfADropAreCaught(t *testing.T) {

@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -103,13 +102,6 @@ func (r *run) read(c *crowd, shape shape, length time.Duration, s *spells) {
 	}
 }
 
-func addCases(to, from *history.Finding) {
-	to.Cases, to.Failures = to.Cases+from.Cases, to.Failures+from.Failures
-	if len(to.Examples) == 0 {
-		to.Examples = from.Examples
-	}
-}
-
 func (r *run) questionsAnswered(c *crowd) int64 {
 	answered, err := c.tail.numberAfter("picket_questions_answered", "INFO", "picket")
 	r.must(err)
@@ -128,72 +120,5 @@ func (c *crowd) watchHead(ctx context.Context, s *spells) error {
 			s.dirty++
 		}
 	}
-	return nil
-}
-
-// reader sends the same batch of reads over and over.
-type reader struct {
-	line     *line
-	batch    []*drop
-	requests []byte
-	pause    time.Duration
-
-	own, total      latencies // of the reads of the batch's last key, until the last has been answered
-	current, served history.Finding
-}
-
-func newReader(l *line, total latencies, pause time.Duration, varied bool, batch ...*drop) *reader {
-	r := &reader{line: l, batch: batch, pause: pause, own: newLatencies(), total: total}
-	for i, d := range batch {
-		request := d.readRequest()
-		if varied && i%2 == 1 {
-			request = bytes.ToLower(request) // The keys are in lower case already.
-		}
-		r.requests = append(r.requests, request...)
-	}
-	return r
-}
-
-func (r *reader) run(ctx context.Context) (err error) {
-	for ; err == nil && ctx.Err() == nil; time.Sleep(r.pause) {
-		err = r.readBatch()
-	}
-	return err
-}
-
-func (r *reader) readBatch() error {
-	first, last := r.batch[0], r.batch[len(r.batch)-1]
-	floors, began := [2]int64{first.floor.Load(), last.floor.Load()}, time.Now()
-	if err := r.line.send(r.requests); err != nil {
-		return err
-	}
-	timed := 0
-	for _, d := range r.batch {
-		reply, err := r.line.receive()
-		if err != nil {
-			return err
-		}
-		floor := &floors[0]
-		if d == last {
-			floor = &floors[1]
-		}
-		// Case would allocate for its arguments, millions of times a second.
-		switch size, ok := lastNumber(reply); {
-		case retryable(reply):
-			r.served.Case(false, "%q", reply)
-		case !ok || size < *floor || size > d.sent.Load():
-			r.current.Case(false, "%s gave %q, not from %d to %d", d.key, reply, *floor, d.sent.Load())
-		default:
-			r.served.Cases++
-			r.current.Cases++
-			*floor = size // Reads on one connection take effect in order.
-			if d == last {
-				timed++
-			}
-		}
-	}
-	first.raiseFloor(floors[0])
-	last.raiseFloor(floors[1])
-	r.own.add(time.Since(began), timed)
 	return nil
 }

@@ -1,0 +1,63 @@
+package drill
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/fault"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+var (
+	blocked = fault.Lane{Cut: true}
+	open    = fault.Lane{}
+)
+
+// setLanes changes what happens to all that one group sends to another, on the
+// connections that either side dials. Clients are never affected.
+func (r *run) setLanes(from, to group, lane fault.Lane) {
+	r.board.Change(slices.Concat(from, to.without(from...)).names(), func(name string, faults *fault.Faults) {
+		self := r.cluster.Process(name)
+		for _, peer := range r.everyone().without(self) {
+			for _, addr := range internalAddrs(peer) {
+				link := faults.Links[addr]
+				if slices.Contains(from, self) && slices.Contains(to, peer) {
+					link.Out = lane
+				}
+				if slices.Contains(from, peer) && slices.Contains(to, self) {
+					link.In = lane
+				}
+				faults.Links[addr] = link
+			}
+		}
+	})
+}
+
+// internalAddrs returns the addresses at which other processes dial this one.
+func internalAddrs(p *cluster.Process) []string {
+	if p.Role == cluster.Manager {
+		return []string{view.ControlPort.At(p.Addr), view.RaftPort.At(p.Addr)}
+	}
+	return []string{view.PeerPort.At(p.Addr)}
+}
+
+// partition stops all that two groups send each other.
+func (r *run) partition(a, b group) {
+	r.setLanes(a, b, blocked)
+	r.setLanes(b, a, blocked)
+	r.event(harm, "cut %v off from %v", a, b)
+}
+
+// isolate leaves a process to its clients alone.
+func (r *run) isolate(p *cluster.Process) { r.partition(group{p}, r.everyone().without(p)) }
+
+func (r *run) cutOneWay(from, to group) {
+	r.setLanes(from, to, blocked)
+	r.event(harm, "cut what %v sends to %v", from, to)
+}
+
+func (r *run) slowLinks(p *cluster.Process, delay time.Duration) {
+	r.setLanes(group{p}, r.everyone(), fault.Lane{Delay: delay})
+	r.event(harm, "delay all that %s sends by %v", p.Name, delay)
+}
