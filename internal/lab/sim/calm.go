@@ -37,16 +37,6 @@ func (w *world) calm() {
 	}
 }
 
-func (w *world) endFaults() {
-	w.tracef("the faults end")
-	w.nemesis.over = true
-	for len(w.nemesis.active) > 0 {
-		end := *w.nemesis.active[0]
-		w.nemesis.active = w.nemesis.active[1:]
-		end()
-	}
-}
-
 func (o *oracle) servedSince(t time.Duration) bool {
 	return o.lastWriteServed > t && o.lastReadServed > t
 }
@@ -93,12 +83,16 @@ func (o *oracle) needsNoManager() bool {
 
 func (w *world) checkResumption() {
 	since := w.now
-	idle := func(o *oracle) bool { return !o.servedSince(since) }
+	w.checkNoneStays(func(o *oracle) bool { return !o.servedSince(since) })
+	w.result.Resumed = max(w.result.Resumed, w.now-since)
+}
+
+// checkNoneStays gives each chain the promised time to stop being idle.
+func (w *world) checkNoneStays(idle func(*oracle) bool) {
 	if !w.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(w.chains, idle) }) {
 		id := slices.IndexFunc(w.chains, idle)
 		w.fail(Resumes, "chain %d is %+v", id, w.diagnose()[id])
 	}
-	w.result.Resumed = max(w.result.Resumed, w.now-since)
 }
 
 func (w *world) diagnose() []plan.Diagnosis {
@@ -157,7 +151,7 @@ func (w *world) checkFailoverAmidChanges() {
 	}
 	before, since := w.manager.state, w.now
 	w.killSpares()
-	idle := func(o *oracle) bool {
+	w.checkNoneStays(func(o *oracle) bool {
 		was, is := before.Chains[o.id], w.manager.state.Chains[o.id]
 		chosen := slices.ContainsFunc(is.History, func(e plan.Event) bool {
 			return e.View == was.View.Number+1 && byChoice.MatchString(e.Reason)
@@ -169,13 +163,10 @@ func (w *world) checkFailoverAmidChanges() {
 			}
 		}
 		return !o.servedSince(since) && !(chosen && keptAlive < w.shape.settings.MinReplicas)
-	}
-	if !w.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(w.chains, idle) }) {
-		id := slices.IndexFunc(w.chains, idle)
-		w.fail(Resumes, "chain %d is %+v", id, w.diagnose()[id])
-	}
+	})
 }
 
+// byChoice matches the planner's reasons for taking out a member that still answers.
 var byChoice = regexp.MustCompile(`moved to the end|in place of|was replaced|stopping|slow`)
 
 func (w *world) killSpares() {

@@ -6,13 +6,10 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"runtime/debug"
 	"time"
-
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Options fix parts of the world that the seed would otherwise choose.
@@ -54,6 +51,7 @@ func Run(seed uint64, options Options) Result {
 	})
 }
 
+// play turns a failed check, and any other panic, into the run's result.
 func (w *world) play(story func()) Result {
 	func() {
 		defer func() {
@@ -67,50 +65,4 @@ func (w *world) play(story func()) Result {
 	}()
 	w.result.Simulated = w.now
 	return w.result
-}
-
-// shape is the kind of cluster that a seed draws. Seeds differ widely, since a
-// bug that needs a slow network hides in every run that has a fast one.
-type shape struct {
-	settings        view.Settings
-	nodes, machines int
-	latency         time.Duration // the mean of one hop
-	syncTime        time.Duration
-	copyTime        time.Duration
-	thinkTime       time.Duration // between one client's writes
-	keptEntries     view.Seq      // how much of the applied log a disk keeps
-	// lopsided starts all chains on the same head, so that the planner moves heads.
-	lopsided bool
-}
-
-func (s shape) String() string {
-	return fmt.Sprintf("%d nodes, %d chains, min-replicas %d, short-chain-writes %t, lease %v, retention %v; a hop takes %v, a sync %v, a copy %v; %d entries are kept",
-		s.nodes, s.settings.Chains, s.settings.MinReplicas, s.settings.ShortChainWrites, s.settings.Lease, s.settings.RequestRetention,
-		s.latency, s.syncTime, s.copyTime, s.keptEntries)
-}
-
-var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-
-const ms = time.Millisecond
-
-func (w *world) drawShape(o Options) shape {
-	s := shape{
-		settings:    view.DefaultSettings(),
-		nodes:       cmp.Or(o.Nodes, oneOf(w, 5, 5, 6, 6, 7, 8)),
-		latency:     oneOf(w, ms/5, ms, 4*ms, 12*ms),
-		syncTime:    oneOf(w, ms/5, 2*ms, 10*ms),
-		copyTime:    oneOf(w, 10*ms, 100*ms, 600*ms),
-		thinkTime:   oneOf(w, 60*ms, 150*ms, 300*ms),
-		keptEntries: oneOf[view.Seq](w, 6, 30, 1<<20),
-		lopsided:    w.chance(0.3) && o.Chains == 0,
-	}
-	s.machines = cmp.Or(o.Machines, s.nodes)
-	s.settings.Created = epoch
-	s.settings.Chains = cmp.Or(o.Chains, oneOf(w, 2, 2, 2, 3))
-	s.settings.Replicas = cmp.Or(o.Replicas, s.settings.Replicas)
-	s.settings.MinReplicas = min(oneOf(w, 1, 1, 2), s.settings.Replicas)
-	s.settings.ShortChainWrites = w.chance(0.3)
-	s.settings.Lease = oneOf(w, 400*ms, 400*ms, time.Second)
-	s.settings.RequestRetention = oneOf(w, 2*time.Second, 24*time.Hour)
-	return s
 }

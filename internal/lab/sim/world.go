@@ -46,17 +46,6 @@ func (w *world) boot() {
 	w.startClients()
 }
 
-// event is something that will happen. If it belongs to a node, it waits while
-// that is paused, and is dropped if the process that it was meant for has ended.
-type event struct {
-	at   time.Duration
-	node *node
-	life int
-	run  func()
-}
-
-const anyLife = 0
-
 func (w *world) after(d time.Duration, run func()) { w.queue.push(event{at: w.now + d, run: run}) }
 
 // runUntil reports whether done came true within the limit. It asks every few simulated milliseconds.
@@ -88,51 +77,9 @@ func (w *world) run(d time.Duration) {
 	w.now = end
 }
 
-// queue is a binary heap by time. container/heap would box every event.
-type queue []event
-
-func (q *queue) push(e event) {
-	*q = append(*q, e)
-	h, i := *q, len(*q)-1
-	for ; i > 0 && h[(i-1)/2].at > e.at; i = (i - 1) / 2 {
-		h[i] = h[(i-1)/2]
-	}
-	h[i] = e
-}
-
-func (q *queue) pop() event {
-	h := *q
-	first, last := h[0], h[len(h)-1]
-	*q = h[:len(h)-1]
-	i := 0
-	for child := 1; child < len(*q); child = 2*i + 1 {
-		if child+1 < len(*q) && h[child+1].at < h[child].at {
-			child++
-		}
-		if h[child].at >= last.at {
-			break
-		}
-		h[i], i = h[child], child
-	}
-	h[i] = last
-	return first
-}
-
-func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
-
-// upTo returns a time in [0, d].
-func (w *world) upTo(d time.Duration) time.Duration {
-	return time.Duration(w.rand.Int64N(int64(d) + 1))
-}
-
-// about returns a time within half of d.
-func (w *world) about(d time.Duration) time.Duration { return d/2 + w.upTo(d) }
-
 func (w *world) leases(count float64) time.Duration {
 	return time.Duration(count * float64(w.shape.settings.Lease))
 }
-
-func oneOf[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }
 
 func (w *world) tracef(format string, args ...any) {
 	if w.options.Trace != nil {
@@ -145,3 +92,7 @@ func (w *world) fail(check Check, format string, args ...any) {
 	w.result.Failure = &Failure{check, w.now, fmt.Sprintf(format, args...)}
 	panic(w.result.Failure)
 }
+
+var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+const ms = time.Millisecond

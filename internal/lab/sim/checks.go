@@ -1,0 +1,30 @@
+package sim
+
+// Check is something that must hold in every run.
+type Check string
+
+// The store's promises come first. The rest catch a broken rule at the step
+// that breaks it, even in a run where no client happens to suffer.
+const (
+	TailCommits  Check = "a write is acknowledged only after the tail commits it"
+	NothingLost  Check = "no committed write is lost while a replica of the current view survives"
+	Linearizable Check = "each key is linearizable"
+	NewestView   Check = "no replica acts on a view older than the newest it has seen"
+	LeaseFences  Check = "a replica that the current view leaves out answers no read"
+	ShortRefuses Check = "a short chain refuses writes while the manager has no majority"
+	WholeServes  Check = "a whole chain serves while the manager has no majority"
+	Resumes      Check = "writes resume within 10 s"
+	AtMostOnce   Check = "a request ID is applied at most once"
+
+	OneHead     Check = "no replica takes a write from an earlier head once a later one has taken one"
+	OneHistory  Check = "every replica holds the same committed history"
+	OnlyMembers Check = "a promise is given only to a member of the newest view"
+	MarkerFirst Check = "no mark is passed on that falls short of its view's marker"
+	ProvenKeeps Check = "a proven member never cuts its log"
+	OnEveryDisk Check = "an entry commits only once every member has synced it"
+	EnoughDisks Check = "no write is taken by fewer than min-replicas members"
+	TryAgain    Check = "a write that may have happened fails only with INDOUBT"
+	Horizon     Check = "the horizon never falls, and rises at most twice as fast as time"
+	Recovers    Check = "every chain becomes whole and then stays as it is"
+	NoPanic     Check = "nothing panics"
+)
