@@ -126,9 +126,9 @@ func (l *lane) settle(op *Op, now time.Duration) {
 // not, so that each error shows, but it does follow MOVED like any client.
 func (l *lane) willRetry(op *Op) bool {
 	const mostRedirects = 5
-	kind := prefix(op.err)
+	kind := errorKind(op.err)
 	if op.Kind.IsWrite() || l.recorder == nil {
-		return passing(kind)
+		return retryable(kind)
 	}
 	return kind == "MOVED" && op.attempts <= mostRedirects
 }

@@ -108,7 +108,7 @@ func (op *Op) Answer(reply *Reply) {
 // Fail ends an attempt with an error, whose first word says what kind it is.
 func (op *Op) Fail(err string) {
 	op.ended, op.err = op.workload.now(), err
-	if kind := prefix(err); kind == Garbled || op.Kind.IsWrite() && !passing(kind) {
+	if kind := errorKind(err); kind == Garbled || op.Kind.IsWrite() && !retryable(kind) {
 		op.workload.convict(op, err)
 	}
 	op.lane.giveBack(op)

@@ -93,7 +93,7 @@ func (r *recorder) abandon(ops []*Op, now time.Duration) {
 }
 
 func (r *recorder) recordError(op *Op) {
-	kind := prefix(op.err)
+	kind := errorKind(op.err)
 	op.troubled = op.troubled || kind != "MOVED"
 	r.total.errors[kind]++
 	r.interval.errors[kind]++

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"strings"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -59,28 +58,4 @@ type Reply struct {
 type Holding struct {
 	Number int
 	Count  int64
-}
-
-// Errors that a Conn reports beside the server's own. Each starts an error's text.
-const (
-	Unreachable = "UNREACHABLE" // not sent: the node is down
-	Backlog     = "BACKLOG"     // not sent: too much is waiting already
-	Dropped     = "DROPPED"     // the connection broke
-	Timeout     = "TIMEOUT"     // the connection fell silent
-	Garbled     = "GARBLED"     // the reply made no sense, which is a wrong answer
-)
-
-// prefix returns the first word of an error.
-func prefix(err string) string {
-	word, _, _ := strings.Cut(err, " ")
-	return word
-}
-
-// passing tells the errors that another attempt may get past.
-func passing(prefix string) bool {
-	switch prefix {
-	case "TRYAGAIN", "INDOUBT", "MOVED", Unreachable, Backlog, Dropped, Timeout:
-		return true
-	}
-	return false
 }

@@ -50,8 +50,7 @@ func Load(ctx context.Context, store Store, config Config) (*Workload, error) {
 		saves:   newSaveMaker(config),
 		born:    time.Now(),
 	}
-	const inFlight = 512 // about 4 MB
-	if left := w.chores(ctx, inFlight, w.eachPlayer("loading", (*Player).enrolment)); left != "" {
+	if left := w.chores(ctx, w.eachPlayer("loading", (*Player).enrolment)); left != "" {
 		return nil, fmt.Errorf("loading players: %w; %s", context.Cause(ctx), left)
 	}
 	if w.wrong > 0 {
@@ -64,10 +63,9 @@ func Load(ctx context.Context, store Store, config Config) (*Workload, error) {
 // gives the verdict on that and on every answer since Load. If ctx ends first,
 // the ledger is not correct.
 func (w *Workload) Check(ctx context.Context) Ledger {
-	const inFlight = 512
 	left := w.resolve(ctx)
 	if left == "" {
-		left = w.chores(ctx, inFlight, w.eachPlayer("checking", (*Player).audit))
+		left = w.chores(ctx, w.eachPlayer("checking", (*Player).audit))
 	}
 	ledger := Ledger{
 		Correct:    left == "" && w.wrong == 0,
@@ -84,10 +82,9 @@ func (w *Workload) Check(ctx context.Context) Ledger {
 
 // resolve sends the writes that are in doubt again, each with its own ID.
 func (w *Workload) resolve(ctx context.Context) (left string) {
-	const inFlight = 512
 	doubtful := w.unresolved
 	w.unresolved = nil
-	left = w.chores(ctx, inFlight, func(yield func(*Op) bool) {
+	left = w.chores(ctx, func(yield func(*Op) bool) {
 		for len(doubtful) > 0 && yield(doubtful[0]) {
 			doubtful = doubtful[1:]
 		}
@@ -98,7 +95,8 @@ func (w *Workload) resolve(ctx context.Context) (left string) {
 
 // chores carries out operations that are not measured, retrying reads as well
 // as writes. If ctx ends first, it says what stood in the way.
-func (w *Workload) chores(ctx context.Context, inFlight int, ops iter.Seq[*Op]) (left string) {
+func (w *Workload) chores(ctx context.Context, ops iter.Seq[*Op]) (left string) {
+	const inFlight = 512 // about 4 MB
 	l := w.newLane(nil)
 	finished := true
 	for op := range ops {

@@ -95,8 +95,6 @@ func (c *pipelines) Close() {
 	c.running.Wait()
 }
 
-const errClosed = workload.Timeout + " the run ended first"
-
 // send writes a pipe's batches, and passes each on to the goroutine that reads its replies.
 func (c *pipelines) send(p *pipe) {
 	var s *session
@@ -166,24 +164,3 @@ func (s *session) end() {
 		close(s.sent)
 	}
 }
-
-// reach connects to a node, or says why not.
-func (s *Store) reach(ctx context.Context, n *node) (_ *socket, failure string) {
-	if n.down.Load() {
-		return nil, errDown
-	}
-	outages := n.outages.Load()
-	k, err := s.connect(ctx, n.addr)
-	switch {
-	case err == nil:
-		k.outages = outages
-		return k, ""
-	case ctx.Err() != nil:
-		return nil, errClosed
-	}
-	s.shun(n)
-	return nil, workload.Unreachable + " " + err.Error()
-}
-
-// outlived reports whether the node has gone down since this connection was opened.
-func (k *socket) outlived(n *node) bool { return k.outages != n.outages.Load() }

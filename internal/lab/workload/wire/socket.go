@@ -173,3 +173,5 @@ func failAll(ops []*workload.Op, err string) {
 		op.Fail(err)
 	}
 }
+
+const errClosed = workload.Timeout + " the run ended first"
