@@ -1,10 +1,6 @@
-// Package resp moves Redis's protocol between sockets and memory: it reads
-// requests, frames replies, and spools output for clients that read slowly.
-// What a request means, and how a reply is encoded, is package command's business.
 package resp
 
 import (
-	"bytes"
 	"io"
 )
 
@@ -65,29 +61,3 @@ func (b *buffer) nextSize() int {
 	}
 	return size
 }
-
-// maxHeader is the longest line that can hold a type byte and a length.
-const maxHeader = len("$-2147483648\r\n")
-
-// header reads a line such as "$12\r\n", whatever its first byte.
-// The size is 0 if the line is not whole yet.
-func header(in []byte) (n, size int, ok bool) {
-	i := 1
-	negative := len(in) > 1 && in[1] == '-'
-	if negative {
-		i++
-	}
-	first := i
-	for ; i < len(in) && i < maxHeader-2 && in[i]-'0' <= 9; i++ {
-		n = n*10 + int(in[i]-'0')
-	}
-	if i+2 > len(in) {
-		return 0, 0, i >= len(in) || in[i] == '\r'
-	}
-	if negative {
-		n = -n
-	}
-	return n, i + 2, i > first && endsLine(in[i:])
-}
-
-func endsLine(in []byte) bool { return bytes.HasPrefix(in, []byte("\r\n")) }

@@ -2,21 +2,8 @@ package resp
 
 import (
 	"errors"
-	"fmt"
 	"io"
-	"strconv"
 )
-
-// Redis's own limits. A length beyond them is garbage, and not worth reading past.
-const (
-	maxWords = 1<<31 - 1
-	maxBulk  = 512 << 20
-)
-
-// ProtocolError says that the input is not RESP, so that nothing after it can be trusted.
-type ProtocolError string
-
-func (e ProtocolError) Error() string { return "ERR Protocol error: " + string(e) }
 
 // ErrTooLarge says that a request is over the limit. The reader skips it, and can be used further.
 var ErrTooLarge = errors.New("request is too large")
@@ -117,17 +104,6 @@ func (r *RequestReader) array() (whole bool, err error) {
 	return true, nil
 }
 
-func bulkHeader(in []byte) (n, size int, err error) {
-	if len(in) > 0 && in[0] != '$' {
-		return 0, 0, ProtocolError(fmt.Sprintf("expected '$', got %+q", in[0]))
-	}
-	n, size, ok := header(in)
-	if !ok || n < 0 || n > maxBulk {
-		return 0, 0, ProtocolError("invalid bulk length")
-	}
-	return n, size, nil
-}
-
 func (r *RequestReader) skipRequest() error {
 	for {
 		dropped := min(r.skip, r.Buffered())
@@ -155,8 +131,4 @@ func AppendRequest(out []byte, words [][]byte) []byte {
 		out = append(append(appendHeader(out, '$', len(word)), word...), "\r\n"...)
 	}
 	return out
-}
-
-func appendHeader(out []byte, kind byte, n int) []byte {
-	return append(strconv.AppendInt(append(out, kind), int64(n), 10), "\r\n"...)
 }

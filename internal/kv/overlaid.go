@@ -1,0 +1,87 @@
+package kv
+
+// overlaid is an Overlay together with its base.
+type overlaid struct {
+	overlay *Overlay
+	base    Reader
+}
+
+func (v *overlaid) Get(key, field []byte) ([]byte, bool) {
+	if pending := v.overlay.keys[string(key)]; pending != nil {
+		if f, ok := pending.fields[string(field)]; ok {
+			return f.value, !f.deleted
+		}
+		if pending.cleared != 0 {
+			return nil, false
+		}
+	}
+	return v.base.Get(key, field)
+}
+
+func (v *overlaid) Fields(key, from []byte, yield func(field, value []byte) bool) {
+	pending := v.overlay.keys[string(key)]
+	if pending == nil {
+		v.base.Fields(key, from, yield)
+		return
+	}
+	var changes []change
+	for _, name := range sortedFrom(pending.fields, from) {
+		f := pending.fields[name]
+		changes = append(changes, change{name, f.value, f.deleted})
+	}
+	merge(changes, yield, func(yield func(field, value []byte) bool) {
+		if pending.cleared == 0 {
+			v.base.Fields(key, from, yield)
+		}
+	})
+}
+
+func (v *overlaid) Keys(from []byte, yield func(key []byte) bool) {
+	// Whether a pending key exists may depend on the base, which cannot be
+	// asked while it yields. So that is settled first.
+	var changes []change
+	for _, name := range sortedFrom(v.overlay.keys, from) {
+		if name[0] != from[0] {
+			break
+		}
+		gone := true
+		v.Fields([]byte(name), nil, func(_, _ []byte) bool { gone = false; return false })
+		changes = append(changes, change{name: name, deleted: gone})
+	}
+	merge(changes, func(key, _ []byte) bool { return yield(key) }, func(yield func(key, _ []byte) bool) {
+		v.base.Keys(from, func(key []byte) bool { return yield(key, nil) })
+	})
+}
+
+// change is what the overlay says of one key or field.
+type change struct {
+	name    string
+	value   []byte
+	deleted bool
+}
+
+// merge yields what base yields, with the sorted changes applied.
+func merge(changes []change, yield func(name, value []byte) bool, base func(func(name, value []byte) bool)) {
+	more := true
+	yieldChange := func() {
+		c := changes[0]
+		changes = changes[1:]
+		more = c.deleted || yield([]byte(c.name), c.value)
+	}
+	base(func(name, value []byte) bool {
+		for more && len(changes) > 0 && changes[0].name < string(name) {
+			yieldChange()
+		}
+		switch {
+		case !more:
+		case len(changes) > 0 && changes[0].name == string(name):
+			yieldChange()
+		default:
+			more = yield(name, value)
+		}
+		return more
+	})
+	for more && len(changes) > 0 {
+		yieldChange()
+	}
+}
