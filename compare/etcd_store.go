@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -103,5 +102,3 @@ func readEtcd(ctx context.Context, member clientv3.KV, op *workload.Op) (reply w
 	}
 	return reply, nil
 }
-
-func saveKey(op *workload.Op) string { return fmt.Sprint(op.Player.Tag, ":save:", op.Save) }

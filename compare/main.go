@@ -126,3 +126,5 @@ func (c *comparison) measure(ctx context.Context, s system, rate float64) (*work
 	result.Chains = nil
 	return result, result.Ledger.Err()
 }
+
+const firstPort = 17000

@@ -8,8 +8,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/workload/wire"
 )
 
-const firstPort = 17000
-
 // startPicket runs what `picket dev` runs: five nodes, three managers and 400 chains, all with their defaults.
 func startPicket(ctx context.Context, c *comparison, dir string) (workload.Store, func(), error) {
 	picket, err := cluster.Start(ctx, cluster.Config{Dir: dir, Binary: c.Picket, Host: c.Host, Port: firstPort, Nodes: copies})

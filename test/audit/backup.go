@@ -1,23 +1,11 @@
 package main
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 )
-
-// picket runs an operator's command on a cluster.
-func picket(c *cluster.Cluster, args ...string) error {
-	args = append(args, "--managers", strings.Join(c.ManagerAddrs(), ","))
-	if out, err := exec.Command(c.Config().Binary, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("picket %s: %w\n%s", args[0], err, out)
-	}
-	return nil
-}
 
 func (a *audit) backupDir() string { return filepath.Join(a.Config().Dir, "backup") }
 

@@ -8,7 +8,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -101,10 +101,6 @@ func start(dir string, seed uint64) *audit {
 	return &audit{Cluster: c, recorder: &recorder{began: time.Now()}, board: board, rand: rand.New(rand.NewPCG(seed, 0))}
 }
 
-func (a *audit) connect(p process, direct bool) *conn {
-	return &conn{node: p.Name, addr: p.Addr, direct: direct, now: a.now}
-}
-
 // heal ends every fault.
 func (a *audit) heal() {
 	must(a.Crashed())
@@ -127,89 +123,6 @@ func (a *audit) mend() {
 	must(err)
 }
 
-// finish sends every TXN that is in doubt again, and reads everything from every replica.
-func (a *audit) finish() {
-	accounts := byAccount(a.ops)
-	if a.backupEnded > 0 {
-		a.restore(accounts)
-	}
-	c := a.connect(a.Nodes()[0], false)
-	for _, ops := range accounts {
-		ops = slices.DeleteFunc(ops, func(o op) bool { return o.args[0] != "TXN" || o.final() || o.turnedAway() })
-		for ops := range slices.Chunk(ops, 64) {
-			insist(c, ops)
-			a.add(ops)
-		}
-	}
-	var readers sync.WaitGroup
-	for _, p := range a.Nodes() {
-		readers.Go(func() {
-			c := a.connect(p, true)
-			for account := range accounts {
-				if ops := everything(account); c.send(ops) {
-					a.add(ops)
-				}
-			}
-		})
-	}
-	readers.Wait()
-	for account := range accounts {
-		ops := everything(account)
-		insist(c, ops)
-		a.add(ops)
-	}
-	a.failures = append(a.failures, picket(a.Cluster, "verify"), a.Crashed())
-}
-
-// insist sends ops that are safe to repeat until all have a final reply. They count as sent at the first attempt.
-func insist(c *conn, ops []op) {
-	began := c.now()
-	for !c.send(ops) || slices.ContainsFunc(ops, func(o op) bool { return !o.final() }) {
-		if time.Sleep(100 * time.Millisecond); c.now()-began > patience {
-			must(fmt.Errorf("a whole cluster does not answer %v", &ops[0]))
-		}
-	}
-	for i := range ops {
-		ops[i].call = began
-	}
-}
-
-func (a *audit) judge() error {
-	accounts := byAccount(a.ops)
-	for _, ops := range accounts {
-		a.failures = append(a.failures, checkAccount(ops))
-	}
-	for _, c := range a.claims {
-		a.failures = append(a.failures, c.check(a.ops))
-		if c.served = !c.served; c.check(a.ops) == nil {
-			a.failures = append(a.failures, fmt.Errorf("the opposite passes for true: %s", c.text))
-		}
-	}
-	tally := map[string]int{}
-	for _, o := range a.ops {
-		switch {
-		case o.reply[0] == '-':
-			var prefix string
-			fmt.Sscan(o.reply[1:], &prefix)
-			tally[prefix]++
-		case tokenOf(o.args) != "":
-			tally["writes"]++
-		default:
-			tally["reads"]++
-		}
-	}
-	fmt.Printf("%d commands on %d accounts: %v\n%d claims about leases and outages; %d times a chain was short in an outage\n",
-		len(a.ops), len(accounts), tally, len(a.claims), a.shortChains)
-	if failures := slices.DeleteFunc(a.failures, func(err error) bool { return err == nil }); len(failures) > 0 {
-		return fmt.Errorf("%d findings, among them:\n%w", len(failures), errors.Join(failures[:min(len(failures), 20)]...))
-	}
-	if err := errors.Join(checkChecker(accounts)...); err != nil {
-		return err
-	}
-	fmt.Printf("every promise held, and the checker caught all %d forgeries\n", len(forgeries))
-	return nil
-}
-
 func patiently() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), patience)
 }
@@ -220,4 +133,13 @@ func must(err error) {
 		fmt.Println("FAILED:", err)
 		os.Exit(1)
 	}
+}
+
+// picket runs an operator's command on a cluster.
+func picket(c *cluster.Cluster, args ...string) error {
+	args = append(args, "--managers", strings.Join(c.ManagerAddrs(), ","))
+	if out, err := exec.Command(c.Config().Binary, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("picket %s: %w\n%s", args[0], err, out)
+	}
+	return nil
 }

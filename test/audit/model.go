@@ -137,13 +137,6 @@ func steps(args []string) (steps [][]string) {
 	return steps
 }
 
-func bulk(value string) string {
-	if value == "" {
-		return "_"
-	}
-	return "$" + value
-}
-
 func number(text string) int {
 	n, _ := strconv.Atoi(text)
 	return n

@@ -6,12 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/fault"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 type process = *cluster.Process
@@ -75,29 +73,6 @@ func (a *audit) some(processes []process, n int) []process {
 }
 
 func (a *audit) sleep(atMost time.Duration) { time.Sleep(time.Duration(a.rand.Int64N(int64(atMost)))) }
-
-// link sets the state of what these processes send to those.
-func (a *audit) link(these, those []process, lane fault.Lane) {
-	set := func(dialers, dialled []process, change func(*fault.Link)) {
-		a.board.Change(names(dialers), func(name string, faults *fault.Faults) {
-			for _, p := range dialled {
-				for port := range view.Port(4) {
-					if link := faults.Links[port.At(p.Addr)]; p.Name != name {
-						change(&link)
-						faults.Links[port.At(p.Addr)] = link
-					}
-				}
-			}
-		})
-	}
-	set(these, those, func(l *fault.Link) { l.Out = lane })
-	set(those, these, func(l *fault.Link) { l.In = lane })
-}
-
-func (a *audit) cut(these, those []process) {
-	a.link(these, those, fault.Lane{Cut: true})
-	a.link(those, these, fault.Lane{Cut: true})
-}
 
 func names(processes []process) (names []string) {
 	for _, p := range processes {
@@ -209,43 +184,4 @@ func (a *audit) moment() {
 		}
 	}
 	time.Sleep(10 * time.Second)
-}
-
-// chainView is a chain's newest view, and how many running nodes say that they are its members.
-type chainView struct {
-	number, members int
-	head            string
-}
-
-func (a *audit) views() []chainView {
-	views := make([]chainView, chains)
-	for _, p := range a.Nodes() {
-		var ops []op
-		for i := range 20 * chains { // enough to meet every chain
-			ops = append(ops, op{args: []string{"PICKET", "VIEW", fmt.Sprint(i)}})
-		}
-		c, met := a.connect(p, false), map[int]bool{}
-		if !p.Running() || !c.send(ops) {
-			continue
-		}
-		c.close()
-		for _, o := range ops {
-			says := map[string]string{}
-			for pair := range slices.Chunk(strings.Fields(strings.Trim(o.reply, "[]")), 2) {
-				says[pair[0][1:]] = pair[len(pair)-1][1:]
-			}
-			if chain := number(says["chain"]); o.reply[0] == '[' && !met[chain] {
-				met[chain] = true
-				v, n := &views[chain], number(says["view"])
-				if n > v.number {
-					*v = chainView{number: n}
-				}
-				v.members += count(n == v.number && says["role"] != "learner" && says["role"] != "none")
-				if n == v.number && says["role"] == "head" {
-					v.head = p.Name
-				}
-			}
-		}
-	}
-	return views
 }

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// conn is a client of one node that never sends anything twice.
+type conn struct {
+	node, addr string
+	direct     bool
+	now        func() time.Duration
+
+	socket net.Conn
+	in     *bufio.Reader
+}
+
+// send fills in the ops' times and replies. It returns false if it sent nothing.
+func (c *conn) send(ops []op) bool {
+	if c.socket == nil && !c.dial() {
+		return false
+	}
+	var request []byte
+	for _, o := range ops {
+		request = fmt.Appendf(request, "*%d\r\n", len(o.args))
+		for _, arg := range o.args {
+			request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(arg), arg)
+		}
+	}
+	call := c.now()
+	c.socket.SetDeadline(time.Now().Add(15 * time.Second)) // long enough to hear what a paused node says on waking
+	_, err := c.socket.Write(request)
+	for i := range ops {
+		o := &ops[i]
+		o.node, o.direct, o.call, o.reply = c.node, c.direct, call, lost
+		if err == nil {
+			var reply string
+			if reply, err = readReply(c.in); err == nil {
+				o.reply = canonical(o.args, reply)
+			}
+		}
+		o.done = c.now()
+	}
+	if err != nil {
+		c.close()
+	}
+	return true
+}
+
+func (c *conn) dial() bool {
+	socket, err := net.DialTimeout("tcp", c.addr, time.Second)
+	if err != nil {
+		return false
+	}
+	c.socket, c.in = socket, bufio.NewReader(socket)
+	if c.direct {
+		hello := []op{{args: []string{"PICKET", "DIRECT"}}}
+		if c.send(hello); hello[0].reply != "+OK" {
+			c.close()
+		}
+	}
+	return c.socket != nil
+}
+
+func (c *conn) close() {
+	if c.socket != nil {
+		c.socket.Close()
+		c.socket = nil
+	}
+}
+
+func (a *audit) connect(p process, direct bool) *conn {
+	return &conn{node: p.Name, addr: p.Addr, direct: direct, now: a.now}
+}
+
+// insist sends ops that are safe to repeat until all have a final reply. They count as sent at the first attempt.
+func insist(c *conn, ops []op) {
+	began := c.now()
+	for !c.send(ops) || slices.ContainsFunc(ops, func(o op) bool { return !o.final() }) {
+		if time.Sleep(100 * time.Millisecond); c.now()-began > patience {
+			must(fmt.Errorf("a whole cluster does not answer %v", &ops[0]))
+		}
+	}
+	for i := range ops {
+		ops[i].call = began
+	}
+}
+
+// readReply spells a reply as "+OK", "-ERR text", ":1", "$text", "_" for nil, or "[:1 $text]".
+func readReply(in *bufio.Reader) (string, error) {
+	line, err := in.ReadString('\n')
+	if err != nil {
+		return "", err
+	}
+	line = strings.TrimSuffix(line, "\r\n")
+	n, _ := strconv.Atoi(line[1:])
+	switch {
+	case line == "$-1":
+		return "_", nil
+	case line[0] == '$':
+		text := make([]byte, n+2)
+		_, err := io.ReadFull(in, text)
+		return "$" + string(text[:n]), err
+	case line[0] == '*':
+		items := make([]string, n)
+		for i := range items {
+			if items[i], err = readReply(in); err != nil {
+				return "", err
+			}
+		}
+		return array(items), nil
+	}
+	return line, nil
+}
