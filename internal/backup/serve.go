@@ -99,25 +99,12 @@ func (c *confirmed) Write(b []byte) (int, error) {
 	return c.Writer.Write(b)
 }
 
-// anyKey is a chain.Read.
-type anyKey struct {
-	ticket chain.Ticket
-	ready  chan error
-}
-
-func (*anyKey) Keys() [][]byte { return nil }
-
-func (a *anyKey) Ready(ticket chain.Ticket, err error) {
-	a.ticket = ticket
-	a.ready <- err
-}
-
 func admit(ctx context.Context, replica Replica) (chain.Ticket, error) {
-	read := &anyKey{ready: make(chan error, 1)}
+	read := chain.NewAnyKeyRead()
 	replica.Await(read)
 	select {
-	case err := <-read.ready:
-		return read.ticket, err
+	case admission := <-read:
+		return admission.Ticket, admission.Err
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}

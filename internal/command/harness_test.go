@@ -50,9 +50,9 @@ func (d *db) do(words ...string) reply {
 func (d *db) append(out []byte, args [][]byte) []byte {
 	d.effects = nil
 	switch {
-	case is(args[0], "dbsize"):
+	case Is(args[0], "dbsize"):
 		return AppendInt(out, Size(d.state))
-	case is(args[0], "scan"):
+	case Is(args[0], "scan"):
 		scan, err := ParseScan(args)
 		if err != nil {
 			return AppendError(out, err.Error())

@@ -58,9 +58,9 @@ func (r *Request) Parse(args [][]byte) (err error) {
 	case spec != nil:
 		r.call, err = r.parseCall(spec, args[1:])
 		return err
-	case is(args[0], "txn"):
+	case Is(args[0], "txn"):
 		return r.parseTxn(args[1:])
-	case is(args[0], "fcall"):
+	case Is(args[0], "fcall"):
 		return r.parseFcall(args[1:])
 	default:
 		return unknown(args)

@@ -14,12 +14,12 @@ type condition struct {
 
 func parseCondition(op, operand []byte) (condition, error) {
 	for _, name := range [...]string{"eq", "ne"} {
-		if is(op, name) {
+		if Is(op, name) {
 			return condition{name, operand}, nil
 		}
 	}
 	for _, name := range [...]string{"lt", "le", "ge", "gt"} {
-		if is(op, name) {
+		if Is(op, name) {
 			if _, ok := parseInt(operand); !ok {
 				return condition{}, errNotInteger
 			}

@@ -54,7 +54,7 @@ func parseScanOptions(words [][]byte, allowType bool) (Scan, error) {
 			return s, errSyntax
 		case len(words[1]) > MaxKey:
 			return s, errFieldTooLong
-		case is(words[0], "count"):
+		case Is(words[0], "count"):
 			count, ok := parseInt(words[1])
 			if !ok {
 				return s, errNotInteger
@@ -63,9 +63,9 @@ func parseScanOptions(words [][]byte, allowType bool) (Scan, error) {
 				return s, errSyntax
 			}
 			s.count = int(min(count, maxPage))
-		case is(words[0], "match"):
+		case Is(words[0], "match"):
 			s.pattern = nonNil(words[1])
-		case is(words[0], "type") && allowType:
+		case Is(words[0], "type") && allowType:
 			s.typeName = nonNil(words[1])
 		default:
 			return s, errSyntax
@@ -103,7 +103,7 @@ func (s Scan) Page(state kv.Reader) (names [][]byte, next uint64) {
 	})
 	for _, key := range keys {
 		if s.typeName != nil {
-			if h := parseHeader(state.Get(key, nil)); !h.exists() || !is(s.typeName, h.keyType.String()) {
+			if h := parseHeader(state.Get(key, nil)); !h.exists() || !Is(s.typeName, h.keyType.String()) {
 				continue
 			}
 		}

@@ -35,14 +35,14 @@ func set(x *execution, c call) result {
 	var ifAbsent, ifPresent, returnOld bool
 	for _, option := range c.args[2:] {
 		switch {
-		case is(option, "nx") && !ifPresent:
+		case Is(option, "nx") && !ifPresent:
 			ifAbsent = true
-		case is(option, "xx") && !ifAbsent:
+		case Is(option, "xx") && !ifAbsent:
 			ifPresent = true
-		case is(option, "get"):
+		case Is(option, "get"):
 			returnOld = true
-		case is(option, "keepttl"): // There is never one to lose.
-		case is(option, "ex"), is(option, "px"), is(option, "exat"), is(option, "pxat"):
+		case Is(option, "keepttl"): // There is never one to lose.
+		case Is(option, "ex"), Is(option, "px"), Is(option, "exat"), Is(option, "pxat"):
 			x.fail(errNoExpiry)
 		default:
 			x.fail(errSyntax)

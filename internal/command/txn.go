@@ -25,9 +25,9 @@ func (r *Request) parseFcall(args [][]byte) error {
 	switch {
 	case len(args) < 2:
 		return WrongArity("fcall")
-	case !is(args[0], "txn"):
+	case !Is(args[0], "txn"):
 		return errNoFunction
-	case !is(args[1], "1"):
+	case !Is(args[1], "1"):
 		return errors.New("ERR txn takes exactly one key: FCALL txn 1 <key> <request-id> <steps>")
 	}
 	return r.parseTxn(args[2:])
@@ -66,7 +66,7 @@ func (r *Request) parseTxn(args [][]byte) error {
 }
 
 func (r *Request) parseStep(words [][]byte) (s step, err error) {
-	required := is(words[0], "require")
+	required := Is(words[0], "require")
 	if required {
 		if len(words) < 4 {
 			return s, WrongArity("require")

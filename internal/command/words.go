@@ -2,8 +2,8 @@ package command
 
 import "math"
 
-// is reports whether the word is the lower-case keyword, in any ASCII case.
-func is(word []byte, keyword string) bool {
+// Is reports whether the word is the lower-case keyword, in any ASCII case.
+func Is(word []byte, keyword string) bool {
 	if len(word) != len(keyword) {
 		return false
 	}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -76,15 +75,11 @@ func findOwn(name []byte) *own { return find(ownCommands, name) }
 
 func find(table []own, name []byte) *own {
 	for i := range table {
-		if is(name, table[i].name) {
+		if command.Is(name, table[i].name) {
 			return &table[i]
 		}
 	}
 	return nil
-}
-
-func is(word []byte, name string) bool {
-	return len(word) == len(name) && bytes.EqualFold(word, []byte(name))
 }
 
 func (o *own) takes(words int) bool { return words == o.arity || o.arity < 0 && words >= -o.arity }
@@ -103,7 +98,7 @@ func (c *conn) runOwn(o *own, words [][]byte) error {
 		return sub.run(c, words[2:])
 	case sub != nil:
 		return command.WrongArity(o.name + "|" + sub.name)
-	case is(words[1], "help"):
+	case command.Is(words[1], "help"):
 		c.out = command.AppendArray(c.out, len(o.sub))
 		for _, sub := range o.sub {
 			c.out = command.AppendSimple(c.out, strings.ToUpper(o.name+" "+sub.name))
@@ -127,7 +122,7 @@ func allCommands() []command.Info {
 }
 
 func findInfo(all []command.Info, name []byte) int {
-	return slices.IndexFunc(all, func(info command.Info) bool { return is(name, info.Name) })
+	return slices.IndexFunc(all, func(info command.Info) bool { return command.Is(name, info.Name) })
 }
 
 func (c *conn) commandInfo(names [][]byte) error {

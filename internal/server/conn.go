@@ -182,7 +182,7 @@ func (c *conn) sample(words [][]byte, write bool, arrived time.Duration) {
 		return
 	}
 	key := words[1]
-	if is(words[0], "fcall") {
+	if command.Is(words[0], "fcall") {
 		key = words[3]
 	}
 	c.server.samples.add(key, write, arrived, c.server.now())

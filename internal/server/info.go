@@ -47,12 +47,12 @@ var infoSections = []struct {
 
 func (c *conn) info(args [][]byte) error {
 	asked := func(name string) bool {
-		return slices.ContainsFunc(args, func(arg []byte) bool { return is(arg, name) })
+		return slices.ContainsFunc(args, func(arg []byte) bool { return command.Is(arg, name) })
 	}
 	all := len(args) == 0 || asked("all") || asked("default") || asked("everything")
 	var sections []string
 	for _, section := range infoSections {
-		if all || asked(section.title) {
+		if all || asked(strings.ToLower(section.title)) {
 			sections = append(sections, "# "+section.title+"\r\n"+section.lines(c))
 		}
 	}

@@ -92,31 +92,19 @@ func (c *conn) readChain(id view.ChainID, read func(kv.Reader)) error {
 		if left <= 0 {
 			return errReadLate
 		}
-		wait := &anyKeyRead{ready: make(chan struct{})}
+		wait := chain.NewAnyKeyRead()
 		replica.Await(wait)
+		var admission chain.Admission
 		select {
-		case <-wait.ready:
+		case admission = <-wait:
 		case <-time.After(left):
 			return errReadLate
 		}
-		if turnedAway(wait.err) {
+		if turnedAway(admission.Err) {
 			return chain.ErrChanging
-		} else if wait.err != nil {
-			return wait.err
+		} else if admission.Err != nil {
+			return admission.Err
 		}
-		ticket, admitted = wait.ticket, true
+		ticket, admitted = admission.Ticket, true
 	}
-}
-
-type anyKeyRead struct {
-	ready  chan struct{}
-	ticket chain.Ticket
-	err    error
-}
-
-func (*anyKeyRead) Keys() [][]byte { return nil }
-
-func (r *anyKeyRead) Ready(ticket chain.Ticket, err error) {
-	r.ticket, r.err = ticket, err
-	close(r.ready)
 }

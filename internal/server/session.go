@@ -100,9 +100,9 @@ func (c *conn) hello(args [][]byte) error {
 	var credentials [][]byte
 	for len(args) > 0 {
 		switch {
-		case is(args[0], "auth") && len(args) >= 3:
+		case command.Is(args[0], "auth") && len(args) >= 3:
 			credentials, args = args[1:3], args[3:]
-		case is(args[0], "setname") && len(args) >= 2:
+		case command.Is(args[0], "setname") && len(args) >= 2:
 			name, args = args[1], args[2:]
 		default:
 			return fmt.Errorf("ERR Syntax error in HELLO option '%.128s'", args[0])
@@ -229,9 +229,9 @@ func (c *conn) clientSetName(args [][]byte) error {
 
 func (c *conn) clientSetInfo(args [][]byte) error {
 	label := &c.library
-	if is(args[0], "lib-ver") {
+	if command.Is(args[0], "lib-ver") {
 		label = &c.libraryVersion
-	} else if !is(args[0], "lib-name") {
+	} else if !command.Is(args[0], "lib-name") {
 		return fmt.Errorf("ERR Unrecognized option '%.128s'", args[0])
 	}
 	if err := setLabel(label, args[1]); err != nil {
@@ -256,7 +256,7 @@ func (c *conn) clientInfo([][]byte) error {
 }
 
 func (c *conn) clientCaching(args [][]byte) error {
-	if c.caching = is(args[0], "yes"); !c.caching && !is(args[0], "no") {
+	if c.caching = command.Is(args[0], "yes"); !c.caching && !command.Is(args[0], "no") {
 		return errSyntax
 	}
 	return c.ok(nil)
