@@ -33,3 +33,21 @@ failed for want of second places, and now draws its victim from the nodes that h
 
 **Two cores.** With 400 chains and 1,000 store operations a second, two cores of a busy machine were saturated:
 whole chains gave errors and repairs took minutes. `make test` uses 128 chains, of which about 80 are half told, and 200 a second.
+
+**A dead tail with `min-replicas` 2.** A second reader held the claim that replaced "most of those chains serve reads" (7bec298, 714fa3a)
+against two bugs put in on purpose. Measured, in outages of 128 chains of which 16 lose their tail:
+
+| Outages that fail | The old claim | Its replacement | Now |
+|---|---|---|---|
+| No bug, at 8,000 and at 200 operations a second | 0 of 6 | 0 of 6 | 0 of 4, on two cores |
+| Any dirty key makes its whole chain unreadable | 1 of 3 | 2 of 3 | as before |
+| Heads ignore a refused connection, at 8,000 a second | 6 of 6 | **4 of 6** | 3 of 3, on all 16 chains |
+| The same at 200 a second | 3 of 3 | 3 of 3 | not run |
+
+So it could fail, but was **weaker** against a head that notices late. At the probes' fast pace each writer is still waiting for its first write
+in doubt when the 400 ms are over, and only a straggler's luck tests the limit. The drill now also sends each of those heads one write at 400 ms, which
+must get TRYAGAIN. A correct head logged 7 of 48 such writes at 200 ms, and none at 300, so the limit cannot be much tighter.
+
+Reasoned: a head that notices between 250 and 400 ms still passes, where the old claim would mostly have failed it, as it sometimes did a correct one.
+A correct system fails if a head gets no CPU for 150 ms just then, also with `--no-aims`. It can also fail if an earlier outage leaves only one or two chains
+without a tail, all dirty; the old claim had that too. The drill's wrapper reads from every link, and so finds a closed one a beat sooner than a bare socket does.

@@ -203,7 +203,7 @@ What the first check left out is still left out. The audit's clients wait for ea
 | The `mute` fake node answers the greeting (5f5c577) | As strict: its one earlier test still demands INDOUBT and a closed link. A node that never answers now gets no write, which `paused` tests |
 | The C2 mutant follows a rewritten line (cb92054) | The same mutation, and still caught |
 | `TestLiesAreCaught` loses a purchase that went through | The test was wrong: about 1 run in 100 "lost" a declined purchase, which is no lie. As strict, by another reader |
-| With `min-replicas` 2, "most chains with a dead tail serve reads" (7bec298) | The test was wrong: it failed with 7 of 16, and each of the nine had a write in doubt from within 120 ms of the death, as the protocol allows. The replacement asks that of each chain but one. The reader found it **weaker** against a head that notices late, so a limit of 400 ms on that was added, which has had no reader. Neither version reads a clean key of a dirty chain |
+| With `min-replicas` 2, "most chains with a dead tail serve reads" (7bec298) | The test was wrong: it failed with 7 of 16, and each of the nine had a write in doubt from within 120 ms of the death, as the protocol allows. The replacement asks that of each chain but one. The reader found it **weaker** against a head that notices late, so a limit of 400 ms on that was added. A second reader found that the probes test that limit only by luck, and [added writes that do](drills.md). Neither version reads a clean key of a dirty chain |
 
 After the last change to the store (7bec298, the order of repairs), the audit was run once more with seed 13: 2.5 million commands, and every promise held.
 
