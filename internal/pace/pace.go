@@ -6,21 +6,23 @@
 package pace
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
-// horizon is how long work counts as recent.
-const horizon = 10 * time.Millisecond
-
 // Meter measures the recent rate of work. Its zero value is ready.
 type Meter struct {
-	recent float64 // items, each fading over horizon
+	// Horizon is how long work counts as recent. The default is 10 ms.
+	Horizon time.Duration
+
+	recent float64 // items, each fading over the horizon
 	last   time.Time
 }
 
 // Add counts items of work, and returns the recent rate in items a second.
 func (m *Meter) Add(now time.Time, items int) float64 {
+	horizon := cmp.Or(m.Horizon, 10*time.Millisecond)
 	m.recent = m.recent*math.Exp(-float64(now.Sub(m.last))/float64(horizon)) + float64(items)
 	m.last = now
 	return m.recent / horizon.Seconds()

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // maxEdits is the most changes that one entry makes to cached blocks. Each copies
@@ -33,7 +32,7 @@ func (c *Chain) Apply(entries []kv.Entry) {
 }
 
 func (c *Chain) apply(e kv.Entry) {
-	if at := view.Seq(c.applied.Load()); e.Seq != at+1 {
+	if at := c.Applied(); e.Seq != at+1 {
 		panic(fmt.Sprintf("store: chain %d applies entry %d after %d", c.id, e.Seq, at))
 	}
 	cache, owner, p := c.store.cache, c.owner(), &c.pending

@@ -80,7 +80,7 @@ func (c *Chain) Applied() view.Seq { return view.Seq(c.applied.Load()) }
 // Entries returns applied entries in a row, starting at from: as many as fit
 // in maxBytes, but at least one. It returns nil if the log does not have from.
 func (c *Chain) Entries(from view.Seq, maxBytes int) []kv.Entry {
-	entries, err := c.readLog(from, view.Seq(c.applied.Load()), maxBytes)
+	entries, err := c.readLog(from, c.Applied(), maxBytes)
 	c.store.check(err)
 	return entries
 }

@@ -79,7 +79,7 @@ func (p *pauses) take() {
 func (p *pause) tryTake() bool {
 	if p.ctx.Err() != nil {
 		return true
-	} else if view.Seq(p.chain.applied.Load()) < p.seq {
+	} else if p.chain.Applied() < p.seq {
 		return false
 	}
 	f := p.chain.freeze()

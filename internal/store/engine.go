@@ -19,7 +19,7 @@ const (
 // engineOptions favour writing, since the cache of keys spares Pebble most reads.
 func (s *Store) engineOptions() *pebble.Options {
 	o := &pebble.Options{
-		FS:                 blobCheckFS{bufferedFS{s.opts.FS}, s},
+		FS:                 blobCheckFS{bufferedFS{s.opts.FS, s.throttle}, s},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Comparer:           comparer,
 		DisableWAL:         true,
@@ -32,6 +32,7 @@ func (s *Store) engineOptions() *pebble.Options {
 		L0StopWritesThreshold:      100,
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		TargetByteDeletionRate:     deletionRate,
 		Logger:                     engineLogger{s},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry for ever, and hide a full disk behind a stall.

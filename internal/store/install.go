@@ -18,7 +18,7 @@ func (c *Chain) Install(s *Snapshot) error {
 	c.replacing.Lock()
 	defer c.replacing.Unlock()
 	c.store.log.queue.drain()
-	if err := c.replace(s); err != nil {
+	if err := c.store.throttle.hurry(func() error { return c.replace(s) }); err != nil {
 		return c.store.explain(fmt.Errorf("replacing chain %d: %w", c.id, err))
 	}
 	return nil
@@ -52,7 +52,7 @@ func (c *Chain) replace(s *Snapshot) error {
 func (c *Chain) flush() error {
 	c.spill()
 	flushed, err := c.store.flushed(c)
-	if err != nil || uint64(flushed[c].Seq) == c.applied.Load() {
+	if err != nil || flushed[c].Seq == c.Applied() {
 		return err
 	}
 	return c.store.db.Flush()

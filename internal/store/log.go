@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/pace"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // sealDelay is how soon an empty frame follows the last one of a burst. Until
@@ -93,7 +92,7 @@ func (w *logWriter) write(jobs []logJob) {
 }
 
 func (w *logWriter) add(c *Chain, generation uint64, e kv.Entry) {
-	w.frame.records = append(w.frame.records, record{c.id, generation, view.Seq(c.applied.Load()), e})
+	w.frame.records = append(w.frame.records, record{c.id, generation, c.Applied(), e})
 	w.chains = append(w.chains, c)
 }
 

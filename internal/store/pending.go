@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 )
@@ -83,6 +84,7 @@ func (c *Chain) spill() (spills uint64) {
 		return spills
 	}
 
+	c.store.throttle.noteRows(time.Now(), bytes)
 	c.store.check(c.writeRows(entries))
 
 	p.mu.Lock()
@@ -107,5 +109,5 @@ func (s *Store) flush() error {
 	for _, c := range s.allChains() {
 		c.spill()
 	}
-	return s.db.Flush()
+	return s.throttle.hurry(s.db.Flush)
 }

@@ -71,7 +71,7 @@ func (s *Store) recover() error {
 			return err
 		}
 	}
-	if err := s.db.Flush(); err != nil { // so that the next start need not replay it all again
+	if err := s.throttle.hurry(s.db.Flush); err != nil { // so that the next start need not replay it all again
 		return err
 	}
 

@@ -55,7 +55,7 @@ func (w *logWriter) finishRetiring() error {
 	unflushed := slices.IndexFunc(retired, func(s segment) bool {
 		return slices.ContainsFunc(chains, func(c *Chain) bool {
 			seq, ok := c.log.lastIn(s.number)
-			return ok && min(uint64(seq), c.applied.Load()) > uint64(flushed[c].Seq)
+			return ok && min(seq, c.Applied()) > flushed[c].Seq
 		})
 	})
 	if unflushed >= 0 {

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // ErrReplaced says that Install or Drop took the state away while it was being read out.
@@ -16,7 +15,7 @@ var ErrReplaced = errors.New("the chain's data was replaced meanwhile")
 // WriteSnapshot streams the applied state at one position. The entries after
 // that position stay in the log until a while after it returns.
 func (c *Chain) WriteSnapshot(w io.Writer) error {
-	defer c.holds.add(view.Seq(c.applied.Load()))()
+	defer c.holds.add(c.Applied())()
 	f := c.freeze()
 	defer f.close()
 	estimate, err := c.store.db.EstimateDiskUsage(prefix(c.id, tagRow), prefix(c.id, tagRow+1))

@@ -57,7 +57,7 @@ func (o Options) blockCacheBytes() int64 { return o.CacheBytes / 8 }
 // Store within cacheBytes and 1 GiB. The cache of keys is on Go's heap, and the
 // collector would otherwise let it double; Pebble's memory is not.
 func HeapLimit(cacheBytes int64) int64 {
-	return cacheBytes - Options{CacheBytes: cacheBytes}.blockCacheBytes() + 640<<20
+	return cacheBytes - Options{CacheBytes: cacheBytes}.blockCacheBytes() + 544<<20
 }
 
 // Events is how the store reports back. Synced is called with no
@@ -74,13 +74,14 @@ type Events interface {
 
 // Store is a node's open data folder.
 type Store struct {
-	opts    Options
-	lock    io.Closer
-	engine  *pebble.Options
-	db      *pebble.DB
-	cache   *cache
-	log     *logWriter
-	spiller *spiller
+	opts     Options
+	lock     io.Closer
+	engine   *pebble.Options
+	db       *pebble.DB
+	cache    *cache
+	log      *logWriter
+	spiller  *spiller
+	throttle *throttle
 
 	backlog      atomic.Int64
 	pendingBytes atomic.Int64
@@ -93,7 +94,7 @@ type Store struct {
 
 // Open opens the data folder, or creates it.
 func Open(opts Options) (*Store, error) {
-	s := &Store{opts: opts.withDefaults(), chains: map[view.ChainID]*Chain{}}
+	s := &Store{opts: opts.withDefaults(), throttle: newThrottle(), chains: map[view.ChainID]*Chain{}}
 	var err error
 	if s.lock, err = lockFolder(s.opts); err != nil {
 		return nil, err
@@ -135,7 +136,7 @@ func (s *Store) open() (err error) {
 func (s *Store) Close() error {
 	err := s.log.close()
 	s.spiller.queue.close()
-	return errors.Join(err, s.flush(), s.db.Close(), s.lock.Close())
+	return errors.Join(err, s.flush(), s.throttle.hurry(s.db.Close), s.lock.Close())
 }
 
 // Chain returns the chain's part of the store, which is empty at first.
