@@ -37,8 +37,9 @@ type logWriter struct {
 
 	full     []segment // oldest first
 	current  *openSegment
-	spare    chan *openSegment // the next, which is prepared in the background
-	retiring chan retirement   // nil unless segments are about to be retired
+	spare    chan *openSegment     // the next, which is prepared in the background
+	retiring chan retirement       // nil unless segments are about to be retired
+	flushed  map[*Chain]checkpoint // as of the last retirement
 
 	frame   frame
 	chains  []*Chain // of frame.records

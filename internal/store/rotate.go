@@ -31,9 +31,13 @@ func (w *logWriter) rotate() error {
 		w.prepareSpare(nil, false)
 		return nil
 	}
-	// Looking up every chain takes many milliseconds, for which no write should wait.
 	retiring := make(chan retirement, 1)
 	w.retiring = retiring
+	if w.knownFlushed(chains, expired[len(expired)-1].number) {
+		retiring <- retirement{expired, w.flushed}
+		return nil
+	}
+	// Looking up every chain takes many milliseconds, for which no write should wait.
 	go func() {
 		flushed, err := s.flushed(chains...)
 		s.check(err)
@@ -42,13 +46,23 @@ func (w *logWriter) rotate() error {
 	return nil
 }
 
+// knownFlushed reports whether the last look at Pebble already found all that
+// the chains have in the segments up to this one. It mostly did, as they are old.
+func (w *logWriter) knownFlushed(chains []*Chain, segment uint32) bool {
+	return !slices.ContainsFunc(chains, func(c *Chain) bool {
+		seq, ok := c.log.lastIn(segment)
+		at := w.flushed[c]
+		return ok && (seq > at.Seq || at.generation != c.generation.Load())
+	})
+}
+
 // finishRetiring frees the segments that rotate found expired, if it found any.
 func (w *logWriter) finishRetiring() error {
 	if w.retiring == nil {
 		return nil
 	}
 	r := <-w.retiring
-	w.retiring = nil
+	w.retiring, w.flushed = nil, r.flushed
 	retired, flushed, chains := r.segments, r.flushed, slices.Collect(maps.Keys(r.flushed))
 	// Applied entries must stay until Pebble has their effects in a table. With
 	// few or small writes that takes a nudge, and they go at the next turn.
