@@ -1,6 +1,8 @@
 package node
 
 import (
+	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -12,9 +14,49 @@ import (
 // stands still while the machine is suspended, which would stretch a lease.
 func now() chain.Time {
 	var t unix.Timespec
-	// A raw call, since it cannot block and every read makes one.
+	// A raw call, since it cannot block.
 	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&t)), 0); err != 0 {
 		panic(err)
 	}
 	return chain.Time(t.Nano())
+}
+
+// A reading of the lease clock is built on for anchorLife, and a suspend shorter than anchorSlack may go unseen.
+const (
+	anchorLife  = 10 * time.Millisecond
+	anchorSlack = 100 * time.Microsecond
+)
+
+// anchor ties the lease clock to the two that Go reads without a system call.
+type anchor struct {
+	monotonic, wall time.Duration
+	lease           chain.Time // read last, so it errs on the late side
+}
+
+var (
+	lastAnchor atomic.Pointer[anchor]
+	epoch      = time.Now()
+)
+
+// noEarlierThanNow is for the check that every read makes (R1), at a fifth of the cost of now.
+// Being late only makes a lease seem shorter.
+func noEarlierThanNow() chain.Time {
+	t := time.Now()
+	monotonic, wall := t.Sub(epoch), time.Duration(t.UnixNano())
+	if lease, ok := lastAnchor.Load().project(monotonic, wall); ok {
+		return lease
+	}
+	a := &anchor{monotonic, wall, now()}
+	lastAnchor.Store(a)
+	return a.lease
+}
+
+// project fails if the anchor is old, or the time of day has not kept step with the
+// monotonic clock. The kernel adds a suspend to it and to the lease clock together.
+func (a *anchor) project(monotonic, wall time.Duration) (chain.Time, bool) {
+	if a == nil {
+		return 0, false
+	}
+	passed := monotonic - a.monotonic
+	return a.lease + passed + anchorSlack, passed.Abs() < anchorLife && (wall-a.wall-passed).Abs() < anchorSlack
 }

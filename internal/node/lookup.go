@@ -56,7 +56,7 @@ func (r *replica) readFor(m *chain.Message) []kv.Entry {
 	return r.disk.Entries(m.Last.Seq+1, chain.MaxMessageBytes)
 }
 
-// Entries has to read the disk itself only for a log that ends in entries that were cut.
+// Entries has to look for itself only if the asker's log ends in entries that were cut, or ours no longer reaches it.
 func (h host) Entries(from view.Seq, maxBytes int) []kv.Entry {
 	if len(h.lookedUp) > 0 && h.lookedUp[0].Seq == from {
 		return h.lookedUp

@@ -57,9 +57,11 @@ func (r *replica) step(event func(*chain.Replica)) {
 // These methods make a replica a server.Replica.
 
 func (r *replica) Admit(keys [][]byte) (chain.Ticket, bool) { return r.gate.Admit(keys) }
-func (r *replica) Confirm(ticket chain.Ticket) bool         { return r.gate.Confirm(now(), ticket) }
-func (r *replica) FailingOver() bool                        { return r.gate.FailingOver() }
-func (r *replica) State(isolation kv.Isolation) kv.Reading  { return r.disk.Read(isolation) }
+func (r *replica) Confirm(ticket chain.Ticket) bool {
+	return r.gate.Confirm(noEarlierThanNow(), ticket)
+}
+func (r *replica) FailingOver() bool                       { return r.gate.FailingOver() }
+func (r *replica) State(isolation kv.Isolation) kv.Reading { return r.disk.Read(isolation) }
 
 func (r *replica) HeadLost() (ago time.Duration, lost bool) {
 	at, lost := r.gate.HeadLost()
