@@ -8,6 +8,8 @@ import (
 const (
 	flushAt    = 128 << 10 // a batch's replies take one write, unless they outgrow this
 	keptOutput = 2 * flushAt
+	// Only connections at work hold a pooled buffer, so it may stay large enough for a huge inventory.
+	pooledOutput = 4 << 20
 
 	// Replies wait for a read behind them that is younger than soon. They leave with the
 	// next event after that, or at longestHold: a timer for every batch would undo the gain.
@@ -58,7 +60,7 @@ func (c *conn) unlock() {
 		c.wakeBy(c.heldSince + longestHold)
 	} else {
 		c.flush()
-		*c.borrowed = reuse(c.out, keptOutput)
+		*c.borrowed = reuse(c.out, pooledOutput)
 		outputPool.Put(c.borrowed)
 		c.out, c.borrowed = nil, nil
 	}

@@ -12,10 +12,10 @@ import (
 // its block, so a larger entry evicts its keys instead.
 const maxEdits = 32
 
-// edit is a key's next block, or nil to evict it.
+// edit is a key as the cache will have it next. With no block, it is evicted.
 type edit struct {
-	hash  uint64
-	block block
+	hash uint64
+	cached
 }
 
 // Apply makes entries part of what Read shows. They must be committed, synced,
@@ -53,7 +53,7 @@ func (c *Chain) apply(e kv.Entry) {
 	}
 	// Only now, so that a key shows all of the entry or none of it.
 	for _, edit := range c.edits {
-		cache.set(edit.hash, edit.block)
+		cache.set(edit.hash, edit.cached)
 	}
 	clear(c.edits)
 	c.edits = c.edits[:0]
@@ -64,30 +64,33 @@ func (c *Chain) apply(e kv.Entry) {
 }
 
 func (c *Chain) edit(o owner, hash uint64, op kv.Op, evict bool) {
+	cache := c.store.cache
 	i := slices.IndexFunc(c.edits, func(e edit) bool { return e.hash == hash })
-	var b block
+	var key cached
 	if i >= 0 {
-		b = c.edits[i].block
-	} else {
-		b = c.store.cache.peek(hash)
+		key = c.edits[i].cached
+	} else if key.block = cache.peek(hash); key.block != nil && key.huge() {
+		key.pages = cache.pagesOf(hash, key.block)
 	}
 	switch {
-	case !b.is(o, op.Key), b.huge() && op.Kind != kv.Clear:
+	case !key.is(o, op.Key), key.huge() && len(key.pages) == 0 && op.Kind != kv.Clear:
 		return
 	case evict:
-		b = nil
+		key = cached{}
 	case op.Kind == kv.Clear:
-		b = b.emptied()
+		key = cached{block: key.emptied()}
+	case key.huge():
+		key = cached{key.asHuge(), key.pages.with(op.Field, op.Value, op.Kind == kv.Put)}
 	default:
-		b = b.with(op.Field, op.Value, op.Kind == kv.Put)
+		key.block = key.with(op.Field, op.Value, op.Kind == kv.Put)
 	}
 	switch {
 	case i >= 0:
-		c.edits[i].block = b
+		c.edits[i].cached = key
 	case evict:
-		c.store.cache.set(hash, nil) // A reader that misses it waits for the whole entry.
+		cache.set(hash, key) // A reader that misses it waits for the whole entry.
 	default:
-		c.edits = append(c.edits, edit{hash, b})
+		c.edits = append(c.edits, edit{hash, key})
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	maxBlockKeyBytes = 4 << 10
 	// maxBlockBytes is where copying a block for a write costs about as much as one Pebble lookup.
 	maxBlockBytes = 48 << 10
-	// hugeCount marks a block that says only that its key is too large for one.
+	// hugeCount marks a block that says only that its key is too large for one. See pages.
 	hugeCount = 0xffff
 )
 
@@ -54,7 +54,9 @@ func (b block) is(o owner, key []byte) bool {
 }
 
 func (b block) emptied() block { return appendBlockHeader(nil, b.owner(), b.key(), 0) }
-func (b block) asHuge() block  { return appendBlockHeader(nil, b.owner(), b.key(), hugeCount) }
+func (b block) asHuge() block  { return hugeMark(b.owner(), b.key()) }
+
+func hugeMark(o owner, key []byte) block { return appendBlockHeader(nil, o, key, hugeCount) }
 
 // fields is the part of a block after its key.
 type fields struct{ ends, data []byte }
@@ -65,6 +67,8 @@ func (b block) fields() fields {
 }
 
 func (f *fields) len() int { return len(f.ends) / 4 }
+
+func (f *fields) reset() { f.ends, f.data = f.ends[:0], f.data[:0] }
 
 func (f *fields) start(i int) uint16 {
 	if i == 0 {
@@ -95,6 +99,16 @@ func (f *fields) get(field []byte) (value []byte, ok bool) {
 		_, value = f.at(i)
 	}
 	return value, ok
+}
+
+// each yields the fields from this one on, and reports whether yield wanted them all.
+func (f *fields) each(from []byte, yield func(field, value []byte) bool) bool {
+	for i, _ := f.search(from); i < f.len(); i++ {
+		if !yield(f.at(i)) {
+			return false
+		}
+	}
+	return true
 }
 
 // add appends a field, unless that would make too large a block.

@@ -21,26 +21,36 @@ const (
 type cache struct {
 	seed   maphash.Seed
 	shards [cacheShards]shard
+	// maxPagesBytes keeps one key from taking over its shard.
+	maxPagesBytes int
+}
+
+// cached is all that the cache has of a key: a block, and behind a huge mark perhaps its pages.
+type cached struct {
+	block
+	pages pages
 }
 
 type shard struct {
 	table atomic.Pointer[table]
 
-	mu     sync.Mutex // for all changes
-	free   int        // bytes
-	count  int        // blocks
-	hand   int        // the bucket that eviction visits next
-	misses []miss     // the latest, by hash
+	mu     sync.Mutex      // for all changes
+	free   int             // bytes
+	count  int             // blocks
+	hand   int             // the bucket that eviction visits next
+	misses []miss          // the latest, by hash
+	pages  map[*byte]pages // by the first byte of their mark, which no other pages ever have
 }
 
 type miss struct{ tag, count uint16 }
 
 func newCache(size int64) *cache {
-	c := &cache{seed: maphash.MakeSeed()}
+	c := &cache{seed: maphash.MakeSeed(), maxPagesBytes: int(size / cacheShards / 2)}
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.free = int(size / cacheShards)
 		s.misses = make([]miss, 1+s.free>>14)
+		s.pages = map[*byte]pages{}
 		s.table.Store(&table{bucket{}})
 	}
 	return c
@@ -73,6 +83,14 @@ func (c *cache) get(hash uint64) block {
 	return slot.block()
 }
 
+// pagesOf returns the pages behind a huge mark, if it has any and is still in the cache.
+func (c *cache) pagesOf(hash uint64, mark block) pages {
+	s := c.shard(hash)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pages[&mark[0]]
+}
+
 // hasRoom reports whether a block with this hash would push no other out.
 func (c *cache) hasRoom(hash uint64) bool {
 	s := c.shard(hash)
@@ -103,9 +121,9 @@ func (c *cache) missed(hash uint64) (rows int) {
 	return int(m.count) * rowsPerMiss
 }
 
-// set stores a block and makes room for it, or with nil removes one.
-func (c *cache) set(hash uint64, b block) {
-	s := c.shard(hash)
+// set stores a key and makes room for it, or with no block removes one.
+func (c *cache) set(hash uint64, key cached) {
+	s, b, pagesCost := c.shard(hash), key.block, key.pages.cost()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.table.Load()
@@ -121,6 +139,9 @@ func (c *cache) set(hash uint64, b block) {
 		slot = t.claim(hash)
 	}
 	s.put(slot, b)
+	if 0 < pagesCost && pagesCost <= c.maxPagesBytes {
+		s.pages[&b[0]], s.free = key.pages, s.free-pagesCost
+	}
 	for ; s.free < 0; s.hand = (s.hand + 1) % len(*t) {
 		for i := range (*t)[s.hand] {
 			if slot := &(*t)[s.hand][i]; slot.uses.Load() > 0 {
@@ -135,6 +156,10 @@ func (c *cache) set(hash uint64, b block) {
 func (s *shard) put(slot *slot, b block) {
 	if old := slot.block(); old != nil {
 		s.free, s.count = s.free+cost(old), s.count-1
+		if old.huge() {
+			s.free += s.pages[&old[0]].cost()
+			delete(s.pages, &old[0])
+		}
 	}
 	if b != nil {
 		s.free, s.count = s.free-cost(b), s.count+1

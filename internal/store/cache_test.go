@@ -66,7 +66,7 @@ func TestFillLosesToApply(t *testing.T) {
 		if spilled {
 			c.spill()
 		}
-		c.fill(hash, stale, spills)
+		c.fill(hash, cached{block: stale}, spills)
 		if got := s.get(1, "dk", ""); got != "new" {
 			t.Fatalf("spilled %v: read %q", spilled, got)
 		}
@@ -132,7 +132,7 @@ func TestCacheKeepsHotKeysWithinItsSize(t *testing.T) {
 	set := func(key []byte) {
 		var f fields
 		f.add(nil, make([]byte, 500))
-		c.set(c.hash(0, key), newBlock(0, key, &f))
+		c.set(c.hash(0, key), cached{block: newBlock(0, key, &f)})
 	}
 	set(hot)
 	for i := range 50000 {

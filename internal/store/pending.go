@@ -61,14 +61,14 @@ func (c *Chain) settle(key []byte, hash uint64) (spills uint64) {
 	return spills
 }
 
-// fill caches a block that was read from Pebble after settle, unless the key may
+// fill caches a key that was read from Pebble after settle, unless it may
 // have changed since: such a change is either still pending, or has been spilled.
-func (c *Chain) fill(hash uint64, b block, spills uint64) {
+func (c *Chain) fill(hash uint64, key cached, spills uint64) {
 	p := &c.pending
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.spills == spills && !slices.Contains(p.keys, hash) {
-		c.store.cache.set(hash, b)
+		c.store.cache.set(hash, key)
 	}
 }
 

@@ -28,11 +28,13 @@ type reading struct {
 	copies       []byte // of keys, and of the values that Get has returned from an iterator
 }
 
-// source is a key's fields, or an iterator that has them.
+// source is a key's fields, its pages, or an iterator that has them.
 type source struct {
 	key    []byte
 	fields fields
+	pages  pages
 	it     *pebble.Iterator
+	huge   bool
 }
 
 var readings = sync.Pool{New: func() any { return &reading{sources: make([]source, 0, maxSources)} }}
@@ -80,12 +82,14 @@ func (r *reading) find(key []byte) source {
 	if key[0] == kv.SpaceTimed && timedRank(key) > c.timedCeiling.Load() {
 		return source{key: r.copy(key)} // as most new request IDs are
 	}
-	hash, rows := cache.hash(r.owner, key), 0
+	hash, rows, huge := cache.hash(r.owner, key), 0, false
 	if cacheable(key) {
 		if b := cache.get(hash); !b.is(r.owner, key) {
 			rows = cache.missed(hash)
-		} else if !b.huge() {
+		} else if huge = b.huge(); !huge {
 			return source{key: b.key(), fields: b.fields()}
+		} else if pages := cache.pagesOf(hash, b); pages != nil {
+			return source{key: b.key(), pages: pages}
 		}
 	}
 	spills := c.settle(key, hash)
@@ -93,27 +97,27 @@ func (r *reading) find(key []byte) source {
 	if rows > 0 {
 		if b := r.load(it, key, rows); b != nil && b.huge() {
 			// This mark cannot go stale, so it need not lose a race with the writes of a hot key.
-			c.store.cache.set(hash, b)
+			c.store.cache.set(hash, cached{block: b})
 		} else if b != nil {
-			c.fill(hash, b, spills)
+			c.fill(hash, cached{block: b}, spills)
 			c.store.check(it.Close())
 			return source{key: b.key(), fields: b.fields()}
 		}
 	}
-	return source{key: r.copy(key), it: it}
+	return source{key: r.copy(key), it: it, huge: huge}
 }
 
 // load reads a key into a block. It returns nil if the key has too many rows.
 func (r *reading) load(it *pebble.Iterator, key []byte, rows int) block {
 	f, fits := &r.loaded, true
-	f.ends, f.data = f.ends[:0], f.data[:0]
+	f.reset()
 	r.scan(it, key, nil, func(field, value []byte) bool {
 		fits = f.add(field, value)
 		return fits && f.len() <= rows
 	})
 	switch {
 	case !fits:
-		return appendBlockHeader(nil, r.owner, key, hugeCount)
+		return hugeMark(r.owner, key)
 	case f.len() > rows:
 		return nil
 	}
@@ -133,7 +137,9 @@ func (r *reading) copy(b []byte) []byte {
 
 func (r *reading) Get(key, field []byte) ([]byte, bool) {
 	s := r.source(key)
-	if s.it == nil {
+	if s.pages != nil {
+		return s.pages.get(field)
+	} else if s.it == nil {
 		return s.fields.get(field)
 	}
 	r.lower = appendRow(r.lower[:0], r.chain.id, key, field)
@@ -146,13 +152,15 @@ func (r *reading) Get(key, field []byte) ([]byte, bool) {
 }
 
 func (r *reading) Fields(key, from []byte, yield func(field, value []byte) bool) {
-	s := r.source(key)
-	if s.it != nil {
+	switch s := r.source(key); {
+	case s.pages != nil:
+		s.pages.each(from, yield)
+	case s.huge:
+		r.scanHuge(s, from, yield)
+	case s.it != nil:
 		r.scan(s.it, key, from, yield)
-		return
-	}
-	for i, _ := s.fields.search(from); i < s.fields.len() && yield(s.fields.at(i)); {
-		i++
+	default:
+		s.fields.each(from, yield)
 	}
 }
 

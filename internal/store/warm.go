@@ -47,7 +47,7 @@ func (c *Chain) warm(from []byte) (next []byte, full bool) {
 			return nil, true
 		}
 		if s.loadSmall(it, end, &f) && cacheable(key) {
-			c.fill(hash, newBlock(owner, key, &f), spills)
+			c.fill(hash, cached{block: newBlock(owner, key, &f)}, spills)
 		}
 	}
 	return nil, false
@@ -55,7 +55,7 @@ func (c *Chain) warm(from []byte) (next []byte, full bool) {
 
 // loadSmall reads the rows below end into f, unless they are large. It leaves it past them.
 func (s *Store) loadSmall(it *pebble.Iterator, end []byte, f *fields) (small bool) {
-	f.ends, f.data = f.ends[:0], f.data[:0]
+	f.reset()
 	for ; it.Valid() && bytes.Compare(it.Key(), end) < 0; it.Next() {
 		if value := it.LazyValue(); value.Len() >= separateFrom || !f.add(it.Key()[len(end):], s.value(it)) {
 			it.SeekGE(end)
