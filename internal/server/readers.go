@@ -20,9 +20,10 @@ type readers struct {
 // offer reports whether a reader will run the call, which has its ticket, and report on it.
 func (r *readers) offer(c *call) bool {
 	r.start.Do(func() {
-		r.calls = make(chan *call, readerBacklog)
+		calls := make(chan *call, readerBacklog)
+		r.calls = calls
 		for range readerCount {
-			r.running.Go(r.serve)
+			r.running.Go(func() { runReads(calls) })
 		}
 	})
 	select {
@@ -33,10 +34,10 @@ func (r *readers) offer(c *call) bool {
 	}
 }
 
-// serve leaves a call without a result if there is no room for one, or if the
+// runReads leaves a call without a result if there is no room for one, or if the
 // lease turns out to be gone (R1). The connection then sees to the read itself.
-func (r *readers) serve() {
-	for c := range r.calls {
+func runReads(calls <-chan *call) {
+	for c := range calls {
 		if !c.conn.swamped() {
 			state := c.replica.State(c.request.Isolation())
 			result := c.request.Read(state, c.protocol, c.result)
@@ -52,6 +53,7 @@ func (r *readers) serve() {
 func (r *readers) close() {
 	if r.calls != nil {
 		close(r.calls)
+		r.calls = nil
 	}
 	r.running.Wait()
 }

@@ -14,6 +14,8 @@ const (
 	// separateFrom is the size from which a value lives in a blob file, where
 	// compactions leave it alone.
 	separateFrom = 1 << 10
+	// Pebble starts to compact at half so many sublevels in L0.
+	deepL0 = 16
 )
 
 // engineOptions favour writing, since the cache of keys spares Pebble most reads.
@@ -28,11 +30,10 @@ func (s *Store) engineOptions() *pebble.Options {
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		// Every flush spans all chains, so each compaction out of L0 rewrites the whole level below.
-		L0CompactionThreshold:      16,
+		L0CompactionThreshold:      deepL0,
 		L0StopWritesThreshold:      100,
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-		TargetByteDeletionRate:     deletionRate,
 		Logger:                     engineLogger{s},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry for ever, and hide a full disk behind a stall.
@@ -44,7 +45,9 @@ func (s *Store) engineOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.check(damaged("%s: %v", info.Path, info.Details)) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				s.opts.Logger.Warn("the disk is not keeping up with writes", "reason", info.Reason)
+				s.throttle.hurrying.Add(1)
 			},
+			WriteStallEnd: func() { s.throttle.hurrying.Add(-1) },
 		},
 	}
 	// The other levels follow from these.

@@ -97,7 +97,7 @@ func (r *reading) scanHuge(s *source, from []byte, yield func(field, value []byt
 		size += fieldBytes(field, value)
 		return yield(field, value)
 	})
-	if size > pageBytes && size < r.chain.store.cache.maxPagesBytes && rand.N(scansPerLoad) == 0 {
+	if size > pageBytes && size+size/8 < r.chain.store.cache.maxPagesBytes && rand.N(scansPerLoad) == 0 {
 		r.loadPages(s.key, 2*size)
 	}
 }

@@ -77,7 +77,7 @@ func (s *Snapshot) set(key, value []byte) error {
 	if s.table == nil {
 		store := s.chain.store
 		path := store.opts.path(dataDir, incomingDir, fmt.Sprintf("%06d.sst", store.incoming.Add(1)))
-		file, err := store.engine.FS.Create(path, vfs.WriteCategoryUnspecified)
+		file, err := store.opts.FS.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,9 @@
 package store
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // spiller keeps what is pending within bounds. It has a goroutine of its own,
 // so that Pebble's pauses do not hold up Applies, and the reads that wait for them.
@@ -8,6 +11,7 @@ type spiller struct {
 	store   *Store
 	queue   *queue[*Chain]
 	waiting []*Chain // oldest first
+	watched time.Time
 }
 
 // notice is called by Apply for a chain that has grown. It seldom wakes the spiller.
@@ -37,5 +41,14 @@ func (s *spiller) serve(grown []*Chain) {
 		s.waiting = s.waiting[1:]
 		c.waiting.Store(false)
 		c.spill()
+	}
+	s.watchDepth()
+}
+
+// watchDepth lifts the throttle while compactions fall behind, since every miss pays for a deep L0.
+func (s *spiller) watchDepth() {
+	if time.Since(s.watched) > time.Second {
+		s.watched = time.Now()
+		s.store.throttle.behind.Store(s.store.db.Metrics().Levels[0].Sublevels > deepL0)
 	}
 }

@@ -10,18 +10,16 @@ import (
 
 const (
 	// A file is written at minFileRate bytes a second, or at headroom times the rate
-	// at which rows arrive. So a flush always gains on the next memtable, and a tree
-	// that falls behind gets more compactions at once, each as fast.
+	// at which rows arrive. So a flush always gains on the next memtable.
 	minFileRate = 48 << 20
 	headroom    = 1.5
-	// deletionRate matters where the file system tells the disk of each freed block.
-	deletionRate = 64 << 20
 )
 
 // throttle spreads out the writing of Pebble's files. Left alone, a flush or a
 // compaction takes all that the disk can do, and the log's syncs wait behind it.
 type throttle struct {
-	hurrying atomic.Int32 // callers that wait for a flush
+	hurrying atomic.Int32 // callers that wait for a flush, and a stall of Pebble's
+	behind   atomic.Bool  // compactions are not keeping up
 
 	mu   sync.Mutex
 	rows pace.Meter // in bytes
@@ -38,7 +36,7 @@ func (t *throttle) noteRows(now time.Time, bytes int) float64 {
 
 // timeFor returns the least time that writing so much of one file should take.
 func (t *throttle) timeFor(now time.Time, bytes int) time.Duration {
-	if t.hurrying.Load() > 0 {
+	if t.hurrying.Load() > 0 || t.behind.Load() {
 		return 0
 	}
 	return time.Duration(float64(bytes) / max(minFileRate, headroom*t.noteRows(now, 0)) * float64(time.Second))
