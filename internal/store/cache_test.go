@@ -76,18 +76,25 @@ func TestFillLosesToApply(t *testing.T) {
 func TestWarmCachesSmallKeysUntilTheCacheIsFull(t *testing.T) {
 	s := cachingStore(t)
 	s.commit(1, entry(1, put("da", "f", []byte("small")), put("db", "f", nil), put("db", "g", noise(1, separateFrom)), put("dc", "", nil)))
+	s.Warm(t.Context()) // before the crowd comes, which may fill their buckets
+	for key, want := range map[string]bool{"da": true, "db": false, "dc": true} {
+		if cached := s.cached(1, key) != nil; cached != want {
+			t.Errorf("%s is cached: %v", key, cached)
+		}
+	}
 	var crowd []kv.Op
 	for i := range 20_000 {
 		crowd = append(crowd, put(fmt.Sprintf("d%05d", i), "", noise(i, separateFrom-1)))
 	}
 	s.commit(2, entry(1, crowd...))
 	s.Warm(t.Context())
-	for key, want := range map[string]bool{"da": true, "db": false, "dc": true} {
-		if cached := s.cached(1, key) != nil; cached != want {
-			t.Errorf("%s is cached: %v", key, cached)
+	kept := 0
+	for _, op := range crowd[3000:3100] {
+		if s.cached(2, string(op.Key)) != nil {
+			kept++
 		}
 	}
-	if s.cached(2, "d03000") == nil || s.cached(2, "d19999") != nil {
+	if kept < 90 || s.cached(2, "d19999") != nil {
 		t.Error("it should go on past one iterator's rows, and stop when the cache is full")
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"testing"
 
@@ -71,5 +72,23 @@ func TestStuckChainDoesNotPinTheLog(t *testing.T) {
 	defer s.Close()
 	if applied, unapplied := s.Chain(2).Recover(); applied.Seq != 1 || !slices.EqualFunc(unapplied, stuck[1:], sameEntry) {
 		t.Fatalf("recovered %v and %v", applied, unapplied)
+	}
+}
+
+func TestWhatWasFlushedSaysNothingOfAReplacedChain(t *testing.T) {
+	s := open(t, testOptions(vfs.NewMem()))
+	defer s.Close()
+	s.fill(1, 1, 3, 10)
+	must(t, s.flush())
+	chains := s.allChains()
+	flushed, err := s.flushed(chains...)
+	must(t, err)
+	w := logWriter{flushed: flushed}
+	if !w.knownFlushed(chains, math.MaxUint32) {
+		t.Error("flushed entries must be looked up again")
+	}
+	must(t, s.Chain(1).Drop())
+	if s.fill(1, 1, 2, 10); w.knownFlushed(chains, math.MaxUint32) {
+		t.Error("the new log's entries pass for the old one's")
 	}
 }

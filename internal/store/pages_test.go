@@ -73,6 +73,9 @@ func TestPagedKeyAgainstModel(t *testing.T) {
 				}
 				ops = append(ops, op)
 			}
+			if rapid.IntRange(0, 30).Draw(t, "large") == 15 {
+				ops = append(slices.Repeat([]kv.Op{put("dother", "", nil)}, maxEdits-1), ops...)
+			}
 			commit(ops...)
 			field, r := []byte(fieldGen.Draw(t, "probe")), s.Chain(1).Read(kv.EachKey)
 			got := append(probe(r, []byte("dk"), field), allFields(r, "dk")...)
