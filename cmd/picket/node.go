@@ -57,7 +57,7 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 	if err != nil {
 		return err
 	}
-	footprint.LimitHeap(store.HeapLimit(int64(c.Cache)))
+	footprint.LimitHeap(store.HeapLimit(int64(c.Cache)), int64(c.Cache)+store.MemoryBesideCache)
 	logger := slog.With("node", c.Name)
 	ctx, stop := signal.NotifyContext(context.WithoutCancel(signalled), os.Interrupt)
 	defer stop()

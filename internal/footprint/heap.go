@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// LimitHeap keeps the heap within so many bytes, and asks for it in huge pages.
+// LimitHeap keeps the heap within so many bytes and the process within total, and asks for huge pages.
 // A read goes to a random place in a large cache, so with small pages it spends
 // much of its time finding the page, above all in a virtual machine.
-func LimitHeap(bytes int64) {
+func LimitHeap(bytes, total int64) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -29,6 +29,7 @@ func LimitHeap(bytes int64) {
 	debug.FreeOSMemory()
 	debug.SetMemoryLimit(bytes)
 	go faultAhead(start, size)
+	go keepWithin(bytes, total)
 }
 
 const (

@@ -53,8 +53,11 @@ func (o Options) withDefaults() Options {
 func (o Options) keyCacheBytes() int64   { return o.CacheBytes / 8 * 6 }
 func (o Options) blockCacheBytes() int64 { return o.CacheBytes / 8 }
 
+// MemoryBesideCache is the most that a node should take on top of its cache.
+const MemoryBesideCache = 1e9
+
 // HeapLimit is the value for debug.SetMemoryLimit that keeps a process with one
-// Store within cacheBytes and 1 GiB. The cache of keys is on Go's heap, and the
+// Store within that on a good day. The cache of keys is on Go's heap, and the
 // collector would otherwise let it double; Pebble's memory is not.
 func HeapLimit(cacheBytes int64) int64 {
 	return cacheBytes - Options{CacheBytes: cacheBytes}.blockCacheBytes() + 544<<20
