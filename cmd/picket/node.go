@@ -29,7 +29,7 @@ type nodeRunCommand struct {
 	Managers  []string   `required:"" placeholder:"HOST:PORT" help:"The managers' addresses."`
 	Machine   string     `help:"The machine that this node runs on. A chain's replicas are kept on different ones."`
 	Zone      string     `help:"The zone that this node runs in. A chain's replicas are spread over them."`
-	Cache     byteSize   `default:"1GiB" help:"Memory for caching data. The node uses at most about 1 GiB more."`
+	Cache     byteSize   `default:"1GiB" help:"Memory for caching data. The node uses at most about 1 GB more."`
 	CopyRate  byteSize   `default:"200MiB" help:"The most snapshot data that this node sends, and receives, in a second."`
 	nodeSecurity
 	faultFlags

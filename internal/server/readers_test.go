@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -52,5 +53,17 @@ func TestSlowReadIsNotAnsweredWithoutALease(t *testing.T) {
 			client.reply()
 		}
 		client.want("-TRYAGAIN...")
+	})
+}
+
+func TestReadsThatTurnSlowGiveBackTheirTurn(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		time.Sleep(time.Second) // A streak takes the time 0 for none.
+		c.chains[1].diskDelay.Store(int64(diskDelay))
+		reads := append(slices.Repeat([]string{"GET b"}, 12), slices.Repeat([]string{"GET a"}, 16)...)
+		c.connect("a").send(reads...).want(slices.Repeat([]string{"$-1"}, len(reads))...)
+		if turns := c.nodes["a"].server.turns; len(turns.free) != cap(turns.free) {
+			t.Errorf("%d of %d turns are free", len(turns.free), cap(turns.free))
+		}
 	})
 }
