@@ -40,36 +40,68 @@ The other ten removals of the five minutes had no such witness, but the echo wat
 
 Reasoned, not built: wait longer when the manager still hears the accused. A chain takes no writes while a link is stalled, so that would lengthen
 every real partition to save a removal that heals in a second or two. The lease already sets this trade, and I left it there.
-With 3 s, nodes that were stopped for 1 s stayed and those stopped for 2 s went. The ten machines' stall of 1.9 s would thus still have cost removals.
+
+| Trial | Removals with `--lease 1s` | With `--lease 3s` |
+|---|--:|--:|
+| Five of 80 nodes on one machine, stopped in turn for 1 s (`cb92054`) | 5 | 0 |
+| The same, for 2 s | 5 | 5 |
+| Peak on 100 machines; the two runs differ in build, cores and weather too | 20 in 300 s | 0 in 150 s |
+| Peak on 216 one-core machines, for 300 s | | 5 |
+
+In the last, the echo fell silent 28 times, for up to 1 s, on machines all over the cluster. Only one machine lost members, and it had no idle time.
+So 3 s seems to ride out the network's stalls, but not a machine that is too small. The ten machines' stall of 1.9 s would still have cost removals.
+It has a price: on one busy machine, `picket drill moment --lease 3s --seed 594934363 --no-aims` resumed writes after 3.0 to 3.6 s, past the aim.
 
 ## The read limit
 
 Reads missed 5 ms at p99 by 2.7 ms. On one machine at peak, `perf` gave Picket's own code 4.7% of the cores, its system calls 8.3%, the tunnel
 9.2% and kernel workers about 7%. The echo alone has a p99 of 5.8 ms. No change to the store could meet the limit there, so I made none.
 
-## Scaling at 43% of linear: one cause shown, one open
+I then guessed that four cores a machine would do, since the nodes had used only one of the six. They carried the rate, but the tunnel and the kernel
+took most of two more, and read p99 was 37 ms. The build differed too, so the cores are the likely cause and not a proven one.
+
+## Why the rate bent at 43% of linear
 
 I expected CPU to set the limit at every size. At 98 machines the nodes used half the CPU a machine that they did at 10. There were two suspects.
 
-**Batching fades as connections grow.** Shown twice, with [generators that own some chains](../docs/scaling.md#why-the-rate-bends): 2.4 times the rate on fixed cores, and
-1.6 times on 25 machines. It also explains the idle-looking nodes. On one-core machines at their limit, Picket had 17% of a server's core, the tunnel 20%
-and the kernel most of the rest that was used. Stolen time on the generators rose from 2% to 28% with the load, so part of it is probably the host's work on our own packets.
+**Batching fades as connections grow.** This is the cause. `--own-chains` gives each generator the players of its own chains, and changes nothing else.
 
-**A closed loop piles up at the slowest machine.** Not shown. On one machine I stopped one node of 80 for 80 ms in every 100, and then for 200 ms in every 203.
-The median of six runs was 71,000 operations/s, against 64,000 without; with own chains, 142,000 against 153,000. That is all within the noise. Most likely a node
-with an eightieth of the load catches up in the moments that it gets, so this was a poor model of a slow machine. On 20 real ones the busiest was full while the median was a third idle,
-which fits the suspicion but does not test it.
+| Operations/s | Every node | Own chains |
+|---|--:|--:|
+| 80 nodes on six cores of one machine, median of six (five nodes there: 165,000) | 64,000 | 153,000 |
+| 50 nodes on 20 one-core machines | 72,682 | 119,343 |
+| 800 nodes on 200 one-core machines | 282,098 | 1,730,528 |
 
-Still to run, on 100 machines: own chains against all, an open loop at rising rates, one large node a machine against 20 small ones, and ten
-separate clusters of ten side by side, which would show what the hosts themselves allow.
+A one-core server moved 6,000 to 9,000 packets a second in both modes and at both sizes, whatever they held. With own chains, packets for each operation stay level as the cluster grows, and
+so does [the rate of each machine](../docs/scaling.md#the-highest-rate). The remedy is the application's: a back end has to serve the players of some slots. The store does nothing to arrange that.
+
+**A closed loop piles up at the slowest machine.** Small, if it is there. Stopping one node of 80 for most of the time changed nothing beyond the noise, though that is a poor model of a slow machine.
+With own chains, 200 real machines lose only 4% to all causes together.
+
+**The baseline matters.** Ten machines of four cores did 509,000 a second in a small run, and 386,000 as one of six clusters that ran side by side: 32 and 43 µs of the nodes' CPU for an
+operation, with as many packets. Either the machines differed, or they slow each other. So the figures of linearity compare sizes on the same machines, all of them busy. That hides
+whatever the shared hosts cost, which is not the store's doing, and it flatters the result against a cluster of ten that runs alone.
+
+## At the limit, on one-core machines
+
+I had extrapolated that the peak needs 200 one-core generators. Eighty carried it, with own chains and `--tick 500us`, though they were nearly full, and their own lag had a p99 of 32 ms.
+The leading manager moved 12,000 packets a second, and with the tunnel it kept 1.3 of its machine's two cores busy. Managers on one core were not tried at this size.
+
+Three things showed there, and none is mended:
+
+- **A chain that has just resumed can turn writes away.** After the moment, two chains answered the recording clients with little but "overloaded" for 9 and 11.5 s. The likely cause is the
+  generators' backlog, sent again all at once, on machines with nothing to spare.
+- **A slow node still got a replica.** One joined a second chain 5 s after its first had removed it as slow, probably by a move that was already under way, and was then removed from both.
+  Later a replica moved from it to another node of the same full machine: chains shun a node, not its machine.
+- **The managers stumble when 2,000 nodes connect at once.** On two cores the leader lost its lead during `init`, once in one run and twice in the other. That cost a few seconds.
 
 ## The runs that could not be made
 
-Requests for 1,000 machines, and later for 924, 500, 124 and 52, all failed to start any. Only a rehearsal on 29 ran, just before the last four. So nothing above
-154 machines is measured, and the 100-machine figures are still those of `4260dfe` and `f14eebd`.
+Requests for 1,000 machines, and later for 924, 500, 124 and 52, all failed to start any. On a last day the machine time that was left could safely pay for 450. That request
+failed too, and one for 300 succeeded. Nothing larger is measured, and only 216 of the 300 held nodes.
 
-The rehearsal leaves two warnings for that run, both extrapolated. With 50 nodes the leading manager moved about 500 packets a second, so with 2,000 it may need more than a one-core machine's tunnel
-carries, which was about 20,000. And a one-core generator is about half busy at 3,000 operations/s, so the peak needs at least 200 of them.
+The second run on 100 machines was cut from five minutes to 150 s, because starting the machines took twice as long as planned. In it I also started the
+smaller clusters' own-chains runs too late, and the generators refused. That is why four-core machines have no fair figure for own chains.
 
 ## Smaller things
 
