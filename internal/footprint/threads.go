@@ -10,7 +10,7 @@ import (
 
 const (
 	minThreads = 4
-	// spareThreads keep a compaction or the collector from holding up the network.
+	// spareThreads keep a flush or the collector from holding up the network.
 	spareThreads = 2
 	samplePeriod = 100 * time.Millisecond
 	// Threads grow by half once they are this busy, and otherwise move toward the
@@ -26,8 +26,11 @@ const (
 // than work, that waking and going back to sleep takes a fifth of a node's CPU.
 type Threads struct {
 	count, most int
-	recent      usage // since the last sample
-	settled     usage // since count last changed, or could have
+	// A compaction keeps a thread to itself for seconds, so one more runs until helpUntil.
+	helpUntil time.Duration
+	running   int
+	recent    usage // since the last sample
+	settled   usage // since count last changed, or could have
 }
 
 // usage is a moment, and the process's CPU time until then.
@@ -40,18 +43,30 @@ func (u usage) coresSince(earlier usage) float64 {
 // NewThreads starts from the runtime's own choice, which is also the most it will allow.
 func NewThreads(now time.Duration) *Threads {
 	count, start := runtime.GOMAXPROCS(0), usage{now, cpuTime()}
-	return &Threads{count: count, most: count, recent: start, settled: start}
+	return &Threads{count: count, most: count, running: count, recent: start, settled: start}
 }
 
 // Adjust should be called several times a second.
-func (t *Threads) Adjust(now time.Duration) {
+func (t *Threads) Adjust(now time.Duration, compacting bool) {
 	if t.most <= minThreads || now-t.recent.at < samplePeriod || os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	before := t.count
-	if t.sample(usage{now, cpuTime()}); t.count != before {
-		runtime.GOMAXPROCS(t.count)
+	t.sample(usage{now, cpuTime()})
+	if wanted := t.wanted(now, compacting); wanted != t.running {
+		t.running = wanted
+		runtime.GOMAXPROCS(wanted)
 	}
+}
+
+// wanted bridges the gaps between compactions, since each change stops the world.
+func (t *Threads) wanted(now time.Duration, compacting bool) int {
+	if compacting {
+		t.helpUntil = now + settleAfter
+	}
+	if now < t.helpUntil {
+		return min(t.count+1, t.most)
+	}
+	return t.count
 }
 
 func (t *Threads) sample(u usage) {

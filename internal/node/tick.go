@@ -32,7 +32,7 @@ func (n *node) tick(ctx context.Context) {
 			r.step(func(logic *chain.Replica) { next = min(next, logic.Tick(at)) })
 		}
 		n.flush()
-		threads.Adjust(at)
+		threads.Adjust(at, n.store.Compacting())
 		if m := n.Map(); m != nil {
 			lease := m.Settings.Lease
 			n.slowDisk.Store(disk.sample(at, n.store.Backlog() > 0, n.store.SyncLag(), lease))

@@ -47,7 +47,11 @@ func (s *Store) engineOptions() *pebble.Options {
 				s.opts.Logger.Warn("the disk is not keeping up with writes", "reason", info.Reason)
 				s.throttle.hurrying.Add(1)
 			},
-			WriteStallEnd: func() { s.throttle.hurrying.Add(-1) },
+			CompactionBegin:      func(pebble.CompactionInfo) { s.compactions.Add(1) },
+			CompactionEnd:        func(pebble.CompactionInfo) { s.compactions.Add(-1) },
+			BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { s.compactions.Add(1) },
+			BlobFileRewriteEnd:   func(pebble.BlobFileRewriteInfo) { s.compactions.Add(-1) },
+			WriteStallEnd:        func() { s.throttle.hurrying.Add(-1) },
 		},
 	}
 	// The other levels follow from these.

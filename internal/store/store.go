@@ -88,6 +88,7 @@ type Store struct {
 
 	backlog      atomic.Int64
 	pendingBytes atomic.Int64
+	compactions  atomic.Int32
 	incoming     atomic.Uint64 // names the files of snapshots being received
 
 	mu       sync.Mutex
@@ -178,6 +179,9 @@ func (s *Store) Backlog() int64 {
 
 // SyncLag is the longer of the last log sync and the one in progress.
 func (s *Store) SyncLag() time.Duration { return s.log.timer.lag() }
+
+// Compacting reports whether Pebble is rewriting any of its files.
+func (s *Store) Compacting() bool { return s.compactions.Load() > 0 }
 
 // check stops the node on an error from its own disk.
 func (s *Store) check(err error) {
