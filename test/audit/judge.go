@@ -43,8 +43,12 @@ func (a *audit) finish() {
 
 func (a *audit) judge() error {
 	accounts := byAccount(a.ops)
+	verdicts := make(chan error, len(accounts))
 	for _, ops := range accounts {
-		a.failures = append(a.failures, checkAccount(ops))
+		go func() { verdicts <- checkAccount(ops) }()
+	}
+	for range accounts {
+		a.failures = append(a.failures, <-verdicts)
 	}
 	for _, c := range a.claims {
 		a.failures = append(a.failures, c.check(a.ops))

@@ -58,7 +58,11 @@ func main() {
 	again := make(chan op, 256)
 	for i := range 6 * nodes { // on each node, half direct and a third read-only
 		t := &traffic{rand.New(rand.NewPCG(*seed, uint64(i+1))), a.recorder, a.connect(a.Nodes()[i/6], i%2 == 0), i%3 == 0, again}
-		clients.Go(func() { t.run(ctx, *pause) })
+		clients.Go(func() { t.run(ctx, *pause, t.batch) })
+	}
+	for i, p := range a.Nodes() {
+		c := &collector{traffic: &traffic{rand.New(rand.NewPCG(*seed, uint64(100+i))), a.recorder, a.connect(p, i%3 == 0), false, again}}
+		clients.Go(func() { c.run(ctx, *pause, c.batch) })
 	}
 	for a.now() < *duration {
 		for _, i := range a.rand.Perm(len(episodes)) {
@@ -92,8 +96,8 @@ func start(dir string, seed uint64) *audit {
 		Dir: dir, Binary: binary, Nodes: nodes, Settings: view.Settings{Chains: chains, Replicas: replicas, Lease: lease},
 		Prepare: func(p process) {
 			p.Argv = append(p.Argv, "--faults", board.Addr())
-			if p.Role == cluster.Node { // A cache that is always full takes other paths than one with some room.
-				p.Argv = append(p.Argv, "--cache", []string{"2MiB", "16MiB"}[number(p.Name[1:])%2])
+			if p.Role == cluster.Node { // A cache that is always full takes other paths than one with some room, or with room for pages.
+				p.Argv = append(p.Argv, "--cache", []string{"2MiB", "16MiB", "256MiB"}[number(p.Name[1:])%3])
 			}
 		},
 	})

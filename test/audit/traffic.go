@@ -16,6 +16,8 @@ var padding = strings.Repeat("abcdefghijklmnopqrstuvwxyz0123456789", 4000)
 
 var tokens atomic.Int64
 
+func newToken() string { return fmt.Sprintf("%0*s", tokenLen, strconv.FormatInt(tokens.Add(1), 36)) }
+
 // traffic is one client's stream of commands.
 type traffic struct {
 	*rand.Rand
@@ -25,10 +27,10 @@ type traffic struct {
 	again    chan op // TXNs for any client to send again
 }
 
-func (t *traffic) run(ctx context.Context, pause time.Duration) {
+func (t *traffic) run(ctx context.Context, pause time.Duration, batch func() []op) {
 	defer t.conn.close()
 	for ctx.Err() == nil {
-		ops := t.batch()
+		ops := batch()
 		if !t.conn.send(ops) {
 			time.Sleep(50 * time.Millisecond)
 			continue
@@ -140,7 +142,7 @@ func (t *traffic) read(account string) []string {
 }
 
 func (t *traffic) write(account string) op {
-	key, token := keysOf(account), fmt.Sprintf("%0*s", tokenLen, strconv.FormatInt(tokens.Add(1), 36))
+	key, token := keysOf(account), newToken()
 	switch n := t.IntN(100); {
 	case n < 20:
 		return op{account: account, args: []string{"APPEND", key("log"), token}}
