@@ -51,3 +51,7 @@ must get TRYAGAIN. A correct head logged 7 of 48 such writes at 200 ms, and none
 Reasoned: a head that notices between 250 and 400 ms still passes, where the old claim would mostly have failed it, as it sometimes did a correct one.
 A correct system fails if a head gets no CPU for 150 ms just then, also with `--no-aims`. It can also fail if an earlier outage leaves only one or two chains
 without a tail, all dirty; the old claim had that too. The drill's wrapper reads from every link, and so finds a closed one a beat sooner than a bare socket does.
+
+A third reader read those added writes (6230cf9), and found the drill **at least as strict**: the earlier claims moved unchanged, with the same 400 ms,
+and the writes only add a way to fail. It is sound, too. A head that has logged such a write cannot commit it and must answer INDOUBT, so TRYAGAIN shows that it did not.
+The 400 ms run from the victim's exit, and the writes go to keys of their own. The limit is the drill's and no promise, so a starved head can still fail it wrongly, as said above.
