@@ -4,7 +4,7 @@ Written by someone who wrote none of the system, from its documents. Run it agai
 
     go run ./test/audit -seed 1 -duration 5m
 
-It starts 7 nodes and 3 managers with 16 chains, and caches of 2 and 16 MiB. 42 clients, six on each node, send plain
+It starts 7 nodes and 3 managers with 16 chains, and caches of 2, 16 and 256 MiB. 49 clients, seven on each node, send plain
 commands and TXNs: direct and forwarded, alone and pipelined, with IDs retried, repeated, raced and misused. Every write
 appends a token to its account's log, so the last read of that log gives the order of writes, and no search is needed. A
 model of the commands replays that order, and must explain every reply within its time and its place in its pipeline.
@@ -213,3 +213,53 @@ Weaknesses of the drills that were found by reading, have not been seen, and are
 - In `moment`, the generator may take its routes from the isolated node, whose TRYAGAIN would then count against a chain that finished its change.
 - The claim that a node without a lease answers no read assumes that no lease lasts under 100 ms, which holds for `--lease` of 800 ms or more.
 - Errors on the generator's deliberate repeats, one write in 100, are not reported to a drill.
+
+## Repeated after pages, readers and the throttle
+
+By a fourth reader who wrote none of the system. The audit lost no check, and gained a cache of 256 MiB on two nodes and a
+[seventh client](../test/audit/collector.go) on each. It reads hashes of 100 KB to 1 MB, whole and by field, while they are written. It also sends
+pipelines of up to 300 slow reads, with writes to the same keys among them.
+
+| Commit | Seed | Faults for | Episodes | Commands | Reads served | Writes acknowledged | INDOUBT or no reply |
+|---|---|---|---|---|---|---|---|
+| 44dfd03 | 14 | 4 min | 30 | 4,225,758 | 2,555,049 | 353,522 | 4,415 |
+| 44dfd03, with counters and a log of 32 MiB | 15 | 3 min | 24 | 2,983,499 | 1,796,184 | 222,911 | 3,101 |
+| f45f4a2 | 16 | 5 min | 39 | 5,556,515 | 3,276,048 | 455,812 | 5,221 |
+| f45f4a2 | 17 | 4 min | 29 | 4,640,667 | 2,838,431 | 414,582 | 6,067 |
+| fc06468, after the last change | 18 | 4 min | 31 | 4,739,325 | 2,830,354 | 432,455 | 3,868 |
+
+All passed at the first try and caught all nine forgeries. `moment --min-replicas 2` passed too, with seed 13001 on f45f4a2. The counters showed that
+the new code ran: 103,000 reads answered by readers and 10,000 that they gave back for want of a valid ticket; 594 keys loaded as pages, 18,000 reads
+and 47,000 edits of those; 2,500 retirements that reused an earlier look at Pebble.
+
+| Promise | Verdict |
+|---|---|
+| 1. No acknowledged write is lost | Held |
+| 2. Each key is linearizable, and a command's keys are read or written at one instant | Held, for huge hashes too |
+| 3. Views are fenced | A node without its lease served nothing. No effect of an old view or head was seen |
+| 4. Frozen without a majority; whole chains serve; writes within 10 s after | Held, in 14 outages and on 154 short chains |
+| 5. A request ID is applied at most once; IDREUSED and IDEXPIRED | Held |
+| TRYAGAIN, MOVED and REFUSED mean no effect; a pipeline's order on one slot | Held, for slow reads too |
+| Any node serves any command; learners, old and damaged disks, backups | Held, within the limits of the first check |
+
+Four broken builds were each caught in one run of 45 s:
+
+| Broken on purpose | What the audit said |
+|---|---|
+| Pages are cached although a write came during their loading | Two stale reads |
+| A write does not wait for the read that a reader has | One write out of order. The first check missed its like |
+| A read's lease check ignores the clock | 66 findings, stale reads among them |
+| A large entry leaves a key's pages as they were | A huge hash's replies never ended, presumably since its stored count was wrong |
+
+Reading the changes found no wrong answer, but three faults in the throttle, all mended in 44dfd03:
+
+- **It held every copy to 48 MiB/s.** Receiving 400 MiB took 8.2 s, and now takes 0.6 s.
+- **Close waited for paced deletions:** 11 s after 800 MiB were dropped, and now 0.2 s. Pebble's comment says that it does not wait.
+- Reasoned: it was slowest while Pebble stalled, since no rows arrive then.
+
+Of 25 mutants, 14 passed their package's tests. Two could have lost data or served stale reads, and now fail (f01b4ed), and a leaked turn has a test too (f45f4a2).
+`TestWarmCachesSmallKeysUntilTheCacheIsFull` failed 3 runs in 300, since its crowd could fill a key's bucket. This reader replaced it and the store's author checked that: 0 in 400.
+
+**Still not checked:** all that the first check left out; a real suspend; `HSCAN` over pages; a power cut after a reused look at Pebble, but for the store's own tests;
+the heap's squeeze and the compactions' extra thread, which were only read. No unit test fails if the throttle never sleeps, if one key's pages
+have no cap, if pages are read from Pebble before their key is settled, or if readers ignore a connection's limit on replies or outlive `Shutdown`.
