@@ -25,6 +25,7 @@ Each keeps what was measured apart from what was only reasoned.
 
 - [log-placement](log-placement.md): the log inside Pebble or beside it
 - [value-cache](value-cache.md): a cache of whole keys, or Pebble's alone
+- [throttle](throttle.md): why writes were slow in long runs, and pacing Pebble's files
 - [rows-or-packed](rows-or-packed.md): small collections as rows or as one value
 - [data-layout](data-layout.md): how keys, collections and request IDs lie in the store
 

@@ -80,6 +80,24 @@ off, and a lane keeps its detour for as long as it has calls (reasoned from the 
 
 `moment` then passed 20 new seeds in a row, twice. A node *outside* the chain still needs half a second to give up on a head that is cut off.
 
+## Cold reads ran one at a time
+
+A clean read runs on its connection's goroutine, which is right when it takes a microsecond. A miss takes about 33 µs of CPU (by profile), and on a
+real disk far longer. With a million cold players, two connections to each node were full at 200,000 operations a second, with most cores idle.
+
+The profile of a miss is flat: a sixth in the memtable, a sixth opening tables, and the rest in blocks and filters. So I left its cost alone, and made
+misses overlap. Options (reasoned): ask the cache first whether a read would miss, which adds a lookup to every hit; have helpers only warm the
+cache, which a full cache may refuse; or go by the clock, which the connection already reads for its turns. The last was built (`streak.go`, `readers.go`): after twelve
+slow reads in a row, the next 256 go to a pool of 32 readers. Each becomes a call in its slot's lane, so order needed no new rule.
+
+| `bench/measure million`, alternating (measured) | Read p50, ms | Read p99, ms | Operations per CPU second |
+|---|---|---|---|
+| Before, `714fa3a` | 1,261, 1,129, 2,494 | 3,774, 1,653, 2,836 | 12,700, 10,700, 10,100 |
+| After, `02d1683` | 1.5, 2.9, 2.0 | 7.0, 10.5, 9.8 | 14,200, 12,900, 12,600 |
+
+The host was busier in the runs before than in two of those after, which may account for the last column but not for the others. The limit of 5 ms is
+still missed. Writes that miss still run one at a time on each connection.
+
 ## Not solved
 
 - Replies on a link keep their order, so a write to a stuck chain delays other clients' forwarded writes to that

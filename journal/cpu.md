@@ -58,10 +58,22 @@ no closed loop could show: each new dirty read renewed the wait, and a stream of
 
 Sending questions to the tail on the lease link, clear of the entries, was tried while the host was too busy to tell, and was not kept.
 
-**Open: write latency in long runs.** Four runs of 2 to 13 minutes had a write p99 of 40 to 377 ms, where an earlier one had 21. To tell a
-regression from the disk, three builds ran in turn for 55 s after 50 s of warm-up. In the round that the host left fairly quiet, write p99 was 22 ms
-for `36ef4e8`, 21 ms for the present build, and 20 ms with Pebble's deletions paced at 32 MB/s. So no regression showed, and pacing gave
-nothing. In the other round all three were far outside, the old build furthest. What is missing is a long run that records each log sync's time beside the compactions.
+## A third round
+
+| Tried | Found | Kept |
+|---|---|---|
+| A read's lease check without a system call (`02d1683`) | The call took 329 ns, and Go's own clocks 66 ns. It was 2.4% of a profile | yes |
+| Looking up what Pebble has flushed only when the last look is too old (`12c605c`) | It was 1.2% of a profile | yes |
+| Those two and the [throttle](throttle.md) together, in three pairs of 20 s | 45,900, 45,900 and 46,400 operations per CPU second. Before: 45,000 in the one quiet run, and 43,400 and 49,300 in two that were far outside the limits | |
+| Fewer ACKs on the one-way links, by turning `TCP_QUICKACK` off | 175,000 and 188,000 segments a second, against 182,000 and 185,000 | no |
+
+The lease clock has to run through a suspend, and Go reads only two that are cheap: one that stands still, and the time of day. The check now builds on a true
+reading for up to 10 ms, and takes a new one if those two have parted by 0.1 ms. It errs late, so a lease can only seem shorter. To fool it, the time of day would have to be set
+back by the length of a suspend, to within 0.1 ms, inside those 10 ms.
+
+Not built: telling dirty fields from dirty keys. 7.5% of reads wait for the tail, and by profile they cost about a sixth of a node. Perhaps half of them read
+a field that no write touches. But a missing field's reply depends on the key's type, which a write can change without touching that field. The gate would have to know
+about types, and a mistake there is a wrong answer, for a gain that I put at 4 to 7%.
 
 ## Why not 90,000
 
@@ -70,6 +82,3 @@ and applying entries, 11% in compactions, 6% in the log (some overlap). A third 
 20,000 small socket batches a second on each node. Halving the total would take one thread for each core doing its own
 polling, or `io_uring`, in place of Go's scheduler. That was not built. Clients that pipeline more deeply get part of it for free:
 with one lane of load the figure was 62,000, though outside the latency limits.
-
-Each read's lease check is a system call, 3% in all. One reading of the clock for each batch would be as safe (reasoned),
-but R1 is easier to trust as it stands, and was left alone.

@@ -58,10 +58,25 @@ applying, in flushes and compactions, and in reads that miss (mostly saves), and
   iterator with which it first saw a key.
 - A miss first spills the chain if its key has pending changes, so it may wait for one Pebble batch. The fill
   is dropped if the key was touched, or anything spilled, meanwhile.
-- A key over 48 KB leaves only a mark, and is read field by field. A full cache loads a key at its second recent
+- A key over 48 KB leaves only a mark, and is read field by field until it has [pages](#huge-keys). A full cache loads a key at its second recent
   miss, and reads no more rows than the misses so far have cost.
 - A request ID above the chain's newest is known to be new without a lookup.
 - The cache is on Go's heap, so a node sets a memory limit (`store.HeapLimit`). The benchmark peaked at
   1.9 GiB with a 1 GiB cache.
 
 Snapshots and digests bypass this cache. They do pass through Pebble's, which has no way to opt out.
+
+## Huge keys
+
+With inventories of 20,000 items, half of a node's CPU went on reading them whole, and two thirds of that on Pebble's iterator (by profile). A block cannot simply
+be larger, since each write copies it. So a huge key is cached as a list of blocks of 8 to 16 KB, of which a write copies one (`pages.go`, `4a40988`).
+
+Loading one takes milliseconds, and is lost if the key is written meanwhile. On a miss of one field that would be a disaster, and a head would pay it under
+its replica's lock (reasoned). So only a read that has just scanned the key loads it, and only one such read in four. A key may take half a shard: 6 MB of a 1 GiB cache.
+
+| `FOR=30s bench/measure inventories`, alternating (measured) | Operations per CPU second | Read p50, ms | Read p99, ms |
+|---|---|---|---|
+| Before, `714fa3a` | 690, 720, 775 | 3.3, 2.7, 2.1 | 80, 73, 63 |
+| After, `fc06468`, which also keeps larger reply buffers | 1,293, 1,390, 1,404 | 0.60, 0.55, 0.47 | 55, 52, 44 |
+
+The host was busier in two of the runs before. The p99 is probably the largest inventories, of up to 200,000 items, which are megabytes to encode and send wherever they lie.

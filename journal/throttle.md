@@ -1,0 +1,59 @@
+# Slow writes in long runs
+
+**Decision: Pebble's files are written at a measured pace** (`internal/store/throttle.go`), and a compaction gets a thread of its own.
+
+## The problem
+
+Runs of 20 s at peak kept write p99 near 15 ms. Four runs of 2 to 13 minutes had 40 to 377 ms, against a limit of 25, while reads mostly stayed quick.
+An older build was no better. So I recorded the disk's own counters beside each second's latency. On a quiet host (measured, one run of 110 s):
+
+| Seconds whose write p99 was | How many | Written, MB/s | Freed, MB/s | A disk write took |
+|---|--:|--:|--:|--:|
+| under 16 ms | 88 | 276 | 46 | 0.20 ms |
+| 16 to 25 ms | 19 | 421 | 281 | 0.33 ms |
+| over 25 ms | 3 | 669 | 841 | 0.80 ms |
+
+The slow seconds are the compactions. All five nodes take the same writes, so they all compact at once, about every 21 s, each as fast as it can. A write needs
+five syncs on that one disk. Another run, on a busier host, also had slow seconds at an ordinary rate of writing, in which the disk was simply slower.
+
+## Tried (measured)
+
+| Alternating runs of 110 s | Write p99, ms | Read p99, ms | Seconds with a write p99 over 16 ms |
+|---|---|---|---|
+| As it was | 47, 18 | 6.8, 4.2 | 44, 22 |
+| A prototype: all files together at 80 MB/s a node, and deletions at 64 | 13, 14 | 3.8, 3.7 | 6, 12 |
+
+A fixed rate would let a flood of writes outrun the flushes. So each file is written at 1.5 times the rate at which rows arrive, and at least 48 MiB/s. The limit is lifted while
+anyone waits for a flush, while Pebble stalls, and while L0 is twice as deep as it should be.
+
+Then runs of five minutes, all with that throttle, in the order shown. The last column is how long the machine waited for its host, of about 6,000 s of CPU.
+
+| | Operations per CPU second | Read p99 | Write p99 | Waited |
+|---|--:|--:|--:|--:|
+| Two spare threads | 44,800 | 8.5 | 37 | 372 s |
+| Three | 43,800 | 4.0 | 22 | 13 s |
+| Two, and deletions paced | 45,000 | 7.4 | 63 | 238 s |
+| Two | 44,600 | 6.0 | 21 | 193 s |
+| Three | 43,100 | 4.5 | 22 | 37 s |
+
+**This comparison failed:** the host was quiet for exactly the runs with three threads. It does show what the third costs, about 3%. On the guess that it helps only
+during a compaction, which holds a thread for seconds, it now runs only then (`a27adb9`). [docs/speed.md](../docs/speed.md) has that build's runs. Whether the thread
+earns its cost is not proven.
+
+## What went wrong
+
+A reviewer found three faults in the first version (`6892c85`), and measured the first two.
+
+- Incoming copies went through the same file system wrapper, so they were held to 48 MiB/s.
+- Pebble's pacing of deletions also holds up `Close`, although its comment says otherwise: 11 s after a large drop. It had shown no gain by itself in two tries, so it is gone.
+- While Pebble stalls no rows arrive, so the pace fell just when it should rise.
+
+## Memory
+
+A slow disk lets memtables pile up outside Go's heap. In 30 minutes on a busy machine one node reached 2.18 GB, where 2.07 is promised; that cause is reasoned. One malloc arena in place of
+many saved only 40 MB (measured). Leaving room for the worst case would make the collector run half as often again. So the heap's limit now gives way only when the rest grows (`d259630`).
+
+## Not solved
+
+The disk takes about 330 MB/s for 130 MB/s of saves on five replicas, since each is written to the log and then to a blob file. When the host's disk is slow
+for a while, pacing cannot help. Keeping large values in the log alone would nearly halve that (reasoned), at the price of collecting the log's garbage ourselves.
