@@ -113,18 +113,23 @@ func (c *conn) readAtOnce(id view.ChainID) bool {
 	return ok && c.read(&c.request, replica, ticket, c.protocol)
 }
 
-// read appends an admitted read's reply to the output, unless the lease turns out to be gone (R1).
-func (c *conn) read(request *command.Request, replica Replica, ticket chain.Ticket, protocol command.Protocol) bool {
+// read runs an admitted read straight into the output.
+func (c *conn) read(request *command.Request, replica Replica, ticket chain.Ticket, protocol command.Protocol) (ok bool) {
 	c.countRead()
-	mark := len(c.out)
+	c.out, ok = appendRead(c.out, request, replica, ticket, protocol)
+	return ok
+}
+
+// appendRead appends an admitted read's reply, unless the lease turns out to be gone (R1).
+func appendRead(out []byte, request *command.Request, replica Replica, ticket chain.Ticket, protocol command.Protocol) ([]byte, bool) {
+	mark := len(out)
 	state := replica.State(request.Isolation())
-	c.out = request.Read(state, protocol, c.out)
+	out = request.Read(state, protocol, out)
 	state.Close()
 	if !replica.Confirm(ticket) {
-		c.out = c.out[:mark]
-		return false
+		return out[:mark], false
 	}
-	return true
+	return out, true
 }
 
 func (c *conn) newLane(slot view.Slot, id view.ChainID) *lane {

@@ -39,9 +39,7 @@ func (r *readers) offer(c *call) bool {
 func runReads(calls <-chan *call) {
 	for c := range calls {
 		if !c.conn.swamped() {
-			state := c.replica.State(c.request.Isolation())
-			result := c.request.Read(state, c.protocol, c.result)
-			if state.Close(); c.replica.Confirm(c.ticket) {
+			if result, ok := appendRead(c.result, &c.request, c.replica, c.ticket, c.protocol); ok {
 				c.keep(result)
 			}
 		}
