@@ -28,7 +28,6 @@ type Threads struct {
 	count, most int
 	// A compaction keeps a thread to itself for seconds, so one more runs until helpUntil.
 	helpUntil time.Duration
-	running   int
 	recent    usage // since the last sample
 	settled   usage // since count last changed, or could have
 }
@@ -43,7 +42,7 @@ func (u usage) coresSince(earlier usage) float64 {
 // NewThreads starts from the runtime's own choice, which is also the most it will allow.
 func NewThreads(now time.Duration) *Threads {
 	count, start := runtime.GOMAXPROCS(0), usage{now, cpuTime()}
-	return &Threads{count: count, most: count, running: count, recent: start, settled: start}
+	return &Threads{count: count, most: count, recent: start, settled: start}
 }
 
 // Adjust should be called several times a second.
@@ -52,8 +51,7 @@ func (t *Threads) Adjust(now time.Duration, compacting bool) {
 		return
 	}
 	t.sample(usage{now, cpuTime()})
-	if wanted := t.wanted(now, compacting); wanted != t.running {
-		t.running = wanted
+	if wanted := t.wanted(now, compacting); wanted != runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(wanted)
 	}
 }
