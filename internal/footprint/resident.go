@@ -22,7 +22,7 @@ const (
 func keepWithin(heapLimit, total int64) {
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	for limit := heapLimit; ; {
-		resident, err := residentBytes()
+		resident, err := ResidentBytes()
 		if err != nil {
 			return
 		}
@@ -45,7 +45,8 @@ func squeezed(heapLimit, total, outside int64) int64 {
 	return heapLimit - min(max(excess, 0), maxSqueeze)/squeezeStep*squeezeStep
 }
 
-func residentBytes() (int64, error) {
+// ResidentBytes returns how much of the process is in memory.
+func ResidentBytes() (int64, error) {
 	statm, err := os.ReadFile("/proc/self/statm")
 	if err != nil {
 		return 0, err

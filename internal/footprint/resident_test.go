@@ -9,7 +9,7 @@ func TestHeapGivesWayToOtherMemoryUpToAPoint(t *testing.T) {
 			t.Errorf("with %d MB outside it, the heap may have %d MB, want %d", outside, got/mb, want)
 		}
 	}
-	if resident, err := residentBytes(); err != nil || resident < mb {
+	if resident, err := ResidentBytes(); err != nil || resident < mb {
 		t.Errorf("%d bytes are resident: %v", resident, err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -72,10 +73,8 @@ func infoLines(pairs ...any) string {
 func memoryInfo(*conn) string {
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(heap)
-	var size, resident int // They stay 0 on a system with no /proc.
-	statm, _ := os.ReadFile("/proc/self/statm")
-	fmt.Sscan(string(statm), &size, &resident)
-	return infoLines("used_memory", heap[0].Value.Uint64(), "used_memory_rss", resident*os.Getpagesize())
+	resident, _ := footprint.ResidentBytes() // It is 0 on a system with no /proc.
+	return infoLines("used_memory", heap[0].Value.Uint64(), "used_memory_rss", resident)
 }
 
 func cpuInfo(*conn) string {
