@@ -25,6 +25,15 @@ func (r *Replica) needsMajority() bool {
 	return len(r.view.Members) < r.settings.Replicas && !r.settings.ShortChainWrites
 }
 
+// awaitsMajority reports whether W5 holds a write up, and if so asks the manager.
+func (r *Replica) awaitsMajority(w heldWrite) bool {
+	waits := r.needsMajority() && r.lastMajorityAnswer < w.question
+	if waits {
+		r.askMajority()
+	}
+	return waits
+}
+
 // majorityDeadline is to an absent majority what deadline is to a blocked chain.
 func (r *Replica) majorityDeadline() Time {
 	if !r.needsMajority() {

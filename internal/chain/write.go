@@ -33,10 +33,9 @@ type heldWrite struct {
 }
 
 type owedReply struct {
-	Write
-	deadline Time
-	restsOn  view.Seq
-	logged   bool // restsOn is the write's own entry
+	heldWrite
+	restsOn view.Seq
+	logged  bool // restsOn is the write's own entry
 }
 
 // Write takes a client's request, if this is the head.
@@ -66,8 +65,7 @@ func (r *Replica) runWrites() {
 	r.raiseHorizon()
 	ran := 0
 	for _, w := range r.held {
-		if r.needsMajority() && r.lastMajorityAnswer < w.question { // W5
-			r.askMajority()
+		if r.awaitsMajority(w) {
 			break
 		}
 		r.execute(w)
@@ -92,7 +90,7 @@ func (r *Replica) execute(w heldWrite) {
 	if len(effects) > 0 {
 		r.append(effects)
 	}
-	r.owed = append(r.owed, owedReply{w.Write, w.deadline, r.log.last().Seq, len(effects) > 0})
+	r.owed = append(r.owed, owedReply{w, r.log.last().Seq, len(effects) > 0})
 }
 
 // fallingBehind reports whether writes arrive faster than the chain commits them.
@@ -113,6 +111,7 @@ func (r *Replica) append(effects kv.Batch) {
 }
 
 // releaseReplies is W4. A reply that changed nothing obeys R1, like a read.
+// W5 holds here too: a write logged in a full view may commit in a short one.
 func (r *Replica) releaseReplies() {
 	if len(r.undone) > 0 && r.isOpen() {
 		for _, w := range r.undone {
@@ -124,7 +123,7 @@ func (r *Replica) releaseReplies() {
 		return
 	}
 	r.owed = slices.DeleteFunc(r.owed, func(w owedReply) bool {
-		due := w.restsOn <= r.log.committed && (w.logged || r.hasLease())
+		due := w.restsOn <= r.log.committed && (w.logged || r.hasLease()) && !r.awaitsMajority(w.heldWrite)
 		if due {
 			w.Done(nil)
 		}
@@ -158,6 +157,8 @@ func (r *Replica) failReplies(replies []owedReply, then Time) []owedReply {
 			return false
 		case w.logged:
 			w.Done(ErrInDoubt) // W4: never TRYAGAIN
+		case w.restsOn <= r.log.committed:
+			w.Done(cmp.Or(r.blockage(), ErrNoMajority))
 		default:
 			w.Done(cmp.Or(r.blockage(), ErrOverloaded))
 		}

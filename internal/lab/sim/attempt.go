@@ -71,6 +71,7 @@ func (at *attempt) Done(err error) {
 	case err != nil:
 		at.reachIf(errors.Is(err, chain.ErrNoMajority), ShortWriteRefused)
 	default:
+		at.oracle.checkMajority(at.replica, at.arrived, "acknowledges")
 		at.world.after(0, at.acknowledge) // once the oracle has seen this event
 	}
 }

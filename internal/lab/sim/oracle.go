@@ -135,15 +135,20 @@ func (o *oracle) checkAppend(r *replica, entries []kv.Entry) {
 	}
 }
 
-// checkWrite sees that a head may log a client's write that arrived at the given time (W5).
+// checkWrite sees that a head may log a client's write that arrived at the given time.
 func (o *oracle) checkWrite(r *replica, arrived time.Duration) {
-	v, settings := r.logic.View(), o.shape.settings
-	if len(v.Members) < settings.MinReplicas {
+	if v := r.logic.View(); len(v.Members) < o.shape.settings.MinReplicas {
 		o.fail(EnoughDisks, "%v logs a write in %v", r, v)
 	}
+	o.checkMajority(r, arrived, "logs")
+}
+
+// checkMajority sees that a short chain serves no write that arrived after the majority went (W5).
+func (o *oracle) checkMajority(r *replica, arrived time.Duration, does string) {
+	v, settings := r.logic.View(), o.shape.settings
 	if len(v.Members) < settings.Replicas && !o.manager.leading && o.manager.lastLed < arrived {
 		if !settings.ShortChainWrites {
-			o.fail(ShortRefuses, "%v logs a write in %v", r, v)
+			o.fail(ShortRefuses, "%v %s a write in %v", r, does, v)
 		}
 		o.reach(ShortWriteTaken)
 	}
