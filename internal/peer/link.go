@@ -21,13 +21,15 @@ const (
 	writeTimeout  = 3 * time.Second
 	redialAfter   = 50 * time.Millisecond
 	idleTimeout   = 30 * time.Second
+	// exitTakes is how long a dying process may go on listening after it has dropped a connection.
+	exitTakes = 5 * time.Millisecond
 
 	// At busyRate steps of replication a second, a link rests for linkRest between writes.
 	busyRate = 15000
 	linkRest = 2 * time.Millisecond
 )
 
-// link queues the messages for one node. It has a goroutine and a connection
+// link queues the messages for one node. It has goroutines and a connection
 // only while it is in use.
 //
 // On a quiet link, whoever flushes also writes, which is quickest. A busy one is
@@ -116,26 +118,36 @@ func (l *link) takeQueue() {
 	l.rest.Store(int64(pace.Rest(l.load.Add(time.Now(), steps), busyRate, linkRest)))
 }
 
-// run serves one connection. When that ends, what is queued is dropped, and the
-// next message dials again.
+// run lasts as long as the link has a connection. What is queued then is
+// dropped, and the next message dials again.
 func (l *link) run() {
-	conn, err := l.mesh.Dial(l.mesh.ctx, l.node, transport.Messages)
-	if err == nil {
-		l.attach(conn)
-		if err = l.pump(conn); err != nil {
-			l.mesh.Logger.Info("lost the link to a node", "peer", l.node, "error", err)
-		}
-		conn.Close()
-		l.attach(nil)
-	} else {
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			l.mesh.Refused(l.node)
-		}
-		time.Sleep(redialAfter)
+	if broke := l.serve(); broke {
+		// If the node has died, a refusal tells its chain-mates beats before silence would.
+		time.Sleep(exitTakes)
+		l.serve()
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue, l.running = nil, false
+}
+
+// serve makes one connection, and uses it until it is idle or breaks.
+func (l *link) serve() (broke bool) {
+	conn, err := l.mesh.Dial(l.mesh.ctx, l.node, transport.Messages)
+	if err != nil {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			l.mesh.Refused(l.node)
+		}
+		time.Sleep(redialAfter)
+		return false
+	}
+	l.attach(conn)
+	if err = l.pump(conn); err != nil {
+		l.mesh.Logger.Info("lost the link to a node", "peer", l.node, "error", err)
+	}
+	conn.Close()
+	l.attach(nil)
+	return err != nil
 }
 
 func (l *link) attach(conn net.Conn) {
@@ -148,6 +160,11 @@ func (l *link) attach(conn net.Conn) {
 func (l *link) pump(conn net.Conn) error {
 	idle, rest := time.NewTicker(idleTimeout), time.NewTimer(0)
 	defer idle.Stop()
+	ended := make(chan error, 1)
+	go func() { // The other side never writes, so this waits for the connection's end.
+		_, err := conn.Read(make([]byte, 1))
+		ended <- err
+	}()
 	for {
 		if err := l.write(conn); err != nil {
 			return err
@@ -163,6 +180,8 @@ func (l *link) pump(conn net.Conn) error {
 			select {
 			case <-l.wake:
 				woken = true
+			case err := <-ended:
+				return err
 			case <-idle.C:
 				if !l.used.Swap(false) {
 					return nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -48,5 +50,41 @@ func TestLeaseMessagesDoNotWaitBehindEntries(t *testing.T) {
 	case <-asked:
 	case <-time.After(time.Minute):
 		t.Fatal("the request for a promise never arrived")
+	}
+}
+
+// dying is a Network whose one other node dies once it has been sent a message.
+type dying struct {
+	transport.Network
+	dead atomic.Bool
+}
+
+func (d *dying) Dial(context.Context, string) (net.Conn, error) {
+	if d.dead.Swap(true) {
+		return nil, syscall.ECONNREFUSED
+	}
+	near, far := net.Pipe()
+	go func() {
+		transport.ReadGreeting(far)
+		ReadJSON(far, new(hello))
+		far.Read(make([]byte, 1<<10))
+		far.Close()
+	}()
+	return near, nil
+}
+
+func TestDeathIsNoticedWithoutAnotherMessage(t *testing.T) {
+	refused := make(chan struct{})
+	mesh := NewMesh(t.Context(), Options{
+		Network: new(dying), Logger: slog.New(slog.DiscardHandler),
+		Lookup:  func(string) string { return "n2:7000" },
+		Refused: func(string) { close(refused) },
+	})
+	mesh.Send("n2", &chain.Message{Kind: chain.Ask})
+	mesh.Flush()
+	select {
+	case <-refused:
+	case <-time.After(time.Minute):
+		t.Fatal("nobody was told")
 	}
 }
