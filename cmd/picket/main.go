@@ -33,7 +33,7 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	slog.SetDefault(slog.New(slog.NewTextHandler(&processLog, nil)))
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}

@@ -70,7 +70,7 @@ func (c *nodeRunCommand) Run(signalled context.Context) error {
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate),
 		Network: network, FS: around.disk, Deaf: around.deaf, ClientTLS: clientTLS, Users: users,
 		Logger: logger, Leave: terminated.Done(),
-		Crash: func(err error) { crash(logger, err) },
+		Crash: func(err error) { crash(processLog.lastWords().With("node", c.Name), err) },
 	})
 }
 
