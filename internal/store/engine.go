@@ -75,7 +75,7 @@ func (s *Store) engineOptions() *pebble.Options {
 			// gathered into few files. They are rewritten to reclaim space.
 			MaxBlobReferenceDepth: 100,
 			RewriteMinimumAge:     time.Minute,
-			TargetGarbageRatio:    0.3,
+			TargetGarbageRatio:    s.garbage.allowed(),
 		}
 	}
 	o.EnsureDefaults()

@@ -85,6 +85,7 @@ type Store struct {
 	log      *logWriter
 	spiller  *spiller
 	throttle *throttle
+	garbage  garbage
 
 	backlog      atomic.Int64
 	pendingBytes atomic.Int64
