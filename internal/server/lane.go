@@ -104,9 +104,7 @@ func (c *conn) advance(l *lane) {
 			return
 		}
 	}
-	delete(c.lanes, uint32(l.slot))
-	*l = lane{}
-	lanePool.Put(l)
+	c.freeLane(l)
 }
 
 // settleFirst finishes or restarts the lane's first call, if the time for that has come.

@@ -34,6 +34,7 @@ const (
 type pipeline struct {
 	first, last *call            // the reply queue; the first has not finished
 	lanes       map[uint32]*lane // by slot, in a type that maps are quick with
+	mostLanes   int              // that the map has held
 	waiting     *bytes.Buffer    // replies that needed no call but are behind one, if any
 	shrunk      sync.Cond        // the queue has shrunk
 	queued      atomic.Int64     // its bytes
@@ -139,7 +140,20 @@ func (c *conn) newLane(slot view.Slot, id view.ChainID) *lane {
 	l := lanePool.Get().(*lane)
 	l.slot, l.chain = slot, id
 	c.lanes[uint32(slot)] = l
+	c.mostLanes = max(c.mostLanes, len(c.lanes))
 	return l
+}
+
+// fewLanes fit in a map that stays in a core's cache.
+const fewLanes = 64
+
+// freeLane also replaces a map that a burst has grown. It would never shrink, and every request looks into it.
+func (c *conn) freeLane(l *lane) {
+	if delete(c.lanes, uint32(l.slot)); len(c.lanes) == 0 && c.mostLanes > fewLanes {
+		c.lanes, c.mostLanes = map[uint32]*lane{}, 0
+	}
+	*l = lane{}
+	lanePool.Put(l)
 }
 
 func (c *conn) startPump() {
