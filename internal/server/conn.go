@@ -110,6 +110,7 @@ func (c *conn) serveBatch() error {
 		words, err := c.requests.Next()
 		switch {
 		case words != nil:
+			c.prefetch()
 			if err := c.dispatch(words); err != nil {
 				return err
 			}
