@@ -15,7 +15,7 @@ type claim struct {
 
 func (c claim) check(ops []op) error {
 	for i := range ops {
-		if o := &ops[i]; o.call >= c.from && o.done <= c.to && o.final() && o.reply[0] != '-' && c.covers(o) {
+		if o := &ops[i]; o.call >= c.from && o.done <= c.to && o.served() && c.covers(o) {
 			if c.served {
 				return nil
 			}

@@ -65,6 +65,7 @@ var episodes = []episode{
 	}},
 	{"a head is paused, and other nodes forward its writes", (*audit).pauseHead},
 	{"a head falls silent while the managers have no majority", (*audit).loseHeadInOutage},
+	{"the managers lose their majority before a head has heard of a removal", (*audit).outpaceHead},
 }
 
 func (a *audit) some(processes []process, n int) []process {
@@ -180,6 +181,7 @@ func (a *audit) moment() {
 		if v.members == replicas {
 			a.claims = append(a.claims, claim{text, from, to, on("MGET"), true})
 		} else {
+			a.claims = append(a.claims, claim{text, from, to, on("TXN"), false})
 			a.shortChains++
 		}
 	}

@@ -48,12 +48,9 @@ func (a *audit) loseHeadInOutage() {
 
 // outlast waits for a head's removal, and sees that connections which forward then have its writes served.
 func (a *audit) outlast(head process, writesToIt func(*op) bool) {
-	ctx, cancel := patiently()
-	defer cancel()
-	_, err := a.Await(ctx, func(s *control.Status) bool {
+	a.await(func(s *control.Status) bool {
 		return s.Writable() && !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return slices.Contains(c.Members, head.Name) })
 	})
-	must(err)
 	from := a.now()
 	time.Sleep(4 * lease)
 	a.claims = append(a.claims, claim{"writes follow a chain to its new head", from, a.now(),

@@ -118,13 +118,18 @@ func (a *audit) heal() {
 // mend heals, and waits until the managers and the nodes themselves say that every chain is whole.
 func (a *audit) mend() {
 	a.heal()
-	ctx, cancel := patiently()
-	defer cancel()
-	_, err := a.Await(ctx, func(s *control.Status) bool {
+	a.await(func(s *control.Status) bool {
 		return s.Leader != "" && s.Whole() && !slices.ContainsFunc(s.Managers, func(m control.ManagerStatus) bool { return !m.Up }) &&
 			!slices.ContainsFunc(a.views(), func(v chainView) bool { return v.members < replicas })
 	})
+}
+
+func (a *audit) await(done func(*control.Status) bool) *control.Status {
+	ctx, cancel := patiently()
+	defer cancel()
+	status, err := a.Await(ctx, done)
 	must(err)
+	return status
 }
 
 func patiently() (context.Context, context.CancelFunc) {

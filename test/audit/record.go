@@ -25,6 +25,9 @@ func (o *op) is(prefix string) bool { return strings.HasPrefix(o.reply, "-"+pref
 func (o *op) turnedAway() bool      { return o.is("TRYAGAIN") || o.is("MOVED") }
 func (o *op) final() bool           { return !o.turnedAway() && !o.is("INDOUBT") && o.reply != lost }
 
+// served counts a TXN's refusal, which is logged like any other outcome (W4).
+func (o *op) served() bool { return o.reply[0] != '-' || o.is("REFUSED") }
+
 func (o *op) String() string {
 	return fmt.Sprintf("%.120s at %s from %v to %v: %.120s", strings.Join(o.args, " "), o.node, o.call, o.done, o.reply)
 }
