@@ -45,3 +45,14 @@ request to a broken chain waited its 1.3 s, one such chain would stall a client'
 manager outage. So the wait counts from when the chain got stuck, and after that a request fails at once.
 At first each new view, and then the wait for the manager, started that count again. `moment` showed connections
 stalled for 4 s on end (measured). Now one count covers them all, and a short chain asks for the majority even with no write waiting.
+
+**W5 holds for the reply too.** The first design asked the manager before *logging* a write in a short view. One run of `moment` then found a write that was
+sent just after the majority went, and answered 1.025 s later by a chain of four (measured). Its head had yet to notice a death of 0.2 s before, and had not been told the new view.
+So it logged the write in its full view, and the short one committed it. The simulator did reach this, but checked only the logging:
+with the reply checked too, 10 seeds of 20,000 failed. Three remedies were weighed.
+
+- *Drop such entries when the view changes.* Unsafe: the old tail may have committed them and served them to readers.
+- *Notice sooner.* A link now [dials again as soon as it breaks](lease.md). That narrows the window for a death, and does nothing for a cut.
+- *Withhold the reply* until the manager confirms, and say INDOUBT if it does not. This closes it, and the head has usually asked already while it waited out L3.
+
+The last two are built. The write still takes effect, which [promises.md](../docs/promises.md#limits) now says: what is kept is that nobody is told that it is safe.

@@ -12,8 +12,8 @@ import (
 )
 
 // With min-replicas above 1, a chain whose tail has died serves all but the keys that its head
-// wrote before it knew (R2). The head has so many leases to find out. An idle link takes three
-// beats of the eight to find a node gone, and silence alone would take over four.
+// wrote before it knew (R2). The head has so many leases to find out. A link that misses its
+// connection's end takes three beats of the eight to find a node gone, and silence alone would take over four.
 const noticeLeases = 0.4
 
 func (o *outage) headsNotice() *history.Finding {
