@@ -75,7 +75,7 @@ func (s *Store) engineOptions() *pebble.Options {
 			// gathered into few files. They are rewritten to reclaim space.
 			MaxBlobReferenceDepth: 100,
 			RewriteMinimumAge:     time.Minute,
-			TargetGarbageRatio:    s.garbage.allowed(),
+			TargetGarbageRatio:    0.3,
 		}
 	}
 	o.EnsureDefaults()

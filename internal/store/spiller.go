@@ -42,16 +42,13 @@ func (s *spiller) serve(grown []*Chain) {
 		c.waiting.Store(false)
 		c.spill()
 	}
-	s.watchEngine()
+	s.watchDepth()
 }
 
-// watchEngine lifts the throttle while compactions fall behind, since every miss pays for a deep L0.
-// It also notes the size of the blob files, which Pebble's own callbacks cannot ask for.
-func (s *spiller) watchEngine() {
+// watchDepth lifts the throttle while compactions fall behind, since every miss pays for a deep L0.
+func (s *spiller) watchDepth() {
 	if time.Since(s.watched) > time.Second {
 		s.watched = time.Now()
-		metrics := s.store.db.Metrics()
-		s.store.throttle.behind.Store(metrics.Levels[0].Sublevels > deepL0)
-		s.store.garbage.blobBytes.Store(metrics.BlobFiles.ValueSize)
+		s.store.throttle.behind.Store(s.store.db.Metrics().Levels[0].Sublevels > deepL0)
 	}
 }

@@ -85,7 +85,6 @@ type Store struct {
 	log      *logWriter
 	spiller  *spiller
 	throttle *throttle
-	garbage  garbage
 
 	backlog      atomic.Int64
 	pendingBytes atomic.Int64
