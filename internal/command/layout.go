@@ -63,8 +63,7 @@ func (t keyType) String() string {
 // A key's place has 46 bits, so that it survives clients that hold a cursor in a float.
 const keyHashBits = 32
 
-// AppendKey appends the kv key of a user's key, which lies in that slot.
-func AppendKey(out []byte, slot view.Slot, name []byte) []byte {
+func appendKey(out []byte, slot view.Slot, name []byte) []byte {
 	return append(appendKeyPlace(out, CursorAt(slot)|xxhash.Sum64(name)>>(64-keyHashBits)), name...)
 }
 

@@ -97,7 +97,7 @@ func (r *Request) addKey(name []byte) error {
 		return errCrossSlot
 	}
 	start := len(r.arena)
-	r.slot, r.arena = slot, AppendKey(r.arena, slot, name)
+	r.slot, r.arena = slot, appendKey(r.arena, slot, name)
 	r.keys = append(r.keys, r.arena[start:])
 	return nil
 }

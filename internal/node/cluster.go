@@ -151,8 +151,6 @@ func (n *node) Replica(id view.ChainID) server.Replica {
 	return nil
 }
 
-func (n *node) Prefetch(keys iter.Seq2[view.ChainID, []byte]) { n.store.Prefetch(keys) }
-
 func (n *node) DialForward(ctx context.Context, node string) (net.Conn, error) {
 	c := n.cluster.Load()
 	if c == nil {

@@ -3,7 +3,6 @@ package resp
 import (
 	"errors"
 	"io"
-	"iter"
 )
 
 // ErrTooLarge says that a request is over the limit. The reader skips it, and can be used further.
@@ -57,21 +56,6 @@ func (r *RequestReader) Next() ([][]byte, error) {
 		}
 		if len(r.words) > 0 {
 			return r.words, nil
-		}
-	}
-}
-
-// Ahead yields the words of up to so many requests that Next is yet to return,
-// and consumes none. It stops short of any that is not a whole array.
-func (r *RequestReader) Ahead(most int) iter.Seq[[][]byte] {
-	return func(yield func([][]byte) bool) {
-		ahead := *r
-		ahead.words = make([][]byte, 0, 8)
-		for ; most > 0 && !ahead.skipping && ahead.Buffered() > 0 && ahead.data[ahead.start] == '*'; most-- {
-			ahead.words = ahead.words[:0]
-			if whole, _ := ahead.array(); !whole || !yield(ahead.words) {
-				return
-			}
 		}
 	}
 }

@@ -12,9 +12,8 @@ import (
 )
 
 // requests describes all that a reader makes of src.
-func requests(src io.Reader, limit int) []string { return drain(NewRequestReader(src, limit)) }
-
-func drain(r *RequestReader) (seen []string) {
+func requests(src io.Reader, limit int) (seen []string) {
+	r := NewRequestReader(src, limit)
 	for {
 		switch words, err := r.Next(); {
 		case errors.Is(err, ErrTooLarge):
@@ -71,22 +70,6 @@ func FuzzRequestsInPieces(f *testing.F) {
 			t.Fatalf("whole: %s\nbyte by byte: %s", whole, pieces)
 		}
 	})
-}
-
-func TestLookingAheadConsumesNothing(t *testing.T) {
-	const get = "*2\r\n$3\r\nGET\r\n$1\r\nk\r\n"
-	for _, c := range requestCases {
-		r := NewRequestReader(strings.NewReader(get+get+c.in), 64)
-		r.Fill()
-		var ahead []string
-		for words := range r.Ahead(3) {
-			ahead = append(ahead, fmt.Sprintf("%q", words))
-		}
-		got := drain(r)
-		if !slices.Equal(got[2:], c.want) || len(ahead) < 2 || len(ahead) > 3 || !slices.Equal(ahead[:2], got[:2]) {
-			t.Errorf("%q: saw %s ahead, and then read %s", c.in, ahead, got)
-		}
-	}
 }
 
 func FuzzRequestRoundTrip(f *testing.F) {

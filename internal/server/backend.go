@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"iter"
 	"net"
 	"time"
 
@@ -21,8 +20,6 @@ type Backend interface {
 	// Replica returns this node's replica of the chain, or nil. It takes no lock.
 	// The replica need not be a member.
 	Replica(view.ChainID) Replica
-	// Prefetch says that these kv keys may be read next. It changes nothing, and takes no lock.
-	Prefetch(keys iter.Seq2[view.ChainID, []byte])
 	// DialForward connects to the named node, which hands its end of the
 	// connection to Server.ServeForwarded.
 	DialForward(ctx context.Context, node string) (net.Conn, error)

@@ -110,7 +110,6 @@ func (c *conn) serveBatch() error {
 		words, err := c.requests.Next()
 		switch {
 		case words != nil:
-			c.prefetch()
 			if err := c.dispatch(words); err != nil {
 				return err
 			}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"net"
 	"slices"
 	"strings"
@@ -100,12 +99,6 @@ func (n *fakeNode) Replica(id view.ChainID) Replica {
 		return nil
 	}
 	return n.replicas[id]
-}
-
-// Prefetch draws every key, so that each test's pipelines are looked ahead into.
-func (n *fakeNode) Prefetch(keys iter.Seq2[view.ChainID, []byte]) {
-	for range keys {
-	}
 }
 
 func (n *fakeNode) DialForward(_ context.Context, name string) (net.Conn, error) {

@@ -23,7 +23,6 @@ type edit struct {
 // pending. Calls for one chain must not overlap.
 func (c *Chain) Apply(entries []kv.Entry) {
 	for _, e := range entries {
-		c.prefetch(e)
 		c.apply(e)
 		if c.pauses.any.Load() {
 			c.pauses.take()
@@ -41,7 +40,7 @@ func (c *Chain) apply(e kv.Entry) {
 	defer p.mu.Unlock()
 	edits := 0
 	for op := range e.Effects.Ops() {
-		hash := cache.hash(c.id, op.Key)
+		hash := cache.hash(owner, op.Key)
 		if op.Kind == kv.Forget {
 			hash = anyTimedKey
 		} else if op.Key[0] == kv.SpaceTimed {

@@ -6,8 +6,6 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 const (
@@ -21,9 +19,7 @@ const (
 // cache holds whole keys as blocks. It knows nothing of their order in time:
 // a chain's pending.mu keeps a fill from crossing an Apply.
 type cache struct {
-	seed maphash.Seed
-	// Every read looks at a shard's table, and every write changes the rest of it. So they lie apart.
-	tables [cacheShards]atomic.Pointer[table]
+	seed   maphash.Seed
 	shards [cacheShards]shard
 	// maxPagesBytes keeps one key from taking over its shard.
 	maxPagesBytes int
@@ -36,6 +32,8 @@ type cached struct {
 }
 
 type shard struct {
+	table atomic.Pointer[table]
+
 	mu     sync.Mutex      // for all changes
 	free   int             // bytes
 	count  int             // blocks
@@ -53,22 +51,21 @@ func newCache(size int64) *cache {
 		s.free = int(size / cacheShards)
 		s.misses = make([]miss, 1+s.free>>14)
 		s.pages = map[*byte]pages{}
-		c.tables[i].Store(&table{bucket{}})
+		s.table.Store(&table{bucket{}})
 	}
 	return c
 }
 
-func (c *cache) hash(id view.ChainID, key []byte) uint64 {
-	const golden = 0x9e3779b97f4a7c15 // spreads the chain over all bits
-	return maphash.Bytes(c.seed, key) + uint64(id)*golden
+func (c *cache) hash(o owner, key []byte) uint64 {
+	const golden = 0x9e3779b97f4a7c15 // spreads the owner over all bits
+	return maphash.Bytes(c.seed, key) + uint64(o)*golden
 }
 
 func (c *cache) shard(hash uint64) *shard { return &c.shards[hash%cacheShards] }
-func (c *cache) table(hash uint64) *table { return c.tables[hash%cacheShards].Load() }
 
 // peek returns the block under this hash, which may be another key's, or nil.
 func (c *cache) peek(hash uint64) block {
-	if slot := c.table(hash).find(hash); slot != nil {
+	if slot := c.shard(hash).table.Load().find(hash); slot != nil {
 		return slot.block()
 	}
 	return nil
@@ -76,7 +73,7 @@ func (c *cache) peek(hash uint64) block {
 
 // get is peek for a reader, whose interest keeps the block in the cache.
 func (c *cache) get(hash uint64) block {
-	slot := c.table(hash).find(hash)
+	slot := c.shard(hash).table.Load().find(hash)
 	if slot == nil {
 		return nil
 	}
@@ -129,7 +126,7 @@ func (c *cache) set(hash uint64, key cached) {
 	s, b, pagesCost := c.shard(hash), key.block, key.pages.cost()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := c.table(hash)
+	t := s.table.Load()
 	slot := t.find(hash)
 	if slot == nil {
 		if b == nil {
@@ -137,7 +134,7 @@ func (c *cache) set(hash uint64, key cached) {
 		}
 		if s.count >= len(*t)*blocksPerBucket {
 			t = t.doubled()
-			c.tables[hash%cacheShards].Store(t)
+			s.table.Store(t)
 		}
 		slot = t.claim(hash)
 	}

@@ -53,14 +53,14 @@ func (s *testStore) get(c view.ChainID, key, field string) string {
 }
 
 func (s *testStore) cached(c view.ChainID, key string) block {
-	return s.cache.peek(s.cache.hash(c, []byte(key)))
+	return s.cache.peek(s.cache.hash(s.Chain(c).owner(), []byte(key)))
 }
 
 func TestFillLosesToApply(t *testing.T) {
 	for _, spilled := range []bool{false, true} {
 		s := cachingStore(t)
 		c, key := s.Chain(1), []byte("dk")
-		hash := s.cache.hash(c.id, key)
+		hash := s.cache.hash(c.owner(), key)
 		spills, stale := c.settle(key, hash), newBlock(c.owner(), key, &fields{})
 		s.commit(1, entry(1, put("dk", "", []byte("new"))))
 		if spilled {

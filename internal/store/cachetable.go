@@ -29,9 +29,8 @@ type slot struct {
 
 func tagOf(hash uint64) uint32 { return max(uint32(hash>>32), 1) }
 
-func (s *slot) block() block { return blockAt(s.first.Load()) }
-
-func blockAt(first *byte) block {
+func (s *slot) block() block {
+	first := s.first.Load()
 	if first == nil {
 		return nil
 	}

@@ -105,7 +105,7 @@ func (r *reading) scanHuge(s *source, from []byte, yield func(field, value []byt
 // loadPages caches a key as pages, unless its fields take more than maxBytes.
 func (r *reading) loadPages(key []byte, maxBytes int) {
 	c := r.chain
-	hash := c.store.cache.hash(c.id, key)
+	hash := c.store.cache.hash(r.owner, key)
 	spills, it := c.settle(key, hash), r.newIterator()
 	var cut pager
 	fits := true

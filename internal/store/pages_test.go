@@ -22,7 +22,7 @@ func pagingStore(t fataler) *testStore {
 
 func (s *testStore) pages(c view.ChainID, key string) pages {
 	if mark := s.cached(c, key); mark != nil {
-		return s.cache.pagesOf(s.cache.hash(c, []byte(key)), mark)
+		return s.cache.pagesOf(s.cache.hash(s.Chain(c).owner(), []byte(key)), mark)
 	}
 	return nil
 }
@@ -120,7 +120,7 @@ func TestPagedKeyShowsWholeEntriesAndNoOldOnes(t *testing.T) {
 			}
 		})
 	}
-	hash := s.cache.hash(1, []byte("dk"))
+	hash := s.cache.hash(s.Chain(1).owner(), []byte("dk"))
 	for seq := view.Seq(2); seq < 600; seq++ {
 		switch s.commit(1, entry(seq, ends(seq)...)); seq % 20 {
 		case 0:

@@ -82,7 +82,7 @@ func (r *reading) find(key []byte) source {
 	if key[0] == kv.SpaceTimed && timedRank(key) > c.timedCeiling.Load() {
 		return source{key: r.copy(key)} // as most new request IDs are
 	}
-	hash, rows, huge := cache.hash(c.id, key), 0, false
+	hash, rows, huge := cache.hash(r.owner, key), 0, false
 	if cacheable(key) {
 		if b := cache.get(hash); !b.is(r.owner, key) {
 			rows = cache.missed(hash)

@@ -42,7 +42,7 @@ func (c *Chain) warm(from []byte) (next []byte, full bool) {
 			return appendRow(nil, c.id, key, nil), false // The key may have a lower field by then.
 		}
 		end = appendKeyEnd(end[:0], c.id, key)
-		hash := s.cache.hash(c.id, key)
+		hash := s.cache.hash(owner, key)
 		if !s.cache.hasRoom(hash) {
 			return nil, true
 		}
