@@ -61,7 +61,7 @@ func (r *replica) Confirm(ticket chain.Ticket) bool {
 	return r.gate.Confirm(noEarlierThanNow(), ticket)
 }
 func (r *replica) FailingOver() bool                       { return r.gate.FailingOver() }
-func (r *replica) State(isolation kv.Isolation) kv.Reading { return r.disk.Read(isolation) }
+func (r *replica) State(isolation kv.Isolation) kv.Reading { return r.disk.ReadInTurn(isolation) }
 
 func (r *replica) HeadLost() (ago time.Duration, lost bool) {
 	at, lost := r.gate.HeadLost()
@@ -96,6 +96,8 @@ func (r *replica) Status() (status chain.Status) {
 type host struct{ *replica }
 
 func (h host) Send(node string, m *chain.Message) { h.node.cluster.Load().mesh.Send(node, m) }
+
+func (h host) State(isolation kv.Isolation) kv.Reading { return h.disk.Read(isolation) }
 
 func (h host) Append(entries []kv.Entry, ticket uint64) { h.disk.Append(entries, ticket) }
 

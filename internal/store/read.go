@@ -23,6 +23,8 @@ type reading struct {
 	sources []source
 	whole   source // for the keys that are not in sources, once it has an iterator
 
+	needsPermit, hasPermit bool // see ReadInTurn
+
 	loaded       fields
 	lower, upper []byte
 	copies       []byte // of keys, and of the values that Get has returned from an iterator
@@ -92,6 +94,7 @@ func (r *reading) find(key []byte) source {
 			return source{key: b.key(), pages: pages}
 		}
 	}
+	r.takePermit()
 	spills := c.settle(key, hash)
 	it := r.newIterator()
 	if rows > 0 {
@@ -193,6 +196,7 @@ func (r *reading) Close() {
 		r.release(&r.sources[i])
 	}
 	r.release(&r.whole)
+	r.returnPermit()
 	r.chain, r.sources, r.copies = nil, r.sources[:0], r.copies[:0]
 	if cap(r.copies) <= maxPooledBytes {
 		readings.Put(r)

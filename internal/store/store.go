@@ -85,6 +85,7 @@ type Store struct {
 	log      *logWriter
 	spiller  *spiller
 	throttle *throttle
+	permits  chan struct{} // those that are taken
 
 	backlog      atomic.Int64
 	pendingBytes atomic.Int64
@@ -98,7 +99,7 @@ type Store struct {
 
 // Open opens the data folder, or creates it.
 func Open(opts Options) (*Store, error) {
-	s := &Store{opts: opts.withDefaults(), throttle: newThrottle(), chains: map[view.ChainID]*Chain{}}
+	s := &Store{opts: opts.withDefaults(), throttle: newThrottle(), permits: make(chan struct{}, maxMisses), chains: map[view.ChainID]*Chain{}}
 	var err error
 	if s.lock, err = lockFolder(s.opts); err != nil {
 		return nil, err

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+func TestOnlyAClientsMissWaitsForAPermit(t *testing.T) {
+	s := cachingStore(t)
+	c := s.Chain(1)
+	read := func(r kv.Reading, keys ...string) kv.Reading {
+		for _, key := range keys {
+			r.Get([]byte(key), nil)
+		}
+		return r
+	}
+	var open []kv.Reading
+	for i := range maxMisses {
+		open = append(open, read(c.ReadInTurn(kv.EachKey), fmt.Sprint("da", i), fmt.Sprint("db", i)))
+	}
+	if len(s.permits) != maxMisses {
+		t.Fatalf("%d readings have %d permits", maxMisses, len(s.permits))
+	}
+	// These would hang if they needed one: a hit, and a head's miss under its replica's lock.
+	read(c.ReadInTurn(kv.EachKey), fmt.Sprint("db", maxMisses-1)).Close()
+	read(c.Read(kv.EachKey), "dc").Close()
+
+	for _, r := range open {
+		r.Close()
+	}
+	if len(s.permits) != 0 {
+		t.Errorf("%d permits were not returned", len(s.permits))
+	}
+}
