@@ -75,6 +75,23 @@ Not built: telling dirty fields from dirty keys. 7.5% of reads wait for the tail
 a field that no write touches. But a missing field's reply depends on the key's type, which a write can change without touching that field. The gate would have to know
 about types, and a mistake there is a wrong answer, for a gain that I put at 4 to 7%.
 
+## A fourth round: waiting for memory
+
+Finding a key in the cache was 7.4% of a node, nearly all of it on two loads that wait for memory. So a connection looked 32 requests ahead and touched their
+blocks together, and so did an entry's keys (`1d43ea6`). The lookups fell to 1.5%, but the looking ahead took 5%. These are alternating runs against `267d1bf`, on a machine whose own speed moved by a tenth.
+
+| Operations per CPU second | Before | With it |
+|---|---|---|
+| `peak` for 60 s | 47,800, 48,500, 43,300 | 48,400, 48,600, 49,300 |
+| `peak` for 5 min, with [more garbage](throttle.md#more-garbage-fewer-copies) too | 44,700, 41,700, 41,700 | 44,400, 42,900, 43,400 |
+| `write-heavy` | 8,710, 8,660, 8,750 | 8,840, 8,700, 8,670 |
+| `all-flood`, whose 2,000 players are mostly in the core's cache already | 385,000, 378,000, 386,000 | 535,000, 350,000, 349,000 |
+
+I had expected 5%. Leaving out the two pairs in which the machine plainly changed, it gained up to 4% at peak and lost 9% on the flood, for 130 lines. It was removed (`7238af2`).
+
+Sending a batch's questions to the tail together, at its end, gave nothing in two pairs. One small thing stayed: a connection's map of lanes never shrank after a burst, and looking
+into it was 0.9% of the profile. It is now replaced, and no longer shows there.
+
 ## Why not 90,000
 
 A profile near the end had no peak left to take: 34% in system calls, 14% in the scheduler, 16% running reads, 15% receiving

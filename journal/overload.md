@@ -62,3 +62,21 @@ A longer lease would slow every failover for the sake of a rare state.
 
 **The price.** During overload a partition between two nodes takes 3.5 leases to mend instead of 0.6, and a slow
 disk is put up with until five leases after the overload.
+
+## A cold cache under thousands of connections
+
+`bench/measure unpipelined` sometimes changed views with no fault: in 4 of 7 runs of `2aab313` and `7238af2`, and in 2 of 9 of `267d1bf`. A node was removed as silent
+in the first second of traffic. Timing the lease rounds showed that they started on time and then took up to 0.7 s. Each of a node's 800 connections was missing the cache,
+so all were ready to run, and a round that met a taken lock went to the back of that queue (reasoned, from the cure).
+
+A client's read now takes one of 32 permits at its first miss (`837a947`), so the rest are parked. A head's own misses take none, since it holds its replica's lock.
+
+| Five starts of each, alternating (measured) | Rounds of over 80 ms | The longest, ms | Read p99 in the third second, ms |
+|---|---|---|---|
+| Before | 13, 10, 8, 9, 13 | 526, 665, 629, 287, 490 | 10, 9, 10, 9, 14 |
+| With permits | 0, 2, 1, 1, 1 | under 80, 103, 163, 93, 90 | 19, 23, 13, 14, 9 |
+
+So the cold start seems to last a little longer. Once warm, three pairs of `unpipelined` were alike, and no view changed. On `small-cache`, two pairs cost 5 and 9% more CPU, and three
+more in the other order were within 3% either way. The machine was noisy. The price, reasoned: 32 long scans of uncached keys hold up every other miss, and a disk that wants more than 32 reads at once does not get them.
+
+I first suspected the [quicker redial](lease.md), until the older build did the same.
