@@ -263,3 +263,23 @@ Of 25 mutants, 14 passed their package's tests. Two could have lost data or serv
 **Still not checked:** all that the first check left out; a real suspend; `HSCAN` over pages; a power cut after a reused look at Pebble, but for the store's own tests;
 the heap's squeeze and the compactions' extra thread, which were only read. No unit test fails if the throttle never sleeps, if one key's pages
 have no cap, if pages are read from Pebble before their key is settled, or if readers ignore a connection's limit on replies or outlive `Shutdown`.
+
+## Repeated after W5 came to cover replies
+
+**Every check above missed a breach of promise 4**, which [a drill then found](protocol-changes.md): the audit began to hold short chains to refusing only two leases into an outage.
+A fifth reader added [an episode](../test/audit/outpace.go) that writes at an outage's first instant, to a head that has heard of neither a death nor the next view. A short chain's TXNs now count too.
+That write was acknowledged in 9 episodes of 9 on `267d1bf`, and got INDOUBT in 9 of 9 on `fb5e933`. No drill was changed. The new episode changes every seed's order of faults.
+
+That reader also found that `full-disk` failed about once in 45 rounds, since a node's log could go on after its reason for stopping. The node was mended.
+A sixth, who wrote none of it either, ran the audit after the last change of behaviour:
+
+| Commit | Seed | Faults for | Episodes | Commands | Reads served | Writes acknowledged | INDOUBT or no reply |
+|---|---|---|---|---|---|---|---|
+| 837a947 | 20 | 4 min | 31 | 3,587,229 | 2,187,608 | 246,637 | 4,514 |
+| 837a947 | 21 | 3 min | 23 | 2,582,205 | 1,535,938 | 188,810 | 2,786 |
+
+Both passed at the first try and caught all nine forgeries. Every verdict of the table above held again, promise 4 on 57 short chains.
+
+**Still not checked:** what the earlier checks left out, and the wait for [a permit](overload.md#a-cold-cache-under-thousands-of-connections), which 49 clients probably never met.
+The audit asks only one read and one write of each whole chain in an outage; `moment` asks it of every request. By reading, a drill could fail a correct build if a probe's
+twin of a write were delayed past both its original's commit and a fault. A former head does not relay its question for the majority, so it says INDOUBT if it alone cannot reach the manager.

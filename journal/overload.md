@@ -80,3 +80,6 @@ So the cold start seems to last a little longer. Once warm, three pairs of `unpi
 more in the other order were within 3% either way. The machine was noisy. The price, reasoned: 32 long scans of uncached keys hold up every other miss, and a disk that wants more than 32 reads at once does not get them.
 
 I first suspected the [quicker redial](lease.md), until the older build did the same.
+
+A reviewer found what it leaves open. Reads of several keys, and SCAN, take no permit, so thousands of connections of cold MGETs could do the same harm (reasoned).
+And a connection may wait for a permit while it has a turn, as it always could for the disk.

@@ -2,13 +2,13 @@ package store
 
 import "github.com/tallow-arcade/picket/internal/kv"
 
-// maxMisses is how many clients' reads may be in Pebble at once. It keeps a disk busy.
+// maxMisses is how many clients' reads of single keys may be in Pebble at once. It keeps a disk busy.
 // Without a limit, thousands of connections on a cold cache are all ready to run, and
 // a lease message that meets a lock waits behind every one of them (M2).
 const maxMisses = 32
 
 // ReadInTurn is Read for a caller that holds no lock. At its first miss of the cache
-// it waits for a permit, which it keeps until it is closed.
+// it waits for a permit, which it keeps until it is closed. AllKeys and Keys take none.
 func (c *Chain) ReadInTurn(isolation kv.Isolation) kv.Reading {
 	r := c.Read(isolation).(*reading)
 	r.needsPermit = true
