@@ -61,7 +61,7 @@ func (r *replica) Confirm(ticket chain.Ticket) bool {
 	return r.gate.Confirm(noEarlierThanNow(), ticket)
 }
 func (r *replica) FailingOver() bool                       { return r.gate.FailingOver() }
-func (r *replica) State(isolation kv.Isolation) kv.Reading { return r.disk.ReadInTurn(isolation) }
+func (r *replica) State(isolation kv.Isolation) kv.Reading { return r.disk.ReadWithPermit(isolation) }
 
 func (r *replica) HeadLost() (ago time.Duration, lost bool) {
 	at, lost := r.gate.HeadLost()

@@ -7,9 +7,9 @@ import "github.com/tallow-arcade/picket/internal/kv"
 // a lease message that meets a lock waits behind every one of them (M2).
 const maxMisses = 32
 
-// ReadInTurn is Read for a caller that holds no lock. At its first miss of the cache
+// ReadWithPermit is Read for a caller outside the replica's lock. At its first miss of the cache
 // it waits for a permit, which it keeps until it is closed. AllKeys and Keys take none.
-func (c *Chain) ReadInTurn(isolation kv.Isolation) kv.Reading {
+func (c *Chain) ReadWithPermit(isolation kv.Isolation) kv.Reading {
 	r := c.Read(isolation).(*reading)
 	r.needsPermit = true
 	return r

@@ -23,7 +23,7 @@ type reading struct {
 	sources []source
 	whole   source // for the keys that are not in sources, once it has an iterator
 
-	needsPermit, hasPermit bool // see ReadInTurn
+	needsPermit, hasPermit bool // see ReadWithPermit
 
 	loaded       fields
 	lower, upper []byte
