@@ -97,6 +97,7 @@ type host struct{ *replica }
 
 func (h host) Send(node string, m *chain.Message) { h.node.cluster.Load().mesh.Send(node, m) }
 
+// State hides the replica's own, which may wait for a permit: here the whole chain would wait with it.
 func (h host) State(isolation kv.Isolation) kv.Reading { return h.disk.Read(isolation) }
 
 func (h host) Append(entries []kv.Entry, ticket uint64) { h.disk.Append(entries, ticket) }
