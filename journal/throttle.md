@@ -56,13 +56,14 @@ many saved only 40 MB (measured). Leaving room for the worst case would make the
 ## More garbage, fewer copies
 
 Pebble's counters showed five blob files rewritten a second on each node. With 1 GB of saves and 21 MB/s of overwrites, the files too young to rewrite hold more than the 30% of garbage
-allowed, so every other file is copied once a minute, however little that frees. `1cd1c4d` let a small store keep up to 2 GiB of garbage.
+allowed, so each older file is copied once a minute, however little that frees. `1cd1c4d` let a small store keep up to 2 GiB of garbage.
 
 | Five minutes at peak, alternating (measured) | Disk writes, MB/s | A node's tables and blobs, in other runs | Read p99, ms | Write p99, ms |
 |---|---|---|---|---|
 | `267d1bf` | 345, 343, 343 | 2.1 GB | 4.8, 11, 11 | 18, 42, 38 |
 | `e67d1aa`, which also [looks ahead](cpu.md#a-fourth-round-waiting-for-memory) | 304, 303, 303 | 3.7 GB | 15, 14, 11 | 43, 44, 33 |
 
+The two sizes are rough: the first run lasted 150 s, and the second ended after about 200 s, when a disk that it shared filled up.
 It saved 12% of the writes and no latency, which was its purpose, so it was removed (`2aab313`). The first row also shows how much the machine matters: one build, the same bytes written, and a p99 of 18 or 42 ms.
 
 ## Not solved
