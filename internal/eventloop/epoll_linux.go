@@ -109,8 +109,8 @@ func (p *poller) poll(yield func(*Task) bool) {
 		if event.Events&(unix.EPOLLOUT|ended) != 0 {
 			s.writable.Wake()
 		}
-		if event.Events&ended != 0 {
-			s.ended.Store(true)
+		if event.Events&(unix.EPOLLPRI|ended) != 0 {
+			s.alwaysRead.Store(true)
 		}
 		if event.Events&(unix.EPOLLIN|ended) != 0 {
 			s.readable.Store(true)
@@ -125,10 +125,11 @@ type socket struct {
 	task     *Task
 
 	// Events are edge-triggered. A read that does not fill its buffer has taken all the input,
-	// so no second one is needed to find that out. The end of the input brings no further edge.
-	readable, ended atomic.Bool
-	writable        wait.Signal
-	writeDeadline   time.Time
+	// so no second one is needed to find that out. There are two exceptions, which bring no further edge:
+	// the end of the input, and input behind an urgent byte. A socket that has had either is always read.
+	readable, alwaysRead atomic.Bool
+	writable             wait.Signal
+	writeDeadline        time.Time
 
 	mu sync.Mutex // keeps the descriptor from being closed, and its number reused, during a call
 	fd int        // -1 once it is closed
@@ -164,7 +165,7 @@ func (l *Loop) add(s *socket) (err error) {
 			return err
 		}
 	}
-	if err = control(l.poller.sockets, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err == nil {
+	if err = control(l.poller.sockets, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN|unix.EPOLLPRI|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err == nil {
 		l.poller.conns[int32(s.fd)] = s
 	}
 	return err
@@ -191,7 +192,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
-	if !s.readable.Swap(false) && !s.ended.Load() {
+	if !s.readable.Swap(false) && !s.alwaysRead.Load() {
 		return 0, ErrWouldBlock
 	}
 	p = p[:min(len(p), maxTransfer)]
@@ -257,7 +258,7 @@ func (s *socket) Close() error {
 	l.mu.Unlock()
 	err := unix.Close(s.fd)
 	s.fd = -1
-	s.ended.Store(true)
+	s.alwaysRead.Store(true)
 	s.writable.Wake()
 	s.task.Wake()
 	return err

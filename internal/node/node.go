@@ -15,6 +15,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/auth"
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/server"
 	"github.com/tallow-arcade/picket/internal/store"
@@ -140,7 +141,8 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { n.gossip(n.ctx) })
 	n.background(n.warm)
 	n.background(func() {
-		monitor.Serve(n.ctx, admin, monitor.AdminConnections, monitor.Handler(n.ready, n.measure), n.Logger)
+		connections := min(monitor.AdminConnections, footprint.OpenFiles().Strangers)
+		monitor.Serve(n.ctx, admin, connections, monitor.Handler(n.ready, n.measure), n.Logger)
 	})
 	n.Logger.Info("started", "listen", n.Listen, "dir", n.Dir)
 

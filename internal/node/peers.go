@@ -6,14 +6,18 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 // acceptPeers serves the peer port until the listener is closed.
 func (n *node) acceptPeers(listener net.Listener) {
-	for {
+	// Each new connection takes the place of the oldest, and closes it if that has not greeted yet.
+	ungreeted := make([]atomic.Pointer[net.Conn], footprint.OpenFiles().Strangers)
+	for i := 0; ; i++ {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -22,22 +26,26 @@ func (n *node) acceptPeers(listener net.Listener) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
+		place := &ungreeted[i%len(ungreeted)]
+		if oldest := place.Swap(&conn); oldest != nil {
+			(*oldest).Close()
+		}
 		n.background(func() {
 			defer conn.Close()
 			defer context.AfterFunc(n.ctx, func() { conn.Close() })()
-			err := n.servePeer(conn)
-			if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, errNotJoined) && n.ctx.Err() == nil {
+			purpose, err := transport.ReadGreeting(conn)
+			place.CompareAndSwap(&conn, nil)
+			if err == nil {
+				err = n.servePeer(conn, purpose)
+			}
+			if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && !errors.Is(err, errNotJoined) && n.ctx.Err() == nil {
 				n.Logger.Warn("dropped a peer's connection", "remote", conn.RemoteAddr(), "error", err)
 			}
 		})
 	}
 }
 
-func (n *node) servePeer(conn net.Conn) error {
-	purpose, err := transport.ReadGreeting(conn)
-	if err != nil {
-		return err
-	}
+func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 	if purpose != transport.Operator && !transport.Holds(transport.Server, conn) {
 		return fmt.Errorf("only a server may ask for %q", purpose)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/record"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -154,7 +155,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:      100,
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
-		MaxOpenFiles:               8192,
+		MaxOpenFiles:               footprint.OpenFiles().Tables,
 		Logger:                     logger{e},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry for ever, and hide a full disk behind a stall.
