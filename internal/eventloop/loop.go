@@ -51,7 +51,6 @@ type Loop struct {
 
 	now       time.Duration
 	busySince time.Duration // when a worker last had nothing to do, or one joined
-	emptiedAt time.Duration // when the queue was last empty
 }
 
 // role is what kind of goroutine runs a task.
@@ -77,13 +76,6 @@ func (l *Loop) Close() {
 	defer l.mu.Unlock()
 	l.closed = true
 	l.interrupt()
-}
-
-// Backlogged returns for how long there have been, without a break, more tasks ready than workers to run them.
-func (l *Loop) Backlogged() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.now - l.emptiedAt
 }
 
 // The functions below are called with l.mu held, except those that start a goroutine's life.
@@ -147,7 +139,7 @@ func (l *Loop) pause(idle bool) {
 	}
 	l.asleep, l.now = false, time.Since(l.epoch)
 	if idle {
-		l.busySince, l.emptiedAt = l.now, l.now
+		l.busySince = l.now
 	}
 	l.poll()
 }
@@ -220,9 +212,7 @@ func (l *Loop) take(as role) *Task {
 	if l.watchdog == nil {
 		l.watchdog = time.AfterFunc(stallAfter, l.watch)
 	}
-	if l.ready.empty() {
-		l.emptiedAt = l.now
-	} else if l.now-l.busySince >= helpAfter {
+	if !l.ready.empty() && l.now-l.busySince >= helpAfter {
 		if l.busySince, l.cores = l.now, runtime.GOMAXPROCS(0); 1+l.helpers < l.cores {
 			l.helpers++
 			go l.help()

@@ -62,9 +62,6 @@ func (r *RequestReader) Fill() error {
 // MayWaitForRoom reports whether a request is so large that Fill might have to wait for the budget.
 func (r *RequestReader) MayWaitForRoom() bool { return r.Buffered() >= busyBuffer/2 }
 
-// Behind reports whether the last Fill got all that a busy connection reads at once, so that more is likely to wait.
-func (r *RequestReader) Behind() bool { return len(r.data) == cap(r.data) && len(r.data) >= busyBuffer }
-
 // charge has a large request wait for room, but not for ever: the room may all be
 // held by other half-received requests, and then one of them has to be given up.
 func (r *RequestReader) charge(size int64) bool {

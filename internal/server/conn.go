@@ -53,16 +53,14 @@ type conn struct {
 	stop     context.CancelFunc
 	closed   chan struct{}
 
-	started     bool
-	blocking    bool          // reads of the socket wait for input
-	inBatch     int           // the requests so far from the last read of the socket
-	behindSince time.Duration // since when each read of the socket has left more waiting, or 0
-	allowance   int           // the work that the present batch may still start (shed.go)
+	started  bool
+	blocking bool // reads of the socket wait for input
+	inBatch  int  // the requests so far from the last read of the socket
 }
 
 // newConn attaches a socket to the event loop. The caller must start the task.
 func newConn(s *Server, id int64, socket net.Conn, port view.Port) *conn {
-	c := &conn{server: s, fromNode: port == view.PeerPort, closed: make(chan struct{}), allowance: unlimited}
+	c := &conn{server: s, fromNode: port == view.PeerPort, closed: make(chan struct{})}
 	c.task = s.loop.NewTask()
 	c.stopping, c.stop = context.WithCancel(context.Background())
 	c.session = s.commands.NewSession(redis.Conn{
@@ -128,7 +126,7 @@ func (c *conn) serve() error {
 	const requestsPerClockRead = 16
 	c.pipeline.Advance()
 	for n := 1; !c.pipeline.Full(); n++ {
-		if n%requestsPerClockRead == 0 && !c.rationed() && c.task.SliceUsed() {
+		if n%requestsPerClockRead == 0 && c.task.SliceUsed() {
 			c.task.Wake()
 			return nil
 		}
@@ -137,11 +135,7 @@ func (c *conn) serve() error {
 		case words != nil:
 			err = c.dispatch(words)
 		case err == nil: // No whole request is left in the buffer.
-			if c.pipeline.Flush(); c.rationed() {
-				c.allowance = unlimited
-				c.task.Wake()
-				return nil
-			}
+			c.pipeline.Flush()
 			if err = c.readBatch(); err == eventloop.ErrWouldBlock {
 				return nil
 			}
@@ -167,20 +161,16 @@ func (c *conn) readBatch() error {
 		c.task.Detach()
 	}
 	if err := c.requests.Fill(); err != nil {
-		c.behindSince = 0
 		return err
 	}
 	c.pipeline.BeginBatch()
-	c.inBatch, c.allowance = 0, c.allow(c.pipeline.Arrived())
+	c.inBatch = 0
 	return nil
 }
 
 // dispatch answers or starts one request. An error ends the connection.
 func (c *conn) dispatch(words [][]byte) error {
-	if c.inBatch++; c.sheds(words[0]) {
-		c.pipeline.Fail(pipeline.ErrOverloaded)
-		return nil
-	}
+	c.inBatch++
 	request, err := c.pipeline.Parse(words)
 	switch {
 	case err == nil && c.session.InMulti():
@@ -212,7 +202,6 @@ func (c *conn) permit(name []byte, request *command.Request) error {
 	default:
 		c.counters.Reads.Add(1)
 	}
-	c.spend(request.IsWrite())
 	alone := c.inBatch == 1 && c.requests.Buffered() == 0 && c.pipeline.Empty()
 	return c.session.Moved(request, alone, c.pipeline.Arrived())
 }

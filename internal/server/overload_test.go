@@ -4,65 +4,51 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"strings"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 )
 
-// refusedShare has each connection send reads from the disk, so many batches at a time, and returns how many were refused.
-func refusedShare(t *testing.T, c *cluster, connections, batches, perBatch int) float64 {
+// flood has each connection send so many reads from the disk at once, and returns a function that waits for their replies.
+func flood(t *testing.T, c *cluster, connections, reads int) (wait func()) {
 	var batch []byte
-	for i := range perBatch {
+	for i := range reads {
 		batch = append(batch, encode("GET", fmt.Sprint("key", i))...)
 	}
 	for _, chain := range c.chains {
 		chain.diskDelay.Store(int64(diskDelay))
 	}
 	var clients sync.WaitGroup
-	refused := make([]int, connections)
-	for i := range connections {
+	for range connections {
 		client := c.connect("a")
+		go io.Copy(client.socket, bytes.NewReader(batch))
 		clients.Go(func() {
-			for range batches {
-				go io.Copy(client.socket, bytes.NewReader(batch))
-				for range perBatch {
-					if reply := client.reply(); strings.HasPrefix(reply, "-TRYAGAIN the node is overloaded") {
-						refused[i]++
-					} else if reply != "$-1" {
-						t.Errorf("got %q", reply)
-						return
-					}
+			defer client.socket.Close()
+			for range reads {
+				if reply := client.reply(); reply != "$-1" {
+					t.Errorf("the flood got %q", reply)
+					return
 				}
 			}
 		})
 	}
-	clients.Wait()
-	total := 0
-	for _, n := range refused {
-		total += n
-	}
-	return float64(total) / float64(connections*batches*perBatch)
+	return clients.Wait
 }
 
-func TestAnOverloadedNodeShedsLoadAndThenServesAgain(t *testing.T) {
+// A stock client sends a refused write again after those that it had pipelined behind it. So the order holds only if none is refused.
+func TestAConnectionsWritesKeepTheirOrderUnderAFlood(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		time.Sleep(time.Second)
-		if refused := refusedShare(t, c, 4, 1, 40_000); refused < 0.5 || refused == 1 {
-			t.Errorf("%.0f%% of a flood was refused", 100*refused)
+		defer flood(t, c, 4, 20_000)()
+		var writes []string
+		for i := range 10 {
+			writes = append(writes, fmt.Sprint("SET b ", i))
 		}
-		if refused := refusedShare(t, c, 4, 1, 100); refused > 0 {
-			t.Errorf("%.0f%% was refused after the flood", 100*refused)
+		client := c.connect("a")
+		for range 20 {
+			time.Sleep(20 * time.Millisecond)
+			client.send(append(writes, "SET b last")...).want(slices.Repeat([]string{"+OK"}, 11)...).send("GET b").want("$4 last")
 		}
 	})
-}
-
-func TestNeitherABulkJobNorClientsThatWaitAreShed(t *testing.T) {
-	for _, load := range []struct{ connections, batches, perBatch int }{{1, 1, 40_000}, {40, 4, 200}} {
-		simulate(t, func(t *testing.T, c *cluster) {
-			if refused := refusedShare(t, c, load.connections, load.batches, load.perBatch); refused > 0 {
-				t.Errorf("%+v: %.0f%% was refused", load, 100*refused)
-			}
-		})
-	}
 }

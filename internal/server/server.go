@@ -20,12 +20,12 @@ import (
 	"maps"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/auth"
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/eventloop"
+	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
@@ -41,7 +41,7 @@ type Options struct {
 	Name    string // the node's
 	Backend backend.Backend
 	Logger  *slog.Logger
-	// MaxClients limits the connections on the client ports together. The default is 10,000.
+	// MaxClients limits the connections on the client ports together. The default is their share of the open files.
 	MaxClients int
 	// TLS, if set, is required on the client ports.
 	TLS *tls.Config
@@ -52,12 +52,11 @@ type Options struct {
 // Server serves one node's clients.
 type Server struct {
 	Options
-	node            *backend.Node
-	loop            *eventloop.Loop
-	shared          *pipeline.Shared
-	commands        *redis.Node
-	outputLimits    resp.OutputLimits
-	overloadedUntil atomic.Int64 // an uptime (shed.go)
+	node         *backend.Node
+	loop         *eventloop.Loop
+	shared       *pipeline.Shared
+	commands     *redis.Node
+	outputLimits resp.OutputLimits
 
 	mu              sync.Mutex
 	stopping        bool
@@ -73,7 +72,7 @@ type Server struct {
 // New returns a Server that listens nowhere yet.
 func New(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.MaxClients = cmp.Or(options.MaxClients, 10_000)
+	options.MaxClients = cmp.Or(options.MaxClients, footprint.OpenFiles().Clients)
 	node := &backend.Node{Backend: options.Backend, Name: options.Name, Started: time.Now()}
 	s := &Server{
 		Options:      options,
@@ -103,7 +102,7 @@ func (s *Server) Serve(listener net.Listener, port view.Port) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			go s.serve(socket, port)
+			s.serve(socket, port) // In this goroutine, or the sockets that wait to be refused could use up the files.
 		case s.isStopping():
 			return nil
 		case errors.Is(err, net.ErrClosed):

@@ -2,8 +2,6 @@ package pipeline
 
 import (
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/tallow-arcade/picket/internal/server/backend"
 )
@@ -11,17 +9,17 @@ import (
 const (
 	// diskReaders is about as many reads as a disk serves at once.
 	diskReaders = 32
-	diskBacklog = 1 << 14
+	// diskBacklog has room for as many reads as all connections may have here together, nearly always.
+	diskBacklog = 1 << 16
 )
 
 // DiskReaders run the reads that memory cannot serve, so that the event loop never waits for
 // the disk, and a pipeline's misses overlap.
 type DiskReaders struct {
-	node      *backend.Node
-	calls     chan *call
-	emptiedAt atomic.Int64 // when a call last found no other waiting
-	running   sync.WaitGroup
-	close     func()
+	node    *backend.Node
+	calls   chan *call
+	running sync.WaitGroup
+	close   func()
 }
 
 func newDiskReaders(node *backend.Node) *DiskReaders {
@@ -36,27 +34,12 @@ func newDiskReaders(node *backend.Node) *DiskReaders {
 	return d
 }
 
-// Backlogged returns for how long there have been, without a break, more reads than readers.
-func (d *DiskReaders) Backlogged() time.Duration {
-	if len(d.calls) == 0 {
-		return 0
-	}
-	return d.node.Uptime() - time.Duration(d.emptiedAt.Load())
-}
-
 func (p *Pipeline) readAtDisk(c *call) {
 	d := p.shared.Disk
-	if len(d.calls) == 0 {
-		d.emptiedAt.Store(int64(p.now))
-	}
 	c.lane.setStage(c, inFlight)
 	c.atDisk = true
 	p.atDisk++
-	select {
-	case d.calls <- c:
-	default:
-		c.Done(ErrOverloaded)
-	}
+	d.calls <- c
 }
 
 // run gives a call back without a reply if that is large or cannot be kept, or if the lease

@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +20,6 @@ const (
 	// Patience is how long a read may hold up the requests behind it, should its chain be in trouble.
 	Patience = 20 * time.Millisecond
 )
-
-// ErrOverloaded is short and ready made, since a node sends a great many of them when it sends any.
-var ErrOverloaded = errors.New("TRYAGAIN the node is overloaded")
 
 const (
 	errGaveWay          chain.TryAgain = "the key was being written when its chain lost a member"

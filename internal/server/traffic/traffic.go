@@ -19,7 +19,7 @@ type Stats struct {
 	Accepted uint64 // connections, other nodes' included
 	Rejected uint64 // connections beyond MaxClients
 	// Reads and Writes count clients' data commands at the node that they reached
-	// first, whatever the outcome unless they were shed, so that they add up over a cluster.
+	// first, whatever the outcome, so that they add up over a cluster.
 	Reads, Writes uint64
 	// Awaited counts the reads that a local replica could not admit at once.
 	Awaited   uint64
