@@ -42,9 +42,16 @@ func (d *draft) take() kv.Batch {
 	return effects
 }
 
-func (d *draft) discard() {
+// truncate drops all but the first n Ops. The overlay keeps only the newest change
+// to each field, so it is emptied and then given those Ops again.
+func (d *draft) truncate(n int) {
 	for i, encoded := range d.ops {
 		d.overlay.Remove(view.Seq(i+1), encoded)
 	}
-	d.encoded, d.ops = d.encoded[:0], d.ops[:0]
+	size := 0
+	for i, encoded := range d.ops[:n] {
+		d.overlay.Add(view.Seq(i+1), encoded)
+		size += len(encoded)
+	}
+	d.encoded, d.ops = d.encoded[:size], d.ops[:n]
 }

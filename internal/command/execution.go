@@ -60,16 +60,24 @@ func (x *execution) finishWrite() kv.Batch {
 	return effects
 }
 
-// run appends the reply to one command.
-func (x *execution) run(c call, p Protocol, out []byte) []byte {
-	start := len(out)
+// run appends the reply to a request.
+func (x *execution) run(r *Request, p Protocol, out []byte) []byte {
+	if r.isTxn() {
+		return x.runTxn(&r.txn, p, out)
+	}
+	return x.runCall(r.call, p, out)
+}
+
+// runCall appends the reply to one command, and undoes that command if it fails.
+func (x *execution) runCall(c call, p Protocol, out []byte) []byte {
+	start, before := len(out), x.savepoint()
 	if c.single != nil {
 		out = c.single(x, c).encode(out, p)
 	} else {
 		out = c.list(x, c, p, out)
 	}
 	if x.err != nil {
-		x.rollBack()
+		x.rollBack(before)
 		return AppendError(out[:start], x.err.Error())
 	}
 	return out
@@ -81,9 +89,18 @@ func (x *execution) fail(err error) {
 	}
 }
 
-func (x *execution) rollBack() {
-	x.draft.discard()
-	x.keysAdded = 0
+// savepoint is a moment in an execution, whose later changes can be undone.
+type savepoint struct {
+	ops       int
+	keysAdded int64
+}
+
+func (x *execution) savepoint() savepoint { return savepoint{len(x.draft.ops), x.keysAdded} }
+
+func (x *execution) rollBack(to savepoint) {
+	if x.keysAdded = to.keysAdded; len(x.draft.ops) > to.ops {
+		x.draft.truncate(to.ops)
+	}
 }
 
 func (x *execution) get(key, field []byte) ([]byte, bool) {

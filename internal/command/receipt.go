@@ -21,19 +21,11 @@ type digest [16]byte
 func (r receipt) digest() digest { return digest(r) }
 
 func (r receipt) appendReply(out []byte, p Protocol) []byte {
-	packed, count := r[len(digest{}):], 0
-	for rest := packed; len(rest) > 0; count++ {
-		_, rest = unpack(rest)
+	reply := result{kind: resultArray, text: r[len(digest{}):]}
+	if resultKind(reply.text[0]) == resultError {
+		reply, _ = unpack(reply.text)
 	}
-	if resultKind(packed[0]) != resultError {
-		out = AppendArray(out, count)
-	}
-	for len(packed) > 0 {
-		var reply result
-		reply, packed = unpack(packed)
-		out = reply.encode(out, p)
-	}
-	return out
+	return reply.encode(out, p)
 }
 
 // digestSteps runs in Parse, to keep the hashing out of the chain's critical

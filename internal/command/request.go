@@ -131,7 +131,7 @@ func (r *Request) read(state kv.Reader, budget *Budget, p Protocol, out []byte) 
 	}
 	x := r.execution
 	x.begin(state, budget)
-	out = x.run(r.call, p, out)
+	out = x.run(r, p, out)
 	x.begin(nil, nil)
 	return out
 }
@@ -156,10 +156,6 @@ func (r *Request) Execute(state kv.Reader, budget *Budget, p Protocol, out []byt
 
 func (r *Request) write(state kv.Reader, budget *Budget, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
 	x := beginWrite(state, budget)
-	if r.isTxn() {
-		out = x.runTxn(&r.txn, p, out)
-	} else {
-		out = x.run(r.call, p, out)
-	}
+	out = x.run(r, p, out)
 	return x.finishWrite(), out
 }

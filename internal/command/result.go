@@ -2,12 +2,12 @@ package command
 
 import "encoding/binary"
 
-// result is a reply of one value, before it is encoded for a protocol.
+// result is a reply before it is encoded for a protocol, so a receipt can keep it for either.
 // Every write has such a reply, and so has every read that REQUIRE accepts.
 type result struct {
 	kind   resultKind
 	number int64
-	text   []byte
+	text   []byte // in an array or a set, the packed items
 }
 
 // resultKind's values are part of the disk format, in receipts.
@@ -20,6 +20,8 @@ const (
 	resultBulk
 	resultStatus
 	resultError
+	resultArray
+	resultSet
 )
 
 var (
@@ -43,6 +45,9 @@ func bulkOrNull(text []byte, found bool) result {
 	return result{kind: resultBulk, text: text}
 }
 
+// add appends an item to an array or a set.
+func (r *result) add(item result) { r.text = item.pack(r.text) }
+
 // encode appends the result as a client sees it.
 func (r result) encode(out []byte, p Protocol) []byte {
 	switch r.kind {
@@ -56,9 +61,29 @@ func (r result) encode(out []byte, p Protocol) []byte {
 		return AppendBulk(out, r.text)
 	case resultStatus:
 		return appendLine(out, '+', r.text)
-	default:
+	case resultError:
 		return appendLine(out, '-', r.text)
+	default:
+		return r.encodeItems(out, p)
 	}
+}
+
+func (r result) encodeItems(out []byte, p Protocol) []byte {
+	count := 0
+	for rest := r.text; len(rest) > 0; count++ {
+		_, rest = unpack(rest)
+	}
+	if r.kind == resultSet {
+		out = AppendSet(out, p, count)
+	} else {
+		out = AppendArray(out, count)
+	}
+	for rest := r.text; len(rest) > 0; {
+		var item result
+		item, rest = unpack(rest)
+		out = item.encode(out, p)
+	}
+	return out
 }
 
 // pack appends the result as a receipt holds it.

@@ -112,10 +112,11 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 
 // runSteps leaves the effects of all the steps in the draft, or of none.
 func (x *execution) runSteps(t *txn) receipt {
+	before := x.savepoint()
 	x.outcome = append(x.outcome[:0], t.digest[:]...)
 	for i := range t.steps {
 		if err := x.runStep(i+1, &t.steps[i]); err != nil {
-			x.rollBack()
+			x.rollBack(before)
 			x.outcome = result{kind: resultError, text: []byte(err.Error())}.pack(x.outcome[:len(t.digest)])
 			break
 		}
