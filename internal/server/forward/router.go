@@ -1,0 +1,63 @@
+package forward
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Router takes a write that a node makes by itself to the head of any chain. It is safe for concurrent use.
+type Router struct {
+	Links *Links
+	// View returns the newest view of a chain that this node knows, which may have no members.
+	View func(view.ChainID) *view.View
+}
+
+// Write returns the head's reply in RESP2, which may be an error reply. It tries other
+// members only while the write has certainly had no effect, so repeating it is up to the caller.
+//
+// This node's view may be stale for as long as the managers are down. The members know better (V3), and name their head.
+func (r Router) Write(ctx context.Context, id view.ChainID, words [][]byte) ([]byte, error) {
+	for untried := r.View(id).Nodes(); len(untried) > 0; untried = untried[1:] {
+		reply, err := r.send(ctx, untried[0], words)
+		if head, moved := errors.AsType[Moved](err); moved {
+			reply, err = r.send(ctx, string(head), words)
+		}
+		if _, moved := errors.AsType[Moved](err); !moved && !errors.Is(err, ErrUnreachable) {
+			return reply, err
+		}
+	}
+	return nil, ErrUnreachable
+}
+
+func (r Router) send(ctx context.Context, node string, words [][]byte) ([]byte, error) {
+	call := &ownWrite{words: words, done: make(chan error, 1)}
+	r.Links.Get(Key{Node: node, Protocol: command.RESP2, Writes: true}).Send(call)
+	select {
+	case err := <-call.done:
+		return call.reply, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// ownWrite is a Call with no client behind it, whose reply is small.
+type ownWrite struct {
+	words [][]byte
+	reply []byte
+	done  chan error
+}
+
+func (w *ownWrite) Words() [][]byte  { return w.words }
+func (w *ownWrite) IsWrite() bool    { return true }
+func (w *ownWrite) Reserve(int) bool { return true }
+func (w *ownWrite) Release()         {}
+func (w *ownWrite) Done(err error)   { w.done <- err }
+
+func (w *ownWrite) Deliver(reply []byte) {
+	w.reply = bytes.Clone(reply)
+	w.Done(nil)
+}
