@@ -17,7 +17,10 @@ import (
 )
 
 // FormatVersion changes when a release could misread an older one's backup.
-const FormatVersion = 1
+const FormatVersion = 2
+
+// oldestFormat is the first that this release restores. Format 2 added only new kinds of rows.
+const oldestFormat = 1
 
 const manifestName = "manifest.json"
 
@@ -83,8 +86,8 @@ func readManifest(dir string) (*Manifest, error) {
 	switch err := json.Unmarshal(encoded, m); {
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
-	case m.Version != FormatVersion:
-		return nil, fmt.Errorf("%s has version %d and this release reads %d; use the release that wrote it", path, m.Version, FormatVersion)
+	case m.Version < oldestFormat || m.Version > FormatVersion:
+		return nil, fmt.Errorf("%s has version %d and this release reads %d to %d; use the release that wrote it", path, m.Version, oldestFormat, FormatVersion)
 	case len(m.Chains) != m.Settings.Chains:
 		return nil, fmt.Errorf("%s is damaged: it lists %d of %d chains", path, len(m.Chains), m.Settings.Chains)
 	}

@@ -15,14 +15,14 @@ type step struct {
 	request
 	rows kv.Batch
 
-	reached command.Restoration
+	reached kv.Restoration
 	refused error
 	done    chan error
 }
 
-func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (command.Restoration, error) {
+func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (kv.Restoration, error) {
 	if r.Backup == "" || !rows.Valid() {
-		return command.Restoration{}, final(errors.New("the node got a malformed request"))
+		return kv.Restoration{}, final(errors.New("the node got a malformed request"))
 	}
 	s := &step{request: r, rows: rows, done: make(chan error, 1)}
 	head.Write(s)
@@ -33,21 +33,21 @@ func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (comma
 		}
 		return s.reached, err
 	case <-ctx.Done():
-		return command.Restoration{}, ctx.Err()
+		return kv.Restoration{}, ctx.Err()
 	}
 }
 
 func (s *step) Restores()      {}
 func (s *step) Done(err error) { s.done <- err }
 
-func (s *step) Execute(state kv.Reader, _ *command.Budget) kv.Batch {
-	s.reached = command.RestorationOf(state)
+func (s *step) Execute(state kv.Reader, _ kv.Turn) kv.Batch {
+	s.reached = kv.RestorationOf(state)
 	switch at := s.reached; {
 	case at.Backup == "" && !command.IsEmpty(state):
 		s.refused = errors.New("it is not empty")
 	case at.Backup == "" && s.Action == actSeal:
 		s.reached.Backup = s.Backup
-		return command.RestoreStep(s.reached, nil)
+		return kv.RestoreStep(s.reached, nil)
 	case at.Backup == "" && s.Action == actInspect:
 	case at.Backup != s.Backup:
 		s.refused = fmt.Errorf("it holds another backup, %q", at.Backup)
@@ -56,7 +56,7 @@ func (s *step) Execute(state kv.Reader, _ *command.Budget) kv.Batch {
 		s.refused = fmt.Errorf("it was sent chunk %d but needs %d", s.Chunk, at.Chunks)
 	default:
 		s.reached.Chunks, s.reached.Done = at.Chunks+1, len(s.rows) == 0
-		return command.RestoreStep(s.reached, s.rows)
+		return kv.RestoreStep(s.reached, s.rows)
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -44,9 +44,9 @@ type reply struct {
 	Working bool     `json:"working,omitempty"`
 	Refusal *refusal `json:"refusal,omitempty"`
 
-	Seq         view.Seq            `json:"seq,omitempty"`
-	Digest      string              `json:"digest,omitempty"`
-	Restoration command.Restoration `json:"restoration,omitzero"`
+	Seq         view.Seq       `json:"seq,omitempty"`
+	Digest      string         `json:"digest,omitempty"`
+	Restoration kv.Restoration `json:"restoration,omitzero"`
 }
 
 // refusal is an error that crosses the wire.

@@ -35,6 +35,8 @@ type Gate struct {
 	// keys share a place its tag is anyTag, which matches every key: a clean key may wait, but no dirty key gets through.
 	touched [512]atomic.Uint64
 
+	clockOffset atomic.Int64 // see ChainTime
+
 	failingOver atomic.Bool
 	runningLong atomic.Bool
 	headLostAt  atomic.Int64 // 0 unless another member is the head, and is silent

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/duty"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -105,6 +106,7 @@ func (n *node) start() {
 	n.Replica = chain.New(chain.Config{
 		Node: n.name, Settings: n.settings, Started: n.now,
 		Applied: n.applied, Unapplied: n.log[n.applied.Seq-n.floor:],
+		Duties: func() []chain.Duty { return duty.All(n.settings) },
 	}, n)
 }
 
@@ -235,11 +237,11 @@ func (n *node) request(text string) error {
 	return nil
 }
 
-func (r *request) Execute(state kv.Reader, budget *command.Budget) (effects kv.Batch) {
-	if r.long && budget != nil {
-		*budget = -1
+func (r *request) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
+	if r.long && turn.Budget != nil {
+		*turn.Budget = -1
 	}
-	effects, r.reply = r.Request.Execute(state, budget, command.RESP2, nil)
+	effects, r.reply = r.Request.Execute(state, turn, command.RESP2, nil)
 	return effects
 }
 
@@ -266,7 +268,7 @@ func (r *request) Ready(ticket chain.Ticket, err error) {
 }
 
 func (r *request) answer(ticket chain.Ticket) bool {
-	r.reply = r.Read(r.at.state, command.RESP2, nil)
+	r.reply = r.Read(r.at.state, r.at.Gate().ChainTime(r.at.now), command.RESP2, nil)
 	ok := r.at.Gate().Confirm(r.at.now, ticket)
 	if ok {
 		r.Done(nil)

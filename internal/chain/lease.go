@@ -52,6 +52,7 @@ type contact struct {
 	lateness      int
 	heard         bool
 	slowDisk      bool
+	clock         clockReading
 	refused       bool // its node has refused a connection since it last answered
 }
 
@@ -113,7 +114,7 @@ func (r *Replica) askForPromises() {
 
 // onAsk promises only to a member of the newest view (L1).
 func (r *Replica) onAsk(from string, sender *mate, m *Message) {
-	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, SlowDisk: r.host.SlowDisk()}
+	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, SlowDisk: r.host.SlowDisk(), TimeOfDay: r.timeOfDay()}
 	if sender != nil {
 		grant.Promised = true
 		r.promise(from, m.From)
@@ -146,6 +147,7 @@ func (r *Replica) onGrant(sender *mate, m *Message) {
 	if r.anySilent {
 		r.noteSilence()
 	}
+	r.noteClock(sender, m)
 	if m.Promised {
 		sender.promisedUntil = max(sender.promisedUntil, r.promiseEnds(m.Asked))
 		r.publishLease()

@@ -1,12 +1,11 @@
 package chain
 
 import (
-	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
 // eventBudget is how much work writes may do within one event: a few milliseconds' worth.
-const eventBudget command.Budget = 1024
+const eventBudget kv.Budget = 1024
 
 // LongWrite is a write that is too much work to run inside the Replica. One SADD can name
 // 300,000 members, and a head that spent seconds on it would answer no ask for a promise,
@@ -16,6 +15,7 @@ const eventBudget command.Budget = 1024
 // newest when its effects are logged (W1).
 type LongWrite struct {
 	heldWrite
+	turn kv.Turn
 	// overlay is on loan from the head, which must not change it until the write has run.
 	// The entries that are applied meanwhile wait in applied, to be removed from it then.
 	overlay *kv.Overlay
@@ -26,10 +26,11 @@ type LongWrite struct {
 }
 
 // Run executes the write against the applied state. It may be called while the Replica handles events.
-func (w *LongWrite) Run(state kv.Reader) { w.effects = w.Execute(w.overlay.Over(state), nil) }
+func (w *LongWrite) Run(state kv.Reader) { w.effects = w.Execute(w.overlay.Over(state), w.turn) }
 
-func (r *Replica) startLong(w heldWrite) {
-	r.long = &LongWrite{heldWrite: w, overlay: r.overlay}
+func (r *Replica) startLong(w heldWrite, turn kv.Turn) {
+	turn.Budget = nil
+	r.long = &LongWrite{heldWrite: w, turn: turn, overlay: r.overlay}
 	r.host.RunAside(r.long)
 }
 
@@ -49,7 +50,7 @@ func (r *Replica) Ran(now Time, w *LongWrite) {
 func (r *Replica) finishLong() bool {
 	if w := r.long; w != nil && w.ran && !r.awaitsMajority(w.heldWrite) {
 		r.long = nil
-		r.logEffects(w.heldWrite, w.effects)
+		r.logEffects(w.heldWrite, w.effects, w.turn.Time)
 	}
 	return r.long == nil
 }

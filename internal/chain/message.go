@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"time"
+
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -12,7 +14,7 @@ type Kind uint8
 const (
 	News        Kind = iota + 1 // nothing but the view (V3)
 	Ask                         // for a promise (L1): ID, Asked
-	Grant                       // ID, Asked, Promised, SlowDisk, Commit
+	Grant                       // ID, Asked, Promised, SlowDisk, Commit, TimeOfDay
 	HandBack                    // the sender's incarnation is over (L3)
 	Append                      // to the successor (W2, W3): Entries, Last, Mark
 	Want                        // to the predecessor, for what the sender lacks (V4): Last, Matched
@@ -37,6 +39,8 @@ type Message struct {
 
 	ID    uint64 // pairs an answer with its question
 	Asked Time   // on the asker's clock, and only the asker reads it
+
+	TimeOfDay time.Duration // since 1970, on the sender's own clock (E1)
 
 	Entries []kv.Entry
 	Last    view.Position // where the sender's log ends; in a Feed, its committed part

@@ -1,4 +1,4 @@
-// Package chain is one replica of one chain: the V, L, W, R and C rules of
+// Package chain is one replica of one chain: the V, L, W, E, R and C rules of
 // docs/protocol.md.
 //
 // It does no I/O and reads no clock. Each method of Replica is an event, with
@@ -75,7 +75,7 @@ type Host interface {
 	Changed()
 
 	NewIncarnation() view.Incarnation
-	// TimeOfDay serves only to age request IDs (W6). It may jump.
+	// TimeOfDay reads this machine's clock, which may be wrong and may jump (E1).
 	TimeOfDay() time.Time
 }
 
@@ -89,6 +89,8 @@ type Config struct {
 	// Applied and Unapplied are what the disk holds.
 	Applied   view.Position
 	Unapplied []kv.Entry
+	// Duties is called each time that the replica becomes the head.
+	Duties func() []Duty
 }
 
 // Replica is not safe for concurrent use, but its Gate is.
@@ -107,8 +109,12 @@ type Replica struct {
 	// sealed is set while the chain holds only part of a backup.
 	sealed bool
 
-	log  log
-	gate Gate
+	newDuties func() []Duty
+	duties    []duty // none unless it is the head
+
+	clock clock
+	log   log
+	gate  Gate
 	membership
 	leases
 	arbitration
@@ -116,13 +122,12 @@ type Replica struct {
 	writes
 	reads
 	majority
-	horizon
 	learner
 }
 
 // New starts a replica as a new incarnation, which is in no view (C2).
 func New(config Config, host Host) *Replica {
-	r := &Replica{host: host, chain: config.Chain, node: config.Node, settings: config.Settings, blockedSince: never}
+	r := &Replica{host: host, chain: config.Chain, node: config.Node, settings: config.Settings, newDuties: config.Duties, blockedSince: never}
 	r.log.reset(config.Applied)
 	r.log.add(config.Unapplied)
 	r.log.synced = r.log.last().Seq
@@ -162,6 +167,7 @@ func (r *Replica) Tick(now Time) (next Time) {
 // beat is the heartbeat: it renews the lease, and sends again whatever may have been lost.
 func (r *Replica) beat() {
 	r.renewLease()
+	r.setClock()
 	r.probeSuccessor()
 	r.lastWant = want{}
 	r.questionInFlight = false

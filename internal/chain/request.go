@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 
-	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
@@ -15,9 +14,9 @@ import (
 type Write interface {
 	// Execute runs the request against the newest state, committed or not, and
 	// keeps the reply (W1). It returns the effects, which it must not touch again;
-	// none, if the request changes nothing. It is called once, or if it spends the
+	// none, if the request changes nothing. It is called once, or if it spends the turn's
 	// budget and so keeps nothing, once more with no limit (see LongWrite).
-	Execute(state kv.Reader, budget *command.Budget) kv.Batch
+	Execute(state kv.Reader, turn kv.Turn) kv.Batch
 	// Done is called once. With nil, the kept reply may go to the client (W4).
 	Done(error)
 }

@@ -3,7 +3,6 @@ package chain
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
@@ -25,7 +24,7 @@ func (r *Replica) sealedTo(w Write) bool {
 }
 
 func hasRestoreStep(entries []kv.Entry) bool {
-	return slices.ContainsFunc(entries, func(e kv.Entry) bool { return command.IsRestoreStep(e.Effects) })
+	return slices.ContainsFunc(entries, func(e kv.Entry) bool { return kv.IsRestoreStep(e.Effects) })
 }
 
 // seal voids the tickets too, since a read that holds one may run at any later time.
@@ -37,7 +36,7 @@ func (r *Replica) seal() {
 // reviewSeal works the seal out afresh, from the log and the state.
 func (r *Replica) reviewSeal() {
 	state := r.host.State()
-	underWay := command.RestorationOf(state).UnderWay()
+	underWay := kv.RestorationOf(state).UnderWay()
 	state.Close()
 	if underWay || hasRestoreStep(r.log.entries) {
 		r.seal()

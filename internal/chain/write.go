@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -28,7 +27,7 @@ type writes struct {
 	overlay  *kv.Overlay
 	lastHuge view.Seq // see isHuge
 	// budget is what is left of eventBudget.
-	budget command.Budget
+	budget kv.Budget
 }
 
 type heldWrite struct {
@@ -68,9 +67,7 @@ func (r *Replica) runWrites() {
 	if !r.isHead() || r.blockage() != "" || !r.finishLong() {
 		return
 	}
-	if !r.awaitsHuge() {
-		r.raiseHorizon()
-	}
+	r.doDuties()
 	r.budget = eventBudget
 	ran := 0
 	for _, w := range r.held {
@@ -93,19 +90,19 @@ func (r *Replica) execute(w heldWrite) {
 		w.Done(ErrOverloaded)
 		return
 	}
-	state := r.host.State()
-	effects := w.Execute(r.overlay.Over(state), &r.budget)
+	state, turn := r.host.State(), r.clientsTurn()
+	effects := w.Execute(r.overlay.Over(state), turn)
 	state.Close()
 	if r.budget.Spent() {
-		r.startLong(w)
+		r.startLong(w, turn)
 	} else {
-		r.logEffects(w, effects)
+		r.logEffects(w, effects, turn.Time)
 	}
 }
 
-func (r *Replica) logEffects(w heldWrite, effects kv.Batch) {
+func (r *Replica) logEffects(w heldWrite, effects kv.Batch, at kv.Timestamp) {
 	if len(effects) > 0 {
-		r.append(effects)
+		r.append(effects, at)
 	}
 	r.owed = append(r.owed, owedReply{w, r.log.last().Seq, len(effects) > 0})
 }
@@ -120,11 +117,14 @@ func (r *Replica) fallingBehind() bool {
 }
 
 // append makes the next entry. Only the head does.
-func (r *Replica) append(effects kv.Batch) {
+func (r *Replica) append(effects kv.Batch, at kv.Timestamp) {
 	last := r.log.last()
-	entry := kv.Entry{Position: view.Position{View: r.view.Number, Seq: last.Seq + 1}, PrevView: last.View, Effects: effects}
+	entry := kv.Entry{Position: view.Position{View: r.view.Number, Seq: last.Seq + 1}, PrevView: last.View, Time: at, Effects: effects}
 	r.addToOverlay(entry)
 	r.persist(entry)
+	for _, d := range r.duties {
+		d.Logged(entry)
+	}
 }
 
 // releaseReplies answers the writes whose entries have committed (W4). A write that changed nothing
@@ -201,7 +201,7 @@ func (r *Replica) changeHead() {
 	r.held = nil
 	r.lastHuge = 0
 	r.overlay = new(kv.Overlay) // A long write may still be reading the old one.
-	r.horizon = horizon{raisedAt: r.now}
+	r.takeUpDuties()
 	r.majorityInFlight, r.unconfirmedSince = false, never
 	if r.isHead() {
 		for _, e := range r.log.entries {

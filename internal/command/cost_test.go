@@ -67,7 +67,7 @@ func TestCostDoesNotGrowWithTheCollection(t *testing.T) {
 				t.Fatal(err)
 			}
 			state.gets, state.scanned = 0, 0
-			effects, _ := r.Execute(state, nil, RESP2, nil)
+			effects, _ := r.Execute(state, kv.Turn{}, RESP2, nil)
 			got := fmt.Sprintf("%d gets, %d ops", state.gets, len(slices.Collect(effects.Ops())))
 			if got != want || state.scanned > 0 {
 				t.Errorf("%s among %d: %s, %d scanned; want %s", line, items, got, state.scanned, want)
@@ -87,7 +87,7 @@ func repeatable(t fatal, state kv.Reader, line string) func() {
 		if err := r.Parse(args); err != nil {
 			t.Fatalf("%v", err)
 		}
-		_, out = r.Execute(state, nil, RESP3, out[:0])
+		_, out = r.Execute(state, kv.Turn{}, RESP3, out[:0])
 	}
 }
 

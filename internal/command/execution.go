@@ -16,7 +16,8 @@ type execution struct {
 	state     kv.Reader // with the draft laid over it, in a write
 	err       error
 	bytesRead int
-	budget    *Budget
+	turn      kv.Turn  // of a write, or of a read that has followed one to the head
+	clock     kv.Clock // of any other read
 
 	draft     draft
 	keysAdded int64 // less those removed
@@ -31,16 +32,24 @@ func newExecution() *execution {
 	return x
 }
 
-func (x *execution) begin(state kv.Reader, budget *Budget) {
-	x.state, x.budget, x.err, x.bytesRead = state, budget, nil, 0
+func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
+	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
+}
+
+// now returns the chain's time, which is the same throughout a request.
+func (x *execution) now() kv.Timestamp {
+	if x.clock != nil {
+		x.turn.Time, x.clock = x.clock.ChainTime(), nil
+	}
+	return x.turn.Time
 }
 
 // writers saves each of the many Requests that wait for a commit from holding scratch space.
 var writers = sync.Pool{New: func() any { return newExecution() }}
 
-func beginWrite(state kv.Reader, budget *Budget) *execution {
+func beginWrite(state kv.Reader, turn kv.Turn) *execution {
 	x := writers.Get().(*execution)
-	x.begin(x.draft.over(state), budget)
+	x.begin(x.draft.over(state), turn, nil)
 	return x
 }
 
@@ -54,7 +63,7 @@ func (x *execution) finishWrite() kv.Batch {
 	effects := x.draft.take()
 	const maxPooled = 256 << 10
 	if cap(x.draft.encoded)+cap(x.value)+cap(x.outcome) <= maxPooled {
-		x.begin(x.draft.over(nil), nil)
+		x.begin(x.draft.over(nil), kv.Turn{}, nil)
 		writers.Put(x)
 	}
 	return effects

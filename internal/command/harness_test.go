@@ -21,6 +21,7 @@ type fatal interface {
 type db struct {
 	t        fatal
 	state    *kv.Memory
+	now      kv.Timestamp
 	protocol Protocol
 	request  Request
 	effects  kv.Batch // of the latest command
@@ -63,7 +64,7 @@ func (d *db) append(out []byte, args [][]byte) []byte {
 	if err := d.request.Parse(args); err != nil {
 		return AppendError(out, err.Error())
 	}
-	d.effects, out = d.request.Execute(d.state, nil, d.protocol, out)
+	d.effects, out = d.request.Execute(d.state, kv.Turn{Time: d.now}, d.protocol, out)
 	d.state.Apply(d.effects)
 	return out
 }

@@ -113,3 +113,12 @@ func exists(x *execution, c call) result {
 func typeOf(x *execution, c call) result {
 	return result{kind: resultStatus, text: []byte(x.header(c.key()).keyType.String())}
 }
+
+// IsEmpty reports whether the chain has no user's key and no request ID.
+func IsEmpty(state kv.Reader) bool {
+	empty := true
+	for _, space := range []byte{kv.SpaceData, kv.SpaceReceipt, kv.SpaceTimed} {
+		state.Keys([]byte{space}, func([]byte) bool { empty = false; return false })
+	}
+	return empty
+}

@@ -20,7 +20,7 @@ import (
 //	't' UUIDv7(16) slot(2)        (empty)               a receipt
 //	'c' 'h'                       (empty)               the horizon (W6)
 //	'c' 'n'                       (empty)               count of users' keys
-//	'c' 'r'                       (empty)               how far a restore has got
+//	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
 //
 // The hashes give every key and member a place that fits in a number, which is
 // all that a scan's cursor may be. A member's field starts with its key's type,
@@ -31,9 +31,8 @@ const (
 )
 
 var (
-	horizonKey     = []byte{kv.SpaceChain, 'h'}
-	sizeKey        = []byte{kv.SpaceChain, 'n'}
-	restorationKey = []byte{kv.SpaceChain, 'r'}
+	horizonKey = []byte{kv.SpaceChain, 'h'}
+	sizeKey    = []byte{kv.SpaceChain, 'n'}
 )
 
 // keyType is the type of a user's key.

@@ -118,44 +118,44 @@ func (r *Request) Keys() [][]byte { return r.keys }
 
 // Read runs a request that is not a write, and appends its reply to out.
 // It may be called again, on a newer state.
-func (r *Request) Read(state kv.Reader, p Protocol, out []byte) []byte {
+func (r *Request) Read(state kv.Reader, clock kv.Clock, p Protocol, out []byte) []byte {
 	if r.IsWrite() {
 		panic("command: Read of a write")
 	}
-	return r.read(state, nil, p, out)
+	return r.read(state, kv.Turn{}, clock, p, out)
 }
 
-func (r *Request) read(state kv.Reader, budget *Budget, p Protocol, out []byte) []byte {
+func (r *Request) read(state kv.Reader, turn kv.Turn, clock kv.Clock, p Protocol, out []byte) []byte {
 	if r.execution == nil {
 		r.execution = newExecution()
 	}
 	x := r.execution
-	x.begin(state, budget)
+	x.begin(state, turn, clock)
 	out = x.run(r, p, out)
-	x.begin(nil, nil)
+	x.begin(nil, kv.Turn{}, nil)
 	return out
 }
 
 // Execute runs any request, and appends its reply to out. The effects are the
 // caller's to keep; there are none if the request changed nothing.
 // If it spends the budget, it gives up early, with no effects and no reply.
-func (r *Request) Execute(state kv.Reader, budget *Budget, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
-	if !budget.take(r.words) {
+func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
+	if !turn.Budget.Take(r.words) {
 		return nil, out
 	}
 	if r.IsWrite() {
-		effects, reply = r.write(state, budget, p, out)
+		effects, reply = r.write(state, turn, p, out)
 	} else {
-		reply = r.read(state, budget, p, out)
+		reply = r.read(state, turn, nil, p, out)
 	}
-	if budget.Spent() {
+	if turn.Budget.Spent() {
 		return nil, out
 	}
 	return effects, reply
 }
 
-func (r *Request) write(state kv.Reader, budget *Budget, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
-	x := beginWrite(state, budget)
+func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
+	x := beginWrite(state, turn)
 	out = x.run(r, p, out)
 	return x.finishWrite(), out
 }

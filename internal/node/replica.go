@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/duty"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/store"
@@ -36,6 +37,7 @@ func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
 	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Started: n.started}
 	config.Applied, config.Unapplied = r.disk.Recover()
+	config.Duties = func() []chain.Duty { return duty.All(settings) }
 	r.logic = chain.New(config, host{r})
 	r.gate = r.logic.Gate()
 	return r
@@ -72,6 +74,7 @@ func (r *replica) Admit(keys [][]byte, arrived chain.Time) (chain.Ticket, bool) 
 func (r *replica) Confirm(ticket chain.Ticket) bool {
 	return r.gate.Confirm(noEarlierThanNow(), ticket)
 }
+func (r *replica) ChainTime() kv.Timestamp              { return r.gate.ChainTime(now()) }
 func (r *replica) FailingOver() bool                    { return r.gate.FailingOver() }
 func (r *replica) RunningLong() bool                    { return r.gate.RunningLong() }
 func (r *replica) State(together ...[]byte) kv.Reading  { return r.disk.Read(together...) }

@@ -3,6 +3,7 @@ package peer
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -28,12 +29,12 @@ func (e *encoder) append(b []byte, m *chain.Message) []byte {
 		e.entries = append(e.entries, new(peerpb.Entry))
 	}
 	for i, entry := range m.Entries {
-		*e.entries[i] = peerpb.Entry{View: uint64(entry.View), Seq: uint64(entry.Seq), PrevView: uint64(entry.PrevView), Effects: entry.Effects}
+		*e.entries[i] = peerpb.Entry{View: uint64(entry.View), Seq: uint64(entry.Seq), PrevView: uint64(entry.PrevView), Time: int64(entry.Time), Effects: entry.Effects}
 	}
 	e.wire = peerpb.Message{
 		Kind: uint32(m.Kind), Chain: uint32(m.Chain), From: uint64(m.From), To: uint64(m.To),
 		View: uint64(m.View), NewView: encodeView(m.NewView),
-		Id: m.ID, Asked: int64(m.Asked),
+		Id: m.ID, Asked: int64(m.Asked), TimeOfDay: int64(m.TimeOfDay),
 		Entries:  e.entries[:len(m.Entries)],
 		LastView: uint64(m.Last.View), LastSeq: uint64(m.Last.Seq),
 		MatchedView: uint64(m.Matched.View), MatchedSeq: uint64(m.Matched.Seq),
@@ -74,14 +75,14 @@ func (d *decoder) decode(b []byte, m *chain.Message) error {
 	*m = chain.Message{
 		Kind: chain.Kind(w.Kind), Chain: view.ChainID(w.Chain), From: view.Incarnation(w.From), To: view.Incarnation(w.To),
 		View: view.Number(w.View),
-		ID:   w.Id, Asked: chain.Time(w.Asked),
+		ID:   w.Id, Asked: chain.Time(w.Asked), TimeOfDay: time.Duration(w.TimeOfDay),
 		Entries: m.Entries[:0],
 		Last:    position(w.LastView, w.LastSeq), Matched: position(w.MatchedView, w.MatchedSeq),
 		Mark: view.Seq(w.Mark), Commit: view.Seq(w.Commit),
 		Promised: w.Promised, SlowDisk: w.SlowDisk, TooFar: w.TooFar,
 	}
 	for i, wire := range w.Entries {
-		e := kv.Entry{Position: position(wire.View, wire.Seq), PrevView: view.Number(wire.PrevView)}
+		e := kv.Entry{Position: position(wire.View, wire.Seq), PrevView: view.Number(wire.PrevView), Time: kv.Timestamp(wire.Time)}
 		if len(wire.Effects) > 0 {
 			e.Effects, wire.Effects = wire.Effects, nil // The entry outlives this message, so it takes the memory.
 		}

@@ -261,7 +261,7 @@ func (r *fakeReplica) Write(write chain.Write) {
 		write.Done(r.refusal)
 		return
 	}
-	effects := write.Execute(r.newest, nil)
+	effects := write.Execute(r.newest, kv.Turn{Time: r.ChainTime()})
 	r.newest.Apply(effects)
 	for op := range effects.Ops() {
 		r.dirty[string(op.Key)] = true
@@ -271,6 +271,8 @@ func (r *fakeReplica) Write(write chain.Write) {
 		r.commitLocked()
 	}
 }
+
+func (*fakeReplica) ChainTime() kv.Timestamp { return kv.Timestamp(time.Now().UnixMilli()) }
 
 type fakeReading fakeChain
 

@@ -11,7 +11,7 @@ import (
 )
 
 // FormatVersion covers everything in the folder.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // What the folder holds.
 const (

@@ -107,7 +107,7 @@ func (m *model) extend(t *rapid.T, id view.ChainID, keep int) {
 	m.views++
 	for _, effects := range rapid.SliceOfN(effectsGen, 1, 4).Draw(t, "effects") {
 		prev := c.position(len(c.log))
-		c.log = append(c.log, kv.Entry{Position: view.Position{View: m.views, Seq: prev.Seq + 1}, PrevView: prev.View, Effects: effects})
+		c.log = append(c.log, kv.Entry{Position: view.Position{View: m.views, Seq: prev.Seq + 1}, PrevView: prev.View, Time: kv.Timestamp(prev.Seq) << 32, Effects: effects})
 	}
 	must(t, m.store.append(id, c.log[keep:]...))
 }

@@ -22,7 +22,7 @@ const (
 )
 
 // WireVersion changes when a process could misread an older one's bytes.
-const WireVersion = 4
+const WireVersion = 5
 
 const (
 	magic           = "picket"

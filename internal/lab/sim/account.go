@@ -66,7 +66,7 @@ func (w *world) checkLedgers() {
 }
 
 func (a *account) checkOrder(order *order) {
-	times := number(parse("HGET "+a.ledger+" "+order.id).Read(a.oracle.state, command.RESP2, nil))
+	times := number(parse("HGET "+a.ledger+" "+order.id).Read(a.oracle.state, nil, command.RESP2, nil))
 	switch {
 	case times > 1:
 		a.oracle.fail(AtMostOnce, "%s was applied %d times", order.id, times)

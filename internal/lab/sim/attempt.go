@@ -43,12 +43,12 @@ func (a *account) submit(at *attempt) {
 	})
 }
 
-func (at *attempt) Execute(state kv.Reader, budget *command.Budget) kv.Batch {
-	if budget != nil && at.chance(0.02) {
-		*budget = 1 // so that it has to run as a long write
+func (at *attempt) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
+	if turn.Budget != nil && at.chance(0.02) {
+		*turn.Budget = 1 // so that it has to run as a long write
 	}
 	at.reachIf(at.order != nil && at.order.loggedIn > 0 && at.order.loggedIn < at.logic.View().Number, RepeatedInLaterView)
-	if at.effects, at.reply = at.request.Execute(state, budget, command.RESP2, nil); len(at.effects) > 0 {
+	if at.effects, at.reply = at.request.Execute(state, turn, command.RESP2, nil); len(at.effects) > 0 {
 		at.executed[&at.effects[0]] = at
 	}
 	return at.effects

@@ -69,7 +69,7 @@ func (rd *read) Ready(ticket chain.Ticket, err error) {
 		return
 	}
 	rd.after(rd.hesitation(), func() {
-		value := number(rd.account.reads[rd.kind].Read(rd.stored().open(), command.RESP2, nil))
+		value := number(rd.account.reads[rd.kind].Read(rd.stored().open(), rd.replica, command.RESP2, nil))
 		if delay := rd.hesitation(); delay > 0 {
 			rd.after(delay, func() { rd.confirm(ticket, value) })
 		} else {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/duty"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -35,6 +36,7 @@ func (n *node) startReplica(id view.ChainID) *replica {
 	r.logic = chain.New(chain.Config{
 		Chain: id, Node: n.info.Name, Settings: n.shape.settings, Started: n.started,
 		Applied: positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
+		Duties: func() []chain.Duty { return duty.All(n.shape.settings) },
 	}, r)
 	n.replicas, r.oracle.replicas = append(n.replicas, r), append(r.oracle.replicas, r)
 	n.changed()
@@ -207,5 +209,7 @@ func (r *replica) NewIncarnation() view.Incarnation {
 	r.incarnation = view.Incarnation(1 + r.rand.Uint64N(1<<53))
 	return r.incarnation
 }
+
+func (r *replica) ChainTime() kv.Timestamp { return r.logic.Gate().ChainTime(r.time()) }
 
 func (r *replica) TimeOfDay() time.Time { return epoch.Add(r.now + r.clock.dayOffset) }

@@ -55,7 +55,7 @@ func (c *call) runOn(state *kv.Memory) (effects kv.Batch) {
 		c.refuse(err.Error())
 		return nil
 	}
-	effects, c.reply = request.Execute(state, nil, command.RESP2, nil)
+	effects, c.reply = request.Execute(state, kv.Turn{}, command.RESP2, nil)
 	return effects
 }
 

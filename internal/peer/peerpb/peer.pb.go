@@ -47,6 +47,7 @@ type Message struct {
 	MatchedView   uint64                 `protobuf:"varint,16,opt,name=matched_view,json=matchedView,proto3" json:"matched_view,omitempty"`
 	MatchedSeq    uint64                 `protobuf:"varint,17,opt,name=matched_seq,json=matchedSeq,proto3" json:"matched_seq,omitempty"`
 	NewView       *View                  `protobuf:"bytes,18,opt,name=new_view,json=newView,proto3" json:"new_view,omitempty"`
+	TimeOfDay     int64                  `protobuf:"fixed64,19,opt,name=time_of_day,json=timeOfDay,proto3" json:"time_of_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,12 +208,20 @@ func (x *Message) GetNewView() *View {
 	return nil
 }
 
+func (x *Message) GetTimeOfDay() int64 {
+	if x != nil {
+		return x.TimeOfDay
+	}
+	return 0
+}
+
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	View          uint64                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
 	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	PrevView      uint64                 `protobuf:"varint,3,opt,name=prev_view,json=prevView,proto3" json:"prev_view,omitempty"`
 	Effects       []byte                 `protobuf:"bytes,4,opt,name=effects,proto3" json:"effects,omitempty"` // a kv.Batch
+	Time          int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +282,13 @@ func (x *Entry) GetEffects() []byte {
 		return x.Effects
 	}
 	return nil
+}
+
+func (x *Entry) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 // A View takes its chain and its number from the Message.
@@ -408,7 +424,7 @@ var File_internal_peer_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\xe7\x03\n" +
+	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\x87\x04\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -429,12 +445,14 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\fmatched_view\x18\x10 \x01(\x04R\vmatchedView\x12\x1f\n" +
 	"\vmatched_seq\x18\x11 \x01(\x04R\n" +
 	"matchedSeq\x12,\n" +
-	"\bnew_view\x18\x12 \x01(\v2\x11.picket.peer.ViewR\anewView\"d\n" +
+	"\bnew_view\x18\x12 \x01(\v2\x11.picket.peer.ViewR\anewView\x12\x1e\n" +
+	"\vtime_of_day\x18\x13 \x01(\x10R\ttimeOfDay\"x\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tprev_view\x18\x03 \x01(\x04R\bprevView\x12\x18\n" +
-	"\aeffects\x18\x04 \x01(\fR\aeffects\"\x91\x01\n" +
+	"\aeffects\x18\x04 \x01(\fR\aeffects\x12\x12\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\x91\x01\n" +
 	"\x04View\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.picket.peer.MemberR\amembers\x12 \n" +
 	"\vprovisional\x18\x02 \x01(\bR\vprovisional\x12\x1c\n" +

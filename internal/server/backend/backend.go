@@ -54,6 +54,8 @@ type Replica interface {
 	RunningLong() bool
 	// HeadLost reports whether the chain's head has fallen silent, and how long ago. It takes no lock.
 	HeadLost() (ago time.Duration, lost bool)
+	// Clock tells the chain's time. It takes no lock.
+	kv.Clock
 	// Write hands a request to the head. It may execute before Write returns.
 	Write(chain.Write)
 	Status() chain.Status

@@ -122,11 +122,11 @@ func (c *call) Ready(ticket chain.Ticket, err error) {
 // These make it a chain.Write. The head calls Execute under its lock, and Done once the entry has committed.
 // A read goes this way too, if it follows an unfinished write of its lane to the head.
 
-func (c *call) Execute(state kv.Reader, budget *command.Budget) kv.Batch {
+func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	if !c.write { // A write's reply has a small bound of its own.
 		state = c.meter.over(state, c.pipeline, maxFollowing)
 	}
-	effects, reply := c.request.Execute(state, budget, c.protocol, c.reply)
+	effects, reply := c.request.Execute(state, turn, c.protocol, c.reply)
 	if c.meter.release(); c.meter.refused && !c.write {
 		c.err = errTooLargeToFollow
 		c.pipeline.largeReads.Store(true)

@@ -35,7 +35,7 @@ func (p *Pipeline) readAtOnce(c *call, id view.ChainID) (ok bool) {
 // the disk, or is large, or, if that is still fromMemory, the lease has turned out to be gone (R1).
 func (c *call) readMemory(out []byte) ([]byte, bool) {
 	state := c.replica.Peek(c.Keys()...)
-	out = c.request.Read(c.meter.over(state, c.pipeline, smallReply), c.protocol, out)
+	out = c.request.Read(c.meter.over(state, c.pipeline, smallReply), c.replica, c.protocol, out)
 	if state.Missed() {
 		c.source = fromDisk
 	}
@@ -44,7 +44,7 @@ func (c *call) readMemory(out []byte) ([]byte, bool) {
 
 func (c *call) readDisk(limit int) ([]byte, bool) {
 	state := c.replica.State(c.Keys()...)
-	reply := c.request.Read(c.meter.over(state, c.pipeline, limit), c.protocol, c.reply)
+	reply := c.request.Read(c.meter.over(state, c.pipeline, limit), c.replica, c.protocol, c.reply)
 	return reply, c.endRead(state)
 }
 

@@ -14,7 +14,7 @@ import (
 //
 //	frame:  checksum (4), number (8), size (4), records, zeros to the end of the page
 //	record: checksum (4), size (4), chain (2), generation, applied, previous view,
-//	        view, seq (8 each), effects
+//	        time, view, seq (8 each), effects
 //
 // Frames are numbered through all segments, and each is written only after the
 // one before is on disk. So a crash can tear the last alone: a bad frame with
@@ -27,7 +27,7 @@ import (
 const (
 	pageSize        = 4096
 	frameHeaderLen  = 16
-	recordHeaderLen = 34 + disk.PositionBytes
+	recordHeaderLen = 42 + disk.PositionBytes
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -78,6 +78,7 @@ func (f *frame) encode(out []byte, id segmentID, offset int) {
 		size := uint32(recordHeaderLen + len(r.entry.Effects))
 		b = be.AppendUint16(be.AppendUint32(b[:start+4], size), uint16(r.chain))
 		b = be.AppendUint64(be.AppendUint64(be.AppendUint64(b, r.generation), uint64(r.applied)), uint64(r.entry.PrevView))
+		b = be.AppendUint64(b, uint64(r.entry.Time))
 		b = append(disk.AppendPosition(b, r.entry.Position), r.entry.Effects...)
 		be.PutUint32(b[start:], id.checksum(offset+start, b[start+4:]))
 		f.places = append(f.places, place{id, uint32(offset + start), size})
@@ -130,6 +131,9 @@ func parseRecord(b []byte, id segmentID, offset int) (r record, ok bool) {
 		return r, false
 	}
 	r.chain, r.generation, r.applied = view.ChainID(be.Uint16(b[8:])), be.Uint64(b[10:]), view.Seq(be.Uint64(b[18:]))
-	r.entry = kv.Entry{PrevView: view.Number(be.Uint64(b[26:])), Position: disk.ParsePosition(b[34:]), Effects: b[recordHeaderLen:size:size]}
+	r.entry = kv.Entry{
+		PrevView: view.Number(be.Uint64(b[26:])), Time: kv.Timestamp(be.Uint64(b[34:])),
+		Position: disk.ParsePosition(b[42:]), Effects: b[recordHeaderLen:size:size],
+	}
 	return r, true
 }

@@ -1,11 +1,11 @@
-package command
+package kv
 
 import (
 	"bytes"
 	"encoding/binary"
-
-	"github.com/tallow-arcade/picket/internal/kv"
 )
+
+var restorationKey = []byte{SpaceChain, 'r'}
 
 // Restoration is how far a backup has been restored into a chain. It is part of
 // the state, so it moves in step with the rows, through failovers and copies.
@@ -19,7 +19,7 @@ type Restoration struct {
 func (r Restoration) UnderWay() bool { return r.Backup != "" && !r.Done }
 
 // RestorationOf reads a chain's Restoration.
-func RestorationOf(state kv.Reader) Restoration {
+func RestorationOf(state Reader) Restoration {
 	stored, found := state.Get(restorationKey, nil)
 	if !found {
 		return Restoration{}
@@ -29,13 +29,13 @@ func RestorationOf(state kv.Reader) Restoration {
 
 // RestoreStep returns the effects that add a backup's rows and so bring the chain to r.
 // The horizon is one of those rows, so exactly the IDs that the backup had forgotten are refused (W6).
-func RestoreStep(r Restoration, rows kv.Batch) (effects kv.Batch) {
+func RestoreStep(r Restoration, rows Batch) (effects Batch) {
 	stored := []byte{0}
 	if r.Done {
 		stored[0] = 1
 	}
 	stored = append(binary.BigEndian.AppendUint64(stored, r.Chunks), r.Backup...)
-	effects.Add(kv.Op{Kind: kv.Put, Key: restorationKey, Value: stored})
+	effects.Add(Op{Kind: Put, Key: restorationKey, Value: stored})
 	for op := range rows.Ops() {
 		if !bytes.Equal(op.Key, restorationKey) { // The backed-up chain may itself have been restored.
 			effects.Add(op)
@@ -45,18 +45,9 @@ func RestoreStep(r Restoration, rows kv.Batch) (effects kv.Batch) {
 }
 
 // IsRestoreStep reports whether the effects come from RestoreStep.
-func IsRestoreStep(effects kv.Batch) bool {
+func IsRestoreStep(effects Batch) bool {
 	for first := range effects.Ops() {
 		return bytes.Equal(first.Key, restorationKey)
 	}
 	return false
-}
-
-// IsEmpty reports whether the chain has no user's key and no request ID.
-func IsEmpty(state kv.Reader) bool {
-	empty := true
-	for _, space := range []byte{kv.SpaceData, kv.SpaceReceipt, kv.SpaceTimed} {
-		state.Keys([]byte{space}, func([]byte) bool { empty = false; return false })
-	}
-	return empty
 }

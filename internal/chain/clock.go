@@ -1,0 +1,63 @@
+package chain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// clocksNeeded is how many it takes to outvote one that is wrong.
+const clocksNeeded = 3
+
+// A time of day is kept as its offset from this replica's steady clock, so that
+// telling the time takes no further reading, and a step shows only at the next beat.
+type offset = time.Duration
+
+// clock is how a replica tells its chain's time (E1): by its own time of day, held
+// to the median of the members'. Where all are right, that is exactly its own.
+type clock struct {
+	agreed bool // enough clocks have been compared since the process started
+}
+
+// clockReading is where a mate's clock lies. It was read some time between an ask and its answer.
+type clockReading struct {
+	low, high offset
+	valid     bool
+}
+
+func (r *Replica) timeOfDay() time.Duration { return time.Duration(r.host.TimeOfDay().UnixNano()) }
+
+// noteClock takes the time of day from a Grant. One that took longer than a lease says too little.
+func (r *Replica) noteClock(sender *mate, m *Message) {
+	sender.clock = clockReading{low: m.TimeOfDay - r.now, high: m.TimeOfDay - m.Asked, valid: r.now-m.Asked <= r.settings.Lease}
+	if !r.clock.agreed {
+		r.setClock()
+	}
+}
+
+// setClock works the chain's time out afresh. With too few clocks to compare, a
+// replica that has had enough goes on from there by its steady clock.
+func (r *Replica) setClock() {
+	own := r.timeOfDay() - r.now
+	lows, highs := append(make([]offset, 0, 8), own), append(make([]offset, 0, 8), own)
+	for _, m := range r.mates {
+		if m.clock.valid && !r.isSilent(m) {
+			lows, highs = append(lows, m.clock.low), append(highs, m.clock.high)
+		}
+	}
+	switch n := len(lows); {
+	case n >= min(clocksNeeded, r.settings.Replicas):
+		slices.Sort(lows)
+		slices.Sort(highs)
+		r.clock.agreed = true
+		r.gate.clockOffset.Store(int64(min(max(own, lows[(n-1)/2]), highs[n/2])))
+	case !r.clock.agreed:
+		r.gate.clockOffset.Store(int64(own))
+	}
+}
+
+// ChainTime returns the chain's time of day, as this replica tells it (E1). It is safe for concurrent use.
+func (g *Gate) ChainTime(now Time) kv.Timestamp {
+	return kv.Timestamp((now + offset(g.clockOffset.Load())).Milliseconds())
+}

@@ -1,0 +1,76 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Duty is work that a head does by itself, in entries that no client asked for (E2).
+//
+// A member gets new Duties each time that it becomes the head, so a Duty must find its work in the
+// state, and may keep in memory only what saves it from looking. Its methods are called from
+// inside the Replica, so they must not block or call back.
+type Duty interface {
+	// Due reports whether there may be work. It is asked at every event, so it must be quick.
+	Due(kv.Turn) bool
+	// Execute returns the next entry's effects, if any, from the newest state, committed or not.
+	// It does no more than the turn's budget allows, and is not called again until that entry is applied.
+	Execute(state kv.Reader, turn kv.Turn) kv.Batch
+	// Logged shows it each entry that this head makes, its own included.
+	Logged(kv.Entry)
+}
+
+// duty is a Duty of the present head.
+type duty struct {
+	Duty
+	last view.Seq // its newest entry
+}
+
+// takeUpDuties follows this member's becoming the head, or ceasing to be.
+func (r *Replica) takeUpDuties() {
+	r.duties = nil
+	if r.isHead() {
+		for _, d := range r.newDuties() {
+			r.duties = append(r.duties, duty{Duty: d})
+		}
+	}
+}
+
+// mayDoDuties keeps the head from acting on a time that no other clock has vouched for (E1), or on half a backup.
+func (r *Replica) mayDoDuties() bool { return r.clock.agreed && !r.sealed }
+
+// doDuties gives each duty one entry at a time, so that clients' writes never queue behind much of its work.
+func (r *Replica) doDuties() {
+	if !r.mayDoDuties() {
+		return
+	}
+	for i := range r.duties {
+		d, turn := &r.duties[i], r.turn()
+		if r.awaitsHuge() || d.last > r.log.applied.Seq || !d.Due(turn) || r.host.Overloaded() {
+			continue
+		}
+		r.budget = eventBudget
+		state := r.host.State()
+		effects := d.Execute(r.overlay.Over(state), turn)
+		state.Close()
+		if len(effects) > 0 {
+			r.append(effects, turn.Time)
+			d.last = r.log.last().Seq
+		}
+	}
+}
+
+// turn describes the entry that the head would make now.
+func (r *Replica) turn() kv.Turn {
+	next := view.Position{View: r.view.Number, Seq: r.log.last().Seq + 1}
+	return kv.Turn{Position: next, Time: r.gate.ChainTime(r.now), Steady: r.now, Budget: &r.budget}
+}
+
+// clientsTurn also says whether a duty has work left.
+func (r *Replica) clientsTurn() kv.Turn {
+	turn := r.turn()
+	turn.Overdue = r.mayDoDuties() && slices.ContainsFunc(r.duties, func(d duty) bool { return d.Due(turn) })
+	return turn
+}

@@ -1,0 +1,13 @@
+// Package duty is the work that a chain's head does by itself: see chain.Duty.
+// It does no I/O and reads no clock.
+package duty
+
+import (
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// All returns a new head's duties.
+func All(settings view.Settings) []chain.Duty {
+	return []chain.Duty{&horizon{settings: settings}}
+}

@@ -1,0 +1,43 @@
+package duty
+
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// horizon is the head's part in forgetting old request IDs (W6).
+type horizon struct {
+	settings view.Settings
+	started  bool          // this head has made sure that the chain has a horizon
+	raisedAt time.Duration // on the steady clock; or when it started
+}
+
+// Due is rarely true, since each raise is an entry and a range deletion.
+func (h *horizon) Due(turn kv.Turn) bool {
+	every := max(min(h.settings.RequestRetention/16, 5*time.Minute), h.settings.Lease/8)
+	return !h.started || turn.Steady-h.raisedAt >= every
+}
+
+// Execute follows the chain's time, but at no more than twice the speed of the steady clock. Even
+// if most members' clocks jump a year ahead, no ID is forgotten early by more than the time for which they stay wrong.
+func (h *horizon) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
+	var elapsed time.Duration
+	if h.started {
+		elapsed = turn.Steady - h.raisedAt
+	}
+	h.started, h.raisedAt = true, turn.Steady
+
+	current, retention := command.Horizon(state), h.settings.RequestRetention
+	if current.IsZero() {
+		return command.RaiseHorizon(h.settings.Created.Add(-retention))
+	}
+	if step := min(turn.Time.Time().Add(-retention).Sub(current), 2*elapsed); step > 0 {
+		return command.RaiseHorizon(current.Add(step))
+	}
+	return nil
+}
+
+func (*horizon) Logged(kv.Entry) {}

@@ -1,0 +1,50 @@
+package kv
+
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Timestamp is a time of day, in milliseconds since 1970.
+type Timestamp int64
+
+// Add returns the time that is d later.
+func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d.Milliseconds()) }
+
+// Time returns the same instant.
+func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t)) }
+
+// Clock tells a read the chain's time. Few reads ask, so the others do not pay for reading a clock.
+type Clock interface{ ChainTime() Timestamp }
+
+// ChainTime makes a Timestamp a Clock that stands still.
+func (t Timestamp) ChainTime() Timestamp { return t }
+
+// Turn is what the head tells a write that it is about to run.
+type Turn struct {
+	// Position is the next in the head's log. The write's entry gets it, or a later one if the view changes first.
+	Position view.Position
+	// Time is the chain's time (E1), and becomes that of the write's entry.
+	Time Timestamp
+	// Steady is the head's clock that never jumps (L2).
+	Steady time.Duration
+	// Overdue says that the head is behind with its own duties, so the state may hold things whose time is up.
+	Overdue bool
+	Budget  *Budget
+}
+
+// Budget is how much work writes may still do. Each argument, and each field that is read
+// or changed, costs one unit, and so does each KiB. A nil *Budget has no limit.
+type Budget int
+
+// Spent reports whether a write needed more than there was.
+func (b *Budget) Spent() bool { return b != nil && *b < 0 }
+
+// Take reports whether there were so many units left.
+func (b *Budget) Take(units int) bool {
+	if b != nil {
+		*b -= Budget(units)
+	}
+	return !b.Spent()
+}
