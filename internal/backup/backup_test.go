@@ -137,7 +137,7 @@ func refusesBadBackups(t *testing.T, s *shop, good string) {
 		{last, "no such file", nil},
 		{"manifest.json", "never finished", nil},
 		{"manifest.json", "damaged", func(b []byte) []byte { return b[:len(b)/2] }},
-		{"manifest.json", "version 2", func(b []byte) []byte { return bytes.Replace(b, []byte(`"version": 1`), []byte(`"version": 2`), 1) }},
+		{"manifest.json", "version 3", func(b []byte) []byte { return bytes.Replace(b, []byte(`"version": 2`), []byte(`"version": 3`), 1) }},
 	} {
 		dir := t.TempDir()
 		must(t, os.CopyFS(dir, os.DirFS(good)))
