@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -14,6 +15,7 @@ import urllib.request
 from pathlib import Path
 
 PICKET = Path(__file__).resolve().parent.parent / "bin" / "picket"
+LAB = PICKET.with_name("picket-lab")
 PEAK = 625_000
 LEAST_FREE_DISK = 2e9
 
@@ -103,6 +105,13 @@ def device_reads(path):
     return 0
 
 
+def enter_own_network():
+    """Runs this script again in a network namespace of its own, whose firewall it may change."""
+    if not setting("IN_OWN_NETWORK"):
+        os.execvpe("unshare", ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv], os.environ | {"IN_OWN_NETWORK": "1"})
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
 class Cluster:
     """A run of `picket dev` in a temporary folder. Leaving the `with` block ends every process and removes the folder."""
 
@@ -154,6 +163,8 @@ class Cluster:
     def start(self, cache, env=None, **flags):
         flags = dict(nodes=setting("NODES")) | flags
         flags |= dict(dir=self.dir, host=self.host, cache=setting("CACHE", cache), lease=setting("LEASE", "1s"), tls=self.tls or None)
+        if round_trip := setting("ROUND_TRIP"):
+            self.delay_peers(seconds(round_trip), nodes=int(flags["nodes"] or 5))
         log, deadline = self.root / "dev.log", time.time() + 120
         dev = self.spawn([setting("SERVER", PICKET), "dev", *arguments(flags)], log, env)
         while not re.search("^ready", log.read_text(), re.MULTILINE):
@@ -164,6 +175,13 @@ class Cluster:
         self.nodes = [process for process in self.processes if process.role == "node"]
         moved = {}  # by process ID, so that a node which was killed keeps its share
         self.every(0.2, lambda: self.sample(moved))
+
+    def delay_peers(self, round_trip, nodes):
+        """Has the firewall send all connections to the nodes' peer ports through a relay. Clients use other ports."""
+        relay, ports = "127.0.0.99", ",".join(str(7002 + 4 * i) for i in range(nodes))
+        subprocess.run(["nft", f"""flush ruleset; add table ip relay; add chain ip relay out {{ type nat hook output priority -100; }};
+            add rule ip relay out ip saddr != {relay} tcp dport {{ {ports} }} dnat to {relay}"""], check=True)
+        self.spawn([LAB, "relay", *arguments(dict(listen=relay, to=self.host, ports=ports, delay=f"{round_trip / 2}s"))], self.root / "relay.log")
 
     def restart(self, processes):
         for process in processes:
@@ -224,7 +242,7 @@ class Bench:
         runs = flags.get("steps", 1) + len(flags.get("then", []))
         self.deadline = time.time() + seconds(setting("LIMIT", "30m")) + runs * (seconds(flags["warmup"]) + self.duration)
         taskset = ["taskset", "-c", ",".join(map(str, cores))] if cores else []
-        self.child = cluster.spawn([*taskset, PICKET, "bench", *arguments(flags | dict(out=self.out))], self.log, env)
+        self.child = cluster.spawn([*taskset, PICKET, "bench", *arguments(flags | dict(out=self.out)), *setting("FLAGS", "").split()], self.log, env)
 
     def running(self):
         """Waits a moment, and says whether the run goes on. It ends one that is out of time or of disk."""

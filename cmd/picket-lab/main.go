@@ -8,6 +8,8 @@ import "github.com/tallow-arcade/picket/internal/cli"
 type commands struct {
 	Sim     simCommand     `cmd:"" help:"Run the protocol in a simulated world of faults, and check every promise."`
 	Drill   drillCommands  `cmd:"" help:"Break a cluster under load, and check every promise."`
+	HotKey  hotKeyCommand  `cmd:"" help:"Measure how much of its read rate a key keeps at 50,000 writes a minute, on a running cluster."`
+	Relay   relayCommand   `cmd:"" help:"Pass connections on with a delay, as a distant network would."`
 	Node    nodeCommand    `cmd:"" help:"Run a node whose links and disk a drill can break."`
 	Manager managerCommand `cmd:"" help:"Run a manager whose links a drill can break."`
 }

@@ -35,32 +35,39 @@ const (
 	claimerDepth = 256
 )
 
-// claimWhile has claims arrive at a steady rate, however slowly they are answered, and adds them to tally.
 func (r *run) claimWhile(d *drop, perSecond float64, tally *claims, meanwhile func()) {
-	nodes := append(r.membersOf(d.key)[:1], r.nodes()...)
+	r.must(d.claimWhile(r.ctx, append(r.membersOf(d.key)[:1], r.nodes()...), perSecond, tally, meanwhile))
+}
+
+// claimWhile has claims arrive at a steady rate, however slowly they are answered, and adds them to tally.
+// They go to the first of the nodes for as long as it answers.
+func (d *drop) claimWhile(ctx context.Context, nodes []*cluster.Process, perSecond float64, tally *claims, meanwhile func()) error {
 	arrivals := make(chan arrival, claimers*claimerDepth)
-	claiming, failed := errgroup.WithContext(r.ctx)
+	claiming, failed := errgroup.WithContext(ctx)
 	for range claimers {
 		c := &claimer{drop: d, tally: tally, nodes: nodes}
 		c.line, _ = dialLine(nodes[0]) // If this fails, its first claim dials again.
 		claiming.Go(func() error { return c.run(failed, arrivals) })
 	}
 	began := time.Now()
-	stop := r.background(func(ctx context.Context) {
+	arriving, stop := context.WithCancel(failed)
+	defer stop()
+	claiming.Go(func() error {
 		defer close(arrivals)
-		for due := began; ctx.Err() == nil; due = due.Add(time.Duration(float64(time.Second) / perSecond)) {
+		for due := began; arriving.Err() == nil; due = due.Add(time.Duration(float64(time.Second) / perSecond)) {
 			time.Sleep(time.Until(due))
 			select {
 			case arrivals <- arrival{d.sent.Add(1), due}:
 			case <-failed.Done():
-				return
 			}
 		}
+		return nil
 	})
 	meanwhile()
 	stop()
-	r.must(claiming.Wait())
+	err := claiming.Wait()
 	tally.lasted += time.Since(began)
+	return err
 }
 
 // claimer is a client that turns to the next node when its own does not answer.

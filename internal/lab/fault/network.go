@@ -94,8 +94,8 @@ type chunk struct {
 	sent time.Time
 }
 
-// carry runs one lane until its source ends or ctx does, and then closes its destination.
-func (i *Injector) carry(ctx context.Context, to io.WriteCloser, from io.Reader, addr string, direction func(Link) Lane) {
+// readChunks reads ahead of whoever takes the chunks, so that each has the time at which it was sent.
+func readChunks(from io.Reader) <-chan chunk {
 	chunks := make(chan chunk, laneChunks)
 	go func() {
 		defer close(chunks)
@@ -110,8 +110,13 @@ func (i *Injector) carry(ctx context.Context, to io.WriteCloser, from io.Reader,
 			}
 		}
 	}()
+	return chunks
+}
+
+// carry runs one lane until its source ends or ctx does, and then closes its destination.
+func (i *Injector) carry(ctx context.Context, to io.WriteCloser, from io.Reader, addr string, direction func(Link) Lane) {
 	var stalledUntil time.Time
-	for c := range chunks {
+	for c := range readChunks(from) {
 		lane, err := i.awaitOpen(ctx, addr, direction)
 		if err == nil {
 			if c.sent.After(stalledUntil) { // What piles up during a stall goes with the packet that ends it.
