@@ -20,6 +20,7 @@ import (
 // A hot key is dirty all the time, but its reads need not all wait. One answer from
 // the tail serves every read that had arrived before the question was sent (R3), so
 // the rest of a client's pipeline passes the gate once its first read has been answered.
+// While the tail stands still, an answer serves the reads that arrive later too (R6).
 type Gate struct {
 	// generation numbers the periods in which this replica has served reads, and is 0 between them.
 	// A read's Ticket is the generation that admitted it, so Confirm can tell if that period has ended (R5).
@@ -27,7 +28,7 @@ type Gate struct {
 	leaseEnds  atomic.Int64
 	applied    atomic.Uint64
 	passed     atomic.Uint64 // the highest mark passed in any view of this generation
-	// currentAsOf is a time such that all that had committed before it is applied here.
+	// currentAsOf is a time such that all that commits before it is applied here. In a standstill it is in the future.
 	currentAsOf atomic.Int64
 	// touched is the dirty set, as a hash table without locks. Each place holds the sequence number of
 	// the newest passed entry that touches a key, above a tag made of tagBits more of that key's hash.
@@ -36,6 +37,9 @@ type Gate struct {
 	touched [512]atomic.Uint64
 
 	clockOffset atomic.Int64 // see ChainTime
+	// dirtyReads counts those since the last question, for the tail to decide on a standstill.
+	dirtyReads      atomic.Uint32
+	tailStandsStill atomic.Bool
 
 	failingOver atomic.Bool
 	runningLong atomic.Bool
@@ -69,11 +73,28 @@ func (g *Gate) HeadLost() (at Time, lost bool) {
 // If it does not, the caller turns to Replica.Await.
 func (g *Gate) Admit(keys [][]byte, arrived Time) (Ticket, bool) {
 	generation := g.generation.Load()
-	current := g.passed.Load() <= g.applied.Load() || // No key is dirty.
-		int64(arrived) < g.currentAsOf.Load() || // The tail has answered a question sent after the read arrived (R3).
-		uint64(g.newest(keys)) <= g.applied.Load() // These keys are clean.
-	return Ticket(generation), generation != 0 && current
+	switch {
+	case g.passed.Load() <= g.applied.Load(): // No key is dirty.
+	case uint64(g.newest(keys)) <= g.applied.Load(): // These keys are clean.
+	case int64(arrived) < g.currentAsOf.Load(): // An answer from the tail covers the read (R3, R6).
+		g.countDirtyRead()
+	default:
+		return Ticket(generation), false
+	}
+	return Ticket(generation), generation != 0
 }
+
+// countDirtyRead stops at a count that is plenty, so that the cores which serve a hot key do not contend for it.
+func (g *Gate) countDirtyRead() {
+	const plenty = 2048
+	if g.dirtyReads.Load() < plenty {
+		g.dirtyReads.Add(1)
+	}
+}
+
+// TailStandsStill reports whether the last answer promised a standstill. If so, the next will most
+// likely come unasked, and admit all the reads that have arrived by then (R6).
+func (g *Gate) TailStandsStill() bool { return g.tailStandsStill.Load() }
 
 // Confirm reports whether an admitted read may be answered: the lease must still hold, and the replica
 // must have served throughout. It comes after the read, with a fresh reading of the clock (R1).
@@ -146,6 +167,5 @@ func (g *Gate) close(applied view.Seq) {
 		}
 	}
 	g.passed.Store(0)
-	g.currentAsOf.Store(0)
 	g.applied.Store(uint64(applied))
 }

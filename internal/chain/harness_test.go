@@ -17,6 +17,7 @@ import (
 // held back happens at once, in order.
 type world struct {
 	settings     view.Settings
+	standstill   chain.Standstill
 	now          chain.Time
 	clockJump    time.Duration
 	nodes        []*node
@@ -104,7 +105,7 @@ func (n *node) start() {
 	n.pending = slices.DeleteFunc(n.pending, func(s step) bool { return s.on == n })
 	n.paused = false
 	n.Replica = chain.New(chain.Config{
-		Node: n.name, Settings: n.settings, Started: n.now,
+		Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now,
 		Applied: n.applied, Unapplied: n.log[n.applied.Seq-n.floor:],
 		Duties: func() []chain.Duty { return duty.All(n.settings) },
 	}, n)
@@ -161,6 +162,8 @@ func (n *node) Overloaded() bool  { return false }
 func (n *node) Warm() bool        { return !n.cold }
 func (n *node) SlowDisk() bool    { return false }
 func (n *node) Changed()          {}
+
+func (n *node) TickAfter(time.Duration) {} // It gets one every TickEvery.
 
 func (n *node) RunAside(w *chain.LongWrite) {
 	n.later("long", func() {

@@ -137,9 +137,10 @@ func (r *Replica) promise(node string, incarnation view.Incarnation) {
 }
 
 // promiseEnds counts a promise from when it was asked for (L2).
-func (r *Replica) promiseEnds(asked Time) Time {
-	return asked + r.settings.Lease - r.settings.Lease/marginDivisor
-}
+func (r *Replica) promiseEnds(asked Time) Time { return asked + lessDrift(r.settings.Lease) }
+
+// lessDrift returns how long this clock may take for what another measures as the given time, at the least.
+func lessDrift(promised Time) Time { return promised - promised/marginDivisor }
 
 func (r *Replica) onGrant(sender *mate, m *Message) {
 	sender.answered, sender.heard, sender.slowDisk = max(sender.answered, m.ID), true, m.SlowDisk

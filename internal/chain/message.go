@@ -19,8 +19,8 @@ const (
 	Append                      // to the successor (W2, W3): Entries, Last, Mark
 	Want                        // to the predecessor, for what the sender lacks (V4): Last, Matched
 	Commit                      // from the tail to all (W4): Commit
-	Question                    // to the tail (R2): ID
-	Answer                      // ID, Commit
+	Question                    // to the tail (R2): ID, Asked, Reads
+	Answer                      // ID, Asked, Commit, Still
 	AskMajority                 // from the head, to be relayed to the manager (W5): ID
 	Majority                    // ID
 	Fetch                       // from a learner (C1): Last, Matched
@@ -39,6 +39,8 @@ type Message struct {
 
 	ID    uint64 // pairs an answer with its question
 	Asked Time   // on the asker's clock, and only the asker reads it
+	Reads uint32 // the dirty reads that the asker has had since its last question
+	Still Time   // the tail commits nothing more until this long after the question came (R6)
 
 	TimeOfDay time.Duration // since 1970, on the sender's own clock (E1)
 

@@ -9,27 +9,31 @@ import (
 
 const maxWaitingReads = 1 << 15
 
+// maxQuestions is how many questions a member may have in flight, which bounds the tail's load (R3).
+const maxQuestions = 64
+
+// reads is a member's side of the R rules. The tail's is in answer.go.
 type reads struct {
 	waiting []waitingRead
 	// readsMayMove is set by whatever may release a waiting read.
 	readsMayMove bool
 
-	lastQuestion     uint64 // IDs never repeat within an incarnation (R3)
-	lastAnswer       uint64
-	questionInFlight bool
-	answersGiven     uint64
+	lastQuestion uint64 // IDs never repeat within an incarnation (R3)
+	lastAnswer   uint64
+	writtenOff   uint64 // the questions up to this one may have been lost
+	askedAt      Time   // no later than the last question was sent
 
-	askedAt Time // no later than the last question was sent
-	// answered is the newest answer. Once its commit point is applied, the Gate is current as of its question.
+	// answered is the answer that reaches furthest. Once its commit point
+	// is applied, the state is current for every read that arrives before until.
 	answered struct {
-		askedAt Time
-		commit  view.Seq
+		until  Time
+		commit view.Seq
 	}
 }
 
 type waitingRead struct {
 	Read
-	deadline Time
+	arrived, deadline Time
 	// question is the ID of the first question to the tail whose answer will do: one sent after
 	// the read arrived (R3). It is 0 until the member is proven and can tell what is dirty.
 	question uint64
@@ -44,7 +48,9 @@ func (r *Replica) Await(now Time, read Read) {
 		read.Ready(0, ErrOverloaded)
 		return
 	}
-	if w := (waitingRead{Read: read, deadline: r.readDeadline()}); !r.settleRead(&w) {
+	r.gate.countDirtyRead()
+	w := waitingRead{Read: read, arrived: min(read.Arrived(), r.now), deadline: r.readDeadline()}
+	if !r.settleRead(&w) {
 		r.waiting = append(r.waiting, w)
 	}
 }
@@ -61,7 +67,7 @@ func (r *Replica) readDeadline() Time {
 func (r *Replica) releaseReads() {
 	r.readsMayMove = false
 	if r.answered.commit <= r.log.applied.Seq {
-		r.gate.currentAsOf.Store(int64(r.answered.askedAt))
+		r.gate.currentAsOf.Store(int64(r.answered.until))
 	}
 	kept := 0
 	for i := range r.waiting {
@@ -98,36 +104,31 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 func (r *Replica) isCurrentFor(w *waitingRead) bool {
 	if w.question == 0 {
 		w.question, w.needs = r.lastQuestion+1, r.gate.newest(w.Keys())
-		if w.Arrived() < r.askedAt { // It was already on this node when the last question left (R3).
+		if w.arrived < r.askedAt { // It was already on this node when the last question left (R3).
 			w.question = r.lastQuestion
 		}
 	}
-	if r.lastAnswer >= w.question {
+	if r.lastAnswer >= w.question || w.arrived < r.answered.until {
 		w.needs = min(w.needs, r.log.committed)
 	}
-	if w.needs > r.log.committed {
+	if w.needs > r.log.committed && r.shouldAsk(w) {
 		r.askTail()
 	}
 	return w.needs <= r.log.applied.Seq
 }
 
-// askTail keeps one question in flight (R3).
-func (r *Replica) askTail() {
-	if !r.questionInFlight && !r.isTail() {
-		r.questionInFlight, r.askedAt = true, r.now
-		r.lastQuestion++
-		r.send(r.tail(), Message{Kind: Question, ID: r.lastQuestion})
-	}
+// shouldAsk gives a read a question of its own if none in flight will do, so that it waits for one
+// round trip and no more. While the tail stands still, one in flight will do for all (R6).
+func (r *Replica) shouldAsk(w *waitingRead) bool {
+	inFlight := r.lastQuestion - max(r.lastAnswer, r.writtenOff)
+	needsOwn := w.question > r.lastQuestion && !r.gate.TailStandsStill()
+	return !r.isTail() && (inFlight == 0 || needsOwn && inFlight < maxQuestions)
 }
 
-// onQuestion answers only if the tail knows the true commit point (R2). It does once the view is
-// open. Before that, an earlier tail may have committed any entry whose mark this member passed.
-// So it answers early only if it already knows all of those entries to be committed.
-func (r *Replica) onQuestion(sender *mate, m *Message) {
-	if r.isOpen() || r.Proven() && r.gate.newest(nil) <= r.log.committed {
-		r.answersGiven++
-		r.send(sender, Message{Kind: Answer, ID: m.ID, Commit: r.log.committed})
-	}
+func (r *Replica) askTail() {
+	r.lastQuestion++
+	r.askedAt = r.now
+	r.send(r.tail(), Message{Kind: Question, ID: r.lastQuestion, Asked: r.now, Reads: r.gate.dirtyReads.Swap(0)})
 }
 
 // onAnswer commits up to the tail's point. The read can then use the ordinary
@@ -136,17 +137,26 @@ func (r *Replica) onAnswer(m *Message) {
 	r.learnCommit(m.Commit)
 	r.log.committed = max(r.log.committed, m.Commit) // Even below the view's marker, since both members are proven.
 	r.lastAnswer = max(r.lastAnswer, m.ID)
-	if m.ID == r.lastQuestion {
-		r.questionInFlight = false
-		r.answered.askedAt, r.answered.commit = r.askedAt, m.Commit
+	if until := m.Asked + lessDrift(m.Still); until > r.answered.until { // R3, R6
+		r.answered.until, r.answered.commit = until, m.Commit
 	}
+	r.gate.tailStandsStill.Store(m.Still > 0)
 	r.readsMayMove = true
+}
+
+// forgetAnswers follows any change of view. A standstill binds only the tail that
+// promised it, in that view, and the next may commit as soon as this member passes a mark (R6).
+func (r *Replica) forgetAnswers() {
+	r.answered.until = 0
+	r.gate.currentAsOf.Store(0)
+	r.gate.tailStandsStill.Store(false)
+	r.writtenOff, r.readsMayMove = r.lastQuestion, true
 }
 
 // restartReads treats the waiting reads as if they had just arrived, since what
 // they were waiting for may be cut from the log (R5).
 func (r *Replica) restartReads() {
-	r.askedAt, r.answered.askedAt = 0, 0
+	r.askedAt = 0
 	for i := range r.waiting {
 		r.waiting[i].question = 0
 	}

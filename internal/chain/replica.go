@@ -73,6 +73,8 @@ type Host interface {
 	ConfirmMajority(MajorityQuestion)
 	// Changed says that the manager should get a new Report.
 	Changed()
+	// TickAfter asks for one more Tick, as soon after the given time as can be. It replaces the last such request.
+	TickAfter(time.Duration)
 
 	NewIncarnation() view.Incarnation
 	// TimeOfDay reads this machine's clock, which may be wrong and may jump (E1).
@@ -81,9 +83,10 @@ type Host interface {
 
 // Config is what a replica starts from.
 type Config struct {
-	Chain    view.ChainID
-	Node     string
-	Settings view.Settings
+	Chain      view.ChainID
+	Node       string
+	Settings   view.Settings
+	Standstill Standstill
 	// Started is when the process started. Its predecessor may have made promises until then (L3).
 	Started Time
 	// Applied and Unapplied are what the disk holds.
@@ -95,17 +98,19 @@ type Config struct {
 
 // Replica is not safe for concurrent use, but its Gate is.
 type Replica struct {
-	host     Host
-	chain    view.ChainID
-	node     string
-	settings view.Settings
+	host       Host
+	chain      view.ChainID
+	node       string
+	settings   view.Settings
+	standstill Standstill
 	// now never goes back, even if events arrive with their times out of order.
 	now Time
 	// blockedSince is when the chain stopped being able to commit, or never.
 	blockedSince Time
 	// outgoing is reused for every message, so that sending allocates nothing.
-	outgoing Message
-	reported summary
+	outgoing     Message
+	reported     summary
+	answersGiven uint64
 	// sealed is set while the chain holds only part of a backup.
 	sealed bool
 
@@ -121,13 +126,15 @@ type Replica struct {
 	replication
 	writes
 	reads
+	answers
 	majority
 	learner
 }
 
 // New starts a replica as a new incarnation, which is in no view (C2).
 func New(config Config, host Host) *Replica {
-	r := &Replica{host: host, chain: config.Chain, node: config.Node, settings: config.Settings, newDuties: config.Duties, blockedSince: never}
+	r := &Replica{host: host, chain: config.Chain, node: config.Node, settings: config.Settings, blockedSince: never}
+	r.standstill, r.newDuties = config.Standstill, config.Duties
 	r.log.reset(config.Applied)
 	r.log.add(config.Unapplied)
 	r.log.synced = r.log.last().Seq
@@ -170,7 +177,7 @@ func (r *Replica) beat() {
 	r.setClock()
 	r.probeSuccessor()
 	r.lastWant = want{}
-	r.questionInFlight = false
+	r.writtenOff = r.lastQuestion
 	r.repeatMajorityQuestion()
 	r.repeatFetch()
 }
@@ -221,7 +228,9 @@ func (r *Replica) fromMate(sender *mate, m *Message) {
 	case Commit:
 		r.learnCommit(m.Commit)
 	case Question:
-		r.onQuestion(sender, m)
+		if r.isTail() {
+			r.onQuestion(sender, m)
+		}
 	case Answer:
 		r.onAnswer(m)
 	case AskMajority:
@@ -239,6 +248,7 @@ func (r *Replica) advance() {
 		r.appendMarker()
 		r.askForMissing()
 		r.passMark()
+		r.answerQuestions()
 		r.noteBlockage()
 		r.runWrites()
 		r.forward()

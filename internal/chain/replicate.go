@@ -103,12 +103,12 @@ func (r *Replica) passMark() {
 	if r.mark == 0 && r.boundByPromise() { // L3
 		return
 	}
+	if r.standsStill() { // R6
+		return
+	}
 	r.mark = mark
 	r.gate.pass(&r.log, mark)
 	if r.isTail() {
-		r.learnCommit(mark)
-		for i := range r.mates {
-			r.send(&r.mates[i], Message{Kind: Commit, Commit: mark}) // W4
-		}
+		r.commit()
 	}
 }

@@ -57,6 +57,8 @@ func start(t *testing.T, d *datadriven.TestData) *world {
 	d.MaybeScanArgs(t, "min-replicas", &w.settings.MinReplicas)
 	d.MaybeScanArgs(t, "short-chain-writes", &w.settings.ShortChainWrites)
 	d.MaybeScanArgs(t, "retention", &w.settings.RequestRetention)
+	d.MaybeScanArgs(t, "standstill", &w.standstill.Period)
+	d.MaybeScanArgs(t, "reads-per-write", &w.standstill.ReadsPerWrite)
 	d.MaybeScanArgs(t, "witnesses", &w.arbiters.Witnesses)
 	d.MaybeScanArgs(t, "managers", &w.arbiters.Managers)
 	var members []string

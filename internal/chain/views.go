@@ -109,7 +109,8 @@ func (r *Replica) enter(v *view.View, place int) {
 		r.changeHead()
 	}
 	r.replication = replication{matched: r.log.committed}
-	r.questionInFlight, r.readsMayMove, r.level = false, true, false
+	r.answers, r.level = answers{}, false
+	r.forgetAnswers()
 	if r.since() != since {
 		r.blockedSince = never // A new view alone does not end the trouble, or renew anyone's patience.
 	}

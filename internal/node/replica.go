@@ -27,6 +27,7 @@ type replica struct {
 
 	mu    sync.Mutex
 	logic *chain.Replica
+	alarm *time.Timer // for TickAfter
 	// justApplied is for the logic to hear of once the present event has returned.
 	justApplied view.Seq
 	toApply     []kv.Entry // by applyAside, which is running if there are any
@@ -35,7 +36,7 @@ type replica struct {
 
 func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
-	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Started: n.started}
+	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: chain.DefaultStandstill, Started: n.started}
 	config.Applied, config.Unapplied = r.disk.Recover()
 	config.Duties = func() []chain.Duty { return duty.All(settings) }
 	r.logic = chain.New(config, host{r})
@@ -75,6 +76,7 @@ func (r *replica) Confirm(ticket chain.Ticket) bool {
 	return r.gate.Confirm(noEarlierThanNow(), ticket)
 }
 func (r *replica) ChainTime() kv.Timestamp              { return r.gate.ChainTime(now()) }
+func (r *replica) TailStandsStill() bool                { return r.gate.TailStandsStill() }
 func (r *replica) FailingOver() bool                    { return r.gate.FailingOver() }
 func (r *replica) RunningLong() bool                    { return r.gate.RunningLong() }
 func (r *replica) State(together ...[]byte) kv.Reading  { return r.disk.Read(together...) }
@@ -182,6 +184,20 @@ func (h host) ConfirmMajority(q chain.MajorityQuestion) { h.node.askMajority(h.r
 func (h host) Changed() {
 	h.node.cluster.Load().noteView(h.logic.View())
 	h.node.noteChange()
+}
+
+func (h host) TickAfter(d time.Duration) {
+	if h.alarm != nil {
+		h.alarm.Reset(d)
+		return
+	}
+	h.alarm = time.AfterFunc(d, func() {
+		h.with(func(logic *chain.Replica) {
+			if h.node.ctx.Err() == nil {
+				logic.Tick(now())
+			}
+		})
+	})
 }
 
 // NewIncarnation draws from the runtime's generator, which the system seeds.

@@ -160,6 +160,7 @@ func (n *fakeNode) cut(down bool) {
 type fakeChain struct {
 	view        atomic.Pointer[view.View]
 	unconfirm   atomic.Int32 // so many Confirms will fail
+	standsStill atomic.Bool
 	failingOver atomic.Bool
 	runningLong atomic.Bool
 	diskDelay   atomic.Int64 // for each read; if it is set, nothing is in memory
@@ -308,6 +309,8 @@ func (r *fakeReading) Fields(key, from []byte, yield func(_, _ []byte) bool) {
 func (r *fakeReplica) Confirm(ticket chain.Ticket) bool {
 	return ticket == 1 && (r.unconfirm.Load() == 0 || r.unconfirm.Add(-1) < 0)
 }
+
+func (r *fakeReplica) TailStandsStill() bool { return r.standsStill.Load() }
 
 func (r *fakeReplica) FailingOver() bool { return r.failingOver.Load() }
 

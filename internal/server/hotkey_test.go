@@ -15,6 +15,12 @@ func hotReads() (reads, replies []string) {
 	return slices.Repeat([]string{"GET b", "STRLEN b"}, 4), slices.Repeat([]string{"$1 1", ":1"}, 4)
 }
 
+// hot makes the key "b" dirty, on a chain whose tail stands still (R6).
+func (c *cluster) hot(t *testing.T) {
+	c.dirty(t)
+	c.chains[0].standsStill.Store(true)
+}
+
 // commitAndStayDirty answers the waiting reads, and leaves their keys dirty, as a hot key always is.
 func (f *fakeChain) commitAndStayDirty() {
 	f.locked(func() {
@@ -26,7 +32,7 @@ func (f *fakeChain) commitAndStayDirty() {
 
 func TestABatchsHotReadsShareAnAnswerButTheNextBatchsDoNot(t *testing.T) { // R3
 	simulate(t, func(t *testing.T, c *cluster) {
-		c.dirty(t)
+		c.hot(t)
 		reads, replies := hotReads()
 		client := c.connect("b").send(slices.Concat([]string{"PING"}, reads, []string{"GET a", "PING"}, reads)...)
 		c.chains[0].wantWaiting(t, 1, 2)
@@ -60,7 +66,7 @@ func TestAReadClaimsNoArrivalFromBeforeItCame(t *testing.T) { // R3
 // The write commits after the reads behind it have arrived, so an answer from before then is too old for them.
 func TestHotReadsSeeAWriteThatFinishedWhileTheyWaited(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
-		c.dirty(t)
+		c.hot(t)
 		c.chains[1].hold()
 		client := c.connect("b").send("SET a 1", "GET b", "GET b", "GET b")
 		c.chains[0].wantWaiting(t, 1, 2)
@@ -75,7 +81,7 @@ func TestHotReadsSeeAWriteThatFinishedWhileTheyWaited(t *testing.T) {
 
 func TestAReadBehindHotReadsAndAWriteSeesThatWrite(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
-		c.dirty(t)
+		c.hot(t)
 		reads, replies := hotReads()
 		client := c.connect("a").send(slices.Concat(reads, []string{"SET b 2", "GET b"})...)
 		c.chains[0].wantWaiting(t, 1, 2)
@@ -89,7 +95,7 @@ func TestAReadBehindHotReadsAndAWriteSeesThatWrite(t *testing.T) {
 
 func TestAStuckHotKeyDelaysOtherChainsOnlyBriefly(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
-		c.dirty(t)
+		c.hot(t)
 		c.chains[1].hold()
 		reads, replies := hotReads()
 		client := c.connect("a").send(append(reads, "SET a 1")...)
@@ -99,5 +105,16 @@ func TestAStuckHotKeyDelaysOtherChainsOnlyBriefly(t *testing.T) {
 		c.chains[0].commit()
 		c.chains[1].commit()
 		client.want(append(replies, "+OK")...)
+	})
+}
+
+func TestAPipelinesDirtyReadsWaitSideBySide(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.dirty(t)
+		reads, replies := hotReads()
+		client := c.connect("b").send(reads...)
+		c.chains[0].wantWaiting(t, 1, len(reads))
+		c.chains[0].commit()
+		client.want(replies...)
 	})
 }

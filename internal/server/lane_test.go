@@ -349,7 +349,7 @@ func TestLargeRepliesDoNotPileUp(t *testing.T) {
 		c.connect("a").send("APPEND b x")
 		c.chains[0].wantWaiting(t, 1, 0)
 		client.send("SET a 1").send(slices.Repeat([]string{"GET b", "get b"}, 10)...)
-		c.chains[0].wantWaiting(t, 1, 2)
+		c.chains[0].wantWaiting(t, 1, 20)
 		c.chains[0].commit()
 		synctest.Wait()
 		if queued := c.nodes["b"].server.Stats().QueuedBytes; queued < 1<<20 || queued > 6<<20 {
@@ -375,7 +375,7 @@ func TestANodeWithNoRoomRefusesLargeReadsAndServesSmallOnes(t *testing.T) {
 			c.chains[0].wantWaiting(t, 1, 0)
 			began := time.Now()
 			client.send("SET a 1").send(slices.Repeat([]string{"GET b", "get b"}, 10)...)
-			c.chains[0].wantWaiting(t, 1, 2)
+			c.chains[0].wantWaiting(t, 1, 20)
 			c.chains[0].commit()
 			synctest.Wait()
 			if queued := server.Stats().QueuedBytes; queued > 64<<10 {

@@ -19,6 +19,7 @@ const (
 
 	OneHead       Check = "no replica takes a write from an earlier head once a later one has taken one"
 	OneHistory    Check = "every replica holds the same committed history"
+	GateCurrent   Check = "no replica admits a read that would miss a committed write"
 	OnlyMembers   Check = "a promise is given only to a member of the newest view"
 	ViewsSpread   Check = "a view that any node holds reaches the chain's replicas without a leader"
 	BarHolds      Check = "an arbiter has no promise to keep for a view that it has released, and makes none"

@@ -38,6 +38,8 @@ const (
 	LastDiskLeft
 	BootstrapRetried
 	TailAnswered
+	TailStoodStill
+	ReadUnderStandstill
 	InDoubt
 	CutWritePassedOn
 	RepeatedInLaterView
@@ -89,6 +91,8 @@ var stateNames = [states]string{
 	LastDiskLeft:             "a disk was spared only because it was a chain's last",
 	BootstrapRetried:         "a provisional view was replaced by another (V6)",
 	TailAnswered:             "the tail answered a question on a dirty key (R2)",
+	TailStoodStill:           "the tail promised to stand still (R6)",
+	ReadUnderStandstill:      "... and a dirty read passed the gate as it arrived",
 	InDoubt:                  "a write ended INDOUBT",
 	CutWritePassedOn:         "a former head sent a write whose entry was cut to the new head",
 	RepeatedInLaterView:      "a request ID was repeated in a later view than logged it",

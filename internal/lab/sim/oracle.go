@@ -82,10 +82,24 @@ func (o *oracle) checkCommit(r *replica, p view.Position) {
 		}
 	}
 	for _, e := range r.log[known.Seq:p.Seq] {
+		o.checkNoneWouldMiss(e)
 		o.history = append(o.history, e)
 		o.state.Apply(e.Effects)
 	}
 	o.checkHorizon()
+}
+
+// checkNoneWouldMiss follows an entry's commit. It tries a read of the entry's keys at every
+// replica, so that a gate which is wrong for a moment is caught even if no client comes just then.
+func (o *oracle) checkNoneWouldMiss(e kv.Entry) {
+	for op := range e.Effects.Ops() {
+		for _, r := range o.replicas {
+			gate := r.logic.Gate()
+			if ticket, ok := gate.Admit([][]byte{op.Key}, r.time()); ok && gate.Confirm(r.time(), ticket) {
+				o.fail(GateCurrent, "%v commits, and %v would still read %q from the state before it", e.Position, r, op.Key)
+			}
+		}
+	}
 }
 
 // checkHorizon is W6.

@@ -45,6 +45,9 @@ func (r *replica) read(a *account) {
 	if r.chance(0.3) { // It waits in a pipeline, while questions that others ask come and go.
 		r.after(r.upTo(10*r.shape.latency), rd.admit)
 	} else {
+		_, clean := r.logic.Gate().Admit(rd.Keys(), chain.JustNow)
+		_, current := r.logic.Gate().Admit(rd.Keys(), rd.arrived)
+		r.reachIf(current && !clean, ReadUnderStandstill)
 		rd.admit()
 	}
 }

@@ -34,7 +34,7 @@ func (n *node) startReplica(id view.ChainID) *replica {
 	s := n.disk.chains[id]
 	r := &replica{node: n, oracle: n.chains[id], log: slices.Clone(s.entries), executed: map[*byte]*attempt{}}
 	r.logic = chain.New(chain.Config{
-		Chain: id, Node: n.info.Name, Settings: n.shape.settings, Started: n.started,
+		Chain: id, Node: n.info.Name, Settings: n.shape.settings, Standstill: n.shape.standstill, Started: n.started,
 		Applied: positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
 		Duties: func() []chain.Duty { return duty.All(n.shape.settings) },
 	}, r)
@@ -64,6 +64,7 @@ func (r *replica) Send(name string, m *chain.Message) {
 	}
 	r.reachIf(m.Kind == chain.HandBack, HandedBack)
 	r.reachIf(m.Kind == chain.Answer, TailAnswered)
+	r.reachIf(m.Still > 0, TailStoodStill)
 	r.reachIf(m.Kind == chain.Majority, MajorityRelayed)
 	r.transmit(r.node, to, func() {
 		if receiver := to.replica(sent.Chain); receiver != nil {
@@ -204,6 +205,9 @@ func (r *replica) Changed() {
 	r.hasNews = true
 	r.changed()
 }
+
+// TickAfter waits long enough for the slowest clock.
+func (r *replica) TickAfter(d time.Duration) { r.tickWithin(d + d/32) }
 
 func (r *replica) NewIncarnation() view.Incarnation {
 	r.incarnation = view.Incarnation(1 + r.rand.Uint64N(1<<53))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -18,6 +19,8 @@ type shape struct {
 	copyTime        time.Duration
 	thinkTime       time.Duration // between one client's writes
 	keptEntries     view.Seq      // how much of the applied log a disk keeps
+	// standstill starts at any question, since reads are few here. A long one gives the clocks time to drift.
+	standstill chain.Standstill
 	// lopsided starts all chains on the same head, so that the planner moves heads.
 	lopsided bool
 	// forgetful gives the managers disks of their own.
@@ -25,9 +28,9 @@ type shape struct {
 }
 
 func (s shape) String() string {
-	return fmt.Sprintf("%d nodes, %d chains, min-replicas %d, short-chain-writes %t, lease %v, retention %v; a hop takes %v, a sync %v, a copy %v; %d entries are kept",
+	return fmt.Sprintf("%d nodes, %d chains, min-replicas %d, short-chain-writes %t, lease %v, retention %v; a hop takes %v, a sync %v, a copy %v; %d entries are kept; a standstill lasts %v",
 		s.nodes, s.settings.Chains, s.settings.MinReplicas, s.settings.ShortChainWrites, s.settings.Lease, s.settings.RequestRetention,
-		s.latency, s.syncTime, s.copyTime, s.keptEntries)
+		s.latency, s.syncTime, s.copyTime, s.keptEntries, s.standstill.Period)
 }
 
 func (w *world) drawShape(o Options) shape {
@@ -49,5 +52,6 @@ func (w *world) drawShape(o Options) shape {
 	s.settings.ShortChainWrites = w.chance(0.3)
 	s.settings.Lease = oneOf(w, 400*ms, 400*ms, time.Second)
 	s.settings.RequestRetention = oneOf(w, 2*time.Second, 24*time.Hour)
+	s.standstill.Period = oneOf(w, 0, 10*ms, 10*ms, 60*ms)
 	return s
 }

@@ -48,6 +48,8 @@ type Replica interface {
 	Peek(together ...[]byte) Peek
 	// Confirm checks the lease after a read (R1). It takes no lock.
 	Confirm(chain.Ticket) bool
+	// TailStandsStill reports whether one answer from the tail is about to admit all dirty reads. It takes no lock.
+	TailStandsStill() bool
 	// FailingOver reports whether a waiting read may be in for a long wait. It takes no lock.
 	FailingOver() bool
 	// RunningLong reports whether the head is busy with a long write. It takes no lock.

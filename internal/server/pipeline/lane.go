@@ -42,8 +42,7 @@ type lane struct {
 	applied   int           // writes that have reported a possible effect
 
 	detour
-	awaited chain.Time // the arrival of the newest read that had to wait
-	due     bool       // listed in Pipeline.due
+	due bool // listed in Pipeline.due
 }
 
 func (l *lane) push(c *call) {

@@ -31,9 +31,9 @@ const (
 type limits struct {
 	queued atomic.Int64 // the bytes of all calls and waiting replies
 	atDisk int          // calls that the disk readers have
-	// hot is a lane in which two reads of the present batch wait for the tail. Most likely more follow.
-	// Queueing one costs as much as running it, and the answer for the first will admit them all
-	// (chain.Gate). So they are left unparsed until it has come, and then run as clean reads do.
+	// hot is a lane whose reads wait between two standstills of the tail (R6). Most likely more follow.
+	// Queueing one costs as much as running it, and the answer that is on its way will admit them all.
+	// So they are left unparsed until it has come, and then run as clean reads do.
 	hot      *lane
 	heldBack bool
 	// largeReads is set once a read has been too large to follow a write. No later one tries, and

@@ -92,8 +92,8 @@ type Pipeline struct {
 	now     time.Duration
 	arrived time.Duration // when the present batch of requests did
 	// readsArrived is the time of arrival that this batch's reads give the replicas (chain.Read.Arrived), so
-	// that they can share one question to the tail. It is chain.JustNow until the first of them has to wait,
-	// so clean reads never look at the clock. It goes back to that when later reads have more to see:
+	// that they can share one question to the tail. It is chain.JustNow until the first of them is dirty.
+	// It goes back to that when later reads have more to see:
 	// at a new batch, and after a write.
 	readsArrived chain.Time
 }

@@ -20,13 +20,24 @@ func (p *Pipeline) readAtOnce(c *call, id view.ChainID) (ok bool) {
 	if c.replica = p.node.Replica(id); c.replica == nil {
 		return false
 	}
-	if c.ticket, ok = c.replica.Admit(c.Keys(), p.readsArrived); !ok {
+	if !p.admitAtOnce(c) {
 		return false
 	}
 	reply, ok := c.readMemory(p.Buffer())
 	if ok {
 		p.sample(c)
 		p.Reply(reply)
+	}
+	return ok
+}
+
+// admitAtOnce gets a read its ticket, if the gate lets it through. It looks at
+// the clock only for a batch's first dirty read, so clean reads never do.
+func (p *Pipeline) admitAtOnce(c *call) (ok bool) {
+	c.ticket, ok = c.replica.Admit(c.Keys(), p.readsArrived)
+	if !ok && p.readsArrived == chain.JustNow {
+		p.readsArrived = p.node.Now()
+		c.ticket, ok = c.replica.Admit(c.Keys(), p.readsArrived)
 	}
 	return ok
 }
@@ -59,21 +70,15 @@ func (c *call) endRead(state kv.Reading) bool {
 // admit gets a local read its ticket, which is the replica's leave to read the committed state.
 // A clean read gets it now. A dirty one waits in the replica, and gets it in call.Ready.
 func (p *Pipeline) admit(c *call) {
-	ticket, ok := c.replica.Admit(c.Keys(), p.readsArrived)
-	if ok {
-		c.ticket = ticket
+	if p.admitAtOnce(c) {
 		c.lane.setStage(c, reported)
 		return
 	}
-	if p.readsArrived == chain.JustNow {
-		p.readsArrived = p.node.Now()
-	}
-	// A second dirty read in one lane and batch suggests a hot key, so the connection pauses
-	// (see limits.hot). Another node's connection does not, since it has other clients to serve.
-	if c.lane.awaited == p.readsArrived && !p.conn.FromNode {
+	// The connection pauses at a hot key (see limits.hot). Another node's does not, since it has other clients to serve.
+	if c != c.lane.first && c.replica.TailStandsStill() && !p.conn.FromNode {
 		p.hot = c.lane
 	}
-	c.since, c.lane.awaited = p.readsArrived, p.readsArrived
+	c.since = p.readsArrived
 	p.conn.Counters.Awaited.Add(1)
 	c.replica.Await(c)
 }
