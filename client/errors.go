@@ -22,6 +22,8 @@ var (
 	// ErrInDoubt says that a Txn may or may not have been applied.
 	// Commit it again, with the same ID, to find out.
 	ErrInDoubt = errors.New("picket: in doubt")
+	// ErrPending says that a Transfer is under way. Picket will finish it.
+	ErrPending = errors.New("picket: transfer pending")
 	// ErrIDReused says that the request ID was used before with other steps.
 	ErrIDReused = errors.New("picket: request ID reused")
 	// ErrIDExpired says that the request ID is too old for the cluster to tell

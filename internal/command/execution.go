@@ -71,6 +71,9 @@ func (x *execution) finishWrite() kv.Batch {
 
 // run appends the reply to a request.
 func (x *execution) run(r *Request, p Protocol, out []byte) []byte {
+	if t := r.transfer; t != nil {
+		return t.stage(x, t).encode(out, p)
+	}
 	if r.isTxn() {
 		return x.runTxn(&r.txn, p, out)
 	}

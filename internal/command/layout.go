@@ -19,6 +19,10 @@ import (
 //	'r' slot(2) request ID        (empty)               a receipt
 //	't' UUIDv7(16) slot(2)        (empty)               a receipt
 //	'c' 'h'                       (empty)               the horizon (W6)
+//	'c' 'i' chain(2)              (empty)               the floor of the inbox for that chain's transfers (T6)
+//	                              serial(8) hash(8)     a delivery's outcome
+//	'c' 'o'                       (empty)               the serial of the newest transfer
+//	                              serial(8)             an unsettled one: the other slot(2), and its words
 //	'c' 'n'                       (empty)               count of users' keys
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
 //
@@ -32,6 +36,7 @@ const (
 
 var (
 	horizonKey = []byte{kv.SpaceChain, 'h'}
+	outboxKey  = []byte{kv.SpaceChain, 'o'}
 	sizeKey    = []byte{kv.SpaceChain, 'n'}
 )
 

@@ -20,6 +20,12 @@ type digest [16]byte
 
 func (r receipt) digest() digest { return digest(r) }
 
+// first returns the first result, which is all that a transfer's receipt has.
+func (r receipt) first() result {
+	outcome, _ := unpack(r[len(digest{}):])
+	return outcome
+}
+
 func (r receipt) appendReply(out []byte, p Protocol) []byte {
 	reply := result{kind: resultArray, text: r[len(digest{}):]}
 	if resultKind(reply.text[0]) == resultError {

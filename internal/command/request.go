@@ -22,6 +22,8 @@ type Request struct {
 
 	call call // the command, unless this is a TXN
 	txn  txn
+	// transfer is set if this is a stage of one, and overrules both.
+	transfer *transfer
 
 	hasher    hash.Hash
 	execution *execution
@@ -49,7 +51,7 @@ func (r *Request) Parse(args [][]byte) (err error) {
 	}
 	r.keys, r.arena, r.call, r.txn.steps = r.keys[:0], r.arena[:0], call{}, r.txn.steps[:0]
 
-	r.words = len(args)
+	r.words, r.transfer = len(args), nil
 	size := 0
 	for _, arg := range args {
 		size += len(arg)
@@ -64,6 +66,12 @@ func (r *Request) Parse(args [][]byte) (err error) {
 		return r.parseTxn(args[1:])
 	case Is(args[0], "fcall"):
 		return r.parseFcall(args[1:])
+	case Is(args[0], "transfer"):
+		return r.parseTransfer(args[1:])
+	case Is(args[0], "deliver"):
+		return r.parseDeliver(args[1:])
+	case Is(args[0], "outcome"):
+		return r.parseOutcome(args[1:])
 	default:
 		return unknown(args)
 	}

@@ -15,10 +15,11 @@ import (
 //
 //	run [resp3] [effects]   a command on each line; an indented line continues the last
 //	horizon ms=N            raises the horizon
+//	deliver, settle         see post
 //	dump                    shows the whole state
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
-		d := newDB(t)
+		d, courier := newDB(t), new(post)
 		datadriven.RunTest(t, path, func(t *testing.T, td *datadriven.TestData) string {
 			defer d.checkCounts()
 			switch td.Cmd {
@@ -29,6 +30,8 @@ func TestScenarios(t *testing.T) {
 				td.ScanArgs(t, "ms", &ms)
 				d.state.Apply(RaiseHorizon(time.UnixMilli(ms)))
 				return Horizon(d.state).UTC().Format(time.RFC3339Nano)
+			case "deliver", "settle":
+				return courier.run(t, d, td)
 			case "dump":
 				return describe(d.state.Dump())
 			}

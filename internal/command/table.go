@@ -120,5 +120,7 @@ func Table() []Info {
 	}
 	return append(table,
 		Info{Name: "txn", Arity: -5, Flags: []string{"write"}, FirstKey: 1, LastKey: 1, Step: 1},
+		Info{Name: "transfer", Arity: -5, Flags: []string{"write"}, FirstKey: 1, LastKey: 1, Step: 1},
+		Info{Name: "outcome", Arity: 3, Flags: []string{"readonly"}, FirstKey: 1, LastKey: 1, Step: 1},
 		Info{Name: "fcall", Arity: -3, Flags: []string{"write"}, FirstKey: 3, LastKey: 3, Step: 1})
 }

@@ -52,18 +52,27 @@ func (r *Request) parseTxn(args [][]byte) error {
 
 	for len(words) > 0 {
 		number := len(r.txn.steps) + 1
-		n, ok := parseInt(words[0])
-		if !ok || n < 1 || n >= int64(len(words)) {
-			return inStep(number, fmt.Errorf("ERR expected a word count and that many words, not '%s'", clip(words[0], 32)))
-		}
-		step, err := r.parseStep(words[1 : 1+n])
+		first, rest, err := cutStep(words)
 		if err != nil {
 			return inStep(number, err)
 		}
-		r.txn.steps, words = append(r.txn.steps, step), words[1+n:]
+		step, err := r.parseStep(first)
+		if err != nil {
+			return inStep(number, err)
+		}
+		r.txn.steps, words = append(r.txn.steps, step), rest
 	}
 	r.digestSteps()
 	return nil
+}
+
+// cutStep takes a word count, and that many words, off the front.
+func cutStep(words [][]byte) (step, rest [][]byte, err error) {
+	n, ok := parseInt(words[0])
+	if !ok || n < 1 || n >= int64(len(words)) {
+		return nil, nil, fmt.Errorf("ERR expected a word count and that many words, not '%s'", clip(words[0], 32))
+	}
+	return words[1 : 1+n], words[1+n:], nil
 }
 
 func (r *Request) parseStep(words [][]byte) (s step, err error) {

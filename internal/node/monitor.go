@@ -30,6 +30,7 @@ func (n *node) measure(m monitor.Metrics) {
 	m.Certificate(n.Network)
 	n.measureClients(m)
 	n.measureReplicas(m)
+	n.measureTransfers(m)
 
 	memory := n.store.Memory()
 	m.Gauge("small_keys", "Keys that are in memory.", float64(memory.Keys))
@@ -83,6 +84,16 @@ func (n *node) measureReplicas(m monitor.Metrics) {
 	m.Gauge("members_without_lease", "Members that refuse reads because their lease has expired.", float64(leaseless))
 	m.Gauge("entries_uncommitted", "Entries that are logged here but not known to be committed.", float64(uncommitted))
 	m.Counter("tail_answers_total", "Questions about the commit point that this node answered as a tail.", answered)
+}
+
+func (n *node) measureTransfers(m monitor.Metrics) {
+	stats := n.courier.Stats()
+	const settled = "Transfers that this node has settled, by outcome."
+	m.Gauge("transfers_pending", "Unsettled transfers of the chains that this node heads.", float64(stats.Pending))
+	m.Gauge("transfer_oldest_pending_seconds", "The age of the oldest of those.", stats.Oldest.Seconds())
+	m.Counter("transfers_settled_total", settled, stats.Done, "outcome", "done")
+	m.Counter("transfers_settled_total", settled, stats.Refunded, "outcome", "refunded")
+	m.Counter("transfers_unclaimed_total", "Settlements that had to pay some goods into a key beside their own.", stats.Unclaimed)
 }
 
 // trafficMeter returns a function that tells what clients did since its last call.

@@ -19,6 +19,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/server"
 	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/transfer"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -61,6 +62,7 @@ type node struct {
 	arbiter *control.Arbiter
 	session *control.Session
 	server  *server.Server
+	courier *transfer.Courier
 	cluster atomic.Pointer[cluster]
 
 	changed                 wait.Signal // a replica wants a tick soon
@@ -124,6 +126,7 @@ func Run(ctx context.Context, options Options) error {
 		Managers: n.Managers, Network: n.Network, Logger: n.Logger, Report: n.report, OnMap: n.onMap,
 		Dir: n.Dir, Traffic: n.trafficMeter(),
 	})
+	n.courier = transfer.NewCourier(n.Info.Name, n, n.Logger)
 	n.server = server.New(server.Options{Name: n.Info.Name, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users})
 
 	var stop context.CancelFunc
@@ -139,6 +142,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { n.arbiter.AwaitBriefing(n.ctx, n.Network, n.session.Whereabouts) })
 	n.background(n.asks.client.Wait)
 	n.background(func() { n.gossip(n.ctx) })
+	n.background(func() { n.courier.Run(n.ctx) })
 	n.background(n.warm)
 	n.background(func() {
 		connections := min(monitor.AdminConnections, footprint.OpenFiles().Strangers)

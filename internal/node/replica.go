@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/duty"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/server/backend"
@@ -95,6 +96,14 @@ func (r *replica) Await(read chain.Read) {
 }
 
 func (r *replica) Write(write chain.Write) {
+	if client, ok := write.(interface{ Request() *command.Request }); ok && client.Request().IsTransfer() {
+		r.node.courier.Write(r.id, client.Request(), write, r.write)
+		return
+	}
+	r.write(write)
+}
+
+func (r *replica) write(write chain.Write) {
 	r.with(func(logic *chain.Replica) { logic.Write(now(), write) })
 }
 

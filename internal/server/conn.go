@@ -32,6 +32,8 @@ const (
 
 var errTooLarge = fmt.Errorf("ERR request exceeds maximum allowed size (%d MiB)", command.MaxRequest>>20)
 
+var errOnlyNodes = errors.New("NOPERM only the cluster's own nodes may send this command")
+
 // conn is one connection, from a client or from another node. It is a task of the event loop.
 type conn struct {
 	server   *Server
@@ -173,6 +175,8 @@ func (c *conn) dispatch(words [][]byte) error {
 	c.inBatch++
 	request, err := c.pipeline.Parse(words)
 	switch {
+	case err == nil && request.IsInternal() && !c.fromNode:
+		err = errOnlyNodes
 	case err == nil && c.session.InMulti():
 		c.pipeline.Reply(c.session.Queue(c.pipeline.Buffer()))
 		return nil

@@ -10,16 +10,24 @@ type Slot uint16
 
 // SlotOf returns the slot of a key. Only a {hash tag} counts, if the key has one.
 func SlotOf(key []byte) Slot {
-	if _, rest, ok := bytes.Cut(key, []byte{'{'}); ok {
-		if end := bytes.IndexByte(rest, '}'); end > 0 {
-			key = rest[:end]
-		}
+	if tag := TagOf(key); tag != nil {
+		key = tag
 	}
 	var crc uint16
 	for _, b := range key {
 		crc = crc<<8 ^ crc16[byte(crc>>8)^b]
 	}
 	return Slot(crc % SlotCount)
+}
+
+// TagOf returns what is between the braces of a key's {hash tag}, or nil if it has none.
+func TagOf(key []byte) []byte {
+	if start := bytes.IndexByte(key, '{') + 1; start > 0 {
+		if length := bytes.IndexByte(key[start:], '}'); length > 0 {
+			return key[start : start+length]
+		}
+	}
+	return nil
 }
 
 // Chain returns the chain that owns the slot in a cluster of so many chains.

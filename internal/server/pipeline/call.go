@@ -139,6 +139,9 @@ func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	return effects
 }
 
+// Request lets the node see that a write is a TRANSFER, which it has to finish.
+func (c *call) Request() *command.Request { return &c.request }
+
 func (c *call) Done(err error) {
 	if c.err != errTooLargeToFollow {
 		c.err = err

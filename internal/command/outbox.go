@@ -1,0 +1,161 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"strconv"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Serial numbers a chain's transfers in the order of its log. Its high bits are the chain's
+// time where that allows, so a chain that is restored from a backup does not count from an old number.
+type Serial uint64
+
+const serialCounterBits = 16
+
+// Taken returns about when the transfer began.
+func (s Serial) Taken() kv.Timestamp { return kv.Timestamp(s >> serialCounterBits) }
+
+func (s Serial) field() []byte { return binary.BigEndian.AppendUint64(nil, uint64(s)) }
+
+// serialIn reads the Serial that starts a field or value, and 0 from an empty one.
+func serialIn(b []byte) Serial {
+	if len(b) == 0 {
+		return 0
+	}
+	return Serial(binary.BigEndian.Uint64(b))
+}
+
+// post puts a transfer in the outbox.
+func (x *execution) post(t *transfer) {
+	number := max(LastSerial(x.state)+1, Serial(max(x.now(), 0))<<serialCounterBits)
+	parcel := packWords(binary.BigEndian.AppendUint16(nil, uint16(t.away.slot)), t.args)
+	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Value: number.field()})
+	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Field: number.field(), Value: parcel})
+}
+
+// LastSerial returns the number of the chain's newest transfer, settled or not.
+func LastSerial(state kv.Reader) Serial {
+	stored, _ := state.Get(outboxKey, nil)
+	return serialIn(stored)
+}
+
+// ScanOutbox yields the unsettled transfers after a number, in order, each with the slot of its other half.
+func ScanOutbox(state kv.Reader, after Serial, yield func(Serial, view.Slot) bool) {
+	state.Fields(outboxKey, (after + 1).field(), func(field, value []byte) bool {
+		return yield(serialIn(field), view.Slot(binary.BigEndian.Uint16(value)))
+	})
+}
+
+// Parcel is a transfer in an outbox.
+type Parcel struct {
+	number Serial
+	args   [][]byte
+}
+
+// ParcelIn returns a copy of an unsettled transfer.
+func ParcelIn(state kv.Reader, number Serial) (Parcel, bool) {
+	stored, found := state.Get(outboxKey, number.field())
+	if !found {
+		return Parcel{}, false
+	}
+	return Parcel{number, parcelArgs(bytes.Clone(stored))}, true
+}
+
+func parcelArgs(stored []byte) [][]byte { return unpackWords(stored[2:]) }
+
+// Delivery returns the request for the other half's chain. Every transfer from
+// origin to that chain with a number below floor must have been settled (T6).
+func (p Parcel) Delivery(origin view.ChainID, floor Serial) [][]byte {
+	return append([][]byte{[]byte("DELIVER"), strconv.AppendUint(nil, uint64(origin), 10), floor.field(), p.number.field()}, p.args...)
+}
+
+// parseDeliver parses what follows the name in a Delivery.
+func (r *Request) parseDeliver(args [][]byte) error {
+	const serialSize = 8
+	if len(args) < 3 || len(args[1]) != serialSize || len(args[2]) != serialSize {
+		return errSyntax
+	}
+	t, err := newTransfer(args[3:])
+	origin, ok := parseInt(args[0])
+	if err != nil || !ok {
+		return errSyntax
+	}
+	t.origin, t.floor, t.number, t.internal = view.ChainID(origin), serialIn(args[1]), serialIn(args[2]), true
+	r.stage(t, (*execution).deliver, &t.away)
+	return nil
+}
+
+// Settlement returns the write that ends the transfer, given the RESP reply to its Delivery.
+// Only an outcome that the other chain has committed comes as a string. Any other reply says nothing, and is an error (T4).
+func (p Parcel) Settlement(reply []byte) (*Request, error) {
+	header, outcome, _ := bytes.Cut(bytes.TrimSuffix(reply, []byte("\r\n")), []byte("\r\n"))
+	if header[0] != '$' {
+		return nil, errors.New(string(header[1:]))
+	}
+	t, err := newTransfer(p.args)
+	if err != nil {
+		return nil, err
+	}
+	t.number, t.internal = p.number, true
+	t.outcome, _ = unpack(outcome)
+	r := new(Request)
+	r.stage(t, (*execution).settle, &t.home)
+	return r, nil
+}
+
+// An inbox remembers the outcomes of the transfers that one chain has delivered to this one. Those below
+// its floor are settled, and forgotten. So it stays small, and no clock decides when a repeat is still known (T6).
+
+func inboxKey(origin view.ChainID) []byte {
+	return binary.BigEndian.AppendUint16([]byte{kv.SpaceChain, 'i'}, uint16(origin))
+}
+
+func inboxFloor(state kv.Reader, inbox []byte) Serial {
+	stored, _ := state.Get(inbox, nil)
+	return serialIn(stored)
+}
+
+// raiseFloor forgets a few outcomes at a time. Each delivery adds just one, so it keeps up.
+func (x *execution) raiseFloor(inbox []byte, to Serial) {
+	const few = 32
+	from := inboxFloor(x.state, inbox)
+	if to <= from {
+		return
+	}
+	var settled [][]byte
+	x.state.Fields(inbox, from.field(), func(id, _ []byte) bool {
+		if len(settled) == few {
+			to = min(to, serialIn(id))
+		}
+		if serialIn(id) >= to {
+			return false
+		}
+		settled = append(settled, bytes.Clone(id))
+		return true
+	})
+	for _, id := range settled {
+		x.draft.add(kv.Op{Kind: kv.Delete, Key: inbox, Field: id})
+	}
+	x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Value: to.field()})
+}
+
+// IsTransfer reports whether the request is a client's TRANSFER.
+func (r *Request) IsTransfer() bool { return r.transfer != nil && !r.transfer.internal }
+
+// IsInternal reports whether only a node may send the request.
+func (r *Request) IsInternal() bool { return r.transfer != nil && r.transfer.internal }
+
+// AwaitsOutcome reports whether the last Execute left a transfer pending whose caller wants to hear its outcome.
+func (r *Request) AwaitsOutcome() bool {
+	return r.transfer != nil && r.transfer.waits && r.transfer.pending
+}
+
+// TransferID is the same for a TRANSFER, its repeats and its Settlement.
+func (r *Request) TransferID() string { return string(r.transfer.receiptKey) }
+
+// Refunds reports whether the request is the Settlement of a transfer that was refused.
+func (r *Request) Refunds() bool { return r.transfer.outcome.kind == resultError }

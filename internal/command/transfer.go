@@ -1,0 +1,234 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// A transfer is three writes (rules T1 to T6 of docs/protocol.md):
+//
+//	take      at home   takes the goods, and puts the request in the chain's outbox
+//	deliver   away      runs the other half once, and remembers its outcome in an inbox
+//	settle    at home   pays out what was swapped, or else the refund, and empties the outbox again
+//
+// The client sends the first. Package transfer sees to the others.
+
+var (
+	outcomePending = result{kind: resultStatus, text: []byte("PENDING")}
+	outcomeDone    = result{kind: resultStatus, text: []byte("DONE")}
+
+	// ErrStillPending answers a caller who waits, in the words that make it send the request again.
+	ErrStillPending = errors.New("INDOUBT the transfer is under way, and Picket will finish it; send it again with the same request ID to learn how")
+
+	errNotATransfer = errors.New("ERR this request ID was not used by a TRANSFER")
+	errForgotten    = errors.New("ERR this transfer was settled, and its outcome is forgotten")
+)
+
+func failure(err error) result { return result{kind: resultError, text: []byte(err.Error())} }
+
+func (r result) is(status result) bool {
+	return r.kind == status.kind && bytes.Equal(r.text, status.text)
+}
+
+// take is the first stage (T1). Like a TXN, it runs only if its ID is new.
+func (x *execution) take(t *transfer) result {
+	t.pending = false
+	if expired(x.state, t.receiptKey) {
+		return failure(errIDExpired)
+	}
+	stored, known := x.state.Get(t.receiptKey, nil)
+	if !known {
+		outcome := x.runHalf(func() error { return x.takeAtHome(t) }, outcomePending)
+		if outcome.is(outcomePending) {
+			x.post(t)
+		}
+		stored = x.putOutcome(t, outcome)
+	}
+	if receipt(stored).digest() != t.digest {
+		return failure(errIDReused)
+	}
+	outcome := receipt(stored).first()
+	if t.pending = outcome.is(outcomePending); t.pending && t.waits {
+		return failure(ErrStillPending)
+	}
+	return outcome
+}
+
+func (x *execution) putOutcome(t *transfer, outcome result) receipt {
+	stored := outcome.pack(bytes.Clone(t.digest[:]))
+	x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: stored})
+	return stored
+}
+
+// runHalf leaves all of a half's effects in the draft and returns success, or else none and the error.
+func (x *execution) runHalf(run func() error, success result) result {
+	before := x.savepoint()
+	if err := run(); err != nil {
+		x.rollBack(before)
+		x.recover()
+		return failure(err)
+	}
+	return success
+}
+
+// recover lets the execution go on after an error, unless it has to stop for lack of budget.
+func (x *execution) recover() {
+	if x.err != errOverBudget {
+		x.err, x.bytesRead = nil, 0
+	}
+}
+
+// takeAtHome leaves for settle what enters the home keys, and the ledger's lines. But it tries them
+// out, so that a transfer which is bound to meet trouble there is refused before it starts.
+func (x *execution) takeAtHome(t *transfer) error {
+	if err := x.runLegs(t.home.legs, func(l *leg) bool { return !l.awaitsOutcome() }); err != nil {
+		return err
+	}
+	defer x.rollBack(x.savepoint())
+	return x.runLegs(t.home.legs, (*leg).awaitsOutcome)
+}
+
+func (l *leg) isLine() bool        { return l.goods == nil && l.step.write }
+func (l *leg) awaitsOutcome() bool { return l.isLine() || l.goods != nil && !l.leaving }
+
+func (x *execution) runLegs(legs []leg, chosen func(*leg) bool) error {
+	for i := range legs {
+		if l := &legs[i]; chosen == nil || chosen(l) {
+			if err := x.runLeg(l); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (x *execution) runLeg(l *leg) error {
+	g := l.goods
+	if g == nil {
+		x.outcome = x.outcome[:0] // Steps' replies are not kept.
+		return x.runStep(l.number, &l.step)
+	}
+	var refusal string
+	switch {
+	case l.leaving && g.held(x, l.key, g.item) < g.amount:
+		refusal = "has too little to take"
+	case l.leaving:
+		g.add(x, l.key, g.item, -g.amount)
+	case !g.fit(x, l.key):
+		refusal = "finds no room, or the member there already"
+	default:
+		g.add(x, l.key, g.item, g.amount)
+	}
+	if x.err != nil {
+		return inStep(l.number, x.err)
+	} else if refusal != "" {
+		return fmt.Errorf("REFUSED step %d: %s %s", l.number, strings.ToUpper(g.name), refusal)
+	}
+	return nil
+}
+
+// deliver is the second stage (T3). It replies with the outcome as a string, so that
+// no error that arises on the way can be mistaken for a refusal.
+func (x *execution) deliver(t *transfer) result {
+	inbox, id := inboxKey(t.origin), t.deliveryID()
+	// The copy outlives the inbox's, for a restored backup that has the home chain as of an earlier time.
+	copyKey := binary.BigEndian.AppendUint16(append([]byte{kv.SpaceTimed}, id...), uint16(t.away.slot))
+	outcome, decided := x.state.Get(inbox, id)
+	if !decided && t.number < inboxFloor(x.state, inbox) {
+		stored, kept := x.state.Get(copyKey, nil)
+		if !kept || expired(x.state, copyKey) {
+			return failure(errForgotten)
+		}
+		outcome, decided = receipt(stored).first().pack(nil), true
+	}
+	if !decided {
+		first := x.runHalf(func() error { return x.runLegs(t.away.legs, nil) }, outcomeDone)
+		outcome = first.pack(nil)
+		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: id, Value: outcome})
+		if !expired(x.state, copyKey) {
+			x.draft.add(kv.Op{Kind: kv.Put, Key: copyKey, Value: first.pack(bytes.Clone(t.digest[:]))})
+		}
+		x.raiseFloor(inbox, t.floor)
+	}
+	return result{kind: resultBulk, text: outcome}
+}
+
+// deliveryID starts with the serial, and so with a time, as a UUIDv7 does. The rest tells
+// transfers apart even if a restore and a wrong clock together make a chain use a serial again.
+func (t *transfer) deliveryID() []byte {
+	return binary.BigEndian.AppendUint64(t.number.field(), xxhash.Sum64(t.receiptKey))
+}
+
+// settle is the last stage (T4). Nothing in it can fail (T5). It replies with how many legs had to be paid beside their keys.
+func (x *execution) settle(t *transfer) result {
+	if _, waiting := x.state.Get(outboxKey, t.number.field()); !waiting {
+		return null
+	}
+	succeeded, beside := t.outcome.is(outcomeDone), 0
+	for i := range t.home.legs {
+		if l := &t.home.legs[i]; l.goods != nil && l.leaving != succeeded && !x.payOut(t, l) {
+			beside++
+		}
+	}
+	if succeeded { // Somebody may have spoiled a stream since. That costs the lines alone.
+		x.runHalf(func() error { return x.runLegs(t.home.legs, (*leg).isLine) }, okay)
+	}
+	x.draft.add(kv.Op{Kind: kv.Delete, Key: outboxKey, Field: t.number.field()})
+	if !expired(x.state, t.receiptKey) {
+		x.putOutcome(t, t.outcome)
+	}
+	return integer(beside)
+}
+
+// payOut adds goods to their key, and reports whether it could. Since they left, the key may have changed its
+// type, grown too large, or gained the member again. The goods then go to a new key beside it, where they are still the player's.
+func (x *execution) payOut(t *transfer, l *leg) (inPlace bool) {
+	entering := leg{number: l.number, goods: l.goods, key: l.key}
+	for try := 0; x.err == nil; try++ {
+		if x.runHalf(func() error { return x.runLeg(&entering) }, okay).is(okay) {
+			return try == 0
+		}
+		name := fmt.Appendf(nil, "%s:unclaimed:%s", l.name, t.args[1])
+		if try > 0 {
+			name = fmt.Appendf(name, ":%d", try+1)
+		}
+		entering.key = appendKey(nil, t.home.slot, name)
+	}
+	return false // The budget is spent, and the write will run again.
+}
+
+var outcomeSpec = spec{name: "outcome", args: "kv", single: outcomeOf}
+
+// parseOutcome parses what follows the name in: OUTCOME key request-id
+func (r *Request) parseOutcome(args [][]byte) (err error) {
+	if r.call, err = r.parseCall(&outcomeSpec, args); err != nil {
+		return err
+	} else if len(args[1]) == 0 || len(args[1]) > MaxID {
+		return errIDLength
+	}
+	r.keys = append(r.keys[:0], appendReceiptKey(nil, r.slot, args[1]), horizonKey)
+	r.call.keys = r.keys
+	return nil
+}
+
+func outcomeOf(x *execution, c call) result {
+	stored, known := x.get(c.key(), nil)
+	switch {
+	case expired(x.state, c.key()):
+		return failure(errIDExpired)
+	case !known:
+		return null
+	}
+	outcome := receipt(stored).first()
+	if outcome.kind != resultError && !outcome.is(outcomePending) && !outcome.is(outcomeDone) {
+		return failure(errNotATransfer)
+	}
+	return outcome
+}

@@ -1,0 +1,190 @@
+package command
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// These bounds keep a refund far below every limit on what a request does (T5).
+const (
+	maxTransferSteps = 64
+	maxTransferSize  = 64 << 10
+	// maxHomeKey leaves room for the name of the key beside it (see payOut).
+	maxHomeKey = MaxKey - 2*MaxID
+)
+
+var (
+	errTransferTooLarge = errors.New("ERR a TRANSFER has at most 64 steps and 64 KiB")
+	errNoHomeTag        = errors.New("ERR a TRANSFER's key needs a {hash tag}")
+	errNothingGiven     = errors.New("ERR a TRANSFER needs a GIVE, HGIVE or SGIVE step")
+	errGiveSides        = errors.New("ERR exactly one of the two keys must have the hash tag of the TRANSFER's key; within one tag, use TXN")
+	errGiveAmount       = errors.New("ERR the amount must be a positive integer")
+	errHomeKeyTooLong   = errors.New("ERR key exceeds maximum allowed size (768 bytes in a TRANSFER)")
+	errHomeWrite        = errors.New("ERR a refund could not undo this write; under the TRANSFER's own hash tag, only XADD may be a step")
+	errThirdSlot        = errors.New("CROSSSLOT a TRANSFER's keys may have its own hash tag, and be in one other slot")
+)
+
+// transfer is a parsed TRANSFER. It runs in three stages, each a write of its own, and each parses it anew.
+type transfer struct {
+	args       [][]byte // the key, the request ID and the steps
+	receiptKey []byte
+	digest     digest
+	// home has the keys under the TRANSFER's own hash tag, and away the others. Going by the tag
+	// rather than the slot means that two players who happen to share a slot are no special case.
+	home, away half
+
+	stage func(*execution, *transfer) result
+	// These are for take.
+	waits, pending bool
+	// These are for deliver and settle, which are internal.
+	internal      bool
+	number, floor Serial
+	origin        view.ChainID
+	outcome       result
+}
+
+// half is the part of a transfer that touches one slot.
+type half struct {
+	Request // holds the slot and the keys
+	legs    []leg
+}
+
+// leg is what one step does in one half. Either it is a step as in a TXN, or goods leave or enter a key.
+type leg struct {
+	number int
+	step   step
+
+	goods     *goods
+	leaving   bool
+	name, key []byte // as the user and as kv have it
+}
+
+// parseTransfer parses what follows the name in: TRANSFER key request-id [NOWAIT] steps...
+func (r *Request) parseTransfer(args [][]byte) error {
+	waits := len(args) < 3 || !Is(args[2], "nowait")
+	if !waits {
+		args = append(args[:2:2], args[3:]...)
+	}
+	t, err := newTransfer(args)
+	if err == nil {
+		t.waits = waits
+		r.stage(t, (*execution).take, &t.home)
+	}
+	return err
+}
+
+// stage makes the request one stage of a transfer.
+func (r *Request) stage(t *transfer, run func(*execution, *transfer) result, h *half) {
+	t.stage, r.transfer, r.slot, r.keys = run, t, h.slot, append(r.keys[:0], h.keys...)
+}
+
+func newTransfer(args [][]byte) (*transfer, error) {
+	if len(args) < 4 {
+		return nil, WrongArity("transfer")
+	}
+	key, id, words := args[0], args[1], args[2:]
+	switch {
+	case view.TagOf(key) == nil:
+		return nil, errNoHomeTag
+	case len(id) == 0 || len(id) > MaxID:
+		return nil, errIDLength
+	case len(packWords(nil, args)) > maxTransferSize:
+		return nil, errTransferTooLarge
+	}
+	t := &transfer{args: args, receiptKey: appendReceiptKey(nil, view.SlotOf(key), id)}
+	// No TXN's digest is of bytes that start like this. What follows is part of the disk format.
+	sum := sha256.Sum256(packWords([]byte("transfer"), words))
+	t.digest = digest(sum[:])
+
+	gives := false
+	for number := 1; len(words) > 0; number++ {
+		if number > maxTransferSteps {
+			return nil, errTransferTooLarge
+		}
+		step, rest, err := cutStep(words)
+		if err == nil {
+			kind := goodsKindOf(step[0])
+			if gives = gives || kind != nil; kind != nil {
+				err = t.parseGive(number, kind, step[1:])
+			} else {
+				err = t.parseStep(number, step)
+			}
+		}
+		if errors.Is(err, errCrossSlot) {
+			err = errThirdSlot
+		}
+		if err != nil {
+			return nil, inStep(number, err)
+		}
+		words = rest
+	}
+	if !gives {
+		return nil, errNothingGiven
+	}
+	return t, nil
+}
+
+func (t *transfer) halfOf(name []byte) *half {
+	if bytes.Equal(view.TagOf(name), view.TagOf(t.args[0])) {
+		return &t.home
+	}
+	return &t.away
+}
+
+func (t *transfer) parseStep(number int, words [][]byte) error {
+	s, err := new(Request).parseStep(words) // only to learn its key
+	if err != nil {
+		return err
+	}
+	if len(s.keys) == 0 {
+		return fmt.Errorf("ERR a step of a TRANSFER needs a key, which '%s' has not", s.name)
+	}
+	h := t.halfOf(s.key()[keyPrefixLen:])
+	if h == &t.home && s.write && s.name != "xadd" {
+		return errHomeWrite
+	}
+	s, err = h.parseStep(words)
+	h.legs = append(h.legs, leg{number: number, step: s})
+	return err
+}
+
+func (t *transfer) parseGive(number int, kind *goodsKind, args [][]byte) error {
+	g, err := kind.parse(args)
+	if err != nil {
+		return err
+	}
+	if t.halfOf(args[0]) == t.halfOf(args[1]) {
+		return errGiveSides
+	}
+	for i, name := range args[:2] {
+		h := t.halfOf(name)
+		if h == &t.home && len(name) > maxHomeKey {
+			return errHomeKeyTooLong
+		}
+		if err := h.addKey(name); err != nil {
+			return err
+		}
+		h.legs = append(h.legs, leg{number: number, goods: g, leaving: i == 0, name: name, key: h.keys[len(h.keys)-1]})
+	}
+	return nil
+}
+
+func packWords(out []byte, words [][]byte) []byte {
+	for _, word := range words {
+		out = append(binary.AppendUvarint(out, uint64(len(word))), word...)
+	}
+	return out
+}
+
+func unpackWords(packed []byte) (words [][]byte) {
+	for len(packed) > 0 {
+		size, n := binary.Uvarint(packed)
+		words, packed = append(words, packed[n:][:size:size]), packed[n:][size:]
+	}
+	return words
+}

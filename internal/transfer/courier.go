@@ -1,0 +1,256 @@
+package transfer
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/server/forward"
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+const (
+	// lookEvery is how soon a new head takes up an outbox. A new transfer does not wait for that.
+	lookEvery = 250 * time.Millisecond
+	// A delivery that fails is tried again after firstPause, which doubles up to longestPause.
+	firstPause   = 20 * time.Millisecond
+	longestPause = 500 * time.Millisecond
+	// complainAfter outlasts a failover.
+	complainAfter = 10 * time.Second
+)
+
+// Courier delivers and settles the transfers of the chains that its node heads.
+type Courier struct {
+	node    *backend.Node
+	router  forward.Router
+	logger  *slog.Logger
+	callers callers
+	wake    wait.Signal
+	running sync.WaitGroup
+
+	done, refunded, unclaimed atomic.Uint64
+	complainedAt              atomic.Int64 // an uptime
+
+	mu       sync.Mutex
+	due      map[view.ChainID]bool // chains whose outbox is worth a look now
+	outboxes map[view.ChainID]*outbox
+}
+
+// outbox is the work on one chain, for as long as the replica serves as its head without a break.
+type outbox struct {
+	replica backend.Replica
+	ticket  chain.Ticket
+	ctx     context.Context
+	stop    context.CancelFunc
+
+	mu    sync.Mutex
+	queue *Queue
+}
+
+// NewCourier returns a courier for the named node. It has links of its own, so that no client's backlog holds it up.
+func NewCourier(name string, node backend.Backend, logger *slog.Logger) *Courier {
+	n := &backend.Node{Backend: node, Name: name, Started: time.Now()}
+	return &Courier{
+		node: n, router: forward.Router{Links: forward.NewLinks(node.DialForward, logger), View: n.View}, logger: logger,
+		wake: wait.NewSignal(), due: map[view.ChainID]bool{}, outboxes: map[view.ChainID]*outbox{},
+	}
+}
+
+// Run returns once ctx has ended and no replica is in use.
+func (c *Courier) Run(ctx context.Context) {
+	defer c.router.Links.Close()
+	defer c.running.Wait()
+	all := time.NewTicker(lookEvery)
+	defer all.Stop()
+	for {
+		select {
+		case <-all.C:
+			for id := range c.node.Chains() {
+				c.look(ctx, view.ChainID(id))
+			}
+		case <-c.wake:
+			c.mu.Lock()
+			due := c.due
+			c.due = map[view.ChainID]bool{}
+			c.mu.Unlock()
+			for id := range due {
+				c.look(ctx, id)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Courier) lookSoon(id view.ChainID) {
+	c.mu.Lock()
+	c.due[id] = true
+	c.mu.Unlock()
+	c.wake.Wake()
+}
+
+// look starts the deliveries that are due on a chain.
+func (c *Courier) look(ctx context.Context, id view.ChainID) {
+	o := c.outbox(ctx, id)
+	if o == nil {
+		return
+	}
+	state := o.replica.State()
+	o.mu.Lock()
+	deliveries := o.queue.Start(state)
+	o.mu.Unlock()
+	state.Close()
+	if !o.replica.Confirm(o.ticket) { // The state may have been replaced meanwhile.
+		c.drop(id)
+		return
+	}
+	for _, d := range deliveries {
+		c.running.Go(func() { c.carry(id, o, d) })
+	}
+}
+
+// outbox returns nil unless this node heads the chain. Only Run changes outboxes, so it reads them with no lock.
+func (c *Courier) outbox(ctx context.Context, id view.ChainID) *outbox {
+	members, replica := c.node.View(id).Members, c.node.Replica(id)
+	// Status takes the replica's lock, so the event that committed a new transfer has applied it too.
+	if len(members) == 0 || members[0].Node != c.node.Name || replica == nil || replica.Status().Role != chain.Head {
+		c.drop(id)
+		return nil
+	}
+	// Any committed state will do, so this is a read that names no key.
+	ticket, serving := replica.Admit([][]byte{}, chain.JustNow)
+	if o := c.outboxes[id]; o != nil && o.replica == replica && o.ticket == ticket {
+		return o
+	}
+	if c.drop(id); !serving {
+		return nil
+	}
+	o := &outbox{replica: replica, ticket: ticket, queue: NewQueue(id, c.node.Chains())}
+	o.ctx, o.stop = context.WithCancel(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.outboxes[id] = o
+	return o
+}
+
+func (c *Courier) drop(id view.ChainID) {
+	if o := c.outboxes[id]; o != nil {
+		o.stop()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.outboxes, id)
+	}
+}
+
+// carry never gives up, since only the other chain may refuse a transfer (T4).
+func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
+	began := time.Now()
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		err := c.try(o, d)
+		if err == nil {
+			break
+		}
+		if last, now := c.complainedAt.Load(), c.node.Uptime(); time.Since(began) > complainAfter &&
+			now-time.Duration(last) > complainAfter && c.complainedAt.CompareAndSwap(last, int64(now)) {
+			c.logger.Warn("a transfer is held up; its goods are safe, and it will be tried until it ends", "from", id, "to", d.To, "error", err)
+		}
+		if !wait.Sleep(o.ctx, pause) {
+			return
+		}
+	}
+	o.mu.Lock()
+	o.queue.Settled(d)
+	o.mu.Unlock()
+	c.lookSoon(id)
+}
+
+func (c *Courier) try(o *outbox, d Delivery) error {
+	o.mu.Lock()
+	words := o.queue.Request(d)
+	o.mu.Unlock()
+	reply, err := c.router.Write(o.ctx, d.To, words)
+	if err != nil {
+		return err
+	}
+	request, err := d.Parcel.Settlement(reply)
+	if err != nil {
+		return err
+	}
+	s := &settlement{request: request, callers: &c.callers, done: make(chan error, 1)}
+	o.replica.Write(s)
+	select {
+	case err = <-s.done:
+	case <-o.ctx.Done():
+		err = o.ctx.Err()
+	}
+	if err == nil {
+		c.count(s)
+	}
+	return err
+}
+
+func (c *Courier) count(s *settlement) {
+	switch {
+	case s.reply[0] != ':': // It was settled before.
+		return
+	case s.request.Refunds():
+		c.refunded.Add(1)
+	default:
+		c.done.Add(1)
+	}
+	if string(s.reply) != ":0\r\n" {
+		c.unclaimed.Add(1)
+		c.logger.Warn("a transfer's goods did not fit their key, and are in KEY:unclaimed:ID beside it", "slot", s.request.Slot())
+	}
+}
+
+// settlement is a chain.Write.
+type settlement struct {
+	request *command.Request
+	callers *callers
+	reply   []byte
+	done    chan error
+}
+
+func (s *settlement) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
+	if effects, s.reply = s.request.Execute(state, turn, command.RESP2, nil); !turn.Budget.Spent() {
+		s.callers.release(s.request.TransferID())
+	}
+	return effects
+}
+
+func (s *settlement) Done(err error) { s.done <- err }
+
+// Stats is what a node's metrics show of its transfers.
+type Stats struct {
+	Pending int
+	Oldest  time.Duration // the age of the oldest that is pending
+	// These count settlements. Unclaimed ones paid some goods beside their key.
+	Done, Refunded, Unclaimed uint64
+}
+
+// Stats may be called at any time.
+func (c *Courier) Stats() Stats {
+	stats := Stats{Done: c.done.Load(), Refunded: c.refunded.Load(), Unclaimed: c.unclaimed.Load()}
+	c.mu.Lock()
+	outboxes := slices.Collect(maps.Values(c.outboxes))
+	c.mu.Unlock()
+	for _, o := range outboxes {
+		o.mu.Lock()
+		count, oldest := o.queue.Backlog()
+		o.mu.Unlock()
+		if stats.Pending += count; oldest != 0 {
+			stats.Oldest = max(stats.Oldest, time.Since(oldest.Taken().Time()))
+		}
+	}
+	return stats
+}

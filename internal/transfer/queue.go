@@ -1,0 +1,97 @@
+// Package transfer finishes what a TRANSFER has begun, by rules T2 to T6 of docs/protocol.md.
+// Package command says what each stage does to the state. This one makes the stages happen.
+//
+// A Queue decides what to deliver next, with no I/O, so the simulator runs it too. A Courier does the sending.
+package transfer
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// window is how many transfers from one chain to another are under way at a time. Each
+// destination has its own, so a chain that is down holds up only the transfers that go to it.
+const window = 64
+
+// Queue is what a head knows of its chain's outbox. It is only a cache: a new head starts
+// with an empty one, and two that work at once do no harm. It is not safe for concurrent use.
+type Queue struct {
+	chain  view.ChainID
+	chains int
+	seen   command.Serial // the newest transfer that it has heard of
+	lanes  []*lane        // one for each destination that has unsettled transfers
+}
+
+// lane has the unsettled transfers to one chain. Both lists ascend, and started is all below waiting.
+type lane struct {
+	to               view.ChainID
+	started, waiting []command.Serial
+}
+
+// Delivery is a transfer that is under way. It must be sent until it is settled.
+type Delivery struct {
+	To     view.ChainID
+	Number command.Serial
+	Parcel command.Parcel
+}
+
+// NewQueue returns an empty queue for one of so many chains.
+func NewQueue(id view.ChainID, chains int) *Queue { return &Queue{chain: id, chains: chains} }
+
+// Start learns of new transfers, and returns those that are to set out now.
+// The state must be a committed one (T2), and no older than at the last call.
+func (q *Queue) Start(state kv.Reader) (deliveries []Delivery) {
+	last := command.LastSerial(state)
+	if last > q.seen {
+		command.ScanOutbox(state, q.seen, func(number command.Serial, to view.Slot) bool {
+			l := q.lane(to.Chain(q.chains))
+			l.waiting, last = append(l.waiting, number), max(last, number)
+			return true
+		})
+		q.seen = last
+	}
+	for _, l := range q.lanes {
+		for ; len(l.waiting) > 0 && len(l.started) < window; l.waiting = l.waiting[1:] {
+			if parcel, unsettled := command.ParcelIn(state, l.waiting[0]); unsettled { // An earlier head may have settled it.
+				l.started = append(l.started, l.waiting[0])
+				deliveries = append(deliveries, Delivery{l.to, l.waiting[0], parcel})
+			}
+		}
+	}
+	q.lanes = slices.DeleteFunc(q.lanes, func(l *lane) bool { return len(l.started) == 0 })
+	return deliveries
+}
+
+func (q *Queue) lane(to view.ChainID) *lane {
+	i := slices.IndexFunc(q.lanes, func(l *lane) bool { return l.to == to })
+	if i < 0 {
+		i, q.lanes = len(q.lanes), append(q.lanes, &lane{to: to})
+	}
+	return q.lanes[i]
+}
+
+// Request returns what to send for a delivery that is not settled yet.
+func (q *Queue) Request(d Delivery) [][]byte {
+	floor := q.lane(d.To).started[0] // T6
+	return d.Parcel.Delivery(q.chain, floor)
+}
+
+// Settled says that the delivery's settlement has committed. That may make room for Start.
+func (q *Queue) Settled(d Delivery) {
+	l := q.lane(d.To)
+	l.started = slices.DeleteFunc(l.started, func(number command.Serial) bool { return number == d.Number })
+}
+
+// Backlog returns how many transfers are unsettled, and the oldest of them, or 0.
+func (q *Queue) Backlog() (count int, oldest command.Serial) {
+	for _, l := range q.lanes {
+		count += len(l.started) + len(l.waiting)
+		if len(l.started) > 0 && (oldest == 0 || l.started[0] < oldest) {
+			oldest = l.started[0]
+		}
+	}
+	return count, oldest
+}
