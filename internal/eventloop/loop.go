@@ -161,7 +161,7 @@ func (l *Loop) poll() bool {
 		l.coalescer.polledAt = l.now
 		for t := range l.poller.poll {
 			l.coalescer.noteInput(l.now, &t.inputAt)
-			l.schedule(t, input)
+			l.schedule(t)
 		}
 	}
 	return !l.ready.empty()
@@ -193,7 +193,7 @@ func (l *Loop) work(as role) outcome {
 	return usedSlice
 }
 
-func (l *Loop) schedule(t *Task, why cause) {
+func (l *Loop) schedule(t *Task) {
 	if t.woken || t.run == nil {
 		return
 	}
@@ -201,7 +201,7 @@ func (l *Loop) schedule(t *Task, why cause) {
 		t.wokenCond.Signal()
 		return
 	}
-	l.ready.push(t, why)
+	l.ready.push(t)
 }
 
 // take starts the first task of the queue, and finds help for the rest if they need it.
@@ -224,10 +224,11 @@ func (l *Loop) take(as role) *Task {
 // finish ends a task's run, and returns the role in which it ended.
 func (l *Loop) finish(t *Task) role {
 	as := t.role
+	l.ready.charge(t, l.now-t.started)
 	l.running = slices.DeleteFunc(l.running, func(other *Task) bool { return other == t })
 	if t.role = notRunning; t.woken {
 		t.woken = false
-		l.schedule(t, wake)
+		l.schedule(t)
 		l.interrupt()
 	}
 	return as

@@ -166,14 +166,23 @@ func TestOnlyManySparseConnectionsAreCoalesced(t *testing.T) {
 	}
 }
 
-func TestNewInputDoesNotWaitForAllThatWereWoken(t *testing.T) {
+func TestLightAndHeavyTasksShareTheTime(t *testing.T) {
 	var q queues
-	for range 64 {
-		q.push(new(Task), wake)
+	costs, used := map[*Task]time.Duration{}, map[time.Duration]time.Duration{}
+	for cost, tasks := range map[time.Duration]int{timeSlice: 64, timeSlice / 10: 2} {
+		for range tasks {
+			task := new(Task)
+			costs[task] = cost
+			q.push(task)
+		}
 	}
-	newcomer := new(Task)
-	q.push(newcomer, input)
-	if first, second := q.pop(), q.pop(); first != newcomer && second != newcomer {
-		t.Error("it is not among the next two")
+	for range 100_000 {
+		task := q.pop()
+		used[costs[task]] += costs[task]
+		q.charge(task, costs[task])
+		q.push(task)
+	}
+	if ratio := float64(used[timeSlice]) / float64(used[timeSlice/10]); ratio < 0.9 || ratio > 1.1 {
+		t.Errorf("the heavy tasks got %.2f times as much time as the light ones", ratio)
 	}
 }

@@ -1,27 +1,24 @@
 package eventloop
 
-// cause is why a task is ready to run.
-type cause uint8
+import "time"
 
-const (
-	input cause = iota
-	wake
-)
-
-// queues holds the tasks that are ready, in one queue for each cause, and serves the two in turn.
-//
-// With a single queue, the readers of a hot key would move as a convoy. One answer from the tail wakes
-// them all, none of their next requests is seen until the last has run, and then all wait for
-// the next answer with nothing left to do. This way, that question is asked while there is still work.
+// queues holds the tasks that are ready. A task whose last run used a whole time slice is heavy, and
+// waits in a queue of its own. The two queues share the time equally, so a client that asks for
+// little waits for about one heavy task, however many there are.
 type queues struct {
-	by   [2]struct{ first, last *Task }
-	next cause
+	light, heavy queue
+	lightTime    time.Duration // used since a heavy task last started
 }
 
-func (q *queues) empty() bool { return q.by[input].first == nil && q.by[wake].first == nil }
+type queue struct{ first, last *Task }
 
-func (q *queues) push(t *Task, why cause) {
-	queue := &q.by[why]
+func (q *queues) empty() bool { return q.light.first == nil && q.heavy.first == nil }
+
+func (q *queues) push(t *Task) {
+	queue := &q.light
+	if t.heavy {
+		queue = &q.heavy
+	}
 	if queue.first == nil {
 		queue.first = t
 	} else {
@@ -32,12 +29,19 @@ func (q *queues) push(t *Task, why cause) {
 
 // pop needs a task in one of the queues.
 func (q *queues) pop() *Task {
-	if q.by[q.next].first == nil {
-		q.next ^= 1
+	queue := &q.light
+	if q.light.first == nil || q.heavy.first != nil && q.lightTime >= timeSlice {
+		queue, q.lightTime = &q.heavy, 0
 	}
-	queue := &q.by[q.next]
 	t := queue.first
 	queue.first, t.next = t.next, nil
-	q.next ^= 1
 	return t
+}
+
+// charge follows each run of a task.
+func (q *queues) charge(t *Task, took time.Duration) {
+	if !t.heavy {
+		q.lightTime += took
+	}
+	t.heavy = took >= timeSlice
 }

@@ -14,6 +14,7 @@ type Task struct {
 	woken     bool   // since its last run began
 	wokenCond sync.Cond
 	role      role
+	heavy     bool // see queues
 	next      *Task
 	started   time.Duration
 	inputAt   time.Duration
@@ -40,7 +41,7 @@ func (t *Task) Wake() {
 	l := t.loop
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.schedule(t, wake); !l.ready.empty() {
+	if l.schedule(t); !l.ready.empty() {
 		l.interrupt()
 	}
 }
