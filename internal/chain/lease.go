@@ -64,11 +64,6 @@ func (r *Replica) isSilent(m mate) bool { return m.silent(r.beats) }
 
 func (c *contact) silent(beats uint64) bool { return c.refused || c.unanswered(beats) >= silentAfter }
 
-// justStopped reports whether a mate owes an answer, and is no later than a sudden death would make it.
-func (c *contact) justStopped(beats uint64) bool {
-	return c.unanswered(beats) > 0 && c.lateness <= 2*silentAfter
-}
-
 // unanswered leaves out the newest beat, whose answers are still on their way.
 func (c *contact) unanswered(beats uint64) uint64 { return max(beats-c.answered, 1) - 1 }
 

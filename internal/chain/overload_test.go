@@ -6,20 +6,33 @@ import (
 	"testing"
 )
 
-func TestALongQueueRefusesWritesOnlyWhileEveryMemberAnswers(t *testing.T) {
-	late := strings.Repeat("pause c\nwait 400ms\nresume c\n", 4)
-	for trouble, refuses := range map[string]bool{"hold c disk": true, "pause c": false, late + "pause c": true} {
-		w := startABC(t)
-		script := trouble + "\n" + strings.Repeat("a: INCR coins\n", 100) + "wait 400ms\na: DECR coins"
-		for line := range strings.SplitSeq(script, "\n") {
-			if err := w.do(line); err != nil {
-				t.Fatal(err)
-			}
-			w.settle()
+// The writes behind a long one wait for many times their patience (W7).
+func TestAQueueThatMovesRefusesNothing(t *testing.T) {
+	w := startABC(t)
+	script := "hold a long\na: long INCR coins\n" + strings.Repeat("a: INCR coins\n", 100) + "wait 5s\nrelease"
+	for line := range strings.SplitSeq(script, "\n") {
+		if err := w.do(line); err != nil {
+			t.Fatal(err)
 		}
-		if got := w.out.String(); (got == "a: DECR coins => TRYAGAIN the chain is overloaded\n") != refuses || !refuses && got != "" {
-			t.Errorf("after %q: %q", trouble, got)
+		w.settle()
+	}
+	if got := w.out.String(); strings.Contains(got, "TRYAGAIN") || strings.Contains(got, "INDOUBT") || !strings.HasSuffix(got, "=> :101\n") {
+		t.Errorf("got ...%s", got[max(len(got)-200, 0):])
+	}
+}
+
+func TestAQueueThatStandsStillIsGivenUpInTime(t *testing.T) {
+	w := startABC(t)
+	big := "a: SET k " + strings.Repeat("x", 1<<20) + "\n"
+	for line := range strings.SplitSeq("hold c disk\n"+strings.Repeat(big, 5)+"a: INCR coins\nwait 1450ms", "\n") {
+		if err := w.do(line); err != nil {
+			t.Fatal(err)
 		}
+		w.settle()
+	}
+	got := w.out.String()
+	if strings.Count(got, "INDOUBT") != 4 || !strings.Contains(got, "a: INCR coins => TRYAGAIN the chain has committed nothing") {
+		t.Errorf("got %s", strings.ReplaceAll(got, "x", ""))
 	}
 }
 

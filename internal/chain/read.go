@@ -7,8 +7,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-const maxWaitingReads = 1 << 15
-
 // maxQuestions is how many questions a member may have in flight, which bounds the tail's load (R3).
 const maxQuestions = 64
 
@@ -44,10 +42,6 @@ type waitingRead struct {
 // Await admits a read that the Gate did not.
 func (r *Replica) Await(now Time, read Read) {
 	r.observe(now)
-	if len(r.waiting) >= maxWaitingReads {
-		read.Ready(0, ErrOverloaded)
-		return
-	}
 	r.gate.countDirtyRead()
 	w := waitingRead{Read: read, arrived: min(read.Arrived(), r.now), deadline: r.readDeadline()}
 	if !r.settleRead(&w) {
@@ -88,8 +82,8 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 		w.Ready(0, ErrRestoring)
 	case r.Proven() && r.isCurrentFor(w) && r.hasLease(): // R1
 		w.Ready(Ticket(r.gate.generation.Load()), nil)
-	case r.now >= w.deadline:
-		w.Ready(0, cmp.Or(r.blockage(), ErrOverloaded))
+	case r.now >= w.deadline && !r.moving():
+		w.Ready(0, cmp.Or(r.blockage(), ErrStalled))
 	default:
 		return false
 	}

@@ -107,6 +107,9 @@ type Replica struct {
 	now Time
 	// blockedSince is when the chain stopped being able to commit, or never.
 	blockedSince Time
+	// movedAt is when the chain last did work that requests may be waiting for, and movedTo was the commit point then.
+	movedAt Time
+	movedTo view.Seq
 	// outgoing is reused for every message, so that sending allocates nothing.
 	outgoing     Message
 	reported     summary
@@ -250,6 +253,7 @@ func (r *Replica) advance() {
 		r.passMark()
 		r.answerQuestions()
 		r.noteBlockage()
+		r.noteMovement()
 		r.runWrites()
 		r.forward()
 		r.releaseReplies()
@@ -292,7 +296,7 @@ func (r *Replica) noteBlockage() {
 	}
 }
 
-// patience is how long a request may wait. It outlasts a failover, and leaves
+// patience is how long a request may wait for a chain in trouble. It outlasts a failover, and leaves
 // time to answer within 1.5 s.
 const patience = 1300 * time.Millisecond
 
@@ -300,3 +304,27 @@ const patience = 1300 * time.Millisecond
 // blocked for longer than a failover takes, requests fail at once: replies keep
 // their order, so waiting would stall a connection's other chains as well.
 func (r *Replica) deadline() Time { return min(r.now, r.blockedSince) + patience }
+
+// noteMovement counts a commit as work done, and a long write or a large entry's apply as work under way.
+func (r *Replica) noteMovement() {
+	if r.log.committed != r.movedTo || r.log.applying > r.log.applied.Seq || r.long != nil && !r.long.ran {
+		r.movedAt, r.movedTo = r.now, r.log.committed
+	}
+}
+
+// moving reports whether requests are merely queued behind other work. If so they
+// outlast their deadlines, since load is never a reason to refuse (W7).
+func (r *Replica) moving() bool {
+	return r.isMember() && r.now < min(r.movedAt+patience, r.deadline(), r.majorityDeadline())
+}
+
+// trouble says why a request has run out of time.
+func (r *Replica) trouble() TryAgain {
+	switch {
+	case r.blockage() != "":
+		return r.blockage()
+	case r.needsMajority() && r.unconfirmedSince != never:
+		return ErrNoMajority
+	}
+	return ErrStalled
+}

@@ -51,7 +51,7 @@ const (
 	ErrMemberMissing TryAgain = "a member of the chain is missing"
 	ErrNoMajority    TryAgain = "the chain is missing a member and the manager has no majority"
 	ErrChanging      TryAgain = "the chain is changing its view"
-	ErrOverloaded    TryAgain = "the chain is overloaded"
+	ErrStalled       TryAgain = "the chain has committed nothing for over a second"
 	ErrRestoring     TryAgain = "the chain is being restored from a backup"
 )
 

@@ -1,20 +1,14 @@
 package chain
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// Beyond these bounds, the head refuses writes as overloaded.
-const (
-	maxWaitingWrites  = 1 << 13
-	maxUnappliedBytes = 16 << 20
-	// A queue of longQueue uncommitted writes is too long once its oldest has used up a quarter of its patience.
-	longQueue = 32
-)
+// Writes wait at the head while so many bytes of its entries are not yet applied.
+const maxUnappliedBytes = 4 << 20
 
 type writes struct {
 	held []heldWrite // not yet executed, oldest first
@@ -46,12 +40,8 @@ type owedReply struct {
 // Write takes a client's request, if this is the head.
 func (r *Replica) Write(now Time, w Write) {
 	r.observe(now)
-	switch {
-	case !r.isHead():
+	if !r.isHead() {
 		w.Done(ErrElsewhere)
-		return
-	case len(r.held)+len(r.owed) >= maxWaitingWrites:
-		w.Done(ErrOverloaded)
 		return
 	}
 	deadline := min(r.deadline(), r.majorityDeadline())
@@ -71,7 +61,7 @@ func (r *Replica) runWrites() {
 	r.budget = eventBudget
 	ran := 0
 	for _, w := range r.held {
-		if r.awaitsHuge() || r.long != nil || r.awaitsMajority(w) {
+		if r.backlogged() || r.awaitsHuge() || r.long != nil || r.awaitsMajority(w) {
 			break
 		}
 		r.execute(w)
@@ -80,14 +70,13 @@ func (r *Replica) runWrites() {
 	r.held = slices.Delete(r.held, 0, ran)
 }
 
+// backlogged reports whether the head should log no more until the disks have caught up.
+func (r *Replica) backlogged() bool { return r.log.bytes > maxUnappliedBytes || r.host.Overloaded() }
+
 // execute runs a write against the newest state, committed or not, and logs its effects (W1).
 func (r *Replica) execute(w heldWrite) {
 	if r.sealedTo(w.Write) {
 		w.Done(ErrRestoring)
-		return
-	}
-	if r.log.bytes > maxUnappliedBytes || r.host.Overloaded() || r.fallingBehind() {
-		w.Done(ErrOverloaded)
 		return
 	}
 	state, turn := r.host.State(), r.clientsTurn()
@@ -105,15 +94,6 @@ func (r *Replica) logEffects(w heldWrite, effects kv.Batch, at kv.Timestamp) {
 		r.append(effects, at)
 	}
 	r.owed = append(r.owed, owedReply{w, r.log.last().Seq, len(effects) > 0})
-}
-
-// fallingBehind reports whether writes arrive faster than the chain commits them.
-// Logging more would leave them all INDOUBT, where a refusal is prompt and certain.
-// A member that has just stopped answering is another matter: a failover will
-// commit the whole queue at once. One that has long been late is merely busy.
-func (r *Replica) fallingBehind() bool {
-	return len(r.owed) >= longQueue && r.owed[0].deadline-r.now < patience*3/4 && r.owed[0].restsOn > r.log.committed &&
-		!slices.ContainsFunc(r.mates, func(m mate) bool { return m.justStopped(r.beats) })
 }
 
 // append makes the next entry. Only the head does.
@@ -149,16 +129,17 @@ func (r *Replica) releaseReplies() {
 	})
 }
 
+// expireWrites gives up on the writes whose time has run out, unless their queue is moving.
 func (r *Replica) expireWrites() {
-	why := ErrNoMajority
-	if w := r.long; w != nil && !w.ran || r.awaitsHuge() {
-		why = ErrOverloaded
-	} else if w != nil && r.now >= w.deadline {
-		r.abandonLong(cmp.Or(r.blockage(), why))
+	if r.moving() {
+		return
+	}
+	if w := r.long; w != nil && w.ran && r.now >= w.deadline {
+		r.abandonLong(r.trouble())
 	}
 	r.held = slices.DeleteFunc(r.held, func(w heldWrite) bool {
 		if r.now >= w.deadline {
-			w.Done(cmp.Or(r.blockage(), why))
+			w.Done(r.trouble())
 		}
 		return r.now >= w.deadline
 	})
@@ -181,10 +162,8 @@ func (r *Replica) failReplies(replies []owedReply, then Time) []owedReply {
 			return false
 		case w.logged:
 			w.Done(ErrInDoubt) // W4: never TRYAGAIN
-		case w.restsOn <= r.log.committed:
-			w.Done(cmp.Or(r.blockage(), ErrNoMajority))
 		default:
-			w.Done(cmp.Or(r.blockage(), ErrOverloaded))
+			w.Done(r.trouble())
 		}
 		return true
 	})
