@@ -71,6 +71,10 @@ func (r *Replica) turn() kv.Turn {
 // clientsTurn also says whether a duty has work left.
 func (r *Replica) clientsTurn() kv.Turn {
 	turn := r.turn()
-	turn.Overdue = r.mayDoDuties() && slices.ContainsFunc(r.duties, func(d duty) bool { return d.Due(turn) })
+	turn.Overdue = r.isBehind(turn)
 	return turn
+}
+
+func (r *Replica) isBehind(turn kv.Turn) bool {
+	return r.mayDoDuties() && slices.ContainsFunc(r.duties, func(d duty) bool { return d.Due(turn) })
 }

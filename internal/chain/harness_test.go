@@ -107,7 +107,7 @@ func (n *node) start() {
 	n.Replica = chain.New(chain.Config{
 		Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now,
 		Applied: n.applied, Unapplied: n.log[n.applied.Seq-n.floor:],
-		Duties: func() []chain.Duty { return duty.All(n.settings) },
+		Duties: func() []chain.Duty { return duty.All(n.settings, new(duty.Pacer)) },
 	}, n)
 }
 

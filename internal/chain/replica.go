@@ -168,7 +168,7 @@ func (r *Replica) Tick(now Time) (next Time) {
 	if invariants.Enabled {
 		r.CheckInvariants()
 	}
-	if r.isLearner() || r.isMember() && !r.isOpen() {
+	if r.isLearner() || r.isMember() && !r.isOpen() || r.isBehind(r.turn()) {
 		return r.now + TickEvery
 	}
 	return min((r.period+1)*r.beatEvery(), r.now+quietTickEvery)

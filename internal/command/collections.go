@@ -57,33 +57,42 @@ func (c collection) appendEach(out []byte, p Protocol, names [][]byte, reply fun
 func (c collection) put(name, value []byte) { c.x.change(kv.Put, c.key, c.field(name), value) }
 
 func (c collection) remove(names [][]byte) result {
-	removed := 0
+	old, removed := c.x.expect(c.key, c.keyType), 0
 	for _, name := range names {
 		if _, found := c.probe(name); found {
 			c.x.change(kv.Delete, c.key, c.field(name), nil)
+			c.dropDeadline(old, name)
 			removed++
 		}
 	}
-	if removed == 0 {
-		c.x.expect(c.key, c.keyType)
-	}
-	c.resize(-removed)
+	c.resizeFrom(old, -removed)
 	return integer(removed)
+}
+
+func (c collection) dropDeadline(h header, name []byte) {
+	if h.timed && c.keyType == typeHash {
+		c.x.dropDeadline(c.key, c.field(name))
+	}
 }
 
 // resize changes the count, and with that checks the key's type.
 func (c collection) resize(by int) {
-	if by == 0 {
-		return
+	if by != 0 {
+		c.resizeFrom(c.x.expect(c.key, c.keyType), by)
 	}
-	old := c.x.expect(c.key, c.keyType)
-	count := old.count() + by
-	if count == 0 {
+}
+
+func (c collection) resizeFrom(old header, by int) {
+	switch count := old.count() + by; {
+	case by == 0:
+	case count > 0:
+		var body [binary.MaxVarintLen64]byte
+		c.x.putHeader(c.key, old, header{keyType: c.keyType, body: binary.AppendUvarint(body[:0], uint64(count))})
+	case old.timed:
+		c.x.removeTimed(c.key)
+	default:
 		c.x.deleteHeader(c.key)
-		return
 	}
-	var body [binary.MaxVarintLen64]byte
-	c.x.putHeader(c.key, old, header{c.keyType, binary.AppendUvarint(body[:0], uint64(count))})
 }
 
 // parts says what a reply shows of each member.

@@ -41,7 +41,6 @@ var (
 	errRequestTooLarge = errors.New("ERR request exceeds maximum allowed size (4 MiB)")
 	errWritesTooMuch   = errors.New("ERR request would write more than 8 MiB; split it up")
 	errReadsTooMuch    = errors.New("ERR request would read more than 128 MiB; split it up, or use HSCAN or SSCAN")
-	errNoExpiry        = errors.New("ERR syntax error: keys do not expire in Picket")
 	errIDLength        = errors.New("ERR request ID must be 1 to 128 bytes")
 	errIDReused        = errors.New("IDREUSED this request ID was used with other steps")
 	errIDExpired       = errors.New("IDEXPIRED this request ID is older than the request retention, so it may have been applied")

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 )
@@ -22,12 +23,15 @@ type db struct {
 	t        fatal
 	state    *kv.Memory
 	now      kv.Timestamp
+	overdue  bool
 	protocol Protocol
 	request  Request
 	effects  kv.Batch // of the latest command
 }
 
-func newDB(t fatal) *db { return &db{t: t, state: kv.NewMemory(), protocol: RESP2} }
+func newDB(t fatal) *db {
+	return &db{t: t, state: kv.NewMemory(), now: kv.Timestamp(time.Now().UnixMilli()), protocol: RESP2}
+}
 
 func toArgs(words ...string) (args [][]byte) {
 	for _, word := range words {
@@ -64,7 +68,7 @@ func (d *db) append(out []byte, args [][]byte) []byte {
 	if err := d.request.Parse(args); err != nil {
 		return AppendError(out, err.Error())
 	}
-	d.effects, out = d.request.Execute(d.state, kv.Turn{Time: d.now}, d.protocol, out)
+	d.effects, out = d.request.Execute(d.state, kv.Turn{Time: d.now, Overdue: d.overdue}, d.protocol, out)
 	d.state.Apply(d.effects)
 	return out
 }
@@ -72,11 +76,12 @@ func (d *db) append(out []byte, args [][]byte) []byte {
 // checkCounts fails unless every stored count agrees with what is there.
 func (d *db) checkCounts() {
 	d.t.Helper()
+	d.checkDeadlines()
 	var keys int64
 	d.state.Keys([]byte{kv.SpaceData}, func(key []byte) bool {
 		keys++
 		h, members := parseHeader(d.state.Get(key, nil)), 0
-		d.state.Fields(key, []byte{0}, func(field, _ []byte) bool {
+		d.state.Fields(key, []byte{fieldDeadline + 1}, func(field, _ []byte) bool {
 			if members++; keyType(field[0]) != h.keyType {
 				d.t.Fatalf("%s %q has the field %q", h.keyType, key, field)
 			}

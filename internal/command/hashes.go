@@ -31,14 +31,16 @@ func hscan(x *execution, c call, _ Protocol, out []byte) []byte {
 }
 
 func hset(x *execution, c call) result {
-	hash, added := x.hash(c), 0
+	hash, old, added := x.hash(c), x.expect(c.key(), typeHash), 0
 	for pairs := c.args[1:]; len(pairs) > 0; pairs = pairs[2:] {
-		if _, found := hash.probe(pairs[0]); !found {
+		if _, found := hash.probe(pairs[0]); found {
+			hash.dropDeadline(old, pairs[0])
+		} else {
 			added++
 		}
 		hash.put(pairs[0], pairs[1])
 	}
-	hash.resize(added)
+	hash.resizeFrom(old, added)
 	return integer(added)
 }
 

@@ -18,13 +18,14 @@ func Size(state kv.Reader) int64 {
 type header struct {
 	keyType keyType
 	body    []byte // a string, or a collection's count
+	timed   bool   // it may have deadlines; most keys have none, and need not look
 }
 
 func parseHeader(stored []byte, found bool) header {
 	if !found {
 		return header{}
 	}
-	return header{keyType(stored[0]), stored[1:]}
+	return header{keyType(stored[0] &^ timedBit), stored[1:], stored[0]&timedBit != 0}
 }
 
 func (h header) exists() bool { return h.keyType != typeNone }
@@ -46,12 +47,15 @@ func (x *execution) expect(key []byte, t keyType) header {
 	return h
 }
 
-// putHeader replaces the key's old header.
+// putHeader replaces the key's old header, and leaves its deadlines.
 func (x *execution) putHeader(key []byte, old, h header) {
 	if !old.exists() {
 		x.keysAdded++
 	}
 	x.value = append(append(x.value[:0], byte(h.keyType)), h.body...)
+	if old.timed || h.timed {
+		x.value[0] |= timedBit
+	}
 	x.change(kv.Put, key, nil, x.value)
 }
 
@@ -71,6 +75,8 @@ const (
 // remove removes a key that exists.
 func (x *execution) remove(key []byte, h header) {
 	switch {
+	case h.timed:
+		x.removeTimed(key)
 	case h.keyType == typeString:
 		x.deleteHeader(key)
 	case h.count() <= maxCountToUnpick && len(x.draft.ops) < maxOpsToUnpick:

@@ -16,6 +16,10 @@ import (
 //	                              (empty)               'h' or 'm', count of members
 //	                              'h' hash(3) field     the field's value
 //	                              'm' hash(3) member    (empty)
+//	                              'a'                   the time(8) of its alarm: see deadlines.go
+//	                              'b' time(8) member    (empty): its members' deadlines, in order
+//	                              'd' [member]          the deadline(8) of the key, or of that member
+//	'e'                           time(8) kv key        (empty): the schedule of alarms
 //	'r' slot(2) request ID        (empty)               a receipt
 //	't' UUIDv7(16) slot(2)        (empty)               a receipt
 //	'c' 'h'                       (empty)               the horizon (W6)
@@ -28,16 +32,25 @@ import (
 //
 // The hashes give every key and member a place that fits in a number, which is
 // all that a scan's cursor may be. A member's field starts with its key's type,
-// so finding the member proves the type, and a hit takes one Get.
+// so finding the member proves the type, and a hit takes one Get. Above, "member"
+// is such a field whole. The type in a header has timedBit set once the key has had an alarm.
 const (
 	keyPrefixLen    = 1 + 2 + 4
 	memberPrefixLen = 1 + 3
+	timeLen         = 8
+
+	timedBit = 0x80
+	// These come before every type, so that a listing of members meets none of them.
+	fieldQueue    = 'b'
+	fieldDeadline = 'd'
 )
 
 var (
-	horizonKey = []byte{kv.SpaceChain, 'h'}
-	outboxKey  = []byte{kv.SpaceChain, 'o'}
-	sizeKey    = []byte{kv.SpaceChain, 'n'}
+	horizonKey  = []byte{kv.SpaceChain, 'h'}
+	outboxKey   = []byte{kv.SpaceChain, 'o'}
+	sizeKey     = []byte{kv.SpaceChain, 'n'}
+	scheduleKey = []byte{kv.SpaceExpiry}
+	alarmField  = []byte{'a'}
 )
 
 // keyType is the type of a user's key.

@@ -33,11 +33,8 @@ func drawCommand(t *rapid.T, s spec) []string {
 	for _, role := range s.args + strings.Repeat(s.more, upTo(3)) {
 		words = append(words, pick(map[rune][]string{'k': someKeys, 'f': someFields, 'v': someValues}[role]...))
 	}
+	words = drawDeadline(t, s.name, words)
 	switch s.name {
-	case "set":
-		for i := 3; i < len(words); i++ {
-			words[i] = pick("NX", "xx", "GET", "get", "KEEPTTL", "what")
-		}
 	case "hscan", "sscan":
 		words = append(words[:2], pick("0", "0", "0", "x"))
 		for range upTo(2) {
@@ -74,6 +71,7 @@ func TestTxnIsItsStepsOrNothingAndAtMostOnce(t *testing.T) {
 	writes := slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return !s.write })
 	rapid.Check(t, func(t *rapid.T) {
 		together, apart := newDB(t), newDB(t)
+		apart.now = together.now
 		var sent [][]string
 		var replies []string
 		for id := range 20 {

@@ -80,6 +80,7 @@ func (r *redis) complete(t fatal, words ...string) reply {
 
 // canonical sorts the replies whose order Redis leaves open.
 func canonical(command string, r reply) string {
+	r = roundTime(command, r)
 	width := map[string]int{"hgetall": 2, "hscan": 2, "hkeys": 1, "hvals": 1, "smembers": 1, "sscan": 1, "scan": 1}[command]
 	if width == 0 || r.failed() {
 		return r.String()
@@ -105,6 +106,8 @@ func TestAgainstRedis(t *testing.T) {
 			d.t.Fatalf("%q\n  got: %s\nRedis: %s", words, got, want)
 		}
 	}
+	// Before 7.4, Redis has no deadlines for fields.
+	known := slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return isFieldExpiry(s.name) && !server.knows(t, s.name) })
 	fresh := func(t *rapid.T) *db {
 		d := newDB(t)
 		d.protocol = rapid.SampledFrom([]Protocol{RESP2, RESP3}).Draw(t, "protocol")
@@ -116,9 +119,11 @@ func TestAgainstRedis(t *testing.T) {
 	t.Run("commands", rapid.MakeCheck(func(t *rapid.T) {
 		d := fresh(t)
 		for range 150 {
-			compare(d, drawCommand(t, rapid.SampledFrom(specs).Draw(t, "command"))...)
+			compare(d, drawCommand(t, rapid.SampledFrom(known).Draw(t, "command"))...)
+			compare(d, "TTL", rapid.SampledFrom(someKeys).Draw(t, "key"))
 		}
 		d.checkCounts()
+		compare(d, append([]string{"EXISTS"}, someKeys...)...) // Redis counts a key that has expired until it is looked up.
 		compare(d, "DBSIZE")
 		compare(d, "SCAN", "0", "COUNT", "1000", "TYPE", rapid.SampledFrom([]string{"string", "HASH", "set"}).Draw(t, "type"))
 		compare(d, "NOPE", "a\nb", strings.Repeat("x", 200), "c")
@@ -134,7 +139,7 @@ func TestAgainstRedis(t *testing.T) {
 
 	t.Run("table", func(t *testing.T) {
 		for _, info := range Table() {
-			if lookup([]byte(info.Name)) == nil {
+			if lookup([]byte(info.Name)) == nil || isFieldExpiry(info.Name) && !server.knows(t, info.Name) {
 				continue // TXN and FCALL are ours.
 			}
 			want := server.do(t, "COMMAND", "INFO", info.Name).items[0].items

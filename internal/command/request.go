@@ -164,6 +164,13 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 
 func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
 	x := beginWrite(state, turn)
+	if turn.Overdue {
+		if x.expireOverdue(r.keys); x.err != nil {
+			x.rollBack(savepoint{})
+			out = AppendError(out, x.err.Error())
+			return x.finishWrite(), out
+		}
+	}
 	out = x.run(r, p, out)
 	return x.finishWrite(), out
 }

@@ -16,6 +16,8 @@ import (
 //	run [resp3] [effects]   a command on each line; an indented line continues the last
 //	horizon ms=N            raises the horizon
 //	deliver, settle         see post
+//	clock ms=N              sets the time, so that writes find the head behind with expiry
+//	expire most=N           deletes what has expired, as the head does
 //	dump                    shows the whole state
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
@@ -32,6 +34,15 @@ func TestScenarios(t *testing.T) {
 				return Horizon(d.state).UTC().Format(time.RFC3339Nano)
 			case "deliver", "settle":
 				return courier.run(t, d, td)
+			case "clock":
+				td.ScanArgs(t, "ms", (*int64)(&d.now))
+				d.overdue = true
+				return ""
+			case "expire":
+				var most int
+				td.ScanArgs(t, "most", &most)
+				d.expire(FirstAlarm(), most)
+				return describe(d.effects)
 			case "dump":
 				return describe(d.state.Dump())
 			}
@@ -68,12 +79,19 @@ func describe(b kv.Batch) string {
 		switch op.Key[0] {
 		case kv.SpaceData:
 			out.Write(op.Key[keyPrefixLen:])
+		case kv.SpaceExpiry:
+			fmt.Fprintf(&out, "schedule %d %s\n", Alarm(op.Field).Time(), Alarm(op.Field).key()[keyPrefixLen:])
+			continue
 		case kv.SpaceReceipt:
 			fmt.Fprintf(&out, "receipt %s", op.Key[3:])
 		case kv.SpaceTimed:
 			fmt.Fprintf(&out, "timed receipt %x", op.Key[1:17])
 		default:
 			fmt.Fprintf(&out, "chain %s", op.Key[1:])
+		}
+		if len(op.Field) > 0 && op.Field[0] <= fieldDeadline {
+			fmt.Fprintln(&out, describeDeadline(op))
+			continue
 		}
 		if len(op.Field) > 0 {
 			fmt.Fprintf(&out, " [%s]", op.Field[memberPrefixLen:])
@@ -95,6 +113,8 @@ func TestDiskFormatIsStable(t *testing.T) {
 	d := newDB(t)
 	d.do(strings.Fields("TXN {t} id 5 REQUIRE GE 0 GET {t}s 3 INCRBY {t}s 7 4 HSET {t}h f v 3 SADD {t}m x 2 GETDEL {t}s")...)
 	d.do(strings.Fields("TXN {t} 00000000-03e8-7000-8000-000000000001 4 SET {t}s v GET")...)
+	d.now = 1000
+	d.do(strings.Fields("TXN {t} timed 4 HSET {t}e f v 6 HPEXPIRE {t}e 1 FIELDS 1 f 3 PEXPIRE {t}e 2")...)
 	d.state.Apply(RaiseHorizon(time.UnixMilli(999)))
 	datadriven.RunTest(t, "testdata/format", func(*testing.T, *datadriven.TestData) string {
 		var out strings.Builder

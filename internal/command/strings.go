@@ -6,13 +6,21 @@ import (
 	"strconv"
 )
 
-// putString makes the key a string, whatever it was.
+// putString makes the key a string, whatever it was. If it was one, it keeps its deadline.
 func (x *execution) putString(key []byte, old header, value []byte) {
 	if old.exists() && old.keyType != typeString {
 		x.remove(key, old)
 		old = header{}
 	}
-	x.putHeader(key, old, header{typeString, value})
+	x.putHeader(key, old, header{keyType: typeString, body: value})
+}
+
+// replaceString is putString for a command that overwrites the key, deadline and all.
+func (x *execution) replaceString(key []byte, old header, value []byte) {
+	x.putString(key, old, value)
+	if old.timed {
+		x.dropDeadline(key, nil)
+	}
 }
 
 func get(x *execution, c call) result {
@@ -33,7 +41,9 @@ func strlen(x *execution, c call) result { return integer(len(x.expect(c.key(), 
 
 func set(x *execution, c call) result {
 	var ifAbsent, ifPresent, returnOld bool
-	for _, option := range c.args[2:] {
+	var l lifetime
+	for words := c.args[2:]; len(words) > 0; {
+		option, rest := words[0], words[1:]
 		switch {
 		case Is(option, "nx") && !ifPresent:
 			ifAbsent = true
@@ -41,12 +51,16 @@ func set(x *execution, c call) result {
 			ifPresent = true
 		case Is(option, "get"):
 			returnOld = true
-		case Is(option, "keepttl"): // There is never one to lose.
-		case Is(option, "ex"), Is(option, "px"), Is(option, "exat"), Is(option, "pxat"):
-			x.fail(errNoExpiry)
 		default:
-			x.fail(errSyntax)
+			rest = l.parse(x, words, "keepttl")
 		}
+		words = rest
+	}
+	deadline := noDeadline
+	if l.word != nil {
+		deadline = x.resolvePositive(c, l.form, l.word)
+	} else if l.keyword {
+		deadline = x.deadline(c.key(), nil)
 	}
 	old := x.header(c.key())
 	if returnOld && old.exists() && old.keyType != typeString {
@@ -54,7 +68,12 @@ func set(x *execution, c call) result {
 	}
 	skip := ifAbsent && old.exists() || ifPresent && !old.exists()
 	if !skip {
-		x.putString(c.key(), old, c.args[1])
+		x.replaceString(c.key(), old, c.args[1])
+		if l.word != nil {
+			x.expireKey(c.key(), deadline)
+		} else if deadline != noDeadline {
+			x.setDeadline(c.key(), nil, deadline)
+		}
 	}
 	switch {
 	case returnOld:
@@ -76,7 +95,7 @@ func setnx(x *execution, c call) result {
 
 func mset(x *execution, c call) result {
 	for i, key := range c.keys {
-		x.putString(key, x.header(key), c.args[2*i+1])
+		x.replaceString(key, x.header(key), c.args[2*i+1])
 	}
 	return okay
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// All returns a new head's duties.
-func All(settings view.Settings) []chain.Duty {
-	return []chain.Duty{&horizon{settings: settings}}
+// All returns a new head's duties. All the heads of a node share the pacer.
+func All(settings view.Settings, pacer *Pacer) []chain.Duty {
+	return []chain.Duty{&horizon{settings: settings}, newExpiry(pacer)}
 }

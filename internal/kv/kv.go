@@ -9,6 +9,8 @@ const (
 	SpaceChain byte = 'c'
 	// SpaceData holds users' keys. They are read often, and worth caching.
 	SpaceData byte = 'd'
+	// SpaceExpiry holds one key, whose fields list the keys that have deadlines, in order of time.
+	SpaceExpiry byte = 'e'
 	// SpaceReceipt holds request IDs that are remembered for good.
 	// Here and in SpaceTimed a key has one empty field, and most lookups miss.
 	SpaceReceipt byte = 'r'

@@ -15,6 +15,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/auth"
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/duty"
 	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/server"
@@ -70,6 +71,7 @@ type node struct {
 	asks                    arbiterAsks
 	copiesIn, copiesOut     copies
 	lookups                 lookups
+	expiryPacer             duty.Pacer
 	operators               atomic.Int32
 	slowDisk, leaving, busy atomic.Bool
 	busyUntil               atomic.Int64 // a chain.Time

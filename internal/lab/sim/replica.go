@@ -36,7 +36,7 @@ func (n *node) startReplica(id view.ChainID) *replica {
 	r.logic = chain.New(chain.Config{
 		Chain: id, Node: n.info.Name, Settings: n.shape.settings, Standstill: n.shape.standstill, Started: n.started,
 		Applied: positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
-		Duties: func() []chain.Duty { return duty.All(n.shape.settings) },
+		Duties: func() []chain.Duty { return duty.All(n.shape.settings, new(duty.Pacer)) },
 	}, r)
 	n.replicas, r.oracle.replicas = append(n.replicas, r), append(r.oracle.replicas, r)
 	n.changed()

@@ -31,6 +31,7 @@ func init() {
 	commands = []Command{
 		{name: "ping", arity: -1, run: (*Session).ping},
 		{name: "echo", arity: 2, run: (*Session).ping},
+		{name: "time", arity: 1, run: (*Session).time},
 		{name: "hello", arity: -1, run: (*Session).hello, beforeAuth: true, slow: true},
 		{name: "auth", arity: -2, run: (*Session).auth, beforeAuth: true, slow: true},
 		{name: "quit", arity: -1, run: (*Session).quit, beforeAuth: true, inMulti: true},

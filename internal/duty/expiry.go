@@ -1,0 +1,93 @@
+package duty
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// An entry deletes few keys at first, since all chains may meet one deadline at the same
+// instant, and twice as many each time that it leaves some over.
+const (
+	firstBatch   = 8
+	largestBatch = 128
+)
+
+// expiry deletes keys and fields whose time is up (E3).
+type expiry struct {
+	// next is no later than the first alarm of the schedule, and nil if there is none. It tells without
+	// a lookup when there is work, and spares the store a walk over the alarms that have been deleted.
+	next command.Alarm
+	own  view.Position // of its newest entry, which next already allows for
+
+	pacer     *Pacer
+	batch     int
+	notBefore time.Duration // on the steady clock
+}
+
+func newExpiry(pacer *Pacer) *expiry {
+	return &expiry{next: command.FirstAlarm(), pacer: pacer, batch: firstBatch}
+}
+
+func (e *expiry) Due(turn kv.Turn) bool { return e.next != nil && e.next.Time() <= turn.Time }
+
+func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
+	if turn.Steady < e.notBefore {
+		return nil
+	}
+	effects, done, next := command.Expire(state, turn.Time, e.next, e.batch)
+	e.next, e.notBefore = next, e.pacer.spend(turn.Steady, done)
+	if len(effects) > 0 {
+		e.own = turn.Position
+	}
+	if e.Due(turn) {
+		e.batch = min(2*e.batch, largestBatch)
+	} else {
+		e.batch = firstBatch
+	}
+	return effects
+}
+
+func (e *expiry) Logged(entry kv.Entry) {
+	if entry.Position == e.own {
+		return
+	}
+	for op := range entry.Effects.Ops() {
+		if alarm := command.AlarmSetBy(op); alarm != nil {
+			e.pacer.earn()
+			if e.next == nil || bytes.Compare(alarm, e.next) < 0 {
+				e.next = bytes.Clone(alarm)
+			}
+		}
+	}
+}
+
+// timePerKey lets a node's heads expire 10,000 keys a second between them. Each is deleted on every replica.
+const timePerKey = 100 * time.Microsecond
+
+// Pacer shares out the time that a node's heads spend on expiry. Each alarm that
+// a client sets earns one more key, so a backlog cannot grow from steady traffic. The zero Pacer is ready.
+type Pacer struct {
+	mu       sync.Mutex
+	paidUpTo time.Duration
+}
+
+// spend returns when the caller may go on. Callers take turns, since each waits for all that was spent before.
+func (p *Pacer) spend(now time.Duration, keys int) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// An idle head gets its next turn at a tick, so it may use the time since the last one.
+	p.paidUpTo = max(p.paidUpTo, now-chain.TickEvery) + time.Duration(keys)*timePerKey
+	return p.paidUpTo
+}
+
+func (p *Pacer) earn() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.paidUpTo -= timePerKey
+}

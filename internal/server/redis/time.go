@@ -1,0 +1,27 @@
+package redis
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func (s *Session) time([][]byte) error {
+	now := s.chainTime()
+	s.out = command.AppendArray(s.out, 2)
+	s.out = command.AppendBulk(s.out, strconv.FormatInt(now.Unix(), 10))
+	s.out = command.AppendBulk(s.out, strconv.Itoa(now.Nanosecond()/1000))
+	return nil
+}
+
+// chainTime prefers the time of a chain that this node serves, which its own clock cannot throw off (E1).
+func (s *Session) chainTime() time.Time {
+	for id := range view.ChainID(s.node.Chains()) {
+		if replica := s.node.Replica(id); replica != nil && replica.Status().Lease {
+			return replica.ChainTime().Time()
+		}
+	}
+	return time.Now()
+}
