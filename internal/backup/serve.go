@@ -12,6 +12,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -26,7 +27,8 @@ type Replica interface {
 }
 
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
-func Serve(ctx context.Context, conn net.Conn, replicaOf func(view.ChainID) Replica) error {
+// Snapshots go out at the given pace.
+func Serve(ctx context.Context, conn net.Conn, pace *pacer.Stream, replicaOf func(view.ChainID) Replica) error {
 	for {
 		var r request
 		if err := peer.ReadJSON(conn, &r); err != nil {
@@ -45,7 +47,7 @@ func Serve(ctx context.Context, conn net.Conn, replicaOf func(view.ChainID) Repl
 		case replica == nil:
 			err = chain.ErrElsewhere
 		case r.Action == actSnapshot:
-			return sendSnapshot(ctx, conn, replica)
+			return sendSnapshot(ctx, conn, pace, replica)
 		case r.Action == actPosition:
 			answer.Seq, err = position(ctx, replica)
 		case r.Action == actDigest:
@@ -71,12 +73,12 @@ func respond(conn net.Conn, answer reply, err error) error {
 
 // sendSnapshot is a read of every key (R1, R2), so the snapshot has every write
 // that was acknowledged before the request came.
-func sendSnapshot(ctx context.Context, conn net.Conn, replica Replica) error {
+func sendSnapshot(ctx context.Context, conn net.Conn, pace *pacer.Stream, replica Replica) error {
 	ticket, err := admit(ctx, replica)
 	if err != nil {
 		return respond(conn, reply{}, err)
 	}
-	return replica.Disk().WriteSnapshot(&confirmed{Writer: impatient{conn, commandSilence}, confirm: func() error {
+	return replica.Disk().WriteSnapshot(&confirmed{Writer: pace.Writer(ctx, impatient{conn, commandSilence}), confirm: func() error {
 		if !replica.Confirm(ticket) {
 			return errors.Join(chain.ErrNoLease, respond(conn, reply{}, chain.ErrNoLease))
 		}

@@ -9,10 +9,9 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -25,9 +24,11 @@ const (
 	copyBegins = '!'
 
 	maxCopies      = 2 // in, and out, at a time
-	copyChunk      = 256 << 10
+	copyChunk      = 64 << 10
 	copySilence    = 5 * time.Second
 	retryCopyAfter = 200 * time.Millisecond
+	// awaitRoom is the pause after a copy that did not fit.
+	awaitRoom = 5 * time.Second
 )
 
 type copyRequest struct {
@@ -37,11 +38,13 @@ type copyRequest struct {
 // copies holds a node's limits on snapshots in one direction.
 type copies struct {
 	semaphore chan struct{}
-	rate      *rate.Limiter
+	rate      *pacer.Stream
 }
 
-func newCopies(bytesPerSecond int64) copies {
-	return copies{make(chan struct{}, maxCopies), rate.NewLimiter(rate.Limit(bytesPerSecond), copyChunk)}
+func (n *node) newCopies() copies { return copies{make(chan struct{}, maxCopies), n.newCopyStream()} }
+
+func (n *node) newCopyStream() *pacer.Stream {
+	return n.store.Pacer().Stream(pacer.Fixed(float64(n.CopyBytesPerSecond)))
 }
 
 // copyFrom is the learner's side of C1.
@@ -138,11 +141,11 @@ func (n *node) serveCopy(conn net.Conn) error {
 	return r.disk.WriteSnapshot(stream)
 }
 
-// paced throttles a connection, and gives up on it when it falls silent.
+// paced holds a connection to the pacer's rate, and gives up on it when it falls silent.
 type paced struct {
 	ctx  context.Context
 	conn net.Conn
-	rate *rate.Limiter
+	rate *pacer.Stream
 }
 
 func (p paced) Read(b []byte) (int, error) {
@@ -151,18 +154,14 @@ func (p paced) Read(b []byte) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	return n, p.rate.WaitN(p.ctx, n)
+	return n, p.rate.Wait(p.ctx, n)
 }
 
-func (p paced) Write(b []byte) (written int, err error) {
-	for written < len(b) && err == nil {
-		chunk := b[written:min(len(b), written+copyChunk)]
-		if err = p.rate.WaitN(p.ctx, len(chunk)); err == nil {
-			var n int
-			p.conn.SetWriteDeadline(time.Now().Add(copySilence))
-			n, err = p.conn.Write(chunk)
-			written += n
-		}
-	}
-	return written, err
+func (p paced) Write(b []byte) (int, error) { return p.rate.Writer(p.ctx, impatient{p.conn}).Write(b) }
+
+type impatient struct{ conn net.Conn }
+
+func (i impatient) Write(b []byte) (int, error) {
+	i.conn.SetWriteDeadline(time.Now().Add(copySilence))
+	return i.conn.Write(b)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/server"
 	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/transfer"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -70,6 +71,7 @@ type node struct {
 	majorityQuestions       chan majorityQuestion
 	asks                    arbiterAsks
 	copiesIn, copiesOut     copies
+	backups                 *pacer.Stream
 	lookups                 lookups
 	expiryPacer             duty.Pacer
 	operators               atomic.Int32
@@ -84,8 +86,6 @@ func Run(ctx context.Context, options Options) error {
 		Options:           options,
 		changed:           wait.NewSignal(),
 		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
-		copiesIn:          newCopies(options.CopyBytesPerSecond),
-		copiesOut:         newCopies(options.CopyBytesPerSecond),
 		lookups:           lookups{semaphore: make(chan struct{}, maxLookups)},
 	}
 	n.rounds = newRounds(n.holdLinks, func() bool { return n.store.Backlog() > 0 })
@@ -113,6 +113,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer n.store.Close()
+	n.copiesIn, n.copiesOut, n.backups = n.newCopies(), n.newCopies(), n.newCopyStream()
 	// Only now, holding the folder's lock, is it certain that the last process has ended (L3).
 	n.started = now()
 	n.arbiter = control.NewArbiter(view.Arbiter{Name: n.Info.Name})

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // replica joins a chain.Replica to this node's disk and links. It has no
@@ -170,6 +172,9 @@ func (h host) FetchSnapshot(source string) {
 		if err := h.copyFrom(source); err != nil {
 			h.node.Logger.Warn("a copy failed and will start again", "chain", h.id, "source", source, "error", err)
 			time.Sleep(retryCopyAfter)
+			if errors.Is(err, store.ErrNoRoom) {
+				wait.Sleep(h.node.ctx, awaitRoom)
+			}
 		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"hash/crc32"
-	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -158,7 +157,7 @@ func liveUntilCut(t *testing.T, disk *vfs.MemFS, cacheBytes int64, chains []*his
 	writers.Wait()
 	stop()
 	others.Wait()
-	s.stopSweeping() // The values that it moves are changes too, and the store must be at rest.
+	s.stopUpkeep() // The values that it moves are changes too, and the store must be at rest.
 	for i, h := range chains {
 		if got := s.dump(h.id); !t.Failed() && !bytes.Equal(got, h.states[upTo].Dump()) {
 			t.Errorf("chain %d differs from the model at rest", h.id)
@@ -303,7 +302,7 @@ func (h *history) meddle(ctx context.Context, t *testing.T, s *testStore, random
 	case 1:
 		s.Warm(ctx)
 	case 5, 6:
-		s.Store.sweep(ctx, math.MaxInt)
+		s.Store.sweep(ctx, s.atOnce())
 	case 2, 3:
 		r, from := c.Read(), pick(random, historyKeys...)
 		got := keysFrom(r, from)

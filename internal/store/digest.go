@@ -13,6 +13,9 @@ import (
 // ErrPassed says that the chain had applied later entries before DigestAt was called.
 var ErrPassed = errors.New("the chain is past that entry")
 
+// digestRate is how many bytes a second a store's digests read together.
+const digestRate = 200 << 20
+
 // digestRequest asks Apply to pin the state just after one entry.
 type digestRequest struct {
 	seq    view.Seq
@@ -53,7 +56,7 @@ func (c *Chain) awaitDigest(ctx context.Context, request *digestRequest) (view.P
 	hash := sha256.New()
 	err := request.state.chunks(func(chunk kv.Batch) error {
 		hash.Write(chunk)
-		return ctx.Err()
+		return c.store.digests.Wait(ctx, len(chunk))
 	})
 	return request.state.at, [32]byte(hash.Sum(nil)), err
 }

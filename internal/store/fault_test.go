@@ -280,7 +280,7 @@ func TestPowerCutDuringASweep(t *testing.T) {
 		log = append(log, entry(view.Seq(len(log)+1), put(fmt.Sprint("d", i), "", nil)))
 		s.commit(1, log[len(log)-1])
 	}
-	before, _ := s.blobs.Size()
+	before := s.blobs.Size()
 	for _, opts.FS = range points.during(func() { must(t, s.sweep()) }) {
 		after := open(t, opts)
 		if n, ok := after.wholeLog(1, log); !ok || n != len(log) {
@@ -288,7 +288,7 @@ func TestPowerCutDuringASweep(t *testing.T) {
 		}
 		must(t, after.Close())
 	}
-	if after, put := s.blobs.Size(); after >= before || put == before {
+	if after, put := s.blobs.Size(), s.blobs.BytesPut(); after >= before || put == before {
 		t.Fatalf("the sweep took %d bytes to %d, and moved %d", before, after, put-before)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/record"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -226,7 +227,14 @@ func sameEntry(a, b kv.Entry) bool {
 func (s *testStore) flush() error { return s.try(s.Store.flush) }
 
 func (s *testStore) sweep() error {
-	return s.try(func() { s.Store.sweep(context.Background(), math.MaxInt) })
+	return s.try(func() { s.Store.sweep(context.Background(), s.atOnce()) })
+}
+
+// atOnce plans a sweep that does not pace itself.
+func (s *testStore) atOnce() sweepPlan {
+	unlimited := pacer.Fixed(pacer.Unlimited)
+	return sweepPlan{garbage: maxGarbage, maxMove: math.MaxInt64, walk: s.pacer.Stream(unlimited),
+		moveRate: func(int64) pacer.Rate { return unlimited }}
 }
 
 // bulk puts at least so many bytes in a key, in values that are too short for a blob file.

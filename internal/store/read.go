@@ -29,8 +29,8 @@ type Reading struct {
 	sources []source
 	byKey   map[string]int // indexes sources, if they are more than a few
 	copies  []byte
-	blobs   *blob.View
-	values  []byte // that were read from blobs
+	pin     blob.Pin
+	values  []byte // the first that were read from blobs
 
 	tables []*engine.Reader // the last was opened in epoch
 	epoch  uint64
@@ -66,7 +66,7 @@ func (c *Chain) Peek(together ...[]byte) *Reading { return c.read(true, together
 
 func (c *Chain) read(peeking bool, together [][]byte) *Reading {
 	r := readings.Get().(*Reading)
-	r.chain, r.blobs, r.peeking, r.onlyTables = c, c.store.blobs.View(), peeking, len(together) > maxKeysUnderLock
+	r.chain, r.pin, r.peeking, r.onlyTables = c, c.store.blobs.Pin(int(c.id)), peeking, len(together) > maxKeysUnderLock
 	switch {
 	case len(together) == 0, r.onlyTables:
 	case len(together) == 1:
@@ -137,6 +137,9 @@ func (r *Reading) add(key []byte) *source {
 }
 
 func (r *Reading) copy(b []byte) []byte {
+	if len(r.copies) >= maxCopiedBytes {
+		return bytes.Clone(b)
+	}
 	r.copies = append(r.copies, b...)
 	return r.copies[len(r.copies)-len(b) : len(r.copies) : len(r.copies)]
 }
@@ -260,11 +263,16 @@ func (r *Reading) value(stored []byte) (value []byte, ok bool) {
 		r.missed = true
 		return nil, false
 	}
-	r.values = slices.Grow(r.values, ref.Size())[:start+ref.Size()]
-	value = slices.Clip(r.values[start:])
-	if !r.peeking {
-		r.chain.store.check(r.blobs.Read(value, ref))
-	} else if r.missed || !r.blobs.TryRead(value, ref) {
+	if start+ref.Size() > maxPooledBytes {
+		// The reading keeps no hold on it, so a request that looks at many large values has only one at a time.
+		value = make([]byte, ref.Size())
+	} else {
+		r.values = slices.Grow(r.values, ref.Size())[:start+ref.Size()]
+		value = slices.Clip(r.values[start:])
+	}
+	if s := r.chain.store; !r.peeking {
+		s.check(s.blobs.Read(value, ref))
+	} else if r.missed || !s.blobs.TryRead(value, ref) {
 		r.missed = true
 		return nil, false
 	}
@@ -357,6 +365,7 @@ func (r *Reading) Keys(from []byte, yield func(key []byte) bool) {
 
 // Close implements kv.Reading.
 func (r *Reading) Close() {
+	r.pin.Release()
 	if len(r.tables) > 0 {
 		for i := range r.sources {
 			r.maybeCacheRows(&r.sources[i])

@@ -19,7 +19,7 @@ import (
 type pinned struct {
 	store  *Store
 	tables *engine.Snapshot
-	blobs  *blob.View
+	unpin  func() // the blob files
 	at     view.Position
 }
 
@@ -29,10 +29,13 @@ func (c *Chain) pin() *pinned {
 	defer c.writing.Unlock()
 	c.writeBackLocked()
 	s := c.store
-	return &pinned{store: s, blobs: s.blobs.View(), tables: s.engine.Snapshot(c.id), at: c.checkpoint.Position}
+	return &pinned{store: s, unpin: s.blobs.PinPresent(), tables: s.engine.Snapshot(c.id), at: c.checkpoint.Position}
 }
 
-func (p *pinned) close() { p.tables.Close() }
+func (p *pinned) close() {
+	p.tables.Close()
+	p.unpin()
+}
 
 // chunks passes every field to use, in order, as batches of Puts. Equal states give equal chunks.
 func (p *pinned) chunks(use func(kv.Batch) error) error {
@@ -52,14 +55,14 @@ func (p *pinned) chunks(use func(kv.Batch) error) error {
 				return true
 			}
 			value = slices.Grow(value[:0], ref.Size())[:ref.Size()]
-			atHand := p.blobs.TryRead(value, ref)
+			atHand := p.store.blobs.TryRead(value, ref)
 			if chunk.Add(kv.Op{Kind: kv.Put, Key: op.Key, Field: op.Field, Value: value}); !atHand {
 				late[len(chunk)-len(value)] = bytes.Clone(ref)
 			}
 			return true
 		})
 		for at, ref := range late {
-			p.store.check(p.blobs.Read(chunk[at:][:ref.Size()], ref))
+			p.store.check(p.store.blobs.Read(chunk[at:][:ref.Size()], ref))
 		}
 		if len(chunk) > 0 {
 			if err := use(chunk); err != nil {
@@ -88,8 +91,7 @@ func (c *Chain) WriteSnapshot(w io.Writer) error {
 
 // estimateSize takes the chain to have its share of the large values.
 func (c *Chain) estimateSize() int64 {
-	blobBytes, _ := c.store.blobs.Size()
-	return c.store.engine.Size(c.id) + blobBytes/int64(max(len(c.store.Chains()), 1))
+	return c.store.engine.Size(c.id) + c.store.blobs.Size()/int64(max(len(c.store.Chains()), 1))
 }
 
 // Snapshot is a chain's state in tables beside the data, ready for Install or Discard.
@@ -126,6 +128,9 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 	return in.Chunks(func(puts kv.Batch) error {
 		if done += int64(len(puts)); progress != nil {
 			progress(view.Progress{Done: done, Total: max(done, in.Estimate)})
+		}
+		if err := s.chain.store.roomForCopy(max(in.Estimate-done, 0)); err != nil {
+			return err
 		}
 		blobs := s.chain.store.blobs
 		defer blobs.Flush() // before the next chunk takes this one's place
@@ -179,6 +184,7 @@ func (c *Chain) replace(s *Snapshot) error {
 	}
 	at := disk.Checkpoint{Position: s.Position, Generation: c.checkpoint.Generation + 1}
 	c.store.blobs.Sync()
+	c.store.replacedBytes.Add(c.store.engine.Size(c.id))
 	if err := s.tables.Install(at); err != nil {
 		return err
 	}

@@ -30,6 +30,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/cache"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/engine"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/wal"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -43,6 +44,7 @@ type Options struct {
 	FS         vfs.FS // carries all file I/O; nil is the real disk
 	CacheBytes int64
 	// LogBytes is how much log is kept for replicas that were briefly away.
+	// By default it is 1 GiB, or a sixteenth of a small disk.
 	LogBytes int64
 	Logger   *slog.Logger
 	Events   Events
@@ -53,7 +55,6 @@ type Options struct {
 func (o Options) withDefaults() Options {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
-	o.LogBytes = cmp.Or(o.LogBytes, 1<<30)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	return o
 }
@@ -97,9 +98,15 @@ type Store struct {
 	writeBacks writeBacks
 	chainCount atomic.Int64
 
+	pacer   pacer.Pacer
+	digests *pacer.Stream
+	space   space
+
 	sweeping          sync.Mutex
 	changedSinceSweep atomic.Bool
-	stopSweeping      func() // and wait for that
+	movedBytes        atomic.Int64 // by sweeps
+	replacedBytes     atomic.Int64 // of the tables, by Install and Drop, since they were last compacted
+	stopUpkeep        func()       // and wait for that
 
 	mu       sync.Mutex
 	identity identity
@@ -110,6 +117,7 @@ type Store struct {
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts.withDefaults(), chains: map[view.ChainID]*Chain{}}
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
+	s.digests, s.space.last = s.pacer.Stream(pacer.Fixed(digestRate)), unknownSpace
 	var err error
 	if s.lock, err = lockFolder(s.opts); err != nil {
 		return nil, err
@@ -119,13 +127,16 @@ func Open(opts Options) (*Store, error) {
 		return nil, s.explain(err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	var sweeper sync.WaitGroup
-	sweeper.Go(func() { s.sweepWhenDue(ctx) })
-	s.stopSweeping = func() { cancel(); sweeper.Wait() }
+	var upkeep sync.WaitGroup
+	upkeep.Go(func() { s.sweepWhenDue(ctx) })
+	upkeep.Go(func() { s.watchSpace(ctx) })
+	upkeep.Go(func() { s.reclaimWhenDue(ctx) })
+	s.stopUpkeep = func() { cancel(); upkeep.Wait() }
 	return s, nil
 }
 
 func (s *Store) open() (err error) {
+	s.opts.LogBytes = cmp.Or(s.opts.LogBytes, min(1<<30, s.lookAtSpace().Size/16))
 	o := s.opts
 	if s.identity, err = loadIdentity(o); err != nil {
 		return err
@@ -137,12 +148,15 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),
-		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, BeforeTable: s.blobs.Sync, Fail: s.check}); err != nil {
+		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, BeforeTable: s.blobs.Sync, Fail: s.check}); err != nil {
 		return err
+	}
+	if s.NearlyFull() {
+		s.removeUnusedBlobs()
 	}
 	flushed := s.engine.Flushed()
 	if s.log, err = wal.Open(wal.Options{Dir: o.path(dataDir, logDir), FS: o.FS, Bytes: o.LogBytes, Logger: o.Logger,
-		Tables: tables{s}, Synced: o.Events.Synced, AfterSync: o.AfterSync, Check: s.check}); err != nil {
+		Tables: tables{s}, Synced: o.Events.Synced, Wrote: s.noteLogWrite, AfterSync: o.AfterSync, Check: s.check}); err != nil {
 		return err
 	}
 	var replays errgroup.Group
@@ -156,6 +170,14 @@ func (s *Store) open() (err error) {
 	return replays.Wait()
 }
 
+func (s *Store) noteLogWrite(bytes int, took time.Duration) {
+	s.pacer.NoteSync(time.Now(), took)
+	s.noteLogged(bytes)
+}
+
+// Pacer is what all background I/O on this store's disk must go through.
+func (s *Store) Pacer() *pacer.Pacer { return &s.pacer }
+
 // tables is the store as wal.Tables.
 type tables struct{ *Store }
 
@@ -164,16 +186,20 @@ func (t tables) Flush()                                    { t.flush() }
 
 // flush makes all that has been applied outlast a crash without the log.
 func (s *Store) flush() {
+	s.writeBackAll()
+	s.engine.Flush()
+}
+
+func (s *Store) writeBackAll() {
 	for _, c := range s.allChains() {
 		c.writeBack()
 	}
-	s.engine.Flush()
 }
 
 // Close finishes the queued Appends, and closes the folder.
 // Every Reading, snapshot and digest must have ended.
 func (s *Store) Close() error {
-	s.stopSweeping()
+	s.stopUpkeep()
 	s.log.Drain()
 	s.flush()
 	return s.closeParts()

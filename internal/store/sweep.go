@@ -5,147 +5,244 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"runtime"
 	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/record"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // A value that is overwritten or deleted stays in its blob file, and nothing notes that: it would take a
-// read for each write. Instead a sweep now and then walks through the tables, which are small beside
-// the values, and counts what is still referred to. It empties the files with the least of that.
+// read for each write. Instead a sweep walks through the tables, which are small beside the values, and
+// counts what is still referred to. It then moves the values out of the files with the least of that.
+// It spreads those moves over the time until the next sweep is due, so the disk sees a steady load.
 const (
-	// A sweep leaves at most this share of the files as garbage, and the next is due once they have grown by growthPerSweep.
-	maxGarbage     = 0.25
-	growthPerSweep = 0.15
-	// A walk holds up its chain's write-backs for so many fields at a time, or while it moves so many bytes.
-	walkStepFields = 16 << 10
-	walkStepBytes  = 1 << 20
-	// Values are moved at minMoveRate bytes a second, or at several times the rate at which new ones come.
-	// Faster would take the disk from the log.
-	minMoveRate = 32 << 20
+	// A sweep leaves at most this share of the files as garbage; the second when the disk is nearly full.
+	maxGarbage         = 1.0 / 4
+	maxGarbageWhenFull = 1.0 / 32
+	// In bytes a second: how fast the tables are walked, and values are moved when no new ones press.
+	walkRate    = 128 << 20
+	minMoveRate = 16 << 20
+	// A walk reads the tables in steps of about this size.
+	walkStepBytes = 256 << 10
 )
 
-// sweepWhenDue runs until ctx ends. Walking takes at most a tenth of a core, and a hundredth
-// while the files hardly grow: deletes make garbage too.
+// sweepPlan is how one sweep goes about its work.
+type sweepPlan struct {
+	garbage float64 // the share that it may leave
+	maxMove int64   // bounds the room that it takes before it frees any
+	walk    *pacer.Stream
+	// moveRate is given how many bytes the sweep has to move in all.
+	moveRate func(total int64) pacer.Rate
+}
+
+// growthPerSweep is how many bytes of new values make a sweep due.
+func (s *Store) growthPerSweep() int64 { return max(s.blobs.Size()/20, s.opts.LogBytes/4) }
+
+// sweepWhenDue runs until ctx ends. Deletes make garbage too, so it also sweeps while the files
+// do not grow: seldom enough to cost next to nothing, unless the disk is nearly full.
 func (s *Store) sweepWhenDue(ctx context.Context) {
-	last, walk, putBefore := time.Now(), time.Duration(0), int64(0)
-	for wait.Sleep(ctx, time.Second) {
-		size, put := s.blobs.Size()
-		since, growth := time.Since(last), float64(put-putBefore)
-		grown := growth > growthPerSweep*float64(size) && since > 10*walk
-		if grown || since > 100*walk+10*time.Second && s.changedSinceSweep.Load() {
-			last, putBefore = time.Now(), put
-			var moved int64
-			walk, moved = s.sweep(ctx, max(minMoveRate, 4*growth/since.Seconds()))
-			putBefore += moved
+	last, walk, putBefore := time.Now(), time.Duration(0), s.newValueBytes()
+	for wait.Sleep(ctx, 250*time.Millisecond) {
+		since, grown := time.Since(last), s.newValueBytes()-putBefore
+		rested := since > 25*walk+10*time.Second || s.NearlyFull() && since > time.Second
+		if grown > s.growthPerSweep() || rested && s.changedSinceSweep.Load() {
+			last, putBefore = time.Now(), s.newValueBytes()
+			walk = s.sweep(ctx, s.planSweep(float64(grown)/since.Seconds()))
 		}
+		s.removeRetired()
 	}
 }
 
-// sweep frees the space of garbage. It returns how long it took to find that, and how many bytes it moved.
-func (s *Store) sweep(ctx context.Context, moveRate float64) (walk time.Duration, moved int64) {
+// newValueBytes counts what has gone to blob files since Open, but for what sweeps have moved.
+func (s *Store) newValueBytes() int64 { return s.blobs.BytesPut() - s.movedBytes.Load() }
+
+// planSweep paces a sweep to end before the next is due, if new values go on arriving at so many bytes a second.
+// Once it is overdue, its rate grows with the square of its lateness, which outweighs the pacer's holding it back.
+func (s *Store) planSweep(arrivalRate float64) sweepPlan {
+	growth, putBefore := float64(s.growthPerSweep()), s.newValueBytes()
+	urgency := func() float64 {
+		lateness := max(float64(s.newValueBytes()-putBefore)/growth, 1)
+		if s.NearlyFull() {
+			lateness++
+		}
+		return lateness * lateness
+	}
+	plan := sweepPlan{
+		garbage: maxGarbage,
+		maxMove: min(4*int64(growth), s.Space().Free/4),
+		walk:    s.pacer.Stream(func() float64 { return walkRate * urgency() }),
+		moveRate: func(total int64) pacer.Rate {
+			const headroom = 1.5 // for the walks, and the flush at the end
+			return func() float64 { return max(minMoveRate, headroom*float64(total)*arrivalRate/growth) * urgency() }
+		},
+	}
+	if s.NearlyFull() {
+		plan.garbage = maxGarbageWhenFull
+		s.blobs.Finish()
+	}
+	return plan
+}
+
+// sweep frees the space of garbage. It returns how long it took to find that.
+func (s *Store) sweep(ctx context.Context, plan sweepPlan) (walk time.Duration) {
 	s.sweeping.Lock()
 	defer s.sweeping.Unlock()
 	s.changedSinceSweep.Store(false)
-	began, sizes, live := time.Now(), s.blobs.Finished(), map[blob.FileID]int64{}
-	if len(sizes) == 0 {
-		return 0, 0
+	if s.blobs.Size() == 0 {
+		return 0
 	}
+	began, sizes := time.Now(), s.blobs.Finished()
 	chains := s.allChains() // Any that are added later have their values in other files.
+	live := s.countLive(ctx, chains, plan.walk)
+	walk = time.Since(began)
+	if len(live) == 0 && s.blobs.Finish() { // Even the newest file is all garbage.
+		s.changedSinceSweep.Store(true)
+	}
+
+	victims, toMove, enough := chooseVictims(sizes, live, plan)
+	if !enough {
+		s.changedSinceSweep.Store(true)
+	}
+	if toMove > 0 {
+		moves := s.pacer.Stream(plan.moveRate(toMove))
+		for _, c := range chains {
+			c.moveValues(ctx, victims, plan.walk, moves)
+		}
+	}
+	if len(victims) == 0 || ctx.Err() != nil {
+		return walk
+	}
+	// No crash may bring back a reference to a victim. The tables have dropped them all, each chain's during a walk.
+	if s.engine.FlushAtPace(ctx) {
+		s.blobs.Retire(victims)
+		s.blobs.RemoveRetired()
+	}
+	return walk
+}
+
+func (s *Store) removeRetired() {
+	s.sweeping.Lock()
+	defer s.sweeping.Unlock()
+	s.blobs.RemoveRetired()
+}
+
+// countLive returns how many bytes of each file are referred to.
+func (s *Store) countLive(ctx context.Context, chains []*Chain, walk *pacer.Stream) map[blob.FileID]int64 {
+	live := map[blob.FileID]int64{}
 	for _, c := range chains {
-		c.walkRefs(ctx, func(_ kv.Op, ref blob.Ref) int {
+		c.writeBack()
+		c.walkRefs(ctx, walk, func(_ kv.Op, ref blob.Ref) {
 			if !s.blobs.Has(ref.File()) {
 				s.check(disk.Damaged("%v is missing", ref.File()))
 			}
 			live[ref.File()] += int64(ref.Size())
-			return 0
-		}, func(int) {})
+		}, func() {})
 	}
-	walk = time.Since(began)
-
-	victims := chooseVictims(sizes, live)
-	for id := range victims {
-		moved += live[id]
-	}
-	for _, c := range chains {
-		if moved > 0 {
-			c.moveValues(ctx, victims, moveRate)
-		}
-	}
-	if len(victims) > 0 && ctx.Err() == nil {
-		s.flush() // so that no crash brings the old references back
-		s.blobs.Remove(victims)
-		runtime.GC() // which closes them: see blob.View
-	}
-	return walk, moved
+	return live
 }
 
-// chooseVictims picks the emptiest files, until what is left has little enough garbage.
-func chooseVictims(sizes, live map[blob.FileID]int64) map[blob.FileID]bool {
+// chooseVictims picks the emptiest files, until what is left has little enough garbage, or the plan allows no more moves.
+func chooseVictims(sizes, live map[blob.FileID]int64, plan sweepPlan) (victims map[blob.FileID]bool, toMove int64, enough bool) {
 	var total, garbage int64
 	for id, size := range sizes {
 		total, garbage = total+size, garbage+size-live[id]
 	}
 	share := func(id blob.FileID) float64 { return float64(live[id]) / float64(sizes[id]+1) }
-	victims := map[blob.FileID]bool{}
+	victims = map[blob.FileID]bool{}
 	for _, id := range slices.SortedFunc(maps.Keys(sizes), func(a, b blob.FileID) int { return cmp.Compare(share(a), share(b)) }) {
-		if live[id] > 0 && float64(garbage) <= maxGarbage*float64(total) {
+		if live[id] > 0 && float64(garbage) <= plan.garbage*float64(total) {
 			break
+		} else if live[id] > 0 && toMove+live[id] > plan.maxMove {
+			return victims, toMove, false
 		}
-		victims[id] = true
+		victims[id], toMove = true, toMove+live[id]
 		total, garbage = total-(sizes[id]-live[id]), garbage-(sizes[id]-live[id])
 	}
-	return victims
+	return victims, toMove, true
 }
 
-// moveValues copies the chain's values out of some files. The new references
-// are changes like those of an entry, and reach the tables in the same way.
-func (c *Chain) moveValues(ctx context.Context, from map[blob.FileID]bool, rate float64) {
-	blobs := c.store.blobs
-	c.walkRefs(ctx, func(op kv.Op, ref blob.Ref) int {
-		if !from[ref.File()] {
-			return 0
+// moveValues copies the chain's values out of some files, and leaves the tables with no reference to those.
+func (c *Chain) moveValues(ctx context.Context, from map[blob.FileID]bool, walk, moves *pacer.Stream) {
+	var step []kv.Op
+	c.walkRefs(ctx, walk, func(op kv.Op, ref blob.Ref) {
+		if from[ref.File()] {
+			step = append(step, kv.Op{Key: bytes.Clone(op.Key), Field: bytes.Clone(op.Field), Value: bytes.Clone(ref)})
 		}
-		value := make([]byte, ref.Size())
-		c.store.check(blobs.View().Read(value, ref))
-
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		newer := record.Indexed{Record: c.active.deltaOf(op.Key)}
-		// The field may have changed since. A whole record also has those that have not.
-		if field, found := newer.Find(op.Field); found && bytes.Equal(field.Value, ref) || !found && !newer.IsWhole() {
-			c.applyTo(op.Key, record.NewDelta().Add(op.Field, blobs.Put(value)), new(scratch))
+	}, func() {
+		for _, op := range step {
+			if moves.Wait(ctx, blob.Ref(op.Value).Size()) == nil {
+				c.moveValue(op.Key, op.Field, op.Value)
+			}
 		}
-		return len(value)
-	}, func(moved int) {
+		step = step[:0]
 		c.maybeWriteBack()
-		wait.Sleep(ctx, time.Duration(float64(moved)/rate*float64(time.Second)))
 	})
+	c.writeBack()
 }
 
-// walkRefs visits every reference that the chain has throughout. It goes in steps, during each
-// of which the tables stand still and nothing is frozen. visit returns how many bytes it moved.
-func (c *Chain) walkRefs(ctx context.Context, visit func(kv.Op, blob.Ref) int, afterStep func(moved int)) {
-	c.writeBack()
+// moveValue copies a value to the newest file, unless its field has changed. The new
+// reference is a change like those of an entry, and reaches the tables in the same way.
+// All reading is done with no lock held, and done again if the tables have changed meanwhile.
+func (c *Chain) moveValue(key, field []byte, ref blob.Ref) {
+	value := make([]byte, ref.Size())
+	c.store.check(c.store.blobs.Read(value, ref))
+	for settled := false; !settled; {
+		epoch := c.settledEpoch()
+		r := c.Read()
+		stored, _ := r.stored(key, field)
+		current := bytes.Equal(stored, ref)
+		r.Close()
+		settled = c.inEpoch(epoch, func() {
+			// Any change since the reading is an active one. A whole record also has the fields that have not changed.
+			newer := record.Indexed{Record: c.active.deltaOf(key)}
+			if f, found := newer.Find(field); current && (found && bytes.Equal(f.Value, ref) || !found && !newer.IsWhole()) {
+				c.store.movedBytes.Add(int64(len(value)))
+				c.applyTo(key, record.NewDelta().Add(field, c.store.blobs.Put(value)), new(scratch))
+			}
+		})
+	}
+}
+
+// settledEpoch returns the epoch at a moment when no write-back or Install is under way.
+func (c *Chain) settledEpoch() uint64 {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.epoch
+}
+
+// inEpoch calls change under the chain's locks, and reports true, unless the epoch has ended.
+func (c *Chain) inEpoch(epoch uint64, change func()) bool {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.epoch == epoch {
+		change()
+	}
+	return c.epoch == epoch
+}
+
+// walkRefs visits every reference that the chain's tables have throughout. It takes no lock: a
+// reference never passes from one field to another, so it cannot hide in the part that has been walked.
+func (c *Chain) walkRefs(ctx context.Context, pace *pacer.Stream, visit func(kv.Op, blob.Ref), afterStep func()) {
 	for next := (kv.Op{Key: []byte{0}}); next.Key != nil && ctx.Err() == nil; {
-		c.writing.Lock()
-		tables, fields, moved := c.store.engine.Snapshot(c.id), 0, 0
+		tables, size := c.store.engine.Snapshot(c.id), 0
 		next = tables.Fields(next, func(op kv.Op) bool {
-			if fields++; fields > walkStepFields || moved >= walkStepBytes {
+			if size >= walkStepBytes {
 				return false
-			} else if blob.IsRef(op.Value) {
-				moved += visit(op, op.Value)
+			}
+			if size += 2 + len(op.Field) + len(op.Value); blob.IsRef(op.Value) {
+				visit(op, op.Value)
 			}
 			return true
 		})
 		tables.Close()
-		c.writing.Unlock()
-		afterStep(moved)
+		afterStep()
+		pace.Wait(ctx, size)
 	}
 }

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
@@ -29,14 +32,6 @@ func TestSweepsKeepTheGarbageBounded(t *testing.T) {
 	const saves = 200
 	s, random := sweptStore(t), rand.New(rand.NewPCG(1, 2))
 	log := s.fill(1, 1, saves, saveBytes)
-	onDisk := func() (size int64) {
-		for _, path := range filesUnder(t, s.opts.FS, "node/data/blobs") {
-			info, err := s.opts.FS.Stat(path)
-			must(t, err)
-			size += info.Size()
-		}
-		return size
-	}
 	for range 5 {
 		for range saves / 2 {
 			seq := len(log) + 1
@@ -44,7 +39,7 @@ func TestSweepsKeepTheGarbageBounded(t *testing.T) {
 			s.commit(1, log[seq-1])
 		}
 		must(t, s.sweep())
-		if size := onDisk(); size > saves*saveBytes*3/2 {
+		if size := s.bytesUnder(blobDir); size > saves*saveBytes*3/2 {
 			t.Fatalf("%d bytes of saves take %d", saves*saveBytes, size)
 		}
 	}
@@ -52,8 +47,8 @@ func TestSweepsKeepTheGarbageBounded(t *testing.T) {
 		t.Error("the saves are wrong")
 	}
 	must(t, s.Chain(1).Drop())
-	if must(t, s.sweep()); onDisk() > 10*saveBytes {
-		t.Errorf("a chain that was dropped still takes %d bytes", onDisk())
+	if must(t, s.sweep()); s.bytesUnder(blobDir) > 10*saveBytes {
+		t.Errorf("a chain that was dropped still takes %d bytes", s.bytesUnder(blobDir))
 	}
 }
 
@@ -69,8 +64,9 @@ func TestASweepSparesWhatIsBeingReadOrReceived(t *testing.T) {
 	must(t, err)
 
 	must(t, s.Chain(1).Drop())
-	if must(t, s.sweep()); s.blobs.Has(0) {
-		t.Fatal("the sweep removed nothing")
+	must(t, s.sweep())
+	if _, kept := s.blobs.Finished()[0]; kept {
+		t.Fatal("the sweep retired nothing")
 	}
 	if value, _ := reading.Get(key, nil); !bytes.Equal(value, noise(1, saveBytes)) {
 		t.Error("an open reading lost its value")
@@ -91,5 +87,78 @@ func TestAValueThatLooksLikeAReference(t *testing.T) {
 	s.install(1, s.snapshot(1))
 	if got := s.get(1, "dk", ""); !blob.IsRef(forged) || got != string(forged) {
 		t.Errorf("got %q", got)
+	}
+}
+
+// A backup can take hours. The files that are written meanwhile are nothing to it.
+func TestASnapshotKeepsOnlyTheFilesThatItBeganWith(t *testing.T) {
+	t.Parallel()
+	const saves = 50
+	s := sweptStore(t)
+	log := s.fill(1, 1, saves, saveBytes)
+	pinned := s.Chain(1).pin()
+	for seq := range 10 * saves {
+		s.commit(2, entry(view.Seq(seq+1), put(fmt.Sprint("d", seq%10), "", noise(seq, saveBytes))))
+	}
+	must(t, s.Chain(1).Drop())
+	if must(t, s.sweep()); s.bytesUnder(blobDir) > 2*saves*saveBytes {
+		t.Errorf("a snapshot of %d bytes keeps %d", saves*saveBytes, s.bytesUnder(blobDir))
+	}
+	var all kv.Batch
+	must(t, pinned.chunks(func(puts kv.Batch) error { all = append(all, puts...); return nil }))
+	if !bytes.Equal(all, stateAfter(log).Dump()) {
+		t.Error("the snapshot lost its values")
+	}
+	pinned.close()
+	if s.removeRetired(); s.bytesUnder(blobDir) > 20*saveBytes {
+		t.Errorf("once it has ended, %d bytes are left", s.bytesUnder(blobDir))
+	}
+}
+
+// stalledReads holds up the reads of blob files.
+type stalledReads struct {
+	reading, resume chan struct{}
+	on              atomic.Bool
+}
+
+func (s *stalledReads) wrap(disk vfs.FS) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") && s.on.CompareAndSwap(true, false) {
+			close(s.reading)
+			<-s.resume
+		}
+		return nil
+	}))
+}
+
+// While a sweep waits for the disk, the chain goes on, and nothing that it does meanwhile is undone by the move.
+func TestAMoveLosesToWhateverOvertakesIt(t *testing.T) {
+	t.Parallel()
+	for name, overtake := range map[string]func(s *testStore, next kv.Entry){
+		"a write":      func(s *testStore, next kv.Entry) { s.commit(1, next) },
+		"a write-back": func(s *testStore, next kv.Entry) { s.commit(1, next); s.Chain(1).writeBack() },
+		"a copy": func(s *testStore, next kv.Entry) {
+			source := open(t, testOptions(vfs.NewMem()))
+			defer source.Close()
+			source.commit(1, entry(1, put("d1", "", []byte("new"))))
+			s.install(1, source.snapshot(1))
+		},
+	} {
+		stall := &stalledReads{reading: make(chan struct{}), resume: make(chan struct{})}
+		s := open(t, testOptions(stall.wrap(vfs.NewMem())))
+		s.stopUpkeep()
+		s.commit(1, entry(1, put("d1", "", noise(1, saveBytes)), put("d2", "", noise(2, saveBytes))), entry(2, put("d2", "", nil)))
+		s.blobs.Finish()
+		s.blobs.Flush()
+		stall.on.Store(true)
+		swept := make(chan error)
+		go func() { swept <- s.sweep() }()
+		<-stall.reading
+		overtake(s, entry(3, put("d1", "", []byte("new"))))
+		close(stall.resume)
+		if must(t, <-swept); s.get(1, "d1", "") != "new" {
+			t.Errorf("the move undid %s", name)
+		}
+		must(t, s.Close())
 	}
 }

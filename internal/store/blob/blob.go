@@ -13,7 +13,6 @@ import (
 	"hash/crc32"
 	"io"
 	"maps"
-	"runtime"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,44 +60,27 @@ type file struct {
 	// The store's mu guards these.
 	size      int64
 	unwritten map[int64][]byte
+	retired   bool
+	pins      int // of PinPresent
 }
 
-// View reads values. It can follow any Ref that was in use when it was taken, or has been since,
-// even if the file has been removed by now. So a file's space comes back once the collector finds that no View has it.
-type View struct {
-	store *Store
-	files map[FileID]*file
-	next  atomic.Pointer[View]
-}
+// allFiles returns a map that never changes. It has the retired files too, until they are removed.
+func (s *Store) allFiles() map[FileID]*file { return *s.files.Load() }
 
-// View returns the present one.
-func (s *Store) View() *View { return s.view.Load() }
-
-// changeFiles makes a new View. The caller holds mu.
+// changeFiles makes a new map. The caller holds mu.
 func (s *Store) changeFiles(change func(map[FileID]*file)) {
-	last := s.View()
-	next := &View{store: s, files: maps.Clone(last.files)}
-	change(next.files)
-	last.next.Store(next)
-	s.view.Store(next)
+	files := maps.Clone(s.allFiles())
+	change(files)
+	s.files.Store(&files)
 }
 
-func (v *View) file(id FileID) *file {
-	for ; v != nil; v = v.next.Load() {
-		if f := v.files[id]; f != nil {
-			return f
-		}
-	}
-	return nil
-}
-
-// Read copies a value into dst, which has its Size.
-func (v *View) Read(dst []byte, ref Ref) error {
-	f := v.file(ref.File())
+// Read copies a value into dst, which has its Size. The file must be pinned, unless the caller is the one that retires files.
+func (s *Store) Read(dst []byte, ref Ref) error {
+	f := s.allFiles()[ref.File()]
 	if f == nil {
 		return disk.Damaged("%v is missing", ref.File())
 	}
-	if v.store.readUnwritten(dst, f, ref) {
+	if s.readUnwritten(dst, f, ref) {
 		return nil
 	}
 	if _, err := f.handle.ReadAt(dst, ref.offset()); err != nil && !errors.Is(err, io.EOF) {
@@ -111,14 +93,13 @@ func (v *View) Read(dst []byte, ref Ref) error {
 }
 
 // TryRead is Read, unless that would wait for the disk or fail. It then has the kernel start to fetch the value.
-func (v *View) TryRead(dst []byte, ref Ref) bool {
-	f := v.file(ref.File())
+func (s *Store) TryRead(dst []byte, ref Ref) bool {
+	f := s.allFiles()[ref.File()]
 	if f == nil {
 		return false
-	} else if v.store.readUnwritten(dst, f, ref) {
+	} else if s.readUnwritten(dst, f, ref) {
 		return true
 	}
-	defer runtime.KeepAlive(f)
 	n, _ := unix.Preadv2(int(f.handle.Fd()), [][]byte{dst}, ref.offset(), unix.RWF_NOWAIT)
 	return n == len(dst) && crc32.Checksum(dst, castagnoli) == ref.checksum()
 }

@@ -38,8 +38,9 @@ type Options struct {
 // It needs no recovery. Nothing durable may refer to a value before Sync, so what a
 // crash tears off a file is garbage, and each process starts a file of its own.
 type Store struct {
-	opts Options
-	view atomic.Pointer[View]
+	opts  Options
+	files atomic.Pointer[map[FileID]*file]
+	era   atomic.Pointer[era]
 
 	// writing is held during I/O, and comes before mu.
 	writing          sync.Mutex
@@ -54,8 +55,10 @@ type Store struct {
 	queue       []queued
 	queuedBytes atomic.Int64
 	flushDue    bool
-	bytes, put  int64 // in all files, and since Open
+	bytes, put  int64 // in the files that are not retired, and since Open
 	holds       []FileID
+	endedEras   []*era  // that may still have readers, oldest first
+	unread      []*file // retired, and held by PinPresent alone
 }
 
 type queued struct {
@@ -66,7 +69,8 @@ type queued struct {
 // Open opens the folder, or creates it.
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts}
-	s.view.Store(&View{store: s, files: map[FileID]*file{}})
+	s.files.Store(&map[FileID]*file{})
+	s.era.Store(new(era))
 	if err := disk.MakeDir(opts.FS, opts.Dir); err != nil {
 		return nil, err
 	}
@@ -100,7 +104,7 @@ func (s *Store) listPath() string { return s.opts.Dir + ".json" }
 // writeList comes after a file is created, and before one is removed.
 func (s *Store) writeList() error {
 	ids := []FileID{}
-	for id, f := range s.View().files {
+	for id, f := range s.allFiles() {
 		if f.handle != nil {
 			ids = append(ids, id)
 		}
@@ -146,14 +150,14 @@ func (s *Store) openFile(id FileID) error {
 	}
 	f := &file{id: id, handle: handle, size: info.Size()}
 	f.written.Store(f.size)
-	s.View().files[id], s.nextID, s.bytes = f, max(s.nextID, id+1), s.bytes+f.size
+	s.allFiles()[id], s.nextID, s.bytes = f, max(s.nextID, id+1), s.bytes+f.size
 	return nil
 }
 
 // Close closes the files. What has not been synced may be lost.
 func (s *Store) Close() (err error) {
 	s.flushes.Wait()
-	for _, f := range s.View().files {
+	for _, f := range s.allFiles() {
 		if f.handle != nil {
 			err = errors.Join(err, f.handle.Close())
 		}
@@ -274,13 +278,22 @@ func (s *Store) firstUnfinished() FileID {
 	return s.nextID
 }
 
+// Finish makes the next value start a new file, and reports whether that ended one.
+func (s *Store) Finish() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ended := s.current != nil
+	s.current = nil
+	return ended
+}
+
 // Finished returns the sizes of the files that take no more values, and are not held.
 func (s *Store) Finished() map[FileID]int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sizes, end := map[FileID]int64{}, slices.Min(append([]FileID{s.firstUnfinished()}, s.holds...))
-	for id, f := range s.View().files {
-		if id < end {
+	for id, f := range s.allFiles() {
+		if id < end && !f.retired {
 			sizes[id] = f.size
 		}
 	}
@@ -288,30 +301,18 @@ func (s *Store) Finished() map[FileID]int64 {
 }
 
 // Has reports whether a file exists.
-func (s *Store) Has(id FileID) bool { return s.View().files[id] != nil }
+func (s *Store) Has(id FileID) bool { return s.allFiles()[id] != nil }
 
-// Size returns the bytes in all the files, and how many have been Put since Open.
-func (s *Store) Size() (bytes, put int64) {
+// Size returns the bytes in the files that are not retired.
+func (s *Store) Size() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.bytes, s.put
+	return s.bytes
 }
 
-// Remove deletes finished files. Nothing may refer to them, in memory or after a crash, but what already has a View.
-func (s *Store) Remove(ids map[FileID]bool) {
-	s.writing.Lock()
-	s.flush() // One may be finished and not yet written.
+// BytesPut returns how many bytes have been Put since Open.
+func (s *Store) BytesPut() int64 {
 	s.mu.Lock()
-	s.changeFiles(func(files map[FileID]*file) {
-		for id := range ids {
-			s.bytes -= files[id].size
-			delete(files, id)
-		}
-	})
-	s.mu.Unlock()
-	s.opts.Check(s.writeList())
-	s.writing.Unlock()
-	for id := range ids {
-		s.opts.Check(s.opts.FS.Remove(s.path(id)))
-	}
+	defer s.mu.Unlock()
+	return s.put
 }

@@ -2,23 +2,23 @@ package engine
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 )
 
-// bufferedFS writes Pebble's tables in large pieces, at the throttle's
+// bufferedFS writes Pebble's tables in large pieces, at the pacer's
 // pace. Pebble's own pieces of 4 KB cost the kernel several times more.
 type bufferedFS struct {
 	vfs.FS
 	engine *Engine
 }
-
-// catchUp is how far a file may fall behind its pace, and then write without a pause.
-const catchUp = 20 * time.Millisecond
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
 
@@ -29,7 +29,7 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	}
 	fs.engine.opts.BeforeTable()
 	buffer := writeBuffers.Get().(*bufio.Writer)
-	buffer.Reset(&throttledFile{file: f, throttle: fs.engine.throttle})
+	buffer.Reset(pacedFile{f, fs.engine.opts.Pacer.Stream(func() float64 { return fs.engine.demand.fileRate(time.Now()) })})
 	return &bufferedFile{f, buffer}, nil
 }
 
@@ -58,19 +58,12 @@ func (f *bufferedFile) Close() error {
 	return errors.Join(err, f.File.Close())
 }
 
-type throttledFile struct {
-	file     vfs.File
-	throttle *throttle
-	next     time.Time // when the next piece is due
+type pacedFile struct {
+	file   vfs.File
+	stream *pacer.Stream
 }
 
-func (f *throttledFile) Write(p []byte) (int, error) {
-	time.Sleep(time.Until(f.next))
-	// A sleep that ran over is made up for, or the rate would fall short on a busy machine.
-	now := time.Now()
-	if earliest := now.Add(-catchUp); f.next.Before(earliest) {
-		f.next = earliest
-	}
-	f.next = f.next.Add(f.throttle.timeFor(now, len(p)))
+func (f pacedFile) Write(p []byte) (int, error) {
+	f.stream.Wait(context.Background(), len(p))
 	return f.file.Write(p)
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/record"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -34,6 +35,7 @@ type Options struct {
 	FS          vfs.FS
 	CacheBytes  int64 // for Pebble's blocks
 	Logger      *slog.Logger
+	Pacer       *pacer.Pacer
 	// BeforeTable is called before each table is started. Whatever the values that
 	// have been written so far refer to must be on disk when it returns.
 	BeforeTable func()
@@ -43,10 +45,10 @@ type Options struct {
 
 // Engine is safe for concurrent use.
 type Engine struct {
-	opts     Options
-	pebble   *pebble.Options
-	db       *pebble.DB
-	throttle *throttle
+	opts   Options
+	pebble *pebble.Options
+	db     *pebble.DB
+	demand *demand
 
 	incoming atomic.Uint64 // names the tables that are being received
 	watched  atomic.Int64  // when watchDepth last looked, in Unix seconds
@@ -54,7 +56,7 @@ type Engine struct {
 
 // Open opens the tables, or creates them.
 func Open(opts Options) (*Engine, error) {
-	e := &Engine{opts: opts, throttle: newThrottle()}
+	e := &Engine{opts: opts, demand: newDemand()}
 	if err := opts.FS.RemoveAll(opts.IncomingDir); err != nil {
 		return nil, err
 	}
@@ -76,10 +78,10 @@ func Open(opts Options) (*Engine, error) {
 }
 
 // Close closes the tables. What has not been flushed is lost.
-func (e *Engine) Close() error { return e.throttle.hurry(e.db.Close) }
+func (e *Engine) Close() error { return e.demand.hurry(e.db.Close) }
 
 // Flush makes all that has been written outlast a crash.
-func (e *Engine) Flush() { e.check(e.throttle.hurry(e.db.Flush)) }
+func (e *Engine) Flush() { e.check(e.demand.hurry(e.db.Flush)) }
 
 // Flushed returns the checkpoints that would outlast a crash.
 func (e *Engine) Flushed() map[view.ChainID]disk.Checkpoint {
@@ -167,9 +169,9 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.check(disk.Damaged("%s: %v", info.Path, info.Details)) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				e.opts.Logger.Warn("the disk is not keeping up with writes", "reason", info.Reason)
-				e.throttle.hurrying.Add(1)
+				e.demand.hurrying.Add(1)
 			},
-			WriteStallEnd: func() { e.throttle.hurrying.Add(-1) },
+			WriteStallEnd: func() { e.demand.hurrying.Add(-1) },
 		},
 	}
 	// The other levels follow from these.
@@ -191,10 +193,10 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	return o
 }
 
-// watchDepth tells the throttle, once a second, how far compactions are behind. Every miss pays for a deep L0.
+// watchDepth tells the demand, once a second, how far compactions are behind. Every miss pays for a deep L0.
 func (e *Engine) watchDepth(now time.Time) {
 	if e.watched.Swap(now.Unix()) != now.Unix() {
-		e.throttle.depth.Store(e.db.Metrics().Levels[0].Sublevels)
+		e.demand.depth.Store(e.db.Metrics().Levels[0].Sublevels)
 	}
 }
 

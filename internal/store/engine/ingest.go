@@ -139,7 +139,7 @@ func (r *Replacement) Install(at disk.Checkpoint) error {
 			return err
 		}
 	}
-	err := r.engine.throttle.hurry(func() error { return r.engine.db.Ingest(context.Background(), r.paths) })
+	err := r.engine.demand.hurry(func() error { return r.engine.db.Ingest(context.Background(), r.paths) })
 	if err == nil {
 		r.paths = nil
 	}

@@ -42,7 +42,7 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 	if b.reader != nil {
 		b.reader.Close()
 	}
-	e.throttle.noteRows(now, b.pebble.Len())
+	e.demand.noteRows(now, b.pebble.Len())
 	e.watchDepth(now)
 	e.check(b.pebble.Set(prefix(sectionCheckpoints, b.chain), encodeCheckpoint(at), nil))
 	e.check(b.pebble.Commit(pebble.NoSync))

@@ -57,6 +57,7 @@ func (l *Log) recover() error {
 	if w.current, err = prepareSegment(o, number, o.segmentSizeAfter(0), segments[used:]); err != nil {
 		return err
 	}
+	w.noteOldestFull()
 	w.prepareSpare(nil, false)
 	return nil
 }

@@ -74,12 +74,29 @@ func (w *writer) expired(chains []*Chain) int {
 			seq, ok := c.index.lastIn(s.number)
 			return ok && c.holds.need(seq)
 		}
-		if total <= limit || total <= heldLogFactor*limit && slices.ContainsFunc(chains, held) {
+		owed := total <= limit || total <= heldLogFactor*limit && slices.ContainsFunc(chains, held)
+		if owed && !isVoid(s.number, chains) {
 			return i
 		}
 		total -= int64(s.size)
 	}
 	return len(w.full)
+}
+
+// isVoid reports whether no chain has an entry in the segments up to this one.
+func isVoid(segment uint32, chains []*Chain) bool {
+	return !slices.ContainsFunc(chains, func(c *Chain) bool {
+		_, ok := c.index.lastIn(segment)
+		return ok
+	})
+}
+
+func (w *writer) noteOldestFull() {
+	if len(w.full) > 0 {
+		w.oldestFull.Store(w.full[0].number)
+	} else {
+		w.oldestFull.Store(0)
+	}
 }
 
 // retire frees the segments up to this one. A chain with unapplied entries there

@@ -35,6 +35,8 @@ type Options struct {
 	// Synced says that the chain's Appends, up to the one with this ticket, are on disk.
 	// It is called from the log's one goroutine.
 	Synced func(chain view.ChainID, ticket uint64)
+	// Wrote is told the size of each group commit, and how long the disk took over it.
+	Wrote func(bytes int, took time.Duration)
 	// AfterSync follows the calls of Synced for one group commit, and is told how many entries that had.
 	// The next group gathers until it returns, so it can sleep to make the groups larger.
 	AfterSync func(entries int)
@@ -76,6 +78,13 @@ func (l *Log) Close() error { return l.writer.close() }
 
 // Drain waits until all that has been appended is synced, and Synced has been told.
 func (l *Log) Drain() { l.writer.queue.drain() }
+
+// Trim frees the oldest segments if they hold only void entries, as they do once their chains have been dropped.
+func (l *Log) Trim() {
+	if oldest := l.writer.oldestFull.Load(); oldest != 0 && isVoid(oldest, l.allChains()) {
+		l.writer.queue.push(func(jobs []job) []job { return append(jobs, job{rotate: true}) })
+	}
+}
 
 // Backlog is the size of the entries that wait to be synced.
 func (l *Log) Backlog() int64 { return l.backlog.Load() }

@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -12,20 +14,23 @@ import (
 // then, damage to that one would pass for a write that a crash cut short.
 const sealDelay = time.Second
 
-// job is an entry to log; or with none, the end of an Append; or with no chain either, a call to seal.
+// job is an entry to log; or with none, the end of an Append; or with no chain either, a call to seal or to rotate.
 type job struct {
 	chain      *Chain
 	entry      kv.Entry
 	ticket     uint64
 	generation uint64
+	rotate     bool
 }
 
 // writer commits all the Appends that gathered during one sync with the next.
-// Its fields, but for queue and timer, belong to its goroutine.
+// Its fields, but for the first few, belong to its goroutine.
 type writer struct {
 	log   *Log
 	queue *queue[job]
 	timer syncTimer
+	// oldestFull is the number of the oldest full segment, or 0.
+	oldestFull atomic.Uint32
 
 	full    []segment // oldest first
 	current *openSegment
@@ -42,13 +47,18 @@ type writer struct {
 func (w *writer) write(jobs []job) {
 	l := w.log
 	w.timer.start()
-	if w.current.used >= w.current.size {
+	if w.current.used >= w.current.size || slices.ContainsFunc(jobs, func(j job) bool { return j.rotate }) {
+		if w.current.used == 0 { // A segment with no frame, before one that has any, would pass for damage.
+			l.opts.Check(w.commit())
+		}
 		l.opts.Check(w.rotate())
+		w.noteOldestFull()
 	}
 	var size int64
 	seal := false
 	for _, job := range jobs {
 		switch {
+		case job.rotate:
 		case job.chain == nil:
 			seal, w.sealDue = true, false
 		case job.entry.Seq == 0:
@@ -63,6 +73,9 @@ func (w *writer) write(jobs []job) {
 		l.opts.Check(w.commit())
 	}
 	w.timer.stop()
+	if entries > 0 {
+		l.opts.Wrote(int(size), w.timer.lag())
+	}
 
 	l.backlog.Add(-size)
 	for c, ticket := range w.tickets {

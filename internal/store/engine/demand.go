@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/pace"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 )
 
 const (
@@ -18,9 +19,8 @@ const (
 	tooDeep = 32
 )
 
-// throttle spreads out the writing of Pebble's files. Left alone, a flush or a
-// compaction takes all that the disk can do, and the log's syncs wait behind it.
-type throttle struct {
+// demand is how fast Pebble's files have to be written. The pacer does the rest.
+type demand struct {
 	hurrying atomic.Int32 // callers that wait for a flush, and a stall of Pebble's
 	depth    atomic.Int32 // of L0
 
@@ -28,28 +28,27 @@ type throttle struct {
 	rows pace.Meter // in bytes
 }
 
-func newThrottle() *throttle { return &throttle{rows: pace.Meter{Horizon: time.Second}} }
+func newDemand() *demand { return &demand{rows: pace.Meter{Horizon: time.Second}} }
 
 // noteRows counts what has been given to Pebble, and returns the recent rate.
-func (t *throttle) noteRows(now time.Time, bytes int) float64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.rows.Add(now, bytes)
+func (d *demand) noteRows(now time.Time, bytes int) float64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.rows.Add(now, bytes)
 }
 
-// timeFor returns the least time that writing so much of one file should take.
-func (t *throttle) timeFor(now time.Time, bytes int) time.Duration {
-	if t.hurrying.Load() > 0 {
-		return 0
+// fileRate returns the bytes a second at which one file should be written.
+func (d *demand) fileRate(now time.Time) float64 {
+	if d.hurrying.Load() > 0 {
+		return pacer.Unlimited
 	}
-	urgency := max(float64(t.depth.Load())/tooDeep, 1)
-	rate := max(minFileRate, headroom*t.noteRows(now, 0)) * urgency * urgency
-	return time.Duration(float64(bytes) / rate * float64(time.Second))
+	urgency := max(float64(d.depth.Load())/tooDeep, 1)
+	return max(minFileRate, headroom*d.noteRows(now, 0)) * urgency * urgency
 }
 
 // hurry lifts the limit while work runs.
-func (t *throttle) hurry(work func() error) error {
-	t.hurrying.Add(1)
-	defer t.hurrying.Add(-1)
+func (d *demand) hurry(work func() error) error {
+	d.hurrying.Add(1)
+	defer d.hurrying.Add(-1)
 	return work()
 }

@@ -1,0 +1,154 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// A store that has run out of room cannot even free any: a delete is a write to the log, and a sweep
+// or a compaction writes before it removes. So the store keeps a reserve, and calls the disk nearly full once it
+// is down to that. Its chains then take only writes that remove data (W7), and it collects its garbage more thoroughly.
+
+// ErrNoRoom says that a copy of a chain does not fit.
+var ErrNoRoom = errors.New("this node's disk has no room for the copy")
+
+// Space is the room on a store's file system, in bytes.
+type Space struct {
+	Size, Free int64
+	// Reserve is how much has to be free for the store to take more data.
+	Reserve int64
+}
+
+// unknownSpace stands in for a file system that does not say.
+var unknownSpace = Space{Size: math.MaxInt64 / 2, Free: math.MaxInt64 / 2}
+
+func (o Options) measureSpace() (Space, error) {
+	usage, err := o.FS.GetDiskUsage(o.Dir)
+	if err != nil || usage.TotalBytes == 0 {
+		return unknownSpace, err
+	}
+	size := int64(usage.TotalBytes)
+	// This much is for the log to grow, a sweep's moves, and the writes on their way. It is at least twice the log.
+	return Space{Size: size, Free: int64(usage.AvailBytes), Reserve: max(min(size/4, 2<<30), size/100)}, nil
+}
+
+// maxCompactionBytes is about the most that compactions write before they remove anything.
+const maxCompactionBytes = 1 << 30
+
+// space is the store's latest knowledge of its room.
+type space struct {
+	nearlyFull atomic.Bool
+	tableBytes atomic.Int64
+	logged     atomic.Int64 // bytes, since the last look
+
+	mu   sync.Mutex
+	last Space
+}
+
+// NearlyFull reports whether the disk is down to its reserve.
+func (s *Store) NearlyFull() bool { return s.space.nearlyFull.Load() }
+
+// Space returns the room on the disk, as of at most a second ago.
+func (s *Store) Space() Space {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	return s.space.last
+}
+
+// noteLogged looks at the disk after every megabyte of log, since a small one can fill within a second.
+func (s *Store) noteLogged(bytes int) {
+	if s.space.logged.Add(int64(bytes)) >= 1<<20 {
+		s.lookAtSpace()
+	}
+}
+
+func (s *Store) lookAtSpace() Space {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	s.space.logged.Store(0)
+	now, err := s.opts.measureSpace()
+	if err != nil {
+		return s.space.last
+	}
+	now.Reserve += min(s.space.tableBytes.Load(), maxCompactionBytes)
+	s.space.last = now
+	switch full := s.NearlyFull(); {
+	case !full && now.Free < now.Reserve:
+		s.space.nearlyFull.Store(true)
+		s.changedSinceSweep.Store(true)
+		s.opts.Logger.Warn("the disk is nearly full, so this node's chains refuse writes that add data; reads and deletes go on; "+
+			"delete data, enlarge the disk or add nodes", "free", now.Free, "reserve", now.Reserve)
+	case full && now.Free > now.Reserve+now.Reserve/8: // The margin keeps it from flickering.
+		s.space.nearlyFull.Store(false)
+		s.opts.Logger.Info("the disk has room again", "free", now.Free, "reserve", now.Reserve)
+	}
+	return now
+}
+
+// roomForCopy lets a copy have half of the reserve, since a chain needs its replicas more than it needs new writes.
+func (s *Store) roomForCopy(bytes int64) error {
+	if space := s.lookAtSpace(); space.Free-bytes < space.Reserve/2 {
+		return ErrNoRoom
+	}
+	return nil
+}
+
+// watchSpace runs until ctx ends. Other programs use the disk too, and an operator may enlarge it.
+func (s *Store) watchSpace(ctx context.Context) {
+	for wait.Sleep(ctx, time.Second) {
+		s.space.tableBytes.Store(s.engine.Bytes())
+		s.lookAtSpace()
+	}
+}
+
+// reclaimWhenDue runs until ctx ends. The tables and the log shed what is dead only as new writes
+// push it out, and no more of those come to a node that has been drained or is nearly full.
+func (s *Store) reclaimWhenDue(ctx context.Context) {
+	const worthwhile = 1 << 20
+	var compacted uint64 // what entriesApplied was then
+	for rest := time.Second; wait.Sleep(ctx, rest); {
+		began, applied := time.Now(), s.entriesApplied()
+		s.log.Trim()
+		if s.replacedBytes.Load() > max(s.space.tableBytes.Load()/2, worthwhile) || s.NearlyFull() && applied != compacted {
+			s.replacedBytes.Store(0)
+			s.writeBackAll()
+			s.engine.Compact(ctx)
+			compacted = applied
+		}
+		rest = time.Second + time.Since(began)
+	}
+}
+
+// entriesApplied changes whenever a chain does.
+func (s *Store) entriesApplied() (sum uint64) {
+	for _, c := range s.allChains() {
+		sum += uint64(c.Applied())
+	}
+	return sum
+}
+
+// removeUnusedBlobs deletes the blob files to which the tables do not refer. It comes before the log is
+// replayed, which writes its values anew: each start that failed would otherwise leave less room for the next.
+func (s *Store) removeUnusedBlobs() {
+	var chains []*Chain
+	for id := range s.engine.Flushed() {
+		chains = append(chains, &Chain{store: s, id: id})
+	}
+	live := s.countLive(context.Background(), chains, s.pacer.Stream(pacer.Fixed(pacer.Unlimited)))
+	unused := map[blob.FileID]bool{}
+	for id := range s.blobs.Finished() {
+		if live[id] == 0 {
+			unused[id] = true
+		}
+	}
+	s.blobs.Retire(unused)
+	s.blobs.RemoveRetired()
+}

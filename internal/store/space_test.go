@@ -1,0 +1,169 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// bytesUnder returns the size of the files in a folder of the data, which may come and go meanwhile.
+func (s *testStore) bytesUnder(folder string) (size int64) {
+	dir := s.opts.path(dataDir, folder)
+	names, err := s.opts.FS.List(dir)
+	must(s.t, err)
+	for _, name := range names {
+		if info, err := s.opts.FS.Stat(s.opts.FS.PathJoin(dir, name)); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
+}
+
+// awaitShrinking waits for the store's own upkeep. Its patience only catches a hang.
+func (s *testStore) awaitShrinking(folder string, to int64) {
+	s.t.Helper()
+	for giveUp := time.Now().Add(2 * time.Minute); s.bytesUnder(folder) > to; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			s.t.Fatalf("%s still takes %d bytes, want at most %d", folder, s.bytesUnder(folder), to)
+		}
+	}
+}
+
+// toldFS reports whatever free space it is told to.
+type toldFS struct {
+	vfs.FS
+	free atomic.Int64
+}
+
+const toldSize = 256 << 20
+
+func (fs *toldFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: toldSize, AvailBytes: uint64(fs.free.Load())}, nil
+}
+
+func newToldFS(disk vfs.FS, free int64) *toldFS {
+	fs := &toldFS{FS: disk}
+	fs.free.Store(free)
+	return fs
+}
+
+// smallKeys puts about 30 KB in each of so many keys, one entry for each.
+func (s *testStore) smallKeys(c view.ChainID, count int) {
+	for i := range count {
+		s.commit(c, entry(view.Seq(i+1), bulk(fmt.Sprint("d", i), 30_000)...))
+	}
+}
+
+func TestADrainedStoreFreesItsTablesAndLog(t *testing.T) {
+	t.Parallel()
+	opts := testOptions(vfs.NewMem())
+	opts.LogBytes = 8 << 20
+	s := open(t, opts)
+	for c := range view.ChainID(4) {
+		s.smallKeys(c, 50)
+	}
+	must(t, s.flush())
+	for c := range view.ChainID(4) {
+		must(t, s.Chain(c).Drop())
+	}
+	s.awaitShrinking(stateDir, 1<<20)
+	s.awaitShrinking(logDir, 1<<20)
+
+	log := s.fill(1, 1, 3, 100)
+	must(t, s.Close())
+	s = open(t, opts)
+	defer s.Close()
+	if n, ok := s.wholeLog(1, log); !ok || n != len(log) {
+		t.Errorf("after that, a restart left %d entries; sound: %v", n, ok)
+	}
+}
+
+func TestDeletesFreeANearlyFullDisk(t *testing.T) {
+	t.Parallel()
+	disk := newToldFS(vfs.NewMem(), toldSize)
+	s := open(t, testOptions(disk))
+	defer s.Close()
+	const keys = 100
+	s.smallKeys(1, keys)
+	s.fill(2, 1, keys, 30_000)
+	must(t, s.flush())
+	disk.free.Store(toldSize / 5)
+	if s.lookAtSpace(); !s.NearlyFull() {
+		t.Fatalf("%+v is not nearly full", s.Space())
+	}
+	// A fifth is less garbage than an ordinary sweep leaves, and too little for Pebble to compact.
+	for c := range view.ChainID(2) {
+		for i := range keys / 5 {
+			s.commit(c+1, entry(view.Seq(keys+i+1), kv.Op{Kind: kv.Clear, Key: fmt.Append(nil, "d", 5*i+1)}))
+		}
+	}
+	s.awaitShrinking(stateDir, keys*31_000*9/10)
+	s.awaitShrinking(blobDir, keys*30_000*9/10)
+
+	disk.free.Store(toldSize / 2)
+	if s.lookAtSpace(); s.NearlyFull() {
+		t.Errorf("%+v is still nearly full", s.Space())
+	}
+}
+
+func TestACopyThatDoesNotFitIsRefused(t *testing.T) {
+	t.Parallel()
+	s := open(t, testOptions(newToldFS(vfs.NewMem(), toldSize/10)))
+	defer s.Close()
+	s.fill(1, 1, 3, 5000)
+	if _, err := s.Chain(1).ReceiveSnapshot(bytes.NewReader(s.snapshot(1)), nil); !errors.Is(err, ErrNoRoom) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Each start writes the values of the log again, and one that then fails for lack of room leaves them behind.
+func TestFailedStartsDoNotEatTheRoomThatIsLeft(t *testing.T) {
+	t.Parallel()
+	const saves = 40
+	disk := vfs.NewCrashableMem()
+	var log []kv.Entry
+	for start := range 4 {
+		s := open(t, testOptions(newToldFS(disk, toldSize/5)))
+		s.stopUpkeep()
+		if start == 0 {
+			log = s.fill(1, 1, saves, 30_000)
+		}
+		if s.blobs.Sync(); s.bytesUnder(blobDir) > saves*30_000 {
+			t.Fatalf("after start %d, the blob files take %d bytes", start, s.bytesUnder(blobDir))
+		}
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		if n, ok := s.wholeLog(1, log); !ok || n != saves {
+			t.Fatalf("start %d has %d entries; sound: %v", start, n, ok)
+		}
+		must(t, s.Close())
+	}
+}
+
+func TestAReadingDoesNotKeepTheLargeValuesThatItHasShown(t *testing.T) {
+	s := open(t, testOptions(vfs.NewMem()))
+	defer s.Close()
+	s.fill(1, 1, 1, 1<<20)
+	liveBytes := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before, r := liveBytes(), s.Chain(1).Read()
+	defer r.Close()
+	for range 100 {
+		r.Get([]byte("d1"), nil)
+	}
+	if grown := liveBytes() - before; grown > 20<<20 {
+		t.Errorf("it holds %d MiB", grown>>20)
+	}
+}
