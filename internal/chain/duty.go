@@ -54,8 +54,9 @@ func (r *Replica) doDuties() {
 		r.budget = eventBudget
 		state := r.host.State()
 		effects := d.Execute(r.overlay.Over(state), turn)
-		state.Close()
-		if len(effects) > 0 {
+		if !finishReading(state) {
+			d.Duty = r.newDuties()[i] // What it remembers may be false too.
+		} else if len(effects) > 0 {
 			r.append(effects, turn.Time)
 			d.last = r.log.last().Seq
 		}

@@ -155,7 +155,8 @@ func (n *node) trim() { n.log, n.floor = n.log[n.applied.Seq-n.floor:], n.applie
 
 type reading struct{ *kv.Memory }
 
-func (reading) Close() {}
+func (reading) Err() error { return nil }
+func (reading) Close()     {}
 
 func (n *node) State() kv.Reading { return reading{n.state} }
 func (n *node) Overloaded() bool  { return false }
@@ -167,7 +168,7 @@ func (n *node) TickAfter(time.Duration) {} // It gets one every TickEvery.
 
 func (n *node) RunAside(w *chain.LongWrite) {
 	n.later("long", func() {
-		w.Run(n.state)
+		w.Run(n.State())
 		n.Ran(n.now, w)
 	})
 }

@@ -23,10 +23,14 @@ type LongWrite struct {
 
 	effects kv.Batch
 	ran     bool
+	spoiled bool // it met damage (D1)
 }
 
 // Run executes the write against the applied state. It may be called while the Replica handles events.
-func (w *LongWrite) Run(state kv.Reader) { w.effects = w.Execute(w.overlay.Over(state), w.turn) }
+func (w *LongWrite) Run(state kv.Reading) {
+	w.effects = w.Execute(w.overlay.Over(state), w.turn)
+	w.spoiled = state.Err() != nil
+}
 
 func (r *Replica) startLong(w heldWrite, turn kv.Turn) {
 	turn.Budget = nil
@@ -43,6 +47,9 @@ func (r *Replica) Ran(now Time, w *LongWrite) {
 	}
 	w.ran = true
 	r.removeFromOverlay(w.applied)
+	if w.spoiled {
+		r.abandonLong(ErrDamaged)
+	}
 	r.advance()
 }
 

@@ -79,7 +79,7 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 	case !r.isMember():
 		w.Ready(0, ErrElsewhere)
 	case r.sealed:
-		w.Ready(0, ErrRestoring)
+		w.Ready(0, r.whySealed())
 	case r.Proven() && r.isCurrentFor(w) && r.hasLease(): // R1
 		w.Ready(Ticket(r.gate.generation.Load()), nil)
 	case r.now >= w.deadline && !r.moving():

@@ -116,6 +116,8 @@ type Replica struct {
 	answersGiven uint64
 	// sealed is set while the chain holds only part of a backup.
 	sealed bool
+	// sealUnknown says that the replica is sealed because damage hides whether it should be (D1).
+	sealUnknown bool
 
 	newDuties func() []Duty
 	duties    []duty // none unless it is the head
@@ -183,6 +185,9 @@ func (r *Replica) beat() {
 	r.writtenOff = r.lastQuestion
 	r.repeatMajorityQuestion()
 	r.repeatFetch()
+	if r.sealUnknown {
+		r.reviewSeal()
+	}
 }
 
 // Receive handles a message from a replica on another node.

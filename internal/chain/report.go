@@ -19,7 +19,7 @@ func (r *Replica) summarize() summary {
 	tooLate := slowLateness
 	if r.isMember() {
 		// Once the view is open the successor is level, whatever a delayed Want may say.
-		s.stranded, s.restoring = r.stranded && !r.isOpen(), r.sealed
+		s.stranded, s.restoring = r.stranded && !r.isOpen(), r.sealed && !r.sealUnknown
 		s.writable = r.isHead() && !r.sealed && r.blockage() == "" && r.now < r.majorityDeadline()
 	} else {
 		// A learner's log grows all the time, and only a recovery waits for word of it.

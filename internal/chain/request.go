@@ -52,6 +52,7 @@ const (
 	ErrNoMajority    TryAgain = "the chain is missing a member and the manager has no majority"
 	ErrChanging      TryAgain = "the chain is changing its view"
 	ErrStalled       TryAgain = "the chain has committed nothing for over a second"
+	ErrDamaged       TryAgain = "this replica's copy of the data is damaged, and is being fetched from another"
 	ErrRestoring     TryAgain = "the chain is being restored from a backup"
 )
 

@@ -23,6 +23,14 @@ func (r *Replica) sealedTo(w Write) bool {
 	return !restores
 }
 
+// whySealed is what a sealed replica tells clients.
+func (r *Replica) whySealed() TryAgain {
+	if r.sealUnknown {
+		return ErrDamaged
+	}
+	return ErrRestoring
+}
+
 func hasRestoreStep(entries []kv.Entry) bool {
 	return slices.ContainsFunc(entries, func(e kv.Entry) bool { return kv.IsRestoreStep(e.Effects) })
 }
@@ -37,8 +45,8 @@ func (r *Replica) seal() {
 func (r *Replica) reviewSeal() {
 	state := r.host.State()
 	underWay := kv.RestorationOf(state).UnderWay()
-	state.Close()
-	if underWay || hasRestoreStep(r.log.entries) {
+	r.sealUnknown = !finishReading(state)
+	if underWay || r.sealUnknown || hasRestoreStep(r.log.entries) {
 		r.seal()
 	} else {
 		r.sealed = false

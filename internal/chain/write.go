@@ -76,17 +76,26 @@ func (r *Replica) backlogged() bool { return r.log.bytes > maxUnappliedBytes || 
 // execute runs a write against the newest state, committed or not, and logs its effects (W1).
 func (r *Replica) execute(w heldWrite) {
 	if r.sealedTo(w.Write) {
-		w.Done(ErrRestoring)
+		w.Done(r.whySealed())
 		return
 	}
 	state, turn := r.host.State(), r.clientsTurn()
 	effects := w.Execute(r.overlay.Over(state), turn)
-	state.Close()
+	if !finishReading(state) {
+		w.Done(ErrDamaged)
+		return
+	}
 	if r.budget.Spent() {
 		r.startLong(w, turn)
 	} else {
 		r.logEffects(w, effects, turn.Time)
 	}
+}
+
+// finishReading closes the state, and reports whether what it showed is true (D1).
+func finishReading(state kv.Reading) bool {
+	defer state.Close()
+	return state.Err() == nil
 }
 
 func (r *Replica) logEffects(w heldWrite, effects kv.Batch, at kv.Timestamp) {

@@ -18,8 +18,8 @@ const (
 	SpaceTimed byte = 't'
 )
 
-// Reader reads one chain's state. It returns no errors: a node that cannot
-// read its disk stops. No method keeps its arguments. A slice that Get returns
+// Reader reads one chain's state. It returns no errors: see Reading.Err.
+// No method keeps its arguments. A slice that Get returns
 // stays valid until the Reader is closed, and one passed to yield until yield
 // returns. The caller must not change them, nor use the Reader inside yield.
 type Reader interface {
@@ -34,5 +34,8 @@ type Reader interface {
 // instant. The keys that were named when it was opened all belong to the same instant.
 type Reading interface {
 	Reader
+	// Err is not nil once the reading has met damage on this node's disk. What it has shown may then be
+	// false, so the caller must ask before it acts on any of it. The damage is mended from a peer meanwhile.
+	Err() error
 	Close()
 }

@@ -295,8 +295,10 @@ func (r *fakeReplica) Peek(...[]byte) backend.Peek {
 
 type miss struct{ kv.Reader }
 
-func (miss) Missed() bool { return true }
-func (miss) Close()       {}
+func (miss) Missed() bool       { return true }
+func (miss) Err() error         { return nil }
+func (*fakeReading) Err() error { return nil }
+func (miss) Close()             {}
 
 func (r *fakeReading) Missed() bool                              { return false }
 func (r *fakeReading) Close()                                    { r.stateMu.RUnlock() }

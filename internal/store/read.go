@@ -99,6 +99,9 @@ func (c *Chain) hasChanged(key []byte) bool {
 // maxPeekBytes is how much a Peek copies from the page cache. More would take long enough to count as waiting.
 const maxPeekBytes = 64 << 10
 
+// Err implements kv.Reading.
+func (r *Reading) Err() error { return nil }
+
 // Missed reports whether a Peek would have had to wait.
 func (r *Reading) Missed() bool { return r.missed }
 

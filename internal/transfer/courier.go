@@ -108,8 +108,9 @@ func (c *Courier) look(ctx context.Context, id view.ChainID) {
 	o.mu.Lock()
 	deliveries := o.queue.Start(state)
 	o.mu.Unlock()
+	damage := state.Err()
 	state.Close()
-	if !o.replica.Confirm(o.ticket) { // The state may have been replaced meanwhile.
+	if damage != nil || !o.replica.Confirm(o.ticket) { // The state may have been replaced meanwhile.
 		c.drop(id)
 		return
 	}

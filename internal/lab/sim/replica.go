@@ -122,7 +122,8 @@ func (r *replica) Entries(from view.Seq, _ int) []kv.Entry {
 
 type reading struct{ *kv.Memory }
 
-func (reading) Close() {}
+func (reading) Err() error { return nil }
+func (reading) Close()     {}
 
 func (r *replica) State() kv.Reading { return reading{r.stored().open()} }
 func (r *replica) Overloaded() bool  { return r.disk.overloaded }
@@ -132,7 +133,7 @@ func (r *replica) SlowDisk() bool    { return r.disk.slow }
 func (r *replica) RunAside(w *chain.LongWrite) {
 	number := r.logic.View().Number
 	r.after(r.upTo(20*ms), func() {
-		w.Run(r.stored().open())
+		w.Run(r.State())
 		r.after(r.upTo(20*ms), func() {
 			r.reachIf(r.logic.View().Number > number, LongWriteAcrossViews)
 			r.logic.Ran(r.time(), w)

@@ -42,7 +42,8 @@ type progress struct {
 	following bool // it started as a read behind a write
 	atDisk    bool
 	replica   backend.Replica
-	since     chain.Time // see Arrived
+	since     chain.Time    // see Arrived
+	mendedBy  time.Duration // if its last read met damage: when to try again
 
 	failure error // is its reply, if it is set
 	behind  int   // the bytes of output.waiting that follow its reply

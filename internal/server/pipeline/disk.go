@@ -52,7 +52,7 @@ func (d *DiskReaders) run() {
 		}
 		if reply, ok := c.readDisk(smallReply); ok && c.mayKeep(reply) {
 			c.keep(reply)
-		} else {
+		} else if c.mendedBy == 0 {
 			c.source = large
 		}
 		c.Done(nil)

@@ -1,6 +1,8 @@
 package pipeline
 
 import (
+	"time"
+
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -59,8 +61,16 @@ func (c *call) readDisk(limit int) ([]byte, bool) {
 	return reply, c.endRead(state)
 }
 
+// mendingPause is how long a read that has met damage waits for that to be mended, before it tries again.
+const mendingPause = 20 * time.Millisecond
+
 func (c *call) endRead(state kv.Reading) bool {
-	if state.Close(); c.meter.refused {
+	defer state.Close()
+	if c.mendedBy = 0; state.Err() != nil {
+		c.source, c.mendedBy = max(c.source, fromDisk), c.pipeline.node.Uptime()+mendingPause
+		return false
+	}
+	if c.meter.refused {
 		c.source, c.needs = large, max(c.needs, c.meter.read)
 		return false
 	}
@@ -90,6 +100,11 @@ func (p *Pipeline) runRead(c *call) bool {
 		p.finish(c, nil)
 	case c != p.first && !p.conn.FromNode && p.swamped():
 		return false // Its reply would have to be kept. At the front it will go straight out.
+	case c.mendedBy > 0 && c.mendedBy+mendingPause >= c.deadline():
+		p.finish(c, chain.ErrDamaged)
+	case p.now < c.mendedBy:
+		p.wakeBy(c.mendedBy)
+		return false
 	case c.source == fromDisk:
 		p.readAtDisk(c)
 	case c.source == large:
@@ -136,7 +151,7 @@ func (p *Pipeline) readLarge(c *call) bool {
 	switch c.meter.release(); {
 	case ok:
 		p.finishRead(c, reply)
-	case !c.meter.refused:
+	case !c.meter.refused && c.mendedBy == 0:
 		p.awaitLease(c)
 	}
 	return true

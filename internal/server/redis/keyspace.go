@@ -181,7 +181,11 @@ func (s *Session) readChain(id view.ChainID, read func(kv.Reader)) error {
 		if admitted {
 			state := replica.State()
 			read(state)
+			damage := state.Err()
 			state.Close()
+			if damage != nil {
+				return chain.ErrDamaged
+			}
 			if replica.Confirm(ticket) {
 				return nil
 			}
