@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync/atomic"
 
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -160,6 +161,9 @@ func (c *cluster) fill(ctx context.Context, head string, m *Manifest, dir string
 			if r.Chunk >= answer.Restoration.Chunks {
 				if err := c.rate.WaitN(ctx, len(rows)); err != nil {
 					return err
+				}
+				if m.Version == 1 {
+					rows = command.Rekey(rows)
 				}
 				if _, err := l.call(r, rows); err != nil {
 					return err

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
@@ -88,8 +89,7 @@ func (c *cluster) save(ctx context.Context, source string, id view.ChainID, path
 			return err
 		}
 		tally := newTally()
-		stream := io.TeeReader(l.stream(), io.MultiWriter(file, tally))
-		position, err := snapshot.Scan(stream, id, func(rows kv.Batch) error { return c.rate.WaitN(ctx, len(rows)) })
+		position, err := c.copyRedacted(ctx, io.MultiWriter(file, tally), l.stream(), id)
 		saved = tally.file(position)
 		return err
 	})
@@ -100,4 +100,27 @@ func (c *cluster) save(ctx context.Context, source string, id view.ChainID, path
 		return saved, final(local)
 	}
 	return saved, err
+}
+
+// copyRedacted copies a snapshot, less the TXN replies that have been erased but not yet forgotten (X3).
+func (c *cluster) copyRedacted(ctx context.Context, to io.Writer, from io.Reader, id view.ChainID) (view.Position, error) {
+	in, err := snapshot.NewReader(from, id)
+	if err != nil {
+		return view.Position{}, err
+	}
+	out, err := snapshot.NewWriter(to, in.Header)
+	if err != nil {
+		return view.Position{}, err
+	}
+	var redactor command.Redactor
+	err = in.Chunks(func(rows kv.Batch) error {
+		if err := c.rate.WaitN(ctx, len(rows)); err != nil {
+			return err
+		}
+		return out.Chunk(redactor.Redact(rows))
+	})
+	if err != nil {
+		return view.Position{}, err
+	}
+	return in.Position, out.Finish()
 }

@@ -89,7 +89,7 @@ func (c collection) resizeFrom(old header, by int) {
 		var body [binary.MaxVarintLen64]byte
 		c.x.putHeader(c.key, old, header{keyType: c.keyType, body: binary.AppendUvarint(body[:0], uint64(count))})
 	case old.timed:
-		c.x.removeTimed(c.key)
+		c.x.remove(c.key, header{timed: true})
 	default:
 		c.x.deleteHeader(c.key)
 	}

@@ -60,7 +60,7 @@ func TestCostDoesNotGrowWithTheCollection(t *testing.T) {
 			"HDEL {p}inventory item-1":         "2 gets, 2 ops",
 			"SADD {p}entitlements new":         "2 gets, 2 ops",
 			"DEL {p}inventory":                 "2 gets, 2 ops",
-			purchase:                           "7 gets, 5 ops",
+			purchase:                           "8 gets, 5 ops",
 		} {
 			var r Request
 			if err := r.Parse(toArgs(strings.Fields(line)...)); err != nil {

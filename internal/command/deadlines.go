@@ -87,13 +87,6 @@ func (x *execution) unschedule(key []byte, alarm kv.Timestamp) {
 	}
 }
 
-// removeTimed removes a key whose header says that it may have an alarm.
-func (x *execution) removeTimed(key []byte) {
-	x.unschedule(key, x.getTime(key, alarmField))
-	x.keysAdded--
-	x.change(kv.Clear, key, nil, nil)
-}
-
 // maxMembersToExpire bounds what a write spends on each key that it names, before it runs.
 const maxMembersToExpire = 256
 
@@ -114,7 +107,7 @@ func (x *execution) expireOverdue(keys [][]byte) {
 func (x *execution) ring(key []byte, alarm kv.Timestamp, most int) (members int) {
 	next := x.deadline(key, nil)
 	if next != noDeadline && next <= x.now() {
-		x.removeTimed(key)
+		x.remove(key, header{timed: true})
 		return 0
 	}
 	var names [][]byte

@@ -175,7 +175,7 @@ func (d *db) deleteByHand() {
 
 // However far behind the head is, a write sees what it would if everything were deleted on the dot.
 func TestExpiryIsDeletionOnTime(t *testing.T) {
-	writes := slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return !s.write || s.name == "spop" || s.name == "xadd" })
+	writes := slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return !s.write || s.wholeTag || s.name == "spop" || s.name == "xadd" })
 	rapid.Check(t, func(t *rapid.T) {
 		lazy, exact := newDB(t), newDB(t)
 		lazy.overdue, exact.now = true, lazy.now

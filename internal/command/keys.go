@@ -1,7 +1,6 @@
 package command
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -64,35 +63,13 @@ func (x *execution) deleteHeader(key []byte) {
 	x.change(kv.Delete, key, nil, nil)
 }
 
-// Clear becomes a range tombstone, which every later read of its neighbourhood
-// pays for, so a small collection is deleted field by field. A request that is
-// large already stops doing so, which bounds its work and its effects.
-const (
-	maxCountToUnpick = 32
-	maxOpsToUnpick   = 1024
-)
-
 // remove removes a key that exists.
 func (x *execution) remove(key []byte, h header) {
-	switch {
-	case h.timed:
-		x.removeTimed(key)
-	case h.keyType == typeString:
-		x.deleteHeader(key)
-	case h.count() <= maxCountToUnpick && len(x.draft.ops) < maxOpsToUnpick:
-		var fields [][]byte
-		x.state.Fields(key, []byte{byte(h.keyType)}, func(field, _ []byte) bool {
-			fields = append(fields, bytes.Clone(field))
-			return true
-		})
-		for _, field := range fields {
-			x.change(kv.Delete, key, field, nil)
-		}
-		x.deleteHeader(key)
-	default:
-		x.keysAdded--
-		x.change(kv.Clear, key, nil, nil)
+	if h.timed {
+		x.unschedule(key, x.getTime(key, alarmField))
 	}
+	x.keysAdded--
+	x.change(kv.Clear, key, nil, nil)
 }
 
 func del(x *execution, c call) result {
@@ -123,7 +100,7 @@ func typeOf(x *execution, c call) result {
 // IsEmpty reports whether the chain has no user's key and no request ID.
 func IsEmpty(state kv.Reader) bool {
 	empty := true
-	for _, space := range []byte{kv.SpaceData, kv.SpaceReceipt, kv.SpaceTimed} {
+	for _, space := range []byte{kv.SpaceData, kv.SpaceTombstone, kv.SpaceReceipt, kv.SpaceTimed} {
 		state.Keys([]byte{space}, func([]byte) bool { empty = false; return false })
 	}
 	return empty

@@ -20,9 +20,12 @@ import (
 //	                              'b' time(8) member    (empty): its members' deadlines, in order
 //	                              'd' [member]          the deadline(8) of the key, or of that member
 //	'e'                           time(8) kv key        (empty): the schedule of alarms
+//	'g' hash(8) of a tag          (empty)               the number of its latest erasure
+//	'i' tag                       a request ID of 'r'   (empty)
 //	'r' slot(2) request ID        (empty)               a receipt
 //	't' UUIDv7(16) slot(2)        (empty)               a receipt
 //	'c' 'h'                       (empty)               the horizon (W6)
+//	                              'e'                   count of erasures
 //	'c' 'i' chain(2)              (empty)               the floor of the inbox for that chain's transfers (T6)
 //	                              serial(8) hash(8)     a delivery's outcome
 //	'c' 'o'                       (empty)               the serial of the newest transfer
@@ -34,10 +37,12 @@ import (
 // all that a scan's cursor may be. A member's field starts with its key's type,
 // so finding the member proves the type, and a hit takes one Get. Above, "member"
 // is such a field whole. The type in a header has timedBit set once the key has had an alarm.
+// The first half of a key's hash comes from its tag, if it has one, so a tag's keys lie together.
 const (
-	keyPrefixLen    = 1 + 2 + 4
-	memberPrefixLen = 1 + 3
-	timeLen         = 8
+	keyPrefixLen     = 1 + 2 + 4
+	memberPrefixLen  = 1 + 3
+	receiptPrefixLen = 1 + 2
+	timeLen          = 8
 
 	timedBit = 0x80
 	// These come before every type, so that a listing of members meets none of them.
@@ -46,11 +51,12 @@ const (
 )
 
 var (
-	horizonKey  = []byte{kv.SpaceChain, 'h'}
-	outboxKey   = []byte{kv.SpaceChain, 'o'}
-	sizeKey     = []byte{kv.SpaceChain, 'n'}
-	scheduleKey = []byte{kv.SpaceExpiry}
-	alarmField  = []byte{'a'}
+	horizonKey    = []byte{kv.SpaceChain, 'h'}
+	outboxKey     = []byte{kv.SpaceChain, 'o'}
+	sizeKey       = []byte{kv.SpaceChain, 'n'}
+	scheduleKey   = []byte{kv.SpaceExpiry}
+	alarmField    = []byte{'a'}
+	erasuresField = []byte{'e'} // of horizonKey, which most TXNs read anyway
 )
 
 // keyType is the type of a user's key.
@@ -78,10 +84,45 @@ func (t keyType) String() string {
 }
 
 // A key's place has 46 bits, so that it survives clients that hold a cursor in a float.
-const keyHashBits = 32
+const (
+	keyHashBits = 32
+	tagHashBits = 16
+)
 
 func appendKey(out []byte, slot view.Slot, name []byte) []byte {
-	return append(appendKeyPlace(out, CursorAt(slot)|xxhash.Sum64(name)>>(64-keyHashBits)), name...)
+	first, last := CursorAt(slot), CursorAt(slot+1)-1
+	if tag := view.TagOf(name); tag != nil {
+		first, last = tagPlaces(slot, tag)
+	}
+	return append(appendKeyPlace(out, first|xxhash.Sum64(name)>>(64-keyHashBits)&(last-first)), name...)
+}
+
+// tagPlaces returns the range that holds all the keys with a tag.
+func tagPlaces(slot view.Slot, tag []byte) (first, last uint64) {
+	const nameHashBits = keyHashBits - tagHashBits
+	first = CursorAt(slot) | xxhash.Sum64(tag)>>(64-tagHashBits)<<nameHashBits
+	return first, first + 1<<nameHashBits - 1
+}
+
+// Rekey returns rows with each user's key in its place. A backup of format 1 has them in others.
+func Rekey(rows kv.Batch) kv.Batch {
+	moved := make(kv.Batch, 0, len(rows))
+	var key []byte
+	for op := range rows.Ops() {
+		if op.Key[0] == kv.SpaceData {
+			name := op.Key[keyPrefixLen:]
+			key = appendKey(key[:0], view.SlotOf(name), name)
+			op.Key = key
+		}
+		moved.Add(op)
+	}
+	return moved
+}
+
+func appendIDListKey(out, tag []byte) []byte { return append(append(out, kv.SpaceIDList), tag...) }
+
+func tombstoneKey(tagHash uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kv.SpaceTombstone}, tagHash)
 }
 
 func appendKeyPlace(out []byte, place uint64) []byte {

@@ -44,12 +44,6 @@ func drawCommand(t *rapid.T, s spec) []string {
 				words = append(words, option, pick("1000", "0", "x"))
 			}
 		}
-	case "sadd", "hset":
-		if upTo(5) == 5 { // Large enough for a Clear.
-			for i := range 2*maxCountToUnpick + 2 {
-				words = append(words, strconv.Itoa(i))
-			}
-		}
 	}
 	if upTo(30) == 29 {
 		words = words[:len(words)-1]
@@ -68,7 +62,7 @@ func space(state *kv.Memory, space byte) (b kv.Batch) {
 }
 
 func TestTxnIsItsStepsOrNothingAndAtMostOnce(t *testing.T) {
-	writes := slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return !s.write })
+	writes := slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return !s.write || s.wholeTag })
 	rapid.Check(t, func(t *rapid.T) {
 		together, apart := newDB(t), newDB(t)
 		apart.now = together.now

@@ -4,32 +4,91 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// receipt is what a chain remembers of a request ID: the digest of its steps,
-// then each step's packed result, or else one error. The first reply is made
-// from the receipt too, so a repeat cannot differ from it.
+// receipt is what a chain remembers of a request ID. The first reply is made
+// from the receipt too, so a repeat cannot differ from it. It has one of these forms:
+//
+//	digest, tagged, erasures before it, count of tags, hash(8) of each, outcome
+//	digest, outcome           if the TXN named no tag, or ran before receipts had tags
+//	zeros, emptied, applied   once it has been erased
+//
+// The outcome is each step's packed result, or else one error.
 type receipt []byte
 
-// digest is the first half of a SHA-256.
-type digest [16]byte
+// These follow the digest. Neither is a resultKind.
+const (
+	receiptTagged  = 0xff
+	receiptEmptied = 0xfe
+)
+
+// digest is the first half of a SHA-256 of the steps.
+type digest [digestLen]byte
+
+const digestLen = 16
+
+// startReceipt appends all that comes before the outcome.
+func (t *txn) startReceipt(out []byte, state kv.Reader) []byte {
+	if out = append(out, t.digest[:]...); len(t.tags) == 0 {
+		return out
+	}
+	out = binary.AppendUvarint(append(out, receiptTagged), erasures(state))
+	out = binary.AppendUvarint(out, uint64(len(t.tags)))
+	for _, tag := range t.tags {
+		out = binary.BigEndian.AppendUint64(out, xxhash.Sum64(tag))
+	}
+	return out
+}
 
 func (r receipt) digest() digest { return digest(r) }
 
 // first returns the first result, which is all that a transfer's receipt has.
 func (r receipt) first() result {
-	outcome, _ := unpack(r[len(digest{}):])
-	return outcome
+	if r.isEmptied() {
+		return null
+	}
+	_, _, outcome := r.parts()
+	first, _ := unpack(outcome)
+	return first
+}
+
+func (r receipt) parts() (erasures uint64, tags, outcome []byte) {
+	rest := r[digestLen:]
+	if rest[0] != receiptTagged {
+		return 0, nil, rest
+	}
+	erasures, n := binary.Uvarint(rest[1:])
+	count, m := binary.Uvarint(rest[1+n:])
+	rest = rest[1+n+m:]
+	return erasures, rest[:8*count], rest[8*count:]
+}
+
+func (r receipt) isEmptied() bool { return r[digestLen] == receiptEmptied }
+
+// applied reports whether the TXN's steps took effect.
+func (r receipt) applied() bool {
+	if r.isEmptied() {
+		return r[digestLen+1] == 1
+	}
+	_, _, outcome := r.parts()
+	return resultKind(outcome[0]) != resultError
+}
+
+// emptied returns a receipt that tells nothing but that.
+func (r receipt) emptied() receipt {
+	return append(make(receipt, digestLen), receiptEmptied, byte(boolean(r.applied()).number))
 }
 
 func (r receipt) appendReply(out []byte, p Protocol) []byte {
-	reply := result{kind: resultArray, text: r[len(digest{}):]}
-	if resultKind(reply.text[0]) == resultError {
-		reply, _ = unpack(reply.text)
+	_, _, outcome := r.parts()
+	reply := result{kind: resultArray, text: outcome}
+	if !r.applied() {
+		reply, _ = unpack(outcome)
 	}
 	return reply.encode(out, p)
 }

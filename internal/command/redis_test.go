@@ -119,7 +119,7 @@ func TestAgainstRedis(t *testing.T) {
 	t.Run("commands", rapid.MakeCheck(func(t *rapid.T) {
 		d := fresh(t)
 		for range 150 {
-			compare(d, drawCommand(t, rapid.SampledFrom(known).Draw(t, "command"))...)
+			compare(d, drawCommand(t, rapid.SampledFrom(known).Filter(func(s spec) bool { return !s.wholeTag }).Draw(t, "command"))...)
 			compare(d, "TTL", rapid.SampledFrom(someKeys).Draw(t, "key"))
 		}
 		d.checkCounts()
@@ -139,8 +139,8 @@ func TestAgainstRedis(t *testing.T) {
 
 	t.Run("table", func(t *testing.T) {
 		for _, info := range Table() {
-			if lookup([]byte(info.Name)) == nil || isFieldExpiry(info.Name) && !server.knows(t, info.Name) {
-				continue // TXN and FCALL are ours.
+			if s := lookup([]byte(info.Name)); s == nil || s.wholeTag || isFieldExpiry(info.Name) && !server.knows(t, info.Name) {
+				continue // TXN, FCALL and the commands on a tag are ours.
 			}
 			want := server.do(t, "COMMAND", "INFO", info.Name).items[0].items
 			got := fmt.Sprintf("[:%d +%s :%d :%d :%d]", info.Arity, info.Flags[0], info.FirstKey, info.LastKey, info.Step)

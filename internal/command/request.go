@@ -121,8 +121,13 @@ func (r *Request) IsWrite() bool { return r.isTxn() || r.call.write }
 func (r *Request) isTxn() bool { return r.call.spec == nil }
 
 // Keys returns the kv keys of the data that the request reads, a TXN's receipt
-// included. They are valid until the next Parse.
-func (r *Request) Keys() [][]byte { return r.keys }
+// included, or nil if it may read any. They are valid until the next Parse.
+func (r *Request) Keys() [][]byte {
+	if r.call.spec != nil && r.call.wholeTag {
+		return nil
+	}
+	return r.keys
+}
 
 // Read runs a request that is not a write, and appends its reply to out.
 // It may be called again, on a newer state.

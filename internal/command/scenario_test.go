@@ -86,15 +86,21 @@ func describe(b kv.Batch) string {
 			fmt.Fprintf(&out, "receipt %s", op.Key[3:])
 		case kv.SpaceTimed:
 			fmt.Fprintf(&out, "timed receipt %x", op.Key[1:17])
+		case kv.SpaceIDList:
+			fmt.Fprintf(&out, "IDs of %s", op.Key[1:])
+		case kv.SpaceTombstone:
+			out.WriteString("tombstone")
 		default:
 			fmt.Fprintf(&out, "chain %s", op.Key[1:])
 		}
-		if len(op.Field) > 0 && op.Field[0] <= fieldDeadline {
+		if len(op.Field) > 0 && op.Field[0] <= fieldDeadline && op.Key[0] != kv.SpaceIDList {
 			fmt.Fprintln(&out, describeDeadline(op))
 			continue
 		}
-		if len(op.Field) > 0 {
+		if len(op.Field) > 0 && op.Key[0] == kv.SpaceData {
 			fmt.Fprintf(&out, " [%s]", op.Field[memberPrefixLen:])
+		} else if len(op.Field) > 0 {
+			fmt.Fprintf(&out, " [%s]", op.Field)
 		}
 		switch {
 		case op.Kind != kv.Put:

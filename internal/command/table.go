@@ -10,6 +10,7 @@ type spec struct {
 	// or something as short, v for a value.
 	args, more string
 	write      bool
+	wholeTag   bool // it takes every key that has the hash tag of the one that it names
 
 	// A command has one of these.
 	single func(x *execution, c call) result
@@ -78,6 +79,10 @@ var specs = []spec{
 	{name: "type", args: "k", single: typeOf},
 	{name: "del", args: "k", more: "k", write: true, single: del},
 	{name: "unlink", args: "k", more: "k", write: true, single: del},
+
+	{name: "tagscan", args: "kf", more: "f", wholeTag: true, list: tagScan},
+	{name: "tagexport", args: "k", wholeTag: true, list: tagExport},
+	{name: "tagerase", args: "k", wholeTag: true, write: true, single: tagErase},
 }
 
 var specByName = func() map[string]*spec {

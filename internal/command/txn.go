@@ -12,6 +12,7 @@ type txn struct {
 	receiptKey []byte
 	digest     digest
 	steps      []step
+	tags       [][]byte // the hash tags of the steps' keys
 }
 
 // step is a write, or else a read with a condition on its reply.
@@ -63,7 +64,7 @@ func (r *Request) parseTxn(args [][]byte) error {
 		r.txn.steps, words = append(r.txn.steps, step), rest
 	}
 	r.digestSteps()
-	return nil
+	return r.txn.findTags()
 }
 
 // cutStep takes a word count, and that many words, off the front.
@@ -112,6 +113,9 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 	if !seen {
 		stored = x.runSteps(t)
 		x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: stored})
+		x.listReceipt(t)
+	} else if err := receipt(stored).erased(x.state); err != nil {
+		return AppendError(out, err.Error())
 	}
 	if receipt(stored).digest() != t.digest {
 		return AppendError(out, errIDReused.Error())
@@ -122,11 +126,12 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 // runSteps leaves the effects of all the steps in the draft, or of none.
 func (x *execution) runSteps(t *txn) receipt {
 	before := x.savepoint()
-	x.outcome = append(x.outcome[:0], t.digest[:]...)
+	x.outcome = t.startReceipt(x.outcome[:0], x.state)
+	start := len(x.outcome)
 	for i := range t.steps {
 		if err := x.runStep(i+1, &t.steps[i]); err != nil {
 			x.rollBack(before)
-			x.outcome = result{kind: resultError, text: []byte(err.Error())}.pack(x.outcome[:len(t.digest)])
+			x.outcome = result{kind: resultError, text: []byte(err.Error())}.pack(x.outcome[:start])
 			break
 		}
 	}

@@ -11,6 +11,10 @@ const (
 	SpaceData byte = 'd'
 	// SpaceExpiry holds one key, whose fields list the keys that have deadlines, in order of time.
 	SpaceExpiry byte = 'e'
+	// SpaceTombstone marks the hash tags that have been erased.
+	SpaceTombstone byte = 'g'
+	// SpaceIDList has a key for each hash tag, whose fields are the tag's request IDs in SpaceReceipt.
+	SpaceIDList byte = 'i'
 	// SpaceReceipt holds request IDs that are remembered for good.
 	// Here and in SpaceTimed a key has one empty field, and most lookups miss.
 	SpaceReceipt byte = 'r'
@@ -32,6 +36,7 @@ type Reader interface {
 
 // Reading is a Reader of committed state that must be closed. It shows each key as of one
 // instant. The keys that were named when it was opened all belong to the same instant.
+// So do those that it lists, together with all that it first meets after that.
 type Reading interface {
 	Reader
 	// Err is not nil once the reading has met damage on this node's disk. What it has shown may then be

@@ -35,7 +35,7 @@ type Reading struct {
 	tables []*engine.Reader // the last was opened in epoch
 	epoch  uint64
 
-	onlyTables      bool // see maxKeysUnderLock
+	onlyTables      bool // see maxKeysUnderLock and Keys
 	peeking, missed bool
 }
 
@@ -210,13 +210,19 @@ func (r *Reading) fixInTables(s *source) {
 	if !r.mayWait() {
 		return
 	}
-	if len(r.tables) == 0 {
-		tables, epoch := r.chain.readApplied()
-		r.tables, r.epoch = append(r.tables, tables), epoch
-	}
-	if s.tables, s.epoch = r.tables[0], r.epoch; !engine.HasRecord(s.key) {
+	s.tables = r.pinTables()
+	if s.epoch = r.epoch; !engine.HasRecord(s.key) {
 		s.base.Record = record.Stub
 	}
+}
+
+// pinTables returns the tables from which the reading takes all further keys.
+func (r *Reading) pinTables() *engine.Reader {
+	if !r.onlyTables || len(r.tables) == 0 {
+		tables, epoch := r.chain.readApplied()
+		r.tables, r.epoch, r.onlyTables = append(r.tables, tables), epoch, true
+	}
+	return r.tables[len(r.tables)-1]
 }
 
 // readApplied opens the tables once they have all that has been applied.
@@ -356,14 +362,12 @@ func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool)
 	}
 }
 
-// Keys implements kv.Reader. It reads the tables, after a write-back.
+// Keys implements kv.Reader. It reads the tables, after a write-back. The keys that the reading
+// meets from then on come from those same tables, so they and the list belong to one instant.
 func (r *Reading) Keys(from []byte, yield func(key []byte) bool) {
-	if !r.mayWait() {
-		return
+	if r.mayWait() {
+		r.pinTables().Keys(from, yield)
 	}
-	tables, _ := r.chain.readApplied()
-	defer tables.Close()
-	tables.Keys(from, yield)
 }
 
 // Close implements kv.Reading.

@@ -1,0 +1,111 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// changeList shows Ops to a client, as the Redis commands that would have the same effect.
+// Each says what a value ends up as, so INCRBY shows as SET. The feed and TAGEXPORT both use it.
+type changeList struct {
+	out   []byte
+	count int
+	// deadlines come last, since a command can give one only to what exists.
+	deadlines kv.Batch
+
+	// The last command has no header yet, since it may get more members.
+	name        string
+	key         []byte
+	start, args int
+}
+
+// maxMergedBytes keeps a command short enough to be sent back as a request.
+const maxMergedBytes = 64 << 10
+
+// add shows an Op, unless it is only the store's own bookkeeping.
+func (l *changeList) add(op kv.Op) {
+	if op.Key[0] == kv.SpaceIDList && op.Kind == kv.Clear {
+		l.command("TAGERASE", slices.Concat([]byte("{"), op.Key[1:], []byte("}")))
+	}
+	if op.Key[0] != kv.SpaceData {
+		return
+	}
+	switch key := op.Key[keyPrefixLen:]; {
+	case op.Kind == kv.Clear:
+		l.command("DEL", key)
+	case len(op.Field) > 0 && op.Field[0] == fieldDeadline:
+		l.deadlines.Add(op)
+	case len(op.Field) > 0:
+		l.addMember(key, op)
+	case op.Kind == kv.Put:
+		if h := parseHeader(op.Value, true); h.keyType == typeString && h.timed {
+			l.command("SET", key, h.body, []byte("KEEPTTL"))
+		} else if h.keyType == typeString {
+			l.command("SET", key, h.body)
+		}
+	}
+}
+
+func (l *changeList) addMember(key []byte, op kv.Op) {
+	switch t, put := keyType(op.Field[0]), op.Kind == kv.Put; {
+	case t == typeHash && put:
+		l.members("HSET", key, op.Field[memberPrefixLen:], op.Value)
+	case t == typeHash:
+		l.members("HDEL", key, op.Field[memberPrefixLen:])
+	case t == typeSet && put:
+		l.members("SADD", key, op.Field[memberPrefixLen:])
+	case t == typeSet:
+		l.members("SREM", key, op.Field[memberPrefixLen:])
+	}
+}
+
+func (l *changeList) addDeadline(op kv.Op) {
+	name, args := "PERSIST", [][]byte(nil)
+	if op.Kind == kv.Put {
+		name, args = "PEXPIREAT", [][]byte{strconv.AppendInt(nil, int64(parseTime(op.Value)), 10)}
+	}
+	if member := op.Field[1:]; len(member) > 0 {
+		name, args = "H"+name, append(args, []byte("FIELDS"), []byte("1"), member[memberPrefixLen:])
+	}
+	l.command(name, op.Key[keyPrefixLen:], args...)
+}
+
+func (l *changeList) command(name string, key []byte, args ...[]byte) {
+	l.endCommand()
+	l.name, l.key, l.start = name, append(l.key[:0], key...), len(l.out)
+	l.words([]byte(name), key)
+	l.words(args...)
+}
+
+// members adds to the last command if that does the same to the same key, and otherwise starts one.
+func (l *changeList) members(name string, key []byte, args ...[]byte) {
+	if name != l.name || !bytes.Equal(key, l.key) || len(l.out)-l.start > maxMergedBytes {
+		l.command(name, key)
+	}
+	l.words(args...)
+}
+
+func (l *changeList) words(words ...[]byte) {
+	for _, word := range words {
+		l.out, l.args = AppendBulk(l.out, word), l.args+1
+	}
+}
+
+func (l *changeList) endCommand() {
+	if l.args > 0 {
+		l.out = slices.Insert(l.out, l.start, AppendArray(nil, l.args)...)
+		l.count, l.args = l.count+1, 0
+	}
+}
+
+// finish makes an array of the commands, the first of which is at start.
+func (l *changeList) finish(start int) []byte {
+	for op := range l.deadlines.Ops() {
+		l.addDeadline(op)
+	}
+	l.endCommand()
+	return slices.Insert(l.out, start, AppendArray(nil, l.count)...)
+}

@@ -1,0 +1,158 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// Erasing a tag removes its keys, and the replies in the receipts of the TXNs that named them.
+// The request IDs stay spent (X1 to X3 in docs/protocol.md).
+//
+// A receipt that is kept for good is listed under its tags, so that an erasure can find and empty it.
+// Listing the timed ones too would cost every purchase another row, for data that goes by itself (W6).
+// Those are struck out instead: the chain numbers its erasures, each receipt says how many came
+// before it, and an erased tag leaves a tombstone with its number.
+
+// One TAGERASE removes at most so many keys and replies, which keeps its entry within maxEffects.
+const maxErased = 2000
+
+var (
+	errErasedApplied = errors.New("IDERASED applied, and its reply has since been erased")
+	errErasedRefused = errors.New("IDERASED refused, and its reply has since been erased")
+	errEraseNotAlone = errors.New("ERR TAGERASE must be the only step of its TXN")
+)
+
+// tagErase replies with the number of keys that it removed, and 1 if more of the tag's data is left for another call.
+func tagErase(x *execution, c call) result {
+	t := tagOf(c.key())
+	var keys, ids [][]byte
+	more := false
+	collect := func(list *[][]byte, name []byte) bool {
+		if more = len(keys)+len(ids) == maxErased; !more {
+			*list = append(*list, bytes.Clone(name))
+		}
+		return !more
+	}
+	if x.tagKeys(t, 0, func(key []byte) bool { return collect(&keys, key) }); x.err != nil {
+		return null
+	}
+	list := appendIDListKey(nil, t.name)
+	x.state.Fields(list, nil, func(id, _ []byte) bool { return collect(&ids, id) })
+
+	for _, key := range keys {
+		x.remove(key, x.header(key))
+	}
+	for _, id := range ids {
+		key := appendReceiptKey(nil, t.slot, id)
+		stored, _ := x.state.Get(key, nil)
+		x.change(kv.Put, key, nil, receipt(stored).emptied())
+		if more {
+			x.change(kv.Delete, list, id, nil)
+		}
+	}
+	if !more {
+		x.change(kv.Clear, list, nil, nil) // The feed shows this Op as the erasure.
+	}
+	number := binary.AppendUvarint(nil, erasures(x.state)+1)
+	x.change(kv.Put, horizonKey, erasuresField, number)
+	x.change(kv.Put, tombstoneKey(xxhash.Sum64(t.name)), nil, number)
+
+	reply := result{kind: resultArray}
+	reply.add(integer(len(keys)))
+	reply.add(boolean(more))
+	return reply
+}
+
+// erasures returns how many the chain has had.
+func erasures(state kv.Reader) uint64 { return storedNumber(state.Get(horizonKey, erasuresField)) }
+
+func storedNumber(stored []byte, _ bool) uint64 {
+	n, _ := binary.Uvarint(stored)
+	return n
+}
+
+// findTags notes the tags of the TXN's keys, each once. An erasure's own receipt
+// gets none: it tells nothing of the tag, and listing it would keep the tag's name.
+func (t *txn) findTags() error {
+	t.tags = t.tags[:0]
+	for i := range t.steps {
+		s := &t.steps[i]
+		if s.wholeTag && len(t.steps) > 1 {
+			return errEraseNotAlone
+		} else if s.wholeTag {
+			return nil
+		}
+		for _, key := range s.keys {
+			if name := tagOf(key).name; name != nil && (len(t.tags) == 0 || !bytes.Equal(name, t.tags[0])) {
+				t.tags = append(t.tags, name)
+			}
+		}
+	}
+	slices.SortFunc(t.tags, bytes.Compare)
+	t.tags = slices.CompactFunc(t.tags, bytes.Equal)
+	return nil
+}
+
+// listReceipt lists a new receipt under its tags, if it is kept for good.
+func (x *execution) listReceipt(t *txn) {
+	if t.receiptKey[0] != kv.SpaceReceipt {
+		return
+	}
+	for _, name := range t.tags {
+		x.field = appendIDListKey(x.field[:0], name)
+		x.draft.add(kv.Op{Kind: kv.Put, Key: x.field, Field: t.receiptKey[receiptPrefixLen:]})
+	}
+}
+
+// erased returns the error that a repeat gets in place of a reply that has been erased, or nil.
+func (r receipt) erased(state kv.Reader) error {
+	switch {
+	case !r.isEmptied() && !r.struckOut(func(key []byte) uint64 { return storedNumber(state.Get(key, nil)) }):
+		return nil
+	case r.applied():
+		return errErasedApplied
+	default:
+		return errErasedRefused
+	}
+}
+
+// struckOut reports whether one of the receipt's tags has been erased since it was made.
+func (r receipt) struckOut(tombstone func(key []byte) uint64) bool {
+	before, tags, _ := r.parts()
+	for hash := range slices.Chunk(tags, 8) {
+		if tombstone(tombstoneKey(binary.BigEndian.Uint64(hash))) > before {
+			return true
+		}
+	}
+	return false
+}
+
+// Redactor empties the receipts that have been struck out, in a chain's state on its way to a backup.
+// The zero Redactor is ready for the first rows.
+type Redactor struct{ tombstones map[string]uint64 }
+
+// Redact takes the state's next rows. They must come in order, which puts the tombstones before the receipts.
+func (r *Redactor) Redact(rows kv.Batch) kv.Batch {
+	redacted := make(kv.Batch, 0, len(rows))
+	for op := range rows.Ops() {
+		switch op.Key[0] {
+		case kv.SpaceTombstone:
+			if r.tombstones == nil {
+				r.tombstones = map[string]uint64{}
+			}
+			r.tombstones[string(op.Key)] = storedNumber(op.Value, true)
+		case kv.SpaceTimed:
+			if stored := receipt(op.Value); stored.struckOut(func(key []byte) uint64 { return r.tombstones[string(key)] }) {
+				op.Value = stored.emptied()
+			}
+		}
+		redacted.Add(op)
+	}
+	return redacted
+}

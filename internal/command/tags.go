@@ -1,0 +1,99 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// TAGSCAN, TAGEXPORT and TAGERASE take all the keys that share a {hash tag}, which is
+// usually one player. Those keys lie side by side (see layout.go), so one seek finds them.
+
+var (
+	errNoTag       = errors.New("ERR the key has no {hash tag}")
+	errTooManyKeys = errors.New("ERR the names of this tag's keys take more than 4 MiB; use TAGSCAN")
+)
+
+// tag is a hash tag, without its braces.
+type tag struct {
+	slot view.Slot
+	name []byte
+}
+
+// tagOf returns the tag of a user's kv key. Its name is nil if there is none.
+func tagOf(key []byte) tag {
+	return tag{view.Slot(keyPlace(key) >> keyHashBits), view.TagOf(key[keyPrefixLen:])}
+}
+
+// tagKeys yields the tag's kv keys from a place on. The caller must not use the state meanwhile.
+func (x *execution) tagKeys(t tag, from uint64, yield func(key []byte) bool) {
+	if t.name == nil {
+		x.fail(errNoTag)
+		return
+	}
+	// Only the disk has the keys in order, and a head must not wait for that inside its replica.
+	if x.spendOnField(math.MaxInt32); x.err != nil {
+		return
+	}
+	first, last := tagPlaces(t.slot, t.name)
+	x.state.Keys(appendKeyPlace(nil, max(first, min(from, last+1))), func(key []byte) bool {
+		if keyPlace(key) > last {
+			return false
+		}
+		return !bytes.Equal(tagOf(key).name, t.name) || yield(key) // A few other keys may share these places.
+	})
+}
+
+// tagScan is SCAN for one tag: TAGSCAN key cursor [MATCH pattern] [COUNT n]
+func tagScan(x *execution, c call, _ Protocol, out []byte) []byte {
+	from, err := strconv.ParseUint(string(c.args[1]), 10, 64)
+	if err != nil {
+		x.fail(errCursor)
+	}
+	s, err := parseScanOptions(c.args[2:], false)
+	if err != nil {
+		x.fail(err)
+	}
+	var names [][]byte
+	pager := pager{left: s.count}
+	x.tagKeys(tagOf(c.key()), from, func(key []byte) bool {
+		if !pager.admit(keyPlace(key)) {
+			return false
+		}
+		if name := key[keyPrefixLen:]; s.matches(name) {
+			names = append(names, bytes.Clone(name))
+		}
+		return true
+	})
+	return AppendScan(out, pager.next, names)
+}
+
+// tagExport replies with the commands that would build the tag's keys anew, as they are at one instant.
+func tagExport(x *execution, c call, _ Protocol, out []byte) []byte {
+	var keys [][]byte
+	size := 0
+	x.tagKeys(tagOf(c.key()), 0, func(key []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		if size += len(key); size > maxPageSize {
+			x.fail(errTooManyKeys)
+		}
+		return x.err == nil
+	})
+	slices.SortFunc(keys, func(a, b []byte) int { return bytes.Compare(a[keyPrefixLen:], b[keyPrefixLen:]) })
+
+	start, changes := len(out), changeList{out: out}
+	for _, key := range keys {
+		x.state.Fields(key, nil, func(field, value []byte) bool {
+			if x.countRead(len(field) + len(value)); x.err == nil {
+				changes.add(kv.Op{Kind: kv.Put, Key: key, Field: field, Value: value})
+			}
+			return x.err == nil
+		})
+	}
+	return changes.finish(start)
+}
