@@ -3,6 +3,7 @@ package command
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // Limits on what a client sends.
@@ -18,6 +19,9 @@ const (
 const (
 	maxEffects = 8 << 20
 	maxRead    = 128 << 20
+	// These two bind the commands that go through gather.go.
+	maxVisits   = 2_000_000
+	maxGathered = 16 << 20
 )
 
 // An error's text goes to the client as it is. These are Redis's.
@@ -31,6 +35,24 @@ var (
 	errDecrement      = errors.New("ERR decrement would overflow")
 	errCursor         = errors.New("ERR invalid cursor")
 	errNoFunction     = errors.New("ERR Function not found")
+
+	errOffset           = errors.New("ERR offset is out of range")
+	errOutOfRange       = errors.New("ERR value is out of range")
+	errNotPositive      = errors.New("ERR value is out of range, must be positive")
+	errCountRange       = errors.New("ERR value is out of range, value must between -9223372036854775807 and 9223372036854775807")
+	errNotFloat         = errors.New("ERR value is not a valid float")
+	errHashNotFloat     = errors.New("ERR hash value is not a float")
+	errInfinite         = errors.New("ERR increment would produce NaN or Infinity")
+	errInfiniteAmount   = errors.New("ERR value is NaN or Infinity")
+	errNoKeys           = errors.New("ERR numkeys should be greater than 0")
+	errTooFewKeys       = errors.New("ERR Number of keys can't be greater than number of args")
+	errNegativeLimit    = errors.New("ERR LIMIT can't be negative")
+	errNoSuchKey        = errors.New("ERR no such key")
+	errSameObject       = errors.New("ERR source and destination objects are the same")
+	errCopyToDatabase   = errors.New("ERR Copying to another database is not allowed in cluster mode")
+	errMove             = errors.New("ERR MOVE is not allowed in cluster mode")
+	errNotStrings       = errors.New("ERR The specified keys must contain string values")
+	errLengthAndIndexes = errors.New("ERR If you want both the length and indexes, please just use IDX.") //lint:ignore ST1005 It is Redis's text.
 )
 
 // Errors of Picket's own.
@@ -44,11 +66,21 @@ var (
 	errIDLength        = errors.New("ERR request ID must be 1 to 128 bytes")
 	errIDReused        = errors.New("IDREUSED this request ID was used with other steps")
 	errIDExpired       = errors.New("IDEXPIRED this request ID is older than the request retention, so it may have been applied")
+
+	errVisitsTooMany  = errors.New("ERR request would visit more than 2 million members; split it up")
+	errGathersTooMuch = errors.New("ERR request would gather more than 16 MiB; split it up, or use HSCAN or SSCAN")
+	errLCSTooLarge    = errors.New("ERR LCS takes strings whose lengths have a product of at most 1048576")
+	errNotTracked     = errors.New("ERR Picket does not track when or how often a key is used")
 )
 
 // WrongArity returns Redis's error for a command with too few or too many arguments.
 func WrongArity(name string) error {
 	return fmt.Errorf("ERR wrong number of arguments for '%s' command", name)
+}
+
+// UnknownSubcommand returns Redis's error for one.
+func UnknownSubcommand(name string, sub []byte) error {
+	return fmt.Errorf("ERR unknown subcommand '%.128s'. Try %s HELP.", sub, strings.ToUpper(name)) //lint:ignore ST1005 It is Redis's text.
 }
 
 // ErrUnknown matches Parse's error for a command that is not in the Table.
@@ -60,9 +92,12 @@ func (e unknownError) Error() string { return string(e) }
 
 func (unknownError) Is(target error) bool { return target == ErrUnknown }
 
-// unknown quotes as much of the request as Redis does.
+// unknown quotes as much of the request as Redis does, unless it can say what Picket lacks.
 func unknown(args [][]byte) error {
 	const most = 128
+	if missing, found := absent[strings.ToLower(string(clip(args[0], most)))]; found {
+		return unknownError(fmt.Sprintf("ERR unknown command '%s': Picket has no %s", args[0], missing))
+	}
 	var quoted []byte
 	for _, arg := range args[1:] {
 		if len(quoted) >= most {

@@ -16,6 +16,9 @@ type execution struct {
 	state     kv.Reader // with the draft laid over it, in a write
 	err       error
 	bytesRead int
+	readLimit int
+	visits    int // see gather.go
+	gathered  int
 	turn      kv.Turn  // of a write, or of a read that has followed one to the head
 	clock     kv.Clock // of any other read
 
@@ -34,6 +37,7 @@ func newExecution() *execution {
 
 func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
+	x.readLimit, x.visits, x.gathered = maxRead, 0, 0
 }
 
 // now returns the chain's time, which is the same throughout a request.
@@ -126,7 +130,7 @@ func (x *execution) get(key, field []byte) ([]byte, bool) {
 
 func (x *execution) countRead(size int) {
 	x.spendOnField(size)
-	if x.bytesRead += size; x.bytesRead > maxRead {
+	if x.bytesRead += size; x.bytesRead > x.readLimit {
 		x.fail(errReadsTooMuch)
 	}
 }

@@ -70,3 +70,8 @@ func hincrby(x *execution, c call) result {
 	hash.put(c.args[1], x.value)
 	return integer(n)
 }
+
+func hstrlen(x *execution, c call) result {
+	value, _ := x.hash(c).get(c.args[1])
+	return integer(len(value))
+}

@@ -81,10 +81,18 @@ func (r *Request) parseCall(s *spec, args [][]byte) (call, error) {
 	if !s.takes(len(args)) {
 		return call{}, WrongArity(s.name)
 	}
-	first := len(r.keys)
+	first, lastKey := len(r.keys), -1
 	for i, arg := range args {
 		switch role := s.role(i); {
-		case role == 'k':
+		case role == 'n':
+			n, _ := parseInt(arg)
+			if n < 1 {
+				return call{}, errNoKeys
+			} else if n >= int64(len(args)-i) {
+				return call{}, errTooFewKeys
+			}
+			lastKey = i + int(n)
+		case role == 'k' || i <= lastKey:
 			if err := r.addKey(arg); err != nil {
 				return call{}, err
 			}

@@ -38,11 +38,13 @@ func boolean(b bool) result {
 	return integer(0)
 }
 
+func bulk(text []byte) result { return result{kind: resultBulk, text: text} }
+
 func bulkOrNull(text []byte, found bool) result {
 	if !found {
 		return null
 	}
-	return result{kind: resultBulk, text: text}
+	return bulk(text)
 }
 
 // add appends an item to an array or a set.

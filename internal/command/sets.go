@@ -1,5 +1,7 @@
 package command
 
+import "bytes"
+
 func sismember(x *execution, c call) result { return boolean(x.set(c).has(c.args[1])) }
 func scard(x *execution, c call) result     { return integer(x.set(c).count()) }
 func srem(x *execution, c call) result      { return x.set(c).remove(c.args[1:]) }
@@ -27,4 +29,20 @@ func sadd(x *execution, c call) result {
 	}
 	set.resize(added)
 	return integer(added)
+}
+
+func smove(x *execution, c call) result {
+	from, to, name := x.set(c), collection{x, c.keys[1], typeSet}, c.args[2]
+	if from.count() == 0 { // Redis does not look at the other key's type then.
+		return integer(0)
+	}
+	arrived, found := to.has(name), from.has(name)
+	if found && !bytes.Equal(from.key, to.key) {
+		from.remove(c.args[2:])
+		if !arrived {
+			to.put(name, nil)
+			to.resize(1)
+		}
+	}
+	return boolean(found)
 }

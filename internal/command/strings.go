@@ -142,3 +142,55 @@ func (x *execution) addTo(key []byte, amount int64) result {
 	x.putString(key, old, strconv.AppendInt(digits[:0], amount, 10))
 	return integer(amount)
 }
+
+func getset(x *execution, c call) result {
+	old := x.expect(c.key(), typeString)
+	mset(x, c)
+	return bulkOrNull(old.body, old.exists())
+}
+
+func msetnx(x *execution, c call) result {
+	if exists(x, c).number > 0 {
+		return integer(0)
+	}
+	mset(x, c)
+	return integer(1)
+}
+
+func getrange(x *execution, c call) result {
+	start, end := x.integer(c.args[1], errNotInteger), x.integer(c.args[2], errNotInteger)
+	value := x.expect(c.key(), typeString).body
+	if end < start && start < 0 {
+		return bulk(nil)
+	}
+	size := int64(len(value))
+	if start < 0 {
+		start = max(0, size+start)
+	}
+	if end < 0 {
+		end = max(0, size+end)
+	}
+	if end = min(end, size-1); start > end {
+		return bulk(nil)
+	}
+	return bulk(value[start : end+1])
+}
+
+func setrange(x *execution, c call) result {
+	offset, patch := x.integer(c.args[1], errNotInteger), c.args[2]
+	if offset < 0 {
+		x.fail(errOffset)
+	}
+	old := x.expect(c.key(), typeString)
+	if len(patch) > 0 && offset > int64(MaxValue-len(patch)) {
+		x.fail(errValueTooLong)
+	}
+	if len(patch) == 0 || x.err != nil {
+		return integer(len(old.body))
+	}
+	value := make([]byte, max(len(old.body), int(offset)+len(patch)))
+	copy(value, old.body)
+	copy(value[offset:], patch)
+	x.putString(c.key(), old, value)
+	return integer(len(value))
+}

@@ -7,7 +7,7 @@ type spec struct {
 	name string // lower case
 	// args has a letter for each argument that must be there, and more for each
 	// of a group that may follow any number of times: k for a key, f for a field
-	// or something as short, v for a value.
+	// or something as short, v for a value, n for the number of keys that follow it.
 	args, more string
 	write      bool
 	wholeTag   bool // it takes every key that has the hash tag of the one that it names
@@ -30,6 +30,13 @@ var specs = []spec{
 	{name: "decr", args: "k", write: true, single: decr},
 	{name: "incrby", args: "kv", write: true, single: incrby},
 	{name: "decrby", args: "kv", write: true, single: decrby},
+	{name: "incrbyfloat", args: "kv", write: true, single: incrbyfloat},
+	{name: "getset", args: "kv", write: true, single: getset},
+	{name: "msetnx", args: "kv", more: "kv", write: true, single: msetnx},
+	{name: "getrange", args: "kvv", single: getrange},
+	{name: "substr", args: "kvv", single: getrange},
+	{name: "setrange", args: "kvv", write: true, single: setrange},
+	{name: "lcs", args: "kk", more: "v", list: lcs},
 
 	{name: "hget", args: "kf", single: hget},
 	{name: "hexists", args: "kf", single: hexists},
@@ -44,6 +51,9 @@ var specs = []spec{
 	{name: "hsetnx", args: "kfv", write: true, single: hsetnx},
 	{name: "hdel", args: "kf", more: "f", write: true, single: hdel},
 	{name: "hincrby", args: "kfv", write: true, single: hincrby},
+	{name: "hincrbyfloat", args: "kfv", write: true, single: hincrbyfloat},
+	{name: "hstrlen", args: "kf", single: hstrlen},
+	{name: "hrandfield", args: "k", more: "v", list: hrandfield},
 
 	{name: "sismember", args: "kf", single: sismember},
 	{name: "scard", args: "k", single: scard},
@@ -52,6 +62,16 @@ var specs = []spec{
 	{name: "sscan", args: "kf", more: "f", list: sscan},
 	{name: "sadd", args: "kf", more: "f", write: true, single: sadd},
 	{name: "srem", args: "kf", more: "f", write: true, single: srem},
+	{name: "smove", args: "kkf", write: true, single: smove},
+	{name: "spop", args: "k", more: "v", write: true, single: spop},
+	{name: "srandmember", args: "k", more: "v", list: srandmember},
+	{name: "sunion", args: "k", more: "k", list: operation(union).reply},
+	{name: "sinter", args: "k", more: "k", list: operation(intersection).reply},
+	{name: "sdiff", args: "k", more: "k", list: operation(difference).reply},
+	{name: "sunionstore", args: "kk", more: "k", write: true, single: operation(union).store},
+	{name: "sinterstore", args: "kk", more: "k", write: true, single: operation(intersection).store},
+	{name: "sdiffstore", args: "kk", more: "k", write: true, single: operation(difference).store},
+	{name: "sintercard", args: "nk", more: "v", single: sintercard},
 
 	{name: "expire", args: "kv", more: "v", write: true, single: inSeconds.expire},
 	{name: "pexpire", args: "kv", more: "v", write: true, single: inMilliseconds.expire},
@@ -76,6 +96,12 @@ var specs = []spec{
 	{name: "hpersist", args: "kfff", more: "f", write: true, single: hpersist},
 
 	{name: "exists", args: "k", more: "k", single: exists},
+	{name: "touch", args: "k", more: "k", single: exists},
+	{name: "object", args: "vk", single: object},
+	{name: "rename", args: "kk", write: true, single: rename},
+	{name: "renamenx", args: "kk", write: true, single: renamenx},
+	{name: "copy", args: "kk", more: "v", write: true, single: copyCommand},
+	{name: "move", args: "kv", write: true, single: moveCommand},
 	{name: "type", args: "k", single: typeOf},
 	{name: "del", args: "k", more: "k", write: true, single: del},
 	{name: "unlink", args: "k", more: "k", write: true, single: del},
@@ -133,7 +159,8 @@ type Info struct {
 func Table() []Info {
 	var table []Info
 	for _, s := range specs {
-		info := Info{Name: s.name, Arity: 1 + len(s.args), Flags: []string{"readonly"}, FirstKey: 1, LastKey: 1, Step: 1}
+		info := Info{Name: s.name, Arity: 1 + len(s.args), Flags: []string{"readonly"}, Step: 1}
+		info.FirstKey, info.LastKey = 1+strings.Index(s.args, "k"), 1+strings.LastIndex(s.args, "k")
 		if s.write {
 			info.Flags = []string{"write"}
 		}

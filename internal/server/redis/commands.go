@@ -2,7 +2,6 @@ package redis
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -133,7 +132,7 @@ func (s *Session) run(c *Command, words [][]byte) error {
 		}
 		return nil
 	}
-	return redisError(fmt.Sprintf("ERR unknown subcommand '%.128s'. Try %s HELP.", words[1], strings.ToUpper(c.name)))
+	return command.UnknownSubcommand(c.name, words[1])
 }
 
 // allCommands is what COMMAND lists.
