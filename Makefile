@@ -52,6 +52,7 @@ compare: build
 # Each line names a Debian package, after a command that fails without it.
 MISSING = $(strip \
 	$(shell command -v gcc >/dev/null || echo gcc libc6-dev) \
+	$(shell command -v redis-server >/dev/null || echo redis-server) \
 	$(shell command -v redis-cli >/dev/null || echo redis-tools) \
 	$(shell /usr/bin/python3 -c 'import redis' 2>/dev/null || echo python3-redis) \
 	$(shell command -v npm >/dev/null || echo npm))

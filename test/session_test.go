@@ -58,26 +58,16 @@ func TestWhatIsNotDoneIsRefused(t *testing.T) {
 		}...)
 	})
 
-	// phpredis sends neither EXEC nor DISCARD once MULTI or a queued command has failed.
-	t.Run("MULTI", func(t *testing.T) {
+	t.Run("other types", func(t *testing.T) {
 		converse(t, addr, [][2]string{
+			{"LPUSH list a", "ERR unknown command 'LPUSH': Picket has no lists"},
+			{"ZADD ranks 1 a", "ERR unknown command 'ZADD': Picket has no sorted sets"},
+			{"EVAL return 0", "ERR unknown command 'EVAL': Picket has no scripts"},
+			{"PUBLISH news a", "ERR unknown command 'PUBLISH': Picket has no pub/sub"},
 			{"MULTI", "OK"},
-			{"SET wallet 1", "QUEUED"},
-			{"GET wallet", "QUEUED"},
-			{"DBSIZE", "QUEUED"},
-			{"CLIENT SETNAME queued", "QUEUED"},
-			{"MULTI", "ERR MULTI calls can not be nested"},
-			{"NOSUCH", "ERR unknown command"},
 			{"DEL wallet", "QUEUED"},
-			{"EXEC", "-1 EXECABORT"},
-			{"GET wallet", "100"},
-			{"DISCARD", "OK"},
-			{"GET wallet", "100"},
-			{"CLIENT GETNAME", redis.Nil.Error()},
-			{"MULTI", "OK"},
-			{"SET wallet 2", "QUEUED"},
-			{"DISCARD", "OK"},
-			{"EXEC", "ERR EXEC without MULTI"},
+			{"LPUSH wallet a", "ERR unknown command"},
+			{"EXEC", "EXECABORT"},
 			{"GET wallet", "100"},
 		}...)
 	})

@@ -72,7 +72,7 @@ func (r *Replica) turn() kv.Turn {
 // clientsTurn also says whether a duty has work left.
 func (r *Replica) clientsTurn() kv.Turn {
 	turn := r.turn()
-	turn.Overdue = r.isBehind(turn)
+	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
 	return turn
 }
 

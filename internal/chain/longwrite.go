@@ -74,7 +74,7 @@ func (r *Replica) abandonLong(err error) {
 const maxOpsInside = 8192
 
 // isHuge reports whether an entry has more. The overlay leaves such an entry out, and the head runs
-// no write until it is applied. The Gate takes it to touch every key.
+// no write until it is applied. The Gate and the watches take it to touch every key.
 func isHuge(e kv.Entry) bool {
 	if len(e.Effects) <= maxOpsInside {
 		return false
@@ -93,8 +93,10 @@ func (r *Replica) awaitsHuge() bool { return r.log.applied.Seq < r.lastHuge }
 func (r *Replica) addToOverlay(e kv.Entry) {
 	if isHuge(e) {
 		r.lastHuge = e.Seq
+		r.watches = new(kv.Watches)
 	} else {
 		r.overlay.Add(e.Seq, e.Effects)
+		r.watches.Note(e)
 	}
 }
 

@@ -20,6 +20,8 @@ type writes struct {
 	// overlay has, at the head, the effects of every entry not yet applied (W1), but for huge ones.
 	overlay  *kv.Overlay
 	lastHuge view.Seq // see isHuge
+	// watches follows, at the head, the keys that clients have watched (W7). A long write has it on loan too.
+	watches *kv.Watches
 	// budget is what is left of eventBudget.
 	budget kv.Budget
 }
@@ -189,6 +191,7 @@ func (r *Replica) changeHead() {
 	r.held = nil
 	r.lastHuge = 0
 	r.overlay = new(kv.Overlay) // A long write may still be reading the old one.
+	r.watches = new(kv.Watches)
 	r.takeUpDuties()
 	r.majorityInFlight, r.unconfirmedSince = false, never
 	if r.isHead() {

@@ -52,7 +52,28 @@ var (
 	errCopyToDatabase   = errors.New("ERR Copying to another database is not allowed in cluster mode")
 	errMove             = errors.New("ERR MOVE is not allowed in cluster mode")
 	errNotStrings       = errors.New("ERR The specified keys must contain string values")
-	errLengthAndIndexes = errors.New("ERR If you want both the length and indexes, please just use IDX.") //lint:ignore ST1005 It is Redis's text.
+	errLengthAndIndexes = errors.New("ERR If you want both the length and indexes, please just use IDX.")
+)
+
+// Redis's errors about streams, and in transactions.
+//
+//lint:file-ignore ST1005 The texts are Redis's.
+var (
+	errStreamID          = errors.New("ERR Invalid stream ID specified as stream command argument")
+	errStreamIDZero      = errors.New("ERR The ID specified in XADD must be greater than 0-0")
+	errStreamIDTooLow    = errors.New("ERR The ID specified in XADD is equal or smaller than the target stream top item")
+	errStreamExhausted   = errors.New("ERR The stream has exhausted the last possible ID, unable to add more items")
+	errRangeStart        = errors.New("ERR invalid start ID for the interval")
+	errRangeEnd          = errors.New("ERR invalid end ID for the interval")
+	errNegativeMaxLength = errors.New("ERR The MAXLEN argument must be >= 0.")
+	errNegativeTrimLimit = errors.New("ERR The LIMIT argument must be >= 0.")
+	errTwoStrategies     = errors.New("ERR syntax error, MAXLEN and MINID options at the same time are not compatible")
+	errNoStrategy        = errors.New("ERR syntax error, XTRIM must be called with a trimming strategy")
+	errLimitAlone        = errors.New("ERR syntax error, LIMIT cannot be used without specifying a trimming strategy")
+	errLimitNotRough     = errors.New("ERR syntax error, LIMIT cannot be used without the special ~ option")
+
+	// ErrNotInMulti is the reply to a command that cannot be queued.
+	ErrNotInMulti = errors.New("ERR Command not allowed inside a transaction")
 )
 
 // Errors of Picket's own.
@@ -69,6 +90,7 @@ var (
 
 	errVisitsTooMany  = errors.New("ERR request would visit more than 2 million members; split it up")
 	errGathersTooMuch = errors.New("ERR request would gather more than 16 MiB; split it up, or use HSCAN or SSCAN")
+	errEntryTooLong   = errors.New("ERR stream entry exceeds maximum allowed size (1 MiB)")
 	errLCSTooLarge    = errors.New("ERR LCS takes strings whose lengths have a product of at most 1048576")
 	errNotTracked     = errors.New("ERR Picket does not track when or how often a key is used")
 )
@@ -80,7 +102,7 @@ func WrongArity(name string) error {
 
 // UnknownSubcommand returns Redis's error for one.
 func UnknownSubcommand(name string, sub []byte) error {
-	return fmt.Errorf("ERR unknown subcommand '%.128s'. Try %s HELP.", sub, strings.ToUpper(name)) //lint:ignore ST1005 It is Redis's text.
+	return fmt.Errorf("ERR unknown subcommand '%.128s'. Try %s HELP.", sub, strings.ToUpper(name))
 }
 
 // ErrUnknown matches Parse's error for a command that is not in the Table.

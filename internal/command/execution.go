@@ -75,10 +75,12 @@ func (x *execution) finishWrite() kv.Batch {
 
 // run appends the reply to a request.
 func (x *execution) run(r *Request, p Protocol, out []byte) []byte {
-	if t := r.transfer; t != nil {
-		return t.stage(x, t).encode(out, p)
-	}
-	if r.isTxn() {
+	switch {
+	case r.transfer != nil:
+		return r.transfer.stage(x, r.transfer).encode(out, p)
+	case r.exec != nil:
+		return x.runExec(r, p, out)
+	case r.isTxn():
 		return x.runTxn(&r.txn, p, out)
 	}
 	return x.runCall(r.call, p, out)
@@ -116,6 +118,7 @@ func (x *execution) savepoint() savepoint { return savepoint{len(x.draft.ops), x
 func (x *execution) rollBack(to savepoint) {
 	if x.keysAdded = to.keysAdded; len(x.draft.ops) > to.ops {
 		x.draft.truncate(to.ops)
+		x.compute(to.ops)
 	}
 }
 
@@ -144,6 +147,15 @@ func (x *execution) change(kind kv.Kind, key, field, value []byte) {
 	if x.draft.size() > maxEffects {
 		x.fail(errWritesTooMuch)
 	}
+}
+
+// checkDraft follows each command of a TXN or an EXEC, whose reply has the given size so far.
+func (x *execution) checkDraft(replySize int) {
+	if x.draft.size()+replySize > maxEffects {
+		x.fail(errWritesTooMuch)
+	}
+	// Each listing of a key goes through all that the request has changed in it.
+	x.compute(x.draft.overlay.Effort())
 }
 
 // integer parses an argument or a stored value, or else fails with err.

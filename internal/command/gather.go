@@ -17,8 +17,9 @@ func (x *execution) visit(members int) {
 
 // compute counts work that takes about as long as looking at so many members.
 func (x *execution) compute(members int) {
-	x.visit(members)
-	x.spendOnField(members << 10)
+	if x.visit(members); !x.turn.Budget.Take(members) {
+		x.fail(errOverBudget)
+	}
 }
 
 // gather counts a member that is held until the request ends.

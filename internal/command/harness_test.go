@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // fatal is what testing.T and rapid.T share.
@@ -24,6 +25,8 @@ type db struct {
 	state    *kv.Memory
 	now      kv.Timestamp
 	overdue  bool
+	last     view.Seq // the newest entry
+	watches  kv.Watches
 	protocol Protocol
 	request  Request
 	effects  kv.Batch // of the latest command
@@ -68,8 +71,12 @@ func (d *db) append(out []byte, args [][]byte) []byte {
 	if err := d.request.Parse(args); err != nil {
 		return AppendError(out, err.Error())
 	}
-	d.effects, out = d.request.Execute(d.state, kv.Turn{Time: d.now, Overdue: d.overdue}, d.protocol, out)
-	d.state.Apply(d.effects)
+	turn := kv.Turn{Position: view.Position{Seq: d.last + 1}, Time: d.now, Overdue: d.overdue, Watches: &d.watches}
+	d.effects, out = d.request.Execute(d.state, turn, d.protocol, out)
+	if d.state.Apply(d.effects); len(d.effects) > 0 {
+		d.last++
+		d.watches.Note(kv.Entry{Position: turn.Position, Effects: d.effects})
+	}
 	return out
 }
 
@@ -87,7 +94,7 @@ func (d *db) checkCounts() {
 			}
 			return true
 		})
-		if h.keyType != typeString && (members == 0 || members != h.count()) {
+		if h.keyType != typeString && (members == 0 && h.keyType != typeStream || members != h.count()) {
 			d.t.Fatalf("%q counts %d members and has %d", key, h.count(), members)
 		}
 		return true
@@ -120,7 +127,9 @@ func readReply(in *bufio.Reader) (reply, error) {
 		_, err = io.ReadFull(in, body)
 		r.text = string(body[:n])
 	case '*', '~', '%':
-		if r.marker == '%' {
+		if n < 0 {
+			return reply{marker: '_', text: "*-1"}, nil
+		} else if r.marker == '%' {
 			n *= 2
 		}
 		r.items = make([]reply, n)

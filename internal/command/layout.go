@@ -16,6 +16,8 @@ import (
 //	                              (empty)               'h' or 'm', count of members
 //	                              'h' hash(3) field     the field's value
 //	                              'm' hash(3) member    (empty)
+//	                              (empty)               'l' count of entries, first's number(8), last ID(16)
+//	                              'l' number(8)         a stream's entry: its ID(16), names and values
 //	                              'a'                   the time(8) of its alarm: see deadlines.go
 //	                              'b' time(8) member    (empty): its members' deadlines, in order
 //	                              'd' [member]          the deadline(8) of the key, or of that member
@@ -67,6 +69,7 @@ const (
 	typeString keyType = 's'
 	typeHash   keyType = 'h'
 	typeSet    keyType = 'm'
+	typeStream keyType = 'l'
 )
 
 // String returns the name that TYPE gives.
@@ -78,6 +81,8 @@ func (t keyType) String() string {
 		return "hash"
 	case typeSet:
 		return "set"
+	case typeStream:
+		return "stream"
 	default:
 		return "none"
 	}

@@ -30,6 +30,9 @@ func drawCommand(t *rapid.T, s spec) []string {
 	pick := func(from ...string) string { return rapid.SampledFrom(from).Draw(t, "word") }
 	upTo := func(n int) int { return rapid.IntRange(0, n).Draw(t, "n") }
 	words := []string{pick(s.name, strings.ToUpper(s.name))}
+	if shapes, found := shapes[s.name]; found {
+		return append(words, drawShape(t, shapes)...)
+	}
 	for _, role := range s.args + strings.Repeat(s.more, upTo(3)) {
 		words = append(words, pick(map[rune][]string{'k': someKeys, 'f': someFields, 'v': someValues}[role]...))
 	}
@@ -62,7 +65,7 @@ func space(state *kv.Memory, space byte) (b kv.Batch) {
 }
 
 func TestTxnIsItsStepsOrNothingAndAtMostOnce(t *testing.T) {
-	writes := slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return !s.write || s.wholeTag })
+	writes := slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return !s.write || s.wholeTag || s.name == "spop" })
 	rapid.Check(t, func(t *rapid.T) {
 		together, apart := newDB(t), newDB(t)
 		apart.now = together.now

@@ -81,8 +81,10 @@ func (r *redis) complete(t fatal, words ...string) reply {
 // canonical sorts the replies whose order Redis leaves open.
 func canonical(command string, r reply) string {
 	r = roundTime(command, r)
-	width := map[string]int{"hgetall": 2, "hscan": 2, "hkeys": 1, "hvals": 1, "smembers": 1, "sscan": 1, "scan": 1}[command]
-	if width == 0 || r.failed() {
+	width := map[string]int{"hgetall": 2, "hscan": 2, "hkeys": 1, "hvals": 1, "smembers": 1, "sscan": 1, "scan": 1, "sunion": 1, "sinter": 1, "sdiff": 1}[command]
+	if command == "spop" || command == "srandmember" || command == "hrandfield" {
+		return outline(r)
+	} else if width == 0 || r.failed() {
 		return r.String()
 	}
 	var cursor string
@@ -97,11 +99,38 @@ func canonical(command string, r reply) string {
 	return fmt.Sprintf("%s %c%v", cursor, r.marker, members)
 }
 
+func popped(r reply) (names []string) {
+	for _, item := range append(r.items, r) {
+		if item.marker == '$' {
+			names = append(names, item.text)
+		}
+	}
+	return names
+}
+
+// outline leaves out which members a reply has picked. TestPicksAreFair looks at those.
+func outline(r reply) string {
+	if r.marker == '$' {
+		return "$"
+	}
+	text := string(r.marker) + r.text
+	for _, item := range r.items {
+		text += " " + outline(item)
+	}
+	return text
+}
+
+// TestAgainstRedis runs on whatever redis-server is installed. docs/commands.md says what 7.0 cannot check.
 func TestAgainstRedis(t *testing.T) {
 	server := startRedis(t)
 	compare := func(d *db, words ...string) {
 		command := strings.ToLower(words[0])
-		got, want := canonical(command, d.do(words...)), canonical(command, server.complete(d.t, words...))
+		ours, theirs := d.do(words...), server.complete(d.t, words...)
+		if command == "spop" && !theirs.failed() { // Redis must lose the members that we chose, and not its own.
+			server.do(d.t, append([]string{"SADD", words[1]}, popped(theirs)...)...)
+			server.do(d.t, append([]string{"SREM", words[1]}, popped(ours)...)...)
+		}
+		got, want := canonical(command, ours), canonical(command, theirs)
 		if got != want {
 			d.t.Fatalf("%q\n  got: %s\nRedis: %s", words, got, want)
 		}
@@ -117,15 +146,15 @@ func TestAgainstRedis(t *testing.T) {
 	}
 
 	t.Run("commands", rapid.MakeCheck(func(t *rapid.T) {
-		d := fresh(t)
+		d, specs := fresh(t), drawSpecs(t, known)
 		for range 150 {
-			compare(d, drawCommand(t, rapid.SampledFrom(known).Filter(func(s spec) bool { return !s.wholeTag }).Draw(t, "command"))...)
+			compare(d, drawCommand(t, specs.Draw(t, "command"))...)
 			compare(d, "TTL", rapid.SampledFrom(someKeys).Draw(t, "key"))
 		}
 		d.checkCounts()
 		compare(d, append([]string{"EXISTS"}, someKeys...)...) // Redis counts a key that has expired until it is looked up.
 		compare(d, "DBSIZE")
-		compare(d, "SCAN", "0", "COUNT", "1000", "TYPE", rapid.SampledFrom([]string{"string", "HASH", "set"}).Draw(t, "type"))
+		compare(d, "SCAN", "0", "COUNT", "1000", "TYPE", rapid.SampledFrom([]string{"string", "HASH", "set", "stream"}).Draw(t, "type"))
 		compare(d, "NOPE", "a\nb", strings.Repeat("x", 200), "c")
 	}))
 
@@ -141,6 +170,8 @@ func TestAgainstRedis(t *testing.T) {
 		for _, info := range Table() {
 			if s := lookup([]byte(info.Name)); s == nil || s.wholeTag || isFieldExpiry(info.Name) && !server.knows(t, info.Name) {
 				continue // TXN, FCALL and the commands on a tag are ours.
+			} else if info.Name == "sintercard" || info.Name == "object" {
+				continue // Redis has clients ask COMMAND GETKEYS. We name the first key, which is enough to route by.
 			}
 			want := server.do(t, "COMMAND", "INFO", info.Name).items[0].items
 			got := fmt.Sprintf("[:%d +%s :%d :%d :%d]", info.Arity, info.Flags[0], info.FirstKey, info.LastKey, info.Step)

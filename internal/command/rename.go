@@ -46,7 +46,7 @@ func copyCommand(x *execution, c call) result {
 	return boolean(x.copyKey(c.keys[0], c.keys[1], replace))
 }
 
-// copyKey reports whether it did. A key's name is in each of its kv keys, so every member is written again.
+// copyKey reports whether it did. A key's name is part of its kv key, so every member and deadline is written again.
 func (x *execution) copyKey(from, to []byte, replace bool) bool {
 	source, old := x.header(from), x.header(to)
 	if !source.exists() || old.exists() && !replace {
@@ -55,9 +55,9 @@ func (x *execution) copyKey(from, to []byte, replace bool) bool {
 	if old.exists() {
 		x.remove(to, old)
 	}
-	x.putHeader(to, header{}, source)
+	x.putHeader(to, header{}, header{keyType: source.keyType, body: source.body})
 	var fields kv.Batch // They cannot be written while they are being read.
-	x.state.Fields(from, []byte{0}, func(field, value []byte) bool {
+	x.state.Fields(from, []byte{fieldDeadline}, func(field, value []byte) bool {
 		x.countRead(len(field) + len(value))
 		if fields.Add(kv.Op{Kind: kv.Put, Key: to, Field: field, Value: value}); len(fields) > maxEffects {
 			x.fail(errWritesTooMuch)
@@ -65,7 +65,16 @@ func (x *execution) copyKey(from, to []byte, replace bool) bool {
 		return x.err == nil
 	})
 	for op := range fields.Ops() {
-		x.change(op.Kind, op.Key, op.Field, op.Value)
+		if op.Field[0] != fieldDeadline {
+			x.change(kv.Put, to, op.Field, op.Value)
+		}
+	}
+	for op := range fields.Ops() {
+		if member := op.Field[1:]; op.Field[0] == fieldDeadline && len(member) == 0 {
+			x.setDeadline(to, nil, parseTime(op.Value))
+		} else if op.Field[0] == fieldDeadline {
+			x.setDeadline(to, member, parseTime(op.Value))
+		}
 	}
 	return true
 }

@@ -33,6 +33,14 @@ func AppendNull(out []byte, p Protocol) []byte {
 	return append(out, "$-1\r\n"...)
 }
 
+// AppendNullArray appends the reply for a missing array.
+func AppendNullArray(out []byte, p Protocol) []byte {
+	if p == RESP3 {
+		return AppendNull(out, p)
+	}
+	return AppendArray(out, -1)
+}
+
 // AppendArray appends the header of an array of n replies.
 func AppendArray(out []byte, n int) []byte { return appendNumber(out, '*', int64(n)) }
 

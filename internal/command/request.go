@@ -20,9 +20,10 @@ type Request struct {
 	arena []byte
 	words int
 
-	call call // the command, unless this is a TXN
+	call call // the command, unless this is a TXN or an EXEC
 	txn  txn
-	// transfer is set if this is a stage of one, and overrules both.
+	exec *transaction
+	// transfer is set if this is a stage of one, and overrules the others.
 	transfer *transfer
 
 	hasher    hash.Hash
@@ -51,7 +52,7 @@ func (r *Request) Parse(args [][]byte) (err error) {
 	}
 	r.keys, r.arena, r.call, r.txn.steps = r.keys[:0], r.arena[:0], call{}, r.txn.steps[:0]
 
-	r.words, r.transfer = len(args), nil
+	r.words, r.exec, r.transfer = len(args), nil, nil
 	size := 0
 	for _, arg := range args {
 		size += len(arg)
@@ -72,6 +73,11 @@ func (r *Request) Parse(args [][]byte) (err error) {
 		return r.parseDeliver(args[1:])
 	case Is(args[0], "outcome"):
 		return r.parseOutcome(args[1:])
+	case Is(args[0], WatchName):
+		r.call, err = r.parseCall(&watchSpec, args[1:])
+		return err
+	case Is(args[0], ExecName):
+		return r.parseExec(args[1:])
 	default:
 		return unknown(args)
 	}
@@ -124,9 +130,14 @@ func (r *Request) addKey(name []byte) error {
 func (r *Request) Slot() view.Slot { return r.slot }
 
 // IsWrite reports whether the request may change the state, and so belongs on the head.
-func (r *Request) IsWrite() bool { return r.isTxn() || r.call.write }
+func (r *Request) IsWrite() bool {
+	if r.exec != nil {
+		return r.exec.write
+	}
+	return r.isTxn() || r.call.write
+}
 
-func (r *Request) isTxn() bool { return r.call.spec == nil }
+func (r *Request) isTxn() bool { return r.call.spec == nil && r.exec == nil }
 
 // Keys returns the kv keys of the data that the request reads, a TXN's receipt
 // included, or nil if it may read any. They are valid until the next Parse.

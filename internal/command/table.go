@@ -94,6 +94,11 @@ var specs = []spec{
 	{name: "hexpiretime", args: "kfff", more: "f", list: atSecond.httl},
 	{name: "hpexpiretime", args: "kfff", more: "f", list: atMillisecond.httl},
 	{name: "hpersist", args: "kfff", more: "f", write: true, single: hpersist},
+	{name: "xadd", args: "kvvv", more: "v", write: true, single: xadd},
+	{name: "xtrim", args: "kvv", more: "v", write: true, single: xtrim},
+	{name: "xlen", args: "k", single: xlen},
+	{name: "xrange", args: "kvv", more: "v", list: xrange},
+	{name: "xrevrange", args: "kvv", more: "v", list: xrevrange},
 
 	{name: "exists", args: "k", more: "k", single: exists},
 	{name: "touch", args: "k", more: "k", single: exists},

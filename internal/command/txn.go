@@ -147,10 +147,7 @@ func (x *execution) runStep(number int, s *step) error {
 		reply = okay
 	}
 	x.outcome = reply.pack(x.outcome)
-	if x.draft.size()+len(x.outcome) > maxEffects {
-		x.fail(errWritesTooMuch)
-	}
-	if x.err != nil {
+	if x.checkDraft(len(x.outcome)); x.err != nil {
 		return inStep(number, x.err)
 	}
 	return nil

@@ -1,5 +1,7 @@
 package kv
 
+import "sort"
+
 // overlaid is an Overlay together with its base.
 type overlaid struct {
 	overlay *Overlay
@@ -24,12 +26,15 @@ func (v *overlaid) Fields(key, from []byte, yield func(field, value []byte) bool
 		v.base.Fields(key, from, yield)
 		return
 	}
-	var changes []change
-	for _, name := range sortedFrom(pending.fields, from) {
-		f := pending.fields[name]
-		changes = append(changes, change{name, f.value, f.deleted})
+	if pending.sorted == nil {
+		for _, name := range sortedFrom(pending.fields, nil) {
+			f := pending.fields[name]
+			pending.sorted = append(pending.sorted, change{name, f.value, f.deleted})
+		}
+		v.overlay.effort += len(pending.sorted)
 	}
-	merge(changes, yield, func(yield func(field, value []byte) bool) {
+	first := sort.Search(len(pending.sorted), func(i int) bool { return pending.sorted[i].name >= string(from) })
+	v.overlay.effort += merge(pending.sorted[first:], yield, func(yield func(field, value []byte) bool) {
 		if pending.cleared == 0 {
 			v.base.Fields(key, from, yield)
 		}
@@ -60,12 +65,12 @@ type change struct {
 	deleted bool
 }
 
-// merge yields what base yields, with the sorted changes applied.
-func merge(changes []change, yield func(name, value []byte) bool, base func(func(name, value []byte) bool)) {
+// merge yields what base yields, with the sorted changes applied. It returns how many of those it came to.
+func merge(changes []change, yield func(name, value []byte) bool, base func(func(name, value []byte) bool)) (used int) {
 	more := true
 	yieldChange := func() {
 		c := changes[0]
-		changes = changes[1:]
+		changes, used = changes[1:], used+1
 		more = c.deleted || yield([]byte(c.name), c.value)
 	}
 	base(func(name, value []byte) bool {
@@ -84,4 +89,5 @@ func merge(changes []change, yield func(name, value []byte) bool, base func(func
 	for more && len(changes) > 0 {
 		yieldChange()
 	}
+	return used
 }

@@ -16,9 +16,10 @@ import (
 //
 // The zero Overlay is empty. It is not safe for concurrent use.
 type Overlay struct {
-	keys  map[string]*pendingKey
-	spare []*pendingKey // empty, so that a steady stream of writes allocates nothing
-	view  overlaid
+	keys   map[string]*pendingKey
+	spare  []*pendingKey // empty, so that a steady stream of writes allocates nothing
+	view   overlaid
+	effort int
 }
 
 // Bounds on what an idle Overlay keeps for reuse. A node has hundreds of them.
@@ -31,7 +32,8 @@ type pendingKey struct {
 	newest  view.Seq // the last entry that touched the key
 	cleared view.Seq // the last entry that cleared it, or 0; while set, the base is hidden
 	fields  map[string]pendingField
-	grown   bool // fields has been too large to be worth reusing
+	sorted  []change // fields in order, or nil if they have changed since anyone asked
+	grown   bool     // fields has been too large to be worth reusing
 }
 
 type pendingField struct {
@@ -48,7 +50,7 @@ func (o *Overlay) Add(seq view.Seq, b Batch) {
 			continue
 		}
 		key := o.pending(op.Key)
-		key.newest = seq
+		key.newest, key.sorted = seq, nil
 		if op.Kind == Clear {
 			key.cleared = seq
 			clear(key.fields)
@@ -74,6 +76,7 @@ func (o *Overlay) Remove(seq view.Seq, b Batch) {
 			}
 		case key.fields[string(op.Field)].seq == seq:
 			delete(key.fields, string(op.Field))
+			key.sorted = nil
 		}
 	}
 }
@@ -88,10 +91,19 @@ func (o *Overlay) Overwritten(seq view.Seq, op Op) bool {
 	return op.Kind != Forget && key.fields[string(op.Field)].seq != seq
 }
 
+// Touches reports whether any of the entries changes the key.
+func (o *Overlay) Touches(key []byte) bool { return o.keys[string(key)] != nil }
+
+// Effort returns how many changes listings of fields have sorted or passed over since the last call.
+func (o *Overlay) Effort() (changes int) {
+	changes, o.effort = o.effort, 0
+	return changes
+}
+
 // Over returns base with the overlay's entries applied. The Reader is valid
 // until the next call of Over.
 func (o *Overlay) Over(base Reader) Reader {
-	o.view = overlaid{overlay: o, base: base}
+	o.view, o.effort = overlaid{overlay: o, base: base}, 0
 	return &o.view
 }
 
@@ -115,7 +127,7 @@ func (o *Overlay) pending(name []byte) *pendingKey {
 func (o *Overlay) recycle(key *pendingKey) {
 	if !key.grown && len(o.spare) < maxSpareKeys {
 		clear(key.fields)
-		key.cleared = 0
+		key.cleared, key.sorted = 0, nil
 		o.spare = append(o.spare, key)
 	}
 }

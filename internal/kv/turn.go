@@ -32,6 +32,7 @@ type Turn struct {
 	// Overdue says that the head is behind with its own duties, so the state may hold things whose time is up.
 	Overdue bool
 	Budget  *Budget
+	Watches *Watches
 }
 
 // Budget is how much work writes may still do. Each argument, and each field that is read

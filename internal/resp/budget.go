@@ -79,7 +79,7 @@ type Account struct {
 	mu     sync.Mutex
 	held   int64
 	closed bool
-	since  [2]time.Time // for each direction, when the node began to wait for the client; zero if it does not
+	since  [3]time.Time // for each direction, when the node began to wait for the client; zero if it does not
 }
 
 type direction int
@@ -87,6 +87,7 @@ type direction int
 const (
 	input direction = iota
 	output
+	transaction
 )
 
 // Open returns an empty account. The budget may close conn to get the account's memory back.
@@ -148,6 +149,9 @@ func (a *Account) Reserve(n int64) bool {
 func (a *Account) HasRoom(n int64) bool {
 	return a.add(0) && a.budget.reclaim(a.budget.shortAt()-n, patienceWhenShort)
 }
+
+// AwaitExec says since when the account has held a large transaction for its client, or with the zero Time that it no longer does.
+func (a *Account) AwaitExec(since time.Time) { a.waitSince(transaction, since) }
 
 func (a *Account) waitSince(d direction, since time.Time) {
 	a.mu.Lock()

@@ -40,6 +40,13 @@ func (r *ReplyReader) Discard() {
 	r.scanned = 0
 }
 
+// CutReply splits off the first of some whole and well-formed replies.
+func CutReply(replies []byte) (first, rest []byte) {
+	r := ReplyReader{buffer: buffer{data: replies}}
+	first, _ = r.Next()
+	return first, replies[len(first):]
+}
+
 // frameValue measures the first value, less the values inside it. The size is 0 if it is not whole yet.
 func frameValue(in []byte) (size, children int, err error) {
 	if len(in) == 0 {

@@ -49,7 +49,7 @@ func TestConnectionCommands(t *testing.T) {
 			{"GET b", "-ERR client-side caching..."},
 			{"MULTI", "+OK"},
 			{"SET b 1", "+QUEUED"},
-			{"EXEC", "--1 EXECABORT..."},
+			{"DISCARD", "+OK"},
 			{"GET b", "$-1"},
 		} {
 			client.send(step[0]).want(step[1])

@@ -65,11 +65,12 @@ func newConn(s *Server, id int64, socket net.Conn, port view.Port) *conn {
 	c := &conn{server: s, fromNode: port == view.PeerPort, closed: make(chan struct{})}
 	c.task = s.loop.NewTask()
 	c.stopping, c.stop = context.WithCancel(context.Background())
-	c.session = s.commands.NewSession(redis.Conn{
-		ID: id, Port: port, Local: socket.LocalAddr(), Remote: socket.RemoteAddr(), Stopping: c.stopping.Done(), LoggedIn: c.loggedIn,
-	})
 	socket = c.task.Attach(socket)
 	c.account = s.shared.Budget.Open(socket)
+	c.session = s.commands.NewSession(redis.Conn{
+		ID: id, Port: port, Local: socket.LocalAddr(), Remote: socket.RemoteAddr(), Stopping: c.stopping.Done(), LoggedIn: c.loggedIn,
+		Account: c.account, Submit: c.submit,
+	})
 	c.out = resp.NewOutputBuffer(socket, &s.outputLimits, c.account)
 	var stream net.Conn = stoppable{c.out, c}
 	if s.TLS != nil && !c.fromNode {
@@ -142,12 +143,12 @@ func (c *conn) serve() error {
 				return nil
 			}
 		case errors.Is(err, resp.ErrTooLarge) && c.session.LoggedIn():
-			c.pipeline.Fail(errTooLarge)
+			c.refuse(errTooLarge)
 			err = nil
 		case errors.Is(err, resp.ErrTooLarge):
-			c.pipeline.Fail(redis.ErrNoAuth)
+			c.refuse(redis.ErrNoAuth)
 		default:
-			c.pipeline.Fail(err)
+			c.refuse(err)
 		}
 		if err != nil {
 			return err
@@ -178,8 +179,9 @@ func (c *conn) dispatch(words [][]byte) error {
 	case err == nil && request.IsInternal() && !c.fromNode:
 		err = errOnlyNodes
 	case err == nil && c.session.InMulti():
-		c.pipeline.Reply(c.session.Queue(c.pipeline.Buffer()))
-		return nil
+		if err = c.queue(words, request); err == nil {
+			return nil
+		}
 	case err == nil:
 		if err = c.permit(words[0], request); err == nil {
 			c.pipeline.Submit(c.session.Protocol, c.session.Direct)
@@ -190,7 +192,7 @@ func (c *conn) dispatch(words [][]byte) error {
 			return c.runSessionCommand(own, words)
 		}
 	}
-	c.pipeline.Fail(err)
+	c.refuse(err)
 	return nil
 }
 
@@ -212,7 +214,7 @@ func (c *conn) permit(name []byte, request *command.Request) error {
 
 // runSessionCommand runs a command that is not about one slot's data, such as AUTH, CLUSTER or SCAN.
 func (c *conn) runSessionCommand(own *redis.Command, words [][]byte) error {
-	slow, earlierFinished := own.Needs(words)
+	slow, earlierFinished := c.session.Needs(own, words)
 	if slow {
 		c.task.Detach()
 	}
@@ -223,8 +225,10 @@ func (c *conn) runSessionCommand(own *redis.Command, words [][]byte) error {
 	if slow && !earlierFinished { // A login is slow on purpose, and must not use up the time of the requests behind it.
 		c.pipeline.BeginBatch()
 	}
-	if err != nil && err != redis.ErrQuit {
-		c.pipeline.Fail(err)
+	if err == redis.ErrSubmitted {
+		return nil
+	} else if err != nil && err != redis.ErrQuit {
+		c.refuse(err)
 		return nil
 	}
 	c.pipeline.Reply(reply)

@@ -35,7 +35,7 @@ type cluster struct {
 func newCluster(t testing.TB, options Options) *cluster {
 	c := &cluster{t: t, nodes: map[string]*fakeNode{}}
 	for i := range c.chains {
-		c.chains[i] = &fakeChain{committed: kv.NewMemory(), newest: kv.NewMemory(), dirty: map[string]bool{}}
+		c.chains[i] = &fakeChain{committed: kv.NewMemory(), newest: kv.NewMemory(), next: view.Position{Seq: 1}, dirty: map[string]bool{}}
 	}
 	for _, name := range []string{"a", "b", "c", "d"} {
 		n := &fakeNode{cluster: c, name: name}
@@ -171,6 +171,8 @@ type fakeChain struct {
 
 	mu      sync.RWMutex
 	newest  *kv.Memory
+	next    view.Position
+	watches kv.Watches
 	held    bool
 	refusal error // for every write
 	dirty   map[string]bool
@@ -262,8 +264,10 @@ func (r *fakeReplica) Write(write chain.Write) {
 		write.Done(r.refusal)
 		return
 	}
-	effects := write.Execute(r.newest, kv.Turn{Time: r.ChainTime()})
+	effects := write.Execute(r.newest, kv.Turn{Position: r.next, Time: r.ChainTime(), Watches: &r.watches})
 	r.newest.Apply(effects)
+	r.watches.Note(kv.Entry{Position: r.next, Effects: effects})
+	r.next.Seq++
 	for op := range effects.Ops() {
 		r.dirty[string(op.Key)] = true
 	}

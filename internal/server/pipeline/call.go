@@ -45,8 +45,9 @@ type progress struct {
 	since     chain.Time    // see Arrived
 	mendedBy  time.Duration // if its last read met damage: when to try again
 
-	failure error // is its reply, if it is set
-	behind  int   // the bytes of output.waiting that follow its reply
+	edit    func(reply []byte) []byte // see EditReply
+	failure error                     // is its reply, if it is set
+	behind  int                       // the bytes of output.waiting that follow its reply
 
 	lane             *lane // nil once it has finished
 	next, nextInLane *call

@@ -109,6 +109,9 @@ func (p *Pipeline) sendCall(c *call) {
 	} else if reply = c.reply; cap(reply) > keptInCall {
 		c.reply = nil // The wait below may be long, and the budget no longer knows of it.
 	}
+	if c.edit != nil {
+		reply = c.edit(reply)
+	}
 	p.countError(reply)
 	if p.send(reply); c.behind > 0 {
 		p.addQueued(-c.behind)

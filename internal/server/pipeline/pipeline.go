@@ -123,6 +123,10 @@ func (p *Pipeline) Parse(words [][]byte) (*command.Request, error) {
 	return &p.parsed.request, p.parsed.parse(words)
 }
 
+// EditReply may come between Parse and Submit, once the node has a map. The request's
+// reply or error then goes through edit just before it is sent, in the connection's task.
+func (p *Pipeline) EditReply(edit func(reply []byte) []byte) { p.parsed.edit = edit }
+
 // Submit answers the request that Parse has accepted if it is a clean read, and otherwise queues it as a
 // call, which startHeld sends on its way. A direct request (see PICKET DIRECT) is never forwarded.
 func (p *Pipeline) Submit(protocol command.Protocol, direct bool) {
@@ -136,7 +140,7 @@ func (p *Pipeline) Submit(protocol command.Protocol, direct bool) {
 	slot := c.request.Slot()
 	l := p.lanes[uint32(slot)]
 	if l == nil {
-		if !c.write && p.readAtOnce(c, slot.Chain(chains)) {
+		if !c.write && c.edit == nil && p.readAtOnce(c, slot.Chain(chains)) {
 			return
 		}
 		l = p.newLane(slot, slot.Chain(chains))

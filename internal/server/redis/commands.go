@@ -18,30 +18,45 @@ type Command struct {
 	// sub replaces run if the command is given any argument.
 	sub        []Command
 	beforeAuth bool
-	inMulti    bool // it runs at once, even in a transaction
+	inMulti    inMulti
 	slow       bool // it may wait, or take long
 	readsData  bool // so it is slow, and must see the connection's earlier writes
 }
+
+// inMulti is what becomes of a command between MULTI and EXEC.
+type inMulti uint8
+
+const (
+	refused inMulti = iota
+	queued          // see queueOwn
+	atOnce
+)
 
 var commands []Command
 
 // COMMAND lists the table that it is in, which an initializer cannot express.
 func init() {
 	commands = []Command{
-		{name: "ping", arity: -1, run: (*Session).ping},
-		{name: "echo", arity: 2, run: (*Session).ping},
-		{name: "time", arity: 1, run: (*Session).time},
+		{name: "ping", arity: -1, run: (*Session).ping, inMulti: queued},
+		{name: "echo", arity: 2, run: (*Session).ping, inMulti: queued},
+		{name: "time", arity: 1, run: (*Session).time, inMulti: queued},
 		{name: "hello", arity: -1, run: (*Session).hello, beforeAuth: true, slow: true},
 		{name: "auth", arity: -2, run: (*Session).auth, beforeAuth: true, slow: true},
-		{name: "quit", arity: -1, run: (*Session).quit, beforeAuth: true, inMulti: true},
-		{name: "select", arity: 2, run: (*Session).selectDB},
+		{name: "quit", arity: -1, run: (*Session).quit, beforeAuth: true, inMulti: atOnce},
+		{name: "select", arity: 2, run: (*Session).selectDB, inMulti: queued},
 		{name: "readonly", arity: 1, run: (*Session).readOnly},
 		{name: "readwrite", arity: 1, run: (*Session).ok},
 		{name: "asking", arity: 1, run: (*Session).ok},
-		{name: "multi", arity: 1, run: (*Session).multi, inMulti: true},
-		{name: "exec", arity: 1, run: (*Session).exec, inMulti: true},
-		{name: "discard", arity: 1, run: (*Session).discard, inMulti: true},
-		{name: "info", arity: -1, run: (*Session).info, slow: true},
+		{name: "multi", arity: 1, run: (*Session).multi, inMulti: atOnce},
+		{name: "exec", arity: 1, run: (*Session).exec, inMulti: atOnce},
+		{name: "discard", arity: 1, run: (*Session).discard, inMulti: atOnce},
+		{name: "watch", arity: -2, run: (*Session).watch, inMulti: atOnce},
+		{name: "unwatch", arity: 1, run: (*Session).unwatch, inMulti: queued},
+		{name: "wait", arity: 3, run: (*Session).wait, readsData: true},
+		{name: "waitaof", arity: 4, run: (*Session).wait, readsData: true},
+		{name: "keys", arity: 2, run: (*Session).keys, readsData: true},
+		{name: "randomkey", arity: 1, run: (*Session).randomKey, readsData: true},
+		{name: "info", arity: -1, run: (*Session).info, slow: true, inMulti: queued},
 		{name: "scan", arity: -2, run: (*Session).scan, readsData: true},
 		{name: "dbsize", arity: 1, run: (*Session).dbSize, readsData: true},
 		{name: "client", arity: -2, sub: []Command{
@@ -81,7 +96,10 @@ func Find(name []byte) *Command { return find(commands, name) }
 
 // Needs reports whether the command, or the subcommand that the words name, may block
 // or take long, and whether the connection's earlier requests must have finished before it runs.
-func (c *Command) Needs(words [][]byte) (slow, earlierFinished bool) {
+func (s *Session) Needs(c *Command, words [][]byte) (slow, earlierFinished bool) {
+	if c.name == "exec" && s.awaitsWatch() {
+		return true, true
+	}
 	if len(words) > 1 {
 		c = cmp.Or(find(c.sub, words[1]), c)
 	}
@@ -100,7 +118,8 @@ func find(table []Command, name []byte) *Command {
 func (c *Command) takes(words int) bool { return words == c.arity || c.arity < 0 && words >= -c.arity }
 
 // Run appends a command's reply to out. It returns ErrQuit if the connection is to end after
-// that reply, and any other error in place of a reply. The deadline is in the node's uptime.
+// that reply, ErrSubmitted if the reply comes later, and any other error in place of a reply.
+// The deadline is in the node's uptime.
 func (s *Session) Run(c *Command, words [][]byte, out []byte, deadline time.Duration) ([]byte, error) {
 	s.out, s.deadline = out, deadline
 	err := s.run(c, words)
@@ -114,10 +133,14 @@ func (s *Session) run(c *Command, words [][]byte) error {
 		return command.WrongArity(c.name)
 	case s.access == "" && !c.beforeAuth:
 		return ErrNoAuth
-	case s.inMulti && !c.inMulti:
-		s.out = s.Queue(s.out)
-		return nil
-	case c.sub == nil || len(words) == 1:
+	case s.InMulti() && c.inMulti != atOnce:
+		return s.queueOwn(c, words)
+	}
+	return s.runNow(c, words)
+}
+
+func (s *Session) runNow(c *Command, words [][]byte) error {
+	if c.sub == nil || len(words) == 1 {
 		return c.run(s, words[1:])
 	}
 	switch sub := find(c.sub, words[1]); {
@@ -140,7 +163,9 @@ func allCommands() []command.Info {
 	all := slices.Clone(command.Table())
 	for _, c := range commands {
 		info := command.Info{Name: c.name, Arity: c.arity, Flags: []string{"loading", "stale"}}
-		if c.readsData {
+		if c.name == "watch" {
+			info.FirstKey, info.LastKey, info.Step = 1, -1, 1
+		} else if c.readsData && !strings.HasPrefix(c.name, "wait") { // A client must not send WAIT to a replica.
 			info.Flags = []string{"readonly"}
 		}
 		all = append(all, info)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/auth"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -34,9 +35,6 @@ const (
 	errSyntax      redisError = "ERR syntax error"
 	errNotInteger  redisError = "ERR value is not an integer or out of range"
 	errNoCaching   redisError = "ERR client-side caching is not supported, since a cached read could be stale"
-	// errNoMulti is the reply to EXEC. phpredis 5 takes that reply's first line for a count even if
-	// it is an error, and unless the count is negative, it waits for results that never come.
-	errNoMulti redisError = "-1 EXECABORT Transaction discarded because MULTI is not supported; use TXN"
 )
 
 // ErrQuit says that the connection ends after this reply.
@@ -59,6 +57,10 @@ type Conn struct {
 	Local, Remote net.Addr
 	Stopping      <-chan struct{} // calls off a login that is waiting
 	LoggedIn      func()          // is called at each login
+	Account       *resp.Account
+	// Submit starts a data request in place of the present command. Unless it fails,
+	// the request's reply goes to the client in its turn, through edit if that is not nil.
+	Submit func(words [][]byte, edit func(reply []byte) []byte) error
 }
 
 // Session is what a client has said about itself and its wishes. It is not safe for concurrent use.
@@ -69,9 +71,9 @@ type Session struct {
 	node     *Node
 	conn     Conn
 	user     string
-	access   auth.Access // empty until it has authenticated
-	caching  bool        // the next read is meant for a client-side cache
-	inMulti  bool
+	access   auth.Access  // empty until it has authenticated
+	caching  bool         // the next read is meant for a client-side cache
+	txn      *transaction // or nil
 	hints    hints
 	scanLink scanLink
 
@@ -98,9 +100,6 @@ func (s *Session) fromNode() bool { return s.conn.Port == view.PeerPort }
 
 // LoggedIn reports whether the client may do more than log in.
 func (s *Session) LoggedIn() bool { return s.access != "" }
-
-// InMulti reports whether data commands should go to Queue rather than run.
-func (s *Session) InMulti() bool { return s.inMulti }
 
 // Permit returns the error that a data command gets in place of running, if any.
 func (s *Session) Permit(name []byte, write bool) error {
@@ -243,38 +242,6 @@ func (s *Session) selectDB(args [][]byte) error {
 // readOnly changes nothing about reads, which every replica serves anyway.
 func (s *Session) readOnly([][]byte) error {
 	s.hints.followsMap = true
-	return s.ok(nil)
-}
-
-// multi opens a transaction that is bound to fail: its commands are dropped, and EXEC refuses it.
-// EXEC is the only place where every client can take a refusal. After a failed MULTI, some send the
-// commands regardless, which would then run one by one, and phpredis never sends the EXEC that would end it.
-func (s *Session) multi([][]byte) error {
-	if s.inMulti {
-		return redisError("ERR MULTI calls can not be nested")
-	}
-	s.inMulti = true
-	return s.ok(nil)
-}
-
-// Queue answers a command in a transaction, and forgets it.
-func (s *Session) Queue(out []byte) []byte {
-	s.caching = false // The read that it was meant for is this one, or another in the transaction.
-	return command.AppendSimple(out, "QUEUED")
-}
-
-func (s *Session) exec([][]byte) error {
-	if !s.inMulti {
-		return redisError("ERR EXEC without MULTI")
-	}
-	s.inMulti = false
-	return errNoMulti
-}
-
-// discard succeeds even outside a transaction, unlike Redis's. phpredis's cluster
-// client sends it after a refused EXEC, and does not recover if it fails.
-func (s *Session) discard([][]byte) error {
-	s.inMulti = false
 	return s.ok(nil)
 }
 

@@ -1,0 +1,127 @@
+package command
+
+import (
+	"fmt"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A connection's session keeps its MULTI and its WATCHes. It makes one of these requests
+// of each WATCH and each EXEC, which can then be routed and forwarded like any other:
+//
+//	PICKET.WATCH key...                                            replies with a version
+//	PICKET.EXEC <w> (<key> <version>){w} [<n> <word>{n}]...        replies as EXEC does
+//
+// A version is the end of the head's log, and kv.Watches knows whether a key has changed since (W7).
+const (
+	WatchName = "picket.watch"
+	ExecName  = "picket.exec"
+)
+
+// watchSpec is a write, so that it runs on the head, and is answered only once its version has committed (W4).
+var watchSpec = spec{name: "watch", args: "k", more: "k", write: true, single: watch}
+
+func watch(x *execution, c call) result {
+	last := x.turn.Position.Seq - 1
+	for _, key := range c.keys {
+		x.turn.Watches.Add(key, last)
+	}
+	if x.draft.size() > 0 { // It has found a key expired. That was before the WATCH, and must not trip it.
+		last++
+	}
+	return integer(int64(last))
+}
+
+// transaction is a parsed PICKET.EXEC.
+type transaction struct {
+	versions []view.Seq // of the Request's first keys
+	queued   []Request
+	write    bool
+}
+
+// parseExec parses what follows the name.
+func (r *Request) parseExec(words [][]byte) error {
+	if len(words) == 0 {
+		return WrongArity(ExecName)
+	}
+	watched, ok := parseInt(words[0])
+	if words = words[1:]; !ok || watched < 0 || watched > int64(len(words)/2) || len(words) == 0 {
+		return errSyntax
+	}
+	r.exec = &transaction{write: watched > 0}
+	for range watched {
+		version, ok := parseInt(words[1])
+		if !ok || version < 0 {
+			return errSyntax
+		}
+		if err := r.addKey(words[0]); err != nil {
+			return err
+		}
+		r.exec.versions, words = append(r.exec.versions, view.Seq(version)), words[2:]
+	}
+	for len(words) > 0 {
+		var queued Request
+		command, rest, err := cutStep(words)
+		if err != nil {
+			return err
+		} else if !MayQueue(command[0]) {
+			return ErrNotInMulti
+		} else if err := queued.Parse(command); err != nil {
+			return err
+		} else if len(r.keys) > 0 && queued.slot != r.slot {
+			return errCrossSlot
+		}
+		r.slot, r.keys, words = queued.slot, append(r.keys, queued.keys...), rest
+		r.exec.queued, r.exec.write = append(r.exec.queued, queued), r.exec.write || queued.IsWrite()
+	}
+	return nil
+}
+
+// MayQueue reports whether a command that Parse knows may be part of an EXEC.
+func MayQueue(name []byte) bool {
+	s := lookup(name)
+	return s != nil && !s.wholeTag || Is(name, "txn") || Is(name, "fcall")
+}
+
+// runExec appends the reply to an EXEC. As in Redis, a command that fails does not stop the others.
+// But the limits on a request bind them all together, and beyond one of those nothing is applied.
+func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
+	for i, version := range r.exec.versions {
+		// All that the draft can hold so far is the removal of what has just been found expired.
+		if !x.turn.Watches.Unchanged(r.keys[i], version) || x.draft.overlay.Touches(r.keys[i]) {
+			return AppendNullArray(out, p)
+		}
+	}
+	start, before := len(out), x.savepoint()
+	out = AppendArray(out, len(r.exec.queued))
+	for i := range r.exec.queued {
+		queued := &r.exec.queued[i]
+		if r.exec.write && queued.call.spec != nil && !queued.IsWrite() {
+			// Nobody reserves memory for a write's reply, so a large read must stop early.
+			x.readLimit = min(maxRead, x.bytesRead+maxEffects)
+		}
+		out = x.run(queued, p, out)
+		if x.readLimit != maxRead && x.err == errReadsTooMuch {
+			x.err = errWritesTooMuch
+		}
+		if x.readLimit = maxRead; !isLimit(x.err) {
+			x.err = nil
+		}
+		if r.exec.write {
+			x.checkDraft(len(out) - start)
+		}
+		if x.err != nil {
+			x.rollBack(before)
+			return AppendError(out[:start], fmt.Sprintf("EXECABORT Transaction discarded because of: %v", x.err))
+		}
+	}
+	return out
+}
+
+func isLimit(err error) bool {
+	switch err {
+	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errGathersTooMuch:
+		return true
+	}
+	return false
+}

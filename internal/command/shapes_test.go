@@ -1,0 +1,76 @@
+package command
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"pgregory.net/rapid"
+)
+
+var someWords = map[string][]string{
+	"key":    someKeys,
+	"field":  someFields,
+	"value":  someValues,
+	"text":   {"", "a", "ohmytext", "mynewtext", "abcabcab", "0123456789"},
+	"index":  {"0", "1", "2", "5", "-1", "-2", "-5", "30", "-30", "x"},
+	"count":  {"0", "1", "2", "3", "100", "-1", "-3", "x"},
+	"id":     {"0", "0-0", "0-1", "1", "1-1", "2", "2-5", "3-0", "4", "7-7", "9", "1-18446744073709551615", "-", "x", "1-", "1-2-3", "2-*"},
+	"newid":  {"0-*", "1-*", "2-*", "2-*", "3-*", "3-*", "5-*", "8-*", "9-*", "9-*", "0", "2-5", "7", "4-18446744073709551615", "+", "x-*"},
+	"bound":  {"-", "-", "+", "+", "(-", "(0-0", "1", "(1", "2", "(2-0", "2-1", "(3", "3-1", "8", "(18446744073709551615-18446744073709551615", "x"},
+	"number": {"0", "1", "2", "3", "-1", "x"},
+	"float": {
+		"0.1", "0.2", "-0.3", "1", "5.0e3", "1E-5", "-1e-19", ".5", "5.", "+2", "1e17", "123456789.123456789", "0x1.8p3", "0x10", "-0",
+		"1e4932", "1e4933", "1e-4960", "1e99999999999999999999", "inf", "-Infinity", "nan", "1e", "1/2", "1_0", "0b1", " 1", "1 ", "",
+	},
+}
+
+// shapes describes the arguments of the commands for which random words would nearly always be wrong.
+// A name from someWords stands for one of those, a|b for either, and what follows a ? is left out half the time.
+var shapes = map[string][]string{
+	"incrbyfloat":  {"key float"},
+	"hincrbyfloat": {"key field float"},
+	"getrange":     {"key index index"},
+	"substr":       {"key index index"},
+	"setrange":     {"key index text"},
+	"getset":       {"key text"},
+	"lcs":          {"key key ?LEN|what", "key key IDX ?WITHMATCHLEN ?MINMATCHLEN number ?LEN"},
+	"spop":         {"key ?count ?x"},
+	"srandmember":  {"key ?count ?x", "key -9223372036854775808"},
+	"hrandfield":   {"key ?count ?WITHVALUES|withvalues|x ?x", "key -9223372036854775807 WITHVALUES"},
+	"sintercard":   {"1 key ?LIMIT ?number", "2 key key ?LIMIT|x number", "0|x|3 key key"},
+	"copy":         {"key key ?REPLACE|replace|x ?DB ?0|x"},
+	"object":       {"REFCOUNT|ENCODING|what {t}none"},
+	"xadd": {
+		"key newid field value ?field ?value", "key newid field value", "key NOMKSTREAM newid field value",
+		"key MAXLEN number newid field value", "key MINID = id newid field value", "key LIMIT number ?MAXLEN 1 newid field value",
+	},
+	"xtrim":     {"key MAXLEN number ?LIMIT ?number", "key MAXLEN = number ?MINID id", "key MINID id", "key LIMIT|x number", "key MAXLEN ~ 100 ?LIMIT number"},
+	"xrange":    {"key - +", "key bound bound ?COUNT ?count"},
+	"xrevrange": {"key + - ?COUNT count", "key bound bound ?COUNT ?count"},
+}
+
+func drawShape(t *rapid.T, shapes []string) (args []string) {
+	for word := range strings.FieldsSeq(rapid.SampledFrom(shapes).Draw(t, "shape")) {
+		word, optional := strings.CutPrefix(word, "?")
+		if optional && rapid.Bool().Draw(t, "end") {
+			break
+		}
+		choices, found := someWords[word]
+		if !found {
+			choices = strings.Split(word, "|")
+		}
+		args = append(args, rapid.SampledFrom(choices).Draw(t, "word"))
+	}
+	return args
+}
+
+// drawSpecs often keeps to the commands of one type. With all of them at once, most would only meet a key of another.
+func drawSpecs(t *rapid.T, specs []spec) *rapid.Generator[spec] {
+	family := rapid.SampledFrom([]string{
+		".", "expire|ttl|persist|^set|^getset|^h?incr|^rename|^copy|store", "^[^hsx]|^s(et|tr|ub)", "float|^h?get$", "^h|^rename|^copy", "^s[^etu]|^sun|^rename|^copy", "^x|^rename|^copy",
+	}).Draw(t, "family")
+	pattern := regexp.MustCompile(family)
+	// MOVE is refused only by a Redis in cluster mode.
+	return rapid.SampledFrom(slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return !pattern.MatchString(s.name) || s.wholeTag || s.name == "move" }))
+}

@@ -1,0 +1,64 @@
+package kv
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// WatchesKept is how many other keys must be watched on a chain before its head may forget one.
+const WatchesKept = 8192
+
+// Watches is how a head tells whether a key has changed since a WATCH (W7). Keys have no versions, which
+// every write would pay for. The head follows only the keys that somebody has watched, in memory alone.
+//
+// Invariant: if a key is listed with a sequence number, no later entry of this head's log touches it.
+// That holds whatever is left out, so keys can be forgotten at any time, and a new head starts with none.
+// Nobody has to say when a WATCH has ended. Keys that share a hash count as one, which is safe too.
+//
+// The zero Watches is empty. It is not safe for concurrent use.
+type Watches struct {
+	recent, older map[uint64]view.Seq // a key is in at most one
+}
+
+// Add starts to follow a key, if need be. last is the newest entry that Note has seen or need not see.
+func (w *Watches) Add(key []byte, last view.Seq) {
+	hash := xxhash.Sum64(key)
+	if list := w.listOf(hash); list != nil {
+		last = list[hash]
+		delete(list, hash)
+	}
+	if w.recent == nil || len(w.recent) >= WatchesKept {
+		w.recent, w.older = map[uint64]view.Seq{}, w.recent
+	}
+	w.recent[hash] = last
+}
+
+// Note must see every new entry.
+func (w *Watches) Note(e Entry) {
+	if w.recent == nil {
+		return
+	}
+	for op := range e.Effects.Ops() {
+		hash := xxhash.Sum64(op.Key)
+		if list := w.listOf(hash); list != nil {
+			list[hash] = e.Seq
+		}
+	}
+}
+
+// Unchanged reports whether it is certain that no entry after since touches the key.
+func (w *Watches) Unchanged(key []byte, since view.Seq) bool {
+	hash := xxhash.Sum64(key)
+	changed, listed := w.listOf(hash)[hash]
+	return listed && changed <= since
+}
+
+func (w *Watches) listOf(hash uint64) map[uint64]view.Seq {
+	if _, found := w.recent[hash]; found {
+		return w.recent
+	} else if _, found := w.older[hash]; found {
+		return w.older
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+package server
+
+import "github.com/tallow-arcade/picket/internal/command"
+
+// The session keeps a connection's transaction (redis/multi.go). This is all that it needs of the connection.
+
+// refuse answers the present request with an error, which dooms a transaction that is open.
+func (c *conn) refuse(err error) {
+	c.session.Refused()
+	c.pipeline.Fail(err)
+}
+
+// queue answers a data command that comes between MULTI and EXEC, unless it returns an error.
+func (c *conn) queue(words [][]byte, request *command.Request) error {
+	if err := c.permit(words[0], request); err != nil {
+		return err
+	}
+	reply, err := c.session.Queue(words, c.pipeline.Buffer())
+	if err == nil {
+		c.pipeline.Reply(reply)
+	}
+	return err
+}
+
+// submit is redis.Conn.Submit. The request needs no permission: a WATCH
+// changes nothing, and an EXEC's commands had theirs when they were queued.
+func (c *conn) submit(words [][]byte, edit func(reply []byte) []byte) error {
+	if _, err := c.pipeline.Parse(words); err != nil {
+		return err
+	}
+	c.pipeline.EditReply(edit)
+	c.pipeline.Submit(c.session.Protocol, c.session.Direct)
+	return nil
+}

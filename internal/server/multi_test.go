@@ -1,0 +1,111 @@
+package server
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// Node a is the head of the key b, c is its tail, and d is not in its chain.
+func onEachKindOfNode(t *testing.T, test func(t *testing.T, c *cluster, client *client)) {
+	for _, node := range []string{"a", "c", "d"} {
+		t.Run(node, func(t *testing.T) { simulate(t, func(t *testing.T, c *cluster) { test(t, c, c.connect(node)) }) })
+	}
+}
+
+func TestMulti(t *testing.T) {
+	onEachKindOfNode(t, func(t *testing.T, c *cluster, client *client) {
+		const queued = "+QUEUED"
+		client.send("MULTI", "SET b 1", "PING", "HGET b f", "MULTI", "WATCH b", "INCR b", "SELECT 1", "EXEC", "GET b").
+			want("+OK", queued, queued, queued, "-ERR MULTI calls...", "-ERR WATCH inside...", queued, queued).
+			want("*5 +OK +PONG -WRONGTYPE Operation against a key holding the wrong kind of value :2 -ERR SELECT...", "$1 2")
+		client.send("MULTI", "GET b", "ECHO hi", "EXEC").want("+OK", queued, queued, "*2 $1 2 $2 hi")
+		client.send("MULTI", "EXEC", "MULTI", "UNWATCH", "EXEC").want("+OK", "*0", "+OK", queued, "*1 +OK")
+		client.send("MULTI", "DEL b", "DISCARD", "DISCARD", "EXEC").want("+OK", queued, "+OK", "-ERR DISCARD without...", "-ERR EXEC without...")
+		client.send("MULTI", "DEL b", "DEL a", "EXEC").want("+OK", queued, queued, "-CROSSSLOT...")
+		client.send("WATCH a", "MULTI", "DEL b", "EXEC").want("+OK", "+OK", queued, "-CROSSSLOT...")
+		for _, wrong := range []string{"GET", "LPUSH b x", "MGET a b", "DBSIZE", "CLIENT SETNAME x", "PICKET.WATCH b", "ECHO"} {
+			client.send("MULTI", "DEL b", wrong, "DEL b", "EXEC").want("+OK", queued, "-...", queued, "-EXECABORT...")
+		}
+		client.send("GET b").want("$1 2")
+	})
+}
+
+func TestWatch(t *testing.T) {
+	onEachKindOfNode(t, func(t *testing.T, c *cluster, client *client) {
+		other := c.connect("b").send("SET b 1").want("+OK")
+		exec := func(reply string) {
+			t.Helper()
+			client.send("MULTI", "INCR {b}n", "EXEC").want("+OK", "+QUEUED", reply)
+		}
+		client.send("WATCH b {b}none").want("+OK")
+		other.send("SET {b}other 1", "SETNX b 2").want("+OK", ":0")
+		exec("*1 :1")
+
+		client.send("WATCH b").want("+OK")
+		other.send("INCR b", "DECR b").want(":2", ":1")
+		client.send("WATCH b").want("+OK")
+		exec("*-1")
+		exec("*1 :2")
+
+		client.send("WATCH {b}none").want("+OK")
+		other.send("SET {b}none 1", "DEL {b}none").want("+OK", ":1")
+		exec("*-1")
+
+		client.send("WATCH b", "SET b 1", "UNWATCH").want("+OK", "+OK", "+OK")
+		exec("*1 :3")
+
+		// All in one batch, so EXEC is read before WATCH has been answered.
+		client.send("WATCH b", "GET b", "MULTI", "INCR {b}n", "EXEC").want("+OK", "$1 1", "+OK", "+QUEUED", "*1 :4")
+		client.send("WATCH b", "SET b 1", "MULTI", "EXEC").want("+OK", "+OK", "+OK", "*-1")
+
+		client.send("WATCH b").want("+OK")
+		c.chains[0].locked(func() { c.chains[0].watches = kv.Watches{} }) // as at a new head
+		exec("*-1")
+
+		c.chains[0].locked(func() { c.chains[0].refusal = chain.ErrNoLease })
+		client.send("WATCH b").want("-TRYAGAIN...")
+		c.chains[0].locked(func() { c.chains[0].refusal = nil })
+		exec("*-1")
+		exec("*1 :5")
+	})
+}
+
+func TestATransactionHoldsBoundedMemory(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		set := func(size int) string {
+			return string(command.AppendBulk(command.AppendBulk(command.AppendBulk(command.AppendArray(nil, 3), "SET"), "b"), strings.Repeat("v", size)))
+		}
+		budget := c.nodes["d"].server.shared.Budget
+		client := c.connect("d").send("MULTI").want("+OK")
+		for range 3 {
+			client.send(set(command.MaxValue)).want("+QUEUED")
+		}
+		if synctest.Wait(); budget.Used() < 2*command.MaxValue {
+			t.Errorf("the budget knows of only %d bytes", budget.Used())
+		}
+		client.send(set(command.MaxValue)).want("-ERR transaction exceeds...").send("EXEC").want("-EXECABORT...")
+		if synctest.Wait(); budget.Used() > 2*command.MaxValue {
+			t.Errorf("%d bytes are still counted", budget.Used())
+		}
+		// A request that is too large to be read is refused elsewhere, and must doom the transaction too.
+		client.send("MULTI", "SET b 1").want("+OK", "+QUEUED").send(set(6 << 20)).want("-ERR request exceeds...")
+		client.send("EXEC", "GET b").want("-EXECABORT...", "$-1")
+	})
+}
+
+func TestKeysRandomKeyAndWait(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("a").send("RANDOMKEY", "KEYS *").want("$-1", "*0")
+		client.send("SET a 1", "SET b 1", "WAIT 1 100", "WAITAOF 1 1 0", "WAIT x 0").want("+OK", "+OK", ":2", "*2 :1 :2", "-ERR value...")
+		for range 20 {
+			client.send("RANDOMKEY").want("$1 b")
+		}
+		client.send("SET {b}x 1", "KEYS ?", "KEYS *x").want("+OK", "*1 $1 b", "*1 $4 {b}x")
+		client.send("ZADD z 1 a").want("-ERR unknown command 'ZADD': Picket has no sorted sets")
+	})
+}

@@ -1,0 +1,267 @@
+package redis
+
+import (
+	"bytes"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/backend"
+)
+
+// ErrSubmitted says that the command has become a data request, whose reply will stand for its own.
+var ErrSubmitted = errors.New("the command has been submitted")
+
+const (
+	errExecAbort      redisError     = "EXECABORT Transaction discarded because of previous errors."
+	errMultiTooLarge  redisError     = "ERR transaction exceeds maximum allowed size (4 MiB)"
+	errTooManyWatches redisError     = "ERR a connection can watch at most 4096 keys"
+	errNoRoomForMulti chain.TryAgain = "the node has no memory to spare for so large a transaction"
+	errWatchLost      chain.TryAgain = "the chain's head did not answer the WATCH"
+
+	maxWatched = kv.WatchesKept / 2
+	// wordOverhead covers a word's slice header here, and its framing if the EXEC is forwarded.
+	wordOverhead = 24
+	// smallTransaction is how much a connection may hold without room in the node's budget.
+	smallTransaction = 32 << 10
+)
+
+// transaction is all that lasts until the next EXEC, DISCARD or UNWATCH. Only the session knows of it:
+// other nodes see a WATCH and an EXEC as one request each (see command.ExecName), on links that all clients share.
+type transaction struct {
+	watched   map[string][]byte // each key's version, once the head has answered
+	awaiting  int               // WATCHes that have not been answered
+	unvouched bool              // one has failed
+
+	open   bool // MULTI has been sent
+	failed bool // and a command has been refused since
+	// words has the queued data commands, each after its word count.
+	words [][]byte
+	// replies has an item for each queued command: nil for one of those, or else the session's own reply.
+	replies [][]byte
+	mixed   bool // some are the session's own
+
+	size, reserved int
+}
+
+func (s *Session) transaction() *transaction {
+	if s.txn == nil {
+		s.txn = &transaction{}
+	}
+	return s.txn
+}
+
+func (s *Session) endTransaction() {
+	if s.txn != nil && s.txn.reserved > 0 {
+		s.conn.Account.Add(int64(-s.txn.reserved))
+		s.conn.Account.AwaitExec(time.Time{})
+	}
+	s.txn = nil
+}
+
+// grow makes room for more of the transaction.
+func (s *Session) grow(words ...[]byte) error {
+	t, size := s.txn, s.txn.size
+	for _, word := range words {
+		size += len(word) + wordOverhead
+	}
+	if size > command.MaxRequest {
+		return errMultiTooLarge
+	}
+	if more := size - smallTransaction - t.reserved; more > 0 {
+		if !s.conn.Account.Reserve(int64(more)) {
+			return errNoRoomForMulti
+		}
+		if t.reserved == 0 {
+			s.conn.Account.AwaitExec(time.Now())
+		}
+		t.reserved += more
+	}
+	t.size = size
+	return nil
+}
+
+// InMulti reports whether data commands should go to Queue rather than run.
+func (s *Session) InMulti() bool { return s.txn != nil && s.txn.open }
+
+// Refused must follow the refusal of any request, so that a transaction never runs without one of its commands.
+func (s *Session) Refused() {
+	if s.InMulti() {
+		s.txn.failed = true
+	}
+}
+
+// Queue adds a data command to the transaction, and appends its reply for now.
+func (s *Session) Queue(words [][]byte, out []byte) ([]byte, error) {
+	if !command.MayQueue(words[0]) {
+		return nil, command.ErrNotInMulti
+	}
+	words = append([][]byte{number(len(words))}, words...)
+	if err := s.grow(words...); err != nil {
+		return nil, err
+	}
+	for _, word := range words {
+		s.txn.words = append(s.txn.words, bytes.Clone(word))
+	}
+	s.txn.replies = append(s.txn.replies, nil)
+	return command.AppendSimple(out, "QUEUED"), nil
+}
+
+// queueOwn runs one of the session's commands at once, and keeps its reply for EXEC.
+// That will do only for a command that changes nothing and reads no data.
+func (s *Session) queueOwn(c *Command, words [][]byte) error {
+	if c.inMulti != queued {
+		return command.ErrNotInMulti
+	}
+	out := s.out
+	s.out = nil
+	if err := s.runNow(c, words); err != nil {
+		s.out = command.AppendError(nil, err.Error())
+	}
+	if err := s.grow(s.out); err != nil {
+		return err
+	}
+	s.txn.replies, s.txn.mixed = append(s.txn.replies, s.out), true
+	s.out = command.AppendSimple(out, "QUEUED")
+	return nil
+}
+
+func number(n int) []byte { return strconv.AppendInt(nil, int64(n), 10) }
+
+// reject replies with an error that, unlike a refusal, leaves the transaction as it was.
+func (s *Session) reject(text string) error {
+	s.out = command.AppendError(s.out, text)
+	return nil
+}
+
+func (s *Session) multi([][]byte) error {
+	if s.InMulti() {
+		return s.reject("ERR MULTI calls can not be nested")
+	}
+	s.transaction().open = true
+	return s.ok(nil)
+}
+
+func (s *Session) discard([][]byte) error {
+	if !s.InMulti() {
+		return redisError("ERR DISCARD without MULTI")
+	}
+	s.endTransaction()
+	return s.ok(nil)
+}
+
+func (s *Session) unwatch([][]byte) error {
+	if !s.InMulti() {
+		s.endTransaction()
+	}
+	return s.ok(nil)
+}
+
+// watch dooms the next EXEC if it fails, since a client that pipelines may not have looked at its reply.
+func (s *Session) watch(keys [][]byte) error {
+	if s.InMulti() {
+		return s.reject("ERR WATCH inside MULTI is not allowed")
+	}
+	t := s.transaction()
+	err := s.submitWatch(t, keys)
+	t.unvouched = t.unvouched || err != ErrSubmitted
+	return err
+}
+
+func (s *Session) submitWatch(t *transaction, keys [][]byte) error {
+	if s.node.Chains() == 0 {
+		return backend.ErrNoMap
+	}
+	if t.watched == nil {
+		t.watched = map[string][]byte{}
+	}
+	var added []string // A key that is watched already keeps its version.
+	for _, key := range keys {
+		if _, found := t.watched[string(key)]; found {
+			continue
+		} else if len(t.watched) == maxWatched {
+			return errTooManyWatches
+		} else if err := s.grow(key, []byte(longestVersion)); err != nil {
+			return err
+		}
+		t.watched[string(key)], added = nil, append(added, string(key))
+	}
+	t.awaiting++
+	err := s.conn.Submit(append([][]byte{[]byte(command.WatchName)}, keys...), func(reply []byte) []byte {
+		t.awaiting--
+		version, ok := bytes.CutPrefix(reply, []byte(":"))
+		if t.unvouched = t.unvouched || !ok; bytes.HasPrefix(reply, []byte("-INDOUBT")) {
+			return command.AppendError(nil, errWatchLost.Error())
+		} else if !ok {
+			return reply
+		}
+		version = bytes.Clone(bytes.TrimSpace(version))
+		for _, key := range added {
+			t.watched[key] = version
+		}
+		return command.AppendSimple(nil, "OK")
+	})
+	if err != nil {
+		t.awaiting--
+		return err
+	}
+	return ErrSubmitted
+}
+
+const longestVersion = "281474976710655"
+
+// awaitsWatch reports whether an EXEC would have to wait for a version.
+func (s *Session) awaitsWatch() bool { return s.InMulti() && s.txn.awaiting > 0 }
+
+func (s *Session) exec([][]byte) error {
+	if !s.InMulti() {
+		return redisError("ERR EXEC without MULTI")
+	}
+	t := s.txn
+	s.endTransaction()
+	switch {
+	case t.failed:
+		return errExecAbort
+	case t.unvouched:
+		s.out = command.AppendNullArray(s.out, s.Protocol)
+		return nil
+	case len(t.words) == 0 && len(t.watched) == 0:
+		s.out = append(s.out, t.addOwnReplies(command.AppendArray(nil, 0))...)
+		return nil
+	case s.node.Chains() == 0:
+		return backend.ErrNoMap
+	}
+	words := [][]byte{[]byte(command.ExecName), number(len(t.watched))}
+	for key, version := range t.watched {
+		words = append(words, []byte(key), version)
+	}
+	var edit func([]byte) []byte
+	if t.mixed {
+		edit = t.addOwnReplies
+	}
+	words, t.words = append(words, t.words...), nil
+	if err := s.conn.Submit(words, edit); err != nil {
+		return err
+	}
+	return ErrSubmitted
+}
+
+// addOwnReplies puts the session's replies in their places among those of the data commands.
+func (t *transaction) addOwnReplies(reply []byte) []byte {
+	if reply[0] != '*' || reply[1] == '-' { // An error, or nil.
+		return reply
+	}
+	_, items, _ := bytes.Cut(reply, []byte("\r\n"))
+	out := command.AppendArray(nil, len(t.replies))
+	for _, item := range t.replies {
+		if item == nil {
+			item, items = resp.CutReply(items)
+		}
+		out = append(out, item...)
+	}
+	return out
+}
