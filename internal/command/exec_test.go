@@ -118,7 +118,7 @@ func TestAnExecOverALimitAppliesNothing(t *testing.T) {
 		{errWritesTooMuch, often(1, []string{"HGETALL", "{t}h"})},
 		// Each of these would go through all that the SADD has changed.
 		{errVisitsTooMany, append(often(1, members), often(200, []string{"SPOP", "{t}s"})...)},
-		{errVisitsTooMany, append(often(1, members), often(200, []string{"HSET", "{t}s", "f", "v"})...)},
+		{errVisitsTooMany, append(often(1, members), often(200, []string{"HSETNX", "{t}s", "f", "v"})...)},
 	} {
 		got := d.do(execOf(nil, append(often(1, []string{"INCR", "{t}n"}), c.commands...)...)...)
 		if !strings.HasPrefix(got.text, "EXECABORT") || !strings.HasSuffix(got.text, c.want.Error()) || d.effects != nil {
