@@ -29,6 +29,9 @@ var (
 	// ErrIDExpired says that the request ID is too old for the cluster to tell
 	// whether it was applied. This call did not apply it.
 	ErrIDExpired = errors.New("picket: request ID expired")
+	// ErrNoSpace says that a disk is nearly full, so this call did not apply a Txn that adds data.
+	// The same Txn can be committed again once there is room.
+	ErrNoSpace = errors.New("picket: no space")
 	// ErrWrongType says that a key holds another type than the command needs.
 	ErrWrongType = errors.New("picket: wrong type")
 	// ErrCrossSlot says that the keys of one request do not share a {hash tag}.
@@ -98,6 +101,8 @@ func judge(err error) failure {
 		return failure{err: explained(ErrWrongType), outcome: true}
 	case "CROSSSLOT":
 		return failure{err: explained(ErrCrossSlot), outcome: true}
+	case "NOSPACE":
+		return failure{err: explained(ErrNoSpace)}
 	case "IDEXPIRED":
 		return failure{err: explained(ErrIDExpired)}
 	case "NOAUTH", "NOPERM", "WRONGPASS":

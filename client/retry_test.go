@@ -103,6 +103,7 @@ func TestWhatARetryConcludes(t *testing.T) {
 		"through every passing failure": {script: []string{"-TRYAGAIN a", hangUp, "-INDOUBT b", "-MOVED 1 127.0.0.1:1", applied}},
 		"a refusal ends the doubt":      {script: []string{"-INDOUBT a", "-REFUSED step 1: b"}, want: ErrRefused},
 		"so does an error in a step":    {script: []string{hangUp, "-ERR overflow"}, want: ErrInvalid},
+		"nor does a full disk":          {script: []string{"-INDOUBT a", "-NOSPACE b"}, want: ErrNoSpace, inDoubt: true},
 		"an expired ID does not":        {script: []string{"-INDOUBT a", "-IDEXPIRED b"}, want: ErrIDExpired, inDoubt: true},
 		"nor does a denial":             {script: []string{hangUp, "-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied, inDoubt: true},
 		"TRYAGAIN raises no doubt":      {script: []string{"-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied},

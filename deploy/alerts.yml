@@ -87,6 +87,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
           runbook: docs/runbook.md#picketdiskfilling
+      - alert: PicketDiskNearlyFull
+        expr: picket_disk_nearly_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is down to its reserve of disk, so its chains refuse writes that add data."
+          runbook: docs/runbook.md#picketdisknearlyfull
       - alert: PicketDiskSlow
         expr: avg_over_time(picket_disk_slow[10m]) > 0.1
         labels: {severity: ticket}

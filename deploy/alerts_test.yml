@@ -201,6 +201,20 @@ tests:
           - exp_labels: {severity: ticket, instance: n1}
             exp_annotations: {summary: "n1 has 15% of its disk left.", runbook: "docs/runbook.md#picketdiskfilling"}
 
+  - name: a disk is down to its reserve
+    interval: 1m
+    input_series:
+      - {series: 'picket_disk_nearly_full{instance="n1"}', values: 0x4 1}
+    alert_rule_test:
+      - {alertname: PicketDiskNearlyFull, eval_time: 4m}
+      - alertname: PicketDiskNearlyFull
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: n1}
+            exp_annotations:
+              summary: n1 is down to its reserve of disk, so its chains refuse writes that add data.
+              runbook: docs/runbook.md#picketdisknearlyfull
+
   - name: a disk is slow for a second minute in ten
     interval: 1m
     input_series:

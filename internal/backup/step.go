@@ -40,7 +40,7 @@ func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (kv.Re
 func (s *step) Restores()      {}
 func (s *step) Done(err error) { s.done <- err }
 
-func (s *step) Execute(state kv.Reader, _ kv.Turn) kv.Batch {
+func (s *step) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	s.reached = kv.RestorationOf(state)
 	switch at := s.reached; {
 	case at.Backup == "" && !command.IsEmpty(state):
@@ -54,6 +54,8 @@ func (s *step) Execute(state kv.Reader, _ kv.Turn) kv.Batch {
 	case s.Action != actFill || at.Done || s.Chunk < at.Chunks:
 	case s.Chunk > at.Chunks:
 		s.refused = fmt.Errorf("it was sent chunk %d but needs %d", s.Chunk, at.Chunks)
+	case turn.FullMember != "":
+		s.refused = fmt.Errorf("the disk of node %s is nearly full", turn.FullMember)
 	default:
 		s.reached.Chunks, s.reached.Done = at.Chunks+1, len(s.rows) == 0
 		return kv.RestoreStep(s.reached, s.rows)

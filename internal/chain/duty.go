@@ -69,10 +69,10 @@ func (r *Replica) turn() kv.Turn {
 	return kv.Turn{Position: next, Time: r.gate.ChainTime(r.now), Steady: r.now, Budget: &r.budget}
 }
 
-// clientsTurn also says whether a duty has work left.
+// clientsTurn also says whether a duty has work left, and whether a disk is nearly full.
 func (r *Replica) clientsTurn() kv.Turn {
 	turn := r.turn()
-	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
+	turn.Overdue, turn.FullMember, turn.Watches = r.isBehind(turn), r.fullMember(), r.watches
 	return turn
 }
 

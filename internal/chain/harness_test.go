@@ -92,6 +92,7 @@ type node struct {
 	name   string
 	paused bool
 	cold   bool
+	full   bool
 
 	log     []kv.Entry // what is synced; the first entry has Seq floor+1
 	floor   view.Seq
@@ -160,6 +161,7 @@ func (reading) Close()     {}
 
 func (n *node) State() kv.Reading { return reading{n.state} }
 func (n *node) Overloaded() bool  { return false }
+func (n *node) NearlyFull() bool  { return n.full }
 func (n *node) Warm() bool        { return !n.cold }
 func (n *node) SlowDisk() bool    { return false }
 func (n *node) Changed()          {}

@@ -52,6 +52,7 @@ type contact struct {
 	lateness      int
 	heard         bool
 	slowDisk      bool
+	nearlyFull    bool
 	clock         clockReading
 	refused       bool // its node has refused a connection since it last answered
 }
@@ -109,7 +110,7 @@ func (r *Replica) askForPromises() {
 
 // onAsk promises only to a member of the newest view (L1).
 func (r *Replica) onAsk(from string, sender *mate, m *Message) {
-	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, SlowDisk: r.host.SlowDisk(), TimeOfDay: r.timeOfDay()}
+	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), TimeOfDay: r.timeOfDay()}
 	if sender != nil {
 		grant.Promised = true
 		r.promise(from, m.From)
@@ -139,7 +140,7 @@ func lessDrift(promised Time) Time { return promised - promised/marginDivisor }
 
 func (r *Replica) onGrant(sender *mate, m *Message) {
 	sender.answered, sender.heard, sender.slowDisk = max(sender.answered, m.ID), true, m.SlowDisk
-	sender.refused = false
+	sender.refused, sender.nearlyFull = false, m.NearlyFull
 	if r.anySilent {
 		r.noteSilence()
 	}

@@ -99,6 +99,7 @@ func oneMessage(entries []kv.Entry) []kv.Entry {
 func (r *Replica) Synced(now Time, ticket uint64) {
 	r.observe(now)
 	r.log.noteSynced(ticket)
+	r.warnHeadIfFull()
 	r.advance()
 }
 

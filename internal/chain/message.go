@@ -12,9 +12,9 @@ type Kind uint8
 
 // The kinds of message, with the fields that each uses.
 const (
-	News        Kind = iota + 1 // nothing but the view (V3)
+	News        Kind = iota + 1 // the view (V3), and NearlyFull (W8)
 	Ask                         // for a promise (L1): ID, Asked
-	Grant                       // ID, Asked, Promised, SlowDisk, Commit, TimeOfDay
+	Grant                       // ID, Asked, Promised, SlowDisk, NearlyFull, Commit, TimeOfDay
 	HandBack                    // the sender's incarnation is over (L3)
 	Append                      // to the successor (W2, W3): Entries, Last, Mark
 	Want                        // to the predecessor, for what the sender lacks (V4): Last, Matched
@@ -50,9 +50,10 @@ type Message struct {
 	Mark    view.Seq      // the durable mark
 	Commit  view.Seq      // the commit point
 
-	Promised bool // unset for a learner, which only checks that it is heard
-	SlowDisk bool
-	TooFar   bool // the logs do not meet, so the learner needs a snapshot
+	Promised   bool // unset for a learner, which only checks that it is heard
+	SlowDisk   bool
+	NearlyFull bool
+	TooFar     bool // the logs do not meet, so the learner needs a snapshot
 }
 
 func (r *Replica) send(to *mate, m Message) {

@@ -55,6 +55,8 @@ type Host interface {
 	Overloaded() bool
 	// SlowDisk reports whether syncs have been slow for some time (M2).
 	SlowDisk() bool
+	// NearlyFull reports whether the disk is down to its reserve (W8).
+	NearlyFull() bool
 
 	// Warm reports whether the state is in memory, as far as it will be.
 	Warm() bool
@@ -229,6 +231,8 @@ func (r *Replica) dispatch(from string, m *Message) {
 // fromMate handles a message between two members of the same view.
 func (r *Replica) fromMate(sender *mate, m *Message) {
 	switch m.Kind {
+	case News:
+		sender.nearlyFull = sender.nearlyFull || m.NearlyFull
 	case Append:
 		r.onAppend(m)
 	case Want:

@@ -29,7 +29,7 @@ import (
 //	hold a disk        holds back a's syncs, or its snapshot
 //	hold a long        holds back a's long write
 //	release, lose      lets all that was held happen, or drops the messages
-//	pause a, resume a, restart a, wipe a, trim a, refuse a, cold a, warm a
+//	pause a, resume a, restart a, wipe a, trim a, refuse a, cold a, warm a, full a, roomy a
 //	majority on|off, wait 1s, jump 24h
 //	show, report a, horizon a, answers a
 func TestScenarios(t *testing.T) {
@@ -149,6 +149,8 @@ func (n *node) do(verb string, args []string) error {
 		n.paused = verb == "pause"
 	case "cold", "warm":
 		n.cold = verb == "cold"
+	case "full", "roomy":
+		n.full = verb == "full"
 	case "wipe":
 		n.wipe()
 		n.start()

@@ -195,6 +195,10 @@ func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (
 			return x.finishWrite(), out
 		}
 	}
-	out = x.run(r, p, out)
+	if turn.FullMember == "" {
+		out = x.run(r, p, out)
+	} else {
+		out = x.runWhenFull(r, turn.FullMember, p, out)
+	}
 	return x.finishWrite(), out
 }

@@ -57,6 +57,7 @@ type NodeStatus struct {
 	// Requests is the reads and writes a second that clients send to this node.
 	Requests   float64     `json:"requests,omitempty"`
 	Memory     Memory      `json:"memory,omitzero"`
+	NearlyFull bool        `json:"disk_nearly_full,omitempty"`
 	Quarantine *Quarantine `json:"quarantine,omitempty"`
 }
 

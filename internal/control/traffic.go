@@ -21,8 +21,9 @@ type Traffic struct {
 	ReadLatency  Latency  `json:"read_latency,omitempty"`
 	WriteLatency Latency  `json:"write_latency,omitempty"`
 	HotKeys      []HotKey `json:"hot_keys,omitempty"` // hottest first
-	// Memory is left out of sums.
-	Memory Memory `json:"memory,omitzero"`
+	// These are left out of sums.
+	Memory     Memory `json:"memory,omitzero"`
+	NearlyFull bool   `json:"disk_nearly_full,omitempty"`
 }
 
 // Memory is how much of their room a node's small keys take.

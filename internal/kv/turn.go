@@ -31,8 +31,10 @@ type Turn struct {
 	Steady time.Duration
 	// Overdue says that the head is behind with its own duties, so the state may hold things whose time is up.
 	Overdue bool
-	Budget  *Budget
-	Watches *Watches
+	// FullMember names a member whose disk is nearly full, if there is one. The write must then add no data (W8).
+	FullMember string
+	Budget     *Budget
+	Watches    *Watches
 }
 
 // Budget is how much work writes may still do. Each argument, and each field that is read

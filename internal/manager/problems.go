@@ -57,6 +57,10 @@ func problems(s *control.Status, f findings) []control.Problem {
 				fmt.Sprintf("Check its network, disk and CPU. It returns once it has been steady for %.0f s, and has been for %.0f s.", q.TermSeconds, q.SteadySeconds))
 		}
 	}
+	if full := nodesThat(s, func(n control.NodeStatus) bool { return n.NearlyFull }); len(full) > 0 {
+		add(fmt.Sprintf("The disk is nearly full on %s (%s), whose chains refuse writes that add data.", counted(len(full), "node"), abridge(full)),
+			"Enlarge the disks, add nodes, or delete data. Reads and deletes still work, and writes resume by themselves.")
+	}
 	if len(nodesDown) > 0 {
 		add(fmt.Sprintf("Not reporting: %s (%s).", counted(len(nodesDown), "node"), abridge(nodesDown)),
 			"Start each with `picket node`. If one is gone for good, power it off and run `picket node lost NAME`.")
@@ -72,13 +76,17 @@ func problems(s *control.Status, f findings) []control.Problem {
 	return found
 }
 
-func notices(s *control.Status) []control.Problem {
-	var full []string
+func nodesThat(s *control.Status, match func(control.NodeStatus) bool) (names []string) {
 	for _, n := range s.Nodes {
-		if n.Memory.Full {
-			full = append(full, n.Name)
+		if match(n) {
+			names = append(names, n.Name)
 		}
 	}
+	return names
+}
+
+func notices(s *control.Status) []control.Problem {
+	full := nodesThat(s, func(n control.NodeStatus) bool { return n.Memory.Full })
 	if len(full) == 0 {
 		return nil
 	}

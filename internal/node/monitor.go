@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -41,11 +40,12 @@ func (n *node) measure(m monitor.Metrics) {
 	m.Flag("disk_slow", "Whether the node tells the managers that its disk is slow.", n.slowDisk.Load())
 	m.Gauge("disk_backlog_bytes", "Entries that wait to be synced.", float64(n.store.Backlog()))
 	m.Gauge("disk_sync_lag_seconds", "How long entries wait to be synced.", n.store.SyncLag().Seconds())
-	var disk syscall.Statfs_t
-	if syscall.Statfs(n.Dir, &disk) == nil {
-		m.Gauge("disk_free_bytes", "Room left on the data folder's file system.", float64(disk.Bavail)*float64(disk.Bsize))
-		m.Gauge("disk_size_bytes", "Size of the data folder's file system.", float64(disk.Blocks)*float64(disk.Bsize))
-	}
+	space := n.store.Space()
+	m.Gauge("disk_free_bytes", "Room left on the data folder's file system.", float64(space.Free))
+	m.Gauge("disk_size_bytes", "Size of the data folder's file system.", float64(space.Size))
+	m.Gauge("disk_reserve_bytes", "Room below which the disk counts as nearly full.", float64(space.Reserve))
+	m.Flag("disk_nearly_full", "Whether the node's chains refuse writes that add data.", n.store.NearlyFull())
+	m.Gauge("disk_background_share", "How much of their rates sweeps, compactions, copies and backups get.", n.store.Pacer().Share(time.Now()))
 }
 
 func (n *node) measureClients(m monitor.Metrics) {
@@ -106,6 +106,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 		memory := n.store.Memory()
 		traffic := control.Traffic{
 			Memory:       control.Memory{Bytes: memory.Bytes, Capacity: memory.Capacity, Full: memory.Full()},
+			NearlyFull:   n.store.NearlyFull(),
 			Reads:        float64(stats.Reads-before.Reads) / seconds,
 			Writes:       float64(stats.Writes-before.Writes) / seconds,
 			Failures:     float64(failures(stats)-failures(before)) / seconds,

@@ -165,6 +165,7 @@ func (h host) RunAside(w *chain.LongWrite) {
 
 func (h host) Overloaded() bool { return h.node.store.Backlog() > maxDiskBacklog }
 func (h host) Warm() bool       { return h.disk.Warm() }
+func (h host) NearlyFull() bool { return h.node.store.NearlyFull() }
 func (h host) SlowDisk() bool   { return h.node.slowDisk.Load() }
 
 func (h host) FetchSnapshot(source string) {

@@ -15,7 +15,7 @@ import (
 
 // A store that has run out of room cannot even free any: a delete is a write to the log, and a sweep
 // or a compaction writes before it removes. So the store keeps a reserve, and calls the disk nearly full once it
-// is down to that. Its chains then take only writes that remove data (W7), and it collects its garbage more thoroughly.
+// is down to that. Its chains then take only writes that remove data (W8), and it collects its garbage more thoroughly.
 
 // ErrNoRoom says that a copy of a chain does not fit.
 var ErrNoRoom = errors.New("this node's disk has no room for the copy")
@@ -30,14 +30,14 @@ type Space struct {
 // unknownSpace stands in for a file system that does not say.
 var unknownSpace = Space{Size: math.MaxInt64 / 2, Free: math.MaxInt64 / 2}
 
-func (o Options) measureSpace() (Space, error) {
+func (o Options) measureSpace() Space {
 	usage, err := o.FS.GetDiskUsage(o.Dir)
 	if err != nil || usage.TotalBytes == 0 {
-		return unknownSpace, err
+		return unknownSpace
 	}
 	size := int64(usage.TotalBytes)
 	// This much is for the log to grow, a sweep's moves, and the writes on their way. It is at least twice the log.
-	return Space{Size: size, Free: int64(usage.AvailBytes), Reserve: max(min(size/4, 2<<30), size/100)}, nil
+	return Space{Size: size, Free: int64(usage.AvailBytes), Reserve: max(min(size/4, 2<<30), size/100)}
 }
 
 // maxCompactionBytes is about the most that compactions write before they remove anything.
@@ -46,7 +46,6 @@ const maxCompactionBytes = 1 << 30
 // space is the store's latest knowledge of its room.
 type space struct {
 	nearlyFull atomic.Bool
-	tableBytes atomic.Int64
 	logged     atomic.Int64 // bytes, since the last look
 
 	mu   sync.Mutex
@@ -74,11 +73,11 @@ func (s *Store) lookAtSpace() Space {
 	s.space.mu.Lock()
 	defer s.space.mu.Unlock()
 	s.space.logged.Store(0)
-	now, err := s.opts.measureSpace()
-	if err != nil {
-		return s.space.last
-	}
-	now.Reserve += min(s.space.tableBytes.Load(), maxCompactionBytes)
+	now := s.opts.measureSpace()
+	// What is still in memory has to be written, and then all of it may be compacted at once.
+	tables, unflushed := s.engine.Usage()
+	unflushed += s.writeBacks.bytes.Load()
+	now.Reserve += unflushed + min(tables+unflushed, maxCompactionBytes)
 	s.space.last = now
 	switch full := s.NearlyFull(); {
 	case !full && now.Free < now.Reserve:
@@ -104,7 +103,7 @@ func (s *Store) roomForCopy(bytes int64) error {
 // watchSpace runs until ctx ends. Other programs use the disk too, and an operator may enlarge it.
 func (s *Store) watchSpace(ctx context.Context) {
 	for wait.Sleep(ctx, time.Second) {
-		s.space.tableBytes.Store(s.engine.Bytes())
+		s.engine.Measure()
 		s.lookAtSpace()
 	}
 }
@@ -117,7 +116,8 @@ func (s *Store) reclaimWhenDue(ctx context.Context) {
 	for rest := time.Second; wait.Sleep(ctx, rest); {
 		began, applied := time.Now(), s.entriesApplied()
 		s.log.Trim()
-		if s.replacedBytes.Load() > max(s.space.tableBytes.Load()/2, worthwhile) || s.NearlyFull() && applied != compacted {
+		tables, _ := s.engine.Usage()
+		if s.replacedBytes.Load() > max(tables/2, worthwhile) || s.NearlyFull() && applied != compacted {
 			s.replacedBytes.Store(0)
 			s.writeBackAll()
 			s.engine.Compact(ctx)

@@ -117,7 +117,7 @@ type Store struct {
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts.withDefaults(), chains: map[view.ChainID]*Chain{}}
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
-	s.digests, s.space.last = s.pacer.Stream(pacer.Fixed(digestRate)), unknownSpace
+	s.digests = s.pacer.Stream(pacer.Fixed(digestRate))
 	var err error
 	if s.lock, err = lockFolder(s.opts); err != nil {
 		return nil, err
@@ -136,7 +136,7 @@ func Open(opts Options) (*Store, error) {
 }
 
 func (s *Store) open() (err error) {
-	s.opts.LogBytes = cmp.Or(s.opts.LogBytes, min(1<<30, s.lookAtSpace().Size/16))
+	s.opts.LogBytes = cmp.Or(s.opts.LogBytes, min(1<<30, s.opts.measureSpace().Size/16))
 	o := s.opts
 	if s.identity, err = loadIdentity(o); err != nil {
 		return err
@@ -151,7 +151,8 @@ func (s *Store) open() (err error) {
 		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, BeforeTable: s.blobs.Sync, Fail: s.check}); err != nil {
 		return err
 	}
-	if s.NearlyFull() {
+	s.engine.Measure()
+	if s.lookAtSpace(); s.NearlyFull() {
 		s.removeUnusedBlobs()
 	}
 	flushed := s.engine.Flushed()

@@ -128,6 +128,7 @@ func (reading) Close()     {}
 func (r *replica) State() kv.Reading { return reading{r.stored().open()} }
 func (r *replica) Overloaded() bool  { return r.disk.overloaded }
 func (r *replica) Warm() bool        { return true }
+func (r *replica) NearlyFull() bool  { return false }
 func (r *replica) SlowDisk() bool    { return r.disk.slow }
 
 func (r *replica) RunAside(w *chain.LongWrite) {

@@ -50,6 +50,7 @@ type Message struct {
 	TimeOfDay     int64                  `protobuf:"fixed64,19,opt,name=time_of_day,json=timeOfDay,proto3" json:"time_of_day,omitempty"`
 	Reads         uint32                 `protobuf:"varint,20,opt,name=reads,proto3" json:"reads,omitempty"`
 	Still         int64                  `protobuf:"varint,21,opt,name=still,proto3" json:"still,omitempty"`
+	NearlyFull    bool                   `protobuf:"varint,22,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +230,13 @@ func (x *Message) GetStill() int64 {
 		return x.Still
 	}
 	return 0
+}
+
+func (x *Message) GetNearlyFull() bool {
+	if x != nil {
+		return x.NearlyFull
+	}
+	return false
 }
 
 type Entry struct {
@@ -440,7 +448,7 @@ var File_internal_peer_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\xb3\x04\n" +
+	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\xd4\x04\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -464,7 +472,9 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\bnew_view\x18\x12 \x01(\v2\x11.picket.peer.ViewR\anewView\x12\x1e\n" +
 	"\vtime_of_day\x18\x13 \x01(\x10R\ttimeOfDay\x12\x14\n" +
 	"\x05reads\x18\x14 \x01(\rR\x05reads\x12\x14\n" +
-	"\x05still\x18\x15 \x01(\x03R\x05still\"x\n" +
+	"\x05still\x18\x15 \x01(\x03R\x05still\x12\x1f\n" +
+	"\vnearly_full\x18\x16 \x01(\bR\n" +
+	"nearlyFull\"x\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +

@@ -50,6 +50,7 @@ type Engine struct {
 	db     *pebble.DB
 	demand *demand
 
+	usage    usage
 	incoming atomic.Uint64 // names the tables that are being received
 	watched  atomic.Int64  // when watchDepth last looked, in Unix seconds
 }
@@ -167,6 +168,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.check(disk.Damaged("%s: %v", info.Path, info.Details)) },
+			FlushEnd:       e.usage.noteFlush,
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				e.opts.Logger.Warn("the disk is not keeping up with writes", "reason", info.Reason)
 				e.demand.hurrying.Add(1)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -18,8 +19,24 @@ func (e *Engine) FlushAtPace(ctx context.Context) bool {
 	}
 }
 
-// Bytes returns the size of all tables.
-func (e *Engine) Bytes() int64 { return e.db.Metrics().Total().TablesSize }
+// usage is kept up to date between two calls of Measure, since a small disk can fill meanwhile.
+type usage struct{ tables, unflushed atomic.Int64 }
+
+func (u *usage) noteFlush(info pebble.FlushInfo) {
+	for _, table := range info.Output {
+		u.tables.Add(int64(table.Size))
+	}
+	// The input counts Pebble's overhead too, so it is more than was added for it.
+	u.unflushed.Add(-min(int64(info.InputBytes), u.unflushed.Load()))
+}
+
+// Usage returns about how many bytes the tables have, and how many are on their way there. It never waits.
+func (e *Engine) Usage() (tables, unflushed int64) {
+	return e.usage.tables.Load(), e.usage.unflushed.Load()
+}
+
+// Measure brings Usage up to date with compactions.
+func (e *Engine) Measure() { e.usage.tables.Store(e.db.Metrics().Total().TablesSize) }
 
 // compactStepBytes bounds the room that Compact takes before it frees any.
 const compactStepBytes = 256 << 20

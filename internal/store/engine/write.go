@@ -43,6 +43,7 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 		b.reader.Close()
 	}
 	e.demand.noteRows(now, b.pebble.Len())
+	e.usage.unflushed.Add(int64(b.pebble.Len()))
 	e.watchDepth(now)
 	e.check(b.pebble.Set(prefix(sectionCheckpoints, b.chain), encodeCheckpoint(at), nil))
 	e.check(b.pebble.Commit(pebble.NoSync))
