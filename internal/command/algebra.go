@@ -89,7 +89,7 @@ func (combine operation) reply(x *execution, c call, p Protocol, out []byte) []b
 // store is SUNIONSTORE, SINTERSTORE or SDIFFSTORE.
 func (combine operation) store(x *execution, c call) result {
 	names := slices.Sorted(maps.Keys(combine(x, c.keys[1:])))
-	if old := x.header(c.key()); old.exists() {
+	if old := x.kind(c.key()); old.exists() {
 		x.remove(c.key(), old)
 	}
 	set := x.set(c)

@@ -32,6 +32,8 @@ func newPlayer(t fatal, items int) *meter {
 	return &meter{Memory: d.state, rows: slices.Collect(d.state.Dump().Ops())}
 }
 
+func (m *meter) FirstByte(key, field []byte) (byte, bool) { return kv.First(m.Get(key, field)) }
+
 func (m *meter) Get(key, field []byte) ([]byte, bool) {
 	m.gets++
 	return m.Memory.Get(key, field)

@@ -46,7 +46,7 @@ func tagErase(x *execution, c call) result {
 	x.state.Fields(list, nil, func(id, _ []byte) bool { return collect(&ids, id) })
 
 	for _, key := range keys {
-		x.remove(key, x.header(key))
+		x.remove(key, x.kind(key))
 	}
 	for _, id := range ids {
 		key := appendReceiptKey(nil, t.slot, id)

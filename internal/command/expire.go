@@ -89,7 +89,7 @@ func (x *execution) show(form timeForm, at kv.Timestamp, roundUp int64) result {
 func (x *execution) expireKey(key []byte, at kv.Timestamp) {
 	if at > x.now() {
 		x.setDeadline(key, nil, at)
-	} else if h := x.header(key); h.exists() {
+	} else if h := x.kind(key); h.exists() {
 		x.remove(key, h)
 	}
 }
@@ -135,7 +135,7 @@ func (form timeForm) expire(x *execution, c call) result {
 		x.fail(errGTAndLT)
 	}
 	at := x.resolve(c, form, x.integer(c.args[1], errNotInteger))
-	if !x.header(c.key()).exists() || !p.allows(x.deadline(c.key(), nil), at) {
+	if !x.kind(c.key()).exists() || !p.allows(x.deadline(c.key(), nil), at) {
 		return integer(0)
 	}
 	x.expireKey(c.key(), at)
@@ -145,7 +145,7 @@ func (form timeForm) expire(x *execution, c call) result {
 // ttl is TTL, PTTL, EXPIRETIME or PEXPIRETIME.
 func (form timeForm) ttl(x *execution, c call) result {
 	at := x.deadline(c.key(), nil)
-	if at == noDeadline && !x.header(c.key()).exists() {
+	if at == noDeadline && !x.kind(c.key()).exists() {
 		return integer(-2)
 	}
 	return x.show(form, at, form.unit/2)
@@ -156,7 +156,7 @@ func persist(x *execution, c call) result { return boolean(x.dropDeadline(c.key(
 // setex is SETEX or PSETEX.
 func (form timeForm) setex(x *execution, c call) result {
 	at := x.resolvePositive(c, form, c.args[1])
-	x.replaceString(c.key(), x.header(c.key()), c.args[2])
+	x.replaceString(c.key(), x.kind(c.key()), c.args[2])
 	x.expireKey(c.key(), at)
 	return okay
 }

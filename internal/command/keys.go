@@ -24,7 +24,14 @@ func parseHeader(stored []byte, found bool) header {
 	if !found {
 		return header{}
 	}
-	return header{keyType(stored[0] &^ timedBit), stored[1:], stored[0]&timedBit != 0}
+	h := parseKind(stored[0], true)
+	h.body = stored[1:]
+	return h
+}
+
+// parseKind makes a header without its body.
+func parseKind(first byte, _ bool) header {
+	return header{keyType: keyType(first &^ timedBit), timed: first&timedBit != 0}
 }
 
 func (h header) exists() bool { return h.keyType != typeNone }
@@ -35,6 +42,15 @@ func (h header) count() int {
 }
 
 func (x *execution) header(key []byte) header { return parseHeader(x.get(key, nil)) }
+
+// kind is header without the body, which may be a large string on the disk.
+func (x *execution) kind(key []byte) header {
+	if x.err != nil {
+		return header{}
+	}
+	x.countRead(0)
+	return parseKind(x.state.FirstByte(key, nil))
+}
 
 // expect returns the header of a key that is missing or of that type, or else fails.
 func (x *execution) expect(key []byte, t keyType) header {
@@ -75,7 +91,7 @@ func (x *execution) remove(key []byte, h header) {
 func del(x *execution, c call) result {
 	removed := 0
 	for _, key := range c.keys {
-		if h := x.header(key); h.exists() {
+		if h := x.kind(key); h.exists() {
 			x.remove(key, h)
 			removed++
 		}
@@ -86,7 +102,7 @@ func del(x *execution, c call) result {
 func exists(x *execution, c call) result {
 	found := 0
 	for _, key := range c.keys {
-		if x.header(key).exists() {
+		if x.kind(key).exists() {
 			found++
 		}
 	}
@@ -94,7 +110,7 @@ func exists(x *execution, c call) result {
 }
 
 func typeOf(x *execution, c call) result {
-	return result{kind: resultStatus, text: []byte(x.header(c.key()).keyType.String())}
+	return result{kind: resultStatus, text: []byte(x.kind(c.key()).keyType.String())}
 }
 
 // IsEmpty reports whether the chain has no user's key and no request ID.

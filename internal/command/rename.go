@@ -48,7 +48,7 @@ func copyCommand(x *execution, c call) result {
 
 // copyKey reports whether it did. A key's name is part of its kv key, so every member and deadline is written again.
 func (x *execution) copyKey(from, to []byte, replace bool) bool {
-	source, old := x.header(from), x.header(to)
+	source, old := x.header(from), x.kind(to)
 	if !source.exists() || old.exists() && !replace {
 		return false
 	}

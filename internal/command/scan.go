@@ -103,7 +103,7 @@ func (s Scan) Page(state kv.Reader) (names [][]byte, next uint64) {
 	})
 	for _, key := range keys {
 		if s.typeName != nil {
-			if h := parseHeader(state.Get(key, nil)); !h.exists() || !Is(s.typeName, h.keyType.String()) {
+			if h := parseKind(state.FirstByte(key, nil)); !h.exists() || !Is(s.typeName, h.keyType.String()) {
 				continue
 			}
 		}

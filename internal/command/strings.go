@@ -62,7 +62,11 @@ func set(x *execution, c call) result {
 	} else if l.keyword {
 		deadline = x.deadline(c.key(), nil)
 	}
-	old := x.header(c.key())
+	read := x.kind
+	if returnOld {
+		read = x.header
+	}
+	old := read(c.key())
 	if returnOld && old.exists() && old.keyType != typeString {
 		x.fail(errWrongType)
 	}
@@ -86,7 +90,7 @@ func set(x *execution, c call) result {
 }
 
 func setnx(x *execution, c call) result {
-	old := x.header(c.key())
+	old := x.kind(c.key())
 	if !old.exists() {
 		x.putString(c.key(), old, c.args[1])
 	}
@@ -95,7 +99,7 @@ func setnx(x *execution, c call) result {
 
 func mset(x *execution, c call) result {
 	for i, key := range c.keys {
-		x.replaceString(key, x.header(key), c.args[2*i+1])
+		x.replaceString(key, x.kind(key), c.args[2*i+1])
 	}
 	return okay
 }

@@ -28,10 +28,20 @@ const (
 // returns. The caller must not change them, nor use the Reader inside yield.
 type Reader interface {
 	Get(key, field []byte) (value []byte, ok bool)
+	// FirstByte is Get for a caller that needs only the first byte, which is 0 for an empty value. It never reads a large value.
+	FirstByte(key, field []byte) (first byte, ok bool)
 	// Fields yields the key's fields that are at least from, in order.
 	Fields(key, from []byte, yield func(field, value []byte) bool)
 	// Keys yields the keys of from's space that are at least from, in order.
 	Keys(from []byte, yield func(key []byte) bool)
+}
+
+// First makes the results of Get those of FirstByte.
+func First(value []byte, ok bool) (byte, bool) {
+	if len(value) == 0 {
+		return 0, ok
+	}
+	return value[0], ok
 }
 
 // Reading is a Reader of committed state that must be closed. It shows each key as of one

@@ -68,6 +68,9 @@ func (m *Memory) Get(key, field []byte) ([]byte, bool) {
 	return value, ok
 }
 
+// FirstByte implements Reader.
+func (m *Memory) FirstByte(key, field []byte) (byte, bool) { return First(m.Get(key, field)) }
+
 // Fields implements Reader.
 func (m *Memory) Fields(key, from []byte, yield func(field, value []byte) bool) {
 	fields := m.keys[string(key)]

@@ -8,16 +8,28 @@ type overlaid struct {
 	base    Reader
 }
 
+// pending returns what the overlay says of a field, if it hides the base there.
+func (v *overlaid) pending(key, field []byte) (value []byte, ok, hides bool) {
+	pending := v.overlay.keys[string(key)]
+	if pending == nil {
+		return nil, false, false
+	}
+	f, changed := pending.fields[string(field)]
+	return f.value, changed && !f.deleted, changed || pending.cleared != 0
+}
+
 func (v *overlaid) Get(key, field []byte) ([]byte, bool) {
-	if pending := v.overlay.keys[string(key)]; pending != nil {
-		if f, ok := pending.fields[string(field)]; ok {
-			return f.value, !f.deleted
-		}
-		if pending.cleared != 0 {
-			return nil, false
-		}
+	if value, ok, hides := v.pending(key, field); hides {
+		return value, ok
 	}
 	return v.base.Get(key, field)
+}
+
+func (v *overlaid) FirstByte(key, field []byte) (byte, bool) {
+	if value, ok, hides := v.pending(key, field); hides {
+		return First(value, ok)
+	}
+	return v.base.FirstByte(key, field)
 }
 
 func (v *overlaid) Fields(key, from []byte, yield func(field, value []byte) bool) {

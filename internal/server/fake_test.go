@@ -306,6 +306,7 @@ func (miss) Close()             {}
 
 func (r *fakeReading) Missed() bool                              { return false }
 func (r *fakeReading) Close()                                    { r.stateMu.RUnlock() }
+func (r *fakeReading) FirstByte(key, field []byte) (byte, bool)  { return kv.First(r.Get(key, field)) }
 func (r *fakeReading) Get(key, field []byte) ([]byte, bool)      { return r.committed.Get(key, field) }
 func (r *fakeReading) Keys(from []byte, yield func([]byte) bool) { r.committed.Keys(from, yield) }
 func (r *fakeReading) Fields(key, from []byte, yield func(_, _ []byte) bool) {

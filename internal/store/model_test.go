@@ -261,6 +261,7 @@ func (m *model) checkEntries(t *rapid.T, id view.ChainID, c *modelChain) {
 // probe reads one field, and the few from there on.
 func probe(r kv.Reader, key, field []byte) (seen []string) {
 	value, ok := r.Get(key, field)
+	seen = append(seen, fmt.Sprint(r.FirstByte(key, field)))
 	r.Fields(key, field, func(field, value []byte) bool {
 		seen = append(seen, string(field), string(value))
 		return len(seen) < 8

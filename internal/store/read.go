@@ -297,6 +297,15 @@ func (r *Reading) Get(key, field []byte) ([]byte, bool) {
 	return r.value(stored)
 }
 
+// FirstByte implements kv.Reader.
+func (r *Reading) FirstByte(key, field []byte) (byte, bool) {
+	stored, found := r.stored(key, field)
+	if blob.IsRef(stored) {
+		return blob.Ref(stored).FirstByte(), found
+	}
+	return kv.First(stored, found)
+}
+
 func (r *Reading) stored(key, field []byte) ([]byte, bool) {
 	s := r.source(key)
 	if s.delta.Record != nil {

@@ -27,10 +27,10 @@ const MaxInline = 1<<10 + 8
 // FileID numbers the files, in the order in which they were started.
 type FileID uint32
 
-// Ref is a marker (2 bytes), and a value's file, offset, size and CRC-32C (4 each). It is part of the disk format.
+// Ref is a marker (2 bytes), a value's file, offset, size and CRC-32C (4 each), and its first byte. It is part of the disk format.
 type Ref []byte
 
-const refMarker, refBytes = "\xff\xb1", 18
+const refMarker, refBytes = "\xff\xb1", 19
 
 // IsRef reports whether a stored value is a Ref.
 func IsRef(stored []byte) bool { return len(stored) == refBytes && string(stored[:2]) == refMarker }
@@ -45,6 +45,9 @@ func (r Ref) File() FileID { return FileID(be.Uint32(r[2:])) }
 
 // Size returns the value's length.
 func (r Ref) Size() int { return int(be.Uint32(r[10:])) }
+
+// FirstByte spares a read of the value to a caller that wants only its type.
+func (r Ref) FirstByte() byte { return r[18] }
 
 func (r Ref) offset() int64    { return int64(be.Uint32(r[6:])) }
 func (r Ref) checksum() uint32 { return be.Uint32(r[14:]) }

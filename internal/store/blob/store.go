@@ -165,7 +165,7 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
-// Put stores a value, which must not change until the next Flush has returned.
+// Put stores a value, which must not be empty, nor change until the next Flush has returned.
 // It does no I/O, and the value can be read at once.
 func (s *Store) Put(value []byte) Ref {
 	checksum := crc32.Checksum(value, castagnoli)
@@ -179,7 +179,7 @@ func (s *Store) Put(value []byte) Ref {
 	f, size := s.current, int64(len(value))
 	ref := append(make(Ref, 0, refBytes), refMarker...)
 	ref = be.AppendUint32(be.AppendUint32(ref, uint32(f.id)), uint32(f.size))
-	ref = be.AppendUint32(be.AppendUint32(ref, uint32(size)), checksum)
+	ref = append(be.AppendUint32(be.AppendUint32(ref, uint32(size)), checksum), value[0])
 
 	f.unwritten[f.size], s.queue = value, append(s.queue, queued{f, value})
 	f.size, s.bytes, s.put = f.size+size, s.bytes+size, s.put+size
