@@ -35,6 +35,11 @@ func (a *account) submit(at *attempt) {
 		return
 	}
 	at.account, at.replica = a, oneOf(a.oracle.world, heads...)
+	at.travel()
+}
+
+// travel takes the write to its replica.
+func (at *attempt) travel() {
 	at.after(at.hop(), func() {
 		at.arrived = at.now
 		at.reachIf(at.place() == 0 && at.logic.View().Number < at.oracle.writing.Number && at.oracle.leavesOut(at.replica), DeposedHeadAsked)

@@ -29,6 +29,7 @@ func (w *world) calm() {
 	}
 	w.checkResumption()
 	w.checkMending()
+	w.checkMarket()
 	if w.chance(0.15) {
 		w.checkSettling()
 		w.checkFailover()

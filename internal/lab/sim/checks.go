@@ -16,6 +16,8 @@ const (
 	ReadsGoOn    Check = "a chain with one or two silent members serves reads while the manager has no majority"
 	Resumes      Check = "writes resume within 10 s"
 	AtMostOnce   Check = "a request ID is applied at most once"
+	Conserved    Check = "transfers neither make nor lose goods"
+	TransfersEnd Check = "every transfer is settled"
 
 	OneHead       Check = "no replica takes a write from an earlier head once a later one has taken one"
 	OneHistory    Check = "every replica holds the same committed history"

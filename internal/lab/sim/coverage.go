@@ -45,6 +45,11 @@ const (
 	RepeatedInLaterView
 	IDExpired
 	LongWriteAcrossViews
+	Refunded
+	PaidBeside
+	TransferTakenOver
+	DeliveredPastHorizon
+	DeliveryForgotten
 	WitnessesStoodIn
 	FloorSaved
 	FloorAmidChange
@@ -98,6 +103,11 @@ var stateNames = [states]string{
 	RepeatedInLaterView:      "a request ID was repeated in a later view than logged it",
 	LongWriteAcrossViews:     "the view changed while a long write ran",
 	IDExpired:                "a request ID was refused as too old (W6)",
+	Refunded:                 "a transfer was refused, and refunded (T4)",
+	PaidBeside:               "goods did not fit their key, and were paid beside it (T5)",
+	TransferTakenOver:        "a new head took up a transfer that was under way (T2)",
+	DeliveredPastHorizon:     "a transfer was still being delivered after the horizon had passed it",
+	DeliveryForgotten:        "a delivery arrived after its outcome was forgotten (T6)",
 	WitnessesStoodIn:         "witnesses stood in for a manager that was away (M3)",
 	FloorSaved:               "a manager's floor held what its disk had lost",
 	FloorAmidChange:          "a manager read its floor during a change of witnesses",

@@ -36,6 +36,7 @@ func (w *world) forgetting() {
 		w.checkResumption()
 	}
 	w.checkMending()
+	w.checkMarket()
 }
 
 var forgettingFaults = []fault{

@@ -14,8 +14,9 @@ import (
 // replica is the chain.Host of one chain.Replica.
 type replica struct {
 	*node
-	oracle *oracle
-	logic  *chain.Replica
+	oracle  *oracle
+	logic   *chain.Replica
+	courier *courier
 
 	// What the oracle has seen of it.
 	log         []kv.Entry // the whole log, synced or not

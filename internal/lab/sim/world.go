@@ -23,6 +23,7 @@ type world struct {
 	group   *group // nil unless the managers have disks
 	chains  []*oracle
 	clients clients
+	market  market
 	nemesis nemesis
 }
 
@@ -49,6 +50,7 @@ func (w *world) boot() {
 	w.newAccounts()
 	w.manager.create()
 	w.startClients()
+	w.openMarket()
 }
 
 func (w *world) after(d time.Duration, run func()) { w.queue.push(event{at: w.now + d, run: run}) }

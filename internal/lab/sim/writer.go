@@ -60,13 +60,18 @@ func (o *oracle) shop() {
 	insist()
 }
 
+// newID returns a request ID of either form.
+func (w *world) newID() string {
+	w.clients.orders++
+	if millis := epoch.Add(w.now).UnixMilli(); w.chance(0.5) {
+		return fmt.Sprintf("%08x-%04x-7000-8000-%012x", millis>>16, millis&0xffff, w.clients.orders) // a UUIDv7
+	}
+	return fmt.Sprint("order-", w.clients.orders)
+}
+
 func (a *account) newOrder() *order {
 	w := a.oracle.world
-	w.clients.orders++
-	o := &order{account: a, id: fmt.Sprint("order-", w.clients.orders), amount: 1 + w.rand.IntN(1000), began: w.moment()}
-	if millis := epoch.Add(w.now).UnixMilli(); w.chance(0.5) {
-		o.id = fmt.Sprintf("%08x-%04x-7000-8000-%012x", millis>>16, millis&0xffff, w.clients.orders) // a UUIDv7
-	}
+	o := &order{account: a, amount: 1 + w.rand.IntN(1000), id: w.newID(), began: w.moment()}
 	steps := fmt.Sprintf("3 INCRBY %s %d", a.wallet, o.amount)
 	if w.chance(0.6) {
 		steps = fmt.Sprintf("5 REQUIRE GE %[2]d GET %[1]s 3 DECRBY %[1]s %[2]d", a.wallet, o.amount)
