@@ -44,7 +44,7 @@ const (
 
 // All returns every drill.
 func All() []Drill {
-	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, stutter, lossy, cutLink, overload, hotKey, catchUp, repair, chaos}
+	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, stutter, lossy, cutLink, overload, hotKey, sellOut, catchUp, repair, chaos}
 }
 
 // Find returns the drill of that name.

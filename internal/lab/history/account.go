@@ -24,9 +24,9 @@ const (
 
 // account is one chain's keys, and the clients that use them.
 type account struct {
-	chain                   view.ChainID
-	balanceKey, receiptsKey string
-	pace                    time.Duration
+	chain                        view.ChainID
+	tag, balanceKey, receiptsKey string
+	pace                         time.Duration
 	// stir wakes a reader when a write sets out and when it returns, since that
 	// is when a replica could answer too early or too late.
 	stir chan struct{}

@@ -40,6 +40,9 @@ func Check(record Record) Findings {
 		traffic.Case(served[Write] >= leastWrites && served[Read] >= leastReads,
 			"chain %d served only %d writes and %d reads", chain, served[Write], served[Read])
 	}
+	for _, m := range record.Markets {
+		checkMarket(&findings, m, record.Chains)
+	}
 	return findings
 }
 

@@ -6,6 +6,8 @@
 // balance names the exact set of requests behind it, and a read that was stale
 // or rolled back cannot pass for a good one.
 //
+// It also has a trader on each chain, whose transfers make up a Market.
+//
 // The package shares no code with the store's client or server, so that a
 // mistake of theirs cannot hide itself.
 package history

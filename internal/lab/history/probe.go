@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,18 +39,20 @@ const (
 // Probe is a group of clients that record everything.
 type Probe struct {
 	config   Config
+	name     string
 	accounts []*account // by chain
 
 	stopClients, stopRouting func()
 
-	mu   sync.Mutex
-	idle map[string][]*conn
-	ops  []Op
+	mu     sync.Mutex
+	idle   map[string][]*conn
+	ops    []Op
+	market Market
 }
 
 // Start sets clients to work on every chain. They go on until Finish or Close.
 func Start(ctx context.Context, config Config) (*Probe, error) {
-	p := &Probe{config: config, idle: map[string][]*conn{}}
+	p := &Probe{config: config, name: rand.Text()[:8], idle: map[string][]*conn{}}
 	if err := p.openAccounts(ctx); err != nil {
 		return nil, err
 	}
@@ -61,15 +64,22 @@ func Start(ctx context.Context, config Config) (*Probe, error) {
 		}
 	}}, routers))
 
+	roles := []func(context.Context, *account){p.writer, p.straggler, p.reader, p.reader}
+	if p.trades() {
+		p.openTraders(ctx)
+		roles = append(roles, p.trader)
+	}
 	var clients []func(context.Context)
 	for _, a := range p.accounts {
-		for _, client := range []func(context.Context, *account){p.writer, p.straggler, p.reader, p.reader} {
+		for _, client := range roles {
 			clients = append(clients, func(ctx context.Context) { client(ctx, a) })
 		}
 	}
 	p.stopClients = spawn(ctx, clients)
 	return p, nil
 }
+
+func (p *Probe) trades() bool { return len(p.accounts) > 1 }
 
 func spawn(ctx context.Context, tasks []func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -100,7 +110,7 @@ func (p *Probe) openAccounts(ctx context.Context) error {
 		if members[first] == nil {
 			return errors.New("some chains have no members yet; wait until `picket status` shows them all")
 		}
-		a := &account{chain: chain, balanceKey: tag + ":balance", receiptsKey: tag + ":receipts",
+		a := &account{chain: chain, tag: tag, balanceKey: tag + ":balance", receiptsKey: tag + ":receipts",
 			pace: p.config.Pace, stir: make(chan struct{}), route: route{members: members[first]}}
 		if chain%hotEvery == 0 {
 			a.pace /= hotFactor
@@ -135,7 +145,12 @@ func (p *Probe) Finish(ctx context.Context) Record {
 			p.insist(ctx, a, place, Op{Kind: Read})
 		}
 	})
-	return Record{Header{Run: p.config.Run, Chains: len(p.accounts), ClockError: p.config.ClockError}, p.Ops()}
+	header := Header{Run: p.config.Run, Chains: len(p.accounts), ClockError: p.config.ClockError}
+	if p.trades() {
+		p.closeMarket(ctx)
+		header.Markets = []Market{p.market}
+	}
+	return Record{header, p.Ops()}
 }
 
 func (p *Probe) eachAccount(do func(*account)) {

@@ -22,6 +22,8 @@ type Header struct {
 	// ClockError bounds how far the recording machine's clock was from the true time.
 	ClockError time.Duration `json:"clock_error"`
 	Count      int           `json:"ops"`
+	// Markets has one for each Probe. They need no clock, and so no merging.
+	Markets []Market `json:"markets,omitempty"`
 }
 
 // Merge joins all the records of one run. It widens each op by its machine's
@@ -36,6 +38,7 @@ func Merge(records ...Record) (Record, error) {
 			return Record{}, fmt.Errorf("the records are of different runs: %q on %d chains and %q on %d",
 				merged.Run, merged.Chains, r.Run, r.Chains)
 		}
+		merged.Markets = append(merged.Markets, r.Markets...)
 		for _, op := range r.Ops {
 			op.Call, op.Return = op.Call.Add(-r.ClockError), op.Return.Add(r.ClockError)
 			op.widened += 2 * r.ClockError

@@ -15,12 +15,13 @@ const (
 	Fenced       Promise = "No replica acts on an old view, or reads without a lease"
 	Frozen       Promise = "Without a manager majority membership is frozen, and writes resume after it"
 	AtMostOnce   Promise = "A request ID is applied at most once"
+	Conserved    Promise = "A transfer takes effect on both sides once, or on neither"
 	// Recovers and Tested are not in docs/promises.md, but no drill passes without them.
 	Recovers Promise = "The cluster rides out the faults and repairs itself"
 	Tested   Promise = "The test did what it set out to"
 )
 
-var promises = []Promise{Durable, Linearizable, Fenced, Frozen, AtMostOnce, Recovers, Tested}
+var promises = []Promise{Durable, Linearizable, Fenced, Frozen, AtMostOnce, Conserved, Recovers, Tested}
 
 // Finding is one claim, held against every case that bears on it.
 type Finding struct {
