@@ -124,3 +124,15 @@ groups:
         annotations:
           summary: "The p99 of a {{ $labels.kind }} is {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#picketrequestsslow
+      - alert: PicketTransferStuck
+        expr: max(picket_transfer_oldest_pending_seconds) > 60
+        labels: {severity: page}
+        annotations:
+          summary: "A transfer has been under way for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#pickettransferstuck
+      - alert: PicketGoodsUnclaimed
+        expr: sum(increase(picket_transfers_unclaimed_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A transfer has paid goods into a key beside their own.
+          runbook: docs/runbook.md#picketgoodsunclaimed

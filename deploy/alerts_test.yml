@@ -280,3 +280,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, kind: write}
             exp_annotations: {summary: "The p99 of a write is 37.5ms.", runbook: "docs/runbook.md#picketrequestsslow"}
+
+  - name: a transfer is held up, and then its refund does not fit
+    interval: 1m
+    input_series:
+      - {series: 'picket_transfer_oldest_pending_seconds{instance="n1"}', values: 0 30 90 0x5}
+      - {series: 'picket_transfers_unclaimed_total{instance="n1"}', values: 0x2 1x5}
+    alert_rule_test:
+      - {alertname: PicketTransferStuck, eval_time: 1m}
+      - alertname: PicketTransferStuck
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "A transfer has been under way for 1m 30s.", runbook: "docs/runbook.md#pickettransferstuck"}
+      - {alertname: PicketGoodsUnclaimed, eval_time: 2m}
+      - alertname: PicketGoodsUnclaimed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A transfer has paid goods into a key beside their own.", runbook: "docs/runbook.md#picketgoodsunclaimed"}

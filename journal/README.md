@@ -16,6 +16,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [catch-up](catch-up.md): copying 5 GB under load
 - [long-writes](long-writes.md): why one large request set off failovers, and running it beside the replica
 - [returning-node](returning-node.md): why a node that came back at peak stalled the others
+- [transfers](transfers.md): trades across slots with an outbox, a refund that cannot fail, and delivering once without a clock
 
 ## The manager
 

@@ -1,0 +1,54 @@
+# Transfers across slots
+
+**Decision.** A transfer is three ordinary entries: *take* at home, *deliver* away, *settle* at home. An outbox in the home chain's state drives them.
+Its steps name goods (`GIVE`, `HGIVE`, `SGIVE`) rather than commands, so the store derives the refund. The away chain remembers each delivery until the home chain
+says that it is settled, and not for a time. [docs/transfers.md](../docs/transfers.md) is for users, and rules T1 to T6 are in [the protocol](../docs/protocol.md#transfers).
+
+## The problem
+
+The shop sold a drop with two TXNs and a third to give the unit back, plus a `Settle` job for servers that crashed in between. That was 88 lines which every game would have to get right,
+and a unit stayed lost until somebody ran the job. A gift between two players had no safe form at all.
+
+## Options
+
+Only the chosen design was built. The others lost on reasoning, not on a measurement.
+
+| For | Option | Why not |
+|---|---|---|
+| Atomicity | Two-phase commit with locks | A reader never sees the middle. But every read and write must look for a lock, a drop's stock would be locked for two commits a claim, and a chain that is down blocks keys on chains that are whole, against promise 4 |
+| The refund | The caller sends compensating steps, as in a saga | They can be wrong, and they can fail. "A refund cannot fail" would be the caller's problem |
+| A refund that does not fit | Reserve room, and refuse writes that would take it | Every `INCRBY`, `SET` and `DEL` would have to look for reservations |
+| | Keep it in the outbox until it fits | Nothing is lost, but the transfer may never end, and it pins the floor below |
+| | **Pay it into a key beside its own** | Chosen. It always ends, and the goods stay under the player's tag |
+| Delivering once | A UUIDv7 request ID | If the home chain is down for longer than `request-retention`, the retry gets `IDEXPIRED`, and nobody can ever tell whether to refund |
+| | A request ID that is kept for good | Right, but every transfer would leave a row for ever |
+| | **Serials with a floor**, as in Raft's client sessions | Chosen. An inbox holds about as many outcomes as there are transfers under way, and no clock matters |
+| Waiting | Hold the connection, and poll | One transfer at a time on a connection, and clients such as rueidis share one |
+| | **Run the request again behind its settlement** | Chosen. The pipeline knows nothing of it, and the reply is by construction what a repeat gets |
+
+A caller who waits too long gets `INDOUBT` rather than `PENDING`. A status reply raises no exception in any stock client, so careless code would take the rare `PENDING` for success.
+`INDOUBT` makes the retry loop that it already has for TXN do the right thing.
+
+The sides go by hash tag and not by slot. One pair of players in 16,384 shares a slot, and a rule that went by slots would treat their trades differently, which no test of a game would notice.
+
+## What the floor got wrong at first
+
+Both were found by thinking through a restore, before any code ran.
+
+- A plain counter starts again from an old number after a restore, below the other chains' floors. So a serial is at least the chain's time.
+- A backup may have the home chain with a transfer pending, and the away chain as of later, when the floor has passed it. The transfer could then never end.
+  So the away chain also keeps a copy of each outcome among its timed request IDs. Only a delivery below the floor looks there.
+
+A backup can still hold half of a transfer that began and ended while it was taken. Mending that takes one cut across all chains, which is not built.
+
+## Measured
+
+On a 32-core machine that was busy with other work (load average about 25), so the times are rough. One run of `picket-lab drill sell-out --seed 1`: 7 nodes, 64 chains,
+8,000 claims of which one in 40 can pay, and the head of the drop's chain killed after 2 s.
+
+| Home | Sold | Claims a minute | A sale, at the median | The slowest claim |
+|---|---|---|---|---|
+| the drop | 100 | 49,960 | 28 ms | 1.0 s |
+| the player | 100 | 49,990 | 8 ms | 1.1 s |
+
+The simulator caught each of eight broken T rules within its first four seeds.
