@@ -26,11 +26,16 @@ var (
 	errErasedApplied = errors.New("IDERASED applied, and its reply has since been erased")
 	errErasedRefused = errors.New("IDERASED refused, and its reply has since been erased")
 	errEraseNotAlone = errors.New("ERR TAGERASE must be the only step of its TXN")
+	// A refund would bring the tag's keys back.
+	errTransferPending = errors.New("TRYAGAIN a transfer from this hash tag is still under way")
 )
 
 // tagErase replies with the number of keys that it removed, and 1 if more of the tag's data is left for another call.
 func tagErase(x *execution, c call) result {
 	t := tagOf(c.key())
+	if x.hasTransfersFrom(t.name) {
+		x.fail(errTransferPending)
+	}
 	var keys, ids [][]byte
 	more := false
 	collect := func(list *[][]byte, name []byte) bool {

@@ -50,6 +50,16 @@ func ScanOutbox(state kv.Reader, after Serial, yield func(Serial, view.Slot) boo
 	})
 }
 
+// hasTransfersFrom reports whether the outbox has one whose home is the tag. It is nearly always short.
+func (x *execution) hasTransfersFrom(tag []byte) (found bool) {
+	x.state.Fields(outboxKey, Serial(1).field(), func(_, stored []byte) bool {
+		x.spendOnField(len(stored))
+		found = bytes.Equal(view.TagOf(parcelArgs(stored)[0]), tag)
+		return !found && x.err == nil
+	})
+	return found
+}
+
 // Parcel is a transfer in an outbox.
 type Parcel struct {
 	number Serial

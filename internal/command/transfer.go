@@ -78,10 +78,11 @@ func (x *execution) runHalf(run func() error, success result) result {
 	return success
 }
 
-// recover lets the execution go on after an error, unless it has to stop for lack of budget.
+// recover lets the execution go on after an error, with its limits renewed,
+// unless it has to stop for lack of budget.
 func (x *execution) recover() {
 	if x.err != errOverBudget {
-		x.err, x.bytesRead = nil, 0
+		x.err, x.bytesRead, x.visits, x.gathered = nil, 0, 0, 0
 	}
 }
 

@@ -141,8 +141,8 @@ func (t *transfer) parseStep(number int, words [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if len(s.keys) == 0 {
-		return fmt.Errorf("ERR a step of a TRANSFER needs a key, which '%s' has not", s.name)
+	if len(s.keys) == 0 || s.wholeTag {
+		return fmt.Errorf("ERR '%s' cannot be a step of a TRANSFER", s.name)
 	}
 	h := t.halfOf(s.key()[keyPrefixLen:])
 	if h == &t.home && s.write && s.name != "xadd" {

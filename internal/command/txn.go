@@ -111,7 +111,9 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 	stored, seen := x.state.Get(t.receiptKey, nil)
 	x.spendOnField(len(stored))
 	if !seen {
-		stored = x.runSteps(t)
+		if stored = x.runSteps(t); x.err == errTransferPending { // That passes, so it must not spend the ID.
+			return AppendError(out, x.err.Error())
+		}
 		x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: stored})
 		x.listReceipt(t)
 	} else if err := receipt(stored).erased(x.state); err != nil {

@@ -1,7 +1,9 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -193,10 +195,13 @@ func (c *Courier) try(o *outbox, d Delivery) error {
 	case <-o.ctx.Done():
 		err = o.ctx.Err()
 	}
-	if err == nil {
-		c.count(s)
+	if err != nil {
+		return err
+	} else if s.reply[0] == '-' { // It did not get to run.
+		return errors.New(string(bytes.TrimSpace(s.reply[1:])))
 	}
-	return err
+	c.count(s)
+	return nil
 }
 
 func (c *Courier) count(s *settlement) {
