@@ -25,7 +25,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.RunIn(ctx, cli.Environment{Network: injector.Network(transport.TCP{}), FS: injector.FS(vfs.Default), Deaf: injector.Deaf})
+	return c.RunIn(ctx, cli.Environment{Network: injector.Network(transport.TCP{}), FS: injector.FS(vfs.Default), Deaf: injector.Deaf, ClockSkew: injector.ClockSkew})
 }
 
 // managerCommand is `picket manager`, on a network that a drill can break.

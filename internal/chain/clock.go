@@ -26,8 +26,6 @@ type clockReading struct {
 	valid     bool
 }
 
-func (r *Replica) timeOfDay() time.Duration { return time.Duration(r.host.TimeOfDay().UnixNano()) }
-
 // noteClock takes the time of day from a Grant. One that took longer than a lease says too little.
 func (r *Replica) noteClock(sender *mate, m *Message) {
 	sender.clock = clockReading{low: m.TimeOfDay - r.now, high: m.TimeOfDay - m.Asked, valid: r.now-m.Asked <= r.settings.Lease}
@@ -39,7 +37,7 @@ func (r *Replica) noteClock(sender *mate, m *Message) {
 // setClock works the chain's time out afresh. With too few clocks to compare, a
 // replica that has had enough goes on from there by its steady clock.
 func (r *Replica) setClock() {
-	own := r.timeOfDay() - r.now
+	own := r.host.ClockOffset()
 	lows, highs := append(make([]offset, 0, 8), own), append(make([]offset, 0, 8), own)
 	for _, m := range r.mates {
 		if m.clock.valid && !r.isSilent(m) {

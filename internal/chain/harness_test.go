@@ -93,6 +93,7 @@ type node struct {
 	paused bool
 	cold   bool
 	full   bool
+	skew   time.Duration // of its time of day
 
 	log     []kv.Entry // what is synced; the first entry has Seq floor+1
 	floor   view.Seq
@@ -214,7 +215,9 @@ func (n *node) NewIncarnation() view.Incarnation {
 	return n.incarnations
 }
 
-func (n *node) TimeOfDay() time.Time { return n.settings.Created.Add(n.now + n.clockJump) }
+func (n *node) ClockOffset() time.Duration {
+	return time.Duration(n.settings.Created.UnixNano()) + n.clockJump + n.skew
+}
 
 // request is a client's command, as a chain.Write or a chain.Read.
 type request struct {

@@ -110,7 +110,7 @@ func (r *Replica) askForPromises() {
 
 // onAsk promises only to a member of the newest view (L1).
 func (r *Replica) onAsk(from string, sender *mate, m *Message) {
-	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), TimeOfDay: r.timeOfDay()}
+	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), TimeOfDay: r.now + r.host.ClockOffset()}
 	if sender != nil {
 		grant.Promised = true
 		r.promise(from, m.From)

@@ -79,8 +79,8 @@ type Host interface {
 	TickAfter(time.Duration)
 
 	NewIncarnation() view.Incarnation
-	// TimeOfDay reads this machine's clock, which may be wrong and may jump (E1).
-	TimeOfDay() time.Time
+	// ClockOffset is what to add to a Time for this machine's time of day, counted from 1970. That may be wrong, and may jump (E1).
+	ClockOffset() time.Duration
 }
 
 // Config is what a replica starts from.

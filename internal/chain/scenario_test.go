@@ -31,6 +31,7 @@ import (
 //	release, lose      lets all that was held happen, or drops the messages
 //	pause a, resume a, restart a, wipe a, trim a, refuse a, cold a, warm a, full a, roomy a
 //	majority on|off, wait 1s, jump 24h
+//	skew a 24h         only a's time of day is wrong
 //	show, report a, horizon a, answers a
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -160,6 +161,10 @@ func (n *node) do(verb string, args []string) error {
 		for _, other := range n.nodes {
 			other.Refused(n.now, n.name)
 		}
+	case "skew":
+		var err error
+		n.skew, err = time.ParseDuration(args[0])
+		return err
 	case "trim":
 		n.trim()
 	case "report":

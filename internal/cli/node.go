@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,9 +21,10 @@ import (
 
 // Environment is what a node runs on. picket-lab gives it one that a drill can break.
 type Environment struct {
-	Network transport.Network // TLS, if any, is added on top of it
-	FS      vfs.FS
-	Deaf    func(from string, chain view.ChainID) bool // see node.Options
+	Network   transport.Network // TLS, if any, is added on top of it
+	FS        vfs.FS
+	Deaf      func(from string, chain view.ChainID) bool // see node.Options
+	ClockSkew func() time.Duration
 }
 
 // NodeCommand runs a node.
@@ -77,7 +79,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
 		Listen: c.Listen.String(), Managers: c.Managers, Dir: c.Dir,
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate),
-		Network: network, FS: env.FS, Deaf: env.Deaf, ClientTLS: clientTLS, Users: users,
+		Network: network, FS: env.FS, Deaf: env.Deaf, ClockSkew: env.ClockSkew, ClientTLS: clientTLS, Users: users,
 		Logger: logger, Leave: terminated.Done(),
 		Crash: func(err error) { crash(processLog.lastWords().With("node", c.Name), err) },
 	})

@@ -81,6 +81,12 @@ func (g *goods) fit(x *execution, key []byte) bool {
 	return g.held(x, key, g.item) <= most-g.amount
 }
 
+// runsOut reports whether the key or the item has a deadline. Goods travel without one, so a rental
+// would be for good once it was given away, or given back.
+func (g *goods) runsOut(x *execution, key []byte) bool {
+	return x.deadline(key, nil) != noDeadline || g.hasItem && x.deadline(key, appendMember(nil, typeHash, g.item)) != noDeadline
+}
+
 // callOn returns a command's arguments, given its kv key.
 func callOn(key []byte, rest ...[]byte) call {
 	return call{args: append([][]byte{key[keyPrefixLen:]}, rest...), keys: [][]byte{key}}

@@ -120,6 +120,8 @@ func (x *execution) runLeg(l *leg) error {
 	switch {
 	case l.leaving && g.held(x, l.key, g.item) < g.amount:
 		refusal = "has too little to take"
+	case l.leaving && g.runsOut(x, l.key):
+		refusal = "cannot take what has a deadline"
 	case l.leaving:
 		g.add(x, l.key, g.item, -g.amount)
 	case !g.fit(x, l.key):

@@ -60,3 +60,18 @@ func (a *anchor) project(monotonic, wall time.Duration) (chain.Time, bool) {
 	passed := monotonic - a.monotonic
 	return a.lease + passed + anchorSlack, passed.Abs() < anchorLife && (wall-a.wall-passed).Abs() < anchorSlack
 }
+
+// readTimeOfDay notes how far the time of day is from the lease clock. A thread that
+// is held up between the two readings would get that wrong, so it then reads again.
+func (n *node) readTimeOfDay() {
+	for {
+		before, day := now(), time.Duration(time.Now().UnixNano())
+		if after := now(); after-before < time.Millisecond {
+			if n.ClockSkew != nil {
+				day += n.ClockSkew()
+			}
+			n.clockOffset.Store(int64(day - after))
+			return
+		}
+	}
+}

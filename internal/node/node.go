@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,8 +41,10 @@ type Options struct {
 	Network transport.Network // to other nodes and the managers
 	FS      vfs.FS            // nil for the real one
 	// Deaf, if set, picks messages from other nodes to be lost. It is for drills.
-	Deaf   func(from string, chain view.ChainID) bool
-	Logger *slog.Logger
+	Deaf func(from string, chain view.ChainID) bool
+	// ClockSkew, if set, is added to the time of day. It is for drills too.
+	ClockSkew func() time.Duration
+	Logger    *slog.Logger
 	// ClientTLS and Users, if set, guard the client ports.
 	ClientTLS *tls.Config
 	Users     *auth.Users
@@ -77,6 +80,7 @@ type node struct {
 	operators               atomic.Int32
 	slowDisk, leaving, busy atomic.Bool
 	busyUntil               atomic.Int64 // a chain.Time
+	clockOffset             atomic.Int64 // see chain.Host
 	stalls                  atomic.Uint64
 }
 
@@ -116,6 +120,7 @@ func Run(ctx context.Context, options Options) error {
 	n.copiesIn, n.copiesOut, n.backups = n.newCopies(), n.newCopies(), n.newCopyStream()
 	// Only now, holding the folder's lock, is it certain that the last process has ended (L3).
 	n.started = now()
+	n.readTimeOfDay()
 	n.arbiter = control.NewArbiter(view.Arbiter{Name: n.Info.Name})
 	if cluster, _ := n.store.Identity(); cluster != "" {
 		if err := n.store.Claim(cluster, n.Info.Name); err != nil {

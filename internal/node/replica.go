@@ -219,4 +219,4 @@ func (h host) TickAfter(d time.Duration) {
 // Tools read incarnations from JSON, where only 53 bits are exact.
 func (h host) NewIncarnation() view.Incarnation { return view.Incarnation(rand.Uint64N(1<<53-1) + 1) }
 
-func (h host) TimeOfDay() time.Time { return time.Now() }
+func (h host) ClockOffset() time.Duration { return time.Duration(h.node.clockOffset.Load()) }

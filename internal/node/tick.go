@@ -26,6 +26,7 @@ func (n *node) tick(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		n.readTimeOfDay()
 		at, due := now(), next
 		next = at + time.Second
 		for r := range n.replicas() {

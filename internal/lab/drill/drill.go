@@ -32,6 +32,8 @@ type Drill struct {
 	nodes, chains int
 	rate          float64
 	prepare       func(*cluster.Process)
+	// wrongClock lets deadlines come early, by as much as E1 does.
+	wrongClock bool
 
 	script func(*run)
 }
@@ -44,7 +46,7 @@ const (
 
 // All returns every drill.
 func All() []Drill {
-	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, stutter, lossy, cutLink, overload, hotKey, sellOut, catchUp, repair, chaos}
+	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, stutter, lossy, cutLink, clock, overload, hotKey, sellOut, catchUp, repair, chaos}
 }
 
 // Find returns the drill of that name.

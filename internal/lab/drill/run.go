@@ -87,8 +87,12 @@ func (r *run) open(d Drill) (err error) {
 		return err
 	}
 	r.players = append(r.players, players)
+	var leeway time.Duration
+	if d.wrongClock {
+		leeway = r.leases(2)
+	}
 	r.probe, err = history.Start(r.ctx, history.Config{
-		Seeds: r.cluster.NodeAddrs(), Network: transport.TCP{}, Run: "drill", Pace: r.probePace(),
+		Seeds: r.cluster.NodeAddrs(), Network: transport.TCP{}, Run: "drill", Pace: r.probePace(), Leeway: leeway,
 	})
 	if err != nil {
 		return err

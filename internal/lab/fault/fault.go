@@ -20,6 +20,8 @@ type Faults struct {
 	Links    map[string]Link `json:"links,omitempty"`
 	Disk     Disk            `json:"disk"`
 	Deafness Deafness        `json:"deafness"`
+	// ClockSkew is how wrong a node's time of day is.
+	ClockSkew time.Duration `json:"clock_skew,omitempty"`
 }
 
 // Deafness has a node lose what some nodes say about some chains. Unlike a cut,

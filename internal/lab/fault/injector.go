@@ -72,6 +72,9 @@ func (i *Injector) Deaf(from string, chain view.ChainID) bool {
 	return deafness.Chains[chain] && slices.Contains(deafness.Nodes, from)
 }
 
+// ClockSkew returns what is to be added to the time of day.
+func (i *Injector) ClockSkew() time.Duration { return i.orders.Load().ClockSkew }
+
 // FS returns the file system as the Disk fault leaves it.
 func (i *Injector) FS(inner vfs.FS) vfs.FS {
 	return errorfs.Wrap(inner, errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -29,7 +29,8 @@ type account struct {
 	pace                         time.Duration
 	// stir wakes a reader when a write sets out and when it returns, since that
 	// is when a replica could answer too early or too late.
-	stir chan struct{}
+	stir    chan struct{}
+	rentals []*Rental // the renter's, until it has stopped
 
 	mu       sync.Mutex
 	route    route

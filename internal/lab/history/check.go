@@ -43,6 +43,7 @@ func Check(record Record) Findings {
 	for _, m := range record.Markets {
 		checkMarket(&findings, m, record.Chains)
 	}
+	checkRentals(&findings, record.Rentals)
 	return findings
 }
 

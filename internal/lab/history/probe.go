@@ -26,6 +26,8 @@ type Config struct {
 	// Pace is the mean time between an account's writes. Reads are four times as many.
 	Pace       time.Duration
 	ClockError time.Duration
+	// Leeway is how early a deadline may come, if some node's clock is wrong.
+	Leeway time.Duration
 }
 
 const (
@@ -64,7 +66,7 @@ func Start(ctx context.Context, config Config) (*Probe, error) {
 		}
 	}}, routers))
 
-	roles := []func(context.Context, *account){p.writer, p.straggler, p.reader, p.reader}
+	roles := []func(context.Context, *account){p.writer, p.straggler, p.reader, p.reader, p.renter}
 	if p.trades() {
 		p.openTraders(ctx)
 		roles = append(roles, p.trader)
@@ -144,8 +146,12 @@ func (p *Probe) Finish(ctx context.Context) Record {
 			p.insist(ctx, a, place, Op{Kind: Audit})
 			p.insist(ctx, a, place, Op{Kind: Read})
 		}
+		p.auditRentals(ctx, a)
 	})
 	header := Header{Run: p.config.Run, Chains: len(p.accounts), ClockError: p.config.ClockError}
+	for _, a := range p.accounts {
+		header.Rentals = append(header.Rentals, a.rentals...)
+	}
 	if p.trades() {
 		p.closeMarket(ctx)
 		header.Markets = []Market{p.market}

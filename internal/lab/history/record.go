@@ -24,6 +24,8 @@ type Header struct {
 	Count      int           `json:"ops"`
 	// Markets has one for each Probe. They need no clock, and so no merging.
 	Markets []Market `json:"markets,omitempty"`
+	// Rentals need no allowance for clocks: each was watched from one machine.
+	Rentals []*Rental `json:"rentals,omitempty"`
 }
 
 // Merge joins all the records of one run. It widens each op by its machine's
@@ -39,6 +41,7 @@ func Merge(records ...Record) (Record, error) {
 				merged.Run, merged.Chains, r.Run, r.Chains)
 		}
 		merged.Markets = append(merged.Markets, r.Markets...)
+		merged.Rentals = append(merged.Rentals, r.Rentals...)
 		for _, op := range r.Ops {
 			op.Call, op.Return = op.Call.Add(-r.ClockError), op.Return.Add(r.ClockError)
 			op.widened += 2 * r.ClockError

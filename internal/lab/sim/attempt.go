@@ -15,7 +15,8 @@ type attempt struct {
 	*replica
 	account  *account
 	request  *command.Request
-	order    *order // nil for a peek
+	order    *order  // nil for a peek
+	rental   *rental // if it takes one out
 	answered func(reply []byte)
 
 	arrived time.Duration
@@ -63,6 +64,9 @@ func (at *attempt) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 func (at *attempt) noteLogged(position view.Position) {
 	at.oracle.checkWrite(at.replica, at.arrived)
 	at.logged = position
+	if at.rental != nil {
+		at.rental.noteLogged(at.replica)
+	}
 	if at.order != nil {
 		at.order.loggedIn = position.View
 	}

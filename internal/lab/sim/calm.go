@@ -124,6 +124,7 @@ func (w *world) checkMending() {
 		if !w.runUntil(w.leases(mendWithin), o.isWhole) {
 			w.fail(Recovers, "chain %d is %+v", o.id, w.diagnose()[o.id])
 		}
+		o.checkRentalsEnd()
 		for _, r := range o.replicas {
 			s := r.stored()
 			if int(s.applied) == len(o.history) && !bytes.Equal(s.open().Dump(), o.state.Dump()) {

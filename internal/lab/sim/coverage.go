@@ -44,6 +44,8 @@ const (
 	CutWritePassedOn
 	RepeatedInLaterView
 	IDExpired
+	RentalExpired
+	ExpiredDespiteWrongClock
 	LongWriteAcrossViews
 	Refunded
 	PaidBeside
@@ -108,6 +110,8 @@ var stateNames = [states]string{
 	TransferTakenOver:        "a new head took up a transfer that was under way (T2)",
 	DeliveredPastHorizon:     "a transfer was still being delivered after the horizon had passed it",
 	DeliveryForgotten:        "a delivery arrived after its outcome was forgotten (T6)",
+	RentalExpired:            "a key or a field expired (E3)",
+	ExpiredDespiteWrongClock: "... in a run with one wrong clock (E1)",
 	WitnessesStoodIn:         "witnesses stood in for a manager that was away (M3)",
 	FloorSaved:               "a manager's floor held what its disk had lost",
 	FloorAmidChange:          "a manager read its floor during a change of witnesses",

@@ -195,6 +195,7 @@ func (w *world) slowDisks(victims []*node) {
 func (w *world) upsetClocks(victims []*node) {
 	for _, n := range victims {
 		n.drift()
+		n.clock.wasWrong = true
 		n.clock.dayOffset = oneOf[time.Duration](w, -1, 1) * oneOf(w, time.Second, time.Hour, 365*24*time.Hour)
 		w.tracef("%v's clock runs at %g, and its time of day is off by %v", n, n.clock.rate, n.clock.dayOffset)
 		w.until(2*w.aWhile(), func() { n.clock.dayOffset = 0 })

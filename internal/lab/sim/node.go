@@ -65,6 +65,7 @@ type clock struct {
 	setAt, reading time.Duration
 	rate           float64
 	dayOffset      time.Duration
+	wasWrong       bool // its time of day, ever
 }
 
 func (c *clock) read(now time.Duration) chain.Time {

@@ -17,6 +17,7 @@ type oracle struct {
 	id       view.ChainID
 	replicas []*replica // those that run
 	accounts []*account
+	rentals  []*rental
 
 	current *view.View // the newest view that has opened
 	writing *view.View // the newest view whose head has taken a write
@@ -85,6 +86,7 @@ func (o *oracle) checkCommit(r *replica, p view.Position) {
 		o.checkNoneWouldMiss(e)
 		o.history = append(o.history, e)
 		o.state.Apply(e.Effects)
+		o.checkRentals(e)
 	}
 	o.checkHorizon()
 }

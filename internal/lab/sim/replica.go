@@ -219,4 +219,6 @@ func (r *replica) NewIncarnation() view.Incarnation {
 
 func (r *replica) ChainTime() kv.Timestamp { return r.logic.Gate().ChainTime(r.time()) }
 
-func (r *replica) TimeOfDay() time.Time { return epoch.Add(r.now + r.clock.dayOffset) }
+func (r *replica) ClockOffset() time.Duration {
+	return time.Duration(epoch.Add(r.now+r.clock.dayOffset).UnixNano()) - r.time()
+}

@@ -33,6 +33,7 @@ type order struct {
 
 func (w *world) startClients() {
 	for _, o := range w.chains {
+		w.after(w.upTo(w.leases(1)), o.rent)
 		for range writersPerChain {
 			w.after(w.upTo(w.leases(1)), o.shop)
 		}

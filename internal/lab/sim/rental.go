@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// longTerm outlasts any run, but not a clock that is an hour out.
+const longTerm = 30 * time.Minute
+
+// rental is a key, or a field of a hash, with a deadline.
+type rental struct {
+	*account
+	name             string
+	exists, deadline *command.Request
+	earliest         time.Duration // the true time before which it must not go, but for the allowance
+	unvouched        bool          // a head with a wrong clock may have set its deadline alone, which E1 does not cover
+	committed, gone  bool
+	shownGone        bool
+}
+
+// rent is one turn of a client who takes out rentals. Nothing waits for the reply: the oracle sees what commits.
+func (o *oracle) rent() {
+	o.after(o.upTo(o.leases(2)), o.rent)
+	o.clients.orders++
+	a, id := oneOf(o.world, o.accounts...), fmt.Sprint("rental-", o.clients.orders)
+	term := oneOf(o.world, o.upTo(o.leases(1)), o.upTo(o.leases(5)), longTerm).Truncate(ms) + ms
+	r := &rental{account: a, name: a.wallet + id, earliest: o.now + term}
+	steps := fmt.Sprintf("5 SET %s 1 PX %d", r.name, term/ms)
+	r.exists, r.deadline = parse("EXISTS "+r.name), parse("PEXPIRETIME "+r.name)
+	if hash := a.wallet + ":rentals"; o.chance(0.5) {
+		steps = fmt.Sprintf("4 HSET %s %s 1 6 HPEXPIRE %[1]s %[3]d FIELDS 1 %[2]s", hash, id, term/ms)
+		r.exists, r.deadline = parse("HEXISTS "+hash+" "+id), parse("HPEXPIRETIME "+hash+" FIELDS 1 "+id)
+	}
+	o.rentals = append(o.rentals, r)
+	a.submit(&attempt{request: parse(fmt.Sprintf("TXN %s %s %s", a.wallet, id, steps)), rental: r, answered: func([]byte) {}})
+	if term < longTerm {
+		for range 3 {
+			o.after(term+o.upTo(o.leases(0.3)), r.glance)
+		}
+	}
+}
+
+func (r *rental) noteLogged(head *replica) {
+	r.unvouched = head.clock.wasWrong && len(head.logic.View().Members) < min(3, head.shape.settings.Replicas) || head.shape.settings.Replicas < 3
+}
+
+func (r *rental) isIn(state kv.Reader, clock kv.Clock) bool {
+	return number(r.exists.Read(state, clock, command.RESP2, nil)) == 1
+}
+
+// glance asks every replica that would answer at once, and each by its own clock.
+func (r *rental) glance() {
+	for _, at := range r.oracle.replicas {
+		gate := at.logic.Gate()
+		if ticket, ok := gate.Admit(r.exists.Keys(), at.time()); !ok || at.paused || !r.committed || !gate.Confirm(at.time(), ticket) {
+			continue
+		}
+		there := r.isIn(at.stored().open(), at)
+		if there && r.shownGone || !there && !r.gone {
+			at.fail(StaysGone, "%v shows %s as there: %t", at, r.name, there)
+		}
+		r.shownGone = r.shownGone || !there
+	}
+}
+
+// checkRentals follows the commit of an entry.
+func (o *oracle) checkRentals(e kv.Entry) {
+	for _, r := range o.rentals {
+		if r.gone || !touches(e, r.exists.Keys()[0]) {
+			continue
+		}
+		there := r.isIn(o.state, kv.Timestamp(0))
+		r.gone, r.committed = r.committed && !there, r.committed || there
+		if !r.gone {
+			continue
+		}
+		o.reach(RentalExpired)
+		if allowance, promised := o.clockAllowance(); promised && !r.unvouched && o.now < r.earliest-allowance {
+			o.fail(OnTime, "%s goes %v early, in %v", r.name, r.earliest-o.now, e.Position)
+		}
+	}
+}
+
+func touches(e kv.Entry, key []byte) bool {
+	for op := range e.Effects.Ops() {
+		if string(op.Key) == string(key) {
+			return true
+		}
+	}
+	return false
+}
+
+// clockAllowance is how early E1 lets a deadline come. It promises nothing once two clocks have been wrong.
+func (w *world) clockAllowance() (allowance time.Duration, promised bool) {
+	wrong := 0
+	for _, n := range w.nodes {
+		if n.clock.wasWrong {
+			wrong++
+		}
+	}
+	w.reachIf(wrong == 1, ExpiredDespiteWrongClock)
+	return w.leases(2) + time.Duration(2*chain.MaxDrift*float64(w.now)), wrong <= 1
+}
+
+// checkRentalsEnd sees that a chain which has mended deletes what is past its deadline.
+func (o *oracle) checkRentalsEnd() {
+	now := kv.Timestamp(epoch.Add(o.now).UnixMilli())
+	overdue := func(r *rental) bool {
+		return r.committed && !r.gone && kv.Timestamp(number(r.deadline.Read(o.state, now, command.RESP2, nil))) < now
+	}
+	if !o.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(o.rentals, overdue) }) {
+		o.fail(Expires, "%s is still there", o.rentals[slices.IndexFunc(o.rentals, overdue)].name)
+	}
+}
