@@ -44,7 +44,8 @@ func (x *execution) deadline(key, member []byte) kv.Timestamp {
 
 // setDeadline gives a key that exists, or a member of it, a deadline.
 func (x *execution) setDeadline(key, member []byte, at kv.Timestamp) {
-	if h := x.header(key); !h.timed {
+	if !x.kind(key).timed {
+		h := x.header(key)
 		x.putHeader(key, h, header{keyType: h.keyType, body: h.body, timed: true})
 	}
 	if member != nil {

@@ -81,7 +81,7 @@ var edits = []edit{
 	{"W6 the horizon never falls", "duty/horizon.go", "step > 0", "step != 0"},
 	{"E1 hold the own clock to the median", "chain/clock.go", "min(max(own, lows[(n-1)/2]), highs[n/2])", "own"},
 	{"E1 go on by the steady clock with fewer than three", "chain/clock.go", "case !r.clock.agreed:", "default:"},
-	{"E3 a read does not go by its clock", "command/keys.go", "if x.header(key).exists() {", "if at := x.deadline(key, nil); x.header(key).exists() && (at == noDeadline || at > x.now()) {"},
+	{"E3 a read does not go by its clock", "command/keys.go", "if x.kind(key).exists() {", "if at := x.deadline(key, nil); x.kind(key).exists() && (at == noDeadline || at > x.now()) {"},
 	{"E3 a new head looks at the schedule", "duty/expiry.go", "next: command.FirstAlarm(), ", ""},
 	{"R1 only a proven member reads", "chain/views.go", "r.opened >= r.since() && ", ""},
 	{"R1 check the lease after reading", "chain/gate.go", "int64(now) < g.leaseEnds.Load() && ", ""},
