@@ -11,6 +11,7 @@ build:
 # These tests of real processes take 15 s to a minute each, and are left to `make test-long`.
 LONG := HotKey CatchUp LostWritesFailADrill DrillsCatchBrokenLeases ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
 	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost NodeReturns SpareReplacesALostNode Security Dev DevExplainsAnUnfinishedRestore \
+	ManagersOnOldDisksLoseNoWrite NeitherOfTwoHistoriesTakesWrites GivingUpACopyEndsTheHalt ALeaderThatIsCutOffFromTheNodesHandsOver \
 	TwoEmptyManagersAndOneThatWasAwayLoseNoWrite NodesStopManagersThatNoWitnessCould ClientsCannotTakeANodesMemory \
 	ANearlyFullDiskRefusesOnlyNewData
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'

@@ -16,7 +16,7 @@ groups:
         expr: max(picket_manager_alarm) == 1
         labels: {severity: page}
         annotations:
-          summary: A node knows a view that the managers do not, so they issue none.
+          summary: A node knows views or writes that the cluster has forgotten, so chains take no writes.
           runbook: docs/runbook.md#picketviewsforgotten
       - alert: PicketManagerDown
         expr: max(picket_managers_down) > 0 or picket_manager_ready == 0

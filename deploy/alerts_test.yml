@@ -73,7 +73,7 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "A node knows a view that the managers do not, so they issue none.", runbook: "docs/runbook.md#picketviewsforgotten"}
+            exp_annotations: {summary: "A node knows views or writes that the cluster has forgotten, so chains take no writes.", runbook: "docs/runbook.md#picketviewsforgotten"}
 
   - name: a manager is down
     interval: 1m

@@ -24,6 +24,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [sick-nodes](sick-nodes.md): judging a node that stalls or loses packets once, and keeping it out until it is steady
 - [manager-memory](manager-memory.md): a manager that comes back with an old disk, and all of them with none
 - [election-timers](election-timers.md): why a slow disk deposed one leader after another
+- [two-histories](two-histories.md): consent for a rebuild, and a lost disk that returns with writes
 - [control-plane](control-plane.md): how nodes and managers talk, and what 2,000 nodes cost the leader
 
 ## Storage

@@ -1,5 +1,12 @@
 # How a manager remembers (M3), and what happens when all have forgotten (M5)
 
+## The decision
+
+Others remember how far each manager had got. A quorum for that, to write or to read, is **every other manager, or one other manager and most
+witnesses**. The witnesses are known by name and follow the living, also while a manager is down. Managers that wait take `picket node lost`.
+One old disk is always caught before it votes. Several at once are caught by any witness that runs, or else by the nodes afterwards (M4).
+[The last section](#when-the-guard-did-more-harm-than-good) says why a stricter rule was given up, and [two-histories](two-histories.md) what happens when data has been lost.
+
 ## The problem
 
 Raft trusts each voter's disk. Let m1 and m2 store a view while m3 is away, and then put m2 back on an old
@@ -16,7 +23,7 @@ All reasoned, except as said. No second design was built.
 - **An empty disk does not know who the witnesses are.** The list is in the Raft state, which may not be read before
   the floor is known. So the note carries the list, and any other manager hands it over.
 - **Changing one witness at a time is not enough.** A manager that catches up can skip several lists, and then two
-  quorums need not meet. Each manager now writes to the old and the new list until every other manager holds the new.
+  quorums need not meet. Each manager writes to the old and the new list until a quorum holds the change.
 - **Pre-votes must not be dropped for their term.** Let A's floor be term 6, and B be in term 5 with the better log.
   A drops B's pre-vote for 6, B refuses A's for its log, and neither moves a term: no leader, for good.
   A pre-vote binds nobody, so only its log is checked.
@@ -74,7 +81,7 @@ The options, all reasoned:
 | Only compare the views in the reported logs | Needed, but not enough. A node may have dropped its copy (C4), a member that was cut off all along needs no recovery to serve again, and the evidence is gone once the number has been used again |
 | Need most witnesses for every write of a note | It closes the most, but four dead nodes of five would then freeze the managers, and one survivor could not carry a chain on |
 | Need most witnesses for every read | A single manager could not restart while nodes are down, although the two others know all that it needs |
-| **Need most witnesses, or else every other manager at a floor of its own** | Chosen. The price is that two managers which restart while half the witnesses are down must wait |
+| Need most witnesses, or else every other manager at a floor of its own | Chosen then, and since given up. The price is that two managers which restart while half the witnesses are down must wait |
 | A flag to trust the disks, as the way out | A second procedure, and one that rests on a guess. A rebuild needs no guess |
 
 The price cannot be avoided. Let one member of a chain run, with the others and most witnesses silent, and let the managers restart.
@@ -107,14 +114,52 @@ What it showed, all measured:
 - **Checks on outcomes alone were too weak.** Two mutants of the change of witnesses passed 6,000 seeds, and a third took 3,900. Asking of each
   Raft message whether a restart *would* find its note caught all three within 800.
 
-## What it does not cover
-
-Both other managers are needed until `picket init` has named the witnesses, and whenever half of those are away.
-If every acceptor that answers has forgotten, and no node that knows better is within reach, nothing can tell.
-[The promises](../docs/promises.md#limits) state that case exactly.
-
-## A wrong guess
+## A wrong guess about the alarm
 
 M4's check first ran on every manager. In the first outage tried by hand, the surviving follower had missed its leader's
 last commit, found the nodes ahead of it, and advised wiping the managers. Only a leader raises the alarm now
 (`TestFollowerBehindTheNodesRaisesNoAlarm`).
+
+## When the guard did more harm than good
+
+**Measured on `622ca45`, from outside.** With three nodes of five dead, two managers that restarted on sound disks never voted again. So did all three after a restart
+with the nodes on new addresses. A dead node kept its seat, so a zone's loss long after froze the cluster. And the way out that status advised, a rebuild, threw away
+the views, which alone knew that two copies were stale. The guard against several disks going back together had made an ordinary restart lose a write.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| Only drop witnesses that have been away for 10 s | Mends the zone. A restart within those 10 s, or after a blackout, still waits for good |
+| No witnesses: any majority resumes | Simplest, but one old disk beside a manager that was away forgets a view |
+| Ask the witnesses that answer, and need no number of them | Never waits, but one old disk and one partition forget a view |
+| Wait a few seconds for the witnesses, and then trust the managers | A timer that protects only against nodes that start a little late |
+| **One quorum for reading and writing** | Chosen. It deletes the managers' own notes and a rule. Three old disks that start before every node now get as far as M4's alarm |
+
+What is left must wait: a manager and half of the witnesses gone within 10 s. The two that remain cannot tell it from one of them being old, and V7 would
+hold the takeover anyway. So `node lost` now reaches managers that cannot commit it. Each keeps the word in memory, and the change of witnesses that follows makes it last.
+
+**Changing witnesses while a manager is down.** The first rule needed every manager for that, so after the loss of a zone the seats froze, and one more death froze the cluster.
+A change now needs only a quorum: the old witnesses point a restart to the new. My first draft of that was wrong, and so were the next two (found by reasoning, not by a test).
+A run may leave a change on one acceptor and die. The next run, which never sees it, uses the same number for another change. A restart that hears of the stray one first
+then takes the true one for old news. Outbidding a stray panel on sight, as before, works only if every manager is seen. So each number is now reserved at a quorum before it is used, as a Paxos ballot is.
+
+**When a witness goes.** Each change costs every chain a view, since views name their arbiters, so a witness may be away for 10 s. But a change that is due anyway drops all who are away.
+Without that, a zone that is lost just after a quick repair still froze the cluster; the simulator's mutant of it shows that.
+
+**A leader that the nodes cannot reach (M7).** Stepping down when most nodes are unheard would hand the lead round for ever when they are really dead. The managers already call each
+other four times a second, so the reply now says how many nodes each has. The lead moves only toward more nodes, and only while a chain is in trouble, so an overloaded leader that has dropped a stream stays.
+Relaying the nodes' reports through a follower would also cover a cut-off manager beside a dead one, but it is a second path for everything.
+
+**Measured,** one run each on a busy shared machine, from the fault or the restart until every player had been paid again (`test/resuming_test.go`):
+
+| Story | `622ca45` | Now |
+|---|---|--:|
+| Three nodes die, and both followers restart | never | 0.2 s |
+| Everything restarts on new addresses, with three managers or two | never | 1.2 s, 1.3 s |
+| A zone is lost just after a node was replaced | never | 1.2 s |
+| A manager and three nodes die, and the operator says so | `node lost` hung | 0.1 s after the command |
+| The leader is cut off from the nodes, and one dies | never | 3.7 s |
+
+**Stated, not mended:** a chain that is barred when the majority goes reads nothing until it is back. A bar could name the members that the takeover keeps, and arbiters could go on
+promising to those. But a second takeover of the same view would then need a second kind of bar, and V7's argument would have to be made again, for a window of a few milliseconds.
+
+[The promises](../docs/promises.md#limits) state exactly what is not covered.

@@ -49,12 +49,6 @@ func (f *forgetful) set(value string) {
 	})
 }
 
-func (f *forgetful) start(processes ...*cluster.Process) {
-	for _, p := range processes {
-		must(f, p.Start())
-	}
-}
-
 // saveManagers copies the managers' folders, and returns what puts the copies back.
 func (f *forgetful) saveManagers() (rollBack func()) {
 	var restores []func() error
@@ -63,7 +57,7 @@ func (f *forgetful) saveManagers() (rollBack func()) {
 		must(f, err)
 		restores = append(restores, restore)
 	}
-	f.start(f.Managers()...)
+	startEach(f, f.Managers()...)
 	return func() {
 		for _, restore := range restores {
 			must(f, restore())
@@ -120,13 +114,12 @@ func (f *forgetful) awaitAlarm() {
 	})
 }
 
-// rebuild is the runbook's way out.
-func (f *forgetful) rebuild() {
-	for _, m := range f.Managers() {
-		must(f, m.Wipe())
-	}
+// rebuild is the runbook's way out. If the managers got as far as a map of their own, it cannot
+// tell that they issued no view, and asks for consent. Nothing may be lost all the same.
+func (f *forgetful) rebuild(args ...string) {
+	f.emptyManagers()
 	must(f, f.StartAll())
-	picket(f, f.Cluster, "manager", "rebuild")
+	picket(f, f.Cluster, append([]string{"manager", "rebuild"}, args...)...)
 	await(f, f.Cluster, "all is well", func(s *control.Status) bool { return s.Whole() && !s.Alarm })
 	eventually(f, func(context.Context) error {
 		if !f.read() {
@@ -144,21 +137,34 @@ func (f *forgetful) destroyNotes() {
 
 // startManagersFirst lets the managers find no witness, before the nodes start.
 func (f *forgetful) startManagersFirst() {
-	f.start(f.Managers()...)
+	startEach(f, f.Managers()...)
 	time.Sleep(3 * time.Second)
-	f.start(f.Nodes()...)
+	startEach(f, f.Nodes()...)
 }
 
+// Witnesses that run stop the managers before they lead. If none does, the nodes stop them afterwards.
 func TestManagersOnOldDisksLoseNoWrite(t *testing.T) {
-	f := startForgetful(t)
-	rollBack := f.saveManagers()
-	f.moveOn()
-	f.KillAll()
-	rollBack()
-	f.startManagersFirst()
-	f.watch()
-	expectRefusal(t, "old or empty disk", "status", "--managers", managers(f.Cluster))
-	f.rebuild()
+	t.Run("nodes first", func(t *testing.T) {
+		f := startForgetful(t)
+		rollBack := f.saveManagers()
+		f.moveOn()
+		rollBack()
+		startEach(f, slices.Concat(f.first, f.Managers())...)
+		f.watch()
+		expectRefusal(t, "old or empty disk", "status", "--managers", managers(f.Cluster))
+		f.rebuild()
+	})
+	t.Run("managers first", func(t *testing.T) {
+		f := startForgetful(t)
+		rollBack := f.saveManagers()
+		f.moveOn()
+		f.KillAll()
+		rollBack()
+		f.startManagersFirst()
+		f.watch()
+		f.awaitAlarm()
+		f.rebuild("--accept-loss", "0")
+	})
 }
 
 func TestTwoEmptyManagersAndOneThatWasAwayLoseNoWrite(t *testing.T) {
@@ -170,7 +176,7 @@ func TestTwoEmptyManagersAndOneThatWasAwayLoseNoWrite(t *testing.T) {
 	must(t, f.Managers()[1].Wipe())
 	f.startManagersFirst()
 	f.watch()
-	f.rebuild()
+	f.rebuild("--accept-loss", "0")
 }
 
 // With the witnesses' notes gone too, the managers do lead, and M4 must stop them.
@@ -186,14 +192,14 @@ func TestNodesStopManagersThatNoWitnessCould(t *testing.T) {
 
 	// The alarm outlasts the leader, and every node that knew better.
 	f.KillAll()
-	f.start(f.Managers()...)
-	f.start(f.first[0])
+	startEach(f, f.Managers()...)
+	startEach(f, f.first[0])
 	var restores []func() error
 	for _, p := range slices.Concat(f.first[1:], f.others) {
 		restore, err := p.SaveDisk()
 		must(t, err)
 		must(t, p.Wipe())
-		f.start(p)
+		startEach(f, p)
 		restores = append(restores, restore)
 	}
 	f.awaitAlarm()
@@ -201,5 +207,5 @@ func TestNodesStopManagersThatNoWitnessCould(t *testing.T) {
 	for _, restore := range restores {
 		must(t, restore())
 	}
-	f.rebuild()
+	f.rebuild("--accept-loss", "0")
 }

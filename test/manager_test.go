@@ -61,7 +61,8 @@ func TestRebuildAfterEveryManagersDiskIsLost(t *testing.T) {
 	}
 	await(t, c, "six nodes report", func(s *control.Status) bool { return s.Leader != "" && len(s.Nodes) == 6 })
 	expectRefusal(t, "missing: "+gone.Name, "manager", "rebuild", "--timeout", "2s", "--managers", managers(c))
-	rebuild("--lost", gone.Name)
+	expectRefusal(t, "may lose acknowledged writes", "manager", "rebuild", "--lost", gone.Name, "--managers", managers(c))
+	rebuild("--lost", gone.Name, "--accept-loss", "0-7")
 	ledger.check()
 
 	// The witnesses still hold the notes of the managers before, which must not bind these.

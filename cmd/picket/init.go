@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -52,7 +53,10 @@ func printWaiting(reason string) { fmt.Println("waiting:", reason) }
 
 func awaitChains(ctx context.Context, client *control.Client) error {
 	printWaiting("the chains are opening")
-	status, err := client.Await(ctx, (*control.Status).Writable)
+	status, err := client.Await(ctx, func(s *control.Status) bool { return s.Writable() || s.Alarm })
+	if err == nil && status.Alarm {
+		err = errors.New(status.Problems[0].What)
+	}
 	if err != nil {
 		return fmt.Errorf("the cluster exists, but not every chain takes writes; see `picket status`: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/cli"
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 type managerCommands struct {
@@ -68,19 +69,25 @@ func (c *managerReplaceCommand) Run(ctx context.Context) error {
 
 type managerRebuildCommand struct {
 	adminFlags
-	Lost    []string      `placeholder:"NODE" help:"Nodes that are powered off or wiped, and will not report. If one in fact runs, or held the only current disk of a chain, acknowledged writes can be lost."`
-	Timeout time.Duration `help:"Give up after this long. Default: keep waiting."`
+	Lost       []string      `placeholder:"NODE" help:"Nodes that are powered off or wiped, and will not report."`
+	AcceptLoss string        `placeholder:"CHAINS" help:"Go on although these chains, such as 0-7,12, may lose acknowledged writes. Without it, the command names them and changes nothing."`
+	Timeout    time.Duration `help:"Give up after this long. Default: keep waiting."`
 }
 
 func (c *managerRebuildCommand) Help() string {
-	return "First stop every old manager, and start all the managers with empty folders. " +
+	return "Only for managers whose disks are lost, or too old: those that merely wait need at most `picket node lost`. " +
+		"First stop every old manager, move their folders aside, and start them all with empty ones. " +
 		"The command waits until every node has reported. Then each chain pauses for a moment, " +
-		"and starts again from its best log. No acknowledged write is lost. Drains must be asked for again."
+		"and starts again from its best log. If a chain may lose acknowledged writes that way, the command says so and stops. Drains must be asked for again."
 }
 
 func (c *managerRebuildCommand) Run(ctx context.Context) error {
+	accepted, err := view.ParseChains(c.AcceptLoss)
+	if err != nil {
+		return fmt.Errorf("--accept-loss: %w", err)
+	}
 	return c.withClient(ctx, c.Timeout, func(ctx context.Context, client *control.Client) error {
-		if err := client.Rebuild(ctx, control.RebuildRequest{Lost: c.Lost}, printWaiting); err != nil {
+		if err := client.Rebuild(ctx, control.RebuildRequest{Lost: c.Lost, AcceptLoss: accepted}, printWaiting); err != nil {
 			return err
 		}
 		return awaitChains(ctx, client)

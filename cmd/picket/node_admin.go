@@ -11,27 +11,30 @@ import (
 
 type nodeCommands struct {
 	Run   cli.NodeCommand  `cmd:"" default:"withargs" help:"Run a node. 'run' may be left out."`
-	Lost  nodeLostCommand  `cmd:"" help:"Declare a node gone for good, so that chains which wait for it can recover."`
+	Lost  nodeLostCommand  `cmd:"" help:"Declare nodes gone for good, so that the chains and the managers which wait for them go on."`
 	Drain nodeDrainCommand `cmd:"" help:"Move every replica off a node."`
 }
 
 type nodeLostCommand struct {
 	adminFlags
-	Node string `arg:"" help:"The node's name."`
+	Nodes []string `arg:"" name:"node" help:"The nodes' names."`
 }
 
 func (c *nodeLostCommand) Help() string {
 	return "Lost means powered off or wiped. A chain that lost all its members at once waits for every one of them, " +
-		"because any might hold the last writes. This tells it to go on without this node. " +
-		"If the node in fact still runs, or held the only current disk, acknowledged writes can be lost."
+		"because any might hold the last writes. This tells it to go on without these nodes, and so do managers that wait for them as witnesses. " +
+		"A chain never starts again from the copy of a node that had left it. " +
+		"But if a node in fact still runs, or the other members are on old disks, acknowledged writes can be lost."
 }
 
 func (c *nodeLostCommand) Run(ctx context.Context) error {
 	return c.withClient(ctx, leaderPatience, func(ctx context.Context, client *control.Client) error {
-		if err := client.Lost(ctx, c.Node); err != nil {
+		if err := client.Lost(ctx, c.Nodes...); err != nil {
 			return err
 		}
-		fmt.Printf("%s is declared lost, which means powered off or wiped; no chain waits for it any longer\n", c.Node)
+		for _, name := range c.Nodes {
+			fmt.Printf("%s is declared lost, which means powered off or wiped; no chain waits for it any longer\n", name)
+		}
 		return nil
 	})
 }

@@ -32,7 +32,7 @@ type learner struct {
 
 func (r *Replica) assignLearner(learners []view.Learner) {
 	i := slices.IndexFunc(learners, func(l view.Learner) bool { return l.Node == r.node })
-	if i < 0 {
+	if i < 0 || r.diverged {
 		r.learning, r.level = false, false
 		return
 	}

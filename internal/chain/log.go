@@ -42,6 +42,17 @@ func (l *log) holds(p view.Position) bool {
 	return p.Seq >= l.applied.Seq && p.Seq <= l.last().Seq && l.at(p.Seq) == p
 }
 
+// surelyCommitted returns the newest entry that this log shows to have committed, even after a restart.
+// A head logs nothing after its marker until that has committed (V5).
+func (l *log) surelyCommitted() view.Position {
+	for seq := l.last().Seq; seq > l.committed+1; seq-- {
+		if before := l.at(seq - 1); before.View == l.at(seq).View && l.at(seq-2).View != before.View {
+			return before
+		}
+	}
+	return l.at(l.committed)
+}
+
 // between returns the entries in (after, upTo].
 func (l *log) between(after, upTo view.Seq) []kv.Entry {
 	return l.entries[after-l.applied.Seq : upTo-l.applied.Seq]

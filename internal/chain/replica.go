@@ -280,6 +280,8 @@ func (r *Replica) advance() {
 // blockage says why the chain cannot commit a new entry, as far as this member can tell.
 func (r *Replica) blockage() TryAgain {
 	switch {
+	case r.halted:
+		return ErrHalted
 	case r.anySilent || len(r.view.Members) < r.settings.MinReplicas: // C3 may leave so few.
 		return ErrMemberMissing
 	case !r.hasLease():

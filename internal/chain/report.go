@@ -56,7 +56,7 @@ func (r *Replica) Report(now Time) view.Report {
 	s := r.summarize()
 	report := view.Report{
 		Chain: r.chain, Incarnation: r.incarnation, View: r.view.Number, Opened: r.opened,
-		Writable: s.writable, Restoring: s.restoring, Level: s.level, Copy: r.copying,
+		Writable: s.writable, Restoring: s.restoring, Level: s.level, Copy: r.copying, Diverged: r.diverged && !r.isMember(),
 	}
 	if !r.isMember() && r.logIsOnDisk() {
 		report.Log = new(r.log.last())

@@ -53,6 +53,7 @@ const (
 	ErrChanging      TryAgain = "the chain is changing its view"
 	ErrStalled       TryAgain = "the chain has committed nothing for over a second"
 	ErrDamaged       TryAgain = "this replica's copy of the data is damaged, and is being fetched from another"
+	ErrHalted        TryAgain = "the chain may have two histories, and waits for an operator"
 	ErrRestoring     TryAgain = "the chain is being restored from a backup"
 )
 

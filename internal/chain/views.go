@@ -1,6 +1,10 @@
 package chain
 
-import "github.com/tallow-arcade/picket/internal/view"
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
 
 // membership is a replica's place in its newest view.
 type membership struct {
@@ -12,6 +16,9 @@ type membership struct {
 	marker view.Seq
 	// opened is the newest view that this incarnation has seen open.
 	opened view.Number
+	// halted says that the chain has two histories, and diverged that this copy holds
+	// the one that it went on without. Such a copy is neither replaced nor dropped (C5).
+	halted, diverged bool
 }
 
 // mate is another member of the view.
@@ -59,12 +66,14 @@ func (r *Replica) mate(node string, incarnation view.Incarnation) *mate {
 func (r *Replica) Assign(now Time, a *view.Assignment) {
 	r.observe(now)
 	r.adopt(new(a.View)) // A copy, or it would keep the whole map alive.
+	r.halted = a.Halted
+	r.diverged = !r.isMember() && slices.ContainsFunc(a.Gaps, func(g view.Gap) bool { return g.Holds(r.log.surelyCommitted()) })
 	r.assignLearner(a.Learners)
 	if a.View.Number == r.view.Number {
 		switch {
 		case a.Recovering && r.isMember(): // C3
 			r.enter(r.view, -1)
-		case a.Whole && !r.isMember() && !r.learning:
+		case a.Whole && !r.isMember() && !r.learning && !r.diverged:
 			r.dropCopy()
 		}
 	}

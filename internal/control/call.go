@@ -42,7 +42,7 @@ func checkVersion(w http.ResponseWriter, r *http.Request) bool {
 
 func writeError(w http.ResponseWriter, err error) {
 	status := http.StatusBadRequest
-	if CodeOf(err) == Unavailable {
+	if passes(err) {
 		status = http.StatusServiceUnavailable
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -51,8 +51,13 @@ func (r InitRequest) Check() error {
 	return nil
 }
 
-// NodeRequest names a node to declare lost or to drain.
-type NodeRequest struct {
+// LostRequest names nodes that are powered off or wiped.
+type LostRequest struct {
+	Nodes []string `json:"nodes"`
+}
+
+// DrainRequest names a node to drain.
+type DrainRequest struct {
 	Node string `json:"node"`
 	// Undo takes a drain back.
 	Undo bool `json:"undo,omitempty"`
@@ -68,6 +73,8 @@ type ReplaceRequest struct {
 type RebuildRequest struct {
 	// Lost lists the nodes that are powered off or wiped. All others must report.
 	Lost []string `json:"lost,omitempty"`
+	// AcceptLoss must list every chain that may lose acknowledged writes.
+	AcceptLoss view.Chains `json:"accept_loss,omitempty"`
 }
 
 // NewClient returns a client of the managers at these addresses.
@@ -93,19 +100,19 @@ func (c *Client) Init(ctx context.Context, request InitRequest, waiting func(rea
 	return c.command(ctx, InitPath, request, waiting)
 }
 
-// Lost declares that a node is powered off or wiped (C3).
-func (c *Client) Lost(ctx context.Context, node string) error {
-	return c.command(ctx, LostPath, NodeRequest{Node: node}, nil)
+// Lost declares that nodes are powered off or wiped (C3). Managers that wait for them as witnesses go on (M3).
+func (c *Client) Lost(ctx context.Context, nodes ...string) error {
+	return c.command(ctx, LostPath, LostRequest{Nodes: nodes}, nil)
 }
 
 // Drain starts to move every replica off a node.
 func (c *Client) Drain(ctx context.Context, node string) error {
-	return c.command(ctx, DrainPath, NodeRequest{Node: node}, nil)
+	return c.command(ctx, DrainPath, DrainRequest{Node: node}, nil)
 }
 
 // Undrain lets a drained node take replicas again.
 func (c *Client) Undrain(ctx context.Context, node string) error {
-	return c.command(ctx, DrainPath, NodeRequest{Node: node, Undo: true}, nil)
+	return c.command(ctx, DrainPath, DrainRequest{Node: node, Undo: true}, nil)
 }
 
 // Replace moves a manager that is gone for good to a new address.
@@ -126,7 +133,7 @@ func (c *Client) Await(ctx context.Context, done func(*Status) bool) (*Status, e
 		if err == nil && done(status) {
 			return status, nil
 		}
-		if err != nil && CodeOf(err) != Unavailable {
+		if err != nil && !passes(err) {
 			return nil, err
 		}
 		if !wait.Sleep(ctx, 2*retryDelay) {
@@ -165,6 +172,11 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		}
 	}
 	if best == nil {
+		for _, failure := range failures {
+			if refusal, ok := errors.AsType[*Error](failure); ok && refusal.Code == Waiting {
+				return nil, fmt.Errorf("the managers have no majority yet; whole chains serve without them:\n%w", errors.Join(failures...))
+			}
+		}
 		return nil, fmt.Errorf("no manager answers, so the cluster's state is unknown; whole chains serve without the managers; "+
 			"check --managers, and that they run:\n%w", errors.Join(failures...))
 	}
@@ -181,7 +193,7 @@ func (c *Client) command(ctx context.Context, path string, request any, waiting 
 	var told string
 	for {
 		err := c.askLeader(ctx, path, request)
-		if err == nil || CodeOf(err) != Unavailable {
+		if err == nil || !passes(err) {
 			return err
 		}
 		if ctx.Err() == nil && err.Error() != told {
@@ -202,6 +214,7 @@ var ErrNotLeader = Errorf(Unavailable, "none of these managers leads a majority"
 func (c *Client) askLeader(ctx context.Context, path string, request any) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var waiting []string
 	failure := errors.New("no manager answers")
 	answers := askAll[struct{}](ctx, c, path, request)
 	for range c.managers {
@@ -212,9 +225,14 @@ func (c *Client) askLeader(ctx context.Context, path string, request any) error 
 			return nil
 		case refused && *refusal == *ErrNotLeader:
 			failure = fmt.Errorf("%w; list every manager in --managers, and see `picket status`", ErrNotLeader)
+		case refused && refusal.Code == Waiting:
+			waiting = append(waiting, refusal.Message) // Another manager may lead all the same.
 		case refused:
 			return refusal
 		}
+	}
+	if len(waiting) > 0 {
+		return Errorf(Waiting, "%s", slices.Min(waiting)) // The same one at each try.
 	}
 	return failure
 }

@@ -14,6 +14,7 @@ const (
 	NameTaken    Code = "name-taken"
 	Invalid      Code = "invalid"     // the request will never succeed as it is
 	Unavailable  Code = "unavailable" // ask another manager, or ask again later
+	Waiting      Code = "waiting"     // like Unavailable, and the message says what the manager waits for (M3)
 )
 
 // Error is a manager's refusal.
@@ -36,3 +37,6 @@ func CodeOf(err error) Code {
 	}
 	return Unavailable
 }
+
+// passes reports whether a call that failed so is worth repeating.
+func passes(err error) bool { return CodeOf(err) == Unavailable || CodeOf(err) == Waiting }

@@ -93,8 +93,8 @@ func (h *Hub) Publish(m *view.Map) {
 	if h.feed.latest != nil && m.Version <= h.feed.latest.Version {
 		return
 	}
-	if h.intro.Blank {
-		h.intro.Blank = false
+	if h.intro.Blank || h.intro.Alarm != m.Alarm {
+		h.intro.Blank, h.intro.Alarm = false, m.Alarm
 		h.reintroduce()
 	}
 	clear(h.updates)
@@ -133,4 +133,21 @@ func (h *Hub) Heard() []Heard {
 		all = append(all, heard)
 	}
 	return all
+}
+
+// Connected counts the nodes that have a stream open. Each keeps one to every manager, leading or not.
+func (h *Hub) Connected() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.subscribers)
+}
+
+// Locate returns the address that a node gave when it opened its stream, or "" if it has none open.
+func (h *Hub) Locate(node string) string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if sub := h.subscribers[node]; sub != nil {
+		return sub.Node.Addr
+	}
+	return ""
 }

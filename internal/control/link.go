@@ -34,6 +34,11 @@ func (l *link) meet(intro intro) error {
 		return errDuplicate
 	}
 	l.intro = intro
+	// A node that knows better than the managers takes no map from them, and so halts its own (M4).
+	if intro.Alarm && s.latest != nil && !s.latest.Alarm {
+		s.latest = s.latest.Alarmed()
+		s.mapped.Wake()
+	}
 	for _, addr := range intro.Moved {
 		if !slices.ContainsFunc(s.links, func(o *link) bool { return o.addr == addr }) {
 			s.start(&link{session: s, addr: addr, due: wait.NewSignal(), learned: true})

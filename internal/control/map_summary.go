@@ -22,12 +22,18 @@ func (s *Session) loadSaved() (err error) {
 
 // saveMapSummary brings the stored summary up to date, before the node acts on the map.
 func (s *Session) saveMapSummary(m *view.Map) error {
+	gaps := map[view.ChainID][]view.Gap{}
+	for _, a := range m.Chains {
+		if len(a.Gaps) > 0 {
+			gaps[a.View.Chain] = a.Gaps
+		}
+	}
 	// Nodes never leave the map, so their number tells whether there are new ones.
 	if kept := s.mapSummary; s.options.Dir == "" || kept != nil && kept.Settings.Cluster == m.Settings.Cluster &&
-		len(m.Nodes) <= len(kept.Nodes) && m.Version < kept.Version+view.MapSummaryLag {
+		len(m.Nodes) <= len(kept.Nodes) && m.Version < kept.Version+view.MapSummaryLag && maps.EqualFunc(gaps, kept.Gaps, slices.Equal) {
 		return nil
 	}
-	next := &view.MapSummary{Settings: m.Settings, Nodes: slices.Sorted(maps.Keys(m.Nodes)), Version: m.Version}
+	next := &view.MapSummary{Settings: m.Settings, Nodes: slices.Sorted(maps.Keys(m.Nodes)), Version: m.Version, Gaps: gaps}
 	if err := durable.ReplaceFile(filepath.Join(s.options.Dir, mapSummaryFile), encodeLine(next)); err != nil {
 		return fmt.Errorf("storing the cluster's settings: %w", err)
 	}

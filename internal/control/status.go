@@ -26,7 +26,7 @@ type Status struct {
 	Chains   []ChainStatus   `json:"chains"`
 	// Traffic is the sum over the nodes.
 	Traffic Traffic `json:"traffic"`
-	// Alarm says that a node knows a view which the managers do not (M4).
+	// Alarm says that a node knows a view which the managers do not (M4), or holds entries that its chain lacks (C5).
 	Alarm bool `json:"alarm,omitempty"`
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 // ProtocolVersion changes when a process could misread an older one's requests.
-const ProtocolVersion = 2
+const ProtocolVersion = 3
 
 const (
 	versionHeader = "Picket-Protocol"
@@ -92,5 +92,6 @@ type fromManager struct {
 type intro struct {
 	Process uint64   `json:"process"`         // drawn at random, to tell two addresses of one manager
 	Blank   bool     `json:"blank,omitempty"` // it has no map
+	Alarm   bool     `json:"alarm,omitempty"` // it has raised M4's alarm
 	Moved   []string `json:"moved,omitempty"` // the addresses of managers that replaced others
 }

@@ -18,12 +18,21 @@ import (
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
-// NoteRequest gives an acceptor a note, and is answered with a notes.Reply. The zero Note only reads.
+// NoteRequest gives an acceptor a note, and is answered with a NoteReply. The zero Note only reads.
 type NoteRequest struct {
 	Manager string     `json:"manager"`
 	Addr    string     `json:"addr"`            // so that a manager that was replaced can be refused
 	Group   string     `json:"group,omitempty"` // empty while the manager does not know its own
 	Note    notes.Note `json:"note"`
+	// Witness is the node that is meant. Another may have inherited its address, and must not count twice.
+	Witness string `json:"witness,omitempty"`
+}
+
+// NoteReply is all that an acceptor holds for that manager.
+type NoteReply struct {
+	notes.Note
+	// Nodes counts the nodes that have a stream open to the acceptor, if it is a manager that could lead (M7).
+	Nodes int `json:"nodes,omitempty"`
 }
 
 // Witness holds managers' notes on disk. Every node and every manager has one.
@@ -66,13 +75,13 @@ func (w *Witness) Hold(request NoteRequest) (notes.Note, error) {
 	return next[key], nil
 }
 
-// Serve answers a manager on a connection whose greeting has been read, and closes it.
-func (w *Witness) Serve(conn net.Conn) {
+// Serve answers a manager, as the node of this name, on a connection whose greeting has been read, and closes it.
+func (w *Witness) Serve(conn net.Conn, name string) {
 	defer conn.Close()
 	stream := newStream(conn, conn)
 	for {
 		var request NoteRequest
-		if stream.receive(&request, time.Minute) != nil {
+		if stream.receive(&request, time.Minute) != nil || request.Witness != name {
 			return
 		}
 		held, err := w.Hold(request)
@@ -83,15 +92,20 @@ func (w *Witness) Serve(conn net.Conn) {
 }
 
 // WitnessClient is the other side of Serve, for one goroutine.
-type WitnessClient struct{ peerCaller }
+type WitnessClient struct {
+	peerCaller
+	name   string
+	locate func(node string) (addr string)
+}
 
-// NewWitnessClient returns a client of the node whose first port is addr.
-func NewWitnessClient(network transport.Network, addr string) *WitnessClient {
-	return &WitnessClient{peerCaller{network: network, addr: addr, purpose: transport.Witness}}
+// NewWitnessClient returns a client of the node of this name, wherever locate finds its first port.
+func NewWitnessClient(network transport.Network, name string, locate func(node string) (addr string)) *WitnessClient {
+	return &WitnessClient{peerCaller{network: network, purpose: transport.Witness}, name, locate}
 }
 
 // Hold is Witness.Hold on that node.
-func (c *WitnessClient) Hold(ctx context.Context, request NoteRequest) (held notes.Reply, err error) {
+func (c *WitnessClient) Hold(ctx context.Context, request NoteRequest) (held NoteReply, err error) {
+	request.Witness, c.addr = c.name, c.locate(c.name)
 	err = c.call(ctx, request, &held)
 	return held, err
 }

@@ -27,9 +27,11 @@ type acceptor struct {
 	due  wait.Signal
 	stop context.CancelFunc
 	err  error // of the last call
+	// nodes counts those that have a stream open to it, if it is a manager that answers (M7).
+	nodes int
 }
 
-type holdFunc func(context.Context, control.NoteRequest) (notes.Reply, error)
+type holdFunc func(context.Context, control.NoteRequest) (control.NoteReply, error)
 
 // run keeps every acceptor told of the note, until ctx ends.
 func (n *noteReplicator) run(ctx context.Context) {
@@ -37,7 +39,7 @@ func (n *noteReplicator) run(ctx context.Context) {
 	defer senders.Wait()
 	for name, a := range n.managers {
 		senders.Go(func() {
-			n.replicateTo(ctx, name, a, managerRefresh, func(ctx context.Context, request control.NoteRequest) (held notes.Reply, err error) {
+			n.replicateTo(ctx, notes.Acceptor{Name: name, Manager: true}, a, managerRefresh, func(ctx context.Context, request control.NoteRequest) (held control.NoteReply, err error) {
 				err = n.client.Call(ctx, n.roster.addr(name), control.NotesPath, request, &held)
 				return held, err
 			})
@@ -62,29 +64,29 @@ func (n *noteReplicator) followPanel(ctx context.Context, senders *sync.WaitGrou
 	defer n.mu.Unlock()
 	panel := n.keeper.Note().Panel
 	wanted := panel.All()
-	for addr, a := range n.witnesses {
-		if !slices.Contains(wanted, addr) {
+	for name, a := range n.witnesses {
+		if !slices.Contains(wanted, name) {
 			a.stop()
-			delete(n.witnesses, addr)
+			delete(n.witnesses, name)
 		}
 	}
-	for _, addr := range wanted {
-		if n.witnesses[addr] != nil {
+	for _, name := range wanted {
+		if n.witnesses[name] != nil {
 			continue
 		}
 		ctx, stop := context.WithCancel(ctx)
 		a := &acceptor{due: wait.NewSignal(), stop: stop}
-		n.witnesses[addr] = a
+		n.witnesses[name] = a
 		senders.Go(func() {
-			witness := control.NewWitnessClient(n.network, addr)
+			witness := control.NewWitnessClient(n.network, name, n.locate)
 			defer witness.Close()
-			n.replicateTo(ctx, addr, a, witnessRefresh, witness.Hold)
+			n.replicateTo(ctx, notes.Acceptor{Name: name}, a, witnessRefresh, witness.Hold)
 		})
 	}
 	return panel
 }
 
-func (n *noteReplicator) replicateTo(ctx context.Context, name string, a *acceptor, refresh time.Duration, hold holdFunc) {
+func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *acceptor, refresh time.Duration, hold holdFunc) {
 	for {
 		n.mu.Lock()
 		request := control.NoteRequest{Manager: n.roster.self, Addr: n.roster.given[n.roster.self],
@@ -96,8 +98,8 @@ func (n *noteReplicator) replicateTo(ctx context.Context, name string, a *accept
 		if ctx.Err() != nil {
 			return
 		}
-		if n.record(name, a, held, err) {
-			n.logger.Warn("a holder of this manager's note does not take it; still trying", "holder", name, "error", err)
+		if n.record(to, a, held, err) {
+			n.logger.Warn("a holder of this manager's note does not take it; still trying", "holder", to.Name, "error", err)
 		}
 		if err == nil {
 			a.due.Wait(ctx, refresh)
@@ -108,17 +110,16 @@ func (n *noteReplicator) replicateTo(ctx context.Context, name string, a *accept
 }
 
 // record takes the outcome of one call, and reports whether it is a new kind of failure.
-func (n *noteReplicator) record(name string, a *acceptor, held notes.Reply, err error) (newFailure bool) {
-	reply := &held
+func (n *noteReplicator) record(from notes.Acceptor, a *acceptor, reply control.NoteReply, err error) (newFailure bool) {
+	held := &reply.Note
 	if err != nil {
-		reply = nil
+		held = nil
 	}
 	n.update(func() {
 		newFailure = err != nil && (a.err == nil || control.CodeOf(a.err) != control.CodeOf(err))
-		a.err = err
-		n.keeper.Record(name, reply)
-		close(n.news)
-		n.news = make(chan struct{})
+		a.err, a.nodes = err, reply.Nodes
+		n.keeper.Record(from, held)
+		n.announce()
 	})
 	return newFailure
 }

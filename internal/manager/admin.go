@@ -21,32 +21,48 @@ import (
 func (m *manager) controlAPI() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(control.SessionPath, transport.Only(transport.Server, m.hub))
-	mux.Handle(control.NotesPath, transport.Only(transport.Server, control.Handle(m.noteReplicator.hold)))
+	mux.Handle(control.NotesPath, transport.Only(transport.Server, control.Handle(m.holdNote)))
 	mux.Handle(control.ArbiterPath, transport.Only(transport.Server, control.Handle(m.arbiter.Answer)))
 	mux.Handle(control.BriefingPath, transport.Only(transport.Server, control.Handle(m.brief)))
 	mux.Handle(control.StatusPath, control.Handle(m.status))
 	mux.Handle(control.InitPath, command(m, m.initialize))
-	mux.Handle(control.LostPath, command(m, markLost))
+	mux.Handle(control.LostPath, control.Handle(m.declareLost))
 	mux.Handle(control.DrainPath, command(m, drain))
 	mux.Handle(control.ReplacePath, command(m, m.replace))
 	mux.Handle(control.RebuildPath, command(m, m.rebuild))
 	return mux
 }
 
+// holdNote is this manager as an acceptor (M3).
+func (m *manager) holdNote(_ context.Context, request control.NoteRequest) (reply control.NoteReply, err error) {
+	if m.noteReplicator.atFloor() {
+		reply.Nodes = m.hub.Connected()
+	}
+	reply.Note, err = m.noteReplicator.hold(request)
+	return reply, err
+}
+
 // command serves an admin call that the leader answers with one decision.
 func command[Request any](m *manager, choose func(Request, *state, sight) (decision, error)) http.Handler {
 	return control.Handle(func(ctx context.Context, request Request) (struct{}, error) {
-		if err := m.majority.confirm(ctx); err != nil {
-			return struct{}{}, err
-		}
-		if err := m.decide(ctx, func(s *state, v sight) (decision, error) { return choose(request, s, v) }); err != nil {
-			return struct{}{}, err
-		}
-		// Followers learn of a commit with the next entry, and the operator's next step
-		// may count on their knowing. The decision stands even if this one fails.
-		await(ctx, m.raft.Load().Barrier(0))
-		return struct{}{}, nil
+		return struct{}{}, m.obey(ctx, func(s *state, v sight) (decision, error) { return choose(request, s, v) })
 	})
+}
+
+func (m *manager) obey(ctx context.Context, choose func(*state, sight) (decision, error)) error {
+	if err := m.waiting(); err != nil {
+		return err
+	}
+	if err := m.majority.confirm(ctx); err != nil {
+		return err
+	}
+	if err := m.decide(ctx, choose); err != nil {
+		return err
+	}
+	// Followers learn of a commit with the next entry, and the operator's next step
+	// may count on their knowing. The decision stands even if this one fails.
+	await(ctx, m.raft.Load().Barrier(0))
+	return nil
 }
 
 // planned turns the planner's answer to an operator into a decision.
@@ -103,11 +119,19 @@ func randomID() string {
 	return hex.EncodeToString(id[:])
 }
 
-func markLost(request control.NodeRequest, s *state, v sight) (decision, error) {
-	return planned(plan.MarkLost(s.Plan, v.seen, request.Node, v.now))
+// declareLost is heeded by every manager, leading or not: they may need the word in order to commit it (M3).
+func (m *manager) declareLost(ctx context.Context, request control.LostRequest) (struct{}, error) {
+	for _, name := range request.Nodes {
+		if m.hub.Locate(name) == "" {
+			m.noteReplicator.excuse(name)
+		}
+	}
+	return struct{}{}, m.obey(ctx, func(s *state, v sight) (decision, error) {
+		return planned(plan.MarkLost(s.Plan, v.seen, request.Nodes, v.now))
+	})
 }
 
-func drain(request control.NodeRequest, s *state, _ sight) (decision, error) {
+func drain(request control.DrainRequest, s *state, _ sight) (decision, error) {
 	return planned(plan.Drain(s.Plan, request.Node, !request.Undo))
 }
 
@@ -148,7 +172,7 @@ func (m *manager) rebuild(request control.RebuildRequest, s *state, v sight) (de
 			summaries = append(summaries, heard.MapSummary)
 		}
 	}
-	changes, err := plan.Rebuild(s.Plan, v.seen, summaries, request.Lost, v.now)
+	changes, err := plan.Rebuild(s.Plan, v.seen, summaries, request.Lost, request.AcceptLoss, v.now)
 	if errors.Is(err, plan.ErrNodesMissing) {
 		return decision{}, err
 	}

@@ -2,8 +2,6 @@ package manager
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/arbiter"
@@ -61,15 +59,4 @@ func (m *manager) awaitBriefing(ctx context.Context) {
 		}
 		return managers, m.machine.state().Plan.History()
 	})
-}
-
-// witnessNames returns the nodes that are at the witnesses' addresses, sorted.
-func (s *state) witnessNames() []string {
-	names := map[string]bool{}
-	for name, n := range s.Plan.Nodes {
-		if slices.Contains(s.Witnesses, n.Addr) {
-			names[name] = true
-		}
-	}
-	return slices.Sorted(maps.Keys(names))
 }

@@ -62,7 +62,7 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 	m.announce(term)
 	defer m.Logger.Warn("this manager no longer leads", "term", term)
 	defer m.announce(0)
-	defer inBackground(ctx, m.tendWitnesses)()
+	defer inBackground(ctx, func(ctx context.Context) { m.watchReach(ctx, r) })()
 	defer inBackground(ctx, m.spreadBars)()
 	for lastNews := time.Now(); ; {
 		select {
@@ -76,13 +76,42 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 		var thought time.Duration
 		err := m.decide(ctx, func(s *state, v sight) (decision, error) {
 			defer func() { thought = time.Since(v.now) }()
-			return decision{Changes: plan.Next(s.Plan, v.seen, v.now)}, nil
+			d := decision{Changes: plan.Next(s.Plan, v.seen, v.now)}
+			if s.Plan.Initialized() {
+				d.Witnesses = m.chooseWitnesses(s, v)
+			}
+			return d, nil
 		})
 		if err != nil && ctx.Err() == nil {
 			m.Logger.Warn("a round of changes was not committed", "error", err)
 		}
 		// However many reports come, planning takes at most a third of a core.
 		wait.Sleep(ctx, max(planGap, 3*thought)-time.Since(began))
+	}
+}
+
+// chooseWitnesses returns nil if they stay as they are. A lone manager has none.
+func (m *manager) chooseWitnesses(s *state, v sight) []string {
+	next := plan.Witnesses(s.Plan, v.seen, s.Witnesses, v.now)
+	if len(m.Peers) == 1 || slices.Equal(next, s.Witnesses) {
+		return nil
+	}
+	m.Logger.Info("changing the witnesses", "from", s.Witnesses, "to", next)
+	return next
+}
+
+// watchReach hands the lead over if this manager is cut off from nodes that another is not (M7).
+func (m *manager) watchReach(ctx context.Context, r *raft.Raft) {
+	var handover plan.Handover
+	for wait.Sleep(ctx, managerRefresh) {
+		var to string
+		ours, theirs := m.hub.Connected(), m.noteReplicator.nodesOfOthers()
+		m.observer.look(func(s *state, v sight) { to = handover.To(s.Plan, v.seen, ours, theirs, v.now) })
+		if to != "" {
+			m.Logger.Warn("handing the lead to a manager that reaches more nodes", "manager", to, "its_nodes", theirs[to], "our_nodes", ours)
+			await(ctx, r.LeadershipTransferToServer(raft.ServerID(to), raft.ServerAddress(to)))
+			handover = plan.Handover{} // If that failed, wait as long before the next try.
+		}
 	}
 }
 

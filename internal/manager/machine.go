@@ -17,7 +17,7 @@ import (
 type state struct {
 	Applied notes.LogPosition `json:"applied"`
 	Plan    *plan.State       `json:"plan"`
-	// Group names this set of managers, and Witnesses remember for them (M3).
+	// Group names this set of managers, and Witnesses are the nodes that remember for them (M3).
 	Group     string   `json:"group,omitempty"`
 	Witnesses []string `json:"witnesses,omitempty"`
 	// Moved has the addresses of the managers that were replaced.

@@ -92,7 +92,7 @@ func Run(ctx context.Context, options Options) error {
 	defer m.client.Close()
 	m.majority = newMajority(len(options.Peers))
 	m.hub = control.NewHub(control.HubOptions{OnReport: m.reported.Wake, Confirm: m.majority.confirm})
-	if m.noteReplicator, err = newNoteReplicator(roster, folder, m.client, options.Network, options.Logger); err != nil {
+	if m.noteReplicator, err = newNoteReplicator(m); err != nil {
 		return err
 	}
 	m.machine = newMachine(m.applied)
@@ -202,6 +202,11 @@ func (m *manager) applied(s *state) {
 	if m.noteReplicator.atFloor() && s.Plan.Initialized() {
 		m.hub.Publish(s.Plan.Map())
 	}
+}
+
+// locate finds a node by its name. Its own word comes first, since it may have moved while no manager led.
+func (m *manager) locate(node string) (addr string) {
+	return cmp.Or(m.hub.Locate(node), m.machine.state().Plan.Nodes[node].Addr)
 }
 
 // await is future.Error, but gives up with ctx: the library never answers some

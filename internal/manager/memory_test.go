@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -14,8 +15,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/notes"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // forget sets up M3's hard case. Only m1 and m2 store the views that empty n4.
@@ -121,19 +120,33 @@ func TestBareMajorityWaitsForItsWitnesses(t *testing.T) {
 	c.leader()
 }
 
-// Their disks may all be old, and the one node that still runs may have been cut off since then.
-func TestAllManagersWaitForTheirWitnessesToo(t *testing.T) {
+// The operator's word ends that wait too, and the managers keep all that they knew.
+func TestWaitingManagersTakeTheOperatorsWord(t *testing.T) {
 	c := newCluster(t, 3, 4)
-	c.init()
+	version := c.init().Version
 	c.stop("m1", "m2", "m3", "n1", "n2", "n3")
+	c.start("m1", "m2")
+	c.eventually("status names the command", func() bool {
+		_, err := c.admin.Status(c.ctx())
+		return err != nil && strings.Contains(err.Error(), "`picket node lost n1 n2 n3`")
+	})
+	// A node that runs is not lost, whatever the operator says.
+	briefly, cancel := context.WithTimeout(c.ctx(), 3*raftTimer)
+	defer cancel()
+	wantError(t, c.admin.Lost(briefly, "n1", "n4"), "`picket node lost n2 n3`")
+	c.check(c.admin.Lost(c.ctx(), "n1", "n2", "n3"))
+	c.await("they go on from their views", func(s *control.Status) bool { return s.Version > version && s.Nodes[0].Lost })
+}
+
+// With no node to ask, each is told its floor by the other two.
+func TestAllManagersNeedNoWitness(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	version := forget(c, "old")
+	c.stop("n1", "n2", "n3", "n4")
 	c.start("m1", "m2", "m3")
-	time.Sleep(3 * raftTimer)
-	if _, err := c.admin.Status(c.ctx()); err == nil || !strings.Contains(err.Error(), c.nodes[0].info.Addr) {
-		t.Fatalf("with most witnesses away, got %v", err)
+	if status := c.await("one leads", func(s *control.Status) bool { return s.Leader != "" }); status.Version < version {
+		t.Errorf("%s leads from version %d, and has forgotten %d", status.Leader, status.Version, version)
 	}
-	c.startNode(c.nodes[0])
-	c.startNode(c.nodes[1])
-	c.leader()
 }
 
 func TestOneManagerAtATimeRestartsWithoutWitnesses(t *testing.T) {
@@ -185,7 +198,7 @@ func TestWitnessesAreReplaced(t *testing.T) {
 	for _, name := range []string{"n1", "n2", "n3"} {
 		c.check(c.admin.Drain(c.ctx(), name))
 	}
-	want := []string{c.nodes[3].info.Addr, c.nodes[4].info.Addr, c.nodes[5].info.Addr}
+	want := []string{"n4", "n5", "n6"}
 	c.eventually("every manager holds every new panel", func() bool {
 		for _, acceptor := range c.managers() {
 			held, err := control.OpenWitness(c.folder(acceptor))
@@ -222,47 +235,5 @@ func TestVotesBelowTheFloor(t *testing.T) {
 		if err := g.judgeVote(test.request); errors.Is(err, errBelowFloor) != test.refused {
 			t.Errorf("%s: got %v", test.name, err)
 		}
-	}
-}
-
-func TestChooseWitnesses(t *testing.T) {
-	for _, test := range []struct{ name, nodes, sitting, away, want string }{
-		{"one a machine", "a1 a2 b1 b2 c1 c2", "", "", "a1 b1 c1"},
-		{"too few machines", "a1 a2 a3 b1", "", "", "a1 a2 a3 b1"},
-		{"sitting ones stay", "a1 a2 b1 c1", "a2 b1 c1", "", "a2 b1 c1"},
-		{"a neighbour takes an empty seat", "a1 a2 b1 c1", "a1 b1 c1", "a1", "a2 b1 c1"},
-		{"nobody can take the seat", "a1 b1 c1 d1", "a1 b1 c1", "a1 d1", "a1 b1 c1"},
-		{"at most 15", "a b c d e f g h i j k l m n o p q", "", "", "a b c d e f g h i j k l m n o"},
-	} {
-		nodes := map[string]plan.Node{}
-		for _, name := range strings.Fields(test.nodes) {
-			nodes[name] = plan.Node{NodeInfo: view.NodeInfo{Name: name, Addr: name, Machine: name[:1]}}
-		}
-		got := chooseWitnesses(nodes, strings.Fields(test.sitting), func(node string) bool { return !strings.Contains(test.away, node) })
-		if strings.Join(got, " ") != test.want {
-			t.Errorf("%s: got %v, want %s", test.name, got, test.want)
-		}
-	}
-}
-
-// Names often begin with the zone, so the first fifteen would all fail together.
-func TestWitnessesAreSpreadOverZones(t *testing.T) {
-	nodes := map[string]plan.Node{}
-	for i := range 120 {
-		zone, machine := fmt.Sprint(i%3), fmt.Sprint(i%60)
-		name := fmt.Sprintf("%s-%s-%d", zone, machine, i)
-		nodes[name] = plan.Node{NodeInfo: view.NodeInfo{Name: name, Addr: name, Machine: machine, Zone: zone}}
-	}
-	everyone := func(string) bool { return true }
-	chosen := chooseWitnesses(nodes, nil, everyone)
-	seats := map[string]int{}
-	for _, name := range chosen {
-		seats[nodes[name].Zone]++
-	}
-	if seats["0"] != 5 || seats["1"] != 5 || seats["2"] != 5 {
-		t.Errorf("the zones have %v seats, want five each", seats)
-	}
-	if again := chooseWitnesses(nodes, chosen, everyone); !slices.Equal(again, chosen) {
-		t.Errorf("the witnesses changed from %v to %v for no reason", chosen, again)
 	}
 }

@@ -22,7 +22,7 @@ func (m *manager) measure(out monitor.Metrics) {
 }
 
 func measureCluster(out monitor.Metrics, s *control.Status) {
-	out.Flag("manager_alarm", "Whether a node knows a view that the managers have forgotten.", s.Alarm)
+	out.Flag("manager_alarm", "Whether a node knows a view that the managers have forgotten, or holds entries that its chain lacks.", s.Alarm)
 	var managersDown, nodesDown, quarantined, unwritable, copies, toCopy float64
 	var views uint64
 	for _, manager := range s.Managers {
@@ -38,7 +38,7 @@ func measureCluster(out monitor.Metrics, s *control.Status) {
 			quarantined++
 		}
 	}
-	chains := map[plan.Health]float64{plan.Whole: 0, plan.Restoring: 0, plan.Starting: 0, plan.Unheard: 0, plan.Short: 0, plan.Changing: 0, plan.Down: 0}
+	chains := map[plan.Health]float64{plan.Whole: 0, plan.Restoring: 0, plan.Starting: 0, plan.Unheard: 0, plan.Short: 0, plan.Changing: 0, plan.Down: 0, plan.Halted: 0}
 	fewest := s.Settings.Replicas
 	for _, chain := range s.Chains {
 		chains[plan.Health(chain.Health)]++

@@ -2,8 +2,8 @@ package manager
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,24 +22,26 @@ type noteReplicator struct {
 	held         *control.Witness // the others' notes, and our own panel
 	client       *control.Client
 	network      transport.Network
+	locate       func(node string) (addr string)
 	logger       *slog.Logger
 	panelChanged wait.Signal // the panel has changed
 
 	mu        sync.Mutex
 	keeper    *notes.Keeper
 	managers  map[string]*acceptor
-	witnesses map[string]*acceptor // by address
-	news      chan struct{}        // closed and replaced when an acceptor answers or fails
+	witnesses map[string]*acceptor
+	news      chan struct{} // closed and replaced when an acceptor answers or fails
 }
 
-func newNoteReplicator(roster *roster, folder *folder, client *control.Client, network transport.Network, logger *slog.Logger) (*noteReplicator, error) {
+func newNoteReplicator(m *manager) (*noteReplicator, error) {
+	roster, folder := m.roster, m.folder
 	term, err := storedTerm(folder.log)
 	if err != nil {
 		return nil, folder.damaged(err)
 	}
 	own, err := folder.notes.Hold(control.NoteRequest{Manager: roster.self})
-	n := &noteReplicator{roster: roster, held: folder.notes, client: client, network: network, logger: logger, panelChanged: wait.NewSignal(),
-		keeper:   notes.NewKeeper(roster.others(), term, own.Panel),
+	n := &noteReplicator{roster: roster, held: folder.notes, client: m.client, network: m.Network, locate: m.locate, logger: m.Logger,
+		panelChanged: wait.NewSignal(), keeper: notes.NewKeeper(roster.others(), term, own.Panel),
 		managers: map[string]*acceptor{}, witnesses: map[string]*acceptor{}, news: make(chan struct{})}
 	for _, name := range roster.others() {
 		n.managers[name] = &acceptor{due: wait.NewSignal()}
@@ -48,9 +50,8 @@ func newNoteReplicator(roster *roster, folder *folder, client *control.Client, n
 }
 
 // hold keeps another manager's note.
-func (n *noteReplicator) hold(_ context.Context, request control.NoteRequest) (reply notes.Reply, err error) {
+func (n *noteReplicator) hold(request control.NoteRequest) (held notes.Note, err error) {
 	n.mu.Lock()
-	reply.Own = n.keeper.Own()
 	group, sender := n.keeper.Note().Panel.Group, n.managers[request.Manager]
 	if sender != nil && sender.err != nil {
 		sender.due.Wake() // It seems to be back.
@@ -58,24 +59,25 @@ func (n *noteReplicator) hold(_ context.Context, request control.NoteRequest) (r
 	n.mu.Unlock()
 	switch {
 	case sender == nil:
-		return reply, control.Errorf(control.WrongCluster, "%s knows the managers %s, and no other named %s",
+		return held, control.Errorf(control.WrongCluster, "%s knows the managers %s, and no other named %s",
 			n.roster.self, strings.Join(n.roster.names, ","), request.Manager)
 	case group != "" && request.Group != "" && request.Group != group:
-		return reply, control.Errorf(control.WrongCluster, "this folder is of cluster %s, but manager %s runs cluster %s",
+		return held, control.Errorf(control.WrongCluster, "this folder is of cluster %s, but manager %s runs cluster %s",
 			request.Group, n.roster.self, group)
 	case n.roster.replaced(request.Manager, request.Addr):
-		return reply, control.Errorf(control.Invalid, "`picket manager replace` has moved %s to %s, and this process is at %s",
+		return held, control.Errorf(control.Invalid, "`picket manager replace` has moved %s to %s, and this process is at %s",
 			request.Manager, n.roster.addr(request.Manager), request.Addr)
 	}
 	request.Group = "" // A manager with an empty disk must find its note without it.
-	reply.Note, err = n.held.Hold(request)
-	return reply, err
+	return n.held.Hold(request)
 }
 
 // readFloor waits until enough acceptors have said what this manager once knew.
 func (n *noteReplicator) readFloor(ctx context.Context) (floor notes.Note, err error) {
 	reminder := time.AfterFunc(5*time.Second, func() {
-		n.logger.Warn("this manager does not know yet whether its disk is old, and " + n.awaited())
+		if problem, waits := n.awaited(); waits {
+			n.logger.Warn(problem.What + " " + problem.Fix)
+		}
 	})
 	defer reminder.Stop()
 	err = n.await(ctx, func() (known bool) {
@@ -85,17 +87,27 @@ func (n *noteReplicator) readFloor(ctx context.Context) (floor notes.Note, err e
 	return floor, err
 }
 
-// awaited says whom a manager that has no floor yet is waiting for.
-func (n *noteReplicator) awaited() string {
+// awaited says whom this manager lacks for a quorum, if anyone, and what the operator can do.
+func (n *noteReplicator) awaited() (problem control.Problem, waits bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	witnesses := n.keeper.Note().Panel.All()
-	if len(witnesses) == 0 {
-		return "waits for every other manager, since it knows of no witnesses (as at the first start)"
+	managers, witnesses := n.keeper.Awaited()
+	if len(managers) == 0 {
+		return problem, false
 	}
-	silent := slices.DeleteFunc(slices.Concat(n.roster.others(), witnesses), n.keeper.Up)
-	return "waits for another manager and most witnesses, which are nodes; start " + abridge(silent) +
-		", or run `picket manager rebuild` as the runbook says if they are gone for good"
+	self, start := n.roster.self, "Start "+strings.Join(managers, ", ")+" with `picket manager`"
+	switch {
+	case len(n.keeper.Note().Panel.Witnesses) == 0:
+		problem.What = fmt.Sprintf("Manager %s waits for every other manager, since it knows of no witnesses (as at the first start).", self)
+		problem.Fix = start + "."
+	case len(managers) == len(n.managers):
+		problem.What, problem.Fix = fmt.Sprintf("Manager %s waits for another manager.", self), start+"."
+	default:
+		problem.What = fmt.Sprintf("Manager %s waits for every other manager or for most witnesses, which guard against a manager with an old disk.", self)
+		problem.Fix = fmt.Sprintf("%s (an empty folder will do), or the nodes %s. If those nodes are powered off or wiped for good, run `picket node lost %s`.",
+			start, strings.Join(witnesses, ", "), strings.Join(witnesses, " "))
+	}
+	return problem, true
 }
 
 // awaitRefusal returns the reason once most managers will have nothing to do
@@ -123,6 +135,20 @@ func (n *noteReplicator) stored(note notes.Note) { n.update(func() { n.keeper.St
 // appoint names the witnesses to move to.
 func (n *noteReplicator) appoint(group string, witnesses []string) {
 	n.update(func() { n.keeper.Appoint(group, witnesses) })
+}
+
+// excuse passes on the operator's word that a witness is lost.
+func (n *noteReplicator) excuse(witness string) {
+	n.update(func() {
+		n.keeper.Excuse(witness)
+		n.announce()
+	})
+}
+
+// announce wakes those that wait for a quorum. The caller holds the lock.
+func (n *noteReplicator) announce() {
+	close(n.news)
+	n.news = make(chan struct{})
 }
 
 // update changes the keeper under the lock, and has the note sent if it has grown.
@@ -185,7 +211,7 @@ func (n *noteReplicator) await(ctx context.Context, done func() bool) error {
 func (n *noteReplicator) answering(manager string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.keeper.Up(manager)
+	return n.keeper.Up(notes.Acceptor{Name: manager, Manager: true})
 }
 
 // witnessesUp returns how many witnesses answer, and how many there are.
@@ -193,10 +219,21 @@ func (n *noteReplicator) witnessesUp() (up, all int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	witnesses := n.keeper.Note().Panel.Witnesses
-	for _, addr := range witnesses {
-		if n.keeper.Up(addr) {
+	for _, name := range witnesses {
+		if n.keeper.Up(notes.Acceptor{Name: name}) {
 			up++
 		}
 	}
 	return up, len(witnesses)
+}
+
+// nodesOfOthers counts, for each other manager, the nodes that have a stream open to it.
+func (n *noteReplicator) nodesOfOthers() map[string]int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	counts := map[string]int{}
+	for name, a := range n.managers {
+		counts[name] = a.nodes
+	}
+	return counts
 }

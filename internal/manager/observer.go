@@ -60,7 +60,7 @@ func (o *observer) look(use func(*state, sight)) {
 	reports := o.hub.Heard()
 	current := o.machine.state()
 	s := current.Plan
-	o.seen.Appoint(current.witnessNames(), o.managers)
+	o.seen.Appoint(current.Witnesses, o.managers)
 	for _, heard := range reports {
 		name, cluster := heard.Report.Node.Name, heard.Report.Cluster
 		stranger := s.Initialized() && cluster != "" && cluster != s.Settings.Cluster

@@ -13,6 +13,7 @@ import (
 // findings are what a manager knows beyond the rest of its control.Status.
 type findings struct {
 	alarm                  string
+	awaited                *control.Problem // if it lacks a quorum for its note (M3)
 	diagnoses              []plan.Diagnosis
 	witnessesUp, witnesses int
 	nodesHoldData          bool
@@ -34,23 +35,30 @@ func problems(s *control.Status, f findings) []control.Problem {
 		}
 	}
 
-	if s.Leader == "" {
-		fix := "An election takes about a second. If this lasts, check the network between the managers, and that most nodes run."
-		if len(managersDown) > 0 {
-			fix = "Start " + abridge(managersDown) + " with `picket manager`, or mend the network to them."
-		}
-		add("The managers have no majority. Membership is frozen: whole chains serve, and the others refuse writes.", fix)
+	const frozen = "Membership is frozen: whole chains serve, and the others refuse writes."
+	switch {
+	case s.Leader == "" && f.awaited != nil:
+		add("The managers have no majority. "+frozen+" "+f.awaited.What, f.awaited.Fix)
+	case s.Leader == "" && len(managersDown) > 0:
+		add("The managers have no majority. "+frozen, "Start "+abridge(managersDown)+" with `picket manager`, or mend the network to them.")
+	case s.Leader == "":
+		add("The managers have no majority. "+frozen, "An election takes about a second. If this lasts, check the network between the managers.")
+	case f.awaited != nil:
+		add("Membership is frozen, so no chain is repaired. "+f.awaited.What, f.awaited.Fix)
 	}
 	switch {
-	case s.Alarm:
+	case f.alarm != "":
 		add(fmt.Sprintf("Alarm: %v.", f.alarm),
-			"Stop every manager, empty their folders, start them and every node, and run `picket manager rebuild`.")
+			"Stop every manager, move their folders aside, start them and every node, and run `picket manager rebuild`.")
+	case s.Alarm:
+		add("Alarm: a node has returned with entries that its chain lacks, which may be acknowledged writes.",
+			"Wipe nothing. Choose which history each halted chain keeps, as it says below.")
 	case len(s.Chains) == 0 && f.nodesHoldData:
 		add("The nodes hold data, but the managers know of no cluster.", "If every manager's disk was lost, run `picket manager rebuild`.")
 	case len(s.Chains) == 0:
 		add(fmt.Sprintf("The cluster has no chains yet; %s reported.", counted(len(s.Nodes), "node")), "Run `picket init --nodes N`.")
 	}
-	found = append(found, chainProblems(s, f.diagnoses)...)
+	found = append(found, chainProblems(s, f)...)
 	for _, n := range s.Nodes {
 		if q := n.Quarantine; q != nil && !n.Draining {
 			add(fmt.Sprintf("Node %s is quarantined: %s (strike %d).", n.Name, q.Reason, q.Strikes),
@@ -69,7 +77,7 @@ func problems(s *control.Status, f findings) []control.Problem {
 		add(fmt.Sprintf("Not answering: %s (%s).", counted(len(managersDown), "manager"), abridge(managersDown)),
 			"Start each with `picket manager`; an empty folder will do. If its machine is gone, run `picket manager replace`.")
 	}
-	if f.witnesses > 0 && f.witnessesUp <= f.witnesses/2 {
+	if f.awaited == nil && f.witnesses > 0 && f.witnessesUp <= f.witnesses/2 {
 		add(fmt.Sprintf("Only %d of the managers' %d witnesses answer, so the managers cannot spare one of their own.", f.witnessesUp, f.witnesses),
 			"Start the nodes that are down, and check that managers can reach each node's third port.")
 	}
@@ -100,7 +108,8 @@ func notices(s *control.Status) []control.Problem {
 func missed(n control.NodeStatus) bool { return !n.Up && !n.Lost && !(n.Draining && n.Replicas == 0) }
 
 // chainProblems has one entry for all the chains that have the same trouble.
-func chainProblems(s *control.Status, diagnoses []plan.Diagnosis) (found []control.Problem) {
+func chainProblems(s *control.Status, f findings) (found []control.Problem) {
+	diagnoses := f.diagnoses
 	type trouble struct {
 		writable     bool
 		problem, fix string
@@ -108,7 +117,7 @@ func chainProblems(s *control.Status, diagnoses []plan.Diagnosis) (found []contr
 	var troubles []trouble
 	chains, awaited := map[trouble][]int{}, map[trouble][]string{}
 	for id, d := range diagnoses {
-		t := trouble{s.Chains[id].Writable, d.Problem, fixFor(s, d)}
+		t := trouble{s.Chains[id].Writable, d.Problem, fixFor(s, f, d)}
 		if t.writable && d.Health == plan.Whole {
 			continue
 		}
@@ -139,14 +148,16 @@ func chainProblems(s *control.Status, diagnoses []plan.Diagnosis) (found []contr
 }
 
 // fixFor promises that a chain will mend by itself only if the managers are at work on it.
-func fixFor(s *control.Status, d plan.Diagnosis) string {
+func fixFor(s *control.Status, f findings, d plan.Diagnosis) string {
 	switch {
-	case s.Alarm: // The diagnosis rests on views that are out of date, so its remedy might do harm.
+	case f.alarm != "": // The diagnosis rests on views that are out of date, so its remedy might do harm.
 		return "Deal with the alarm first. Until then the managers change no chain."
 	case d.Remedy != "":
 		return d.Remedy
 	case s.Leader == "":
 		return "This waits for the managers' majority."
+	case f.awaited != nil:
+		return "This waits until membership is no longer frozen."
 	case d.Mending:
 		return "None needed: this mends by itself."
 	}

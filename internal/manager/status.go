@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -45,6 +46,9 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 		status.Managers = append(status.Managers, control.ManagerStatus{Name: name, Addr: m.roster.addr(name), Up: up})
 	}
 	var f findings
+	if problem, waits := m.noteReplicator.awaited(); waits {
+		f.awaited = &problem
+	}
 	f.witnessesUp, f.witnesses = m.noteReplicator.witnessesUp()
 	m.observer.look(func(current *state, v sight) {
 		s := current.Plan
@@ -68,7 +72,7 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 		}
 		status.Traffic = control.SumTraffic(traffic)
 	})
-	status.Alarm = f.alarm != ""
+	status.Alarm = f.alarm != "" || slices.ContainsFunc(f.diagnoses, func(d plan.Diagnosis) bool { return d.Health == plan.Halted })
 	status.Problems, status.Notices = problems(status, f), notices(status)
 	return status
 }
@@ -159,12 +163,20 @@ func chainStatuses(s *plan.State, v sight, diagnoses []plan.Diagnosis, leading b
 
 // ready says why this manager's word cannot be trusted yet, if it cannot (M3).
 func (m *manager) ready() error {
-	if m.raft.Load() == nil {
-		return control.Errorf(control.Unavailable, "manager %s is starting, and %s", m.Name, m.noteReplicator.awaited())
+	switch {
+	case m.raft.Load() == nil:
+		return cmp.Or(m.waiting(), error(control.Errorf(control.Waiting, "Manager %s is starting.", m.Name)))
+	case !m.noteReplicator.atFloor():
+		return control.Errorf(control.Waiting, "Manager %s has an old or empty disk, and waits for a manager that has what it lacks. "+
+			"Start the others. If they all say this, their views are lost: see `picket manager rebuild --help`.", m.Name)
 	}
-	if !m.noteReplicator.atFloor() {
-		return control.Errorf(control.Unavailable, "manager %s has an old or empty disk, and waits for a manager "+
-			"that has what it lacks; start the others, or if they all say this, see `picket manager rebuild`", m.Name)
+	return nil
+}
+
+// waiting says why this manager can take no part in a decision, if it lacks a quorum for its note (M3).
+func (m *manager) waiting() error {
+	if problem, waits := m.noteReplicator.awaited(); waits {
+		return control.Errorf(control.Waiting, "%s %s", problem.What, problem.Fix)
 	}
 	return nil
 }

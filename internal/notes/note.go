@@ -19,6 +19,9 @@ type Note struct {
 	Term  uint64      `json:"term"`
 	Log   LogPosition `json:"log"` // the highest that the manager has held
 	Panel Panel       `json:"panel,omitzero"`
+	// NextEpoch is reserved for the next panel. A quorum holds it before it is used, so every
+	// run outnumbers the panels of earlier ones, even those that reached only one acceptor.
+	NextEpoch uint64 `json:"next_epoch,omitempty"`
 }
 
 // LogPosition names an entry of the managers' Raft log.
@@ -39,10 +42,10 @@ type Panel struct {
 	Epoch uint64 `json:"epoch"`
 	// Group tells these managers from earlier ones of the same names.
 	Group string `json:"group"`
-	// Witnesses are nodes' addresses.
+	// Witnesses are nodes' names.
 	Witnesses []string `json:"witnesses"`
 	// Previous are the witnesses before the last change. They are written to as
-	// well, until every other manager holds this panel.
+	// well, until a quorum holds this panel.
 	Previous []string `json:"previous,omitempty"`
 }
 
@@ -56,6 +59,7 @@ func (p Panel) All() []string {
 // Merge returns each part's maximum.
 func (n Note) Merge(o Note) Note {
 	n.Term = max(n.Term, o.Term)
+	n.NextEpoch = max(n.NextEpoch, o.NextEpoch)
 	if n.Log.Less(o.Log) {
 		n.Log = o.Log
 	}
@@ -67,7 +71,7 @@ func (n Note) Merge(o Note) Note {
 
 // Covers reports whether o would add nothing to n.
 func (n Note) Covers(o Note) bool {
-	return n.Term >= o.Term && !n.Log.Less(o.Log) && n.Panel.Epoch >= o.Panel.Epoch
+	return n.Term >= o.Term && !n.Log.Less(o.Log) && n.Panel.Epoch >= o.Panel.Epoch && n.NextEpoch >= o.NextEpoch
 }
 
 // AllowsVote reports whether a manager with this floor may hear a candidate, itself included.
@@ -79,10 +83,3 @@ func (n Note) AllowsVote(term uint64, last LogPosition) bool {
 // AllowsPreVote ignores the term. A pre-vote binds nobody, and it is the only way
 // for a candidate with the better log and a lower term to catch up.
 func (n Note) AllowsPreVote(last LogPosition) bool { return !last.Less(n.Log) }
-
-// Reply is an acceptor's answer: all that it holds for that manager.
-type Reply struct {
-	Note
-	// Own is the acceptor's own note, if it is a manager whose log has reached its floor.
-	Own *Note `json:"own,omitempty"`
-}

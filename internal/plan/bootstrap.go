@@ -21,7 +21,7 @@ func (c *draft) issueFirstView() {
 		if t == nil {
 			return
 		}
-		offers = append(offers, offer{c.byName[l.Node], t.Incarnation, *cmp.Or(t.Log, &view.Position{})})
+		offers = append(offers, offer{node: c.byName[l.Node], incarnation: t.Incarnation, log: *cmp.Or(t.Log, &view.Position{})})
 	}
 	if len(offers) == 0 {
 		return

@@ -20,6 +20,7 @@ const (
 	Short     Health = "short"     // open, but lacks a member
 	Changing  Health = "changing"  // its newest view has not opened, or is about to be replaced
 	Down      Health = "down"      // waits for logs (C3), or for more nodes
+	Halted    Health = "halted"    // has two histories, and waits for an operator to choose (C5)
 )
 
 // Diagnosis says how a chain is doing, for `picket status`.
@@ -70,7 +71,7 @@ func startOrDeclareLost(nodes []string) string {
 	if len(nodes) == 1 {
 		return "start " + nodes[0] + "; if it is powered off or wiped for good, run `picket node lost " + nodes[0] + "`"
 	}
-	return "start those nodes; for one that is powered off or wiped for good, run `picket node lost NAME`"
+	return "start those nodes; for any that are powered off or wiped for good, run `picket node lost NAME...`"
 }
 
 func (c *draft) diagnose() Diagnosis {
@@ -85,6 +86,8 @@ func (c *draft) diagnose() Diagnosis {
 			}
 		}
 		return d
+	case len(c.Rivals) > 0:
+		return c.diagnoseRivals()
 	case c.needsRecovery():
 		return c.diagnoseRecovery()
 	case unheard == c.everyone():

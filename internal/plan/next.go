@@ -18,6 +18,7 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 	p := survey(s, seen, now)
 	p.judge()
 	for _, c := range p.chains {
+		c.reviewRivals()
 		c.mend()
 	}
 	p.tally()

@@ -126,6 +126,14 @@ func (o *Observations) Reaches(s *State, node string, now time.Time) bool {
 	return h != nil && !h.disconnected && now.Sub(h.at) < cmp.Or(s.Settings.Lease, view.DefaultSettings().Lease)
 }
 
+// quietFor is how long this leader has not heard from the node.
+func (o *Observations) quietFor(node string, now time.Time) time.Duration {
+	if h := o.nodes[node]; h != nil {
+		return now.Sub(h.at)
+	}
+	return now.Sub(o.began)
+}
+
 func (h *heard) replica(chain view.ChainID) *testimony {
 	i, ok := slices.BinarySearchFunc(h.replicas, chain, func(t testimony, c view.ChainID) int { return cmp.Compare(t.Chain, c) })
 	if !ok {

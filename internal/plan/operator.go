@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/view"
@@ -32,16 +33,23 @@ func Init(s *State, settings view.Settings) ([]Change, error) {
 	return []Change{{Init: &settings}}, nil
 }
 
-// MarkLost returns the changes that record the operator's word that a node is
-// powered off or wiped, so that no chain waits for its log (C3).
-func MarkLost(s *State, seen *Observations, name string, now time.Time) ([]Change, error) {
-	if seen.Reaches(s, name, now) {
-		return nil, fmt.Errorf("node %s is still reporting, so it is not lost; power it off first, or drain it", name)
+// MarkLost returns the changes that record the operator's word that nodes are
+// powered off or wiped, so that no chain waits for their logs (C3).
+func MarkLost(s *State, seen *Observations, names []string, now time.Time) (changes []Change, err error) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if seen.Reaches(s, name, now) {
+			return nil, fmt.Errorf("node %s is still reporting, so it is not lost; power it off first, or drain it", name)
+		}
+		if !s.Nodes[name].Lost {
+			seen.declaredLost[name] = now
+		}
+		change, err := changeNode(s, name, func(n *Node) { n.Lost = true })
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, change...)
 	}
-	if !s.Nodes[name].Lost {
-		seen.declaredLost[name] = now
-	}
-	return changeNode(s, name, func(n *Node) { n.Lost = true })
+	return changes, nil
 }
 
 // Drain returns the changes that start to empty a node, or that let it take replicas again.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,7 +24,8 @@ const era = 1_000_000
 // It does not try to work out the old views, since the newest might have reached
 // nobody yet. It outnumbers them all with a view that names no running replica,
 // and leaves the rest to C3, which asks every node that holds the chain for its log.
-func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []string, now time.Time) ([]Change, error) {
+// It refuses if a chain may lose acknowledged writes that way, unless acceptLoss lists it.
+func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []string, acceptLoss view.Chains, now time.Time) ([]Change, error) {
 	if len(summaries) == 0 {
 		return nil, fmt.Errorf("%w; none that remembers a cluster has yet", ErrNodesMissing)
 	}
@@ -32,26 +34,26 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 	for name := range s.Nodes {
 		expected[name] = true
 	}
+	newest := slices.MaxFunc(summaries, func(a, b *view.MapSummary) int { return cmp.Compare(a.Version, b.Version) })
 	for _, r := range summaries {
 		if r.Settings.Cluster != next.Settings.Cluster {
 			return nil, fmt.Errorf("the nodes belong to two clusters, %s and %s; stop those of one, and restart the managers",
 				next.Settings.Cluster, r.Settings.Cluster)
 		}
-		next.Version = max(next.Version, r.Version)
 		for _, name := range r.Nodes {
 			expected[name] = true
 		}
 	}
 	// No view's number is above the version that issued it, and managers cannot have
 	// got a whole era ahead of every node, since it takes reports to make a change.
-	next.Version = (next.Version+view.MapSummaryLag)/era*era + 2*era
+	next.Version = (newest.Version+view.MapSummaryLag)/era*era + 2*era
 
 	for _, name := range lost {
 		if !expected[name] || seen.Reaches(s, name, now) {
 			return nil, fmt.Errorf("%s cannot be lost: it is not one of the cluster's nodes, or it is still reporting", name)
 		}
 	}
-	var missing []string
+	var missing, wiped []string
 	holders := make([][]string, next.Settings.Chains)
 	for _, name := range slices.Sorted(maps.Keys(expected)) {
 		_, registered := s.Nodes[name]
@@ -60,6 +62,8 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 			next.Nodes[name] = Node{NodeInfo: view.NodeInfo{Name: name}, Lost: true}
 		case !registered || !seen.Reaches(s, name, now):
 			missing = append(missing, name)
+		case seen.histories[name].Version == 0 && len(seen.nodes[name].chains()) == 0 && slices.Contains(newest.Nodes, name):
+			wiped = append(wiped, name)
 		default:
 			for _, id := range seen.nodes[name].chains() {
 				if int(id) < len(holders) {
@@ -71,10 +75,63 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 	if len(missing) > 0 {
 		return nil, fmt.Errorf("%w; %d missing: %s", ErrNodesMissing, len(missing), strings.Join(missing[:min(len(missing), 20)], ","))
 	}
+	absent := slices.Concat(lost, wiped)
+	if err := checkConsent(next.Settings, seen, holders, absent, acceptLoss); err != nil {
+		return nil, err
+	}
 	for id, nodes := range holders {
-		next.Chains = append(next.Chains, fenced(next, view.ChainID(id), nodes, lost, now))
+		c := fenced(next, view.ChainID(id), nodes, absent, now)
+		c.Gaps = newest.Gaps[c.View.Chain]
+		next.Chains = append(next.Chains, c)
 	}
 	return []Change{{Rebuild: next}}, nil
+}
+
+// checkConsent returns an error that names the chains which may lose writes, unless the operator has accepted them all.
+//
+// With the views gone, nothing says that a node which is absent had not carried a chain on alone.
+// Only a head that takes writes at this moment shows that its chain has every write.
+func checkConsent(settings view.Settings, seen *Observations, holders [][]string, absent []string, accepted view.Chains) error {
+	var newest view.History
+	for _, name := range slices.Sorted(maps.Keys(seen.histories)) {
+		if h := seen.histories[name]; h.Version > newest.Version {
+			newest = h
+		}
+	}
+	var atRisk view.Chains
+	reasons := map[string]bool{}
+	for i, nodes := range holders {
+		id, copies, forked, writable := view.ChainID(i), 0, 0, false
+		for _, name := range nodes {
+			t := seen.nodes[name].replica(id)
+			writable = writable || t != nil && t.Writable
+			if t == nil || t.Log == nil || t.Log.Seq > 0 {
+				copies++
+			}
+			if seen.histories[name].Forked(newest) {
+				forked++
+			}
+		}
+		switch {
+		case forked > 0 && forked < len(nodes):
+			reasons["the nodes have followed two lines of managers, and of two histories only the one with the higher view is kept"] = true
+		case writable:
+			continue
+		case len(absent) > 0:
+			reasons["the newest writes may be only on the disks of "+strings.Join(absent, ", ")+", which are lost or empty"] = true
+		case copies < settings.Replicas:
+			reasons["some copies are missing, and those that are left may be old ones"] = true
+		default:
+			continue
+		}
+		atRisk = append(atRisk, id)
+	}
+	if !slices.ContainsFunc(atRisk, func(id view.ChainID) bool { return !slices.Contains(accepted, id) }) {
+		return nil
+	}
+	return fmt.Errorf("%d of %d chains may lose acknowledged writes (%v): %s; nothing was changed; "+
+		"if you can, bring back those disks, or the managers' own folders; to go on without them, add --accept-loss=%[3]v",
+		len(atRisk), len(holders), atRisk, strings.Join(slices.Sorted(maps.Keys(reasons)), "; "))
 }
 
 // chains lists the chains that a node holds data of or runs a replica of.
@@ -87,7 +144,7 @@ func (h *heard) chains() []view.ChainID {
 }
 
 // fenced returns a chain in recovery. Its members have incarnation 0, which no replica has.
-func fenced(s *State, id view.ChainID, holders, lost []string, now time.Time) *Chain {
+func fenced(s *State, id view.ChainID, holders, absent []string, now time.Time) *Chain {
 	number := view.Number(s.Version)
 	c := &Chain{View: view.View{Chain: id, Number: number}, Recovering: true}
 	for i := range holders {
@@ -98,8 +155,8 @@ func fenced(s *State, id view.ChainID, holders, lost []string, now time.Time) *C
 			c.Former = append(c.Former, Former{Node: name, Until: number})
 		}
 	}
-	// If no data is found, a lost node that turns up after all can still bring it.
-	for _, name := range lost {
+	// If no data is found, a disk that turns up after all can still bring it.
+	for _, name := range absent {
 		c.Former = append(c.Former, Former{Node: name, Until: number})
 	}
 	c.History = []Event{{View: number, At: now, Members: c.View.Nodes(), Reason: "fenced, to rebuild the views from the nodes"}}

@@ -12,6 +12,7 @@ type offer struct {
 	node        *node
 	incarnation view.Incarnation
 	log         view.Position
+	diverged    bool
 }
 
 // needsRecovery is C3's condition. Only members that are certainly gone count
@@ -27,9 +28,12 @@ func (c *draft) recover() {
 		c.askForLogs()
 		return
 	}
-	best := offers[0]
+	best, incomplete := offers[0], slices.ContainsFunc(c.asked(), c.lacksLog)
 	var members []view.Member
 	for _, o := range offers {
+		if o.diverged && !best.diverged {
+			continue // As a member it would have its log cut (C5).
+		}
 		// With min-replicas above 1, V2 could not drop a follower that turned out to
 		// be too far behind, so those that lack anything come back as learners.
 		if len(members) < c.settings.Replicas && (c.settings.MinReplicas == 1 || o.log == best.log) {
@@ -39,22 +43,34 @@ func (c *draft) recover() {
 	c.Recovering, c.Learners, c.Heir = false, nil, ""
 	c.issue(0, members, fmt.Sprintf("recovered from the log of %s, which ends at %v", best.node.Name, best.log))
 	c.Chosen = c.View.Members[0]
+	c.noteGap(best.log, incomplete)
 }
 
-// offers returns the logs that can be used, best first, and the nodes to wait for.
-func (c *draft) offers() (offers []offer, missing []string) {
+// asked returns the nodes that may hold the newest write.
+func (c *draft) asked() []string {
 	asked := c.View.Nodes()
 	for _, f := range c.Former {
 		asked = append(asked, f.Node)
 	}
-	for _, name := range asked {
+	return asked
+}
+
+// lacksLog reports whether a node that C3 no longer waits for is lost, or has an empty disk.
+func (c *draft) lacksLog(name string) bool {
+	n := c.byName[name]
+	return n.Lost || c.outsiderReport(n).Log.Seq == 0
+}
+
+// offers returns the logs that can be used, best first, and the nodes to wait for.
+func (c *draft) offers() (offers []offer, missing []string) {
+	for _, name := range c.asked() {
 		n := c.byName[name]
 		switch t := c.outsiderReport(n); {
 		case n.Lost:
 		case t == nil || t.Log == nil:
 			missing = append(missing, name)
 		case t.Log.Seq > 0:
-			offers = append(offers, offer{n, t.Incarnation, *t.Log})
+			offers = append(offers, offer{n, t.Incarnation, *t.Log, t.Diverged})
 		}
 	}
 	if len(offers) == 0 {

@@ -147,7 +147,7 @@ func (c *cluster) do(verb string, args []string) {
 	case "lag":
 		c.byName[args[0]].lag = c.duration(args[1])
 	case "lost":
-		c.command(MarkLost(c.state, c.seen, args[0], c.now))
+		c.command(MarkLost(c.state, c.seen, args[:1], c.now))
 	case "drain":
 		c.command(Drain(c.state, args[0], true))
 	case "elect":

@@ -1,5 +1,5 @@
 // Package plan decides which nodes hold which chain: placement, failover, repair
-// and balance (rules V1, V2, V6, V7, C1 to C4, M1, M2, M4 and M6).
+// and balance (rules V1, V2, V6, V7, C1 to C5, M1, M2 and M4 to M7).
 //
 // It does no I/O, reads no clock and draws nothing at random. The managers
 // replicate a [State]; their leader collects [Observations], asks [Next] for
@@ -58,6 +58,9 @@ type Chain struct {
 	Chosen view.Member `json:"chosen,omitzero"`
 	// Recovering says that C3 has asked the members of View for their logs.
 	Recovering bool `json:"recovering,omitempty"`
+	// Gaps are the latest times that C3 did without a disk, and Rivals the nodes whose copies have entries from one (C5).
+	Gaps   []view.Gap `json:"gaps,omitempty"`
+	Rivals []string   `json:"rivals,omitempty"`
 
 	// Vacated is when the chain last fell below full strength.
 	Vacated time.Time `json:"vacated,omitzero"`
@@ -112,12 +115,15 @@ func (s *State) Map() *view.Map {
 		m.Nodes[name] = n.NodeInfo
 	}
 	for id, c := range s.Chains {
-		a := view.Assignment{View: c.View, Recovering: c.Recovering}
+		a := view.Assignment{View: c.View, Recovering: c.Recovering, Gaps: c.Gaps, Halted: len(c.Rivals) > 0}
 		a.Whole = c.open() && !c.View.Provisional && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
 		for _, l := range c.Learners {
 			a.Learners = append(a.Learners, l.Learner)
 		}
 		m.Chains[id] = a
+	}
+	if s.Forgotten != "" {
+		return m.Alarmed()
 	}
 	return m
 }

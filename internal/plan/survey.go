@@ -57,10 +57,8 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 		n.Node, n.heard, n.hash = s.Nodes[name], seen.nodes[name], xxhash.Sum64String(name)
 		n.Standing = s.Standings[name]
 		n.machine, n.zone = enter(machines, cmp.Or(n.Machine, name)), enter(zones, n.Zone)
-		quiet := p.leading
-		if n.heard != nil {
-			quiet, n.leaving = now.Sub(n.heard.at), n.heard.report.Leaving
-		}
+		quiet := seen.quietFor(name, now)
+		n.leaving = n.heard != nil && n.heard.report.Leaving
 		n.reached = seen.Reaches(s, name, now)
 		n.present = n.reached && !p.exceeds(quiet, presentFor)
 		n.reporting = n.reached && !p.exceeds(quiet, presentFor+hearing)

@@ -2,6 +2,7 @@ package view
 
 import (
 	"net"
+	"slices"
 	"strconv"
 )
 
@@ -14,6 +15,17 @@ type Map struct {
 	Chains   []Assignment        `json:"chains"` // indexed by ChainID
 	// Timelines says which leaders made the versions up to this one; see [History].
 	Timelines []Timeline `json:"timelines,omitempty"`
+	// Alarm says that the managers have forgotten views (M4). Every chain is then halted.
+	Alarm bool `json:"alarm,omitempty"`
+}
+
+// Alarmed returns the same map under M4's alarm. Nobody knows then which chains have two histories.
+func (m Map) Alarmed() *Map {
+	m.Alarm, m.Chains = true, slices.Clone(m.Chains)
+	for id := range m.Chains {
+		m.Chains[id].Halted = true
+	}
+	return &m
 }
 
 // Assignment is the manager's word on one chain.
@@ -29,6 +41,10 @@ type Assignment struct {
 	// Whole says that View is open and at full strength, so that a node which is
 	// neither a member nor a learner may drop its copy (C4).
 	Whole bool `json:"whole,omitempty"`
+	// Gaps tell a node whether its copy has entries that the chain lacks (C5).
+	Gaps []Gap `json:"gaps,omitempty"`
+	// Halted says that the chain has two histories, or may have, and so takes no writes (C5, M4).
+	Halted bool `json:"halted,omitempty"`
 }
 
 // Learner is a node that is copying a chain.

@@ -28,6 +28,8 @@ type MapSummary struct {
 	Nodes    []string `json:"nodes"`
 	// Version is less than MapSummaryLag behind any map that the node has acted on.
 	Version uint64 `json:"version"`
+	// Gaps are those of that version, which is never behind a change to them.
+	Gaps map[ChainID][]Gap `json:"gaps,omitempty"`
 }
 
 // MapSummaryLag spares a node a disk write for each new map.
@@ -60,6 +62,8 @@ type Report struct {
 	// Log is where the log ends. Only a replica that is not a member sets it, and
 	// only while all of that log is on its disk (C3).
 	Log *Position `json:"log,omitempty"`
+	// Diverged says that this copy has committed entries which the chain lacks (C5).
+	Diverged bool `json:"diverged,omitempty"`
 	// Level says that this learner is ready to join View: it is nearly level with
 	// its source, every member answers it, and its start-up wait is over (C1, L3).
 	Level bool `json:"level,omitempty"`

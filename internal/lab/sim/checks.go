@@ -44,7 +44,7 @@ const (
 	OneLeader     Check = "a term has one leader"
 	LeaderKnows   Check = "a leader holds every committed entry"
 	AlarmStops    Check = "a leader that hears of something that it has forgotten raises the alarm, and changes no chain again"
-	NoFalseAlarm  Check = "there is no alarm unless a leader has forgotten something"
+	NoFalseAlarm  Check = "there is no alarm unless a leader has forgotten something, or a chain has lost a write"
 	OneLine       Check = "a node acts on no map that has forked from its own"
 	OneView       Check = "a rebuild uses no view's number again"
 	Recovers      Check = "every chain becomes whole and then stays as it is"

@@ -61,6 +61,9 @@ const (
 	ForkIgnored
 	BeyondM4
 	Rebuilt
+	WitnessesFollowed
+	OperatorHeard
+	HandedOver
 	states
 )
 
@@ -121,6 +124,9 @@ var stateNames = [states]string{
 	ForkIgnored:              "... and a node ignored its map",
 	BeyondM4:                 "... and it would have used a view's number again (the limit)",
 	Rebuilt:                  "the operator rebuilt the views (M5)",
+	WitnessesFollowed:        "a bare majority went on although half of its first witnesses were gone (M3)",
+	OperatorHeard:            "managers that waited for witnesses took the operator's word",
+	HandedOver:               "a leader that was cut off from the nodes handed the lead over (M7)",
 }
 
 func (s State) String() string { return stateNames[s] }

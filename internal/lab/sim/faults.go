@@ -75,7 +75,7 @@ func (w *world) destroy(victims []*node) {
 			if n.life != life {
 				return
 			}
-			if m.command(func() ([]plan.Change, error) { return plan.MarkLost(m.state, m.seen, n.info.Name, m.time()) }) {
+			if m.command(func() ([]plan.Change, error) { return plan.MarkLost(m.state, m.seen, []string{n.info.Name}, m.time()) }) {
 				w.tracef("%v is declared lost", n)
 			}
 			// A report that was still on its way may take the declaration back.

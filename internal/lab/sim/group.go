@@ -121,6 +121,10 @@ func (g *group) rebuild() {
 	w.form("rebuilt")
 	m.state, m.current, w.group.rebuilt = w.group.empty.state, nil, true
 	w.forgetBars()
+	var all view.Chains // The operator accepts any loss, and the checks see that there is none.
+	for _, o := range w.chains {
+		all = append(all, o.id)
+	}
 	rebuild := func() ([]plan.Change, error) {
 		var summaries []*view.MapSummary
 		for _, n := range w.nodes {
@@ -128,7 +132,7 @@ func (g *group) rebuild() {
 				summaries = append(summaries, n.mapSummary())
 			}
 		}
-		return plan.Rebuild(m.state, m.seen, summaries, nil, m.time())
+		return plan.Rebuild(m.state, m.seen, summaries, nil, all, m.time())
 	}
 	if !w.runUntil(resumeWithin, func() bool { m.command(rebuild); return m.state.Initialized() }) {
 		w.fail(Recovers, "the rebuild does not end")

@@ -165,6 +165,9 @@ func (m *manager) adopt(next *plan.State) {
 		if m.options.Trace != nil && !slices.Equal(is.Learners, was.Learners) && len(is.Learners) > 0 {
 			m.tracef("chain %d: learners %v", id, m.state.Map().Chains[id].Learners)
 		}
+		if len(is.Rivals) > 0 {
+			m.fail(NoFalseAlarm, "chain %d has lost no write, but is halted for the copy on %v", id, is.Rivals)
+		}
 		if is.Bar != was.Bar {
 			m.tracef("chain %d: view %d is barred", id, is.Bar)
 			m.springBarTrap()

@@ -84,12 +84,24 @@ func (g *group) watchCommit(log *entry, majority ...*voter) {
 	}
 }
 
-// checkClaim sees that a restart would find the note that covers a Raft message, whichever
-// other manager it asked: that one has the note, or names witnesses of which most have.
+// checkClaim sees that a restart would find the note that covers a Raft message, whichever other manager
+// it asked: that one has the note, or names witnesses of which most have it, or name later ones that do.
 func (g *group) checkClaim(v *voter, claim notes.Note) {
 	stored := func(name string) bool { return g.given[v][name].Covers(claim) }
-	most := func(names []string) bool {
-		return len(slices.DeleteFunc(slices.Clone(names), stored))*2 < len(names)
+	leads := map[uint64]bool{} // by epoch
+	var leadsToNote func(notes.Panel) bool
+	leadsToNote = func(panel notes.Panel) bool {
+		most := func(names []string) bool {
+			names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return g.byName[name].writtenOff })
+			return 2*len(slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+				theirs := g.given[v][name].Panel
+				return stored(name) || theirs.Epoch > panel.Epoch && leadsToNote(theirs)
+			})) < len(names)
+		}
+		if _, known := leads[panel.Epoch]; !known {
+			leads[panel.Epoch] = most(panel.Witnesses) || most(panel.Previous)
+		}
+		return leads[panel.Epoch]
 	}
 	if !slices.ContainsFunc(v.others(), func(o *voter) bool { return stored(o.name) }) {
 		g.fail(NoteFirst, "%v claims %+v, which no other manager has", v, claim)
@@ -100,15 +112,14 @@ func (g *group) checkClaim(v *voter, claim notes.Note) {
 		}
 		g.reach(WitnessesStoodIn)
 		// An old disk may bring back an old panel. checkFloor judges what comes of that.
-		if panel := g.given[v][o.name].Panel; !g.harmed && panel.Epoch > 0 && !most(panel.Witnesses) && !most(panel.Previous) {
+		if panel := g.given[v][o.name].Panel; !g.harmed && panel.Epoch > 0 && !leadsToNote(panel) {
 			g.fail(NoteFirst, "%v claims %+v, which neither %v nor most of %+v have", v, claim, o, panel)
 		}
 	}
 }
 
 // checkFloor is M3. It excuses only the limit that docs/promises.md states: some acceptor
-// has lost the note, and most witnesses have an older one, or none has it. A manager that
-// learns of no witnesses is excused if no other manager has it.
+// has lost the note, and no other manager has it, or most witnesses have an older one, or none has it.
 func (g *group) checkFloor(v *voter) {
 	owed, panel := g.owed[v], v.keeper.Note().Panel
 	disk := notes.Note{Term: v.disk.term, Log: v.disk.log.LogPosition}
@@ -138,10 +149,8 @@ func (g *group) checkFloor(v *voter) {
 			stale++
 		}
 	}
-	misled := stale > len(panel.Witnesses)/2 || lacking == len(panel.Witnesses)
-	if len(panel.Witnesses) == 0 {
-		misled = !slices.ContainsFunc(v.others(), func(o *voter) bool { return !ever(o.name, short) })
-	}
+	misled := !slices.ContainsFunc(v.others(), func(o *voter) bool { return !ever(o.name, short) }) ||
+		len(panel.Witnesses) > 0 && (stale > len(panel.Witnesses)/2 || lacking == len(panel.Witnesses))
 	if !lost || !misled {
 		g.fail(FloorHolds, "%v's floor is %+v, but it had a part in %+v", v, *v.floor, owed)
 	}

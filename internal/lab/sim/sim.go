@@ -43,7 +43,8 @@ func (f *Failure) Error() string {
 }
 
 // Run plays one seed: a time of faults, and then a calm in which all must mend.
-// Every other seed goes on to a second story, in a new world whose managers forget.
+// Odd seeds go on to a second story, in a new world whose managers forget,
+// and one in four of the others to one whose managers have their majority while nodes are gone for good.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
@@ -51,12 +52,16 @@ func Run(seed uint64, options Options) Result {
 		w.injectFaults(faults)
 		w.calm()
 	})
-	if first.Failure != nil || seed%2 == 0 {
+	if first.Failure != nil || seed%2 == 0 && seed%8 != 0 {
 		return first
 	}
 	w = newWorld(seed, 1, options)
-	w.tracef("the second story begins, in which managers forget")
 	w.result = first
+	if seed%2 == 0 {
+		w.tracef("the second story begins, in which nodes are gone for good")
+		return w.play(w.resuming)
+	}
+	w.tracef("the second story begins, in which managers forget")
 	return w.play(w.forgetting)
 }
 

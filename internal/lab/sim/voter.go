@@ -68,7 +68,7 @@ type voterDisk struct {
 type voterProcess struct {
 	keeper     *notes.Keeper // nil while it is down
 	floor      *notes.Note   // nil until Raft has started
-	calls      map[string]*call
+	calls      map[notes.Acceptor]*call
 	heardPeer  bool // another manager has answered a call. Only the checks read it.
 	outbox     []claimed
 	campaignAt time.Duration
@@ -112,7 +112,7 @@ func (v *voter) start() {
 		names = append(names, o.name)
 	}
 	v.life++
-	v.voterProcess = voterProcess{keeper: notes.NewKeeper(names, v.disk.term, v.disk.held[v.name].Panel), calls: map[string]*call{}}
+	v.voterProcess = voterProcess{keeper: notes.NewKeeper(names, v.disk.term, v.disk.held[v.name].Panel), calls: map[notes.Acceptor]*call{}}
 	v.watchStart(v)
 	v.tick()
 }
@@ -151,9 +151,9 @@ func (v *voter) advance() {
 	panel := v.keeper.Note().Panel
 	v.disk.held.hold(v.name, notes.Note{Panel: panel}, false)
 	for _, o := range v.others() {
-		v.callAcceptor(o.name, func(note notes.Note, told bool, answer func(*notes.Reply)) {
+		v.callAcceptor(notes.Acceptor{Name: o.name, Manager: true}, func(note notes.Note, told bool, answer func(*notes.Note)) {
 			v.send(o, func() {
-				reply := &notes.Reply{Note: o.disk.held.hold(v.name, note, told), Own: o.keeper.Own()}
+				reply := new(o.disk.held.hold(v.name, note, told))
 				v.watchHeld(v, o.name, note)
 				o.send(v, func() {
 					v.heardPeer = true
@@ -164,9 +164,9 @@ func (v *voter) advance() {
 	}
 	for _, name := range panel.All() {
 		n := v.byName[name]
-		v.callAcceptor(name, func(note notes.Note, told bool, answer func(*notes.Reply)) {
+		v.callAcceptor(notes.Acceptor{Name: name}, func(note notes.Note, told bool, answer func(*notes.Note)) {
 			v.transmit(nil, n, func() {
-				reply := &notes.Reply{Note: n.disk.notes.hold(panel.Group+v.name, note, told)}
+				reply := new(n.disk.notes.hold(panel.Group+v.name, note, told))
 				v.watchHeld(v, name, note)
 				v.transmit(n, nil, func() { answer(reply) })
 			})
@@ -181,17 +181,17 @@ func (v *voter) advance() {
 }
 
 // callAcceptor sends the note if it is due. There is one call at a time to each acceptor.
-func (v *voter) callAcceptor(name string, request func(note notes.Note, told bool, answer func(*notes.Reply))) {
+func (v *voter) callAcceptor(to notes.Acceptor, request func(note notes.Note, told bool, answer func(*notes.Note))) {
 	note := v.keeper.Outgoing()
-	if last := v.calls[name]; last != nil && (!last.finished || !last.failed && last.note.Covers(note) && v.now < last.at+noteRefresh) {
+	if last := v.calls[to]; last != nil && (!last.finished || !last.failed && last.note.Covers(note) && v.now < last.at+noteRefresh) {
 		return
 	}
 	c, life := &call{note: note, at: v.now}, v.life
-	v.calls[name] = c
-	answer := func(reply *notes.Reply) {
+	v.calls[to] = c
+	answer := func(reply *notes.Note) {
 		if v.life == life && !c.finished {
 			c.finished, c.failed = true, reply == nil
-			v.keeper.Record(name, reply)
+			v.keeper.Record(to, reply)
 			v.advance()
 		}
 	}
