@@ -42,7 +42,6 @@ type Gate struct {
 	tailStandsStill atomic.Bool
 
 	failingOver atomic.Bool
-	runningLong atomic.Bool
 	headLostAt  atomic.Int64 // 0 unless another member is the head, and is silent
 
 	generations uint64 // how many there have been
@@ -57,9 +56,6 @@ const (
 // FailingOver reports whether the chain has lost a member, so that a read which
 // is waiting may have to wait for a lease to run out.
 func (g *Gate) FailingOver() bool { return g.failingOver.Load() }
-
-// RunningLong reports whether the head is busy with a LongWrite or its huge entry, so that further writes would queue behind it.
-func (g *Gate) RunningLong() bool { return g.runningLong.Load() }
 
 // HeadLost reports whether the head has fallen silent, and if so when. A write
 // that is passed on to it now would most likely end in doubt.

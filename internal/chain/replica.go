@@ -269,7 +269,6 @@ func (r *Replica) advance() {
 	} else {
 		r.fetch()
 	}
-	r.gate.runningLong.Store(r.long != nil || r.awaitsHuge())
 	r.applyCommitted()
 	if r.readsMayMove {
 		r.releaseReads()
@@ -324,7 +323,7 @@ func (r *Replica) noteMovement() {
 }
 
 // moving reports whether requests are merely queued behind other work. If so they
-// outlast their deadlines, since load is never a reason to refuse (W7).
+// outlast their deadlines, since load is never a reason to refuse (W9).
 func (r *Replica) moving() bool {
 	return r.isMember() && r.now < min(r.movedAt+patience, r.deadline(), r.majorityDeadline())
 }

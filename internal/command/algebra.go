@@ -81,7 +81,7 @@ func (combine operation) reply(x *execution, c call, p Protocol, out []byte) []b
 	names := slices.Sorted(maps.Keys(combine(x, c.keys)))
 	out = AppendSet(out, p, len(names))
 	for _, name := range names {
-		out = AppendBulk(out, name)
+		out = x.spill(AppendBulk(out, name))
 	}
 	return out
 }

@@ -48,7 +48,7 @@ func (c collection) appendEach(out []byte, p Protocol, names [][]byte, reply fun
 	c.x.expect(c.key, c.keyType)
 	out = AppendArray(out, len(names))
 	for _, name := range names {
-		out = reply(c.probe(name)).encode(out, p)
+		out = c.x.spill(reply(c.probe(name)).encode(out, p))
 	}
 	return out
 }
@@ -132,6 +132,6 @@ func (c collection) appendAll(out []byte, show parts) []byte {
 
 func (x *execution) visitMember(field, value []byte) bool {
 	x.countRead(len(field) + len(value))
-	x.listing.out = x.listing.parts.append(x.listing.out, field, value)
+	x.listing.out = x.spill(x.listing.parts.append(x.listing.out, field, value))
 	return x.err == nil
 }

@@ -92,7 +92,7 @@ func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
 			return AppendNullArray(out, p)
 		}
 	}
-	start, before := len(out), x.savepoint()
+	start, before := x.spilled+len(out), x.savepoint()
 	out = AppendArray(out, len(r.exec.queued))
 	for i := range r.exec.queued {
 		queued := &r.exec.queued[i]
@@ -100,7 +100,7 @@ func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
 			// Nobody reserves memory for a write's reply, so a large read must stop early.
 			x.readLimit = min(maxRead, x.bytesRead+maxEffects)
 		}
-		out = x.run(queued, p, out)
+		out = x.spill(x.run(queued, p, out))
 		if x.readLimit != maxRead && x.err == errReadsTooMuch {
 			x.err = errWritesTooMuch
 		}
@@ -112,7 +112,7 @@ func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
 		}
 		if x.err != nil {
 			x.rollBack(before)
-			return AppendError(out[:start], fmt.Sprintf("EXECABORT Transaction discarded because of: %v", x.err))
+			return AppendError(x.cutBack(out, start), fmt.Sprintf("EXECABORT Transaction discarded because of: %v", x.err))
 		}
 	}
 	return out
@@ -120,7 +120,7 @@ func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
 
 func isLimit(err error) bool {
 	switch err {
-	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errGathersTooMuch:
+	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errGathersTooMuch, errSinkClosed:
 		return true
 	}
 	return false

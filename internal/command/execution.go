@@ -16,6 +16,9 @@ type execution struct {
 	state     kv.Reader // with the draft laid over it, in a write
 	err       error
 	bytesRead int
+	spilled   int  // the bytes of the reply that the sink has had
+	torn      bool // see Request.Torn
+	sink      Sink
 	readLimit int
 	visits    int // see gather.go
 	gathered  int
@@ -88,7 +91,7 @@ func (x *execution) run(r *Request, p Protocol, out []byte) []byte {
 
 // runCall appends the reply to one command, and undoes that command if it fails.
 func (x *execution) runCall(c call, p Protocol, out []byte) []byte {
-	start, before := len(out), x.savepoint()
+	start, before := x.spilled+len(out), x.savepoint()
 	if c.single != nil {
 		out = c.single(x, c).encode(out, p)
 	} else {
@@ -96,7 +99,7 @@ func (x *execution) runCall(c call, p Protocol, out []byte) []byte {
 	}
 	if x.err != nil {
 		x.rollBack(before)
-		return AppendError(out[:start], x.err.Error())
+		return AppendError(x.cutBack(out, start), x.err.Error())
 	}
 	return out
 }

@@ -28,6 +28,7 @@ type Request struct {
 
 	hasher    hash.Hash
 	execution *execution
+	sink      Sink
 }
 
 // call is a command with its arguments, the name left out.
@@ -52,7 +53,7 @@ func (r *Request) Parse(args [][]byte) (err error) {
 	}
 	r.keys, r.arena, r.call, r.txn.steps = r.keys[:0], r.arena[:0], call{}, r.txn.steps[:0]
 
-	r.words, r.exec, r.transfer = len(args), nil, nil
+	r.words, r.exec, r.transfer, r.sink = len(args), nil, nil, nil
 	size := 0
 	for _, arg := range args {
 		size += len(arg)
@@ -163,6 +164,7 @@ func (r *Request) read(state kv.Reader, turn kv.Turn, clock kv.Clock, p Protocol
 	}
 	x := r.execution
 	x.begin(state, turn, clock)
+	x.sink, x.spilled, x.torn = r.sink, 0, false
 	out = x.run(r, p, out)
 	x.begin(nil, kv.Turn{}, nil)
 	return out

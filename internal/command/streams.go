@@ -305,7 +305,7 @@ func (x *execution) appendRange(out []byte, p Protocol, c call, low, high []byte
 		if len(entry) == streamIDLen { // The read has failed, or its state has given up on it.
 			break
 		}
-		out = entry.words().encode(AppendBulk(AppendArray(out, 2), entry.id().text()), p)
+		out = x.spill(entry.words().encode(AppendBulk(AppendArray(out, 2), entry.id().text()), p))
 	}
 	return out
 }

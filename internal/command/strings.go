@@ -32,7 +32,7 @@ func mget(x *execution, c call, p Protocol, out []byte) []byte {
 	out = AppendArray(out, len(c.keys))
 	for _, key := range c.keys {
 		h := x.header(key)
-		out = bulkOrNull(h.body, h.keyType == typeString).encode(out, p)
+		out = x.spill(bulkOrNull(h.body, h.keyType == typeString).encode(out, p))
 	}
 	return out
 }

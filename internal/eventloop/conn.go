@@ -15,7 +15,7 @@ var ErrWouldBlock net.Error = syscall.EAGAIN
 // Attach takes a connection over, and returns the one to use in its place. That one's Read never
 // waits: after ErrWouldBlock, the task is woken when there is input or the connection has ended.
 // Its Write does wait, so it is not for a task that has not detached, but it may be a transport.TryWriter.
-// It has no read deadline.
+// It has no deadlines.
 func (t *Task) Attach(conn net.Conn) net.Conn {
 	if polled := t.attachToPoller(conn); polled != nil {
 		return polled

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -129,7 +130,6 @@ type socket struct {
 	// the end of the input, and input behind an urgent byte. A socket that has had either is always read.
 	readable, alwaysRead atomic.Bool
 	writable             wait.Signal
-	writeDeadline        time.Time
 
 	mu sync.Mutex // keeps the descriptor from being closed, and its number reused, during a call
 	fd int        // -1 once it is closed
@@ -216,28 +216,16 @@ func (s *socket) TryWrite(p []byte) (written int, err error) {
 	return written, err
 }
 
+// Write does not only wait to be told of room, since the kernel tells of none until a third
+// of its buffer is free. A client that reads slowly would seem to have stopped.
 func (s *socket) Write(p []byte) (written int, err error) {
-	var timeout <-chan time.Time
-	if !s.writeDeadline.IsZero() {
-		timeout = time.After(time.Until(s.writeDeadline))
-	}
 	for {
 		n, err := s.TryWrite(p[written:])
 		if written += n; written == len(p) || err != nil {
 			return written, err
 		}
-		select {
-		case <-s.writable:
-		case <-timeout:
-			return written, os.ErrDeadlineExceeded
-		}
+		s.writable.Wait(context.Background(), 100*time.Millisecond)
 	}
-}
-
-// SetWriteDeadline is for the goroutine that calls Write, before it does.
-func (s *socket) SetWriteDeadline(t time.Time) error {
-	s.writeDeadline = t
-	return nil
 }
 
 func (s *socket) CloseWrite() error {

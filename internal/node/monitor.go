@@ -52,6 +52,9 @@ func (n *node) measureClients(m monitor.Metrics) {
 	stats := n.server.Stats()
 	m.Gauge("clients", "Connected clients.", float64(stats.Clients))
 	m.Counter("clients_rejected_total", "Connections beyond the limit.", stats.Rejected)
+	m.Counter("clients_stalled_total", "Clients that were cut off since they held memory and made no progress.", stats.Stalled)
+	m.Gauge("clients_queued_bytes", "Requests under way, and replies that wait for earlier ones.", float64(stats.QueuedBytes))
+	m.Gauge("clients_unread_bytes", "Replies that clients have yet to read.", float64(stats.BufferedBytes))
 	const requests, durations = "Data commands that reached this node first.", "Time to answer a sample of the requests."
 	m.Counter("requests_total", requests, stats.Reads, "kind", "read")
 	m.Counter("requests_total", requests, stats.Writes, "kind", "write")

@@ -2,11 +2,11 @@ package resp
 
 import (
 	"io"
+	"math"
 )
 
 const (
-	minBuffer  = 1 << 10  // what a quiet connection holds
-	busyBuffer = 64 << 10 // the most that is read at once, unless one message needs more
+	minBuffer = 1 << 10 // what a quiet connection holds
 	// shrinkAfter is the number of small reads in a row that halve a buffer.
 	shrinkAfter = 64
 )
@@ -25,16 +25,17 @@ func (b *buffer) unread() []byte { return b.data[b.start:] }
 func (b *buffer) Buffered() int { return len(b.data) - b.start }
 
 // Fill reads from the source once. It invalidates what was returned before.
-func (b *buffer) Fill() error { return b.fill(b.nextSize()) }
+func (b *buffer) Fill() error { return b.fill(b.nextSize(), math.MaxInt32) }
 
-func (b *buffer) fill(size int) error {
+// fill gives the buffer a size, and reads at most so many bytes.
+func (b *buffer) fill(size, most int) error {
 	if size != cap(b.data) {
 		b.data = append(make([]byte, 0, size), b.unread()...)
 	} else if b.start > 0 {
 		b.data = b.data[:copy(b.data, b.unread())]
 	}
 	b.start = 0
-	n, err := b.src.Read(b.data[len(b.data):cap(b.data)])
+	n, err := b.src.Read(b.data[len(b.data):min(size, len(b.data)+most)])
 	b.data = b.data[:len(b.data)+n]
 	if n > 0 {
 		return nil // An error that came with data comes again.
@@ -48,11 +49,11 @@ func (b *buffer) nextSize() int {
 	switch {
 	case size == 0:
 		return minBuffer
-	case b.Buffered() == size, len(b.data) == size && size < busyBuffer:
+	case b.Buffered() == size, len(b.data) == size && size < Small:
 		b.smallReads = 0
 		return 2 * size
-	case size > busyBuffer && b.Buffered() < busyBuffer/2:
-		return busyBuffer
+	case size > Small && b.Buffered() < Small/2:
+		return Small
 	case size == minBuffer || len(b.data) > size/4:
 		b.smallReads = 0
 	default:

@@ -2,56 +2,38 @@ package resp
 
 import (
 	"bytes"
-	"errors"
 	"net"
-	"os"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/transport"
 )
-
-// OutputLimits is what a node's output buffers have in common. Together they are bounded by its Budget.
-type OutputLimits struct {
-	Each int64
-	// Stall is how long a client may read nothing while output waits for it.
-	Stall time.Duration
-
-	held atomic.Int64
-}
-
-// Held returns the bytes that wait in all the output buffers.
-func (l *OutputLimits) Held() int64 { return l.held.Load() }
 
 // OutputBuffer wraps a connection, so that Write does not wait for the other side to read.
 // Many clients write a whole pipeline before they read its first reply, and
 // would deadlock with a server that stopped reading while its own write blocked.
 //
 // What the socket does not take at once goes to a goroutine that lives until it
-// has caught up. A writer that finds the output buffer Full should Wait, which slows the client
-// down. An OutputBuffer belongs under TLS, which cannot resume a partial write.
+// has caught up. An OutputBuffer belongs under TLS, which cannot resume a partial write.
 type OutputBuffer struct {
 	net.Conn
-	limits  *OutputLimits
-	account *Account
+	pool  *Pool
+	stall *StallTimer
+	wake  func()
 
 	mu      sync.Mutex
-	changed sync.Cond
-	chunks  []chunk
+	drained sync.Cond
+	chunks  [][]byte
 	held    int64 // in chunks or being written; the goroutine runs while it is above 0
+	awaited bool  // Full has said yes
 	err     error
 }
 
-type chunk struct {
-	bytes   []byte
-	written time.Time
-}
-
 // NewOutputBuffer wraps conn. If that is no TryWriter, every write goes through the goroutine.
-func NewOutputBuffer(conn net.Conn, limits *OutputLimits, account *Account) *OutputBuffer {
-	b := &OutputBuffer{Conn: conn, limits: limits, account: account}
-	b.changed.L = &b.mu
+func NewOutputBuffer(conn net.Conn, budget *Budget, wake func()) *OutputBuffer {
+	b := &OutputBuffer{Conn: conn, pool: &budget.Unread, stall: budget.NewStallTimer(conn, "reading its replies"), wake: wake}
+	b.drained.L = &b.mu
 	return b
 }
 
@@ -66,78 +48,54 @@ func (b *OutputBuffer) Write(p []byte) (int, error) {
 		n, _ := socket.TryWrite(p) // The goroutine meets any error again, and deals with it.
 		rest = p[n:]
 	}
-	if len(rest) > 0 {
-		if !b.account.Add(int64(len(rest))) {
-			b.err = net.ErrClosed
-			return 0, b.err
-		}
-		if b.held == 0 {
-			go b.catchUp()
-		}
-		b.chunks = append(b.chunks, chunk{bytes.Clone(rest), time.Now()})
-		b.hold(int64(len(rest)))
+	if len(rest) > 0 && b.held == 0 {
+		go b.catchUp()
+	}
+	for chunk := range slices.Chunk(rest, Small) {
+		b.chunks = append(b.chunks, bytes.Clone(chunk))
+		b.hold(int64(len(chunk)))
 	}
 	return len(p), nil
 }
 
-// Full reports whether the client should read before more is written.
+// Full reports whether the client should read before more is written. If so, wake is called when that changes.
 func (b *OutputBuffer) Full() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.full()
+	b.awaited = b.full()
+	return b.awaited
 }
 
 // An empty output buffer is never full, so that slow clients cannot starve the others.
-func (b *OutputBuffer) full() bool {
-	return b.held > 0 && (b.held >= b.limits.Each || b.account.budget.Short())
-}
-
-// Wait returns once the output buffer is not Full, or has failed.
-func (b *OutputBuffer) Wait() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for b.full() {
-		b.changed.Wait()
-	}
-}
+func (b *OutputBuffer) full() bool { return b.held > 0 && b.held >= b.pool.Free() }
 
 func (b *OutputBuffer) hold(n int64) {
 	b.held += n
-	b.limits.held.Add(n)
+	b.pool.Used.Add(n)
 }
 
 func (b *OutputBuffer) catchUp() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	defer b.account.waitSince(output, time.Time{})
+	defer b.drained.Broadcast()
+	defer b.stall.Stop()
 	for b.held > 0 {
-		next := b.chunks[0]
-		b.chunks[0], b.chunks = chunk{}, b.chunks[1:]
-		b.account.waitSince(output, next.written)
+		chunk := b.chunks[0]
+		b.chunks[0], b.chunks = nil, b.chunks[1:]
 		b.mu.Unlock()
-		err := b.send(next.bytes)
+		b.stall.Start(time.Now())
+		_, err := b.Conn.Write(chunk)
 		b.mu.Lock()
-		freed := int64(len(next.bytes))
+		b.hold(-int64(len(chunk)))
 		if err != nil {
-			b.err, b.chunks, freed = err, nil, b.held
+			b.err, b.chunks = err, nil
+			b.hold(-b.held)
 			b.Conn.Close()
 		}
-		b.hold(-freed)
-		b.account.Add(-freed)
-		b.changed.Broadcast()
-	}
-}
-
-// send writes for as long as the other side takes something in each Stall.
-func (b *OutputBuffer) send(chunk []byte) error {
-	defer b.Conn.SetWriteDeadline(time.Time{})
-	for {
-		b.Conn.SetWriteDeadline(time.Now().Add(b.limits.Stall))
-		n, err := b.Conn.Write(chunk)
-		if n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
+		if b.awaited && !b.full() {
+			b.awaited = false
+			b.wake()
 		}
-		chunk = chunk[n:]
 	}
 }
 
@@ -146,13 +104,10 @@ func (b *OutputBuffer) Drain() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for b.held > 0 {
-		b.changed.Wait()
+		b.drained.Wait()
 	}
 	return b.err
 }
 
 // SetWriteDeadline does nothing: the output buffer times its writes itself.
 func (b *OutputBuffer) SetWriteDeadline(time.Time) error { return nil }
-
-// SetDeadline sets only the read deadline.
-func (b *OutputBuffer) SetDeadline(t time.Time) error { return b.SetReadDeadline(t) }

@@ -34,19 +34,6 @@ func (r *ReplyReader) Next() ([]byte, error) {
 	return reply, nil
 }
 
-// Discard frees what has been framed of a reply that is not whole yet. Next will return only the rest.
-func (r *ReplyReader) Discard() {
-	r.start += r.scanned
-	r.scanned = 0
-}
-
-// CutReply splits off the first of some whole and well-formed replies.
-func CutReply(replies []byte) (first, rest []byte) {
-	r := ReplyReader{buffer: buffer{data: replies}}
-	first, _ = r.Next()
-	return first, replies[len(first):]
-}
-
 // frameValue measures the first value, less the values inside it. The size is 0 if it is not whole yet.
 func frameValue(in []byte) (size, children int, err error) {
 	if len(in) == 0 {
@@ -73,4 +60,11 @@ func frameValue(in []byte) (size, children int, err error) {
 		return 0, 0, nil
 	}
 	return size + n + 2, 0, nil
+}
+
+// CutReply splits off the first of some whole and well-formed replies.
+func CutReply(replies []byte) (first, rest []byte) {
+	r := ReplyReader{buffer: buffer{data: replies}}
+	first, _ = r.Next()
+	return first, replies[len(first):]
 }

@@ -5,10 +5,15 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // ErrTooLarge says that a request is over the limit. The reader skips it, and can be used further.
 var ErrTooLarge = errors.New("request is too large")
+
+// ErrNoRoom says that a large request has to wait for its turn at the budget.
+var ErrNoRoom = errors.New("no room for a large request yet")
 
 // RequestReader splits a client's input into requests.
 // Only Fill does I/O, so the caller knows where each batch ends.
@@ -16,10 +21,16 @@ type RequestReader struct {
 	buffer
 	// Limit is the most bytes that one request may take on the wire.
 	Limit int
-	// Account, if set, is charged for the buffer while a request is half received.
-	Account *Account
-	charged int64
-	began   time.Time // when that request's first part had been read
+
+	// Retained is how many bytes of earlier requests wait for the client to finish them, as those of a MULTI do.
+	// They count as a part of the present request.
+	Retained int
+
+	// These are for a large request, if the reader has joined a Budget.
+	claim   *wait.Claim
+	stall   *StallTimer
+	most    int       // the bytes that the present request may come to
+	movedAt time.Time // when it last grew by Small bytes
 
 	words [][]byte
 	// A request that is not whole yet has been checked up to scanned, and lacks
@@ -36,44 +47,55 @@ func NewRequestReader(src io.Reader, limit int) *RequestReader {
 	return &RequestReader{buffer: buffer{src: src}, Limit: limit}
 }
 
-// Fill reads from the source once. It invalidates what was returned before.
-// If the source has nothing yet and says so with an error, Fill may be called again.
-func (r *RequestReader) Fill() error {
-	size := r.nextSize()
-	halfReceived := r.Account != nil && r.Buffered() > 0
-	if halfReceived {
-		if r.start > 0 || r.charged == 0 {
-			r.began = time.Now()
-		}
-		r.Account.waitSince(input, r.began)
-		if !r.charge(int64(size)) {
-			return net.ErrClosed
-		}
-	} else if r.charged > 0 {
-		r.charge(0)
-	}
-	err := r.fill(size)
-	if halfReceived && err == nil {
-		r.Account.waitSince(input, time.Time{})
-	}
-	return err
+// Join has the reader claim memory for large requests. If it has to wait for that, wake is called when it may go on.
+func (r *RequestReader) Join(budget *Budget, conn net.Conn, wake func()) {
+	r.claim, r.stall = budget.Requests.NewClaim(wake), budget.NewStallTimer(conn, "sending its request")
 }
 
-// MayWaitForRoom reports whether a request is so large that Fill might have to wait for the budget.
-func (r *RequestReader) MayWaitForRoom() bool { return r.Buffered() >= busyBuffer/2 }
-
-// charge has a large request wait for room, but not for ever: the room may all be
-// held by other half-received requests, and then one of them has to be given up.
-func (r *RequestReader) charge(size int64) bool {
-	more := size - r.charged
-	r.charged = size
-	for more > 0 && size > busyBuffer && time.Since(r.began) < patienceWhenShort {
-		if r.Account.Reserve(more) {
-			return true
-		}
-		time.Sleep(searchPause)
+// Close gives back what the reader holds of a budget.
+func (r *RequestReader) Close() {
+	if r.claim != nil {
+		r.stall.Stop()
+		r.claim.Release()
 	}
-	return more == 0 || r.Account.Add(more)
+}
+
+// Fill reads from the source once. It invalidates what was returned before.
+// After ErrNoRoom, or the source's own error for having nothing yet, it may be called again.
+func (r *RequestReader) Fill() error {
+	if r.claim == nil {
+		return r.buffer.Fill()
+	}
+	size, before := r.nextSize(), r.Retained+r.Buffered()
+	if r.Buffered() < Small {
+		size = min(size, Small)
+	} else {
+		size = min(size, r.most)
+	}
+	if before < Small {
+		r.claim.Keep(0) // An earlier request's claim ends only now, when its connection has room for the next.
+		return r.fill(size, Small)
+	}
+	if r.claim.Held() == 0 {
+		claim := r.most
+		if r.Retained > 0 { // A claim that had to grow later could wait for ever, on others that do the same.
+			claim = 2 * r.Limit
+		}
+		if !r.claim.Take(claim) {
+			return ErrNoRoom
+		}
+		r.movedAt = time.Now()
+	}
+	err := r.fill(size, Small-1) // So less than Small bytes of the next request are left over.
+	if (r.Retained+r.Buffered())/Small != before/Small {
+		r.movedAt = time.Now()
+	}
+	if err != nil {
+		r.stall.Start(r.movedAt)
+	} else {
+		r.stall.Stop()
+	}
+	return err
 }
 
 // Next returns the words of the next request, or nil if Fill must come first.
@@ -131,7 +153,10 @@ func (r *RequestReader) array() (whole bool, err error) {
 			return false, ErrTooLarge
 		}
 		if size == 0 || end+2 > len(in) {
-			r.scanned, r.missing = at, missing
+			r.scanned, r.missing, r.most = at, missing, r.Limit+maxHeader
+			if missing == 1 && size > 0 {
+				r.most = end + 2
+			}
 			return false, nil
 		}
 		if !endsLine(in[end:]) {

@@ -39,7 +39,6 @@ type conn struct {
 	server   *Server
 	fromNode bool
 	task     *eventloop.Task
-	account  *resp.Account
 	out      *resp.OutputBuffer // the socket, with what the client has yet to read
 	secure   *tls.Conn          // over the output buffer, or nil
 	requests *resp.RequestReader
@@ -66,21 +65,22 @@ func newConn(s *Server, id int64, socket net.Conn, port view.Port) *conn {
 	c.task = s.loop.NewTask()
 	c.stopping, c.stop = context.WithCancel(context.Background())
 	socket = c.task.Attach(socket)
-	c.account = s.shared.Budget.Open(socket)
 	c.session = s.commands.NewSession(redis.Conn{
 		ID: id, Port: port, Local: socket.LocalAddr(), Remote: socket.RemoteAddr(), Stopping: c.stopping.Done(), LoggedIn: c.loggedIn,
-		Account: c.account, Submit: c.submit,
+		Submit: c.submit,
 	})
-	c.out = resp.NewOutputBuffer(socket, &s.outputLimits, c.account)
+	c.out = resp.NewOutputBuffer(socket, s.shared.Budget, c.task.Wake)
 	var stream net.Conn = stoppable{c.out, c}
 	if s.TLS != nil && !c.fromNode {
 		c.secure = tls.Server(stream, s.TLS)
 		stream = records{c.secure}
 	}
 	c.requests = resp.NewRequestReader(stream, maxRequestBeforeLogin)
-	c.requests.Account = c.account
+	if !c.fromNode { // Another node has claimed memory of its own for each request, and its link must never wait.
+		c.requests.Join(s.shared.Budget, socket, c.task.Wake)
+	}
 	c.pipeline = s.shared.New(pipeline.Conn{
-		ID: id, FromNode: c.fromNode, Task: c.task, Account: c.account, OutputBuffer: c.out, Stream: stream, Counters: &c.counters,
+		ID: id, FromNode: c.fromNode, Task: c.task, OutputBuffer: c.out, Stream: stream, Counters: &c.counters,
 	})
 	c.loginTimer = time.AfterFunc(loginTimeout, c.stopReading)
 	return c
@@ -126,20 +126,15 @@ func (c *conn) loggedIn() {
 // node has answered, starts new ones, and writes the replies. The event loop runs it again when there is
 // more input or another answer. An error ends the connection.
 func (c *conn) serve() error {
-	const requestsPerClockRead = 16
 	c.pipeline.Advance()
-	for n := 1; !c.pipeline.Full(); n++ {
-		if n%requestsPerClockRead == 0 && c.task.SliceUsed() {
-			c.task.Wake()
-			return nil
-		}
+	for !c.pipeline.Full() && !c.pipeline.SliceUsed() {
 		words, err := c.requests.Next()
 		switch {
 		case words != nil:
 			err = c.dispatch(words)
 		case err == nil: // No whole request is left in the buffer.
 			c.pipeline.Flush()
-			if err = c.readBatch(); err == eventloop.ErrWouldBlock {
+			if err = c.readBatch(); err == eventloop.ErrWouldBlock || err == resp.ErrNoRoom && c.stopping.Err() == nil {
 				return nil
 			}
 		case errors.Is(err, resp.ErrTooLarge) && c.session.LoggedIn():
@@ -160,9 +155,7 @@ func (c *conn) serve() error {
 
 // readBatch reads the socket once. The requests that this brings are a batch.
 func (c *conn) readBatch() error {
-	if c.requests.MayWaitForRoom() {
-		c.task.Detach()
-	}
+	c.requests.Retained = c.session.Retained()
 	if err := c.requests.Fill(); err != nil {
 		return err
 	}
@@ -173,6 +166,11 @@ func (c *conn) readBatch() error {
 
 // dispatch answers or starts one request. An error ends the connection.
 func (c *conn) dispatch(words [][]byte) error {
+	if c.fromNode {
+		if words = c.pipeline.TakeNote(words); words == nil {
+			return nil
+		}
+	}
 	c.inBatch++
 	request, err := c.pipeline.Parse(words)
 	switch {
@@ -221,10 +219,7 @@ func (c *conn) runSessionCommand(own *redis.Command, words [][]byte) error {
 	if earlierFinished {
 		c.pipeline.Drain()
 	}
-	reply, err := c.session.Run(own, words, c.pipeline.Buffer(), c.pipeline.Arrived()+backend.AnswerWithin)
-	if slow && !earlierFinished { // A login is slow on purpose, and must not use up the time of the requests behind it.
-		c.pipeline.BeginBatch()
-	}
+	reply, err := c.session.Run(own, words, c.pipeline.Buffer(), c.server.node.Uptime()+backend.AnswerWithin)
 	if err == redis.ErrSubmitted {
 		return nil
 	} else if err != nil && err != redis.ErrQuit {
@@ -244,6 +239,7 @@ func (c *conn) stopReading() {
 func (c *conn) close(reason error) {
 	c.task.Detach()
 	c.loginTimer.Stop()
+	c.requests.Close()
 	c.pipeline.Close()
 	if c.out.Drain() == nil && !errors.Is(reason, io.EOF) {
 		c.hangUp()
@@ -251,7 +247,6 @@ func (c *conn) close(reason error) {
 	c.stop()
 	c.session.Close()
 	c.out.Close()
-	c.account.Close()
 	c.task.End()
 	c.server.release(c)
 	close(c.closed)

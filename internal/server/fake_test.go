@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -162,7 +163,7 @@ type fakeChain struct {
 	unconfirm   atomic.Int32 // so many Confirms will fail
 	standsStill atomic.Bool
 	failingOver atomic.Bool
-	runningLong atomic.Bool
+	moving      atomic.Bool  // requests may wait for as long as it is held
 	diskDelay   atomic.Int64 // for each read; if it is set, nothing is in memory
 	headLostAt  atomic.Pointer[time.Time]
 
@@ -174,6 +175,7 @@ type fakeChain struct {
 	next    view.Position
 	watches kv.Watches
 	held    bool
+	commits int
 	refusal error // for every write
 	dirty   map[string]bool
 	effects kv.Batch
@@ -215,6 +217,7 @@ func (f *fakeChain) commitLocked() {
 	}
 	f.effects, f.writes, f.reads = nil, nil, f.reads[:0]
 	clear(f.dirty)
+	f.commits++
 	f.currentAsOf = f.askedAt
 }
 
@@ -248,6 +251,7 @@ func (r *fakeReplica) Await(read chain.Read) {
 		read.Ready(0, chain.ErrElsewhere)
 	} else if r.held {
 		r.reads, r.askedAt = append(r.reads, read), chain.Time(clock.Add(1))
+		giveUp(r.fakeChain, &r.reads, read, func() { read.Ready(0, chain.ErrStalled) })
 	} else {
 		read.Ready(1, nil)
 	}
@@ -274,19 +278,49 @@ func (r *fakeReplica) Write(write chain.Write) {
 	r.effects, r.writes = append(r.effects, effects...), append(r.writes, write)
 	if !r.held {
 		r.commitLocked()
+	} else {
+		giveUp(r.fakeChain, &r.writes, write, func() { write.Done(chain.ErrInDoubt) })
 	}
+}
+
+// giveUp fails a request if the chain commits nothing for as long as a real one would wait (W9).
+func giveUp[T comparable](f *fakeChain, waiting *[]T, request T, fail func()) {
+	commits := f.commits
+	time.AfterFunc(backend.StartWithin, func() {
+		f.locked(func() {
+			if i := slices.Index(*waiting, request); i >= 0 && f.commits == commits && !f.moving.Load() {
+				*waiting = slices.Delete(*waiting, i, i+1)
+				fail()
+			}
+		})
+	})
 }
 
 func (*fakeReplica) ChainTime() kv.Timestamp { return kv.Timestamp(time.Now().UnixMilli()) }
 
 type fakeReading fakeChain
 
-func (r *fakeReplica) State(...[]byte) kv.Reading {
+// State copies the keys that are named, since a streamed read keeps its state open.
+func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
 	if delay := r.diskDelay.Load(); delay > 0 {
 		time.Sleep(time.Duration(delay))
 	}
 	r.stateMu.RLock()
-	return (*fakeReading)(r.fakeChain)
+	if len(keys) == 0 {
+		return (*fakeReading)(r.fakeChain)
+	}
+	defer r.stateMu.RUnlock()
+	var copied kv.Batch
+	for _, key := range slices.CompactFunc(slices.Clone(keys), bytes.Equal) {
+		r.committed.Fields(key, nil, func(field, value []byte) bool {
+			copied.Add(kv.Op{Kind: kv.Put, Key: key, Field: field, Value: value})
+			return true
+		})
+	}
+	snapshot := &fakeChain{committed: kv.NewMemory()}
+	snapshot.committed.Apply(copied)
+	snapshot.stateMu.RLock()
+	return (*fakeReading)(snapshot)
 }
 
 func (r *fakeReplica) Peek(...[]byte) backend.Peek {
@@ -320,8 +354,6 @@ func (r *fakeReplica) Confirm(ticket chain.Ticket) bool {
 func (r *fakeReplica) TailStandsStill() bool { return r.standsStill.Load() }
 
 func (r *fakeReplica) FailingOver() bool { return r.failingOver.Load() }
-
-func (r *fakeReplica) RunningLong() bool { return r.runningLong.Load() }
 
 func (r *fakeReplica) HeadLost() (time.Duration, bool) {
 	if at := r.headLostAt.Load(); at != nil {

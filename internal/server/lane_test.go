@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -317,105 +316,6 @@ func TestOnlyClientsThatFollowTheMapAreMoved(t *testing.T) {
 	})
 }
 
-func TestAFullQueueHoldsTheClientBack(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.chains[0].hold()
-		const writes = 100
-		c.nodes["a"].server.shared.Budget.Open(nil).Add(pipeline.ClientMemory / 4 * 3)
-		client := c.connect("a")
-		go client.send(slices.Repeat([]string{"SET b " + strings.Repeat("x", 1000)}, writes)...)
-		for left := writes; left > 0; {
-			synctest.Wait()
-			waiting := len(c.chains[0].writes)
-			if waiting == 0 || waiting > pipeline.MinQueued/2000+1 {
-				t.Fatalf("%d writes are under way", waiting)
-			}
-			c.chains[0].commit()
-			client.want(slices.Repeat([]string{"+OK"}, waiting)...)
-			left -= waiting
-		}
-	})
-}
-
-func TestLargeRepliesDoNotPileUp(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		client := c.connect("b")
-		for range 16 {
-			client.send("APPEND b " + strings.Repeat("x", 60_000)).want(":...")
-		}
-		c.nodes["b"].server.shared.Budget.Open(nil).Add(pipeline.ClientMemory/4*3 - 4<<20)
-		c.chains[0].hold()
-		c.chains[1].hold()
-		c.connect("a").send("APPEND b x")
-		c.chains[0].wantWaiting(t, 1, 0)
-		client.send("SET a 1").send(slices.Repeat([]string{"GET b", "get b"}, 10)...)
-		c.chains[0].wantWaiting(t, 1, 20)
-		c.chains[0].commit()
-		synctest.Wait()
-		if queued := c.nodes["b"].server.Stats().QueuedBytes; queued < 1<<20 || queued > 6<<20 {
-			t.Errorf("%d bytes of replies wait behind the write", queued)
-		}
-		c.chains[1].commit()
-		client.want("+OK").want(slices.Repeat([]string{"$960001 xxx..."}, 20)...)
-	})
-}
-
-func TestANodeWithNoRoomRefusesLargeReadsAndServesSmallOnes(t *testing.T) {
-	for _, used := range []int64{pipeline.ClientMemory / 4 * 3, pipeline.ClientMemory} {
-		simulate(t, func(t *testing.T, c *cluster) {
-			client, server := c.connect("b"), c.nodes["b"].server
-			for range 16 {
-				client.send("APPEND b " + strings.Repeat("x", 60_000)).want(":...")
-			}
-			others := server.shared.Budget.Open(nil)
-			others.Add(used)
-			c.chains[0].hold()
-			c.chains[1].hold()
-			c.connect("a").send("APPEND b x")
-			c.chains[0].wantWaiting(t, 1, 0)
-			began := time.Now()
-			client.send("SET a 1").send(slices.Repeat([]string{"GET b", "get b"}, 10)...)
-			c.chains[0].wantWaiting(t, 1, 20)
-			c.chains[0].commit()
-			synctest.Wait()
-			if queued := server.Stats().QueuedBytes; queued > 64<<10 {
-				t.Errorf("%d bytes of replies wait behind the write", queued)
-			}
-			c.chains[1].commit()
-			client.want("+OK").want(slices.Repeat([]string{"-TRYAGAIN overloaded: too many large replies..."}, 20)...)
-			if waited := time.Since(began); waited > backend.AnswerWithin {
-				t.Errorf("the refusals took %v", waited)
-			}
-			client.send("GET a").want("$1 1")
-
-			client.send("GET b")
-			time.Sleep(backend.AnswerWithin / 2)
-			others.Close()
-			client.want("$960001 xxx...")
-		})
-	}
-}
-
-func TestAClientThatDoesNotReadIsHeldBack(t *testing.T) {
-	for _, appends := range []int{1, 16} { // Small and large replies take different paths.
-		simulate(t, func(t *testing.T, c *cluster) {
-			client, server := c.connect("a"), c.nodes["a"].server
-			for range appends {
-				client.send("APPEND b " + strings.Repeat("x", 60_000)).want(":...")
-			}
-			size, limit := appends*60_000, server.outputLimits.Each
-			reads := int(limit) * 3 / 2 / size
-			go client.send(append(slices.Repeat([]string{"GET b"}, reads), "INCR a")...)
-			time.Sleep(server.outputLimits.Stall / 2)
-			if unread := server.Stats().BufferedBytes; unread < limit || unread > limit+1<<20 {
-				t.Errorf("%d bytes of replies are unread, and the limit is %d", unread, limit)
-			}
-			c.connect("a").send("GET a").want("$-1")
-			client.want(slices.Repeat([]string{fmt.Sprintf("$%d xxx...", size)}, reads)...).want(":1")
-		})
-	}
-}
-
 func TestAReadGivesWayOnlyInAFailoverAndOnlyToManyOthers(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.dirty(t)
@@ -481,11 +381,11 @@ func TestAStuckChainHoldsUpNoOtherOnTheSameLink(t *testing.T) {
 		c.dirty(t)
 		began := time.Now()
 		var readers []*client
-		for range 8 { // enough for every link that carries reads
+		for range 8 {
 			readers = append(readers, c.connect("d").send("GET b", "GET b"))
 		}
-		// Together these are more than a client's connection may have under way.
-		for range 2 * pipeline.MaxQueued / 60_000 {
+		// Together these are far more than the window of writes.
+		for range 500 {
 			c.connect("d").send("SET {b}other " + strings.Repeat("x", 60_000))
 			synctest.Wait()
 		}
@@ -493,56 +393,13 @@ func TestAStuckChainHoldsUpNoOtherOnTheSameLink(t *testing.T) {
 		if waited := time.Since(began); waited > 0 {
 			t.Errorf("the healthy chain's replies took %v", waited)
 		}
+		c.connect("d").send("SET a " + strings.Repeat("x", 60_000)).want("+OK")
+		if waited := time.Since(began); waited > backend.StartWithin/4 {
+			t.Errorf("a save on the healthy chain took %v", waited)
+		}
 		c.chains[0].commit()
 		for _, reader := range readers {
 			reader.want("$1 1", "$1 1")
 		}
-	})
-}
-
-func TestALargeReadDoesNotFollowAWrite(t *testing.T) {
-	for _, node := range []string{"a", "d"} {
-		simulate(t, func(t *testing.T, c *cluster) {
-			connect := func() *client { return c.connect(node).send("SET {b}n 0").want("+OK") }
-			client := connect()
-			for range 16 {
-				client.send("APPEND b " + strings.Repeat("x", 60_000)).want(":...")
-			}
-			const large = "MGET {b}n b b b"
-			inOneCommit := func(requests ...string) {
-				c.chains[0].hold()
-				client.send(requests...)
-				synctest.Wait()
-				c.chains[0].locked(func() { c.chains[0].held = false })
-				c.chains[0].commit()
-			}
-			inOneCommit("INCR {b}n", large, "INCR {b}n")
-			client.want(":1", "*4 $1 1 $960000 x...", ":2")
-			inOneCommit("INCR {b}n", large, "INCR {b}n")
-			client.want(":3", "*4 $1 3 $960000 x...", ":4")
-
-			c.nodes["a"].cut(false)
-			synctest.Wait()
-			client = connect()
-			inOneCommit("INCR {b}n", large)
-			client.want(":1", "*4 $1 1 $960000 x...")
-		})
-	}
-}
-
-func TestClientsTakeTurnsAtAHeadThatRunsLongWrites(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.chains[0].hold()
-		c.chains[0].runningLong.Store(true)
-		greedy := c.connect("a").send("INCR b", "INCR b", "INCR b")
-		c.chains[0].wantWaiting(t, 1, 0)
-		polite := c.connect("a").send("INCR b")
-		c.chains[0].wantWaiting(t, 2, 0)
-		c.chains[0].runningLong.Store(false)
-		c.chains[0].commit()
-		polite.want(":2")
-		c.chains[0].wantWaiting(t, 2, 0)
-		c.chains[0].commit()
-		greedy.want(":1", ":3", ":4")
 	})
 }

@@ -80,17 +80,19 @@ func TestATransactionHoldsBoundedMemory(t *testing.T) {
 		set := func(size int) string {
 			return string(command.AppendBulk(command.AppendBulk(command.AppendBulk(command.AppendArray(nil, 3), "SET"), "b"), strings.Repeat("v", size)))
 		}
-		budget := c.nodes["d"].server.shared.Budget
+		requests := c.nodes["d"].server.shared.Budget.Requests
+		all := requests.Free()
+		used := func() int { return all - requests.Free() }
 		client := c.connect("d").send("MULTI").want("+OK")
 		for range 3 {
 			client.send(set(command.MaxValue)).want("+QUEUED")
 		}
-		if synctest.Wait(); budget.Used() < 2*command.MaxValue {
-			t.Errorf("the budget knows of only %d bytes", budget.Used())
+		if synctest.Wait(); used() < 2*command.MaxValue {
+			t.Errorf("the budget knows of only %d bytes", used())
 		}
 		client.send(set(command.MaxValue)).want("-ERR transaction exceeds...").send("EXEC").want("-EXECABORT...")
-		if synctest.Wait(); budget.Used() > 2*command.MaxValue {
-			t.Errorf("%d bytes are still counted", budget.Used())
+		if synctest.Wait(); used() > 2*command.MaxValue {
+			t.Errorf("%d bytes are still counted", used())
 		}
 		// A request that is too large to be read is refused elsewhere, and must doom the transaction too.
 		client.send("MULTI", "SET b 1").want("+OK", "+QUEUED").send(set(6 << 20)).want("-ERR request exceeds...")

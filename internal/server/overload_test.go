@@ -2,12 +2,21 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/pipeline"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // flood has each connection send so many reads from the disk at once, and returns a function that waits for their replies.
@@ -50,5 +59,211 @@ func TestAConnectionsWritesKeepTheirOrderUnderAFlood(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 			client.send(append(writes, "SET b last")...).want(slices.Repeat([]string{"+OK"}, 11)...).send("GET b").want("$4 last")
 		}
+	})
+}
+
+// eachRoute runs a test on the head of chain 0, and on a node that forwards to it.
+func eachRoute(t *testing.T, test func(t *testing.T, c *cluster, node string)) {
+	for _, node := range []string{"a", "d"} {
+		t.Run(node, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *cluster) {
+				c.chains[0].setMembers("a")
+				c.tell("a", "d")
+				test(t, c, node)
+				c.wantNothingHeld()
+			})
+		})
+	}
+}
+
+// wantNothingHeld ends all connections, and checks that the nodes have all their shares back.
+func (c *cluster) wantNothingHeld() {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	for _, name := range []string{"d", "a"} {
+		server := c.nodes[name].server
+		server.Shutdown(ctx)
+		b, fresh := server.shared.Budget, resp.NewBudget(nil)
+		got := []int{b.Requests.Free(), b.Replies.Free(), b.Relays.Free(), int(b.Queued.Free()), int(b.Unread.Free()), server.shared.Window.Free()}
+		want := []int{fresh.Requests.Free(), fresh.Replies.Free(), fresh.Relays.Free(), int(fresh.Queued.Free()), int(fresh.Unread.Free()), pipeline.WriteWindow}
+		if !slices.Equal(got, want) {
+			c.t.Errorf("node %s has %v free, want %v", name, got, want)
+		}
+	}
+}
+
+// pour sends requests for as long as the node takes to read them.
+func (c *client) pour(requests ...[]byte) *client {
+	go c.socket.Write(slices.Concat(requests...))
+	synctest.Wait()
+	return c
+}
+
+var mib = strings.Repeat("x", command.MaxValue)
+
+func TestSaversTakeTurnsAndPurchasesDoNotWait(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		const savers, saves, size = 20, 30, 50_000
+		f := c.chains[0]
+		f.hold()
+		var clients sync.WaitGroup
+		var saved [savers]atomic.Int64
+		for i := range savers {
+			client := c.connect(node).pour(bytes.Repeat(encode("SET", "{b}save", mib[:size]), saves))
+			clients.Go(func() {
+				for range saves {
+					client.want("+OK")
+					saved[i].Add(1)
+				}
+			})
+		}
+		buyer := c.connect(node)
+		for round := 1; len(f.writes) > 0; round++ {
+			buyer.send("INCR b")
+			if synctest.Wait(); len(f.effects) > pipeline.WriteWindow+2*size {
+				t.Fatalf("%d bytes are under way", len(f.effects))
+			}
+			f.commit()
+			buyer.want(fmt.Sprint(":", round))
+			synctest.Wait()
+			for i := range saved {
+				if lead := saved[i].Load() - saved[savers-1].Load(); lead > saves/2 || lead < -saves/2 {
+					t.Fatalf("saver %d is %d saves ahead of the last", i, lead)
+				}
+			}
+		}
+		clients.Wait()
+	})
+}
+
+func TestAQueueThatMovesFailsNothing(t *testing.T) { // W9
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		c.chains[0].hold()
+		c.chains[0].moving.Store(true)
+		client := c.connect(node).send("INCR b", "GET b", "INCR b")
+		time.Sleep(time.Minute)
+		c.chains[0].commit()
+		client.want(":1", "$1 1", ":2")
+	})
+}
+
+func TestRepliesOfAnySizeKeepTheirPlaceAmongWrites(t *testing.T) {
+	for _, size := range []int{3000, 100_000, len(mib)} {
+		eachRoute(t, func(t *testing.T, c *cluster, node string) {
+			value := fmt.Sprintf("$%d %s", size, mib[:size])
+			client := c.connect(node).pour(encode("SET", "b", mib[:size])).want("+OK")
+			var requests, replies []string
+			for i := 1; i < 8; i += 2 {
+				requests = append(requests, "INCR {b}n", "MGET b {b}n b", "INCR {b}n", "SET b 1 NX GET", "GET a", "GET b",
+					"MULTI", "GET b", "PING", "GET {b}n", "GET b", "EXEC")
+				replies = append(replies, fmt.Sprint(":", i), fmt.Sprintf("*3 %s $1 %d %[1]s", value, i), fmt.Sprint(":", i+1), value, "$-1", value,
+					"+OK", "+QUEUED", "+QUEUED", "+QUEUED", "+QUEUED", fmt.Sprintf("*4 %s +PONG $1 %d %[1]s", value, i+1))
+			}
+			c.chains[0].hold()
+			client.pour([]byte(strings.Join(requests, "\n") + "\n"))
+			c.chains[0].locked(func() { c.chains[0].held = false })
+			c.chains[0].commit()
+			client.want(replies...)
+		})
+	}
+}
+
+// hugeRead has a reply that is larger than an output buffer can be.
+func hugeRead() []byte {
+	return encode(append([]string{"MGET"}, slices.Repeat([]string{"b"}, 70)...)...)
+}
+
+func TestAStreamedReplyIsOfOneInstantAndHoldsUpNobodyElse(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		other := c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
+		slow := c.connect(node).pour(hugeRead(), encode("INCR", "{b}n"))
+		time.Sleep(resp.StallLimit / 2)
+		if stats := c.nodes[node].server.Stats(); stats.BufferedBytes > 66<<20 || stats.BufferedBytes < 60<<20 {
+			t.Errorf("%d bytes are unread", stats.BufferedBytes)
+		}
+		other.send("GET b", "SET b new", "GET {b}n").want("$1048576 x...", "+OK", "$-1")
+		slow.want("*70"+strings.Repeat(" $1048576 "+mib, 70), ":1")
+	})
+}
+
+func TestHalfAReplyIsNeverFollowedByAnother(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].setMembers("a")
+		c.tell("a", "d")
+		slow := c.connect("d").pour(encode("SET", "b", mib)).want("+OK").pour(hugeRead(), encode("PING"))
+		c.nodes["a"].cut(false)
+		slow.want("EOF")
+		c.wantNothingHeld()
+	})
+}
+
+func TestOnlyAClientThatHasStoppedIsCutOff(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		server, save := c.nodes[node].server, encode("SET", "{b}save", mib)
+		c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
+		deaf, mute := c.connect(node).send("GET b"), c.connect(node).pour(save[:len(save)/2])
+		steady, idle := c.connect(node).send("GET b"), c.connect(node)
+		var slowly sync.WaitGroup
+		slowly.Go(func() {
+			for piece := range slices.Chunk(save, resp.Small) {
+				time.Sleep(resp.StallLimitWhenShort / 2)
+				steady.socket.Write(piece)
+			}
+		})
+		slowly.Go(func() { io.Copy(io.Discard, pace{steady.socket}) })
+		time.Sleep(2 * resp.StallLimitWhenShort)
+		if n := server.Stats().Stalled; n != 0 {
+			t.Errorf("%d clients were cut off while nobody needed their memory", n)
+		}
+		server.shared.Budget.Unread.Used.Add(1 << 30)
+		time.Sleep(resp.StallLimit)
+		server.shared.Budget.Unread.Used.Add(-1 << 30)
+		if n := server.Stats().Stalled; n != 2 {
+			t.Errorf("%d clients were cut off, want 2", n)
+		}
+		deaf.want("EOF")
+		mute.want("EOF")
+		idle.send("STRLEN {b}save").want(":1048576")
+		steady.socket.Close()
+		slowly.Wait()
+	})
+}
+
+// pace reads at twice the speed that counts as progress when memory is short.
+type pace struct{ io.Reader }
+
+func (p pace) Read(buffer []byte) (int, error) {
+	const step = resp.Small / 8
+	time.Sleep(resp.StallLimitWhenShort / 16)
+	return p.Reader.Read(buffer[:step])
+}
+
+func TestWithNoMemoryToSpareLargeRequestsWaitAndSmallOnesGoOn(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
+		budget := c.nodes[node].server.shared.Budget
+		var others []*wait.Claim
+		for _, memory := range []*wait.Semaphore{budget.Requests, budget.Replies, budget.Relays} {
+			others = append(others, memory.NewClaim(nil))
+			others[len(others)-1].Take(memory.Free())
+		}
+		budget.Queued.Used.Add(1 << 30)
+		reader, swapper := c.connect(node).send("GET b", "GET b"), c.connect(node).send("SET b 1 NX GET")
+		writer := c.connect(node).pour(encode("SET", "{b}other", mib))
+		c.connect(node).pour(bytes.Repeat([]byte("INCR {b}n\nGET a\n"), 100)).want(slices.Repeat([]string{":...", "$-1"}, 100)...)
+		time.Sleep(time.Minute)
+		c.connect(node).send("EXISTS {b}other").want(":0")
+		synctest.Wait()
+		if unread := c.nodes[node].server.Stats().BufferedBytes; unread > 0 {
+			t.Errorf("%d bytes of large replies were made", unread)
+		}
+		for _, claim := range others {
+			claim.Release()
+		}
+		budget.Queued.Used.Add(-1 << 30)
+		reader.want("$1048576 x...", "$1048576 x...")
+		swapper.want("$1048576 x...")
+		writer.want("+OK")
 	})
 }

@@ -26,7 +26,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/eventloop"
 	"github.com/tallow-arcade/picket/internal/footprint"
-	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 	"github.com/tallow-arcade/picket/internal/server/redis"
@@ -52,11 +51,10 @@ type Options struct {
 // Server serves one node's clients.
 type Server struct {
 	Options
-	node         *backend.Node
-	loop         *eventloop.Loop
-	shared       *pipeline.Shared
-	commands     *redis.Node
-	outputLimits resp.OutputLimits
+	node     *backend.Node
+	loop     *eventloop.Loop
+	shared   *pipeline.Shared
+	commands *redis.Node
 
 	mu              sync.Mutex
 	stopping        bool
@@ -75,13 +73,12 @@ func New(options Options) *Server {
 	options.MaxClients = cmp.Or(options.MaxClients, footprint.OpenFiles().Clients)
 	node := &backend.Node{Backend: options.Backend, Name: options.Name, Started: time.Now()}
 	s := &Server{
-		Options:      options,
-		node:         node,
-		loop:         eventloop.New(),
-		shared:       pipeline.NewShared(node, options.Logger),
-		outputLimits: resp.OutputLimits{Each: 64 << 20, Stall: 30 * time.Second},
-		conns:        map[*conn]struct{}{},
-		closed:       traffic.NewStats(),
+		Options: options,
+		node:    node,
+		loop:    eventloop.New(),
+		shared:  pipeline.NewShared(node, options.Logger),
+		conns:   map[*conn]struct{}{},
+		closed:  traffic.NewStats(),
 	}
 	s.commands = &redis.Node{Node: node, MaxClients: s.MaxClients, Stats: s.Stats}
 	if s.Users != nil {
@@ -206,7 +203,8 @@ func (s *Server) Stats() traffic.Stats {
 	defer s.mu.Unlock()
 	stats := s.closed
 	stats.Errors = maps.Clone(stats.Errors)
-	stats.Clients, stats.Accepted, stats.BufferedBytes = s.clients, uint64(s.lastID), s.outputLimits.Held()
+	stats.Clients, stats.Accepted = s.clients, uint64(s.lastID)
+	stats.BufferedBytes, stats.Stalled = s.shared.Budget.Unread.Used.Load(), s.shared.Budget.Stalled.Load()
 	for c := range s.conns {
 		c.counters.AddTo(&stats)
 		stats.QueuedBytes += c.pipeline.Queued()

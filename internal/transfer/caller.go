@@ -17,7 +17,7 @@ const outcomeWithin = time.Second
 // Write hands a client's TRANSFER to a chain's head, which is submit. w must run the request.
 //
 // If the caller wants the outcome, the request runs twice: now, to take the goods, and again as a
-// repeat, just behind its settlement. Only that run is w's, so the reply is what any later repeat will get.
+// repeat, just behind its settlement. The second reply replaces the first, so it is what any later repeat will get.
 func (c *Courier) Write(id view.ChainID, request *command.Request, w chain.Write, submit func(chain.Write)) {
 	submit(&caller{Write: w, request: request, courier: c, chain: id, submit: submit, began: time.Now()})
 }
@@ -34,12 +34,9 @@ type caller struct {
 }
 
 func (c *caller) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
-	effects, _ := c.request.Execute(state, turn, command.RESP2, nil)
-	if turn.Budget.Spent() {
-		return nil
-	}
-	if !c.request.AwaitsOutcome() {
-		return c.Write.Execute(state, turn)
+	effects := c.Write.Execute(state, turn)
+	if turn.Budget.Spent() || !c.request.AwaitsOutcome() {
+		return effects
 	}
 	// The head runs one write at a time, so the settlement cannot slip past before this.
 	c.settled = c.courier.callers.await(c.request.TransferID())

@@ -32,7 +32,7 @@ type Backend interface {
 }
 
 // Replica is this node's replica of one chain. Nothing here waits for another
-// node, and every Done and Ready comes within 1.4 s.
+// node, and every Done and Ready comes within 1.4 s of the chain's last progress (W9).
 //
 // A read goes: Admit (or else Await), Peek (or else State), run the command, Confirm, answer.
 // If Confirm fails, the reply is thrown away and the read starts again with Await.
@@ -52,8 +52,6 @@ type Replica interface {
 	TailStandsStill() bool
 	// FailingOver reports whether a waiting read may be in for a long wait. It takes no lock.
 	FailingOver() bool
-	// RunningLong reports whether the head is busy with a long write. It takes no lock.
-	RunningLong() bool
 	// HeadLost reports whether the chain's head has fallen silent, and how long ago. It takes no lock.
 	HeadLost() (ago time.Duration, lost bool)
 	// Clock tells the chain's time. It takes no lock.

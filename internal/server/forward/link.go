@@ -23,21 +23,17 @@ import (
 
 const (
 	dialTimeout = 500 * time.Millisecond // the greeting included
-	// linkSilence is how long a node may owe a reply before its link counts as broken.
-	// A node that runs answers sooner, whatever state its chains are in.
-	linkSilence = 2 * time.Second
+	// A node that owes replies is pinged after each pingEvery of silence. One that runs answers at once,
+	// however long its queues are, so the link counts as broken after linkSilence.
+	pingEvery   = 200 * time.Millisecond
+	linkSilence = 6 * pingEvery
 	linkIdle    = 30 * time.Second
 
-	maxLinkBytes = 16 << 20  // not yet written
-	keptBatch    = 256 << 10 // A larger buffer is not used again.
-	maxLinkCalls = 1 << 16   // not yet answered
+	keptBatch = 256 << 10 // A larger buffer is not used again.
 )
 
-const (
-	// ErrUnreachable says that the request had no effect, and that another node may do better.
-	ErrUnreachable chain.TryAgain = "the node that serves this key cannot be reached"
-	errLinkFull    chain.TryAgain = "the node that serves this key is overloaded"
-)
+// ErrUnreachable says that the request had no effect, and that another node may do better.
+const ErrUnreachable chain.TryAgain = "the node that serves this key cannot be reached"
 
 // Moved is another node's MOVED. It names the head as that node sees it.
 type Moved string
@@ -48,14 +44,18 @@ func (m Moved) Error() string { return "the head is " + string(m) }
 type Call interface {
 	Words() [][]byte
 	IsWrite() bool
-	// Reserve reports whether a reply that is still arriving may have the given size.
-	// If it may not, the reply is dropped as it arrives, and Deliver gets only its end.
-	Reserve(size int) bool
-	// Release gives back what Reserve took.
-	Release()
 	// Deliver must copy the reply.
 	Deliver(reply []byte)
 	Done(error)
+}
+
+// ClientCall is a Call that a client has sent. Any other must be a write, and has all the credit that it asks for.
+type ClientCall interface {
+	Call
+	// Credit names the client, and says how large a reply there is room for.
+	Credit() (client uint64, room int)
+	// Pause hands the call back, with either the room that it needs or a piece of its reply, which it must copy.
+	Pause(far *Paused, needs int, piece []byte)
 }
 
 // Dialer connects to the named node.
@@ -67,7 +67,6 @@ type Key struct {
 	Node     string
 	Protocol command.Protocol
 	Writes   bool
-	Stripe   uint8
 }
 
 // Links is a node's connections for forwarding, which all its clients share.
@@ -99,7 +98,7 @@ func (ls *Links) Get(key Key) *Link {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.open[key] == nil {
-		l := &Link{Key: key, wake: wait.NewSignal(), calls: map[uint64]Call{}}
+		l := &Link{Key: key, wake: wait.NewSignal(), calls: map[uint64]pending{}}
 		ls.open[key] = l
 		ls.running.Go(func() { ls.run(l) })
 	}
@@ -129,10 +128,7 @@ func (ls *Links) Close() {
 
 // Link is one pipelined connection to another node. It never reconnects, so
 // requests that are sent over the same link arrive in order or not at all.
-//
-// Replies do not keep that order, or one stalled chain would hold up the replies of all the
-// others. Both ends number the requests, from 0 for the greeting, and each reply after the
-// greeting's is preceded by the number of its request, as a RESP integer.
+// wire.go has its protocol.
 type Link struct {
 	Key
 	wake wait.Signal
@@ -140,28 +136,69 @@ type Link struct {
 	mu      sync.Mutex
 	broken  bool
 	out     []byte
-	calls   map[uint64]Call // those that await a reply, by number
-	newest  uint64          // the number of the newest call
-	written uint64          // the calls up to this number may have left this node
+	calls   map[uint64]pending // those that await a reply, by number
+	paused  int
+	newest  uint64 // the number of the newest call
+	written uint64 // the calls up to this number may have left this node
 }
 
-// Send does not block.
+type pending struct {
+	Call
+	inPieces bool
+}
+
+// Send does not block. Its callers bound what a link holds.
 func (l *Link) Send(call Call) {
+	note := Note{Kind: Request, Credit: resp.Small}
+	if client, ok := call.(ClientCall); ok {
+		note.ID, note.Credit = client.Credit()
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
-	case l.broken:
+	if l.broken {
 		call.Done(ErrUnreachable)
-	case len(l.out) >= maxLinkBytes || len(l.calls) >= maxLinkCalls:
-		call.Done(errLinkFull)
-	default:
-		l.out = resp.AppendRequest(l.out, call.Words())
-		l.newest++
-		l.calls[l.newest] = call
-		if l.newest == l.written+1 {
-			l.wake.Wake()
-		}
+		return
 	}
+	l.newest++
+	l.calls[l.newest] = pending{Call: call}
+	l.queue(note, call.Words())
+}
+
+// queue is called with l.mu held.
+func (l *Link) queue(note Note, words [][]byte) {
+	if len(l.out) == 0 {
+		l.wake.Wake()
+	}
+	l.out = note.append(l.out, words)
+}
+
+// Paused is a call that the other node has paused. It must get one of Resume and Drop.
+type Paused struct {
+	link   *Link
+	number uint64
+	call   pending
+}
+
+// Resume gives the call the room that it needs, or asks for its next piece.
+func (p *Paused) Resume() {
+	l := p.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.paused--; l.broken {
+		p.call.Done(ErrUnreachable)
+		return
+	}
+	l.calls[p.number] = p.call
+	l.queue(Note{Kind: Resume, ID: p.number}, nil)
+}
+
+// Drop ends the call, with no further report on it.
+func (p *Paused) Drop() {
+	l := p.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.paused--
+	l.queue(Note{Kind: Drop, ID: p.number}, nil)
 }
 
 // failAll ends the link. A write that may have left this node is in doubt (W4).
@@ -241,56 +278,54 @@ func (l *Link) writeRequests(ctx context.Context, socket net.Conn) error {
 
 func (l *Link) readReplies(socket net.Conn, replies *resp.ReplyReader) error {
 	for {
-		label, _, err := l.next(socket, replies, nil)
+		label, err := l.next(socket, replies)
 		if err != nil {
 			return err
 		}
-		number, _ := strconv.ParseUint(string(bytes.TrimSpace(label[1:])), 10, 64)
-		l.mu.Lock()
-		call := l.calls[number]
-		l.mu.Unlock()
-		if call == nil {
-			return errors.New("a reply to no request")
-		}
-		reply, whole, err := l.next(socket, replies, call)
-		if call.Release(); err != nil {
+		number := parseInt(label)
+		value, err := l.next(socket, replies)
+		if err != nil {
 			return err
 		}
-		l.mu.Lock()
-		delete(l.calls, number)
-		l.mu.Unlock()
-		deliver(call, reply, whole)
+		if number != 0 && !l.deliver(uint64(max(number, -number)), number < 0, value) {
+			return errors.New("a reply to no request")
+		}
 	}
 }
 
-// next waits for the other node's next value. If the call has no room for it, only its end is returned.
-func (l *Link) next(socket net.Conn, replies *resp.ReplyReader, call Call) (value []byte, whole bool, err error) {
-	for whole = true; ; {
+func parseInt(value []byte) int64 {
+	n, _ := strconv.ParseInt(string(bytes.TrimSpace(value[1:])), 10, 64)
+	return n
+}
+
+// next waits for the other node's next value.
+func (l *Link) next(socket net.Conn, replies *resp.ReplyReader) ([]byte, error) {
+	for {
 		if value, err := replies.Next(); value != nil || err != nil {
-			return value, whole, err
-		}
-		if call != nil && !call.Reserve(replies.Buffered()) {
-			replies.Discard()
-			call.Release()
-			whole = false
+			return value, err
 		}
 		if err := l.fill(socket, replies); err != nil {
-			return nil, false, err
+			return nil, err
 		}
 	}
 }
 
 // fill waits for input. It gives up on a node that is silent while it owes a reply, and on an idle link.
 func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
-	owed := false
-	for idle := time.Duration(0); ; idle += linkSilence {
-		socket.SetReadDeadline(time.Now().Add(linkSilence))
-		if err := replies.Fill(); owed || !errors.Is(err, os.ErrDeadlineExceeded) {
+	var silent, idle time.Duration
+	for {
+		socket.SetReadDeadline(time.Now().Add(pingEvery))
+		if err := replies.Fill(); silent >= linkSilence || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
 		l.mu.Lock()
-		owed = len(l.calls) > 0
-		l.broken = !owed && idle >= linkIdle // Under the lock, so that closing puts no write in doubt.
+		if len(l.calls) > 0 {
+			silent += pingEvery
+			l.queue(Note{Kind: Ping}, nil)
+		} else if l.paused == 0 {
+			idle += pingEvery
+			l.broken = idle >= linkIdle // Under the lock, so that closing puts no write in doubt.
+		}
 		closing := l.broken
 		l.mu.Unlock()
 		if closing {
@@ -299,11 +334,35 @@ func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
 	}
 }
 
-func deliver(call Call, reply []byte, whole bool) {
-	if moved, ok := bytes.CutPrefix(reply, []byte("-MOVED ")); ok && whole {
-		_, head, _ := bytes.Cut(bytes.TrimSpace(moved), []byte(" "))
-		call.Done(Moved(head))
-	} else {
-		call.Deliver(reply)
+// deliver ends or pauses a call, and reports whether there was one of that number.
+func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {
+	l.mu.Lock()
+	call, found := l.calls[number]
+	delete(l.calls, number)
+	if found && pauses {
+		l.paused++
 	}
+	l.mu.Unlock()
+	client, isClients := call.Call.(ClientCall)
+	switch {
+	case !found:
+	case pauses && !isClients:
+		(&Paused{l, number, call}).Resume()
+	case pauses && value[0] == ':':
+		client.Pause(&Paused{l, number, call}, int(parseInt(value)), nil)
+	case pauses:
+		client.Pause(&Paused{l, number, pending{client, true}}, 0, content(value))
+	case call.inPieces && value[0] == '$':
+		call.Deliver(content(value))
+	case call.inPieces:
+		call.Done(ErrUnreachable)
+	case bytes.HasPrefix(value, []byte("-MOVED ")):
+		call.Done(Moved(bytes.TrimSpace(value[bytes.LastIndexByte(value, ' '):])))
+	default:
+		call.Deliver(value)
+	}
+	return found
 }
+
+// content returns what a bulk string holds.
+func content(bulk []byte) []byte { return bulk[bytes.IndexByte(bulk, '\n')+1 : len(bulk)-len("\r\n")] }

@@ -44,18 +44,16 @@ func (r Router) send(ctx context.Context, node string, words [][]byte) ([]byte, 
 	}
 }
 
-// ownWrite is a Call with no client behind it, whose reply is small.
+// ownWrite is a Call with no client behind it.
 type ownWrite struct {
 	words [][]byte
 	reply []byte
 	done  chan error
 }
 
-func (w *ownWrite) Words() [][]byte  { return w.words }
-func (w *ownWrite) IsWrite() bool    { return true }
-func (w *ownWrite) Reserve(int) bool { return true }
-func (w *ownWrite) Release()         {}
-func (w *ownWrite) Done(err error)   { w.done <- err }
+func (w *ownWrite) Words() [][]byte { return w.words }
+func (w *ownWrite) IsWrite() bool   { return true }
+func (w *ownWrite) Done(err error)  { w.done <- err }
 
 func (w *ownWrite) Deliver(reply []byte) {
 	w.reply = bytes.Clone(reply)

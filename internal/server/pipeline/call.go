@@ -3,27 +3,33 @@ package pipeline
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/server/forward"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // call is one request. If it cannot be answered at once, it is in the reply
 // queue until its reply is sent, and in a lane until that reply is known.
 type call struct {
 	// While the call is in flight, these belong to the replica, link or disk reader that has it.
-	words   [][]byte // they point into arena, since the connection's buffer moves on
-	arena   []byte
-	request command.Request
-	meter   meter
-	reply   []byte
-	ticket  chain.Ticket
-	source  source
-	needs   int // the least size of its reply, once that has proved large
-	err     error
+	words    [][]byte // they point into arena, since the connection's buffer moves on
+	arena    []byte
+	request  command.Request
+	reply    []byte
+	ticket   chain.Ticket
+	step     step // of a local read
+	room     int  // how large its reply may be: see makeRoom
+	outgrown bool
+	ran      bool // at the head, in its present attempt
+	stream   stream
+	far      *forward.Paused
+	err      error
 
 	progress
 }
@@ -35,19 +41,26 @@ type progress struct {
 	write, direct bool
 	number        uint64
 	arrived       time.Duration
-	size          int // what it adds to Pipeline.queued
+	size          int         // what it adds to Pipeline.queued
+	cost          int         // what it adds to Pipeline.writing
+	credit        int         // the room that its own node has for the reply, if that is another
+	claim         *wait.Claim // for a large reply
+	begun         bool        // a piece of its reply has been sent
 
 	stage     stage
-	reading   bool // it started as a local read
-	following bool // it started as a read behind a write
+	started   time.Duration // its present attempt
+	fence     *atomic.Bool  // its lane's
+	reading   bool          // it started as a local read
+	following bool          // it started as a read behind a write
 	atDisk    bool
 	replica   backend.Replica
 	since     chain.Time    // see Arrived
-	mendedBy  time.Duration // if its last read met damage: when to try again
+	retryAt   time.Duration // after it has met damage
 
-	edit    func(reply []byte) []byte // see EditReply
-	failure error                     // is its reply, if it is set
-	behind  int                       // the bytes of output.waiting that follow its reply
+	edit     func(reply []byte) []byte // see EditReply
+	gathered []byte                    // the pieces so far, if they are for edit
+	failure  error                     // is its reply, if it is set
+	behind   int                       // the bytes of output.waiting that follow its reply
 
 	lane             *lane // nil once it has finished
 	next, nextInLane *call
@@ -62,9 +75,10 @@ const (
 )
 
 const (
-	callOverhead = 1 << 10  // roughly what a call takes besides its words and reply
-	wordOverhead = 24       // a slice header
-	keptInCall   = 32 << 10 // A call that is larger is not used again.
+	callOverhead  = 1 << 10  // roughly what a call takes besides its words and reply
+	entryOverhead = 128      // roughly what a write adds to the log besides its words
+	wordOverhead  = 24       // a slice header
+	keptInCall    = 32 << 10 // A call that is larger is not used again.
 )
 
 var callPool = sync.Pool{New: func() any { return new(call) }}
@@ -85,9 +99,11 @@ func (c *call) parse(words [][]byte) error {
 
 func (c *call) requestSize() int { return callOverhead + len(c.arena) + wordOverhead*len(c.words) }
 
-func (c *call) grow(bytes int) {
-	c.size += bytes
-	c.pipeline.addQueued(bytes)
+// resize counts the call as queued, with so many bytes for its reply.
+func (c *call) resize(reply int) {
+	size := c.requestSize() + reply
+	c.pipeline.addQueued(size - c.size)
+	c.size = size
 }
 
 // recycle leaves a call alone if it was given up on, since its report is still to come.
@@ -96,19 +112,6 @@ func (c *call) recycle() {
 		c.progress, c.reply, c.err = progress{}, c.reply[:0], nil
 		callPool.Put(c)
 	}
-}
-
-func (c *call) deadline() time.Duration {
-	if c.stage == held {
-		return c.arrived + backend.StartWithin
-	}
-	return c.arrived + backend.AnswerWithin
-}
-
-// keep stores a reply that is to be reported, and counts it at once so that the next call sees how much waits.
-func (c *call) keep(reply []byte) {
-	c.reply = reply
-	c.pipeline.addQueued(len(reply))
 }
 
 // These methods make a call a chain.Read. The replica calls Ready once a dirty read may go ahead.
@@ -125,47 +128,50 @@ func (c *call) Ready(ticket chain.Ticket, err error) {
 // A read goes this way too, if it follows an unfinished write of its lane to the head.
 
 func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
-	if !c.write { // A write's reply has a small bound of its own.
-		state = c.meter.over(state, c.pipeline, maxFollowing)
-	}
-	effects, reply := c.request.Execute(state, turn, c.protocol, c.reply)
-	if c.meter.release(); c.meter.refused && !c.write {
-		c.err = errTooLargeToFollow
-		c.pipeline.largeReads.Store(true)
+	// A TRANSFER runs again for its outcome, when it is too late to take it back.
+	repeat := c.ran && c.request.IsTransfer()
+	if c.fence.Load() && !repeat {
+		c.err = errOutgrown
 		return nil
 	}
-	if !c.mayKeep(reply) {
-		effects, reply = nil, command.AppendError(nil, errSwamped.Error())
+	c.outgrown = false
+	effects, reply := c.request.Execute(state, turn, c.protocol, c.reply[:0])
+	if repeat || !c.outgrown && len(reply) <= c.room {
+		c.reply, c.ran = reply, len(reply) > 0
+		return effects
 	}
-	c.keep(reply)
-	return effects
+	c.fence.Store(true)
+	c.err = errOutgrown
+	if c.write {
+		c.room = len(reply)
+	} else {
+		c.step = readInPieces
+	}
+	return nil
 }
 
 // Request lets the node see that a write is a TRANSFER, which it has to finish.
 func (c *call) Request() *command.Request { return &c.request }
 
 func (c *call) Done(err error) {
-	if c.err != errTooLargeToFollow {
+	if c.err != errOutgrown {
 		c.err = err
 	}
 	c.pipeline.report(c)
 }
 
-// These make it a forward.Call, along with Done.
+// These make it a forward.ClientCall, along with Done.
 
 func (c *call) Words() [][]byte       { return c.words }
 func (c *call) IsWrite() bool         { return c.write }
-func (c *call) Reserve(size int) bool { return c.meter.cover(size) }
-func (c *call) Release()              { c.meter.release() }
+func (c *call) Credit() (uint64, int) { return uint64(c.pipeline.conn.ID), c.room }
 
 func (c *call) Deliver(reply []byte) {
-	switch {
-	case !c.meter.refused && c.mayKeep(reply):
-		c.keep(append(c.reply, reply...))
-		c.Done(nil)
-	case c.write:
-		c.Done(chain.ErrInDoubt)
-	default:
-		c.Done(errSwamped)
-	}
+	c.reply = append(c.reply, reply...)
+	c.Done(nil)
+}
+
+func (c *call) Pause(far *forward.Paused, needs int, piece []byte) {
+	c.far, c.room, c.reply = far, max(c.room, needs), append(c.reply, piece...)
+	c.Done(errPaused)
 }

@@ -2,59 +2,58 @@ package pipeline
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/server/backend"
 )
 
-const (
-	// diskReaders is about as many reads as a disk serves at once.
-	diskReaders = 32
-	// diskBacklog has room for as many reads as all connections may have here together, nearly always.
-	diskBacklog = 1 << 16
-)
+// diskReaders is about as many reads as a disk serves at once.
+const diskReaders = 32
 
-// DiskReaders run the reads that memory cannot serve, so that the event loop never waits for
-// the disk, and a pipeline's misses overlap.
+// DiskReaders run the reads that memory cannot serve, and make the pieces of large replies.
+// So the event loop never waits for the disk, and a pipeline's misses overlap.
 type DiskReaders struct {
-	node    *backend.Node
-	calls   chan *call
+	// A read that its client is waiting for does not queue behind those of deep pipelines.
+	// The budget bounds both queues long before they are full.
+	awaited, ahead chan *call
+	movedAt        atomic.Int64 // the uptime at which a read last ended
+
 	running sync.WaitGroup
 	close   func()
 }
 
 func newDiskReaders(node *backend.Node) *DiskReaders {
-	d := &DiskReaders{node: node, calls: make(chan *call, diskBacklog)}
+	d := &DiskReaders{awaited: make(chan *call, 1<<15), ahead: make(chan *call, 1<<15)}
 	for range diskReaders {
-		d.running.Go(d.run)
+		d.running.Go(func() {
+			for c := d.next(); c != nil; c = d.next() {
+				c.readDisk()
+				d.movedAt.Store(int64(node.Uptime()))
+				c.Done(nil)
+			}
+		})
 	}
 	d.close = sync.OnceFunc(func() {
-		close(d.calls)
+		close(d.awaited)
 		d.running.Wait()
 	})
 	return d
 }
 
-func (p *Pipeline) readAtDisk(c *call) {
-	d := p.shared.Disk
-	c.lane.setStage(c, inFlight)
-	c.atDisk = true
-	p.atDisk++
-	d.calls <- c
+func (d *DiskReaders) next() (c *call) {
+	select {
+	case c = <-d.awaited:
+	case c = <-d.ahead:
+	}
+	return c
 }
 
-// run gives a call back without a reply if that is large or cannot be kept, or if the lease
-// has gone. The pipeline then runs it as a large read, which deals with all three.
-func (d *DiskReaders) run() {
-	for c := range d.calls {
-		if d.node.Uptime() >= c.arrived+backend.AnswerWithin {
-			c.Done(backend.ErrReadLate)
-			continue
-		}
-		if reply, ok := c.readDisk(smallReply); ok && c.mayKeep(reply) {
-			c.keep(reply)
-		} else if c.mendedBy == 0 {
-			c.source = large
-		}
-		c.Done(nil)
+func (p *Pipeline) readAtDisk(c *call) {
+	c.atDisk = true
+	p.start(c)
+	if c == p.first {
+		p.shared.Disk.awaited <- c
+	} else {
+		p.shared.Disk.ahead <- c
 	}
 }

@@ -1,9 +1,14 @@
 package pipeline
 
 import (
+	"bytes"
 	"errors"
+	"math"
+	"sync/atomic"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -16,18 +21,18 @@ import (
 //   - They all take one route: the local replica, or one link. A call that needs
 //     another route is held until the earlier ones have finished.
 //   - A read behind an unfinished write follows it to the head, so that
-//     write, read, write, read shares one sync. One that proves large starts again as any other read.
+//     write, read, write, read shares one sync.
 //   - Any other local read is admitted at once, but runs only when it is first. It is
 //     held behind one that followed a write, which may show what the state does not yet.
 //   - A write is held while such reads have yet to run.
-//   - While the head is busy with a long write, a lane that has a write there sends it nothing more.
-//     Clients then take turns, where one pipeline of costly writes would use up all the others' time.
+//   - A call whose reply outgrows its room at the head has no effect, and nor have those behind it. They all start again.
 //   - A call that is turned away starts again, with all that are behind it,
 //     unless one of those is a write that may have taken effect.
 //
 // Lanes are independent, so a chain in trouble delays other chains' replies but
 // does not make their requests fail.
 type lane struct {
+	key         uint64 // in Pipeline.lanes
 	slot        view.Slot
 	chain       view.ChainID
 	first, last *call
@@ -42,7 +47,38 @@ type lane struct {
 	applied   int           // writes that have reported a possible effect
 
 	detour
-	due bool // listed in Pipeline.due
+	// troubledSince is when the first attempt began that has failed, if none has succeeded since. Otherwise it is never.
+	troubledSince time.Duration
+	// fence is set, by the head's goroutine, when a reply outgrows its room. The calls behind it then do not run.
+	fence        atomic.Bool
+	gaveUp       bool // on a call that is still in flight
+	due, blocked bool // listed in Pipeline.due, and in limits.blocked
+}
+
+const never = time.Duration(math.MaxInt64 / 2)
+
+const errGaveWay chain.TryAgain = "the key was being written when its chain lost a member"
+
+func (l *lane) noteTrouble(since time.Duration) { l.troubledSince = min(l.troubledSince, since) }
+
+// deadline is when a call is given up. Waiting for its turn is no reason for that, and a replica or a link gives up
+// by itself when nothing moves (W9). So a call has a deadline only while its lane is in trouble, or the disk may have hung.
+func (p *Pipeline) deadline(c *call) time.Duration {
+	switch {
+	case c.begun:
+		return never
+	case c.atDisk:
+		return max(c.started, time.Duration(p.shared.Disk.movedAt.Load())) + backend.AnswerWithin
+	case c.stage == held:
+		return max(c.arrived, c.lane.troubledSince) + backend.StartWithin
+	}
+	return max(c.arrived, c.lane.troubledSince) + backend.AnswerWithin
+}
+
+// start marks a call as in flight. It must come before the call is handed to anyone.
+func (p *Pipeline) start(c *call) {
+	c.started = p.now
+	c.lane.setStage(c, inFlight)
 }
 
 func (l *lane) push(c *call) {
@@ -85,9 +121,11 @@ func (l *lane) setStage(c *call, stage stage) {
 
 // advance does all that the lane can do without waiting. An empty lane is freed.
 func (p *Pipeline) advance(l *lane) {
-	for l.first != nil {
+	for p.unblock(l); l.first != nil; p.unblock(l) {
 		if !p.settleFirst(l) && !p.startHeld(l) {
-			p.wakeBy(l.first.deadline())
+			if deadline := p.deadline(l.first); p.now < deadline && deadline < never {
+				p.wakeBy(deadline)
+			}
 			if p.holdsUpOthers(l.first) {
 				p.wakeBy(p.now + Patience)
 			}
@@ -101,27 +139,30 @@ func (p *Pipeline) advance(l *lane) {
 // reported on or has run out of time. It returns false if the call must go on waiting.
 func (p *Pipeline) settleFirst(l *lane) bool {
 	c := l.first
-	late := p.now >= c.deadline()
 	switch {
+	case c.stage == reported && p.ended && c.room > resp.Small && !c.write:
+		p.finish(c, errDropped)
+	case c.stage == reported && len(c.gathered) > maxGathered:
+		p.finish(c, errGathered)
 	case c.stage == reported && c.err == nil && c.reading:
 		return p.runRead(c)
-	case c.stage == reported && c.err == nil:
-		p.finish(c, nil)
-	case c.stage == reported && p.mayRestart(c):
-		if l.applied > 0 && c.err == errTooLargeToFollow {
-			p.finish(c, c.err)
-			return true
-		}
-		if l.applied > 0 || late {
-			p.finish(c, backend.ErrNotPlaced)
-			return true
-		}
+	case c.stage == reported && c.err == errPaused:
+		return p.relay(c)
+	case c.stage == reported && c.err == errOutgrown && l.applied == 0:
+		l.troubledSince = never
+		p.noteRoom(c)
 		return p.restart(l)
+	case c.stage == reported && c.err != nil && p.mayRestart(c):
+		l.noteTrouble(c.started)
+		if l.applied == 0 && p.now < p.deadline(c) {
+			return p.restart(l)
+		}
+		p.finish(c, backend.ErrNotPlaced)
 	case c.stage == reported:
 		p.finish(c, c.err)
 	case p.holdsUpOthers(c) && p.now >= c.arrived+Patience && c.replica.FailingOver():
 		p.finish(c, errGaveWay)
-	case !late:
+	case p.now < p.deadline(c):
 		return false
 	case c.stage == held:
 		p.finish(c, backend.ErrNotPlaced)
@@ -136,6 +177,21 @@ func (p *Pipeline) settleFirst(l *lane) bool {
 // finish ends the first call of a lane, with its reply or else the error.
 func (p *Pipeline) finish(c *call, err error) {
 	l := c.lane
+	if c.stage == inFlight {
+		l.gaveUp = true
+	} else {
+		c.endLarge()
+	}
+	switch {
+	case err == nil && !isTrouble(c.reply):
+		l.troubledSince = never
+	case c.stage != held:
+		l.noteTrouble(c.started)
+	}
+	p.endTurn(c)
+	if err == nil && c.room <= resp.Small {
+		c.resize(len(c.reply))
+	}
 	if c.failure = err; err != nil {
 		l.detour.node = "" // It may lead nowhere, and the lane of a hot slot never ends.
 		if turnedAway(err) {
@@ -152,19 +208,22 @@ func (p *Pipeline) finish(c *call, err error) {
 	p.sendFinished(c)
 }
 
+// isTrouble reports whether a reply is another node's word that it has given up.
+func isTrouble(reply []byte) bool {
+	return bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || bytes.HasPrefix(reply, []byte("-INDOUBT"))
+}
+
 // holdsUpOthers reports whether a read waits with many replies queued behind it.
 // A key that was being written when its tail died cannot be read for up to a lease.
 // Such a read is worth holding on its own, but not at the price of all the others.
 func (p *Pipeline) holdsUpOthers(c *call) bool {
-	return c == p.first && c.reading && c.replica != nil && c.stage == inFlight && p.queued.Load() >= MinQueued
+	return c == p.first && c.reading && c.replica != nil && c.stage == inFlight && p.queued.Load() >= minQueue
 }
 
 // mayRestart reports whether a failed call had no effect, and could do better on another try.
 func (p *Pipeline) mayRestart(c *call) bool {
-	if c.following { // A replica that refuses the write may still serve the read behind it.
-		return c.err != errSwamped
-	}
-	return turnedAway(c.err) && !c.direct
+	// A replica that refuses a write may still serve the read behind it.
+	return !c.begun && (c.following || c.err == errOutgrown || turnedAway(c.err) && !c.direct)
 }
 
 // restart makes every call of the lane a held one again, once all have reported.
@@ -178,8 +237,11 @@ func (p *Pipeline) restart(l *lane) bool {
 	}
 	for c := l.first; c != l.held; c = c.nextInLane {
 		l.setStage(c, held)
-		c.reply, c.err = c.reply[:0], nil
+		c.endLarge()
+		c.claim.Release()
+		c.reply, c.gathered, c.claim, c.err = c.reply[:0], nil, nil, nil
 	}
+	l.fence.Store(false)
 	l.held = l.first
 	return true
 }
@@ -188,7 +250,7 @@ func (p *Pipeline) restart(l *lane) bool {
 // node, or to the local replica as a read or a write, and whichever has it reports back.
 func (p *Pipeline) startHeld(l *lane) bool {
 	c := l.held
-	if c == nil || p.now >= c.deadline() || l.first.stage == reported && l.first.err != nil {
+	if c == nil || p.now >= p.deadline(c) || l.first.stage == reported && l.first.err != nil {
 		return false
 	}
 	if p.now < l.pauseUntil {
@@ -196,14 +258,12 @@ func (p *Pipeline) startHeld(l *lane) bool {
 		return false
 	}
 	following := !c.write && l.writes > 0
-	if p.largeReads.Load() && (following || l.followers > 0) || !c.write && !following && l.followers > 0 {
-		return false
-	}
-	if first := l.first; l.writes > 0 && l.link == nil && first.replica != nil && first.replica.RunningLong() {
+	if !c.write && !following && l.followers > 0 {
 		return false
 	}
 	link, err := p.route(l, c, following)
 	if err == errAwaitHead {
+		l.noteTrouble(p.now)
 		p.wakeBy(p.now + retryPause)
 		return false
 	}
@@ -215,12 +275,14 @@ func (p *Pipeline) startHeld(l *lane) bool {
 		return true
 	}
 
-	l.link, l.held = link, c.nextInLane
 	c.following, c.reading = following, link == nil && !c.write && !following
-	l.setStage(c, inFlight)
+	if !p.getShares(c, link != nil) {
+		return false
+	}
+	l.link, l.held, c.fence, c.ran = link, c.nextInLane, &l.fence, false
+	p.start(c)
 	if link != nil {
 		p.conn.Counters.Forwarded.Add(1)
-		c.meter.over(nil, p, ClientMemory)
 		link.Send(c)
 	} else if c.replica = p.node.Replica(l.chain); c.replica == nil {
 		c.Done(chain.ErrElsewhere)
@@ -230,4 +292,20 @@ func (p *Pipeline) startHeld(l *lane) bool {
 		c.replica.Write(c)
 	}
 	return true
+}
+
+// getShares gets a call what it needs before it may start, or else blocks its lane and returns false.
+func (p *Pipeline) getShares(c *call, forwarded bool) bool {
+	memory := p.shared.Budget.Replies
+	if forwarded {
+		memory = p.shared.Budget.Relays
+	}
+	if c.write {
+		return p.makeRoom(c, memory) && p.takeTurn(c)
+	}
+	c.room = resp.Small
+	if c.step > readInPieces {
+		c.step = readMemory
+	}
+	return c.reading || p.makeRoom(c, memory) // A local read makes room when it runs.
 }

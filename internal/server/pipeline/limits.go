@@ -1,44 +1,57 @@
 package pipeline
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
+// A connection gets a fair share of three things: the event loop's time, memory, and the disks' bandwidth.
+// When it has used up one of them, it is not read for a while, and TCP passes that on to the client.
+// Another node's connection has no shares, since that node has already held each of its clients to theirs.
 const (
-	// ClientMemory is the limit of the resp.Budget that all the node's connections share.
-	ClientMemory = 256 << 20
-	// A connection is not read while its calls and their replies hold MaxQueued
-	// bytes, or MinQueued while the node is short of memory.
-	MaxQueued = 16 << 20
-	MinQueued = 32 << 10
-	// Nobody knows a reply's size before its read has run, so a queue can outgrow its limit.
-	// At swampedAt times the limit, reads whose replies would have to wait do not run.
-	swampedAt = 4
+	// A connection may queue 1/queueDivisor of the memory that is free for queues, and at least minQueue.
+	queueDivisor = 16
+	minQueue     = 32 << 10
+
+	// WriteWindow is how many bytes of writes a node has under way, beyond lightWrites for each client.
+	// Any more would only queue at a disk, ahead of everyone's purchases.
+	WriteWindow = 512 << 10
+	lightWrites = 16 << 10
+	// turnSize is the least that a client gets of the window at each turn.
+	turnSize = 64 << 10
+	// windowStuck is how long a write waits at a window that does not move. A stalled chain's writes have filled it.
+	windowStuck = 100 * time.Millisecond
+
 	// Patience is how long a read may hold up the requests behind it, should its chain be in trouble.
 	Patience = 20 * time.Millisecond
 )
 
-const (
-	errGaveWay          chain.TryAgain = "the key was being written when its chain lost a member"
-	errSwamped          chain.TryAgain = "overloaded: too many large replies wait to be read"
-	errTooLargeToFollow chain.TryAgain = "a large read cannot run between writes of its slot"
-)
-
 // limits is what a pipeline's backpressure goes by.
 type limits struct {
-	queued atomic.Int64 // the bytes of all calls and waiting replies
-	atDisk int          // calls that the disk readers have
+	queued     atomic.Int64 // the bytes of all calls and waiting replies
+	outputFull bool
+	// blocked are the lanes that wait for a share. They try again whenever the task runs.
+	blocked []*lane
 	// hot is a lane whose reads wait between two standstills of the tail (R6). Most likely more follow.
 	// Queueing one costs as much as running it, and the answer that is on its way will admit them all.
 	// So they are left unparsed until it has come, and then run as clean reads do.
-	hot      *lane
-	heldBack bool
-	// largeReads is set once a read has been too large to follow a write. No later one tries, and
-	// later writes wait for it, so that it can start again.
-	largeReads atomic.Bool
+	hot *lane
+
+	work      int // since the last look at the clock: one for each request, and for each KiB in or out
+	sliceUsed bool
+
+	writing int         // the bytes of the writes under way
+	window  *wait.Claim // for those beyond lightWrites
+	turn    struct {
+		wanted   bool
+		since    time.Duration // when the window last moved, as far as this pipeline has seen
+		returned uint64
+	}
+	writeRoom int // for a write's reply; it grows with those that the connection has had
 }
 
 // Full reports whether the connection should leave its next request unread for now.
@@ -51,49 +64,117 @@ func (p *Pipeline) Full() bool {
 		}
 		p.hot = nil
 	}
-	queued := p.queued.Load()
-	// Another node speaks for many clients, and one stalled chain's writes must not keep the rest unread.
-	tooLarge := queued >= MinQueued && (p.shared.Budget.Short() || queued >= MaxQueued && !p.conn.FromNode)
-	full := !p.Empty() && (tooLarge || p.atDisk >= diskReaders)
-	if p.heldBack && !full {
-		p.resume()
-	}
-	p.heldBack = full
-	return full
+	return p.outputFull || !p.conn.FromNode && (len(p.blocked) > 0 || !p.hasRoom(0))
 }
 
-// resume follows a time in which the client was not listened to, so its remaining requests'
-// time starts afresh. Another node's clients were listened to, and stop waiting on time.
-func (p *Pipeline) resume() {
-	if p.now = p.node.Uptime(); !p.conn.FromNode {
-		p.arrived = p.now
+// SliceUsed reports whether the task should let others run. If so, it has been woken to run again.
+func (p *Pipeline) SliceUsed() bool {
+	const workPerClockRead = 32
+	if p.work >= workPerClockRead && !p.sliceUsed {
+		p.work, p.sliceUsed = 0, p.conn.Task.SliceUsed()
+		if p.sliceUsed {
+			p.conn.Task.Wake()
+		}
+	}
+	return p.sliceUsed
+}
+
+func (p *Pipeline) block(l *lane) {
+	if !l.blocked {
+		l.blocked = true
+		p.blocked = append(p.blocked, l)
 	}
 }
 
-// Queued returns the bytes that the pipeline holds. Any goroutine may call it, and the three below.
+func (p *Pipeline) unblock(l *lane) {
+	if l.blocked {
+		l.blocked = false
+		p.blocked = slices.DeleteFunc(p.blocked, func(other *lane) bool { return other == l })
+	}
+}
+
+// Queued returns the bytes that the pipeline holds. Any goroutine may call it.
 func (p *Pipeline) Queued() int64 { return p.queued.Load() }
 
-// addQueued tells the budget only of whole steps of MinQueued, since all cores share that.
+// addQueued tells the budget only of whole steps of minQueue, since all cores share that.
 func (p *Pipeline) addQueued(bytes int) {
 	after := p.queued.Add(int64(bytes))
-	if change := (after/MinQueued - (after-int64(bytes))/MinQueued) * MinQueued; change != 0 {
-		p.conn.Account.Add(change)
+	if steps := after/minQueue - (after-int64(bytes))/minQueue; steps != 0 {
+		p.shared.Budget.Queued.Used.Add(steps * minQueue)
 	}
 }
 
-func (p *Pipeline) swamped() bool {
-	queued := p.queued.Load()
-	return queued >= swampedAt*MaxQueued || queued >= swampedAt*MinQueued && p.shared.Budget.Short()
+func (p *Pipeline) hasRoom(bytes int) bool {
+	queued := p.queued.Load() + int64(bytes)
+	return queued < minQueue || queued < p.shared.Budget.Queued.Free()/queueDivisor
 }
 
-// mayKeep reports whether a reply that was made elsewhere may wait in the queue.
-func (c *call) mayKeep(reply []byte) bool {
-	size, queued := int64(len(reply)), c.pipeline.queued.Load()
+// makeRoom sets c.room bytes aside for the call's reply, or else blocks its lane and returns false.
+// Nobody knows a reply's size before its request has run. One that outgrows its room has no effect, and runs again with more.
+//
+// The call at the front of the reply queue never waits for the others' memory, so the queue always moves.
+// Only that call may have a large reply, since no other's could be sent.
+func (p *Pipeline) makeRoom(c *call, memory *wait.Semaphore) bool {
 	switch {
-	case size <= callOverhead || queued+size <= swampedAt*MinQueued:
-		return true
-	case !c.write && queued >= swampedAt*MaxQueued:
+	case p.conn.FromNode && c.room > c.credit:
+		p.askForCredit(c)
+		return false
+	case p.conn.FromNode:
+	case c == p.first && !p.outputFull:
+		c.room = max(c.room, resp.Small)
+	case c.room <= resp.Small && !p.outputFull && p.hasRoom(c.room):
+		c.resize(c.room)
+	default:
+		p.block(c.lane)
 		return false
 	}
-	return c.pipeline.conn.Account.HasRoom(size)
+	if c.room <= resp.Small {
+		return true
+	}
+	if c.claim == nil {
+		c.claim = memory.NewClaim(p.conn.Task.Wake)
+	}
+	if c.claim.Held() == 0 && !c.claim.Take(c.room) {
+		p.block(c.lane)
+		return false
+	}
+	return true
+}
+
+// takeTurn counts a write as under way, or else blocks its lane and returns false.
+// Clients that want more than lightWrites take turns at the window, so each gets as many bytes as the next.
+func (p *Pipeline) takeTurn(c *call) bool {
+	if c.cost > 0 || p.conn.FromNode {
+		return true
+	}
+	cost := c.requestSize() - callOverhead + entryOverhead
+	lacking := p.writing + cost - lightWrites - p.window.Held()
+	if lacking > 0 && !p.window.Take(max(lacking, turnSize)) && !p.mayPassWindow() {
+		p.turn.wanted = true
+		p.block(c.lane)
+		return false
+	}
+	c.cost = cost
+	p.writing += cost
+	return true
+}
+
+// mayPassWindow lets a client have one write under way while the window is stuck.
+func (p *Pipeline) mayPassWindow() bool {
+	if p.writing > 0 {
+		return false
+	}
+	if returned := p.shared.Window.Returned(); returned != p.turn.returned || p.turn.since == 0 {
+		p.turn.returned, p.turn.since = returned, p.now
+	}
+	if until := p.turn.since + windowStuck; p.now < until {
+		p.wakeBy(until)
+		return false
+	}
+	return true
+}
+
+func (p *Pipeline) endTurn(c *call) {
+	p.writing -= c.cost
+	p.window.Keep(max(p.writing-lightWrites, 0))
 }

@@ -2,11 +2,12 @@ package pipeline
 
 import (
 	"bytes"
-	"slices"
+	"fmt"
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // flushAt is the size beyond which a batch's replies take more than one write.
@@ -18,6 +19,9 @@ type output struct {
 	first, last *call  // the reply queue; the first has not finished
 	ready       buffer // replies that are in order and not yet written
 	waiting     buffer // replies that needed no call but are behind one
+	// lastLarge is the claim of a large reply that has filled the output buffer. It lasts until the client has read on.
+	lastLarge *wait.Claim
+	ended     bool // the client can no longer be written to
 }
 
 // buffer is borrowed from a pool only while it is needed, so that an idle connection holds none.
@@ -64,7 +68,7 @@ func (p *Pipeline) Reply(reply []byte) {
 	}
 	p.waiting.get().Write(reply)
 	p.last.behind += len(reply)
-	p.last.grow(len(reply))
+	p.addQueued(len(reply))
 }
 
 // Fail answers the present request with an error.
@@ -91,7 +95,6 @@ func (p *Pipeline) enqueue(c *call) {
 // sendFinished sends what it can, now that a call has finished.
 func (p *Pipeline) sendFinished(c *call) {
 	if p.conn.FromNode {
-		p.send(p.label(p.ready.get().AvailableBuffer(), c.number))
 		p.sendCall(c)
 	}
 	for p.first != nil && p.first.lane == nil {
@@ -102,24 +105,59 @@ func (p *Pipeline) sendFinished(c *call) {
 
 func (p *Pipeline) sendCall(c *call) {
 	p.sample(c)
-	p.addQueued(c.behind - c.size) // The output buffer counts what it has to keep.
-	var reply []byte
-	if c.failure != nil {
-		reply = command.AppendError(p.ready.get().AvailableBuffer(), c.failure.Error())
-	} else if reply = c.reply; cap(reply) > keptInCall {
-		c.reply = nil // The wait below may be long, and the budget no longer knows of it.
+	if p.paused[c.number] == nil { // The other node expects no more of a call that it has dropped.
+		p.sendReply(c)
 	}
+	delete(p.paused, c.number)
+	if c.behind > 0 {
+		p.send(p.waiting.get().Next(c.behind))
+		if p.waiting.get().Len() == 0 {
+			p.waiting.release()
+		}
+	}
+	p.addQueued(-c.size - c.behind)
+	if c.claim != nil && p.outputFull && p.lastLarge == nil {
+		p.lastLarge = c.claim
+	} else {
+		c.claim.Release()
+	}
+	c.recycle()
+}
+
+func (p *Pipeline) sendReply(c *call) {
+	if p.conn.FromNode {
+		p.send(p.label(p.ready.get().AvailableBuffer(), c.number))
+	}
+	switch {
+	case c.begun && c.failure != nil && !p.conn.FromNode: // Half a reply can be neither finished nor taken back.
+		p.ended = true
+		p.conn.OutputBuffer.Close()
+	case c.failure != nil:
+		p.sendWhole(c, command.AppendError(p.ready.get().AvailableBuffer(), c.failure.Error()))
+	case c.gathered != nil:
+		p.sendWhole(c, append(c.gathered, c.reply...))
+	case !c.begun:
+		p.sendWhole(c, c.reply)
+	case p.conn.FromNode:
+		p.sendBulk(c.reply)
+	default:
+		p.send(c.reply)
+	}
+}
+
+func (p *Pipeline) sendWhole(c *call, reply []byte) {
 	if c.edit != nil {
 		reply = c.edit(reply)
 	}
 	p.countError(reply)
-	if p.send(reply); c.behind > 0 {
-		p.addQueued(-c.behind)
-		if p.send(p.waiting.get().Next(c.behind)); p.waiting.get().Len() == 0 {
-			p.waiting.release()
-		}
-	}
-	c.recycle()
+	p.send(reply)
+}
+
+// sendBulk sends a piece of a reply to another node.
+func (p *Pipeline) sendBulk(piece []byte) {
+	p.send(fmt.Appendf(nil, "$%d\r\n", len(piece)))
+	p.send(piece)
+	p.send([]byte("\r\n"))
 }
 
 // sample may record a data command that is being answered.
@@ -131,17 +169,20 @@ func (p *Pipeline) sample(c *call) {
 
 // send adds replies whose turn has come to the output.
 func (p *Pipeline) send(replies []byte) {
+	p.work += len(replies) >> 10
 	if len(replies) > flushAt {
-		p.conn.Task.Detach()
 		p.write(replies)
 	} else if p.ready.get().Write(replies); p.ready.get().Len() >= flushAt {
 		p.write(nil)
 	}
 }
 
-// Flush writes the replies that are ready. It blocks only for a client that is far behind with its
-// reading. If it fails, the output buffer has closed the socket, and the connection's next read fails too.
+// Flush writes the replies that are ready, and gives back what the pipeline has no use for until it runs again.
 func (p *Pipeline) Flush() {
+	if !p.turn.wanted {
+		p.window.Withdraw()
+		p.turn.since = 0
+	}
 	if p.parsed != nil {
 		p.parsed.recycle()
 		p.parsed = nil
@@ -155,19 +196,13 @@ func (p *Pipeline) Flush() {
 }
 
 // write sends what is ready, and then more, which is too large to be worth copying.
+// If that fails, the output buffer has closed the socket, and the connection's next read fails too.
 func (p *Pipeline) write(more []byte) {
-	ready := p.ready.get().Bytes()
-	if len(ready) > 0 {
-		p.conn.Stream.Write(ready)
+	for _, data := range [...][]byte{p.ready.get().Bytes(), more} {
+		if len(data) > 0 {
+			_, err := p.conn.Stream.Write(data)
+			p.ended, p.outputFull = p.ended || err != nil, p.conn.OutputBuffer.Full()
+		}
 	}
-	for piece := range slices.Chunk(more, hugeReply) {
-		p.conn.Stream.Write(piece)
-	}
-	wrote := len(ready)+len(more) > 0
 	p.ready.release() // Only now, since more may lie in its unused end.
-	if wrote && p.conn.OutputBuffer.Full() {
-		p.conn.Task.Detach()
-		p.conn.OutputBuffer.Wait()
-		p.resume()
-	}
 }

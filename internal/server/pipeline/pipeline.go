@@ -16,7 +16,6 @@ import (
 	"io"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -27,6 +26,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Shared is what all of a node's pipelines have in common.
@@ -35,17 +35,17 @@ type Shared struct {
 	Links   *forward.Links
 	Disk    *DiskReaders
 	Sampler traffic.Sampler
+	// Window is the writes that are under way: see WriteWindow.
+	Window *wait.Semaphore
 
-	node         *backend.Node
-	runningLarge chan struct{} // see maxLargeReads
-	buildingHuge atomic.Bool   // see hugeReply
+	node *backend.Node
 }
 
 // NewShared starts the readers of the disk.
 func NewShared(node *backend.Node, logger *slog.Logger) *Shared {
 	return &Shared{
-		Budget: resp.NewBudget(ClientMemory), Links: forward.NewLinks(node.DialForward, logger), Disk: newDiskReaders(node),
-		node: node, runningLarge: make(chan struct{}, maxLargeReads),
+		Budget: resp.NewBudget(logger), Links: forward.NewLinks(node.DialForward, logger), Disk: newDiskReaders(node),
+		Window: wait.NewSemaphore(WriteWindow), node: node,
 	}
 }
 
@@ -61,7 +61,6 @@ type Conn struct {
 	// FromNode is set if another node forwards its clients' requests on it.
 	FromNode     bool
 	Task         *eventloop.Task
-	Account      *resp.Account
 	OutputBuffer *resp.OutputBuffer
 	Stream       io.Writer // the output buffer, or TLS over it
 	Counters     *traffic.Counters
@@ -78,12 +77,17 @@ type Pipeline struct {
 	output
 	limits
 
-	lanes     map[uint32]*lane // by slot, in a type that maps are quick with
+	lanes     map[uint64]*lane // by slot, and on another node's connection by client too
 	mostLanes int              // that the map has held
 	due       []*lane          // to be advanced
 
+	// These are for another node's connection.
+	note   forward.Note     // of the present request
+	paused map[uint64]*call // by number
+
 	inboxMu sync.Mutex
 	inbox   []*call
+	closed  bool
 	reports []*call // the inbox's other buffer
 
 	alarm   *time.Timer
@@ -100,10 +104,12 @@ type Pipeline struct {
 
 // New returns an empty pipeline.
 func (s *Shared) New(conn Conn) *Pipeline {
-	return &Pipeline{shared: s, node: s.node, conn: conn, lanes: map[uint32]*lane{}, readsArrived: chain.JustNow}
+	p := &Pipeline{shared: s, node: s.node, conn: conn, lanes: map[uint64]*lane{}, readsArrived: chain.JustNow}
+	p.window, p.writeRoom = s.Window.NewClaim(conn.Task.Wake), callOverhead
+	return p
 }
 
-// BeginBatch must follow each read of the socket. The time allowed for the requests starts from here.
+// BeginBatch must follow each read of the socket.
 func (p *Pipeline) BeginBatch() {
 	p.now = p.node.Uptime()
 	p.arrived, p.readsArrived = p.now, chain.JustNow
@@ -120,7 +126,9 @@ func (p *Pipeline) Parse(words [][]byte) (*command.Request, error) {
 	if p.parsed == nil {
 		p.parsed = callPool.Get().(*call)
 	}
-	return &p.parsed.request, p.parsed.parse(words)
+	err := p.parsed.parse(words)
+	p.work += 1 + len(p.parsed.arena)>>10
+	return &p.parsed.request, err
 }
 
 // EditReply may come between Parse and Submit, once the node has a map. The request's
@@ -136,18 +144,24 @@ func (p *Pipeline) Submit(protocol command.Protocol, direct bool) {
 		return
 	}
 	c.pipeline, c.protocol, c.direct, c.number, c.arrived = p, protocol, direct, p.number, p.arrived
-	c.write, c.source, c.needs = c.request.IsWrite(), fromMemory, 0
+	c.write, c.step = c.request.IsWrite(), readMemory
+	c.request.SpillTo(c)
 	slot := c.request.Slot()
-	l := p.lanes[uint32(slot)]
+	key := p.note.ID<<16 | uint64(slot)
+	l := p.lanes[key]
 	if l == nil {
 		if !c.write && c.edit == nil && p.readAtOnce(c, slot.Chain(chains)) {
 			return
 		}
-		l = p.newLane(slot, slot.Chain(chains))
+		l = p.newLane(key, slot, slot.Chain(chains))
 	}
 	p.parsed = nil
 	p.number++
-	c.grow(c.requestSize())
+	c.room, c.credit = p.writeRoom, p.note.Credit
+	if p.conn.FromNode {
+		c.room = min(c.credit, resp.Small)
+	}
+	c.resize(0)
 	p.enqueue(c)
 	l.push(c)
 	p.advance(l)
@@ -156,6 +170,11 @@ func (p *Pipeline) Submit(protocol command.Protocol, direct bool) {
 // report hands a call back to its pipeline. Any goroutine may call it.
 func (p *Pipeline) report(c *call) {
 	p.inboxMu.Lock()
+	if p.closed {
+		p.inboxMu.Unlock()
+		c.endLarge()
+		return
+	}
 	p.inbox = append(p.inbox, c)
 	first := len(p.inbox) == 1
 	p.inboxMu.Unlock()
@@ -166,7 +185,12 @@ func (p *Pipeline) report(c *call) {
 
 // Advance takes in the reports, and does all that they and the clock allow.
 func (p *Pipeline) Advance() {
-	p.now = p.node.Uptime()
+	p.now, p.sliceUsed, p.turn.wanted = p.node.Uptime(), false, false
+	p.outputFull = p.outputFull && p.conn.OutputBuffer.Full()
+	if !p.outputFull {
+		p.lastLarge.Release()
+		p.lastLarge = nil
+	}
 	p.inboxMu.Lock()
 	p.reports, p.inbox = p.inbox, p.reports[:0]
 	p.inboxMu.Unlock()
@@ -174,6 +198,11 @@ func (p *Pipeline) Advance() {
 		p.takeReport(c)
 	}
 	clear(p.reports)
+	for _, l := range p.blocked {
+		l.blocked = false
+		p.markDue(l)
+	}
+	p.blocked = p.blocked[:0]
 	if p.alarmAt != 0 && p.now >= p.alarmAt {
 		p.alarmAt = 0
 		for _, l := range p.lanes {
@@ -185,7 +214,7 @@ func (p *Pipeline) Advance() {
 		p.advance(l)
 	}
 	p.due = p.due[:0]
-	// A read that put off running may have come to the front.
+	// A call that was blocked may have come to the front.
 	for before := (*call)(nil); p.first != nil && p.first != before; {
 		before = p.first
 		p.advance(before.lane)
@@ -193,15 +222,14 @@ func (p *Pipeline) Advance() {
 }
 
 func (p *Pipeline) takeReport(c *call) {
-	if c.atDisk {
-		c.atDisk = false
-		p.atDisk--
-	}
+	c.atDisk = false
 	if c.lane == nil { // It came too late.
-		p.addQueued(-len(c.reply))
+		c.endLarge()
 		return
 	}
-	c.size += len(c.reply) // keep has counted it as queued.
+	if c.room <= resp.Small {
+		c.resize(len(c.reply))
+	}
 	c.lane.setStage(c, reported)
 	p.markDue(c.lane)
 }
@@ -226,7 +254,7 @@ func (p *Pipeline) wakeBy(at time.Duration) {
 	}
 }
 
-// Drain blocks until every request has been answered. Each has a deadline, so the wait ends.
+// Drain blocks until every request has been answered.
 // It may have used up a wake-up that was meant for the task's other work.
 func (p *Pipeline) Drain() {
 	for p.Advance(); !p.Empty(); p.Advance() {
@@ -237,8 +265,22 @@ func (p *Pipeline) Drain() {
 
 // Close answers every request, and writes the replies.
 func (p *Pipeline) Close() {
-	p.Drain()
+	for p.Advance(); !p.Empty(); p.Advance() {
+		if len(p.paused) == 0 {
+			p.Flush()
+			p.conn.Task.Wait()
+		}
+		for _, c := range p.paused { // No credit will come for them.
+			p.drop(c.lane)
+		}
+	}
+	p.inboxMu.Lock()
+	p.closed = true
+	p.inboxMu.Unlock()
+	p.Advance() // Calls that were given up may have reported meanwhile.
 	p.Flush()
+	p.conn.OutputBuffer.Drain()
+	p.lastLarge.Release()
 	if p.alarm != nil {
 		p.alarm.Stop()
 	}
@@ -246,10 +288,10 @@ func (p *Pipeline) Close() {
 
 var lanePool = sync.Pool{New: func() any { return new(lane) }}
 
-func (p *Pipeline) newLane(slot view.Slot, id view.ChainID) *lane {
+func (p *Pipeline) newLane(key uint64, slot view.Slot, id view.ChainID) *lane {
 	l := lanePool.Get().(*lane)
-	l.slot, l.chain = slot, id
-	p.lanes[uint32(slot)] = l
+	l.key, l.slot, l.chain, l.troubledSince = key, slot, id, never
+	p.lanes[key] = l
 	p.mostLanes = max(p.mostLanes, len(p.lanes))
 	return l
 }
@@ -257,12 +299,14 @@ func (p *Pipeline) newLane(slot view.Slot, id view.ChainID) *lane {
 // freeLane also replaces a map that a burst has grown. It would never shrink, and every request looks into it.
 func (p *Pipeline) freeLane(l *lane) {
 	const fewLanes = 64
-	if delete(p.lanes, uint32(l.slot)); p.Empty() && p.mostLanes > fewLanes {
-		p.lanes, p.mostLanes = map[uint32]*lane{}, 0
+	if delete(p.lanes, l.key); p.Empty() && p.mostLanes > fewLanes {
+		p.lanes, p.mostLanes = map[uint64]*lane{}, 0
 	}
 	if p.hot == l {
 		p.hot = nil
 	}
-	*l = lane{}
-	lanePool.Put(l)
+	if !l.gaveUp { // Otherwise a call may yet look at its fence.
+		*l = lane{}
+		lanePool.Put(l)
+	}
 }

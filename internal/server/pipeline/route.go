@@ -15,8 +15,6 @@ const (
 	// A lane that has been turned away freeRetries times pauses before each further try.
 	freeRetries = 2
 	retryPause  = 10 * time.Millisecond
-	// readStripes spreads forwarded reads over a few links, since the other node runs each link's reads one by one.
-	readStripes = 4
 )
 
 // turnedAway reports whether the error means no effect, and that another node may do better.
@@ -69,9 +67,6 @@ func (p *Pipeline) route(l *lane, c *call, following bool) (*forward.Link, error
 	}
 	if key.Node == p.node.Name {
 		return nil, nil
-	}
-	if !key.Writes {
-		key.Stripe = uint8(p.conn.ID % readStripes)
 	}
 	return p.shared.Links.Get(key), nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"strconv"
-	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -20,14 +19,11 @@ const (
 	errExecAbort      redisError     = "EXECABORT Transaction discarded because of previous errors."
 	errMultiTooLarge  redisError     = "ERR transaction exceeds maximum allowed size (4 MiB)"
 	errTooManyWatches redisError     = "ERR a connection can watch at most 4096 keys"
-	errNoRoomForMulti chain.TryAgain = "the node has no memory to spare for so large a transaction"
 	errWatchLost      chain.TryAgain = "the chain's head did not answer the WATCH"
 
 	maxWatched = kv.WatchesKept / 2
 	// wordOverhead covers a word's slice header here, and its framing if the EXEC is forwarded.
 	wordOverhead = 24
-	// smallTransaction is how much a connection may hold without room in the node's budget.
-	smallTransaction = 32 << 10
 )
 
 // transaction is all that lasts until the next EXEC, DISCARD or UNWATCH. Only the session knows of it:
@@ -45,7 +41,7 @@ type transaction struct {
 	replies [][]byte
 	mixed   bool // some are the session's own
 
-	size, reserved int
+	size int
 }
 
 func (s *Session) transaction() *transaction {
@@ -55,12 +51,14 @@ func (s *Session) transaction() *transaction {
 	return s.txn
 }
 
-func (s *Session) endTransaction() {
-	if s.txn != nil && s.txn.reserved > 0 {
-		s.conn.Account.Add(int64(-s.txn.reserved))
-		s.conn.Account.AwaitExec(time.Time{})
+func (s *Session) endTransaction() { s.txn = nil }
+
+// Retained returns the bytes that the session holds for an EXEC to come. It is above 0 from MULTI on.
+func (s *Session) Retained() int {
+	if s.txn == nil {
+		return 0
 	}
-	s.txn = nil
+	return wordOverhead + s.txn.size
 }
 
 // grow makes room for more of the transaction.
@@ -71,15 +69,6 @@ func (s *Session) grow(words ...[]byte) error {
 	}
 	if size > command.MaxRequest {
 		return errMultiTooLarge
-	}
-	if more := size - smallTransaction - t.reserved; more > 0 {
-		if !s.conn.Account.Reserve(int64(more)) {
-			return errNoRoomForMulti
-		}
-		if t.reserved == 0 {
-			s.conn.Account.AwaitExec(time.Now())
-		}
-		t.reserved += more
 	}
 	t.size = size
 	return nil

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/auth"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -57,7 +56,6 @@ type Conn struct {
 	Local, Remote net.Addr
 	Stopping      <-chan struct{} // calls off a login that is waiting
 	LoggedIn      func()          // is called at each login
-	Account       *resp.Account
 	// Submit starts a data request in place of the present command. Unless it fails,
 	// the request's reply goes to the client in its turn, through edit if that is not nil.
 	Submit func(words [][]byte, edit func(reply []byte) []byte) error

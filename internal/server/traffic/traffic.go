@@ -18,6 +18,7 @@ type Stats struct {
 	Clients  int    // connected now, other nodes aside
 	Accepted uint64 // connections, other nodes' included
 	Rejected uint64 // connections beyond MaxClients
+	Stalled  uint64 // clients that were cut off for making no progress
 	// Reads and Writes count clients' data commands at the node that they reached
 	// first, whatever the outcome, so that they add up over a cluster.
 	Reads, Writes uint64

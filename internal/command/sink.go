@@ -1,0 +1,48 @@
+package command
+
+import (
+	"errors"
+	"math"
+)
+
+// pieceSize is the least that a Sink is given at a time.
+const pieceSize = 64 << 10
+
+// Sink takes a long reply piece by piece, so that it is never whole in memory.
+type Sink interface {
+	// Spill must not keep the piece. If Spill returns false the read ends, and its reply must be thrown away.
+	Spill(piece []byte) bool
+}
+
+// SpillTo has a read pass all but the end of its reply to the sink, until the next Parse.
+func (r *Request) SpillTo(sink Sink) { r.sink = sink }
+
+// Torn reports whether the last read failed after a part of its reply had been spilled. The rest is then worthless.
+func (r *Request) Torn() bool { return r.execution != nil && r.execution.torn }
+
+var errSinkClosed = errors.New("ERR the reply is no longer wanted")
+
+// spill follows each item of a reply that may be long, and returns what to append the next to.
+func (x *execution) spill(out []byte) []byte {
+	if len(out) <= pieceSize || x.sink == nil {
+		return out
+	}
+	return x.spillPiece(out)
+}
+
+func (x *execution) spillPiece(out []byte) []byte {
+	if x.err != nil {
+		return out
+	}
+	if x.spilled += len(out); !x.sink.Spill(out) {
+		x.fail(errSinkClosed)
+	}
+	x.bytesRead = math.MinInt // A reply that is never whole needs no limit.
+	return out[:0]
+}
+
+// cutBack takes back the reply from the given offset on, to make way for an error.
+func (x *execution) cutBack(out []byte, offset int) []byte {
+	x.torn = x.torn || offset < x.spilled
+	return out[:max(offset-x.spilled, 0)]
+}

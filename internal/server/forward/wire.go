@@ -1,0 +1,60 @@
+package forward
+
+import (
+	"encoding/binary"
+
+	"github.com/tallow-arcade/picket/internal/command"
+)
+
+// A link carries RESP. Both ends number the requests, from 0 for the greeting, and each later reply
+// comes after the number of its request. Replies do not keep their order, or one stalled chain would hold up all the others.
+//
+// A link carries many clients, and neither end may ever stop reading it for the sake of one. So each
+// request brings credit: the room that its own node has set aside for the reply. A request whose reply
+// needs more is paused, and goes on when its own node resumes it:
+//
+//	──► Note{Request, client, credit} SMEMBERS s
+//	◄── :-7  :2621440        request 7 is paused, has had no effect, and needs so much room
+//	──► Note{Resume, 7}
+//	◄── :-7  $65540 ...      a piece of its reply; it is paused again
+//	──► Note{Resume, 7}
+//	◄── :7   $1234 ...       the last piece. A reply that needs only one comes as it is
+
+// Note is a word that a node puts before a request, or sends by itself.
+type Note struct {
+	Kind   NoteKind
+	ID     uint64 // the client of a Request, or else the number of a paused request
+	Credit int
+}
+
+// NoteKind is a note's first byte, with which no command starts.
+type NoteKind byte
+
+const (
+	Request NoteKind = iota
+	Resume
+	Drop // The request, and those that wait behind it, are no longer wanted.
+	Ping // It is answered as request 0.
+)
+
+const noteSize = 1 + 8 + 4
+
+// ParseNote reports whether a word is a note.
+func ParseNote(word []byte) (Note, bool) {
+	if len(word) != noteSize || NoteKind(word[0]) > Ping {
+		return Note{}, false
+	}
+	return Note{NoteKind(word[0]), binary.BigEndian.Uint64(word[1:]), int(binary.BigEndian.Uint32(word[9:]))}, true
+}
+
+// append encodes the note, and the words of its request if it has one.
+func (n Note) append(out []byte, words [][]byte) []byte {
+	note := [noteSize]byte{byte(n.Kind)}
+	binary.BigEndian.PutUint64(note[1:], n.ID)
+	binary.BigEndian.PutUint32(note[9:], uint32(n.Credit))
+	out = command.AppendBulk(command.AppendArray(out, 1+len(words)), note[:])
+	for _, word := range words {
+		out = command.AppendBulk(out, word)
+	}
+	return out
+}

@@ -1,0 +1,186 @@
+package pipeline
+
+import (
+	"errors"
+	"iter"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/forward"
+)
+
+// streamRoom is what a streamed read holds: a piece that ends in the largest value, and the store's copy of that value.
+const streamRoom = command.MaxValue * 5 / 2
+
+const (
+	errDropped chain.TryAgain = "the connection that the request came on has ended"
+	errTorn    chain.TryAgain = "the read failed part of the way through its reply"
+)
+
+// maxGathered bounds a reply that has to be whole to be edited.
+const maxGathered = 8 << 20
+
+var (
+	errGathered = errors.New("EXECABORT Transaction discarded because it has connection commands, and a reply of over 8 MiB")
+	// errOutgrown says that a call had no effect, since its reply, or that of one before it in its lane, outgrew its room.
+	errOutgrown = errors.New("the reply outgrew its room")
+	// errPaused says that another node waits for credit before it goes on with the call.
+	errPaused = errors.New("the call is paused")
+)
+
+// stream is a read whose reply goes out piece by piece, each made when the client has room for it.
+// The read is a coroutine that keeps its state open, so all pieces are of one instant.
+type stream struct {
+	next  func() ([]byte, bool)
+	stop  func()
+	spill func(piece []byte) bool // set while the read runs
+}
+
+// Spill makes a call a command.Sink. Unless it is streamed, it has outgrown its room.
+func (c *call) Spill(piece []byte) bool {
+	if c.stream.spill == nil {
+		c.outgrown = true
+		return false
+	}
+	return c.stream.spill(piece)
+}
+
+// readPiece takes a streamed read one piece further.
+func (c *call) readPiece() {
+	if c.stream.next == nil {
+		c.stream.next, c.stream.stop = iter.Pull(c.pieces)
+	}
+	if piece, more := c.stream.next(); more {
+		c.reply, c.step = piece, sendPiece
+	} else {
+		c.stream = stream{}
+	}
+}
+
+// pieces yields all but the last piece, which it leaves as the call's reply.
+func (c *call) pieces(yield func([]byte) bool) {
+	state := c.replica.State(c.Keys()...)
+	defer state.Close()
+	// The state's instant is fixed by the time of the first piece, so the lease matters only until then (R1).
+	confirmed, begun := false, false
+	trusted := func() bool {
+		confirmed = confirmed || c.replica.Confirm(c.ticket)
+		return confirmed && state.Err() == nil
+	}
+	c.stream.spill = func(piece []byte) bool {
+		ok := trusted()
+		begun = begun || ok
+		return ok && yield(piece)
+	}
+	c.reply = c.request.Read(state, c.replica, c.protocol, c.reply[:0])
+	switch {
+	case trusted() && !c.request.Torn():
+		c.step = answered
+	case begun:
+		c.step = torn
+	case state.Err() != nil:
+		c.step = awaitRepair
+	default:
+		c.step = awaitLease
+	}
+}
+
+// sendPiece sends a part of a reply. Only the call at the front has one, or a call whose own node has given it credit.
+func (p *Pipeline) sendPiece(c *call) {
+	piece := c.reply
+	c.reply, c.begun = c.reply[:0], c.edit == nil
+	switch {
+	case p.conn.FromNode:
+		p.pause(c)
+		p.sendBulk(piece)
+	case c.edit != nil:
+		c.gathered = append(c.gathered, piece...)
+	default:
+		p.send(piece)
+	}
+}
+
+// endLarge frees what a call has held for a large reply, but for its claim.
+func (c *call) endLarge() {
+	if c.stream.stop != nil {
+		c.stream.stop()
+	}
+	if c.far != nil {
+		c.far.Drop()
+	}
+	c.stream, c.far = stream{}, nil
+}
+
+// relay is the forwarding node's side of a paused call. It passes on the piece
+// that has come, if any, and resumes the call once there is room for more.
+func (p *Pipeline) relay(c *call) bool {
+	c.lane.troubledSince = never
+	if len(c.reply) > 0 {
+		p.sendPiece(c)
+	}
+	if p.noteRoom(c); !p.makeRoom(c, p.shared.Budget.Relays) {
+		return false
+	}
+	p.start(c)
+	far := c.far
+	c.far, c.err = nil, nil
+	far.Resume()
+	return true
+}
+
+// noteRoom gives later writes the room that this one turned out to need, so that they need not run twice too.
+func (p *Pipeline) noteRoom(c *call) {
+	if c.write && c.room <= resp.Small {
+		p.writeRoom = max(p.writeRoom, min(2*c.room, resp.Small))
+	}
+}
+
+// The rest is the serving node's side: see forward.Note.
+
+// TakeNote takes the note, if any, off another node's request. It returns nil if there was nothing else.
+func (p *Pipeline) TakeNote(words [][]byte) [][]byte {
+	note, found := forward.ParseNote(words[0])
+	if !found {
+		p.note = forward.Note{Credit: resp.Small}
+		return words
+	}
+	switch c := p.paused[note.ID]; {
+	case note.Kind == forward.Request && len(words) > 1:
+		p.note = note
+		return words[1:]
+	case note.Kind == forward.Ping:
+		p.send([]byte(":0\r\n+PONG\r\n"))
+	case note.Kind == forward.Resume && c != nil:
+		delete(p.paused, c.number)
+		c.credit = c.room
+		p.advance(c.lane)
+	case note.Kind == forward.Drop && c != nil:
+		p.drop(c.lane)
+	}
+	return nil
+}
+
+// askForCredit waits until the call is the first of its lane, so that all behind a paused call have had no effect.
+func (p *Pipeline) askForCredit(c *call) {
+	if c == c.lane.first && p.paused[c.number] == nil {
+		p.pause(c)
+		p.send(command.AppendInt(nil, int64(c.room)))
+	}
+}
+
+func (p *Pipeline) pause(c *call) {
+	if p.paused == nil {
+		p.paused = map[uint64]*call{}
+	}
+	p.paused[c.number], c.credit, c.lane.troubledSince = c, 0, never
+	p.send(command.AppendInt(nil, -int64(c.number)))
+}
+
+// drop ends a paused call, and those behind it, which must not take effect without it.
+func (p *Pipeline) drop(l *lane) {
+	for l.first != nil {
+		p.finish(l.first, errDropped)
+	}
+	p.advance(l)
+}
