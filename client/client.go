@@ -10,7 +10,8 @@
 //		HIncrBy("{p:42}:inventory", "sword", 1)
 //	replies, err := c.Commit(ctx, buy)
 //
-// Reads are spread over all the replicas of a key, and every one is current.
+// Every replica of a key is current. So reads go to a few nodes that are in [Options.Zone] and
+// answer promptly, and a read that has to wait, or is large, never holds up one that does not.
 //
 // Each call retries until it has a final answer or its context ends, so give
 // the context a deadline. Test its error with [errors.Is].
@@ -28,6 +29,8 @@ import (
 
 	"github.com/redis/rueidis"
 
+	"github.com/tallow-arcade/picket/internal/near"
+	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -37,6 +40,8 @@ type Options struct {
 	TLS *tls.Config
 	// Username and Password are those of a line in the nodes' users file.
 	Username, Password string
+	// Zone is where this program runs, as in the nodes' --zone. Reads stay in it while they can.
+	Zone string
 }
 
 // Client is a handle on one cluster. It is safe for concurrent use, and calls
@@ -45,6 +50,8 @@ type Client struct {
 	seeds  []string
 	links  *links
 	routes atomic.Pointer[routes]
+	near   *near.Router[*node]
+	reader *near.Reader[*node]
 	stale  wait.Signal // asks for fresh routes
 	close  context.CancelFunc
 }
@@ -59,6 +66,8 @@ func Dial(ctx context.Context, addrs []string, options Options) (*Client, error)
 		return nil, errors.New("picket: Dial needs the address of at least one node")
 	}
 	c := &Client{seeds: slices.Clone(addrs), links: newLinks(options), stale: wait.NewSignal()}
+	c.near = near.NewRouter[*node](options.Zone)
+	c.reader = c.near.NewReader()
 	giveUp := time.Now().Add(connectTimeout)
 	err := c.refresh(ctx, addrs)
 	for errors.Is(err, errStillConnecting) && time.Now().Before(giveUp) {
@@ -71,6 +80,7 @@ func Dial(ctx context.Context, addrs []string, options Options) (*Client, error)
 	var open context.Context
 	open, c.close = context.WithCancel(context.Background())
 	go c.keepRoutesFresh(open)
+	go c.near.Run(open, c.links.probe)
 	return c, nil
 }
 
@@ -81,11 +91,13 @@ func (c *Client) Close() {
 }
 
 // kind says where a request goes, and whether a lost reply leaves it in doubt.
-type kind bool
+type kind uint8
 
 const (
-	read  kind = false
-	write kind = true
+	read kind = iota
+	write
+	// quickRead is a read's first try, on a connection on which the node turns away what would wait (PICKET NOWAIT).
+	quickRead
 )
 
 // do sends a request until it gets a final answer. That is safe only because
@@ -97,11 +109,7 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 		movedTo string // where the latest attempt was told to go
 	)
 	for attempt := 0; pause(ctx, attempt); attempt++ {
-		addr := movedTo
-		if addr == "" {
-			addr = c.pick(kind, key)
-		}
-		reply, err := c.links.send(ctx, addr, kind, words)
+		addr, reply, err := c.attempt(ctx, kind, key, words, movedTo, attempt == 0)
 		if err == nil {
 			return reply, nil
 		}
@@ -127,6 +135,21 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 		return rueidis.RedisMessage{}, fmt.Errorf("%w: %w", verdict, ctx.Err())
 	}
 	return rueidis.RedisMessage{}, fmt.Errorf("%w: %w; last try: %v", verdict, ctx.Err(), last)
+}
+
+// attempt sends a read to a near node at first. If that fails, any replica will do.
+func (c *Client) attempt(ctx context.Context, kind kind, key string, words []string, movedTo string, first bool) (addr string, reply rueidis.RedisMessage, err error) {
+	if kind == read && first {
+		if n, ok := c.reader.Pick(view.SlotOf([]byte(key))); ok && !c.links.shuns(n.addr) {
+			reply, err = c.links.read(ctx, n, words)
+			return n.addr, reply, err
+		}
+	}
+	if addr = movedTo; addr == "" {
+		addr = c.pick(kind, key)
+	}
+	reply, err = c.links.send(ctx, addr, kind, words)
+	return addr, reply, err
 }
 
 // pause waits before an attempt, and reports whether there is time left for it.

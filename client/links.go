@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/rueidis"
@@ -34,8 +36,8 @@ type links struct {
 	shunned map[string]time.Time
 }
 
-// Replies on a connection keep their order, so reads get one of their own
-// rather than wait behind a write's disk syncs.
+// Replies on a connection keep their order, so each kind of request has its own. Reads
+// then wait neither behind a write's disk syncs, nor behind a read that is dirty or large.
 type linkID struct {
 	addr string
 	kind kind
@@ -45,10 +47,50 @@ type link struct {
 	dialed chan struct{} // closed once conn and err are set
 	conn   rueidis.Client
 	err    error
+	// toldNoWait is when it last sent PICKET NOWAIT, in Unix seconds.
+	toldNoWait atomic.Int64
 }
 
 func newLinks(options Options) *links {
 	return &links{options: options, open: map[linkID]*link{}, shunned: map[string]time.Time{}}
+}
+
+// read makes one attempt at a read, and notes how promptly the node answers.
+func (ls *links) read(ctx context.Context, n *node, words []string) (rueidis.RedisMessage, error) {
+	timed := ls.connected(linkID{n.addr, quickRead}) && n.StartTiming()
+	reply, err := ls.send(ctx, n.addr, quickRead, words)
+	refusal, refused := errors.AsType[*rueidis.RedisError](err)
+	if timed {
+		n.StopTiming(err == nil || refused)
+	}
+	switch {
+	case refused && strings.HasPrefix(refusal.Error(), "WOULDWAIT"):
+		return ls.send(ctx, n.addr, read, words)
+	case err != nil && !refused && ctx.Err() == nil:
+		n.Fail()
+	}
+	return reply, err
+}
+
+// probe pings a node twice, since the first may have to connect and log in.
+func (ls *links) probe(ctx context.Context, n *node) (took time.Duration, err error) {
+	for i := 0; i < 2 && err == nil; i++ {
+		began := time.Now()
+		_, err = ls.send(ctx, n.addr, quickRead, []string{"PING"})
+		took = time.Since(began)
+	}
+	return took, err
+}
+
+func (ls *links) connected(id linkID) bool {
+	if l := ls.get(id); l != nil {
+		select {
+		case <-l.dialed:
+			return true
+		default:
+		}
+	}
+	return false
 }
 
 // send makes one attempt. A nil reply is no error.
@@ -72,6 +114,10 @@ func (ls *links) send(caller context.Context, addr string, kind kind, words []st
 	}
 	if l.err != nil {
 		return reply, unsentError{l.err}
+	}
+	// It is repeated now and then, since rueidis redials a connection that broke while idle.
+	if now := time.Now().Unix(); kind == quickRead && l.toldNoWait.Swap(now) != now {
+		l.conn.Do(ctx, l.conn.B().Arbitrary("PICKET", "NOWAIT").Build())
 	}
 	result := l.conn.Do(ctx, l.conn.B().Arbitrary(words...).Build())
 	if result.NonRedisError() != nil && caller.Err() == nil {
@@ -143,14 +189,18 @@ func (ls *links) shun(addr string) {
 	ls.shunned[addr] = time.Now().Add(shunFor)
 }
 
+func (ls *links) shuns(addr string) bool {
+	ls.mu.RLock()
+	defer ls.mu.RUnlock()
+	until, shunned := ls.shunned[addr]
+	return shunned && time.Now().Before(until)
+}
+
 // prefer returns the first address from addrs[start] on, going round, that has
 // not failed lately; or addrs[start] if all have.
 func (ls *links) prefer(addrs []string, start int) string {
-	ls.mu.RLock()
-	defer ls.mu.RUnlock()
 	for i := range addrs {
-		addr := addrs[(start+i)%len(addrs)]
-		if until, shunned := ls.shunned[addr]; !shunned || time.Now().After(until) {
+		if addr := addrs[(start+i)%len(addrs)]; !ls.shuns(addr) {
 			return addr
 		}
 	}

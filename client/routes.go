@@ -13,6 +13,7 @@ import (
 
 	"github.com/redis/rueidis"
 
+	"github.com/tallow-arcade/picket/internal/near"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -28,6 +29,14 @@ const (
 type routes struct {
 	members [view.SlotCount][]string // head first
 	nodes   []string                 // every address in members
+	chains  []near.Range[*node]
+	byAddr  map[string]*node
+}
+
+// node is what the client knows of one address.
+type node struct {
+	near.Health
+	addr string
 }
 
 // pick returns the key's head for a write, and any of its replicas for a read.
@@ -61,6 +70,7 @@ func (c *Client) refresh(ctx context.Context, addrs []string) error {
 		routes, err := c.fetchRoutes(ctx, addr)
 		if err == nil {
 			c.routes.Store(routes)
+			c.near.SetLayout(routes.chains)
 			return nil
 		}
 		if denial := judge(err).err; errors.Is(denial, ErrDenied) {
@@ -77,18 +87,21 @@ func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, error) 
 		return nil, err
 	}
 	ranges, _ := reply.ToArray()
-	r, nodes := new(routes), map[string]bool{}
+	r, nodes := &routes{byAddr: map[string]*node{}}, map[string]bool{}
 	for _, slotRange := range ranges {
-		first, last, members, err := parseRange(slotRange)
+		first, last, members, zones, err := parseRange(slotRange)
 		if err != nil {
 			return nil, err
 		}
 		for slot := first; slot <= last; slot++ {
 			r.members[slot] = members
 		}
-		for _, member := range members {
+		chain := near.Range[*node]{First: view.Slot(first), Last: view.Slot(last)}
+		for i, member := range members {
 			nodes[member] = true
+			chain.Members = append(chain.Members, r.node(member, zones[i], c.routes.Load()))
 		}
+		r.chains = append(r.chains, chain)
 	}
 	if len(nodes) == 0 {
 		return nil, errors.New("it knows of no chains yet")
@@ -97,26 +110,47 @@ func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, error) 
 	return r, nil
 }
 
-// parseRange reads one element of CLUSTER SLOTS: [first, last, [host, port, ...]...].
-func parseRange(slotRange rueidis.RedisMessage) (first, last int64, members []string, err error) {
+// node returns the same node for an address as the earlier routes did, so that its health is remembered.
+func (r *routes) node(addr, zone string, earlier *routes) *node {
+	n := r.byAddr[addr]
+	if n == nil && earlier != nil {
+		n = earlier.byAddr[addr]
+	}
+	if n == nil || n.Zone != zone {
+		n = &node{Health: near.Health{Zone: zone}, addr: addr}
+	}
+	r.byAddr[addr] = n
+	return n
+}
+
+// parseRange reads one element of CLUSTER SLOTS: [first, last, [host, port, ID, {facts}]...].
+func parseRange(slotRange rueidis.RedisMessage) (first, last int64, members, zones []string, err error) {
 	malformed := errors.New("its reply to CLUSTER SLOTS is malformed")
 	parts, _ := slotRange.ToArray()
 	if len(parts) < 2 {
-		return 0, 0, nil, malformed
+		return 0, 0, nil, nil, malformed
 	}
 	first, badFirst := parts[0].AsInt64()
 	last, badLast := parts[1].AsInt64()
 	if badFirst != nil || badLast != nil || first < 0 || last >= view.SlotCount {
-		return 0, 0, nil, malformed
+		return 0, 0, nil, nil, malformed
 	}
-	for _, part := range parts[2:] {
+	for i, part := range parts[2:] {
 		node, _ := part.ToArray()
 		if len(node) < 2 {
-			return 0, 0, nil, malformed
+			return 0, 0, nil, nil, malformed
 		}
 		host, _ := node[0].ToString()
 		port, _ := node[1].AsInt64()
+		if i > 0 {
+			port -= int64(view.ReplicaPort) // Either port serves all, so a node is known by its first.
+		}
+		var facts map[string]string
+		if len(node) > 3 {
+			facts, _ = node[3].AsStrMap()
+		}
+		zones = append(zones, facts["availability-zone"])
 		members = append(members, net.JoinHostPort(host, strconv.FormatInt(port, 10)))
 	}
-	return first, last, members, nil
+	return first, last, members, zones, nil
 }

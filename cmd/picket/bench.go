@@ -55,7 +55,8 @@ type benchRunCommand struct {
 	JobRate         float64       `group:"Workload" default:"100" help:"The job's turns a second: players credited, logins, or whole reads of a collector's inventory."`
 	Seed            uint64        `group:"Workload" placeholder:"N" help:"Names the players, so it must be new to the cluster (default: random)."`
 
-	ReadFrom wire.ReadFrom `group:"Connections" enum:"all,head,tail" default:"all" help:"Which replicas get the reads: all, head or tail."`
+	ReadFrom wire.ReadFrom `group:"Connections" enum:"all,head,tail,near" default:"all" help:"Which replicas get the reads: all, head or tail, as with a stock client; or near, as with the Go client."`
+	Zone     string        `group:"Connections" env:"-" help:"With --read-from near, prefer the nodes of this zone."`
 	Clients  int           `group:"Connections" placeholder:"N" help:"Use N connections with one request in flight each, and no pipelining."`
 	Lanes    int           `group:"Connections" placeholder:"N" help:"Pipelined connections to each node, for reads and again for writes (default: one per 125,000 operations/s)."`
 	Tick     time.Duration `group:"Connections" placeholder:"500us" help:"The least time between a connection's flushes (default: up to 500us, with the rate)."`
@@ -184,7 +185,7 @@ func (b *benchRunCommand) config() (workload.Config, error) {
 func (b *benchRunCommand) dial(ctx context.Context, clients int) (*wire.Store, error) {
 	options := wire.Options{
 		Addrs: b.Addr, Managers: b.Managers, User: b.User, Password: b.Password,
-		ReadFrom: b.ReadFrom, Clients: clients, Timeout: b.Timeout,
+		ReadFrom: b.ReadFrom, Zone: b.Zone, Clients: clients, Timeout: b.Timeout,
 	}
 	var err error
 	if options.AdminNetwork, err = adminNetwork(b.Certs); err != nil {

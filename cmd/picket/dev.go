@@ -18,6 +18,7 @@ import (
 type devCommand struct {
 	Nodes    int    `default:"5" help:"How many nodes to run."`
 	Managers int    `default:"3" env:"-" help:"How many managers to run."` // Elsewhere PICKET_MANAGERS holds addresses.
+	Zones    int    `placeholder:"N" help:"Deal the nodes out to this many zones, named zone1 and so on."`
 	Dir      string `default:"picket-data" help:"The folder for data, logs and cluster.json."`
 	Host     string `default:"127.0.0.1" help:"The loopback address to listen on."`
 	Port     int    `default:"7000" help:"The first node's port. Each node takes four, and the managers start 100 lower."`
@@ -36,7 +37,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	cli.IgnoreHangups()
 	began := time.Now()
 	local, err := startExplaining(ctx, cluster.Config{
-		Dir: c.Dir, Host: c.Host, Port: c.Port, Nodes: c.Nodes, Managers: c.Managers,
+		Dir: c.Dir, Host: c.Host, Port: c.Port, Nodes: c.Nodes, Zones: c.Zones, Managers: c.Managers,
 		Settings: c.settings(), Cache: c.Cache, TLS: c.TLS,
 	})
 	switch {

@@ -135,7 +135,7 @@ func Run(ctx context.Context, options Options) error {
 		Dir: n.Dir, Traffic: n.trafficMeter(),
 	})
 	n.courier = transfer.NewCourier(n.Info.Name, n, n.Logger)
-	n.server = server.New(server.Options{Name: n.Info.Name, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users})
+	n.server = server.New(server.Options{Name: n.Info.Name, Zone: n.Info.Zone, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users})
 
 	var stop context.CancelFunc
 	n.ctx, stop = context.WithCancel(context.WithoutCancel(ctx))

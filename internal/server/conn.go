@@ -182,7 +182,7 @@ func (c *conn) dispatch(words [][]byte) error {
 		}
 	case err == nil:
 		if err = c.permit(words[0], request); err == nil {
-			c.pipeline.Submit(c.session.Protocol, c.session.Direct)
+			c.startRequest(request)
 			return nil
 		}
 	case errors.Is(err, command.ErrUnknown):
@@ -192,6 +192,14 @@ func (c *conn) dispatch(words [][]byte) error {
 	}
 	c.refuse(err)
 	return nil
+}
+
+func (c *conn) startRequest(request *command.Request) {
+	if c.session.NoWait && !request.IsWrite() {
+		c.pipeline.ReadOrRefuse(c.session.Protocol)
+	} else {
+		c.pipeline.Submit(c.session.Protocol, c.session.Direct)
+	}
 }
 
 // permit counts a data command, and returns the error that it gets in place of running, if any.

@@ -118,3 +118,13 @@ func TestAPipelinesDirtyReadsWaitSideBySide(t *testing.T) {
 		client.want(replies...)
 	})
 }
+
+func TestAConnectionThatWillNotWaitGetsOnlyCleanReads(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.dirty(t)
+		client := c.connect("b").send("PICKET NOWAIT", "GET b", "GET a")
+		client.want("+OK", "-WOULDWAIT...", "$-1")
+		c.chains[0].commit()
+		client.send("GET b").want("$1 1")
+	})
+}

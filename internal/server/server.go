@@ -38,6 +38,7 @@ const errStopping chain.TryAgain = "this node is shutting down"
 // Options configures a Server. Only Name and Backend are required.
 type Options struct {
 	Name    string // the node's
+	Zone    string // as its clients are told, or ""
 	Backend backend.Backend
 	Logger  *slog.Logger
 	// MaxClients limits the connections on the client ports together. The default is their share of the open files.
@@ -80,7 +81,7 @@ func New(options Options) *Server {
 		conns:   map[*conn]struct{}{},
 		closed:  traffic.NewStats(),
 	}
-	s.commands = &redis.Node{Node: node, MaxClients: s.MaxClients, Stats: s.Stats}
+	s.commands = &redis.Node{Node: node, Zone: s.Zone, MaxClients: s.MaxClients, Stats: s.Stats}
 	if s.Users != nil {
 		s.commands.Logins = auth.NewLogins(s.Users)
 	}

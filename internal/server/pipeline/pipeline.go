@@ -143,9 +143,8 @@ func (p *Pipeline) Submit(protocol command.Protocol, direct bool) {
 		p.Fail(backend.ErrNoMap)
 		return
 	}
-	c.pipeline, c.protocol, c.direct, c.number, c.arrived = p, protocol, direct, p.number, p.arrived
-	c.write, c.step = c.request.IsWrite(), readMemory
-	c.request.SpillTo(c)
+	p.prepare(c, protocol)
+	c.direct = direct
 	slot := c.request.Slot()
 	key := p.note.ID<<16 | uint64(slot)
 	l := p.lanes[key]
@@ -165,6 +164,12 @@ func (p *Pipeline) Submit(protocol command.Protocol, direct bool) {
 	p.enqueue(c)
 	l.push(c)
 	p.advance(l)
+}
+
+func (p *Pipeline) prepare(c *call, protocol command.Protocol) {
+	c.pipeline, c.protocol, c.number, c.arrived = p, protocol, p.number, p.arrived
+	c.write, c.step = c.request.IsWrite(), readMemory
+	c.request.SpillTo(c)
 }
 
 // report hands a call back to its pipeline. Any goroutine may call it.

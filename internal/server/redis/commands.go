@@ -85,6 +85,7 @@ func init() {
 		}},
 		{name: "picket", arity: -2, sub: []Command{
 			{name: "direct", arity: 2, run: (*Session).picketDirect},
+			{name: "nowait", arity: 2, run: (*Session).picketNoWait},
 			{name: "view", arity: 3, run: (*Session).picketView},
 			{name: "scan", arity: -3, run: (*Session).picketScan, readsData: true},
 		}},

@@ -22,7 +22,7 @@ var infoSections = []struct {
 	{"Server", func(s *Session) string {
 		return infoLines("redis_version", redisVersion, "redis_mode", "cluster", "server_name", "picket",
 			"process_id", os.Getpid(), "run_id", endpointID(s.node.Name+s.node.Started.String(), s.conn.Port),
-			"uptime_in_seconds", int(s.node.Uptime().Seconds()))
+			"uptime_in_seconds", int(s.node.Uptime().Seconds()), "availability_zone", s.node.Zone)
 	}},
 	{"Clients", func(s *Session) string {
 		return infoLines("connected_clients", s.node.Stats().Clients, "maxclients", s.node.MaxClients)

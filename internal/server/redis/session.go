@@ -42,6 +42,7 @@ var ErrQuit = errors.New("the client has quit")
 // Node is what all of a node's sessions have in common.
 type Node struct {
 	*backend.Node
+	Zone       string
 	Logins     *auth.Logins // nil if clients need no password
 	MaxClients int
 	Stats      func() traffic.Stats
@@ -65,6 +66,7 @@ type Conn struct {
 type Session struct {
 	Protocol command.Protocol
 	Direct   bool // its requests are never forwarded
+	NoWait   bool // its reads are answered at once or not at all
 
 	node     *Node
 	conn     Conn
@@ -186,8 +188,12 @@ func (s *Session) hello(args [][]byte) error {
 	if s.conn.Port == view.ReplicaPort {
 		role = "replica"
 	}
-	s.appendPairs("server", "redis", "version", redisVersion, "proto", int64(protocol), "id", s.conn.ID,
-		"mode", "cluster", "role", role, "modules", nil)
+	pairs := []any{"server", "redis", "version", redisVersion, "proto", int64(protocol), "id", s.conn.ID,
+		"mode", "cluster", "role", role, "modules", nil}
+	if s.node.Zone != "" {
+		pairs = append(pairs, "availability_zone", s.node.Zone) // as Valkey 8 does
+	}
+	s.appendPairs(pairs...)
 	return nil
 }
 
@@ -321,5 +327,10 @@ func (s *Session) clientCaching(args [][]byte) error {
 
 func (s *Session) picketDirect([][]byte) error {
 	s.Direct = true
+	return s.ok(nil)
+}
+
+func (s *Session) picketNoWait([][]byte) error {
+	s.NoWait = true
 	return s.ok(nil)
 }

@@ -21,11 +21,12 @@ type endpoint struct {
 	id   string
 	host string
 	port int
+	zone string
 }
 
 func endpointOf(node view.NodeInfo, port view.Port) endpoint {
 	host, number := backend.Address(node, port)
-	return endpoint{id: endpointID(node.Name, port), host: host, port: number}
+	return endpoint{id: endpointID(node.Name, port), host: host, port: number, zone: node.Zone}
 }
 
 // endpointID looks like a Redis node's ID, and stays the same for as long as the node's name does.
@@ -41,16 +42,16 @@ func (e endpoint) String() string { return e.host + ":" + strconv.Itoa(e.port) }
 // heard of from others (V3). It is built once, when a client first asks.
 type topology struct {
 	of       *view.Map
-	views    []*view.View        // by chain
-	slots    []byte              // the reply to CLUSTER SLOTS
-	ranges   map[string][]string // the slots that each node heads
-	follows  map[string]string   // the head whose replica each node claims to be
-	assigned int                 // slots
+	views    []*view.View                // by chain
+	slots    map[command.Protocol][]byte // the reply to CLUSTER SLOTS
+	ranges   map[string][]string         // the slots that each node heads
+	follows  map[string]string           // the head whose replica each node claims to be
+	assigned int                         // slots
 }
 
 func (n *Node) newTopology(m *view.Map) *topology {
 	t := &topology{of: m, ranges: map[string][]string{}}
-	var entries []byte
+	t.slots = map[command.Protocol][]byte{command.RESP2: nil, command.RESP3: nil}
 	chains := 0
 	shared := map[string]map[string]int{}
 	for id := range m.Chains {
@@ -69,18 +70,25 @@ func (n *Node) newTopology(m *view.Map) *topology {
 		t.assigned += int(last-first) + 1
 		t.ranges[head] = append(t.ranges[head], fmt.Sprintf("%d-%d", first, last))
 
-		entries = command.AppendArray(entries, 2+len(nodes))
-		entries = command.AppendInt(command.AppendInt(entries, int64(first)), int64(last))
-		entries = appendEndpoint(entries, endpointOf(m.Nodes[head], view.HeadPort))
+		for protocol, out := range t.slots {
+			out = command.AppendArray(out, 2+len(nodes))
+			out = command.AppendInt(command.AppendInt(out, int64(first)), int64(last))
+			out = appendEndpoint(out, protocol, endpointOf(m.Nodes[head], view.HeadPort))
+			for _, node := range nodes[1:] {
+				out = appendEndpoint(out, protocol, endpointOf(m.Nodes[node], view.ReplicaPort))
+			}
+			t.slots[protocol] = out
+		}
 		for _, node := range nodes[1:] {
-			entries = appendEndpoint(entries, endpointOf(m.Nodes[node], view.ReplicaPort))
 			if shared[node] == nil {
 				shared[node] = map[string]int{}
 			}
 			shared[node][head]++
 		}
 	}
-	t.slots = append(command.AppendArray(nil, chains), entries...)
+	for protocol, entries := range t.slots {
+		t.slots[protocol] = append(command.AppendArray(nil, chains), entries...)
+	}
 	t.follows = chooseMasters(shared)
 	return t
 }
@@ -100,9 +108,15 @@ func chooseMasters(shared map[string]map[string]int) map[string]string {
 	return follows
 }
 
-func appendEndpoint(out []byte, e endpoint) []byte {
-	out = command.AppendBulk(command.AppendArray(out, 3), e.host)
-	return command.AppendBulk(command.AppendInt(out, int64(e.port)), e.id)
+// appendEndpoint gives a zone in the fourth element, which Redis 7 keeps for such facts, so that a
+// client learns it without connecting.
+func appendEndpoint(out []byte, protocol command.Protocol, e endpoint) []byte {
+	out = command.AppendBulk(command.AppendArray(out, 3+int(count(e.zone != ""))), e.host)
+	out = command.AppendBulk(command.AppendInt(out, int64(e.port)), e.id)
+	if e.zone != "" {
+		out = command.AppendBulk(command.AppendBulk(command.AppendMap(out, protocol, 1), "availability-zone"), e.zone)
+	}
+	return out
 }
 
 // currentTopology returns nil until the node has a map.
@@ -140,7 +154,7 @@ func (s *Session) fetchTopology() (*topology, error) {
 func (s *Session) clusterSlots([][]byte) error {
 	t, err := s.fetchTopology()
 	if err == nil {
-		s.out = append(s.out, t.slots...)
+		s.out = append(s.out, t.slots[s.Protocol]...)
 	}
 	return err
 }

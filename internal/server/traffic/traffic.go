@@ -61,7 +61,7 @@ type HotKey struct {
 // errorPrefixes starts with ERR, which also counts any that is not listed.
 var errorPrefixes = [...]string{
 	"ERR", "TRYAGAIN", "MOVED", "INDOUBT", "REFUSED", "IDREUSED", "IDEXPIRED",
-	"WRONGTYPE", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGPASS", "CLUSTERDOWN", "NOSPACE",
+	"WRONGTYPE", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGPASS", "CLUSTERDOWN", "WOULDWAIT", "NOSPACE",
 }
 
 // Counters belongs to one connection, so no two cores fight over it.

@@ -6,12 +6,14 @@ import (
 	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/near"
 )
 
 // sharedClients is a workload.Conn for back ends that do not pipeline. Each
 // node has a pool of connections for all lanes, and they take turns.
 type sharedClients struct {
 	store  *Store
+	reader *near.Reader[*node]
 	open   sync.WaitGroup
 	closed atomic.Bool
 }
@@ -24,7 +26,7 @@ type job struct {
 
 func (c *sharedClients) Send(op *workload.Op) {
 	const queuedJobs = 16 << 10
-	n := c.store.route(op)
+	n := c.store.route(op, c.reader)
 	if n == nil {
 		return
 	}
@@ -79,11 +81,16 @@ func (s *Store) exchange(n *node, k *socket, ops []*workload.Op) *socket {
 		}
 		k.onBreak = func() { s.shun(n) }
 	}
+	timed := !ops[0].Kind.IsWrite() && n.StartTiming()
 	k.encode(ops)
 	if k.flush() != nil {
 		k.close() // so receive fails too, and ends the operation
 	}
-	if k.receive(ops) != nil {
+	err := k.receive(ops)
+	if timed {
+		n.StopTiming(err == nil)
+	}
+	if err != nil {
 		return nil
 	}
 	return k

@@ -11,14 +11,15 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/near"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // slotRange is one row of CLUSTER SLOTS.
 type slotRange struct {
-	first, last int64
-	addrs       []string
+	first, last  int64
+	addrs, zones []string
 }
 
 func (s *Store) suspectRoutes() { s.stale.Wake() }
@@ -51,11 +52,12 @@ func (s *Store) adopt(ranges []slotRange) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := *s.routes.Load()
+	var chains []near.Range[*node]
 	for _, r := range ranges {
 		var members []*node
-		for _, addr := range r.addrs {
+		for i, addr := range r.addrs {
 			if s.byAddr[addr] == nil {
-				s.byAddr[addr] = &node{index: len(s.nodes), addr: addr}
+				s.byAddr[addr] = &node{index: len(s.nodes), addr: addr, Health: near.Health{Zone: r.zones[i]}}
 				s.nodes = append(s.nodes, s.byAddr[addr])
 			}
 			members = append(members, s.byAddr[addr])
@@ -63,7 +65,9 @@ func (s *Store) adopt(ranges []slotRange) {
 		for slot := r.first; slot <= r.last; slot++ {
 			next[slot] = &members
 		}
+		chains = append(chains, near.Range[*node]{First: view.Slot(r.first), Last: view.Slot(r.last), Members: members})
 	}
+	s.near.SetLayout(chains)
 	s.routes.Store(&next)
 }
 
@@ -108,8 +112,21 @@ func (s *Store) askLayout(ctx context.Context, addr string) ([]slotRange, error)
 				port -= int(view.ReplicaPort) // either port serves all, so one connection will do
 			}
 			r.addrs = append(r.addrs, net.JoinHostPort(host, strconv.Itoa(port)))
+			r.zones = append(r.zones, zoneOf(member))
 		}
 		ranges = append(ranges, r)
 	}
 	return ranges, nil
+}
+
+// zoneOf looks among the names and values that may follow a node's ID.
+func zoneOf(member tree) string {
+	if len(member.elements) > 3 {
+		for pair := range slices.Chunk(member.elements[3].elements, 2) {
+			if len(pair) == 2 && pair[0].text == "availability-zone" {
+				return pair[1].text
+			}
+		}
+	}
+	return ""
 }

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/near"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // A node is one server process.
 type node struct {
+	near.Health
 	index int // in Store.nodes
 	addr  string
 	// down is set from a connection's failure until the node answers a PING.
@@ -31,6 +33,7 @@ const errDown = workload.Unreachable + " the node has not answered since a conne
 func (s *Store) shun(n *node) {
 	const probeGap = 50 * time.Millisecond
 	s.suspectRoutes()
+	n.Fail()
 	if n.down.Swap(true) {
 		return
 	}
@@ -43,6 +46,17 @@ func (s *Store) shun(n *node) {
 			}
 		}
 	})
+}
+
+func (s *Store) probe(ctx context.Context, n *node) (time.Duration, error) {
+	k, err := s.connect(ctx, n.addr)
+	if err != nil {
+		return 0, err
+	}
+	defer k.close()
+	began := time.Now()
+	_, err = k.ask("PING")
+	return time.Since(began), err
 }
 
 // Forget gives up the connections to a node that is known to have died. The routes

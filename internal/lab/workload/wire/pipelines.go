@@ -6,12 +6,14 @@ import (
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/near"
 )
 
 // pipelines is a workload.Conn with two connections to each node that it uses.
 // Replies keep their order, so a read must not share one with writes.
 type pipelines struct {
 	store   *Store
+	reader  *near.Reader[*node]
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -24,14 +26,18 @@ type pipe struct {
 	node   *node
 	batch  *batch
 	outbox chan *batch
+	noWait bool // it has the node turn away reads that would wait, and sends those on another pipe
 }
 
-type batch struct{ ops []*workload.Op }
+type batch struct {
+	ops   []*workload.Op
+	timed bool // for the node's health
+}
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
 func (b *batch) release() {
-	b.ops = b.ops[:0]
+	*b = batch{ops: b.ops[:0]}
 	batches.Put(b)
 }
 
@@ -39,13 +45,13 @@ func (b *batch) release() {
 const queuedBatches = 256
 
 func newPipelines(s *Store) *pipelines {
-	c := &pipelines{store: s}
+	c := &pipelines{store: s, reader: s.near.NewReader()}
 	c.ctx, c.cancel = context.WithCancel(s.ctx)
 	return c
 }
 
 func (c *pipelines) Send(op *workload.Op) {
-	n := c.store.route(op)
+	n := c.store.route(op, c.reader)
 	if n == nil {
 		return
 	}
@@ -58,15 +64,20 @@ func (c *pipelines) Send(op *workload.Op) {
 	}
 	p := c.pipes[i]
 	if p == nil {
-		p = &pipe{node: n, outbox: make(chan *batch, queuedBatches)}
+		p = c.newPipe(n, c.store.options.ReadFrom == Near && !op.Kind.IsWrite())
 		c.pipes[i] = p
-		c.running.Go(func() { c.send(p) })
 	}
 	if p.batch == nil {
 		p.batch = batches.Get().(*batch)
 		c.filling = append(c.filling, p)
 	}
 	p.batch.ops = append(p.batch.ops, op)
+}
+
+func (c *pipelines) newPipe(n *node, noWait bool) *pipe {
+	p := &pipe{node: n, outbox: make(chan *batch, queuedBatches), noWait: noWait}
+	c.running.Go(func() { c.send(p) })
+	return p
 }
 
 // Flush leaves the writing to each pipe's goroutine, so a node that has stopped reading holds up no other.
@@ -111,13 +122,14 @@ func (c *pipelines) send(p *pipe) {
 		if s == nil || s.ctx.Err() != nil || s.outlived(p.node) {
 			s.end()
 			var failure string
-			if s, failure = c.open(p.node); s == nil {
+			if s, failure = c.open(p); s == nil {
 				failAll(b.ops, failure)
 				b.release()
 				continue
 			}
 		}
 		s.encode(b.ops)
+		b.timed = p.noWait && p.node.StartTiming()
 		s.owed.Add(1)
 		s.sent <- b
 		if s.flush() != nil {
@@ -134,7 +146,8 @@ type session struct {
 	owed sync.WaitGroup // the batches that were sent and have not ended
 }
 
-func (c *pipelines) open(n *node) (_ *session, failure string) {
+func (c *pipelines) open(p *pipe) (_ *session, failure string) {
+	n := p.node
 	k, failure := c.store.reach(c.ctx, n)
 	if k == nil {
 		return nil, failure
@@ -147,12 +160,25 @@ func (c *pipelines) open(n *node) (_ *session, failure string) {
 			broken()
 		}
 	}
+	if p.noWait {
+		k.ask("PICKET", "NOWAIT") // If this fails, reads wait, or meet the same error.
+	}
 	c.running.Go(func() {
 		defer broken()
 		defer s.close()
+		waiting := c.newPipe(n, false)
+		defer close(waiting.outbox)
 		for b := range s.sent {
-			s.receive(b.ops)
-			b.release()
+			err := s.receive(b.ops)
+			if b.timed {
+				n.StopTiming(err == nil)
+			}
+			if len(s.wouldWait) > 0 {
+				b.ops, s.wouldWait = s.wouldWait, b.ops[:0]
+				waiting.outbox <- b
+			} else {
+				b.release()
+			}
 			s.owed.Done()
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/near"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -11,7 +12,7 @@ import (
 type routes [view.SlotCount]*[]*node
 
 // route finds a node for the operation. If there is none, it fails the operation and returns nil.
-func (s *Store) route(op *workload.Op) *node {
+func (s *Store) route(op *workload.Op, reader *near.Reader[*node]) *node {
 	members := *s.routes.Load()[op.Player.Slot]
 	switch {
 	case op.Kind.IsWrite() || s.options.ReadFrom == Head:
@@ -20,6 +21,11 @@ func (s *Store) route(op *workload.Op) *node {
 		members = members[len(members)-1:]
 	}
 	n := members[rand.IntN(len(members))]
+	if s.options.ReadFrom == Near && !op.Kind.IsWrite() && op.Node == "" { // A retry may go anywhere.
+		if chosen, ok := reader.Pick(op.Player.Slot); ok {
+			n = chosen
+		}
+	}
 	if n.down.Load() {
 		// Draw again among the living. Taking the next in line would double that one's load.
 		living := 0

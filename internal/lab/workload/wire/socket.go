@@ -19,6 +19,8 @@ type socket struct {
 	out   encoder
 	in    decoder
 	held  []heldReply
+	// wouldWait has the reads that were turned away after PICKET NOWAIT, and so have not ended.
+	wouldWait []*workload.Op
 
 	outages int32 // of its node, when it was opened
 	// onBreak runs before the operations fail, so that their next attempts avoid this socket.
@@ -141,6 +143,10 @@ func (k *socket) receiveAndWait(ops []*workload.Op) error {
 func (k *socket) end(op *workload.Op, reply *workload.Reply, refusal string) {
 	if refusal == "" {
 		op.Answer(reply)
+		return
+	}
+	if strings.HasPrefix(refusal, "WOULDWAIT") {
+		k.wouldWait = append(k.wouldWait, op)
 		return
 	}
 	if strings.HasPrefix(refusal, "CLUSTERDOWN") && k.store.isRedis() {

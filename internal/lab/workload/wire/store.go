@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/near"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -29,6 +30,8 @@ const (
 	AllReplicas ReadFrom = "all"
 	Head        ReadFrom = "head"
 	Tail        ReadFrom = "tail"
+	// Near reads as the Go client does: from a few near and prompt nodes, with reads that would wait on connections of their own.
+	Near ReadFrom = "near"
 )
 
 // Options say how to reach a cluster. Only Addrs is required.
@@ -41,6 +44,7 @@ type Options struct {
 	User, Password        string
 
 	ReadFrom ReadFrom
+	Zone     string // where this client is, for Near
 	// Clients, if set, replaces the pipelined connections by so many in all, each with one request in flight.
 	Clients int
 	// Timeout is how long a connection may be silent while it owes a reply.
@@ -58,6 +62,7 @@ type Store struct {
 	chains  int
 	chainOf [view.SlotCount]uint16 // as of Dial
 	routes  atomic.Pointer[routes]
+	near    *near.Router[*node]
 	stale   wait.Signal // asks for new routes
 
 	ctx        context.Context // ends with Close
@@ -81,6 +86,7 @@ func Dial(ctx context.Context, options Options) (*Store, error) {
 	options.Timeout = cmp.Or(options.Timeout, 2*time.Second)
 	s := &Store{options: options, stale: wait.NewSignal(), byAddr: map[string]*node{}}
 	s.routes.Store(new(routes))
+	s.near = near.NewRouter[*node](options.Zone)
 
 	var failures []error
 	for _, addr := range options.Addrs {
@@ -99,6 +105,9 @@ func Dial(ctx context.Context, options Options) (*Store, error) {
 		}
 		s.ctx, s.cancel = context.WithCancel(context.Background())
 		s.background.Go(s.followLayout)
+		if options.ReadFrom == Near {
+			s.background.Go(func() { s.near.Run(s.ctx, s.probe) })
+		}
 		return s, nil
 	}
 	return nil, fmt.Errorf("no node gave the cluster's layout; check the addresses, and that the cluster is ready:\n%w", errors.Join(failures...))
@@ -130,7 +139,7 @@ func (s *Store) ChainOf(slot view.Slot) int { return int(s.chainOf[slot]) }
 // Open implements workload.Store.
 func (s *Store) Open() workload.Conn {
 	if s.options.Clients > 0 {
-		return &sharedClients{store: s}
+		return &sharedClients{store: s, reader: s.near.NewReader()}
 	}
 	return newPipelines(s)
 }

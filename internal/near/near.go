@@ -1,0 +1,100 @@
+// Package near chooses the replicas that a client reads from: those in its own zone, that
+// answer promptly, and no more of them than it needs. Every replica is current, so the choice
+// is only about cost: bytes between zones are paid for, and fewer nodes mean fuller packets.
+package near
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// few is how many nodes a client spreads its reads over even if fewer would hold every chain,
+// so that a small cluster with few clients is still loaded evenly.
+const few = 8
+
+// Node is the caller's own handle on a node, which embeds a Health.
+type Node interface {
+	comparable
+	health() *Health
+}
+
+// Range is the slots of one chain, and its members.
+type Range[N Node] struct {
+	First, Last view.Slot
+	Members     []N
+}
+
+// layout is never changed once published. A new one tells the Readers to choose again.
+type layout[N Node] struct {
+	ranges  []Range[N]
+	rangeOf *[view.SlotCount]uint16 // an index of ranges plus one, or 0
+}
+
+// Reader is one client's choice. Each makes its own at random, so many load the nodes evenly.
+// It is safe for concurrent use.
+type Reader[N Node] struct {
+	router *Router[N]
+	seed   maphash.Seed
+	choice atomic.Pointer[choice[N]]
+}
+
+type choice[N Node] struct {
+	of    *layout[N]
+	nodes [][]N // by range
+}
+
+// Pick returns a node to read the slot from, unless it knows of none.
+func (r *Reader[N]) Pick(slot view.Slot) (node N, ok bool) {
+	l, c := r.router.layout.Load(), r.choice.Load()
+	if l == nil || l.rangeOf[slot] == 0 {
+		return node, false
+	}
+	if c == nil || c.of != l {
+		c = &choice[N]{l, r.choose(l.ranges)}
+		r.choice.Store(c)
+	}
+	nodes := c.nodes[l.rangeOf[slot]-1]
+	return nodes[rand.IntN(len(nodes))], true
+}
+
+// choose ranks the nodes in this reader's own order. It takes the first few, and then the first member
+// of each chain that those do not hold. A chain's reads are spread over all its members that were taken.
+func (r *Reader[N]) choose(ranges []Range[N]) [][]N {
+	byRank := func(a, b N) int { return cmp.Compare(maphash.Comparable(r.seed, a), maphash.Comparable(r.seed, b)) }
+	eligible := make([][]N, len(ranges))
+	for i, chain := range ranges {
+		prompt := preferably(chain.Members, func(n N) bool { return !n.health().aside.Load() })
+		eligible[i] = preferably(prompt, func(n N) bool { return n.health().Zone == r.router.zone || r.router.zone == "" })
+	}
+	all := slices.Concat(eligible...)
+	slices.SortFunc(all, byRank)
+	all = slices.Compact(all)
+
+	taken := map[N]bool{}
+	isTaken := func(n N) bool { return taken[n] }
+	for _, n := range all[:min(few, len(all))] {
+		taken[n] = true
+	}
+	for _, members := range eligible {
+		if !slices.ContainsFunc(members, isTaken) {
+			taken[slices.MinFunc(members, byRank)] = true
+		}
+	}
+	for i, members := range eligible {
+		eligible[i] = preferably(members, isTaken)
+	}
+	return eligible
+}
+
+// preferably returns the nodes that are good, or all of them if none is.
+func preferably[N any](nodes []N, good func(N) bool) []N {
+	if kept := slices.DeleteFunc(slices.Clone(nodes), func(n N) bool { return !good(n) }); len(kept) > 0 {
+		return kept
+	}
+	return nodes
+}
