@@ -11,10 +11,11 @@ import (
 
 type backupCommand struct {
 	adminFlags
-	Folder   string       `arg:"" type:"path" help:"A new folder for the backup."`
-	Rate     cli.ByteSize `default:"200MiB" help:"The most to copy in a second, from all nodes together."`
-	Parallel int          `default:"4" help:"Chains to copy at a time."`
-	Partial  bool         `help:"Leave out any chain that cannot be read, rather than fail. The exit code is then 3."`
+	Folder         string       `arg:"" type:"path" help:"A new folder for the backup."`
+	Rate           cli.ByteSize `default:"200MiB" help:"The most to copy in a second, from all nodes together."`
+	Parallel       int          `default:"4" help:"Chains to copy at a time."`
+	Partial        bool         `xor:"whole" help:"Leave out any chain that cannot be read, rather than fail. The exit code is then 3."`
+	PauseTransfers bool         `xor:"whole" help:"Keep transfers pending until the backup is done. Without this, it may hold one half of a transfer that runs meanwhile."`
 }
 
 func (c *backupCommand) Help() string {
@@ -24,7 +25,7 @@ func (c *backupCommand) Help() string {
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	m, err := withBars(c.adminFlags, c.Parallel, c.Rate, func(o backup.Options) (*backup.Manifest, error) {
-		o.Partial = c.Partial
+		o.Partial, o.PauseTransfers = c.Partial, c.PauseTransfers
 		return backup.Take(ctx, o, c.Folder)
 	})
 	if err != nil {

@@ -30,6 +30,8 @@ type Options struct {
 	BytesPerSecond int64
 	// Partial lets a backup leave out the chains that it cannot read, and a restore take such a backup.
 	Partial bool
+	// PauseTransfers keeps transfers pending while a backup is taken, so that it has none by halves.
+	PauseTransfers bool
 	// Progress, if set, is called from many goroutines.
 	Progress func(Progress)
 }

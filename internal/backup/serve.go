@@ -52,6 +52,8 @@ func Serve(ctx context.Context, conn net.Conn, pace *pacer.Stream, replicaOf fun
 			answer.Seq, err = position(ctx, replica)
 		case r.Action == actDigest:
 			answer.Digest, err = digest(ctx, conn, replica, r.Seq)
+		case r.Action == actPause, r.Action == actRenew, r.Action == actResume:
+			err = runPauseStep(ctx, replica, r)
 		case r.Action == actInspect, r.Action == actSeal, r.Action == actFill:
 			answer.Restoration, err = runStep(ctx, replica, r, rows)
 		default:

@@ -34,11 +34,17 @@ func Take(ctx context.Context, options Options, dir string) (*Manifest, error) {
 	}
 
 	m := &Manifest{Version: FormatVersion, Began: began, Settings: c.settings, Chains: make([]ChainFile, c.settings.Chains)}
-	err = c.stage(ctx, "copying", func(ctx context.Context, id view.ChainID) error {
-		var err error
-		m.Chains[id], err = c.copyChain(ctx, id, chainPath(dir, id))
-		return err
-	})
+	copyAll := func(ctx context.Context) error {
+		return c.stage(ctx, "copying", func(ctx context.Context, id view.ChainID) (err error) {
+			m.Chains[id], err = c.copyChain(ctx, id, chainPath(dir, id))
+			return err
+		})
+	}
+	if c.PauseTransfers {
+		err = c.whilePaused(ctx, copyAll)
+	} else {
+		err = copyAll(ctx)
+	}
 	if err == nil && len(m.Missing()) == len(m.Chains) {
 		err = fmt.Errorf("no chain could be read; chain 0: %s", m.Chains[0].Missing)
 	}

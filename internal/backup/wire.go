@@ -22,6 +22,11 @@ const (
 	// actDigest asks for a hash of the state at Seq.
 	actDigest action = "digest"
 
+	// These ask the head to pause transfers for the named backup, to go on doing so, and to stop.
+	actPause  action = "pause"
+	actRenew  action = "renew"
+	actResume action = "resume"
+
 	// actInspect asks the head whether actSeal would succeed.
 	actInspect action = "inspect"
 	// actSeal begins a restore, which closes the chain to clients.

@@ -26,6 +26,7 @@ import (
 //	'i' tag                       a request ID of 'r'   (empty)
 //	'r' slot(2) request ID        (empty)               a receipt
 //	't' UUIDv7(16) slot(2)        (empty)               a receipt
+//	'c' 'b'                       a backup's name       until when it pauses transfers (T7)
 //	'c' 'h'                       (empty)               the horizon (W6)
 //	                              'e'                   count of erasures
 //	'c' 'i' chain(2)              (empty)               the floor of the inbox for that chain's transfers (T6)
@@ -54,6 +55,7 @@ const (
 
 var (
 	horizonKey    = []byte{kv.SpaceChain, 'h'}
+	pausesKey     = []byte{kv.SpaceChain, 'b'}
 	outboxKey     = []byte{kv.SpaceChain, 'o'}
 	sizeKey       = []byte{kv.SpaceChain, 'n'}
 	scheduleKey   = []byte{kv.SpaceExpiry}
