@@ -18,22 +18,34 @@ func withBars[Result any](f adminFlags, parallel int, rate cli.ByteSize, run fun
 	if err != nil {
 		return none, err
 	}
-	var stages stageBars
-	if isTerminal(os.Stderr) {
-		stages.bars = mpb.New(mpb.WithOutput(os.Stderr), mpb.WithWidth(60))
-		defer stages.bars.Wait()
-		defer stages.endBar()
-	}
+	stages := newStageBars("chains")
+	defer stages.close()
 	return run(backup.Options{Managers: f.Managers, Network: network, Parallel: parallel, BytesPerSecond: int64(rate), Progress: stages.advance})
 }
 
 // stageBars draws a bar for each stage on a terminal, and elsewhere prints a line for each quarter.
 type stageBars struct {
+	unit  string // what is counted, if not bytes
 	mu    sync.Mutex
 	stage string
 	done  int64
 	bars  *mpb.Progress
 	bar   *mpb.Bar
+}
+
+func newStageBars(unit string) *stageBars {
+	s := &stageBars{unit: unit}
+	if isTerminal(os.Stderr) {
+		s.bars = mpb.New(mpb.WithOutput(os.Stderr), mpb.WithWidth(60))
+	}
+	return s
+}
+
+func (s *stageBars) close() {
+	if s.bars != nil {
+		s.endBar()
+		s.bars.Wait()
+	}
 }
 
 func (s *stageBars) advance(p backup.Progress) {
@@ -57,7 +69,7 @@ func (s *stageBars) beginBar(p backup.Progress) {
 	if s.bars == nil {
 		return
 	}
-	count := decor.CountersNoUnit("%d of %d chains")
+	count := decor.CountersNoUnit("%d of %d " + s.unit)
 	if p.InBytes {
 		count = decor.Counters(decor.SizeB1000(0), "% .1f of % .1f")
 	}

@@ -14,6 +14,7 @@ type commands struct {
 	Status  statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`
 	Backup  backupCommand   `cmd:"" help:"Copy every chain into a folder, while the cluster serves."`
 	Restore restoreCommand  `cmd:"" help:"Fill a new, empty cluster from a backup."`
+	Import  importCommand   `cmd:"" help:"Copy the keys of a running Redis or Redis Cluster."`
 	Verify  verifyCommand   `cmd:"" help:"Compare each chain's replicas, while they serve."`
 	Certs   certsCommand    `cmd:"" help:"Make a certificate authority, and credentials for machines and operators."`
 	User    userCommand     `cmd:"" help:"Make a line of the users file, with a hashed password."`
@@ -29,4 +30,5 @@ const (
 	exitDegraded   cli.ExitCode = 3 // status found a problem, but every chain takes writes
 	exitUnwritable cli.ExitCode = 4 // status found a chain that takes none
 	exitPartial    cli.ExitCode = 3 // the backup lacks some chains
+	exitLeftOut    cli.ExitCode = 3 // the import could not take some keys
 )

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+
+	"github.com/tallow-arcade/picket/client"
+)
+
+// clientFlags are shared by the commands that are ordinary clients of the nodes.
+type clientFlags struct {
+	Addr     []string `default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"Any of the nodes (default: ${default})."`
+	User     string   `help:"The user for AUTH."`
+	Password string   `help:"The password for AUTH."`
+	TLSCA    string   `name:"tls-ca" env:"PICKET_TLS_CA" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this certificate authority."`
+}
+
+func (f clientFlags) dial(ctx context.Context) (*client.Client, error) {
+	options := client.Options{Username: f.User, Password: f.Password}
+	if f.TLSCA != "" {
+		authority, err := os.ReadFile(f.TLSCA)
+		if err != nil {
+			return nil, err
+		}
+		options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !options.TLS.RootCAs.AppendCertsFromPEM(authority) {
+			return nil, fmt.Errorf("%s holds no certificate", f.TLSCA)
+		}
+	}
+	return client.Dial(ctx, f.Addr, options)
+}

@@ -1,0 +1,156 @@
+// Package importer copies strings, hashes and sets, with their deadlines, from a running
+// Redis or Redis Cluster into Picket. It is an ordinary client of both. docs/import.md is its guide.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/redis/rueidis"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallow-arcade/picket/client"
+)
+
+// Options say what to copy, and where.
+type Options struct {
+	// Source reaches the Redis, or any node of the Redis Cluster.
+	Source rueidis.ClientOption
+	Target *client.Client
+	// TargetName tells one target from another, so that no import carries on where another's left off.
+	TargetName string
+	// Dir keeps how far the import has got, and the list of what it has left out.
+	Dir string
+	// Replace overwrites the keys that the target has already.
+	Replace bool
+	// Parallel is how many keys are copied at a time.
+	Parallel int
+	// Progress is told of more keys that have been dealt with, and about how many there are.
+	Progress func(more, total int64)
+}
+
+// Counts say what became of the source's keys.
+type Counts struct {
+	Copied   int64 `json:"copied"`
+	Present  int64 `json:"present"`  // in the target already, and left as they were
+	Unfit    int64 `json:"unfit"`    // of a type or a size that cannot be imported
+	Vanished int64 `json:"vanished"` // from the source, before they could be read
+}
+
+func (c *Counts) add(o Counts) {
+	*c = Counts{c.Copied + o.Copied, c.Present + o.Present, c.Unfit + o.Unfit, c.Vanished + o.Vanished}
+}
+
+// Result is what an import came to, over all its runs.
+type Result struct {
+	Counts
+	// Resumed says that this run carried on from an earlier one.
+	Resumed bool
+	// List is the file that names each key that was Present or Unfit.
+	List string
+	// OtherDatabases are the source's that have keys, and were not read.
+	OtherDatabases []string
+}
+
+// scanCount is about how many keys lie between two checkpoints.
+const scanCount = "1000"
+
+var errSourceChanged = errors.New("a server of the source restarted, or slots moved, so keys may have been missed")
+
+// Run copies every key. After an error, or if ctx ends, another Run with the same options carries on.
+func Run(ctx context.Context, o Options) (*Result, error) {
+	source, err := openSource(ctx, o.Source)
+	if err != nil {
+		return nil, fmt.Errorf("reaching the source: %w", err)
+	}
+	defer source.close()
+	saved, resumed, err := openCheckpoint(o.Dir, o.TargetName, source.layout)
+	if err != nil {
+		return nil, err
+	}
+	defer saved.close()
+
+	r := &run{Options: o, checkpoint: saved, total: source.keys, turns: make(chan struct{}, o.Parallel)}
+	for _, key := range slices.Clone(saved.Unfinished) {
+		if err := r.discard(ctx, string(key)); err != nil {
+			return nil, err
+		}
+	}
+	r.report(saved.Counts)
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, s := range source.shards {
+		group.Go(func() error { return r.copyShard(groupCtx, s) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+
+	after, err := openSource(ctx, o.Source)
+	if err != nil {
+		return nil, fmt.Errorf("reaching the source: %w", err)
+	}
+	if after.close(); after.layout != source.layout {
+		return nil, errSourceChanged
+	}
+	result := &Result{Counts: saved.Counts, Resumed: resumed, List: saved.list.Name(), OtherDatabases: source.otherDatabases}
+	return result, saved.finish()
+}
+
+type run struct {
+	Options
+	checkpoint *checkpoint
+	total      int64
+	turns      chan struct{} // a semaphore for Parallel
+}
+
+func (r *run) report(c Counts) {
+	r.Progress(c.Copied+c.Present+c.Unfit+c.Vanished, r.total)
+}
+
+func (r *run) copyShard(ctx context.Context, s *shard) error {
+	for cursor, done := r.checkpoint.cursor(s.addr); !done; done = cursor == 0 {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		page, err := s.do(ctx, "SCAN", fmt.Sprint(cursor), "COUNT", scanCount).AsScanEntry()
+		if err != nil {
+			return fmt.Errorf("scanning %s: %w", s.addr, err)
+		}
+		outcomes, err := r.copyPage(ctx, s, page.Elements)
+		if err != nil {
+			return err
+		}
+		counts, err := r.checkpoint.advance(s.addr, page.Cursor, outcomes)
+		if err != nil {
+			return err
+		}
+		r.report(counts)
+		cursor = page.Cursor
+	}
+	return nil
+}
+
+// copyPage goes on when ctx ends, unless it meets a large key. The next run
+// would otherwise find half of the page in the target, and list it as present.
+func (r *run) copyPage(ctx context.Context, s *shard, keys []string) ([]outcome, error) {
+	outcomes := make([]outcome, len(keys))
+	group, healthy := errgroup.WithContext(context.WithoutCancel(ctx))
+	seen := map[string]bool{}
+	for i, key := range keys {
+		if seen[key] || healthy.Err() != nil { // SCAN may name a key twice.
+			continue
+		}
+		seen[key] = true
+		r.turns <- struct{}{}
+		group.Go(func() (err error) {
+			defer func() { <-r.turns }()
+			if outcomes[i], err = r.copyKey(ctx, s, key); err != nil {
+				return fmt.Errorf("copying %.100q from %s: %w", key, s.addr, err)
+			}
+			return nil
+		})
+	}
+	return outcomes, group.Wait()
+}
