@@ -13,7 +13,7 @@ LONG := HotKey BackupThatPausesTransfersConservesCoins CatchUp LostWritesFailADr
 	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost NodeReturns SpareReplacesALostNode Security Dev DevExplainsAnUnfinishedRestore \
 	ManagersOnOldDisksLoseNoWrite NeitherOfTwoHistoriesTakesWrites GivingUpACopyEndsTheHalt ALeaderThatIsCutOffFromTheNodesHandsOver \
 	TwoEmptyManagersAndOneThatWasAwayLoseNoWrite NodesStopManagersThatNoWitnessCould ClientsCannotTakeANodesMemory \
-	ANearlyFullDiskRefusesOnlyNewData
+	ANearlyFullDiskRefusesOnlyNewData Expiry Import
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
 # One package at a time: several start clusters, whose leases need some CPU.

@@ -75,37 +75,25 @@ func (p *Probe) rent(ctx context.Context, a *account, long bool) *Rental {
 	}
 	leeway := leastLeeway + 2*p.config.ClockError + p.config.Leeway
 	r.Earliest = Now().Add(term - leeway)
-	if _, granted := p.reply(ctx, a.currentRoute().members[0], append([]string{"TXN", r.Key, id}, steps...)).([]any); !granted {
+	if _, outcome := p.ask(ctx, a, a.currentRoute().members[0], append([]string{"TXN", r.Key, id}, steps...)); outcome != OK {
 		return nil
 	}
 	r.Due = Now().Add(term + leeway)
 	return r
 }
 
-// glance records the node's answer, if it gives one.
+// glance records the node's answer, if it gives one. Without one, the rental is taken to be there.
 func (p *Probe) glance(ctx context.Context, r *Rental, node string) (answered, there bool) {
 	command := []string{"EXISTS", r.Key}
 	if r.Field != "" {
 		command = []string{"HEXISTS", r.Key, r.Field}
 	}
-	count, answered := p.reply(ctx, node, command).(string)
-	if answered {
-		r.Glances = append(r.Glances, Glance{node, Now(), count != "0"})
+	replies, outcome := p.ask(ctx, p.accounts[r.Chain], node, command)
+	if outcome != OK {
+		return false, true
 	}
-	return answered, count != "0"
-}
-
-// reply returns nil if there is no reply.
-func (p *Probe) reply(ctx context.Context, node string, command []string) any {
-	c, err := p.borrow(ctx, node)
-	if err != nil {
-		return nil
-	}
-	replies, err := c.do(command)
-	if p.giveBack(node, c, err); err != nil {
-		return nil
-	}
-	return replies[0]
+	r.Glances = append(r.Glances, Glance{node, Now(), replies[0] != "0"})
+	return true, replies[0] != "0"
 }
 
 // auditRentals takes a last look at each, and waits for those that are due to go.
