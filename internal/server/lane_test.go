@@ -403,3 +403,44 @@ func TestAStuckChainHoldsUpNoOtherOnTheSameLink(t *testing.T) {
 		}
 	})
 }
+
+func TestForwardedReadsAvoidSilentMembers(t *testing.T) {
+	for _, how := range []string{"paused", "mute"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			silence := func(on bool) {
+				for _, name := range []string{"a", "b"} {
+					n := c.nodes[name]
+					n.mu.Lock()
+					n.paused, n.mute = on && how == "paused", on && how == "mute"
+					n.mu.Unlock()
+				}
+			}
+			// Each connection starts at another member, so three try them all.
+			readThrice := func() time.Duration {
+				began := time.Now()
+				for range 3 {
+					c.connect("d").send("GET a", "GET b").want("$-1", "$-1")
+				}
+				return time.Since(began)
+			}
+			silence(true)
+			if took := readThrice(); took > 1500*time.Millisecond {
+				t.Errorf("finding two %s members took %v", how, took)
+			}
+			for range 20 {
+				if time.Sleep(300 * time.Millisecond); readThrice() > 0 {
+					t.Fatalf("a read waited for a member that was known to be %s", how)
+				}
+			}
+
+			silence(false)
+			for range 10 {
+				time.Sleep(500 * time.Millisecond)
+				readThrice()
+			}
+			if links := c.nodes["d"].openLinks(); links != 3 {
+				t.Errorf("once all answer again, it has links to %d members", links)
+			}
+		})
+	}
+}

@@ -27,6 +27,8 @@ const (
 	// however long its queues are, so the link counts as broken after linkSilence.
 	pingEvery   = 200 * time.Millisecond
 	linkSilence = 6 * pingEvery
+	// Its reads are taken elsewhere sooner, since that puts nothing in doubt.
+	readSilence = 2 * pingEvery
 	linkIdle    = 30 * time.Second
 
 	keptBatch = 256 << 10 // A larger buffer is not used again.
@@ -34,6 +36,8 @@ const (
 
 // ErrUnreachable says that the request had no effect, and that another node may do better.
 const ErrUnreachable chain.TryAgain = "the node that serves this key cannot be reached"
+
+var errIdle = errors.New("idle")
 
 // Moved is another node's MOVED. It names the head as that node sees it.
 type Moved string
@@ -79,6 +83,9 @@ type Links struct {
 
 	mu   sync.RWMutex
 	open map[Key]*Link
+
+	// silent has the nodes that did not answer when they were last tried, each with the time.Time of that.
+	silent sync.Map
 }
 
 // NewLinks returns a set with no links yet.
@@ -98,11 +105,21 @@ func (ls *Links) Get(key Key) *Link {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.open[key] == nil {
-		l := &Link{Key: key, wake: wait.NewSignal(), calls: map[uint64]pending{}}
+		l := &Link{Key: key, links: ls, wake: wait.NewSignal(), calls: map[uint64]pending{}}
 		ls.open[key] = l
 		ls.running.Go(func() { ls.run(l) })
 	}
 	return ls.open[key]
+}
+
+// Answers reports whether reads should be sent on the link with this key. If its node has
+// been silent, the link is tried again in the background, so that no read has to find out.
+func (ls *Links) Answers(key Key) bool {
+	since, silent := ls.silent.Load(key.Node)
+	if silent && time.Since(since.(time.Time)) > pingEvery && ls.silent.CompareAndSwap(key.Node, since, time.Now()) {
+		ls.Get(key).ping()
+	}
+	return !silent
 }
 
 func (ls *Links) run(l *Link) {
@@ -112,6 +129,9 @@ func (ls *Links) run(l *Link) {
 	cancel()
 	if err == nil {
 		err = l.carry(ls.ctx, socket, greetBy)
+	}
+	if err != errIdle {
+		ls.silent.Store(l.Node, time.Now())
 	}
 	ls.logger.Debug("stopped forwarding", "to", l.Node, "reason", err)
 	ls.mu.Lock()
@@ -131,7 +151,8 @@ func (ls *Links) Close() {
 // wire.go has its protocol.
 type Link struct {
 	Key
-	wake wait.Signal
+	links *Links
+	wake  wait.Signal
 
 	mu      sync.Mutex
 	broken  bool
@@ -162,6 +183,12 @@ func (l *Link) Send(call Call) {
 	l.newest++
 	l.calls[l.newest] = pending{Call: call}
 	l.queue(note, call.Words())
+}
+
+func (l *Link) ping() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue(Note{Kind: Ping}, nil)
 }
 
 // queue is called with l.mu held.
@@ -287,7 +314,9 @@ func (l *Link) readReplies(socket net.Conn, replies *resp.ReplyReader) error {
 		if err != nil {
 			return err
 		}
-		if number != 0 && !l.deliver(uint64(max(number, -number)), number < 0, value) {
+		if number == 0 {
+			l.links.silent.Delete(l.Node)
+		} else if !l.deliver(uint64(max(number, -number)), number < 0, value) {
 			return errors.New("a reply to no request")
 		}
 	}
@@ -320,6 +349,9 @@ func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
 		}
 		l.mu.Lock()
 		if len(l.calls) > 0 {
+			if silent >= readSilence && !l.Writes {
+				l.giveReadsBack()
+			}
 			silent += pingEvery
 			l.queue(Note{Kind: Ping}, nil)
 		} else if l.paused == 0 {
@@ -329,10 +361,29 @@ func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
 		closing := l.broken
 		l.mu.Unlock()
 		if closing {
-			return errors.New("idle")
+			return errIdle
 		}
 	}
 }
+
+// giveReadsBack lets another member serve them. The link stays, for the sake of any reply that has begun.
+func (l *Link) giveReadsBack() {
+	l.links.silent.Store(l.Node, time.Now())
+	for _, number := range slices.Sorted(maps.Keys(l.calls)) {
+		if call := l.calls[number]; !call.inPieces {
+			l.calls[number] = pending{Call: unwanted{}}
+			call.Done(ErrUnreachable)
+		}
+	}
+}
+
+// unwanted takes the place of a call that has been given back, whose reply may yet come.
+type unwanted struct{}
+
+func (unwanted) Words() [][]byte { return nil }
+func (unwanted) IsWrite() bool   { return false }
+func (unwanted) Deliver([]byte)  {}
+func (unwanted) Done(error)      {}
 
 // deliver ends or pauses a call, and reports whether there was one of that number.
 func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {

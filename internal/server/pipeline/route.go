@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -63,12 +64,29 @@ func (p *Pipeline) route(l *lane, c *call, following bool) (*forward.Link, error
 	case v.Names(p.node.Name):
 		key.Node = p.node.Name
 	default:
-		key.Node = v.Members[int(p.conn.ID)%len(v.Members)].Node
+		key.Node = p.memberToRead(v, key)
 	}
 	if key.Node == p.node.Name {
 		return nil, nil
 	}
 	return p.shared.Links.Get(key), nil
+}
+
+// memberToRead prefers a member that answers, and then one in this node's zone. Connections start their search at different ones.
+func (p *Pipeline) memberToRead(v *view.View, key forward.Key) string {
+	nodes, start := p.node.Map().Nodes, int(p.conn.ID)
+	far := ""
+	for i := range v.Members {
+		key.Node = v.Members[(start+i)%len(v.Members)].Node
+		switch {
+		case !p.shared.Links.Answers(key):
+		case nodes[key.Node].Zone == nodes[p.node.Name].Zone:
+			return key.Node
+		case far == "":
+			far = key.Node
+		}
+	}
+	return cmp.Or(far, key.Node)
 }
 
 // reroute picks where a lane tries next: the head that it was told of, or else the
@@ -88,6 +106,8 @@ func (p *Pipeline) reroute(l *lane, err error) {
 		l.detour.node = nodes[0]
 	case head != "" && string(head) != failed:
 		l.detour.node = string(head)
+	case !l.first.write && errors.Is(err, forward.ErrUnreachable) && !v.Names(p.node.Name):
+		l.detour.node = "" // memberToRead now avoids the one that failed.
 	default:
 		l.detour.node = nodes[(slices.Index(nodes, failed)+1)%len(nodes)]
 	}
