@@ -32,6 +32,13 @@ var (
 	// ErrNoSpace says that a disk is nearly full, so this call did not apply a Txn that adds data.
 	// The same Txn can be committed again once there is room.
 	ErrNoSpace = errors.New("picket: no space")
+	// ErrIDErased says that the request ID was used before, and its reply has been erased with its
+	// keys: see [Client.EraseTag]. This call applied nothing. The text says whether that first one did.
+	ErrIDErased = errors.New("picket: request ID erased")
+	// ErrFellOff says that no replica still has the changes after a [Cursor].
+	ErrFellOff = errors.New("picket: fell off the change feed")
+	// ErrBadCursor says that a [Cursor] is of another chain, or of another cluster.
+	ErrBadCursor = errors.New("picket: bad cursor")
 	// ErrWrongType says that a key holds another type than the command needs.
 	ErrWrongType = errors.New("picket: wrong type")
 	// ErrCrossSlot says that the keys of one request do not share a {hash tag}.
@@ -97,6 +104,12 @@ func judge(err error) failure {
 		return failure{err: refusal, outcome: true}
 	case "IDREUSED":
 		return failure{err: explained(ErrIDReused), outcome: true}
+	case "IDERASED":
+		return failure{err: explained(ErrIDErased), outcome: true}
+	case "FELLOFF":
+		return failure{err: explained(ErrFellOff)}
+	case "BADCURSOR":
+		return failure{err: explained(ErrBadCursor)}
 	case "WRONGTYPE":
 		return failure{err: explained(ErrWrongType), outcome: true}
 	case "CROSSSLOT":

@@ -16,6 +16,8 @@ type commands struct {
 	Restore restoreCommand  `cmd:"" help:"Fill a new, empty cluster from a backup."`
 	Import  importCommand   `cmd:"" help:"Copy the keys of a running Redis or Redis Cluster."`
 	Verify  verifyCommand   `cmd:"" help:"Compare each chain's replicas, while they serve."`
+	Feed    feedCommand     `cmd:"" help:"Print every chain's committed changes as JSON lines, and wait for more."`
+	Tag     tagCommands     `cmd:"" help:"List, export or erase the keys of one hash tag, such as a player's."`
 	Certs   certsCommand    `cmd:"" help:"Make a certificate authority, and credentials for machines and operators."`
 	User    userCommand     `cmd:"" help:"Make a line of the users file, with a hashed password."`
 	Version versionCommand  `cmd:"" help:"Print the release, and the versions of its formats."`

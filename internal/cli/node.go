@@ -15,6 +15,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/node"
 	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -38,6 +39,9 @@ type NodeCommand struct {
 	Zone      string     `help:"The zone that this node runs in. A chain's replicas are spread over them."`
 	Cache     ByteSize   `placeholder:"SIZE" help:"Memory for caching data. The node uses at most about 1 GB more (default: nearly half of the machine's or container's memory)."`
 	CopyRate  ByteSize   `default:"200MiB" help:"The most snapshot data that this node sends, and receives, in a second."`
+
+	FeedRetention time.Duration `default:"24h" help:"How long this node keeps changes for the change feed; 0 for not at all."`
+	FeedSize      ByteSize      `placeholder:"SIZE" help:"The most disk that the change feed takes, for all chains. Beyond it, the oldest changes go early (default: 1GiB, or a sixteenth of a small disk)."`
 	nodeSecurity
 }
 
@@ -79,6 +83,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
 		Listen: c.Listen.String(), Managers: c.Managers, Dir: c.Dir,
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate),
+		Feed:    feed.Limits{Retention: max(c.FeedRetention, 0), Bytes: int64(c.FeedSize)},
 		Network: network, FS: env.FS, Deaf: env.Deaf, ClockSkew: env.ClockSkew, ClientTLS: clientTLS, Users: users,
 		Logger: logger, Leave: terminated.Done(),
 		Crash: func(err error) { crash(processLog.lastWords().With("node", c.Name), err) },

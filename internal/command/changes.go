@@ -15,6 +15,8 @@ type changeList struct {
 	count int
 	// deadlines come last, since a command can give one only to what exists.
 	deadlines kv.Batch
+	trimmed   map[string]bool // streams
+	wholeKeys bool            // the Ops are all of each key, rather than a change to it
 
 	// The last command has no header yet, since it may get more members.
 	name        string
@@ -41,11 +43,22 @@ func (l *changeList) add(op kv.Op) {
 	case len(op.Field) > 0:
 		l.addMember(key, op)
 	case op.Kind == kv.Put:
-		if h := parseHeader(op.Value, true); h.keyType == typeString && h.timed {
-			l.command("SET", key, h.body, []byte("KEEPTTL"))
-		} else if h.keyType == typeString {
-			l.command("SET", key, h.body)
-		}
+		l.addHeader(key, parseHeader(op.Value, true))
+	}
+}
+
+func (l *changeList) addHeader(key []byte, h header) {
+	switch {
+	case h.keyType == typeString && h.timed && !l.wholeKeys:
+		l.command("SET", key, h.body, []byte("KEEPTTL"))
+	case h.keyType == typeString:
+		l.command("SET", key, h.body)
+	case h.keyType != typeStream:
+	case l.trimmed[string(key)]:
+		l.command("XTRIM", key, []byte("MAXLEN"), strconv.AppendInt(nil, int64(h.count()), 10))
+	case h.count() == 0 && l.wholeKeys: // Only a stream can exist and be empty.
+		last := streamIDOf(h.body[len(h.body)-streamIDLen:])
+		l.command("XADD", key, []byte("MAXLEN"), []byte("0"), last.text(), nil, nil)
 	}
 }
 
@@ -59,6 +72,19 @@ func (l *changeList) addMember(key []byte, op kv.Op) {
 		l.members("SADD", key, op.Field[memberPrefixLen:])
 	case t == typeSet:
 		l.members("SREM", key, op.Field[memberPrefixLen:])
+	case t == typeStream && put:
+		entry := streamEntry(op.Value)
+		l.command("XADD", key, entry.id().text())
+		for packed := entry.words().text; len(packed) > 0; {
+			var word result
+			word, packed = unpack(packed)
+			l.words(word.text)
+		}
+	case t == typeStream: // The header follows, with the length that is left.
+		if l.trimmed == nil {
+			l.trimmed = map[string]bool{}
+		}
+		l.trimmed[string(key)] = true
 	}
 }
 

@@ -30,7 +30,7 @@ import (
 //	'c' 'h'                       (empty)               the horizon (W6)
 //	                              'e'                   count of erasures
 //	'c' 'i' chain(2)              (empty)               the floor of the inbox for that chain's transfers (T6)
-//	                              serial(8) hash(8)     a delivery's outcome
+//	                              serial(8) hash(8)     a delivery's outcome, and its request ID
 //	'c' 'o'                       (empty)               the serial of the newest transfer
 //	                              serial(8)             an unsettled one: the other slot(2), and its words
 //	'c' 'n'                       (empty)               count of users' keys

@@ -124,6 +124,8 @@ func inboxKey(origin view.ChainID) []byte {
 	return binary.BigEndian.AppendUint16([]byte{kv.SpaceChain, 'i'}, uint16(origin))
 }
 
+func isInbox(key []byte) bool { return bytes.HasPrefix(key, []byte{kv.SpaceChain, 'i'}) }
+
 func inboxFloor(state kv.Reader, inbox []byte) Serial {
 	stored, _ := state.Get(inbox, nil)
 	return serialIn(stored)

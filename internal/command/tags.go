@@ -86,7 +86,7 @@ func tagExport(x *execution, c call, _ Protocol, out []byte) []byte {
 	})
 	slices.SortFunc(keys, func(a, b []byte) int { return bytes.Compare(a[keyPrefixLen:], b[keyPrefixLen:]) })
 
-	start, changes := len(out), changeList{out: out}
+	start, changes := len(out), changeList{out: out, wholeKeys: true}
 	for _, key := range keys {
 		x.state.Fields(key, nil, func(field, value []byte) bool {
 			if x.countRead(len(field) + len(value)); x.err == nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -144,6 +145,10 @@ func (x *execution) deliver(t *transfer) result {
 	// The copy outlives the inbox's, for a restored backup that has the home chain as of an earlier time.
 	copyKey := binary.BigEndian.AppendUint16(append([]byte{kv.SpaceTimed}, id...), uint16(t.away.slot))
 	outcome, decided := x.state.Get(inbox, id)
+	if decided {
+		first, _ := unpack(outcome)
+		outcome = first.pack(nil)
+	}
 	if !decided && t.number < inboxFloor(x.state, inbox) {
 		stored, kept := x.state.Get(copyKey, nil)
 		if !kept || expired(x.state, copyKey) {
@@ -157,7 +162,7 @@ func (x *execution) deliver(t *transfer) result {
 		}
 		first := x.runHalf(func() error { return x.runLegs(t.away.legs, nil) }, outcomeDone)
 		outcome = first.pack(nil)
-		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: id, Value: outcome})
+		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: id, Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.
 		if !expired(x.state, copyKey) {
 			x.draft.add(kv.Op{Kind: kv.Put, Key: copyKey, Value: first.pack(bytes.Clone(t.digest[:]))})
 		}

@@ -18,7 +18,7 @@ import (
 
 // A snapshot has a connection of its own, so that it never delays a message.
 // The learner names a chain. The source sends copyQueued until it has room for
-// another copy, then copyBegins and the snapshot.
+// another copy, then copyBegins, the snapshot and the change feed.
 const (
 	copyQueued = '.'
 	copyBegins = '!'
@@ -80,7 +80,7 @@ func (r *replica) copyFrom(source string) error {
 		return err
 	}
 	began := time.Now()
-	snapshot, err := r.disk.ReceiveSnapshot(stream, progress)
+	snapshot, err := r.disk.ReceiveCopy(stream, progress)
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (n *node) serveCopy(conn net.Conn) error {
 	if _, err := stream.Write([]byte{copyBegins}); err != nil {
 		return err
 	}
-	return r.disk.WriteSnapshot(stream)
+	return r.disk.WriteCopy(stream)
 }
 
 // paced holds a connection to the pacer's rate, and gives up on it when it falls silent.

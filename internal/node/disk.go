@@ -20,7 +20,7 @@ const damagedFile = "DAMAGED"
 // openStore sets damaged data aside. The node then comes back empty and copies
 // its chains afresh, which the protocol allows of any node at any time (C2).
 func (n *node) openStore() (err error) {
-	options := store.Options{Dir: n.Dir, FS: n.FS, CacheBytes: n.CacheBytes, Logger: n.Logger,
+	options := store.Options{Dir: n.Dir, FS: n.FS, CacheBytes: n.CacheBytes, Feed: n.Feed, Logger: n.Logger,
 		Events: diskEvents{n}, AfterSync: n.rounds.afterSync}
 	note := filepath.Join(n.Dir, damagedFile)
 	damage, unmarked := os.ReadFile(note)

@@ -37,6 +37,7 @@ func (n *node) measure(m monitor.Metrics) {
 	m.Gauge("small_keys_capacity_bytes", "Memory that they may take.", float64(memory.Capacity))
 	m.Counter("small_keys_evicted_total", "Keys that were put out of memory for lack of room.", memory.Evictions)
 
+	m.Gauge("feed_bytes", "What the change feed takes on disk.", float64(n.store.FeedSize()))
 	m.Flag("disk_slow", "Whether the node tells the managers that its disk is slow.", n.slowDisk.Load())
 	m.Gauge("disk_backlog_bytes", "Entries that wait to be synced.", float64(n.store.Backlog()))
 	m.Gauge("disk_sync_lag_seconds", "How long entries wait to be synced.", n.store.SyncLag().Seconds())

@@ -21,6 +21,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/server"
 	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/transfer"
 	"github.com/tallow-arcade/picket/internal/transport"
@@ -36,6 +37,7 @@ type Options struct {
 	Dir      string
 
 	CacheBytes         int64
+	Feed               feed.Limits
 	CopyBytesPerSecond int64
 
 	Network transport.Network // to other nodes and the managers

@@ -353,6 +353,8 @@ func (r *fakeReplica) Confirm(ticket chain.Ticket) bool {
 
 func (r *fakeReplica) TailStandsStill() bool { return r.standsStill.Load() }
 
+func (r *fakeReplica) History() kv.History { return nil }
+
 func (r *fakeReplica) FailingOver() bool { return r.failingOver.Load() }
 
 func (r *fakeReplica) HeadLost() (time.Duration, bool) {

@@ -75,6 +75,7 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 	if e.Seq != c.applied.Seq+1 {
 		panic(fmt.Sprintf("store: chain %d applies entry %d after %d", c.id, e.Seq, c.applied.Seq))
 	}
+	c.feed.Add(e)
 	s := scratches.Get().(*scratch)
 	defer s.release()
 	var forgotten []byte

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/store/wal"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -21,6 +22,7 @@ type Chain struct {
 	store *Store
 	id    view.ChainID
 	log   *wal.Chain
+	feed  *feed.Chain
 
 	// complete says that every key with a record has been put in the cache. So one
 	// that the cache calls absent does not exist, and no one need ask the disk.

@@ -21,6 +21,7 @@ const (
 	dataDir      = "data"    // holds the following, so that one rename takes them all
 	stateDir     = "state"
 	blobDir      = "blobs"
+	feedDir      = "feed"
 	logDir       = "log"
 	incomingDir  = "incoming"
 )

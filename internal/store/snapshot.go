@@ -11,6 +11,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/engine"
+	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -101,6 +102,7 @@ type Snapshot struct {
 	chain        *Chain
 	tables       *engine.Replacement
 	releaseBlobs func()
+	feed         feed.Copy
 }
 
 func (c *Chain) emptySnapshot() *Snapshot {
@@ -149,6 +151,7 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 // Discard deletes the snapshot's files. It does nothing after Install.
 func (s *Snapshot) Discard() {
 	s.releaseBlobs()
+	s.feed.Release()
 	s.chain.store.changedSinceSweep.Store(true)
 	if err := s.tables.Discard(); err != nil {
 		s.chain.store.opts.Logger.Warn("could not discard a snapshot cleanly; the next start will", "chain", s.chain.id, "error", err)
@@ -183,7 +186,7 @@ func (c *Chain) replace(s *Snapshot) error {
 		c.store.engine.Flush()
 	}
 	at := disk.Checkpoint{Position: s.Position, Generation: c.checkpoint.Generation + 1}
-	c.store.blobs.Sync()
+	c.store.syncFiles()
 	c.store.replacedBytes.Add(c.store.engine.Size(c.id))
 	if err := s.tables.Install(at); err != nil {
 		return err
@@ -192,6 +195,7 @@ func (c *Chain) replace(s *Snapshot) error {
 	c.warm.Store(false)
 	c.startAt(at)
 	c.log.Reset(at)
+	c.feed.Replace(s.feed, at.Generation)
 	c.store.large.deleteChain(c.id)
 	c.store.small.DeleteChain(c.id)
 	return nil

@@ -4,6 +4,7 @@
 // shows it to readers, which changes only memory: the cache, which has every small key that
 // fits (package cache), and the chain's changes. Once enough of those have gathered, they are
 // written back to the tables (package engine). Large values go to files of their own (package blob).
+// Applied entries are kept for the change feed (package feed).
 // What a crash takes from memory is applied again from the log.
 //
 // docs/storage.md has a diagram, and the reasons.
@@ -30,6 +31,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/cache"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/engine"
+	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/wal"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -46,8 +48,10 @@ type Options struct {
 	// LogBytes is how much log is kept for replicas that were briefly away.
 	// By default it is 1 GiB, or a sixteenth of a small disk.
 	LogBytes int64
-	Logger   *slog.Logger
-	Events   Events
+	// Feed says what is kept for the change feed. Its Bytes have the same default as LogBytes.
+	Feed   feed.Limits
+	Logger *slog.Logger
+	Events Events
 	// AfterSync, if set, follows each sync of the log and its calls of Synced. See wal.Options.
 	AfterSync func(entries int)
 }
@@ -92,15 +96,17 @@ type Store struct {
 	log    *wal.Log
 	engine *engine.Engine
 	blobs  *blob.Store
+	feed   *feed.Store
 	small  *cache.Cache
 	large  *largeKeys
 
 	writeBacks writeBacks
 	chainCount atomic.Int64
 
-	pacer   pacer.Pacer
-	digests *pacer.Stream
-	space   space
+	pacer     pacer.Pacer
+	digests   *pacer.Stream
+	feedReads *pacer.Stream
+	space     space
 
 	sweeping          sync.Mutex
 	changedSinceSweep atomic.Bool
@@ -118,6 +124,7 @@ func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts.withDefaults(), chains: map[view.ChainID]*Chain{}}
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
 	s.digests = s.pacer.Stream(pacer.Fixed(digestRate))
+	s.feedReads = s.pacer.Stream(pacer.Fixed(feedRate))
 	var err error
 	if s.lock, err = lockFolder(s.opts); err != nil {
 		return nil, err
@@ -136,7 +143,8 @@ func Open(opts Options) (*Store, error) {
 }
 
 func (s *Store) open() (err error) {
-	s.opts.LogBytes = cmp.Or(s.opts.LogBytes, min(1<<30, s.opts.measureSpace().Size/16))
+	usual := min(1<<30, s.opts.measureSpace().Size/16)
+	s.opts.LogBytes, s.opts.Feed.Bytes = cmp.Or(s.opts.LogBytes, usual), cmp.Or(s.opts.Feed.Bytes, usual)
 	o := s.opts
 	if s.identity, err = loadIdentity(o); err != nil {
 		return err
@@ -147,8 +155,11 @@ func (s *Store) open() (err error) {
 	if s.blobs, err = blob.Open(blob.Options{Dir: o.path(dataDir, blobDir), FS: o.FS, MinFileBytes: o.LogBytes / 32, Check: s.check}); err != nil {
 		return err
 	}
+	if s.feed, err = feed.Open(feed.Options{Limits: o.Feed, Dir: o.path(dataDir, feedDir), FS: o.FS, Logger: o.Logger, Check: s.check}); err != nil {
+		return err
+	}
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),
-		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, BeforeTable: s.blobs.Sync, Fail: s.check}); err != nil {
+		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, BeforeTable: s.syncFiles, Fail: s.check}); err != nil {
 		return err
 	}
 	s.engine.Measure()
@@ -156,6 +167,7 @@ func (s *Store) open() (err error) {
 		s.removeUnusedBlobs()
 	}
 	flushed := s.engine.Flushed()
+	s.feed.Start(flushed)
 	if s.log, err = wal.Open(wal.Options{Dir: o.path(dataDir, logDir), FS: o.FS, Bytes: o.LogBytes, Logger: o.Logger,
 		Tables: tables{s}, Synced: o.Events.Synced, Wrote: s.noteLogWrite, AfterSync: o.AfterSync, Check: s.check}); err != nil {
 		return err
@@ -169,6 +181,12 @@ func (s *Store) open() (err error) {
 		}
 	}
 	return replays.Wait()
+}
+
+// syncFiles comes before the tables take a checkpoint to the disk, since the log may then forget what led to it.
+func (s *Store) syncFiles() {
+	s.blobs.Sync()
+	s.feed.Sync()
 }
 
 func (s *Store) noteLogWrite(bytes int, took time.Duration) {
@@ -214,6 +232,9 @@ func (s *Store) closeParts() (err error) {
 	if s.engine != nil {
 		err = errors.Join(err, s.engine.Close())
 	}
+	if s.feed != nil {
+		err = errors.Join(err, s.feed.Close())
+	}
 	if s.blobs != nil {
 		err = errors.Join(err, s.blobs.Close())
 	}
@@ -234,7 +255,7 @@ func (s *Store) Chain(id view.ChainID) *Chain {
 }
 
 func (s *Store) addChain(id view.ChainID) *Chain {
-	s.chains[id] = &Chain{store: s, id: id, log: s.log.Chain(id)}
+	s.chains[id] = &Chain{store: s, id: id, log: s.log.Chain(id), feed: s.feed.Chain(id)}
 	s.chainCount.Add(1)
 	return s.chains[id]
 }
@@ -251,7 +272,7 @@ func (s *Store) allChains() []*Chain {
 // Backlog is the size of the entries that wait to be synced, and of the changes that are overdue
 // to be written back. Append and Apply never block, so the caller must use it to bound them.
 func (s *Store) Backlog() int64 {
-	return s.log.Backlog() + s.blobs.Backlog() + max(s.writeBacks.bytes.Load()-maxChangeBytes, 0)
+	return s.log.Backlog() + s.blobs.Backlog() + s.feed.Backlog() + max(s.writeBacks.bytes.Load()-maxChangeBytes, 0)
 }
 
 // SyncLag is the longer of the last log sync and the one in progress.

@@ -63,6 +63,7 @@ func (c *Chain) writeBack() {
 func (c *Chain) freezeChanges() (upTo view.Position, needed bool) {
 	c.applying.Lock()
 	defer c.applying.Unlock()
+	c.feed.Seal()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if needed = c.applied != c.checkpoint.Position || len(c.active.keys) > 0; needed {

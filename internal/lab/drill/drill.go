@@ -32,6 +32,7 @@ type Drill struct {
 	nodes, chains int
 	rate          float64
 	prepare       func(*cluster.Process)
+	follows       bool // see history.Config
 	// wrongClock lets deadlines come early, by as much as E1 does.
 	wrongClock bool
 
@@ -46,7 +47,7 @@ const (
 
 // All returns every drill.
 func All() []Drill {
-	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, stutter, lossy, cutLink, clock, overload, hotKey, sellOut, catchUp, repair, chaos}
+	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, stutter, lossy, cutLink, clock, overload, hotKey, sellOut, catchUp, repair, feed, chaos}
 }
 
 // Find returns the drill of that name.

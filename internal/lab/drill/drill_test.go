@@ -51,9 +51,10 @@ func small(t *testing.T, d Drill, chains int, size float64) *Result {
 	return result
 }
 
-func TestChaos(t *testing.T)   { expectPass(t, small(t, chaos, 8, 1)) }
-func TestHotKey(t *testing.T)  { expectPass(t, small(t, hotKey, hotKey.chains, 0.05)) }
-func TestCatchUp(t *testing.T) { expectPass(t, small(t, catchUp, catchUp.chains, 0.002)) }
+func TestChaos(t *testing.T)     { expectPass(t, small(t, chaos, 8, 1)) }
+func TestFeedDrill(t *testing.T) { expectPass(t, small(t, feed, 8, 1)) }
+func TestHotKey(t *testing.T)    { expectPass(t, small(t, hotKey, hotKey.chains, 0.05)) }
+func TestCatchUp(t *testing.T)   { expectPass(t, small(t, catchUp, catchUp.chains, 0.002)) }
 
 func expectPass(t *testing.T, result *Result) {
 	if !result.Findings.Hold() {

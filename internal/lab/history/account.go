@@ -27,6 +27,9 @@ type account struct {
 	chain                        view.ChainID
 	tag, balanceKey, receiptsKey string
 	pace                         time.Duration
+	tenantTag                    string
+	cursor                       string   // the follower's
+	sent                         sync.Map // the IDs of its requests, by which to find them in the feed
 	// stir wakes a reader when a write sets out and when it returns, since that
 	// is when a replica could answer too early or too late.
 	stir    chan struct{}
@@ -115,6 +118,9 @@ func newRequest() Request {
 // shows whether that refusal was true.
 func (p *Probe) write(ctx context.Context, a *account, op Op) Op {
 	a.stirReader()
+	if p.config.Follows {
+		a.sent.Store(op.ID, true)
+	}
 	op = p.exchange(ctx, a, op)
 	if op.Kind != Write || op.Outcome.Void() {
 		return op

@@ -28,6 +28,8 @@ func Check(record Record) Findings {
 		checkLedger(&findings, ops, fates)
 		checkLinearizable(&findings, ops, fates)
 		checkFencing(&findings, ops)
+		checkFeed(&findings, ops, fates)
+		checkTenant(&findings, ops)
 
 		served := map[Kind]int{}
 		expected := findings.Claim(Recovers, "every reply is one that the documentation allows")

@@ -54,7 +54,7 @@ func (a *account) converse(c *conn, op *Op) (err error) {
 	if err != nil {
 		return err
 	}
-	op.interpret(replies[0])
+	a.interpret(op, replies[0])
 	if watched {
 		op.After, err = look()
 	}
@@ -82,6 +82,10 @@ func (a *account) command(op *Op) []string {
 		return []string{"SET", a.balanceKey, "0", "NX", "GET"}
 	case Audit:
 		return []string{"HGETALL", a.receiptsKey}
+	case Feed:
+		return []string{"PICKET", "FEED", strconv.Itoa(int(a.chain)), op.Page.From}
+	case Rename, Erase, Export:
+		return a.tenantCommand(op)
 	}
 	amount := strconv.FormatInt(op.Amount, 10)
 	// The receipt comes first, so that a refusal has something to undo.
@@ -91,13 +95,13 @@ func (a *account) command(op *Op) []string {
 		"3", "INCRBY", a.balanceKey, amount}
 }
 
-var outcomeOfError = map[string]Outcome{"TRYAGAIN": TryAgain, "MOVED": Moved, "INDOUBT": InDoubt, "REFUSED": Refused}
+var outcomeOfError = map[string]Outcome{"TRYAGAIN": TryAgain, "MOVED": Moved, "INDOUBT": InDoubt, "REFUSED": Refused, "IDERASED": Erased}
 
-func (op *Op) interpret(reply any) {
+func (a *account) interpret(op *Op, reply any) {
 	if text, failed := reply.(errorReply); failed {
 		prefix, _, _ := strings.Cut(string(text), " ")
 		op.Outcome, op.Error = outcomeOfError[prefix], string(text)
-		if op.Outcome == "" || op.Outcome == Refused && op.Kind != Write {
+		if op.Outcome == "" || op.Outcome == Refused && op.Kind != Write || op.Outcome == Erased && op.Kind != Rename {
 			op.Outcome = Unexpected
 		}
 		return
@@ -112,6 +116,14 @@ func (op *Op) interpret(reply any) {
 		return n
 	}
 	switch steps, _ := reply.([]any); {
+	case op.Kind == Feed:
+		if page, ok := a.parsePage(*op.Page, reply); ok {
+			op.Page = page
+		} else {
+			number(nil)
+		}
+	case op.Kind == Rename, op.Kind == Erase, op.Kind == Export:
+		op.Names = namesIn(op.Kind, steps)
 	case op.Kind == Audit:
 		op.Receipts = map[string]int64{}
 		for id, amount := range fields(reply) {

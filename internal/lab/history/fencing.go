@@ -34,7 +34,7 @@ func checkFencing(findings *Findings, ops []*Op) {
 
 		switch {
 		case before != after || !op.Outcome.Final():
-		case op.Kind == Write || op.Kind == Peek:
+		case op.Kind == Write || op.Kind == Peek || op.Kind == Rename || op.Kind == Erase:
 			headed.Case(before.Role == "head", "%v, as %+v", op, before)
 		case op.took() < shortestLease:
 			leased.Case(before.Lease && before.Role != "none" && before.Role != "learner", "%v, as %+v", op, before)

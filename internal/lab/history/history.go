@@ -47,6 +47,8 @@ type Op struct {
 	Outcome  Outcome          `json:"outcome"`
 	Balance  int64            `json:"balance,omitempty"`
 	Receipts map[string]int64 `json:"receipts,omitempty"` // an Audit's: amounts by request ID
+	Page     *Page            `json:"page,omitempty"`
+	Names    []string         `json:"names,omitempty"` // of the chain's tenant
 	Error    string           `json:"error,omitempty"`
 
 	// Before and After are set for some ops.
@@ -76,6 +78,12 @@ const (
 	Peek Kind = "peek"
 	// Audit reads all the receipts.
 	Audit Kind = "audit"
+
+	// Feed reads a page of the change feed. The others are about the chain's tenant: see erase.go.
+	Feed   Kind = "feed"
+	Rename Kind = "rename"
+	Erase  Kind = "erase"
+	Export Kind = "export"
 )
 
 // Outcome says how an Op ended.
@@ -84,6 +92,7 @@ type Outcome string
 const (
 	OK      Outcome = "ok"
 	Refused Outcome = "refused" // the balance was too low
+	Erased  Outcome = "erased"
 
 	TryAgain Outcome = "tryagain"
 	Moved    Outcome = "moved"
@@ -95,7 +104,7 @@ const (
 )
 
 // Final reports whether the request was served.
-func (o Outcome) Final() bool { return o == OK || o == Refused }
+func (o Outcome) Final() bool { return o == OK || o == Refused || o == Erased }
 
 // Void reports whether the attempt certainly had no effect.
 func (o Outcome) Void() bool { return o == TryAgain || o == Moved || o == Unsent }
@@ -112,9 +121,15 @@ func (op Op) String() string {
 	what := string(op.Kind)
 	if op.Kind == Write {
 		what = fmt.Sprintf("write %s (%+d)", op.ID, op.Amount)
+	} else if op.Page != nil {
+		what += " from " + op.Page.From
+	} else if op.ID != "" {
+		what += " " + op.ID
 	}
 	result := fmt.Sprint(op.Outcome, " ", op.Error)
-	if op.Outcome == OK && op.Kind != Audit {
+	if op.Outcome == OK && (op.Kind == Rename || op.Kind == Export) {
+		result = fmt.Sprintf("names %q", op.Names)
+	} else if op.Outcome == OK && (op.Kind == Read || op.Kind == Write || op.Kind == Peek) {
 		result = fmt.Sprint("balance ", op.Balance)
 	}
 	return fmt.Sprintf("chain %d, %s at %s, %v to %v: %s", op.Chain, what, op.Node, op.Call, op.Return, result)

@@ -28,6 +28,9 @@ type Config struct {
 	ClockError time.Duration
 	// Leeway is how early a deadline may come, if some node's clock is wrong.
 	Leeway time.Duration
+	// Follows adds to each chain a reader of its change feed, and a player who is erased now and
+	// then. The feed must keep the whole run, and no other Probe may have the same Run.
+	Follows bool
 }
 
 const (
@@ -72,6 +75,9 @@ func Start(ctx context.Context, config Config) (*Probe, error) {
 		roles = append(roles, p.trader)
 	}
 	var clients []func(context.Context)
+	if config.Follows {
+		roles = append(roles, p.follower, p.tenant, p.exporter)
+	}
 	for _, a := range p.accounts {
 		for _, client := range roles {
 			clients = append(clients, func(ctx context.Context) { client(ctx, a) })
@@ -113,7 +119,7 @@ func (p *Probe) openAccounts(ctx context.Context) error {
 			return errors.New("some chains have no members yet; wait until `picket status` shows them all")
 		}
 		a := &account{chain: chain, tag: tag, balanceKey: tag + ":balance", receiptsKey: tag + ":receipts",
-			pace: p.config.Pace, stir: make(chan struct{}), route: route{members: members[first]}}
+			tenantTag: p.tenantTag(chain), cursor: oldest, pace: p.config.Pace, stir: make(chan struct{}), route: route{members: members[first]}}
 		if chain%hotEvery == 0 {
 			a.pace /= hotFactor
 		}
@@ -121,6 +127,14 @@ func (p *Probe) openAccounts(ctx context.Context) error {
 		missing--
 	}
 	return nil
+}
+
+func (p *Probe) tenantTag(chain view.ChainID) string {
+	for n := 0; ; n++ {
+		if tag := fmt.Sprintf("tenant:%s:%d", p.config.Run, n); view.SlotOf([]byte(tag)).Chain(len(p.accounts)) == chain {
+			return tag
+		}
+	}
 }
 
 // Ops returns the ops that have ended so far. The caller must not change them.
@@ -147,6 +161,9 @@ func (p *Probe) Finish(ctx context.Context) Record {
 			p.insist(ctx, a, place, Op{Kind: Read})
 		}
 		p.auditRentals(ctx, a)
+		if p.config.Follows {
+			p.auditFeed(ctx, a)
+		}
 	})
 	header := Header{Run: p.config.Run, Chains: len(p.accounts), ClockError: p.config.ClockError}
 	for _, a := range p.accounts {
@@ -169,15 +186,16 @@ func (p *Probe) eachAccount(do func(*account)) {
 }
 
 // insist sends the op to whichever member has that place in the chain, until it is served.
-func (p *Probe) insist(ctx context.Context, a *account, place int, op Op) {
+func (p *Probe) insist(ctx context.Context, a *account, place int, op Op) Op {
 	for ctx.Err() == nil {
 		members := a.currentRoute().members
 		op.Node = members[min(place, len(members)-1)]
-		if outcome := p.exchange(ctx, a, op).Outcome; outcome.Final() || outcome == Unexpected {
-			return
+		if done := p.exchange(ctx, a, op); done.Outcome.Final() || done.Outcome == Unexpected {
+			return done
 		}
 		rest(ctx, retryPause, nil)
 	}
+	return op
 }
 
 // Close stops the Probe without an audit.

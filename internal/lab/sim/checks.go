@@ -19,6 +19,10 @@ const (
 	Conserved    Check = "transfers neither make nor lose goods"
 	TransfersEnd Check = "every transfer is settled"
 
+	FeedWhole       Check = "the feed gives every committed entry, in order and once"
+	FeedCurrent     Check = "a feed ends no earlier than what had committed when it was read"
+	ErasedStaysGone Check = "an erased player is in no later read or reply"
+
 	OneHead       Check = "no replica takes a write from an earlier head once a later one has taken one"
 	OneHistory    Check = "every replica holds the same committed history"
 	GateCurrent   Check = "no replica admits a read that would miss a committed write"

@@ -46,6 +46,8 @@ const (
 	IDExpired
 	RentalExpired
 	ExpiredDespiteWrongClock
+	IDErased
+	FeedAcrossViews
 	LongWriteAcrossViews
 	Refunded
 	PaidBeside
@@ -115,6 +117,8 @@ var stateNames = [states]string{
 	DeliveryForgotten:        "a delivery arrived after its outcome was forgotten (T6)",
 	RentalExpired:            "a key or a field expired (E3)",
 	ExpiredDespiteWrongClock: "... in a run with one wrong clock (E1)",
+	IDErased:                 "a request ID was repeated after its reply had been erased (X2)",
+	FeedAcrossViews:          "a feed's reader went on into a later view (F1)",
 	WitnessesStoodIn:         "witnesses stood in for a manager that was away (M3)",
 	FloorSaved:               "a manager's floor held what its disk had lost",
 	FloorAmidChange:          "a manager read its floor during a change of witnesses",

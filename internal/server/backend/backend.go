@@ -46,6 +46,8 @@ type Replica interface {
 	State(together ...[]byte) kv.Reading
 	// Peek is State for a caller that must not wait for the disk.
 	Peek(together ...[]byte) Peek
+	// History returns the applied entries. Like State, it is for a read that has been admitted.
+	History() kv.History
 	// Confirm checks the lease after a read (R1). It takes no lock.
 	Confirm(chain.Ticket) bool
 	// TailStandsStill reports whether one answer from the tail is about to admit all dirty reads. It takes no lock.

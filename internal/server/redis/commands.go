@@ -88,6 +88,8 @@ func init() {
 			{name: "nowait", arity: 2, run: (*Session).picketNoWait},
 			{name: "view", arity: 3, run: (*Session).picketView},
 			{name: "scan", arity: -3, run: (*Session).picketScan, readsData: true},
+			{name: "chains", arity: 2, run: (*Session).picketChains},
+			{name: "feed", arity: -4, run: (*Session).picketFeed, readsData: true},
 		}},
 	}
 }

@@ -1,0 +1,231 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/redis/rueidis"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// Cursor is a place in one chain's change feed. It holds on every replica, through failovers and restarts.
+type Cursor string
+
+// These two stand for a Cursor, until the first page gives a real one.
+const (
+	Oldest Cursor = "OLDEST" // before the oldest change that is kept
+	Newest Cursor = "NEWEST" // after every change that has been acknowledged
+)
+
+// Page is the next part of one chain's feed.
+type Page struct {
+	Chain   int
+	Entries []Entry
+	// Cursor is where to go on. It may move even if there are no entries, and should then be saved too.
+	Cursor Cursor
+	// Behind is how many entries the chain has logged after that.
+	Behind int64
+}
+
+// Entry is what a chain committed at one instant.
+type Entry struct {
+	Cursor   Cursor // just after it
+	Time     time.Time
+	Requests []Request // none for a write without a request ID, or an expiry
+	Changes  []Change  // none if the request was refused
+}
+
+// Request is a request ID and its outcome: OK, or the text of its error. A Transfer shows three times: as
+// PENDING, then on the other chain as DELIVERED or UNDELIVERED, and at last as DONE or with its error.
+type Request struct{ ID, Outcome string }
+
+// Change is a Redis command that says what a key ends up as, such as SET, HSET, SREM or DEL.
+type Change struct {
+	Command, Key string
+	Args         []string
+}
+
+// Cursors returns a place in each chain's feed, indexed by chain. from is [Oldest] or [Newest].
+func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
+	reply, err := c.do(ctx, read, "", "PICKET", "CHAINS")
+	if err != nil {
+		return nil, err
+	}
+	chains, _ := reply.AsInt64()
+	cursors := make([]Cursor, chains)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxOpenPages)
+	for chain, key := range keysByChain(len(cursors)) {
+		group.Go(func() error {
+			page, err := c.readPage(ctx, chain, key, from, "COUNT", "0")
+			cursors[chain] = page.Cursor
+			return err
+		})
+	}
+	return cursors, group.Wait()
+}
+
+const (
+	// maxOpenPages bounds the memory that a Follow takes, and the requests that it has in flight.
+	maxOpenPages = 32
+	// A chain that has been read to its end is asked again after minPoll, and ever more seldom while it stays quiet.
+	minPoll, maxPoll = 20 * time.Millisecond, 250 * time.Millisecond
+)
+
+// Follow reads every chain's feed from its cursor, and passes each page to handle, one at a time. A chain's
+// pages come in order, with no gap and no repeat. Its first always comes, and later ones if the cursor has moved.
+// To resume exactly, save each page's Cursor together with whatever handle makes of it.
+//
+// Follow waits out any outage. It ends with ctx, with handle's error, or with one such as [ErrFellOff].
+// Its pages share connections with the Client's other reads, so give it a Client of its own if those are urgent.
+func (c *Client) Follow(ctx context.Context, cursors []Cursor, handle func(Page) error) error {
+	reply, err := c.do(ctx, read, "", "PICKET", "CHAINS")
+	if chains, _ := reply.AsInt64(); err != nil {
+		return err
+	} else if int(chains) != len(cursors) {
+		return fmt.Errorf("%w: there are %d cursors for %d chains", ErrBadCursor, len(cursors), chains)
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	f := &follower{Client: c, open: make(chan struct{}, maxOpenPages), pages: make(chan Page)}
+	var readers errgroup.Group
+	for chain, key := range keysByChain(len(cursors)) {
+		readers.Go(func() error { stop(f.follow(ctx, chain, key, cursors[chain])); return nil })
+	}
+	for ctx.Err() == nil {
+		select {
+		case page := <-f.pages:
+			if err := handle(page); err != nil {
+				stop(err)
+			}
+		case <-ctx.Done():
+		}
+	}
+	stop(nil)
+	readers.Wait()
+	return context.Cause(ctx)
+}
+
+type follower struct {
+	*Client
+	open  chan struct{} // a semaphore
+	pages chan Page
+}
+
+func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cursor) error {
+	first := true
+	for rest := time.Duration(0); rest == 0 && ctx.Err() == nil || wait.Sleep(ctx, rest); {
+		f.open <- struct{}{}
+		// A chain that is down gives up its turn now and then, so that it does not hold up the others.
+		attempt, cancel := context.WithTimeout(ctx, 2*attemptTimeout)
+		page, err := f.readPage(attempt, chain, key, cursor)
+		cancel()
+		if err == nil && (first || page.Cursor != cursor) {
+			select {
+			case f.pages <- page:
+			case <-ctx.Done():
+			}
+		}
+		<-f.open
+
+		switch {
+		case errors.Is(err, ErrUnavailable):
+			rest = maxPoll
+			continue
+		case err != nil:
+			return err
+		case page.Behind > 0:
+			rest = 0
+		case page.Cursor != cursor:
+			rest = minPoll
+		default:
+			rest = min(max(2*rest, minPoll), maxPoll)
+		}
+		cursor, first = page.Cursor, false
+	}
+	return ctx.Err()
+}
+
+// keysByChain returns a key of each chain, by which to route its requests.
+func keysByChain(chains int) []string {
+	keys := make([]string, chains)
+	for n, missing := 0, chains; missing > 0; n++ {
+		key := strconv.Itoa(n)
+		if chain := view.SlotOf([]byte(key)).Chain(chains); keys[chain] == "" {
+			keys[chain] = key
+			missing--
+		}
+	}
+	return keys
+}
+
+func (c *Client) readPage(ctx context.Context, chain int, key string, cursor Cursor, options ...string) (Page, error) {
+	reply, err := c.do(ctx, read, key, append([]string{"PICKET", "FEED", strconv.Itoa(chain), string(cursor)}, options...)...)
+	if err != nil {
+		return Page{}, fmt.Errorf("chain %d: %w", chain, err)
+	}
+	var p parser
+	parts := p.array(reply, 3)
+	page := Page{Chain: chain, Cursor: Cursor(p.text(parts[0])), Behind: p.number(parts[2])}
+	for _, entry := range p.array(parts[1], 0) {
+		parts := p.array(entry, 4)
+		e := Entry{Cursor: Cursor(p.text(parts[0])), Time: time.UnixMilli(p.number(parts[1])), Changes: p.changes(parts[3])}
+		for _, request := range p.array(parts[2], 0) {
+			pair := p.array(request, 2)
+			e.Requests = append(e.Requests, Request{p.text(pair[0]), p.text(pair[1])})
+		}
+		page.Entries = append(page.Entries, e)
+	}
+	return page, p.err
+}
+
+// parser takes a nested reply apart. After its first error it returns zero values.
+type parser struct{ err error }
+
+func (p *parser) note(err error) {
+	if err != nil && p.err == nil {
+		p.err = fmt.Errorf("%w: the reply is malformed: %v", ErrInvalid, err)
+	}
+}
+
+// array returns at least so many items.
+func (p *parser) array(m rueidis.RedisMessage, least int) []rueidis.RedisMessage {
+	items, err := m.ToArray()
+	if p.note(err); len(items) < least {
+		p.note(errors.New("an array is too short"))
+		return make([]rueidis.RedisMessage, least)
+	}
+	return items
+}
+
+func (p *parser) text(m rueidis.RedisMessage) string {
+	text, err := m.ToString()
+	p.note(err)
+	return text
+}
+
+func (p *parser) number(m rueidis.RedisMessage) int64 {
+	n, err := m.ToInt64()
+	p.note(err)
+	return n
+}
+
+func (p *parser) texts(items []rueidis.RedisMessage) (texts []string) {
+	for _, item := range items {
+		texts = append(texts, p.text(item))
+	}
+	return texts
+}
+
+func (p *parser) changes(m rueidis.RedisMessage) (changes []Change) {
+	for _, command := range p.array(m, 0) {
+		words := p.texts(p.array(command, 2))
+		changes = append(changes, Change{Command: words[0], Key: words[1], Args: words[2:]})
+	}
+	return changes
+}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/durable"
+)
+
+type feedCommand struct {
+	clientFlags
+	From    string `enum:"oldest,newest" default:"oldest" help:"Where to start: at the oldest change that is kept, or after the newest."`
+	Cursors string `type:"path" placeholder:"FILE" help:"Keep each chain's place in this file, and go on from there if it exists."`
+	Once    bool   `help:"Stop once every chain has been read to its end."`
+}
+
+func (c *feedCommand) Help() string {
+	return "Each line is what one chain committed at one instant, and a chain's lines come in order. With --cursors, a run that follows " +
+		"Ctrl-C or SIGTERM goes on with the very next line. After a crash it repeats about the last second's lines, which have the same chain and cursor."
+}
+
+// feedLine is one line of the output.
+type feedLine struct {
+	Chain    int           `json:"chain"`
+	Cursor   client.Cursor `json:"cursor"`
+	Time     string        `json:"time"`
+	Requests []feedRequest `json:"requests"`
+	Changes  [][]word      `json:"changes"`
+}
+
+type feedRequest struct {
+	ID      word   `json:"id"`
+	Outcome string `json:"outcome"`
+}
+
+var errCaughtUp = errors.New("every chain has been read to its end")
+
+func (c *feedCommand) Run(ctx context.Context) error {
+	store, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	cursors, err := c.start(ctx, store)
+	if err != nil {
+		return err
+	}
+	out, caughtUp, saved := bufio.NewWriter(os.Stdout), map[int]bool{}, time.Time{}
+	err = store.Follow(ctx, slices.Clone(cursors), func(page client.Page) error {
+		if err := printPage(out, page); err != nil {
+			return err
+		}
+		if cursors[page.Chain] = page.Cursor; page.Behind == 0 {
+			caughtUp[page.Chain] = true
+		}
+		if c.Once && len(caughtUp) == len(cursors) {
+			return errCaughtUp
+		} else if time.Since(saved) < time.Second {
+			return nil
+		}
+		saved = time.Now()
+		return c.save(cursors)
+	})
+	if err == errCaughtUp || ctx.Err() != nil {
+		err = nil
+	} else if errors.Is(err, client.ErrFellOff) && c.Cursors != "" {
+		err = fmt.Errorf("%w (put that word in the chain's place in %s)", err, c.Cursors)
+	}
+	return errors.Join(err, c.save(cursors))
+}
+
+func (c *feedCommand) start(ctx context.Context, store *client.Client) (cursors []client.Cursor, err error) {
+	stored, err := os.ReadFile(c.Cursors)
+	if errors.Is(err, fs.ErrNotExist) {
+		return store.Cursors(ctx, client.Cursor(c.From))
+	} else if err == nil {
+		err = json.Unmarshal(stored, &cursors)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the cursors in %s: %w", c.Cursors, err)
+	}
+	return cursors, nil
+}
+
+func (c *feedCommand) save(cursors []client.Cursor) error {
+	if c.Cursors == "" {
+		return nil
+	}
+	text, _ := json.MarshalIndent(cursors, "", " ")
+	return durable.ReplaceFile(c.Cursors, append(text, '\n'))
+}
+
+func printPage(out *bufio.Writer, page client.Page) error {
+	lines := json.NewEncoder(out)
+	for _, e := range page.Entries {
+		line := feedLine{Chain: page.Chain, Cursor: e.Cursor, Time: e.Time.UTC().Format("2006-01-02T15:04:05.000Z"),
+			Requests: []feedRequest{}, Changes: [][]word{}}
+		for _, r := range e.Requests {
+			line.Requests = append(line.Requests, feedRequest{word(r.ID), r.Outcome})
+		}
+		for _, change := range e.Changes {
+			line.Changes = append(line.Changes, wordsOf(change))
+		}
+		if err := lines.Encode(line); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
+}
+
+// word is any bytes. JSON has it as a string if it is UTF-8, and otherwise as {"base64": "..."}.
+type word string
+
+func (w word) MarshalJSON() ([]byte, error) {
+	if utf8.ValidString(string(w)) {
+		return json.Marshal(string(w))
+	}
+	return json.Marshal(map[string][]byte{"base64": []byte(w)})
+}
+
+func wordsOf(change client.Change) []word {
+	words := []word{word(change.Command), word(change.Key)}
+	for _, arg := range change.Args {
+		words = append(words, word(arg))
+	}
+	return words
+}

@@ -1,0 +1,181 @@
+package command
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/google/uuid"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A feed's cursor is the position of the last entry that the reader has had. A committed entry has the same
+// position on every replica, for good. So any member can go on from any cursor, and none remembers a reader (F1).
+const (
+	defaultFeedPage = 1000
+	// A page ends after the entry that takes it past this size.
+	feedPageBytes = 256 << 10
+)
+
+var (
+	// ErrFellOff says that the entry after the cursor is not in this History. Another replica's may have it.
+	ErrFellOff = errors.New("FELLOFF the changes after this cursor are no longer kept (see --feed-retention and --feed-size); " +
+		"to go on without them, read from OLDEST")
+	// ErrBadCursor says that no replica will ever know the cursor.
+	ErrBadCursor = errors.New("BADCURSOR this cursor is not from this chain's history: it may be of another chain, " +
+		"or of the cluster from before a restore")
+
+	errNoSuchChain = errors.New("ERR no such chain; they are numbered from 0, and PICKET CHAINS says how many there are")
+)
+
+// Feed is a parsed request for a page of a chain's change feed.
+type Feed struct {
+	Chain view.ChainID
+
+	// start finds the position to read from.
+	start func(kv.History) view.Position
+	count int
+	raw   bool
+	// stamp is in each cursor, and ties it to one chain of one cluster.
+	stamp uint32
+}
+
+// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [RAW]
+// There must be at least the first two words.
+func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
+	id, ok := parseInt(args[0])
+	if !ok || id < 0 || id >= int64(cluster.Chains) {
+		return Feed{}, errNoSuchChain
+	}
+	f := Feed{Chain: view.ChainID(id), count: defaultFeedPage}
+	f.stamp = uint32(xxhash.Sum64(binary.BigEndian.AppendUint16([]byte(cluster.Cluster), uint16(id))))
+	switch cursor := args[1]; {
+	case Is(cursor, "oldest"):
+		f.start = kv.History.Oldest
+	case Is(cursor, "newest"):
+		f.start = kv.History.Newest
+	default:
+		var at view.Position
+		if fmt.Sscanf(string(clip(cursor, 64)), "%d-%d-", &at.View, &at.Seq); f.cursor(at) != string(cursor) {
+			return Feed{}, ErrBadCursor
+		}
+		f.start = func(kv.History) view.Position { return at }
+	}
+	for options := args[2:]; len(options) > 0; options = options[1:] {
+		switch {
+		case Is(options[0], "raw"):
+			f.raw = true
+		case Is(options[0], "count") && len(options) > 1:
+			options = options[1:]
+			count, ok := parseInt(options[0])
+			if !ok || count < 0 {
+				return Feed{}, errNotInteger
+			}
+			f.count = int(count)
+		default:
+			return Feed{}, errSyntax
+		}
+	}
+	return f, nil
+}
+
+func (f Feed) cursor(at view.Position) string {
+	return fmt.Sprintf("%d-%d-%08x", at.View, at.Seq, f.stamp)
+}
+
+// Page appends the reply: the next cursor, the entries up to it, and how many more the chain has logged.
+// The History must have every entry that had committed when the request arrived.
+func (f Feed) Page(history kv.History, out []byte) ([]byte, error) {
+	from := f.start(history)
+	newest := history.Newest()
+	if from.Seq >= newest.Seq && from != newest {
+		return out, ErrBadCursor
+	}
+	start, at, shown, bytesRead := len(out), from, 0, 0
+	var entries []kv.Entry
+	for at.Seq < newest.Seq && shown < f.count && bytesRead < feedPageBytes {
+		if len(entries) == 0 {
+			entries = history.Entries(at.Seq + 1)
+		}
+		if len(entries) == 0 && at == from {
+			return out, ErrFellOff
+		} else if len(entries) == 0 {
+			break
+		}
+		e := entries[0]
+		if e.Prev() != at {
+			return out[:start], ErrBadCursor
+		}
+		if extended, any := f.appendEntry(out, e); any {
+			out, shown = extended, shown+1
+		}
+		at, entries, bytesRead = e.Position, entries[1:], bytesRead+e.Size()
+	}
+	out = slices.Insert(out, start, AppendArray(AppendBulk(AppendArray(nil, 3), f.cursor(at)), shown)...)
+	return AppendInt(out, int64(newest.Seq-at.Seq)), nil
+}
+
+// appendEntry appends an entry's cursor, time, requests and changes, and reports whether it has
+// any of the last two. A raw entry has its effects as well, as the log holds them, and always counts.
+func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
+	parts := 4
+	if f.raw {
+		parts++
+	}
+	out = AppendInt(AppendBulk(AppendArray(out, parts), f.cursor(e.Position)), int64(e.Time))
+	requests := requestsIn(e.Effects)
+	out = AppendArray(out, len(requests))
+	for _, r := range requests {
+		out = AppendBulk(AppendBulk(AppendArray(out, 2), r.id), r.outcome)
+	}
+	changes := changeList{out: out}
+	for op := range e.Effects.Ops() {
+		changes.add(op)
+	}
+	if out = changes.finish(len(out)); f.raw {
+		out = AppendBulk(out, []byte(e.Effects))
+	}
+	return out, f.raw || len(requests) > 0 || changes.count > 0
+}
+
+// request is a request ID, and what an entry made of it: OK, an error, or the state of a transfer.
+type request struct{ id, outcome []byte }
+
+// requestsIn finds the requests by the receipts that they left. Only an EXEC can have several.
+func requestsIn(effects kv.Batch) (requests []request) {
+	if kv.IsRestoreStep(effects) { // Its receipts are of requests that another cluster ran.
+		return nil
+	}
+	for op := range effects.Ops() {
+		switch stored := receipt(op.Value); {
+		case op.Kind != kv.Put:
+		case isInbox(op.Key) && len(op.Field) > 0:
+			return []request{deliveryIn(op.Value)} // A delivery's receipt is under no client's ID.
+		case op.Key[0] == kv.SpaceReceipt && !stored.isEmptied():
+			requests = append(requests, request{op.Key[receiptPrefixLen:], stored.summary()})
+		case op.Key[0] == kv.SpaceTimed:
+			requests = append(requests, request{[]byte(uuid.UUID(op.Key[1:]).String()), stored.summary()})
+		}
+	}
+	return requests
+}
+
+// deliveryIn has words of its own for the outcome, since the settlement will show under the same ID.
+func deliveryIn(inboxed []byte) request {
+	outcome, id := unpack(inboxed)
+	if outcome.is(outcomeDone) {
+		return request{id, []byte("DELIVERED")}
+	}
+	return request{id, append([]byte("UNDELIVERED "), outcome.text...)}
+}
+
+func (r receipt) summary() []byte {
+	if first := r.first(); first.kind == resultError || first.is(outcomePending) || first.is(outcomeDone) {
+		return first.text
+	}
+	return []byte("OK")
+}

@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// followingAndErasing is the story in which each chain's feed has a reader, and a player who is erased again and again.
+func (w *world) followingAndErasing() {
+	w.boot()
+	var followers []*follower
+	for _, o := range w.chains {
+		f := &follower{oracle: o, cursor: "OLDEST", outcomes: map[string]string{}}
+		followers = append(followers, f)
+		w.after(0, f.poll)
+		w.after(0, o.newTenant().start)
+	}
+	w.injectFaults(faults)
+	w.calm()
+	for _, f := range followers {
+		f.finish()
+	}
+}
+
+// readAnything is a read of every key on some replica, in the steps that internal/server takes.
+// read returns what to do if the lease is then confirmed.
+func (o *oracle) readAnything(read func(*replica) (answer func())) {
+	if len(o.replicas) == 0 {
+		return
+	}
+	rd := &anyKeyRead{oneOf(o.world, o.replicas...), read}
+	rd.after(0, func() {
+		if ticket, current := rd.logic.Gate().Admit(nil, chain.JustNow); current {
+			rd.Ready(ticket, nil)
+			return
+		}
+		rd.logic.Await(rd.time(), rd)
+		rd.inspect()
+	})
+}
+
+type anyKeyRead struct {
+	*replica
+	read func(*replica) (answer func())
+}
+
+func (*anyKeyRead) Keys() [][]byte      { return nil }
+func (*anyKeyRead) Arrived() chain.Time { return chain.JustNow }
+
+func (rd *anyKeyRead) Ready(ticket chain.Ticket, err error) {
+	if err != nil {
+		return
+	}
+	rd.after(rd.hesitation(), func() {
+		if answer := rd.read(rd.replica); rd.logic.Gate().Confirm(rd.time(), ticket) {
+			answer()
+		}
+	})
+}
+
+// history is a kv.History whose blocks are short, and now and then unreadable. A snapshot brings it along whole.
+type history struct{ *replica }
+
+func (h history) Newest() view.Position { return positionAt(h.stored().entries, h.stored().applied) }
+func (h history) Oldest() view.Position { return view.Position{} }
+
+func (h history) Entries(from view.Seq) []kv.Entry {
+	if s := h.stored(); from <= s.applied && !h.chance(0.05) {
+		return s.entries[from-1 : min(s.applied, from+3)]
+	}
+	return nil
+}
+
+// follower reads a chain's feed, each page from whichever replica it happens to ask.
+type follower struct {
+	*oracle
+	cursor   string
+	had      view.Position     // the last entry
+	outcomes map[string]string // by request ID
+}
+
+func (f *follower) poll() {
+	f.after(f.upTo(4*f.shape.thinkTime), f.poll)
+	cursor, committed := f.cursor, f.last()
+	feed, err := command.ParseFeed(bytes.Fields(fmt.Appendf(nil, "%d %s COUNT %d RAW", f.id, cursor, 1+f.rand.IntN(20))), f.shape.settings)
+	if err != nil {
+		f.fail(FeedWhole, "chain %d's cursor %s gets %v", f.id, cursor, err)
+	}
+	f.readAnything(func(r *replica) func() {
+		page, err := feed.Page(history{r}, nil)
+		return func() {
+			switch {
+			case err == command.ErrFellOff || cursor != f.cursor: // It asks again, or has done so.
+			case err != nil:
+				f.fail(FeedWhole, "%v answers cursor %s with %v", r, cursor, err)
+			default:
+				f.take(r, parseReply(page), committed)
+			}
+		}
+	})
+}
+
+// take checks a page, for which the follower asked when the chain had committed up to a position.
+func (f *follower) take(from *replica, page reply, committed view.Position) {
+	for _, entry := range page.items[1].items {
+		next := positionAt(f.history, f.had.Seq+1)
+		if next.Seq == 0 || entry.items[4].text != string(f.history[f.had.Seq].Effects) {
+			f.fail(FeedWhole, "%v gives entry %s after %v", from, entry.items[0].text, f.had)
+		}
+		f.reachIf(f.had.Seq > 0 && next.View > f.had.View, FeedAcrossViews)
+		f.had = next
+		for _, request := range entry.items[2].items {
+			id := request.items[0].text
+			if stage, _, _ := strings.Cut(request.items[1].text, " "); stage == "PENDING" || strings.HasSuffix(stage, "DELIVERED") {
+				id += " " + strings.TrimPrefix(stage, "UN") // A transfer shows once for each of its stages.
+			}
+			if _, repeated := f.outcomes[id]; repeated {
+				f.fail(FeedWhole, "%v gives request %s a second time", from, id)
+			}
+			f.outcomes[id] = request.items[1].text
+		}
+	}
+	if f.cursor = page.items[0].text; page.items[2].text == "0" && f.had.Seq < committed.Seq {
+		f.fail(FeedCurrent, "%v ends its feed at %v, although %v had committed", from, f.had, committed)
+	}
+}
+
+// finish reads to the end, and holds the feed against what the clients were told.
+func (f *follower) finish() {
+	var answered []*order
+	for _, a := range f.accounts {
+		answered = append(answered, slices.DeleteFunc(slices.Clone(a.orders), func(o *order) bool { return o.reply == nil })...)
+	}
+	end := f.last()
+	if !f.runUntil(10*resumeWithin, func() bool { return f.had.Seq >= end.Seq }) {
+		f.fail(FeedWhole, "chain %d's reader is stuck at %v", f.id, f.had)
+	}
+	for _, o := range answered {
+		if outcome := f.outcomes[o.id]; outcome == "" || (outcome == "OK") != (o.reply[0] == '*') {
+			f.fail(FeedWhole, "%s was answered %q, and the feed says %q", o.id, o.reply, outcome)
+		}
+	}
+}
+
+// reply is a RESP2 reply: an array, or the text of anything else.
+type reply struct {
+	text  string
+	items []reply
+}
+
+func parseReply(encoded []byte) reply {
+	r, _ := cutReply(encoded)
+	return r
+}
+
+func cutReply(encoded []byte) (r reply, rest []byte) {
+	line, rest, _ := bytes.Cut(encoded, []byte("\r\n"))
+	n, _ := strconv.Atoi(string(line[1:]))
+	switch {
+	case line[0] == '*':
+		r.items = make([]reply, n)
+		for i := range r.items {
+			r.items[i], rest = cutReply(rest)
+		}
+	case line[0] != '$':
+		r.text = string(line[1:])
+	case n >= 0:
+		r.text, rest = string(rest[:n]), rest[n+2:]
+	}
+	return r, rest
+}

@@ -1,0 +1,118 @@
+package feed
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A chain's feed travels with its snapshot to a new replica. Otherwise a reader that had
+// paused would fall off once all the members had been replaced (F2). The stream is
+// blocks in order, each after its size (4), and then a size of zero.
+
+// maxBlockBytes leaves room for the largest entry.
+const maxBlockBytes = 32 << 20
+
+var errBadCopy = errors.New("the copy of the change feed is malformed")
+
+// Send writes the entries, at least up to the given one.
+func (c *Chain) Send(w io.Writer, upTo view.Seq) error {
+	var out []byte
+	for next := view.Seq(0); next <= upTo; {
+		entries := c.blockFrom(next, c.store.oldestShown())
+		if len(entries) == 0 {
+			break
+		}
+		out = appendBlock(be.AppendUint32(out[:0], 0), entries)
+		be.PutUint32(out, uint32(len(out)-4))
+		if _, err := w.Write(out); err != nil {
+			return err
+		}
+		next = entries[len(entries)-1].Seq + 1
+	}
+	_, err := w.Write(make([]byte, 4))
+	return err
+}
+
+// Copy is a chain's feed as another replica had it. It is in the files, but no reader sees it until Replace.
+type Copy struct {
+	store  *Store // nil in an empty or released one
+	blocks []*block
+}
+
+// Release must follow a Receive, after Replace or instead of it.
+func (c *Copy) Release() {
+	if c.store != nil {
+		c.store.copies.Add(-1)
+		*c = Copy{}
+	}
+}
+
+// Receive reads what Send wrote, and no further, and keeps the entries up to the given one.
+// The Copy is for the chain's next generation.
+func (c *Chain) Receive(r io.Reader, upTo view.Seq) (Copy, error) {
+	c.store.copies.Add(1)
+	blocks, err := c.receive(r, upTo)
+	return Copy{c.store, blocks}, err
+}
+
+func (c *Chain) receive(r io.Reader, upTo view.Seq) (blocks []*block, err error) {
+	c.mu.Lock()
+	generation := c.generation + 1
+	c.mu.Unlock()
+	for last := view.Seq(0); ; {
+		entries, err := readBlock(r)
+		if len(entries) == 0 {
+			return blocks, err
+		} else if entries[0].Seq <= last {
+			return nil, errBadCopy
+		}
+		last = entries[len(entries)-1].Seq
+		entries = slices.DeleteFunc(entries, func(e kv.Entry) bool { return e.Seq > upTo })
+		if len(entries) == 0 || c.store.opts.Retention == 0 {
+			continue
+		}
+		b := &block{chain: c.id, generation: generation}
+		for _, e := range entries {
+			b.add(e)
+		}
+		blocks = append(blocks, b)
+		if c.store.enqueue(b); c.store.backlog.Load() >= disk.SyncBytes {
+			c.store.Trim() // A copy must not outrun the disk, nor the limit on its size.
+		}
+	}
+}
+
+// readBlock returns no entries and no error at the end of the stream.
+func readBlock(r io.Reader) ([]kv.Entry, error) {
+	var size [4]byte
+	if _, err := io.ReadFull(r, size[:]); err != nil || be.Uint32(size[:]) == 0 {
+		return nil, err
+	} else if be.Uint32(size[:]) > maxBlockBytes {
+		return nil, errBadCopy
+	}
+	data := make([]byte, be.Uint32(size[:]))
+	if _, err := io.ReadFull(r, data); err != nil {
+		return nil, err
+	}
+	entries := parseBlock(data)
+	if len(entries) == 0 || slices.ContainsFunc(entries, func(e kv.Entry) bool { return !e.Effects.Valid() }) {
+		return nil, errBadCopy
+	}
+	return entries, nil
+}
+
+// Replace makes the copy the chain's feed. The store must have been synced since it was received.
+func (c *Chain) Replace(with Copy, generation uint64) {
+	c.store.writing.Lock()
+	defer c.store.writing.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.store.replaced.Store(true)
+	c.generation, c.open = generation, nil
+	c.blocks = slices.DeleteFunc(with.blocks, func(b *block) bool { return !c.store.files.has(b.place.file) })
+}

@@ -1,0 +1,329 @@
+// Package feed keeps the entries that a node has applied, for readers of the change feed.
+//
+// The log cannot serve them: it is sized for crashes and brief absences, has a place in memory for every
+// entry, and starts empty on a replica that has copied its chain. So each chain gathers its applied entries
+// into blocks, and one goroutine appends all chains' blocks to shared files, which are removed oldest first.
+//
+// Nothing here is needed to serve a chain, and nothing waits for a reader. A block that is gone or
+// damaged is only a gap, which a reader fills from another replica.
+//
+// files.go has the format, and copy.go how a new replica gets the entries from before its time.
+package feed
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// Limits say what is kept. An entry goes once it is older than Retention, or sooner
+// if the files of all chains take more than Bytes. With no Retention, nothing is kept.
+type Limits struct {
+	Retention time.Duration
+	Bytes     int64
+}
+
+// Options configure a Store. All are required.
+type Options struct {
+	Limits
+	Dir    string
+	FS     vfs.FS
+	Logger *slog.Logger
+	// Check is given the outcome of writes. It must not return if that is an error.
+	Check func(error)
+}
+
+const (
+	// blockBytes is what a chain gathers in memory, and about what one read of the disk brings.
+	blockBytes = 64 << 10
+	// Files go whole, so each is to hold about this share of the bytes and of the time.
+	filesKept = 32
+	// maxFileBytes keeps the removal of one file quick.
+	maxFileBytes = 256 << 20
+)
+
+// Store is the feeds of a node's chains. It is safe for concurrent use.
+type Store struct {
+	opts    Options
+	wake    wait.Signal
+	stop    func() // and wait for that
+	backlog atomic.Int64
+	// copies counts those that have been begun and not released. Their blocks are in no chain yet.
+	copies atomic.Int64
+	// replaced says that the oldest files may have nothing that any chain still has.
+	replaced atomic.Bool
+
+	// writing is held during I/O on the files. It comes before mu.
+	writing sync.Mutex
+	files   files
+	found   []*block // by Open, until Start
+
+	mu     sync.Mutex
+	chains map[view.ChainID]*Chain
+	queue  []*block // to be written, in order
+}
+
+// Open opens the folder, or creates it. Only Sync and Close may come before Start.
+func Open(opts Options) (*Store, error) {
+	s := &Store{opts: opts, wake: wait.NewSignal(), stop: func() {}, files: files{opts: opts}, chains: map[view.ChainID]*Chain{}}
+	return s, s.files.open(func(b *block) { s.found = append(s.found, b) })
+}
+
+// Start makes each chain's feed end at its checkpoint, if not before. The caller adds the later entries again as it replays them.
+func (s *Store) Start(checkpoints map[view.ChainID]disk.Checkpoint) {
+	for _, b := range s.found {
+		if c := s.Chain(b.chain); b.generation == checkpoints[b.chain].Generation {
+			c.blocks = append(upTo(c.blocks, b.prev.Seq), b) // A replay or a copy may have written some entries anew.
+		}
+	}
+	for id, at := range checkpoints {
+		s.Chain(id).generation = at.Generation
+	}
+	for _, c := range s.allChains() {
+		c.blocks = upTo(c.blocks, checkpoints[c.id].Seq) // Later ones may not have been synced.
+	}
+	s.found = nil
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { s.run(ctx) })
+	s.stop = func() { cancel(); running.Wait() }
+}
+
+// Close closes the files. What has not been synced may be lost.
+func (s *Store) Close() error {
+	s.stop()
+	return s.files.close()
+}
+
+// Chain returns a chain's feed, which is empty at first.
+func (s *Store) Chain(id view.ChainID) *Chain {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.chains[id] == nil {
+		s.chains[id] = &Chain{store: s, id: id}
+	}
+	return s.chains[id]
+}
+
+// Backlog is the size of the blocks that are overdue to be written.
+func (s *Store) Backlog() int64 { return max(s.backlog.Load()-disk.SyncBytes, 0) }
+
+// Size is what the files take.
+func (s *Store) Size() int64 { return s.files.bytes.Load() }
+
+// Sync makes every sealed block outlast a crash.
+func (s *Store) Sync() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.writeQueue()
+	s.opts.Check(s.files.sync())
+}
+
+func (s *Store) run(ctx context.Context) {
+	for s.wake.Wait(ctx, time.Second) {
+		s.Trim()
+	}
+}
+
+// Trim writes the sealed blocks, and removes what is over the limits.
+func (s *Store) Trim() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.writeQueue()
+	firstKept, removed, err := s.files.trim(s.oldestShown(), s.firstFileInUse())
+	if s.opts.Check(err); !removed {
+		return
+	}
+	for _, c := range s.allChains() {
+		c.mu.Lock()
+		c.blocks = slices.DeleteFunc(c.blocks, func(b *block) bool { return b.entries == nil && b.place.file < firstKept })
+		c.mu.Unlock()
+	}
+}
+
+// firstFileInUse lets a node that has been drained give its room back. It may say 0 for any. The caller holds writing.
+func (s *Store) firstFileInUse() uint32 {
+	if s.copies.Load() > 0 || !s.replaced.Swap(false) {
+		return 0
+	}
+	first := s.files.next
+	for _, c := range s.allChains() {
+		c.mu.Lock()
+		if len(c.blocks) > 0 && c.blocks[0].entries == nil {
+			first = min(first, c.blocks[0].place.file)
+		}
+		c.mu.Unlock()
+	}
+	return first
+}
+
+func (s *Store) allChains() []*Chain {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.chains))
+}
+
+func (s *Store) oldestShown() kv.Timestamp {
+	return kv.Timestamp(time.Now().Add(-s.opts.Retention).UnixMilli())
+}
+
+func (s *Store) enqueue(b *block) {
+	s.mu.Lock()
+	s.queue = append(s.queue, b)
+	s.mu.Unlock()
+	if s.backlog.Add(int64(b.bytes)) >= disk.SyncBytes/4 {
+		s.wake.Wake()
+	}
+}
+
+// writeQueue moves the sealed blocks from memory to the files. The caller holds writing.
+func (s *Store) writeQueue() {
+	s.mu.Lock()
+	queue := s.queue
+	s.queue = nil
+	s.mu.Unlock()
+	for len(queue) > 0 {
+		places, err := s.files.write(queue)
+		s.opts.Check(err)
+		for i, at := range places {
+			b, c := queue[i], s.Chain(queue[i].chain)
+			c.mu.Lock()
+			b.entries, b.place = nil, at
+			c.mu.Unlock()
+			s.backlog.Add(-int64(b.bytes))
+		}
+		queue = queue[len(places):]
+	}
+}
+
+// block is some entries in a row. Its chain's mu guards it.
+type block struct {
+	chain      view.ChainID
+	generation uint64 // see disk.Checkpoint
+	prev       view.Position
+	last       view.Seq
+	newest     kv.Timestamp
+
+	entries []kv.Entry // until it has been written; they are only ever appended to
+	bytes   int        // of those
+	place   place      // from then on
+}
+
+func (b *block) add(e kv.Entry) {
+	if len(b.entries) == 0 {
+		b.prev = e.Prev()
+	}
+	b.entries, b.bytes = append(b.entries, e), b.bytes+e.Size()
+	b.last, b.newest = e.Seq, max(b.newest, e.Time)
+}
+
+// search returns the index of the first block that ends at seq or later.
+func search(blocks []*block, seq view.Seq) int {
+	i, _ := slices.BinarySearchFunc(blocks, seq, func(b *block, seq view.Seq) int { return cmp.Compare(b.last, seq) })
+	return i
+}
+
+// upTo returns the blocks that have no entry after seq.
+func upTo(blocks []*block, seq view.Seq) []*block { return blocks[:search(blocks, seq+1)] }
+
+// Chain is one chain's feed.
+type Chain struct {
+	store *Store
+	id    view.ChainID
+
+	mu         sync.Mutex // never held during I/O
+	generation uint64
+	blocks     []*block // in order, perhaps with gaps
+	open       *block   // the last of those, if it takes more entries
+}
+
+// Add takes the entry that has just been applied, and keeps its Effects. It does no I/O.
+func (c *Chain) Add(e kv.Entry) {
+	if c.store.opts.Retention == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open == nil {
+		c.open = &block{chain: c.id, generation: c.generation}
+		c.blocks = append(c.blocks, c.open)
+	}
+	if c.open.add(e); c.open.bytes >= blockBytes {
+		c.seal()
+	}
+}
+
+// Seal ends the block that is being gathered, so that the next Sync covers all that has been added.
+// The caller must do so at each checkpoint.
+func (c *Chain) Seal() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seal()
+}
+
+func (c *Chain) seal() {
+	if c.open != nil {
+		c.store.enqueue(c.open)
+		c.open = nil
+	}
+}
+
+// Entries returns some entries in a row, starting at from. It returns none if it does not have that one.
+func (c *Chain) Entries(from view.Seq) []kv.Entry {
+	entries := c.blockFrom(from, 0)
+	if len(entries) == 0 || entries[0].Seq > from {
+		return nil
+	}
+	if entries = entries[from-entries[0].Seq:]; entries[0].Time < c.store.oldestShown() {
+		return nil
+	}
+	return entries
+}
+
+// Oldest returns the position before the oldest entry, if there is any.
+func (c *Chain) Oldest() (_ view.Position, ok bool) {
+	since := c.store.oldestShown()
+	for _, e := range c.blockFrom(0, since) {
+		if e.Time >= since {
+			return e.Prev(), true
+		}
+	}
+	return view.Position{}, false
+}
+
+// blockFrom returns the entries of the first readable block that reaches both the entry and the time.
+func (c *Chain) blockFrom(seq view.Seq, since kv.Timestamp) []kv.Entry {
+	for {
+		b, found := c.find(seq, since)
+		if !found || b.entries != nil {
+			return slices.Clip(b.entries)
+		}
+		if entries := c.store.files.read(&b); entries != nil {
+			return entries
+		}
+		seq = b.last + 1
+	}
+}
+
+func (c *Chain) find(seq view.Seq, since kv.Timestamp) (_ block, found bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, b := range c.blocks[search(c.blocks, seq):] {
+		if b.newest >= since {
+			return *b, true
+		}
+	}
+	return block{}, false
+}

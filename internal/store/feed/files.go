@@ -1,0 +1,286 @@
+package feed
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Files come in pairs, and are only appended to. N.blocks is blocks end to end. N.index has a
+// label for each, and is all that a start has to read. Numbers are big-endian, or uvarints.
+//
+//	block:  checksum (4), the position before it (16), entries
+//	entry:  view, time, size of the effects (uvarints), effects
+//	label:  checksum (4), chain (2), generation (8), the position before it (16), last (8), newest (8), offset (4), size (4)
+//
+// They need no recovery. The store syncs them before it lets the log forget an entry,
+// so whatever a crash tears off is replayed, and each process starts files of its own.
+const (
+	blockHeaderLen = 4 + disk.PositionBytes
+	labelLen       = 38 + disk.PositionBytes
+
+	blocksFormat = "%010d.blocks"
+	indexFormat  = "%010d.index"
+)
+
+var be, castagnoli = binary.BigEndian, crc32.MakeTable(crc32.Castagnoli)
+
+// place is where a block lies.
+type place struct{ file, offset, size uint32 }
+
+// sum fills in the checksum that the bytes start with.
+func sum(b []byte) { be.PutUint32(b, crc32.Checksum(b[4:], castagnoli)) }
+
+func sound(b []byte) bool { return be.Uint32(b) == crc32.Checksum(b[4:], castagnoli) }
+
+func appendBlock(out []byte, entries []kv.Entry) []byte {
+	start := len(out)
+	out = disk.AppendPosition(be.AppendUint32(out, 0), entries[0].Prev())
+	for _, e := range entries {
+		out = binary.AppendUvarint(binary.AppendUvarint(out, uint64(e.View)), uint64(e.Time))
+		out = append(binary.AppendUvarint(out, uint64(len(e.Effects))), e.Effects...)
+	}
+	sum(out[start:])
+	return out
+}
+
+// parseBlock returns entries that point into data, or none if that is no sound block.
+func parseBlock(data []byte) (entries []kv.Entry) {
+	if len(data) < blockHeaderLen || !sound(data) {
+		return nil
+	}
+	prev := disk.ParsePosition(data[4:])
+	for data = data[blockHeaderLen:]; len(data) > 0; {
+		var numbers [3]uint64
+		for i := range numbers {
+			number, n := binary.Uvarint(data)
+			if n <= 0 {
+				return nil
+			}
+			numbers[i], data = number, data[n:]
+		}
+		size := numbers[2]
+		if size > uint64(len(data)) {
+			return nil
+		}
+		at := view.Position{View: view.Number(numbers[0]), Seq: prev.Seq + 1}
+		entries = append(entries, kv.Entry{Position: at, PrevView: prev.View, Time: kv.Timestamp(numbers[1]), Effects: data[:size:size]})
+		prev, data = at, data[size:]
+	}
+	return entries
+}
+
+func appendLabel(out []byte, b *block, at place) []byte {
+	start := len(out)
+	out = be.AppendUint64(be.AppendUint16(be.AppendUint32(out, 0), uint16(b.chain)), b.generation)
+	out = be.AppendUint64(be.AppendUint64(disk.AppendPosition(out, b.prev), uint64(b.last)), uint64(b.newest))
+	out = be.AppendUint32(be.AppendUint32(out, at.offset), at.size)
+	sum(out[start:])
+	return out
+}
+
+func parseLabel(label []byte, file uint32) *block {
+	return &block{
+		chain: view.ChainID(be.Uint16(label[4:])), generation: be.Uint64(label[6:]), prev: disk.ParsePosition(label[14:]),
+		last: view.Seq(be.Uint64(label[30:])), newest: kv.Timestamp(be.Uint64(label[38:])),
+		place: place{file, be.Uint32(label[46:]), be.Uint32(label[50:])},
+	}
+}
+
+// file is a pair.
+type file struct {
+	number uint32
+	bytes  int64 // of both
+	newest kv.Timestamp
+}
+
+// files is the folder. But for read and bytes, it belongs to whoever holds Store.writing.
+type files struct {
+	opts  Options
+	all   []file // oldest first
+	next  uint32
+	bytes atomic.Int64
+
+	// These are for the last file, if it takes more blocks.
+	blocks, index   vfs.File
+	started         time.Time
+	size, underWay  int64 // of blocks, and how much of that is on its way to the disk
+	unsynced        bool
+	buffer, labeled []byte
+}
+
+func (f *files) path(format string, number uint32) string {
+	return f.opts.FS.PathJoin(f.opts.Dir, fmt.Sprintf(format, number))
+}
+
+// open passes every block to found, in the order in which they were written.
+func (f *files) open(found func(*block)) error {
+	if err := disk.MakeDir(f.opts.FS, f.opts.Dir); err != nil {
+		return err
+	}
+	names, err := f.opts.FS.List(f.opts.Dir)
+	if err != nil {
+		return err
+	}
+	var numbers []uint32
+	for _, name := range names {
+		var number uint32
+		if _, foreign := fmt.Sscanf(name, "%d.", &number); foreign == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	for _, number := range slices.Compact(numbers) {
+		labels := f.readIndex(number)
+		pair := file{number: number, bytes: int64(len(labels))}
+		if info, err := f.opts.FS.Stat(f.path(blocksFormat, number)); err == nil {
+			pair.bytes += info.Size()
+		}
+		for label := range slices.Chunk(labels, labelLen) {
+			if len(label) == labelLen && sound(label) {
+				b := parseLabel(label, number)
+				pair.newest = max(pair.newest, b.newest)
+				found(b)
+			}
+		}
+		f.all, f.next = append(f.all, pair), number+1
+		f.bytes.Add(pair.bytes)
+	}
+	return nil
+}
+
+// readIndex returns what it can. A label that is missing is a gap like any other.
+func (f *files) readIndex(number uint32) []byte {
+	index, err := f.opts.FS.Open(f.path(indexFormat, number))
+	if err != nil {
+		return nil
+	}
+	defer index.Close()
+	labels, _ := io.ReadAll(index)
+	return labels
+}
+
+// read returns a block's entries, or none if they are gone or damaged.
+func (f *files) read(b *block) []kv.Entry {
+	data := make([]byte, b.place.size)
+	blocks, err := f.opts.FS.Open(f.path(blocksFormat, b.place.file))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // It has just been trimmed.
+	} else if err == nil {
+		_, err = blocks.ReadAt(data, int64(b.place.offset))
+		blocks.Close()
+	}
+	entries := parseBlock(data)
+	if len(entries) == 0 || entries[0].Prev() != b.prev || entries[len(entries)-1].Seq != b.last {
+		f.opts.Logger.Warn("a block of the change feed is unreadable; its readers will get it from other members",
+			"chain", b.chain, "file", f.path(blocksFormat, b.place.file), "offset", b.place.offset, "error", err)
+		return nil
+	}
+	return entries
+}
+
+// write appends the first few blocks, at least one, and returns their places.
+func (f *files) write(queue []*block) (places []place, err error) {
+	room := min(f.opts.Bytes/filesKept, maxFileBytes)
+	if f.blocks == nil || f.size >= room {
+		if err := f.start(); err != nil {
+			return nil, err
+		}
+	}
+	last := &f.all[len(f.all)-1]
+	f.buffer, f.labeled = f.buffer[:0], f.labeled[:0]
+	for _, b := range queue {
+		start := len(f.buffer)
+		f.buffer = appendBlock(f.buffer, b.entries)
+		at := place{last.number, uint32(f.size) + uint32(start), uint32(len(f.buffer) - start)}
+		places, f.labeled, last.newest = append(places, at), appendLabel(f.labeled, b, at), max(last.newest, b.newest)
+		if int64(len(f.buffer)) >= min(disk.SyncBytes, room-f.size) {
+			break
+		}
+	}
+	written := int64(len(f.buffer) + len(f.labeled))
+	f.size, f.unsynced, last.bytes = f.size+int64(len(f.buffer)), true, last.bytes+written
+	f.bytes.Add(written)
+	if _, err = f.blocks.Write(f.buffer); err == nil {
+		_, err = f.index.Write(f.labeled)
+	}
+	if err == nil && f.size-f.underWay >= disk.SyncBytes {
+		f.underWay = f.size
+		_, err = f.blocks.SyncTo(f.size)
+	}
+	return places, err
+}
+
+// start moves on to a new file.
+func (f *files) start() (err error) {
+	if err := f.finish(); err != nil {
+		return err
+	}
+	f.all, f.started, f.size, f.underWay = append(f.all, file{number: f.next}), time.Now(), 0, 0
+	if f.index, err = f.opts.FS.Create(f.path(indexFormat, f.next), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	if f.blocks, err = f.opts.FS.Create(f.path(blocksFormat, f.next), vfs.WriteCategoryUnspecified); err != nil {
+		return errors.Join(err, f.index.Close())
+	}
+	f.next++
+	return disk.SyncDir(f.opts.FS, f.opts.Dir)
+}
+
+func (f *files) sync() error {
+	if !f.unsynced {
+		return nil
+	}
+	f.unsynced = false
+	return errors.Join(f.blocks.SyncData(), f.index.SyncData())
+}
+
+func (f *files) finish() error { return errors.Join(f.sync(), f.close()) }
+
+func (f *files) close() error {
+	if f.blocks == nil {
+		return nil
+	}
+	err := errors.Join(f.blocks.Close(), f.index.Close())
+	f.blocks, f.index, f.unsynced = nil, nil, false
+	return err
+}
+
+// trim removes the oldest files while they have nothing since that time, take too much, or are not in use.
+// It returns the number of the first that is kept.
+func (f *files) trim(since kv.Timestamp, firstInUse uint32) (firstKept uint32, removed bool, err error) {
+	if f.blocks != nil && time.Since(f.started) > f.opts.Retention/filesKept {
+		err = f.finish()
+	}
+	for ; err == nil && len(f.all) > 0; f.all, removed = f.all[1:], true {
+		oldest := f.all[0]
+		if oldest.newest >= since && f.bytes.Load() <= f.opts.Bytes && f.opts.Retention > 0 && oldest.number >= firstInUse {
+			return oldest.number, removed, nil
+		}
+		if len(f.all) == 1 {
+			err = f.close()
+		}
+		for _, format := range []string{blocksFormat, indexFormat} {
+			if failed := f.opts.FS.Remove(f.path(format, oldest.number)); !errors.Is(failed, fs.ErrNotExist) {
+				err = errors.Join(err, failed)
+			}
+		}
+		f.bytes.Add(-oldest.bytes)
+	}
+	return f.next, removed, err
+}
+
+// has reports whether a file has not been trimmed.
+func (f *files) has(number uint32) bool { return len(f.all) > 0 && number >= f.all[0].number }

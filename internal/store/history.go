@@ -1,0 +1,62 @@
+package store
+
+import (
+	"context"
+	"io"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// feedRate is how many bytes a second all readers of the feed get together, while the disk has time for them.
+const feedRate = 256 << 20
+
+// History returns the chain's applied entries. Its methods may wait for the disk, but hold no lock meanwhile.
+func (c *Chain) History() kv.History { return applied{c} }
+
+type applied struct{ *Chain }
+
+func (h applied) Newest() view.Position {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.applied
+}
+
+func (h applied) Oldest() view.Position {
+	newest := h.Newest()
+	if oldest, any := h.feed.Oldest(); any {
+		return oldest
+	}
+	return newest
+}
+
+func (h applied) Entries(from view.Seq) []kv.Entry {
+	entries := h.feed.Entries(from)
+	h.store.feedReads.Wait(context.Background(), kv.SizeOf(entries))
+	return entries
+}
+
+// FeedSize is what the feeds of all chains take on disk.
+func (s *Store) FeedSize() int64 { return s.feed.Size() }
+
+// WriteCopy streams all that a new replica needs: a snapshot, and then the feed that leads up to it.
+func (c *Chain) WriteCopy(w io.Writer) error {
+	defer c.log.Hold(c.Applied())()
+	if err := c.WriteSnapshot(w); err != nil {
+		return err
+	}
+	return c.feed.Send(w, c.Applied())
+}
+
+// ReceiveCopy is ReceiveSnapshot for what WriteCopy wrote.
+func (c *Chain) ReceiveCopy(r io.Reader, progress func(view.Progress)) (*Snapshot, error) {
+	s, err := c.ReceiveSnapshot(r, progress)
+	if err != nil {
+		return nil, err
+	}
+	if s.feed, err = c.feed.Receive(r, s.Position.Seq); err != nil {
+		s.Discard()
+		return nil, err
+	}
+	return s, nil
+}

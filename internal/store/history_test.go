@@ -1,0 +1,160 @@
+package store
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/feed"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// feedOptions keep little log, so that only the feed can have the older entries.
+func feedOptions(disk vfs.FS, bytes int64) Options {
+	opts := testOptions(disk)
+	opts.LogBytes, opts.Feed = 256<<10, feed.Limits{Retention: time.Hour, Bytes: bytes}
+	return opts
+}
+
+// commitMore adds entries of up to 8 KiB to a chain that has the given ones.
+func (s *testStore) commitMore(c view.ChainID, log []kv.Entry, count int, age time.Duration) []kv.Entry {
+	for range count {
+		e := entry(view.Seq(len(log)+1), put("dkey", "", noise(len(log), len(log)*7919%8192)))
+		e.Time = kv.Timestamp(time.Now().Add(-age).UnixMilli())
+		s.commit(c, e)
+		log = append(log, e)
+	}
+	return log
+}
+
+// fed reads a chain's feed from its oldest entry up to its first gap.
+func (s *testStore) fed(c view.ChainID) (all []kv.Entry) {
+	history := s.Chain(c).History()
+	for next := history.Oldest().Seq + 1; next <= history.Newest().Seq; next = all[len(all)-1].Seq + 1 {
+		entries := history.Entries(next)
+		if all = append(all, entries...); len(entries) == 0 {
+			break
+		}
+	}
+	return all
+}
+
+func (s *testStore) expectFeed(c view.ChainID, want []kv.Entry) {
+	s.t.Helper()
+	if got := s.fed(c); !slices.EqualFunc(got, want, func(a, b kv.Entry) bool { return sameEntry(a, b) && a.Time == b.Time }) {
+		s.t.Fatalf("chain %d's feed has %d entries after %v, want %d", c, len(got), s.Chain(c).History().Oldest(), len(want))
+	}
+}
+
+func TestFeedOutlastsPowerCuts(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	disk, logs := vfs.NewCrashableMem(), make([][]kv.Entry, 2)
+	for range 12 {
+		s := open(t, feedOptions(disk, 64<<20))
+		for id, log := range logs {
+			c := view.ChainID(id)
+			if _, unapplied := s.Chain(c).Recover(); len(unapplied) > 0 {
+				must(t, s.apply(c, unapplied...))
+			}
+			s.expectFeed(c, log)
+			logs[id] = s.commitMore(c, log, random.IntN(60), 0)
+			if random.IntN(3) == 0 {
+				must(t, s.flush())
+			}
+		}
+		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(2) * 50, RNG: random})
+		must(t, s.Close())
+	}
+}
+
+func TestFeedTravelsWithACopy(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	source, learner := open(t, feedOptions(vfs.NewMem(), 64<<20)), open(t, feedOptions(disk, 64<<20))
+	defer source.Close()
+	learner.commitMore(0, nil, 20, time.Minute) // These must not show afterwards.
+	log := source.commitMore(0, nil, 100, 0)
+
+	var stream bytes.Buffer
+	must(t, source.Chain(0).WriteCopy(&stream))
+	if _, err := learner.Chain(0).ReceiveCopy(bytes.NewReader(stream.Bytes()[:stream.Len()-5000]), nil); err == nil {
+		t.Fatal("a copy that was cut short was taken")
+	}
+	snapshot, err := learner.Chain(0).ReceiveCopy(&stream, nil)
+	must(t, err)
+	must(t, learner.Chain(0).Install(snapshot))
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	learner.expectFeed(0, learner.commitMore(0, log, 10, 0))
+
+	must(t, learner.Chain(0).Drop())
+	if learner.feed.Trim(); learner.FeedSize() > 0 {
+		t.Errorf("a node with no chain keeps %d bytes of feed", learner.FeedSize())
+	}
+	must(t, learner.Close())
+	learner = open(t, feedOptions(crashed, 64<<20))
+	defer learner.Close()
+	learner.expectFeed(0, log)
+}
+
+func feedFiles(t *testing.T, disk vfs.FS) (paths []string, size int64) {
+	const dir = "node/data/feed/"
+	names, err := disk.List(dir)
+	must(t, err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		info, err := disk.Stat(dir + name)
+		must(t, err)
+		paths, size = append(paths, dir+name), size+info.Size()
+	}
+	return paths, size
+}
+
+func TestFeedKeepsWithinItsLimits(t *testing.T) {
+	const limit = 1 << 20
+	disk := vfs.NewMem()
+	s := open(t, feedOptions(disk, limit))
+	defer s.Close()
+
+	log := s.commitMore(0, nil, 50, 2*time.Hour)
+	s.expectFeed(0, nil)
+	must(t, s.flush())
+	s.feed.Trim()
+	if _, size := feedFiles(t, disk); size > 0 {
+		t.Errorf("%d bytes outlast the retention", size)
+	}
+	log = s.commitMore(0, log, 50, 0)
+	s.expectFeed(0, log[50:])
+
+	log = s.commitMore(0, log, 700, 0)
+	s.feed.Trim()
+	kept := s.fed(0)
+	if _, size := feedFiles(t, disk); size > limit || size != s.FeedSize() || kv.SizeOf(kept) < limit*3/4 {
+		t.Errorf("%d bytes of entries take %d, counted as %d, with a limit of %d", kv.SizeOf(kept), size, s.FeedSize(), limit)
+	}
+	s.expectFeed(0, log[len(log)-len(kept):])
+}
+
+func TestDamageToTheFeedIsOnlyAGap(t *testing.T) {
+	disk := vfs.NewMem()
+	s := open(t, feedOptions(disk, 2<<20))
+	defer s.Close()
+	log := s.commitMore(0, nil, 100, 0)
+	must(t, s.flush())
+	paths, _ := feedFiles(t, disk)
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasSuffix(path, ".blocks") })
+	file, err := disk.OpenReadWrite(paths[1], vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = file.WriteAt([]byte("damage"), 100)
+	must(t, err)
+	must(t, file.Close())
+
+	got := s.fed(0)
+	if len(got) == 0 || len(got) == len(log) || len(s.Chain(0).History().Entries(100)) == 0 {
+		t.Fatalf("%d of %d entries come before the gap, or none after it", len(got), len(log))
+	}
+	s.expectFeed(0, log[:len(got)])
+}
