@@ -168,6 +168,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.check(disk.Damaged("%s: %v", info.Path, info.Details)) },
+			FlushBegin:     func(pebble.FlushInfo) { go returnFreeMemory() },
 			FlushEnd:       e.usage.noteFlush,
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				e.opts.Logger.Warn("the disk is not keeping up with writes", "reason", info.Reason)
