@@ -302,7 +302,9 @@ func (h *history) meddle(ctx context.Context, t *testing.T, s *testStore, random
 	case 1:
 		s.Warm(ctx)
 	case 5, 6:
-		s.Store.sweep(ctx, s.atOnce())
+		plan := s.atOnce()
+		plan.recent = random.IntN(2) == 0
+		s.Store.sweep(ctx, plan)
 	case 2, 3:
 		r, from := c.Read(), pick(random, historyKeys...)
 		got := keysFrom(r, from)

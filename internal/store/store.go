@@ -109,6 +109,7 @@ type Store struct {
 	space     space
 
 	sweeping          sync.Mutex
+	census            census // guarded by sweeping
 	changedSinceSweep atomic.Bool
 	movedBytes        atomic.Int64 // by sweeps
 	replacedBytes     atomic.Int64 // of the tables, by Install and Drop, since they were last compacted

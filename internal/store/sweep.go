@@ -19,7 +19,8 @@ import (
 // A value that is overwritten or deleted stays in its blob file, and nothing notes that: it would take a
 // read for each write. Instead a sweep walks through the tables, which are small beside the values, and
 // counts what is still referred to. It then moves the values out of the files with the least of that.
-// It spreads those moves over the time until the next sweep is due, so the disk sees a steady load.
+// While new values keep coming, the walk that moves also counts for the next sweep, and is spread
+// over the time until that is due. So one follows another, and the disk sees a steady load.
 const (
 	// A sweep leaves at most this share of the files as garbage; the second when the disk is nearly full.
 	maxGarbage         = 1.0 / 4
@@ -31,8 +32,12 @@ const (
 	walkStepBytes = 256 << 10
 )
 
+// census is what a walk found of the files that were finished when it began. They only get emptier, so it errs on the safe side as it ages.
+type census struct{ sizes, live map[blob.FileID]int64 }
+
 // sweepPlan is how one sweep goes about its work.
 type sweepPlan struct {
+	recent  bool    // the last sweep's census will do
 	garbage float64 // the share that it may leave
 	maxMove int64   // bounds the room that it takes before it frees any
 	walk    *pacer.Stream
@@ -52,7 +57,9 @@ func (s *Store) sweepWhenDue(ctx context.Context) {
 		rested := since > 25*walk+10*time.Second || s.NearlyFull() && since > time.Second
 		if grown > s.growthPerSweep() || rested && s.changedSinceSweep.Load() {
 			last, putBefore = time.Now(), s.newValueBytes()
-			walk = s.sweep(ctx, s.planSweep(float64(grown)/since.Seconds()))
+			plan := s.planSweep(float64(grown) / since.Seconds())
+			plan.recent = grown > s.growthPerSweep() && !s.NearlyFull()
+			walk = cmp.Or(s.sweep(ctx, plan), walk)
 		}
 		s.removeRetired()
 	}
@@ -77,7 +84,7 @@ func (s *Store) planSweep(arrivalRate float64) sweepPlan {
 		maxMove: min(4*int64(growth), s.Space().Free/4),
 		walk:    s.pacer.Stream(func() float64 { return walkRate * urgency() }),
 		moveRate: func(total int64) pacer.Rate {
-			const headroom = 1.5 // for the walks, and the flush at the end
+			const headroom = 1.15 // for the flush at the end
 			return func() float64 { return max(minMoveRate, headroom*float64(total)*arrivalRate/growth) * urgency() }
 		},
 	}
@@ -88,7 +95,7 @@ func (s *Store) planSweep(arrivalRate float64) sweepPlan {
 	return plan
 }
 
-// sweep frees the space of garbage. It returns how long it took to find that.
+// sweep frees the space of garbage. It returns how long it took to find that, if it had to look.
 func (s *Store) sweep(ctx context.Context, plan sweepPlan) (walk time.Duration) {
 	s.sweeping.Lock()
 	defer s.sweeping.Unlock()
@@ -96,23 +103,27 @@ func (s *Store) sweep(ctx context.Context, plan sweepPlan) (walk time.Duration) 
 	if s.blobs.Size() == 0 {
 		return 0
 	}
-	began, sizes := time.Now(), s.blobs.Finished()
-	chains := s.allChains() // Any that are added later have their values in other files.
-	live := s.countLive(ctx, chains, plan.walk)
-	walk = time.Since(began)
-	if len(live) == 0 && s.blobs.Finish() { // Even the newest file is all garbage.
-		s.changedSinceSweep.Store(true)
-	}
-
-	victims, toMove, enough := chooseVictims(sizes, live, plan)
-	if !enough {
-		s.changedSinceSweep.Store(true)
-	}
-	if toMove > 0 {
-		moves := s.pacer.Stream(plan.moveRate(toMove))
-		for _, c := range chains {
-			c.moveValues(ctx, victims, plan.walk, moves)
+	victims, toMove, enough := chooseVictims(s.census, plan)
+	if !plan.recent || toMove == 0 {
+		began := time.Now()
+		s.census.sizes = s.blobs.Finished()
+		s.census.live = s.countLive(ctx, s.allChains(), plan.walk) // Chains that are added later have their values in other files.
+		if len(s.census.live) == 0 && s.blobs.Finish() {           // Even the newest file is all garbage.
+			s.changedSinceSweep.Store(true)
 		}
+		walk = time.Since(began)
+		victims, toMove, enough = chooseVictims(s.census, plan)
+	}
+	if !enough || plan.recent {
+		s.changedSinceSweep.Store(true)
+	}
+	if s.census = (census{}); toMove > 0 {
+		moves, next := s.pacer.Stream(plan.moveRate(toMove)), census{s.blobs.Finished(), map[blob.FileID]int64{}}
+		for _, c := range s.allChains() {
+			c.moveValues(ctx, victims, next.live, plan.walk, moves)
+		}
+		maps.DeleteFunc(next.sizes, func(id blob.FileID, _ int64) bool { return victims[id] })
+		s.census = next
 	}
 	if len(victims) == 0 || ctx.Err() != nil {
 		return walk
@@ -147,7 +158,8 @@ func (s *Store) countLive(ctx context.Context, chains []*Chain, walk *pacer.Stre
 }
 
 // chooseVictims picks the emptiest files, until what is left has little enough garbage, or the plan allows no more moves.
-func chooseVictims(sizes, live map[blob.FileID]int64, plan sweepPlan) (victims map[blob.FileID]bool, toMove int64, enough bool) {
+func chooseVictims(files census, plan sweepPlan) (victims map[blob.FileID]bool, toMove int64, enough bool) {
+	sizes, live := files.sizes, files.live
 	var total, garbage int64
 	for id, size := range sizes {
 		total, garbage = total+size, garbage+size-live[id]
@@ -166,11 +178,12 @@ func chooseVictims(sizes, live map[blob.FileID]int64, plan sweepPlan) (victims m
 	return victims, toMove, true
 }
 
-// moveValues copies the chain's values out of some files, and leaves the tables with no reference to those.
-func (c *Chain) moveValues(ctx context.Context, from map[blob.FileID]bool, walk, moves *pacer.Stream) {
+// moveValues adds the chain's values to live, copies them out of some files, and leaves the tables with no reference to those.
+func (c *Chain) moveValues(ctx context.Context, from map[blob.FileID]bool, live map[blob.FileID]int64, walk, moves *pacer.Stream) {
 	var step []kv.Op
+	c.writeBack()
 	c.walkRefs(ctx, walk, func(op kv.Op, ref blob.Ref) {
-		if from[ref.File()] {
+		if live[ref.File()] += int64(ref.Size()); from[ref.File()] {
 			step = append(step, kv.Op{Key: bytes.Clone(op.Key), Field: bytes.Clone(op.Field), Value: bytes.Clone(ref)})
 		}
 	}, func() {

@@ -90,6 +90,33 @@ func TestAValueThatLooksLikeAReference(t *testing.T) {
 	}
 }
 
+// A sweep that goes by the last one's count frees files a round later, and must lose nothing for that.
+func TestSweepsThatFollowEachOtherCountOnce(t *testing.T) {
+	t.Parallel()
+	const saves = 200
+	s, random := sweptStore(t), rand.New(rand.NewPCG(1, 2))
+	s.stopUpkeep()
+	log, counts := s.fill(1, 1, saves, saveBytes), 0
+	plan := s.atOnce()
+	plan.recent = true
+	for range 30 {
+		for range saves / 5 {
+			seq := len(log) + 1
+			log = append(log, entry(view.Seq(seq), put(fmt.Sprint("d", 1+random.IntN(saves)), "", noise(seq, saveBytes))))
+			s.commit(1, log[seq-1])
+		}
+		if s.Store.sweep(t.Context(), plan) > 0 {
+			counts++
+		}
+		if size := s.bytesUnder(blobDir); size > saves*saveBytes*7/4 {
+			t.Fatalf("%d bytes of saves take %d", saves*saveBytes, size)
+		}
+	}
+	if _, ok := s.wholeLog(1, log); !ok || counts > 10 {
+		t.Errorf("%d sweeps of 30 had to count first; the saves are right: %v", counts, ok)
+	}
+}
+
 // A backup can take hours. The files that are written meanwhile are nothing to it.
 func TestASnapshotKeepsOnlyTheFilesThatItBeganWith(t *testing.T) {
 	t.Parallel()
