@@ -20,7 +20,7 @@ type writes struct {
 	// overlay has, at the head, the effects of every entry not yet applied (W1), but for huge ones.
 	overlay  *kv.Overlay
 	lastHuge view.Seq // see isHuge
-	// watches follows, at the head, the keys that clients have watched (W7). A long write has it on loan too.
+	// watches follows, at the head, the keys that clients have watched (W9). A long write has it on loan too.
 	watches *kv.Watches
 	// budget is what is left of eventBudget.
 	budget kv.Budget

@@ -12,7 +12,7 @@ import (
 //	PICKET.WATCH key...                                            replies with a version
 //	PICKET.EXEC <w> (<key> <version>){w} [<n> <word>{n}]...        replies as EXEC does
 //
-// A version is the end of the head's log, and kv.Watches knows whether a key has changed since (W7).
+// A version is the end of the head's log, and kv.Watches knows whether a key has changed since (W9).
 const (
 	WatchName = "picket.watch"
 	ExecName  = "picket.exec"

@@ -9,7 +9,7 @@ import (
 // WatchesKept is how many other keys must be watched on a chain before its head may forget one.
 const WatchesKept = 8192
 
-// Watches is how a head tells whether a key has changed since a WATCH (W7). Keys have no versions, which
+// Watches is how a head tells whether a key has changed since a WATCH (W9). Keys have no versions, which
 // every write would pay for. The head follows only the keys that somebody has watched, in memory alone.
 //
 // Invariant: if a key is listed with a sequence number, no later entry of this head's log touches it.

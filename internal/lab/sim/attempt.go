@@ -15,7 +15,7 @@ type attempt struct {
 	*replica
 	account  *account
 	request  *command.Request
-	order    *order  // nil for a peek
+	order    *order  // nil unless it is a TXN
 	rental   *rental // if it takes one out
 	answered func(reply []byte)
 

@@ -41,6 +41,8 @@ const (
 	OnTime        Check = "no key or field expires early, though one clock is wrong"
 	StaysGone     Check = "a replica shows a key as expired only once no other can show it again"
 	Expires       Check = "a chain that can write deletes what is past its deadline"
+	WatchHolds    Check = "an EXEC applies whole, and only if no watched key has been written"
+	LinesInOrder  Check = "a stream's IDs rise, whatever the clocks do"
 	NoteFirst     Check = "no Raft message leaves before a quorum has the note that covers it"
 	FloorHolds    Check = "a manager's floor covers every commit and election that it had a part in"
 	FloorAsks     Check = "a manager has no floor until another manager has answered it"

@@ -48,6 +48,8 @@ const (
 	ExpiredDespiteWrongClock
 	IDErased
 	FeedAcrossViews
+	ExecApplied
+	WatchAcrossHeads
 	LongWriteAcrossViews
 	Refunded
 	PaidBeside
@@ -108,6 +110,8 @@ var stateNames = [states]string{
 	InDoubt:                  "a write ended INDOUBT",
 	CutWritePassedOn:         "a former head sent a write whose entry was cut to the new head",
 	RepeatedInLaterView:      "a request ID was repeated in a later view than logged it",
+	ExecApplied:              "an EXEC passed its WATCH (W9)",
+	WatchAcrossHeads:         "the head changed between a WATCH and its EXEC",
 	LongWriteAcrossViews:     "the view changed while a long write ran",
 	IDExpired:                "a request ID was refused as too old (W6)",
 	Refunded:                 "a transfer was refused, and refunded (T4)",

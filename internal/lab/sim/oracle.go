@@ -18,6 +18,7 @@ type oracle struct {
 	replicas []*replica // those that run
 	accounts []*account
 	rentals  []*rental
+	book     *book
 
 	current *view.View // the newest view that has opened
 	writing *view.View // the newest view whose head has taken a write

@@ -37,6 +37,7 @@ func (w *world) startClients() {
 		for range writersPerChain {
 			w.after(w.upTo(w.leases(1)), o.shop)
 		}
+		o.openBook()
 	}
 }
 
