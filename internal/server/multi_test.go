@@ -1,13 +1,19 @@
 package server
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/lab/redistest"
 )
 
 // Node a is the head of the key b, c is its tail, and d is not in its chain.
@@ -73,6 +79,56 @@ func TestWatch(t *testing.T) {
 		exec("*-1")
 		exec("*1 :5")
 	})
+}
+
+// go-redis answers TRYAGAIN by sending MULTI to EXEC again, which would then run with no WATCH.
+func TestAClientsOwnRetryCannotSlipPastAWatch(t *testing.T) {
+	c, ctx := newCluster(t, Options{}), t.Context()
+	store := redis.NewClient(&redis.Options{Addr: c.listen("d"), MinRetryBackoff: 200 * time.Millisecond})
+	defer store.Close()
+	err := store.Watch(ctx, func(tx *redis.Tx) error {
+		store.Set(ctx, "b", "theirs", 0)
+		c.chains[0].locked(func() { c.chains[0].refusal = chain.ErrNoLease })
+		time.AfterFunc(100*time.Millisecond, func() { c.chains[0].locked(func() { c.chains[0].refusal = nil }) })
+		_, err := tx.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Set(ctx, "b", "ours", 0).Err() })
+		return err
+	}, "b")
+	if got := store.Get(ctx, "b").Val(); err != redis.TxFailedErr || got != "theirs" {
+		t.Errorf("the transaction gave %v, and left %q", err, got)
+	}
+}
+
+func TestNoMovedComesBetweenAWatchAndItsExec(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("d").send("READONLY").want("+OK").send("WATCH b").want("+OK")
+		client.send("GET b").want("$-1").send("MULTI").want("+OK").send("SET b 1").want("+QUEUED").send("EXEC").want("*1 +OK")
+		client.send("GET b").want("-MOVED...")
+	})
+}
+
+// Two connections, on nodes that are not the head, take turns at random, here and on a real Redis.
+func TestTransactionsAgainstRedis(t *testing.T) {
+	c, dialRedis := newCluster(t, Options{}), redistest.Start(t)
+	requests := strings.Split("MULTI,MULTI,EXEC,EXEC,EXEC,DISCARD,WATCH b,WATCH {b}s,WATCH b {b}s,UNWATCH,WATCH,PING,NOSUCH,GET,"+
+		"GET b,SET b 1,SETNX b x,INCR b,DECR b,DEL b,RENAME b {b}s,SADD {b}s 1,SREM {b}s 1,SMEMBERS {b}s,HELLO 2,HELLO 3", ",")
+	var ours, theirs [2]*client
+	for i, node := range []string{"c", "d"} {
+		ours[i], theirs[i] = c.connect(node), newClient(t, dialRedis())
+	}
+	var inMulti [2]bool
+	var story []string
+	for random := rand.New(rand.NewPCG(1, 2)); len(story) < 5000; {
+		i, request := random.IntN(2), requests[random.IntN(len(requests))]
+		hello := strings.HasPrefix(request, "HELLO")
+		if hello && inMulti[i] {
+			continue // Redis queues it, and we refuse it.
+		}
+		inMulti[i] = request == "MULTI" || inMulti[i] && request != "EXEC" && request != "DISCARD"
+		story = append(story, fmt.Sprint(i, ": ", request))
+		if got, want := ours[i].send(request).reply(), theirs[i].send(request).reply(); got != want && !hello {
+			t.Fatalf("after %q\n  got: %s\nRedis: %s", story[max(0, len(story)-30):], got, want)
+		}
+	}
 }
 
 func TestATransactionHoldsBoundedMemory(t *testing.T) {

@@ -32,6 +32,9 @@ type hints struct {
 // Moved returns the MOVED that a data command gets in place of running, if any. That can start only with
 // a request that is alone on its connection. A direct session gets a MOVED when one is earned, and none from here.
 func (s *Session) Moved(request *command.Request, alone bool, now time.Duration) error {
+	if s.watching() { // The client would take the rest of its transaction to a node that knows of no WATCH.
+		return nil
+	}
 	h, slot, chains := &s.hints, request.Slot(), s.node.Chains()
 	if now < h.until && slot == h.slot {
 		if err := s.node.Redirect(slot, false); err != chain.ErrChanging {

@@ -203,6 +203,9 @@ func (s *Session) submitWatch(t *transaction, keys [][]byte) error {
 
 const longestVersion = "281474976710655"
 
+// watching reports whether the next EXEC rests on a WATCH.
+func (s *Session) watching() bool { return s.txn != nil && len(s.txn.watched) > 0 }
+
 // awaitsWatch reports whether an EXEC would have to wait for a version.
 func (s *Session) awaitsWatch() bool { return s.InMulti() && s.txn.awaiting > 0 }
 
@@ -229,7 +232,15 @@ func (s *Session) exec([][]byte) error {
 		words = append(words, []byte(key), version)
 	}
 	var edit func([]byte) []byte
-	if t.mixed {
+	if aborted := command.AppendNullArray(nil, s.Protocol); len(t.watched) > 0 {
+		edit = func(reply []byte) []byte {
+			// On these errors a client sends MULTI to EXEC again by itself, but not the WATCH, which has ended by then.
+			if bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || bytes.HasPrefix(reply, []byte("-MOVED")) {
+				return aborted
+			}
+			return t.addOwnReplies(reply)
+		}
+	} else if t.mixed {
 		edit = t.addOwnReplies
 	}
 	words, t.words = append(words, t.words...), nil
@@ -241,7 +252,7 @@ func (s *Session) exec([][]byte) error {
 
 // addOwnReplies puts the session's replies in their places among those of the data commands.
 func (t *transaction) addOwnReplies(reply []byte) []byte {
-	if reply[0] != '*' || reply[1] == '-' { // An error, or nil.
+	if !t.mixed || reply[0] != '*' || reply[1] == '-' { // There are none, or the reply is an error or nil.
 		return reply
 	}
 	_, items, _ := bytes.Cut(reply, []byte("\r\n"))
