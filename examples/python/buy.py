@@ -1,0 +1,67 @@
+"""Buys an item exactly once, with redis-py.
+
+    python3 buy.py HOST PORT PLAYER ORDER ITEM PRICE
+"""
+
+import random
+import sys
+import time
+
+from redis.cluster import RedisCluster
+from redis.exceptions import ClusterDownError, MovedError, RedisClusterException, RedisError, ResponseError, TryAgainError
+
+
+class Refused(Exception):
+    """A REQUIRE did not hold, and nothing was applied. The same ID will always get this answer."""
+
+
+class InDoubt(Exception):
+    """The TXN may or may not have been applied. Commit it again later, with the same ID."""
+
+
+def commit(store, key, request_id, steps, patience=30):
+    """Applies the steps together and at most once, and returns their replies."""
+    words = [word for step in steps for word in (len(step), *step)]
+    deadline = time.monotonic() + patience
+    while True:
+        try:
+            # Every attempt has the same ID and the same steps. That alone makes a retry safe.
+            return store.execute_command("TXN", key, request_id, *words)
+        except (TryAgainError, MovedError, ClusterDownError) as error:
+            trouble = error
+        except ResponseError as error:
+            prefix = str(error).split()[0]
+            if prefix == "REFUSED":
+                raise Refused(error) from error
+            if prefix == "IDEXPIRED":
+                raise InDoubt(error) from error
+            if prefix not in ("INDOUBT", "NOSPACE"):
+                raise  # The request is wrong, and will stay so.
+            trouble = error
+        except (RedisError, RedisClusterException) as error:  # such as a broken connection
+            trouble = error
+        # Even after TRYAGAIN it is in doubt, since an earlier attempt may have got through.
+        if time.monotonic() > deadline:
+            raise InDoubt(trouble) from trouble
+        time.sleep(random.uniform(0.05, 0.25))
+
+
+def buy(store, player, order, item, price):
+    """Returns the coins that are left. The order's number is the ID, so another process can retry it too."""
+    tag = f"{{p:{player}}}"
+    replies = commit(store, tag, f"order:{order}", [
+        ("REQUIRE", "GE", price, "GET", f"{tag}:wallet"),
+        ("DECRBY", f"{tag}:wallet", price),
+        ("HINCRBY", f"{tag}:inventory", item, 1),
+        ("XADD", f"{tag}:ledger", "*", "order", order, "item", item, "coins", -price),
+    ])
+    return replies[1]
+
+
+if __name__ == "__main__":
+    host, port, player, order, item, price = sys.argv[1:]
+    store = RedisCluster(host=host, port=int(port), socket_timeout=2, decode_responses=True)
+    try:
+        print(f"bought; {buy(store, player, order, item, int(price))} coins left")
+    except Refused:
+        print("not enough coins")

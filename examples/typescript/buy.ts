@@ -1,0 +1,60 @@
+// Buys an item exactly once, with ioredis.
+//
+//     npm install && npx tsc && node buy.js HOST PORT PLAYER ORDER ITEM PRICE
+import { setTimeout as sleep } from "node:timers/promises";
+import { Cluster } from "ioredis";
+
+type Step = (string | number)[];
+
+/** A REQUIRE did not hold, and nothing was applied. The same ID will always get this answer. */
+class Refused extends Error {}
+
+/** The TXN may or may not have been applied. Commit it again later, with the same ID. */
+class InDoubt extends Error {}
+
+/** Applies the steps together and at most once, and returns their replies. */
+async function commit(store: Cluster, key: string, id: string, steps: Step[], patienceMs = 30_000): Promise<unknown[]> {
+  const words = steps.flatMap((step) => [step.length, ...step]);
+  const deadline = performance.now() + patienceMs;
+  for (;;) {
+    try {
+      // Every attempt has the same ID and the same steps. That alone makes a retry safe.
+      return (await store.call("TXN", key, id, ...words)) as unknown[];
+    } catch (error) {
+      const { name, message } = error as Error;
+      // Any other kind of error is the library's own, such as a broken connection.
+      if (name === "ReplyError" && !/^(TRYAGAIN|INDOUBT|MOVED|CLUSTERDOWN|NOSPACE) /.test(message)) {
+        if (message.startsWith("REFUSED")) throw new Refused(message);
+        if (message.startsWith("IDEXPIRED")) throw new InDoubt(message);
+        throw error; // The request is wrong, and will stay so.
+      }
+      // Even after TRYAGAIN it is in doubt, since an earlier attempt may have got through.
+      if (performance.now() > deadline) throw new InDoubt(message);
+    }
+    await sleep(50 + 200 * Math.random());
+  }
+}
+
+/** Returns the coins that are left. The order's number is the ID, so another process can retry it too. */
+async function buy(store: Cluster, player: string, order: string, item: string, price: number): Promise<number> {
+  const tag = `{p:${player}}`;
+  const replies = await commit(store, tag, `order:${order}`, [
+    ["REQUIRE", "GE", price, "GET", `${tag}:wallet`],
+    ["DECRBY", `${tag}:wallet`, price],
+    ["HINCRBY", `${tag}:inventory`, item, 1],
+    ["XADD", `${tag}:ledger`, "*", "order", order, "item", item, "coins", -price],
+  ]);
+  return replies[1] as number;
+}
+
+const [host, port, player, order, item, price] = process.argv.slice(2);
+const store = new Cluster([{ host, port: Number(port) }], { redisOptions: { commandTimeout: 2000 } });
+store.on("error", () => {}); // Each command reports its own.
+try {
+  console.log(`bought; ${await buy(store, player, order, item, Number(price))} coins left`);
+} catch (error) {
+  if (!(error instanceof Refused)) throw error;
+  console.log("not enough coins");
+} finally {
+  store.disconnect();
+}
