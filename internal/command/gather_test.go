@@ -56,7 +56,7 @@ func setOf(t *testing.T, size int) *db {
 	return d
 }
 
-// A fair pick fails this less than once in 10^8 runs. One that took the member at a random place would score about 10,000.
+// A fair pick fails this less than once in 10^8 runs. One that took the member at a random place scores about 9,000 among 500.
 func TestPicksAreFair(t *testing.T) {
 	for _, size := range []int{10, 500} {
 		const each = 20

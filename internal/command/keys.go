@@ -16,8 +16,8 @@ func Size(state kv.Reader) int64 {
 // header is what a key's empty field holds.
 type header struct {
 	keyType keyType
-	body    []byte // a string, or a collection's count
 	timed   bool   // it may have deadlines; most keys have none, and need not look
+	body    []byte // a string, or a collection's count; last, so that a header fits in registers
 }
 
 func parseHeader(stored []byte, found bool) header {

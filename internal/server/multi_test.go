@@ -6,9 +6,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
-
-	"github.com/redis/go-redis/v9"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -81,21 +78,17 @@ func TestWatch(t *testing.T) {
 	})
 }
 
-// go-redis answers TRYAGAIN by sending MULTI to EXEC again, which would then run with no WATCH.
-func TestAClientsOwnRetryCannotSlipPastAWatch(t *testing.T) {
-	c, ctx := newCluster(t, Options{}), t.Context()
-	store := redis.NewClient(&redis.Options{Addr: c.listen("d"), MinRetryBackoff: 200 * time.Millisecond})
-	defer store.Close()
-	err := store.Watch(ctx, func(tx *redis.Tx) error {
-		store.Set(ctx, "b", "theirs", 0)
+// ioredis answers TRYAGAIN or MOVED by sending MULTI to EXEC again, which would then run with no WATCH.
+func TestAWatchedExecThatCannotRunIsAborted(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("d").send("WATCH b").want("+OK")
+		direct := c.connect("b").send("PICKET DIRECT", "WATCH a").want("+OK", "+OK")
 		c.chains[0].locked(func() { c.chains[0].refusal = chain.ErrNoLease })
-		time.AfterFunc(100*time.Millisecond, func() { c.chains[0].locked(func() { c.chains[0].refusal = nil }) })
-		_, err := tx.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Set(ctx, "b", "ours", 0).Err() })
-		return err
-	}, "b")
-	if got := store.Get(ctx, "b").Val(); err != redis.TxFailedErr || got != "theirs" {
-		t.Errorf("the transaction gave %v, and left %q", err, got)
-	}
+		client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", "*-1")
+		client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", "-TRYAGAIN...")
+		c.chains[1].setMembers("c", "a", "b")
+		direct.send("MULTI", "SET a 1", "EXEC").want("+OK", "+QUEUED", "*-1")
+	})
 }
 
 func TestNoMovedComesBetweenAWatchAndItsExec(t *testing.T) {

@@ -45,6 +45,9 @@ func Check(record Record) Findings {
 	for _, m := range record.Markets {
 		checkMarket(&findings, m, record.Chains)
 	}
+	for _, b := range record.Books {
+		checkBook(&findings, b)
+	}
 	checkRentals(&findings, record.Rentals)
 	return findings
 }

@@ -29,14 +29,23 @@ type conn struct {
 // errorReply is an error that the node sent.
 type errorReply string
 
-func (p *Probe) dial(ctx context.Context, node string) (*conn, error) {
+// connect makes an ordinary connection, whose node does forward.
+func (p *Probe) connect(ctx context.Context, node string) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	socket, err := p.config.Network.Dial(ctx, node)
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{socket: socket, in: bufio.NewReader(socket), out: bufio.NewWriter(socket), opening: 2}
+	return &conn{socket: socket, in: bufio.NewReader(socket), out: bufio.NewWriter(socket)}, nil
+}
+
+func (p *Probe) dial(ctx context.Context, node string) (*conn, error) {
+	c, err := p.connect(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	c.opening = 2
 	c.queue([]string{"PICKET", "DIRECT"})
 	c.queue([]string{"INFO", "server"})
 	return c, nil

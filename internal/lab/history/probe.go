@@ -46,6 +46,7 @@ type Probe struct {
 	config   Config
 	name     string
 	accounts []*account // by chain
+	desks    []*desk
 
 	stopClients, stopRouting func()
 
@@ -74,10 +75,10 @@ func Start(ctx context.Context, config Config) (*Probe, error) {
 		p.openTraders(ctx)
 		roles = append(roles, p.trader)
 	}
-	var clients []func(context.Context)
 	if config.Follows {
 		roles = append(roles, p.follower, p.tenant, p.exporter)
 	}
+	clients := p.openDesks()
 	for _, a := range p.accounts {
 		for _, client := range roles {
 			clients = append(clients, func(ctx context.Context) { client(ctx, a) })
@@ -169,6 +170,7 @@ func (p *Probe) Finish(ctx context.Context) Record {
 	for _, a := range p.accounts {
 		header.Rentals = append(header.Rentals, a.rentals...)
 	}
+	header.Books = p.closeDesks(ctx)
 	if p.trades() {
 		p.closeMarket(ctx)
 		header.Markets = []Market{p.market}

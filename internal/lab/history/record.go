@@ -24,6 +24,7 @@ type Header struct {
 	Count      int           `json:"ops"`
 	// Markets has one for each Probe. They need no clock, and so no merging.
 	Markets []Market `json:"markets,omitempty"`
+	Books   []*Book  `json:"books,omitempty"`
 	// Rentals need no allowance for clocks: each was watched from one machine.
 	Rentals []*Rental `json:"rentals,omitempty"`
 }
@@ -41,6 +42,7 @@ func Merge(records ...Record) (Record, error) {
 				merged.Run, merged.Chains, r.Run, r.Chains)
 		}
 		merged.Markets = append(merged.Markets, r.Markets...)
+		merged.Books = append(merged.Books, r.Books...)
 		merged.Rentals = append(merged.Rentals, r.Rentals...)
 		for _, op := range r.Ops {
 			op.Call, op.Return = op.Call.Add(-r.ClockError), op.Return.Add(r.ClockError)

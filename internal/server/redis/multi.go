@@ -234,7 +234,7 @@ func (s *Session) exec([][]byte) error {
 	var edit func([]byte) []byte
 	if aborted := command.AppendNullArray(nil, s.Protocol); len(t.watched) > 0 {
 		edit = func(reply []byte) []byte {
-			// On these errors a client sends MULTI to EXEC again by itself, but not the WATCH, which has ended by then.
+			// On these errors ioredis sends MULTI to EXEC again by itself, but not the WATCH, which has ended by then.
 			if bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || bytes.HasPrefix(reply, []byte("-MOVED")) {
 				return aborted
 			}
