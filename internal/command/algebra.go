@@ -1,100 +1,123 @@
 package command
 
 import (
+	"iter"
 	"maps"
 	"slices"
 )
 
-// members is the result of set algebra.
-type members map[string]struct{}
+// All sets keep their members in one order, that of their places. So set algebra can work through
+// one range of places at a time, and its memory does not grow with the sets.
 
-// operation combines the sets that have the given kv keys. It visits no more members than they have together.
-type operation func(x *execution, keys [][]byte) members
+// pageMembers is about how many members are in memory at a time.
+const pageMembers = 1024
 
-func (m members) addAll(set collection) members {
-	set.each(0, memberPlaces, func(name, _ []byte) {
-		if _, found := m[string(name)]; !found {
-			set.x.gather(len(name))
-			m[string(name)] = struct{}{}
-		}
-	})
-	return m
+// operation is one kind of set algebra. Its result comes from the members of the first few sets.
+type operation struct {
+	// sources may reorder the sets, and returns how many those are.
+	sources func(sets []collection) int
+	// inOthers says whether a member must be in each of the other sets, or in none of them.
+	inOthers bool
 }
 
-// keepIf keeps those that are in the set, or those that are not.
-func (m members) keepIf(set collection, inSet bool) {
-	for name := range m {
-		set.x.visit(1)
-		if _, found := set.probe([]byte(name)); found != inSet {
-			delete(m, name)
+var (
+	union        = operation{sources: func(sets []collection) int { return len(sets) }}
+	difference   = operation{sources: func([]collection) int { return 1 }}
+	intersection = operation{sources: smallestFirst, inOthers: true}
+)
+
+func smallestFirst(sets []collection) int {
+	for i := range sets {
+		if sets[i].count() < sets[0].count() {
+			sets[0], sets[i] = sets[i], sets[0]
 		}
 	}
+	return 1
 }
 
-// sets checks the type of every key before any work is done, as Redis does.
-func (x *execution) sets(keys [][]byte) []collection {
+// members yields the result for the sets that have the given kv keys. It may be run again, and its user may read the state.
+func (op operation) members(x *execution, keys [][]byte) iter.Seq[string] {
 	sets := make([]collection, len(keys))
 	for i, key := range keys {
 		sets[i] = collection{x, key, typeSet}
-		sets[i].count()
+		sets[i].count() // Redis checks every key's type, even if the result must be empty.
 	}
-	return sets
+	sources, total := op.sources(sets), 0
+	for _, set := range sets[:sources] {
+		total += set.count()
+	}
+	pages := uint64(1 + total/pageMembers)
+	return func(yield func(string) bool) {
+		for i := uint64(0); i < pages && x.err == nil; i++ {
+			page := gather(sets[:sources], i*memberPlaces/pages, (i+1)*memberPlaces/pages)
+			for _, name := range page {
+				if op.admits(sets[sources:], []byte(name)) && !yield(name) {
+					return
+				}
+			}
+		}
+	}
 }
 
-func union(x *execution, keys [][]byte) members {
-	all := members{}
-	for _, set := range x.sets(keys) {
-		all.addAll(set)
-	}
-	return all
-}
-
-func intersection(x *execution, keys [][]byte) members {
-	sets := x.sets(keys)
-	smallest := slices.MinFunc(sets, func(a, b collection) int { return a.count() - b.count() })
-	common := members{}.addAll(smallest)
+// gather returns the members of any of the sets whose places are in [from, to).
+func gather(sets []collection, from, to uint64) []string {
+	var size gathered
+	names := map[string]bool{}
 	for _, set := range sets {
-		if set.count() == 0 {
-			return nil
-		} else if !slices.Equal(set.key, smallest.key) {
-			common.keepIf(set, true)
-		}
+		set.each(from, to, func(name, _ []byte) {
+			if !names[string(name)] {
+				size.add(set.x, name)
+				names[string(name)] = true
+			}
+		})
 	}
-	return common
+	return slices.Sorted(maps.Keys(names))
 }
 
-func difference(x *execution, keys [][]byte) members {
-	sets := x.sets(keys)
-	left := members{}.addAll(sets[0])
-	for _, set := range sets[1:] {
-		if set.count() < len(left) {
-			set.each(0, memberPlaces, func(name, _ []byte) { delete(left, string(name)) })
-		} else if len(left) > 0 {
-			left.keepIf(set, false)
+func (op operation) admits(others []collection, name []byte) bool {
+	for _, set := range others {
+		set.x.visit(1)
+		if _, found := set.probe(name); found != op.inOthers || set.x.err != nil {
+			return false
 		}
 	}
-	return left
+	return true
 }
 
-// reply is SUNION, SINTER or SDIFF.
-func (combine operation) reply(x *execution, c call, p Protocol, out []byte) []byte {
-	names := slices.Sorted(maps.Keys(combine(x, c.keys)))
-	out = AppendSet(out, p, len(names))
-	for _, name := range names {
+// reply is SUNION, SINTER or SDIFF. It works the result out twice, since a reply starts with its length.
+func (op operation) reply(x *execution, c call, p Protocol, out []byte) []byte {
+	members, count := op.members(x, c.keys), 0
+	for range members {
+		count++
+	}
+	// The second time takes as long, and must not fail when a part of the reply has left.
+	firstVisits := x.visits
+	x.visits = 0
+	out = AppendSet(out, p, count)
+	for name := range members {
 		out = x.spill(AppendBulk(out, name))
 	}
+	x.visits = firstVisits
 	return out
 }
 
 // store is SUNIONSTORE, SINTERSTORE or SDIFFSTORE.
-func (combine operation) store(x *execution, c call) result {
-	names := slices.Sorted(maps.Keys(combine(x, c.keys[1:])))
-	if old := x.kind(c.key()); old.exists() {
+func (op operation) store(x *execution, c call) result {
+	var names [][]byte // The key may be one of the sets, so nothing is written until all have been read.
+	size := 0
+	for name := range op.members(x, c.keys[1:]) {
+		if size += len(c.key()) + memberPrefixLen + len(name); size > maxEffects {
+			x.fail(errWritesTooMuch)
+			break
+		}
+		names = append(names, []byte(name))
+	}
+	if old := x.header(c.key()); old.exists() {
 		x.remove(c.key(), old)
 	}
 	set := x.set(c)
 	for _, name := range names {
-		set.put([]byte(name), nil)
+		set.put(name, nil)
 	}
 	set.resize(len(names))
 	return integer(len(names))
@@ -109,9 +132,11 @@ func sintercard(x *execution, c call) result {
 			x.fail(errNegativeLimit)
 		}
 	}
-	count := int64(len(intersection(x, c.keys)))
-	if limit > 0 {
-		count = min(count, limit)
+	count := int64(0)
+	for range intersection.members(x, c.keys) {
+		if count++; count == limit {
+			break
+		}
 	}
 	return integer(count)
 }

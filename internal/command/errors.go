@@ -21,7 +21,7 @@ const (
 	maxRead    = 128 << 20
 	// These two bind the commands that go through gather.go.
 	maxVisits   = 2_000_000
-	maxGathered = 16 << 20
+	maxGathered = 4 << 20
 )
 
 // An error's text goes to the client as it is. These are Redis's.
@@ -89,7 +89,7 @@ var (
 	errIDExpired       = errors.New("IDEXPIRED this request ID is older than the request retention, so it may have been applied")
 
 	errVisitsTooMany  = errors.New("ERR request would visit more than 2 million members; split it up")
-	errGathersTooMuch = errors.New("ERR request would gather more than 16 MiB; split it up, or use HSCAN or SSCAN")
+	errGathersTooMuch = errors.New("ERR command would hold more than 4 MiB of members; ask for fewer")
 	errEntryTooLong   = errors.New("ERR stream entry exceeds maximum allowed size (1 MiB)")
 	errLCSTooLarge    = errors.New("ERR LCS takes strings whose lengths have a product of at most 1048576")
 	errNotTracked     = errors.New("ERR Picket does not track when or how often a key is used")

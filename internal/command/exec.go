@@ -120,7 +120,7 @@ func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
 
 func isLimit(err error) bool {
 	switch err {
-	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errGathersTooMuch, errSinkClosed:
+	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errSinkClosed:
 		return true
 	}
 	return false

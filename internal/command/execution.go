@@ -20,8 +20,7 @@ type execution struct {
 	torn      bool // see Request.Torn
 	sink      Sink
 	readLimit int
-	visits    int // see gather.go
-	gathered  int
+	visits    int      // see gather.go
 	turn      kv.Turn  // of a write, or of a read that has followed one to the head
 	clock     kv.Clock // of any other read
 
@@ -40,7 +39,7 @@ func newExecution() *execution {
 
 func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
-	x.readLimit, x.visits, x.gathered = maxRead, 0, 0
+	x.readLimit, x.visits = maxRead, 0
 }
 
 // now returns the chain's time, which is the same throughout a request.

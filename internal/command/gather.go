@@ -8,10 +8,15 @@ import (
 // Set algebra, random picks and copies cannot pass each member straight on to the reply.
 // They go through here, which bounds the time that they take and the memory that they hold.
 
+// briefVisits take under a millisecond.
+const briefVisits = 2048
+
 // visit counts members that are looked at.
 func (x *execution) visit(members int) {
 	if x.visits += members; x.visits > maxVisits {
 		x.fail(errVisitsTooMany)
+	} else if x.visits > briefVisits && x.sink != nil && !x.sink.MayTakeLong() {
+		x.fail(errSinkClosed)
 	}
 }
 
@@ -22,10 +27,13 @@ func (x *execution) compute(members int) {
 	}
 }
 
-// gather counts a member that is held until the request ends.
-func (x *execution) gather(size int) {
+// gathered is the memory that some members take.
+type gathered int
+
+// add counts one more.
+func (g *gathered) add(x *execution, name []byte) {
 	const overhead = 32
-	if x.gathered += overhead + size; x.gathered > maxGathered {
+	if *g += gathered(overhead + len(name)); *g > maxGathered {
 		x.fail(errGathersTooMuch)
 	}
 }
@@ -36,7 +44,7 @@ const memberPlaces = 1 << memberHashBits
 // each yields the members whose places are in [from, to). yield must copy what it keeps, and not use the state.
 func (c collection) each(from, to uint64, yield func(name, value []byte)) {
 	x := c.x
-	if x.err != nil {
+	if x.compute(1); x.err != nil {
 		return
 	}
 	x.state.Fields(c.key, appendMemberPlace(nil, c.keyType, from), func(field, value []byte) bool {
@@ -50,77 +58,75 @@ func (c collection) each(from, to uint64, yield func(name, value []byte)) {
 	})
 }
 
-// names returns the names of the members whose places are in [from, to).
-func (c collection) names(from, to uint64) (names [][]byte) {
-	c.each(from, to, func(name, _ []byte) { names = append(names, bytes.Clone(name)) })
-	return names
-}
-
 // A pick from a large collection reads one bucket: a range of places that holds bucketSize members on
 // average. Taking the member at a random place would be simpler, but it favours those that follow a gap,
 // and a loot table must be fair. So a pick also draws one of bucketRoom positions, and starts again if the
 // bucket has nobody there. Every member then has the same chance, unless its bucket has overflowed,
-// which one in 10^10 does.
+// which about one in 10^10 does.
 const (
 	bucketSize = 8
 	bucketRoom = 32
 )
 
-// pick yields the names of n members that are drawn at random. If they must be
-// distinct, it yields no more than there are. yield may use the state, but not change it.
-func (c collection) pick(n int64, distinct bool, yield func(name []byte)) {
+// pick returns the names of n members that are drawn at random. If they must be distinct, it returns no more than there are.
+func (c collection) pick(n int64, distinct bool) (names [][]byte) {
 	count := c.count()
-	if distinct {
+	if distinct || count == 0 {
 		n = min(n, int64(count))
 	}
-	if n == 0 || count == 0 {
-		return
+	if n > maxGathered/32 {
+		c.x.fail(errGathersTooMuch)
 	}
-	var draw func() (name []byte, ok bool)
-	if int64(count/bucketRoom) <= n { // The picks would read about as much.
-		draw = c.drawFromAll(distinct)
-	} else {
-		draw = c.drawFromBuckets(count, distinct)
+	if n <= 0 || c.x.err != nil {
+		return nil
 	}
-	for n > 0 && c.x.err == nil && c.count() > 0 { // A state that has given up on a read appears empty.
-		c.x.visit(1)
-		if name, ok := draw(); ok {
-			c.x.gather(len(name))
-			yield(name)
-			n--
-		}
+	if c.x.compute(int(n)); c.x.err != nil {
+		return nil
 	}
-}
-
-func (c collection) drawFromAll(distinct bool) func() ([]byte, bool) {
-	var names [][]byte
-	c.each(0, memberPlaces, func(name, _ []byte) {
-		c.x.gather(len(name))
+	var size gathered
+	keep := func(name []byte) {
+		size.add(c.x, name)
 		names = append(names, bytes.Clone(name))
-	})
-	return func() ([]byte, bool) {
-		if len(names) == 0 {
-			return nil, false
-		}
-		i, last := rand.N(len(names)), len(names)-1
-		name := names[i]
-		if distinct {
-			names[i], names = names[last], names[:last]
-		}
-		return name, true
 	}
+	if count/bucketRoom > int(n) {
+		c.pickFromBuckets(count, int(n), distinct, keep)
+		return names
+	}
+	c.pickInOnePass(count, int(n), distinct, keep) // The buckets would be about as much to read.
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names
 }
 
-func (c collection) drawFromBuckets(count int, distinct bool) func() ([]byte, bool) {
-	buckets, drawn := uint64(min(count/bucketSize, memberPlaces)), map[string]bool{}
-	return func() ([]byte, bool) {
-		bucket := rand.N(buckets)
-		names := c.names(bucket*memberPlaces/buckets, (bucket+1)*memberPlaces/buckets)
-		i := rand.N(max(bucketRoom, len(names)))
-		if i >= len(names) || drawn[string(names[i])] {
-			return nil, false
+func (c collection) pickInOnePass(count, n int, distinct bool, keep func(name []byte)) {
+	times := map[int]int{} // by a member's position
+	for last := count - n; last < count; last++ {
+		if !distinct {
+			times[rand.N(count)]++
+		} else if i := rand.N(last + 1); times[i] == 0 { // Floyd's algorithm
+			times[i] = 1
+		} else {
+			times[last] = 1
 		}
-		drawn[string(names[i])] = distinct
-		return names[i], true
+	}
+	position := 0
+	c.each(0, memberPlaces, func(name, _ []byte) {
+		for i := 0; i < times[position] && c.x.err == nil; i++ {
+			keep(name)
+		}
+		position++
+	})
+}
+
+func (c collection) pickFromBuckets(count, n int, distinct bool, keep func(name []byte)) {
+	buckets, drawn := uint64(count/bucketSize), map[string]bool{}
+	for n > 0 && c.x.err == nil {
+		bucket, position := rand.N(buckets), rand.N(bucketRoom)
+		c.each(bucket*memberPlaces/buckets, (bucket+1)*memberPlaces/buckets, func(name, _ []byte) {
+			if position--; position == -1 && !drawn[string(name)] {
+				drawn[string(name)] = distinct
+				keep(name)
+				n--
+			}
+		})
 	}
 }

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -12,32 +13,34 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
-// oneKey is a state whose scans cost what they yield, unlike kv.Memory's. It counts what is read.
-type oneKey struct {
+// frozen is a state whose scans cost what they yield, unlike kv.Memory's. It counts what is read.
+type frozen struct {
 	*kv.Memory
 	rows []kv.Op
 	read int
 }
 
-func freeze(d *db) *oneKey {
-	return &oneKey{Memory: d.state, rows: slices.Collect(space(d.state, kv.SpaceData).Ops())}
+func freeze(d *db) *frozen {
+	return &frozen{Memory: d.state, rows: slices.Collect(space(d.state, kv.SpaceData).Ops())}
 }
 
-func (s *oneKey) Get(key, field []byte) ([]byte, bool) {
+func (s *frozen) Get(key, field []byte) ([]byte, bool) {
 	s.read++
 	return s.Memory.Get(key, field)
 }
 
-func (s *oneKey) Fields(_, from []byte, yield func(field, value []byte) bool) {
-	first := sort.Search(len(s.rows), func(i int) bool { return bytes.Compare(s.rows[i].Field, from) >= 0 })
+func (s *frozen) Fields(key, from []byte, yield func(field, value []byte) bool) {
+	first := sort.Search(len(s.rows), func(i int) bool {
+		return cmp.Or(bytes.Compare(s.rows[i].Key, key), bytes.Compare(s.rows[i].Field, from)) >= 0
+	})
 	for _, row := range s.rows[first:] {
-		if s.read++; !yield(row.Field, row.Value) {
+		if s.read++; !bytes.Equal(row.Key, key) || !yield(row.Field, row.Value) {
 			return
 		}
 	}
 }
 
-func (s *oneKey) run(t *testing.T, line string) (kv.Batch, string) {
+func (s *frozen) run(t *testing.T, line string) (kv.Batch, string) {
 	var r Request
 	if err := r.Parse(toArgs(strings.Fields(line)...)); err != nil {
 		t.Fatal(err)
@@ -105,6 +108,61 @@ func TestCostlyCommandsStopAtALimit(t *testing.T) {
 	d.do("SET", "long", strings.Repeat("a", 1025))
 	if got := d.do("LCS", "long", "long"); got.text != errLCSTooLarge.Error() {
 		t.Errorf("LCS: %.100v", got.String())
+	}
+}
+
+// The other tests' sets fit in one page.
+func TestAlgebraOnLargeSets(t *testing.T) {
+	const limit = 6 * pageMembers
+	d := newDB(t)
+	for _, step := range []int{2, 3} {
+		words := []string{"SADD", "{t}" + strconv.Itoa(step)}
+		for i := 0; i < limit; i += step {
+			words = append(words, strconv.Itoa(i))
+		}
+		d.do(words...)
+	}
+	for name, in := range map[string]func(i int) bool{
+		"SUNION": func(i int) bool { return i%2 == 0 || i%3 == 0 },
+		"SINTER": func(i int) bool { return i%6 == 0 },
+		"SDIFF":  func(i int) bool { return i%2 == 0 && i%3 != 0 },
+	} {
+		var want reply
+		for i := range limit {
+			if in(i) {
+				want.marker, want.items = '*', append(want.items, reply{marker: '$', text: strconv.Itoa(i)})
+			}
+		}
+		d.do("COPY", "{t}2", "{t}result", "REPLACE")
+		d.do(name+"STORE", "{t}result", "{t}result", "{t}3")
+		for _, got := range []reply{d.do(name, "{t}2", "{t}3"), d.do("SMEMBERS", "{t}result")} {
+			if canonical("smembers", got) != canonical("smembers", want) {
+				t.Errorf("%s has %d members, want %d", name, len(got.items), len(want.items))
+			}
+		}
+	}
+	d.checkCounts()
+}
+
+type briefOnly struct{ refused bool }
+
+func (*briefOnly) Spill([]byte) bool   { return false }
+func (b *briefOnly) MayTakeLong() bool { b.refused = true; return false }
+
+// The event loop tries each read first, and a short reply says nothing of the work behind it.
+func TestACostlyReadAsksBeforeItTakesLong(t *testing.T) {
+	d := setOf(t, 50_000)
+	d.do("SET", "long", strings.Repeat("a", 1000))
+	state := freeze(d)
+	for line, want := range map[string]bool{"SINTERCARD 2 s s": true, "SDIFF s s": true, "LCS long long LEN": true, "LCS long {long}none": false} {
+		var r Request
+		var sink briefOnly
+		r.Parse(toArgs(strings.Fields(line)...))
+		r.SpillTo(&sink)
+		state.read = 0
+		if r.Read(state, nil, RESP2, nil); sink.refused != want || state.read > 2*briefVisits {
+			t.Errorf("%s: asked %t, after %d reads", line, sink.refused, state.read)
+		}
 	}
 }
 

@@ -12,6 +12,8 @@ const pieceSize = 64 << 10
 type Sink interface {
 	// Spill must not keep the piece. If Spill returns false the read ends, and its reply must be thrown away.
 	Spill(piece []byte) bool
+	// MayTakeLong is asked by a read that has much work to do, whatever its reply. If not, it ends likewise.
+	MayTakeLong() bool
 }
 
 // SpillTo has a read pass all but the end of its reply to the sink, until the next Parse.

@@ -83,7 +83,7 @@ func (x *execution) runHalf(run func() error, success result) result {
 // unless it has to stop for lack of budget.
 func (x *execution) recover() {
 	if x.err != errOverBudget {
-		x.err, x.bytesRead, x.visits, x.gathered = nil, 0, 0, 0
+		x.err, x.bytesRead, x.visits = nil, 0, 0
 	}
 }
 

@@ -39,11 +39,13 @@ type stream struct {
 
 // Spill makes a call a command.Sink. Unless it is streamed, it has outgrown its room.
 func (c *call) Spill(piece []byte) bool {
-	if c.stream.spill == nil {
-		c.outgrown = true
-		return false
-	}
-	return c.stream.spill(piece)
+	return c.MayTakeLong() && c.stream.spill(piece)
+}
+
+// MayTakeLong is true of a streamed read, which runs outside the event loop, with memory set aside for it.
+func (c *call) MayTakeLong() bool {
+	c.outgrown = c.stream.spill == nil
+	return !c.outgrown
 }
 
 // readPiece takes a streamed read one piece further.
