@@ -49,9 +49,17 @@ func (op operation) members(x *execution, keys [][]byte) iter.Seq[string] {
 	pages := uint64(1 + total/pageMembers)
 	return func(yield func(string) bool) {
 		for i := uint64(0); i < pages && x.err == nil; i++ {
-			page := gather(sets[:sources], i*memberPlaces/pages, (i+1)*memberPlaces/pages)
-			for _, name := range page {
-				if op.admits(sets[sources:], []byte(name)) && !yield(name) {
+			from, to := i*memberPlaces/pages, (i+1)*memberPlaces/pages
+			page := gather(sets[:sources], from, to)
+			for _, set := range sets[sources:] {
+				if len(page) == 0 {
+					break
+				}
+				found := set.among(page, from, to, set.count() > visitsPerLookup*total)
+				maps.DeleteFunc(page, func(name string, _ bool) bool { return found[name] != op.inOthers })
+			}
+			for _, name := range slices.Sorted(maps.Keys(page)) {
+				if x.err != nil || !yield(name) {
 					return
 				}
 			}
@@ -60,7 +68,7 @@ func (op operation) members(x *execution, keys [][]byte) iter.Seq[string] {
 }
 
 // gather returns the members of any of the sets whose places are in [from, to).
-func gather(sets []collection, from, to uint64) []string {
+func gather(sets []collection, from, to uint64) map[string]bool {
 	var size gathered
 	names := map[string]bool{}
 	for _, set := range sets {
@@ -71,33 +79,45 @@ func gather(sets []collection, from, to uint64) []string {
 			}
 		})
 	}
-	return slices.Sorted(maps.Keys(names))
+	return names
 }
 
-func (op operation) admits(others []collection, name []byte) bool {
-	for _, set := range others {
-		set.x.visit(1)
-		if _, found := set.probe(name); found != op.inOthers || set.x.err != nil {
-			return false
+// visitsPerLookup is what looking a member up costs in a large set, against coming to it in a scan.
+const visitsPerLookup = 4
+
+// among returns those of the names that are members. Their places are in [from, to).
+func (c collection) among(names map[string]bool, from, to uint64, lookUp bool) map[string]bool {
+	found := map[string]bool{}
+	if lookUp {
+		c.x.visit(visitsPerLookup * len(names))
+		for name := range names {
+			_, found[name] = c.probe([]byte(name))
 		}
+		return found
 	}
-	return true
+	c.each(from, to, func(name, _ []byte) {
+		if names[string(name)] {
+			found[string(name)] = true
+		}
+	})
+	return found
 }
 
 // reply is SUNION, SINTER or SDIFF. It works the result out twice, since a reply starts with its length.
 func (op operation) reply(x *execution, c call, p Protocol, out []byte) []byte {
-	members, count := op.members(x, c.keys), 0
+	members, count, before := op.members(x, c.keys), 0, x.visits
 	for range members {
 		count++
 	}
-	// The second time takes as long, and must not fail when a part of the reply has left.
-	firstVisits := x.visits
+	// The second time is paid for in advance, since it must not fail once a part of the reply has left.
+	x.visit(x.visits - before)
+	paid := x.visits
 	x.visits = 0
 	out = AppendSet(out, p, count)
 	for name := range members {
 		out = x.spill(AppendBulk(out, name))
 	}
-	x.visits = firstVisits
+	x.visits = paid
 	return out
 }
 

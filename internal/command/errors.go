@@ -20,7 +20,7 @@ const (
 	maxEffects = 8 << 20
 	maxRead    = 128 << 20
 	// These two bind the commands that go through gather.go.
-	maxVisits   = 2_000_000
+	maxVisits   = 1_000_000
 	maxGathered = 4 << 20
 )
 
@@ -88,7 +88,7 @@ var (
 	errIDReused        = errors.New("IDREUSED this request ID was used with other steps")
 	errIDExpired       = errors.New("IDEXPIRED this request ID is older than the request retention, so it may have been applied")
 
-	errVisitsTooMany  = errors.New("ERR request would visit more than 2 million members; split it up")
+	errVisitsTooMany  = errors.New("ERR request would visit more than a million members; split it up")
 	errGathersTooMuch = errors.New("ERR command would hold more than 4 MiB of members; ask for fewer")
 	errEntryTooLong   = errors.New("ERR stream entry exceeds maximum allowed size (1 MiB)")
 	errLCSTooLarge    = errors.New("ERR LCS takes strings whose lengths have a product of at most 1048576")

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 )
 
-// Set algebra, random picks and copies cannot pass each member straight on to the reply.
+// Set algebra and random picks cannot pass each member straight on to the reply.
 // They go through here, which bounds the time that they take and the memory that they hold.
 
 // briefVisits take under a millisecond.

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -140,6 +141,10 @@ func TestAlgebraOnLargeSets(t *testing.T) {
 				t.Errorf("%s has %d members, want %d", name, len(got.items), len(want.items))
 			}
 		}
+	}
+	d.do("SADD", "{t}few", "2", "3", "4")
+	if both, rest := d.do("SINTER", "{t}2", "{t}few"), d.do("SDIFF", "{t}few", "{t}2"); fmt.Sprint(both, rest) != `*["2" "4"] *["3"]` {
+		t.Errorf("with a much smaller set: %v and %v", both, rest)
 	}
 	d.checkCounts()
 }
