@@ -3,19 +3,21 @@ package main
 import (
 	"context"
 	"errors"
+	"strconv"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/tallow-arcade/picket/client"
 )
 
-// Why a player did not get an item. Both are final for that order.
+// Why an order had no effect. Each is final for that order.
 var (
-	ErrTooPoor = errors.New("not enough coins")
-	ErrSoldOut = errors.New("sold out")
+	ErrTooPoor     = errors.New("not enough coins")
+	ErrSoldOut     = errors.New("sold out")
+	ErrNotOwned    = errors.New("the player does not own that")
+	ErrTooSoon     = errors.New("already claimed today")
+	ErrReceiptUsed = errors.New("the receipt has been used")
 )
-
-// ErrReceiptUsed says that a receipt has been presented before, for another
-// player or another amount. It is final too.
-var ErrReceiptUsed = errors.New("the receipt has been used")
 
 // Shop sells items for coins. It keeps no state of its own, so any number of
 // game servers can run one.
@@ -25,6 +27,8 @@ var ErrReceiptUsed = errors.New("the receipt has been used")
 // arguments: nothing will happen twice.
 type Shop struct {
 	Store *client.Client
+	// Redis is a stock client of the same cluster, for code that was written for Redis.
+	Redis *redis.ClusterClient
 }
 
 // Item is something for sale.
@@ -34,53 +38,36 @@ type Item struct {
 }
 
 // The {hash tag} puts all of a player's keys on one chain, so one Txn can change them all.
-func wallet(player string) string    { return "{p:" + player + "}:wallet" }
-func inventory(player string) string { return "{p:" + player + "}:inventory" }
+func tag(player string) string       { return "{p:" + player + "}" }
+func wallet(player string) string    { return tag(player) + ":wallet" }
+func inventory(player string) string { return tag(player) + ":inventory" }
+func ledger(player string) string    { return tag(player) + ":ledger" }
 
-// A receipt's record is in a slot that depends on the receipt alone, whoever presents it.
-func redemption(receipt string) string { return "{receipt:" + receipt + "}:redemption" }
-
-// Credit gives a player the coins of an app store's receipt. A receipt is good
-// once, among all players.
-//
-// The trap is to think that the receipt as a request ID sees to that. An ID is
-// unique only within its slot, and players' wallets are in different slots, so
-// a receipt that was passed around would pay each of them. It takes two Txns:
-//
-//	redeem  in the receipt's slot:  give the receipt to this player, for good
-//	credit  in the player's slot:   add the coins
-//
-// A crash between them leaves a receipt that only its owner can use, and the
-// owner's retry adds the coins. So tell the app store that the purchase was
-// delivered only after Credit has succeeded. Until then it presents the receipt again.
-func (s Shop) Credit(ctx context.Context, receipt, player string, coins int64) error {
-	if err := s.redeem(ctx, receipt, player, coins); err != nil {
-		return err
-	}
-	_, err := s.Store.Commit(ctx, client.NewTxnWithID("receipt:"+receipt).IncrBy(wallet(player), coins))
-	return err
-}
-
-// redeem succeeds for the first player to present the receipt, however often
-// that player tries. Anyone else sends the same ID with other steps, which Picket refuses.
-func (s Shop) redeem(ctx context.Context, receipt, player string, coins int64) error {
-	_, err := s.Store.Commit(ctx, client.NewTxnWithID("redeem:"+receipt).
-		HSet(redemption(receipt), "player", player).
-		HIncrBy(redemption(receipt), "coins", coins))
-	if errors.Is(err, client.ErrIDReused) {
-		return ErrReceiptUsed
-	}
-	return err
+// line is what the ledger says of a change to a wallet. It is written in the
+// same request as that change, so the two cannot disagree.
+func line(coins int64, what string) []string {
+	return []string{"coins", strconv.FormatInt(coins, 10), "what", what}
 }
 
 // Buy trades a player's coins for an item.
 func (s Shop) Buy(ctx context.Context, order, player string, item Item) error {
-	_, err := s.Store.Commit(ctx, client.NewTxnWithID("pay:"+order).
-		Require(client.Value(wallet(player)).AtLeast(item.Price)).
-		DecrBy(wallet(player), item.Price).
+	_, err := s.Store.Commit(ctx, pay(order, player, item.Price, "bought "+item.Name).
 		HIncrBy(inventory(player), item.Name, 1))
-	if errors.Is(err, client.ErrRefused) {
-		return ErrTooPoor
+	return explain(err, ErrTooPoor)
+}
+
+// pay starts a Txn whose first step is refused if the player is too poor.
+func pay(order, player string, coins int64, what string) *client.Txn {
+	return client.NewTxnWithID("order:"+order).
+		Require(client.Value(wallet(player)).AtLeast(coins)).
+		DecrBy(wallet(player), coins).
+		XAdd(ledger(player), line(-coins, what)...)
+}
+
+// explain replaces a refusal by the reason for the step that was refused.
+func explain(err error, byStep ...error) error {
+	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && refusal.Step < len(byStep) {
+		return byStep[refusal.Step]
 	}
 	return err
 }

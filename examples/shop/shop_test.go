@@ -3,12 +3,17 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
-	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -21,10 +26,9 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 func TestShop(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{})
 	ctx := clustertest.Context(t)
-	store, err := client.Dial(ctx, c.NodeAddrs(), client.Options{})
+	shop, err := Open(ctx, c.NodeAddrs())
 	must(t, err)
-	defer store.Close()
-	shop := Shop{store}
+	defer shop.Close()
 
 	expectPlayer := func(t *testing.T, player string, item Item, wantCoins, wantOwned int64) {
 		t.Helper()
@@ -32,6 +36,16 @@ func TestShop(t *testing.T) {
 		must(t, err)
 		owned, err := shop.Owned(ctx, player, item)
 		must(t, err)
+		lines, err := shop.History(ctx, player, 100)
+		must(t, err)
+		booked := int64(0)
+		for _, line := range lines {
+			n, _ := strconv.ParseInt(line.Fields["coins"], 10, 64)
+			booked += n
+		}
+		if booked != coins {
+			t.Errorf("%s has %d coins, and a ledger that adds up to %d", player, coins, booked)
+		}
 		if coins != wantCoins || owned != wantOwned {
 			t.Errorf("%s has %d coins and %d of %s, want %d and %d", player, coins, owned, item.Name, wantCoins, wantOwned)
 		}
@@ -43,16 +57,42 @@ func TestShop(t *testing.T) {
 		}
 	}
 
-	t.Run("a second run changes nothing", func(t *testing.T) {
-		const want = "archer  200 coins left, got a crown\n" +
-			"bard    100 coins left, no crown: not enough coins\n" +
-			"cleric  100 coins left, got a crown\n" +
-			"druid  1700 coins left, no crown: sold out\n"
+	guide, err := os.ReadFile("../../docs/guide.md")
+	must(t, err)
+
+	t.Run("each run prints what the guide says", func(t *testing.T) {
 		for range 2 {
 			var out strings.Builder
 			must(t, openingDay(ctx, shop, &out))
-			if out.String() != want {
-				t.Errorf("got\n%swant\n%s", &out, want)
+			if !strings.Contains(string(guide), "$ go run ./examples/shop\n"+out.String()+"```") {
+				t.Errorf("it prints:\n%s", &out)
+			}
+		}
+	})
+
+	t.Run("the guide's commands get the replies that it shows", func(t *testing.T) {
+		host, port, _ := net.SplitHostPort(c.NodeAddrs()[0])
+		varying := regexp.MustCompile(`\d{13}(-\d+)?|\b(86|3)[3-6]\d\d\b`) // times, and what is left of a day or an hour
+		sessions := regexp.MustCompile("(?s)```\n(> .*?)```").FindAllStringSubmatch(string(guide), -1)
+		if len(sessions) == 0 {
+			t.Fatal("it has none")
+		}
+		for _, session := range sessions {
+			var typed, want strings.Builder
+			for line := range strings.Lines(session[1]) {
+				if command, ok := strings.CutPrefix(line, "> "); ok {
+					typed.WriteString(command)
+				} else {
+					want.WriteString(line)
+				}
+			}
+			cli := exec.CommandContext(ctx, "redis-cli", "-h", host, "-p", port, "--no-raw")
+			cli.Stdin = strings.NewReader(typed.String())
+			out, err := cli.Output()
+			must(t, err)
+			got := regexp.MustCompile(`(?m)^\([\d.]+s\)\n`).ReplaceAllString(string(out), "") // how long a slow one took
+			if varying.ReplaceAllString(got, "N") != varying.ReplaceAllString(want.String(), "N") {
+				t.Errorf("%sgets\n%s", &typed, got)
 			}
 		}
 	})
@@ -81,18 +121,31 @@ func TestShop(t *testing.T) {
 		}
 	})
 
-	t.Run("a crash between redeem and credit keeps the receipt for its owner", func(t *testing.T) {
-		must(t, shop.redeem(ctx, "half", "owner", 100))
-		for player, coins := range map[string]int64{"thief": 100, "owner": 900} {
-			if err := shop.Credit(ctx, "half", player, coins); !errors.Is(err, ErrReceiptUsed) {
-				t.Errorf("%s presents it for %d coins: %v", player, coins, err)
-			}
+	t.Run("a rental runs out, and a retry does not renew it", func(t *testing.T) {
+		mule := Item{"mule", 10}
+		must(t, shop.Credit(ctx, "rider", "rider", 10))
+		must(t, shop.Rent(ctx, "mule", "rider", mule, 100*time.Millisecond))
+		for rents := true; rents; time.Sleep(10 * time.Millisecond) {
+			rents, err = shop.Rents(ctx, "rider", mule)
+			must(t, err)
 		}
-		for range 2 {
-			must(t, shop.Credit(ctx, "half", "owner", 100))
+		must(t, shop.Rent(ctx, "mule", "rider", mule, 100*time.Millisecond))
+		if rents, err := shop.Rents(ctx, "rider", mule); rents || err != nil {
+			t.Errorf("it runs again: %t, %v", rents, err)
 		}
-		expectPlayer(t, "owner", Item{}, 100, 0)
-		expectPlayer(t, "thief", Item{}, 0, 0)
+	})
+
+	t.Run("a trade for what the seller lacks is refunded", func(t *testing.T) {
+		lute := Item{"lute", 70}
+		must(t, shop.Credit(ctx, "dupe", "dupe", 100))
+		if err := shop.Trade(ctx, "lute", "dupe", "cheat", lute); err != ErrNotOwned {
+			t.Errorf("got %v", err)
+		}
+		expectPlayer(t, "dupe", lute, 100, 0)
+		expectPlayer(t, "cheat", lute, 0, 0)
+		if err := shop.Equip(ctx, "dupe", lute); err != ErrNotOwned {
+			t.Errorf("equipping it: %v", err)
+		}
 	})
 
 	t.Run("two drops in one slot both open", func(t *testing.T) {
@@ -103,28 +156,6 @@ func TestShop(t *testing.T) {
 		must(t, shop.OpenDrop(ctx, first, 3))
 		must(t, shop.OpenDrop(ctx, second, 4))
 		expectStock(t, second, 4)
-	})
-
-	t.Run("a crash between claim and pay is settled", func(t *testing.T) {
-		cape := Item{"cape", 100}
-		must(t, shop.OpenDrop(ctx, cape, 2))
-		must(t, shop.Credit(ctx, "r1", "rich", 150))
-		must(t, shop.claim(ctx, "o1", "rich", cape))
-		must(t, shop.claim(ctx, "o2", "poor", cape))
-		expectStock(t, cape, 0)
-
-		must(t, shop.Settle(ctx, cape))
-		must(t, shop.BuyDrop(ctx, "o1", "rich", cape)) // The crashed server's own retry.
-		expectPlayer(t, "rich", cape, 50, 1)
-		expectStock(t, cape, 1)
-
-		// The released claim stays dead although its player can now pay.
-		must(t, shop.Credit(ctx, "r2", "poor", 100))
-		if err := shop.BuyDrop(ctx, "o2", "poor", cape); !errors.Is(err, ErrTooPoor) {
-			t.Errorf("the retry of a released order: %v", err)
-		}
-		expectPlayer(t, "poor", cape, 100, 0)
-		expectStock(t, cape, 1)
 	})
 
 	t.Run("a rush through a failover sells each unit once", func(t *testing.T) {
@@ -152,7 +183,6 @@ func TestShop(t *testing.T) {
 			})
 		}
 		wg.Wait()
-		must(t, shop.Settle(ctx, gem))
 
 		var owners int64
 		for buyer := range buyers {
@@ -162,7 +192,7 @@ func TestShop(t *testing.T) {
 			expectPlayer(t, player, gem, coins(buyer)-owned*gem.Price, min(owned, 1))
 			owners += owned
 		}
-		if owners != sold.Load() || owners == 0 || owners > units {
+		if owners != sold.Load() || owners != units {
 			t.Errorf("%d players own a gem and %d were told so, of %d gems", owners, sold.Load(), units)
 		}
 		expectStock(t, gem, units-owners)

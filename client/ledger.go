@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/redis/rueidis"
+)
+
+// XAdd appends a line to a stream, such as a player's ledger, with the server's time.
+// After the key come pairs of a field and its value. Its reply is the line's ID.
+func (t *Txn) XAdd(key string, pairs ...string) *Txn {
+	return t.Do("XADD", key, append([]string{"*"}, pairs...)...)
+}
+
+// XAdd appends a line to a stream on either side, but only if the Transfer takes effect.
+func (t *Transfer) XAdd(key string, pairs ...string) *Transfer {
+	t.steps.XAdd(key, pairs...)
+	return t
+}
+
+// Line is one entry of a stream.
+type Line struct {
+	ID     string
+	Fields map[string]string
+}
+
+// Time returns when the line was added, unless its ID was chosen by hand.
+func (l Line) Time() time.Time {
+	digits, _, _ := strings.Cut(l.ID, "-")
+	milliseconds, _ := strconv.ParseInt(digits, 10, 64)
+	return time.UnixMilli(milliseconds)
+}
+
+// XRevRange returns at most count lines of a stream, newest first. It starts
+// before the line with the given ID, or at the stream's end if that is "".
+func (c *Client) XRevRange(ctx context.Context, key, before string, count int) ([]Line, error) {
+	end := "+"
+	if before != "" {
+		end = "(" + before
+	}
+	entries, err := readAs(ctx, c, (*rueidis.RedisMessage).AsXRange, "XREVRANGE", key, end, "-", "COUNT", strconv.Itoa(count))
+	lines := make([]Line, len(entries))
+	for i, e := range entries {
+		lines[i] = Line{e.ID, e.FieldValues}
+	}
+	return lines, err
+}
