@@ -52,4 +52,7 @@ On a 32-core machine that was busy with other work (load average about 25), so t
 | the drop | 100 | 49,960 | 28 ms | 1.0 s |
 | the player | 100 | 49,990 | 8 ms | 1.1 s |
 
+With `picket dev` (400 chains, 5 nodes) at a load average of 140, one Python client pipelined 50,000 `NOWAIT` gifts out of one wallet. To 500 players, all had arrived after 5.8 s, as fast as they were sent.
+To a single player they took 10.1 s, since only 64 are under way between two chains.
+
 The simulator caught each of eight broken T rules within its first four seeds.

@@ -82,7 +82,7 @@ func (g *goods) fit(x *execution, key []byte) bool {
 }
 
 // runsOut reports whether the key or the item has a deadline. Goods travel without one, so a rental
-// would be for good once it was given away, or given back.
+// would be for good once it was given away, or given back. And goods that joined a rental would run out with it.
 func (g *goods) runsOut(x *execution, key []byte) bool {
 	return x.deadline(key, nil) != noDeadline || g.hasItem && x.deadline(key, appendMember(nil, typeHash, g.item)) != noDeadline
 }

@@ -123,6 +123,8 @@ func (x *execution) runLeg(l *leg) error {
 		refusal = "has too little to take"
 	case l.leaving && g.runsOut(x, l.key):
 		refusal = "cannot take what has a deadline"
+	case g.runsOut(x, l.key):
+		refusal = "cannot add to what has a deadline"
 	case l.leaving:
 		g.add(x, l.key, g.item, -g.amount)
 	case !g.fit(x, l.key):
@@ -199,7 +201,8 @@ func (x *execution) settle(t *transfer) result {
 }
 
 // payOut adds goods to their key, and reports whether it could. Since they left, the key may have changed its
-// type, grown too large, or gained the member again. The goods then go to a new key beside it, where they are still the player's.
+// type, grown too large, or gained the member again or a deadline.
+// The goods then go to a new key beside it, where they are still the player's.
 func (x *execution) payOut(t *transfer, l *leg) (inPlace bool) {
 	entering := leg{number: l.number, goods: l.goods, key: l.key}
 	for try := 0; x.err == nil; try++ {
