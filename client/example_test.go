@@ -40,6 +40,31 @@ func Example() {
 	}
 }
 
+// Player 42 buys a sword from player 7.
+func ExampleClient_Transfer() {
+	ctx := context.Background()
+	c, err := client.Dial(ctx, []string{"127.0.0.1:7000"}, client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	swap := client.NewTransfer("{p:42}").
+		Give("{p:42}:wallet", "{p:7}:wallet", 300).
+		GiveField("{p:7}:inventory", "{p:42}:inventory", "sword", 1)
+
+	switch err := c.Transfer(ctx, swap); {
+	case err == nil:
+		fmt.Println("traded")
+	case errors.Is(err, client.ErrRefused):
+		fmt.Println("both have what they had before:", err)
+	case errors.Is(err, client.ErrInDoubt):
+		fmt.Println("if it has begun, Picket will finish it; ask for the Outcome of", swap.ID())
+	default:
+		fmt.Println("not traded:", err)
+	}
+}
+
 func ExampleDial_tls() {
 	ca, err := os.ReadFile("ca.crt")
 	if err != nil {

@@ -72,7 +72,7 @@ func TestShop(t *testing.T) {
 
 	t.Run("the guide's commands get the replies that it shows", func(t *testing.T) {
 		host, port, _ := net.SplitHostPort(c.NodeAddrs()[0])
-		varying := regexp.MustCompile(`\d{13}(-\d+)?|\b(86|3)[3-6]\d\d\b`) // times, and what is left of a day or an hour
+		varying := regexp.MustCompile(`\d{13}(-\d+)?|\b3[56]\d\d\b`) // times, and what is left of an hour
 		sessions := regexp.MustCompile("(?s)```\n(> .*?)```").FindAllStringSubmatch(string(guide), -1)
 		if len(sessions) == 0 {
 			t.Fatal("it has none")

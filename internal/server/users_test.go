@@ -55,7 +55,8 @@ func TestUsers(t *testing.T) {
 		shop := c.connect("d").send("AUTH secret", "SET b 1", "ECHO "+large).want("+OK", "+OK", "$...")
 		c.connect("d").send("AUTH look").want("-WRONGPASS...") // Although the right one is now remembered.
 		c.connect("d").send("HELLO 3 AUTH viewer look", "GET b", "DEL b", "FCALL txn 1 b id 2 DEL b").
-			want("%7...", "$1 1", "-NOPERM User viewer has no permissions to run the 'del' command", "-NOPERM...")
+			want("%7...", "$1 1", "-NOPERM User viewer has no permissions to run the 'del' command", "-NOPERM...").
+			send("TRANSFER {b} id 4 GIVE {c} {b} 1", "OUTCOME {b} id").want("-NOPERM...", "_")
 
 		flood := c.connect("d")
 		go flood.socket.Write(encode("ECHO", large))
