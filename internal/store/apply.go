@@ -75,13 +75,14 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 	if e.Seq != c.applied.Seq+1 {
 		panic(fmt.Sprintf("store: chain %d applies entry %d after %d", c.id, e.Seq, c.applied.Seq))
 	}
-	c.feed.Add(e)
 	s := scratches.Get().(*scratch)
 	defer s.release()
 	var forgotten []byte
+	var refs []blob.Ref
 	for op := range e.Effects.Ops() {
 		if blob.Wanted(op.Value) {
 			op.Value = c.store.blobs.Put(op.Value)
+			refs = append(refs, op.Value)
 		}
 		switch {
 		case op.Kind == kv.Forget:
@@ -95,6 +96,7 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 			s.ops = append(s.ops, op)
 		}
 	}
+	c.feed.Add(e, refs)
 	c.midEntry.Store(true)
 	defer c.midEntry.Store(false)
 	for key, delta := range record.Deltas(s.ops) {

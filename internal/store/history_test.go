@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -66,6 +68,8 @@ func TestFeedOutlastsPowerCuts(t *testing.T) {
 			logs[id] = s.commitMore(c, log, random.IntN(60), 0)
 			if random.IntN(3) == 0 {
 				must(t, s.flush())
+			} else if random.IntN(3) == 0 {
+				must(t, s.sweep())
 			}
 		}
 		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(2) * 50, RNG: random})
@@ -101,16 +105,26 @@ func TestFeedTravelsWithACopy(t *testing.T) {
 	learner.expectFeed(0, log)
 }
 
-func feedFiles(t *testing.T, disk vfs.FS) (paths []string, size int64) {
+// feedFiles returns the feed's files but for its links, their size, and all the room that it alone takes.
+func feedFiles(t *testing.T, disk vfs.FS) (paths []string, own, size int64) {
 	const dir = "node/data/feed/"
 	names, err := disk.List(dir)
 	must(t, err)
+	orphans := map[int]int64{}
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		info, err := disk.Stat(dir + name)
 		must(t, err)
-		paths, size = append(paths, dir+name), size+info.Size()
+		var pair, id int
+		if _, err := fmt.Sscanf(name, "%d.%d.values", &pair, &id); err != nil {
+			paths, own = append(paths, dir+name), own+info.Size()
+		} else if _, gone := disk.Stat("node/data/blobs/" + blob.FileID(id).String()); gone != nil {
+			orphans[id] = info.Size()
+		}
 	}
-	return paths, size
+	for _, bytes := range orphans {
+		size += bytes
+	}
+	return paths, own, own + size
 }
 
 func TestFeedKeepsWithinItsLimits(t *testing.T) {
@@ -123,17 +137,23 @@ func TestFeedKeepsWithinItsLimits(t *testing.T) {
 	s.expectFeed(0, nil)
 	must(t, s.flush())
 	s.feed.Trim()
-	if _, size := feedFiles(t, disk); size > 0 {
+	if _, _, size := feedFiles(t, disk); size > 0 {
 		t.Errorf("%d bytes outlast the retention", size)
 	}
 	log = s.commitMore(0, log, 50, 0)
 	s.expectFeed(0, log[50:])
 
+	// Each entry overwrites the last, so a sweep leaves nearly all of the large values to the feed alone.
 	log = s.commitMore(0, log, 700, 0)
+	must(t, s.flush())
+	if _, own, _ := feedFiles(t, disk); own > limit/4 {
+		t.Error("the feed has written the large values again")
+	}
+	must(t, s.sweep())
 	s.feed.Trim()
 	kept := s.fed(0)
-	if _, size := feedFiles(t, disk); size > limit || size != s.FeedSize() || kv.SizeOf(kept) < limit*3/4 {
-		t.Errorf("%d bytes of entries take %d, counted as %d, with a limit of %d", kv.SizeOf(kept), size, s.FeedSize(), limit)
+	if _, _, size := feedFiles(t, disk); size > limit || kv.SizeOf(kept) < limit*3/4 {
+		t.Errorf("%d bytes of entries take %d, with a limit of %d", kv.SizeOf(kept), size, limit)
 	}
 	s.expectFeed(0, log[len(log)-len(kept):])
 }
@@ -144,11 +164,11 @@ func TestDamageToTheFeedIsOnlyAGap(t *testing.T) {
 	defer s.Close()
 	log := s.commitMore(0, nil, 100, 0)
 	must(t, s.flush())
-	paths, _ := feedFiles(t, disk)
+	paths, _, _ := feedFiles(t, disk)
 	paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasSuffix(path, ".blocks") })
 	file, err := disk.OpenReadWrite(paths[1], vfs.WriteCategoryUnspecified)
 	must(t, err)
-	_, err = file.WriteAt([]byte("damage"), 100)
+	_, err = file.WriteAt([]byte("damage"), 30)
 	must(t, err)
 	must(t, file.Close())
 

@@ -156,7 +156,8 @@ func (s *Store) open() (err error) {
 	if s.blobs, err = blob.Open(blob.Options{Dir: o.path(dataDir, blobDir), FS: o.FS, MinFileBytes: o.LogBytes / 32, Check: s.check}); err != nil {
 		return err
 	}
-	if s.feed, err = feed.Open(feed.Options{Limits: o.Feed, Dir: o.path(dataDir, feedDir), FS: o.FS, Logger: o.Logger, Check: s.check}); err != nil {
+	if s.feed, err = feed.Open(feed.Options{Limits: o.Feed, Dir: o.path(dataDir, feedDir), FS: o.FS,
+		Blobs: s.blobs, Logger: o.Logger, Check: s.check}); err != nil {
 		return err
 	}
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),

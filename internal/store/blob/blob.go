@@ -86,11 +86,16 @@ func (s *Store) Read(dst []byte, ref Ref) error {
 	if s.readUnwritten(dst, f, ref) {
 		return nil
 	}
-	if _, err := f.handle.ReadAt(dst, ref.offset()); err != nil && !errors.Is(err, io.EOF) {
+	return ref.Read(dst, f.handle)
+}
+
+// Read copies the value from its file into dst, which has its Size.
+func (r Ref) Read(dst []byte, file io.ReaderAt) error {
+	if _, err := file.ReadAt(dst, r.offset()); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if crc32.Checksum(dst, castagnoli) != ref.checksum() {
-		return disk.Damaged("%v has a bad value at offset %d", f.id, ref.offset())
+	if crc32.Checksum(dst, castagnoli) != r.checksum() {
+		return disk.Damaged("%v has a bad value at offset %d", r.File(), r.offset())
 	}
 	return nil
 }

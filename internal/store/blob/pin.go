@@ -95,7 +95,7 @@ func (s *Store) RemoveRetired() {
 	s.opts.Check(s.writeList())
 	s.writing.Unlock()
 	for _, f := range files {
-		s.opts.Check(errors.Join(f.handle.Close(), s.opts.FS.Remove(s.path(f.id))))
+		s.opts.Check(errors.Join(f.handle.Close(), s.opts.FS.Remove(s.Path(f.id))))
 	}
 }
 

@@ -137,10 +137,11 @@ func (s *Store) checkList() error {
 	return nil
 }
 
-func (s *Store) path(id FileID) string { return s.opts.FS.PathJoin(s.opts.Dir, id.String()) }
+// Path returns where a file is, from the first Flush of a value in it.
+func (s *Store) Path(id FileID) string { return s.opts.FS.PathJoin(s.opts.Dir, id.String()) }
 
 func (s *Store) openFile(id FileID) error {
-	handle, err := s.opts.FS.Open(s.path(id), vfs.RandomReadsOption)
+	handle, err := s.opts.FS.Open(s.Path(id), vfs.RandomReadsOption)
 	if err != nil {
 		return err
 	}
@@ -234,7 +235,7 @@ func (s *Store) write(f *file, values []byte) {
 	o, err := s.opts, error(nil)
 	if f != s.open {
 		s.syncOpen()
-		f.handle, err = o.FS.OpenReadWrite(s.path(f.id), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
+		f.handle, err = o.FS.OpenReadWrite(s.Path(f.id), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 		o.Check(err)
 		o.Check(disk.SyncDir(o.FS, o.Dir))
 		o.Check(s.writeList())

@@ -27,7 +27,7 @@ func (c *Chain) Send(w io.Writer, upTo view.Seq) error {
 		if len(entries) == 0 {
 			break
 		}
-		out = appendBlock(be.AppendUint32(out[:0], 0), entries)
+		out = appendBlock(be.AppendUint32(out[:0], 0), entries, nil)
 		be.PutUint32(out, uint32(len(out)-4))
 		if _, err := w.Write(out); err != nil {
 			return err
@@ -100,7 +100,7 @@ func readBlock(r io.Reader) ([]kv.Entry, error) {
 		return nil, err
 	}
 	entries := parseBlock(data)
-	if len(entries) == 0 || slices.ContainsFunc(entries, func(e kv.Entry) bool { return !e.Effects.Valid() }) {
+	if len(entries) == 0 || hasRefs(data) || slices.ContainsFunc(entries, func(e kv.Entry) bool { return !e.Effects.Valid() }) {
 		return nil, errBadCopy
 	}
 	return entries, nil

@@ -7,7 +7,8 @@
 // Nothing here is needed to serve a chain, and nothing waits for a reader. A block that is gone or
 // damaged is only a gap, which a reader fills from another replica.
 //
-// files.go has the format, and copy.go how a new replica gets the entries from before its time.
+// files.go has the format, values.go how large values are shared with the store,
+// and copy.go how a new replica gets the entries from before its time.
 package feed
 
 import (
@@ -23,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -40,6 +42,7 @@ type Options struct {
 	Limits
 	Dir    string
 	FS     vfs.FS
+	Blobs  *blob.Store
 	Logger *slog.Logger
 	// Check is given the outcome of writes. It must not return if that is an error.
 	Check func(error)
@@ -120,7 +123,7 @@ func (s *Store) Chain(id view.ChainID) *Chain {
 // Backlog is the size of the blocks that are overdue to be written.
 func (s *Store) Backlog() int64 { return max(s.backlog.Load()-disk.SyncBytes, 0) }
 
-// Size is what the files take.
+// Size is what the files counted for at the last Trim.
 func (s *Store) Size() int64 { return s.files.bytes.Load() }
 
 // Sync makes every sealed block outlast a crash.
@@ -194,13 +197,16 @@ func (s *Store) writeQueue() {
 	queue := s.queue
 	s.queue = nil
 	s.mu.Unlock()
+	if slices.ContainsFunc(queue, func(b *block) bool { return len(b.refs) > 0 }) {
+		s.opts.Blobs.Flush()
+	}
 	for len(queue) > 0 {
 		places, err := s.files.write(queue)
 		s.opts.Check(err)
 		for i, at := range places {
 			b, c := queue[i], s.Chain(queue[i].chain)
 			c.mu.Lock()
-			b.entries, b.place = nil, at
+			b.entries, b.refs, b.place = nil, nil, at
 			c.mu.Unlock()
 			s.backlog.Add(-int64(b.bytes))
 		}
@@ -218,6 +224,7 @@ type block struct {
 
 	entries []kv.Entry // until it has been written; they are only ever appended to
 	bytes   int        // of those
+	refs    []blob.Ref // for their values that are blob.Wanted, in order; none in a Copy
 	place   place      // from then on
 }
 
@@ -249,8 +256,9 @@ type Chain struct {
 	open       *block   // the last of those, if it takes more entries
 }
 
-// Add takes the entry that has just been applied, and keeps its Effects. It does no I/O.
-func (c *Chain) Add(e kv.Entry) {
+// Add takes the entry that is being applied, with a reference for each value that
+// is blob.Wanted. It keeps the entry's Effects, and does no I/O.
+func (c *Chain) Add(e kv.Entry, refs []blob.Ref) {
 	if c.store.opts.Retention == 0 {
 		return
 	}
@@ -260,6 +268,7 @@ func (c *Chain) Add(e kv.Entry) {
 		c.open = &block{chain: c.id, generation: c.generation}
 		c.blocks = append(c.blocks, c.open)
 	}
+	c.open.refs = append(c.open.refs, refs...)
 	if c.open.add(e); c.open.bytes >= blockBytes {
 		c.seal()
 	}

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -21,15 +23,16 @@ import (
 // Files come in pairs, and are only appended to. N.blocks is blocks end to end. N.index has a
 // label for each, and is all that a start has to read. Numbers are big-endian, or uvarints.
 //
-//	block:  checksum (4), the position before it (16), entries
+//	block:  checksum (4), the position before it (16), whether it has references (1), entries
 //	entry:  view, time, size of the effects (uvarints), effects
-//	label:  checksum (4), chain (2), generation (8), the position before it (16), last (8), newest (8), offset (4), size (4)
+//	label:  checksum (4), chain (2), generation (8), the position before it (16), last (8), newest (8), offset (4), size (4),
+//	        size of the values that it refers to (4)
 //
 // They need no recovery. The store syncs them before it lets the log forget an entry,
 // so whatever a crash tears off is replayed, and each process starts files of its own.
 const (
-	blockHeaderLen = 4 + disk.PositionBytes
-	labelLen       = 38 + disk.PositionBytes
+	blockHeaderLen = 5 + disk.PositionBytes
+	labelLen       = 42 + disk.PositionBytes
 
 	blocksFormat = "%010d.blocks"
 	indexFormat  = "%010d.index"
@@ -38,23 +41,31 @@ const (
 var be, castagnoli = binary.BigEndian, crc32.MakeTable(crc32.Castagnoli)
 
 // place is where a block lies.
-type place struct{ file, offset, size uint32 }
+type place struct{ file, offset, size, valueBytes uint32 }
 
 // sum fills in the checksum that the bytes start with.
 func sum(b []byte) { be.PutUint32(b, crc32.Checksum(b[4:], castagnoli)) }
 
 func sound(b []byte) bool { return be.Uint32(b) == crc32.Checksum(b[4:], castagnoli) }
 
-func appendBlock(out []byte, entries []kv.Entry) []byte {
+// appendBlock puts the references, if there are any, in the places of their values.
+func appendBlock(out []byte, entries []kv.Entry, refs []blob.Ref) []byte {
 	start := len(out)
-	out = disk.AppendPosition(be.AppendUint32(out, 0), entries[0].Prev())
+	out = append(disk.AppendPosition(be.AppendUint32(out, 0), entries[0].Prev()), byte(min(len(refs), 1)))
+	var shortened kv.Batch
 	for _, e := range entries {
+		if len(refs) > 0 {
+			shortened, refs = withRefs(shortened[:0], e.Effects, refs)
+			e.Effects = shortened
+		}
 		out = binary.AppendUvarint(binary.AppendUvarint(out, uint64(e.View)), uint64(e.Time))
 		out = append(binary.AppendUvarint(out, uint64(len(e.Effects))), e.Effects...)
 	}
 	sum(out[start:])
 	return out
 }
+
+func hasRefs(block []byte) bool { return block[blockHeaderLen-1] != 0 }
 
 // parseBlock returns entries that point into data, or none if that is no sound block.
 func parseBlock(data []byte) (entries []kv.Entry) {
@@ -86,7 +97,7 @@ func appendLabel(out []byte, b *block, at place) []byte {
 	start := len(out)
 	out = be.AppendUint64(be.AppendUint16(be.AppendUint32(out, 0), uint16(b.chain)), b.generation)
 	out = be.AppendUint64(be.AppendUint64(disk.AppendPosition(out, b.prev), uint64(b.last)), uint64(b.newest))
-	out = be.AppendUint32(be.AppendUint32(out, at.offset), at.size)
+	out = be.AppendUint32(be.AppendUint32(be.AppendUint32(out, at.offset), at.size), at.valueBytes)
 	sum(out[start:])
 	return out
 }
@@ -95,7 +106,7 @@ func parseLabel(label []byte, file uint32) *block {
 	return &block{
 		chain: view.ChainID(be.Uint16(label[4:])), generation: be.Uint64(label[6:]), prev: disk.ParsePosition(label[14:]),
 		last: view.Seq(be.Uint64(label[30:])), newest: kv.Timestamp(be.Uint64(label[38:])),
-		place: place{file, be.Uint32(label[46:]), be.Uint32(label[50:])},
+		place: place{file, be.Uint32(label[46:]), be.Uint32(label[50:]), be.Uint32(label[54:])},
 	}
 }
 
@@ -104,6 +115,9 @@ type file struct {
 	number uint32
 	bytes  int64 // of both
 	newest kv.Timestamp
+
+	links      map[blob.FileID]*link
+	valueBytes int64 // that it refers to
 }
 
 // files is the folder. But for read and bytes, it belongs to whoever holds Store.writing.
@@ -114,11 +128,11 @@ type files struct {
 	bytes atomic.Int64
 
 	// These are for the last file, if it takes more blocks.
-	blocks, index   vfs.File
-	started         time.Time
-	size, underWay  int64 // of blocks, and how much of that is on its way to the disk
-	unsynced        bool
-	buffer, labeled []byte
+	blocks, index    vfs.File
+	started          time.Time
+	size, underWay   int64 // of blocks, and how much of that is on its way to the disk
+	unsynced, linked bool  // since the last sync
+	buffer, labeled  []byte
 }
 
 func (f *files) path(format string, number uint32) string {
@@ -134,30 +148,34 @@ func (f *files) open(found func(*block)) error {
 	if err != nil {
 		return err
 	}
-	var numbers []uint32
+	links := map[uint32]map[blob.FileID]*link{} // for every pair
 	for _, name := range names {
 		var number uint32
-		if _, foreign := fmt.Sscanf(name, "%d.", &number); foreign == nil {
-			numbers = append(numbers, number)
+		var id blob.FileID
+		parts, _ := fmt.Sscanf(name, "%d.%d.", &number, &id)
+		if parts > 0 && links[number] == nil {
+			links[number] = map[blob.FileID]*link{}
+		}
+		if parts > 1 {
+			links[number][id] = &link{}
 		}
 	}
-	slices.Sort(numbers)
-	for _, number := range slices.Compact(numbers) {
+	for _, number := range slices.Sorted(maps.Keys(links)) {
 		labels := f.readIndex(number)
-		pair := file{number: number, bytes: int64(len(labels))}
+		pair := file{number: number, bytes: int64(len(labels)), links: links[number]}
 		if info, err := f.opts.FS.Stat(f.path(blocksFormat, number)); err == nil {
 			pair.bytes += info.Size()
 		}
 		for label := range slices.Chunk(labels, labelLen) {
 			if len(label) == labelLen && sound(label) {
 				b := parseLabel(label, number)
-				pair.newest = max(pair.newest, b.newest)
+				pair.newest, pair.valueBytes = max(pair.newest, b.newest), pair.valueBytes+int64(b.place.valueBytes)
 				found(b)
 			}
 		}
 		f.all, f.next = append(f.all, pair), number+1
-		f.bytes.Add(pair.bytes)
 	}
+	f.measure() // This finds the orphans before the store can use their IDs again.
 	return nil
 }
 
@@ -174,27 +192,45 @@ func (f *files) readIndex(number uint32) []byte {
 
 // read returns a block's entries, or none if they are gone or damaged.
 func (f *files) read(b *block) []kv.Entry {
-	data := make([]byte, b.place.size)
-	blocks, err := f.opts.FS.Open(f.path(blocksFormat, b.place.file))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // It has just been trimmed.
-	} else if err == nil {
-		_, err = blocks.ReadAt(data, int64(b.place.offset))
-		blocks.Close()
-	}
-	entries := parseBlock(data)
-	if len(entries) == 0 || entries[0].Prev() != b.prev || entries[len(entries)-1].Seq != b.last {
+	entries, err := f.tryRead(b)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // Otherwise it has just been trimmed.
 		f.opts.Logger.Warn("a block of the change feed is unreadable; its readers will get it from other members",
 			"chain", b.chain, "file", f.path(blocksFormat, b.place.file), "offset", b.place.offset, "error", err)
-		return nil
 	}
 	return entries
 }
 
+func (f *files) tryRead(b *block) ([]kv.Entry, error) {
+	blocks, err := f.opts.FS.Open(f.path(blocksFormat, b.place.file))
+	if err != nil {
+		return nil, err
+	}
+	defer blocks.Close()
+	data := make([]byte, b.place.size)
+	if _, err := blocks.ReadAt(data, int64(b.place.offset)); err != nil && err != io.EOF {
+		return nil, err
+	}
+	entries := parseBlock(data)
+	if len(entries) == 0 || entries[0].Prev() != b.prev || entries[len(entries)-1].Seq != b.last {
+		return nil, errors.New("its checksum or its label is wrong")
+	}
+	for i := 0; hasRefs(data) && i < len(entries); i++ {
+		if entries[i].Effects, err = f.withValues(b.place.file, entries[i].Effects); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// isFull reports whether the last pair has its share of the limit.
+func (f *files) isFull() bool {
+	last := f.all[len(f.all)-1]
+	return last.bytes+last.valueBytes >= min(f.opts.Bytes/filesKept, maxFileBytes)
+}
+
 // write appends the first few blocks, at least one, and returns their places.
 func (f *files) write(queue []*block) (places []place, err error) {
-	room := min(f.opts.Bytes/filesKept, maxFileBytes)
-	if f.blocks == nil || f.size >= room {
+	if f.blocks == nil || f.isFull() {
 		if err := f.start(); err != nil {
 			return nil, err
 		}
@@ -202,17 +238,23 @@ func (f *files) write(queue []*block) (places []place, err error) {
 	last := &f.all[len(f.all)-1]
 	f.buffer, f.labeled = f.buffer[:0], f.labeled[:0]
 	for _, b := range queue {
-		start := len(f.buffer)
-		f.buffer = appendBlock(f.buffer, b.entries)
-		at := place{last.number, uint32(f.size) + uint32(start), uint32(len(f.buffer) - start)}
-		places, f.labeled, last.newest = append(places, at), appendLabel(f.labeled, b, at), max(last.newest, b.newest)
-		if int64(len(f.buffer)) >= min(disk.SyncBytes, room-f.size) {
+		refs, start := b.refs, len(f.buffer)
+		if !f.link(refs) {
+			refs = nil
+		}
+		f.buffer = appendBlock(f.buffer, b.entries, refs)
+		at := place{file: last.number, offset: uint32(f.size) + uint32(start), size: uint32(len(f.buffer) - start)}
+		for _, ref := range refs {
+			at.valueBytes += uint32(ref.Size())
+		}
+		places, f.labeled = append(places, at), appendLabel(f.labeled, b, at)
+		last.bytes += int64(at.size) + labelLen
+		last.valueBytes += int64(at.valueBytes)
+		if last.newest = max(last.newest, b.newest); len(f.buffer) >= disk.SyncBytes || f.isFull() {
 			break
 		}
 	}
-	written := int64(len(f.buffer) + len(f.labeled))
-	f.size, f.unsynced, last.bytes = f.size+int64(len(f.buffer)), true, last.bytes+written
-	f.bytes.Add(written)
+	f.size, f.unsynced = f.size+int64(len(f.buffer)), true
 	if _, err = f.blocks.Write(f.buffer); err == nil {
 		_, err = f.index.Write(f.labeled)
 	}
@@ -228,7 +270,7 @@ func (f *files) start() (err error) {
 	if err := f.finish(); err != nil {
 		return err
 	}
-	f.all, f.started, f.size, f.underWay = append(f.all, file{number: f.next}), time.Now(), 0, 0
+	f.all, f.started, f.size, f.underWay = append(f.all, file{number: f.next, links: map[blob.FileID]*link{}}), time.Now(), 0, 0
 	if f.index, err = f.opts.FS.Create(f.path(indexFormat, f.next), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
@@ -243,8 +285,12 @@ func (f *files) sync() error {
 	if !f.unsynced {
 		return nil
 	}
-	f.unsynced = false
-	return errors.Join(f.blocks.SyncData(), f.index.SyncData())
+	err := errors.Join(f.blocks.SyncData(), f.index.SyncData())
+	if f.linked {
+		err = errors.Join(err, disk.SyncDir(f.opts.FS, f.opts.Dir))
+	}
+	f.unsynced, f.linked = false, false
+	return err
 }
 
 func (f *files) finish() error { return errors.Join(f.sync(), f.close()) }
@@ -264,20 +310,24 @@ func (f *files) trim(since kv.Timestamp, firstInUse uint32) (firstKept uint32, r
 	if f.blocks != nil && time.Since(f.started) > f.opts.Retention/filesKept {
 		err = f.finish()
 	}
-	for ; err == nil && len(f.all) > 0; f.all, removed = f.all[1:], true {
+	for size := f.measure(); err == nil && len(f.all) > 0; size = f.measure() {
 		oldest := f.all[0]
-		if oldest.newest >= since && f.bytes.Load() <= f.opts.Bytes && f.opts.Retention > 0 && oldest.number >= firstInUse {
+		if oldest.newest >= since && size <= f.opts.Bytes && f.opts.Retention > 0 && oldest.number >= firstInUse {
 			return oldest.number, removed, nil
 		}
 		if len(f.all) == 1 {
 			err = f.close()
 		}
-		for _, format := range []string{blocksFormat, indexFormat} {
-			if failed := f.opts.FS.Remove(f.path(format, oldest.number)); !errors.Is(failed, fs.ErrNotExist) {
+		paths := []string{f.path(blocksFormat, oldest.number), f.path(indexFormat, oldest.number)}
+		for id := range oldest.links {
+			paths = append(paths, f.valuesPath(oldest.number, id))
+		}
+		for _, path := range paths {
+			if failed := f.opts.FS.Remove(path); !errors.Is(failed, fs.ErrNotExist) {
 				err = errors.Join(err, failed)
 			}
 		}
-		f.bytes.Add(-oldest.bytes)
+		f.all, removed = f.all[1:], true
 	}
 	return f.next, removed, err
 }
