@@ -42,7 +42,8 @@ Each keeps what was measured apart from what was only reasoned.
 - [client-pipeline](client-pipeline.md): running one connection's requests side by side, and answering in order
 - [event-loop](event-loop.md): a goroutine for each connection, `gnet`, or a loop of our own; and shedding load
 - [scan](scan.md): which keys an address must return, when chains overlap and clients expect shards
-- [refusing-multi](refusing-multi.md): saying no to a transaction in a way that clients survive
+- [multi](multi.md): MULTI as one entry, and WATCH with no version in any key
+- [redis-commands](redis-commands.md): streams, fair random picks, and set algebra in bounded memory
 - [client-memory](client-memory.md): one budget for all connections, and whom to disconnect when it runs out
 - [go-client](go-client.md): why the Go client routes by itself
 - [security](security.md): two roles in certificates, and passwords for clients
