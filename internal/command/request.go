@@ -1,5 +1,6 @@
 // Package command says what a client's request means: state goes in, and
-// effects and a reply come out. It does no I/O, and reads no clock.
+// effects and a reply come out. It does no I/O, and reads no clock. Only the
+// random picks, such as SPOP, are not a function of their input: replicas get the effects.
 //
 // Commands behave as in Redis 7.2. docs/commands.md describes them for users,
 // and layout.go shows how their data lies in kv.

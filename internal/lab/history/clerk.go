@@ -87,7 +87,7 @@ func (d *desk) post(ctx context.Context, c *conn) bool {
 
 func (p *Posting) fail(reply any) {
 	p.Outcome, p.Error = Unexpected, fmt.Sprintf("%.200v", reply)
-	if prefix, _, _ := strings.Cut(p.Error, " "); prefix == "TRYAGAIN" || prefix == "INDOUBT" {
+	if prefix, _, _ := strings.Cut(p.Error, " "); prefix != "MOVED" && prefix != "REFUSED" && outcomeOfError[prefix] != "" {
 		p.Outcome = outcomeOfError[prefix]
 	}
 }
