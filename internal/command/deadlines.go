@@ -154,9 +154,9 @@ func AlarmSetBy(op kv.Op) Alarm {
 	return nil
 }
 
-// Expire returns the effects that delete at most so many keys and members whose time is up, and how many it
-// dealt with. The schedule must have no alarm before from. It then has none before next, or none at all if that is nil.
-func Expire(state kv.Reader, now kv.Timestamp, from Alarm, most int) (effects kv.Batch, done int, next Alarm) {
+// Expire returns the effects that delete at most so many keys and members whose time is up.
+// The schedule must have no alarm before from. It then has none before next, or none at all if that is nil.
+func Expire(state kv.Reader, now kv.Timestamp, from Alarm, most int) (effects kv.Batch, next Alarm) {
 	var due []Alarm
 	state.Fields(scheduleKey, from, func(field, _ []byte) bool {
 		alarm := Alarm(bytes.Clone(field))
@@ -167,7 +167,7 @@ func Expire(state kv.Reader, now kv.Timestamp, from Alarm, most int) (effects kv
 		due = append(due, alarm)
 		return true
 	})
-	x := beginWrite(state, kv.Turn{Time: now})
+	x, done := beginWrite(state, kv.Turn{Time: now}), 0
 	for _, alarm := range due {
 		if done >= most {
 			next = alarm
@@ -181,5 +181,5 @@ func Expire(state kv.Reader, now kv.Timestamp, from Alarm, most int) (effects kv
 			next = set
 		}
 	}
-	return effects, done, next
+	return effects, next
 }

@@ -98,7 +98,7 @@ func roundTime(command string, r reply) reply {
 }
 
 func (d *db) expire(from Alarm, most int) (next Alarm) {
-	d.effects, _, next = Expire(d.state, d.now, from, most)
+	d.effects, next = Expire(d.state, d.now, from, most)
 	d.state.Apply(d.effects)
 	return next
 }

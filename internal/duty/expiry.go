@@ -11,8 +11,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// An entry deletes few keys at first, since all chains may meet one deadline at the same
-// instant, and twice as many each time that it leaves some over.
+// An entry deletes few keys at first, since that is the usual need and all that it books,
+// and twice as many each time that it leaves some over.
 const (
 	firstBatch   = 8
 	largestBatch = 128
@@ -25,9 +25,10 @@ type expiry struct {
 	next command.Alarm
 	own  view.Position // of its newest entry, which next already allows for
 
-	pacer     *Pacer
-	batch     int
-	notBefore time.Duration // on the steady clock
+	pacer    *Pacer
+	batch    int
+	booked   bool          // the pacer has given the batch a time
+	startsAt time.Duration // on the steady clock
 }
 
 func newExpiry(pacer *Pacer) *expiry {
@@ -37,11 +38,14 @@ func newExpiry(pacer *Pacer) *expiry {
 func (e *expiry) Due(turn kv.Turn) bool { return e.next != nil && e.next.Time() <= turn.Time }
 
 func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
-	if turn.Steady < e.notBefore {
+	if !e.booked {
+		e.booked, e.startsAt = true, e.pacer.book(turn.Steady, e.batch)
+	}
+	if turn.Steady < e.startsAt {
 		return nil
 	}
-	effects, done, next := command.Expire(state, turn.Time, e.next, e.batch)
-	e.next, e.notBefore = next, e.pacer.spend(turn.Steady, done)
+	effects, next := command.Expire(state, turn.Time, e.next, e.batch)
+	e.next, e.booked = next, false
 	if len(effects) > 0 {
 		e.own = turn.Position
 	}
@@ -73,21 +77,22 @@ const timePerKey = 100 * time.Microsecond
 // Pacer shares out the time that a node's heads spend on expiry. Each alarm that
 // a client sets earns one more key, so a backlog cannot grow from steady traffic. The zero Pacer is ready.
 type Pacer struct {
-	mu       sync.Mutex
-	paidUpTo time.Duration
+	mu         sync.Mutex
+	bookedUpTo time.Duration
 }
 
-// spend returns when the caller may go on. Callers take turns, since each waits for all that was spent before.
-func (p *Pacer) spend(now time.Duration, keys int) time.Duration {
+// book returns when the caller may delete so many keys. Callers take turns, in the order in which they booked.
+func (p *Pacer) book(now time.Duration, keys int) (start time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// An idle head gets its next turn at a tick, so it may use the time since the last one.
-	p.paidUpTo = max(p.paidUpTo, now-chain.TickEvery) + time.Duration(keys)*timePerKey
-	return p.paidUpTo
+	start = max(p.bookedUpTo, now-chain.TickEvery)
+	p.bookedUpTo = start + time.Duration(keys)*timePerKey
+	return start
 }
 
 func (p *Pacer) earn() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.paidUpTo -= timePerKey
+	p.bookedUpTo -= timePerKey
 }

@@ -1,0 +1,73 @@
+package duty
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// head is a chain whose entries commit at once.
+type head struct {
+	*expiry
+	state *kv.Memory
+	turn  kv.Turn
+}
+
+func newHead(pacer *Pacer) *head { return &head{expiry: newExpiry(pacer), state: kv.NewMemory()} }
+
+func (h *head) log(effects kv.Batch) {
+	h.state.Apply(effects)
+	h.Logged(kv.Entry{Position: h.turn.Position, Effects: effects})
+	h.turn.Position.Seq++
+}
+
+func (h *head) set(t *testing.T, keys int, deadline kv.Timestamp) {
+	for i := range keys {
+		var r command.Request
+		if err := r.Parse(bytes.Fields(fmt.Appendf(nil, "SET %d-%d 1 PXAT %d", deadline, i, deadline))); err != nil {
+			t.Fatal(err)
+		}
+		effects, _ := r.Execute(h.state, h.turn, command.RESP2, nil)
+		h.log(effects)
+	}
+}
+
+// step gives the duty its turn in that millisecond.
+func (h *head) step(now kv.Timestamp) {
+	if h.turn.Time, h.turn.Steady = now, time.Duration(now)*time.Millisecond; h.Due(h.turn) {
+		h.log(h.Execute(h.state, h.turn))
+	}
+}
+
+func TestHeadsShareTheRateOfExpiry(t *testing.T) {
+	var pacer Pacer
+	crowded, other := newHead(&pacer), newHead(&pacer)
+	crowded.step(1)
+	other.step(1)
+	crowded.set(t, 2000, 1000)
+	other.set(t, 1, 1050)
+	for now := range kv.Timestamp(100) {
+		crowded.step(1000 + now)
+		other.step(1000 + now)
+	}
+	// 100 ms, and the 25 before them, are worth 1,250 keys.
+	if gone := 2000 - command.Size(crowded.state); gone < 1250-largestBatch || gone > 1250+largestBatch || command.Size(other.state) > 0 {
+		t.Errorf("%d keys have gone from the crowded chain, and %d are left in the other", gone, command.Size(other.state))
+	}
+}
+
+func TestExpiryKeepsUpWithFasterWrites(t *testing.T) {
+	h := newHead(new(Pacer))
+	const perMillisecond = int(3 * time.Millisecond / timePerKey)
+	for now := kv.Timestamp(1); now < 200; now++ {
+		h.step(now)
+		h.set(t, perMillisecond, now+1)
+	}
+	if left := command.Size(h.state); left > 4*largestBatch {
+		t.Errorf("%d keys are left", left)
+	}
+}
