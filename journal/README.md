@@ -17,6 +17,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [long-writes](long-writes.md): why one large request set off failovers, and running it beside the replica
 - [returning-node](returning-node.md): why a node that came back at peak stalled the others
 - [transfers](transfers.md): trades across slots with an outbox, a refund that cannot fail, and delivering once without a clock
+- [expiry](expiry.md): deadlines as logged deletes, a chain's time from its members' clocks, and a million keys at once
 
 ## The manager
 
@@ -49,6 +50,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [security](security.md): two roles in certificates, and passwords for clients
 - [operations](operations.md): rolling restarts, alerts and units, tried as an operator would
 - [backup](backup.md): backup, restore and verify, while the cluster serves
+- [import](import.md): moving in from Redis by scanning, not by replication
 
 ## Checking and measuring
 
