@@ -12,7 +12,7 @@ build:
 LONG := FeedDrill ExamplesRetryRightly HotKey BackupThatPausesTransfersConservesCoins CatchUp LostWritesFailADrill DrillsCatchBrokenLeases ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
 	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost NodeReturns SpareReplacesALostNode Security Dev DevExplainsAnUnfinishedRestore \
 	ManagersOnOldDisksLoseNoWrite NeitherOfTwoHistoriesTakesWrites GivingUpACopyEndsTheHalt ALeaderThatIsCutOffFromTheNodesHandsOver \
-	TwoEmptyManagersAndOneThatWasAwayLoseNoWrite NodesStopManagersThatNoWitnessCould ClientsCannotTakeANodesMemory \
+	RealPacketLoss TwoEmptyManagersAndOneThatWasAwayLoseNoWrite NodesStopManagersThatNoWitnessCould ClientsCannotTakeANodesMemory \
 	ANearlyFullDiskRefusesOnlyNewData Expiry Import
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 

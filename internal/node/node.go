@@ -74,6 +74,7 @@ type node struct {
 
 	changed                 wait.Signal // a replica wants a tick soon
 	majorityQuestions       chan majorityQuestion
+	loss                    lossWatch
 	asks                    arbiterAsks
 	copiesIn, copiesOut     copies
 	backups                 *pacer.Stream
@@ -185,6 +186,7 @@ func (n *node) report() view.NodeReport {
 		return report
 	}
 	at := now()
+	report.Lossy = n.lossyLinks(at)
 	for r := range n.replicas() {
 		r.step(func(logic *chain.Replica) { report.Replicas = append(report.Replicas, logic.Report(at)) })
 	}

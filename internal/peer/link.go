@@ -40,6 +40,7 @@ type link struct {
 	queue   []byte
 	urgent  bool
 	running bool
+	conn    net.Conn // nil while it has none
 
 	writing sync.Mutex // guards the rest
 	direct  transport.TryWriter
@@ -132,7 +133,16 @@ func (l *link) serve() (broke bool) {
 	return err != nil
 }
 
+func (l *link) connection() net.Conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conn
+}
+
 func (l *link) attach(conn net.Conn) {
+	l.mu.Lock()
+	l.conn = conn
+	l.mu.Unlock()
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	l.direct, _ = conn.(transport.TryWriter) // TLS is not one.

@@ -34,6 +34,7 @@ type fakeNode struct {
 	diedAt              time.Time
 	dead, mute, leaving bool
 	slow, behind, busy  bool
+	lossy               []string
 	process, stalls     uint64
 	frozen, woke        bool
 	lag                 time.Duration // how much later than the others it notices a silence
@@ -144,7 +145,7 @@ func (c *cluster) report() {
 		if n.dead || n.frozen {
 			continue
 		}
-		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy}
+		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Lossy: n.lossy}
 		for id, r := range n.replicas {
 			a := &m.Chains[id]
 			if a.View.Index(n.info.Name, r.incarnation) >= 0 && !a.Recovering {

@@ -13,6 +13,9 @@ import (
 // in the same words. Only across chains, and over some seconds, does it show that
 // all the bad links have one end in common. So M6 judges nodes, here, and the
 // chains carry the verdicts out (quarantine.go).
+//
+// A node is judged against its peers. Only a sound peer's word counts, and a peer is
+// sound if most of its own links are. When everything is bad, nobody is to blame.
 
 // Fault is what a node's peers hold against it.
 type Fault string
@@ -21,9 +24,23 @@ type Fault string
 const (
 	Silent Fault = "silent or cut off"
 	Slow   Fault = "slow"
+	Lossy  Fault = "losing packets"
 )
 
-// complaint is one node's word against another, in at least one chain's newest view.
+var faults = []Fault{Silent, Slow, Lossy}
+
+// stands is how long a complaint must stand before it counts.
+func (f Fault) stands() leases {
+	switch f {
+	case Slow:
+		return slowFor
+	case Lossy:
+		return lossyFor
+	}
+	return 0
+}
+
+// complaint is one node's word against another that shares a view with it.
 type complaint struct {
 	from, about *node
 	fault       Fault
@@ -37,6 +54,8 @@ type dossier struct {
 	// These leave out the quarantined nodes, which explain their own bad links.
 	peers          []*node // it shares a view with them
 	made, received []complaint
+	// troubled says that most of its links have lately been bad in some way, whichever end complained.
+	troubled bool
 }
 
 // gatherComplaints fills in the dossiers.
@@ -45,12 +64,12 @@ func (p *planner) gatherComplaints() {
 	for _, c := range p.chains {
 		for _, m := range c.members {
 			if m.says != nil {
-				c.file(m.node, m.says.Silent, Silent, filed)
-				c.file(m.node, m.says.Slow, Slow, filed)
+				c.fileAbout(m.node, m.says.Silent, Silent, filed)
+				c.fileAbout(m.node, m.says.Slow, Slow, filed)
 			}
 		}
 	}
-	if len(filed) == 0 {
+	if len(filed) == 0 && !slices.ContainsFunc(p.nodes, func(n *node) bool { return len(n.lossyLinks()) > 0 }) {
 		return
 	}
 	for _, c := range p.chains {
@@ -62,9 +81,26 @@ func (p *planner) gatherComplaints() {
 			}
 		}
 	}
+	for _, n := range p.nodes {
+		n.troubled = n.mostOfItsPeers(without(n.peers, func(peer *node) bool { return !p.latelyBad(n, peer) && !p.latelyBad(peer, n) }))
+		for _, peer := range n.peers {
+			if slices.Contains(n.lossyLinks(), peer.Name) { // A sender cannot tell at which end its packets go missing.
+				since := n.episode(peer, Lossy).began
+				p.file(complaint{n, peer, Lossy, since}, filed)
+				p.file(complaint{peer, n, Lossy, since}, filed)
+			}
+		}
+	}
 }
 
-func (c *draft) file(from *node, names []string, fault Fault, filed map[complaint]bool) {
+func (n *node) lossyLinks() []string {
+	if !n.reached {
+		return nil
+	}
+	return n.heard.report.Lossy
+}
+
+func (c *draft) fileAbout(from *node, names []string, fault Fault, filed map[complaint]bool) {
 	if len(names) == 0 || from.Quarantined {
 		return
 	}
@@ -73,12 +109,14 @@ func (c *draft) file(from *node, names []string, fault Fault, filed map[complain
 			continue // The node has restarted, and does not answer for its last process.
 		}
 		m.node.blamed = true
-		k := complaint{from, m.node, fault, from.heard.episodes[grievance{m.Node, fault}].began}
-		if m.node == from || m.node.Quarantined || filed[k] || fault == Slow && !c.passed(k.since, slowFor) {
-			continue
-		}
+		c.file(complaint{from, m.node, fault, from.episode(m.node, fault).began}, filed)
+	}
+}
+
+func (p *planner) file(k complaint, filed map[complaint]bool) {
+	if k.from != k.about && !k.from.Quarantined && !k.about.Quarantined && !filed[k] && p.passed(k.since, k.fault.stands()) {
 		filed[k] = true
-		from.made, m.node.received = append(from.made, k), append(m.node.received, k)
+		k.from.made, k.about.received = append(k.from.made, k), append(k.about.received, k)
 	}
 }
 
@@ -91,34 +129,75 @@ func (p *planner) judge() {
 	for _, n := range p.nodes {
 		if n.Quarantined {
 			p.review(n)
-			continue
-		}
-		if len(n.made)+len(n.received) == 0 || n.leaving || n.connected && p.overloaded(append(slices.Clip(n.peers), n)) {
-			continue
-		}
-		// To a node that is deaf or late, everyone seems so. Its word counts for nothing.
-		credible := without(accusers[n], func(a *node) bool { return a.mostOfItsPeers(accusers[a]) })
-		if len(n.received) > 0 && n.mostOfItsPeers(credible) {
-			p.quarantine(n, n.received[0].fault, fmt.Sprintf("%d of its %d peers found it %s", len(credible), len(n.peers), n.symptom()))
-		} else if ends, fault := p.badLinks(n); len(ends) > 0 && p.isWorstEnd(n, ends, accusers) {
-			p.quarantine(n, fault, fmt.Sprintf("its link to %s stayed %s", strings.Join(namesOf(ends), ", "), fault))
+		} else if fault, evidence := p.verdict(n, accusers); fault != "" && p.hasRoomFor(n) {
+			p.quarantine(n, fault, evidence)
 		}
 	}
+}
+
+// verdict returns what the node is to be quarantined for, if anything.
+func (p *planner) verdict(n *node, accusers map[*node][]*node) (fault Fault, evidence string) {
+	if len(n.made)+len(n.received) == 0 || n.leaving {
+		return "", ""
+	}
+	sound := without(accusers[n], func(a *node) bool { return a.troubled })
+	lossy := without(sound, func(a *node) bool {
+		return !slices.ContainsFunc(n.received, func(k complaint) bool { return k.from == a && k.fault == Lossy })
+	})
+	switch {
+	case n.reporting && n.mostOfItsPeers(lossy):
+		return Lossy, fmt.Sprintf("its links to %d of its %d peers are losing packets", len(lossy), len(n.peers))
+	case n.connected && p.overloaded(append(slices.Clip(n.peers), n)): // That explains lateness, but not loss.
+		return "", ""
+	case len(n.received) > 0 && n.mostOfItsPeers(sound):
+		return n.received[0].fault, fmt.Sprintf("%d of its %d peers found it %s", len(sound), len(n.peers), n.symptom())
+	}
+	if ends, fault := p.badLinks(n); len(ends) > 0 && p.isWorstEnd(n, ends, accusers) {
+		return fault, fmt.Sprintf("its link to %s stayed %s", strings.Join(namesOf(ends), ", "), fault)
+	}
+	return "", ""
+}
+
+// hasRoomFor bounds the harm of wrong verdicts: nodes that run are quarantined on at most a fifth of the
+// machines, rounded up. Beyond that M2 still removes a member that is silent, for as long as it is.
+func (p *planner) hasRoomFor(n *node) bool {
+	machines, out := map[*domain]bool{}, map[*domain]bool{n.machine: true}
+	for _, o := range p.nodes {
+		if o.Lost || o.Drained && !o.reached {
+			continue
+		}
+		if machines[o.machine] = true; o.Quarantined && o.connected {
+			out[o.machine] = true
+		}
+	}
+	return !n.connected || len(out) <= (len(machines)+4)/5
 }
 
 // accusers returns the peers that complain of the node now, or have lately found it silent.
 func (p *planner) accusers(n *node) []*node {
 	return without(n.peers, func(peer *node) bool {
-		return !slices.ContainsFunc(n.received, func(k complaint) bool { return k.from == peer }) && !p.latelySilent(n, peer)
+		return !slices.ContainsFunc(n.received, func(k complaint) bool { return k.from == peer }) &&
+			!p.lately(peer.episode(n, Silent).began, peer, n)
 	})
 }
 
-func (p *planner) latelySilent(n, to *node) bool {
-	if to.heard == nil {
-		return false
+// latelyBad reports whether one node has lately had any complaint of another, however brief.
+// It takes less to doubt a peer's word than to convict a node.
+func (p *planner) latelyBad(from, about *node) bool {
+	return slices.ContainsFunc(faults, func(fault Fault) bool { return p.lately(from.episode(about, fault).ended, from, about) })
+}
+
+// episode returns the latest time that this node complained of another, which is zero if it never has.
+func (n *node) episode(about *node, fault Fault) episode {
+	if n.heard == nil {
+		return episode{}
 	}
-	e, ok := to.heard.episodes[grievance{n.Name, Silent}]
-	return ok && !p.passed(e.began, recallFor) && e.began.After(p.cleanSlate(n)) && e.began.After(p.cleanSlate(to))
+	return n.heard.episodes[grievance{about.Name, fault}]
+}
+
+// lately reports whether what passed between two nodes at that time still counts.
+func (p *planner) lately(t time.Time, a, b *node) bool {
+	return !p.passed(t, recallFor) && t.After(p.cleanSlate(a)) && t.After(p.cleanSlate(b))
 }
 
 // cleanSlate is when the node last started or was released. What came before is not held against anyone.
@@ -151,7 +230,7 @@ func (p *planner) badLinks(n *node) (ends []*node, fault Fault) {
 		if end := k.otherThan(n); !end.Quarantined && !slices.Contains(ends, end) {
 			ends = append(ends, end)
 		}
-		if p.passed(k.since, linkHearing) {
+		if k.fault != Lossy && p.passed(k.since, linkHearing) { // One lossy link is not worth a node.
 			fault = k.fault
 		}
 	}

@@ -32,7 +32,9 @@ const (
 
 	// A call of "slow" must stand for this long before it counts.
 	slowFor leases = 1
-	// A silence counts against a node for this long after it began.
+	// And a lossy link for this long. If every link has begun to lose packets, the others have shown by then.
+	lossyFor leases = 2
+	// A silence counts against a node for this long after it began, and any complaint against its maker's word.
 	recallFor leases = 10
 	// A complaint that few peers share must stand for this long. With the half lease that it
 	// takes to notice a silence, that outlasts three losses in a row of one packet (1.4 s).

@@ -50,8 +50,8 @@ type grievance struct {
 
 // episode is the latest unbroken run of reports that had a grievance.
 type episode struct {
-	began  time.Time
-	latest int // the count of reports at the last of them
+	began, ended time.Time // the first and the last of them
+	latest       int       // the count of reports at the last of them
 }
 
 // NewObservations returns the observations of a manager that takes the lead now.
@@ -83,9 +83,10 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 			if !known || e.latest < before.reports {
 				e.began = now
 			}
-			h.episodes[grievance{name, fault}] = episode{e.began, h.reports}
+			h.episodes[grievance{name, fault}] = episode{e.began, now, h.reports}
 		}
 	}
+	note(Lossy, report.Lossy)
 	for i := range report.Replicas {
 		t := testimony{Report: &report.Replicas[i], silentSince: now}
 		if was := before.replica(t.Chain); was != nil {

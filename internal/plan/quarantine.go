@@ -46,7 +46,7 @@ func (p *planner) strikes(n *node) int {
 // network or an overloaded cluster no node ever is, and one after another would be lost. So
 // after a long stay it is tried again in any case, unless something is wrong at this moment.
 func (p *planner) review(n *node) {
-	if !n.present || n.blamed {
+	if !n.present || n.blamed || !p.passed(p.lastLoss(n), 1) {
 		return
 	}
 	switch steady, term := p.steadyFor(n), p.term(n); {
@@ -73,13 +73,13 @@ func (p *planner) term(n *node) leases {
 	return term
 }
 
-// steadyFor is how long the node has been seen to run without a stall, and without a
-// complaint of its own. A bad link or a slow disk makes it complain, even as a learner.
+// steadyFor is how long the node has been seen to run without a stall, without a complaint of its own, and
+// without losing packets to or from a sound node. A bad link or a slow disk shows even while it is only a learner.
 func (p *planner) steadyFor(n *node) time.Duration {
 	if n.heard == nil {
 		return 0
 	}
-	faltered := n.heard.stalledAt
+	faltered := later(n.heard.stalledAt, p.lastLoss(n))
 	for _, t := range n.heard.replicas {
 		// A chain that is broken anyway gives anyone cause to complain.
 		if t.complainedAt.After(faltered) && int(t.Chain) < len(p.chains) && !p.chains[t.Chain].disputed() {
@@ -91,6 +91,16 @@ func (p *planner) steadyFor(n *node) time.Duration {
 		served, since = 0, faltered
 	}
 	return served + max(n.heard.at.Sub(later(since, n.heard.startedAt)), 0)
+}
+
+// lastLoss is when packets were last being lost between the node and a sound one, in either direction.
+func (p *planner) lastLoss(n *node) (last time.Time) {
+	for _, o := range p.nodes {
+		if !o.Quarantined && !o.troubled {
+			last = later(last, later(o.episode(n, Lossy).ended, n.episode(o, Lossy).ended))
+		}
+	}
+	return last
 }
 
 // suspect nodes are the last choice for a repair, and no choice for a move. They
@@ -120,7 +130,7 @@ func (c *draft) removeQuarantined() bool {
 		}
 	}
 	var reasons []string
-	for _, fault := range []Fault{Silent, Slow} {
+	for _, fault := range faults {
 		if g := c.those(func(m *member) bool { return m.node.Quarantined && m.node.Fault == fault }); g != 0 {
 			reasons = append(reasons, c.list(g)+" "+string(fault))
 		}

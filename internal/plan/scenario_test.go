@@ -20,6 +20,7 @@ import (
 //	kill|restart|wipe NODE...    wipe restarts with an empty disk
 //	log NODE VIEW SEQ            sets where the node's logs end
 //	cut NODE from NODE...        both ways; heal ends every fault but a death
+//	lose NODE to NODE...         its packets to those are being lost, and to no others
 //	mute NODE...                 the leader no longer hears it
 //	slow|stop|add NODE...        stop asks to leave
 //	freeze|wake NODE...          it stands still, or goes on
@@ -126,6 +127,8 @@ func (c *cluster) do(verb string, args []string) {
 		for _, other := range args[2:] {
 			c.cuts[[2]string{args[0], other}], c.cuts[[2]string{other, args[0]}] = c.now, c.now
 		}
+	case "lose":
+		c.byName[args[0]].lossy = args[2:]
 	case "stutter":
 		for end := c.now.Add(c.duration(args[1])); c.now.Before(end); {
 			c.doTo("freeze", args[0])
@@ -136,7 +139,7 @@ func (c *cluster) do(verb string, args []string) {
 	case "heal":
 		clear(c.cuts)
 		for _, n := range c.nodes {
-			n.mute, n.slow, n.behind = false, false, false
+			n.mute, n.slow, n.behind, n.lossy = false, false, false, nil
 		}
 	case "log":
 		number, _ := strconv.Atoi(args[1])

@@ -14,6 +14,8 @@ type NodeReport struct {
 	Leaving bool `json:"leaving,omitempty"`
 	// Busy says that the process is so short of CPU that its timers run late.
 	Busy bool `json:"busy,omitempty"`
+	// Lossy lists the nodes to which its packets are being lost (M6).
+	Lossy []string `json:"lossy,omitempty"`
 	// Replicas has one report for each chain that the node holds data of, is
 	// named in, or is to learn.
 	Replicas []Report `json:"replicas"`

@@ -145,7 +145,7 @@ func (r *run) medianWrite(from, to history.Time) time.Duration {
 
 var (
 	issuedViews = regexp.MustCompile(`issued views.* reason="([^"]*)" count=(\d+)`)
-	forFault    = regexp.MustCompile(`([^;]+) (?:silent or cut off|slow|restarted or lost)`)
+	forFault    = regexp.MustCompile(`([^;]+) (?:silent or cut off|slow|losing packets|restarted or lost)`)
 )
 
 // removals counts, for each node, the views that have left it out for a fault. It reads

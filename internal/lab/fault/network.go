@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/transport"
@@ -21,12 +22,12 @@ const (
 // time that the same packet is lost again.
 const retransmitAfter = 200 * time.Millisecond
 
-// stall draws how long a packet waits for its retransmissions.
-func (l Lane) stall() (total time.Duration) {
+// stall draws how often a packet is lost, and how long it waits for its retransmissions.
+func (l Lane) stall() (losses uint32, total time.Duration) {
 	for timeout := retransmitAfter; rand.Float64() < l.Loss && timeout < time.Minute; timeout *= 2 {
-		total += timeout
+		losses, total = losses+1, total+timeout
 	}
-	return total
+	return losses, total
 }
 
 // Network returns the network as the Link faults leave it.
@@ -54,15 +55,24 @@ func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	// lanes join the other end to the socket.
 	near, far := net.Pipe()
 	open, closed := context.WithCancel(context.Background())
-	go n.injector.carry(context.Background(), socket, far, addr, outward)
-	go n.injector.carry(open, far, socket, addr, inward)
-	return &conn{Conn: near, socket: socket, closed: closed}, nil
+	c := &conn{Conn: near, socket: socket, closed: closed}
+	go n.injector.carry(context.Background(), socket, far, addr, outward, &c.out)
+	go n.injector.carry(open, far, socket, addr, inward, new(segments))
+	return c, nil
 }
 
 type conn struct {
 	net.Conn
 	socket net.Conn
 	closed func()
+	out    segments
+}
+
+// segments counts a lane's packets, in place of the kernel, which sees none of them lost.
+type segments struct{ sent, lost atomic.Uint32 }
+
+func (c *conn) Segments() (transport.Segments, bool) {
+	return transport.Segments{Sent: c.out.sent.Load(), Lost: c.out.lost.Load()}, true
 }
 
 func (c *conn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
@@ -114,13 +124,16 @@ func readChunks(from io.Reader) <-chan chunk {
 }
 
 // carry runs one lane until its source ends or ctx does, and then closes its destination.
-func (i *Injector) carry(ctx context.Context, to io.WriteCloser, from io.Reader, addr string, direction func(Link) Lane) {
+func (i *Injector) carry(ctx context.Context, to io.WriteCloser, from io.Reader, addr string, direction func(Link) Lane, counts *segments) {
 	var stalledUntil time.Time
 	for c := range readChunks(from) {
 		lane, err := i.awaitOpen(ctx, addr, direction)
 		if err == nil {
 			if c.sent.After(stalledUntil) { // What piles up during a stall goes with the packet that ends it.
-				stalledUntil = c.sent.Add(lane.stall())
+				losses, stall := lane.stall()
+				stalledUntil = c.sent.Add(stall)
+				counts.sent.Add(1 + losses)
+				counts.lost.Add(losses)
 			}
 			time.Sleep(max(lane.Delay-time.Since(c.sent), time.Until(stalledUntil)))
 		}
