@@ -33,14 +33,14 @@ entry has committed, so it means the same at every later head, and a later head'
 
 ## One executor
 
-A failed command undoes only itself, back to a savepoint. A TXN is then "undo all on the first failure", and an `EXEC` "go on", over the same draft. A queued command is a whole
-`Request`, so whatever works alone works in a `MULTI`. Two costs were quadratic: undoing, which rebuilds the draft's overlay, and listing a key, which sorts what the request
+A failed command undoes only itself, back to a savepoint. A TXN is then "undo all on the first failure", and an `EXEC` "go on", over the same draft. A queued command runs just as it
+would alone, so a new command needs nothing more to work in a `MULTI`. Two costs were quadratic: undoing, which rebuilds the draft's overlay, and listing a key, which sorts what the request
 has changed in it. Both now count against the limit on visits.
 
 ## How it is checked
 
 Clerks, in the simulator and in every drill, watch a flag, count a stream's lines, and append one that says how many they saw, while setting the flag to the value that it
-already has. Line *n* must say *n*. Five mutants break the rule, and the simulator catches each. Two connections also take 5,000 random turns here and on a real Redis.
+already has. Line *n* must say *n*. Five mutants break these rules, and the simulator catches each. With one of them built into real nodes, the `kill` drill found half of all lines wrong. Two connections also take 5,000 random turns here and on a real Redis.
 
 ## Before: refusing MULTI
 

@@ -91,6 +91,7 @@ var (
 	errVisitsTooMany  = errors.New("ERR request would visit more than a million members; split it up")
 	errGathersTooMuch = errors.New("ERR command would hold more than 4 MiB of members; ask for fewer")
 	errEntryTooLong   = errors.New("ERR stream entry exceeds maximum allowed size (1 MiB)")
+	errTooManyTxns    = errors.New("ERR a MULTI can have at most 4096 TXNs")
 	errLCSTooLarge    = errors.New("ERR LCS takes strings whose lengths have a product of at most 1048576")
 	errNotTracked     = errors.New("ERR Picket does not track when or how often a key is used")
 )

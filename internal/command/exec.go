@@ -35,9 +35,19 @@ func watch(x *execution, c call) result {
 // transaction is a parsed PICKET.EXEC.
 type transaction struct {
 	versions []view.Seq // of the Request's first keys
-	queued   []Request
+	queued   []queued
+	txns     int
 	write    bool
 }
+
+// queued is a command, or else a TXN.
+type queued struct {
+	call
+	txn *Request
+}
+
+// maxQueuedTxns bounds an EXEC's memory, since a parsed TXN is many times the size of its words.
+const maxQueuedTxns = 4096
 
 // parseExec parses what follows the name.
 func (r *Request) parseExec(words [][]byte) error {
@@ -60,21 +70,38 @@ func (r *Request) parseExec(words [][]byte) error {
 		r.exec.versions, words = append(r.exec.versions, view.Seq(version)), words[2:]
 	}
 	for len(words) > 0 {
-		var queued Request
 		command, rest, err := cutStep(words)
 		if err != nil {
 			return err
-		} else if !MayQueue(command[0]) {
-			return ErrNotInMulti
-		} else if err := queued.Parse(command); err != nil {
-			return err
-		} else if len(r.keys) > 0 && queued.slot != r.slot {
-			return errCrossSlot
 		}
-		r.slot, r.keys, words = queued.slot, append(r.keys, queued.keys...), rest
-		r.exec.queued, r.exec.write = append(r.exec.queued, queued), r.exec.write || queued.IsWrite()
+		q, err := r.parseQueued(command)
+		if err != nil {
+			return err
+		}
+		r.exec.queued, words = append(r.exec.queued, q), rest
+		r.exec.write = r.exec.write || q.txn != nil || q.write
 	}
 	return nil
+}
+
+func (r *Request) parseQueued(words [][]byte) (q queued, err error) {
+	if !MayQueue(words[0]) {
+		return q, ErrNotInMulti
+	} else if s := lookup(words[0]); s != nil {
+		q.call, err = r.parseCall(s, words[1:])
+		return q, err
+	}
+	if r.exec.txns++; r.exec.txns > maxQueuedTxns {
+		return q, errTooManyTxns
+	}
+	q.txn = new(Request)
+	if err := q.txn.Parse(words); err != nil {
+		return q, err
+	} else if len(r.keys) > 0 && q.txn.slot != r.slot {
+		return q, errCrossSlot
+	}
+	r.slot, r.keys = q.txn.slot, append(r.keys, q.txn.keys...)
+	return q, nil
 }
 
 // MayQueue reports whether a command that Parse knows may be part of an EXEC.
@@ -94,17 +121,16 @@ func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
 	}
 	start, before := x.spilled+len(out), x.savepoint()
 	out = AppendArray(out, len(r.exec.queued))
-	for i := range r.exec.queued {
-		queued := &r.exec.queued[i]
-		if r.exec.write && queued.call.spec != nil && !queued.IsWrite() {
-			// Nobody reserves memory for a write's reply, so a large read must stop early.
-			x.readLimit = min(maxRead, x.bytesRead+maxEffects)
+	for _, q := range r.exec.queued {
+		switch {
+		case q.txn != nil:
+			out = x.run(q.txn, p, out)
+		case r.exec.write && !q.write:
+			out = x.readAmongWrites(q.call, p, out)
+		default:
+			out = x.spill(x.runCall(q.call, p, out))
 		}
-		out = x.spill(x.run(queued, p, out))
-		if x.readLimit != maxRead && x.err == errReadsTooMuch {
-			x.err = errWritesTooMuch
-		}
-		if x.readLimit = maxRead; !isLimit(x.err) {
+		if !isLimit(x.err) {
 			x.err = nil
 		}
 		if r.exec.write {
@@ -115,6 +141,16 @@ func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
 			return AppendError(x.cutBack(out, start), fmt.Sprintf("EXECABORT Transaction discarded because of: %v", x.err))
 		}
 	}
+	return out
+}
+
+// readAmongWrites stops a large read early, since the reply to a write is whole in memory.
+func (x *execution) readAmongWrites(c call, p Protocol, out []byte) []byte {
+	x.readLimit = min(maxRead, x.bytesRead+maxEffects)
+	if out = x.runCall(c, p, out); x.err == errReadsTooMuch && x.readLimit < maxRead {
+		x.err = errWritesTooMuch
+	}
+	x.readLimit = maxRead
 	return out
 }
 

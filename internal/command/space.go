@@ -14,7 +14,7 @@ func (r *Request) mayAddData() bool {
 	case r.transfer != nil:
 		return !r.transfer.settles() // Goods that have been taken must get back to someone.
 	case r.exec != nil:
-		return slices.ContainsFunc(r.exec.queued, func(queued Request) bool { return queued.mayAddData() })
+		return slices.ContainsFunc(r.exec.queued, func(q queued) bool { return q.txn != nil && q.txn.mayAddData() || q.txn == nil && adds(q.call) })
 	case r.isTxn():
 		return slices.ContainsFunc(r.txn.steps, func(s step) bool { return adds(s.call) }) ||
 			!slices.ContainsFunc(r.txn.steps, func(s step) bool { return s.write })

@@ -34,9 +34,9 @@ func (w *Watches) Add(key []byte, last view.Seq) {
 	w.recent[hash] = last
 }
 
-// Note must see every new entry.
+// Note must see every new entry. For one with no effects it does not look at the Watches, which may be on loan.
 func (w *Watches) Note(e Entry) {
-	if w.recent == nil {
+	if len(e.Effects) == 0 || w.recent == nil {
 		return
 	}
 	for op := range e.Effects.Ops() {
