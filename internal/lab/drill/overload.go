@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
@@ -21,9 +22,13 @@ var overload = Drill{
 		r.sleep(2)
 
 		began := history.Now()
-		offer := func() *workload.Result {
+		offer := func() (result *workload.Result) {
 			r.event(harm, "offer %.0f operations a second", 2*capacity)
-			return r.flood(15*time.Second, func(c *workload.Config) { c.Rate = 2 * capacity })
+			r.beside("the flood", func() {
+				result = r.flood(15*time.Second, func(c *workload.Config) { c.Rate = 2 * capacity })
+			})
+			expectNoRefusal(r, result)
+			return result
 		}
 		result := offer()
 		if result.OpsPerSecond > 1.5*capacity { // Something else had the cores while it was measured.
@@ -35,6 +40,7 @@ var overload = Drill{
 		r.claim(history.Tested, "the cluster could not carry what was offered").
 			Case(result.OpsPerSecond < 0.9*2*capacity, "it served %.0f of %.0f a second", result.OpsPerSecond, 2*capacity)
 		expectPromptAnswers(r, began)
+		r.expectService(r.claim(history.Recovers, "every chain serves with no error during the overload"), everyChain(before), began)
 		expectBoundedMemory(r)
 
 		const recovery = 5 * time.Second
@@ -76,6 +82,13 @@ func (r *run) flood(length time.Duration, shape func(*workload.Config)) *workloa
 	return result
 }
 
+// expectNoRefusal allows only BACKLOG, which is the generator's own word for what it never sent.
+func expectNoRefusal(r *run, result *workload.Result) {
+	errors := maps.Clone(result.Errors)
+	maps.DeleteFunc(errors, func(kind string, _ int64) bool { return kind == "BACKLOG" })
+	r.claim(history.Recovers, "the flood itself gets no error").Case(len(errors) == 0, "%v", errors)
+}
+
 func expectPromptAnswers(r *run, since history.Time) {
 	var slowest time.Duration
 	refused := 0
@@ -85,7 +98,7 @@ func expectPromptAnswers(r *run, since history.Time) {
 			refused++
 		}
 		if r.options.Aims {
-			r.claim(history.Recovers, "every probe is served or refused in time").Case(op.Outcome != history.Unanswered, "%v", op)
+			r.claim(history.Recovers, "every probe is answered in time").Case(op.Outcome != history.Unanswered, "%v", op)
 		}
 	}
 	r.figure("Probes under overload", "%d got TRYAGAIN; the slowest took %v", refused, slowest.Round(time.Millisecond))
