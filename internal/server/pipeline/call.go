@@ -75,10 +75,9 @@ const (
 )
 
 const (
-	callOverhead  = 1 << 10  // roughly what a call takes besides its words and reply
-	entryOverhead = 128      // roughly what a write adds to the log besides its words
-	wordOverhead  = 24       // a slice header
-	keptInCall    = 32 << 10 // A call that is larger is not used again.
+	callOverhead = 1 << 10  // roughly what a call takes besides its words and reply
+	wordOverhead = 24       // a slice header
+	keptInCall   = 32 << 10 // A call that is larger is not used again.
 )
 
 var callPool = sync.Pool{New: func() any { return new(call) }}
@@ -108,7 +107,15 @@ func (c *call) resize(reply int) {
 
 // recycle leaves a call alone if it was given up on, since its report is still to come.
 func (c *call) recycle() {
-	if c.stage != inFlight && cap(c.arena)+wordOverhead*cap(c.words)+cap(c.reply) <= keptInCall {
+	// A stale pointer to one call, on an idle goroutine's stack say, must not keep all the later ones alive.
+	c.next, c.nextInLane = nil, nil
+	if c.stage == inFlight {
+		return
+	}
+	if cap(c.reply) > keptInCall {
+		c.reply = nil
+	}
+	if cap(c.arena)+wordOverhead*cap(c.words) <= keptInCall {
 		c.progress, c.reply, c.err = progress{}, c.reply[:0], nil
 		callPool.Put(c)
 	}

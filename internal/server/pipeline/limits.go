@@ -21,6 +21,8 @@ const (
 	// Any more would only queue at a disk, ahead of everyone's purchases.
 	WriteWindow = 512 << 10
 	lightWrites = 16 << 10
+	// writeOverhead is about as many bytes as take a chain as long as the smallest write does.
+	writeOverhead = 768
 	// turnSize is the least that a client gets of the window at each turn.
 	turnSize = 64 << 10
 	// windowStuck is how long a write waits at a window that does not move. A stalled chain's writes have filled it.
@@ -147,7 +149,7 @@ func (p *Pipeline) takeTurn(c *call) bool {
 	if c.cost > 0 || p.conn.FromNode {
 		return true
 	}
-	cost := c.requestSize() - callOverhead + entryOverhead
+	cost := len(c.arena) + writeOverhead
 	lacking := p.writing + cost - lightWrites - p.window.Held()
 	if lacking > 0 && !p.window.Take(max(lacking, turnSize)) && !p.mayPassWindow() {
 		p.turn.wanted = true
