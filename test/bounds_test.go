@@ -54,9 +54,6 @@ func TestClientsCannotTakeANodesMemory(t *testing.T) {
 				for _, node := range c.Nodes() {
 					expectPeakMemoryBelow(t, node, 1500<<20)
 				}
-				if attack.forwarded && attack.request == largeWriteReplies {
-					continue // These gigabytes have to cross the one link that all forwarded writes share.
-				}
 				began := time.Now()
 				must(t, polite.Incr(ctx, "small").Err())
 				must(t, polite.Get(ctx, "small").Err())

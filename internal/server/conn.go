@@ -173,49 +173,53 @@ func (c *conn) dispatch(words [][]byte) error {
 	}
 	c.inBatch++
 	request, err := c.pipeline.Parse(words)
-	switch {
-	case err == nil && request.IsInternal() && !c.fromNode:
-		err = errOnlyNodes
-	case err == nil && c.session.InMulti():
-		if err = c.queue(words, request); err == nil {
-			return nil
-		}
-	case err == nil:
-		if err = c.permit(words[0], request); err == nil {
-			c.startRequest(request)
-			return nil
-		}
-	case errors.Is(err, command.ErrUnknown):
-		if own := redis.Find(words[0]); own != nil {
-			return c.runSessionCommand(own, words)
-		}
+	if err == nil {
+		err = c.serveData(words, request)
+	} else if own := redis.Find(words[0]); own != nil && errors.Is(err, command.ErrUnknown) {
+		return c.runSessionCommand(own, words)
 	}
-	c.refuse(err)
+	if err != nil {
+		c.refuse(err)
+	}
 	return nil
 }
 
-func (c *conn) startRequest(request *command.Request) {
+func (c *conn) startRequest(request pipeline.Request) {
 	if c.session.NoWait && !request.IsWrite() {
-		c.pipeline.ReadOrRefuse(c.session.Protocol)
+		c.pipeline.ReadOrRefuse(request, c.session.Protocol)
 	} else {
-		c.pipeline.Submit(c.session.Protocol, c.session.Direct)
+		c.pipeline.Submit(request, pipeline.Options{Protocol: c.session.Protocol, Direct: c.session.Direct})
 	}
 }
 
-// permit counts a data command, and returns the error that it gets in place of running, if any.
-func (c *conn) permit(name []byte, request *command.Request) error {
-	if err := c.session.Permit(name, request.IsWrite()); err != nil {
+// serveData answers, starts or queues a data command, or returns the error that it gets instead.
+func (c *conn) serveData(words [][]byte, request pipeline.Request) error {
+	if request.IsInternal() && !c.fromNode {
+		return errOnlyNodes
+	}
+	if err := c.session.Permit(words[0], request.IsWrite()); err != nil {
 		return err
 	}
+	c.count(request.IsWrite())
+	alone := c.inBatch == 1 && c.requests.Buffered() == 0 && c.pipeline.Empty()
+	if err := c.session.Moved(request.Request, alone, c.pipeline.Arrived()); err != nil {
+		return err
+	}
+	if c.session.InMulti() {
+		return c.queue(words)
+	}
+	c.startRequest(request)
+	return nil
+}
+
+func (c *conn) count(write bool) {
 	switch {
-	case c.fromNode:
-	case request.IsWrite():
+	case c.fromNode: // The node that the client reached has counted it.
+	case write:
 		c.counters.Writes.Add(1)
 	default:
 		c.counters.Reads.Add(1)
 	}
-	alone := c.inBatch == 1 && c.requests.Buffered() == 0 && c.pipeline.Empty()
-	return c.session.Moved(request, alone, c.pipeline.Arrived())
 }
 
 // runSessionCommand runs a command that is not about one slot's data, such as AUTH, CLUSTER or SCAN.

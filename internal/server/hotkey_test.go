@@ -100,7 +100,7 @@ func TestAStuckHotKeyDelaysOtherChainsOnlyBriefly(t *testing.T) {
 		reads, replies := hotReads()
 		client := c.connect("a").send(append(reads, "SET a 1")...)
 		c.chains[1].wantWaiting(t, 0, 0)
-		time.Sleep(pipeline.Patience)
+		time.Sleep(pipeline.ReadHoldUp)
 		c.chains[1].wantWaiting(t, 1, 0)
 		c.chains[0].commit()
 		c.chains[1].commit()

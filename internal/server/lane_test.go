@@ -321,11 +321,11 @@ func TestAReadGivesWayOnlyInAFailoverAndOnlyToManyOthers(t *testing.T) {
 		c.dirty(t)
 		alone := c.connect("b").send("GET b")
 		busy := c.connect("b").send("GET b").send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 1<<10)}, 64)...)
-		time.Sleep(5*pipeline.Patience + pipeline.Patience/2)
+		time.Sleep(5*pipeline.ReadHoldUp + pipeline.ReadHoldUp/2)
 		c.chains[0].failingOver.Store(true)
 		began := time.Now()
 		busy.want("-TRYAGAIN the key was being written when its chain lost a member", "$1024...")
-		if waited := time.Since(began); waited == 0 || waited > pipeline.Patience {
+		if waited := time.Since(began); waited == 0 || waited > pipeline.ReadHoldUp {
 			t.Errorf("it gave way %v after the failover began", waited)
 		}
 		c.chains[0].commit()

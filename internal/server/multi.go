@@ -1,6 +1,6 @@
 package server
 
-import "github.com/tallow-arcade/picket/internal/command"
+import "github.com/tallow-arcade/picket/internal/server/pipeline"
 
 // The session keeps a connection's transaction (redis/multi.go). This is all that it needs of the connection.
 
@@ -11,10 +11,7 @@ func (c *conn) refuse(err error) {
 }
 
 // queue answers a data command that comes between MULTI and EXEC, unless it returns an error.
-func (c *conn) queue(words [][]byte, request *command.Request) error {
-	if err := c.permit(words[0], request); err != nil {
-		return err
-	}
+func (c *conn) queue(words [][]byte) error {
 	reply, err := c.session.Queue(words, c.pipeline.Buffer())
 	if err == nil {
 		c.pipeline.Reply(reply)
@@ -25,10 +22,9 @@ func (c *conn) queue(words [][]byte, request *command.Request) error {
 // submit is redis.Conn.Submit. The request needs no permission: a WATCH
 // changes nothing, and an EXEC's commands had theirs when they were queued.
 func (c *conn) submit(words [][]byte, edit func(reply []byte) []byte) error {
-	if _, err := c.pipeline.Parse(words); err != nil {
-		return err
+	request, err := c.pipeline.Parse(words)
+	if err == nil {
+		c.pipeline.Submit(request, pipeline.Options{Protocol: c.session.Protocol, Direct: c.session.Direct, Edit: edit})
 	}
-	c.pipeline.EditReply(edit)
-	c.pipeline.Submit(c.session.Protocol, c.session.Direct)
-	return nil
+	return err
 }

@@ -57,7 +57,7 @@ type progress struct {
 	since     chain.Time    // see Arrived
 	retryAt   time.Duration // after it has met damage
 
-	edit     func(reply []byte) []byte // see EditReply
+	edit     func(reply []byte) []byte // see Options.Edit
 	gathered []byte                    // the pieces so far, if they are for edit
 	failure  error                     // is its reply, if it is set
 	behind   int                       // the bytes of output.waiting that follow its reply

@@ -65,7 +65,7 @@ func (l *lane) noteTrouble(since time.Duration) { l.troubledSince = min(l.troubl
 // by itself when nothing moves (W9). So a call has a deadline only while its lane is in trouble, or the disk may have hung.
 func (p *Pipeline) deadline(c *call) time.Duration {
 	switch {
-	case c.begun:
+	case c.begun || c.atDisk && c.room > resp.Small: // A streamed read may take any time.
 		return never
 	case c.atDisk:
 		return max(c.started, time.Duration(p.shared.Disk.movedAt.Load())) + backend.AnswerWithin
@@ -127,7 +127,7 @@ func (p *Pipeline) advance(l *lane) {
 				p.wakeBy(deadline)
 			}
 			if p.holdsUpOthers(l.first) {
-				p.wakeBy(p.now + Patience)
+				p.wakeBy(p.now + ReadHoldUp)
 			}
 			return
 		}
@@ -135,32 +135,13 @@ func (p *Pipeline) advance(l *lane) {
 	p.freeLane(l)
 }
 
-// settleFirst finishes or restarts the lane's first call, if it has been
-// reported on or has run out of time. It returns false if the call must go on waiting.
+// settleFirst acts on the lane's first call, if it has been reported
+// on or has run out of time. It returns false if the call must go on waiting.
 func (p *Pipeline) settleFirst(l *lane) bool {
-	c := l.first
-	switch {
-	case c.stage == reported && p.ended && c.room > resp.Small && !c.write:
-		p.finish(c, errDropped)
-	case c.stage == reported && len(c.gathered) > maxGathered:
-		p.finish(c, errGathered)
-	case c.stage == reported && c.err == nil && c.reading:
-		return p.runRead(c)
-	case c.stage == reported && c.err == errPaused:
-		return p.relay(c)
-	case c.stage == reported && c.err == errOutgrown && l.applied == 0:
-		l.troubledSince = never
-		p.noteRoom(c)
-		return p.restart(l)
-	case c.stage == reported && c.err != nil && p.mayRestart(c):
-		l.noteTrouble(c.started)
-		if l.applied == 0 && p.now < p.deadline(c) {
-			return p.restart(l)
-		}
-		p.finish(c, backend.ErrNotPlaced)
+	switch c := l.first; {
 	case c.stage == reported:
-		p.finish(c, c.err)
-	case p.holdsUpOthers(c) && p.now >= c.arrived+Patience && c.replica.FailingOver():
+		return p.settleReported(c)
+	case p.holdsUpOthers(c) && p.now >= c.arrived+ReadHoldUp && c.replica.FailingOver():
 		p.finish(c, errGaveWay)
 	case p.now < p.deadline(c):
 		return false
@@ -170,6 +151,32 @@ func (p *Pipeline) settleFirst(l *lane) bool {
 		p.finish(c, chain.ErrInDoubt)
 	default:
 		p.finish(c, backend.ErrReadLate)
+	}
+	return true
+}
+
+func (p *Pipeline) settleReported(c *call) bool {
+	switch l := c.lane; {
+	case p.ended && !c.write && c.room > resp.Small: // Nobody wants the rest of its reply.
+		p.finish(c, errDropped)
+	case len(c.gathered) > maxGathered:
+		p.finish(c, errGathered)
+	case c.err == nil && c.reading:
+		return p.runRead(c)
+	case c.err == errPaused:
+		return p.relay(c)
+	case c.err == errOutgrown && l.applied == 0:
+		l.troubledSince = never
+		p.noteRoom(c)
+		return p.restart(l)
+	case c.err != nil && p.mayRestart(c):
+		l.noteTrouble(c.started)
+		if l.applied == 0 && p.now < p.deadline(c) {
+			return p.restart(l)
+		}
+		p.finish(c, backend.ErrNotPlaced)
+	default:
+		p.finish(c, c.err)
 	}
 	return true
 }
@@ -246,52 +253,60 @@ func (p *Pipeline) restart(l *lane) bool {
 	return true
 }
 
-// startHeld starts the first held call, if the lane's rules allow. The call goes to another
-// node, or to the local replica as a read or a write, and whichever has it reports back.
+// startHeld starts the lane's first held call if it can. That takes three things:
+// its turn by the lane's rules, the route that the calls before it have taken, and its shares.
 func (p *Pipeline) startHeld(l *lane) bool {
 	c := l.held
-	if c == nil || p.now >= p.deadline(c) || l.first.stage == reported && l.first.err != nil {
+	if c == nil || p.now >= p.deadline(c) || !l.mayStart(c) {
 		return false
 	}
-	if p.now < l.pauseUntil {
-		p.wakeBy(l.pauseUntil)
+	c.following = !c.write && l.writes > 0
+	link, err := p.route(l, c, c.following)
+	switch {
+	case err == errNotYet:
 		return false
-	}
-	following := !c.write && l.writes > 0
-	if !c.write && !following && l.followers > 0 {
+	case c != l.first && (err != nil || link != l.link):
 		return false
-	}
-	link, err := p.route(l, c, following)
-	if err == errAwaitHead {
-		l.noteTrouble(p.now)
-		p.wakeBy(p.now + retryPause)
-		return false
-	}
-	if c != l.first && (err != nil || link != l.link) || c.write && l.reads > 0 {
-		return false
-	}
-	if err != nil {
+	case err != nil:
 		p.finish(c, err)
 		return true
 	}
-
-	c.following, c.reading = following, link == nil && !c.write && !following
+	c.reading = link == nil && !c.write && !c.following
 	if !p.getShares(c, link != nil) {
 		return false
 	}
 	l.link, l.held, c.fence, c.ran = link, c.nextInLane, &l.fence, false
+	p.handOver(c, link)
+	return true
+}
+
+// mayStart applies the rules on order to the first held call.
+func (l *lane) mayStart(c *call) bool {
+	switch {
+	case l.first.stage == reported && l.first.err != nil: // The lane may have to start again.
+		return false
+	case c.write:
+		return l.reads == 0
+	}
+	return l.writes > 0 || l.followers == 0
+}
+
+// handOver gives a call to another node, or to the local replica as a read or a write. Whichever has it reports back.
+func (p *Pipeline) handOver(c *call, link *forward.Link) {
 	p.start(c)
 	if link != nil {
 		p.conn.Counters.Forwarded.Add(1)
 		link.Send(c)
-	} else if c.replica = p.node.Replica(l.chain); c.replica == nil {
+		return
+	}
+	switch c.replica = p.node.Replica(c.lane.chain); {
+	case c.replica == nil:
 		c.Done(chain.ErrElsewhere)
-	} else if c.reading {
+	case c.reading:
 		p.admit(c)
-	} else {
+	default:
 		c.replica.Write(c)
 	}
-	return true
 }
 
 // getShares gets a call what it needs before it may start, or else blocks its lane and returns false.

@@ -28,8 +28,8 @@ const (
 	// windowStuck is how long a write waits at a window that does not move. A stalled chain's writes have filled it.
 	windowStuck = 100 * time.Millisecond
 
-	// Patience is how long a read may hold up the requests behind it, should its chain be in trouble.
-	Patience = 20 * time.Millisecond
+	// ReadHoldUp is how long a read may hold up the requests behind it, should its chain be in trouble.
+	ReadHoldUp = 20 * time.Millisecond
 )
 
 // limits is what a pipeline's backpressure goes by.
@@ -60,7 +60,7 @@ type limits struct {
 // If so, its task will be woken when that may have changed.
 func (p *Pipeline) Full() bool {
 	if p.hot != nil {
-		if until := p.arrived + Patience; p.now < until {
+		if until := p.arrived + ReadHoldUp; p.now < until {
 			p.wakeBy(until)
 			return true
 		}

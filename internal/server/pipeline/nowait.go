@@ -8,10 +8,10 @@ import (
 
 var errWouldWait = errors.New("WOULDWAIT send this read on another connection")
 
-// ReadOrRefuse answers the read that Parse has accepted if it can do so at once, and otherwise turns it
+// ReadOrRefuse answers a read if it can do so at once, and otherwise turns it
 // away (see PICKET NOWAIT). Replies keep their order, so a read that waited would hold up all behind it.
-func (p *Pipeline) ReadOrRefuse(protocol command.Protocol) {
-	c, chains := p.parsed, p.node.Chains()
+func (p *Pipeline) ReadOrRefuse(request Request, protocol command.Protocol) {
+	c, chains := request.call, p.node.Chains()
 	p.prepare(c, protocol)
 	slot := c.request.Slot()
 	if chains == 0 || p.lanes[uint64(slot)] != nil || !p.readAtOnce(c, slot.Chain(chains)) {

@@ -183,9 +183,9 @@ func (p *Pipeline) Flush() {
 		p.window.Withdraw()
 		p.turn.since = 0
 	}
-	if p.parsed != nil {
-		p.parsed.recycle()
-		p.parsed = nil
+	if p.spare != nil {
+		p.spare.recycle()
+		p.spare = nil
 	}
 	if p.waiting.borrowed != nil && p.first == nil {
 		p.waiting.release()

@@ -72,8 +72,8 @@ type Pipeline struct {
 	node   *backend.Node
 	conn   Conn
 
-	parsed *call  // the request that Parse saw last
-	number uint64 // its place among all the connection's requests, from 0
+	spare  *call  // for Parse, which uses it again until a request has to be queued
+	number uint64 // the present request's place among all the connection's, from 0
 	output
 	limits
 
@@ -121,30 +121,40 @@ func (p *Pipeline) Arrived() time.Duration { return p.arrived }
 // Empty reports whether every request has been answered.
 func (p *Pipeline) Empty() bool { return len(p.lanes) == 0 }
 
-// Parse copies and parses a request, which must then get one of Submit, Reply and Fail.
-func (p *Pipeline) Parse(words [][]byte) (*command.Request, error) {
-	if p.parsed == nil {
-		p.parsed = callPool.Get().(*call)
-	}
-	err := p.parsed.parse(words)
-	p.work += 1 + len(p.parsed.arena)>>10
-	return &p.parsed.request, err
+// Request is a data command that Parse has accepted. It is valid until the pipeline's next Parse or Flush.
+type Request struct {
+	*command.Request
+	call *call
 }
 
-// EditReply may come between Parse and Submit, once the node has a map. The request's
-// reply or error then goes through edit just before it is sent, in the connection's task.
-func (p *Pipeline) EditReply(edit func(reply []byte) []byte) { p.parsed.edit = edit }
+// Parse copies and parses a request, which must then get one of Submit, ReadOrRefuse, Reply and Fail.
+func (p *Pipeline) Parse(words [][]byte) (Request, error) {
+	if p.spare == nil {
+		p.spare = callPool.Get().(*call)
+	}
+	c := p.spare
+	err := c.parse(words)
+	p.work += 1 + len(c.arena)>>10
+	return Request{&c.request, c}, err
+}
 
-// Submit answers the request that Parse has accepted if it is a clean read, and otherwise queues it as a
-// call, which startHeld sends on its way. A direct request (see PICKET DIRECT) is never forwarded.
-func (p *Pipeline) Submit(protocol command.Protocol, direct bool) {
-	c, chains := p.parsed, p.node.Chains()
+// Options say how a request is to be run.
+type Options struct {
+	Protocol command.Protocol
+	Direct   bool // it is never forwarded: see PICKET DIRECT
+	// Edit, if set, gets the whole reply or error just before it is sent, in the connection's task. It needs the node to have a map.
+	Edit func(reply []byte) []byte
+}
+
+// Submit answers a request if it is a clean read, and otherwise queues it as a call, which startHeld sends on its way.
+func (p *Pipeline) Submit(request Request, options Options) {
+	c, chains := request.call, p.node.Chains()
 	if chains == 0 {
 		p.Fail(backend.ErrNoMap)
 		return
 	}
-	p.prepare(c, protocol)
-	c.direct = direct
+	p.prepare(c, options.Protocol)
+	c.direct, c.edit = options.Direct, options.Edit
 	slot := c.request.Slot()
 	key := p.note.ID<<16 | uint64(slot)
 	l := p.lanes[key]
@@ -154,7 +164,7 @@ func (p *Pipeline) Submit(protocol command.Protocol, direct bool) {
 		}
 		l = p.newLane(key, slot, slot.Chain(chains))
 	}
-	p.parsed = nil
+	p.spare = nil
 	p.number++
 	c.room, c.credit = p.writeRoom, p.note.Credit
 	if p.conn.FromNode {

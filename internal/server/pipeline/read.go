@@ -62,10 +62,6 @@ func (c *call) readMemory(out []byte) []byte {
 
 // readDisk is for a disk reader.
 func (c *call) readDisk() {
-	if c.step == readInPieces {
-		c.readPiece()
-		return
-	}
 	state := c.replica.State(c.Keys()...)
 	c.outgrown = false
 	c.reply = c.request.Read(state, c.replica, c.protocol, c.reply[:0])

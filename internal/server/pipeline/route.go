@@ -33,11 +33,15 @@ type detour struct {
 	pauseUntil time.Duration
 }
 
-// errAwaitHead says that a write is to be held until its chain has a head that answers.
-var errAwaitHead = errors.New("the head is silent")
+// errNotYet says that a call is to be held, and that its lane will be advanced again.
+var errNotYet = errors.New("the call has no route yet")
 
 // route returns the link that a call should take, or nil for the local replica.
 func (p *Pipeline) route(l *lane, c *call, following bool) (*forward.Link, error) {
+	if p.now < l.pauseUntil {
+		p.wakeBy(l.pauseUntil)
+		return nil, errNotYet
+	}
 	if following && l.link == nil || !following && c.direct {
 		return nil, nil
 	}
@@ -47,7 +51,9 @@ func (p *Pipeline) route(l *lane, c *call, following bool) (*forward.Link, error
 		if silent, overdue := p.node.HeadSilent(l.chain); overdue {
 			return nil, chain.ErrMemberMissing
 		} else if silent {
-			return nil, errAwaitHead
+			l.noteTrouble(p.now)
+			p.wakeBy(p.now + retryPause)
+			return nil, errNotYet
 		}
 	}
 	v := p.node.View(l.chain)
