@@ -18,6 +18,7 @@ type commands struct {
 	Verify  verifyCommand   `cmd:"" help:"Compare each chain's replicas, while they serve."`
 	Feed    feedCommand     `cmd:"" help:"Print every chain's committed changes as JSON lines, and wait for more."`
 	Tag     tagCommands     `cmd:"" help:"List, export or erase the keys of one hash tag, such as a player's."`
+	Purge   purgeCommand    `cmd:"" help:"Have every node rewrite its files without the data that has been erased."`
 	Certs   certsCommand    `cmd:"" help:"Make a certificate authority, and credentials for machines and operators."`
 	User    userCommand     `cmd:"" help:"Make a line of the users file, with a hashed password."`
 	Version versionCommand  `cmd:"" help:"Print the release, and the versions of its formats."`

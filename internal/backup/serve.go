@@ -28,7 +28,7 @@ type Replica interface {
 
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
 // Snapshots go out at the given pace.
-func Serve(ctx context.Context, conn net.Conn, pace *pacer.Stream, replicaOf func(view.ChainID) Replica) error {
+func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.Stream, replicaOf func(view.ChainID) Replica) error {
 	for {
 		var r request
 		if err := peer.ReadJSON(conn, &r); err != nil {
@@ -44,6 +44,8 @@ func Serve(ctx context.Context, conn net.Conn, pace *pacer.Stream, replicaOf fun
 		var answer reply
 		var err error
 		switch replica := replicaOf(r.Chain); {
+		case r.Action == actPurge:
+			answer.Purge, err = purge(ctx, conn, disk, replicaOf)
 		case replica == nil:
 			err = chain.ErrElsewhere
 		case r.Action == actSnapshot:

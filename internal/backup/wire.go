@@ -1,4 +1,4 @@
-// Package backup is `picket backup`, `restore` and `verify`: both the command's
+// Package backup is `picket backup`, `restore`, `verify` and `purge`: both the command's
 // side and the node's. docs/backup.md describes them for operators.
 package backup
 
@@ -27,6 +27,8 @@ const (
 	actRenew  action = "renew"
 	actResume action = "resume"
 
+	// actPurge has the node rewrite its files without deleted data. It names no chain.
+	actPurge action = "purge"
 	// actInspect asks the head whether actSeal would succeed.
 	actInspect action = "inspect"
 	// actSeal begins a restore, which closes the chain to clients.
@@ -52,6 +54,7 @@ type reply struct {
 	Seq         view.Seq       `json:"seq,omitempty"`
 	Digest      string         `json:"digest,omitempty"`
 	Restoration kv.Restoration `json:"restoration,omitzero"`
+	Purge       nodePurged     `json:"purge,omitzero"`
 }
 
 // refusal is an error that crosses the wire.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -38,6 +39,10 @@ func (h applied) Entries(from view.Seq) []kv.Entry {
 
 // FeedSize is what the feeds of all chains take on disk.
 func (s *Store) FeedSize() int64 { return s.feed.Size() }
+
+// FeedStays is the longest that the feed's files hold on to a change. A copy of it that is made
+// at the last moment shares a file with new changes, and stays as long as they do.
+func (s *Store) FeedStays() time.Duration { return s.opts.Feed.Retention * 17 / 8 }
 
 // WriteCopy streams all that a new replica needs: a snapshot, and then the feed that leads up to it.
 func (c *Chain) WriteCopy(w io.Writer) error {

@@ -20,6 +20,7 @@ import (
 type pinned struct {
 	store  *Store
 	tables *engine.Snapshot
+	closed func()
 	unpin  func() // the blob files
 	at     view.Position
 }
@@ -30,12 +31,13 @@ func (c *Chain) pin() *pinned {
 	defer c.writing.Unlock()
 	c.writeBackLocked()
 	s := c.store
-	return &pinned{store: s, unpin: s.blobs.PinPresent(), tables: s.engine.Snapshot(c.id), at: c.checkpoint.Position}
+	return &pinned{store: s, closed: s.notePin(), unpin: s.blobs.PinPresent(), tables: s.engine.Snapshot(c.id), at: c.checkpoint.Position}
 }
 
 func (p *pinned) close() {
 	p.tables.Close()
 	p.unpin()
+	p.closed()
 }
 
 // chunks passes every field to use, in order, as batches of Puts. Equal states give equal chunks.

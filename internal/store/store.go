@@ -115,6 +115,9 @@ type Store struct {
 	replacedBytes     atomic.Int64 // of the tables, by Install and Drop, since they were last compacted
 	stopUpkeep        func()       // and wait for that
 
+	purging sync.Mutex
+	pins    sync.Map // has a channel for each pinned state, which is closed with it
+
 	mu       sync.Mutex
 	identity identity
 	chains   map[view.ChainID]*Chain

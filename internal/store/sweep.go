@@ -37,9 +37,10 @@ type census struct{ sizes, live map[blob.FileID]int64 }
 
 // sweepPlan is how one sweep goes about its work.
 type sweepPlan struct {
-	recent  bool    // the last sweep's census will do
-	garbage float64 // the share that it may leave
-	maxMove int64   // bounds the room that it takes before it frees any
+	recent  bool                  // the last sweep's census will do
+	garbage float64               // the share that it may leave
+	maxMove int64                 // bounds the room that it takes before it frees any
+	only    map[blob.FileID]int64 // if set, it takes no other files
 	walk    *pacer.Stream
 	// moveRate is given how many bytes the sweep has to move in all.
 	moveRate func(total int64) pacer.Rate
@@ -159,7 +160,8 @@ func (s *Store) countLive(ctx context.Context, chains []*Chain, walk *pacer.Stre
 
 // chooseVictims picks the emptiest files, until what is left has little enough garbage, or the plan allows no more moves.
 func chooseVictims(files census, plan sweepPlan) (victims map[blob.FileID]bool, toMove int64, enough bool) {
-	sizes, live := files.sizes, files.live
+	sizes, live := maps.Clone(files.sizes), files.live
+	maps.DeleteFunc(sizes, func(id blob.FileID, _ int64) bool { _, named := plan.only[id]; return plan.only != nil && !named })
 	var total, garbage int64
 	for id, size := range sizes {
 		total, garbage = total+size, garbage+size-live[id]

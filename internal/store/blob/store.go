@@ -301,6 +301,17 @@ func (s *Store) Finished() map[FileID]int64 {
 	return sizes
 }
 
+// Sizes returns the sizes of all the files, whether or not they are finished or retired.
+func (s *Store) Sizes() map[FileID]int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sizes := map[FileID]int64{}
+	for id, f := range s.allFiles() {
+		sizes[id] = f.size
+	}
+	return sizes
+}
+
 // Has reports whether a file exists.
 func (s *Store) Has(id FileID) bool { return s.allFiles()[id] != nil }
 

@@ -2,9 +2,14 @@ package engine
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // FlushAtPace is Flush for a caller that can wait. It reports whether that ended before ctx did.
@@ -64,4 +69,40 @@ func stepEnds(level []pebble.SSTableInfo) (ends [][]byte) {
 		size += table.Size
 	}
 	return ends
+}
+
+// Purge rewrites every table, unless ctx ends first. Compact leaves a table alone once it has reached the last
+// level, and one that was written while a Snapshot was open may have taken deleted values there.
+func (e *Engine) Purge(ctx context.Context) {
+	e.Flush()
+	e.Compact(ctx)
+	levels, err := e.db.SSTables()
+	e.check(err)
+	for _, table := range levels[len(levels)-1] {
+		// A tombstone within a table's range makes the next compaction rewrite it. No real key is this long.
+		e.check(e.db.Delete(slices.Concat(table.Smallest.UserKey, make([]byte, 8<<10)), pebble.NoSync))
+	}
+	e.Flush()
+	e.Compact(ctx)
+	e.awaitRemoval(ctx)
+}
+
+// awaitRemoval waits for Pebble to remove the files of the tables that it has replaced so far.
+func (e *Engine) awaitRemoval(ctx context.Context) {
+	names, err := e.opts.FS.List(e.opts.Dir)
+	e.check(err)
+	for _, name := range names {
+		for strings.HasSuffix(name, ".sst") && e.isObsolete(name) && wait.Sleep(ctx, 10*time.Millisecond) {
+		}
+	}
+}
+
+// isObsolete reports whether a file is there, and no table is in it. One that is still being written counts.
+func (e *Engine) isObsolete(name string) bool {
+	levels, err := e.db.SSTables()
+	e.check(err)
+	_, err = e.opts.FS.Stat(e.opts.FS.PathJoin(e.opts.Dir, name))
+	return err == nil && !slices.ContainsFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool {
+		return table.BackingSSTNum.String()+".sst" == name
+	})
 }

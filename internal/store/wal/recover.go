@@ -54,7 +54,7 @@ func (l *Log) recover() error {
 		number = segments[len(segments)-1].number + 1
 	}
 	w.full, w.frame.number = segments[:used:used], r.lastFrame
-	if w.current, err = prepareSegment(o, number, o.segmentSizeAfter(0), segments[used:]); err != nil {
+	if w.current, err = prepareSegment(o, number, o.segmentSizeAfter(0), segments[used:], true); err != nil {
 		return err
 	}
 	w.noteOldestFull()

@@ -53,11 +53,12 @@ func (c *Chain) needs(s segment, flushed disk.Checkpoint) bool {
 
 func (w *writer) prepareSpare(retired []segment, flush bool) {
 	o, after := w.log.opts, w.current.segment
+	recycle := len(retired) > 0 && retired[len(retired)-1].number > w.unrecycled.Load()
 	go func() {
 		if flush {
 			o.Tables.Flush()
 		}
-		next, err := prepareSegment(o, after.number+1, o.segmentSizeAfter(after.size), retired)
+		next, err := prepareSegment(o, after.number+1, o.segmentSizeAfter(after.size), retired, recycle)
 		o.Check(err)
 		w.spare <- spare{next, o.Tables.Flushed()}
 	}()
@@ -70,17 +71,21 @@ func (w *writer) expired(chains []*Chain) int {
 		total += int64(s.size)
 	}
 	for i, s := range w.full {
-		held := func(c *Chain) bool {
-			seq, ok := c.index.lastIn(s.number)
-			return ok && c.holds.need(seq)
-		}
-		owed := total <= limit || total <= heldLogFactor*limit && slices.ContainsFunc(chains, held)
+		held := func(c *Chain) bool { return c.isHeld(s.number) }
+		wanted := total <= limit && s.number > w.purged.Load()
+		owed := wanted || total <= heldLogFactor*limit && slices.ContainsFunc(chains, held)
 		if owed && !isVoid(s.number, chains) {
 			return i
 		}
 		total -= int64(s.size)
 	}
 	return len(w.full)
+}
+
+// isHeld reports whether a learner is owed any of the chain's entries in the segments up to this one.
+func (c *Chain) isHeld(segment uint32) bool {
+	seq, ok := c.index.lastIn(segment)
+	return ok && c.holds.need(seq)
 }
 
 // isVoid reports whether no chain has an entry in the segments up to this one.
@@ -92,6 +97,7 @@ func isVoid(segment uint32, chains []*Chain) bool {
 }
 
 func (w *writer) noteOldestFull() {
+	w.currentNumber.Store(w.current.number)
 	if len(w.full) > 0 {
 		w.oldestFull.Store(w.full[0].number)
 	} else {

@@ -68,15 +68,15 @@ type openSegment struct {
 	used int
 }
 
-// prepareSegment makes a segment out of the last of the retired ones, if any, and
+// prepareSegment makes a segment out of the last of the retired ones, if it may recycle that, and
 // deletes the others. Every block of it has been written before, so that its
 // syncs carry no metadata and need not wait for the file system's journal.
-func prepareSegment(o Options, number uint32, size int, retired []segment) (*openSegment, error) {
+func prepareSegment(o Options, number uint32, size int, retired []segment, recycle bool) (*openSegment, error) {
 	s := &openSegment{segment: segment{segmentID: segmentID{number, rand.Uint32()}}}
 	path, dir := o.segmentPath(s.segmentID), o.Dir
 	for i, old := range retired {
 		var err error
-		if i < len(retired)-1 {
+		if i < len(retired)-1 || !recycle {
 			err = o.FS.Remove(o.segmentPath(old.segmentID))
 		} else {
 			err, s.size = o.FS.Rename(o.segmentPath(old.segmentID), path), old.size&^(pageSize-1)
@@ -91,7 +91,7 @@ func prepareSegment(o Options, number uint32, size int, retired []segment) (*ope
 		return nil, err
 	}
 	bypassPageCache(s.file)
-	if err = s.growTo(size); err == nil && len(retired) == 0 {
+	if err = s.growTo(size); err == nil && (len(retired) == 0 || !recycle) {
 		err = disk.SyncDir(o.FS, dir)
 	}
 	if err != nil {

@@ -30,7 +30,9 @@ type writer struct {
 	queue *queue[job]
 	timer syncTimer
 	// oldestFull is the number of the oldest full segment, or 0.
-	oldestFull atomic.Uint32
+	oldestFull, currentNumber atomic.Uint32
+	// The segments up to these are not to be recycled, and not to be kept for anyone: see purge.go.
+	unrecycled, purged atomic.Uint32
 
 	full    []segment // oldest first
 	current *openSegment

@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Purged says what has left the disks of the nodes that were purged.
+type Purged struct {
+	Nodes int
+	// Began is on the command's clock. What had been deleted by then is in none of the logs, tables and blob files.
+	Began time.Time
+	// Horizon is the time before which every chain had forgotten its UUIDv7 request IDs, and with them their replies (W6).
+	Horizon time.Time
+	// FeedGone is when the feed's files will have lost that data too.
+	FeedGone time.Time
+	// Failures has an error for each node that was not purged.
+	Failures []error
+}
+
+// Purge has every node rewrite its files without the data that has been deleted. One that fails does not stop the others.
+func Purge(ctx context.Context, options Options) (*Purged, error) {
+	began := time.Now()
+	c, err := connect(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+	nodes, result := c.status.Load().Nodes, &Purged{Began: began, Horizon: began}
+	progress := Progress{Stage: "purging", Total: int64(len(nodes))}
+	c.report(progress)
+	progress.Done = 1
+
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(max(c.Parallel, 1))
+	for _, node := range nodes {
+		group.Go(func() error {
+			defer c.report(progress)
+			answer, err := c.ask(ctx, node.Name, request{Action: actPurge})
+			mu.Lock()
+			defer mu.Unlock()
+			result.add(answer.Purge, err)
+			return nil
+		})
+	}
+	group.Wait()
+	return result, ctx.Err()
+}
+
+func (p *Purged) add(node nodePurged, err error) {
+	if err != nil {
+		p.Failures = append(p.Failures, err)
+		return
+	}
+	p.Nodes++
+	if node.Horizon.Before(p.Horizon) {
+		p.Horizon = node.Horizon
+	}
+	if gone := time.Now().Add(node.FeedStays); gone.After(p.FeedGone) {
+		p.FeedGone = gone
+	}
+}
+
+// nodePurged is a node's answer to actPurge.
+type nodePurged struct {
+	Horizon   time.Time     `json:"horizon"`
+	FeedStays time.Duration `json:"feed_stays"`
+}
+
+// purge first makes sure that each of the node's chains has applied every erasure that has been acknowledged.
+func purge(ctx context.Context, conn net.Conn, disk *store.Store, replicaOf func(view.ChainID) Replica) (nodePurged, error) {
+	done := nodePurged{Horizon: time.Now(), FeedStays: disk.FeedStays()}
+	err := whileWorking(ctx, conn, func(ctx context.Context) error {
+		for _, id := range disk.Chains() {
+			replica := replicaOf(id)
+			if replica == nil {
+				return errors.New("it has not joined the cluster yet")
+			}
+			if _, err := admit(ctx, replica); err != nil {
+				return fmt.Errorf("its copy of chain %d may be out of date (%w)", id, err)
+			}
+			state := replica.Disk().Read()
+			horizon, damage := command.Horizon(state), state.Err()
+			if state.Close(); damage != nil {
+				return damage
+			} else if horizon.Before(done.Horizon) {
+				done.Horizon = horizon
+			}
+		}
+		return disk.Purge(ctx)
+	})
+	return done, err
+}
+
+// whileWorking shows signs of life until work returns, and so also learns if the command has gone.
+func whileWorking(ctx context.Context, conn net.Conn, work func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- work(ctx) }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(workingEvery):
+			if respond(conn, reply{Working: true}, nil) != nil {
+				cancel()
+			}
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// purgePoll is how often a purge looks again at what it is waiting for.
+const purgePoll = 200 * time.Millisecond
+
+var errNoRoomToPurge = errors.New("the disk has no room to rewrite its blob files, or they are damaged")
+
+// Purge rewrites the store's files without what had been deleted or overwritten when it was called. Left to
+// itself, the store drops such data only when it needs the room, which may be never. The feed keeps to its own limits.
+//
+// It waits for the snapshots that are under way, since they may still show that data.
+func (s *Store) Purge(ctx context.Context) error {
+	s.purging.Lock()
+	defer s.purging.Unlock()
+	oldLog := s.log.Cut()
+	s.writeBackAll()
+	s.blobs.Finish()
+	oldBlobs := s.blobs.Sizes()
+	for _, closed := range s.openPins() {
+		select {
+		case <-closed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if err := s.purgeBlobs(ctx, oldBlobs); err != nil {
+		return err
+	}
+	s.engine.Purge(ctx)
+	// The log comes last, so that a replica which is only just behind still finds what it lacks.
+	for !s.log.Purge(oldLog) && wait.Sleep(ctx, purgePoll) {
+	}
+	return errors.Join(ctx.Err(), s.opts.FS.RemoveAll(s.opts.path(damagedDir)))
+}
+
+// purgeBlobs removes those of the files that have any garbage.
+func (s *Store) purgeBlobs(ctx context.Context, files map[blob.FileID]int64) error {
+	if err := s.awaitFinished(ctx, files); err != nil {
+		return err
+	}
+	live := s.countLive(ctx, s.allChains(), s.planSweep(0).walk)
+	maps.DeleteFunc(files, func(id blob.FileID, size int64) bool { return live[id] == size })
+	for len(files) > 0 {
+		plan, before := s.planSweep(0), len(files)
+		plan.garbage, plan.maxMove, plan.only = 0, s.Space().Free/4, files
+		s.sweep(ctx, plan)
+		if err := s.awaitFinished(ctx, files); err != nil {
+			return err
+		} else if len(files) == before {
+			return errNoRoomToPurge
+		}
+	}
+	return ctx.Err()
+}
+
+// awaitFinished drops from the files those that have been removed, and waits until a sweep could take any of the rest.
+// It cannot while a copy is being received into one, or a reader pins one that has been retired.
+func (s *Store) awaitFinished(ctx context.Context, files map[blob.FileID]int64) error {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = purgePoll {
+		s.removeRetired()
+		maps.DeleteFunc(files, func(id blob.FileID, _ int64) bool { return !s.blobs.Has(id) })
+		finished := s.blobs.Finished()
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(files)), func(id blob.FileID) bool { _, ok := finished[id]; return !ok }) {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// notePin returns what to call once the pinned state has been closed.
+func (s *Store) notePin() (unpin func()) {
+	closed := make(chan struct{})
+	s.pins.Store(closed, true)
+	return func() {
+		s.pins.Delete(closed)
+		close(closed)
+	}
+}
+
+func (s *Store) openPins() (open []chan struct{}) {
+	for closed := range maps.Collect(s.pins.Range) {
+		open = append(open, closed.(chan struct{}))
+	}
+	return open
+}

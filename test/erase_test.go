@@ -1,0 +1,122 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func filesWith(dir, text string) (paths []string) {
+	filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(text)) {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths
+}
+
+func TestAnErasedPlayerLeavesBackupsAndDisks(t *testing.T) {
+	const secret = "Ada Lovelace of Ockham"
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 2, Replicas: 3, RequestRetention: 10 * time.Second},
+		Prepare: func(p *cluster.Process) {
+			if p.Role == cluster.Node {
+				p.Argv = append(p.Argv, "--feed-retention=2s")
+			}
+		}})
+	ctx, store := clustertest.Context(t), dial(t, c)
+	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.NodeAddrs(), ReadOnly: true})
+	defer stock.Close()
+	tag := func(action string) string {
+		return run(t, clustertest.Binary(t), "tag", action, "{p:1}", "--addr", c.NodeAddrs()[0])
+	}
+
+	t.Run("an export is of one instant", func(t *testing.T) {
+		writing, stop := context.WithCancel(ctx)
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		defer stop()
+		for range 4 {
+			writers.Go(func() {
+				for writing.Err() == nil {
+					store.Commit(writing, client.NewTxn().IncrBy("{p:2}:a", 1).IncrBy("{p:2}:b", 1).IncrBy("{p:2}:c", 1))
+				}
+			})
+		}
+		for range 200 {
+			changes, err := store.ExportTag(ctx, "{p:2}")
+			if must(t, err); len(changes) > 0 && (len(changes) != 3 || !slices.Equal(changes[0].Args, changes[2].Args)) {
+				t.Fatalf("it has part of a TXN: %v", changes)
+			}
+		}
+	})
+
+	must(t, stock.Set(ctx, "{p:1}:name", secret, 0).Err())
+	must(t, stock.Set(ctx, "{p:1}:save", strings.Repeat(secret, 5000), time.Hour).Err())
+	must(t, stock.HSet(ctx, "{p:1}:friends", secret, 1).Err())
+	must(t, stock.XAdd(ctx, &redis.XAddArgs{Stream: "{p:1}:ledger", ID: "1-1", Values: []string{"to", secret}}).Err())
+	if got := strings.Fields(tag("list")); len(got) != 4 {
+		t.Errorf("the list is %q", got)
+	}
+	if got := tag("export"); !strings.Contains(got, fmt.Sprintf(`["XADD","{p:1}:ledger","1-1","to",%q]`+"\n", secret)) || !strings.Contains(got, "PEXPIREAT") {
+		t.Errorf("the export is %.500s", got)
+	}
+	if got, err := stock.Do(ctx, "TAGEXPORT", "{p:1}").Slice(); len(got) != 5 {
+		t.Errorf("a stock client's export has %d commands: %v", len(got), err)
+	}
+	txns := []*client.Txn{client.NewTxnWithID("for-good"), client.NewTxn()}
+	for _, txn := range txns {
+		_, err := store.Commit(ctx, txn.Do("SET", "{p:1}:name", secret, "GET"))
+		must(t, err)
+	}
+
+	if keys, err := store.EraseTag(ctx, "{p:1}"); keys != 4 || err != nil {
+		t.Fatalf("it erased %d keys: %v", keys, err)
+	}
+	for _, txn := range txns {
+		if _, err := store.Commit(ctx, txn); !errors.Is(err, client.ErrIDErased) {
+			t.Errorf("a repeat of %s got %v", txn.ID(), err)
+		}
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	if picket(t, c, "backup", backup); len(filesWith(backup, secret)) > 0 {
+		t.Error("a backup has the erased data")
+	}
+	if got := tag("export") + tag("erase"); !strings.HasPrefix(got, "erased 0 keys") {
+		t.Errorf("what is left: %s", got)
+	}
+
+	eventually(t, func(ctx context.Context) error {
+		if _, err := store.Commit(ctx, txns[1]); !errors.Is(err, client.ErrIDExpired) {
+			return fmt.Errorf("the timed ID is not forgotten yet: %v", err)
+		}
+		return nil
+	})
+	if len(filesWith(c.Config().Dir, secret)) == 0 {
+		t.Fatal("the data has left the disks by itself")
+	}
+	t.Log(picket(t, c, "purge"))
+	eventually(t, func(context.Context) error {
+		if paths := filesWith(c.Config().Dir, secret); len(paths) > 0 {
+			return fmt.Errorf("the erased data is still in %v", paths)
+		}
+		return nil
+	})
+	picket(t, c, "verify")
+}
