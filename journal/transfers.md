@@ -42,9 +42,21 @@ Both were found by thinking through a restore, before any code ran.
 A backup can still hold half of a transfer that began and ended while it was taken. One cut across all chains would mend that with no pause, but every chain's snapshot would stay pinned
 for the hours that a full backup takes, and the death of one source would spoil it all. So `backup --pause-transfers` stops deliveries instead. It is not the default, since at 2 TB that is hours without a trade.
 
+## A drop that did not sell out
+
+The `sell-out` drill passed once, and then on a busier machine ended with 96 sold and 4 left. Nothing was lost. Its claims started at the drop, and 39 in 40 could not pay.
+At 833 claims a second and 40 ms each, some 30 units were always on their way to a refund, so near the end those who could pay found none, and were refused for good.
+The docs had already told users to start at the player for that reason, which was a way round a defect and no cure.
+
+Now the home chain counts what pending transfers hold of each key, and a transfer that lacks only that gets `TRYAGAIN`. It holds nothing while it waits, so there can be no deadlock.
+The away half must not wait in the same way: two players who each hold what the other asks for would wait for ever. The drill is unchanged.
+
+It has since sold exactly 100 in three runs of three, on overbooked cores (load averages of 160 to 270, one run on two cores). The price is time: the last units go round until a claimant who can pay gets each,
+so with the drop as home the slowest claim took 14 to 25 s, against under 2 s with the player as home.
+
 ## Measured
 
-On a 32-core machine that was busy with other work (load average about 25), so the times are rough. One run of `picket-lab drill sell-out --seed 1`: 7 nodes, 64 chains,
+On a 32-core machine that was busy with other work (load average about 25), so the times are rough. One run of `picket-lab drill sell-out --seed 1`, before that change: 7 nodes, 64 chains,
 8,000 claims of which one in 40 can pay, and the head of the drop's chain killed after 2 s.
 
 | Home | Sold | Claims a minute | A sale, at the median | The slowest claim |

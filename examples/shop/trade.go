@@ -58,8 +58,8 @@ func (s Shop) OpenDrop(ctx context.Context, drop Item, units int64) error {
 	return err
 }
 
-// BuyDrop sells a player one unit of a drop. It starts at the player, so a
-// unit leaves the stock only for someone who has paid, and "sold out" is always true.
+// BuyDrop sells a player one unit of a drop. It starts at the player, so
+// those who cannot pay never reach the stock, or hold up those who can.
 func (s Shop) BuyDrop(ctx context.Context, order, player string, drop Item) error {
 	return explain(s.Store.Transfer(ctx, client.NewTransferWithID(tag(player), "order:"+order).
 		Give(wallet(player), takings(drop), drop.Price).

@@ -47,8 +47,11 @@ func (x *execution) take(t *transfer) result {
 	stored, known := x.state.Get(t.receiptKey, nil)
 	if !known {
 		outcome := x.runHalf(func() error { return x.takeAtHome(t) }, outcomePending)
-		if outcome.is(outcomePending) {
+		if outcome.is(failure(errInEscrow)) { // That passes, so it must not spend the ID.
+			return outcome
+		} else if outcome.is(outcomePending) {
 			x.post(t)
+			x.changeEscrow(t, +1)
 		}
 		stored = x.putOutcome(t, outcome)
 	}
@@ -120,7 +123,10 @@ func (x *execution) runLeg(l *leg) error {
 	var refusal string
 	switch {
 	case l.leaving && g.held(x, l.key, g.item) < g.amount:
-		refusal = "has too little to take"
+		// Away it cannot wait, since it holds goods itself, for which the others may be waiting.
+		if refusal = "has too little to take"; l.atHome && x.mayGetEnough(l) {
+			return errInEscrow
+		}
 	case l.leaving && g.runsOut(x, l.key):
 		refusal = "cannot take what has a deadline"
 	case g.runsOut(x, l.key):
@@ -193,6 +199,7 @@ func (x *execution) settle(t *transfer) result {
 	if succeeded { // Somebody may have spoiled a stream since. That costs the lines alone.
 		x.runHalf(func() error { return x.runLegs(t.home.legs, (*leg).isLine) }, okay)
 	}
+	x.changeEscrow(t, -1)
 	x.draft.add(kv.Op{Kind: kv.Delete, Key: outboxKey, Field: t.number.field()})
 	if !expired(x.state, t.receiptKey) {
 		x.putOutcome(t, t.outcome)

@@ -51,6 +51,7 @@ const (
 	ExecApplied
 	WatchAcrossHeads
 	LongWriteAcrossViews
+	AwaitedRefund
 	Refunded
 	PaidBeside
 	TransferTakenOver
@@ -114,6 +115,7 @@ var stateNames = [states]string{
 	WatchAcrossHeads:         "the head changed between a WATCH and its EXEC",
 	LongWriteAcrossViews:     "the view changed while a long write ran",
 	IDExpired:                "a request ID was refused as too old (W6)",
+	AwaitedRefund:            "a transfer was put off, since a refund might bring its goods back (T1)",
 	Refunded:                 "a transfer was refused, and refunded (T4)",
 	PaidBeside:               "goods did not fit their key, and were paid beside it (T5)",
 	TransferTakenOver:        "a new head took up a transfer that was under way (T2)",

@@ -87,6 +87,8 @@ func (o *oracle) send(request *command.Request, answered func(reply []byte)) {
 func (tr *trade) send() {
 	tr.home.send(tr.request, func(reply []byte) {
 		switch {
+		case bytes.HasPrefix(reply, []byte("-TRYAGAIN")):
+			tr.home.reach(AwaitedRefund)
 		case bytes.HasPrefix(reply, []byte("+PENDING")), bytes.HasPrefix(reply, []byte("-IDEXPIRED")):
 		case tr.outcome != nil && !bytes.Equal(reply, tr.outcome):
 			tr.home.fail(AtMostOnce, "%s was answered %q, and then %q", tr.id, tr.outcome, reply)
