@@ -39,6 +39,7 @@ type Options struct {
 	CacheBytes         int64
 	Feed               feed.Limits
 	CopyBytesPerSecond int64
+	WriteWindow        int // see server.Options
 
 	Network transport.Network // to other nodes and the managers
 	FS      vfs.FS            // nil for the real one
@@ -138,7 +139,8 @@ func Run(ctx context.Context, options Options) error {
 		Dir: n.Dir, Traffic: n.trafficMeter(),
 	})
 	n.courier = transfer.NewCourier(n.Info.Name, n, n.Logger)
-	n.server = server.New(server.Options{Name: n.Info.Name, Zone: n.Info.Zone, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users})
+	n.server = server.New(server.Options{Name: n.Info.Name, Zone: n.Info.Zone, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users,
+		WriteWindow: n.WriteWindow})
 
 	var stop context.CancelFunc
 	n.ctx, stop = context.WithCancel(context.WithoutCancel(ctx))

@@ -43,6 +43,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// MaxClients limits the connections on the client ports together. The default is their share of the open files.
 	MaxClients int
+	// WriteWindow is how many bytes of writes busy clients may have under way together. The default is pipeline.WriteWindow.
+	WriteWindow int
 	// TLS, if set, is required on the client ports.
 	TLS *tls.Config
 	// Users, if set, makes clients authenticate.
@@ -77,7 +79,7 @@ func New(options Options) *Server {
 		Options: options,
 		node:    node,
 		loop:    eventloop.New(),
-		shared:  pipeline.NewShared(node, options.Logger),
+		shared:  pipeline.NewShared(node, cmp.Or(options.WriteWindow, pipeline.WriteWindow), options.Logger),
 		conns:   map[*conn]struct{}{},
 		closed:  traffic.NewStats(),
 	}

@@ -2,7 +2,7 @@ package drill
 
 import (
 	"context"
-	"maps"
+	"strings"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
@@ -27,7 +27,6 @@ var overload = Drill{
 			r.beside("the flood", func() {
 				result = r.flood(15*time.Second, func(c *workload.Config) { c.Rate = 2 * capacity })
 			})
-			expectNoRefusal(r, result)
 			return result
 		}
 		result := offer()
@@ -72,21 +71,26 @@ func (r *run) flood(length time.Duration, shape func(*workload.Config)) *workloa
 	config := r.workloadConfig()
 	config.Seed, config.ReadsPerWrite, config.Duration = 1+r.random.Uint64N(1<<48), 2, length
 	shape(&config)
+	var end time.Time
+	var served history.Finding
+	config.OnError = func(f workload.Failure) { served.Case(isOwnDoing(f, end), "%s at %s: %s", f.Kind, f.Node, f.Error) }
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
 	players, err := workload.Load(ctx, r.store, config)
 	r.must(err)
 	r.players = append(r.players, players)
+	end = time.Now().Add(config.Warmup + length)
 	result := players.Drive(ctx)
+	served.Cases += int(result.Operations)
+	addCases(r.claim(history.Recovers, "the flood itself gets no error"), &served)
 	r.event(cure, "the flood is over: %.0f operations a second were served", result.OpsPerSecond)
 	return result
 }
 
-// expectNoRefusal allows only BACKLOG, which is the generator's own word for what it never sent.
-func expectNoRefusal(r *run, result *workload.Result) {
-	errors := maps.Clone(result.Errors)
-	maps.DeleteFunc(errors, func(kind string, _ int64) bool { return kind == "BACKLOG" })
-	r.claim(history.Recovers, "the flood itself gets no error").Case(len(errors) == 0, "%v", errors)
+// isOwnDoing tells the generator's word for what it never sent, and for what it abandoned when it closed its connections at the end.
+func isOwnDoing(f workload.Failure, end time.Time) bool {
+	kind, _, _ := strings.Cut(f.Error, " ")
+	return kind == workload.Backlog || f.At.After(end) && (kind == workload.Dropped || kind == workload.Timeout)
 }
 
 func expectPromptAnswers(r *run, since history.Time) {

@@ -17,7 +17,7 @@ const (
 	queueDivisor = 16
 	minQueue     = 32 << 10
 
-	// WriteWindow is how many bytes of writes a node has under way, beyond lightWrites for each client.
+	// WriteWindow is how many bytes of writes a node has under way by default, beyond lightWrites for each client.
 	// Any more would only queue at a disk, ahead of everyone's purchases.
 	WriteWindow = 512 << 10
 	lightWrites = 16 << 10
