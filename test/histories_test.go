@@ -136,6 +136,11 @@ func TestACopyWithWritesThatItsChainLacksIsKept(t *testing.T) {
 	picket(t, f.Cluster, "manager", "rebuild", "--lost", "n1,n2", "--accept-loss", "0-1")
 	f.expect(f.others[0], "new")
 	f.set("new")
+
+	// Now the other is the one that is kept aside.
+	startEach(t, f.first...)
+	awaitAdvice(t, f.Cluster, "entries that are on n1, n2")
+	f.expect(f.others[0], "new")
 }
 
 func TestGivingUpACopyEndsTheHalt(t *testing.T) {

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -40,6 +41,17 @@ func TestRebuildAfterEveryManagersDiskIsLost(t *testing.T) {
 		rebuild()
 	})
 	ledger.check()
+
+	// A call is repeated if its answer is slow, and must not then be told that there is nothing to rebuild.
+	wipeManagers()
+	request := control.RebuildRequest{ID: "twice", AcceptLoss: view.Chains{0, 1, 2, 3, 4, 5, 6, 7}}
+	for range 2 {
+		eventually(t, func(ctx context.Context) error {
+			leader, _ := leaderAndFollowers(t, c)
+			return c.Admin().Call(ctx, leader.Addr, control.RebuildPath, request, new(struct{}))
+		})
+	}
+	awaitWhole(t, c)
 
 	// Now everything stops too. One node returns on an old disk, and one never does.
 	stale, gone := c.Nodes()[0], c.Nodes()[1]

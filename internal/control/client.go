@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -71,6 +72,8 @@ type ReplaceRequest struct {
 
 // RebuildRequest has managers that know nothing take a cluster over from its nodes.
 type RebuildRequest struct {
+	// ID tells a repeat, whose first answer was lost, from a rebuild that is not needed. The client draws it.
+	ID string `json:"id"`
 	// Lost lists the nodes that are powered off or wiped. All others must report.
 	Lost []string `json:"lost,omitempty"`
 	// AcceptLoss must list every chain that may lose acknowledged writes.
@@ -123,6 +126,7 @@ func (c *Client) Replace(ctx context.Context, request ReplaceRequest) error {
 // Rebuild waits for every node, and then starts the recovery of every chain.
 // waiting is as for Init.
 func (c *Client) Rebuild(ctx context.Context, request RebuildRequest, waiting func(reason string)) error {
+	request.ID = rand.Text()[:8]
 	return c.command(ctx, RebuildPath, request, waiting)
 }
 

@@ -163,6 +163,9 @@ func (m *manager) replace(request control.ReplaceRequest, s *state, _ sight) (de
 }
 
 func (m *manager) rebuild(request control.RebuildRequest, s *state, v sight) (decision, error) {
+	if s.Group == s.Plan.Settings.Cluster+"-"+request.ID {
+		return decision{}, nil
+	}
 	if s.Plan.Initialized() {
 		return decision{}, control.Errorf(control.Invalid, "these managers know cluster %s, so there is nothing to rebuild", s.Plan.Settings.Cluster)
 	}
@@ -181,6 +184,6 @@ func (m *manager) rebuild(request control.RebuildRequest, s *state, v sight) (de
 		return d, err
 	}
 	// A new group, so that no old manager is let in, and no witness's old note counts.
-	d.Group, d.Witnesses = summaries[0].Settings.Cluster+"-"+randomID()[:4], m.chooseWitnesses(s, v)
+	d.Group, d.Witnesses = summaries[0].Settings.Cluster+"-"+request.ID, m.chooseWitnesses(s, v)
 	return d, nil
 }

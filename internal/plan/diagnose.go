@@ -86,10 +86,10 @@ func (c *draft) diagnose() Diagnosis {
 			}
 		}
 		return d
-	case len(c.Rivals) > 0:
-		return c.diagnoseRivals()
 	case c.needsRecovery():
 		return c.diagnoseRecovery()
+	case len(c.Rivals) > 0:
+		return c.diagnoseRivals()
 	case unheard == c.everyone():
 		return Diagnosis{Health: Unheard, Problem: "no member reports to the leader", WaitingFor: c.names(unheard),
 			Remedy: "start those nodes, or mend the network between them and the managers"}

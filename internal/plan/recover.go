@@ -43,7 +43,7 @@ func (c *draft) recover() {
 	c.Recovering, c.Learners, c.Heir = false, nil, ""
 	c.issue(0, members, fmt.Sprintf("recovered from the log of %s, which ends at %v", best.node.Name, best.log))
 	c.Chosen = c.View.Members[0]
-	c.noteGap(best.log, incomplete)
+	c.noteGap(best, incomplete)
 }
 
 // asked returns the nodes that may hold the newest write.

@@ -15,11 +15,14 @@ import (
 const keptGaps = 4
 
 // noteGap follows C3's choice of a log for the view that has just been issued.
-func (c *draft) noteGap(chosen view.Position, incomplete bool) {
+func (c *draft) noteGap(chosen offer, incomplete bool) {
 	// A gap that this log never got past belongs to a history that has now been given up.
-	c.Gaps = without(c.Gaps, func(g view.Gap) bool { return g.Until > chosen.View })
+	c.Gaps = without(c.Gaps, func(g view.Gap) bool { return g.Until > chosen.log.View })
+	if chosen.diverged {
+		c.Rivals = nil
+	}
 	if incomplete {
-		c.Gaps = append(c.Gaps[max(0, len(c.Gaps)+1-keptGaps):], view.Gap{After: chosen, Until: c.View.Number})
+		c.Gaps = append(c.Gaps[max(0, len(c.Gaps)+1-keptGaps):], view.Gap{After: chosen.log, Until: c.View.Number})
 	}
 }
 
