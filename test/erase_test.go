@@ -67,6 +67,17 @@ func TestAnErasedPlayerLeavesBackupsAndDisks(t *testing.T) {
 		}
 	})
 
+	t.Run("a large export comes whole", func(t *testing.T) {
+		const saves, size = 12, 1 << 20
+		for i := range saves {
+			must(t, stock.HSet(ctx, "{p:3}:saves", i, strings.Repeat("x", size)).Err())
+		}
+		changes, err := store.ExportTag(ctx, "{p:3}")
+		if must(t, err); len(changes) != saves || len(changes[saves-1].Args[1]) != size {
+			t.Errorf("it has %d commands", len(changes))
+		}
+	})
+
 	must(t, stock.Set(ctx, "{p:1}:name", secret, 0).Err())
 	must(t, stock.Set(ctx, "{p:1}:save", strings.Repeat(secret, 5000), time.Hour).Err())
 	must(t, stock.HSet(ctx, "{p:1}:friends", secret, 1).Err())

@@ -15,8 +15,9 @@ type changeList struct {
 	count int
 	// deadlines come last, since a command can give one only to what exists.
 	deadlines kv.Batch
-	trimmed   map[string]bool // streams
-	wholeKeys bool            // the Ops are all of each key, rather than a change to it
+	trimmed   map[string]bool         // streams
+	wholeKeys bool                    // the Ops are all of each key, rather than a change to it
+	afterEach func(out []byte) []byte // may take the finished commands away
 
 	// The last command has no header yet, since it may get more members.
 	name        string
@@ -123,7 +124,9 @@ func (l *changeList) words(words ...[]byte) {
 func (l *changeList) endCommand() {
 	if l.args > 0 {
 		l.out = slices.Insert(l.out, l.start, AppendArray(nil, l.args)...)
-		l.count, l.args = l.count+1, 0
+		if l.count, l.args = l.count+1, 0; l.afterEach != nil {
+			l.out = l.afterEach(l.out)
+		}
 	}
 }
 

@@ -86,14 +86,35 @@ func tagExport(x *execution, c call, _ Protocol, out []byte) []byte {
 	})
 	slices.SortFunc(keys, func(a, b []byte) int { return bytes.Compare(a[keyPrefixLen:], b[keyPrefixLen:]) })
 
-	start, changes := len(out), changeList{out: out, wholeKeys: true}
+	// The reply starts with the number of its commands, and may be too large to hold. So they are made twice.
+	size = 0
+	count := x.export(keys, nil, func(commands []byte) []byte {
+		if size += len(commands); size > pieceSize && x.sink != nil && !x.sink.MayTakeLong() {
+			x.fail(errSinkClosed)
+		}
+		return commands[:0]
+	}).count
+	return x.export(keys, AppendArray(out, count), x.spill).out
+}
+
+// export appends the commands that would build the keys, and passes the result through after each.
+func (x *execution) export(keys [][]byte, out []byte, afterEach func(out []byte) []byte) changeList {
+	changes := changeList{out: out, wholeKeys: true, afterEach: afterEach}
 	for _, key := range keys {
-		x.state.Fields(key, nil, func(field, value []byte) bool {
-			if x.countRead(len(field) + len(value)); x.err == nil {
-				changes.add(kv.Op{Kind: kv.Put, Key: key, Field: field, Value: value})
+		each := func(from byte, use func(op kv.Op) (more bool)) {
+			x.state.Fields(key, []byte{from}, func(field, value []byte) bool {
+				return x.err == nil && use(kv.Op{Kind: kv.Put, Key: key, Field: field, Value: value})
+			})
+		}
+		changes.addHeader(key[keyPrefixLen:], parseHeader(x.state.Get(key, nil)))
+		each(fieldDeadline+1, func(member kv.Op) bool { changes.add(member); return true })
+		each(fieldDeadline, func(op kv.Op) bool {
+			if op.Field[0] == fieldDeadline {
+				changes.addDeadline(op)
 			}
-			return x.err == nil
+			return op.Field[0] == fieldDeadline
 		})
 	}
-	return changes.finish(start)
+	changes.endCommand()
+	return changes
 }

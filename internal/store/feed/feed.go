@@ -51,6 +51,8 @@ type Options struct {
 const (
 	// blockBytes is what a chain gathers in memory, and about what one read of the disk brings.
 	blockBytes = 64 << 10
+	// usualEntries saves a block from growing step by step.
+	usualEntries = 64
 	// Files go whole, so each is to hold about this share of the bytes and of the time.
 	filesKept = 32
 	// maxFileBytes keeps the removal of one file quick.
@@ -121,7 +123,7 @@ func (s *Store) Chain(id view.ChainID) *Chain {
 }
 
 // Backlog is the size of the blocks that are overdue to be written.
-func (s *Store) Backlog() int64 { return max(s.backlog.Load()-disk.SyncBytes, 0) }
+func (s *Store) Backlog() int64 { return max(s.backlog.Load()-2*disk.SyncBytes, 0) }
 
 // Size is what the files counted for at the last Trim.
 func (s *Store) Size() int64 { return s.files.bytes.Load() }
@@ -186,7 +188,7 @@ func (s *Store) enqueue(b *block) {
 	s.mu.Lock()
 	s.queue = append(s.queue, b)
 	s.mu.Unlock()
-	if s.backlog.Add(int64(b.bytes)) >= disk.SyncBytes/4 {
+	if s.backlog.Add(int64(b.bytes)) >= disk.SyncBytes {
 		s.wake.Wake()
 	}
 }
@@ -265,7 +267,7 @@ func (c *Chain) Add(e kv.Entry, refs []blob.Ref) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.open == nil {
-		c.open = &block{chain: c.id, generation: c.generation}
+		c.open = &block{chain: c.id, generation: c.generation, entries: make([]kv.Entry, 0, usualEntries)}
 		c.blocks = append(c.blocks, c.open)
 	}
 	c.open.refs = append(c.open.refs, refs...)

@@ -1,0 +1,48 @@
+# The change feed: files of its own, which link to the saves
+
+**Decision.** A cursor is a position in the chain's log. Each replica keeps its applied entries in append-only files beside the log, bounded by age
+and size, and a new replica copies them. Large values are not written again: the feed has hard links to the store's blob files. Readers poll.
+
+## The problem
+
+A reader must go on from its cursor with no gap, on any replica, even after all five were replaced. And the main job, which reads no feed, must hardly pay for one.
+`docs/storage.md` had said that "a change feed can read the log, as learners do". That was the first wrong guess.
+
+## Where to keep it
+
+| Option | Verdict |
+|---|---|
+| The write-ahead log | Free, but a copied replica's log starts empty, so a paused reader falls off in any rolling replacement. It also takes 16 bytes of memory for each entry, is scanned whole at each start, and is written past the page cache. Reasoned; not built |
+| Rows in the chain's state | Snapshots would carry it for nothing. But every entry would go through Pebble's compactions, and backups and digests would have to leave it out. Reasoned; not built |
+| Files of its own, with whole entries | Built: `6e554de`. A third more bytes went to the device |
+| The same, with links to the blob files | **Chosen.** 4% more bytes |
+| Off unless asked for | Free, and what most databases do. But `picket feed` would then fail on a new user's `picket dev`, and history cannot be turned on afterwards |
+
+Measured with `bench/measure few-players`, with 5,000 players at 250,000 operations a second for 12 s, alternating with a build whose retention is 0.
+The machine was shared and overloaded, so latencies and CPU per operation varied by over 10% between like runs, and say nothing.
+
+| | MB written to the device, feed on | off |
+|---|---|---|
+| Whole entries | 2,949 and 2,858 | 2,123 and 2,242 |
+| With links | 2,184 and 2,164 | 2,079 and 2,080 |
+
+Saves are a tenth of the writes and four fifths of their bytes, which I had not weighed before the first measurement.
+In one CPU profile of a node at 150,000 operations a second (684 samples), gathering entries took 1.0% and writing them 0.7%.
+Blocks have had their room in advance since, which was not measured again.
+
+Links keep the two owners apart. The sweep knows nothing of the feed, and removes a file when the store is done with it. The price is that
+a link can hold a file of which the feed needs little, so such files count in full against `--feed-size`.
+
+## Smaller choices
+
+- **Retention is a node's flag, not the cluster's setting.** Those are fixed at `picket init`, and disks differ. Replicas then keep different amounts,
+  so a node that lacks a page asks the other members, and says `FELLOFF` only if all do. That also makes a damaged block, or one node's wrong clock, no reader's concern.
+- **No `BLOCK`.** A blocked command holds its connection, so following 400 chains would take 400 of them. Polls pipeline on one for each node.
+- **Changes are Redis commands.** Everyone can read them, `TAGEXPORT` shares the code, and one property test covers both: replay them, and compare.
+  That needed `DEL` to log one `Clear`. It used to delete a small collection field by field, to spare Pebble a range tombstone that records had already made needless.
+- **A page is a read like any other,** with the lease and the tail's answer. Committed entries would be true without them, but "you are up to date" would not.
+
+## What the checks found
+
+- The simulator's "no request twice" failed as soon as it met transfers, whose delivery and settlement both said `DONE`. A reader could not have told them apart. A delivery now says `DELIVERED`.
+- The `feed` drill wipes every disk in turn, and then reads each member's feed from its start.
