@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -58,7 +59,10 @@ func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
 		return nil, err
 	}
 	chains, _ := reply.AsInt64()
-	cursors := make([]Cursor, chains)
+	cursors := slices.Repeat([]Cursor{from}, int(chains))
+	if from == Oldest { // A real cursor for that would fall off before it could be used.
+		return cursors, nil
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxOpenPages)
 	for chain, key := range keysByChain(len(cursors)) {

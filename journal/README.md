@@ -45,6 +45,8 @@ Each keeps what was measured apart from what was only reasoned.
 - [scan](scan.md): which keys an address must return, when chains overlap and clients expect shards
 - [multi](multi.md): MULTI as one entry, and WATCH with no version in any key
 - [redis-commands](redis-commands.md): streams, fair random picks, and set algebra in bounded memory
+- [feed](feed.md): where the change feed is kept, so that it outlasts its replicas and writes no save twice
+- [erasing](erasing.md): finding one player's keys and stored replies, and getting them off the disks
 - [client-memory](client-memory.md): one budget for all connections, and whom to disconnect when it runs out
 - [go-client](go-client.md): why the Go client routes by itself
 - [security](security.md): two roles in certificates, and passwords for clients

@@ -70,6 +70,20 @@ func TestFeed(t *testing.T) {
 		expectIDs(t, got, ids)
 	})
 
+	t.Run("OLDEST is the oldest that any member has", func(t *testing.T) {
+		n1 := redis.NewClient(&redis.Options{Addr: c.NodeAddrs()[0]})
+		defer n1.Close()
+		entries := 0
+		for chain := range chains {
+			page, err := n1.Do(ctx, "PICKET", "FEED", chain, "OLDEST").Slice()
+			must(t, err)
+			entries += len(page[1].([]any))
+		}
+		if entries != len(ids) {
+			t.Errorf("it gave %d of %d entries", entries, len(ids))
+		}
+	})
+
 	t.Run("picket feed goes on where it stopped", func(t *testing.T) {
 		cursors := filepath.Join(t.TempDir(), "cursors.json")
 		feed := func() (ids []string, out string) {

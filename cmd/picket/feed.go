@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -81,7 +82,7 @@ func (c *feedCommand) Run(ctx context.Context) error {
 func (c *feedCommand) start(ctx context.Context, store *client.Client) (cursors []client.Cursor, err error) {
 	stored, err := os.ReadFile(c.Cursors)
 	if errors.Is(err, fs.ErrNotExist) {
-		return store.Cursors(ctx, client.Cursor(c.From))
+		return store.Cursors(ctx, client.Cursor(strings.ToUpper(c.From)))
 	} else if err == nil {
 		err = json.Unmarshal(stored, &cursors)
 	}

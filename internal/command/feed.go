@@ -35,6 +35,8 @@ var (
 // Feed is a parsed request for a page of a chain's change feed.
 type Feed struct {
 	Chain view.ChainID
+	// FromOldest says that the request has no cursor, and each replica would start at its own oldest entry.
+	FromOldest bool
 
 	// start finds the position to read from.
 	start func(kv.History) view.Position
@@ -55,12 +57,12 @@ func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 	f.stamp = uint32(xxhash.Sum64(binary.BigEndian.AppendUint16([]byte(cluster.Cluster), uint16(id))))
 	switch cursor := args[1]; {
 	case Is(cursor, "oldest"):
-		f.start = kv.History.Oldest
+		f.start, f.FromOldest = kv.History.Oldest, true
 	case Is(cursor, "newest"):
 		f.start = kv.History.Newest
 	default:
-		var at view.Position
-		if fmt.Sscanf(string(clip(cursor, 64)), "%d-%d-", &at.View, &at.Seq); f.cursor(at) != string(cursor) {
+		at := CursorPosition(cursor)
+		if f.cursor(at) != string(cursor) {
 			return Feed{}, ErrBadCursor
 		}
 		f.start = func(kv.History) view.Position { return at }
@@ -85,6 +87,12 @@ func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 
 func (f Feed) cursor(at view.Position) string {
 	return fmt.Sprintf("%d-%d-%08x", at.View, at.Seq, f.stamp)
+}
+
+// CursorPosition returns the position that a cursor starts with.
+func CursorPosition(cursor []byte) (at view.Position) {
+	fmt.Sscanf(string(clip(cursor, 64)), "%d-%d-", &at.View, &at.Seq)
+	return at
 }
 
 // Page appends the reply: the next cursor, the entries up to it, and how many more the chain has logged.

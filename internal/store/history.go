@@ -9,8 +9,12 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// feedRate is how many bytes a second all readers of the feed get together, while the disk has time for them.
-const feedRate = 256 << 20
+const (
+	// feedRate is how many bytes a second all readers of the feed get together, while the disk has time for them.
+	feedRate = 256 << 20
+	// maxFeedReads bounds the blocks that have been read, and wait to be counted against that rate.
+	maxFeedReads = 8
+)
 
 // History returns the chain's applied entries. Its methods may wait for the disk, but hold no lock meanwhile.
 func (c *Chain) History() kv.History { return applied{c} }
@@ -32,6 +36,8 @@ func (h applied) Oldest() view.Position {
 }
 
 func (h applied) Entries(from view.Seq) []kv.Entry {
+	h.store.readingFeed <- struct{}{}
+	defer func() { <-h.store.readingFeed }()
 	entries := h.feed.Entries(from)
 	h.store.feedReads.Wait(context.Background(), kv.SizeOf(entries))
 	return entries

@@ -103,10 +103,11 @@ type Store struct {
 	writeBacks writeBacks
 	chainCount atomic.Int64
 
-	pacer     pacer.Pacer
-	digests   *pacer.Stream
-	feedReads *pacer.Stream
-	space     space
+	pacer       pacer.Pacer
+	digests     *pacer.Stream
+	readingFeed chan struct{} // a semaphore
+	feedReads   *pacer.Stream
+	space       space
 
 	sweeping          sync.Mutex
 	census            census // guarded by sweeping
@@ -128,7 +129,7 @@ func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts.withDefaults(), chains: map[view.ChainID]*Chain{}}
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
 	s.digests = s.pacer.Stream(pacer.Fixed(digestRate))
-	s.feedReads = s.pacer.Stream(pacer.Fixed(feedRate))
+	s.feedReads, s.readingFeed = s.pacer.Stream(pacer.Fixed(feedRate)), make(chan struct{}, maxFeedReads)
 	var err error
 	if s.lock, err = lockFolder(s.opts); err != nil {
 		return nil, err

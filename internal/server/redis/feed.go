@@ -2,9 +2,12 @@ package redis
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"math"
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/server/backend"
@@ -31,18 +34,86 @@ func (s *Session) picketFeed(args [][]byte) error {
 		return err
 	}
 	v := s.node.View(feed.Chain)
+	nodes := v.Nodes()
 	switch {
-	case v.Names(s.node.Name):
-		if err := s.readFeed(feed); err != command.ErrFellOff || s.Direct {
-			return err
-		}
-	case len(v.Members) == 0:
+	case len(nodes) == 0:
 		return backend.ErrNoView
+	case s.Direct && v.Names(s.node.Name):
+		return s.readFeed(feed)
 	case s.Direct:
 		slot, _ := feed.Chain.Slots(s.node.Chains())
 		return s.node.Redirect(slot, s.fromNode())
 	}
-	return s.forwardFeed(v, append([][]byte{[]byte("picket"), []byte("feed")}, args...))
+	// This node is the cheapest to ask, and then the one to which it has a connection already.
+	for _, first := range []string{s.scanLink.node, s.node.Name} {
+		if i := slices.Index(nodes, first); i > 0 {
+			nodes = slices.Insert(slices.Delete(nodes, i, i+1), 0, first)
+		}
+	}
+	if feed.FromOldest {
+		return s.feedFromOldest(nodes, args)
+	}
+	return s.feedFromAny(nodes, args)
+}
+
+// feedFromAny appends the page of the first member that has it. Each keeps what its
+// own disk has room for, so a reader has fallen off only if all of them say so (F3).
+func (s *Session) feedFromAny(nodes []string, args [][]byte) error {
+	verdict := command.ErrFellOff
+	for _, node := range nodes {
+		switch err := s.feedFrom(node, args); err {
+		case nil, command.ErrBadCursor:
+			return err
+		case command.ErrFellOff:
+		default:
+			verdict = err
+		}
+	}
+	return verdict
+}
+
+// feedFromOldest appends the first page of the member whose feed reaches back the furthest.
+func (s *Session) feedFromOldest(nodes []string, args [][]byte) error {
+	best, oldest, start := "", view.Seq(math.MaxUint64), len(s.out)
+	for i := 0; i < len(nodes) && oldest > 0; i++ {
+		if err := s.feedFrom(nodes[i], [][]byte{args[0], args[1], []byte("count"), []byte("0")}); err != nil {
+			return err
+		}
+		cursor := bytes.SplitN(s.out[start:], []byte("\r\n"), 4)[2] // after the array's header, and its own
+		if at := command.CursorPosition(cursor); at.Seq < oldest {
+			best, oldest = nodes[i], at.Seq
+		}
+		s.out = s.out[:start]
+	}
+	err := s.feedFrom(best, args)
+	if err == command.ErrFellOff {
+		return errOldestGone
+	}
+	return err
+}
+
+const errOldestGone chain.TryAgain = "the feed's oldest entry went while it was being read"
+
+// feedFrom appends one member's page.
+func (s *Session) feedFrom(node string, args [][]byte) error {
+	if node == s.node.Name {
+		feed, _ := command.ParseFeed(args, s.node.Map().Settings)
+		return s.readFeed(feed)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), s.deadline-s.node.Uptime())
+	defer cancel()
+	switch reply, err := s.scanLink.ask(ctx, s.node, node, append([][]byte{[]byte("picket"), []byte("feed")}, args...)); {
+	case err != nil:
+		s.scanLink.close()
+	case reply[0] != '-':
+		s.out = append(s.out, reply...)
+		return nil
+	case bytes.HasPrefix(reply, []byte("-BADCURSOR")):
+		return command.ErrBadCursor
+	case bytes.HasPrefix(reply, []byte("-FELLOFF")):
+		return command.ErrFellOff
+	}
+	return backend.ErrNotPlaced
 }
 
 func (s *Session) readFeed(feed command.Feed) error {
@@ -51,36 +122,8 @@ func (s *Session) readFeed(feed command.Feed) error {
 	err := s.readChain(feed.Chain, func(kv.Reader) {
 		page, refusal = feed.Page(s.node.Replica(feed.Chain).History(), s.out)
 	})
-	if err == nil && refusal == nil {
+	if err = cmp.Or(err, refusal); err == nil {
 		s.out = page
 	}
-	if err != nil {
-		return err
-	}
-	return refusal
-}
-
-// forwardFeed passes on the page of the first other member that has it. Each keeps
-// what its own disk has room for, so a reader has fallen off only if all of them say so (F3).
-func (s *Session) forwardFeed(v *view.View, words [][]byte) error {
-	ctx, cancel := context.WithTimeout(context.Background(), s.deadline-s.node.Uptime())
-	defer cancel()
-	others := slices.DeleteFunc(v.Nodes(), func(node string) bool { return node == s.node.Name })
-	if i := slices.Index(others, s.scanLink.node); i > 0 { // That one needs no new connection.
-		others[0], others[i] = others[i], others[0]
-	}
-	verdict := command.ErrFellOff
-	for _, node := range others {
-		switch reply, err := s.scanLink.ask(ctx, s.node, node, words); {
-		case err == nil && reply[0] != '-':
-			s.out = append(s.out, reply...)
-			return nil
-		case err == nil && bytes.HasPrefix(reply, []byte("-BADCURSOR")):
-			return command.ErrBadCursor
-		case err != nil || !bytes.HasPrefix(reply, []byte("-FELLOFF")):
-			verdict = backend.ErrNotPlaced
-			s.scanLink.close()
-		}
-	}
-	return verdict
+	return err
 }

@@ -60,7 +60,7 @@ type HotKey struct {
 
 // errorPrefixes starts with ERR, which also counts any that is not listed.
 var errorPrefixes = [...]string{
-	"ERR", "TRYAGAIN", "MOVED", "INDOUBT", "REFUSED", "IDREUSED", "IDEXPIRED",
+	"ERR", "TRYAGAIN", "MOVED", "INDOUBT", "REFUSED", "IDREUSED", "IDEXPIRED", "IDERASED", "FELLOFF",
 	"WRONGTYPE", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGPASS", "CLUSTERDOWN", "WOULDWAIT", "NOSPACE",
 }
 
