@@ -105,6 +105,21 @@ func TestFeed(t *testing.T) {
 		}
 	})
 
+	t.Run("a large entry comes through any node", func(t *testing.T) {
+		chain := int(view.SlotOf([]byte("large")).Chain(chains))
+		before, err := store.Cursors(ctx, client.Newest)
+		must(t, err)
+		_, err = store.Commit(ctx, client.NewTxn().Set("{large}", strings.Repeat("x", 300<<10)))
+		must(t, err)
+		for _, addr := range c.NodeAddrs() {
+			node := redis.NewClient(&redis.Options{Addr: addr})
+			page, err := node.Do(ctx, "PICKET", "FEED", chain, string(before[chain]), "RAW").Slice()
+			if node.Close(); err != nil || len(fmt.Sprint(page)) < 600<<10 {
+				t.Errorf("%s gave %d bytes: %v", addr, len(fmt.Sprint(page)), err)
+			}
+		}
+	})
+
 	t.Run("the Go client follows every chain through a failover", func(t *testing.T) {
 		cursors, err := store.Cursors(ctx, client.Newest)
 		must(t, err)

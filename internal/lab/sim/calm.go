@@ -30,6 +30,7 @@ func (w *world) calm() {
 	w.checkResumption()
 	w.checkMending()
 	w.checkMarket()
+	w.checkFeeds()
 	if w.chance(0.15) {
 		w.checkSettling()
 		w.checkFailover()
@@ -185,7 +186,8 @@ func (w *world) checkFailoverAmidChanges() {
 				keptAlive++
 			}
 		}
-		return !o.servedSince(since) && !(chosen && keptAlive < w.shape.settings.MinReplicas)
+		o.awaitsOperator = chosen && keptAlive < w.shape.settings.MinReplicas
+		return !o.servedSince(since) && !o.awaitsOperator
 	})
 }
 

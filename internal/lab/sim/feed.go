@@ -16,17 +16,22 @@ import (
 // followingAndErasing is the story in which each chain's feed has a reader, and a player who is erased again and again.
 func (w *world) followingAndErasing() {
 	w.boot()
-	var followers []*follower
 	for _, o := range w.chains {
-		f := &follower{oracle: o, cursor: "OLDEST", outcomes: map[string]string{}}
-		followers = append(followers, f)
-		w.after(0, f.poll)
+		o.follower = &follower{oracle: o, cursor: "OLDEST", outcomes: map[string]string{}}
+		w.after(0, o.follower.poll)
 		w.after(0, o.newTenant().start)
 	}
 	w.injectFaults(faults)
 	w.calm()
-	for _, f := range followers {
-		f.finish()
+	w.checkFeeds()
+}
+
+// checkFeeds runs once every chain has mended, and again after the deaths with which a calm may end.
+func (w *world) checkFeeds() {
+	for _, o := range w.chains {
+		if o.follower != nil && !o.awaitsOperator {
+			o.follower.finish()
+		}
 	}
 }
 

@@ -29,6 +29,9 @@ type oracle struct {
 	lostIn  map[*node]view.Number   // the view that was current when each last came back without all of history
 	pledges map[*node]*pledge
 
+	follower       *follower // nil in most stories
+	awaitsOperator bool      // see checkFailoverAmidChanges
+
 	issuedAt        time.Duration
 	lastWriteServed time.Duration // when the newest write that was acknowledged had arrived
 	lastReadServed  time.Duration
