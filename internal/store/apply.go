@@ -81,7 +81,7 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 	var refs []blob.Ref
 	for op := range e.Effects.Ops() {
 		if blob.Wanted(op.Value) {
-			op.Value = c.store.refOf(op.Value)
+			op.Value = c.store.blobs.Put(op.Value)
 			refs = append(refs, op.Value)
 		}
 		switch {

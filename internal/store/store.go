@@ -175,7 +175,7 @@ func (s *Store) open() (err error) {
 	flushed := s.engine.Flushed()
 	s.feed.Start(flushed)
 	if s.log, err = wal.Open(wal.Options{Dir: o.path(dataDir, logDir), FS: o.FS, Bytes: o.LogBytes, Logger: o.Logger,
-		Tables: tables{s}, Synced: o.Events.Synced, Separate: s.separate, SyncValues: s.blobs.Sync, Wrote: s.noteLogWrite, AfterSync: o.AfterSync, Check: s.check}); err != nil {
+		Tables: tables{s}, Synced: o.Events.Synced, Wrote: s.noteLogWrite, AfterSync: o.AfterSync, Check: s.check}); err != nil {
 		return err
 	}
 	var replays errgroup.Group

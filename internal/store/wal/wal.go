@@ -35,9 +35,6 @@ type Options struct {
 	// Synced says that the chain's Appends, up to the one with this ticket, are on disk.
 	// It is called from the log's one goroutine.
 	Synced func(chain view.ChainID, ticket uint64)
-	// Separate takes the large values out of an entry, and SyncValues makes them durable.
-	Separate   func(kv.Batch) kv.Batch
-	SyncValues func()
 	// Wrote is told the size of each group commit, and how long the disk took over it.
 	Wrote func(bytes int, took time.Duration)
 	// AfterSync follows the calls of Synced for one group commit, and is told how many entries that had.

@@ -66,14 +66,12 @@ func (w *writer) write(jobs []job) {
 		case job.entry.Seq == 0:
 			w.tickets[job.chain] = job.ticket
 		default:
-			size += int64(job.entry.Size())
-			job.entry.Effects = l.opts.Separate(job.entry.Effects)
 			w.add(job.chain, job.generation, job.entry)
+			size += int64(job.entry.Size())
 		}
 	}
 	entries := len(w.frame.records)
 	if entries > 0 || seal {
-		l.opts.SyncValues()
 		l.opts.Check(w.commit())
 	}
 	w.timer.stop()
