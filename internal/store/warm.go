@@ -17,7 +17,7 @@ const loadStepBytes = 1 << 20
 // a time, until it is full or ctx ends. In one pass a key costs a small part of what a miss does.
 func (s *Store) Warm(ctx context.Context) {
 	var loads errgroup.Group
-	loads.SetLimit(min(runtime.NumCPU()/2+1, 8))
+	loads.SetLimit(min(runtime.NumCPU()*3/4+1, 16))
 	for _, c := range s.allChains() {
 		loads.Go(func() error {
 			c.load(ctx)
