@@ -95,7 +95,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 // can mend, so the process starts itself again rather than count on a supervisor.
 func crash(logger *slog.Logger, err error) {
 	if errors.Is(err, store.ErrDamaged) {
-		logger.Error("found damaged data; none of it was served; starting again to replace it", "error", err)
+		logger.Error("found damaged data that cannot be mended in place; none of it was served; starting again to replace it", "error", err)
 		self, unknown := os.Executable()
 		err = cmp.Or(unknown, syscall.Exec(self, os.Args, os.Environ()))
 	}

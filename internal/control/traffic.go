@@ -24,6 +24,8 @@ type Traffic struct {
 	// These are left out of sums.
 	Memory     Memory `json:"memory,omitzero"`
 	NearlyFull bool   `json:"disk_nearly_full,omitempty"`
+	// Damaged lists the chains of which damage to the node's disk has taken something that is not back yet.
+	Damaged []view.ChainID `json:"damaged,omitempty"`
 }
 
 // Memory is how much of their room a node's small keys take.

@@ -69,6 +69,12 @@ func problems(s *control.Status, f findings) []control.Problem {
 		add(fmt.Sprintf("The disk is nearly full on %s (%s), whose chains refuse writes that add data.", counted(len(full), "node"), abridge(full)),
 			"Enlarge the disks, add nodes, or delete data. Reads and deletes still work, and writes resume by themselves.")
 	}
+	for _, n := range s.Nodes {
+		if len(n.Damaged) > 0 {
+			add(fmt.Sprintf("Node %s has damaged data in %s (%s), and is asking the other nodes for it.", n.Name, counted(len(n.Damaged), "chain"), abridge(n.Damaged)),
+				"If this lasts, start every node that holds those chains, and read this one's log. Delete no data folder: each may have the only good copy of something.")
+		}
+	}
 	if len(nodesDown) > 0 {
 		add(fmt.Sprintf("Not reporting: %s (%s).", counted(len(nodesDown), "node"), abridge(nodesDown)),
 			"Start each with `picket node`. If one is gone for good, power it off and run `picket node lost NAME`.")

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -23,6 +24,8 @@ type cluster struct {
 	// A replica, once made, stays until the process ends, even without data:
 	// it must remember its promises (L3).
 	replicas []atomic.Pointer[replica]
+	// assigning is held while replicas are started, or told of a map.
+	assigning sync.Mutex
 }
 
 // onMap takes the manager's word. The session calls it from one goroutine.
@@ -34,22 +37,36 @@ func (n *node) onMap(m *view.Map) error {
 		}
 		c = n.join(m)
 	}
+	c.assigning.Lock()
+	defer c.assigning.Unlock()
 	c.latest.Store(m)
 	for id := range m.Chains {
-		a := &m.Chains[id]
-		learns := slices.ContainsFunc(a.Learners, func(l view.Learner) bool { return l.Node == n.Info.Name })
-		if c.replicas[id].Load() == nil && (learns || a.View.Names(n.Info.Name)) {
-			c.replicas[id].Store(n.newReplica(view.ChainID(id), m.Settings))
-			n.session.Changed()
-		}
-		if r := c.replicas[id].Load(); r != nil {
-			r.step(func(logic *chain.Replica) { logic.Assign(now(), a) })
-		} else if a.View.Number > c.views[id].Load().Number {
-			c.noteView(new(a.View))
-		}
+		n.assign(c, view.ChainID(id), m)
 	}
 	n.flush()
 	return nil
+}
+
+// assign passes on the map's word on one chain. The caller holds assigning.
+func (n *node) assign(c *cluster, id view.ChainID, m *view.Map) {
+	a := &m.Chains[id]
+	learns := slices.ContainsFunc(a.Learners, func(l view.Learner) bool { return l.Node == n.Info.Name })
+	if learns || a.View.Names(n.Info.Name) {
+		n.startReplica(c, id, m.Settings)
+	}
+	if r := c.replicas[id].Load(); r != nil {
+		r.step(func(logic *chain.Replica) { logic.Assign(now(), a) })
+	} else if a.View.Number > c.views[id].Load().Number {
+		c.noteView(new(a.View))
+	}
+}
+
+// startReplica does nothing if the chain has one, or while damage has taken part of its log (D4).
+func (n *node) startReplica(c *cluster, id view.ChainID, settings view.Settings) {
+	if c.replicas[id].Load() == nil && !n.store.Chain(id).Lacking() {
+		c.replicas[id].Store(n.newReplica(id, settings))
+		n.session.Changed()
+	}
 }
 
 func (n *node) flush() {
@@ -87,9 +104,10 @@ func (n *node) join(m *view.Map) *cluster {
 		c.views[id].Store(&view.View{Chain: view.ChainID(id)})
 	}
 	for _, id := range n.store.Chains() {
-		c.replicas[id].Store(n.newReplica(id, m.Settings))
+		n.startReplica(c, id, m.Settings)
 	}
 	n.cluster.Store(c)
+	n.background(func() { n.store.Mend(n.ctx, holders{n, c}) })
 	n.session.Changed()
 	n.Logger.Info("joined the cluster", "cluster", m.Settings.Cluster, "chains_on_disk", len(n.store.Chains()))
 	return c

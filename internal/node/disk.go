@@ -14,11 +14,11 @@ import (
 // Beyond maxDiskBacklog, the node takes no more entries until its disk has caught up.
 const maxDiskBacklog = 64 << 20
 
-// damagedFile tells the next start that this run found damage.
+// damagedFile tells the next start that this run found damage which the store cannot mend.
 const damagedFile = "DAMAGED"
 
-// openStore sets damaged data aside. The node then comes back empty and copies
-// its chains afresh, which the protocol allows of any node at any time (C2).
+// openStore sets the data aside if its damage leaves the store nothing to go on from (D5). The node
+// then comes back empty and copies its chains afresh, which the protocol allows of any node at any time (C2).
 func (n *node) openStore() (err error) {
 	options := store.Options{Dir: n.Dir, FS: n.FS, CacheBytes: n.CacheBytes, Feed: n.Feed, Logger: n.Logger,
 		Events: diskEvents{n}, AfterSync: n.rounds.afterSync}
@@ -30,7 +30,7 @@ func (n *node) openStore() (err error) {
 		}
 		damage = []byte(err.Error())
 	}
-	n.Logger.Error("the data is damaged; setting it aside to copy it afresh from other nodes", "damage", string(damage))
+	n.Logger.Error("the data is damaged beyond mending; setting it aside to copy it afresh from other nodes", "damage", string(damage))
 	if err := store.Quarantine(options); err != nil {
 		return err
 	}
@@ -67,6 +67,9 @@ type diskEvents struct{ node *node }
 // Synced leaves its messages queued. They go out together, in rounds.afterSync.
 func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
 	r := e.node.cluster.Load().replica(id)
+	if r == nil { // The store has mended the chain's log.
+		return
+	}
 	if !r.tryStep(func(logic *chain.Replica) { logic.Synced(now(), ticket) }) {
 		r.post(func(logic *chain.Replica) { logic.Synced(now(), ticket) })
 	}

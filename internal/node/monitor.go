@@ -37,6 +37,13 @@ func (n *node) measure(m monitor.Metrics) {
 	m.Gauge("small_keys_capacity_bytes", "Memory that they may take.", float64(memory.Capacity))
 	m.Counter("small_keys_evicted_total", "Keys that were put out of memory for lack of room.", memory.Evictions)
 
+	damage := n.store.Damage()
+	for part, count := range damage.Found {
+		m.Counter("damage_found_total", "Bad values, tables and stretches of the log that this process has met.", count, "in", string(part))
+	}
+	m.Counter("damage_mended_total", "Values, spans of keys and logs that it has fetched from other nodes.", damage.Mended)
+	m.Gauge("chains_damaged", "Chains of which damage has taken something that is not back yet.", float64(len(damage.Chains)))
+
 	m.Gauge("feed_bytes", "What the change feed takes on disk.", float64(n.store.FeedSize()))
 	m.Flag("disk_slow", "Whether the node tells the managers that its disk is slow.", n.slowDisk.Load())
 	m.Gauge("disk_backlog_bytes", "Entries that wait to be synced.", float64(n.store.Backlog()))
@@ -111,6 +118,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 		traffic := control.Traffic{
 			Memory:       control.Memory{Bytes: memory.Bytes, Capacity: memory.Capacity, Full: memory.Full()},
 			NearlyFull:   n.store.NearlyFull(),
+			Damaged:      n.store.Damage().Chains,
 			Reads:        float64(stats.Reads-before.Reads) / seconds,
 			Writes:       float64(stats.Writes-before.Writes) / seconds,
 			Failures:     float64(failures(stats)-failures(before)) / seconds,

@@ -70,6 +70,8 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 		return c.mesh.Receive(from, conn)
 	case transport.Snapshot:
 		return n.serveCopy(conn)
+	case transport.Supply:
+		return n.serveSupply(c, conn)
 	case transport.Views:
 		return c.serveViews(conn)
 	case transport.Operator:

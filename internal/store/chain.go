@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,8 @@ type Chain struct {
 	// writing is held by whoever changes the chain's tables, or needs them to stand still. It comes before mu.
 	writing    sync.Mutex
 	checkpoint disk.Checkpoint
+	// completeButForHoles says that the cache will be complete once the tables' holes are filled.
+	completeButForHoles bool
 
 	// applying is held while an entry is applied, and by whoever must not see a part of one. It comes between
 	// writing and mu. Changing applied takes both this and mu.
@@ -64,7 +67,7 @@ func (c *Chain) Append(entries []kv.Entry, ticket uint64) { c.log.Append(entries
 func (c *Chain) Applied() view.Seq { return c.log.Applied() }
 
 // Entries returns applied entries in a row, starting at from: as many as fit
-// in maxBytes, but at least one. It returns nil if the log does not have from.
+// in maxBytes, but at least one. It stops before one that is damaged, and returns nil if the log does not have from.
 func (c *Chain) Entries(from view.Seq, maxBytes int) []kv.Entry {
 	entries, err := c.log.Read(from, c.Applied(), maxBytes)
 	c.store.check(err)
@@ -79,6 +82,9 @@ func (c *Chain) Recover() (applied view.Position, unapplied []kv.Entry) {
 	c.mu.Unlock()
 	unapplied, err := c.log.After(applied, math.MaxUint64, math.MaxInt)
 	c.store.check(err)
+	if last := applied.Seq + view.Seq(len(unapplied)); last < c.log.Tip().Seq {
+		c.store.check(fmt.Errorf("entry %d of chain %d has gone bad since the log was opened; the next start mends it", last+1, c.id))
+	}
 	return applied, unapplied
 }
 
@@ -105,9 +111,23 @@ const maxReplayBytes = 16 * maxChainChangeBytes
 // memory for now: once Warm has loaded their keys, they can be written back without a read.
 func (c *Chain) replay(flushed disk.Checkpoint) error {
 	c.writing.Lock()
-	defer c.writing.Unlock()
 	c.startAt(flushed)
-	entries, err := c.log.After(flushed.Position, math.MaxUint64, math.MaxInt)
+	c.writing.Unlock()
+	if c.Lacking() {
+		return nil
+	}
+	entries, err := c.log.After(flushed.Position, c.log.Applied(), math.MaxInt)
+	if err == nil && flushed.Seq+view.Seq(len(entries)) < c.log.Applied() {
+		err = fmt.Errorf("the log of chain %d went bad while it was being opened; the next start mends it", c.id)
+	}
+	c.applyLogged(entries, flushed)
+	return err
+}
+
+// applyLogged applies those of the entries after a checkpoint that the log knows to have been applied.
+func (c *Chain) applyLogged(entries []kv.Entry, flushed disk.Checkpoint) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
 	for _, e := range entries {
 		if e.Seq > c.log.Applied() {
 			break
@@ -117,5 +137,4 @@ func (c *Chain) replay(flushed disk.Checkpoint) error {
 			c.writeBackLocked()
 		}
 	}
-	return err
 }

@@ -2,12 +2,10 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -165,108 +163,6 @@ func filesUnder(t *testing.T, disk vfs.FS, dir string) (paths []string) {
 	return paths
 }
 
-// TestFlippedBits flips a bit in each stored copy of some values. The store
-// must give the true value or report damage, and a snapshot likewise.
-func TestFlippedBits(t *testing.T) {
-	t.Parallel()
-	disk := vfs.NewCrashableMem()
-	s := open(t, testOptions(disk))
-	log := slices.Concat(s.fill(1, 1, 3, 200), s.fill(1, 4, 6, 5000))
-	must(t, s.flush())
-	log = append(log, s.fill(1, 7, 40, 5000)...)
-	must(t, s.Close())
-
-	flips := 0
-	for _, path := range filesUnder(t, disk, "node/data") {
-		for _, seq := range []int{2, 5, 8} {
-			clone := disk.CrashClone(vfs.CrashCloneCfg{})
-			data, err := clone.UnsafeGetFileDataBuffer(path)
-			at := bytes.Index(data, noise(seq, 32))
-			if err != nil || at < 0 {
-				continue
-			}
-			data[at] ^= 4
-			flips++
-			if err := readEverything(t, clone, log); !errors.Is(err, ErrDamaged) {
-				t.Errorf("entry %d flipped in %s: got %v", seq, path, err)
-			}
-		}
-	}
-	if flips < 3 {
-		t.Fatalf("found only %d values to damage", flips)
-	}
-}
-
-var spoilings = map[string]func(disk *vfs.MemFS, path string, data []byte){
-	"missing":    func(disk *vfs.MemFS, path string, _ []byte) { disk.Remove(path) },
-	"bad footer": func(_ *vfs.MemFS, _ string, data []byte) { flip(data, len(data)-20) },
-	"garbled": func(_ *vfs.MemFS, _ string, data []byte) {
-		for i := 0; i < len(data); i += 7 {
-			flip(data, i)
-		}
-	},
-	"cut short": func(disk *vfs.MemFS, path string, data []byte) {
-		f, _ := disk.Create(path, vfs.WriteCategoryUnspecified)
-		f.Write(data[:len(data)/2])
-		f.Close()
-	},
-}
-
-func flip(data []byte, at int) {
-	if at >= 0 {
-		data[at] ^= 1
-	}
-}
-
-// TestSpoiledFiles spoils each file in each way. Any error but ErrDamaged would come
-// again on every start. A file that holds no rows may leave the disk of an earlier day.
-func TestSpoiledFiles(t *testing.T) {
-	t.Parallel()
-	disk := vfs.NewCrashableMem()
-	s := open(t, testOptions(disk))
-	log := s.fill(1, 1, 3, 5000)
-	must(t, s.Close())
-	for name, spoil := range spoilings {
-		for _, path := range filesUnder(t, disk, "node/data") {
-			clone := disk.CrashClone(vfs.CrashCloneCfg{})
-			data, _ := clone.UnsafeGetFileDataBuffer(path)
-			spoil(clone, path, data)
-			err := readEverything(t, clone, log)
-			rows := strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob")
-			if !errors.Is(err, ErrDamaged) && (rows || err != nil && err != errOlder) {
-				t.Errorf("%s %s: got %v", path, name, err)
-			}
-		}
-	}
-}
-
-// Nothing may read a value for months, and until then the node would count as having a copy of it.
-func TestOpenFindsAMissingBlobFile(t *testing.T) {
-	disk := vfs.NewMem()
-	s := open(t, testOptions(disk))
-	s.fill(1, 1, 3, 5000)
-	must(t, s.Close())
-	paths := filesUnder(t, disk, "node/data")
-	must(t, disk.Remove(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".blob") })]))
-	if _, err := tryOpen(t, testOptions(disk)); !errors.Is(err, ErrDamaged) {
-		t.Fatalf("got %v", err)
-	}
-}
-
-func TestASweepFindsAMissingBlobFileThatIsNotListed(t *testing.T) {
-	disk := vfs.NewMem()
-	opts := testOptions(disk)
-	opts.LogBytes = 64 << 10
-	s := open(t, opts)
-	s.fill(1, 1, 3, 5000)
-	must(t, s.Close())
-	must(t, disk.Remove(filesUnder(t, disk, "node/data/blobs")[0]))
-	must(t, disk.Remove("node/data/blobs.json"))
-	if err := open(t, opts).sweep(); !errors.Is(err, ErrDamaged) {
-		t.Fatalf("got %v", err)
-	}
-}
-
 func TestPowerCutDuringASweep(t *testing.T) {
 	t.Parallel()
 	points, disk := newCrashPoints()
@@ -291,26 +187,4 @@ func TestPowerCutDuringASweep(t *testing.T) {
 	if after, put := s.blobs.Size(), s.blobs.BytesPut(); after >= before || put == before {
 		t.Fatalf("the sweep took %d bytes to %d, and moved %d", before, after, put-before)
 	}
-}
-
-var errOlder = errors.New("sound data, but not all of it")
-
-func readEverything(t *testing.T, disk vfs.FS, log []kv.Entry) error {
-	s, err := tryOpen(t, testOptions(disk))
-	if err != nil {
-		return err
-	}
-	var wrong error
-	if err := s.try(func() {
-		s.snapshot(1)
-		entries := s.Chain(1).Entries(1, 1<<30)
-		if n, ok := s.wholeLog(1, log); !ok || !slices.EqualFunc(entries, log[:len(entries)], sameEntry) {
-			wrong = fmt.Errorf("wrong data, with %d of %d entries", n, len(log))
-		} else if n < len(log) {
-			wrong = errOlder
-		}
-	}); err != nil {
-		return err
-	}
-	return cmp.Or(s.Close(), wrong)
 }

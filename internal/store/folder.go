@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
@@ -17,7 +18,7 @@ const FormatVersion = 4
 const (
 	lockFile     = "lock"
 	identityFile = "identity.json"
-	damagedDir   = "damaged" // the last dataDir that Quarantine set aside
+	damagedDir   = "damaged" // holds each dataDir that Quarantine set aside
 	dataDir      = "data"    // holds the following, so that one rename takes them all
 	stateDir     = "state"
 	blobDir      = "blobs"
@@ -44,8 +45,8 @@ func lockFolder(o Options) (io.Closer, error) {
 	return lock, nil
 }
 
-// Quarantine sets a damaged store's data aside, in place of any set aside
-// before. The next Open finds the same identity and no chains.
+// Quarantine sets a store's data aside, beside any that was set aside before. It is for damage that leaves
+// nothing to go on from, such as that to Pebble's list of tables. The next Open finds the same identity and no chains.
 func Quarantine(opts Options) error {
 	o := opts.withDefaults()
 	lock, err := lockFolder(o)
@@ -56,13 +57,18 @@ func Quarantine(opts Options) error {
 	if _, err := o.FS.Stat(o.path(dataDir)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := o.FS.RemoveAll(o.path(damagedDir)); err != nil {
+	aside := o.path(damagedDir, time.Now().UTC().Format("20060102T150405.000000000"))
+	if err := disk.MakeDir(o.FS, o.path(damagedDir)); err != nil {
 		return err
 	}
-	if err := o.FS.Rename(o.path(dataDir), o.path(damagedDir)); err != nil {
+	if err := o.FS.Rename(o.path(dataDir), aside); err != nil {
 		return err
 	}
-	o.Logger.Warn("set damaged data aside; delete it when it is of no more interest", "path", o.path(damagedDir))
+	o.Logger.Warn("set the data aside; keep it until every chain is whole again and `picket verify` passes, "+
+		"since it may hold the only good copy of something", "path", aside)
+	if err := disk.SyncDir(o.FS, o.path(damagedDir)); err != nil {
+		return err
+	}
 	return disk.SyncDir(o.FS, o.Dir)
 }
 

@@ -99,7 +99,7 @@ func (r *Reading) maybeCacheRows(s *source) {
 		rows = rows.Add(field, value)
 		return len(rows) <= limit
 	})
-	if len(rows) <= limit {
+	if len(rows) <= limit && s.tables.Err() == nil {
 		indexed := record.Index(rows)
 		r.ifStillStored(s, func() { large.put(r.chain.id, s.key, indexed) })
 	}

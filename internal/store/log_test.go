@@ -1,56 +1,63 @@
 package store
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // These are as in package wal.
 const pageSize, frameHeaderLen, segmentsPerLog = 4096, 16, 32
 
-// TestDamagedLogIsNotATornTail spoils each frame of a log in turn. Only the loss
-// of the last, which is empty, may go unreported.
+// TestDamagedLogIsNotATornTail spoils each frame of a log in turn. The store must
+// notice, know where the log ended, and get every entry back from a peer.
 func TestDamagedLogIsNotATornTail(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewCrashableMem()
 	opts := testOptions(disk)
 	opts.LogBytes = 3 * pageSize * segmentsPerLog
-	s := open(t, opts)
+	s, peer := open(t, opts), open(t, testOptions(vfs.NewMem()))
+	defer peer.Close()
+	var log []kv.Entry
 	for i := range view.Seq(7) { // unapplied, so that nothing but the log knows of them
-		must(t, s.append(1, entry(i+1, put("dk", "", noise(0, 100)))))
+		log = append(log, entry(i+1, put("dk", "", noise(0, 100))))
+		must(t, s.append(1, log[i]))
 	}
+	must(t, peer.append(1, log...))
 	must(t, s.Close())
 	segments := filesUnder(t, opts.FS, "node/data/log")
 
-	reopen := func(spoil func(*vfs.MemFS)) error {
+	reopen := func(what string, spoil func(*vfs.MemFS)) {
 		clone := disk.CrashClone(vfs.CrashCloneCfg{})
 		spoil(clone)
 		opts.FS = clone
-		s, err := tryOpen(t, opts)
-		if err == nil {
-			must(t, s.Close())
+		s := open(t, opts)
+		if c := s.Chain(1); c.log.Tip() != log[6].Position || s.Damage().Found[Log] == 0 && !c.Lacking() {
+			t.Fatalf("%s: the log ends at %v, and the store found %+v", what, c.log.Tip(), s.Damage())
 		}
-		return err
+		mend(t, s, peer)
+		must(t, s.Close())
+		s = open(t, opts)
+		defer s.Close()
+		if n, ok := s.wholeLog(1, log); s.Chain(1).Lacking() || !ok || n != len(log) {
+			t.Errorf("%s: %d entries are left; sound: %v", what, n, ok)
+		}
 	}
 	for frame := range 7 {
 		for _, offset := range []int{0, 5, 15, frameHeaderLen + 5, 100} {
-			if err := reopen(func(disk *vfs.MemFS) {
+			reopen(fmt.Sprintf("byte %d of frame %d", offset, frame), func(disk *vfs.MemFS) {
 				data, _ := disk.UnsafeGetFileDataBuffer(segments[frame/3])
 				data[frame%3*pageSize+offset] ^= 1
-			}); !errors.Is(err, ErrDamaged) {
-				t.Errorf("byte %d of frame %d: got %v", offset, frame, err)
-			}
+			})
 		}
 	}
 	for _, lost := range segments[:2] {
-		if err := reopen(func(disk *vfs.MemFS) { must(t, disk.Remove(lost)) }); !errors.Is(err, ErrDamaged) {
-			t.Errorf("without %v: got %v", lost, err)
-		}
+		reopen("without "+lost, func(disk *vfs.MemFS) { must(t, disk.Remove(lost)) })
 	}
 }
 

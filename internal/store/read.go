@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -37,6 +38,8 @@ type Reading struct {
 
 	onlyTables      bool // see maxKeysUnderLock and Keys
 	peeking, missed bool
+	badValue        error
+	asked           bool // for Err
 }
 
 // source is one key at one instant: a delta over a base.
@@ -100,7 +103,15 @@ func (c *Chain) hasChanged(key []byte) bool {
 const maxPeekBytes = 64 << 10
 
 // Err implements kv.Reading.
-func (r *Reading) Err() error { return nil }
+func (r *Reading) Err() error {
+	r.asked = true
+	for _, tables := range r.tables {
+		if err := tables.Err(); err != nil {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+	}
+	return r.badValue
+}
 
 // Missed reports whether a Peek would have had to wait.
 func (r *Reading) Missed() bool { return r.missed }
@@ -243,6 +254,9 @@ func (r *Reading) base(s *source) (base record.Indexed, lasts bool) {
 		return s.base, false
 	}
 	stored := s.tables.Record(s.key)
+	if s.tables.Err() != nil {
+		return record.Indexed{Record: record.Empty}, true
+	}
 	r.ifStillStored(s, func() { r.chain.fill(s.key, stored) })
 	r.chain.maybeWriteBack() // A fill may add to the changes, and no Apply need follow.
 	if len(r.copies) >= maxCopiedBytes {
@@ -263,7 +277,7 @@ func (r *Reading) ifStillStored(s *source, cache func()) {
 }
 
 // value returns the value that is stored, or that a stored reference leads to.
-func (r *Reading) value(stored []byte) (value []byte, ok bool) {
+func (r *Reading) value(key, field, stored []byte) (value []byte, ok bool) {
 	if !blob.IsRef(stored) {
 		return stored, true
 	}
@@ -279,9 +293,12 @@ func (r *Reading) value(stored []byte) (value []byte, ok bool) {
 		r.values = slices.Grow(r.values, ref.Size())[:start+ref.Size()]
 		value = slices.Clip(r.values[start:])
 	}
-	if s := r.chain.store; !r.peeking {
-		s.check(s.blobs.Read(value, ref))
-	} else if r.missed || !s.blobs.TryRead(value, ref) {
+	if !r.peeking {
+		if err := r.chain.readValue(value, key, field, ref); err != nil {
+			r.badValue = err
+			return nil, false
+		}
+	} else if r.missed || !r.chain.store.blobs.TryRead(value, ref) {
 		r.missed = true
 		return nil, false
 	}
@@ -294,7 +311,7 @@ func (r *Reading) Get(key, field []byte) ([]byte, bool) {
 	if !found {
 		return nil, false
 	}
-	return r.value(stored)
+	return r.value(key, field, stored)
 }
 
 // FirstByte implements kv.Reader.
@@ -338,7 +355,7 @@ func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool)
 			return yield(field, stored)
 		}
 		kept := len(r.values)
-		value, ok := r.value(stored)
+		value, ok := r.value(key, field, stored)
 		r.values = r.values[:kept]
 		return ok && yield(field, value)
 	}
@@ -382,6 +399,9 @@ func (r *Reading) Keys(from []byte, yield func(key []byte) bool) {
 // Close implements kv.Reading.
 func (r *Reading) Close() {
 	r.pin.Release()
+	if !r.asked && r.Err() != nil { // Its caller may be about to act on what it showed.
+		r.chain.store.check(fmt.Errorf("a reading was closed with no call of Err, which is a bug: %v", r.Err()))
+	}
 	if len(r.tables) > 0 {
 		for i := range r.sources {
 			r.maybeCacheRows(&r.sources[i])

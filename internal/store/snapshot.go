@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,11 +19,13 @@ import (
 
 // pinned is a chain's state at one position, which stays so until it is closed.
 type pinned struct {
-	store  *Store
+	chain  *Chain
 	tables *engine.Snapshot
 	closed func()
 	unpin  func() // the blob files
 	at     view.Position
+	// uneven says that the tables have some effects of later entries, which the log is Lacking.
+	uneven bool
 }
 
 // pin returns the applied state.
@@ -31,7 +34,8 @@ func (c *Chain) pin() *pinned {
 	defer c.writing.Unlock()
 	c.writeBackLocked()
 	s := c.store
-	return &pinned{store: s, closed: s.notePin(), unpin: s.blobs.PinPresent(), tables: s.engine.Snapshot(c.id), at: c.checkpoint.Position}
+	return &pinned{chain: c, closed: s.notePin(), unpin: s.blobs.PinPresent(), tables: s.engine.Snapshot(c.id),
+		at: c.checkpoint.Position, uneven: c.checkpoint.Committed > c.checkpoint.Seq}
 }
 
 func (p *pinned) close() {
@@ -41,14 +45,16 @@ func (p *pinned) close() {
 }
 
 // chunks passes every field to use, in order, as batches of Puts. Equal states give equal chunks.
+// It ends at damage, which is then mended, and which starts a scrub for any more.
 func (p *pinned) chunks(use func(kv.Batch) error) error {
 	var chunk kv.Batch
 	var value []byte
 	for next := (kv.Op{Key: []byte{0}}); next.Key != nil; {
 		// The values that the kernel does not have at hand are read last, by when it has been fetching them all at once.
-		late := map[int]blob.Ref{}
+		late := map[int]kv.Op{}
 		chunk = chunk[:0]
-		next = p.tables.Fields(next, func(op kv.Op) bool {
+		var err error
+		next, err = p.tables.Fields(next, func(op kv.Op) bool {
 			if len(chunk) >= snapshot.ChunkBytes {
 				return false
 			}
@@ -58,14 +64,18 @@ func (p *pinned) chunks(use func(kv.Batch) error) error {
 				return true
 			}
 			value = slices.Grow(value[:0], ref.Size())[:ref.Size()]
-			atHand := p.store.blobs.TryRead(value, ref)
+			atHand := p.chain.store.blobs.TryRead(value, ref)
 			if chunk.Add(kv.Op{Kind: kv.Put, Key: op.Key, Field: op.Field, Value: value}); !atHand {
-				late[len(chunk)-len(value)] = bytes.Clone(ref)
+				late[len(chunk)-len(value)] = kv.Op{Key: bytes.Clone(op.Key), Field: bytes.Clone(op.Field), Value: bytes.Clone(ref)}
 			}
 			return true
 		})
-		for at, ref := range late {
-			p.store.check(p.store.blobs.Read(chunk[at:][:ref.Size()], ref))
+		for at, op := range late {
+			ref := blob.Ref(op.Value)
+			err = cmp.Or(p.chain.readValue(chunk[at:][:ref.Size()], op.Key, op.Field, ref), err)
+		}
+		if err != nil {
+			return fmt.Errorf("this replica's copy is being mended: %w", err)
 		}
 		if len(chunk) > 0 {
 			if err := use(chunk); err != nil {
@@ -193,6 +203,7 @@ func (c *Chain) replace(s *Snapshot) error {
 	if err := s.tables.Install(at); err != nil {
 		return err
 	}
+	c.completeButForHoles = false
 	c.complete.Store(false)
 	c.warm.Store(false)
 	c.startAt(at)

@@ -35,9 +35,10 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/wal"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-// ErrDamaged marks an error as corruption of this node's own files. Quarantine mends it.
+// ErrDamaged marks an error as corruption of this node's own files.
 var ErrDamaged = disk.ErrDamaged
 
 // Options configure a Store. Only Dir and Events are required.
@@ -83,7 +84,7 @@ func HeapLimit(cacheBytes int64) int64 {
 type Events interface {
 	// Synced says that the chain's Appends, up to the one with this ticket, are on disk.
 	Synced(chain view.ChainID, ticket uint64)
-	// Failed reports a failed read, write or sync, or ErrDamaged. It may be called
+	// Failed reports a failed read, write or sync, or damage that cannot be mended (ErrDamaged). It may be called
 	// from any goroutine that uses the store, from several at once, and during
 	// Open. It must not return, since its caller has nothing true to go on with.
 	Failed(err error)
@@ -108,6 +109,7 @@ type Store struct {
 	readingFeed chan struct{} // a semaphore
 	feedReads   *pacer.Stream
 	space       space
+	damage      damage
 
 	sweeping          sync.Mutex
 	census            census // guarded by sweeping
@@ -130,6 +132,8 @@ func Open(opts Options) (*Store, error) {
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
 	s.digests = s.pacer.Stream(pacer.Fixed(digestRate))
 	s.feedReads, s.readingFeed = s.pacer.Stream(pacer.Fixed(feedRate)), make(chan struct{}, maxFeedReads)
+	s.damage = damage{mender: wait.NewSignal(), scrubber: wait.NewSignal(),
+		found: map[Part]uint64{Blobs: 0, Tables: 0, Log: 0}, values: map[view.ChainID]map[string]badValue{}}
 	var err error
 	if s.lock, err = lockFolder(s.opts); err != nil {
 		return nil, err
@@ -143,6 +147,7 @@ func Open(opts Options) (*Store, error) {
 	upkeep.Go(func() { s.sweepWhenDue(ctx) })
 	upkeep.Go(func() { s.watchSpace(ctx) })
 	upkeep.Go(func() { s.reclaimWhenDue(ctx) })
+	upkeep.Go(func() { s.scrubWhenDue(ctx) })
 	s.stopUpkeep = func() { cancel(); upkeep.Wait() }
 	return s, nil
 }
@@ -160,12 +165,15 @@ func (s *Store) open() (err error) {
 	if s.blobs, err = blob.Open(blob.Options{Dir: o.path(dataDir, blobDir), FS: o.FS, MinFileBytes: o.LogBytes / 32, Check: s.check}); err != nil {
 		return err
 	}
+	if err := s.blobs.Missing(); err != nil {
+		s.noteDamage(Blobs)(err) // The scrub finds out which values were in them.
+	}
 	if s.feed, err = feed.Open(feed.Options{Limits: o.Feed, Dir: o.path(dataDir, feedDir), FS: o.FS,
 		Blobs: s.blobs, Logger: o.Logger, Check: s.check}); err != nil {
 		return err
 	}
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),
-		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, BeforeTable: s.syncFiles, Fail: s.check}); err != nil {
+		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, BeforeTable: s.syncFiles, Damaged: s.noteDamage(Tables), Fail: s.check}); err != nil {
 		return err
 	}
 	s.engine.Measure()
@@ -175,7 +183,7 @@ func (s *Store) open() (err error) {
 	flushed := s.engine.Flushed()
 	s.feed.Start(flushed)
 	if s.log, err = wal.Open(wal.Options{Dir: o.path(dataDir, logDir), FS: o.FS, Bytes: o.LogBytes, Logger: o.Logger,
-		Tables: tables{s}, Synced: o.Events.Synced, Wrote: s.noteLogWrite, AfterSync: o.AfterSync, Check: s.check}); err != nil {
+		Tables: tables{s}, Synced: o.Events.Synced, Wrote: s.noteLogWrite, AfterSync: o.AfterSync, Damaged: s.noteDamage(Log), Check: s.check}); err != nil {
 		return err
 	}
 	var replays errgroup.Group

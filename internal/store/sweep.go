@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
-	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/record"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -148,9 +147,9 @@ func (s *Store) countLive(ctx context.Context, chains []*Chain, walk *pacer.Stre
 	live := map[blob.FileID]int64{}
 	for _, c := range chains {
 		c.writeBack()
-		c.walkRefs(ctx, walk, func(_ kv.Op, ref blob.Ref) {
+		c.walkRefs(ctx, walk, func(op kv.Op, ref blob.Ref) {
 			if !s.blobs.Has(ref.File()) {
-				s.check(disk.Damaged("%v is missing", ref.File()))
+				c.readValue(nil, op.Key, op.Field, ref) // which has it mended
 			}
 			live[ref.File()] += int64(ref.Size())
 		}, func() {})
@@ -181,6 +180,7 @@ func chooseVictims(files census, plan sweepPlan) (victims map[blob.FileID]bool, 
 }
 
 // moveValues adds the chain's values to live, copies them out of some files, and leaves the tables with no reference to those.
+// A file stays, and is taken out of from, while it has a value that is yet to be mended.
 func (c *Chain) moveValues(ctx context.Context, from map[blob.FileID]bool, live map[blob.FileID]int64, walk, moves *pacer.Stream) {
 	var step []kv.Op
 	c.writeBack()
@@ -190,8 +190,8 @@ func (c *Chain) moveValues(ctx context.Context, from map[blob.FileID]bool, live 
 		}
 	}, func() {
 		for _, op := range step {
-			if moves.Wait(ctx, blob.Ref(op.Value).Size()) == nil {
-				c.moveValue(op.Key, op.Field, op.Value)
+			if moves.Wait(ctx, blob.Ref(op.Value).Size()) == nil && !c.moveValue(op.Key, op.Field, op.Value) {
+				delete(from, blob.Ref(op.Value).File())
 			}
 		}
 		step = step[:0]
@@ -200,18 +200,24 @@ func (c *Chain) moveValues(ctx context.Context, from map[blob.FileID]bool, live 
 	c.writeBack()
 }
 
-// moveValue copies a value to the newest file, unless its field has changed. The new
+// moveValue copies a value to the newest file, and reports whether it could.
+func (c *Chain) moveValue(key, field []byte, ref blob.Ref) bool {
+	value := make([]byte, ref.Size())
+	return c.readValue(value, key, field, ref) == nil && c.replaceValue(key, field, ref, value)
+}
+
+// replaceValue stores a value anew, unless its field has changed. It reports false if damage hides that. The new
 // reference is a change like those of an entry, and reaches the tables in the same way.
 // All reading is done with no lock held, and done again if the tables have changed meanwhile.
-func (c *Chain) moveValue(key, field []byte, ref blob.Ref) {
-	value := make([]byte, ref.Size())
-	c.store.check(c.store.blobs.Read(value, ref))
+func (c *Chain) replaceValue(key, field []byte, ref blob.Ref, value []byte) bool {
 	for settled := false; !settled; {
 		epoch := c.settledEpoch()
 		r := c.Read()
 		stored, _ := r.stored(key, field)
-		current := bytes.Equal(stored, ref)
-		r.Close()
+		current, damage := bytes.Equal(stored, ref), r.Err()
+		if r.Close(); damage != nil {
+			return false
+		}
 		settled = c.inEpoch(epoch, func() {
 			// Any change since the reading is an active one. A whole record also has the fields that have not changed.
 			newer := record.Indexed{Record: c.active.deltaOf(key)}
@@ -221,6 +227,7 @@ func (c *Chain) moveValue(key, field []byte, ref blob.Ref) {
 			}
 		})
 	}
+	return true
 }
 
 // settledEpoch returns the epoch at a moment when no write-back or Install is under way.
@@ -247,7 +254,7 @@ func (c *Chain) inEpoch(epoch uint64, change func()) bool {
 func (c *Chain) walkRefs(ctx context.Context, pace *pacer.Stream, visit func(kv.Op, blob.Ref), afterStep func()) {
 	for next := (kv.Op{Key: []byte{0}}); next.Key != nil && ctx.Err() == nil; {
 		tables, size := c.store.engine.Snapshot(c.id), 0
-		next = tables.Fields(next, func(op kv.Op) bool {
+		stop, err := tables.Fields(next, func(op kv.Op) bool {
 			if size >= walkStepBytes {
 				return false
 			}
@@ -257,6 +264,7 @@ func (c *Chain) walkRefs(ctx context.Context, pace *pacer.Stream, visit func(kv.
 			return true
 		})
 		tables.Close()
+		next = c.goOnAfter(err, next, stop)
 		afterStep()
 		pace.Wait(ctx, size)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/record"
 )
 
@@ -49,7 +50,8 @@ func (c *Chain) load(ctx context.Context) {
 		if c.store.small.Usage().Full() {
 			c.setLoaded(false)
 		} else if next = c.loadStep(next); next == nil {
-			c.setLoaded(true)
+			c.completeButForHoles = true
+			c.setLoaded(len(c.store.engine.Holes(c.id)) == 0)
 		}
 		c.writing.Unlock()
 		runtime.Gosched()
@@ -73,5 +75,5 @@ func (c *Chain) loadStep(from []byte) (next []byte) {
 		c.fill(key, stored)
 		return true
 	})
-	return next
+	return c.goOnAfter(tables.Err(), kv.Op{Key: from}, kv.Op{Key: next}).Key
 }

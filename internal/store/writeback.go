@@ -133,6 +133,11 @@ func (w *writeBack) write(key []byte, ch change) {
 		// Only a write-back moves a key between a record and rows, so a stub in the cache is still true.
 		cached, _ := w.cached(new([]byte), key)
 		stored = w.batch.Change(key, ch.delta, cached.IsStub())
+		if stored == nil { // It is in a hole, so what the cache has may be a stub that is no longer true.
+			w.mu.Lock()
+			w.store.small.Put(w.id, key, uncached)
+			w.mu.Unlock()
+		}
 		w.store.large.change(w.id, key, ch.delta, stored.IsStub())
 		w.reads++
 	}

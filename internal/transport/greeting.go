@@ -14,6 +14,7 @@ type Purpose byte
 const (
 	Messages Purpose = 'm' // one node's messages to another's replicas
 	Snapshot Purpose = 's' // a request for a copy of a chain
+	Supply   Purpose = 'd' // a request for what damage has taken (D2)
 	Forward  Purpose = 'f' // clients' requests that reached the wrong node
 	Witness  Purpose = 'w' // a manager's notes (M3)
 	Arbiter  Purpose = 'a' // asks for promises, and bars (L6)

@@ -49,6 +49,11 @@ func (r Ref) Size() int { return int(be.Uint32(r[10:])) }
 // FirstByte spares a read of the value to a caller that wants only its type.
 func (r Ref) FirstByte() byte { return r[18] }
 
+// Matches reports whether a value has the size and checksum of this one.
+func (r Ref) Matches(value []byte) bool {
+	return len(value) == r.Size() && crc32.Checksum(value, castagnoli) == r.checksum()
+}
+
 func (r Ref) offset() int64    { return int64(be.Uint32(r[6:])) }
 func (r Ref) checksum() uint32 { return be.Uint32(r[14:]) }
 
@@ -94,7 +99,7 @@ func (r Ref) Read(dst []byte, file io.ReaderAt) error {
 	if _, err := file.ReadAt(dst, r.offset()); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if crc32.Checksum(dst, castagnoli) != r.checksum() {
+	if !r.Matches(dst) {
 		return disk.Damaged("%v has a bad value at offset %d", r.File(), r.offset())
 	}
 	return nil
@@ -109,7 +114,7 @@ func (s *Store) TryRead(dst []byte, ref Ref) bool {
 		return true
 	}
 	n, _ := unix.Preadv2(int(f.handle.Fd()), [][]byte{dst}, ref.offset(), unix.RWF_NOWAIT)
-	return n == len(dst) && crc32.Checksum(dst, castagnoli) == ref.checksum()
+	return n == len(dst) && ref.Matches(dst)
 }
 
 func (s *Store) readUnwritten(dst []byte, f *file, ref Ref) bool {
@@ -119,7 +124,7 @@ func (s *Store) readUnwritten(dst []byte, f *file, ref Ref) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	value, found := f.unwritten[ref.offset()]
-	if found = found && crc32.Checksum(value, castagnoli) == ref.checksum(); found {
+	if found = found && ref.Matches(value); found {
 		copy(dst, value)
 	}
 	return found

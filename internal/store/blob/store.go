@@ -42,6 +42,8 @@ type Store struct {
 	files atomic.Pointer[map[FileID]*file]
 	era   atomic.Pointer[era]
 
+	missing error
+
 	// writing is held during I/O, and comes before mu.
 	writing          sync.Mutex
 	open             *file // the last that was written to
@@ -127,15 +129,18 @@ func (s *Store) checkList() error {
 	}
 	var ids []FileID
 	if err := json.Unmarshal(text, &ids); err != nil {
-		return disk.Damaged("%s: %v", s.listPath(), err)
+		s.missing = disk.Damaged("%s: %v", s.listPath(), err)
 	}
 	for _, id := range ids {
 		if !s.Has(id) {
-			return disk.Damaged("%v is missing", id)
+			s.missing, s.nextID = disk.Damaged("%v is missing", id), max(s.nextID, id+1)
 		}
 	}
 	return nil
 }
+
+// Missing returns ErrDamaged if Open found that files were gone, or could not tell.
+func (s *Store) Missing() error { return s.missing }
 
 // Path returns where a file is, from the first Flush of a value in it.
 func (s *Store) Path(id FileID) string { return s.opts.FS.PathJoin(s.opts.Dir, id.String()) }

@@ -12,7 +12,7 @@ import (
 )
 
 // ErrDamaged marks an error as corruption of this node's own files.
-var ErrDamaged = errors.New("data folder is damaged")
+var ErrDamaged = errors.New("damaged data")
 
 // Damaged returns an ErrDamaged that says what is wrong.
 func Damaged(format string, args ...any) error {
@@ -53,11 +53,20 @@ func SyncDir(disk vfs.FS, dir string) error {
 
 // WriteJSON replaces a small file, in one step that outlasts a power cut.
 func WriteJSON(disk vfs.FS, path string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return replaceFile(disk, path, append(text, '\n'))
+}
+
+func replaceFile(disk vfs.FS, path string, data []byte) error {
 	f, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(f).Encode(value), f.Sync(), f.Close()); err != nil {
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	if err := disk.Rename(path+".new", path); err != nil {

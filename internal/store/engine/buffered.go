@@ -27,7 +27,7 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return f, err
 	}
-	fs.engine.opts.BeforeTable()
+	fs.engine.beforeTable()
 	buffer := writeBuffers.Get().(*bufio.Writer)
 	buffer.Reset(pacedFile{f, fs.engine.opts.Pacer.Stream(func() float64 { return fs.engine.demand.fileRate(time.Now()) })})
 	return &bufferedFile{f, buffer}, nil

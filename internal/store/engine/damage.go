@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,21 +13,60 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// inspect opens Pebble to read only, so that no compaction starts, and finds the damage
-// that would otherwise end every start: Pebble does not count a missing, cut or garbled file
-// as corruption.
+// inspect opens Pebble to read only, so that it neither compacts nor deletes anything. It loads
+// the checkpoints and the holes, or finds damage that no cut can mend, such as that to the list of tables.
 func (e *Engine) inspect() error {
-	options, dir := e.pebbleOptions(), e.opts.Dir
+	e.latest, e.savedHoles = map[view.ChainID]disk.Checkpoint{}, holes{}
+	err := e.load()
+	for e.standInForMissing(err) {
+		err = e.load()
+	}
+	if err != nil {
+		return err
+	}
+	e.holes.Store(new(e.savedHoles))
+	return disk.WriteTwice(e.opts.FS, e.holesPath(), e.savedHoles)
+}
+
+func (e *Engine) load() error {
+	options := e.pebbleOptions()
 	options.ReadOnly = true
-	db, err := pebble.Open(dir, options)
+	db, err := pebble.Open(e.opts.Dir, options)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return checkNoTables(e.opts.FS, dir)
+		return checkNoTables(e.opts.FS, e.opts.Dir)
 	} else if err != nil {
 		return asDamage(err)
 	}
-	return db.Close()
+	latest, listComplete, err := e.findCheckpoints(db)
+	if err := errors.Join(err, db.Close()); err != nil {
+		return asDamage(err)
+	}
+	if e.latest = latest; !listComplete {
+		// Tables that seem to be missing may then have been compacted into others, which Pebble would delete.
+		options.DisableConsistencyCheck = false
+		if db, err = pebble.Open(e.opts.Dir, options); err != nil {
+			return asDamage(err)
+		} else if err := db.Close(); err != nil {
+			return err
+		}
+	}
+	return disk.ReadEither(e.opts.FS, e.holesPath(), &e.savedHoles)
+}
+
+var missingTable = regexp.MustCompile(`file (\d+) \(type sstable\) unknown`)
+
+// standInForMissing makes an empty file if err is for a missing table, and reports whether it did. That is
+// then cut out like any damaged one. Pebble cannot list its tables without it, and only its message says which it is.
+func (e *Engine) standInForMissing(err error) bool {
+	found := missingTable.FindStringSubmatch(fmt.Sprint(err))
+	if found == nil {
+		return false
+	}
+	f, err := e.opts.FS.Create(e.opts.FS.PathJoin(e.opts.Dir, found[1]+".sst"), vfs.WriteCategoryUnspecified)
+	return err == nil && f.Close() == nil
 }
 
 // checkNoTables keeps Pebble from starting afresh, and deleting the tables, for want of its marker file.

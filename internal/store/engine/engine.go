@@ -8,7 +8,7 @@
 package engine
 
 import (
-	"encoding/binary"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +26,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/record"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Options configure an Engine. All are required.
@@ -39,6 +40,8 @@ type Options struct {
 	// BeforeTable is called before each table is started. Whatever the values that
 	// have been written so far refer to must be on disk when it returns.
 	BeforeTable func()
+	// Damaged is told of each damaged table, once it has been cut out.
+	Damaged func(error)
 	// Fail is given any error of the disk that no method returns. It must not return.
 	Fail func(error)
 }
@@ -53,11 +56,29 @@ type Engine struct {
 	usage    usage
 	incoming atomic.Uint64 // names the tables that are being received
 	watched  atomic.Int64  // when watchDepth last looked, in Unix seconds
+
+	// noting is held from reading the checkpoints until they are noted, and while a chain is replaced. It comes before cutting.
+	noting sync.Mutex
+	noteMu sync.Mutex
+	note   checkpointNote // as it is on disk
+
+	// cutting is held while a table is cut out, and to read by whoever changes the tables.
+	cutting     sync.RWMutex
+	cuts        atomic.Uint64 // odd while a cut takes effect, and raised again after it
+	holes       atomic.Pointer[holes]
+	savedHoles  holes // those too whose fills may not have been flushed
+	unexplained int
+	cutter      wait.Signal
+	stopCutter  func() // and wait for that
+
+	mu       sync.Mutex
+	latest   map[view.ChainID]disk.Checkpoint
+	suspects map[string]bool // the paths of tables in which damage has been met
 }
 
 // Open opens the tables, or creates them.
 func Open(opts Options) (*Engine, error) {
-	e := &Engine{opts: opts, demand: newDemand()}
+	e := &Engine{opts: opts, demand: newDemand(), cutter: wait.NewSignal(), suspects: map[string]bool{}}
 	if err := opts.FS.RemoveAll(opts.IncomingDir); err != nil {
 		return nil, err
 	}
@@ -75,44 +96,29 @@ func Open(opts Options) (*Engine, error) {
 	if e.db, err = pebble.Open(opts.Dir, e.pebble); err != nil {
 		return nil, markDamage(err)
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var cutter sync.WaitGroup
+	cutter.Go(func() { e.cutWhenDue(ctx) })
+	e.stopCutter = func() { cancel(); cutter.Wait() }
 	return e, nil
 }
 
 // Close closes the tables. What has not been flushed is lost.
-func (e *Engine) Close() error { return e.demand.hurry(e.db.Close) }
+func (e *Engine) Close() error {
+	e.stopCutter()
+	return e.demand.hurry(e.db.Close)
+}
 
 // Flush makes all that has been written outlast a crash.
 func (e *Engine) Flush() { e.check(e.demand.hurry(e.db.Flush)) }
-
-// Flushed returns the checkpoints that would outlast a crash.
-func (e *Engine) Flushed() map[view.ChainID]disk.Checkpoint {
-	it, err := e.db.NewIter(&pebble.IterOptions{UpperBound: []byte{sectionCheckpoints + 1}, OnlyReadGuaranteedDurable: true})
-	e.check(err)
-	flushed := map[view.ChainID]disk.Checkpoint{}
-	for it.First(); it.Valid(); it.Next() {
-		flushed[view.ChainID(binary.BigEndian.Uint16(it.Key()[1:]))] = parseCheckpoint(e.value(it))
-	}
-	e.check(it.Close())
-	return flushed
-}
-
-func encodeCheckpoint(at disk.Checkpoint) []byte {
-	b := binary.BigEndian.AppendUint64(disk.AppendPosition(nil, at.Position), uint64(at.Committed))
-	return binary.BigEndian.AppendUint64(b, at.Generation)
-}
-
-func parseCheckpoint(b []byte) disk.Checkpoint {
-	rest := b[disk.PositionBytes:]
-	return disk.Checkpoint{Position: disk.ParsePosition(b),
-		Committed: view.Seq(binary.BigEndian.Uint64(rest)), Generation: binary.BigEndian.Uint64(rest[8:])}
-}
 
 // Size estimates what a chain takes on disk.
 func (e *Engine) Size(chain view.ChainID) (bytes int64) {
 	for _, section := range dataSections {
 		size, err := e.db.EstimateDiskUsage(prefix(section, chain), prefixEnd(section, chain))
-		e.check(err)
-		bytes += int64(size)
+		if !e.isDamage(err) {
+			bytes += int64(size)
+		}
 	}
 	return bytes
 }
@@ -126,12 +132,6 @@ func (e *Engine) check(err error) {
 	if err != nil {
 		e.opts.Fail(markDamage(err))
 	}
-}
-
-func (e *Engine) value(it *pebble.Iterator) []byte {
-	value, err := it.ValueAndErr()
-	e.check(err)
-	return value
 }
 
 const (
@@ -149,6 +149,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		Comparer:           comparer,
 		Merger:             &pebble.Merger{Name: "picket.records", Merge: newMerger},
 		DisableWAL:         true,
+		// A table that is missing or cut short is cut out like any other that is damaged.
+		DisableConsistencyCheck: true,
 		// Pebble takes its memtables out of the cache's budget.
 		CacheSize:                   e.opts.CacheBytes + 2*memTableBytes,
 		MemTableSize:                memTableBytes,
@@ -164,12 +166,12 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 			// Pebble would retry for ever, and hide a full disk behind a stall.
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					e.check(err)
+					e.isDamage(err)
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { e.check(disk.Damaged("%s: %v", info.Path, info.Details)) },
 			FlushBegin:     func(pebble.FlushInfo) { go returnFreeMemory() },
 			FlushEnd:       e.usage.noteFlush,
+			DataCorruption: func(info pebble.DataCorruptionInfo) { e.suspect(info.Path) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				e.opts.Logger.Warn("the disk is not keeping up with writes", "reason", info.Reason)
 				e.demand.hurrying.Add(1)
@@ -187,7 +189,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	o.Experimental.EnableColumnarBlocks = func() bool { return true }
 	// An ingest that waits among the memtables would be durable only through Pebble's own log.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	o.Experimental.IngestSplit = func() bool { return true }
+	// Pebble must never split a table by itself, here or for an ingest: see withDamagedNeighbours.
+	o.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return false }
 	o.Experimental.SpanPolicyFunc = func(start []byte) (policy pebble.SpanPolicy, sectionEnd []byte, err error) {
 		// Pebble would take a key's later fields for old versions, and store them out of the way.
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, []byte{start[0] + 1}, nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -139,11 +140,35 @@ func (r *Replacement) Install(at disk.Checkpoint) error {
 			return err
 		}
 	}
-	err := r.engine.demand.hurry(func() error { return r.engine.db.Ingest(context.Background(), r.paths) })
+	e := r.engine
+	e.noting.Lock()
+	defer e.noting.Unlock()
+	e.voidNote()
+	err := r.ingest(at)
+	for ; pebble.IsCorruptionError(err) && e.isDamage(err); err = r.ingest(at) {
+		e.CutOutDamage() // Pebble reads the tables that are there, to place the new ones.
+	}
+	if err != nil {
+		return err
+	}
+	e.noteFlushed()
+	if e.hasSavedHoles(r.chain) {
+		e.SaveFills()
+	}
+	return nil
+}
+
+func (r *Replacement) ingest(at disk.Checkpoint) error {
+	e := r.engine
+	e.cutting.RLock()
+	defer e.cutting.RUnlock()
+	err := e.demand.hurry(func() error { return e.db.Ingest(context.Background(), r.paths) })
 	if err == nil {
 		r.paths = nil
+		e.setLatest(r.chain, at)
+		e.removeHoles(r.chain, allKeys)
 	}
-	return markDamage(err)
+	return err
 }
 
 // Discard deletes the tables. It does nothing after Install.

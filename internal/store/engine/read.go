@@ -2,58 +2,131 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/record"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Reader shows a chain's tables as they were when it was opened. What a method returns,
 // or passes to yield, is valid until the next call. It keeps memory from being freed, so close it soon.
+//
+// A method that meets damage returns as if it had found nothing more, and sets Err.
 type Reader struct {
 	engine       *Engine
 	chain        view.ChainID
 	it           *pebble.Iterator
 	lower, upper []byte
+	holes        []Span
+	err          error
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
 
 // Read opens a Reader. It does no I/O.
-func (e *Engine) Read(chain view.ChainID) *Reader { return e.readFrom(e.db, chain) }
+func (e *Engine) Read(chain view.ChainID) (r *Reader) {
+	cuts := e.cuts.Load()
+	holes := e.withHoles(chain, func() { r = e.readFrom(e.db, chain, nil) })
+	r.holes, r.err = holes, e.cutSince(cuts)
+	return r
+}
 
-func (e *Engine) readFrom(source pebble.Reader, chain view.ChainID) *Reader {
+// errCut says that the tables were opened while one was being cut out, or from a Snapshot that is older than that.
+var errCut = disk.Damaged("a damaged table was cut out meanwhile")
+
+func (e *Engine) cutSince(cuts uint64) error {
+	if cuts%2 != 0 || cuts != e.cuts.Load() {
+		return errCut
+	}
+	return nil
+}
+
+func (e *Engine) readFrom(source pebble.Reader, chain view.ChainID, holes []Span) *Reader {
 	it, err := source.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	e.check(err)
 	r := readers.Get().(*Reader)
-	r.engine, r.chain, r.it = e, chain, it
+	r.engine, r.chain, r.it, r.holes, r.err = e, chain, it, holes, nil
 	return r
 }
 
 // Close ends the Reader.
 func (r *Reader) Close() {
-	r.engine.check(r.it.Close())
+	r.engine.isDamage(r.it.Close())
 	r.it = nil
 	readers.Put(r)
 }
 
-// get returns the value of the Pebble key in r.lower.
-func (r *Reader) get() ([]byte, bool) {
-	r.upper = append(append(r.upper[:0], r.lower...), 0)
-	if r.it.SetBounds(r.lower, r.upper); !r.it.SeekPrefixGE(r.lower) {
-		r.engine.check(r.it.Error())
+// Err returns the first damage that the Reader has met: a Hole, or another error that CutOutDamage puts an end to.
+func (r *Reader) Err() error { return r.err }
+
+// ok takes the outcome of a step of Pebble's.
+func (r *Reader) ok(err error) bool {
+	if r.engine.isDamage(err) && r.err == nil {
+		r.err = err
+	}
+	return err == nil
+}
+
+func (r *Reader) meet(hole Hole) {
+	if r.err == nil {
+		r.err = hole
+	}
+}
+
+// inHole meets the key's hole, if it is in one.
+func (r *Reader) inHole(key []byte) bool {
+	i := slices.IndexFunc(r.holes, func(hole Span) bool { return hole.Has(key) })
+	if i >= 0 {
+		r.meet(Hole{r.holes[i]})
+	}
+	return i >= 0
+}
+
+// untilHole has walk go through the span as far as its first hole, and meets that unless walk stops short.
+func (r *Reader) untilHole(span Span, walk func(Span) (stopped bool)) {
+	hole, found := firstIn(r.holes, span)
+	if found {
+		span.To = hole.From
+	}
+	if stopped := !span.IsEmpty() && walk(span); found && !stopped {
+		r.meet(hole)
+	}
+}
+
+// each yields the values from where the iterator stands, and reports whether yield or damage stopped it.
+func (r *Reader) each(yield func(value []byte) bool) (stopped bool) {
+	for ; r.it.Valid(); r.it.Next() {
+		if value, err := r.it.ValueAndErr(); !r.ok(err) || !yield(value) {
+			return true
+		}
+	}
+	return !r.ok(r.it.Error())
+}
+
+// get returns the value of the Pebble key in r.lower, which belongs to this key.
+func (r *Reader) get(key []byte) ([]byte, bool) {
+	if r.inHole(key) {
 		return nil, false
 	}
-	return r.engine.value(r.it), true
+	r.upper = append(append(r.upper[:0], r.lower...), 0)
+	if r.it.SetBounds(r.lower, r.upper); !r.it.SeekPrefixGE(r.lower) {
+		r.ok(r.it.Error())
+		return nil, false
+	}
+	value, err := r.it.ValueAndErr()
+	return value, r.ok(err)
 }
 
 // Record returns the whole record of a key that HasRecord, or a stub.
 func (r *Reader) Record(key []byte) record.Record {
 	r.lower = appendRecordKey(r.lower[:0], r.chain, key)
-	if stored, found := r.get(); found {
+	if stored, found := r.get(key); found {
 		return stored
 	}
 	return record.Empty
@@ -62,51 +135,64 @@ func (r *Reader) Record(key []byte) record.Record {
 // Row returns a field of a key that is stored as rows.
 func (r *Reader) Row(key, field []byte) ([]byte, bool) {
 	r.lower = appendRow(r.lower[:0], r.chain, key, field)
-	return r.get()
+	return r.get(key)
 }
 
 // Rows yields such a key's fields that are at least from.
 func (r *Reader) Rows(key, from []byte, yield func(field, value []byte) bool) {
+	if r.inHole(key) {
+		return
+	}
 	r.lower, r.upper = appendRow(r.lower[:0], r.chain, key, from), appendRowsEnd(r.upper[:0], r.chain, key)
 	r.it.SetBounds(r.lower, r.upper)
-	for r.it.SeekPrefixGE(r.lower); r.it.Valid() && yield(r.it.Key()[len(r.upper):], r.engine.value(r.it)); {
-		r.it.Next()
-	}
-	r.engine.check(r.it.Error())
+	r.it.SeekPrefixGE(r.lower)
+	r.each(func(value []byte) bool { return yield(r.it.Key()[len(r.upper):], value) })
 }
 
 // Records yields the keys that have a record and are at least from, with their records.
 func (r *Reader) Records(from []byte, yield func(key []byte, stored record.Record) bool) {
-	r.it.SetBounds(appendRecordKey(nil, r.chain, from), prefixEnd(sectionRecords, r.chain))
-	for r.it.First(); r.it.Valid() && yield(r.it.Key()[prefixLen:], r.engine.value(r.it)); {
-		r.it.Next()
-	}
-	r.engine.check(r.it.Error())
+	r.records(Span{from, recordKeys.To}, yield)
+}
+
+func (r *Reader) records(keys Span, yield func(key []byte, stored record.Record) bool) {
+	r.untilHole(keys, func(keys Span) bool {
+		r.it.SetBounds(appendRecordKey(nil, r.chain, keys.From), appendRecordKey(nil, r.chain, keys.To))
+		r.it.First()
+		return r.each(func(value []byte) bool { return yield(r.it.Key()[prefixLen:], value) })
+	})
 }
 
 // Keys yields the keys of from's space that are at least from.
 func (r *Reader) Keys(from []byte, yield func(key []byte) bool) {
+	space := Span{from, []byte{from[0] + 1}}
 	if HasRecord(from) {
-		r.Records(from, func(key []byte, _ record.Record) bool { return key[0] == from[0] && yield(key) })
+		r.records(space, func(key []byte, _ record.Record) bool { return yield(key) })
 		return
 	}
-	var key []byte
-	r.it.SetBounds(appendRow(nil, r.chain, from, nil), append(prefix(sectionIDs, r.chain), from[0]+1))
-	for r.it.First(); r.it.Valid(); r.it.SeekGE(appendRowsEnd(r.lower[:0], r.chain, key)) {
-		if key, _ = splitRow(key[:0], r.it.Key()); !yield(key) {
-			return
+	r.untilHole(space, func(keys Span) bool {
+		var key []byte
+		r.it.SetBounds(appendRow(nil, r.chain, keys.From, nil), appendRow(nil, r.chain, keys.To, nil))
+		for r.it.First(); r.it.Valid(); r.it.SeekGE(appendRowsEnd(r.lower[:0], r.chain, key)) {
+			if key, _ = splitRow(key[:0], r.it.Key()); !yield(key) {
+				return true
+			}
 		}
-	}
-	r.engine.check(r.it.Error())
+		return !r.ok(r.it.Error())
+	})
 }
 
-// LastTimed returns the highest key of kv.SpaceTimed, or nil.
+// AboveTimed is above every key of kv.SpaceTimed.
+var AboveTimed = []byte{kv.SpaceTimed + 1}
+
+// LastTimed returns the highest key of kv.SpaceTimed, or nil, or AboveTimed if damage may hide it.
 func (r *Reader) LastTimed() (key []byte) {
 	ids := prefix(sectionIDs, r.chain)
-	if r.it.SetBounds(append(ids[:prefixLen:prefixLen], kv.SpaceTimed), append(ids, kv.SpaceTimed+1)); r.it.Last() {
+	if r.it.SetBounds(append(ids[:prefixLen:prefixLen], kv.SpaceTimed), append(ids, AboveTimed...)); r.it.Last() {
 		key, _ = splitRow(nil, r.it.Key())
 	}
-	r.engine.check(r.it.Error())
+	if _, hidden := firstIn(r.holes, Span{[]byte{kv.SpaceTimed}, AboveTimed}); !r.ok(r.it.Error()) || r.err != nil || hidden {
+		return AboveTimed
+	}
 	return key
 }
 
@@ -115,11 +201,15 @@ type Snapshot struct {
 	engine *Engine
 	chain  view.ChainID
 	pebble *pebble.Snapshot
+	holes  []Span
+	cuts   uint64
 }
 
 // Snapshot does no I/O.
 func (e *Engine) Snapshot(chain view.ChainID) *Snapshot {
-	return &Snapshot{e, chain, e.db.NewSnapshot()}
+	s := &Snapshot{engine: e, chain: chain, cuts: e.cuts.Load()}
+	s.holes = e.withHoles(chain, func() { s.pebble = e.db.NewSnapshot() })
+	return s
 }
 
 // Close ends the Snapshot.
@@ -127,52 +217,62 @@ func (s *Snapshot) Close() { s.engine.check(s.pebble.Close()) }
 
 // Fields yields a Put for each field from this one on, in order, whether its key is a record or rows.
 // It returns the field that yield refused, from which to go on, or none. To start, give a key of one zero byte.
-func (s *Snapshot) Fields(from kv.Op, yield func(kv.Op) bool) (next kv.Op) {
-	s.fields(from, func(op kv.Op) bool {
-		if !yield(op) {
-			next = kv.Op{Key: bytes.Clone(op.Key), Field: bytes.Clone(op.Field)}
-		}
-		return next.Key == nil
-	})
-	return next
-}
-
-func (s *Snapshot) fields(from kv.Op, yield func(kv.Op) bool) {
-	records, rows := s.engine.readFrom(s.pebble, s.chain), s.engine.readFrom(s.pebble, s.chain)
+//
+// It stops at damage, with the error of Reader.Err. It has then left out no field before the last that it yielded, or before a Hole.
+func (s *Snapshot) Fields(from kv.Op, yield func(kv.Op) bool) (next kv.Op, err error) {
+	records, rows := s.engine.readFrom(s.pebble, s.chain, nil), s.engine.readFrom(s.pebble, s.chain, s.holes)
 	defer records.Close()
 	defer rows.Close()
-	op, more := kv.Op{Kind: kv.Put}, true
+	if err := s.engine.cutSince(s.cuts); err != nil { // Once open, the readers are safe from cuts.
+		return next, err
+	}
+	rows.untilHole(Span{from.Key, allKeys.To}, func(keys Span) bool {
+		return s.fields(records, rows, keys, from.Field, func(op kv.Op) bool {
+			if !yield(op) {
+				next = kv.Op{Key: bytes.Clone(op.Key), Field: bytes.Clone(op.Field)}
+			}
+			return next.Key == nil
+		})
+	})
+	return next, cmp.Or(records.err, rows.err)
+}
+
+func (s *Snapshot) fields(records, rows *Reader, keys Span, firstField []byte, yield func(kv.Op) bool) (stopped bool) {
+	op := kv.Op{Kind: kv.Put}
 	// The stubs and their rows are in the same order, so one pass over each will do.
 	yieldRows := func(below []byte) {
-		for it := rows.it; more && it.Valid() && bytes.Compare(it.Key(), below) < 0; it.Next() {
-			op.Key, op.Field = splitRow(op.Key[:0], it.Key())
-			op.Value = s.engine.value(it)
-			more = yield(op)
-		}
-		s.engine.check(rows.it.Error())
+		stopped = rows.each(func(value []byte) bool {
+			if bytes.Compare(rows.it.Key(), below) >= 0 {
+				return false
+			}
+			op.Key, op.Field = splitRow(op.Key[:0], rows.it.Key())
+			op.Value = value
+			return yield(op)
+		}) && (rows.err != nil || bytes.Compare(rows.it.Key(), below) < 0)
 	}
-	start := appendRow(nil, s.chain, from.Key, from.Field)
-	if HasRecord(from.Key) {
+	start := appendRow(nil, s.chain, keys.From, firstField)
+	if HasRecord(keys.From) {
 		rows.it.SetBounds(start, prefixEnd(sectionRows, s.chain))
 		rows.it.First()
-		records.Records(from.Key, func(key []byte, stored record.Record) bool {
+		records.records(keys.within(recordKeys), func(key []byte, stored record.Record) bool {
 			if stored.IsStub() {
 				rows.upper = appendRowsEnd(rows.upper[:0], s.chain, key)
 				yieldRows(rows.upper)
 			}
-			for c := stored.Fields(); more && c.Next(); {
-				if !bytes.Equal(key, from.Key) || bytes.Compare(c.Name, from.Field) >= 0 {
-					more = yield(kv.Op{Kind: kv.Put, Key: key, Field: c.Name, Value: c.Value})
+			for c := stored.Fields(); !stopped && c.Next(); {
+				if !bytes.Equal(key, keys.From) || bytes.Compare(c.Name, firstField) >= 0 {
+					stopped = !yield(kv.Op{Kind: kv.Put, Key: key, Field: c.Name, Value: c.Value})
 				}
 			}
-			return more
+			return !stopped
 		})
-		start = prefix(sectionIDs, s.chain)
+		stopped, start = stopped || records.err != nil, prefix(sectionIDs, s.chain)
 	}
-	if more {
-		end := prefixEnd(sectionIDs, s.chain)
+	if !stopped && !HasRecord(keys.To) {
+		end := appendRow(nil, s.chain, keys.To, nil)
 		rows.it.SetBounds(start, end)
 		rows.it.First()
 		yieldRows(end)
 	}
+	return stopped
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -52,8 +53,8 @@ func (e *Engine) Compact(ctx context.Context) {
 	e.check(err)
 	start := []byte{sectionCheckpoints}
 	for _, end := range append(stepEnds(levels[len(levels)-1]), []byte{sectionRows + 1}) {
-		if err := e.db.Compact(ctx, start, end, false); ctx.Err() == nil {
-			e.check(err)
+		if err := e.db.Compact(ctx, start, end, false); ctx.Err() == nil && !errors.Is(err, pebble.ErrCancelledCompaction) && e.isDamage(err) {
+			e.CutOutDamage() // which rewrites that part
 		}
 		start = end
 	}

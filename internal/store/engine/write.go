@@ -26,6 +26,7 @@ type Batch struct {
 	pebble *pebble.Batch
 	reader *Reader // nil until it is needed
 	key    []byte  // scratch
+	fills  *Span
 }
 
 // NewBatch starts a Batch, which must be committed.
@@ -46,8 +47,14 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 	e.usage.unflushed.Add(int64(b.pebble.Len()))
 	e.watchDepth(now)
 	e.check(b.pebble.Set(prefix(sectionCheckpoints, b.chain), encodeCheckpoint(at), nil))
+	e.cutting.RLock()
+	defer e.cutting.RUnlock()
+	e.setLatest(b.chain, at)
 	e.check(b.pebble.Commit(pebble.NoSync))
 	e.check(b.pebble.Close())
+	if b.fills != nil {
+		e.removeHoles(b.chain, *b.fills)
+	}
 }
 
 func (b *Batch) read() *Reader {
@@ -76,14 +83,14 @@ func (b *Batch) ChangeRecord(key []byte, delta record.Record) {
 
 // Change changes any key that HasRecord, and returns what Reader.Record will then.
 // It reads the key's record first, unless the caller knows that to be a stub.
+// For a key in a Hole it does nothing and returns nil, since the fill will have the change.
 func (b *Batch) Change(key []byte, delta record.Record, stub bool) record.Record {
-	stored := record.Stub
-	if !stub {
-		stored = b.read().Record(key)
-	}
+	stored, keepsRows := b.lookUp(key, delta, stub)
 	switch {
+	case stored == nil:
+		return nil
 	case !stored.IsStub():
-	case delta.IsWhole() || !b.keepsRows(key, delta):
+	case !keepsRows:
 		b.ChangeRows(key, record.Empty)
 		stored = record.Empty
 	default:
@@ -97,6 +104,25 @@ func (b *Batch) Change(key []byte, delta record.Record, stub bool) record.Record
 	}
 	b.ChangeRecord(key, record.Shorter(whole, delta))
 	return whole
+}
+
+// lookUp does the reading for Change.
+func (b *Batch) lookUp(key []byte, delta record.Record, stub bool) (stored record.Record, keepsRows bool) {
+	for {
+		if stored = record.Stub; !stub {
+			stored = b.read().Record(key)
+		}
+		keepsRows = stored.IsStub() && !delta.IsWhole() && b.keepsRows(key, delta)
+		if b.reader == nil || b.reader.Err() == nil {
+			return stored, keepsRows
+		}
+		_, inHole := b.reader.Err().(Hole)
+		b.reader.Close()
+		if b.reader = nil; inHole {
+			return nil, false
+		}
+		b.engine.CutOutDamage()
+	}
 }
 
 // ChangeRows changes a key that is stored as rows.
@@ -146,7 +172,7 @@ func (b *Batch) deleteRows(start, end []byte) {
 	for it.First(); it.Valid() && size <= maxPointDeleteBytes; it.Next() {
 		rows, size = append(rows, bytes.Clone(it.Key())), size+len(it.Key())
 	}
-	if b.engine.check(it.Error()); size > maxPointDeleteBytes {
+	if b.engine.isDamage(it.Error()) || b.reader.err != nil || size > maxPointDeleteBytes {
 		b.engine.check(b.pebble.DeleteRange(start, end, nil))
 		return
 	}

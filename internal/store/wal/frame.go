@@ -3,23 +3,27 @@ package wal
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// The log is a row of segment files, and a segment is a row of frames. A frame
-// is what one sync wrote, and counts whole or not at all:
+// The log is a row of segment files, and a segment is a row of frames. A frame is what one sync wrote:
 //
-//	frame:  checksum (4), number (8), size (4), records, zeros to the end of the page
+//	frame:  checksum (4), number (8), size (4), tips, records, zeros to the end of the page
+//	tips:   checksum (4), size (4), and for each: chain (2), generation, view, seq (8 each)
 //	record: checksum (4), size (4), chain (2), generation, applied, previous view,
 //	        time, view, seq (8 each), effects
 //
 // Frames are numbered through all segments, and each is written only after the
-// one before is on disk. So a crash can tear the last alone: a bad frame with
-// a good one after it is damage. Frames start on a page of their own, so that
+// one before is on disk. So a crash can tear the last alone, which then does not count at all.
+// A bad frame with a later one after it is damage. Frames start on a page of their own, so that
 // a torn write spoils nothing that was synced.
+//
+// The tips say where the chains of the frame before now end, and once a second where all chains do.
+// They are a second record of which entries exist, away from the entries themselves (D4).
 //
 // Checksums start from the segment's random salt and the offset. What a
 // recycled file held before thus never passes, nor does a user's value that
@@ -27,6 +31,8 @@ import (
 const (
 	pageSize        = 4096
 	frameHeaderLen  = 16
+	tipsHeaderLen   = 8
+	tipLen          = 10 + disk.PositionBytes
 	recordHeaderLen = 42 + disk.PositionBytes
 )
 
@@ -40,9 +46,22 @@ type record struct {
 	// applied is how far the chain was known to be committed when this was written.
 	applied view.Seq
 	entry   kv.Entry
+	// afterGap is for the writer: the entry is carried forward, and the one before it could not be.
+	afterGap bool
 }
 
-// place is where a record lies. It has no pointer, so millions cost the collector nothing.
+// tip is where a chain's log ends.
+type tip struct {
+	chain      view.ChainID
+	generation uint64
+	view.Position
+}
+
+// before returns the tip that the record was appended to.
+func (r *record) before() tip { return tip{r.chain, r.generation, r.entry.Prev()} }
+
+// place is where a record lies, or with no size, a gap in a chain's log.
+// It has no pointer, so millions cost the collector nothing.
 type place struct {
 	segment      segmentID
 	offset, size uint32
@@ -57,12 +76,13 @@ func roundToPage(n int) int { return (n + pageSize - 1) &^ (pageSize - 1) }
 // frame is a frame that is being built or has been parsed.
 type frame struct {
 	number  uint64
+	tips    []tip
 	records []record
 	places  []place
 }
 
 func (f *frame) size() int {
-	size := frameHeaderLen
+	size := frameHeaderLen + tipsHeaderLen + tipLen*len(f.tips)
 	for i := range f.records {
 		size += recordHeaderLen + len(f.records[i].entry.Effects)
 	}
@@ -71,7 +91,12 @@ func (f *frame) size() int {
 
 // encode fills out, which has the frame's size in whole pages, and sets f.places.
 func (f *frame) encode(out []byte, id segmentID, offset int) {
-	be, b := binary.BigEndian, out[:frameHeaderLen]
+	be, b := binary.BigEndian, out[:frameHeaderLen+tipsHeaderLen]
+	for _, t := range f.tips {
+		b = disk.AppendPosition(be.AppendUint64(be.AppendUint16(b, uint16(t.chain)), t.generation), t.Position)
+	}
+	be.PutUint32(b[frameHeaderLen+4:], uint32(len(b)-frameHeaderLen))
+	be.PutUint32(b[frameHeaderLen:], id.checksum(offset+frameHeaderLen, b[frameHeaderLen+4:]))
 	f.places = f.places[:0]
 	for i := range f.records {
 		r, start := &f.records[i], len(b)
@@ -99,41 +124,78 @@ func parseFrameHeader(data []byte, id segmentID, offset int) (number uint64, siz
 	return be.Uint64(b[4:]), size, size >= frameHeaderLen
 }
 
-// parse reads the frame at offset in a segment's bytes, and returns where the
-// next would start. The entries point into data.
-func (f *frame) parse(data []byte, id segmentID, offset int) (next int, ok bool) {
-	number, size, ok := parseFrameHeader(data, id, offset)
-	end := offset + size
-	if !ok || end > len(data) {
+// parse reads a frame, which is data, and reports whether it is whole. The entries point into data.
+func (f *frame) parse(data []byte, at place) (whole bool) {
+	next, ok := f.parseTips(data, at)
+	for ok && next < len(data) {
+		next, ok = f.parseRecordAt(next, data, at)
+	}
+	return ok
+}
+
+// salvage reads the good records in a damaged frame, or in a row of frames whose headers are damaged.
+// After a bad one it tries every byte, since a record's checksum passes only where it was written.
+func (f *frame) salvage(data []byte, at place) {
+	for next, _ := f.parseTips(data, at); next < len(data); {
+		if end, ok := f.parseRecordAt(next, data, at); ok {
+			next = end
+		} else {
+			next++
+		}
+	}
+}
+
+// parseTips starts on a frame, and returns where its records start.
+func (f *frame) parseTips(data []byte, at place) (next int, ok bool) {
+	f.tips, f.records, f.places = f.tips[:0], f.records[:0], f.places[:0]
+	b, ok := checked(data[min(frameHeaderLen, len(data)):], tipsHeaderLen, at.segment, int(at.offset)+frameHeaderLen)
+	if !ok {
+		return frameHeaderLen, false
+	}
+	be := binary.BigEndian
+	for t := range slices.Chunk(b[tipsHeaderLen:], tipLen) {
+		f.tips = append(f.tips, tip{view.ChainID(be.Uint16(t)), be.Uint64(t[2:]), disk.ParsePosition(t[10:])})
+	}
+	return frameHeaderLen + len(b), true
+}
+
+func (f *frame) parseRecordAt(start int, data []byte, at place) (end int, ok bool) {
+	offset := int(at.offset) + start
+	r, ok := parseRecord(data[start:], at.segment, offset)
+	if !ok {
 		return 0, false
 	}
-	f.number, f.records, f.places = number, f.records[:0], f.places[:0]
-	for at := offset + frameHeaderLen; at < end; {
-		r, ok := parseRecord(data[at:end], id, at)
-		if !ok {
-			return 0, false
-		}
-		size := recordHeaderLen + len(r.entry.Effects)
-		f.records, f.places = append(f.records, r), append(f.places, place{id, uint32(at), uint32(size)})
-		at += size
+	size := recordHeaderLen + len(r.entry.Effects)
+	f.records, f.places = append(f.records, r), append(f.places, place{at.segment, uint32(offset), uint32(size)})
+	return start + size, true
+}
+
+// checked returns the start of b, if that is a checksum, a size of at least minSize, and the bytes that they describe.
+func checked(b []byte, minSize int, id segmentID, offset int) ([]byte, bool) {
+	if len(b) < minSize {
+		return nil, false
 	}
-	return roundToPage(end), true
+	size := int(binary.BigEndian.Uint32(b[4:]))
+	if size < minSize || size > len(b) || binary.BigEndian.Uint32(b) != id.checksum(offset, b[4:size]) {
+		return nil, false
+	}
+	return b[:size:size], true
 }
 
 // parseRecord reads the record that b starts with. The entry points into b.
 func parseRecord(b []byte, id segmentID, offset int) (r record, ok bool) {
-	if len(b) < recordHeaderLen {
+	be := binary.BigEndian
+	// No generation is that high. It spares salvage a checksum for nearly every byte that starts no record.
+	if len(b) < recordHeaderLen || be.Uint32(b[10:]) != 0 {
 		return r, false
 	}
-	be := binary.BigEndian
-	size := int(be.Uint32(b[4:]))
-	if size < recordHeaderLen || size > len(b) || be.Uint32(b) != id.checksum(offset, b[4:size]) {
+	if b, ok = checked(b, recordHeaderLen, id, offset); !ok {
 		return r, false
 	}
 	r.chain, r.generation, r.applied = view.ChainID(be.Uint16(b[8:])), be.Uint64(b[10:]), view.Seq(be.Uint64(b[18:]))
 	r.entry = kv.Entry{
 		PrevView: view.Number(be.Uint64(b[26:])), Time: kv.Timestamp(be.Uint64(b[34:])),
-		Position: disk.ParsePosition(b[42:]), Effects: b[recordHeaderLen:size:size],
+		Position: disk.ParsePosition(b[42:]), Effects: b[recordHeaderLen:],
 	}
 	return r, true
 }

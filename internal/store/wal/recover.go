@@ -12,18 +12,25 @@ import (
 )
 
 // recovery rebuilds the chains' indexes from the log's files.
+//
+// It passes over damage, and keeps every record that is still good. What was lost shows in what follows it:
+// each entry names the one before, and each frame has the tips of the chains that the last one wrote to.
+// A chain is left with gaps, which matter only if the tables lack those entries' effects.
 type recovery struct {
 	*Log
 	flushed map[view.ChainID]disk.Checkpoint
-	logged  map[view.ChainID]bool // whether the log has a record of flushed's generation
 
 	frame     frame
 	lastFrame uint64
 	lastPlace place
+	// suspect is the frame after lastFrame, if it has a good header and is not whole.
+	// It was torn by a crash, unless a frame with a higher number follows.
+	suspect       place
+	suspectNumber uint64
 }
 
 func (l *Log) recover() error {
-	o, r := l.opts, &recovery{Log: l, flushed: l.opts.Tables.Flushed(), logged: map[view.ChainID]bool{}}
+	o, r := l.opts, &recovery{Log: l, flushed: l.opts.Tables.Flushed()}
 	for id, at := range r.flushed {
 		l.Chain(id).Reset(at)
 	}
@@ -34,94 +41,169 @@ func (l *Log) recover() error {
 	if err != nil {
 		return err
 	}
-	used, err := r.scanLog(segments)
-	if err != nil {
-		return err
+	var data []byte
+	for _, s := range segments {
+		data = slices.Grow(data[:0], s.size)[:s.size]
+		if err := readFile(o.FS, o.segmentPath(s.segmentID), data, 0); err != nil {
+			return err
+		}
+		if err := r.scanSegment(data, s.segmentID); err != nil {
+			return err
+		}
+	}
+	if r.suspectNumber != 0 {
+		o.Logger.Warn("the log has a write that a crash cut short; it is ignored", "segment", r.suspect.segment.String(), "frame", r.suspectNumber)
 	}
 	for id, c := range l.chains {
-		if base, last := c.index.span(); base > r.flushed[id].Seq || last < c.Applied() {
-			return disk.Damaged("chain %d is flushed up to %v and applied up to %d, but its log runs from %d to %d",
-				id, r.flushed[id].Position, c.Applied(), base+1, last)
-		}
+		c.review(r.flushed[id])
 	}
 	if err := r.syncWhatWasFound(); err != nil {
 		return err
 	}
+	return r.startWriter(segments)
+}
 
-	// The log goes on in a new segment, so that a torn frame is never written over.
-	w, number := l.writer, uint32(1)
+// startWriter goes on in a new segment, so that a torn frame is never written over.
+func (r *recovery) startWriter(segments []segment) (err error) {
+	o, w, number := r.opts, r.writer, uint32(1)
 	if len(segments) > 0 {
 		number = segments[len(segments)-1].number + 1
 	}
+	// The suspect's segment stays too: that frame may be all that shows that the one before it was synced.
+	last := max(r.lastPlace.segment.number, r.suspect.segment.number)
+	used := slices.IndexFunc(segments, func(s segment) bool { return s.number == last }) + 1
 	w.full, w.frame.number = segments[:used:used], r.lastFrame
 	if w.current, err = prepareSegment(o, number, o.segmentSizeAfter(0), segments[used:], true); err != nil {
 		return err
 	}
-	w.noteOldestFull()
+	if used > 0 {
+		w.addTips(r.allChains())
+		if err := w.commit(); err != nil {
+			return errors.Join(err, w.current.file.Close())
+		}
+	}
 	w.prepareSpare(nil, false)
 	return nil
 }
 
-// scanLog indexes every frame, and returns how many segments it takes to hold them.
-func (r *recovery) scanLog(segments []segment) (used int, err error) {
-	var data []byte
-	for i, s := range segments {
-		data = slices.Grow(data[:0], s.size)[:s.size]
-		if err := readFile(r.opts.FS, r.opts.segmentPath(s.segmentID), data, 0); err != nil {
-			return 0, err
-		}
-		end, err := r.scanSegment(data, s.segmentID)
-		if err != nil {
-			return 0, err
-		} else if end > 0 && used < i {
-			return 0, disk.Damaged("log %v has no good frame, but later segments do", segments[used].segmentID)
-		} else if end > 0 {
-			used = i + 1
-		}
-	}
-	return used, nil
-}
-
-func (r *recovery) scanSegment(data []byte, id segmentID) (end int, err error) {
-	for {
-		next, ok := r.frame.parse(data, id, end)
+func (r *recovery) scanSegment(data []byte, id segmentID) error {
+	end := 0 // of the last frame that had a good header
+	for offset := 0; offset < len(data); {
+		number, size, ok := parseFrameHeader(data, id, offset)
 		if !ok {
-			break
+			offset += pageSize
+			continue
 		}
-		if r.lastFrame != 0 && r.frame.number != r.lastFrame+1 {
-			return 0, disk.Damaged("log %v goes on with frame %d after frame %d", id, r.frame.number, r.lastFrame)
+		if err := r.settleWhatCameBefore(number, place{id, uint32(end), uint32(offset - end)}); err != nil {
+			return err
 		}
-		for i := range r.frame.records {
-			if err := r.index(&r.frame.records[i], r.frame.places[i]); err != nil {
-				return 0, err
-			}
+		at := place{id, uint32(offset), uint32(min(roundToPage(size), len(data)-offset))}
+		whole := r.frame.parse(data[offset:min(offset+size, len(data))], at) && offset+size <= len(data)
+		if whole {
+			r.lastFrame, r.lastPlace = number, at
+		} else {
+			// Its tips are true even if it is torn, since they tell of what was synced before it.
+			r.suspect, r.suspectNumber, r.frame.records = at, number, r.frame.records[:0]
 		}
-		r.lastFrame, r.lastPlace, end = r.frame.number, place{id, uint32(end), uint32(min(next, len(data)) - end)}, next
-	}
-	for offset := end; offset < len(data); offset += pageSize {
-		if number, _, ok := parseFrameHeader(data, id, offset); ok && offset > end {
-			return 0, disk.Damaged("log %v has a bad frame at offset %d, before the good frame %d", id, end, number)
-		} else if ok {
-			r.opts.Logger.Warn("the log has a write that a crash cut short; it is ignored", "segment", id.String(), "frame", number)
+		if err := r.indexFrame(id); err != nil {
+			return err
 		}
-	}
-	return end, nil
-}
-
-func (r *recovery) index(rec *record, at place) error {
-	c := r.Chain(rec.chain)
-	if rec.generation == r.flushed[c.id].Generation {
-		c.SetApplied(max(c.Applied(), rec.applied))
-		if !r.logged[c.id] {
-			// The oldest record that is left may be ahead of entries that were carried forward.
-			r.logged[c.id] = true
-			c.index.reset(rec.generation, rec.entry.Seq-1)
-		}
-	}
-	if !c.index.add(rec, at) {
-		return disk.Damaged("log %v has entry %v of chain %d, but not what leads to it", at.segment, rec.entry.Position, rec.chain)
+		offset += roundToPage(size)
+		end = offset
 	}
 	return nil
+}
+
+// settleWhatCameBefore deals with all that is bad between the last whole frame and the one with this number.
+// skipped is the part of that frame's segment, just before it, in which there is no good header.
+func (r *recovery) settleWhatCameBefore(number uint64, skipped place) error {
+	suspect, suspectNumber := r.suspect, r.suspectNumber
+	r.suspect, r.suspectNumber = place{}, 0
+	// The process that follows a crash gives the torn frame's number to its own first.
+	if suspectNumber != 0 && number > suspectNumber {
+		r.lastFrame, r.lastPlace = suspectNumber, suspect
+		if err := r.salvage(suspect); err != nil {
+			return err
+		}
+	}
+	if skipped.size > 0 {
+		return r.salvage(skipped)
+	}
+	if r.lastFrame != 0 && number > r.lastFrame+1 {
+		r.opts.Damaged(disk.Damaged("log %v goes on with frame %d after frame %d", skipped.segment, number, r.lastFrame))
+	}
+	return nil
+}
+
+// salvage indexes the good records in a damaged part of a segment.
+func (r *recovery) salvage(at place) error {
+	r.opts.Damaged(disk.Damaged("log %v has a bad frame at offset %d", at.segment, at.offset))
+	data := make([]byte, at.size)
+	if err := readFile(r.opts.FS, r.opts.segmentPath(at.segment), data, at.offset); err != nil {
+		return err
+	}
+	r.frame.salvage(data, at)
+	return r.indexFrame(at.segment)
+}
+
+func (r *recovery) indexFrame(segment segmentID) error {
+	for _, t := range r.frame.tips {
+		if _, err := r.continueFrom(t, segment); err != nil {
+			return err
+		}
+	}
+	for i := range r.frame.records {
+		rec := &r.frame.records[i]
+		c, err := r.continueFrom(rec.before(), segment)
+		if err != nil {
+			return err
+		} else if c != nil {
+			c.SetApplied(max(c.Applied(), rec.applied))
+			c.index.add(rec, r.frame.places[i])
+		}
+	}
+	return nil
+}
+
+// continueFrom makes a chain's log end where it did when the tip was written. It returns nil if the tip is void.
+func (r *recovery) continueFrom(t tip, segment segmentID) (*Chain, error) {
+	if flushed := r.flushed[t.chain]; t.generation < flushed.Generation {
+		return nil, nil
+	} else if t.generation > flushed.Generation {
+		return nil, disk.Damaged("the log has entries of a newer copy of chain %d than the tables have", t.chain)
+	}
+	c := r.Chain(t.chain)
+	if c.Tip() == t.Position {
+		return c, nil
+	}
+	c.index.endAt(t, segment)
+	// A lost record may have replaced earlier ones. It did not if they are of the tip's view, since a view has one head.
+	if seq := c.index.lastBeforeGap(); seq > 0 {
+		if e, found := c.Find(seq); !found || e.View != t.View {
+			c.index.doubt(seq)
+		}
+	}
+	return c, nil
+}
+
+// review finds out whether the log has all that follows the chain's checkpoint.
+func (c *Chain) review(flushed disk.Checkpoint) {
+	tip := c.Tip()
+	if tip.Seq <= flushed.Seq && tip != flushed.Position { // The end of the log is gone, but the tables have it all.
+		c.Reset(flushed)
+		tip = flushed.Position
+	}
+	c.SetApplied(max(min(c.Applied(), tip.Seq), flushed.Committed))
+	whole := tip.Seq >= flushed.Committed
+	if tip.Seq > flushed.Seq {
+		first, _ := c.Find(flushed.Seq + 1)
+		whole = whole && c.index.hasAllAfter(flushed.Seq) && first.Prev() == flushed.Position
+	}
+	if !whole {
+		c.committed = c.Applied()
+		c.SetApplied(flushed.Seq)
+		c.lacking.Store(true)
+	}
 }
 
 // syncWhatWasFound makes sure of what the last process wrote but may not have

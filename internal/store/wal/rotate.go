@@ -1,7 +1,7 @@
 package wal
 
 import (
-	"math"
+	"errors"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -109,20 +109,26 @@ func (w *writer) noteOldestFull() {
 // has them logged again. Otherwise one that cannot commit, for want of a member,
 // would pin the log of all the others.
 func (w *writer) retire(segment uint32, chains []*Chain, flushed map[view.ChainID]disk.Checkpoint) error {
+	var restores []func()
 	for _, c := range chains {
 		at := flushed[c.id]
-		if seq, ok := c.index.lastIn(segment); !ok || seq <= at.Seq || at.Generation != c.index.generation.Load() {
-			continue
-		}
-		entries, err := c.Read(at.Seq+1, math.MaxUint64, math.MaxInt)
-		if err != nil {
-			return err
-		}
-		for _, e := range entries {
-			w.add(c, at.Generation, e)
+		if seq, ok := c.index.lastIn(segment); ok && seq > at.Seq && at.Generation == c.index.generation.Load() {
+			restore, err := w.carryForward(c, at)
+			if err != nil {
+				return err
+			}
+			restores = append(restores, restore)
 		}
 	}
-	if len(w.chains) > 0 {
+	if len(restores) > 0 {
+		if err := w.commit(); err != nil {
+			return err
+		}
+		for _, restore := range restores {
+			restore()
+		}
+		// If a chain's last entries are gaps, only its tip still tells of them.
+		w.addTips(chains)
 		if err := w.commit(); err != nil {
 			return err
 		}
@@ -131,4 +137,25 @@ func (w *writer) retire(segment uint32, chains []*Chain, flushed map[view.ChainI
 		c.index.trim(segment)
 	}
 	return nil
+}
+
+// carryForward adds what can be read of the entries after the checkpoint to the next frame. Once that
+// is written, restore gives the index back what it knew of those that are damaged.
+func (w *writer) carryForward(c *Chain, at disk.Checkpoint) (restore func(), err error) {
+	tip, doubted, afterGap := c.tip(), c.index.doubt(0), false
+	for seq := at.Seq + 1; seq <= tip.Seq; seq++ {
+		found, err := readRecords(w.log.opts, c.index.placeOf(seq))
+		if err != nil && !errors.Is(err, disk.ErrDamaged) {
+			return nil, err
+		}
+		for _, e := range found {
+			w.add(c, at.Generation, e)
+			w.frame.records[len(w.frame.records)-1].afterGap = afterGap
+		}
+		afterGap = len(found) == 0
+	}
+	return func() {
+		c.index.endAt(tip, w.current.segmentID)
+		c.index.doubt(doubted)
+	}, nil
 }

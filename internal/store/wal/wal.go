@@ -6,7 +6,7 @@
 // tables have its effects, and for a while after that, for replicas that were briefly away.
 //
 // frame.go has the format, writer.go the group commit, rotate.go what is
-// kept for how long, and recover.go how a torn write is told from damage.
+// kept for how long, recover.go how a torn write is told from damage, and mend.go what follows damage.
 package wal
 
 import (
@@ -40,6 +40,8 @@ type Options struct {
 	// AfterSync follows the calls of Synced for one group commit, and is told how many entries that had.
 	// The next group gathers until it returns, so it can sleep to make the groups larger.
 	AfterSync func(entries int)
+	// Damaged is told of each damaged part of the log that is passed over.
+	Damaged func(error)
 	// Check is given the outcome of work in the background. It must not return if that is an error.
 	Check func(error)
 }
@@ -105,7 +107,7 @@ func (l *Log) Chain(id view.ChainID) *Chain {
 // Chains lists the chains that have had an entry, in order.
 func (l *Log) Chains() (ids []view.ChainID) {
 	for _, c := range l.allChains() {
-		if _, last := c.index.span(); last > 0 {
+		if _, last := c.index.span(); last > 0 || c.Lacking() {
 			ids = append(ids, c.id)
 		}
 	}
@@ -126,6 +128,10 @@ type Chain struct {
 	index   index
 	holds   holds
 	applied atomic.Uint64
+
+	lacking   atomic.Bool
+	committed view.Seq
+	tippedIn  uint64 // the last frame that has its tip; only the writer uses it
 }
 
 // Append logs entries, and has Synced called with the ticket once they are on disk. The first
@@ -149,7 +155,7 @@ func (c *Chain) Applied() view.Seq { return view.Seq(c.applied.Load()) }
 
 // Reset makes the chain continue from a checkpoint, with no entries. Those of earlier generations are void.
 func (c *Chain) Reset(at disk.Checkpoint) {
-	c.index.reset(at.Generation, at.Seq)
+	c.index.reset(at.Generation, at.Position)
 	c.SetApplied(max(at.Seq, at.Committed))
 }
 

@@ -20,6 +20,7 @@ type job struct {
 	entry      kv.Entry
 	ticket     uint64
 	generation uint64
+	endAt      *tip // if set, the job is only to cut the chain's log back
 	rotate     bool
 }
 
@@ -40,6 +41,7 @@ type writer struct {
 
 	frame   frame
 	chains  []*Chain // of frame.records
+	tipped  []*Chain // whose tips the next frame has
 	buffer  []byte
 	tickets map[*Chain]uint64
 
@@ -63,6 +65,8 @@ func (w *writer) write(jobs []job) {
 		case job.rotate:
 		case job.chain == nil:
 			seal, w.sealDue = true, false
+		case job.endAt != nil:
+			job.chain.index.endAt(*job.endAt, w.current.segmentID)
 		case job.entry.Seq == 0:
 			w.tickets[job.chain] = job.ticket
 		default:
@@ -71,6 +75,9 @@ func (w *writer) write(jobs []job) {
 		}
 	}
 	entries := len(w.frame.records)
+	if seal {
+		w.addTips(l.allChains())
+	}
 	if entries > 0 || seal {
 		l.opts.Check(w.commit())
 	}
@@ -94,12 +101,26 @@ func (w *writer) write(jobs []job) {
 }
 
 func (w *writer) add(c *Chain, generation uint64, e kv.Entry) {
-	w.frame.records = append(w.frame.records, record{c.id, generation, c.Applied(), e})
+	w.frame.records = append(w.frame.records, record{chain: c.id, generation: generation, applied: c.Applied(), entry: e})
 	w.chains = append(w.chains, c)
+}
+
+// addTips has the next frame say where these chains' logs end before it.
+func (w *writer) addTips(chains []*Chain) {
+	for _, c := range chains {
+		if c.tippedIn <= w.frame.number {
+			c.tippedIn, w.tipped = w.frame.number+1, append(w.tipped, c)
+		}
+	}
 }
 
 // commit writes and syncs the frame. A segment grows if its last frame needs it to.
 func (w *writer) commit() error {
+	w.frame.tips = w.frame.tips[:0]
+	for _, c := range w.tipped {
+		w.frame.tips = append(w.frame.tips, c.tip())
+	}
+	w.tipped = w.tipped[:0]
 	size := roundToPage(w.frame.size())
 	if len(w.buffer) < size || len(w.buffer) > max(4*size, 4<<20) {
 		w.buffer = alignedBuffer(2 * size)
@@ -112,10 +133,15 @@ func (w *writer) commit() error {
 	w.current.used += size
 
 	for i, c := range w.chains {
-		if r := &w.frame.records[i]; !c.index.add(r, w.frame.places[i]) {
+		r := &w.frame.records[i]
+		if r.afterGap {
+			c.index.endAt(r.before(), w.current.segmentID)
+		}
+		if !c.index.add(r, w.frame.places[i]) {
 			panic(fmt.Sprintf("wal: chain %d appends entry %d after a gap", c.id, r.entry.Seq))
 		}
 	}
+	w.addTips(w.chains)
 	w.unsealed = len(w.chains) > 0
 	clear(w.frame.records)
 	w.frame.records, w.chains = w.frame.records[:0], w.chains[:0]
@@ -125,6 +151,7 @@ func (w *writer) commit() error {
 func (w *writer) close() (err error) {
 	w.queue.close()
 	if w.unsealed {
+		w.addTips(w.log.allChains())
 		err = w.commit()
 	}
 	return errors.Join(err, w.current.file.Close(), (<-w.spare).file.Close())

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/store/engine"
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// Damage costs only what is damaged. It leaves a chain short of one of three things, and mend.go fetches that from a peer:
+//
+//   - a value, whose bytes in a blob file are bad;
+//   - a span of keys, which was in a bad block of a table (engine.Hole);
+//   - entries that the log had synced, and whose effects the tables lack (wal.Chain.Lacking).
+//
+// A chain that is short of values or keys goes on, and only the readings that need those fail.
+
+// Part names a kind of file.
+type Part string
+
+// The parts of a store that damage can strike.
+const (
+	Blobs  Part = "blobs"
+	Tables Part = "tables"
+	Log    Part = "log"
+)
+
+// damage is what a store has met since Open.
+type damage struct {
+	mender, scrubber wait.Signal
+	mended           atomic.Uint64
+
+	mu    sync.Mutex
+	found map[Part]uint64
+	// values are the bad ones, by chain and then by reference.
+	values map[view.ChainID]map[string]badValue
+}
+
+type badValue struct {
+	key, field []byte
+	ref        blob.Ref
+}
+
+// Damage sums up what a store has met.
+type Damage struct {
+	Found  map[Part]uint64 // bad values, tables and stretches of the log, since Open
+	Mended uint64          // values, spans of keys and logs that have been fetched since Open
+	// Chains are those that are still short of something, in order.
+	Chains []view.ChainID
+}
+
+// Damage is safe to call at any time.
+func (s *Store) Damage() Damage {
+	s.damage.mu.Lock()
+	sum := Damage{Found: maps.Clone(s.damage.found), Mended: s.damage.mended.Load()}
+	s.damage.mu.Unlock()
+	for _, c := range s.allChains() {
+		if c.Lacking() || len(s.engine.Holes(c.id)) > 0 || len(c.badValues()) > 0 {
+			sum.Chains = append(sum.Chains, c.id)
+		}
+	}
+	slices.Sort(sum.Chains)
+	return sum
+}
+
+// Lacking reports whether damage has taken entries that the chain needs. No replica may
+// run on it until Mend says otherwise, since that would report a log which it does not have (D4).
+func (c *Chain) Lacking() bool { return c.log.Lacking() }
+
+// noteDamage returns the function that is told of damage to one part.
+func (s *Store) noteDamage(part Part) func(error) {
+	return func(err error) {
+		s.opts.Logger.Warn("found damaged data; none of it is served, and what is needed will be fetched from other nodes", "in", part, "error", err)
+		s.damage.mu.Lock()
+		defer s.damage.mu.Unlock()
+		s.damage.found[part]++
+		s.damage.mender.Wake()
+		s.damage.scrubber.Wake() // A disk that has spoiled one thing has often spoiled more.
+	}
+}
+
+// readValue is blob.Store.Read for the value of a field. It returns only ErrDamaged, and has that value mended.
+func (c *Chain) readValue(dst, key, field []byte, ref blob.Ref) error {
+	err := c.store.blobs.Read(dst, ref)
+	if !errors.Is(err, ErrDamaged) {
+		c.store.check(err)
+		return nil
+	}
+	if c.addBadValue(badValue{bytes.Clone(key), bytes.Clone(field), bytes.Clone(ref)}) {
+		c.store.noteDamage(Blobs)(err)
+	}
+	return err
+}
+
+func (c *Chain) addBadValue(v badValue) (isNew bool) {
+	d := &c.store.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.values[c.id] == nil {
+		d.values[c.id] = map[string]badValue{}
+	}
+	_, known := d.values[c.id][string(v.ref)]
+	d.values[c.id][string(v.ref)] = v
+	return !known
+}
+
+func (c *Chain) forgetBadValue(v badValue) {
+	d := &c.store.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.values[c.id], string(v.ref))
+}
+
+func (c *Chain) badValues() []badValue {
+	d := &c.store.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Values(d.values[c.id]))
+}
+
+// goOnAfter says where a walk through the tables goes on, if it is to pass over holes.
+// Its last step began at from, and ended before next or with err.
+func (c *Chain) goOnAfter(err error, from, next kv.Op) kv.Op {
+	if hole, isHole := errors.AsType[engine.Hole](err); isHole {
+		return kv.Op{Key: hole.To}
+	} else if err != nil {
+		c.store.engine.CutOutDamage()
+		return from
+	}
+	return next
+}

@@ -1,0 +1,476 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/engine"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+var damageRuns = flag.Int("damage-runs", 2, "how many seeds TestRandomDamageOnEveryReplica tries")
+
+// group is some stores as Peers, each named by its index. All are members of view 1.
+type group []*testStore
+
+func (g group) Holders(view.ChainID) (names []string) {
+	for i := range g {
+		names = append(names, strconv.Itoa(i))
+	}
+	return names
+}
+
+func (g group) View(id view.ChainID) *view.View {
+	v := &view.View{Chain: id, Number: 1}
+	for _, name := range g.Holders(id) {
+		v.Members = append(v.Members, view.Member{Node: name})
+	}
+	return v
+}
+
+func (g group) Ask(_ context.Context, node string, need Need) (Supply, error) {
+	i, _ := strconv.Atoi(node)
+	return g[i].Supply(need), nil
+}
+
+func (group) LogMended(view.ChainID) {}
+
+// tryMend looks for damage, and makes one attempt to mend it.
+func (s *testStore) tryMend(peers group) (failure error) {
+	must(s.t, s.try(func() {
+		s.scrub(context.Background(), s.pacer.Stream(pacer.Fixed(pacer.Unlimited)))
+		s.engine.CutOutDamage()
+		for _, id := range s.Damage().Chains {
+			m := &mending{Chain: s.Chain(id), ctx: context.Background(), peers: peers, holders: peers.Holders(id)}
+			failure = errors.Join(failure, m.mend())
+		}
+	}))
+	return failure
+}
+
+func mend(t *testing.T, s *testStore, peers ...*testStore) {
+	t.Helper()
+	if s.tryMend(peers) != nil {
+		must(t, s.tryMend(peers))
+	}
+}
+
+// expectTruth reads each key alone, and all in a snapshot. It returns how many of the keys could not be read.
+func (s *testStore) expectTruth(id view.ChainID, log []kv.Entry) (unreadable int) {
+	c := s.Chain(id)
+	if c.Lacking() && c.checkpoint.Committed > c.checkpoint.Seq { // It has no replica, and supplies no peer.
+		return 0
+	}
+	truth := stateAfter(log[:c.applied.Seq])
+	keys := map[string]bool{}
+	for _, e := range log {
+		for op := range e.Effects.Ops() {
+			keys[string(op.Key)] = true
+		}
+	}
+	fieldsOf := func(state kv.Reader, key string) (all kv.Batch) {
+		state.Fields([]byte(key), nil, func(field, value []byte) bool {
+			all.Add(kv.Op{Field: field, Value: value})
+			return true
+		})
+		return all
+	}
+	for key := range keys {
+		r := c.Read([]byte(key))
+		got, damage := fieldsOf(r, key), r.Err()
+		if r.Close(); damage != nil {
+			unreadable++
+		} else if !bytes.Equal(got, fieldsOf(truth, key)) {
+			s.t.Fatalf("chain %d gave a wrong answer for %q at %v", id, key, c.applied)
+		}
+	}
+	state := c.pin()
+	defer state.close()
+	var all kv.Batch
+	if state.chunks(func(chunk kv.Batch) error { all = append(all, chunk...); return nil }) == nil && !bytes.Equal(all, truth.Dump()) {
+		s.t.Fatalf("chain %d gave a wrong snapshot", id)
+	}
+	return unreadable
+}
+
+func (s *testStore) expectWhole(id view.ChainID, log []kv.Entry) {
+	s.t.Helper()
+	if n, ok := s.wholeLog(id, log); !ok || n != len(log) || s.expectTruth(id, log) > 0 || s.Chain(id).WriteSnapshot(io.Discard) != nil {
+		s.t.Fatalf("chain %d has %d of %d entries; sound: %v; damage: %+v", id, n, len(log), ok, s.Damage())
+	}
+}
+
+func storeWith(t *testing.T, log []kv.Entry) *testStore {
+	s := open(t, testOptions(vfs.NewMem()))
+	t.Cleanup(func() { s.Close() })
+	s.commit(1, log...)
+	return s
+}
+
+func flipIn(disk *vfs.MemFS, path string, what []byte) (found bool) {
+	data, _ := disk.UnsafeGetFileDataBuffer(path)
+	at := bytes.Index(data, what)
+	flip(data, at)
+	return at >= 0
+}
+
+func flip(data []byte, at int) {
+	if at >= 0 {
+		data[at] ^= 1
+	}
+}
+
+// TestFlippedBits flips a bit in each stored copy of some values. The store must
+// notice, show nothing false, lose little else, and be whole again with a peer's help.
+func TestFlippedBits(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	log := slices.Concat(s.fill(1, 1, 3, 200), s.fill(1, 4, 6, 5000))
+	must(t, s.flush())
+	log = append(log, s.fill(1, 7, 40, 5000)...)
+	must(t, s.Close())
+	peer := storeWith(t, log)
+
+	flips := map[string]int{}
+	for _, file := range filesUnder(t, disk, "node/data") {
+		for _, seq := range []int{2, 5, 8} {
+			clone := disk.CrashClone(vfs.CrashCloneCfg{})
+			if !flipIn(clone, file, noise(seq, 32)) {
+				continue
+			}
+			kind := path.Ext(file)
+			flips[kind]++
+			s := open(t, testOptions(clone))
+			if lost, most := s.expectTruth(1, log), map[string]int{".log": 0, ".blob": 1, ".sst": len(log)}[kind]; lost > most || s.Chain(1).Lacking() {
+				t.Errorf("entry %d flipped in %s cost %d keys", seq, file, lost)
+			}
+			if entries := s.Chain(1).Entries(1, 1<<30); !slices.EqualFunc(entries, log[:len(entries)], sameEntry) {
+				t.Errorf("entry %d flipped in %s gave wrong entries", seq, file)
+			}
+			mend(t, s, peer)
+			if found := s.Damage().Found; found[Blobs]+found[Tables]+found[Log] == 0 {
+				t.Errorf("entry %d flipped in %s went unnoticed", seq, file)
+			}
+			s.expectWhole(1, log)
+			must(t, s.Close())
+		}
+	}
+	if len(flips) < 3 {
+		t.Fatalf("found values to damage only in %v", flips)
+	}
+}
+
+var spoilings = map[string]func(disk *vfs.MemFS, path string, data []byte){
+	"missing":    func(disk *vfs.MemFS, path string, _ []byte) { disk.Remove(path) },
+	"bad footer": func(_ *vfs.MemFS, _ string, data []byte) { flip(data, len(data)-20) },
+	"garbled": func(_ *vfs.MemFS, _ string, data []byte) {
+		for i := 0; i < len(data); i += 7 {
+			flip(data, i)
+		}
+	},
+	"cut short": func(disk *vfs.MemFS, path string, data []byte) {
+		f, _ := disk.Create(path, vfs.WriteCategoryUnspecified)
+		f.Write(data[:len(data)/2])
+		f.Close()
+	},
+}
+
+// TestSpoiledFiles spoils each file in each way. A table, a blob file or the log must be mended in place. Any other file may also
+// leave the disk of an earlier day, or have Open give ErrDamaged. No other error will do, since it would come again on every start.
+func TestSpoiledFiles(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	log := s.fill(1, 1, 3, 5000)
+	must(t, s.Close())
+	peer := storeWith(t, log)
+	for name, spoil := range spoilings {
+		for _, file := range filesUnder(t, disk, "node/data") {
+			clone := disk.CrashClone(vfs.CrashCloneCfg{})
+			data, _ := clone.UnsafeGetFileDataBuffer(file)
+			spoil(clone, file, data)
+			inPlace := slices.Contains([]string{".sst", ".blob", ".log"}, path.Ext(file))
+			s, err := tryOpen(t, testOptions(clone))
+			if errors.Is(err, ErrDamaged) && !inPlace {
+				continue
+			} else if err != nil {
+				t.Fatalf("%s %s: %v", file, name, err)
+			}
+			s.expectTruth(1, log)
+			mend(t, s, peer)
+			if n, ok := s.wholeLog(1, log); !ok || inPlace && n < len(log) {
+				t.Errorf("%s %s: %d entries are left; sound: %v", file, name, n, ok)
+			}
+			must(t, s.Close())
+		}
+	}
+}
+
+// Nothing may read a value for months, and until then the node would count as having a copy of it.
+func TestOpenFindsAMissingBlobFile(t *testing.T) {
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	s.fill(1, 1, 3, 5000)
+	must(t, s.Close())
+	must(t, disk.Remove(filesUnder(t, disk, "node/data/blobs")[0]))
+	s = open(t, testOptions(disk))
+	defer s.Close()
+	if s.Damage().Found[Blobs] == 0 {
+		t.Fatal("it went unnoticed")
+	}
+}
+
+func TestASweepFindsAMissingBlobFileThatIsNotListed(t *testing.T) {
+	disk := vfs.NewMem()
+	opts := testOptions(disk)
+	opts.LogBytes = 64 << 10
+	s := open(t, opts)
+	s.fill(1, 1, 3, 5000)
+	must(t, s.Close())
+	must(t, disk.Remove(filesUnder(t, disk, "node/data/blobs")[0]))
+	must(t, disk.Remove("node/data/blobs.json"))
+	s = open(t, opts)
+	defer s.Close()
+	if must(t, s.sweep()); len(s.Damage().Chains) == 0 {
+		t.Fatal("it went unnoticed")
+	}
+}
+
+// A saved game that ends in its own CRC has the same checksum as its every other version.
+func TestAValueIsNotMendedWithAnotherVersion(t *testing.T) {
+	withChecksum := func(seed int) []byte {
+		value := noise(seed, 5000)
+		return binary.LittleEndian.AppendUint32(value, crc32.Checksum(value, crc32.MakeTable(crc32.Castagnoli)))
+	}
+	log := []kv.Entry{entry(1, put("dsave", "", withChecksum(1))), entry(2, put("dsave", "", withChecksum(2))), entry(3, put("dsave", "", withChecksum(3)))}
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	defer s.Close()
+	s.commit(1, log[:2]...)
+	must(t, s.flush())
+	flipIn(disk, filesUnder(t, disk, "node/data/blobs")[0], noise(2, 32))
+	if s.tryMend(group{storeWith(t, log)}) == nil || s.expectTruth(1, log) != 1 {
+		t.Fatal("a peer that is ahead has mended it")
+	}
+	mend(t, s, storeWith(t, log[:1])) // This store's own log has the rest.
+	s.expectWhole(1, log[:2])
+}
+
+// With no good copy, a chain must say so, rather than go on from before the entry. Other chains go on, and the log does not grow.
+func TestALogIsCutBackOnlyIfNoWriteIsLost(t *testing.T) {
+	t.Parallel()
+	log := []kv.Entry{entry(1, put("da", "", noise(1, 100))), entry(2, put("db", "", noise(2, 100))), entry(3, put("dc", "", noise(3, 100)))}
+	damaged := func(seq int) (*testStore, Options) {
+		disk := vfs.NewMem()
+		opts := testOptions(disk)
+		opts.LogBytes = 256 << 10
+		s := open(t, opts)
+		for _, e := range log {
+			must(t, s.append(1, e))
+		}
+		must(t, s.Close())
+		for _, segment := range filesUnder(t, disk, "node/data/log") {
+			flipIn(disk, segment, noise(seq, 32))
+		}
+		return open(t, opts), opts
+	}
+	s, opts := damaged(3)
+	alike, _ := damaged(3)
+	defer alike.Close()
+	for name, peers := range map[string]group{"no peer": nil, "an empty peer": {open(t, testOptions(vfs.NewMem()))}, "a peer with the same damage": {alike}} {
+		if s.tryMend(peers) == nil {
+			t.Fatalf("with %s, the entry was forgotten", name)
+		}
+	}
+	s.fill(2, 1, 400, 3000)
+	must(t, s.Close())
+	if segments := filesUnder(t, opts.FS, "node/data/log"); len(segments) > 2*segmentsPerLog {
+		t.Errorf("the log has grown to %d segments", len(segments))
+	}
+	s = open(t, opts)
+	defer s.Close()
+	if c := s.Chain(1); !c.Lacking() || c.log.Tip() != log[2].Position {
+		t.Fatalf("once its segment was retired, the log ends at %v", c.log.Tip())
+	}
+	mend(t, s, storeWith(t, log[:2])) // A member never had it, so it never committed.
+	s.expectWhole(1, log[:2])
+}
+
+// A lost record may have replaced entries that are still there to read.
+func TestReplacedEntriesDoNotComeBack(t *testing.T) {
+	inView2 := func(seq view.Seq, prev view.Number) kv.Entry {
+		e := entry(seq, put("dk", "", noise(int(10+seq), 100)))
+		e.View, e.PrevView = 2, prev
+		return e
+	}
+	log := []kv.Entry{entry(1), inView2(2, 1), inView2(3, 2)}
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	must(t, s.append(1, entry(1), entry(2, put("dk", "", []byte("replaced")))))
+	must(t, s.append(1, log[1:]...))
+	must(t, s.Close())
+	flipIn(disk, filesUnder(t, disk, "node/data/log")[0], noise(12, 32))
+	s = open(t, testOptions(disk))
+	defer s.Close()
+	mend(t, s, storeWith(t, log))
+	s.expectWhole(1, log)
+}
+
+// randomEntry changes small keys, large values, keys that are rows, and request IDs.
+func randomEntry(random *rand.Rand, seq view.Seq) kv.Entry {
+	var ops []kv.Op
+	for range 1 + random.IntN(6) {
+		key, field := fmt.Sprintf("d%c%d", random.IntN(3), random.IntN(150)), fmt.Sprint(random.IntN(4))
+		switch n := random.IntN(200); {
+		case n < 100:
+			ops = append(ops, put(key, field, noise(random.Int(), random.IntN(400))))
+		case n < 125:
+			ops = append(ops, put(key, field, noise(random.Int(), 1100+random.IntN(2000))))
+		case n < 135:
+			ops = append(ops, kv.Op{Kind: kv.Delete, Key: []byte(key), Field: []byte(field)})
+		case n < 145:
+			ops = append(ops, kv.Op{Kind: kv.Clear, Key: []byte(key)})
+		case n < 147:
+			ops = append(ops, asRows(key)...)
+		case n < 149:
+			ops = append(ops, kv.Op{Kind: kv.Forget, Key: fmt.Appendf(nil, "t%06d", seq/2)})
+		default:
+			ops = append(ops, put(fmt.Sprintf("%c%06d", "rt"[n%2], seq), "", noise(n, 150)))
+		}
+	}
+	return entry(seq, ops...)
+}
+
+// TestRandomDamageOnEveryReplica flips bits all over the blobs, tables and logs of five stores, and goes on
+// writing while they mend each other. No answer may be wrong, and only what has no good copy may stay lost.
+func TestRandomDamageOnEveryReplica(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*damageRuns) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			damageEveryReplica(t, rand.New(rand.NewPCG(seed, 0)))
+		})
+	}
+}
+
+func damageEveryReplica(t *testing.T, random *rand.Rand) {
+	logs, stores, disks := make([][]kv.Entry, 3), make(group, 5), make([]*vfs.MemFS, 5)
+	start := func(i int) {
+		opts := testOptions(disks[i])
+		opts.CacheBytes, opts.LogBytes = []int64{64 << 10, 16 << 20}[i%2], 8<<20
+		if stores[i] = open(t, opts); i%3 > 0 {
+			must(t, stores[i].try(func() { stores[i].Warm(context.Background()) }))
+		}
+	}
+	// catchUp is what a chain's protocol does for a replica that runs.
+	catchUp := func(s *testStore, id view.ChainID) {
+		if c := s.Chain(id); !c.Lacking() {
+			if rest := logs[id][c.log.Tip().Seq:]; len(rest) > 0 {
+				must(t, s.append(id, rest...))
+			}
+			if rest := logs[id][c.Applied():]; len(rest) > 0 {
+				must(t, s.apply(id, rest...))
+			}
+		}
+	}
+	write := func(rounds int) {
+		for range rounds {
+			id := view.ChainID(random.IntN(len(logs)))
+			for range 10 {
+				logs[id] = append(logs[id], randomEntry(random, view.Seq(len(logs[id])+1)))
+			}
+			for _, s := range stores {
+				if catchUp(s, id); random.IntN(20) == 0 {
+					must(t, s.flush())
+				}
+			}
+		}
+	}
+	for i := range stores {
+		disks[i] = vfs.NewCrashableMem()
+		start(i)
+	}
+	defer func() {
+		for _, s := range stores {
+			s.Close()
+		}
+	}()
+	write(50)
+
+	for i, s := range stores {
+		disks[i] = disks[i].CrashClone(vfs.CrashCloneCfg{})
+		must(t, s.Close())
+		for _, file := range filesUnder(t, disks[i], "node/data") {
+			data, _ := disks[i].UnsafeGetFileDataBuffer(file)
+			if !slices.Contains([]string{".sst", ".blob", ".log"}, path.Ext(file)) || len(data) == 0 {
+				continue
+			}
+			const bytesPerFlip = 48 << 10
+			for range (len(data) + random.IntN(bytesPerFlip)) / bytesPerFlip {
+				data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+			}
+		}
+		start(i)
+	}
+	for round := range 6 {
+		for i, s := range stores {
+			for id := range view.ChainID(len(logs)) {
+				if catchUp(s, id); round == 0 {
+					s.expectTruth(id, logs[id])
+				}
+			}
+			if round > 0 || i%2 == 0 {
+				s.tryMend(slices.Delete(slices.Clone(stores), i, i+1))
+			}
+			if write(1); round == 1 { // A crash must lose neither a hole nor its fill.
+				disks[i] = disks[i].CrashClone(vfs.CrashCloneCfg{})
+				must(t, s.Close())
+				start(i)
+			}
+		}
+	}
+
+	for id := range view.ChainID(len(logs)) {
+		for _, s := range stores {
+			if catchUp(s, id); !slices.Contains(s.Damage().Chains, id) {
+				s.expectWhole(id, logs[id])
+			} else if s.expectTruth(id, logs[id]); stores.haveAGoodCopy(s.Chain(id)) {
+				t.Fatalf("chain %d is not mended, though it could be: %v", id, s.tryMend(stores))
+			} else {
+				t.Logf("chain %d has something with no good copy", id)
+			}
+		}
+	}
+}
+
+// haveAGoodCopy reports whether another store has the first of anything that the chain is short of.
+func (g group) haveAGoodCopy(c *Chain) bool {
+	return slices.ContainsFunc(g, func(s *testStore) bool {
+		other := s.Chain(c.id)
+		if c.Lacking() {
+			return !other.Lacking()
+		}
+		unreadable := func(key []byte) bool {
+			return slices.ContainsFunc(s.engine.Holes(c.id), func(hole engine.Span) bool { return hole.Has(key) }) ||
+				slices.ContainsFunc(other.badValues(), func(v badValue) bool { return bytes.Equal(v.key, key) })
+		}
+		return slices.ContainsFunc(c.store.engine.Holes(c.id), func(hole engine.Span) bool { return !unreadable(hole.From) }) ||
+			slices.ContainsFunc(c.badValues(), func(v badValue) bool { return !unreadable(v.key) })
+	})
+}

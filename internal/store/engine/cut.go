@@ -1,0 +1,394 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+
+	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Pebble cannot compact past a bad block, and would fail every read near it for good. So a damaged table
+// is cut out: all that can still be read within its bounds is written to new tables, which take the
+// place of those bounds in one step. What could not be read becomes holes. This needs no other node.
+
+// unnamed stands for a damaged table when Pebble does not say which.
+const unnamed = ""
+
+// isDamage reports whether err is damage to a table, and if so has that cut out soon. It does not return from any other error.
+func (e *Engine) isDamage(err error) bool {
+	if err == nil || !pebble.IsCorruptionError(err) {
+		e.check(err)
+		return false
+	}
+	e.suspect(pathIn(err))
+	return true
+}
+
+func pathIn(err error) string {
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		return info.Path
+	}
+	return unnamed
+}
+
+func (e *Engine) suspect(path string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.suspects[path] = true
+	e.cutter.Wake()
+}
+
+func (e *Engine) takeSuspects() map[string]bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	suspects := e.suspects
+	e.suspects = map[string]bool{}
+	return suspects
+}
+
+func (e *Engine) cutWhenDue(ctx context.Context) {
+	for {
+		select {
+		case <-e.cutter:
+			e.CutOutDamage()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// maxUnexplained is how often Pebble may report damage that no table turns out to have.
+const maxUnexplained = 100
+
+// CutOutDamage returns once the damage that has been met is gone from the tables.
+// A new Reader then meets a Hole there, or nothing wrong. It holds up all write-backs meanwhile.
+func (e *Engine) CutOutDamage() {
+	e.cutting.Lock()
+	defer e.cutting.Unlock()
+	suspects := e.takeSuspects()
+	if suspects[unnamed] {
+		e.CheckTables(context.Background(), func(int) {})
+		if maps.Copy(suspects, e.takeSuspects()); len(suspects) == 1 {
+			if e.unexplained++; e.unexplained > maxUnexplained {
+				e.check(disk.Damaged("Pebble keeps finding damage, but every table passes its checks"))
+			}
+		}
+	}
+	for path := range suspects {
+		for bounds, live := e.boundsOf(path); live; bounds, live = e.boundsOf(path) {
+			lost := e.cutOut(bounds)
+			e.opts.Damaged(disk.Damaged("table %s is bad, and has been cut out; %d chains have lost keys with it", path, len(lost)))
+		}
+	}
+}
+
+func (e *Engine) tablePath(t pebble.SSTableInfo) string {
+	return e.opts.FS.PathJoin(e.opts.Dir, t.BackingSSTNum.String()+".sst")
+}
+
+func (e *Engine) liveTables() []pebble.SSTableInfo {
+	levels, err := e.db.SSTables()
+	e.check(err)
+	return slices.Concat(levels...)
+}
+
+// boundsOf returns Pebble's keys of a part of the file that is in use, if there is any.
+func (e *Engine) boundsOf(path string) (bounds Span, live bool) {
+	for _, t := range e.liveTables() {
+		if e.tablePath(t) == path {
+			return wholeKeys(t.Smallest.UserKey, t.Largest.UserKey), true
+		}
+	}
+	return bounds, false
+}
+
+// wholeKeys returns a span that has both of these keys of Pebble's, and divides no key's rows.
+func wholeKeys(first, last []byte) Span {
+	end := bytes.Clone(last[:comparer.Split(last)])
+	if end[0] != sectionRecords && bytes.HasSuffix(end[min(prefixLen, len(end)):], keyTerminator) {
+		end[len(end)-1]++
+	} else {
+		end = after(end)
+	}
+	return Span{first[:comparer.Split(first)], end}
+}
+
+// cutOut rewrites a span of Pebble's keys, and returns the holes that this leaves. The caller holds cutting.
+func (e *Engine) cutOut(span Span) (lost holes) {
+	e.Flush() // so that the new tables are not ahead of the checkpoints
+	span = e.withDamagedNeighbours(span)
+	s := salvage{engine: e, out: e.NewReplacement(0), blockEnds: map[string][][]byte{}, lost: holes{}}
+	e.check(s.replace(span))
+	return s.lost
+}
+
+// withDamagedNeighbours widens a span until only good tables lie across its ends. Pebble reads those to
+// see what is left of them, and takes a bad block for the table's end: it would drop the keys beyond it in silence.
+func (e *Engine) withDamagedNeighbours(span Span) Span {
+	good := map[string]bool{}
+	for widened := true; widened; {
+		widened = false
+		for _, t := range e.liveTables() {
+			bounds, path := wholeKeys(t.Smallest.UserKey, t.Largest.UserKey), e.tablePath(t)
+			if both := span.and(bounds); !bounds.within(span).IsEmpty() && !both.equal(span) && !good[path] {
+				if good[path] = e.isGood(path); !good[path] {
+					span, widened = both, true
+				}
+			}
+		}
+	}
+	return span
+}
+
+// salvage copies what can be read of a span.
+type salvage struct {
+	engine    *Engine
+	out       *Replacement
+	tables    tables
+	blockEnds map[string][][]byte // by path
+	lost      holes
+}
+
+func (s *salvage) replace(span Span) error {
+	e := s.engine
+	if span.From[0] == sectionCheckpoints {
+		span = Span{[]byte{sectionCheckpoints}, []byte{sectionCheckpoints + 1}}
+		s.tables.start = span.From
+		latest := e.latestCheckpoints()
+		for _, chain := range slices.Sorted(maps.Keys(latest)) {
+			s.keep(prefix(sectionCheckpoints, chain), encodeCheckpoint(latest[chain]))
+		}
+	} else {
+		s.tables.start = span.From
+		s.copy(span)
+		e.addHoles(s.lost)
+	}
+	e.check(s.out.finishTable(&s.tables, span.To))
+	// An excise takes keys from under Pebble's snapshots, and for a moment shows neither the old nor the new to anyone.
+	e.cuts.Add(1)
+	defer e.cuts.Add(1)
+	return e.demand.hurry(func() error {
+		_, err := e.db.IngestAndExcise(context.Background(), s.out.paths, nil, nil, pebble.KeyRange{Start: span.From, End: span.To})
+		return err
+	})
+}
+
+func (s *salvage) keep(key, value []byte) { s.engine.check(s.out.set(&s.tables, key, value)) }
+
+func (s *salvage) copy(span Span) {
+	for !span.IsEmpty() {
+		var err error
+		if span.From, err = s.copyUntilDamage(span); !s.engine.isDamage(err) {
+			return
+		}
+		bad := span
+		if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+			// Pebble opens a table some way ahead of its first key.
+			if before := span.Before(info.Bounds.Start); !before.IsEmpty() {
+				s.copy(before)
+				span.From = before.To
+				continue
+			}
+			if rest := span.Before(s.blockEnd(info, span.From)); !rest.IsEmpty() {
+				bad = rest
+			}
+		}
+		s.lose(bad)
+		span.From = bad.To
+	}
+}
+
+// copyUntilDamage returns how far it got.
+func (s *salvage) copyUntilDamage(span Span) (reached []byte, err error) {
+	it, err := s.engine.db.NewIter(&pebble.IterOptions{LowerBound: span.From, UpperBound: span.To})
+	s.engine.check(err)
+	reached = bytes.Clone(span.From)
+	for it.First(); it.Valid(); it.Next() {
+		value, err := it.ValueAndErr()
+		if err != nil {
+			it.Close()
+			return reached, err
+		}
+		s.keep(it.Key(), value)
+		reached = append(append(reached[:0], it.Key()...), 0)
+	}
+	return reached, cmp.Or(it.Error(), it.Close())
+}
+
+// blockEnd returns the end of the damaged table's block that has the key, or if its index cannot tell, of the table.
+func (s *salvage) blockEnd(table *pebble.DataCorruptionInfo, key []byte) []byte {
+	ends, known := s.blockEnds[table.Path]
+	if !known {
+		ends, _ = s.engine.readSeparators(table.Path)
+		s.blockEnds[table.Path] = ends
+	}
+	end := table.Bounds.End.Key
+	if i, _ := slices.BinarySearchFunc(ends, key, bytes.Compare); i < len(ends) && bytes.Compare(ends[i], end) < 0 {
+		end = ends[i]
+	}
+	return after(end)
+}
+
+// lose notes the holes for a span of Pebble's keys.
+func (s *salvage) lose(bad Span) {
+	for chain, at := range s.engine.latestCheckpoints() {
+		if at.Seq == 0 && at.Committed == 0 {
+			continue // It is known to have no keys.
+		}
+		for _, section := range dataSections {
+			part := bad.within(Span{prefix(section, chain), prefixEnd(section, chain)})
+			if part.IsEmpty() {
+				continue
+			}
+			keys := keysIn(section, chain, part)
+			if keys.IsEmpty() {
+				continue
+			} else if section == sectionRows {
+				s.loseStubs(chain, keys)
+			} else {
+				s.lost[chain] = append(s.lost[chain], keys)
+			}
+		}
+	}
+}
+
+// loseStubs spares the keys that have no rows.
+func (s *salvage) loseStubs(chain view.ChainID, keys Span) {
+	r := s.engine.Read(chain)
+	r.records(keys, func(key []byte, stored record.Record) bool {
+		if stored.IsStub() {
+			s.lost[chain] = append(s.lost[chain], SpanOf(bytes.Clone(key)))
+		}
+		return true
+	})
+	err := r.Err()
+	r.Close()
+	if hole, isHole := err.(Hole); isHole {
+		s.loseStubs(chain, Span{hole.To, keys.To})
+	} else if table := pebble.ExtractDataCorruptionInfo(err); table != nil {
+		s.engine.cutOut(wholeKeys(table.Bounds.Start, table.Bounds.End.Key))
+		s.loseStubs(chain, keys)
+	} else if err != nil {
+		s.lost[chain] = append(s.lost[chain], keys)
+	}
+}
+
+// keysIn returns the keys that may have anything in a span of Pebble's keys, which lies within one section of the chain.
+func keysIn(section byte, chain view.ChainID, part Span) Span {
+	keys := Span{part.From[prefixLen:], allKeys.To}
+	if section != sectionRecords {
+		keys.From = keyOfBound(keys.From)
+	}
+	switch {
+	case bytes.Equal(part.To, prefixEnd(section, chain)):
+	case section == sectionRecords:
+		keys.To = part.To[prefixLen:]
+	default:
+		keys.To = after(keyOfBound(part.To[prefixLen:]))
+	}
+	if section == sectionIDs {
+		return keys.within(Span{recordKeys.To, allKeys.To})
+	}
+	return keys.within(recordKeys)
+}
+
+// keyOfBound is splitRow for bytes that need not be a whole row.
+func keyOfBound(bound []byte) (key []byte) {
+	for {
+		part, rest, _ := bytes.Cut(bound, []byte{0})
+		if key = append(key, part...); len(rest) == 0 || rest[0] != 0xff {
+			return key
+		}
+		key, bound = append(key, 0), rest[1:]
+	}
+}
+
+// withTable opens a table's file, with no cache between.
+func (e *Engine) withTable(path string, use func(*sstable.Reader, sstable.ReadableFile) error) error {
+	file, err := e.opts.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), readable, e.pebble.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	defer table.Close()
+	return use(table, file)
+}
+
+// readSeparators returns a key for each block of a table, which is at least its last and below the next block's first.
+// It fails unless all is good that every read of the table needs.
+func (e *Engine) readSeparators(path string) (separators [][]byte, err error) {
+	err = e.withTable(path, func(table *sstable.Reader, file sstable.ReadableFile) error {
+		deletions, err := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+		if err != nil {
+			return err
+		} else if deletions != nil {
+			deletions.Close()
+		}
+		layout, err := table.Layout() // which checks the index's blocks
+		if err != nil {
+			return err
+		}
+		for _, handle := range layout.Index {
+			block := make([]byte, handle.Length) // Nothing is compressed.
+			if _, err := file.ReadAt(block, int64(handle.Offset)); err != nil {
+				return err
+			}
+			var index colblk.IndexIter
+			if err := index.Init(comparer, block, sstable.NoTransforms); err != nil {
+				return err
+			}
+			for more := index.First(); more; more = index.Next() {
+				separators = append(separators, bytes.Clone(index.Separator()))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the index of %s: %w", path, err)
+	}
+	return separators, nil
+}
+
+// isGood reads every block of a table. It does not return if the system refuses.
+func (e *Engine) isGood(path string) bool {
+	err := e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error { return table.ValidateBlockChecksums() })
+	if err != nil && !errors.Is(asDamage(err), disk.ErrDamaged) {
+		e.check(err)
+	}
+	return err == nil
+}
+
+// CheckTables reads every block of every table from its file, and has the damaged ones cut out soon.
+// It gives pace the size of each table that it has read.
+func (e *Engine) CheckTables(ctx context.Context, pace func(bytes int)) {
+	checked := map[string]bool{}
+	for _, t := range e.liveTables() {
+		path := e.tablePath(t)
+		if checked[path] || ctx.Err() != nil {
+			continue
+		}
+		checked[path] = true
+		if !e.isGood(path) {
+			e.suspect(path) // One that a compaction has removed meanwhile is no longer in use, and so is passed over.
+		}
+		pace(int(t.Size))
+	}
+}

@@ -1,0 +1,339 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/store/engine"
+	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// Peers are the other nodes, as Mend needs them.
+type Peers interface {
+	// View returns the chain's newest view.
+	View(view.ChainID) *view.View
+	// Holders lists the other nodes that this view names, or that are copying the chain.
+	Holders(view.ChainID) []string
+	// Ask returns what that node's Store.Supply does.
+	Ask(ctx context.Context, node string, need Need) (Supply, error)
+	// LogMended says that a chain is no longer Lacking.
+	LogMended(view.ChainID)
+}
+
+const (
+	// Mend tries again after a pause that doubles, since what it lacks may be on a node that is down.
+	minMendPause, maxMendPause = 50 * time.Millisecond, 2 * time.Second
+	complainEvery              = time.Minute
+	maxChainsMended            = 8 // at a time
+	// catchUpWait is how long a chain has to reach the entry at which a peer has supplied its keys.
+	catchUpWait = 250 * time.Millisecond
+)
+
+// Mend fetches whatever damage has taken, until ctx ends.
+func (s *Store) Mend(ctx context.Context, peers Peers) {
+	pause, complainAt := minMendPause, time.Now().Add(complainEvery/6)
+	for {
+		var mends errgroup.Group
+		mends.SetLimit(maxChainsMended)
+		for _, id := range s.Damage().Chains {
+			m := &mending{Chain: s.Chain(id), ctx: ctx, peers: peers, holders: peers.Holders(id)}
+			mends.Go(m.mend)
+		}
+		if err := mends.Wait(); err == nil {
+			pause, complainAt = minMendPause, time.Time{}
+			select {
+			case <-s.damage.mender:
+				complainAt = time.Now().Add(complainEvery / 6)
+				continue
+			case <-ctx.Done():
+				return
+			}
+		} else if time.Now().After(complainAt) {
+			s.opts.Logger.Error("no other node has supplied what is damaged here; start every node that holds these chains, "+
+				"and delete no data folder, since each may have the only good copy of something", "chains", s.Damage().Chains, "error", err)
+			complainAt = time.Now().Add(complainEvery)
+		}
+		if !s.damage.mender.Wait(ctx, pause) {
+			return
+		}
+		pause = min(2*pause, maxMendPause)
+	}
+}
+
+// mending is one attempt to mend a chain.
+type mending struct {
+	*Chain
+	ctx     context.Context
+	peers   Peers
+	holders []string // those that have not failed to answer
+	absent  int      // how many have
+}
+
+func (m *mending) mend() error {
+	if m.Lacking() {
+		if err := m.mendLog(); err != nil {
+			return fmt.Errorf("chain %d: %w", m.id, err)
+		}
+		m.mended("its log")
+		m.peers.LogMended(m.id)
+	}
+	var failure error
+	for _, v := range m.badValues() {
+		if !m.mendValue(v) {
+			failure = fmt.Errorf("chain %d lacks a value of the key %q", m.id, v.key)
+		}
+	}
+	holes, filled := m.store.engine.Holes(m.id), false
+	for _, hole := range holes {
+		left := m.mendHole(hole)
+		if filled = filled || !bytes.Equal(left.From, hole.From); !left.IsEmpty() {
+			failure = fmt.Errorf("chain %d: %w", m.id, engine.Hole{Span: left})
+		}
+	}
+	if filled {
+		m.store.engine.SaveFills()
+	}
+	return failure
+}
+
+func (m *mending) mended(what string) {
+	m.store.damage.mended.Add(1)
+	m.store.opts.Logger.Info("mended a chain from other nodes", "chain", m.id, "what", what)
+}
+
+// askAround gives each holder's supply to use, until that reports success.
+func (m *mending) askAround(need Need, use func(Supply) bool) bool {
+	need.Chain = m.id
+	for _, node := range slices.Clone(m.holders) {
+		supply, err := m.peers.Ask(m.ctx, node, need)
+		if supply.from = node; err != nil || !supply.Puts.Valid() {
+			m.holders, m.absent = slices.DeleteFunc(m.holders, func(n string) bool { return n == node }), m.absent+1
+		} else if use(supply) {
+			return true
+		}
+	}
+	return false
+}
+
+// mendValue reports whether the field no longer has the bad value.
+func (m *mending) mendValue(v badValue) bool {
+	done := !m.refersTo(v) || m.askAround(Need{Keys: engine.SpanOf(v.key), OneField: true, Field: v.field}, func(supply Supply) bool {
+		var value []byte
+		m.withSupply(supply, func(state *kv.Memory) { value, _ = state.Get(v.key, v.field) })
+		// A field only ever moves on from a reference. So if it has the bad one still, it had it when the value was true.
+		if value == nil || !v.ref.Matches(value) || !m.replaceValue(v.key, v.field, v.ref, value) {
+			return !m.refersTo(v)
+		}
+		m.mended("a value")
+		return true
+	})
+	if done {
+		m.forgetBadValue(v)
+	}
+	return done
+}
+
+// refersTo reports whether the field may still have the bad value.
+func (c *Chain) refersTo(v badValue) bool {
+	r := c.Read()
+	defer r.Close()
+	stored, _ := r.stored(v.key, v.field)
+	return r.Err() != nil || bytes.Equal(stored, v.ref)
+}
+
+// mendHole fills a hole from the front, and returns what is left of it. Each holder supplies
+// as far as its own damage allows, so no single one need have it all.
+func (m *mending) mendHole(hole engine.Span) (left engine.Span) {
+	for !hole.IsEmpty() && m.askAround(Need{Keys: hole}, func(supply Supply) bool {
+		if !m.withSupply(supply, func(state *kv.Memory) { m.fillHole(supply.Keys, state) }) {
+			return false
+		}
+		hole.From = supply.Keys.To
+		return true
+	}) {
+	}
+	if hole.IsEmpty() {
+		m.mended("a span of keys")
+	}
+	return hole
+}
+
+// withSupply brings a peer's keys up to this chain's checkpoint, with the entries between, and calls
+// use while the tables stand there (D3). It reports false if the log does not lead from the one to the other.
+func (m *mending) withSupply(supply Supply, use func(*kv.Memory)) bool {
+	if supply.Keys.IsEmpty() {
+		return false
+	}
+	for giveUp := time.Now().Add(catchUpWait); m.Applied() < supply.At.Seq; {
+		if time.Now().After(giveUp) || !wait.Sleep(m.ctx, time.Millisecond) {
+			return false
+		}
+	}
+	state := kv.NewMemory()
+	state.Apply(supply.Puts)
+	m.writing.Lock()
+	defer m.writing.Unlock()
+	m.writeBackLocked()
+	for at := supply.At; at != m.checkpoint.Position; {
+		entries, err := m.log.After(at, m.checkpoint.Seq, maxSupplyBytes)
+		if err != nil || len(entries) == 0 {
+			return false
+		}
+		var effects kv.Batch
+		for _, e := range entries {
+			for op := range e.Effects.Ops() {
+				if op.Kind == kv.Forget || supply.Keys.Has(op.Key) {
+					effects.Add(op)
+				}
+			}
+			at = e.Position
+		}
+		state.Apply(effects)
+	}
+	use(state)
+	return true
+}
+
+// fillHole gives the tables these keys in place of all that they have in the span. The caller holds writing.
+func (c *Chain) fillHole(span engine.Span, state *kv.Memory) {
+	ops := slices.Collect(state.Dump().Ops())
+	for i, op := range ops {
+		if blob.Wanted(op.Value) {
+			ops[i].Value = c.store.blobs.Put(op.Value)
+		}
+	}
+	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}
+	w.batch.Fill(span)
+	for key, fields := range record.Deltas(ops) {
+		whole := record.Merged(record.Empty, fields)
+		if !engine.HasRecord(key) {
+			w.batch.ChangeRows(key, fields)
+			w.written = append(w.written, written{key: key})
+			continue
+		}
+		if w.batch.ChangeRecord(key, whole); !whole.IsSmall() {
+			whole = record.Stub
+		}
+		w.written = append(w.written, written{key, whole})
+	}
+	c.forgetLayout(span, w.written)
+	w.commit(c.checkpoint)
+	c.store.large.deleteChain(c.id)
+	c.afterFill()
+}
+
+// forgetLayout drops what memory knows of how the tables hold these keys. A key that was rows may come back as a record.
+func (c *Chain) forgetLayout(span engine.Span, filled []written) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.epoch++
+	for _, w := range filled {
+		if w.stored != nil {
+			c.store.small.Put(c.id, w.key, uncached)
+		}
+	}
+	for key, ch := range c.active.keys {
+		if span.Has([]byte(key)) && engine.HasRecord([]byte(key)) {
+			c.active.keys[key] = change{delta: ch.delta}
+			c.store.small.Put(c.id, []byte(key), uncached)
+		}
+	}
+}
+
+// afterFill gives the chain back the shortcuts that its holes had cost it.
+func (c *Chain) afterFill() {
+	tables := c.store.engine.Read(c.id)
+	defer tables.Close()
+	if bytes.Equal(c.lastTimed, engine.AboveTimed) {
+		last := tables.LastTimed()
+		c.mu.Lock()
+		c.lastTimed = last
+		c.mu.Unlock()
+	}
+	if c.completeButForHoles && len(c.store.engine.Holes(c.id)) == 0 {
+		c.complete.Store(true)
+	}
+}
+
+// mendLog makes the log whole from the checkpoint to its tip (D4). It works back from the tip,
+// since each entry names the one before it, and so says which of two with one number is meant.
+func (m *mending) mendLog() error {
+	m.writing.Lock()
+	checkpoint := m.checkpoint
+	m.writing.Unlock()
+	var entries []kv.Entry
+	want := m.log.Tip()
+	// The tables may show that there were entries after the tip. Any longer log has those, since they had committed.
+	if want.Seq < checkpoint.Committed && !m.askAround(Need{Last: view.Position{Seq: checkpoint.Committed}}, func(supply Supply) bool {
+		want = supply.Tip
+		return !supply.Lacking && want.Seq >= checkpoint.Committed && want.Compare(m.log.Tip()) > 0
+	}) {
+		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
+	}
+	for want.Seq > checkpoint.Seq {
+		var others []Supply
+		if e, found := m.log.Find(want.Seq); found && e.Position == want {
+			entries = append(entries, e)
+		} else if !m.askAround(Need{Last: want, After: checkpoint.Seq}, func(supply Supply) bool {
+			entries, others = append(entries, supply.Entries...), append(others, supply)
+			return len(supply.Entries) > 0
+		}) {
+			return m.doWithout(want, checkpoint, others)
+		}
+		want = entries[len(entries)-1].Prev()
+	}
+	if slices.Reverse(entries); want != checkpoint.Position {
+		entries = nil // A lost record had replaced them all, with entries that have since committed.
+	}
+	m.continueWith(checkpoint, entries)
+	return nil
+}
+
+// doWithout cuts the log back to before its damage, if that can lose no write. others are the answers of the holders that lack the entry.
+func (m *mending) doWithout(entry view.Position, checkpoint disk.Checkpoint, others []Supply) error {
+	tip := m.log.Tip()
+	// Another whole log that is at least as good has every committed entry of this one (C3).
+	outdone := slices.ContainsFunc(others, func(s Supply) bool { return !s.Lacking && s.Tip.Compare(tip) >= 0 && s.Tip.Seq >= checkpoint.Committed })
+	// An entry commits only once every member of its view has it.
+	newest := m.peers.View(m.id)
+	uncommitted := entry.Seq > m.log.Committed() && entry.View == newest.Number && m.absent == 0 &&
+		!slices.ContainsFunc(others, func(s Supply) bool { return s.Lacking }) &&
+		slices.ContainsFunc(others, func(s Supply) bool { return s.Tip.Seq > 0 && newest.Names(s.from) })
+	if !outdone && !uncommitted {
+		return fmt.Errorf("the log lacks entry %v", entry)
+	}
+	kept, err := m.log.After(checkpoint.Position, entry.Seq-1, int(m.store.opts.LogBytes))
+	if errors.Is(err, ErrDamaged) {
+		kept = nil
+	} else {
+		m.store.check(err)
+	}
+	if checkpoint.Seq+view.Seq(len(kept)) >= checkpoint.Committed {
+		m.continueWith(checkpoint, kept)
+		return nil
+	} else if !outdone {
+		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
+	}
+	// The tables have some of the lost entries' effects, and so are no state at all without them.
+	m.store.check(m.Drop())
+	m.log.SetMended()
+	return nil
+}
+
+// continueWith makes the entries all that follows the checkpoint.
+func (m *mending) continueWith(checkpoint disk.Checkpoint, entries []kv.Entry) {
+	m.log.Mend(checkpoint.Position, entries)
+	m.applyLogged(entries, checkpoint)
+	m.log.SetMended()
+}

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/store/engine"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Need is what a damaged store asks of a peer: a run of entries if Last is set, and otherwise a span of keys.
+type Need struct {
+	Chain view.ChainID
+	// Last is the last entry that is needed, and After the one before the first.
+	Last  view.Position
+	After view.Seq
+
+	Keys engine.Span
+	// OneField narrows Keys, which is then one key, to its Field.
+	OneField bool
+	Field    []byte
+}
+
+// Supply is as much of a Need as the peer can read, within about maxSupplyBytes.
+type Supply struct {
+	// Entries run back from Need.Last. Tip is where the peer's log ends, and Lacking says that damage has taken some of it.
+	Entries []kv.Entry
+	Tip     view.Position
+	Lacking bool
+
+	// Puts are all the fields of Keys just after the entry At. Keys starts where those of the Need do, and may be empty.
+	Keys engine.Span
+	Puts kv.Batch
+	At   view.Position
+
+	from string // the peer, as the asker notes it
+}
+
+const maxSupplyBytes = 1 << 20
+
+// Supply answers a peer's Need. Any replica may, in a view or not, and however damaged
+// itself: its state is committed, and an entry's position says what it holds (D2).
+func (s *Store) Supply(need Need) Supply {
+	c := s.Chain(need.Chain)
+	switch {
+	case need.Last.Seq > 0:
+		return c.supplyEntries(need)
+	case len(need.Keys.From) > 0:
+		return c.supplyKeys(need)
+	}
+	return Supply{}
+}
+
+func (c *Chain) supplyEntries(need Need) Supply {
+	supply := Supply{Lacking: c.Lacking(), Tip: c.log.Tip()}
+	for want, size := need.Last, 0; want.Seq > need.After && size < maxSupplyBytes; {
+		e, found := c.log.Find(want.Seq)
+		if !found || e.Position != want {
+			break
+		}
+		supply.Entries, want, size = append(supply.Entries, e), e.Prev(), size+e.Size()
+	}
+	return supply
+}
+
+func (c *Chain) supplyKeys(need Need) Supply {
+	state := c.pin()
+	defer state.close()
+	if state.uneven {
+		return Supply{}
+	}
+	supply := Supply{Keys: need.Keys, At: state.at}
+	key, keyStart := need.Keys.From, 0 // the one that is being added, and where its fields start
+	var bad error
+	next, err := state.tables.Fields(kv.Op{Key: key, Field: need.Field}, func(op kv.Op) bool {
+		if !need.Keys.Has(op.Key) || need.OneField && !bytes.Equal(op.Field, need.Field) {
+			return false
+		}
+		if !bytes.Equal(op.Key, key) {
+			if len(supply.Puts) >= maxSupplyBytes {
+				return false
+			}
+			key, keyStart = bytes.Clone(op.Key), len(supply.Puts)
+		}
+		if ref := blob.Ref(op.Value); blob.IsRef(ref) {
+			op.Value = make([]byte, ref.Size())
+			bad = c.readValue(op.Value, op.Key, op.Field, ref)
+		}
+		supply.Puts.Add(op)
+		return bad == nil
+	})
+	switch hole, isHole := errors.AsType[engine.Hole](err); {
+	case isHole:
+		supply.Keys = need.Keys.Before(hole.From)
+	case err != nil || bad != nil:
+		supply.Keys, supply.Puts = need.Keys.Before(key), supply.Puts[:keyStart]
+	case next.Key != nil && !need.OneField:
+		supply.Keys = need.Keys.Before(next.Key)
+	}
+	return supply
+}
