@@ -2,10 +2,6 @@ package drill
 
 import (
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -73,59 +69,3 @@ func (r *run) expectStop(p *cluster.Process) {
 		Case(strings.Contains(lastWords, "no space left"), "%s said: %s", p.Name, lastWords)
 }
 
-var flippedBits = Drill{
-	Name:    "flipped-bits",
-	Summary: "Flip bits in a node's log, tables and blob files; the damage must be neither served nor copied, and must heal",
-	nodes:   5,
-	script: func(r *run) {
-		nodes := r.shuffled(r.nodes())
-		for i, extension := range []string{".log", ".sst", ".blob"} {
-			victim, copier := nodes[i], nodes[i+1]
-			if extension != ".log" { // A restart turns the log into tables.
-				r.kill(victim)
-				r.start(victim)
-				r.settle()
-			}
-			r.kill(victim)
-			r.flipBits(victim, extension)
-			r.destroy(copier) // It will copy from everyone, the victim included if that gets so far.
-			r.start(victim, copier)
-			r.awaitQuarantine(victim)
-			r.settle()
-		}
-		// The final audit reads nothing but what the last to be damaged, and copied to, now hold.
-		r.leaveOnly(nodes[2 : 2+r.settings.MinReplicas]...)
-	},
-}
-
-// flipBits damages every file of a kind, in about one block in sixteen.
-func (r *run) flipBits(p *cluster.Process, extension string) {
-	const bytesPerFlip = 64 << 10
-	flipped := 0
-	r.must(filepath.WalkDir(filepath.Join(p.Dir, "data"), func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || filepath.Ext(path) != extension {
-			return err
-		}
-		data, err := os.ReadFile(path)
-		if err != nil || len(data) < bytesPerFlip {
-			return err
-		}
-		// The end is spared, so that the file opens and the damage has to be found in use.
-		for range len(data) / bytesPerFlip {
-			data[r.random.IntN(len(data)*3/4)] ^= 1 << r.random.IntN(8)
-			flipped++
-		}
-		return os.WriteFile(path, data, 0o644)
-	}))
-	r.event(harm, "flip %d bits in the %s files of %s", flipped, extension, p.Name)
-	r.claim(history.Tested, "there were files of each kind to damage").Case(flipped > 0, "%s had no %s file", p.Name, extension)
-}
-
-func (r *run) awaitQuarantine(p *cluster.Process) {
-	r.poll(fmt.Sprint(p.Name, " to find the damage"), 100*time.Millisecond, func() error {
-		_, err := os.Stat(filepath.Join(p.Dir, "damaged"))
-		return err
-	})
-	r.note("%s has set its data aside", p.Name)
-	r.claim(history.Recovers, "a node finds the damage, sets its data aside and copies it afresh").Case(true, "")
-}

@@ -47,7 +47,7 @@ const (
 
 // All returns every drill.
 func All() []Drill {
-	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, slow, stutter, lossy, cutLink, clock, overload, greedy, hotKey, sellOut, catchUp, repair, feed, chaos}
+	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, rot, slow, stutter, lossy, cutLink, clock, overload, greedy, hotKey, sellOut, catchUp, repair, feed, chaos}
 }
 
 // Find returns the drill of that name.
