@@ -93,6 +93,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down to its reserve of disk, so its chains refuse writes that add data."
           runbook: docs/runbook.md#picketdisknearlyfull
+      - alert: PicketDamageFound
+        # A node may find damage as it starts, so the counter's first sample counts too.
+        expr: sum by (instance) (picket_damage_found_total) > (sum by (instance) (picket_damage_found_total offset 1h) or 0 * sum by (instance) (picket_damage_found_total))
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged data on its disk."
+          runbook: docs/runbook.md#picketdamagefound
+      - alert: PicketDamageUnmended
+        expr: picket_chains_damaged > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot get back what damage has taken from {{ $value }} chains."
+          runbook: docs/runbook.md#picketdamageunmended
       - alert: PicketDiskSlow
         expr: avg_over_time(picket_disk_slow[10m]) > 0.1
         labels: {severity: ticket}

@@ -299,3 +299,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "A transfer has paid goods into a key beside their own.", runbook: "docs/runbook.md#picketgoodsunclaimed"}
+
+  - name: a node starts with damage, which takes long to mend
+    interval: 1m
+    input_series:
+      - {series: 'picket_damage_found_total{in="log",instance="n1"}', values: 3x70}
+      - {series: 'picket_chains_damaged{instance="n1"}', values: 2x7 0x62}
+    alert_rule_test:
+      - alertname: PicketDamageFound
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: n1}
+            exp_annotations: {summary: n1 has found damaged data on its disk., runbook: "docs/runbook.md#picketdamagefound"}
+      - {alertname: PicketDamageFound, eval_time: 65m}
+      - {alertname: PicketDamageUnmended, eval_time: 4m}
+      - alertname: PicketDamageUnmended
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: n1}
+            exp_annotations: {summary: n1 cannot get back what damage has taken from 2 chains., runbook: "docs/runbook.md#picketdamageunmended"}

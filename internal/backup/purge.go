@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -36,6 +37,11 @@ func Purge(ctx context.Context, options Options) (*Purged, error) {
 		return nil, err
 	}
 	defer c.close()
+	for id, chain := range c.status.Load().Chains {
+		if chain.Health == string(plan.Down) {
+			return nil, fmt.Errorf("chain %d is down, and a purge could delete the last good copy of its data; nothing was changed; see `picket status`", id)
+		}
+	}
 	nodes, result := c.status.Load().Nodes, &Purged{Began: began, Horizon: began}
 	progress := Progress{Stage: "purging", Total: int64(len(nodes))}
 	c.report(progress)
