@@ -68,4 +68,3 @@ func (r *run) expectStop(p *cluster.Process) {
 	r.claim(history.Recovers, "a node with a full disk stops, and says why").
 		Case(strings.Contains(lastWords, "no space left"), "%s said: %s", p.Name, lastWords)
 }
-
