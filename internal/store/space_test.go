@@ -132,13 +132,18 @@ func TestFailedStartsDoNotEatTheRoomThatIsLeft(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	var log []kv.Entry
 	for start := range 4 {
-		s := open(t, testOptions(newToldFS(disk, toldSize/5)))
+		opts := testOptions(newToldFS(disk, toldSize/5))
+		opts.Feed.Retention = 100 * 365 * 24 * time.Hour // These entries have no time.
+		s := open(t, opts)
 		s.stopUpkeep()
 		if start == 0 {
 			log = s.fill(1, 1, saves, 30_000)
 		}
-		if s.blobs.Sync(); s.bytesUnder(blobDir) > saves*30_000 {
-			t.Fatalf("after start %d, the blob files take %d bytes", start, s.bytesUnder(blobDir))
+		s.writeBackAll()
+		s.syncFiles()
+		// The feed has links to the blob files.
+		if blobs, feed := s.bytesUnder(blobDir), s.bytesUnder(feedDir); max(blobs, feed) > saves*31_000 {
+			t.Fatalf("after start %d, the blob files take %d bytes and the feed %d", start, blobs, feed)
 		}
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
 		if n, ok := s.wholeLog(1, log); !ok || n != saves {

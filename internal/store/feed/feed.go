@@ -96,9 +96,15 @@ func (s *Store) Start(checkpoints map[view.ChainID]disk.Checkpoint) {
 	for id, at := range checkpoints {
 		s.Chain(id).generation = at.Generation
 	}
+	var firstUnused uint32
 	for _, c := range s.allChains() {
 		c.blocks = upTo(c.blocks, checkpoints[c.id].Seq) // Later ones may not have been synced.
+		for _, b := range c.blocks {
+			firstUnused = max(firstUnused, b.place.file+1)
+		}
 	}
+	// The log's replay writes those again. On a full disk, each start that failed would otherwise leave less room for the next.
+	s.opts.Check(s.files.trimFrom(firstUnused))
 	s.found = nil
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

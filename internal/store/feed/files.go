@@ -318,18 +318,30 @@ func (f *files) trim(since kv.Timestamp, firstInUse uint32) (firstKept uint32, r
 		if len(f.all) == 1 {
 			err = f.close()
 		}
-		paths := []string{f.path(blocksFormat, oldest.number), f.path(indexFormat, oldest.number)}
-		for id := range oldest.links {
-			paths = append(paths, f.valuesPath(oldest.number, id))
-		}
-		for _, path := range paths {
-			if failed := f.opts.FS.Remove(path); !errors.Is(failed, fs.ErrNotExist) {
-				err = errors.Join(err, failed)
-			}
-		}
-		f.all, removed = f.all[1:], true
+		err, f.all, removed = errors.Join(err, f.remove(oldest)), f.all[1:], true
 	}
 	return f.next, removed, err
+}
+
+// trimFrom removes the newest files, from this one on. None may be open.
+func (f *files) trimFrom(number uint32) (err error) {
+	for len(f.all) > 0 && f.all[len(f.all)-1].number >= number {
+		err, f.all = errors.Join(err, f.remove(f.all[len(f.all)-1])), f.all[:len(f.all)-1]
+	}
+	return err
+}
+
+func (f *files) remove(pair file) (err error) {
+	paths := []string{f.path(blocksFormat, pair.number), f.path(indexFormat, pair.number)}
+	for id := range pair.links {
+		paths = append(paths, f.valuesPath(pair.number, id))
+	}
+	for _, path := range paths {
+		if failed := f.opts.FS.Remove(path); !errors.Is(failed, fs.ErrNotExist) {
+			err = errors.Join(err, failed)
+		}
+	}
+	return err
 }
 
 // has reports whether a file has not been trimmed.
