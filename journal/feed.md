@@ -47,4 +47,5 @@ a link can hold a file of which the feed needs little, so such files count in fu
 - The simulator's "no request twice" failed as soon as it met transfers, whose delivery and settlement both said `DONE`. A reader could not have told them apart. A delivery now says `DELIVERED`.
 - `OLDEST` first meant the oldest entry of whichever member was asked. `TestFeed` has a node that keeps no feed, and lost a chain's entries whenever the client chose it. The node now asks every member.
   And the Go client had turned `OLDEST` into a cursor before reading from it, by when a busy chain would have dropped that entry (reasoned).
-- The `feed` drill wipes every disk in turn, and then reads each member's feed from its start.
+- The `feed` drill wipes every disk in turn, and then reads each member's feed from its start. With the copying of the feed taken out, it fails.
+  Only its busiest chain shows that: the others are short enough for a new replica to replay from the log.

@@ -76,6 +76,14 @@ func TestAnErasedPlayerLeavesBackupsAndDisks(t *testing.T) {
 		if must(t, err); len(changes) != saves || len(changes[saves-1].Args[1]) != size {
 			t.Errorf("it has %d commands", len(changes))
 		}
+		// Behind a write it first goes to the head, and sees that write.
+		pipeline := stock.Pipeline()
+		pipeline.Set(ctx, "{p:3}:name", "x", 0)
+		export := pipeline.Do(ctx, "TAGEXPORT", "{p:3}")
+		_, err = pipeline.Exec(ctx)
+		if got, _ := export.Slice(); err != nil || len(got) != saves+1 {
+			t.Errorf("behind a write it has %d commands: %v", len(got), err)
+		}
 	})
 
 	must(t, stock.Set(ctx, "{p:1}:name", secret, 0).Err())

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -102,6 +103,17 @@ func TestFeed(t *testing.T) {
 		got, out := feed()
 		if expectIDs(t, got, []string{"binary"}); !strings.Contains(out, `"changes":[["SET","k",{"base64":"/w=="}]]`) {
 			t.Errorf("it printed %s", out)
+		}
+	})
+
+	t.Run("redis-py", func(t *testing.T) {
+		const want = `[['SET', '{py}:wallet', '700']] [1, 0]
+[['order-1', 'OK']] [['SET', '{py}:wallet', '700']]
+[] [['DEL', '{py}:wallet'], ['TAGERASE', '{py}']]
+`
+		host, port, _ := net.SplitHostPort(c.NodeAddrs()[0])
+		if got := run(t, "/usr/bin/python3", "clients/feed.py", host, port, "{py}"); got != want {
+			t.Errorf("it printed\n%s", got)
 		}
 	})
 
