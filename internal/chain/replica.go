@@ -75,7 +75,7 @@ type Host interface {
 	ConfirmMajority(MajorityQuestion)
 	// Changed says that the manager should get a new Report.
 	Changed()
-	// TickAfter asks for one more Tick, as soon after the given time as can be.
+	// TickAfter asks for one more Tick, as soon after the given time as can be. It replaces the last such request.
 	TickAfter(time.Duration)
 
 	NewIncarnation() view.Incarnation

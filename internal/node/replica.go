@@ -30,6 +30,7 @@ type replica struct {
 
 	mu    sync.Mutex
 	logic *chain.Replica
+	alarm *time.Timer // for TickAfter
 	// justApplied is for the logic to hear of once the present event has returned.
 	justApplied view.Seq
 	toApply     []kv.Entry // by applyAside, which is running if there are any
@@ -200,16 +201,17 @@ func (h host) Changed() {
 	h.node.noteChange()
 }
 
-// TickAfter ends a standstill, and a hot key's reads wait for as long as it is late.
 func (h host) TickAfter(d time.Duration) {
-	due := now() + d
-	h.node.background(func() {
-		timer := wait.NewFineTimer()
-		defer timer.Close()
-		if left := due - now(); left > 0 {
-			timer.Sleep(left)
-		}
-		h.with(func(logic *chain.Replica) { logic.Tick(now()) })
+	if h.alarm != nil {
+		h.alarm.Reset(d)
+		return
+	}
+	h.alarm = time.AfterFunc(d, func() {
+		h.with(func(logic *chain.Replica) {
+			if h.node.ctx.Err() == nil {
+				logic.Tick(now())
+			}
+		})
 	})
 }
 

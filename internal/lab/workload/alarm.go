@@ -1,16 +1,17 @@
 package workload
 
 import (
+	"os"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/wait"
+	"golang.org/x/sys/unix"
 )
 
 // An alarm wakes a lane on time. Go's own timers are up to a millisecond late on
 // Linux, which is ten times the latency of a read.
 type alarm struct {
 	now   func() time.Duration
-	timer wait.FineTimer
+	timer fineTimer
 	early time.Duration
 }
 
@@ -18,7 +19,7 @@ func newAlarm(now func() time.Duration, rate float64) *alarm {
 	// Even the kernel's timer takes a while to wake an idle core. At a light
 	// load, a lane can afford to wake that much early and spin through the rest.
 	const wakeUp, lightLoad = 80 * time.Microsecond, 2500
-	a := &alarm{now: now, timer: wait.NewFineTimer()}
+	a := &alarm{now: now, timer: newFineTimer()}
 	if rate <= lightLoad {
 		a.early = wakeUp
 	}
@@ -26,11 +27,36 @@ func newAlarm(now func() time.Duration, rate float64) *alarm {
 }
 
 func (a *alarm) sleepUntil(when time.Duration) {
-	if left := when - a.early - a.now(); left > 0 {
-		a.timer.Sleep(left)
+	if wait := when - a.early - a.now(); wait > 0 {
+		a.timer.sleep(wait)
 	}
 	for a.now() < when {
 	}
 }
 
-func (a *alarm) close() { a.timer.Close() }
+func (a *alarm) close() { a.timer.close() }
+
+// fineTimer is a timerfd. The runtime polls it like a socket, so a sleeping lane holds no thread.
+type fineTimer struct {
+	fd   int
+	file *os.File
+}
+
+func newFineTimer() fineTimer {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return fineTimer{fd: -1} // sleep falls back, and the reported lag shows it
+	}
+	return fineTimer{fd, os.NewFile(uintptr(fd), "timerfd")}
+}
+
+func (t fineTimer) sleep(d time.Duration) {
+	if unix.TimerfdSettime(t.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil) != nil {
+		time.Sleep(d)
+		return
+	}
+	var expiries [8]byte
+	t.file.Read(expiries[:])
+}
+
+func (t fineTimer) close() { t.file.Close() }
