@@ -107,6 +107,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot get back what damage has taken from {{ $value }} chains."
           runbook: docs/runbook.md#picketdamageunmended
+      - alert: PicketReplicasDiffer
+        expr: picket_scrubs_failing{reason="differ"} > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has found replicas that differ."
+          runbook: docs/runbook.md#picketreplicasdiffer
+      - alert: PicketScrubUnfinished
+        expr: picket_scrubs_failing{reason="unfinished"} > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot compare the replicas of {{ $value }} chains."
+          runbook: docs/runbook.md#picketscrubunfinished
       - alert: PicketDiskSlow
         expr: avg_over_time(picket_disk_slow[10m]) > 0.1
         labels: {severity: ticket}

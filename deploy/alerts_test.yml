@@ -318,3 +318,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: n1}
             exp_annotations: {summary: n1 cannot get back what damage has taken from 2 chains., runbook: "docs/runbook.md#picketdamageunmended"}
+
+  - name: scrubs fail in both ways
+    interval: 1m
+    input_series:
+      - {series: 'picket_scrubs_failing{reason="differ",instance="n1"}', values: 0 1x70}
+      - {series: 'picket_scrubs_failing{reason="unfinished",instance="n1"}', values: 2x70}
+    alert_rule_test:
+      - {alertname: PicketReplicasDiffer, eval_time: 0m}
+      - alertname: PicketReplicasDiffer
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: n1, reason: differ}
+            exp_annotations: {summary: n1 has found replicas that differ., runbook: "docs/runbook.md#picketreplicasdiffer"}
+      - {alertname: PicketScrubUnfinished, eval_time: 59m}
+      - alertname: PicketScrubUnfinished
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: n1, reason: unfinished}
+            exp_annotations: {summary: n1 cannot compare the replicas of 2 chains., runbook: "docs/runbook.md#picketscrubunfinished"}

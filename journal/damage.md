@@ -37,6 +37,12 @@ We first meant to accept a peer's value if its size and CRC matched the referenc
 
 Our first guess at the first was that `Iterator.Close` hid an error, which it does not.
 
+## The scrub (reasoned)
+
+The scheduled scrub is `picket verify` for one chain at a time, started by the chain's head. A digest reads every value, so one pass both finds bad checksums and compares the replicas.
+We did not put it in the leading manager, which would then need the store's code and a replicated record of its progress. Turns by the time of day need no record.
+At full size a turn is 25 minutes, of which a member reads for about 160 s. Its cost to clients has not been measured.
+
 ## What remains
 
 - The simulator does not model damage. The store's random test and the `rot` drill stand in for it, and neither replays exactly.

@@ -52,7 +52,7 @@ func spoil(t *testing.T, node *cluster.Process, extension, value string) {
 }
 
 func setAll(t *testing.T, c *cluster.Cluster, values map[string]string) {
-	conn := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.NodeAddrs()})
+	conn := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.NodeAddrs(), TLSConfig: c.Access().TLS, Password: c.Access().Password})
 	defer conn.Close()
 	for key, value := range values {
 		eventually(t, func(ctx context.Context) error { return conn.Set(ctx, key, value, 0).Err() })
@@ -157,9 +157,7 @@ func TestOneBadBitOnEachNode(t *testing.T) {
 	for _, node := range old {
 		must(t, node.Wipe())
 	}
-	await(t, c, "the new replica carries every chain alone", func(s *control.Status) bool {
-		return s.Writable() && !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return len(c.Members) > 1 })
-	})
+	await(t, c, "the new replica carries every chain alone", carriedByOne)
 	for key, value := range values {
 		expectOnEveryReplica(t, c, key, value)
 	}
@@ -188,4 +186,32 @@ func TestAValueWithNoGoodCopyCostsOnlyItself(t *testing.T) {
 	setAll(t, c, values)
 	await(t, c, "nothing is wrong", func(s *control.Status) bool { return len(s.Problems) == 0 })
 	expectMended(t, c, values)
+}
+
+// No client reads the values, and in the end only one node has them.
+func TestAScrubMendsColdData(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{TLS: true, Prepare: func(p *cluster.Process) {
+		if p.Role == cluster.Node {
+			p.Argv = append(p.Argv, "--scrub-every=2s")
+		}
+	}})
+	awaitWhole(t, c)
+	values, survivor := map[string]string{"{p:1}:save": noise(1, 300_000)}, c.Nodes()[0]
+	setAll(t, c, values)
+	spoil(t, survivor, ".blob", values["{p:1}:save"])
+	eventually(t, func(context.Context) error {
+		if !strings.Contains(survivor.LogTail(100), "mended a chain") {
+			return fmt.Errorf("%s has mended nothing", survivor.Name)
+		}
+		return nil
+	})
+	for _, node := range c.Nodes()[1:] {
+		must(t, node.Wipe())
+	}
+	await(t, c, "one node carries every chain alone", carriedByOne)
+	expectOnEveryReplica(t, c, "{p:1}:save", values["{p:1}:save"])
+}
+
+func carriedByOne(s *control.Status) bool {
+	return s.Writable() && !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return len(c.Members) > 1 })
 }

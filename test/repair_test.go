@@ -64,9 +64,7 @@ func TestSpareReplacesALostNode(t *testing.T) {
 	for _, node := range old {
 		must(t, node.Wipe())
 	}
-	await(t, c, "the spare carries every chain alone", func(s *control.Status) bool {
-		return s.Writable() && !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return len(c.Members) > 1 })
-	})
+	await(t, c, "the spare carries every chain alone", carriedByOne)
 	ledger.store = dial(t, c) // Every node that the first client had heard of may be gone.
 	ledger.check()
 }

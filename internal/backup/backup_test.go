@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -281,7 +282,7 @@ func adminIsNoPeer(t *testing.T, s *shop) {
 // TestVerifyNamesTheOddOneOut changes a value behind every checksum's back, and then follows the advice.
 func TestVerifyNamesTheOddOneOut(t *testing.T) {
 	ctx := clustertest.Context(t)
-	s := start(t, cluster.Config{})
+	s := start(t, cluster.Config{Prepare: scrubOften})
 	_, err := s.store.Commit(ctx, client.NewTxn().Set(key(0, "sword"), "wooden"))
 	must(t, err)
 	s.expectEqualReplicas()
@@ -301,8 +302,21 @@ func TestVerifyNamesTheOddOneOut(t *testing.T) {
 	if err == nil || strings.Count(out, "n2 differs from") != 1 || !strings.Contains(out, "Stop n2") {
 		t.Fatalf("verify: %v\n%s", err, out)
 	}
+	scrubSaysSo := func(s *control.Status) bool {
+		return slices.ContainsFunc(s.Problems, func(p control.Problem) bool { return strings.Contains(p.What, "n2 differs from") })
+	}
+	_, err = s.Await(ctx, scrubSaysSo)
+	must(t, err)
 	rejoin(func() { must(t, odd.Wipe()) })
 	s.expectEqualReplicas()
+	_, err = s.Await(ctx, func(s *control.Status) bool { return !scrubSaysSo(s) })
+	must(t, err)
+}
+
+func scrubOften(p *cluster.Process) {
+	if p.Role == cluster.Node {
+		p.Argv = append(p.Argv, "--scrub-every=4s")
+	}
 }
 
 // tamper replaces a stopped node's chain with a copy at the same position, in which one value differs.

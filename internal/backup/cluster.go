@@ -62,11 +62,12 @@ var errGaveUp = errors.New("gave up")
 // cluster is a command's handle on a running cluster.
 type cluster struct {
 	Options
-	settings view.Settings
-	admin    *control.Client
-	mesh     *peer.Mesh
-	status   atomic.Pointer[control.Status]
-	rate     *rate.Limiter
+	settings  view.Settings
+	admin     *control.Client
+	mesh      *peer.Mesh
+	status    atomic.Pointer[control.Status]
+	rate      *rate.Limiter
+	scrubbing bool
 }
 
 func connect(ctx context.Context, options Options) (*cluster, error) {

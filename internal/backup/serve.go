@@ -53,7 +53,7 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 		case r.Action == actPosition:
 			answer.Seq, err = position(ctx, replica)
 		case r.Action == actDigest:
-			answer.Digest, err = digest(ctx, conn, replica, r.Seq)
+			answer.Digest, err = digest(ctx, conn, replica, r.Seq, r.Scrub)
 		case r.Action == actPause, r.Action == actRenew, r.Action == actResume:
 			err = runPauseStep(ctx, replica, r)
 		case r.Action == actInspect, r.Action == actSeal, r.Action == actFill:
@@ -124,14 +124,18 @@ func position(ctx context.Context, replica Replica) (view.Seq, error) {
 }
 
 // digest shows signs of life while it hashes, and so also learns if the command has gone.
-func digest(ctx context.Context, conn net.Conn, replica Replica, seq view.Seq) (string, error) {
+func digest(ctx context.Context, conn net.Conn, replica Replica, seq view.Seq, scrub bool) (string, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	digestAt := replica.Disk().DigestAt
+	if scrub {
+		digestAt = replica.Disk().ScrubAt
+	}
 	var sum [32]byte
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		_, sum, err = replica.Disk().DigestAt(ctx, seq)
+		_, sum, err = digestAt(ctx, seq)
 		done <- err
 	}()
 	for {

@@ -51,21 +51,37 @@ func Verify(ctx context.Context, options Options) ([]Comparison, error) {
 	defer c.close()
 	found := make([]Comparison, c.settings.Chains)
 	return found, c.stage(ctx, "comparing", func(ctx context.Context, id view.ChainID) error {
-		// The point must be one that no replica has passed by the time it is asked. On an
-		// idle chain that is the commit point, and on a busy one it is some way ahead.
-		ahead := view.Seq(0)
-		err := c.retry(ctx, id, func(members []string, _ int) (err error) {
-			found[id], err = c.compare(ctx, id, members, ahead)
-			if errors.Is(err, errPassed) {
-				ahead = max(4*ahead, 4)
-			} else {
-				ahead = 0
-			}
-			return err
-		})
-		found[id].Chain, found[id].Err = id, err
+		found[id] = c.verify(ctx, id)
 		return ctx.Err()
 	})
+}
+
+// Scrub is Verify for one chain, at a pace that its clients should not notice.
+func Scrub(ctx context.Context, options Options, id view.ChainID) Comparison {
+	c, err := connect(ctx, options)
+	if err != nil {
+		return Comparison{Chain: id, Err: err}
+	}
+	defer c.close()
+	c.scrubbing = true
+	return c.verify(ctx, id)
+}
+
+func (c *cluster) verify(ctx context.Context, id view.ChainID) (found Comparison) {
+	// The point must be one that no replica has passed by the time it is asked. On an
+	// idle chain that is the commit point, and on a busy one it is some way ahead.
+	ahead := view.Seq(0)
+	err := c.retry(ctx, id, func(members []string, _ int) (err error) {
+		found, err = c.compare(ctx, id, members, ahead)
+		if errors.Is(err, errPassed) {
+			ahead = max(4*ahead, 4)
+		} else {
+			ahead = 0
+		}
+		return err
+	})
+	found.Chain, found.Err = id, err
+	return found
 }
 
 func (c *cluster) compare(ctx context.Context, id view.ChainID, members []string, ahead view.Seq) (found Comparison, err error) {
@@ -76,7 +92,7 @@ func (c *cluster) compare(ctx context.Context, id view.ChainID, members []string
 	for _, answer := range answers {
 		found.Seq = max(found.Seq, answer.Seq+ahead)
 	}
-	if answers, err = c.askAll(ctx, members, request{Action: actDigest, Chain: id, Seq: found.Seq}); err != nil {
+	if answers, err = c.askAll(ctx, members, request{Action: actDigest, Chain: id, Seq: found.Seq, Scrub: c.scrubbing}); err != nil {
 		return found, err
 	}
 	groupOf := map[string]int{}

@@ -41,6 +41,7 @@ type request struct {
 	Action action       `json:"action"`
 	Chain  view.ChainID `json:"chain"`
 	Seq    view.Seq     `json:"seq,omitempty"`
+	Scrub  bool         `json:"scrub,omitempty"` // asks for a digest at a scrub's pace
 	Backup string       `json:"backup,omitempty"`
 	Chunk  uint64       `json:"chunk,omitempty"`
 	Size   uint32       `json:"size,omitempty"`

@@ -40,6 +40,8 @@ type NodeCommand struct {
 	Cache     ByteSize   `placeholder:"SIZE" help:"Memory for caching data. The node uses at most about 1 GB more (default: nearly half of the machine's or container's memory)."`
 	CopyRate  ByteSize   `default:"200MiB" help:"The most snapshot data that this node sends, and receives, in a second."`
 
+	ScrubEvery time.Duration `default:"168h" help:"How often each chain's replicas are read in full and compared; 0 for never. Give every node the same."`
+
 	FeedRetention time.Duration `default:"24h" help:"How long this node keeps changes for the change feed; 0 for not at all."`
 	FeedSize      ByteSize      `placeholder:"SIZE" help:"The most disk that the change feed takes, for all chains. Beyond it, the oldest changes go early (default: 1GiB, or a sixteenth of a small disk)."`
 	WriteWindow   ByteSize      `default:"512KiB" help:"The bytes of writes that this node's busy clients may have under way together. Raise it if a write takes over 50 ms even on a quiet cluster."`
@@ -83,7 +85,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	return node.Run(ctx, node.Options{
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
 		Listen: c.Listen.String(), Managers: c.Managers, Dir: c.Dir,
-		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate), WriteWindow: int(c.WriteWindow),
+		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate), ScrubEvery: c.ScrubEvery, WriteWindow: int(c.WriteWindow),
 		Feed:    feed.Limits{Retention: max(c.FeedRetention, 0), Bytes: int64(c.FeedSize)},
 		Network: network, FS: env.FS, Deaf: env.Deaf, ClockSkew: env.ClockSkew, ClientTLS: clientTLS, Users: users,
 		Logger: logger, Leave: terminated.Done(),

@@ -55,11 +55,12 @@ type NodeStatus struct {
 	Heads      int     `json:"heads"`
 	CPUSeconds float64 `json:"cpu_seconds,omitempty"` // as of its last report
 	// Requests is the reads and writes a second that clients send to this node.
-	Requests   float64        `json:"requests,omitempty"`
-	Memory     Memory         `json:"memory,omitzero"`
-	NearlyFull bool           `json:"disk_nearly_full,omitempty"`
-	Damaged    []view.ChainID `json:"damaged,omitempty"` // see Traffic.Damaged
-	Quarantine *Quarantine    `json:"quarantine,omitempty"`
+	Requests    float64        `json:"requests,omitempty"`
+	Memory      Memory         `json:"memory,omitzero"`
+	NearlyFull  bool           `json:"disk_nearly_full,omitempty"`
+	Damaged     []view.ChainID `json:"damaged,omitempty"` // see Traffic.Damaged
+	Differences []string       `json:"differences,omitempty"`
+	Quarantine  *Quarantine    `json:"quarantine,omitempty"`
 }
 
 // Quarantine says why a node that runs is kept out of the chains (M6).

@@ -26,6 +26,8 @@ type Traffic struct {
 	NearlyFull bool   `json:"disk_nearly_full,omitempty"`
 	// Damaged lists the chains of which damage to the node's disk has taken something that is not back yet.
 	Damaged []view.ChainID `json:"damaged,omitempty"`
+	// Differences are what the node's scrubs have found between replicas, with what to do about each.
+	Differences []string `json:"differences,omitempty"`
 }
 
 // Memory is how much of their room a node's small keys take.

@@ -70,6 +70,10 @@ func problems(s *control.Status, f findings) []control.Problem {
 			"Enlarge the disks, add nodes, or delete data. Reads and deletes still work, and writes resume by themselves.")
 	}
 	for _, n := range s.Nodes {
+		for _, difference := range n.Differences {
+			what, fix, _ := strings.Cut(difference, ". ")
+			add(fmt.Sprintf("A scrub by %s found replicas that differ in %s.", n.Name, what), fix+".")
+		}
 		if len(n.Damaged) > 0 {
 			add(fmt.Sprintf("Node %s has damaged data in %s (%s), and is asking the other nodes for it.", n.Name, counted(len(n.Damaged), "chain"), abridge(n.Damaged)),
 				"If this lasts, start every node that holds those chains, and read this one's log. Delete no data folder: each may have the only good copy of something.")

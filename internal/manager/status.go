@@ -109,7 +109,7 @@ func nodeStatuses(s *plan.State, v sight) []control.NodeStatus {
 		}
 		if traffic := v.heard[name].Traffic; node.Up && traffic != nil {
 			node.Requests, node.Memory = traffic.Reads+traffic.Writes, traffic.Memory
-			node.NearlyFull, node.Damaged = traffic.NearlyFull, traffic.Damaged
+			node.NearlyFull, node.Damaged, node.Differences = traffic.NearlyFull, traffic.Damaged, traffic.Differences
 		}
 		nodes = append(nodes, node)
 	}

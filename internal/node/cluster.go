@@ -108,6 +108,9 @@ func (n *node) join(m *view.Map) *cluster {
 	}
 	n.cluster.Store(c)
 	n.background(func() { n.store.Mend(n.ctx, holders{n, c}) })
+	if n.ScrubEvery > 0 {
+		n.background(func() { n.scrubInTurn(n.ctx, m.Settings.Chains) })
+	}
 	n.session.Changed()
 	n.Logger.Info("joined the cluster", "cluster", m.Settings.Cluster, "chains_on_disk", len(n.store.Chains()))
 	return c

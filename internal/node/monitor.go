@@ -43,6 +43,7 @@ func (n *node) measure(m monitor.Metrics) {
 	}
 	m.Counter("damage_mended_total", "Values, spans of keys and logs that it has fetched from other nodes.", damage.Mended)
 	m.Gauge("chains_damaged", "Chains of which damage has taken something that is not back yet.", float64(len(damage.Chains)))
+	n.scrubs.measure(m)
 
 	m.Gauge("feed_bytes", "What the change feed takes on disk.", float64(n.store.FeedSize()))
 	m.Flag("disk_slow", "Whether the node tells the managers that its disk is slow.", n.slowDisk.Load())
@@ -119,6 +120,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 			Memory:       control.Memory{Bytes: memory.Bytes, Capacity: memory.Capacity, Full: memory.Full()},
 			NearlyFull:   n.store.NearlyFull(),
 			Damaged:      n.store.Damage().Chains,
+			Differences:  n.scrubs.differences(),
 			Reads:        float64(stats.Reads-before.Reads) / seconds,
 			Writes:       float64(stats.Writes-before.Writes) / seconds,
 			Failures:     float64(failures(stats)-failures(before)) / seconds,

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/auth"
+	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/duty"
@@ -39,7 +40,9 @@ type Options struct {
 	CacheBytes         int64
 	Feed               feed.Limits
 	CopyBytesPerSecond int64
-	WriteWindow        int // see server.Options
+	// ScrubEvery is how often each chain's replicas are compared, or 0 for never.
+	ScrubEvery  time.Duration
+	WriteWindow int // see server.Options
 
 	Network transport.Network // to other nodes and the managers
 	FS      vfs.FS            // nil for the real one
@@ -80,6 +83,7 @@ type node struct {
 	copiesIn, copiesOut     copies
 	backups                 *pacer.Stream
 	lookups                 lookups
+	scrubs                  scrubs
 	expiryPacer             duty.Pacer
 	operators               atomic.Int32
 	slowDisk, leaving, busy atomic.Bool
@@ -92,6 +96,7 @@ type node struct {
 func Run(ctx context.Context, options Options) error {
 	n := &node{
 		Options:           options,
+		scrubs:            scrubs{failed: map[view.ChainID]backup.Comparison{}},
 		changed:           wait.NewSignal(),
 		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
 		lookups:           lookups{semaphore: make(chan struct{}, maxLookups)},

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -28,7 +29,12 @@ type digestRequest struct {
 // they serve, ask each for the same seq: a little ahead of the commit point on a
 // busy chain, and that point on an idle one.
 func (c *Chain) DigestAt(ctx context.Context, seq view.Seq) (view.Position, [32]byte, error) {
-	return c.awaitDigest(ctx, c.requestDigest(seq))
+	return c.awaitDigest(ctx, c.requestDigest(seq), c.store.digests)
+}
+
+// ScrubAt is DigestAt for a caller that can wait.
+func (c *Chain) ScrubAt(ctx context.Context, seq view.Seq) (view.Position, [32]byte, error) {
+	return c.awaitDigest(ctx, c.requestDigest(seq), c.store.scrubs)
 }
 
 func (c *Chain) requestDigest(seq view.Seq) *digestRequest {
@@ -40,7 +46,7 @@ func (c *Chain) requestDigest(seq view.Seq) *digestRequest {
 	return request
 }
 
-func (c *Chain) awaitDigest(ctx context.Context, request *digestRequest) (view.Position, [32]byte, error) {
+func (c *Chain) awaitDigest(ctx context.Context, request *digestRequest, pace *pacer.Stream) (view.Position, [32]byte, error) {
 	select {
 	case <-request.pinned:
 	case <-ctx.Done():
@@ -56,7 +62,7 @@ func (c *Chain) awaitDigest(ctx context.Context, request *digestRequest) (view.P
 	hash := sha256.New()
 	err := request.state.chunks(func(chunk kv.Batch) error {
 		hash.Write(chunk)
-		return c.store.digests.Wait(ctx, len(chunk))
+		return pace.Wait(ctx, len(chunk))
 	})
 	return request.state.at, [32]byte(hash.Sum(nil)), err
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 )
 
-// scrubRate is how many bytes a second a scrub reads.
+// scrubRate is how many bytes a second a store's scrubs read together.
 const scrubRate = 32 << 20
 
 // scrubWhenDue scrubs after any damage has been found, until ctx ends.
@@ -18,7 +18,7 @@ func (s *Store) scrubWhenDue(ctx context.Context) {
 	for {
 		select {
 		case <-s.damage.scrubber:
-			s.scrub(ctx, s.pacer.Stream(pacer.Fixed(scrubRate)))
+			s.scrub(ctx, s.scrubs)
 		case <-ctx.Done():
 			return
 		}

@@ -106,6 +106,7 @@ type Store struct {
 
 	pacer       pacer.Pacer
 	digests     *pacer.Stream
+	scrubs      *pacer.Stream
 	readingFeed chan struct{} // a semaphore
 	feedReads   *pacer.Stream
 	space       space
@@ -130,7 +131,7 @@ type Store struct {
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts.withDefaults(), chains: map[view.ChainID]*Chain{}}
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
-	s.digests = s.pacer.Stream(pacer.Fixed(digestRate))
+	s.digests, s.scrubs = s.pacer.Stream(pacer.Fixed(digestRate)), s.pacer.Stream(pacer.Fixed(scrubRate))
 	s.feedReads, s.readingFeed = s.pacer.Stream(pacer.Fixed(feedRate)), make(chan struct{}, maxFeedReads)
 	s.damage = damage{mender: wait.NewSignal(), scrubber: wait.NewSignal(),
 		found: map[Part]uint64{Blobs: 0, Tables: 0, Log: 0}, values: map[view.ChainID]map[string]badValue{}}

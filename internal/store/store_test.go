@@ -186,7 +186,7 @@ func TestDigestAt(t *testing.T) {
 	// Chain 2 passes the entry in the middle of one Apply.
 	request := s.Chain(2).requestDigest(2)
 	s.commit(2, entries...)
-	if at, got, err := s.Chain(2).awaitDigest(t.Context(), request); err != nil || at.Seq != 2 || got != want {
+	if at, got, err := s.Chain(2).awaitDigest(t.Context(), request, s.digests); err != nil || at.Seq != 2 || got != want {
 		t.Fatalf("on a busy chain: %v, %x, %v", at, got, err)
 	}
 }
