@@ -112,7 +112,9 @@ func (b *Batch) lookUp(key []byte, delta record.Record, stub bool) (stored recor
 		if stored = record.Stub; !stub {
 			stored = b.read().Record(key)
 		}
-		keepsRows = stored.IsStub() && !delta.IsWhole() && b.keepsRows(key, delta)
+		if keepsRows = false; stored.IsStub() { // What the reader returned does not outlast its next call.
+			stored, keepsRows = record.Stub, !delta.IsWhole() && b.keepsRows(key, delta)
+		}
 		if b.reader == nil || b.reader.Err() == nil {
 			return stored, keepsRows
 		}
