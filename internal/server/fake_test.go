@@ -373,11 +373,12 @@ type client struct {
 	t       testing.TB
 	socket  net.Conn
 	replies *resp.ReplyReader
+	broken  bool
 }
 
 func newClient(t testing.TB, socket net.Conn) *client {
 	t.Cleanup(func() { socket.Close() })
-	return &client{t, socket, resp.NewReplyReader(socket)}
+	return &client{t: t, socket: socket, replies: resp.NewReplyReader(socket)}
 }
 
 func (c *cluster) pipe(node string) net.Conn {

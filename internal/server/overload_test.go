@@ -81,7 +81,7 @@ func (c *cluster) wantNothingHeld() {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	for _, name := range []string{"d", "a"} {
+	for _, name := range []string{"d", "c", "b", "a"} {
 		server := c.nodes[name].server
 		server.Shutdown(ctx)
 		b, fresh := server.shared.Budget, resp.NewBudget(nil)

@@ -113,7 +113,26 @@ func TestStatsFindTheHotKey(t *testing.T) {
 // Each client pipelines INCRs and GETs of counters of its own, while heads move, links
 // break and leases lapse. Every reply must fit with all the replies before it.
 func TestOrderHoldsThroughChanges(t *testing.T) {
+	checkOrderThroughChanges(t, func(key string, write bool) string { return map[bool]string{true: "INCR ", false: "GET "}[write] + key })
+}
+
+// The same, with requests that outgrow their room, and so are paused, resumed, dropped and run again.
+func TestOrderHoldsThroughChangesWithLargeReplies(t *testing.T) {
+	checkOrderThroughChanges(t, func(key string, write bool) string {
+		filler := key[:len("{a}")] + []string{"none", "none", "none", "none", "medium", "large"}[rand.N(6)]
+		if write {
+			return fmt.Sprintf("PICKET.EXEC 0 2 GET %[1]s 2 GET %[1]s 2 INCR %s", filler, key)
+		}
+		return fmt.Sprintf("MGET %[1]s %[1]s %[1]s %s", filler, key)
+	})
+}
+
+// checkOrderThroughChanges needs requests whose replies end in the counter's value.
+func checkOrderThroughChanges(t *testing.T, request func(key string, write bool) string) {
 	c := newCluster(t, Options{})
+	for _, tag := range []string{"{a}", "{b}"} {
+		c.connect("a").send("SET "+tag+"medium "+mib[:1000], "SET "+tag+"large "+mib[:40_000]).want("+OK", "+OK")
+	}
 	names := []string{"a", "b", "c", "d"}
 	var changes atomic.Int64
 	var clients, faults sync.WaitGroup
@@ -124,7 +143,10 @@ func TestOrderHoldsThroughChanges(t *testing.T) {
 			sent, checked := 0, 0
 			for (sent < 500 || changes.Load() < 50) && !t.Failed() {
 				size := 1 + rand.N(20)
-				sent, checked = sent+size, checked+checkBatch(t, client, counters, size)
+				sent, checked = sent+size, checked+checkBatch(t, client, counters, size, request)
+				if client.broken {
+					client = newClient(t, c.dial(names[i%4]))
+				}
 			}
 			if checked < sent/2 {
 				t.Errorf("only %d of %d requests succeeded", checked, sent)
@@ -156,6 +178,7 @@ func TestOrderHoldsThroughChanges(t *testing.T) {
 	clients.Wait()
 	stop()
 	faults.Wait()
+	c.wantNothingHeld()
 }
 
 // counter is what a client can know of a key that only it increments.
@@ -164,16 +187,22 @@ type counter struct {
 	least, most int
 }
 
-func checkBatch(t *testing.T, client *client, counters []*counter, size int) (checked int) {
+func checkBatch(t *testing.T, client *client, counters []*counter, size int, request func(string, bool) string) (checked int) {
 	var requests []string
 	var targets []*counter
 	for range size {
 		target := counters[rand.N(len(counters))]
-		requests, targets = append(requests, []string{"INCR ", "GET "}[rand.N(2)]+target.key), append(targets, target)
+		requests, targets = append(requests, request(target.key, rand.N(2) == 0)), append(targets, target)
 	}
 	client.send(requests...)
 	for i, target := range targets {
-		reply, write := client.reply(), strings.HasPrefix(requests[i], "INCR")
+		reply, write := client.reply(), strings.Contains(requests[i], "INCR")
+		// Only half of a large reply may cost the connection. All behind it is then in doubt.
+		client.broken = client.broken || reply == "EOF" && strings.Contains(strings.Join(requests, " "), "large")
+		if client.broken {
+			target.most++
+			continue
+		}
 		if strings.HasPrefix(reply, "-TRYAGAIN") {
 			continue
 		}
@@ -185,8 +214,8 @@ func checkBatch(t *testing.T, client *client, counters []*counter, size int) (ch
 			target.least, target.most = target.least+1, target.most+1
 		}
 		n, err := strconv.Atoi(reply[strings.LastIndexAny(reply, ": ")+1:])
-		if reply != "$-1" && err != nil || n < target.least || n > target.most {
-			t.Errorf("request %d of %q got %q, want %d to %d", i+1, requests, reply, target.least, target.most)
+		if !strings.HasSuffix(reply, "$-1") && err != nil || n < target.least || n > target.most {
+			t.Errorf("request %d of %q got %.200q, want %d to %d", i+1, requests, reply, target.least, target.most)
 			return checked
 		}
 		target.least = n
