@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// The writes behind a long one wait for many times their patience (W9).
+// The writes behind a long one wait for many times their patience (W7).
 func TestAQueueThatMovesRefusesNothing(t *testing.T) {
 	w := startABC(t)
 	script := "hold a long\na: long INCR coins\n" + strings.Repeat("a: INCR coins\n", 100) + "wait 5s\nrelease"

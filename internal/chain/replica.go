@@ -323,7 +323,7 @@ func (r *Replica) noteMovement() {
 }
 
 // moving reports whether requests are merely queued behind other work. If so they
-// outlast their deadlines, since load is never a reason to refuse (W9).
+// outlast their deadlines, since load is never a reason to refuse (W7).
 func (r *Replica) moving() bool {
 	return r.isMember() && r.now < min(r.movedAt+patience, r.deadline(), r.majorityDeadline())
 }

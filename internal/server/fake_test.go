@@ -283,7 +283,7 @@ func (r *fakeReplica) Write(write chain.Write) {
 	}
 }
 
-// giveUp fails a request if the chain commits nothing for as long as a real one would wait (W9).
+// giveUp fails a request if the chain commits nothing for as long as a real one would wait (W7).
 func giveUp[T comparable](f *fakeChain, waiting *[]T, request T, fail func()) {
 	commits := f.commits
 	time.AfterFunc(backend.StartWithin, func() {

@@ -137,7 +137,7 @@ func TestSaversTakeTurnsAndPurchasesDoNotWait(t *testing.T) {
 	})
 }
 
-func TestAQueueThatMovesFailsNothing(t *testing.T) { // W9
+func TestAQueueThatMovesFailsNothing(t *testing.T) { // W7
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		c.chains[0].hold()
 		c.chains[0].moving.Store(true)

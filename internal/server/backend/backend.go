@@ -32,7 +32,7 @@ type Backend interface {
 }
 
 // Replica is this node's replica of one chain. Nothing here waits for another
-// node, and every Done and Ready comes within 1.4 s of the chain's last progress (W9).
+// node, and every Done and Ready comes within 1.4 s of the chain's last progress (W7).
 //
 // A read goes: Admit (or else Await), Peek (or else State), run the command, Confirm, answer.
 // If Confirm fails, the reply is thrown away and the read starts again with Await.

@@ -62,7 +62,7 @@ const errGaveWay chain.TryAgain = "the key was being written when its chain lost
 func (l *lane) noteTrouble(since time.Duration) { l.troubledSince = min(l.troubledSince, since) }
 
 // deadline is when a call is given up. Waiting for its turn is no reason for that, and a replica or a link gives up
-// by itself when nothing moves (W9). So a call has a deadline only while its lane is in trouble, or the disk may have hung.
+// by itself when nothing moves (W7). So a call has a deadline only while its lane is in trouble, or the disk may have hung.
 func (p *Pipeline) deadline(c *call) time.Duration {
 	switch {
 	case c.begun || c.atDisk && c.room > resp.Small: // A streamed read may take any time.
