@@ -12,7 +12,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [arbiters](arbiters.md): keeping reads through the moment, while a lone survivor can still take over
 - [outage-settings](outage-settings.md): what to serve while the manager has no majority
 - [overload](overload.md): telling a busy node from a broken one, and shedding writes
-- [hot-keys](hot-keys.md): three ways to read a key that is nearly always dirty
+- [hot-keys](hot-keys.md): a tail that stands still for a key that is nearly always dirty, and one round trip for any other
 - [catch-up](catch-up.md): copying 5 GB under load
 - [long-writes](long-writes.md): why one large request set off failovers, and running it beside the replica
 - [returning-node](returning-node.md): why a node that came back at peak stalled the others
@@ -49,6 +49,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [feed](feed.md): where the change feed is kept, so that it outlasts its replicas and writes no save twice
 - [erasing](erasing.md): finding one player's keys and stored replies, and getting them off the disks
 - [client-memory](client-memory.md): one budget for all connections, and whom to disconnect when it runs out
+- [near-reads](near-reads.md): reads that stay in their zone, and never wait behind a dirty one
 - [go-client](go-client.md): why the Go client routes by itself
 - [security](security.md): two roles in certificates, and passwords for clients
 - [operations](operations.md): rolling restarts, alerts and units, tried as an operator would

@@ -1,6 +1,64 @@
 # Reading a hot key
 
-## The problem
+## The decision
+
+**The tail of a hot chain stands still for 10 ms at a time (R6), and any other dirty read has a question sent for it at once (R3).**
+The first makes a hot key clean for all but one round trip in each period. The second makes a pipeline's dirty reads wait side by side.
+
+### How we knew
+
+On loopback a question is nearly free, which hid the problem for three rounds. With 1 ms between the nodes, `622ca45` kept 28% of a hot key's reads.
+At the peak its median read was slower from five replicas than from the tail alone, by three to five round trips: a pipeline paused at each busy key in turn, and each waited for the question in flight and then for its own.
+
+### Measured
+
+A quiet 32-core machine, three alternating runs, `bench/measure hot-key` with 4 connections of 128 reads on each replica. Every read was checked to be current.
+
+| Share of the clean rate, and the claims' p99 | Loopback | 1 ms between nodes |
+|---|---|---|
+| `622ca45`, two cores a node | 49 to 53%, 7 to 9 ms | 27 to 29%, 11 to 14 ms |
+| Standstill, two cores a node | 73 to 75%, 16 ms | 63 to 64%, 21 to 22 ms |
+| Standstill, four cores a node (**kept**) | 87 to 88%, 13 to 14 ms | 71 to 74%, 19 to 20 ms |
+| The same with a `timerfd` to end it (27b0bd2) | 85 to 88%, 14 ms | 73 to 74%, 20 ms |
+
+On five separate machines, whose bare echo took 1.9 ms from one to another and 2.7 from the client, the old build kept 64% and the new 84%; with 16 connections of 8, 60% and 88%. That is one run each.
+
+| The peak on 50,000 players, 1 ms between nodes; three runs of 8 s | Read p50, ms | Read p99 | Write p50 |
+|---|---|---|---|
+| `622ca45`, all replicas | 4.8 to 6.8 | 13 to 34 | 13 to 15 |
+| New, all replicas | 3.5 to 3.8 | 8.4 to 9.9 | 14 to 15 |
+| New, the tail alone | 1.2 to 1.3 | 3.5 to 4.6 | 15 to 16 |
+| New, [as the Go client reads](near-reads.md) | 1.4 to 1.7 | 6.5 to 9.6 | 14 to 18 |
+
+**Where the rest goes.** A hot key's reads are about 12% slower even inside a standstill. Profiles of a node with and without the claims have the same shape, so that is
+the cost of 833 synced writes a second beside readers that fill the node, and no protocol can win it back. With 1 ms between nodes, the gap between standstills shows as 2 ms in the readers' p99:
+the round trip, the relay's and the nodes' wake-ups, and 0.3 ms allowed for drift. A longer period would buy the last points with the claims' p99, which has 5 ms to spare.
+
+### Choices inside it (reasoned, unless it says otherwise)
+
+- **Answer at once, and again at the period's end.** The first sketch had members ask early, and the tail hold that question until its period ended. But a held question makes
+  a read wait if the earlier answer was lost, and the member must guess when to ask. Answering the newest question twice has the same gap, and the member has no new rule.
+- **One round trip in each period is the least** for clocks that need not agree: the asker cannot tell how the round trip divides into its two ways.
+- **Count reads, not questions,** to decide on a standstill. A popular player at the peak draws more questions than a drop with a few deep pipelines does. Standing still for that player helps
+  little, since a pipeline still holds other dirty keys, and costs each of the chain's writes 5 ms (measured with a throw-away patch: no gain, and 3 ms on the median write).
+- **Pause a pipeline only at a key whose tail stands still.** Queueing a read costs as much as running it, so a long run must not be queued. The answer that ends this pause is already on its way, for all such chains at once.
+
+### Wrong guesses
+
+- Go's timers are up to a millisecond late, so I expected a finer one to be worth five points. It was worth none (above), probably because a busy node looks at its timers all the time.
+- I expected questions to gain from the lease messages' link, away from the entries. On five machines the median read did not move (6.6 to 7.6 ms against 6.2 to 7.2), and the median write
+  went from 18.5 to 22 ms, probably because a question no longer carried the held entries along. It was a change of one line and one run, and was not committed.
+
+### Checking it
+
+The simulator now tries a read at every replica at the instant of each commit, so a gate that is wrong for 100 µs is caught without a lucky client.
+Nine mutants break R6, a clause each, and every one is caught within 500 seeds.
+
+## How it came to this
+
+The rest is the history up to `622ca45`, when a member had one question in flight.
+
+### The problem
 
 A drop sends 50,000 TXNs a minute to one key. Its reads should keep 90% of their clean rate, and the tail
 must not pay for each. `picket-lab drill hot-key` alternates spells with and without claims, on five nodes that
@@ -8,7 +66,7 @@ readers saturate, and holds every answer between what any client had seen and wh
 Slow disks are 2.4 ms a sync, and slow links 1 ms each way. In **every** run below, healthy ones too, the head had an
 uncommitted entry at least 95% of the time. That counts the whole chain, which takes a few other writes a second.
 
-## Three designs (measured)
+### Three designs (measured)
 
 A quiet 32-core machine, four cores a node, 64 connections of 128 reads on each replica. Medians of three
 alternating runs, with ranges. This was before the value cache, so the clean rate was 2.6 to 3.1 million a second.
@@ -33,7 +91,7 @@ requests differ (below). The first column's 60% is close to the paper's 67%.
 R3 beats R4 alone because a question takes two hops and a commit up to five. It also serves reads while a
 write is stuck, which R4 alone cannot (reasoned here; `internal/chain/testdata` has the scenarios).
 
-## The scheduler was the real queue (measured)
+### The scheduler was the real queue (measured)
 
 At first a question took as long as a client's whole turn-around, 15 ms, even on loopback. Go polls the network
 only when it has nothing to run, so each message between replicas waited for every busy client.
@@ -48,7 +106,7 @@ only when it has nothing to run, so each message between replicas waited for eve
 
 Not built: a plain semaphore, which hands over without a poll, and keeping a core free, which costs that core.
 
-## With the value cache (measured on a machine with a load of 45 to 150, so trust only the pattern)
+### With the value cache (measured on a machine with a load of 45 to 150, so trust only the pattern)
 
 The cache made clean reads several times cheaper, and so the bar higher. Two cores a node (`GOMAXPROCS=16`).
 Queueing a read now costs as much as running it, so `crowd.go` holds a batch back and runs the rest on one ticket.
@@ -67,7 +125,7 @@ connection was lower with the key hot than clean; behind a hot read it was up to
 Ten times the claims (over 490,000 a minute) ran with none lost, doubled or retried, on a counter and on a set of
 a million. The slowest took 260 ms, beside saturating readers.
 
-## What is still missed
+### What is still missed
 
 **The 90% holds, at the median, only for equal requests on fast links.** The rest is reasoned. A dirty read must
 wait for a round trip, and on average for half of the one in flight. Clients that keep a fixed number in flight
@@ -75,7 +133,7 @@ lose that time: 20,000 in flight and a wait of 4 ms allow 5 million a second, wh
 Worth trying next: a new question every few hundred microseconds, in place of one in flight. And the second
 table needs repeating on a quiet machine.
 
-## One mechanism, in the gate
+### One mechanism, in the gate
 
 The server had come to share a hot read in four ways, and three of them decided by themselves that a read was current, where the simulator never looked.
 Now a read carries its time of arrival, and `chain.Gate` admits it if an answer has been applied whose question was sent later. The server only stops parsing
