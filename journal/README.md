@@ -35,7 +35,9 @@ Each keeps what was measured apart from what was only reasoned.
 - [large-values](large-values.md): saves in Pebble, or in blob files of our own
 - [log-placement](log-placement.md): the log inside Pebble or beside it
 - [value-cache](value-cache.md): a cache of whole keys, or Pebble's alone
-- [throttle](throttle.md): why writes were slow in long runs, and pacing Pebble's files
+- [pacer](pacer.md): one pacer for background I/O, sweeps without bursts, and why a save is still written twice
+- [full-disk](full-disk.md): a reserve, what a nearly full chain refuses, and what kept space from coming back
+- [throttle](throttle.md): before the pacer: why writes were slow in long runs
 - [rows-or-packed](rows-or-packed.md): small collections as rows or as one value
 - [data-layout](data-layout.md): how keys, collections and request IDs lie in the store
 

@@ -1,6 +1,6 @@
 # Slow writes in long runs
 
-**Decision: Pebble's files are written at a measured pace** (`internal/store/engine/throttle.go`).
+**Decision: Pebble's files are written at a measured pace** (`internal/store/engine/demand.go`). That pace is now one of the [pacer](pacer.md)'s streams.
 Up to [the last section](#with-two-million-players), this is about the store of `b028ebb`, which kept saves in Pebble and gave a compaction a thread of its own.
 
 ## The problem

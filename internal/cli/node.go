@@ -38,7 +38,7 @@ type NodeCommand struct {
 	Machine   string     `help:"The machine that this node runs on. A chain's replicas are kept on different ones."`
 	Zone      string     `help:"The zone that this node runs in. A chain's replicas are spread over them."`
 	Cache     ByteSize   `placeholder:"SIZE" help:"Memory for caching data. The node uses at most about 1 GB more (default: nearly half of the machine's or container's memory)."`
-	CopyRate  ByteSize   `default:"200MiB" help:"The most snapshot data that this node sends, and receives, in a second."`
+	CopyRate  ByteSize   `default:"200MiB" help:"The most that this node sends in a second to new replicas, and to backups, and that it receives. Less while its disk is slow."`
 
 	ScrubEvery time.Duration `default:"168h" help:"How often each chain's replicas are read in full and compared; 0 for never. Give every node the same."`
 
