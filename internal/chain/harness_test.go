@@ -25,6 +25,7 @@ type world struct {
 	noMajority   bool
 	arbiters     view.Arbiters
 	incarnations view.Incarnation
+	learners     chain.Learners // as if all were on one node
 
 	holds   []hold
 	pending []step
@@ -107,7 +108,7 @@ func (n *node) start() {
 	n.pending = slices.DeleteFunc(n.pending, func(s step) bool { return s.on == n })
 	n.paused = false
 	n.Replica = chain.New(chain.Config{
-		Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now,
+		Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now, Learners: &n.learners,
 		Applied: n.applied, Unapplied: n.log[n.applied.Seq-n.floor:],
 		Duties: func() []chain.Duty { return duty.All(n.settings, new(duty.Pacer)) },
 	}, n)

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -10,13 +11,23 @@ import (
 const (
 	// An empty learner takes a snapshot rather than replay more entries than this.
 	maxReplayFromNothing = 1000
-	// A learner fetches more only when less than this waits for its disk.
-	maxLearnerBacklog = 4 * MaxMessageBytes
+	// A node's learners share fetchBytes equally, up to a message each. One fetches
+	// more only while less than fetchesWaiting times its share waits to be applied.
+	fetchBytes     = 8 << 20
+	fetchesWaiting = 4
 )
+
+// Learners counts those of one node. A node that returns is a learner of all its chains at once, and takes in
+// entries faster than it applies them. With a full message for each, those would take half a gigabyte.
+type Learners struct{ count atomic.Int64 }
+
+func (l *Learners) share() int { return min(fetchBytes/int(max(l.count.Load(), 1)), MaxMessageBytes) }
 
 // learner is a replica that is copying the chain (C1). It pulls, so its source
 // keeps no state for it and never waits for it.
 type learner struct {
+	learners *Learners
+	counted  bool // among those
 	learning bool
 	source   string // the manager's choice
 	// skipped counts the members that were tried instead and did not help.
@@ -48,20 +59,30 @@ func (r *Replica) assignLearner(learners []view.Learner) {
 
 func (r *Replica) isLearner() bool { return r.learning && !r.isMember() }
 
+func (r *Replica) countAsLearner() {
+	if is := r.isLearner(); is && !r.counted {
+		r.counted = true
+		r.learners.count.Add(1)
+	} else if !is && r.counted {
+		r.counted = false
+		r.learners.count.Add(-1)
+	}
+}
+
 func (r *Replica) isBusy() bool { return r.copying != nil || r.replacing }
 
 func (r *Replica) fetch() {
 	if !r.learning || !r.fetchDue || r.fetching || r.isBusy() || len(r.mates) == 0 || r.view.Provisional {
 		return
 	}
-	committed := r.log.between(r.log.applied.Seq, r.log.committed)
-	if kv.SizeOf(committed) > maxLearnerBacklog || r.host.Overloaded() {
+	committed, share := r.log.between(r.log.applied.Seq, r.log.committed), r.learners.share()
+	if kv.SizeOf(committed) > fetchesWaiting*share || r.host.Overloaded() {
 		return
 	}
 	r.fetchDue, r.fetching = false, true
 	first := max(slices.IndexFunc(r.mates, func(m mate) bool { return m.Node == r.source }), 0)
 	source := &r.mates[(first+r.skipped)%len(r.mates)]
-	r.send(source, Message{Kind: Fetch, Last: r.log.last(), Matched: r.log.at(r.log.committed)})
+	r.send(source, Message{Kind: Fetch, Last: r.log.last(), Matched: r.log.at(r.log.committed), MaxBytes: share})
 }
 
 // repeatFetch turns to another member if the source has stopped answering. The
@@ -86,7 +107,7 @@ func (r *Replica) onFetch(from string, m *Message) {
 	if m.Last.Seq > 0 || committed.Seq <= maxReplayFromNothing {
 		var met bool
 		feed.Matched, feed.Entries, met = r.continuation(m, committed.Seq)
-		feed.Commit, feed.TooFar = committed.Seq, !met
+		feed.Entries, feed.Commit, feed.TooFar = within(feed.Entries, m.Room()), committed.Seq, !met
 	}
 	r.reply(from, m, feed)
 }

@@ -96,10 +96,12 @@ func (l *log) noteSynced(ticket uint64) {
 const MaxMessageBytes = 256 << 10
 
 // oneMessage returns as many of the entries as fit in a message, and at least one.
-func oneMessage(entries []kv.Entry) []kv.Entry {
+func oneMessage(entries []kv.Entry) []kv.Entry { return within(entries, MaxMessageBytes) }
+
+func within(entries []kv.Entry, maxBytes int) []kv.Entry {
 	bytes := 0
 	for i, e := range entries {
-		if bytes += e.Size(); bytes > MaxMessageBytes && i > 0 {
+		if bytes += e.Size(); bytes > maxBytes && i > 0 {
 			return entries[:i]
 		}
 	}
@@ -185,7 +187,7 @@ func (r *Replica) continuation(m *Message, upTo view.Seq) (met view.Position, en
 			return p, oneMessage(r.log.between(p.Seq, max(p.Seq, upTo))), true
 		}
 		if p.Seq < r.log.applied.Seq {
-			if old := r.host.Entries(p.Seq+1, MaxMessageBytes); len(old) > 0 && old[0].Prev() == p {
+			if old := r.host.Entries(p.Seq+1, m.Room()); len(old) > 0 && old[0].Prev() == p {
 				return p, old, true
 			}
 		}

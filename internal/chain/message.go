@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -23,7 +24,7 @@ const (
 	Answer                      // ID, Asked, Commit, Still
 	AskMajority                 // from the head, to be relayed to the manager (W5): ID
 	Majority                    // ID
-	Fetch                       // from a learner (C1): Last, Matched
+	Fetch                       // from a learner (C1): Last, Matched, MaxBytes
 	Feed                        // Entries, Last, Matched, Commit, TooFar
 )
 
@@ -44,17 +45,21 @@ type Message struct {
 
 	TimeOfDay time.Duration // since 1970, on the sender's own clock (E1)
 
-	Entries []kv.Entry
-	Last    view.Position // where the sender's log ends; in a Feed, its committed part
-	Matched view.Position // up to where the two logs are known to agree
-	Mark    view.Seq      // the durable mark
-	Commit  view.Seq      // the commit point
+	Entries  []kv.Entry
+	Last     view.Position // where the sender's log ends; in a Feed, its committed part
+	Matched  view.Position // up to where the two logs are known to agree
+	Mark     view.Seq      // the durable mark
+	Commit   view.Seq      // the commit point
+	MaxBytes int           // of the entries that are asked for; 0 for a full message
 
 	Promised   bool // unset for a learner, which only checks that it is heard
 	SlowDisk   bool
 	NearlyFull bool
 	TooFar     bool // the logs do not meet, so the learner needs a snapshot
 }
+
+// Room returns how many bytes of entries the answer to a Fetch or a Want should have. It has one entry at least.
+func (m *Message) Room() int { return min(cmp.Or(m.MaxBytes, MaxMessageBytes), MaxMessageBytes) }
 
 func (r *Replica) send(to *mate, m Message) {
 	r.post(to.Node, to.Incarnation, to.knowsView, m)

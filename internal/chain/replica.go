@@ -11,6 +11,7 @@
 package chain
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -96,6 +97,8 @@ type Config struct {
 	Unapplied []kv.Entry
 	// Duties is called each time that the replica becomes the head.
 	Duties func() []Duty
+	// Learners is shared by all replicas of a node. It may be nil.
+	Learners *Learners
 }
 
 // Replica is not safe for concurrent use, but its Gate is.
@@ -146,6 +149,7 @@ func New(config Config, host Host) *Replica {
 	r.log.add(config.Unapplied)
 	r.log.synced = r.log.last().Seq
 	r.view, r.place = &view.View{Chain: config.Chain}, -1
+	r.learners = cmp.Or(config.Learners, new(Learners))
 	r.incarnation = host.NewIncarnation()
 	r.startupEnds = config.Started + config.Settings.Lease
 	r.unconfirmedSince, r.overlay = never, new(kv.Overlay)
@@ -256,6 +260,7 @@ func (r *Replica) observe(now Time) { r.now = max(r.now, now) }
 
 // advance does all that the rules now allow.
 func (r *Replica) advance() {
+	r.countAsLearner()
 	if r.isMember() {
 		r.appendMarker()
 		r.askForMissing()

@@ -53,7 +53,7 @@ func (r *replica) readFor(m *chain.Message) []kv.Entry {
 		semaphore <- struct{}{}
 		defer func() { <-semaphore }()
 	}
-	return r.disk.Entries(m.Last.Seq+1, chain.MaxMessageBytes)
+	return r.disk.Entries(m.Last.Seq+1, m.Room())
 }
 
 // Entries has to look for itself only if the asker's log ends in entries that were cut, or ours no longer reaches it.

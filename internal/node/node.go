@@ -83,6 +83,7 @@ type node struct {
 	copiesIn, copiesOut     copies
 	backups                 *pacer.Stream
 	lookups                 lookups
+	learners                chain.Learners
 	scrubs                  scrubs
 	expiryPacer             duty.Pacer
 	operators               atomic.Int32

@@ -38,7 +38,7 @@ func (e *encoder) append(b []byte, m *chain.Message) []byte {
 		Entries:  e.entries[:len(m.Entries)],
 		LastView: uint64(m.Last.View), LastSeq: uint64(m.Last.Seq),
 		MatchedView: uint64(m.Matched.View), MatchedSeq: uint64(m.Matched.Seq),
-		Mark: uint64(m.Mark), Commit: uint64(m.Commit),
+		Mark: uint64(m.Mark), Commit: uint64(m.Commit), MaxBytes: uint32(m.MaxBytes),
 		Promised: m.Promised, SlowDisk: m.SlowDisk, NearlyFull: m.NearlyFull, TooFar: m.TooFar,
 	}
 	start, size := len(b), e.wire.SizeVT()
@@ -78,7 +78,7 @@ func (d *decoder) decode(b []byte, m *chain.Message) error {
 		ID:   w.Id, Asked: chain.Time(w.Asked), TimeOfDay: time.Duration(w.TimeOfDay), Reads: w.Reads, Still: chain.Time(w.Still),
 		Entries: m.Entries[:0],
 		Last:    position(w.LastView, w.LastSeq), Matched: position(w.MatchedView, w.MatchedSeq),
-		Mark: view.Seq(w.Mark), Commit: view.Seq(w.Commit),
+		Mark: view.Seq(w.Mark), Commit: view.Seq(w.Commit), MaxBytes: int(w.MaxBytes),
 		Promised: w.Promised, SlowDisk: w.SlowDisk, NearlyFull: w.NearlyFull, TooFar: w.TooFar,
 	}
 	for i, wire := range w.Entries {

@@ -107,6 +107,9 @@ func (c *Chain) startAt(at disk.Checkpoint) {
 // to a key copies its delta, so one that grew without end would take quadratic time.
 const maxReplayBytes = 16 * maxChainChangeBytes
 
+// replayStepBytes of a chain's log are read at a time.
+const replayStepBytes = 1 << 20
+
 // replay applies again the entries that are known to have been applied. Their changes stay in
 // memory for now: once Warm has loaded their keys, they can be written back without a read.
 func (c *Chain) replay(flushed disk.Checkpoint) error {
@@ -116,12 +119,19 @@ func (c *Chain) replay(flushed disk.Checkpoint) error {
 	if c.Lacking() {
 		return nil
 	}
-	entries, err := c.log.After(flushed.Position, c.log.Applied(), math.MaxInt)
-	if err == nil && flushed.Seq+view.Seq(len(entries)) < c.log.Applied() {
-		err = fmt.Errorf("the log of chain %d went bad while it was being opened; the next start mends it", c.id)
+	for c.applied.Seq < c.log.Applied() {
+		entries, err := c.log.After(c.applied, c.log.Applied(), replayStepBytes)
+		if err != nil {
+			return err
+		} else if len(entries) == 0 {
+			return fmt.Errorf("the log of chain %d went bad while it was being opened; the next start mends it", c.id)
+		}
+		c.applyLogged(entries, flushed)
+		// The log can be read faster than these are written, and a gigabyte of it would wait in memory.
+		c.store.blobs.Flush()
+		c.store.feed.Flush()
 	}
-	c.applyLogged(entries, flushed)
-	return err
+	return nil
 }
 
 // applyLogged applies those of the entries after a checkpoint that the log knows to have been applied.

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -170,5 +173,30 @@ func TestAReadingDoesNotKeepTheLargeValuesThatItHasShown(t *testing.T) {
 	}
 	if grown := liveBytes() - before; grown > 20<<20 {
 		t.Errorf("it holds %d MiB", grown>>20)
+	}
+}
+
+func TestAReplayWritesLargeValuesAsItGoes(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	s.fill(1, 1, 40, 200_000)
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	must(t, s.Close())
+
+	// The replay may not run ahead of its writes, however slow they are.
+	var reads, readsBeforeWrite atomic.Int64
+	var first sync.Once
+	s = open(t, testOptions(errorfs.Wrap(crashed, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".log") {
+			reads.Add(1)
+		} else if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".blob") {
+			first.Do(func() { time.Sleep(100 * time.Millisecond); readsBeforeWrite.Store(reads.Load()) })
+		}
+		return nil
+	}))))
+	defer s.Close()
+	if s.blobs.Flush(); reads.Load()-readsBeforeWrite.Load() < 20 {
+		t.Errorf("%d reads of %d came before the first write", readsBeforeWrite.Load(), reads.Load())
 	}
 }

@@ -51,6 +51,7 @@ type Message struct {
 	Reads         uint32                 `protobuf:"varint,20,opt,name=reads,proto3" json:"reads,omitempty"`
 	Still         int64                  `protobuf:"varint,21,opt,name=still,proto3" json:"still,omitempty"`
 	NearlyFull    bool                   `protobuf:"varint,22,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	MaxBytes      uint32                 `protobuf:"varint,23,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +238,13 @@ func (x *Message) GetNearlyFull() bool {
 		return x.NearlyFull
 	}
 	return false
+}
+
+func (x *Message) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type Entry struct {
@@ -448,7 +456,7 @@ var File_internal_peer_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\xd4\x04\n" +
+	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\xf1\x04\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -474,7 +482,8 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\x05reads\x18\x14 \x01(\rR\x05reads\x12\x14\n" +
 	"\x05still\x18\x15 \x01(\x03R\x05still\x12\x1f\n" +
 	"\vnearly_full\x18\x16 \x01(\bR\n" +
-	"nearlyFull\"x\n" +
+	"nearlyFull\x12\x1b\n" +
+	"\tmax_bytes\x18\x17 \x01(\rR\bmaxBytes\"x\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +

@@ -142,6 +142,13 @@ func (s *Store) Sync() {
 	s.opts.Check(s.files.sync())
 }
 
+// Flush writes the sealed blocks.
+func (s *Store) Flush() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.writeQueue()
+}
+
 func (s *Store) run(ctx context.Context) {
 	for s.wake.Wait(ctx, time.Second) {
 		s.Trim()

@@ -45,12 +45,22 @@ func (q *queue[T]) serve(work func([]T)) {
 
 		if len(items) > 0 {
 			work(items)
-			clear(items)
+			items = reuse(items)
 		}
 		for _, wait := range waits {
 			close(wait)
 		}
 	}
+}
+
+// reuse empties a slice for the next group. After a burst it lets go of it, or the log would keep that memory for good.
+func reuse[T any](items []T) []T {
+	const maxKept = 16 << 10
+	if cap(items) > maxKept {
+		return nil
+	}
+	clear(items)
+	return items[:0]
 }
 
 // drain waits until everything pushed so far has been served.

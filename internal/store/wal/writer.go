@@ -143,8 +143,7 @@ func (w *writer) commit() error {
 	}
 	w.addTips(w.chains)
 	w.unsealed = len(w.chains) > 0
-	clear(w.frame.records)
-	w.frame.records, w.chains = w.frame.records[:0], w.chains[:0]
+	w.frame.records, w.chains = reuse(w.frame.records), reuse(w.chains)
 	return nil
 }
 
