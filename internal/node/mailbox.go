@@ -27,7 +27,8 @@ func (r *replica) tryStep(event func(*chain.Replica)) bool {
 	if r.mailbox.waiting.Load() > 0 || !r.mu.TryLock() {
 		return false
 	}
-	r.runAndUnlock(event)
+	r.run(event)
+	r.mu.Unlock()
 	return true
 }
 
@@ -50,9 +51,12 @@ func (r *replica) emptyMailbox() {
 		events, posted := m.events, m.posted
 		m.events = nil
 		m.mu.Unlock()
+		// All take one turn at the lock. With a turn each among busy clients, a lease's messages would fall ever further behind.
+		r.mu.Lock()
 		for _, event := range events {
-			r.step(event)
+			r.run(event)
 		}
+		r.mu.Unlock()
 		r.node.noteDelay(posted) // The ticker is on time when it leaves its work here, however late that is done.
 		more = m.waiting.Add(int32(-len(events))) > 0
 		r.node.flush()

@@ -27,3 +27,33 @@ func TestALateTickInAMailboxMakesTheNodeBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestMailDoesNotTakeTurnsWithEachOfAClientsWrites(t *testing.T) {
+	c := &cluster{mesh: peer.NewMesh(t.Context(), peer.Options{})}
+	c.latest.Store(&view.Map{Settings: view.Settings{Lease: time.Hour}})
+	r := &replica{node: new(node)}
+	r.node.cluster.Store(c)
+
+	const mail = 50
+	delivered, writes := 0, 0
+	r.mu.Lock()
+	for range mail {
+		r.post(func(*chain.Replica) {
+			delivered++
+			time.Sleep(2 * time.Millisecond) // so that the lock is handed to whoever waits
+		})
+	}
+	r.mu.Unlock()
+	for done := false; !done; {
+		r.step(func(*chain.Replica) {
+			if done = delivered == mail; delivered > 0 && !done {
+				writes++
+			}
+			time.Sleep(2 * time.Millisecond)
+		})
+	}
+	// The mailbox may have taken out the first few events before the rest were posted.
+	if r.node.workers.Wait(); writes > mail/5 {
+		t.Errorf("%d writes went between %d events that waited together", writes, mail)
+	}
+}

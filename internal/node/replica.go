@@ -56,17 +56,18 @@ func (r *replica) with(event func(*chain.Replica)) {
 // step runs one event of a batch. The caller flushes after the last.
 func (r *replica) step(event func(*chain.Replica)) {
 	r.mu.Lock()
-	r.runAndUnlock(event)
+	r.run(event)
+	r.mu.Unlock()
 }
 
-func (r *replica) runAndUnlock(event func(*chain.Replica)) {
+// run needs the lock.
+func (r *replica) run(event func(*chain.Replica)) {
 	event(r.logic)
 	for r.justApplied != 0 {
 		seq := r.justApplied
 		r.justApplied = 0
 		r.logic.Applied(0, seq) // It needs no newer time than the event's.
 	}
-	r.mu.Unlock()
 }
 
 // These methods make a replica a backend.Replica.

@@ -43,7 +43,7 @@ type limits struct {
 	// So they are left unparsed until it has come, and then run as clean reads do.
 	hot *lane
 
-	work      int // since the last look at the clock: one for each request, and for each KiB in or out
+	work      int // since the last look at the clock: one for each request, each four words, and each KiB in or out
 	sliceUsed bool
 
 	writing int         // the bytes of the writes under way

@@ -134,7 +134,7 @@ func (p *Pipeline) Parse(words [][]byte) (Request, error) {
 	}
 	c := p.spare
 	err := c.parse(words)
-	p.work += 1 + len(c.arena)>>10
+	p.work += 1 + len(words)/4 + len(c.arena)>>10
 	return Request{&c.request, c}, err
 }
 
