@@ -5,12 +5,8 @@ import (
 	"math"
 )
 
-// These are the least that a Sink is given at a time. The first piece
-// is small, since it is thrown away if the sink has no room for more.
-const (
-	pieceSize      = 64 << 10
-	laterPieceSize = 256 << 10
-)
+// pieceSize is the least that a Sink is given at a time.
+const pieceSize = 64 << 10
 
 // Sink takes a long reply piece by piece, so that it is never whole in memory.
 type Sink interface {
@@ -37,7 +33,7 @@ func (x *execution) spill(out []byte) []byte {
 }
 
 func (x *execution) spillPiece(out []byte) []byte {
-	if x.err != nil || x.spilled > 0 && len(out) <= laterPieceSize {
+	if x.err != nil {
 		return out
 	}
 	if x.spilled += len(out); !x.sink.Spill(out) {
