@@ -94,6 +94,10 @@ type follower struct {
 
 func (f *follower) poll() {
 	f.after(f.upTo(4*f.shape.thinkTime), f.poll)
+	f.ask()
+}
+
+func (f *follower) ask() {
 	cursor, committed := f.cursor, f.last()
 	feed, err := command.ParseFeed(bytes.Fields(fmt.Appendf(nil, "%d %s COUNT %d RAW", f.id, cursor, 1+f.rand.IntN(20))), f.shape.settings)
 	if err != nil {
@@ -135,6 +139,9 @@ func (f *follower) take(from *replica, page reply, committed view.Position) {
 	}
 	if f.cursor = page.items[0].text; page.items[2].text == "0" && f.had.Seq < committed.Seq {
 		f.fail(FeedCurrent, "%v ends its feed at %v, although %v had committed", from, f.had, committed)
+	}
+	if page.items[2].text != "0" { // Otherwise a chain could write faster than its feed is read.
+		f.after(f.hop(), f.ask)
 	}
 }
 
