@@ -11,7 +11,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [lease](lease.md): how long a failover takes, and keeping reads going through it
 - [arbiters](arbiters.md): keeping reads through the moment, while a lone survivor can still take over
 - [outage-settings](outage-settings.md): what to serve while the manager has no majority
-- [overload](overload.md): telling a busy node from a broken one, and shedding writes
+- [overload](overload.md): telling a busy node from a broken one
 - [hot-keys](hot-keys.md): a tail that stands still for a key that is nearly always dirty, and one round trip for any other
 - [catch-up](catch-up.md): copying 5 GB under load
 - [long-writes](long-writes.md): why one large request set off failovers, and running it beside the replica
@@ -44,13 +44,14 @@ Each keeps what was measured apart from what was only reasoned.
 ## Clients and operators
 
 - [client-pipeline](client-pipeline.md): running one connection's requests side by side, and answering in order
-- [event-loop](event-loop.md): a goroutine for each connection, `gnet`, or a loop of our own; and shedding load
+- [event-loop](event-loop.md): a goroutine for each connection, `gnet`, or a loop of our own
 - [scan](scan.md): which keys an address must return, when chains overlap and clients expect shards
 - [multi](multi.md): MULTI as one entry, and WATCH with no version in any key
 - [redis-commands](redis-commands.md): streams, fair random picks, and set algebra in bounded memory
 - [feed](feed.md): where the change feed is kept, so that it outlasts its replicas and writes no save twice
 - [erasing](erasing.md): finding one player's keys and stored replies, and getting them off the disks
-- [client-memory](client-memory.md): one budget for all connections, and whom to disconnect when it runs out
+- [fair-shares](fair-shares.md): backpressure in place of refusals: time, memory, the disks and links
+- [client-memory](client-memory.md): the first budget for all connections, which fair shares replaced
 - [near-reads](near-reads.md): reads that stay in their zone, and never wait behind a dirty one
 - [go-client](go-client.md): why the Go client routes by itself
 - [security](security.md): two roles in certificates, and passwords for clients

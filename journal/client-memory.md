@@ -1,5 +1,7 @@
 # One budget for all clients
 
+**This design has given way to [fair shares](fair-shares.md),** which stream large replies and refuse nothing. What follows is its history.
+
 ## The problem
 
 Forty connections that each asked for four replies of 100 MiB, and never read them, took a node to 12 GB. There were limits,

@@ -58,6 +58,8 @@ That alone did not cure it: a profile showed every read first copying its 1 MiB 
 
 ## Shedding load
 
+This was taken out in `853c66a`, since it reordered a connection's writes. See [fair shares](fair-shares.md).
+
 Without it the excess waits in the sockets: offered more than it could carry, a node answered reads 5 s late. The hard part is to tell an overload from a bulk job, since both
 keep a socket full. So a node sheds only when its own queue for a core or the disk has stood for 100 ms too.
 

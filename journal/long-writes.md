@@ -20,8 +20,8 @@ In `TestLargeRequestsCauseNoFailover`, on the same build, the write never took e
 
 The budget belongs to an event and not to a write, so a thousand writes that a failover has held up do not run under one lock either.
 
-While a write runs aside, its chain logs nothing else. That keeps W1 simple, and it means that the chain's other writes wait, and are refused after 1.3 s.
-Its reads go on. A write that takes over 1.5 s is answered `INDOUBT`, and is still logged when it ends; otherwise a slow machine could never run it.
+While a write runs aside, its chain logs nothing else. That keeps W1 simple, and it means that the chain's other writes wait.
+Its reads go on. At first a write that waited or ran for too long failed. [Now](fair-shares.md) none does (W7).
 
 Applying such an entry is slow on every replica too, so more than 64 KiB is applied outside the lock.
 

@@ -1,5 +1,7 @@
 # Overload
 
+**Decision: a node that is late says that it is busy, and the planner then removes nobody for slowness.** The refusals below have since given way to [fair shares](fair-shares.md).
+
 **The problem.** `picket-lab drill overload` (five nodes of one core each, two reads for each write, twice the
 measured capacity for 15 s) had every chain lose healthy members, "silent or cut off", within seconds. Their
 repair then added to the load. Clients got 82,000 INDOUBT. All figures are single runs on a 32-core machine

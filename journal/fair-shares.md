@@ -1,0 +1,93 @@
+# Fair shares, in place of refusals
+
+**Decision: load is never a reason to refuse. Each connection gets a share of a node's time, memory and disks, and one that has used up a share is not read for a while.**
+[The architecture](../docs/architecture.md#fair-shares) says how, and [commands.md](../docs/commands.md#connections) has the rules. It came in `d5f9240`.
+
+## The problem
+
+On `622ca45`, one greedy client made other people's purchases fail. A dozen mechanisms each guarded one case by refusing: shedding, three caps at the head, a cap on waiting reads,
+two on a link, a meter on replies, and three kinds of "large". A deadline from each request's arrival did the rest. And a refusal is worse than a wait: a stock client sends the refused write
+again after those that it had pipelined behind it, so 80 keys of 81 ended with an old value although every SET said OK.
+
+## What replaced what
+
+| Before | Now |
+|---|---|
+| Shedding; a ready queue for each cause | Light and heavy tasks share the loop's time |
+| The head's three refusals; `RunningLong` | A window of writes for each node, at which clients take turns. The head holds what it cannot log yet |
+| 1.5 s from a request's arrival | 1.5 s from when its lane met trouble, or its chain stood still (W7). A link pings |
+| The meter; large and huge reads; reads too large to follow a write | A reply that outgrows its room has no effect, and runs again at the front of its queue. A read is then streamed |
+| A link's two caps, and four stripes of links for reads | Credit with each request |
+| Disconnecting by bytes multiplied by time, at three thresholds | Only a client that has stalled is cut off |
+
+## Measured
+
+All on a machine of 32 cores and one disk that other work kept at a load of 35 to 140. Each figure is one run. **The errors are the result; the times only show a direction.**
+
+`drill greedy` on twelve cores, with ten ordinary clients that send one request at a time. Old is `622ca45`, with the drill's files copied into it. Each cell is old → new.
+
+| Beside | Greedy clients' errors | Their requests a second | Ordinary clients' errors | Read p99, ms | Purchase p99, ms |
+|---|--:|--:|--:|--:|--:|
+| Nobody | | | 0 → 0 | 0.5 → 0.6 | 9 → 11 |
+| Saves of 50 KB | 14,274 → 0 | 1,781 → 1,177 to 2,154 | 682 → 0 | 32 → 3 to 4 | 1,352 → 58 to 260 |
+| Writes that miss the cache | 27,663 → 0 | 69,000 → 50,000 to 53,000 | 15 → 0 | 53 → 38 to 40 | 477 → 161 to 184 |
+| A flood of GETs | 48 million → 0 | 1.9 → 3.1 million | 198 → 0 | 20 → 10 | 49 → 56 |
+| GETs of 1 MiB | 181 → 0 | 605 → 1,581 | 4 → 0 | 11 → 5 | 48 → 95 |
+| HGETALLs of 30,000 fields | 0 → 0 | 453 → 480 | 0 → 0 | 4 → 3 | 20 → 38 |
+| 200,000 INCRs of one key | 0 → 0 | 181,000 → 68,000 | 0 → 0 | 1 → 1 | 78 → 27 |
+| SMEMBERS of a million | 1 → 0 | 5 → 7 | 0 → 0 | 1 → 2 | 12 → 22 (the worst: 991 → 69) |
+| Stalled requests | | | 0 → 0 | 1 → 1 | 22 → 22 |
+
+Old changed the views of all 64 chains, and a node took 1,096 MiB. New changed none, and took 766.
+
+`bench/measure`, with 50,000 ordinary operations a second and the job as fast as it would go:
+
+| Job | Its turns a second | Its errors | Ordinary read p99, ms | Write p99, ms | View changes |
+|---|--:|--:|--:|--:|--:|
+| `logins` | 14,000 → 16,000 | 0 → 0 | 34 → 3 | 137 → 19 | 2 → 0 |
+| `collectors` | 1,160 → 1,230 | 265 → 0 | 18 → 16 | 53 → 43 | 0 → 0 |
+| `credit-all` | 80,000 → 69,000 | 0 → 0 | 19 → 30 | 58 → 91 | 0 → 0 |
+
+In `drill overload`, on nodes of one thread, nobody got an error. The flood got 126,000 operations a second, which is 66% of the best 3 s before it. Ordinary purchases had a p99 of 187 ms.
+
+**So the aims of twice the latency limits and 90% of the throughput are missed** beside floods of small writes, and not shown beside saves.
+A clean read in `BenchmarkReadOverTCP` took 0.95 µs of CPU against 0.9, with this round's other changes.
+
+## The window's size (measured)
+
+| KiB | Saves, MB a second | Purchase median beside them, ms | Small writes a second | Purchase median beside them, ms |
+|--:|--:|--:|--:|--:|
+| 128 | 33 | 11 | 39,000 | 31 |
+| **512** | 108 | 25 | 50,000 | 65 |
+| 2,048 | 70 | 84 | 71,000 | 108 |
+| No window | 75 | 537, and views changed | 91,000 | 119 |
+
+It is a plain trade. A fixed window also limits a node's busy clients to 512 KiB for each write's latency, whatever causes that latency. At 400,000 operations a second on the overloaded machine,
+the median write took 130 ms without it (and 76 views changed), and 1,070 ms with it. Hence `--write-window`.
+
+## Reasoned, and not built
+
+- **A window for each chain.** The disks are shared by all of a node's chains, and one save on each of 400 is already 20 MB.
+- **A window that adapts to latency.** Aiming at a fixed latency collapses on slow disks or distant nodes. Aiming at the least recent latency drifts upward, unless the node drains its queue now and then, as BBR does.
+  That is the next thing to try, on a quiet machine.
+- **A window at the head for forwarded writes too.** Two nodes' windows could each fill with writes that wait for the other's.
+- **A stream for each client on a link, as in HTTP/2.** A client's replies keep their order, so later ones could use up the credit that its first one needs.
+- **One pool of memory.** Connections that hold a large request and wait for a large reply could take all of it. So each stage has its part.
+
+## What went wrong
+
+- **A leak that the budget could not see.** After the GETs of 1 MiB, a node kept 500 MB alive and collected garbage without pause. Finished calls were still linked to each other, with their replies.
+  Unlinking them cured it. I did not find the pointer that held the first, and suspect an idle disk reader's stack.
+- **My wrong guess** was that streamed HGETALLs were slow (165 a second) because each piece waits for the event loop. Pieces of 256 KiB (`bea9b52`) gave 470 a second on an idle node, as 64 KiB did, so they went again.
+  The next run of the drill, without the leak, gave 480.
+- **Refusals had hidden a starved mailbox.** With nothing refused, four connections of costly writes kept one replica's lock busy, and each lease message took a turn of its own among them. The head was removed as silent.
+  A mailbox now takes one turn for all that it has.
+- **Small writes were too cheap.** Counted by their bytes alone, 10,000 were under way, and purchases had a p99 of 440 ms. Each now counts 768 bytes more.
+
+## Not solved
+
+- The code did not shrink. `server`, `resp` and `eventloop` had 5,807 lines before this change and 6,153 after it. Streaming and credit take more lines than refusing did.
+- Pages of `SCAN`, `KEYS` and `PICKET FEED` are made outside the budget, one for each connection, and count only once they are unread.
+- A node holds whatever other nodes forward to it. Their windows and budgets bound that, and its own does not.
+- About 25 large reads are streamed at a time. That many clients that read slowly but steadily make the others' large replies wait.
+- A write that misses the cache still reads the disk inside the event loop.
