@@ -28,6 +28,7 @@ test: lint tools
 test-long: tools
 	$(GO_TEST) -run $(LONG_PATTERN) ./...
 	$(GO_TEST) ./internal/store -run 'AgainstModel|ConcurrentUse' -rapid.checks 100 -histories 3
+	go test -tags invariants ./internal/store -run RandomDamage -damage-runs 12
 	CGO_ENABLED=0 go test ./internal/store -run WithoutCgo
 
 lint:

@@ -13,9 +13,11 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/engine"
@@ -23,7 +25,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-var damageRuns = flag.Int("damage-runs", 2, "how many seeds TestRandomDamageOnEveryReplica tries")
+var damageRuns = flag.Int("damage-runs", 1, "how many seeds TestRandomDamageOnEveryReplica tries")
 
 // group is some stores as Peers, each named by its index. All are members of view 1.
 type group []*testStore
@@ -250,6 +252,22 @@ func TestASweepFindsAMissingBlobFileThatIsNotListed(t *testing.T) {
 	if must(t, s.sweep()); len(s.Damage().Chains) == 0 {
 		t.Fatal("it went unnoticed")
 	}
+}
+
+func TestABadSectorCostsOnlyItsValue(t *testing.T) {
+	s := open(t, testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && path.Ext(op.Path) == ".blob" && op.Offset == 0 {
+			return syscall.EIO
+		}
+		return nil
+	}))))
+	defer s.Close()
+	log := s.fill(1, 1, 3, 5000)
+	if must(t, s.flush()); s.expectTruth(1, log) != 1 {
+		t.Fatal("it did not cost one value")
+	}
+	mend(t, s, storeWith(t, log))
+	s.expectWhole(1, log)
 }
 
 // A saved game that ends in its own CRC has the same checksum as its every other version.

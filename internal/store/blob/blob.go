@@ -96,7 +96,9 @@ func (s *Store) Read(dst []byte, ref Ref) error {
 
 // Read copies the value from its file into dst, which has its Size.
 func (r Ref) Read(dst []byte, file io.ReaderAt) error {
-	if _, err := file.ReadAt(dst, r.offset()); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := file.ReadAt(dst, r.offset()); errors.Is(err, unix.EIO) { // as a disk answers for a bad sector
+		return disk.Damaged("%v cannot be read at offset %d: %v", r.File(), r.offset(), err)
+	} else if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	if !r.Matches(dst) {

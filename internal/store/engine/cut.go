@@ -22,24 +22,19 @@ import (
 // is cut out: all that can still be read within its bounds is written to new tables, which take the
 // place of those bounds in one step. What could not be read becomes holes. This needs no other node.
 
-// unnamed stands for a damaged table when Pebble does not say which.
-const unnamed = ""
-
 // isDamage reports whether err is damage to a table, and if so has that cut out soon. It does not return from any other error.
 func (e *Engine) isDamage(err error) bool {
 	if err == nil || !pebble.IsCorruptionError(err) {
 		e.check(err)
 		return false
 	}
-	e.suspect(pathIn(err))
-	return true
-}
-
-func pathIn(err error) string {
 	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
-		return info.Path
+		e.suspect(info.Path)
+	} else {
+		e.unnamed.Store(true)
+		e.cutter.Wake()
 	}
-	return unnamed
+	return true
 }
 
 func (e *Engine) suspect(path string) {
@@ -74,23 +69,31 @@ const maxUnexplained = 100
 // CutOutDamage returns once the damage that has been met is gone from the tables.
 // A new Reader then meets a Hole there, or nothing wrong. It holds up all write-backs meanwhile.
 func (e *Engine) CutOutDamage() {
+	searched := e.searchForUnnamed()
 	e.cutting.Lock()
 	defer e.cutting.Unlock()
 	suspects := e.takeSuspects()
-	if suspects[unnamed] {
-		e.CheckTables(context.Background(), func(int) {})
-		if maps.Copy(suspects, e.takeSuspects()); len(suspects) == 1 {
-			if e.unexplained++; e.unexplained > maxUnexplained {
-				e.check(disk.Damaged("Pebble keeps finding damage, but every table passes its checks"))
-			}
+	if searched && len(suspects) == 0 {
+		if e.unexplained++; e.unexplained > maxUnexplained {
+			e.check(disk.Damaged("Pebble keeps finding damage, but every table passes its checks"))
 		}
 	}
 	for path := range suspects {
 		for bounds, live := e.boundsOf(path); live; bounds, live = e.boundsOf(path) {
 			lost := e.cutOut(bounds)
+			e.unnamed.Store(false) // It was most likely this table. If not, Pebble will meet it again.
 			e.opts.Damaged(disk.Damaged("table %s is bad, and has been cut out; %d chains have lost keys with it", path, len(lost)))
 		}
 	}
+}
+
+// searchForUnnamed checks all tables if need be, and reports whether it did. That can take minutes, so it holds up nothing.
+func (e *Engine) searchForUnnamed() bool {
+	if !e.unnamed.Swap(false) {
+		return false
+	}
+	e.CheckTables(context.Background(), func(int) {})
+	return true
 }
 
 func (e *Engine) tablePath(t pebble.SSTableInfo) string {

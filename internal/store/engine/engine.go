@@ -66,7 +66,8 @@ type Engine struct {
 	cutting     sync.RWMutex
 	cuts        atomic.Uint64 // odd while a cut takes effect, and raised again after it
 	holes       atomic.Pointer[holes]
-	savedHoles  holes // those too whose fills may not have been flushed
+	savedHoles  holes       // those too whose fills may not have been flushed
+	unnamed     atomic.Bool // Pebble has met damage, and has not said in which table
 	unexplained int
 	cutter      wait.Signal
 	stopCutter  func() // and wait for that
