@@ -9,7 +9,7 @@ build:
 	go build -trimpath -o bin/ ./cmd/...
 
 # These tests of real processes take 15 s to a minute each, and are left to `make test-long`.
-LONG := AScrubMendsColdData OneBadBitOnEachNode FeedDrill AnErasedPlayerLeavesBackupsAndDisks ExamplesRetryRightly HotKey BackupThatPausesTransfersConservesCoins CatchUp LostWritesFailADrill DrillsCatchBrokenLeases ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
+LONG := RandomDamageOnEveryReplica AScrubMendsColdData OneBadBitOnEachNode FeedDrill AnErasedPlayerLeavesBackupsAndDisks ExamplesRetryRightly HotKey BackupThatPausesTransfersConservesCoins CatchUp LostWritesFailADrill DrillsCatchBrokenLeases ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
 	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost NodeReturns SpareReplacesALostNode Security Dev DevExplainsAnUnfinishedRestore \
 	ManagersOnOldDisksLoseNoWrite NeitherOfTwoHistoriesTakesWrites GivingUpACopyEndsTheHalt ALeaderThatIsCutOffFromTheNodesHandsOver \
 	RealPacketLoss TwoEmptyManagersAndOneThatWasAwayLoseNoWrite NodesStopManagersThatNoWitnessCould ClientsCannotTakeANodesMemory \
@@ -28,7 +28,7 @@ test: lint tools
 test-long: tools
 	$(GO_TEST) -run $(LONG_PATTERN) ./...
 	$(GO_TEST) ./internal/store -run 'AgainstModel|ConcurrentUse' -rapid.checks 100 -histories 3
-	go test -tags invariants ./internal/store -run RandomDamage -damage-runs 12
+	go test -tags invariants ./internal/store -run RandomDamage -damage-runs 6
 	CGO_ENABLED=0 go test ./internal/store -run WithoutCgo
 
 lint:

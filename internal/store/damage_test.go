@@ -13,6 +13,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -193,8 +194,8 @@ var spoilings = map[string]func(disk *vfs.MemFS, path string, data []byte){
 	},
 }
 
-// TestSpoiledFiles spoils each file in each way. A table, a blob file or the log must be mended in place. Any other file may also
-// leave the disk of an earlier day, or have Open give ErrDamaged. No other error will do, since it would come again on every start.
+// TestSpoiledFiles spoils each file in each way. All must be mended in place, but for the list of holes and Pebble's
+// empty marker files: those may leave the disk of an earlier day, or have Open give ErrDamaged. No other error will do, since it would come again on every start.
 func TestSpoiledFiles(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewCrashableMem()
@@ -207,7 +208,7 @@ func TestSpoiledFiles(t *testing.T) {
 			clone := disk.CrashClone(vfs.CrashCloneCfg{})
 			data, _ := clone.UnsafeGetFileDataBuffer(file)
 			spoil(clone, file, data)
-			inPlace := slices.Contains([]string{".sst", ".blob", ".log"}, path.Ext(file))
+			inPlace := !strings.HasSuffix(file, ".holes") && !strings.Contains(file, "marker.")
 			s, err := tryOpen(t, testOptions(clone))
 			if errors.Is(err, ErrDamaged) && !inPlace {
 				continue
@@ -375,7 +376,7 @@ func randomEntry(random *rand.Rand, seq view.Seq) kv.Entry {
 	return entry(seq, ops...)
 }
 
-// TestRandomDamageOnEveryReplica flips bits all over the blobs, tables and logs of five stores, and goes on
+// TestRandomDamageOnEveryReplica flips bits all over the blobs, tables, manifests and logs of five stores, and goes on
 // writing while they mend each other. No answer may be wrong, and only what has no good copy may stay lost.
 func TestRandomDamageOnEveryReplica(t *testing.T) {
 	t.Parallel()
@@ -436,7 +437,10 @@ func damageEveryReplica(t *testing.T, random *rand.Rand) {
 		must(t, s.Close())
 		for _, file := range filesUnder(t, disks[i], "node/data") {
 			data, _ := disks[i].UnsafeGetFileDataBuffer(file)
-			if !slices.Contains([]string{".sst", ".blob", ".log"}, path.Ext(file)) || len(data) == 0 {
+			if strings.Contains(file, "state/MANIFEST") {
+				data[random.IntN(len(data))] ^= 1
+			}
+			if !slices.Contains([]string{".sst", ".blob", ".log"}, path.Ext(file)) {
 				continue
 			}
 			const bytesPerFlip = 48 << 10

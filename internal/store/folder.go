@@ -46,7 +46,7 @@ func lockFolder(o Options) (io.Closer, error) {
 }
 
 // Quarantine sets a store's data aside, beside any that was set aside before. It is for damage that leaves
-// nothing to go on from, such as that to Pebble's list of tables. The next Open finds the same identity and no chains.
+// nothing to go on from, such as that to both copies of the list of tables. The next Open finds the same identity and no chains.
 func Quarantine(opts Options) error {
 	o := opts.withDefaults()
 	lock, err := lockFolder(o)

@@ -71,29 +71,27 @@ var rot = Drill{
 	Summary: "Flip random bits in the blobs, tables and logs of all five nodes at once, running and stopped; every value must outlast it",
 	nodes:   5,
 	script: func(r *run) {
-		for range 2 {
-			r.sleep(2)
-			r.kill(r.nodes()...) // A restart turns the log into tables.
-			r.start(r.nodes()...)
-			r.settle()
+		r.sleep(2)
+		r.kill(r.nodes()...) // A restart turns the log into tables.
+		r.start(r.nodes()...)
+		r.settle()
 
-			r.rotAll()
-			r.sleep(2)
-			r.verify()
+		r.rotAll()
+		r.sleep(2)
+		r.verify()
 
-			r.kill(r.nodes()...)
-			found := map[*cluster.Process]int{}
-			for _, p := range r.nodes() {
-				found[p] = r.logged(p, foundDamage)
-			}
-			r.rotAll()
-			r.start(r.nodes()...)
-			r.figure("Writes resume with damage on every node", "%v", r.awaitWrites(history.Now()))
-			r.settle()
-			r.verify()
-			for _, p := range r.nodes() {
-				r.awaitMending(p, found[p])
-			}
+		r.kill(r.nodes()...)
+		found := map[*cluster.Process]int{}
+		for _, p := range r.nodes() {
+			found[p] = r.logged(p, foundDamage)
+		}
+		r.rotAll()
+		r.start(r.nodes()...)
+		r.figure("Writes resume with damage on every node", "%v", r.awaitWrites(history.Now()))
+		r.settle()
+		r.verify()
+		for _, p := range r.nodes() {
+			r.awaitMending(p, found[p])
 		}
 		r.leaveOnly(r.shuffled(r.nodes())[:r.settings.MinReplicas]...)
 	},

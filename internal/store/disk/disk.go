@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"syscall"
 
@@ -57,10 +58,21 @@ func WriteJSON(disk vfs.FS, path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(disk, path, append(text, '\n'))
+	return ReplaceFile(disk, path, append(text, '\n'))
 }
 
-func replaceFile(disk vfs.FS, path string, data []byte) error {
+// ReadFile returns all of a small file.
+func ReadFile(disk vfs.FS, path string) ([]byte, error) {
+	f, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(f)
+	return data, errors.Join(err, f.Close())
+}
+
+// ReplaceFile is WriteJSON for any bytes.
+func ReplaceFile(disk vfs.FS, path string, data []byte) error {
 	f, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

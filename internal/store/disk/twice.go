@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -26,19 +25,15 @@ func WriteTwice(disk vfs.FS, path string, value any) error {
 	binary.BigEndian.PutUint32(one, crc32.ChecksumIEEE(text))
 	binary.BigEndian.PutUint32(one[4:], uint32(len(text)))
 	copy(one[copyHeaderLen:], text)
-	return replaceFile(disk, path, slices.Repeat(one, 2))
+	return ReplaceFile(disk, path, slices.Repeat(one, 2))
 }
 
 // ReadEither reads a good copy of what WriteTwice wrote. It returns ErrDamaged if there is none.
 func ReadEither(disk vfs.FS, path string, value any) error {
-	f, err := disk.Open(path)
+	data, err := ReadFile(disk, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Damaged("%s is missing", path)
 	} else if err != nil {
-		return err
-	}
-	data, err := io.ReadAll(f)
-	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}
 	for _, one := range [][]byte{data, data[len(data)/2:]} {

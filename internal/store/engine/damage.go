@@ -93,21 +93,3 @@ func markDamage(err error) error {
 	}
 	return err
 }
-
-// syncManifests makes sure of a flush or an Install that the last process had
-// not finished syncing. Pebble would take it for durable.
-func syncManifests(files vfs.FS, dir string) error {
-	names, err := files.List(dir)
-	for _, name := range names {
-		if strings.HasPrefix(name, "MANIFEST-") {
-			f, err := files.Open(files.PathJoin(dir, name))
-			if err != nil {
-				return err
-			}
-			if err := errors.Join(f.Sync(), f.Close()); err != nil {
-				return err
-			}
-		}
-	}
-	return err
-}

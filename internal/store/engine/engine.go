@@ -83,10 +83,7 @@ func Open(opts Options) (*Engine, error) {
 	if err := opts.FS.RemoveAll(opts.IncomingDir); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(disk.MakeDir(opts.FS, opts.IncomingDir), disk.MakeDir(opts.FS, opts.Dir)); err != nil {
-		return nil, err
-	}
-	if err := syncManifests(opts.FS, opts.Dir); err != nil {
+	if err := errors.Join(disk.MakeDir(opts.FS, opts.IncomingDir), e.prepareFolder()); err != nil {
 		return nil, err
 	}
 	if err := e.inspect(); err != nil {
@@ -145,7 +142,7 @@ const (
 // pebbleOptions favour writing, since the store's cache spares Pebble most reads.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
-		FS:                 bufferedFS{e.opts.FS, e},
+		FS:                 bufferedFS{mirroringFS{e.opts.FS}, e},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Comparer:           comparer,
 		Merger:             &pebble.Merger{Name: "picket.records", Merge: newMerger},

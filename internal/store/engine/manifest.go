@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/store/disk"
+)
+
+// Pebble's manifest lists its tables. No other node can supply it, and none of the tables is of use without it, so it is written twice.
+const manifestPrefix, mirrorSuffix = "MANIFEST-", ".mirror"
+
+func isManifest(files vfs.FS, path string) bool {
+	return strings.HasPrefix(files.PathBase(path), manifestPrefix)
+}
+
+// mirrorPath is outside Pebble's folder, so that Pebble never sees it.
+func mirrorPath(files vfs.FS, path string) string {
+	return files.PathJoin(files.PathDir(path)+mirrorSuffix, files.PathBase(path))
+}
+
+// mirroringFS keeps a mirror of each manifest.
+type mirroringFS struct{ vfs.FS }
+
+func (m mirroringFS) Unwrap() vfs.FS { return m.FS }
+
+func (m mirroringFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := m.FS.Create(path, category)
+	if err != nil || !isManifest(m, path) {
+		return f, err
+	}
+	mirror, err := m.FS.Create(mirrorPath(m, path), category)
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	both := mirroredFile{f, mirror}
+	if err := disk.SyncDir(m.FS, m.PathDir(path)+mirrorSuffix); err != nil {
+		return nil, errors.Join(err, both.Close())
+	}
+	return both, nil
+}
+
+func (m mirroringFS) Remove(path string) error {
+	if isManifest(m, path) {
+		if err := m.FS.Remove(mirrorPath(m, path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return m.FS.Remove(path)
+}
+
+type mirroredFile struct {
+	vfs.File
+	mirror vfs.File
+}
+
+func (f mirroredFile) Write(p []byte) (int, error) {
+	if _, err := f.mirror.Write(bytes.Clone(p)); err != nil { // A File may change what it is given.
+		return 0, err
+	}
+	return f.File.Write(p)
+}
+
+func (f mirroredFile) Sync() error  { return errors.Join(f.File.Sync(), f.mirror.Sync()) }
+func (f mirroredFile) Close() error { return errors.Join(f.File.Close(), f.mirror.Close()) }
+
+// prepareFolder readies Pebble's own files for Open, after a crash or damage.
+func (e *Engine) prepareFolder() error {
+	files, dir := e.opts.FS, e.opts.Dir
+	if err := errors.Join(disk.MakeDir(files, dir), disk.MakeDir(files, dir+mirrorSuffix)); err != nil {
+		return err
+	}
+	mirrors, err := files.List(dir + mirrorSuffix)
+	for _, name := range mirrors {
+		err = errors.Join(err, e.restoreManifest(files.PathJoin(dir, name)))
+	}
+	if err != nil {
+		return err
+	}
+	names, err := files.List(dir)
+	for _, name := range names {
+		switch path := files.PathJoin(dir, name); {
+		case isManifest(files, path):
+			// The last process may not have finished syncing a flush or an Install, which Pebble would take for durable.
+			err = errors.Join(err, syncFile(files, path))
+		case strings.HasPrefix(name, "OPTIONS-"): // Pebble writes it anew, and would refuse to open if it were damaged.
+			err = errors.Join(err, files.Remove(path))
+		}
+	}
+	return err
+}
+
+// restoreManifest puts a manifest's mirror in its place, if that has more good records.
+func (e *Engine) restoreManifest(path string) error {
+	files := e.opts.FS
+	_, records, err := readManifest(files, path)
+	if err != nil {
+		return err
+	}
+	mirror, mirrored, err := readManifest(files, mirrorPath(files, path))
+	if err != nil || mirrored <= records {
+		return err
+	}
+	// A crash can leave the mirror one record ahead too, so this need not be damage.
+	e.opts.Logger.Warn("the list of tables is incomplete, and has been restored from its mirror", "path", path, "records", records, "of", mirrored)
+	return disk.ReplaceFile(files, path, mirror)
+}
+
+// readManifest also counts the records before the first that is bad. A file that is missing has none.
+func readManifest(files vfs.FS, path string) (data []byte, records int, err error) {
+	if data, err = disk.ReadFile(files, path); errors.Is(err, fs.ErrNotExist) {
+		return nil, 0, nil
+	}
+	for log := record.NewReader(bytes.NewReader(data), 0); ; records++ {
+		next, bad := log.Next()
+		if bad == nil {
+			_, bad = io.Copy(io.Discard, next)
+		}
+		if bad != nil {
+			return data, records, err
+		}
+	}
+}
+
+func syncFile(files vfs.FS, path string) error {
+	f, err := files.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
