@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,7 +15,10 @@ import (
 // purgePoll is how often a purge looks again at what it is waiting for.
 const purgePoll = 200 * time.Millisecond
 
-var errNoRoomToPurge = errors.New("the disk has no room to rewrite its blob files, or they are damaged")
+var (
+	errNoRoomToPurge  = errors.New("it could not rewrite its blob files, for lack of room or because of damage")
+	errDamagedInPurge = errors.New("it has met damage, and cannot rewrite that part of its files until it is mended")
+)
 
 // Purge rewrites the store's files without what had been deleted or overwritten when it was called. Left to
 // itself, the store drops such data only when it needs the room, which may be never. The feed keeps to its own limits.
@@ -23,6 +27,10 @@ var errNoRoomToPurge = errors.New("the disk has no room to rewrite its blob file
 func (s *Store) Purge(ctx context.Context) error {
 	s.purging.Lock()
 	defer s.purging.Unlock()
+	damage := s.Damage()
+	if len(damage.Chains) > 0 {
+		return errDamagedInPurge
+	}
 	oldLog := s.log.Cut()
 	s.writeBackAll()
 	s.blobs.Finish()
@@ -41,7 +49,13 @@ func (s *Store) Purge(ctx context.Context) error {
 	// The log comes last, so that a replica which is only just behind still finds what it lacks.
 	for !s.log.Purge(oldLog) && wait.Sleep(ctx, purgePoll) {
 	}
-	return errors.Join(ctx.Err(), s.opts.FS.RemoveAll(s.opts.path(damagedDir)))
+	if !maps.Equal(s.Damage().Found, damage.Found) {
+		return errDamagedInPurge
+	}
+	if aside, _ := s.opts.FS.List(s.opts.path(damagedDir)); len(aside) > 0 {
+		return fmt.Errorf("%s has data that was set aside; delete it once every chain is whole", s.opts.path(damagedDir))
+	}
+	return ctx.Err()
 }
 
 // purgeBlobs removes those of the files that have any garbage.

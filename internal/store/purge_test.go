@@ -77,4 +77,9 @@ func TestPurgeLeavesNothingThatWasDeleted(t *testing.T) {
 	if !bytes.Equal(s.dump(0), stateAfter(log).Dump()) {
 		t.Error("the purge has changed the state")
 	}
+
+	must(t, crashed.MkdirAll("node/damaged/earlier", 0o700))
+	if err := s.Purge(t.Context()); err == nil {
+		t.Error("Purge succeeded beside data that was set aside")
+	}
 }
