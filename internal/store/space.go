@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
-	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -138,15 +138,20 @@ func (s *Store) entriesApplied() (sum uint64) {
 // removeUnusedBlobs deletes the blob files to which the tables do not refer. It comes before the log is
 // replayed, which writes its values anew: each start that failed would otherwise leave less room for the next.
 func (s *Store) removeUnusedBlobs() {
-	var chains []*Chain
-	for id := range s.engine.Flushed() {
-		chains = append(chains, &Chain{store: s, id: id})
-	}
-	live := s.countLive(context.Background(), chains, s.pacer.Stream(pacer.Fixed(pacer.Unlimited)))
 	unused := map[blob.FileID]bool{}
 	for id := range s.blobs.Finished() {
-		if live[id] == 0 {
-			unused[id] = true
+		unused[id] = true
+	}
+	for id := range s.engine.Flushed() {
+		tables := s.engine.Snapshot(id)
+		_, damage := tables.Fields(kv.Op{Key: []byte{0}}, func(op kv.Op) bool {
+			if blob.IsRef(op.Value) {
+				delete(unused, blob.Ref(op.Value).File())
+			}
+			return true
+		})
+		if tables.Close(); damage != nil {
+			return // It may hide a reference to any of them.
 		}
 	}
 	s.blobs.Retire(unused)

@@ -140,12 +140,15 @@ func TestFailedStartsDoNotEatTheRoomThatIsLeft(t *testing.T) {
 		s := open(t, opts)
 		s.stopUpkeep()
 		if start == 0 {
-			log = s.fill(1, 1, saves, 30_000)
+			log = s.fill(1, 1, 1, 30_000)
+			must(t, s.flush())
+			s.blobs.Finish()
+			log = append(log, s.fill(1, 2, saves, 30_000)...)
 		}
 		s.writeBackAll()
 		s.syncFiles()
-		// The feed has links to the blob files.
-		if blobs, feed := s.bytesUnder(blobDir), s.bytesUnder(feedDir); max(blobs, feed) > saves*31_000 {
+		// The feed has links to the blob files. The files with its last flushed entry may keep one more of those.
+		if blobs, feed := s.bytesUnder(blobDir), s.bytesUnder(feedDir); blobs > saves*30_000 || feed > saves*31_000+s.opts.LogBytes/32 {
 			t.Fatalf("after start %d, the blob files take %d bytes and the feed %d", start, blobs, feed)
 		}
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
