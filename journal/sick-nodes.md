@@ -95,6 +95,8 @@ against a node once it has stood for a while and only while it stands, but again
 | | now | | 0 | 0.4% | 319 |
 
 With 5% lost only on the way to the node, `TestRealPacketLoss` named it after 5.7 s. The 319 views are M2's, which still removes a member that most of a chain finds silent.
+An idle cluster has only its lease messages to count, and there it took 9.7 s. Under `picket bench` at 20,000 operations a second (8 s, one run each, on a noisy machine), the p99 of reads and of writes was
+1.5 and 6 ms before the loss. With 5% lost it was 617 and 2,421 ms on `622ca45`, and is now 4 and 16 ms, a few seconds after the node is out.
 
 **What is left.** The judge is no shorter than it was: the rule for a lone cut link stays, since nothing else gives up the same end in every chain.
 The bound costs a second sick node its quarantine in a cluster of five machines. The stall of 135 machines' network has been played only as a scenario of the planner.
