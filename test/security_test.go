@@ -42,7 +42,7 @@ func TestSecurity(t *testing.T) {
 	// Views, promises and entries travel over these doors, and over no others.
 	t.Run("only servers reach the protocol", func(t *testing.T) {
 		for _, door := range []struct{ name, addr, knock, answer string }{
-			{"the peer port", view.PeerPort.At(node.Addr), greeting(transport.Witness) + "{}\n", `{"term"`},
+			{"the peer port", view.PeerPort.At(node.Addr), greeting(transport.Witness) + `{"witness":"` + node.Name + "\"}\n", `{"term"`},
 			{"the reports", manager.Addr, post(control.SessionPath, ""), "HTTP/1.1 101"},
 			{"the notes", manager.Addr, post(control.NotesPath, `{"manager":"m2","addr":"`+c.Managers()[1].Addr+`"}`), "HTTP/1.1 200"},
 			// Three empty RequestVotes, enough to fill a TLS header. Any answer will do.
