@@ -198,7 +198,8 @@ func checkBatch(t *testing.T, client *client, counters []*counter, size int, req
 	for i, target := range targets {
 		reply, write := client.reply(), strings.Contains(requests[i], "INCR")
 		// Only half of a large reply may cost the connection. All behind it is then in doubt.
-		client.broken = client.broken || reply == "EOF" && strings.Contains(strings.Join(requests, " "), "large")
+		closed := reply == "EOF" || strings.HasSuffix(reply, "connection reset by peer") // if some of its input was unread
+		client.broken = client.broken || closed && strings.Contains(strings.Join(requests, " "), "large")
 		if client.broken {
 			target.most++
 			continue
