@@ -41,7 +41,7 @@ func TestExpiry(t *testing.T) {
 		t.Errorf("TIME gives %v, %v at %v", now, err, time.Now())
 	}
 
-	must(t, errors.Join(r.SetEx(ctx, "pass", "gold", time.Hour).Err(), r.HSet(ctx, "rentals", "kart", 1, "boat", 1, "jet", 1).Err(),
+	must(t, errors.Join(r.Set(ctx, "pass", "gold", time.Hour).Err(), r.HSet(ctx, "rentals", "kart", 1, "boat", 1, "jet", 1).Err(),
 		r.HExpire(ctx, "rentals", time.Hour, "kart").Err()))
 	wiped := c.Nodes()[0]
 	wiped.Kill()

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"reflect"
@@ -166,5 +167,36 @@ func expectOldData(t *testing.T, c *cluster.Cluster, conn *redis.Client) {
 	}
 	if want := len(texts) + len(hashes) + len(sets); keys != int64(want) {
 		t.Errorf("the cluster has %d keys, want %d", keys, want)
+	}
+}
+
+// Format 2 added deadlines, streams and transfers. Its backup has the effects of the first two requests
+// below, on a wallet of 9, and a bonus that ran out five seconds after it was taken. Never write it again either.
+func TestRestoreABackupOfFormat2(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 3}})
+	picket(t, c, "restore", "testdata/backup-format-2")
+	conn := plain(t, c)
+	const far = "64060588800000"
+	for _, r := range []struct{ request, reply string }{
+		{"TXN {p} order-1 5 SET {p}:pass gold PXAT " + far + " 6 HSET {p}:rentals kart 1 boat 1 " +
+			"6 HPEXPIREAT {p}:rentals " + far + " FIELDS 1 kart 5 XADD {p}:ledger 7-1 coins -300", "[OK 2 [1] 7-1]"},
+		{"TRANSFER {a} gift-1 4 GIVE {a}:wallet {b}:wallet 4", "DONE"},
+		{"GET {a}:wallet", "5"},
+		{"GET {b}:wallet", "4"},
+		{"PEXPIRETIME {p}:pass", far},
+		{"HPEXPIRETIME {p}:rentals FIELDS 2 kart boat", "[" + far + " -1]"},
+		{"XRANGE {p}:ledger - +", "[[7-1 [coins -300]]]"},
+		{"EXISTS {p}:bonus", "0"},
+	} {
+		var words []any
+		for word := range strings.FieldsSeq(r.request) {
+			words = append(words, word)
+		}
+		eventually(t, func(ctx context.Context) error {
+			if reply, err := conn.Do(ctx, words...).Result(); fmt.Sprint(reply) != r.reply {
+				return fmt.Errorf("%s gives %v (%v), want %s", r.request, reply, err, r.reply)
+			}
+			return nil
+		})
 	}
 }
