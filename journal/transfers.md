@@ -52,7 +52,7 @@ Now the home chain counts what pending transfers hold of each key, and a transfe
 The away half must not wait in the same way: two players who each hold what the other asks for would wait for ever. The drill is unchanged.
 
 It has since sold exactly 100 in three runs of three, on overbooked cores (load averages of 160 to 270, one run on two cores). The price is time: the last units go round until a claimant who can pay gets each,
-so with the drop as home the slowest claim took 14 to 25 s, against under 2 s with the player as home.
+so with the drop as home the slowest claim took 14 to 25 s, against under 2 s with the player as home. In a fourth run, at a load average of about 35, it took 1.5 s, the failover included.
 
 ## Measured
 
