@@ -33,6 +33,16 @@ Blocks have had their room in advance since, which was not measured again.
 Links keep the two owners apart. The sweep knows nothing of the feed, and removes a file when the store is done with it. The price is that
 a link can hold a file of which the feed needs little, so such files count in full against `--feed-size`.
 
+## Greedy readers
+
+I had only thought about slow readers. So I started 300 that each pipelined 200 pages and read none, beside 100,000 operations a second on five nodes and 12 shared cores.
+Once their sockets were full they cost nothing. But filling those did, and the limit on a node's readers had to come down. One run each, on a noisy machine:
+
+| A node's readers share | Read p99 of each second, before they start | while they are being served |
+|---|---|---|
+| 256 MiB a second, 8 at a time | 2 to 7 ms | 121 to 242 ms, for 4 s |
+| 48 MiB a second, 2 at a time (chosen) | 2 to 4 ms | 2 to 10 ms, and 25 ms in one second |
+
 ## Smaller choices
 
 - **Retention is a node's flag, not the cluster's setting.** Those are fixed at `picket init`, and disks differ. Replicas then keep different amounts,

@@ -11,9 +11,10 @@ import (
 
 const (
 	// feedRate is how many bytes a second all readers of the feed get together, while the disk has time for them.
-	feedRate = 256 << 20
+	// It bounds the CPU that they take too. Following the whole peak takes 32 MB a second of all nodes together.
+	feedRate = 48 << 20
 	// maxFeedReads bounds the blocks that have been read, and wait to be counted against that rate.
-	maxFeedReads = 8
+	maxFeedReads = 2
 )
 
 // History returns the chain's applied entries. Its methods may wait for the disk, but hold no lock meanwhile.
