@@ -13,7 +13,7 @@ LONG := RandomDamageOnEveryReplica AScrubMendsColdData OneBadBitOnEachNode FeedD
 	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost NodeReturns SpareReplacesALostNode Security Dev DevExplainsAnUnfinishedRestore \
 	ManagersOnOldDisksLoseNoWrite NeitherOfTwoHistoriesTakesWrites GivingUpACopyEndsTheHalt ALeaderThatIsCutOffFromTheNodesHandsOver \
 	RealPacketLoss TwoEmptyManagersAndOneThatWasAwayLoseNoWrite NodesStopManagersThatNoWitnessCould ClientsCannotTakeANodesMemory \
-	ANearlyFullDiskRefusesOnlyNewData Expiry Import
+	ANearlyFullDiskRefusesOnlyNewData Expiry Import ReloadUnderLoad
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
 # One package at a time: several start clusters, whose leases need some CPU.

@@ -9,20 +9,49 @@ import (
 )
 
 type certsCommand struct {
-	CA     certsCACommand     `cmd:"" name:"ca" help:"Make a cluster's certificate authority. Keep its folder off the servers."`
-	Server certsServerCommand `cmd:"" help:"Issue credentials for the nodes and managers of one machine."`
-	Admin  certsAdminCommand  `cmd:"" help:"Issue credentials for an operator."`
+	CA      certsCACommand      `cmd:"" name:"ca" help:"Make a cluster's certificate authority. Keep its folder off the servers."`
+	Server  certsServerCommand  `cmd:"" help:"Issue credentials for the nodes and managers of one machine."`
+	Admin   certsAdminCommand   `cmd:"" help:"Issue credentials for an operator."`
+	Monitor certsMonitorCommand `cmd:"" help:"Issue credentials for Prometheus, which can only read metrics."`
+	Retire  certsRetireCommand  `cmd:"" help:"End the replacement of a CA, by taking the old one out of the new one's ca.crt."`
 }
 
 type certsCACommand struct {
-	Dir string `arg:"" help:"The folder to make."`
+	Dir      string `arg:"" help:"The folder to make."`
+	Replaces string `placeholder:"DIR" help:"The CA that this one is to replace. The new ca.crt trusts both, until 'picket certs retire'."`
 }
 
-func (c *certsCACommand) Run() error {
-	if _, err := certs.NewAuthority(c.Dir); err != nil {
+func (c *certsCACommand) Run() (err error) {
+	var older *certs.Authority
+	if c.Replaces != "" {
+		if older, err = certs.OpenAuthority(c.Replaces); err != nil {
+			return err
+		}
+	}
+	authority, err := certs.NewAuthority(c.Dir)
+	if err == nil && older != nil {
+		err = authority.Trust(older)
+	}
+	if err != nil {
 		return err
 	}
 	fmt.Printf("made a CA in %s; give clients its %s, and keep its key secret\n", c.Dir, transport.AuthorityFile)
+	return nil
+}
+
+type certsRetireCommand struct {
+	Dir string `arg:"" help:"The new CA's folder."`
+}
+
+func (c *certsRetireCommand) Run() error {
+	authority, err := certs.OpenAuthority(c.Dir)
+	if err != nil {
+		return err
+	}
+	if err := authority.RetireOthers(); err != nil {
+		return err
+	}
+	fmt.Printf("%s in %s now trusts this CA alone; copy it to every process, and send each SIGHUP\n", transport.AuthorityFile, c.Dir)
 	return nil
 }
 
@@ -39,6 +68,13 @@ type certsAdminCommand struct {
 }
 
 func (c *certsAdminCommand) Run() error { return c.issue(transport.Admin, c.Name, nil) }
+
+type certsMonitorCommand struct {
+	issueFlags
+	Name string `arg:"" help:"The monitor's name."`
+}
+
+func (c *certsMonitorCommand) Run() error { return c.issue(transport.Monitor, c.Name, nil) }
 
 type issueFlags struct {
 	CA   string `name:"ca" required:"" placeholder:"DIR" help:"The folder that 'picket certs ca' made."`

@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/cli"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -34,7 +35,7 @@ func (c *devCommand) Help() string {
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
-	cli.IgnoreHangups()
+	signal.Ignore(syscall.SIGHUP) // A closed terminal is no reason to stop.
 	began := time.Now()
 	local, err := startExplaining(ctx, cluster.Config{
 		Dir: c.Dir, Host: c.Host, Port: c.Port, Nodes: c.Nodes, Zones: c.Zones, Managers: c.Managers,

@@ -38,7 +38,7 @@ type Logins struct {
 
 	mu       sync.Mutex
 	hosts    map[string]*hostQueue
-	verdicts map[string]Access // by a digest of host, name and password; "" for a wrong one
+	verdicts map[string]bool // by a digest of host, name, password and the user's line, which a reload may change
 }
 
 type hostQueue struct {
@@ -50,34 +50,37 @@ type hostQueue struct {
 func NewLogins(users *Users) *Logins {
 	return &Logins{
 		users: users, key: []byte(rand.Text()), node: make(chan struct{}, 1),
-		hosts: map[string]*hostQueue{}, verdicts: map[string]Access{},
+		hosts: map[string]*hostQueue{}, verdicts: map[string]bool{},
 	}
 }
 
-// Check returns the user's access, or "" for a wrong name or password. It fails if
+// Check returns the user, or nil for a wrong name or password. It fails if
 // it waits too long, or if cancel is closed before the password has been looked at.
-func (l *Logins) Check(host, name, password string, cancel <-chan struct{}) (Access, error) {
+func (l *Logins) Check(host, name, password string, cancel <-chan struct{}) (*User, error) {
 	queue := l.join(host)
 	defer l.leave(host, queue)
 	if !enter(queue.first, cancel) {
-		return "", ErrBusy
+		return nil, ErrBusy
 	}
 	defer func() { <-queue.first }()
 
-	mac := hmac.New(sha256.New, l.key)
-	fmt.Fprintf(mac, "%q %q %q", host, name, password)
+	user, mac := l.users.find(name), hmac.New(sha256.New, l.key)
+	fmt.Fprintf(mac, "%q %q %q %q", host, name, password, user.line)
 	digest := string(mac.Sum(nil))
-	if access, ok := l.verdict(digest); ok {
-		return access, nil
+	right, known := l.verdict(digest)
+	if !known {
+		// Getting this far tells a guesser something, so the attempt can no longer be called off.
+		if !enter(l.node, nil) {
+			return nil, ErrBusy
+		}
+		right = user.authenticate(password)
+		l.remember(digest, right)
+		<-l.node
 	}
-	// Getting this far tells a guesser something, so the attempt can no longer be called off.
-	if !enter(l.node, nil) {
-		return "", ErrBusy
+	if !right || user.Valid.Err() != nil {
+		return nil, nil
 	}
-	defer func() { <-l.node }()
-	access := l.users.authenticate(name, password)
-	l.remember(digest, access)
-	return access, nil
+	return user, nil
 }
 
 // enter waits for the one place in a channel, and reports whether it got it.
@@ -109,18 +112,18 @@ func (l *Logins) leave(host string, queue *hostQueue) {
 	}
 }
 
-func (l *Logins) verdict(digest string) (Access, bool) {
+func (l *Logins) verdict(digest string) (right, known bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	access, ok := l.verdicts[digest]
-	return access, ok
+	right, known = l.verdicts[digest]
+	return right, known
 }
 
-func (l *Logins) remember(digest string, access Access) {
+func (l *Logins) remember(digest string, right bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.verdicts) == maxVerdicts {
 		clear(l.verdicts)
 	}
-	l.verdicts[digest] = access
+	l.verdicts[digest] = right
 }

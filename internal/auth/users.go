@@ -2,6 +2,7 @@
 package auth
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/pbkdf2"
 	"crypto/rand"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"unicode"
 )
@@ -31,11 +33,20 @@ const (
 
 // Users is who may connect. AUTH with a password alone means the user "default".
 type Users struct {
-	byName map[string]*user
+	path string
+
+	mu     sync.Mutex
+	byName map[string]*User
 }
 
-type user struct {
-	access Access
+// User is one line of the file.
+type User struct {
+	Access Access
+	// Valid ends when a reload finds the line changed or gone.
+	Valid  context.Context
+	revoke context.CancelFunc
+
+	line   string
 	rounds int
 	salt   []byte
 	hash   []byte
@@ -70,25 +81,52 @@ func (a Access) check() error {
 
 // LoadUsers reads a file of UserLines. Blank lines, and those that start with #, are ignored.
 func LoadUsers(path string) (*Users, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
+	users := &Users{path: path}
+	if err := users.Reload(); err != nil {
 		return nil, err
-	}
-	users := &Users{byName: map[string]*user{}}
-	for i, line := range strings.Split(string(text), "\n") {
-		if fields := strings.Fields(line); len(fields) > 0 && fields[0][0] != '#' {
-			if err := users.add(fields); err != nil {
-				return nil, fmt.Errorf("%s:%d: %w", path, i+1, err)
-			}
-		}
-	}
-	if len(users.byName) == 0 {
-		return nil, fmt.Errorf("%s names no user, so no client could connect", path)
 	}
 	return users, nil
 }
 
-func (us *Users) add(fields []string) error {
+// Reload reads the file again, and changes nothing if that fails.
+func (us *Users) Reload() error {
+	fresh, err := readUsers(us.path)
+	if err != nil {
+		return fmt.Errorf("the users file cannot be used: %w; make its lines with `picket user`", err)
+	}
+	us.mu.Lock()
+	defer us.mu.Unlock()
+	for name, old := range us.byName {
+		if fresh[name] != nil && fresh[name].line == old.line {
+			fresh[name] = old
+		} else {
+			old.revoke()
+		}
+	}
+	us.byName = fresh
+	return nil
+}
+
+func readUsers(path string) (map[string]*User, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	byName := map[string]*User{}
+	for i, line := range strings.Split(string(text), "\n") {
+		if fields := strings.Fields(line); len(fields) > 0 && fields[0][0] != '#' {
+			if err := addUser(byName, fields); err != nil {
+				return nil, fmt.Errorf("%s:%d: %w", path, i+1, err)
+			}
+		}
+	}
+	if len(byName) == 0 {
+		return nil, fmt.Errorf("%s names no user, so no client could connect", path)
+	}
+	return byName, nil
+}
+
+func addUser(byName map[string]*User, fields []string) error {
 	malformed := errors.New("want NAME ACCESS " + hashScheme + ":ROUNDS:SALT:HASH")
 	if len(fields) != 3 {
 		return malformed
@@ -103,35 +141,43 @@ func (us *Users) add(fields []string) error {
 	if errors.Join(badRounds, badSalt, badHash) != nil || rounds < 1 || len(hash) != sha256.Size {
 		return malformed
 	}
-	if us.byName[name] != nil {
+	if byName[name] != nil {
 		return fmt.Errorf("the user %s is named twice", name)
 	}
-	us.byName[name] = &user{access: access, rounds: rounds, salt: salt, hash: hash}
+	u := &User{Access: access, line: strings.Join(fields, " "), rounds: rounds, salt: salt, hash: hash}
+	u.Valid, u.revoke = context.WithCancel(context.Background())
+	byName[name] = u
 	return access.check()
 }
 
-// authenticate returns the user's access, or "" for a wrong name or password.
-// How long it takes gives the answer away, so only Logins may call it.
-func (us *Users) authenticate(name, password string) Access {
-	u := us.byName[name]
-	if u == nil {
-		u = &user{rounds: hashRounds} // It fails as slowly as a real one, which keeps the names secret.
+// find returns the user of that name, or else one that no password fits.
+func (us *Users) find(name string) *User {
+	us.mu.Lock()
+	defer us.mu.Unlock()
+	if u := us.byName[name]; u != nil {
+		return u
 	}
+	return &User{rounds: hashRounds} // It fails as slowly as a real one, which keeps the names secret.
+}
+
+// authenticate reports whether the password is the user's.
+// How long it takes gives the answer away, so only Logins may call it.
+func (u *User) authenticate(password string) bool {
 	mac := hmac.New(sha256.New, u.salt)
 	mac.Write([]byte(password))
 	digest := mac.Sum(nil)
 	if u.knows(digest) {
-		return u.access
+		return true
 	}
 	hash, err := pbkdf2.Key(sha256.New, password, u.salt, u.rounds, sha256.Size)
 	if err != nil || !hmac.Equal(hash, u.hash) {
-		return ""
+		return false
 	}
 	u.known.Store(&digest)
-	return u.access
+	return true
 }
 
-func (u *user) knows(digest []byte) bool {
+func (u *User) knows(digest []byte) bool {
 	known := u.known.Load()
 	return known != nil && hmac.Equal(*known, digest)
 }

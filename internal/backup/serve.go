@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"time"
 
@@ -28,7 +29,7 @@ type Replica interface {
 
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
 // Snapshots go out at the given pace.
-func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.Stream, replicaOf func(view.ChainID) Replica) error {
+func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.Stream, logger *slog.Logger, replicaOf func(view.ChainID) Replica) error {
 	for {
 		var r request
 		if err := peer.ReadJSON(conn, &r); err != nil {
@@ -41,6 +42,7 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 		if _, err := io.ReadFull(impatient{conn, commandSilence}, rows); err != nil {
 			return err
 		}
+		audit(logger, conn, r)
 		var answer reply
 		var err error
 		switch replica := replicaOf(r.Chain); {

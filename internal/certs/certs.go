@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/durable"
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
@@ -59,6 +60,25 @@ func OpenAuthority(dir string) (*Authority, error) {
 		return nil, fmt.Errorf("%s holds no usable CA: %w; make one with `picket certs ca`", dir, err)
 	}
 	return &Authority{dir: dir, pair: pair}, nil
+}
+
+// Trust has the CA's file, and so the credentials that it issues, trust an older CA as well.
+func (a *Authority) Trust(older *Authority) error { return a.publish(a.pair.Leaf, older.pair.Leaf) }
+
+// RetireOthers takes Trust back.
+func (a *Authority) RetireOthers() error { return a.publish(a.pair.Leaf) }
+
+// publish rewrites the CA's file. Its own certificate must come first, since that one goes with the key.
+func (a *Authority) publish(trusted ...*x509.Certificate) error {
+	var text []byte
+	for _, certificate := range trusted {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})...)
+	}
+	path := filepath.Join(a.dir, transport.AuthorityFile)
+	if err := durable.ReplaceFile(path, text); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644)
 }
 
 // Request describes credentials to issue.

@@ -37,10 +37,6 @@ func Main(name, description string, commands any) {
 	parsed.FatalIfErrorf(err)
 }
 
-// IgnoreHangups is for the commands that serve. Log rotation and a closed terminal send
-// SIGHUP, and neither is a reason to stop. It stays ignored across an exec.
-func IgnoreHangups() { signal.Ignore(syscall.SIGHUP) }
-
 // ExitCode is the error of a command that did its work and has printed bad news.
 // Any other error gives 1, and Go keeps 2 for a panic.
 type ExitCode int

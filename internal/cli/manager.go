@@ -23,7 +23,7 @@ func (c *ManagerCommand) Run(ctx context.Context) error { return c.RunOn(ctx, tr
 
 // RunOn runs the manager on the given network, and adds TLS to it if the flags ask for that.
 func (c *ManagerCommand) RunOn(ctx context.Context, plain transport.Network) (err error) {
-	IgnoreHangups()
+	hangups := catchHangups()
 	if len(c.Peers) == 0 {
 		c.Peers = map[string]string{c.Name: c.Listen.String()}
 	}
@@ -36,6 +36,8 @@ func (c *ManagerCommand) RunOn(ctx context.Context, plain transport.Network) (er
 	if err != nil {
 		return err
 	}
+	logger := slog.With("manager", c.Name)
+	go hangups.reload(network, nil, logger)
 	return manager.Run(ctx, manager.Options{Name: c.Name, Dir: c.Dir, Listen: c.Listen.String(), Peers: c.Peers,
-		Network: network, Logger: slog.With("manager", c.Name)})
+		Network: network, Logger: logger})
 }

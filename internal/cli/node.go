@@ -51,7 +51,7 @@ type NodeCommand struct {
 // Help is the long text of --help.
 func (c *NodeCommand) Help() string {
 	return "A node holds replicas of many chains and serves clients. On SIGTERM it leaves its chains first, " +
-		"so that they carry on without a pause. On SIGINT it stops at once. It ignores SIGHUP."
+		"so that they carry on without a pause. On SIGINT it stops at once. On SIGHUP it reloads --certs and --users."
 }
 
 // Run runs the node on this machine's own network and disk.
@@ -61,7 +61,7 @@ func (c *NodeCommand) Run(ctx context.Context) error {
 
 // RunIn runs the node in the given environment.
 func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
-	IgnoreHangups()
+	hangups := catchHangups()
 	addr, err := c.Listen.advertised(c.Advertise)
 	if err != nil {
 		return err
@@ -77,6 +77,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	c.Cache = cmp.Or(c.Cache, ByteSize(footprint.DefaultCache(1)))
 	footprint.LimitHeap(store.HeapLimit(int64(c.Cache)))
 	logger := slog.With("node", c.Name)
+	go hangups.reload(network, users, logger)
 	ctx, stop := signal.NotifyContext(context.WithoutCancel(signalled), os.Interrupt)
 	defer stop()
 	terminated, stop := signal.NotifyContext(context.WithoutCancel(signalled), syscall.SIGTERM)
@@ -98,6 +99,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 func crash(logger *slog.Logger, err error) {
 	if errors.Is(err, store.ErrDamaged) {
 		logger.Error("found damaged data that cannot be mended in place; none of it was served; starting again to replace it", "error", err)
+		signal.Ignore(syscall.SIGHUP) // That lasts through the exec, where a handler would not.
 		self, unknown := os.Executable()
 		err = cmp.Or(unknown, syscall.Exec(self, os.Args, os.Environ()))
 	}

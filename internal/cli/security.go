@@ -29,7 +29,7 @@ func (f serverSecurity) secure(listen listenAddr, plain transport.Network) (tran
 		return nil, err
 	}
 	if expiry := credentials.Certificate().NotAfter; time.Until(expiry) < renewalWarning {
-		slog.Warn("the certificate expires soon; issue a new one and restart", "expires", expiry)
+		slog.Warn("the certificate expires soon; issue a new one and send SIGHUP", "expires", expiry)
 	}
 	return transport.TLS{Inner: plain, Credentials: credentials}, nil
 }
@@ -56,8 +56,6 @@ func (f nodeSecurity) forClients(listen listenAddr, network transport.Network) (
 	if f.Users == "" {
 		return config, nil, f.allowOpen(listen, "--users", "read and write every key")
 	}
-	if users, err = auth.LoadUsers(f.Users); err != nil {
-		return nil, nil, fmt.Errorf("the users file cannot be used: %w; make its lines with `picket user`", err)
-	}
-	return config, users, nil
+	users, err = auth.LoadUsers(f.Users)
+	return config, users, err
 }

@@ -5,12 +5,40 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
+	"path"
 	"strconv"
+	"sync/atomic"
+
+	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 // Handle serves one call of the admin API. monitor.Serve limits the size of its request.
 func Handle[Request, Reply any](call func(context.Context, Request) (Reply, error)) http.HandlerFunc {
+	return handle(func(r *http.Request, request Request) (Reply, error) { return call(r.Context(), request) })
+}
+
+// HandleAction is Handle for a call that changes something, and logs who made it.
+// A caller asks again many times a second while it has to wait, so the same refusal is logged only once in a row.
+func HandleAction[Request, Reply any](logger *slog.Logger, call func(context.Context, Request) (Reply, error)) http.HandlerFunc {
+	var last atomic.Value
+	return handle(func(r *http.Request, request Request) (Reply, error) {
+		reply, err := call(r.Context(), request)
+		arguments, _ := json.Marshal(request)
+		outcome := "done"
+		if err != nil {
+			outcome = err.Error()
+		}
+		line := [...]string{transport.Caller(r.TLS, r.RemoteAddr), string(arguments), outcome}
+		if repeated := last.Swap(line) == line; err == nil || !repeated {
+			logger.Info("admin action", "action", path.Base(r.URL.Path), "by", line[0], "request", line[1], "outcome", outcome)
+		}
+		return reply, err
+	})
+}
+
+func handle[Request, Reply any](call func(*http.Request, Request) (Reply, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if !checkVersion(w, r) {
 			return
@@ -20,7 +48,7 @@ func Handle[Request, Reply any](call func(context.Context, Request) (Reply, erro
 			writeError(w, Errorf(Invalid, "malformed request: %v", err))
 			return
 		}
-		reply, err := call(r.Context(), request)
+		reply, err := call(r, request)
 		if err != nil {
 			writeError(w, err)
 			return

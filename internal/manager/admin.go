@@ -26,7 +26,7 @@ func (m *manager) controlAPI() http.Handler {
 	mux.Handle(control.BriefingPath, transport.Only(transport.Server, control.Handle(m.brief)))
 	mux.Handle(control.StatusPath, control.Handle(m.status))
 	mux.Handle(control.InitPath, command(m, m.initialize))
-	mux.Handle(control.LostPath, control.Handle(m.declareLost))
+	mux.Handle(control.LostPath, control.HandleAction(m.Logger, m.declareLost))
 	mux.Handle(control.DrainPath, command(m, drain))
 	mux.Handle(control.ReplacePath, command(m, m.replace))
 	mux.Handle(control.RebuildPath, command(m, m.rebuild))
@@ -44,7 +44,7 @@ func (m *manager) holdNote(_ context.Context, request control.NoteRequest) (repl
 
 // command serves an admin call that the leader answers with one decision.
 func command[Request any](m *manager, choose func(Request, *state, sight) (decision, error)) http.Handler {
-	return control.Handle(func(ctx context.Context, request Request) (struct{}, error) {
+	return control.HandleAction(m.Logger, func(ctx context.Context, request Request) (struct{}, error) {
 		return struct{}{}, m.obey(ctx, func(s *state, v sight) (decision, error) { return choose(request, s, v) })
 	})
 }

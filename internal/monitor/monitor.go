@@ -19,8 +19,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
-// Handler serves /healthz and /readyz to anyone, and /metrics and /debug/pprof/ to
-// admins. ready says why the process should get no work, and measure runs at each scrape.
+// Handler serves /healthz and /readyz to anyone, /metrics to monitors and admins, and /debug/pprof/ to
+// admins alone. ready says why the process should get no work, and measure runs at each scrape.
 func Handler(ready func() error, measure func(Metrics)) *http.ServeMux {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector(measure), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -34,8 +34,9 @@ func Handler(ready func() error, measure func(Metrics)) *http.ServeMux {
 		}
 		fmt.Fprintln(w, "ok")
 	})
+	metrics := promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+	mux.Handle("/metrics", transport.Only(transport.Monitor, metrics, transport.Admin))
 	for path, handler := range map[string]http.HandlerFunc{
-		"/metrics":             promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP,
 		"/debug/pprof/":        pprof.Index,
 		"/debug/pprof/profile": pprof.Profile,
 		"/debug/pprof/symbol":  pprof.Symbol,

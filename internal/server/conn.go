@@ -67,7 +67,7 @@ func newConn(s *Server, id int64, socket net.Conn, port view.Port) *conn {
 	socket = c.task.Attach(socket)
 	c.session = s.commands.NewSession(redis.Conn{
 		ID: id, Port: port, Local: socket.LocalAddr(), Remote: socket.RemoteAddr(), Stopping: c.stopping.Done(), LoggedIn: c.loggedIn,
-		Submit: c.submit,
+		Revoked: c.stopReading, Submit: c.submit,
 	})
 	c.out = resp.NewOutputBuffer(socket, s.shared.Budget, c.task.Wake)
 	var stream net.Conn = stoppable{c.out, c}

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 )
 
 // The files in a folder of credentials. The names are those that cert-manager uses.
@@ -17,7 +19,7 @@ const (
 )
 
 // Role is what a certificate lets its holder do. It is the subject's
-// organizational unit. A certificate with neither role is good for nothing, so
+// organizational unit. A certificate with none of these roles is good for nothing, so
 // a CA that also signs other things lets nobody in by accident.
 type Role string
 
@@ -28,6 +30,8 @@ const (
 	// Admin is an operator, who may give commands and take backups and profiles,
 	// but can send no view, promise, entry, report or vote.
 	Admin Role = "picket-admin"
+	// Monitor is Prometheus, which may read metrics and nothing else.
+	Monitor Role = "picket-monitor"
 )
 
 func hasRole(certificate *x509.Certificate, roles ...Role) bool {
@@ -36,8 +40,20 @@ func hasRole(certificate *x509.Certificate, roles ...Role) bool {
 	})
 }
 
-// Credentials are a certificate with its key, and the CAs that it trusts.
+// Credentials are what a folder held when it was last read. They are safe for concurrent use.
 type Credentials struct {
+	dir   string
+	roles []Role
+
+	mu      sync.Mutex // is held to change current, and guards open
+	current atomic.Pointer[identity]
+	// open has the connections made with these credentials, each with the CA that vouched
+	// for its other end. That is nil during the handshake, and for a caller with no certificate.
+	open map[*trackedConn]*x509.Certificate
+}
+
+// identity is a certificate with its key, and the CAs that it trusts.
+type identity struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
 }
@@ -58,15 +74,31 @@ func LoadAuthorities(path string) (*x509.CertPool, error) {
 // LoadCredentials reads a folder that `picket certs` made. It fails now for
 // what would otherwise fail every handshake: the wrong role or CA, or expiry.
 func LoadCredentials(dir string, roles ...Role) (*Credentials, error) {
-	c, err := loadCredentials(dir, roles)
-	if err != nil {
-		return nil, fmt.Errorf("the credentials in %s cannot be used: %w; make them with `picket certs`", dir, err)
+	c := &Credentials{dir: dir, roles: roles, open: map[*trackedConn]*x509.Certificate{}}
+	if err := c.Reload(); err != nil {
+		return nil, err
 	}
 	return c, nil
 }
 
-func loadCredentials(dir string, roles []Role) (c *Credentials, err error) {
-	c = new(Credentials)
+// Reload reads the folder again, and changes nothing if that fails. Open connections stay,
+// unless their other end's CA is no longer trusted: dropping a CA is how a certificate is revoked.
+func (c *Credentials) Reload() error {
+	fresh, err := loadIdentity(c.dir, c.roles)
+	if err != nil {
+		return fmt.Errorf("the credentials in %s cannot be used: %w; make them with `picket certs`", c.dir, err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.current.Store(fresh)
+	for conn, authority := range c.open {
+		fresh.closeUnlessTrusted(conn, authority)
+	}
+	return nil
+}
+
+func loadIdentity(dir string, roles []Role) (c *identity, err error) {
+	c = new(identity)
 	if c.authorities, err = LoadAuthorities(filepath.Join(dir, AuthorityFile)); err != nil {
 		return nil, err
 	}
@@ -90,15 +122,17 @@ func loadCredentials(dir string, roles []Role) (c *Credentials, err error) {
 }
 
 // Certificate returns the holder's own certificate.
-func (c *Credentials) Certificate() *x509.Certificate { return c.certificate.Leaf }
+func (c *Credentials) Certificate() *x509.Certificate { return c.current.Load().certificate.Leaf }
 
 // ForClients configures a node's client ports. Clients prove themselves with AUTH.
 func (c *Credentials) ForClients() *tls.Config {
-	return &tls.Config{Certificates: []tls.Certificate{c.certificate}}
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return &c.current.Load().certificate, nil
+	}}
 }
 
 // mutual configures either end of a connection whose other end must have one of the roles.
-func (c *Credentials) mutual(roles ...Role) *tls.Config {
+func (c *identity) mutual(roles ...Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{c.certificate},

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"time"
 )
 
@@ -24,18 +25,19 @@ func (t TLS) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := t.Credentials.mutual(Server)
+	config := t.Credentials.current.Load().mutual(Server)
 	config.ServerName, _, _ = net.SplitHostPort(addr)
-	conn := tls.Client(socket, config)
-	if err := handshake(ctx, conn); err != nil {
-		socket.Close()
+	tracked := t.Credentials.track(socket)
+	conn := tls.Client(tracked, config)
+	if err := handshake(ctx, conn, tracked); err != nil {
+		tracked.Close()
 		return nil, fmt.Errorf("TLS with %s: %w", addr, err)
 	}
 	return conn, nil
 }
 
 func (t TLS) Listen(addr string) (net.Listener, error) {
-	return t.listen(addr, t.Credentials.mutual(Server))
+	return t.listen(addr, ServersOnly)
 }
 
 // Access says who besides servers may connect to a port.
@@ -44,28 +46,37 @@ type Access int
 const (
 	ServersOnly Access = iota
 	Admins             // holders of an Admin certificate
-	Anyone             // also callers with no certificate, such as health checks
+	Anyone             // also monitors, and callers with no certificate, such as health checks
 )
 
 // ListenFor is network.Listen for a port that may let in others than servers. Whatever
 // is not for all of them must be behind Only or Holds.
 func ListenFor(access Access, network Network, addr string) (net.Listener, error) {
 	t, secure := network.(TLS)
-	if !secure || access == ServersOnly {
+	if !secure {
 		return network.Listen(addr)
 	}
-	config := t.Credentials.mutual(Server, Admin)
-	if access == Anyone {
-		config.ClientAuth = tls.VerifyClientCertIfGiven
-	}
-	return t.listen(addr, config)
+	return t.listen(addr, access)
 }
 
-// Only keeps a handler from callers whose certificate lacks the role. A cluster
+func (a Access) config(own *identity) *tls.Config {
+	switch a {
+	case Anyone:
+		config := own.mutual(Server, Admin, Monitor)
+		config.ClientAuth = tls.VerifyClientCertIfGiven
+		return config
+	case Admins:
+		return own.mutual(Server, Admin)
+	}
+	return own.mutual(Server)
+}
+
+// Only keeps a handler from callers whose certificate lacks the role and all the others. A cluster
 // without TLS has no roles, and lets everyone through.
-func Only(role Role, handler http.Handler) http.Handler {
+func Only(role Role, handler http.Handler, others ...Role) http.Handler {
+	roles := append([]Role{role}, others...)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.TLS != nil && (len(r.TLS.PeerCertificates) == 0 || !hasRole(r.TLS.PeerCertificates[0], role)) {
+		if r.TLS != nil && (len(r.TLS.PeerCertificates) == 0 || !hasRole(r.TLS.PeerCertificates[0], roles...)) {
 			http.Error(w, fmt.Sprintf("this needs a %s certificate", role), http.StatusForbidden)
 			return
 		}
@@ -83,6 +94,24 @@ func Holds(role Role, conn net.Conn) bool {
 	return len(certificates) > 0 && hasRole(certificates[0], role)
 }
 
+// Caller names the other end of a connection for the log. state is nil without TLS, and then only the address is known.
+func Caller(state *tls.ConnectionState, addr string) string {
+	host, _, _ := net.SplitHostPort(addr)
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return "anonymous at " + host
+	}
+	subject := state.PeerCertificates[0].Subject
+	return fmt.Sprintf("%s (%s) at %s", subject.CommonName, strings.Join(subject.OrganizationalUnit, ", "), host)
+}
+
+// CallerOf is Caller for a connection that has been read from.
+func CallerOf(conn net.Conn) string {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return Caller(new(secure.ConnectionState()), conn.RemoteAddr().String())
+	}
+	return Caller(nil, conn.RemoteAddr().String())
+}
+
 // IsLoopback reports whether only this machine can reach an address.
 func IsLoopback(addr string) bool {
 	host, _, _ := net.SplitHostPort(addr)
@@ -90,17 +119,18 @@ func IsLoopback(addr string) bool {
 	return host == "localhost" || err == nil && ip.IsLoopback()
 }
 
-func (t TLS) listen(addr string, config *tls.Config) (net.Listener, error) {
+func (t TLS) listen(addr string, access Access) (net.Listener, error) {
 	inner, err := t.Inner.Listen(addr)
 	if err != nil {
 		return nil, err
 	}
-	return listener{inner, config}, nil
+	return listener{inner, t.Credentials, access}, nil
 }
 
 type listener struct {
 	net.Listener
-	config *tls.Config
+	credentials *Credentials
+	access      Access
 }
 
 // Accept does not wait for the handshake, or one silent stranger would hold up
@@ -110,14 +140,19 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Server(socket, l.config)
-	go handshake(context.Background(), conn)
+	tracked := l.credentials.track(socket)
+	conn := tls.Server(tracked, l.access.config(l.credentials.current.Load()))
+	go handshake(context.Background(), conn, tracked)
 	return conn, nil
 }
 
 // handshake closes the connection if it runs out of time.
-func handshake(ctx context.Context, conn *tls.Conn) error {
+func handshake(ctx context.Context, conn *tls.Conn, tracked *trackedConn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	return conn.HandshakeContext(ctx)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	tracked.established(conn.ConnectionState())
+	return nil
 }

@@ -5,6 +5,7 @@ package redis
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -57,6 +58,7 @@ type Conn struct {
 	Local, Remote net.Addr
 	Stopping      <-chan struct{} // calls off a login that is waiting
 	LoggedIn      func()          // is called at each login
+	Revoked       func()          // is called, from another goroutine, once the user has been removed or changed
 	// Submit starts a data request in place of the present command. Unless it fails,
 	// the request's reply goes to the client in its turn, through edit if that is not nil.
 	Submit func(words [][]byte, edit func(reply []byte) []byte) error
@@ -77,6 +79,8 @@ type Session struct {
 	hints    hints
 	scanLink scanLink
 
+	stopAwaitingRevocation func() bool // calls off Conn.Revoked
+
 	name, library, libraryVersion string
 
 	// These are set while a command runs.
@@ -86,7 +90,7 @@ type Session struct {
 
 // NewSession returns a session, which has logged in already if it needs no password.
 func (n *Node) NewSession(conn Conn) *Session {
-	s := &Session{Protocol: command.RESP2, node: n, conn: conn}
+	s := &Session{Protocol: command.RESP2, node: n, conn: conn, stopAwaitingRevocation: func() bool { return false }}
 	if s.Direct = s.fromNode(); s.fromNode() || n.Logins == nil {
 		s.user, s.access = "default", auth.ReadWrite
 	}
@@ -94,7 +98,10 @@ func (n *Node) NewSession(conn Conn) *Session {
 }
 
 // Close ends the session.
-func (s *Session) Close() { s.scanLink.close() }
+func (s *Session) Close() {
+	s.stopAwaitingRevocation()
+	s.scanLink.close()
+}
 
 func (s *Session) fromNode() bool { return s.conn.Port == view.PeerPort }
 
@@ -123,11 +130,12 @@ func (s *Session) logIn(user, password []byte) error {
 		return nil
 	}
 	host, _, _ := net.SplitHostPort(s.conn.Remote.String())
-	access, err := s.node.Logins.Check(host, string(user), string(password), s.conn.Stopping)
-	if access == "" {
+	found, err := s.node.Logins.Check(host, string(user), string(password), s.conn.Stopping)
+	if found == nil {
 		return cmp.Or(err, error(errWrongPass))
 	}
-	s.user, s.access = string(user), access
+	s.stopAwaitingRevocation()
+	s.user, s.access, s.stopAwaitingRevocation = string(user), found.Access, context.AfterFunc(found.Valid, s.conn.Revoked)
 	s.conn.LoggedIn()
 	return nil
 }

@@ -1,0 +1,24 @@
+package backup
+
+import (
+	"log/slog"
+	"net"
+
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+// audited names the requests that begin an operator's action. The steps that follow them, and mere questions, would flood the log.
+var audited = map[action]string{
+	actSnapshot: "backup",
+	actPause:    "pause-transfers",
+	actSeal:     "restore",
+	actDigest:   "verify",
+	actPurge:    "purge",
+}
+
+// audit logs who asked. A scrub is the cluster's own doing.
+func audit(logger *slog.Logger, conn net.Conn, r request) {
+	if name := audited[r.Action]; name != "" && !r.Scrub {
+		logger.Info("admin action", "action", name, "by", transport.CallerOf(conn), "chain", r.Chain)
+	}
+}
