@@ -25,12 +25,13 @@ type settingsFlags struct {
 	ShortChainWrites string        `enum:"majority,always" default:"majority" help:"When a chain that lacks a member takes writes: while the managers have a 'majority', or 'always'."`
 	Lease            time.Duration `default:"1s" help:"Lease period. A failover takes about this long."`
 	RequestRetention time.Duration `default:"24h" help:"How long UUIDv7 request IDs are remembered."`
+	NodeWait         time.Duration `default:"5m" help:"The longest that chains wait for a node that is away before they replace it. They wait less if copying its data would take less."`
 }
 
 func (f settingsFlags) settings() view.Settings {
 	return view.Settings{
 		Chains: f.Chains, Replicas: f.Replicas, MinReplicas: f.MinReplicas,
-		ShortChainWrites: f.ShortChainWrites == "always", Lease: f.Lease, RequestRetention: f.RequestRetention,
+		ShortChainWrites: f.ShortChainWrites == "always", Lease: f.Lease, RequestRetention: f.RequestRetention, NodeWait: f.NodeWait,
 	}
 }
 

@@ -37,6 +37,7 @@ type learner struct {
 	fetchDue  bool
 	fetching  bool
 	level     bool           // the last Feed held all that the source had committed
+	behind    view.Seq       // or how much it left out
 	copying   *view.Progress // set while the Host fetches a snapshot
 	replacing bool           // set while the Host replaces or drops the data
 }
@@ -129,7 +130,8 @@ func (r *Replica) onFeed(from string, m *Message) {
 	}
 	if r.log.holds(agreed) {
 		r.log.committed = max(r.log.committed, min(agreed.Seq, m.Commit))
-		r.level = r.log.committed >= m.Commit
+		r.behind = m.Commit - min(r.log.committed, m.Commit)
+		r.level = r.behind == 0
 		r.fetchDue, r.unfedFor = !r.level, 0
 	}
 }

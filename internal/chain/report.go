@@ -61,6 +61,9 @@ func (r *Replica) Report(now Time) view.Report {
 	if !r.isMember() && r.logIsOnDisk() {
 		report.Log = new(r.log.last())
 	}
+	if r.isLearner() {
+		report.Behind = r.behind
+	}
 	if s.stranded {
 		report.Stranded = r.successor().Node
 	}

@@ -46,6 +46,8 @@ func (r InitRequest) Check() error {
 		return Errorf(Invalid, "%d nodes cannot hold %d replicas of a chain; raise --nodes or lower --replicas", r.Nodes, s.Replicas)
 	case s.Lease < shortestLease:
 		return Errorf(Invalid, "--lease must be at least %v, not %v", shortestLease, s.Lease)
+	case s.NodeWait < 0:
+		return Errorf(Invalid, "--node-wait must not be negative")
 	case s.RequestRetention <= 0:
 		return Errorf(Invalid, "--request-retention must be more than %v", s.RequestRetention)
 	}

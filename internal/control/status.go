@@ -1,6 +1,10 @@
 package control
 
-import "github.com/tallow-arcade/picket/internal/view"
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
 
 // StatusRequest asks a manager for the Status.
 type StatusRequest struct {
@@ -90,6 +94,9 @@ type ChainStatus struct {
 	// Silent lists the members that their chain-mates do not hear.
 	Silent []string `json:"silent,omitempty"`
 	Copies []Copy   `json:"copies,omitempty"`
+	// Awaited lists the absent nodes whose places are kept, until AwaitedUntil by the manager's clock (C6).
+	Awaited      []string  `json:"awaited,omitempty"`
+	AwaitedUntil time.Time `json:"awaited_until,omitzero"`
 }
 
 // Copy is the progress of one learner's snapshot.

@@ -109,8 +109,8 @@ func describe(s view.Settings) string {
 	if s.ShortChainWrites {
 		shortChainWrites = "always"
 	}
-	return fmt.Sprintf("--chains %d --replicas %d --min-replicas %d --short-chain-writes %s --lease %v --request-retention %v",
-		s.Chains, s.Replicas, s.MinReplicas, shortChainWrites, s.Lease, s.RequestRetention)
+	return fmt.Sprintf("--chains %d --replicas %d --min-replicas %d --short-chain-writes %s --lease %v --request-retention %v --node-wait %v",
+		s.Chains, s.Replicas, s.MinReplicas, shortChainWrites, s.Lease, s.RequestRetention, s.NodeWait)
 }
 
 func randomID() string {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/plan"
@@ -151,6 +152,10 @@ func chainProblems(s *control.Status, f findings) (found []control.Problem) {
 		if nodes := awaited[t]; len(nodes) > 0 {
 			slices.SortFunc(nodes, compareNames)
 			what += "; waiting for " + abridge(slices.Compact(nodes))
+		}
+		last := slices.MaxFunc(chains[t], func(a, b int) int { return diagnoses[a].Until.Compare(diagnoses[b].Until) })
+		if until := diagnoses[last].Until; !until.IsZero() {
+			what += " until " + until.UTC().Format(time.TimeOnly) + " UTC"
 		}
 		found = append(found, control.Problem{What: what + ".", Fix: t.fix})
 	}

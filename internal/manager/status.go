@@ -133,6 +133,9 @@ func chainStatuses(s *plan.State, v sight, diagnoses []plan.Diagnosis, leading b
 		chain := control.ChainStatus{ID: c.View.Chain, View: c.View.Number, Members: c.View.Nodes(), Learners: []string{},
 			Writable: d.Writable && permitted, Health: string(d.Health), Problem: d.Problem,
 			Open: c.View.Number > 0 && c.Opened == c.View.Number, Recovering: c.Recovering}
+		if !d.Until.IsZero() {
+			chain.Awaited, chain.AwaitedUntil = d.WaitingFor, d.Until
+		}
 		chain.Slots[0], chain.Slots[1] = chain.ID.Slots(len(chains))
 		for _, learner := range c.Learners {
 			chain.Learners = append(chain.Learners, learner.Node)

@@ -44,6 +44,7 @@ func (n *node) openStore() (err error) {
 func (n *node) warm() {
 	began := time.Now()
 	n.store.Warm(n.ctx)
+	n.loaded.Store(true)
 	if memory := n.store.Memory(); memory.Keys > 0 {
 		n.Logger.Info("loaded the small keys", "keys", memory.Keys, "bytes", memory.Bytes, "all_fit", !memory.Full(), "took", time.Since(began))
 	}

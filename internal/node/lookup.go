@@ -49,11 +49,16 @@ func (r *replica) lookUp(from string, m chain.Message) {
 }
 
 func (r *replica) readFor(m *chain.Message) []kv.Entry {
-	if semaphore := r.node.lookups.semaphore; m.Kind == chain.Fetch { // A Want's chain is waiting for it.
-		semaphore <- struct{}{}
-		defer func() { <-semaphore }()
+	if m.Kind == chain.Want { // Its chain is waiting for it.
+		return r.disk.Entries(m.Last.Seq+1, m.Room())
 	}
-	return r.disk.Entries(m.Last.Seq+1, m.Room())
+	r.node.lookups.semaphore <- struct{}{}
+	defer func() { <-r.node.lookups.semaphore }()
+	// The log of a node that crashed may end in entries that were never committed.
+	if entries := r.disk.EntriesAfter(m.Last, m.Room()); len(entries) > 0 || m.Matched == m.Last {
+		return entries
+	}
+	return r.disk.EntriesAfter(m.Matched, m.Room())
 }
 
 // Entries has to look for itself only if the asker's log ends in entries that were cut, or ours no longer reaches it.

@@ -88,6 +88,7 @@ type node struct {
 	expiryPacer             duty.Pacer
 	operators               atomic.Int32
 	slowDisk, leaving, busy atomic.Bool
+	loaded                  atomic.Bool  // its small keys
 	busyUntil               atomic.Int64 // a chain.Time
 	clockOffset             atomic.Int64 // see chain.Host
 	stalls                  atomic.Uint64
@@ -188,6 +189,7 @@ func (n *node) background(work func()) { n.workers.Go(work) }
 
 func (n *node) report() view.NodeReport {
 	report := view.NodeReport{Node: n.Info, Process: uint64(n.started), Stalls: n.stalls.Load(), Leaving: n.leaving.Load(), Busy: n.busy.Load()}
+	report.Loading = !n.loaded.Load()
 	report.Cluster, _ = n.store.Identity()
 	if n.cluster.Load() == nil {
 		report.Stored = n.store.Chains()
@@ -198,5 +200,6 @@ func (n *node) report() view.NodeReport {
 	for r := range n.replicas() {
 		r.step(func(logic *chain.Replica) { report.Replicas = append(report.Replicas, logic.Report(at)) })
 	}
+	report.CopyTime = n.copyTime()
 	return report
 }

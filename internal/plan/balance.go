@@ -139,6 +139,9 @@ func (p *planner) rearrange() {
 			busy++
 		}
 	}
+	if !p.steady() {
+		return
+	}
 	for _, c := range p.chains {
 		if busy < maxRearranging && c.Heir == "" && c.quiet() && c.chooseHeir() {
 			busy, heirs = busy+1, heirs+1

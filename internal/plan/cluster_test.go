@@ -24,6 +24,7 @@ type cluster struct {
 	cuts         map[[2]string]time.Time // since when the first has not heard the second
 	incarnations view.Incarnation
 	copyTime     time.Duration
+	weight       time.Duration // what the nodes say a copy would take
 	witnesses    []string
 	story        []string
 	views        int
@@ -36,6 +37,8 @@ type fakeNode struct {
 	slow, behind, busy  bool
 	lossy               []string
 	process, stalls     uint64
+	loading             bool
+	trails, gains       view.Seq // how far behind it is as a learner, and by how much less at each step
 	frozen, woke        bool
 	lag                 time.Duration // how much later than the others it notices a silence
 	replicas            map[view.ChainID]*fakeReplica
@@ -145,7 +148,9 @@ func (c *cluster) report() {
 		if n.dead || n.frozen {
 			continue
 		}
-		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Lossy: n.lossy}
+		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Lossy: n.lossy,
+			Loading: n.loading, CopyTime: c.weight}
+		n.trails -= min(n.gains, n.trails)
 		for id, r := range n.replicas {
 			a := &m.Chains[id]
 			if a.View.Index(n.info.Name, r.incarnation) >= 0 && !a.Recovering {
@@ -219,7 +224,7 @@ func (c *cluster) asOutsider(n *fakeNode, r *fakeReplica, a *view.Assignment) vi
 		report.Copy = &view.Progress{Done: int64(r.learning), Total: int64(c.copyTime)}
 		return report
 	}
-	report.Level = true
+	report.Level, report.Behind = !n.loading && n.trails == 0, n.trails
 	for _, m := range a.View.Members {
 		if since, silent := c.silentSince(n, a.View.Chain, m); silent {
 			if report.Level = false; c.now.Sub(since) >= c.state.Settings.Lease/2 {

@@ -32,6 +32,8 @@ type Diagnosis struct {
 	Problem string `json:"problem,omitempty"`
 	// WaitingFor lists the nodes that the chain waits for.
 	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Until is when it will stop waiting for them and be repaired, if it keeps their places (C6).
+	Until time.Time `json:"until,omitzero"`
 	// Remedy is what an operator can do, if the chain may not mend by itself.
 	Remedy string `json:"remedy,omitempty"`
 	// Mending says that a repair is under way or due, and has all the nodes that it needs.
@@ -156,17 +158,24 @@ func (c *draft) diagnoseShort() Diagnosis {
 	}
 	spares := without(c.nodes, func(n *node) bool { return !n.usable() || c.View.Names(n.Name) })
 	vacancies := c.settings.Replicas - len(c.members)
+	awaited, until := c.awaited()
 	switch {
 	case len(spares) == 0:
 		d.Problem, d.Remedy = "lacks a member, and no node is spare", "restart the missing node, or start a new one"
 	case len(spares) < vacancies:
 		d.Problem, d.Remedy = "lacks several members, and too few nodes are spare", "restart the missing nodes, or start new ones"
+	case len(awaited) > 0 && len(without(c.candidates(), c.stuck)) < vacancies:
+		d.Problem, d.WaitingFor, d.Until = "lacks a member, and keeps its place to save a copy", namesOf(awaited), until
+		d.Remedy = "none needed if it is restarting, and after that time it is replaced; " +
+			"to replace it now, run `picket node drain NAME`, or if it is powered off or wiped for good, `picket node lost NAME`"
 	case slices.ContainsFunc(c.candidates(), c.stuck):
 		d.Problem = "lacks a member, and its replacement is overdue"
 		d.Remedy = "read the replacement's log and check its links to the members, or start a new node"
 	case len(without(spares, c.keepsOut)) < vacancies:
 		d.Problem = "lacks a member, and keeps out a node that is in quarantine"
 		d.Remedy = "mend that node, which returns once it is steady; or start a new node"
+	case slices.ContainsFunc(c.candidates(), func(l Learner) bool { return l.Returning && c.byName[l.Node].loading() }):
+		d.Problem, d.Mending = "lacks a member, which is back and is loading its keys", true
 	case len(c.candidates()) > 0:
 		d.Problem, d.Mending = "lacks a member, and a replacement is catching up", true
 	default:

@@ -192,9 +192,7 @@ func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
 			c.Former = append(c.Former, Former{Node: m.Node, Until: c.View.Number})
 		}
 	}
-	if full := c.settings.Replicas; len(next.Members) < full && len(c.members) >= full {
-		c.Vacated = c.now
-	}
+	c.noteAbsences(next.Nodes())
 	c.Learners = without(c.Learners, func(l Learner) bool { return next.Names(l.Node) })
 	c.View, c.History = next, []Event{{View: next.Number, At: c.now, Members: next.Nodes(), Reason: reason}}
 	c.changedAt, c.changed, c.issued = c.now, true, true

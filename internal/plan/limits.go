@@ -49,18 +49,20 @@ const (
 	// A learner that a chain gave up on is suspect for this long.
 	overdueFor leases = 80
 
-	// An empty place is kept this long for a node that still has the data.
+	// An empty place is kept this long for a node that still has the data, however little that is (C6).
 	grace leases = 4
 	// A chain then leaves the windows to a shorter one for this long. One failure empties
 	// its places over several rounds, and the first to be ready would fill every window.
 	yieldFor leases = 1
-	// A learner that is neither level nor copying for this long gives way to another.
+	// A learner that is neither level, copying, loading nor gaining ground for this long gives way to another.
 	stuckAfter leases = 10
 
 	// A chain is rearranged only after it has been left alone for this long.
 	quietFor leases = 2
+	// And only once no chain has lost or regained a member for this long, or less if replicas are small.
+	steadyAfter leases = 30
 	// A change of view counts against maxRearranging for this long.
-	settleFor leases = 0.25
+	settleFor leases = 0.5
 	// A finished copy widens its node's window for this long.
 	creditFor leases = 2
 )
@@ -85,5 +87,5 @@ const (
 	maxMoveWindow   = 16
 
 	// maxRearranging bounds the chains that change their order at one time.
-	maxRearranging = 16
+	maxRearranging = 4
 )

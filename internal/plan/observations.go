@@ -28,7 +28,7 @@ type heard struct {
 	at           time.Time
 	startedAt    time.Time // when this leader first heard from this process
 	stalledAt    time.Time // when it last restarted, woke from a stall, or got back in touch
-	copyingAt    time.Time // when it last reported a snapshot on its way in
+	copyingAt    time.Time // when it last reported a snapshot on its way in, or keys on their way into memory
 	busyAt       time.Time // when it last reported that it was short of CPU
 	disconnected bool
 	replicas     []testimony // sorted by chain
@@ -40,6 +40,10 @@ type testimony struct {
 	*view.Report
 	silentSince  time.Time // since when it has been calling someone silent in that view
 	complainedAt time.Time // when it last called anyone silent or slow, in any view
+	// closest is the least that this learner has been behind, and gainedAt when it got there.
+	// One that only keeps its distance would never join.
+	closest  view.Seq
+	gainedAt time.Time
 }
 
 // grievance is what any of a node's replicas says of another node.
@@ -71,6 +75,9 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 	h := new(*before)
 	h.report, h.at, h.disconnected, h.replicas = report, now, false, make([]testimony, len(report.Replicas))
 	h.reports++
+	if report.Loading {
+		h.copyingAt = now
+	}
 	if report.Busy {
 		h.busyAt = now
 	}
@@ -94,6 +101,12 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 			if was.View == t.View && overlap(was.Silent, t.Silent) {
 				t.silentSince = was.silentSince
 			}
+			if was.Incarnation == t.Incarnation && !report.Loading { // It may fall back while it loads.
+				t.closest, t.gainedAt = was.closest, was.gainedAt
+			}
+		}
+		if t.Behind > 0 && (t.closest == 0 || t.Behind < t.closest) {
+			t.closest, t.gainedAt = t.Behind, now
 		}
 		if len(t.Silent)+len(t.Slow) > 0 {
 			t.complainedAt = now

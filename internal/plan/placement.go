@@ -33,6 +33,11 @@ func (p *planner) tally() {
 		for _, l := range c.Learners {
 			p.count(l, 1)
 		}
+		// A node that has just returned must not look empty, or other chains would be moved to it.
+		awaited, _ := c.awaited()
+		for _, n := range without(awaited, c.hasLearner) {
+			n.addReplicas(1)
+		}
 	}
 }
 

@@ -59,6 +59,7 @@ func (p *planner) repair() (done bool) {
 	for _, c := range short {
 		c.welcomeBack(holders[c.View.Chain])
 		switch size := len(c.members); {
+		case c.waits():
 		case size >= p.safeSize() && !c.passed(c.Vacated, grace):
 			inGrace = min(inGrace, size)
 		case size > inGrace && !c.passed(c.Vacated, grace+yieldFor):
@@ -113,6 +114,9 @@ func (c *draft) stuck(l Learner) bool {
 	if t := c.testimonyOf(n); t != nil && len(t.Silent) > 0 && c.passed(later(t.silentSince, l.Since), longHearing) && !c.disputed() {
 		return true
 	}
+	if t := c.lastWordOf(n); t != nil && !c.passed(t.gainedAt, stuckAfter) {
+		return false
+	}
 	return n.heard != nil && c.exceeds(c.leading, stuckAfter) && c.passed(l.Since, stuckAfter) && c.passed(n.heard.copyingAt, stuckAfter)
 }
 
@@ -157,7 +161,7 @@ func (c *draft) welcomeBack(holders []*node) {
 		}
 	}
 	for _, n := range holders {
-		if (room > 0 || n.Quarantined) && !slices.ContainsFunc(c.Learners, func(l Learner) bool { return l.Node == n.Name }) {
+		if (room > 0 || n.Quarantined) && !c.hasLearner(n) {
 			c.addLearner(n, Learner{Returning: true})
 			if !n.Quarantined {
 				room--

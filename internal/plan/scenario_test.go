@@ -29,6 +29,9 @@ import (
 //	behind NODE...               if it joins, it cannot be brought level
 //	deaf NODE...                 it hears nobody, though all hear it
 //	lag NODE DURATION            it notices silences later than the others, or sooner
+//	load|loaded NODE...          it is loading its keys, or has done so
+//	trail NODE ENTRIES GAIN      as a learner it is so far behind, and gains so many at each step
+//	roll DURATION NODE...        each stops in turn, and is away for that long
 //	lost|drain NODE              the operator's commands
 //	elect                        a new leader takes over
 //	run DURATION                 prints the views, if there is only one chain
@@ -68,6 +71,8 @@ func start(t *testing.T, d *datadriven.TestData) *cluster {
 	}
 	c := newCluster(t)
 	c.copyTime = c.duration(copyTime)
+	d.MaybeScanArgs(t, "weight", &c.weight)
+	d.MaybeScanArgs(t, "wait", &settings.NodeWait)
 	d.MaybeScanArgs(t, "witnesses", &c.witnesses)
 	c.create(settings, nodes, machines, zones)
 	if d.HasArg("bootstrapping") {
@@ -147,6 +152,19 @@ func (c *cluster) do(verb string, args []string) {
 		for _, r := range c.byName[args[0]].replicas {
 			r.log = view.Position{View: view.Number(number), Seq: view.Seq(seq)}
 		}
+	case "trail":
+		entries, _ := strconv.Atoi(args[1])
+		gain, _ := strconv.Atoi(args[2])
+		c.byName[args[0]].trails, c.byName[args[0]].gains = view.Seq(entries), view.Seq(gain)
+	case "roll":
+		for _, name := range args[1:] {
+			c.doTo("stop", name)
+			c.do("run", []string{"200ms"})
+			c.doTo("kill", name)
+			c.do("run", args[:1])
+			c.doTo("restart", name)
+			c.do("run", []string{"3s"})
+		}
 	case "lag":
 		c.byName[args[0]].lag = c.duration(args[1])
 	case "lost":
@@ -187,6 +205,8 @@ func (c *cluster) doTo(verb, name string) {
 		n.frozen, n.diedAt = true, c.now
 	case "wake":
 		n.frozen, n.woke = false, true
+	case "load", "loaded":
+		n.loading = verb == "load"
 	case "busy":
 		n.busy = true
 	case "idle":
@@ -216,6 +236,9 @@ func (c *cluster) status() {
 		line := strings.TrimSuffix(fmt.Sprintf("%s: %s", d.Health, d.Problem), ": ")
 		if len(d.WaitingFor) > 0 && len(c.state.Chains) == 1 {
 			line += fmt.Sprint(" ", d.WaitingFor)
+		}
+		if !d.Until.IsZero() {
+			line += fmt.Sprintf(" until %.2fs", d.Until.Sub(c.began).Seconds())
 		}
 		counts[line]++
 	}

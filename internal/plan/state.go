@@ -1,5 +1,5 @@
 // Package plan decides which nodes hold which chain: placement, failover, repair
-// and balance (rules V1, V2, V6, V7, C1 to C5, M1, M2 and M4 to M7).
+// and balance (rules V1, V2, V6, V7, C1 to C6, M1, M2 and M4 to M7).
 //
 // It does no I/O, reads no clock and draws nothing at random. The managers
 // replicate a [State]; their leader collects [Observations], asks [Next] for
@@ -62,8 +62,11 @@ type Chain struct {
 	Gaps   []view.Gap `json:"gaps,omitempty"`
 	Rivals []string   `json:"rivals,omitempty"`
 
-	// Vacated is when the chain last fell below full strength.
-	Vacated time.Time `json:"vacated,omitzero"`
+	// Vacated is when the chain last fell below full strength, and Restored when it last regained that.
+	Vacated  time.Time `json:"vacated,omitzero"`
+	Restored time.Time `json:"restored,omitzero"`
+	// Absent lists the nodes that have left since it was last at full strength, and are not back (C6).
+	Absent []string `json:"absent,omitempty"`
 	// Heir is the member that is on its way to the front, one view at a time.
 	Heir string `json:"heir,omitempty"`
 	// History holds the last few views, oldest first.

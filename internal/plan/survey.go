@@ -37,6 +37,8 @@ type node struct {
 	leaving                           bool
 	// connected is more patient than reached, since a busy node's reports are late too.
 	connected bool
+	// copyTime is about how long it would take to copy all of its replicas.
+	copyTime time.Duration
 
 	dossier
 	load
@@ -73,6 +75,7 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 		p.chains = append(p.chains, p.newDraft(c))
 	}
 	p.gatherComplaints()
+	p.weighAbsences()
 	return p
 }
 
@@ -88,6 +91,8 @@ func enter(domains map[string]*domain, name string) *domain {
 
 // usable reports whether the node may be given a replica.
 func (n *node) usable() bool { return n.reached && !n.leaving && !n.Drained }
+
+func (n *node) loading() bool { return n.reached && n.heard.report.Loading }
 
 func (p *planner) exceeds(d time.Duration, limit leases) bool { return d >= limit.of(p.settings.Lease) }
 

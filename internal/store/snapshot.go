@@ -107,6 +107,13 @@ func (c *Chain) estimateSize() int64 {
 	return c.store.engine.Size(c.id) + c.store.blobs.Size()/int64(max(len(c.store.Chains()), 1))
 }
 
+// ChainBytes is about the size of an average chain's snapshot. It does no I/O.
+func (s *Store) ChainBytes() int64 {
+	tables, unflushed := s.engine.Usage()
+	// A snapshot is not compressed, and neither is the cache, which has all small keys if they fit.
+	return (max(tables+unflushed, s.small.Usage().Bytes) + s.blobs.Size()) / int64(max(len(s.Chains()), 1))
+}
+
 // Snapshot is a chain's state in tables beside the data, ready for Install or Discard.
 type Snapshot struct {
 	Position view.Position

@@ -104,7 +104,7 @@ func (s *Store) roomForCopy(bytes int64) error {
 func (s *Store) watchSpace(ctx context.Context) {
 	for wait.Sleep(ctx, time.Second) {
 		s.engine.Measure()
-		s.lookAtSpace()
+		s.fitFeed(s.lookAtSpace())
 	}
 }
 

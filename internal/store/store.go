@@ -55,6 +55,9 @@ type Options struct {
 	Events Events
 	// AfterSync, if set, follows each sync of the log and its calls of Synced. See wal.Options.
 	AfterSync func(entries int)
+
+	// missedBytes is what the feed may grow to while a chain lacks a member. It does so only if its Bytes were not given.
+	missedBytes int64
 }
 
 func (o Options) withDefaults() Options {
@@ -109,6 +112,7 @@ type Store struct {
 	scrubs      *pacer.Stream
 	readingFeed chan struct{} // a semaphore
 	feedReads   *pacer.Stream
+	keepMissed  atomic.Bool
 	space       space
 	damage      damage
 
@@ -154,7 +158,11 @@ func Open(opts Options) (*Store, error) {
 }
 
 func (s *Store) open() (err error) {
-	usual := min(1<<30, s.opts.measureSpace().Size/16)
+	size := s.opts.measureSpace().Size
+	if s.opts.Feed.Bytes == 0 {
+		s.opts.missedBytes = min(maxMissedBytes, size/8)
+	}
+	usual := min(1<<30, size/16)
 	s.opts.LogBytes, s.opts.Feed.Bytes = cmp.Or(s.opts.LogBytes, usual), cmp.Or(s.opts.Feed.Bytes, usual)
 	o := s.opts
 	if s.identity, err = loadIdentity(o); err != nil {

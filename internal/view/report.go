@@ -1,5 +1,7 @@
 package view
 
+import "time"
+
 // NodeReport is what a node tells the leading manager: at once when something
 // that the planner uses has changed, and otherwise a few times a lease period.
 type NodeReport struct {
@@ -14,6 +16,10 @@ type NodeReport struct {
 	Leaving bool `json:"leaving,omitempty"`
 	// Busy says that the process is so short of CPU that its timers run late.
 	Busy bool `json:"busy,omitempty"`
+	// Loading says that it has started and is still loading its small keys, for which its learners wait.
+	Loading bool `json:"loading,omitempty"`
+	// CopyTime is about how long one of its replicas takes to copy (C6).
+	CopyTime time.Duration `json:"copy_time,omitempty"`
 	// Lossy lists the nodes to which its packets are being lost (M6).
 	Lossy []string `json:"lossy,omitempty"`
 	// Replicas has one report for each chain that the node holds data of, is
@@ -69,6 +75,8 @@ type Report struct {
 	// Level says that this learner is ready to join View: it is nearly level with
 	// its source, every member answers it, and its start-up wait is over (C1, L3).
 	Level bool `json:"level,omitempty"`
+	// Behind is how many committed entries this learner lacked when its source last answered.
+	Behind Seq `json:"behind,omitempty"`
 	// Copy is the progress of the snapshot that this learner is receiving.
 	Copy *Progress `json:"copy,omitempty"`
 }

@@ -16,9 +16,11 @@ type Settings struct {
 	ShortChainWrites bool          `json:"short_chain_writes"`
 	Lease            time.Duration `json:"lease"`
 	RequestRetention time.Duration `json:"request_retention"`
+	// NodeWait is the longest that a chain keeps a place for a node that is away (C6).
+	NodeWait time.Duration `json:"node_wait"`
 }
 
 // DefaultSettings returns everything but the cluster's identity and time of creation.
 func DefaultSettings() Settings {
-	return Settings{Chains: 400, Replicas: 5, MinReplicas: 1, Lease: time.Second, RequestRetention: 24 * time.Hour}
+	return Settings{Chains: 400, Replicas: 5, MinReplicas: 1, Lease: time.Second, RequestRetention: 24 * time.Hour, NodeWait: 5 * time.Minute}
 }

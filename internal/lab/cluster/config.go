@@ -49,6 +49,7 @@ func (c *Config) complete() (err error) {
 	s.MinReplicas = cmp.Or(s.MinReplicas, defaults.MinReplicas)
 	s.Lease = cmp.Or(s.Lease, defaults.Lease)
 	s.RequestRetention = cmp.Or(s.RequestRetention, defaults.RequestRetention)
+	s.NodeWait = cmp.Or(s.NodeWait, defaults.NodeWait)
 	c.Port = cmp.Or(c.Port, defaultPort)
 	c.Nodes = cmp.Or(c.Nodes, s.Replicas)
 	c.Managers = cmp.Or(c.Managers, 3)

@@ -25,6 +25,7 @@ const (
 	HeadMoved
 	HandedBack
 	Joined
+	PlaceKept
 	SnapshotInstalled
 	CopyDropped
 	LogCut
@@ -93,6 +94,7 @@ var stateNames = [states]string{
 	HeadMoved:                "a head moved to the end of its chain",
 	HandedBack:               "promises were handed back (L3)",
 	Joined:                   "a learner joined (C1)",
+	PlaceKept:                "a chain kept the place of a node with large replicas (C6)",
 	SnapshotInstalled:        "a snapshot was installed",
 	CopyDropped:              "a former member dropped its copy (C4)",
 	LogCut:                   "a log was cut back (V4)",

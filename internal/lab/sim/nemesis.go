@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -37,7 +38,8 @@ func (w *world) injectFaults(faults []fault) {
 		if w.group != nil {
 			w.group.backUpManagers()
 		}
-		w.diagnose() // `picket status` must cope with any state.
+		// `picket status` must cope with any state.
+		w.reachIf(slices.ContainsFunc(w.diagnose(), func(d plan.Diagnosis) bool { return !d.Until.IsZero() }), PlaceKept)
 		oneOf(w, w.nemesis.mix...)(w, w.victims(w.nodes))
 	}
 	w.nemesis.trap = 0

@@ -217,6 +217,7 @@ func (n *node) changed() {
 func (n *node) report() {
 	n.reportDue = false
 	report := &view.NodeReport{Node: n.info, Process: uint64(n.life), Stalls: n.stalls, Leaving: n.leaving, Replicas: make([]view.Report, len(n.replicas))}
+	report.CopyTime = n.shape.claimedCopyTime()
 	for i, r := range n.replicas {
 		report.Replicas[i] = r.logic.Report(n.time())
 	}

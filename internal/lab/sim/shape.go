@@ -33,6 +33,15 @@ func (s shape) String() string {
 		s.latency, s.syncTime, s.copyTime, s.keptEntries, s.standstill.Period)
 }
 
+// claimedCopyTime is what the nodes say that a copy would take. Where copies are slowest and chains most,
+// they claim large replicas, whose places are kept for longer than the faults last (C6).
+func (s shape) claimedCopyTime() time.Duration {
+	if s.copyTime == 600*ms && s.settings.Chains == 3 {
+		return 5 * s.settings.Lease
+	}
+	return 0
+}
+
 func (w *world) drawShape(o Options) shape {
 	s := shape{
 		settings:    view.DefaultSettings(),

@@ -1,4 +1,5 @@
-// Package feed keeps the entries that a node has applied, for readers of the change feed.
+// Package feed keeps the entries that a node has applied, for readers of the change feed
+// and for nodes that have been away for longer than the log reaches.
 //
 // The log cannot serve them: it is sized for crashes and brief absences, has a place in memory for every
 // entry, and starts empty on a replica that has copied its chain. So each chain gathers its applied entries
@@ -133,6 +134,9 @@ func (s *Store) Backlog() int64 { return max(s.backlog.Load()-2*disk.SyncBytes, 
 
 // Size is what the files counted for at the last Trim.
 func (s *Store) Size() int64 { return s.files.bytes.Load() }
+
+// Stretch lets the files take so many bytes, if that is more than the Limits say.
+func (s *Store) Stretch(bytes int64) { s.files.stretched.Store(bytes) }
 
 // Sync makes every sealed block outlast a crash.
 func (s *Store) Sync() {

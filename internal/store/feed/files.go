@@ -122,6 +122,8 @@ type file struct {
 
 // files is the folder. But for read and bytes, it belongs to whoever holds Store.writing.
 type files struct {
+	stretched atomic.Int64 // see Store.Stretch
+
 	opts  Options
 	all   []file // oldest first
 	next  uint32
@@ -312,7 +314,7 @@ func (f *files) trim(since kv.Timestamp, firstInUse uint32) (firstKept uint32, r
 	}
 	for size := f.measure(); err == nil && len(f.all) > 0; size = f.measure() {
 		oldest := f.all[0]
-		if oldest.newest >= since && size <= f.opts.Bytes && f.opts.Retention > 0 && oldest.number >= firstInUse {
+		if oldest.newest >= since && size <= max(f.opts.Bytes, f.stretched.Load()) && f.opts.Retention > 0 && oldest.number >= firstInUse {
 			return oldest.number, removed, nil
 		}
 		if len(f.all) == 1 {

@@ -1,0 +1,99 @@
+package plan
+
+import (
+	"slices"
+	"time"
+)
+
+// Replacing a node copies all that it holds, and if it then returns, as much is copied back. Waiting for it
+// costs only some time on one member fewer. Nobody knows whether it will return, so its chains wait for about as
+// long as the copying would take (C6). That at most doubles the time for which a dead node leaves them short.
+
+// weighAbsences finds out how long each node's replicas take to copy, counting the places that are empty without it.
+func (p *planner) weighAbsences() {
+	for _, c := range p.chains {
+		// An absent node may never have reported to this leader, so the members speak for it.
+		var copyTime time.Duration
+		for _, m := range c.members {
+			if m.node.heard != nil {
+				copyTime = max(copyTime, m.node.heard.report.CopyTime)
+			}
+		}
+		for _, m := range c.members {
+			m.node.copyTime += copyTime
+		}
+		for _, n := range c.absentees() {
+			n.copyTime += copyTime
+		}
+	}
+}
+
+// noteAbsences brings the record of empty places up to the next view, which has these members.
+func (c *draft) noteAbsences(next []string) {
+	switch full := c.settings.Replicas; {
+	case len(next) < full:
+		if len(c.members) >= full {
+			c.Vacated = c.now
+		}
+		c.Absent = without(slices.Concat(c.Absent, c.View.Nodes()), func(name string) bool { return slices.Contains(next, name) })
+	case len(c.Absent) > 0:
+		c.Absent, c.Restored = nil, c.now
+	}
+}
+
+// absentees returns the nodes that have left an empty place, and may come back to it with their data.
+func (c *draft) absentees() (nodes []*node) {
+	for _, name := range c.Absent {
+		if n := c.byName[name]; n != nil && !n.Lost && !n.Drained && c.mayHaveCopy(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// mayHaveCopy is false once the node has shown that it has nothing of this chain.
+func (c *draft) mayHaveCopy(n *node) bool {
+	if !n.reached || slices.Contains(n.heard.report.Stored, c.View.Chain) {
+		return true
+	}
+	t := c.lastWordOf(n)
+	return t != nil && t.Copy == nil && (t.Log == nil || t.Log.Seq > 0)
+}
+
+// awaited returns the nodes for which the chain keeps all of its empty places, and until when.
+// It returns none if it is to be repaired as soon as its grace is over.
+func (c *draft) awaited() (nodes []*node, until time.Time) {
+	nodes = c.absentees()
+	if len(c.members) <= c.safeSize() || len(c.members)+len(nodes) < c.settings.Replicas {
+		return nil, time.Time{}
+	}
+	var wait time.Duration
+	for _, n := range nodes {
+		wait = max(wait, min(n.copyTime, c.settings.NodeWait))
+	}
+	if until = c.local(c.Vacated).Add(wait); c.exceeds(wait, grace) && c.now.Before(until) {
+		return nodes, until
+	}
+	return nil, time.Time{}
+}
+
+func (c *draft) waits() bool {
+	nodes, _ := c.awaited()
+	return len(nodes) > 0
+}
+
+func (c *draft) hasLearner(n *node) bool {
+	return slices.ContainsFunc(c.Learners, func(l Learner) bool { return l.Node == n.Name })
+}
+
+// steady reports whether nodes have stopped coming and going. While they are restarted in turn, each would
+// undo the evening out of heads and tails that followed the last. Like the wait, this is short for small replicas.
+func (p *planner) steady() bool {
+	var calm time.Duration
+	for _, n := range p.nodes {
+		calm = max(calm, min(n.copyTime, steadyAfter.of(p.settings.Lease)))
+	}
+	return !slices.ContainsFunc(p.chains, func(c *draft) bool {
+		return c.waits() || p.now.Sub(p.local(later(c.Vacated, c.Restored))) < calm
+	})
+}

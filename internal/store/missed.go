@@ -1,0 +1,57 @@
+package store
+
+import (
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A node that has been away fetches the entries that it missed (C1). At the peak the log may reach back only half a
+// minute, and a longer one would cost memory for each entry and time at each start. The change feed has the same entries
+// and costs only disk. So it supplies the older ones, and grows while a chain lacks a member.
+
+const (
+	// maxMissedBytes is over eight minutes of the peak on a node that holds all 400 chains.
+	maxMissedBytes = 16 << 30
+	// feedShrinkBytes are given back in a second, since removing gigabytes at once would hold up the log's syncs.
+	feedShrinkBytes = 128 << 20
+)
+
+// KeepMissed says whether some chain of this node lacks a member, which may come back for what it missed.
+func (s *Store) KeepMissed(keep bool) { s.keepMissed.Store(keep) }
+
+// fitFeed is called once a second. The feed never grows into the last of the disk.
+func (s *Store) fitFeed(space Space) {
+	if s.keepMissed.Load() && space.Free > 2*space.Reserve {
+		s.feed.Stretch(s.opts.missedBytes)
+	} else {
+		s.feed.Stretch(min(s.feed.Size()-feedShrinkBytes, s.opts.missedBytes))
+	}
+}
+
+// EntriesAfter is Entries for a log that ends at a position, and also looks in the change feed.
+// It returns nil if it has no entry that follows that very position.
+func (c *Chain) EntriesAfter(at view.Position, maxBytes int) []kv.Entry {
+	entries := c.Entries(at.Seq+1, maxBytes)
+	if len(entries) == 0 {
+		entries = c.fedEntries(at.Seq+1, maxBytes)
+	}
+	if len(entries) == 0 || entries[0].Prev() != at {
+		return nil
+	}
+	return entries
+}
+
+func (c *Chain) fedEntries(from view.Seq, maxBytes int) (entries []kv.Entry) {
+	for applied := c.Applied(); ; {
+		block := c.feed.Entries(from + view.Seq(len(entries)))
+		if len(block) == 0 {
+			return entries
+		}
+		for _, e := range block {
+			if maxBytes -= e.Size(); e.Seq > applied || maxBytes < 0 && len(entries) > 0 {
+				return entries
+			}
+			entries = append(entries, e)
+		}
+	}
+}

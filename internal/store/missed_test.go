@@ -1,0 +1,54 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func TestTheFeedKeepsWhatAnAbsentNodeMisses(t *testing.T) {
+	opts := feedOptions(vfs.NewMem(), 512<<10)
+	opts.missedBytes = 64 << 20
+	s := open(t, opts)
+	c := s.Chain(0)
+	trim := func() {
+		must(t, s.flush())
+		s.Store.fitFeed(unknownSpace)
+		s.Store.feed.Trim()
+	}
+	log := s.commitMore(0, nil, 10, 0)
+	left := log[len(log)-1].Position
+
+	s.KeepMissed(true)
+	for range 6 {
+		trim()
+		log = s.commitMore(0, log, 100, 0)
+	}
+	trim()
+	if len(c.Entries(left.Seq+1, 1)) > 0 {
+		t.Fatal("the log still has what was missed, so this tests nothing")
+	}
+	var fetched []kv.Entry
+	for at := left; at.Seq < c.Applied(); at = fetched[len(fetched)-1].Position {
+		entries := c.EntriesAfter(at, 100<<10)
+		if len(entries) == 0 || kv.SizeOf(entries) > 100<<10 {
+			t.Fatalf("after %v come %d entries of %d bytes", at, len(entries), kv.SizeOf(entries))
+		}
+		fetched = append(fetched, entries...)
+	}
+	if !slices.EqualFunc(fetched, log[left.Seq:], func(a, b kv.Entry) bool { return sameEntry(a, b) && a.Time == b.Time }) {
+		t.Error("what was fetched is not what was missed")
+	}
+	if c.EntriesAfter(view.Position{View: left.View + 1, Seq: left.Seq}, 1) != nil {
+		t.Error("a log that ends in an entry that was cut is given what follows another")
+	}
+
+	s.KeepMissed(false)
+	if trim(); s.FeedSize() > opts.Feed.Bytes {
+		t.Errorf("the feed still takes %d bytes once nobody is away", s.FeedSize())
+	}
+}

@@ -1,0 +1,55 @@
+# Waiting for a node
+
+**Decision.** A chain that has lost one member of five keeps its place for as long as copying all of that node's replicas would take, up to five
+minutes (C6). The node then fetches what it missed from the others' logs, or from their change feeds where the logs do not reach back.
+Heads and tails are evened out afterwards, four chains at a time, once no node has come or gone for half a minute.
+
+## The problem
+
+A place was kept for four leases, whatever the size. On six real machines a node was down for 10 s, and nearly all of its 333 replicas were copied away
+and then copied back, through over 2,000 views. Reading the code showed three more ways to the same copies, which a longer wait alone would have left:
+
+- A learner that was not taking a snapshot was overdue after ten leases. Loading 25 GB of keys takes minutes.
+- A node that had just reported, and was not yet a learner, counted as empty. So the balancer moved other chains to it.
+- The log is 1 GiB. A chain writes about 80 KB a second at the peak, so with 333 replicas it reaches back 40 s.
+
+## How long to wait (reasoned)
+
+This is renting or buying: waiting as long as the purchase would take is at worst twice as bad as knowing the future.
+
+| The price of replacing | 95 replicas of 5 GB, on 21 machines | One replica of 5 GB | |
+|---|--:|--:|---|
+| Fixed, five minutes | 5 min | 5 min | leaves a chain of megabytes short for minutes, to save a second's copying |
+| The bytes, shared among all nodes | 2 min | 24 s | leaves out the copying back, which all goes into the one node |
+| **The bytes, at one node's copy rate** | 38 min, so 5 | 24 s | chosen |
+
+Each node reports one figure, the copy time of its average replica. The members that remain speak for the absent one, so a new leader needs no memory of it.
+The figure has three bits, because a report is sent again in full whenever any of it changes.
+
+A node that stops on request could have been given the whole five minutes. We kept one rule: nothing tells a restart from a machine that is switched off.
+
+A chain of three does not wait beyond the four leases that it always had. Those remain for all sizes, since without them each stall of two nodes would start copies.
+
+## Where the missed entries come from (reasoned)
+
+| | Memory | Each start | |
+|---|---|---|---|
+| A log of five minutes, 10 GB | a place in the index for each of 7.5 million entries | reads all of it | |
+| Holding the log only while a chain is short | the same, at the worst moment | the same, and a rolling restart starts nodes just then | |
+| **The change feed** | 130 bytes for each 64 KiB | reads its index | chosen |
+
+The feed already had every applied entry, with a checksum and its position. It grows from 1 GiB to at most 16 while a chain of its node is short, and shrinks by 128 MiB a second.
+The price is that a node with `--feed-retention 0`, or a small `--feed-size`, has only its log to offer.
+
+## Measured, on the planner's idealized nodes
+
+| 400 chains | Before | After |
+|---|--:|--:|
+| Views while six nodes are each away for 10 s | not run | 4,000: each replica leaves once and joins once |
+| Views to even out heads and tails after that | | 831, at about 15 a second |
+| Evening out after one restart among five nodes | 564 views within 12 s | 571 within 50 s |
+
+## What it costs
+
+A member can only join at the end (V2). So when every node has restarted, the first to do so heads all of its chains and the last is their tail:
+333 of 400 on six nodes, until the half minute of calm has passed. Evening out between restarts would avoid that, at about 570 more views for each.
