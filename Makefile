@@ -9,7 +9,7 @@ build:
 	go build -trimpath -o bin/ ./cmd/...
 
 # These tests of real processes take 15 s to a minute each, and are left to `make test-long`.
-LONG := RandomDamageOnEveryReplica AScrubMendsColdData OneBadBitOnEachNode FeedDrill AnErasedPlayerLeavesBackupsAndDisks ExamplesRetryRightly HotKey BackupThatPausesTransfersConservesCoins CatchUp LostWritesFailADrill DrillsCatchBrokenLeases ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
+LONG := UpgradeAndRollBack RandomDamageOnEveryReplica AScrubMendsColdData OneBadBitOnEachNode FeedDrill AnErasedPlayerLeavesBackupsAndDisks ExamplesRetryRightly HotKey BackupThatPausesTransfersConservesCoins CatchUp LostWritesFailADrill DrillsCatchBrokenLeases ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
 	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost NodeReturns SpareReplacesALostNode Security Dev DevExplainsAnUnfinishedRestore \
 	ManagersOnOldDisksLoseNoWrite NeitherOfTwoHistoriesTakesWrites GivingUpACopyEndsTheHalt ALeaderThatIsCutOffFromTheNodesHandsOver \
 	RealPacketLoss TwoEmptyManagersAndOneThatWasAwayLoseNoWrite NodesStopManagersThatNoWitnessCould ClientsCannotTakeANodesMemory \

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/lab/workload"
@@ -187,10 +188,12 @@ func presenting(t *testing.T, conn net.Conn, credentials string) net.Conn {
 }
 
 func greeting(purpose transport.Purpose) string {
-	return "picket" + string([]byte{transport.WireVersion, byte(purpose)})
+	var sent strings.Builder
+	transport.Greet(&sent, purpose)
+	return sent.String()
 }
 
 func post(path, body string) string {
 	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: picket\r\nPicket-Protocol: %d\r\nContent-Length: %d\r\n\r\n%s",
-		path, control.ProtocolVersion, len(body), body)
+		path, format.Known.Newest, len(body), body)
 }

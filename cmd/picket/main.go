@@ -12,6 +12,7 @@ type commands struct {
 	Manager managerCommands `cmd:"" help:"Run a manager, which issues the chains' views."`
 	Init    initCommand     `cmd:"" help:"Create the cluster once its nodes are running."`
 	Status  statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`
+	Upgrade upgradeCommand  `cmd:"" help:"Start to use a new release's formats, once every process runs it."`
 	Backup  backupCommand   `cmd:"" help:"Copy every chain into a folder, while the cluster serves."`
 	Restore restoreCommand  `cmd:"" help:"Fill a new, empty cluster from a backup."`
 	Import  importCommand   `cmd:"" help:"Copy the keys of a running Redis or Redis Cluster."`
@@ -21,7 +22,7 @@ type commands struct {
 	Purge   purgeCommand    `cmd:"" help:"Have every node rewrite its files without the data that has been erased."`
 	Certs   certsCommand    `cmd:"" help:"Make a certificate authority, and credentials for machines and operators."`
 	User    userCommand     `cmd:"" help:"Make a line of the users file, with a hashed password."`
-	Version versionCommand  `cmd:"" help:"Print the release, and the versions of its formats."`
+	Version versionCommand  `cmd:"" help:"Print the release, and the formats that it knows."`
 	Bench   benchCommand    `cmd:"" help:"Measure a cluster under the store workload."`
 }
 

@@ -54,6 +54,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 
 func (c *statusCommand) print(out io.Writer, s *control.Status) {
 	printVerdict(out, s)
+	if s.Settings.Format != 0 {
+		fmt.Fprintf(out, "Format %d is in use.\n", s.Settings.Format)
+	}
 	for _, notice := range s.Notices {
 		fmt.Fprintf(out, "\nNote: %s\n      %s\n", notice.What, notice.Fix)
 	}

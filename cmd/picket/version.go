@@ -6,16 +6,13 @@ import (
 	"runtime/debug"
 
 	"github.com/tallow-arcade/picket/internal/backup"
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/manager"
-	"github.com/tallow-arcade/picket/internal/store"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/format"
 )
 
 type versionCommand struct{}
 
 func (versionCommand) Help() string {
-	return "Releases with the same format versions can run in one cluster, and read each other's disks and backups."
+	return "Any releases that know a cluster's format can run in it side by side. `picket status` shows that format, and `picket upgrade` raises it."
 }
 
 func (versionCommand) Run() error {
@@ -24,7 +21,6 @@ func (versionCommand) Run() error {
 		release = info.Main.Version // Go stamps the tag or the commit.
 	}
 	fmt.Printf("picket %s, %s, %s/%s\n", release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	fmt.Printf("formats: wire %d, control %d, node disk %d, manager disk %d, backup %d\n",
-		transport.WireVersion, control.ProtocolVersion, store.FormatVersion, manager.FormatVersion, backup.FormatVersion)
+	fmt.Printf("knows %v, and writes backups of version %d\n", format.Known, backup.FormatVersion)
 	return nil
 }

@@ -8,9 +8,9 @@ import (
 	"log/slog"
 	"net/http"
 	"path"
-	"strconv"
 	"sync/atomic"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
@@ -59,13 +59,23 @@ func handle[Request, Reply any](call func(*http.Request, Request) (Reply, error)
 }
 
 func checkVersion(w http.ResponseWriter, r *http.Request) bool {
-	theirs := r.Header.Get(versionHeader)
-	if theirs == strconv.Itoa(ProtocolVersion) {
-		return true
+	var theirs format.Range
+	if _, err := fmt.Sscanf(r.Header.Get(formatsHeader), formatsLayout, &theirs.Oldest, &theirs.Newest); err != nil {
+		theirs.Newest = theirs.Oldest // A release without levels sends one number.
 	}
-	writeError(w, Errorf(WrongVersion, "the manager speaks control protocol %d and the caller speaks %q; run the same release on both",
-		ProtocolVersion, theirs))
-	return false
+	err := format.Known.Meet(theirs)
+	if err != nil {
+		writeError(w, Errorf(WrongVersion, "%v", err))
+	}
+	return err == nil
+}
+
+// CheckFormat refuses a process whose release does not know the format that the cluster requires (U3).
+func CheckFormat(process string, knows format.Range, required format.Level) error {
+	if err := knows.Check("the cluster", required); err != nil {
+		return Errorf(WrongVersion, "%s cannot run: %v", process, err)
+	}
+	return nil
 }
 
 func writeError(w http.ResponseWriter, err error) {
@@ -83,7 +93,7 @@ func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.R
 	if err != nil {
 		return nil, Errorf(Invalid, "%q is not a manager's HOST:PORT", addr)
 	}
-	request.Header.Set(versionHeader, strconv.Itoa(ProtocolVersion))
+	request.Header.Set(formatsHeader, fmt.Sprintf(formatsLayout, format.Known.Oldest, format.Known.Newest))
 	return request, nil
 }
 

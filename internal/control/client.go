@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -72,6 +73,11 @@ type ReplaceRequest struct {
 	Addr    string `json:"addr"`
 }
 
+// UpgradeRequest takes the cluster to a format (U2).
+type UpgradeRequest struct {
+	Format format.Level `json:"format"`
+}
+
 // RebuildRequest has managers that know nothing take a cluster over from its nodes.
 type RebuildRequest struct {
 	// ID tells a repeat, whose first answer was lost, from a rebuild that is not needed. The client draws it.
@@ -123,6 +129,11 @@ func (c *Client) Undrain(ctx context.Context, node string) error {
 // Replace moves a manager that is gone for good to a new address.
 func (c *Client) Replace(ctx context.Context, request ReplaceRequest) error {
 	return c.command(ctx, ReplacePath, request, nil)
+}
+
+// Upgrade returns once the cluster uses the format. waiting is as for Init.
+func (c *Client) Upgrade(ctx context.Context, level format.Level, waiting func(reason string)) error {
+	return c.command(ctx, UpgradePath, UpgradeRequest{Format: level}, waiting)
 }
 
 // Rebuild waits for every node, and then starts the recovery of every chain.

@@ -28,12 +28,12 @@ func (s *Session) saveMapSummary(m *view.Map) error {
 			gaps[a.View.Chain] = a.Gaps
 		}
 	}
-	// Nodes never leave the map, so their number tells whether there are new ones.
-	if kept := s.mapSummary; s.options.Dir == "" || kept != nil && kept.Settings.Cluster == m.Settings.Cluster &&
-		len(m.Nodes) <= len(kept.Nodes) && m.Version < kept.Version+view.MapSummaryLag && maps.EqualFunc(gaps, kept.Gaps, slices.Equal) {
+	nodes := slices.Sorted(maps.Keys(m.Nodes))
+	if kept := s.mapSummary; s.options.Dir == "" || kept != nil && kept.Settings == m.Settings &&
+		slices.Equal(kept.Nodes, nodes) && m.Version < kept.Version+view.MapSummaryLag && maps.EqualFunc(gaps, kept.Gaps, slices.Equal) {
 		return nil
 	}
-	next := &view.MapSummary{Settings: m.Settings, Nodes: slices.Sorted(maps.Keys(m.Nodes)), Version: m.Version, Gaps: gaps}
+	next := &view.MapSummary{Settings: m.Settings, Nodes: nodes, Version: m.Version, Gaps: gaps}
 	if err := durable.ReplaceFile(filepath.Join(s.options.Dir, mapSummaryFile), encodeLine(next)); err != nil {
 		return fmt.Errorf("storing the cluster's settings: %w", err)
 	}

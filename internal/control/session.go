@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -188,7 +189,7 @@ func (s *Session) takeReport() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.traffic = traffic
-	s.report, s.hello = encoded, hello{Node: report.Node, Cluster: report.Cluster, Wire: transport.WireVersion}
+	s.report, s.hello = encoded, hello{Node: report.Node, Cluster: report.Cluster, Knows: format.Known}
 	s.beats++
 	for _, l := range s.links {
 		if l.watched() {
@@ -211,6 +212,9 @@ func (s *Session) deliverMaps(ctx context.Context) error {
 		s.mu.Unlock()
 		if latest == delivered {
 			continue
+		}
+		if err := format.Known.Check("the cluster", latest.Settings.RequiredFormat); err != nil {
+			return err
 		}
 		if err := s.saveMapSummary(latest); err != nil {
 			return err

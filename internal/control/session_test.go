@@ -16,6 +16,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/notes"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -199,15 +200,16 @@ func TestRefusals(t *testing.T) {
 	}
 
 	future := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Header.Set(versionHeader, "0")
+		r.Header.Set(formatsHeader, "0")
 		hub.ServeHTTP(w, r)
 	}))
 	defer future.Close()
-	if _, ended := run(t, nodeAt("a:1"), future.Listener.Addr().String()); !strings.Contains(fmt.Sprint(<-ended), "same release") {
+	if _, ended := run(t, nodeAt("a:1"), future.Listener.Addr().String()); !strings.Contains(fmt.Sprint(<-ended), "share a format") {
 		t.Error("another protocol version was not refused")
 	}
-	if err := hub.admit(t.Context(), &subscriber{hello: hello{Wire: transport.WireVersion + 1}}); CodeOf(err) != WrongVersion {
-		t.Errorf("a node of another wire version got %v", err)
+	hub.Publish(&view.Map{Version: 99, Settings: view.Settings{RequiredFormat: format.Known.Newest + 1}})
+	if err := hub.admit(t.Context(), &subscriber{hello: hello{Knows: format.Known}}); CodeOf(err) != WrongVersion {
+		t.Errorf("a node that is too old for the cluster got %v", err)
 	}
 }
 

@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -45,6 +46,8 @@ type ManagerStatus struct {
 	Name string `json:"name"`
 	Addr string `json:"addr"`
 	Up   bool   `json:"up"`
+	// Formats are the levels at which it could work, if it is up.
+	Formats format.Range `json:"formats,omitzero"`
 	// CPUSeconds is what the process has used since it started, or 0 if unknown.
 	CPUSeconds float64 `json:"cpu_seconds,omitempty"`
 }
@@ -58,6 +61,8 @@ type NodeStatus struct {
 	Replicas   int     `json:"replicas"`
 	Heads      int     `json:"heads"`
 	CPUSeconds float64 `json:"cpu_seconds,omitempty"` // as of its last report
+	// Formats are the levels at which it could work, if it is up.
+	Formats format.Range `json:"formats,omitzero"`
 	// Requests is the reads and writes a second that clients send to this node.
 	Requests    float64        `json:"requests,omitempty"`
 	Memory      Memory         `json:"memory,omitzero"`

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
@@ -71,10 +70,6 @@ func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // admit makes sub the one stream of its node. Only that stream's reports count,
 // so a late report never replaces a newer one.
 func (h *Hub) admit(ctx context.Context, sub *subscriber) error {
-	if sub.Wire != transport.WireVersion {
-		return Errorf(WrongVersion, "the manager's release speaks wire version %d and this node speaks %d; run the same release on both",
-			transport.WireVersion, sub.Wire)
-	}
 	arrived := time.Now()
 	for {
 		admitted, err := h.tryAdmit(sub, arrived)
@@ -92,6 +87,11 @@ func (h *Hub) tryAdmit(sub *subscriber, arrived time.Time) (bool, error) {
 	defer h.mu.Unlock()
 	if err := h.checkCluster(sub.Node.Name, sub.Cluster); err != nil {
 		return false, err
+	}
+	if h.feed.latest != nil {
+		if err := CheckFormat("node "+sub.Node.Name, sub.Knows, h.feed.latest.Settings.RequiredFormat); err != nil {
+			return false, err
+		}
 	}
 	if old := h.subscribers[sub.Node.Name]; old != nil {
 		// At the same address, the old process must be gone. Elsewhere it may be

@@ -12,14 +12,14 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// ProtocolVersion changes when a process could misread an older one's requests.
-const ProtocolVersion = 3
-
 const (
-	versionHeader = "Picket-Protocol"
+	// formatsHeader has the caller's format.Known, laid out as formatsLayout.
+	formatsHeader = "Picket-Protocol"
+	formatsLayout = "%d-%d"
 
 	// maxMessage is far above a map or a report of 16,384 chains.
 	maxMessage = 32 << 20
@@ -44,6 +44,7 @@ const (
 	LostPath     = "/lost"
 	DrainPath    = "/drain"
 	ReplacePath  = "/replace"
+	UpgradePath  = "/upgrade"
 	RebuildPath  = "/rebuild"
 )
 
@@ -51,8 +52,8 @@ const (
 type hello struct {
 	Node    view.NodeInfo `json:"node"`
 	Cluster string        `json:"cluster,omitempty"`
-	// Wire is its transport.WireVersion. With the wrong one it would be given replicas that reach no chain-mate.
-	Wire int `json:"wire"`
+	// Knows must include the cluster's format, or it would be given replicas that reach no chain-mate.
+	Knows format.Range `json:"knows"`
 }
 
 // fromNode is each later message. One with nothing new in it is a heartbeat.

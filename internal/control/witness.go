@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/durable"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/notes"
 	"github.com/tallow-arcade/picket/internal/transport"
 )
@@ -24,6 +25,8 @@ type NoteRequest struct {
 	Addr    string     `json:"addr"`            // so that a manager that was replaced can be refused
 	Group   string     `json:"group,omitempty"` // empty while the manager does not know its own
 	Note    notes.Note `json:"note"`
+	// Knows is the manager's format.Known, so that one which is too old can be refused (U3).
+	Knows format.Range `json:"knows,omitzero"`
 	// Witness is the node that is meant. Another may have inherited its address, and must not count twice.
 	Witness string `json:"witness,omitempty"`
 }
@@ -33,6 +36,8 @@ type NoteReply struct {
 	notes.Note
 	// Nodes counts the nodes that have a stream open to the acceptor, if it is a manager that could lead (M7).
 	Nodes int `json:"nodes,omitempty"`
+	// Formats are the levels at which the acceptor could work, if it is a manager (U2).
+	Formats format.Range `json:"formats,omitzero"`
 }
 
 // Witness holds managers' notes on disk. Every node and every manager has one.

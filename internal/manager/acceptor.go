@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/notes"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
@@ -29,6 +30,8 @@ type acceptor struct {
 	err  error // of the last call
 	// nodes counts those that have a stream open to it, if it is a manager that answers (M7).
 	nodes int
+	// formats are the levels at which it could work, likewise (U2).
+	formats format.Range
 }
 
 type holdFunc func(context.Context, control.NoteRequest) (control.NoteReply, error)
@@ -90,7 +93,7 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 	for {
 		n.mu.Lock()
 		request := control.NoteRequest{Manager: n.roster.self, Addr: n.roster.given[n.roster.self],
-			Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing()}
+			Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
 		n.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, noteTimeout)
 		held, err := hold(call, request)
@@ -117,7 +120,7 @@ func (n *noteReplicator) record(from notes.Acceptor, a *acceptor, reply control.
 	}
 	n.update(func() {
 		newFailure = err != nil && (a.err == nil || control.CodeOf(a.err) != control.CodeOf(err))
-		a.err, a.nodes = err, reply.Nodes
+		a.err, a.nodes, a.formats = err, reply.Nodes, reply.Formats
 		n.keeper.Record(from, held)
 		n.announce()
 	})

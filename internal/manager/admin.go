@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -30,11 +31,16 @@ func (m *manager) controlAPI() http.Handler {
 	mux.Handle(control.DrainPath, command(m, drain))
 	mux.Handle(control.ReplacePath, command(m, m.replace))
 	mux.Handle(control.RebuildPath, command(m, m.rebuild))
+	mux.Handle(control.UpgradePath, control.HandleAction(m.Logger, m.upgrade))
 	return mux
 }
 
 // holdNote is this manager as an acceptor (M3).
 func (m *manager) holdNote(_ context.Context, request control.NoteRequest) (reply control.NoteReply, err error) {
+	if err := control.CheckFormat("manager "+request.Manager, request.Knows, m.machine.state().Plan.Settings.RequiredFormat); err != nil {
+		return reply, err
+	}
+	reply.Formats = m.folder.formats()
 	if m.noteReplicator.atFloor() {
 		reply.Nodes = m.hub.Connected()
 	}
@@ -79,7 +85,7 @@ func (m *manager) initialize(request control.InitRequest, s *state, v sight) (de
 		return decision{}, err
 	}
 	if existing := s.Plan.Settings; s.Plan.Initialized() {
-		if settings.Cluster, settings.Created = existing.Cluster, existing.Created; settings != existing {
+		if describe(settings) != describe(existing) {
 			return decision{}, control.Errorf(control.Invalid, "the cluster exists already, with %s; nothing was changed", describe(existing))
 		}
 		return decision{}, nil
@@ -99,6 +105,7 @@ func (m *manager) initialize(request control.InitRequest, s *state, v sight) (de
 		return decision{}, control.Errorf(control.Unavailable, "%d of %d nodes have reported", reporting, request.Nodes)
 	}
 	settings.Cluster, settings.Created = randomID(), time.Now().UTC()
+	settings.Format, settings.RequiredFormat = format.Known.Newest, format.Known.Newest
 	d, err := planned(plan.Init(s.Plan, settings))
 	d.Group, d.Witnesses = settings.Cluster, m.chooseWitnesses(s, v)
 	return d, err

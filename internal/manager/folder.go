@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/hashicorp/raft"
@@ -17,11 +18,9 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/durable"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/notes"
 )
-
-// FormatVersion changes when a manager could misread an older one's folder.
-const FormatVersion = 1
 
 // folder is a manager's data folder, locked for this process.
 type folder struct {
@@ -30,13 +29,16 @@ type folder struct {
 	log       *raftboltdb.BoltStore
 	snapshots raft.SnapshotStore
 	notes     *control.Witness
+
+	mu    sync.Mutex
+	label label
 }
 
 // label says whose folder this is.
 type label struct {
-	Format   int      `json:"format"`
-	Name     string   `json:"name"`
-	Managers []string `json:"managers"`
+	Format   format.Level `json:"format"`
+	Name     string       `json:"name"`
+	Managers []string     `json:"managers"`
 }
 
 func openFolder(dir string, roster *roster, logger *slog.Logger) (_ *folder, err error) {
@@ -55,7 +57,7 @@ func openFolder(dir string, roster *roster, logger *slog.Logger) (_ *folder, err
 	if err := syscall.Flock(int(f.applied.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, fmt.Errorf("%s is in use by another manager (%w); stop that one, or choose another --dir", dir, err)
 	}
-	if err := checkLabel(dir, label{FormatVersion, roster.self, roster.names}); err != nil {
+	if err := f.loadLabel(label{format.Known.Oldest, roster.self, roster.names}); err != nil {
 		return nil, err
 	}
 	if f.notes, err = control.OpenWitness(dir); err != nil {
@@ -70,23 +72,55 @@ func openFolder(dir string, roster *roster, logger *slog.Logger) (_ *folder, err
 	return f, nil
 }
 
-func checkLabel(dir string, want label) error {
-	path := filepath.Join(dir, "manager.json")
+const labelFile = "manager.json"
+
+func (f *folder) saveLabel(l label) error {
+	data, _ := json.Marshal(l)
+	if err := durable.ReplaceFile(filepath.Join(f.dir, labelFile), data); err != nil {
+		return err
+	}
+	f.label = l
+	return nil
+}
+
+// requireFormat marks the folder, so that no release which does not know the level starts on it (U2).
+func (f *folder) requireFormat(level format.Level) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if level <= f.label.Format {
+		return nil
+	}
+	if err := format.Known.Check("the cluster", level); err != nil {
+		return err
+	}
+	return f.saveLabel(label{level, f.label.Name, f.label.Managers})
+}
+
+func (f *folder) formats() format.Range {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return format.Known.From(f.label.Format)
+}
+
+// loadLabel gives a new folder this label, and refuses one that is not this manager's to use.
+func (f *folder) loadLabel(want label) error {
+	dir, path := f.dir, filepath.Join(f.dir, labelFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		data, _ = json.Marshal(want)
-		return durable.ReplaceFile(path, data)
+		return f.saveLabel(want)
 	}
 	var got label
 	if err == nil {
 		err = json.Unmarshal(data, &got)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return fmt.Errorf("reading %s: %w", path, err)
-	case got.Format != want.Format:
-		return fmt.Errorf("%s has disk format %d, but this release reads format %d; nothing was changed; run the release that wrote it",
-			dir, got.Format, want.Format)
+	}
+	if err := format.Known.Check(dir, got.Format); err != nil {
+		return err
+	}
+	f.label = got
+	switch {
 	case got.Name != want.Name:
 		return fmt.Errorf("%s belongs to manager %s, not %s; nothing was changed; correct --name or --dir", dir, got.Name, want.Name)
 	case !slices.Equal(got.Managers, want.Managers):

@@ -57,6 +57,7 @@ type manager struct {
 	arbiter        *control.Arbiter
 	reported       wait.Signal // the planner has news
 	committed      wait.Signal // the state has changed
+	failed         chan error  // the manager cannot go on
 
 	// raft is nil until the floor is known.
 	raft atomic.Pointer[raft.Raft]
@@ -86,7 +87,8 @@ func Run(ctx context.Context, options Options) error {
 		defer listeners[port].Close()
 	}
 
-	m := &manager{Options: options, roster: roster, folder: folder, reported: wait.NewSignal(), committed: wait.NewSignal()}
+	m := &manager{Options: options, roster: roster, folder: folder, reported: wait.NewSignal(), committed: wait.NewSignal(),
+		failed: make(chan error, 1)}
 	m.arbiter = control.NewArbiter(view.Arbiter{Name: options.Name, Manager: true})
 	m.client = control.NewClient(nil, options.Network)
 	defer m.client.Close()
@@ -108,7 +110,9 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	defer quit()
 	var refusal error
 	defer func() {
-		if refusal != nil {
+		if control.CodeOf(refusal) == control.WrongVersion {
+			err = refusal
+		} else if refusal != nil {
 			err = fmt.Errorf("%s: %w; correct --peers or --dir, or start with an empty folder", m.Dir, refusal)
 		}
 	}()
@@ -140,14 +144,17 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	parts.Go(func() { m.followLeadership(alive, r) })
 	parts.Go(func() { m.awaitBriefing(alive) })
 
-	<-ctx.Done()
+	select {
+	case <-ctx.Done():
+	case err = <-m.failed:
+	}
 	if r.State() == raft.Leader && len(m.Peers) > 1 {
 		handover, cancel := context.WithTimeout(alive, raftTimer)
 		await(handover, r.LeadershipTransfer()) // If it fails, the others hold an election.
 		cancel()
 	}
 	stop()
-	return r.Shutdown().Error()
+	return cmp.Or(err, r.Shutdown().Error())
 }
 
 func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor notes.Note) (*raft.Raft, error) {
@@ -191,6 +198,13 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor no
 
 // applied passes a newly committed state on to the parts that follow it.
 func (m *manager) applied(s *state) {
+	if err := m.folder.requireFormat(s.Plan.Settings.RequiredFormat); err != nil {
+		select {
+		case m.failed <- err:
+		default:
+		}
+		return
+	}
 	m.roster.move(s.Moved)
 	m.hub.Introduce(slices.Sorted(maps.Values(s.Moved)))
 	if m.raft.Load() == nil {

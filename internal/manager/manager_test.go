@@ -141,7 +141,7 @@ func TestRefusesTheWrongFolder(t *testing.T) {
 
 	later := t.TempDir()
 	c.check(os.WriteFile(filepath.Join(later, "manager.json"), []byte(`{"format":99}`), 0o600))
-	wantError(t, run(func(o *Options) { o.Dir = later }), "has disk format 99")
+	wantError(t, run(func(o *Options) { o.Dir = later }), "is at format 99")
 
 	other := launch(t, 3, 3)
 	other.init()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/notes"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -236,4 +237,15 @@ func (n *noteReplicator) nodesOfOthers() map[string]int {
 		counts[name] = a.nodes
 	}
 	return counts
+}
+
+// formatsOfOthers has the zero Range for a manager that does not answer.
+func (n *noteReplicator) formatsOfOthers() map[string]format.Range {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	formats := map[string]format.Range{}
+	for name, a := range n.managers {
+		formats[name] = a.formats
+	}
+	return formats
 }

@@ -41,9 +41,10 @@ func (m *manager) askLeader(ctx context.Context, leader string, status *control.
 
 func (m *manager) ownStatus(leading bool) *control.Status {
 	status := new(control.Status)
+	formats := m.formatsOfManagers()
 	for _, name := range m.roster.names {
 		up := name == m.Name || m.noteReplicator.answering(name)
-		status.Managers = append(status.Managers, control.ManagerStatus{Name: name, Addr: m.roster.addr(name), Up: up})
+		status.Managers = append(status.Managers, control.ManagerStatus{Name: name, Addr: m.roster.addr(name), Up: up, Formats: formats[name]})
 	}
 	var f findings
 	if problem, waits := m.noteReplicator.awaited(); waits {
@@ -73,7 +74,7 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 		status.Traffic = control.SumTraffic(traffic)
 	})
 	status.Alarm = f.alarm != "" || slices.ContainsFunc(f.diagnoses, func(d plan.Diagnosis) bool { return d.Health == plan.Halted })
-	status.Problems, status.Notices = problems(status, f), notices(status)
+	status.Problems, status.Notices = problems(status, f), append(notices(status), upgradeNotices(status)...)
 	return status
 }
 
@@ -104,6 +105,9 @@ func nodeStatuses(s *plan.State, v sight) []control.NodeStatus {
 		n := s.Nodes[name]
 		node := control.NodeStatus{NodeInfo: n.NodeInfo, Up: v.seen.Reaches(s, name, v.now), Draining: n.Drained,
 			Lost: n.Lost, Replicas: replicas[name], Heads: heads[name], CPUSeconds: v.heard[name].CPUSeconds}
+		if node.Up {
+			node.Formats = v.heard[name].Report.Formats
+		}
 		if q := quarantines[name]; q != nil {
 			node.Quarantine = &control.Quarantine{Reason: q.Reason, Strikes: q.Strikes, SteadySeconds: q.Steady.Seconds(), TermSeconds: q.Term.Seconds()}
 		}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/transport"
@@ -30,6 +31,9 @@ type cluster struct {
 
 // onMap takes the manager's word. The session calls it from one goroutine.
 func (n *node) onMap(m *view.Map) error {
+	if err := n.store.RequireFormat(m.Settings.RequiredFormat); err != nil {
+		return err
+	}
 	c := n.cluster.Load()
 	if c == nil {
 		if err := n.store.Claim(m.Settings.Cluster, n.Info.Name); err != nil {
@@ -100,8 +104,9 @@ func (n *node) join(m *view.Map) *cluster {
 	}
 	c.mesh = peer.NewMesh(n.ctx, peer.Options{
 		Network: n.Network, Logger: n.Logger, Cluster: m.Settings.Cluster, Self: n.Info,
-		Lookup:  func(node string) string { return c.latest.Load().Nodes[node].Addr },
-		Deliver: deliver, Refused: n.onRefused, Now: now,
+		Lookup:         func(node string) string { return c.latest.Load().Nodes[node].Addr },
+		RequiredFormat: func() format.Level { return c.latest.Load().Settings.RequiredFormat },
+		Deliver:        deliver, Refused: n.onRefused, Now: now,
 	})
 	for id := range c.views {
 		c.views[id].Store(&view.View{Chain: view.ChainID(id)})

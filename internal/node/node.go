@@ -19,6 +19,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/duty"
 	"github.com/tallow-arcade/picket/internal/footprint"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/server"
 	"github.com/tallow-arcade/picket/internal/store"
@@ -191,6 +192,7 @@ func (n *node) report() view.NodeReport {
 	report := view.NodeReport{Node: n.Info, Process: uint64(n.started), Stalls: n.stalls.Load(), Leaving: n.leaving.Load(), Busy: n.busy.Load()}
 	report.Loading = !n.loaded.Load()
 	report.Cluster, _ = n.store.Identity()
+	report.Formats = format.Known.From(n.store.Format())
 	if n.cluster.Load() == nil {
 		report.Stored = n.store.Chains()
 		return report

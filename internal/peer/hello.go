@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -24,6 +25,10 @@ type hello struct {
 	Cluster string        `json:"cluster"`
 	From    view.NodeInfo `json:"from"`
 	To      string        `json:"to"`
+	// Each side must know the format that the other's map requires. So a process that is
+	// too old gets no new bytes, even if a manager with an old disk has let it in (U3).
+	Knows    format.Range `json:"knows"`
+	Requires format.Level `json:"requires,omitempty"`
 }
 
 // Dial connects to a node's peer port. The other side calls ReadHello.
@@ -43,7 +48,7 @@ func (m *Mesh) Dial(ctx context.Context, node string, purpose transport.Purpose)
 		return nil, err
 	}
 	if err = transport.Greet(conn, purpose); err == nil {
-		err = WriteJSON(conn, hello{Cluster: m.Cluster, From: m.Self, To: node})
+		err = WriteJSON(conn, hello{Cluster: m.Cluster, From: m.Self, To: node, Knows: format.Known, Requires: m.requiredFormat()})
 	}
 	if err != nil {
 		conn.Close()
@@ -62,10 +67,23 @@ func (m *Mesh) ReadHello(conn net.Conn) (string, error) {
 		return "", fmt.Errorf("%s is looking for node %s of cluster %s, but this is %s of cluster %s",
 			h.From.Name, h.To, h.Cluster, m.Self.Name, m.Cluster)
 	}
+	if err := format.Known.Check("node "+h.From.Name, h.Requires); err != nil {
+		return "", err
+	}
+	if err := h.Knows.Check("the cluster", m.requiredFormat()); err != nil {
+		return "", fmt.Errorf("refusing %s: %w", h.From.Name, err)
+	}
 	if h.From.Addr != "" {
 		m.heardAt.Store(h.From.Name, h.From.Addr)
 	}
 	return h.From.Name, nil
+}
+
+func (m *Mesh) requiredFormat() format.Level {
+	if m.RequiredFormat == nil {
+		return 0
+	}
+	return m.RequiredFormat()
 }
 
 // WriteJSON sends a small value at the start of a connection.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -22,6 +23,8 @@ type Options struct {
 	Logger  *slog.Logger
 	Cluster string
 	Self    view.NodeInfo
+	// RequiredFormat, if set, returns that of the newest map.
+	RequiredFormat func() format.Level
 	// Lookup returns the address of a node as the manager last gave it, or "".
 	Lookup func(node string) string
 	// Deliver takes a message, which it must not keep. The time was read after

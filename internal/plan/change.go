@@ -18,6 +18,8 @@ type Change struct {
 	Init *view.Settings `json:"init,omitempty"`
 	// Rebuild takes the place of a State that has no chains, version and all.
 	Rebuild *State `json:"rebuild,omitempty"`
+	// Settings replaces the cluster's settings.
+	Settings *SettingsChange `json:"settings,omitempty"`
 	// Node replaces a node's record.
 	Node *NodeChange `json:"node,omitempty"`
 	// Standing replaces what is held against a node.
@@ -35,6 +37,12 @@ type Change struct {
 type Forgotten struct {
 	Version uint64 `json:"version"`
 	What    string `json:"what"`
+}
+
+// SettingsChange replaces the settings From by To.
+type SettingsChange struct {
+	From view.Settings `json:"from"`
+	To   view.Settings `json:"to"`
 }
 
 // NodeChange replaces the record From, which is zero for a new node, by To.
@@ -86,6 +94,11 @@ func (s *State) apply(c Change) error {
 		}
 		*s = *c.Rebuild
 		s.Nodes, s.Chains = maps.Clone(s.Nodes), slices.Clone(s.Chains)
+	case c.Settings != nil:
+		if s.Settings != c.Settings.From {
+			return fmt.Errorf("%w: the settings", ErrConflict)
+		}
+		s.Settings = c.Settings.To
 	case c.Node != nil:
 		if s.Nodes[c.Node.To.Name] != c.Node.From {
 			return fmt.Errorf("%w: node %s", ErrConflict, c.Node.To.Name)

@@ -12,6 +12,8 @@ import (
 // ErrInitialized says that the cluster has its chains already.
 var ErrInitialized = errors.New("the cluster is already initialized")
 
+var errUninitialized = errors.New("there is no cluster yet; run `picket init`")
+
 // Init returns the changes that create a cluster. [Next] then places its chains
 // on the nodes that have reported.
 func Init(s *State, settings view.Settings) ([]Change, error) {
@@ -75,4 +77,11 @@ func changeNode(s *State, name string, edit func(*Node)) ([]Change, error) {
 	to := from
 	edit(&to)
 	return []Change{{Node: &NodeChange{From: from, To: to}}}, nil
+}
+
+func changeSettings(s *State, to view.Settings) []Change {
+	if to == s.Settings {
+		return nil
+	}
+	return []Change{{Settings: &SettingsChange{From: s.Settings, To: to}}}
 }

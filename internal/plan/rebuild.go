@@ -29,17 +29,19 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 	if len(summaries) == 0 {
 		return nil, fmt.Errorf("%w; none that remembers a cluster has yet", ErrNodesMissing)
 	}
-	next := &State{Settings: summaries[0].Settings, Nodes: maps.Clone(s.Nodes)}
+	newest := slices.MaxFunc(summaries, func(a, b *view.MapSummary) int { return cmp.Compare(a.Version, b.Version) })
+	next := &State{Settings: newest.Settings, Nodes: maps.Clone(s.Nodes)}
 	expected := map[string]bool{}
 	for name := range s.Nodes {
 		expected[name] = true
 	}
-	newest := slices.MaxFunc(summaries, func(a, b *view.MapSummary) int { return cmp.Compare(a.Version, b.Version) })
 	for _, r := range summaries {
 		if r.Settings.Cluster != next.Settings.Cluster {
 			return nil, fmt.Errorf("the nodes belong to two clusters, %s and %s; stop those of one, and restart the managers",
 				next.Settings.Cluster, r.Settings.Cluster)
 		}
+		// These never fall, even if the nodes' maps have forked.
+		next.Settings.RequiredFormat = max(next.Settings.RequiredFormat, r.Settings.RequiredFormat)
 		for _, name := range r.Nodes {
 			expected[name] = true
 		}

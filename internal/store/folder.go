@@ -8,11 +8,9 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
-
-// FormatVersion covers everything in the folder.
-const FormatVersion = 4
 
 // What the folder holds.
 const (
@@ -73,9 +71,9 @@ func Quarantine(opts Options) error {
 }
 
 type identity struct {
-	Format  int    `json:"format"`
-	Cluster string `json:"cluster"`
-	Node    string `json:"node"`
+	Format  format.Level `json:"format"` // nothing in the folder is of a higher level
+	Cluster string       `json:"cluster"`
+	Node    string       `json:"node"`
 }
 
 // Identity returns whose data this is. Both names are empty before the first Claim.
@@ -89,7 +87,7 @@ func (s *Store) Identity() (cluster, node string) {
 func (s *Store) Claim(cluster, node string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	have, want := s.identity, identity{FormatVersion, cluster, node}
+	have, want := s.identity, identity{s.identity.Format, cluster, node}
 	switch {
 	case have == want:
 		return nil
@@ -107,10 +105,32 @@ func (s *Store) Claim(cluster, node string) error {
 	return nil
 }
 
+// Format returns the level that the folder is marked with.
+func (s *Store) Format() format.Level {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.identity.Format
+}
+
+// RequireFormat marks the folder, so that no release which does not know the level opens it (U2).
+func (s *Store) RequireFormat(level format.Level) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if level <= s.identity.Format {
+		return nil
+	}
+	marked := identity{level, s.identity.Cluster, s.identity.Node}
+	if err := marked.save(s.opts); err != nil {
+		return s.explain(err)
+	}
+	s.identity = marked
+	return nil
+}
+
 func loadIdentity(o Options) (identity, error) {
 	f, err := o.FS.Open(o.path(identityFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		id := identity{Format: FormatVersion}
+		id := identity{Format: format.Known.Oldest}
 		return id, id.save(o)
 	} else if err != nil {
 		return identity{}, err
@@ -121,11 +141,7 @@ func loadIdentity(o Options) (identity, error) {
 		return id, fmt.Errorf("cannot read %s (%w); nothing was changed; "+
 			"restore that file, or use an empty --dir to copy the data afresh", identityFile, err)
 	}
-	if id.Format != FormatVersion {
-		return id, fmt.Errorf("the data has format version %d, but this release reads version %d; nothing was changed; "+
-			"run the release that wrote it, or use an empty --dir to copy the data afresh", id.Format, FormatVersion)
-	}
-	return id, nil
+	return id, format.Known.Check("the data", id.Format)
 }
 
 func (id identity) save(o Options) error { return disk.WriteJSON(o.FS, o.path(identityFile), id) }

@@ -53,7 +53,7 @@ func TestFolder(t *testing.T) {
 
 	must(t, identity{Format: 99}.save(opts.withDefaults()))
 	_, err = tryOpen(t, opts)
-	wantError(t, err, "format version 99")
+	wantError(t, err, "is at format 99")
 }
 
 // fill commits the entries from..to, each with a key of its own.

@@ -2,10 +2,11 @@ package transport
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/format"
 )
 
 // Purpose says what a connection to a node's peer port is for.
@@ -22,23 +23,21 @@ const (
 	Operator Purpose = 'o' // backup, restore and verify; the only purpose open to an admin
 )
 
-// WireVersion changes when a process could misread an older one's bytes.
-const WireVersion = 5
-
 const (
 	magic           = "picket"
 	greetingTimeout = 5 * time.Second
 )
 
-// Greet opens a connection to a peer port.
-func Greet(conn net.Conn, purpose Purpose) error {
-	_, err := conn.Write(append([]byte(magic), WireVersion, byte(purpose)))
+// Greet opens a connection to a peer port. The newest format stands where
+// releases without levels had their version, so that they and this one refuse each other.
+func Greet(conn io.Writer, purpose Purpose) error {
+	_, err := conn.Write(append([]byte(magic), byte(format.Known.Newest), byte(purpose), byte(format.Known.Oldest)))
 	return err
 }
 
 // ReadGreeting is the other side of Greet.
 func ReadGreeting(conn net.Conn) (Purpose, error) {
-	var greeting [len(magic) + 2]byte
+	var greeting [len(magic) + 3]byte
 	conn.SetReadDeadline(time.Now().Add(greetingTimeout))
 	defer conn.SetReadDeadline(time.Time{})
 	if _, err := io.ReadFull(conn, greeting[:]); err != nil {
@@ -47,8 +46,6 @@ func ReadGreeting(conn net.Conn) (Purpose, error) {
 	if string(greeting[:len(magic)]) != magic {
 		return 0, errors.New("not a Picket process; clients belong on a node's first two ports")
 	}
-	if version := greeting[len(magic)]; version != WireVersion {
-		return 0, fmt.Errorf("it speaks wire version %d and this process speaks %d; run the same release on both", version, WireVersion)
-	}
-	return Purpose(greeting[len(magic)+1]), nil
+	newest, purpose, oldest := greeting[len(magic)], greeting[len(magic)+1], greeting[len(magic)+2]
+	return Purpose(purpose), format.Known.Meet(format.Range{Oldest: format.Level(min(oldest, newest)), Newest: format.Level(newest)})
 }

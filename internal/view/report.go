@@ -1,6 +1,10 @@
 package view
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/format"
+)
 
 // NodeReport is what a node tells the leading manager: at once when something
 // that the planner uses has changed, and otherwise a few times a lease period.
@@ -8,6 +12,8 @@ type NodeReport struct {
 	Node NodeInfo `json:"node"`
 	// Cluster is the cluster that the node's disk belongs to; empty for a new disk.
 	Cluster string `json:"cluster,omitempty"`
+	// Formats goes from the level that its folder is marked with to the newest that its release knows (U2).
+	Formats format.Range `json:"formats,omitzero"`
 	// Process tells this run of the node from its others.
 	Process uint64 `json:"process,omitempty"`
 	// Stalls counts the times that this process has stood still for long enough to seem silent (M6).
@@ -36,7 +42,7 @@ type MapSummary struct {
 	Nodes    []string `json:"nodes"`
 	// Version is less than MapSummaryLag behind any map that the node has acted on.
 	Version uint64 `json:"version"`
-	// Gaps are those of that version, which is never behind a change to them.
+	// Gaps are those of that version, which is never behind a change to them, the settings or the nodes.
 	Gaps map[ChainID][]Gap `json:"gaps,omitempty"`
 }
 

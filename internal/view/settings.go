@@ -1,6 +1,10 @@
 package view
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/format"
+)
 
 // Settings are fixed when a cluster is created. The lease's safety rests on
 // every process using the same ones, so only the manager hands them out.
@@ -18,6 +22,10 @@ type Settings struct {
 	RequestRetention time.Duration `json:"request_retention"`
 	// NodeWait is the longest that a chain keeps a place for a node that is away (C6).
 	NodeWait time.Duration `json:"node_wait"`
+	// Format is the level that processes write. RequiredFormat is the one that they
+	// must know, and mark their folders with. It is higher only during an upgrade (U2).
+	Format         format.Level `json:"format"`
+	RequiredFormat format.Level `json:"required_format"`
 }
 
 // DefaultSettings returns everything but the cluster's identity and time of creation.

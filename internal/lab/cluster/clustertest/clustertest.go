@@ -61,18 +61,19 @@ func built(t testing.TB, build func() (string, error)) string {
 }
 
 var (
-	buildPicket = sync.OnceValues(func() (string, error) { return build("picket") })
-	buildLab    = sync.OnceValues(func() (string, error) { return build("picket-lab") })
+	buildPicket = sync.OnceValues(func() (string, error) { return build(binaryDir, "picket") })
+	buildLab    = sync.OnceValues(func() (string, error) { return build(binaryDir, "picket-lab") })
 )
 
-func build(command string) (string, error) {
-	path := filepath.Join(binaryDir, command)
+func build(dir, command string, flags ...string) (string, error) {
+	path := filepath.Join(dir, command)
 	race := fmt.Sprint("-race=", RaceDetector())
 	tags := "-tags="
 	if invariants.Enabled {
 		tags += "invariants"
 	}
-	if out, err := exec.Command("go", "build", race, tags, "-o", path, "github.com/tallow-arcade/picket/cmd/"+command).CombinedOutput(); err != nil {
+	args := slices.Concat([]string{"build", race, tags, "-o", path}, flags, []string{"github.com/tallow-arcade/picket/cmd/" + command})
+	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s: %w\n%s", command, err, out)
 	}
 	return path, nil

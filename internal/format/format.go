@@ -1,0 +1,54 @@
+// Package format numbers all that processes send each other and keep in their folders, with one
+// level for the whole cluster (rules U1 to U3 of docs/protocol.md).
+//
+// To change a format in a way that an earlier release could misread, raise Known.Newest. Write the new form only while
+// view.Settings.Format has reached that level. Always read both forms, and tell them apart by their bytes: processes hear
+// of a level at different times, and old files stay. A JSON or protobuf field that an earlier release may ignore needs no level.
+// Raise Known.Oldest only in a later release, and only when nothing that it drops can be left in a folder marked with that level.
+package format
+
+import "fmt"
+
+// Level is one set of formats.
+type Level uint8
+
+// Range is the levels from Oldest to Newest.
+type Range struct {
+	Oldest Level `json:"oldest"`
+	Newest Level `json:"newest"`
+}
+
+// Known is what this release reads and writes. Lower numbers were those of the releases that had no levels.
+var Known = Range{Oldest: 5, Newest: 5}
+
+func (r Range) String() string {
+	if r.Oldest == r.Newest {
+		return fmt.Sprint("format ", r.Oldest)
+	}
+	return fmt.Sprintf("formats %d to %d", r.Oldest, r.Newest)
+}
+
+// From returns what is left of r to a process whose folder is marked with this level.
+func (r Range) From(marked Level) Range { return Range{max(r.Oldest, marked), r.Newest} }
+
+// Check says why a release that knows r cannot work with something, such as "the cluster", at this level.
+// The zero Level, of a cluster that does not exist yet, suits every release.
+func (r Range) Check(what string, level Level) error {
+	switch {
+	case level > r.Newest:
+		return fmt.Errorf("%s is at format %d, and this release is too old for it: it knows %v; nothing was changed; "+
+			"install a release that knows format %[2]d (see `picket version`)", what, level, r)
+	case level != 0 && level < r.Oldest:
+		return fmt.Errorf("%s is at format %d, and this release is too new for it: it knows %v; nothing was changed; "+
+			"run `picket upgrade` on a release that knows both, or restore a backup into a new cluster", what, level, r)
+	}
+	return nil
+}
+
+// Meet says why a process that knows r cannot talk to a caller that knows theirs.
+func (r Range) Meet(theirs Range) error {
+	if max(r.Oldest, theirs.Oldest) > min(r.Newest, theirs.Newest) {
+		return fmt.Errorf("the caller's release knows %v, and that of the process it called knows %v; run releases that share a format", theirs, r)
+	}
+	return nil
+}
