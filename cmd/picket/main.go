@@ -7,23 +7,24 @@ import "github.com/tallow-arcade/picket/internal/cli"
 
 // commands has a field for each subcommand, and each subcommand has a file.
 type commands struct {
-	Dev     devCommand      `cmd:"" help:"Run a whole cluster on this machine."`
-	Node    nodeCommands    `cmd:"" help:"Run a node, which holds data and serves clients."`
-	Manager managerCommands `cmd:"" help:"Run a manager, which issues the chains' views."`
-	Init    initCommand     `cmd:"" help:"Create the cluster once its nodes are running."`
-	Status  statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`
-	Upgrade upgradeCommand  `cmd:"" help:"Start to use a new release's formats, once every process runs it."`
-	Backup  backupCommand   `cmd:"" help:"Copy every chain into a folder, while the cluster serves."`
-	Restore restoreCommand  `cmd:"" help:"Fill a new, empty cluster from a backup."`
-	Import  importCommand   `cmd:"" help:"Copy the keys of a running Redis or Redis Cluster."`
-	Verify  verifyCommand   `cmd:"" help:"Compare each chain's replicas, while they serve."`
-	Feed    feedCommand     `cmd:"" help:"Print every chain's committed changes as JSON lines, and wait for more."`
-	Tag     tagCommands     `cmd:"" help:"List, export or erase the keys of one hash tag, such as a player's."`
-	Purge   purgeCommand    `cmd:"" help:"Have every node rewrite its files without the data that has been erased."`
-	Certs   certsCommand    `cmd:"" help:"Make a certificate authority, and credentials for machines and operators."`
-	User    userCommand     `cmd:"" help:"Make a line of the users file, with a hashed password."`
-	Version versionCommand  `cmd:"" help:"Print the release, and the formats that it knows."`
-	Bench   benchCommand    `cmd:"" help:"Measure a cluster under the store workload."`
+	Dev      devCommand      `cmd:"" help:"Run a whole cluster on this machine."`
+	Node     nodeCommands    `cmd:"" help:"Run a node, which holds data and serves clients."`
+	Manager  managerCommands `cmd:"" help:"Run a manager, which issues the chains' views."`
+	Init     initCommand     `cmd:"" help:"Create the cluster once its nodes are running."`
+	Status   statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`
+	Settings settingsCommand `cmd:"" help:"Print the cluster's settings, or change them."`
+	Upgrade  upgradeCommand  `cmd:"" help:"Start to use a new release's formats, once every process runs it."`
+	Backup   backupCommand   `cmd:"" help:"Copy every chain into a folder, while the cluster serves."`
+	Restore  restoreCommand  `cmd:"" help:"Fill a new, empty cluster from a backup."`
+	Import   importCommand   `cmd:"" help:"Copy the keys of a running Redis or Redis Cluster."`
+	Verify   verifyCommand   `cmd:"" help:"Compare each chain's replicas, while they serve."`
+	Feed     feedCommand     `cmd:"" help:"Print every chain's committed changes as JSON lines, and wait for more."`
+	Tag      tagCommands     `cmd:"" help:"List, export or erase the keys of one hash tag, such as a player's."`
+	Purge    purgeCommand    `cmd:"" help:"Have every node rewrite its files without the data that has been erased."`
+	Certs    certsCommand    `cmd:"" help:"Make a certificate authority, and credentials for machines and operators."`
+	User     userCommand     `cmd:"" help:"Make a line of the users file, with a hashed password."`
+	Version  versionCommand  `cmd:"" help:"Print the release, and the formats that it knows."`
+	Bench    benchCommand    `cmd:"" help:"Measure a cluster under the store workload."`
 }
 
 func main() {

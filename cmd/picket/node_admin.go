@@ -4,15 +4,17 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/cli"
 	"github.com/tallow-arcade/picket/internal/control"
 )
 
 type nodeCommands struct {
-	Run   cli.NodeCommand  `cmd:"" default:"withargs" help:"Run a node. 'run' may be left out."`
-	Lost  nodeLostCommand  `cmd:"" help:"Declare nodes gone for good, so that the chains and the managers which wait for them go on."`
-	Drain nodeDrainCommand `cmd:"" help:"Move every replica off a node."`
+	Run    cli.NodeCommand   `cmd:"" default:"withargs" help:"Run a node. 'run' may be left out."`
+	Lost   nodeLostCommand   `cmd:"" help:"Declare nodes gone for good, so that the chains and the managers which wait for them go on."`
+	Drain  nodeDrainCommand  `cmd:"" help:"Move every replica off a node."`
+	Forget nodeForgetCommand `cmd:"" help:"Remove a lost node from the cluster's records."`
 }
 
 type nodeLostCommand struct {
@@ -35,6 +37,27 @@ func (c *nodeLostCommand) Run(ctx context.Context) error {
 		for _, name := range c.Nodes {
 			fmt.Printf("%s is declared lost, which means powered off or wiped; no chain waits for it any longer\n", name)
 		}
+		return nil
+	})
+}
+
+type nodeForgetCommand struct {
+	adminFlags
+	Node    string        `arg:"" help:"The node's name."`
+	Timeout time.Duration `default:"1m" help:"Give up after this long."`
+}
+
+func (c *nodeForgetCommand) Help() string {
+	return "The node must have been declared lost. This waits until every chain and the managers have gone on without it. " +
+		"If it ever starts again, it joins as a new node."
+}
+
+func (c *nodeForgetCommand) Run(ctx context.Context) error {
+	return c.withClient(ctx, c.Timeout, func(ctx context.Context, client *control.Client) error {
+		if err := client.Forget(ctx, c.Node, printWaiting); err != nil {
+			return err
+		}
+		fmt.Println("the cluster has no node named", c.Node)
 		return nil
 	})
 }

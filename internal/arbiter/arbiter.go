@@ -27,7 +27,6 @@ type Briefing struct {
 // Arbiter is not safe for concurrent use. Its times are readings of any clock that runs
 // no faster than a lease's clock may. One that stands still only makes it wait longer.
 type Arbiter struct {
-	lease  time.Duration
 	chains []record
 }
 
@@ -39,19 +38,19 @@ type record struct {
 // New returns the arbiter of a process that started at the given time. It assumes
 // that the process before it made promises for every chain until then.
 func New(briefing Briefing, started time.Duration) *Arbiter {
-	a := &Arbiter{lease: briefing.Settings.Lease, chains: make([]record, len(briefing.Bars))}
+	a := &Arbiter{chains: make([]record, len(briefing.Bars))}
 	for id, bar := range briefing.Bars {
-		a.chains[id] = record{bar: bar, promisedUntil: started + a.lease}
+		a.chains[id] = record{bar: bar, promisedUntil: started + briefing.Settings.LongestLease()}
 	}
 	return a
 }
 
 // Promise returns those of the views that are above their chain's bar. For each it promises:
-// "for one lease from now, I will not let a takeover of this chain go ahead."
-func (a *Arbiter) Promise(now time.Duration, views []view.Ref) (promised []view.Ref) {
+// "for this lease from now, I will not let a takeover of this chain go ahead."
+func (a *Arbiter) Promise(now, lease time.Duration, views []view.Ref) (promised []view.Ref) {
 	for _, v := range views {
 		if c := a.record(v); c != nil && v.Number > c.bar {
-			c.promisedUntil = max(c.promisedUntil, now+a.lease)
+			c.promisedUntil = max(c.promisedUntil, now+lease)
 			promised = append(promised, v)
 		}
 	}

@@ -33,10 +33,11 @@ func (r *Replica) askArbiters() {
 	}
 }
 
-// ArbiterPromised brings one arbiter's answer to Host.AskArbiters, with the time that was given there.
-func (r *Replica) ArbiterPromised(now Time, by view.Arbiter, asked Time) {
+// ArbiterPromised brings one arbiter's answer to Host.AskArbiters, with the time that was
+// given there, and the lease for which the host asked.
+func (r *Replica) ArbiterPromised(now Time, by view.Arbiter, asked, lease Time) {
 	r.observe(now)
-	until := r.promiseEnds(asked)
+	until := promiseEnds(asked, lease)
 	if by.Manager {
 		r.managedUntil = max(r.managedUntil, until)
 	} else {

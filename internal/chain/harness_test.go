@@ -110,7 +110,7 @@ func (n *node) start() {
 	n.Replica = chain.New(chain.Config{
 		Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now, Learners: &n.learners,
 		Applied: n.applied, Unapplied: n.log[n.applied.Seq-n.floor:],
-		Duties: func() []chain.Duty { return duty.All(n.settings, new(duty.Pacer)) },
+		Duties: func() []chain.Duty { return duty.All(n.Settings, new(duty.Pacer)) },
 	}, n)
 }
 
@@ -201,7 +201,7 @@ func (n *node) Drop() {
 
 func (n *node) AskArbiters(v *view.View, asked chain.Time) {
 	for _, a := range v.Arbiters.All() {
-		n.pending = append(n.pending, step{hold{a.Name, n.name, "promise"}, n, func() { n.ArbiterPromised(n.now, a, asked) }})
+		n.pending = append(n.pending, step{hold{a.Name, n.name, "promise"}, n, func() { n.ArbiterPromised(n.now, a, asked, n.settings.Lease) }})
 	}
 }
 

@@ -32,10 +32,10 @@ type leases struct {
 	beats  uint64
 	period Time // which beatEvery the last round fell in
 
-	leaseEnds   Time // L2
-	anySilent   bool // set by noteSilence
-	given       []promise
-	startupEnds Time // until then, this replica has promised everyone (L3)
+	leaseEnds Time // L2
+	anySilent bool // set by noteSilence
+	given     []promise
+	started   Time // see Config
 }
 
 // promise is "until then, I will help open no view that leaves you out" (L1).
@@ -104,16 +104,16 @@ func (r *Replica) askForPromises() {
 		return
 	}
 	for i := range r.mates {
-		r.send(&r.mates[i], Message{Kind: Ask, ID: r.beats, Asked: r.now})
+		r.send(&r.mates[i], Message{Kind: Ask, ID: r.beats, Asked: r.now, Lease: r.settings.Lease})
 	}
 }
 
-// onAsk promises only to a member of the newest view (L1).
+// onAsk promises only to a member of the newest view (L1), and for as long as that one asks (L7).
 func (r *Replica) onAsk(from string, sender *mate, m *Message) {
-	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), TimeOfDay: r.now + r.host.ClockOffset()}
+	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, Lease: m.Lease, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), TimeOfDay: r.now + r.host.ClockOffset()}
 	if sender != nil {
 		grant.Promised = true
-		r.promise(from, m.From)
+		r.promise(from, m.From, r.now+m.Lease)
 	}
 	if r.isOpen() {
 		grant.Commit = r.log.committed // in case the tail's own word was lost
@@ -121,11 +121,10 @@ func (r *Replica) onAsk(from string, sender *mate, m *Message) {
 	r.reply(from, m, grant)
 }
 
-func (r *Replica) promise(node string, incarnation view.Incarnation) {
-	until := r.now + r.settings.Lease
+func (r *Replica) promise(node string, incarnation view.Incarnation, until Time) {
 	for i := range r.given {
 		if p := &r.given[i]; p.incarnation == incarnation && p.node == node {
-			p.until = until
+			p.until = max(p.until, until)
 			return
 		}
 	}
@@ -133,7 +132,13 @@ func (r *Replica) promise(node string, incarnation view.Incarnation) {
 }
 
 // promiseEnds counts a promise from when it was asked for (L2).
-func (r *Replica) promiseEnds(asked Time) Time { return asked + lessDrift(r.settings.Lease) }
+func promiseEnds(asked, lease Time) Time { return asked + lessDrift(lease) }
+
+// startupEnds is until when this replica has promised everyone, as the process before it may have (L3).
+// Its own settings may be older than that one's. A view that names it cannot be (L7).
+func (r *Replica) startupEnds() Time {
+	return r.started + max(r.settings.LongestLease(), r.view.LongestLease)
+}
 
 // lessDrift returns how long this clock may take for what another measures as the given time, at the least.
 func lessDrift(promised Time) Time { return promised - promised/marginDivisor }
@@ -146,7 +151,7 @@ func (r *Replica) onGrant(sender *mate, m *Message) {
 	}
 	r.noteClock(sender, m)
 	if m.Promised {
-		sender.promisedUntil = max(sender.promisedUntil, r.promiseEnds(m.Asked))
+		sender.promisedUntil = max(sender.promisedUntil, promiseEnds(m.Asked, m.Lease))
 		r.publishLease()
 	}
 	if m.View == r.view.Number {
@@ -207,7 +212,7 @@ func allBut(spare int, ends []Time) Time {
 // boundByPromise reports whether someone that this view leaves out may still
 // hold this replica's promise (L3).
 func (r *Replica) boundByPromise() bool {
-	return r.now < r.startupEnds || slices.ContainsFunc(r.given, func(p promise) bool {
+	return r.now < r.startupEnds() || slices.ContainsFunc(r.given, func(p promise) bool {
 		return r.now < p.until && r.view.Index(p.node, p.incarnation) < 0
 	})
 }

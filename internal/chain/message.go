@@ -14,8 +14,8 @@ type Kind uint8
 // The kinds of message, with the fields that each uses.
 const (
 	News        Kind = iota + 1 // the view (V3), and NearlyFull (W8)
-	Ask                         // for a promise (L1): ID, Asked
-	Grant                       // ID, Asked, Promised, SlowDisk, NearlyFull, Commit, TimeOfDay
+	Ask                         // for a promise (L1): ID, Asked, Lease
+	Grant                       // ID, Asked, Lease, Promised, SlowDisk, NearlyFull, Commit, TimeOfDay
 	HandBack                    // the sender's incarnation is over (L3)
 	Append                      // to the successor (W2, W3): Entries, Last, Mark
 	Want                        // to the predecessor, for what the sender lacks (V4): Last, Matched
@@ -40,6 +40,7 @@ type Message struct {
 
 	ID    uint64 // pairs an answer with its question
 	Asked Time   // on the asker's clock, and only the asker reads it
+	Lease Time   // how long the promise is to last (L7)
 	Reads uint32 // the dirty reads that the asker has had since its last question
 	Still Time   // the tail commits nothing more until this long after the question came (R6)
 

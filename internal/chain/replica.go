@@ -151,11 +151,22 @@ func New(config Config, host Host) *Replica {
 	r.view, r.place = &view.View{Chain: config.Chain}, -1
 	r.learners = cmp.Or(config.Learners, new(Learners))
 	r.incarnation = host.NewIncarnation()
-	r.startupEnds = config.Started + config.Settings.Lease
+	r.started = config.Started
 	r.unconfirmedSince, r.overlay = never, new(kv.Overlay)
 	r.reviewSeal()
 	return r
 }
+
+// Configure takes the settings of a new map, ahead of its Assign.
+func (r *Replica) Configure(settings view.Settings) {
+	if settings.Lease != r.settings.Lease {
+		r.host.Changed() // for an early Tick, since the next beat may now be due sooner
+	}
+	r.settings = settings
+}
+
+// Settings returns the newest that the replica has been given.
+func (r *Replica) Settings() view.Settings { return r.settings }
 
 // Gate returns the part of the replica that clean reads use.
 func (r *Replica) Gate() *Gate { return &r.gate }

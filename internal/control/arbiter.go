@@ -30,6 +30,8 @@ type ArbiterRequest struct {
 	To    view.Arbiter `json:"to"`
 	Bar   bool         `json:"bar,omitempty"`
 	Views []view.Ref   `json:"views"`
+	// Lease is how long the promises are to last (L7).
+	Lease time.Duration `json:"lease,omitempty"`
 }
 
 // ArbiterReply lists the views that were promised for, or released.
@@ -97,7 +99,7 @@ func (a *Arbiter) Answer(_ context.Context, request ArbiterRequest) (reply Arbit
 	case request.Bar:
 		reply.Views = a.logic.Bar(now, request.Views)
 	default:
-		reply.Views = a.logic.Promise(now, request.Views)
+		reply.Views = a.logic.Promise(now, request.Lease, request.Views)
 	}
 	return reply, nil
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -24,7 +25,9 @@ const (
 	stragglerWait = 400 * time.Millisecond
 	// shortestLease leaves room for the gaps between reports and between plans.
 	shortestLease = 50 * time.Millisecond
-	retryDelay    = 50 * time.Millisecond
+	// longestNewLease guards against a slip, since restarts wait out the longest lease for good (L7).
+	longestNewLease = 10 * time.Second
+	retryDelay      = 50 * time.Millisecond
 )
 
 // Client makes admin calls. It is safe for concurrent use.
@@ -42,9 +45,14 @@ type InitRequest struct {
 
 // Check refuses what need not wait for any node to be found wrong.
 func (r InitRequest) Check() error {
-	switch s := r.Settings; {
-	case r.Nodes < s.Replicas:
-		return Errorf(Invalid, "%d nodes cannot hold %d replicas of a chain; raise --nodes or lower --replicas", r.Nodes, s.Replicas)
+	if r.Nodes < r.Settings.Replicas {
+		return Errorf(Invalid, "%d nodes cannot hold %d replicas of a chain; raise --nodes or lower --replicas", r.Nodes, r.Settings.Replicas)
+	}
+	return checkTimes(r.Settings)
+}
+
+func checkTimes(s view.Settings) error {
+	switch {
 	case s.Lease < shortestLease:
 		return Errorf(Invalid, "--lease must be at least %v, not %v", shortestLease, s.Lease)
 	case s.NodeWait < 0:
@@ -53,6 +61,31 @@ func (r InitRequest) Check() error {
 		return Errorf(Invalid, "--request-retention must be more than %v", s.RequestRetention)
 	}
 	return nil
+}
+
+// SettingsRequest changes those of the settings that it has.
+type SettingsRequest struct {
+	Lease            *time.Duration `json:"lease,omitempty"`
+	RequestRetention *time.Duration `json:"request_retention,omitempty"`
+	NodeWait         *time.Duration `json:"node_wait,omitempty"`
+	ShortChainWrites *bool          `json:"short_chain_writes,omitempty"`
+}
+
+// Apply returns the settings as they would then be.
+func (r SettingsRequest) Apply(s view.Settings) (view.Settings, error) {
+	if longest := max(longestNewLease, s.LongestLease()); r.Lease != nil && *r.Lease > longest {
+		return s, Errorf(Invalid, "--lease can be raised to %v at most, not %v", longest, *r.Lease)
+	}
+	s.Lease = *cmp.Or(r.Lease, &s.Lease)
+	s.RequestRetention = *cmp.Or(r.RequestRetention, &s.RequestRetention)
+	s.NodeWait = *cmp.Or(r.NodeWait, &s.NodeWait)
+	s.ShortChainWrites = *cmp.Or(r.ShortChainWrites, &s.ShortChainWrites)
+	return s, checkTimes(s)
+}
+
+// ForgetRequest names a lost node that is to leave the cluster's records.
+type ForgetRequest struct {
+	Node string `json:"node"`
 }
 
 // LostRequest names nodes that are powered off or wiped.
@@ -114,6 +147,16 @@ func (c *Client) Init(ctx context.Context, request InitRequest, waiting func(rea
 // Lost declares that nodes are powered off or wiped (C3). Managers that wait for them as witnesses go on (M3).
 func (c *Client) Lost(ctx context.Context, nodes ...string) error {
 	return c.command(ctx, LostPath, LostRequest{Nodes: nodes}, nil)
+}
+
+// Forget waits until nothing names a lost node, and removes it (M8). waiting is as for Init.
+func (c *Client) Forget(ctx context.Context, node string, waiting func(reason string)) error {
+	return c.command(ctx, ForgetPath, ForgetRequest{Node: node}, waiting)
+}
+
+// Configure changes settings. Each process follows as it hears of them.
+func (c *Client) Configure(ctx context.Context, request SettingsRequest) error {
+	return c.command(ctx, SettingsPath, request, nil)
 }
 
 // Drain starts to move every replica off a node.

@@ -45,6 +45,8 @@ const (
 	DrainPath    = "/drain"
 	ReplacePath  = "/replace"
 	UpgradePath  = "/upgrade"
+	SettingsPath = "/settings"
+	ForgetPath   = "/forget"
 	RebuildPath  = "/rebuild"
 )
 

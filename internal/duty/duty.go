@@ -8,6 +8,6 @@ import (
 )
 
 // All returns a new head's duties. All the heads of a node share the pacer.
-func All(settings view.Settings, pacer *Pacer) []chain.Duty {
+func All(settings func() view.Settings, pacer *Pacer) []chain.Duty {
 	return []chain.Duty{&horizon{settings: settings}, newExpiry(pacer)}
 }

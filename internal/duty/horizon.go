@@ -10,14 +10,15 @@ import (
 
 // horizon is the head's part in forgetting old request IDs (W6).
 type horizon struct {
-	settings view.Settings
+	settings func() view.Settings
 	started  bool          // this head has made sure that the chain has a horizon
 	raisedAt time.Duration // on the steady clock; or when it started
 }
 
 // Due is rarely true, since each raise is an entry and a range deletion.
 func (h *horizon) Due(turn kv.Turn) bool {
-	every := max(min(h.settings.RequestRetention/16, 5*time.Minute), h.settings.Lease/8)
+	settings := h.settings()
+	every := max(min(settings.RequestRetention/16, 5*time.Minute), settings.Lease/8)
 	return !h.started || turn.Steady-h.raisedAt >= every
 }
 
@@ -30,9 +31,9 @@ func (h *horizon) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	}
 	h.started, h.raisedAt = true, turn.Steady
 
-	current, retention := command.Horizon(state), h.settings.RequestRetention
+	current, retention := command.Horizon(state), h.settings().RequestRetention
 	if current.IsZero() {
-		return command.RaiseHorizon(h.settings.Created.Add(-retention))
+		return command.RaiseHorizon(h.settings().Created.Add(-retention))
 	}
 	if step := min(turn.Time.Time().Add(-retention).Sub(current), 2*elapsed); step > 0 {
 		return command.RaiseHorizon(current.Add(step))

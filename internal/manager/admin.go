@@ -5,10 +5,10 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +32,8 @@ func (m *manager) controlAPI() http.Handler {
 	mux.Handle(control.ReplacePath, command(m, m.replace))
 	mux.Handle(control.RebuildPath, command(m, m.rebuild))
 	mux.Handle(control.UpgradePath, control.HandleAction(m.Logger, m.upgrade))
+	mux.Handle(control.SettingsPath, command(m, configure))
+	mux.Handle(control.ForgetPath, command(m, m.forget))
 	return mux
 }
 
@@ -85,8 +87,8 @@ func (m *manager) initialize(request control.InitRequest, s *state, v sight) (de
 		return decision{}, err
 	}
 	if existing := s.Plan.Settings; s.Plan.Initialized() {
-		if describe(settings) != describe(existing) {
-			return decision{}, control.Errorf(control.Invalid, "the cluster exists already, with %s; nothing was changed", describe(existing))
+		if settings.Flags() != existing.Flags() {
+			return decision{}, control.Errorf(control.Invalid, "the cluster exists already, with %s; nothing was changed; see `picket settings`", existing.Flags())
 		}
 		return decision{}, nil
 	}
@@ -111,15 +113,6 @@ func (m *manager) initialize(request control.InitRequest, s *state, v sight) (de
 	return d, err
 }
 
-func describe(s view.Settings) string {
-	shortChainWrites := "majority"
-	if s.ShortChainWrites {
-		shortChainWrites = "always"
-	}
-	return fmt.Sprintf("--chains %d --replicas %d --min-replicas %d --short-chain-writes %s --lease %v --request-retention %v --node-wait %v",
-		s.Chains, s.Replicas, s.MinReplicas, shortChainWrites, s.Lease, s.RequestRetention, s.NodeWait)
-}
-
 func randomID() string {
 	var id [8]byte
 	rand.Read(id[:])
@@ -140,6 +133,26 @@ func (m *manager) declareLost(ctx context.Context, request control.LostRequest) 
 
 func drain(request control.DrainRequest, s *state, _ sight) (decision, error) {
 	return planned(plan.Drain(s.Plan, request.Node, !request.Undo))
+}
+
+func configure(request control.SettingsRequest, s *state, _ sight) (decision, error) {
+	settings, err := request.Apply(s.Plan.Settings)
+	if err != nil {
+		return decision{}, err
+	}
+	return planned(plan.Configure(s.Plan, settings))
+}
+
+// forget waits for the node to be replaced wherever it has a part, which follows by itself once it is lost (M8).
+func (m *manager) forget(request control.ForgetRequest, s *state, v sight) (decision, error) {
+	changes, err := plan.Forget(s.Plan, v.seen, request.Node, v.now)
+	switch {
+	case errors.Is(err, plan.ErrStillNamed):
+		return decision{}, err
+	case len(changes) > 0 && (slices.Contains(s.Witnesses, request.Node) || m.noteReplicator.writesTo(request.Node)):
+		return decision{}, control.Errorf(control.Unavailable, "node %s is still a witness for the managers", request.Node)
+	}
+	return planned(changes, err)
 }
 
 // replace moves a name to a new address. Raft and M3 see no more than a manager

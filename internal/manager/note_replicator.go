@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -248,4 +249,11 @@ func (n *noteReplicator) formatsOfOthers() map[string]format.Range {
 		formats[name] = a.formats
 	}
 	return formats
+}
+
+// writesTo reports whether a node is on this manager's panel, as a witness that stays or one that is leaving.
+func (n *noteReplicator) writesTo(witness string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Contains(n.keeper.Note().Panel.All(), witness)
 }

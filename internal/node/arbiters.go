@@ -55,16 +55,16 @@ func (n *node) askArbiters() {
 			addrs = n.session.Managers()
 		}
 		for _, addr := range addrs {
-			request := control.ArbiterRequest{Cluster: m.Settings.Cluster, To: to, Views: refs}
-			n.asks.client.Call(addr, request, func(promised []view.Ref) { n.onPromises(to, asked, promised) })
+			request := control.ArbiterRequest{Cluster: m.Settings.Cluster, To: to, Views: refs, Lease: m.Settings.Lease}
+			n.asks.client.Call(addr, request, func(promised []view.Ref) { n.onPromises(to, asked, request.Lease, promised) })
 		}
 	}
 }
 
 // onPromises serves every chain, so it waits for no replica's lock.
-func (n *node) onPromises(by view.Arbiter, asked chain.Time, promised []view.Ref) {
+func (n *node) onPromises(by view.Arbiter, asked, lease chain.Time, promised []view.Ref) {
 	c := n.cluster.Load()
-	event := func(logic *chain.Replica) { logic.ArbiterPromised(now(), by, asked) }
+	event := func(logic *chain.Replica) { logic.ArbiterPromised(now(), by, asked, lease) }
 	for _, v := range promised {
 		if r := c.replica(v.Chain); r != nil && !r.tryStep(event) && !r.mailbox.full() {
 			r.post(event)

@@ -62,7 +62,10 @@ func (n *node) assign(c *cluster, id view.ChainID, m *view.Map) {
 		n.startReplica(c, id, m.Settings)
 	}
 	if r := c.replicas[id].Load(); r != nil {
-		r.step(func(logic *chain.Replica) { logic.Assign(now(), a) })
+		r.step(func(logic *chain.Replica) {
+			logic.Configure(m.Settings)
+			logic.Assign(now(), a)
+		})
 	} else if a.View.Number > c.views[id].Load().Number {
 		c.noteView(new(a.View))
 	}

@@ -41,7 +41,7 @@ func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
 	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: chain.DefaultStandstill, Started: n.started, Learners: &n.learners}
 	config.Applied, config.Unapplied = r.disk.Recover()
-	config.Duties = func() []chain.Duty { return duty.All(settings, &n.expiryPacer) }
+	config.Duties = func() []chain.Duty { return duty.All(r.logic.Settings, &n.expiryPacer) }
 	r.logic = chain.New(config, host{r})
 	r.gate = r.logic.Gate()
 	return r

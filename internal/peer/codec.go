@@ -34,7 +34,7 @@ func (e *encoder) append(b []byte, m *chain.Message) []byte {
 	e.wire = peerpb.Message{
 		Kind: uint32(m.Kind), Chain: uint32(m.Chain), From: uint64(m.From), To: uint64(m.To),
 		View: uint64(m.View), NewView: encodeView(m.NewView),
-		Id: m.ID, Asked: int64(m.Asked), TimeOfDay: int64(m.TimeOfDay), Reads: m.Reads, Still: int64(m.Still),
+		Id: m.ID, Asked: int64(m.Asked), Lease: int64(m.Lease), TimeOfDay: int64(m.TimeOfDay), Reads: m.Reads, Still: int64(m.Still),
 		Entries:  e.entries[:len(m.Entries)],
 		LastView: uint64(m.Last.View), LastSeq: uint64(m.Last.Seq),
 		MatchedView: uint64(m.Matched.View), MatchedSeq: uint64(m.Matched.Seq),
@@ -54,7 +54,7 @@ func encodeView(v *view.View) *peerpb.View {
 	if v == nil {
 		return nil
 	}
-	wire := &peerpb.View{Provisional: v.Provisional, Witnesses: v.Arbiters.Witnesses, Managers: v.Arbiters.Managers}
+	wire := &peerpb.View{Provisional: v.Provisional, Witnesses: v.Arbiters.Witnesses, Managers: v.Arbiters.Managers, LongestLease: int64(v.LongestLease)}
 	for _, m := range v.Members {
 		wire.Members = append(wire.Members, &peerpb.Member{Node: m.Node, Incarnation: uint64(m.Incarnation), Since: uint64(m.Since)})
 	}
@@ -75,7 +75,7 @@ func (d *decoder) decode(b []byte, m *chain.Message) error {
 	*m = chain.Message{
 		Kind: chain.Kind(w.Kind), Chain: view.ChainID(w.Chain), From: view.Incarnation(w.From), To: view.Incarnation(w.To),
 		View: view.Number(w.View),
-		ID:   w.Id, Asked: chain.Time(w.Asked), TimeOfDay: time.Duration(w.TimeOfDay), Reads: w.Reads, Still: chain.Time(w.Still),
+		ID:   w.Id, Asked: chain.Time(w.Asked), Lease: chain.Time(w.Lease), TimeOfDay: time.Duration(w.TimeOfDay), Reads: w.Reads, Still: chain.Time(w.Still),
 		Entries: m.Entries[:0],
 		Last:    position(w.LastView, w.LastSeq), Matched: position(w.MatchedView, w.MatchedSeq),
 		Mark: view.Seq(w.Mark), Commit: view.Seq(w.Commit), MaxBytes: int(w.MaxBytes),
@@ -107,7 +107,7 @@ func decodeView(wire *peerpb.View, id view.ChainID, number view.Number) (*view.V
 	if len(wire.Members) == 0 || len(wire.Members) > maxMembers {
 		return nil, errMalformed
 	}
-	v := &view.View{Chain: id, Number: number, Provisional: wire.Provisional}
+	v := &view.View{Chain: id, Number: number, Provisional: wire.Provisional, LongestLease: time.Duration(wire.LongestLease)}
 	v.Arbiters = view.Arbiters{Witnesses: slices.Clone(wire.Witnesses), Managers: slices.Clone(wire.Managers)}
 	for _, m := range wire.Members {
 		if v.Names(m.Node) {

@@ -158,8 +158,8 @@ func (c *draft) bound(a view.Arbiters) (witnesses, managers []string) {
 // no briefing while it is lost, and one that it gets afterwards has every bar that was stored by then.
 func (c *draft) longLost(name string) bool {
 	n := c.byName[name]
-	return c.barred() && n != nil && n.Lost &&
-		c.exceeds(c.leading, lostPromisesEnd) && c.passed(c.arbitration.declaredLost[name], lostPromisesEnd)
+	lostFor := min(c.leading, c.now.Sub(c.arbitration.declaredLost[name]))
+	return c.barred() && n != nil && n.Lost && lostFor >= lostPromisesEnd.of(c.settings.LongestLease())
 }
 
 // diagnoseBar is for a chain whose takeover waits for its arbiters.

@@ -22,6 +22,8 @@ type Change struct {
 	Settings *SettingsChange `json:"settings,omitempty"`
 	// Node replaces a node's record.
 	Node *NodeChange `json:"node,omitempty"`
+	// Forget removes the record of a node that is lost, and that no chain names (M8).
+	Forget string `json:"forget,omitempty"`
 	// Standing replaces what is held against a node.
 	Standing *StandingChange `json:"standing,omitempty"`
 	// Chain replaces the record whose Revision is one less (V1). Its History
@@ -62,11 +64,11 @@ type StandingChange struct {
 func (s *State) Apply(changes []Change) (*State, error) {
 	next := &State{Version: s.Version + 1, Settings: s.Settings, Nodes: s.Nodes, Chains: slices.Clone(s.Chains),
 		Standings: s.Standings, Timelines: s.Timelines, Forgotten: s.Forgotten}
-	if slices.ContainsFunc(changes, func(c Change) bool { return c.Node != nil }) {
+	if slices.ContainsFunc(changes, func(c Change) bool { return c.Node != nil || c.Forget != "" }) {
 		next.Nodes = make(map[string]Node, len(s.Nodes)+1)
 		maps.Copy(next.Nodes, s.Nodes)
 	}
-	if slices.ContainsFunc(changes, func(c Change) bool { return c.Standing != nil }) {
+	if slices.ContainsFunc(changes, func(c Change) bool { return c.Standing != nil || c.Forget != "" }) {
 		next.Standings = make(map[string]Standing, len(s.Standings)+1)
 		maps.Copy(next.Standings, s.Standings)
 	}
@@ -104,6 +106,12 @@ func (s *State) apply(c Change) error {
 			return fmt.Errorf("%w: node %s", ErrConflict, c.Node.To.Name)
 		}
 		s.Nodes[c.Node.To.Name] = c.Node.To
+	case c.Forget != "":
+		if !s.Nodes[c.Forget].Lost || s.checkUnneeded(c.Forget) != nil {
+			return fmt.Errorf("%w: node %s", ErrConflict, c.Forget)
+		}
+		delete(s.Nodes, c.Forget)
+		delete(s.Standings, c.Forget)
 	case c.Standing != nil:
 		s.Standings[c.Standing.Node] = c.Standing.To
 	case c.Chain != nil:

@@ -172,7 +172,7 @@ func (c *draft) keepsEnoughProven(keep group) bool {
 // issue makes the next view: the members kept, in their order, and then the newcomers (V2).
 // If that view has to wait for a bar (V7) it is not made, and a later round will ask for it again.
 func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
-	next := view.View{Chain: c.View.Chain, Number: c.View.Number + 1}
+	next := view.View{Chain: c.View.Chain, Number: c.View.Number + 1, LongestLease: c.settings.LongestLease()}
 	for _, m := range c.among(keep) {
 		next.Members = append(next.Members, m.Member)
 	}

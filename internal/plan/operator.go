@@ -79,6 +79,19 @@ func changeNode(s *State, name string, edit func(*Node)) ([]Change, error) {
 	return []Change{{Node: &NodeChange{From: from, To: to}}}, nil
 }
 
+// Configure returns the changes that give a cluster these settings.
+func Configure(s *State, to view.Settings) ([]Change, error) {
+	switch from := s.Settings; {
+	case !s.Initialized():
+		return nil, errUninitialized
+	case to.Chains != from.Chains || to.Replicas != from.Replicas || to.MinReplicas != from.MinReplicas:
+		return nil, errors.New("chains, replicas and min-replicas cannot be changed")
+	case to.Lease != from.Lease:
+		to.FormerLease = from.LongestLease()
+	}
+	return changeSettings(s, to), nil
+}
+
 func changeSettings(s *State, to view.Settings) []Change {
 	if to == s.Settings {
 		return nil

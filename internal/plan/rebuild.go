@@ -41,6 +41,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 				next.Settings.Cluster, r.Settings.Cluster)
 		}
 		// These never fall, even if the nodes' maps have forked.
+		next.Settings.FormerLease = max(next.Settings.FormerLease, r.Settings.LongestLease())
 		next.Settings.RequiredFormat = max(next.Settings.RequiredFormat, r.Settings.RequiredFormat)
 		for _, name := range r.Nodes {
 			expected[name] = true

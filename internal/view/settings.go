@@ -1,13 +1,14 @@
 package view
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
 )
 
-// Settings are fixed when a cluster is created. The lease's safety rests on
-// every process using the same ones, so only the manager hands them out.
+// Settings come from the manager alone. Chains, Replicas and MinReplicas are fixed when the cluster is created:
+// safety rests on every process using the same ones. The others may change, and processes hear of that at different times.
 type Settings struct {
 	Cluster  string    `json:"cluster"` // a random ID, so that no process joins the wrong cluster
 	Created  time.Time `json:"created"`
@@ -22,6 +23,8 @@ type Settings struct {
 	RequestRetention time.Duration `json:"request_retention"`
 	// NodeWait is the longest that a chain keeps a place for a node that is away (C6).
 	NodeWait time.Duration `json:"node_wait"`
+	// FormerLease is the longest that Lease has been before (L7).
+	FormerLease time.Duration `json:"former_lease,omitempty"`
 	// Format is the level that processes write. RequiredFormat is the one that they
 	// must know, and mark their folders with. It is higher only during an upgrade (U2).
 	Format         format.Level `json:"format"`
@@ -31,4 +34,17 @@ type Settings struct {
 // DefaultSettings returns everything but the cluster's identity and time of creation.
 func DefaultSettings() Settings {
 	return Settings{Chains: 400, Replicas: 5, MinReplicas: 1, Lease: time.Second, RequestRetention: 24 * time.Hour, NodeWait: 5 * time.Minute}
+}
+
+// LongestLease bounds every promise that has been given so far (L7).
+func (s Settings) LongestLease() time.Duration { return max(s.Lease, s.FormerLease) }
+
+// Flags returns what the operator has chosen, as the flags of `picket init`.
+func (s Settings) Flags() string {
+	shortChainWrites := "majority"
+	if s.ShortChainWrites {
+		shortChainWrites = "always"
+	}
+	return fmt.Sprintf("--chains %d --replicas %d --min-replicas %d --short-chain-writes %s --lease %v --request-retention %v --node-wait %v",
+		s.Chains, s.Replicas, s.MinReplicas, shortChainWrites, s.Lease, s.RequestRetention, s.NodeWait)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 type (
@@ -53,6 +54,8 @@ type View struct {
 	Provisional bool `json:"provisional,omitempty"`
 	// Arbiters keep the view readable while a few of its members are silent (L5).
 	Arbiters Arbiters `json:"arbiters,omitzero"`
+	// LongestLease is that of the settings when the view was issued. A member's own may be older (L7).
+	LongestLease time.Duration `json:"longest_lease,omitempty"`
 }
 
 // Index returns the place of that very incarnation, or -1.

@@ -81,15 +81,16 @@ func (n *node) askForBriefing() {
 }
 
 func (r *replica) AskArbiters(v *view.View, asked time.Duration) {
+	lease := r.logic.Settings().Lease
 	for _, who := range v.Arbiters.All() {
 		a := r.byName[who.Name]
 		r.call(a, func() func() {
-			if a.arbiter == nil || a.arbiter.Promise(a.time(), []view.Ref{v.Ref()}) == nil {
+			if a.arbiter == nil || a.arbiter.Promise(a.time(), lease, []view.Ref{v.Ref()}) == nil {
 				return nil
 			}
-			r.oracle.checkPromise(a, v.Number)
+			r.oracle.checkPromise(a, v.Number, lease)
 			return func() {
-				r.logic.ArbiterPromised(r.time(), who, asked)
+				r.logic.ArbiterPromised(r.time(), who, asked, lease)
 				r.inspect()
 				r.oracle.checkFenced(r)
 			}

@@ -33,6 +33,8 @@ const (
 	RecoveredAcrossViews
 	RecoveredWithoutLost
 	LostReturned
+	NodeForgotten
+	LeaseChanged
 	UnsyncedLost
 	OldDisk
 	EmptyDisk
@@ -102,6 +104,8 @@ var stateNames = [states]string{
 	RecoveredAcrossViews:     "... and waited for members of more than one view",
 	RecoveredWithoutLost:     "... without a node that was declared lost",
 	LostReturned:             "a lost node came back with its disk",
+	NodeForgotten:            "a lost node was forgotten",
+	LeaseChanged:             "the lease was changed",
 	UnsyncedLost:             "a crash dropped unsynced entries",
 	OldDisk:                  "a node came back on an old disk",
 	EmptyDisk:                "a node came back on an empty disk",

@@ -110,7 +110,7 @@ func (n *node) start() {
 	n.life++
 	n.process = process{up: true, started: n.time(), memory: n.disk.memory}
 	n.tick()
-	n.every(n.shape.settings.Lease/3, n.report)
+	n.after(n.upTo(n.leases(1)/3), n.keepReporting)
 	n.every(100*ms, n.readSomething)
 	n.every(250*ms, n.gossip)
 	n.askForBriefing()
@@ -196,6 +196,7 @@ func (n *node) onMap(m *view.Map, state *plan.State) {
 			r = n.startReplica(a.View.Chain)
 		}
 		if r != nil {
+			r.logic.Configure(m.Settings)
 			r.logic.Assign(n.time(), a)
 			r.inspect()
 		}
@@ -212,6 +213,15 @@ func (n *node) changed() {
 		n.reportDue = true
 		n.after(n.upTo(10*ms), n.report)
 	}
+}
+
+func (n *node) keepReporting() {
+	n.report()
+	lease := n.leases(1)
+	if n.latest != nil {
+		lease = n.latest.Settings.Lease
+	}
+	n.after(lease/3, n.keepReporting)
 }
 
 func (n *node) report() {

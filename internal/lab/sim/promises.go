@@ -41,12 +41,12 @@ func (w *world) forgetBars() {
 }
 
 // checkPromise and checkRelease are L6.
-func (o *oracle) checkPromise(a *node, number view.Number) {
+func (o *oracle) checkPromise(a *node, number view.Number, lease time.Duration) {
 	p := o.pledgeOf(a)
 	if number <= p.released {
 		o.fail(BarHolds, "%v promises for view %d of chain %d, after it released view %d", a, number, o.id, p.released)
 	}
-	p.heldUntil = o.now + o.leases(0.98) // L less 1/32, on the slowest clock
+	p.heldUntil = max(p.heldUntil, o.now+lease*98/100) // L less 1/32, on the slowest clock
 }
 
 func (o *oracle) checkRelease(a *node, number view.Number) {

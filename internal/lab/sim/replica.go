@@ -35,9 +35,9 @@ func (n *node) startReplica(id view.ChainID) *replica {
 	s := n.disk.chains[id]
 	r := &replica{node: n, oracle: n.chains[id], log: slices.Clone(s.entries), executed: map[*byte]*attempt{}}
 	r.logic = chain.New(chain.Config{
-		Chain: id, Node: n.info.Name, Settings: n.shape.settings, Standstill: n.shape.standstill, Started: n.started,
+		Chain: id, Node: n.info.Name, Settings: n.latest.Settings, Standstill: n.shape.standstill, Started: n.started,
 		Applied: positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
-		Duties: func() []chain.Duty { return duty.All(n.shape.settings, new(duty.Pacer)) },
+		Duties: func() []chain.Duty { return duty.All(r.logic.Settings, new(duty.Pacer)) },
 	}, r)
 	n.replicas, r.oracle.replicas = append(n.replicas, r), append(r.oracle.replicas, r)
 	n.changed()

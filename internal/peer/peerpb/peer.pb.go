@@ -52,6 +52,7 @@ type Message struct {
 	Still         int64                  `protobuf:"varint,21,opt,name=still,proto3" json:"still,omitempty"`
 	NearlyFull    bool                   `protobuf:"varint,22,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	MaxBytes      uint32                 `protobuf:"varint,23,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Lease         int64                  `protobuf:"varint,24,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +248,13 @@ func (x *Message) GetMaxBytes() uint32 {
 	return 0
 }
 
+func (x *Message) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	View          uint64                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -330,6 +338,7 @@ type View struct {
 	Provisional   bool                   `protobuf:"varint,2,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	Witnesses     []string               `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Managers      []string               `protobuf:"bytes,4,rep,name=managers,proto3" json:"managers,omitempty"`
+	LongestLease  int64                  `protobuf:"varint,5,opt,name=longest_lease,json=longestLease,proto3" json:"longest_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +399,13 @@ func (x *View) GetManagers() []string {
 		return x.Managers
 	}
 	return nil
+}
+
+func (x *View) GetLongestLease() int64 {
+	if x != nil {
+		return x.LongestLease
+	}
+	return 0
 }
 
 type Member struct {
@@ -456,7 +472,7 @@ var File_internal_peer_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\xf1\x04\n" +
+	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\x87\x05\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -483,18 +499,20 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\x05still\x18\x15 \x01(\x03R\x05still\x12\x1f\n" +
 	"\vnearly_full\x18\x16 \x01(\bR\n" +
 	"nearlyFull\x12\x1b\n" +
-	"\tmax_bytes\x18\x17 \x01(\rR\bmaxBytes\"x\n" +
+	"\tmax_bytes\x18\x17 \x01(\rR\bmaxBytes\x12\x14\n" +
+	"\x05lease\x18\x18 \x01(\x03R\x05lease\"x\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tprev_view\x18\x03 \x01(\x04R\bprevView\x12\x18\n" +
 	"\aeffects\x18\x04 \x01(\fR\aeffects\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\x91\x01\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\xb6\x01\n" +
 	"\x04View\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.picket.peer.MemberR\amembers\x12 \n" +
 	"\vprovisional\x18\x02 \x01(\bR\vprovisional\x12\x1c\n" +
 	"\twitnesses\x18\x03 \x03(\tR\twitnesses\x12\x1a\n" +
-	"\bmanagers\x18\x04 \x03(\tR\bmanagers\"T\n" +
+	"\bmanagers\x18\x04 \x03(\tR\bmanagers\x12#\n" +
+	"\rlongest_lease\x18\x05 \x01(\x03R\flongestLease\"T\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +

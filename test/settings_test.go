@@ -1,0 +1,87 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Each change runs under traffic that may lose no request.
+func TestSettingsChangeAndANodeIsForgotten(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 4, Settings: view.Settings{Replicas: 3}})
+	ledger := newLedger(t, c)
+	refused := func(saying string, args ...string) {
+		t.Helper()
+		expectRefusal(t, saying, append(args, "--managers", managers(c))...)
+	}
+	refused("old quorum", "settings", "--replicas", "4")
+	refused("at most", "settings", "--lease", "1h")
+	refused("at least", "settings", "--lease", "1ms")
+
+	// A node that is frozen for longer than either lease must not answer from its old state when it wakes.
+	ledger.during(func() {
+		node := c.Nodes()[1]
+		picket(t, c, "settings", "--lease", "3s")
+		awaitWhole(t, c)
+		node.Pause()
+		if out := picket(t, c, "settings", "--lease", "1500ms", "--short-chain-writes", "always", "--node-wait", "1m"); !strings.Contains(out, "always --lease 1.5s --request-retention 24h0m0s --node-wait 1m0s") {
+			t.Errorf("the settings are %s", out)
+		}
+		awaitRemoval(t, c, node)
+		node.Resume()
+		awaitWhole(t, c)
+	})
+	ledger.check()
+
+	gone := c.Nodes()[0]
+	listed := func(s *control.Status) bool {
+		return slices.ContainsFunc(s.Nodes, func(n control.NodeStatus) bool { return n.Name == gone.Name })
+	}
+	ledger.during(func() {
+		refused("still reporting", "node", "forget", gone.Name)
+		gone.Kill()
+		awaitRemoval(t, c, gone)
+		refused("may yet return", "node", "forget", gone.Name)
+		picket(t, c, "node", "lost", gone.Name)
+		picket(t, c, "node", "forget", gone.Name)
+		await(t, c, "all is well without it", func(s *control.Status) bool { return len(s.Problems) == 0 && !listed(s) })
+
+		must(t, gone.Start()) // against the operator's word, on its old disk
+		await(t, c, "it is back as a new node", func(s *control.Status) bool { return s.Whole() && replicasOn(s, gone) > 0 })
+	})
+	ledger.check()
+}
+
+func TestAShorterRetentionReachesARunningHead(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 1, Settings: view.Settings{Replicas: 1, Chains: 1, RequestRetention: 10 * time.Minute}})
+	store := dial(t, c)
+	// Each ID is a second inside the first retention, so only a horizon that gains on the clock refuses it.
+	commit := func(ctx context.Context, age time.Duration) error {
+		id, err := uuid.NewV7()
+		must(t, err)
+		millis := time.Now().Add(-age).UnixMilli()
+		_, err = store.Commit(ctx, client.NewTxnWithID(fmt.Sprintf("%08x-%04x%s", millis>>16, millis&0xffff, id.String()[13:])).IncrBy("coins", 1))
+		return err
+	}
+	picket(t, c, "settings", "--request-retention", "1s")
+	eventually(t, func(ctx context.Context) error {
+		if err := commit(ctx, 10*time.Minute-time.Second); !errors.Is(err, client.ErrIDExpired) {
+			return fmt.Errorf("an ID of nearly ten minutes ago got %v", err)
+		}
+		return nil
+	})
+}
