@@ -2,7 +2,7 @@
 
 **Decision.** A chain that has lost one member of five keeps its place for as long as copying all of that node's replicas would take, up to five
 minutes (C6). The node then fetches what it missed from the others' logs, or from their change feeds where the logs do not reach back.
-Heads and tails are evened out afterwards, four chains at a time, once no node has come or gone for half a minute.
+Heads and tails are evened out afterwards, two chains at a time, once no node has come or gone for half a minute.
 
 ## The problem
 
@@ -43,13 +43,17 @@ The price is that a node with `--feed-retention 0`, or a small `--feed-size`, ha
 
 ## Measured, on the planner's idealized nodes
 
-| 400 chains | Before | After |
-|---|--:|--:|
-| Views while six nodes are each away for 10 s | not run | 4,000: each replica leaves once and joins once |
-| Views to even out heads and tails after that | | 831, at about 15 a second |
-| Evening out after one restart among five nodes | 564 views within 12 s | 571 within 50 s |
+| 400 chains | Views |
+|---|--:|
+| Six nodes are each away for 10 s | 4,000: each replica leaves once and joins once |
+| Evening out heads and tails after that | about 830, at 15 a second |
+
+We first slowed the evening out for every cluster. The drill of the moment waits for rest before each scene, and at 128 chains those waits grew to 20 or 30 s.
+So the slow pace now begins at the size where waiting does.
 
 ## What it costs
+
+Chains that lack one member of a dead node are repaired later. In the `repair` drill they waited 24 s for their first copy, and those that lacked two 5 s.
 
 A member can only join at the end (V2). So when every node has restarted, the first to do so heads all of its chains and the last is their tail:
 333 of 400 on six nodes, until the half minute of calm has passed. Evening out between restarts would avoid that, at about 570 more views for each.

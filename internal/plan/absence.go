@@ -86,14 +86,19 @@ func (c *draft) hasLearner(n *node) bool {
 	return slices.ContainsFunc(c.Learners, func(l Learner) bool { return l.Node == n.Name })
 }
 
-// steady reports whether nodes have stopped coming and going. While they are restarted in turn, each would
-// undo the evening out of heads and tails that followed the last. Like the wait, this is short for small replicas.
-func (p *planner) steady() bool {
+// mayRearrange returns how many chains may change their order at a time. That is none until nodes have stopped
+// coming and going: while they are restarted in turn, each would undo the evening out that followed the last.
+func (p *planner) mayRearrange() int {
 	var calm time.Duration
 	for _, n := range p.nodes {
 		calm = max(calm, min(n.copyTime, steadyAfter.of(p.settings.Lease)))
 	}
-	return !slices.ContainsFunc(p.chains, func(c *draft) bool {
-		return c.waits() || p.now.Sub(p.local(later(c.Vacated, c.Restored))) < calm
-	})
+	unsteady := func(c *draft) bool { return c.waits() || p.now.Sub(p.local(later(c.Vacated, c.Restored))) < calm }
+	switch {
+	case !p.exceeds(calm, grace):
+		return maxRearranging
+	case slices.ContainsFunc(p.chains, unsteady):
+		return 0
+	}
+	return slowRearranging
 }

@@ -139,16 +139,14 @@ func (p *planner) rearrange() {
 			busy++
 		}
 	}
-	if !p.steady() {
-		return
-	}
+	limit := p.mayRearrange()
 	for _, c := range p.chains {
-		if busy < maxRearranging && c.Heir == "" && c.quiet() && c.chooseHeir() {
+		if busy < limit && c.Heir == "" && c.quiet() && c.chooseHeir() {
 			busy, heirs = busy+1, heirs+1
 		}
 	}
 	for _, c := range p.chains {
-		if busy < maxRearranging && heirs == 0 && c.quiet() && c.moveTail() {
+		if busy < limit && heirs == 0 && c.quiet() && c.moveTail() {
 			busy++
 		}
 	}

@@ -62,7 +62,7 @@ const (
 	// And only once no chain has lost or regained a member for this long, or less if replicas are small.
 	steadyAfter leases = 30
 	// A change of view counts against maxRearranging for this long.
-	settleFor leases = 0.5
+	settleFor leases = 0.25
 	// A finished copy widens its node's window for this long.
 	creditFor leases = 2
 )
@@ -86,6 +86,8 @@ const (
 	maxRepairWindow = 64
 	maxMoveWindow   = 16
 
-	// maxRearranging bounds the chains that change their order at one time.
-	maxRearranging = 4
+	// maxRearranging bounds the chains that change their order at one time. Each holds up its
+	// writes for a moment, so a cluster with enough data for its nodes to be waited for goes slowly.
+	maxRearranging  = 16
+	slowRearranging = 2
 )
