@@ -1,5 +1,5 @@
 // Package plan decides which nodes hold which chain: placement, failover, repair
-// and balance (rules V1, V2, V6, V7, C1 to C6, M1, M2 and M4 to M7).
+// and balance (rules V1, V2, V6, V7, C1 to C6, M1, M2 and M4 to M8).
 //
 // It does no I/O, reads no clock and draws nothing at random. The managers
 // replicate a [State]; their leader collects [Observations], asks [Next] for
