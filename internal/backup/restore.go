@@ -92,6 +92,10 @@ func Restore(ctx context.Context, options Options, dir string) (*Restored, error
 		return nil, unchanged(fmt.Errorf("the backup has %d chains and the cluster has %d; create a cluster with `picket init --chains %[1]d`",
 			len(m.Chains), c.settings.Chains))
 	}
+	if m.Settings.RequiredFormat > c.settings.Format {
+		return nil, unchanged(fmt.Errorf("the backup may have data of format %d, and the cluster uses format %d; run `picket upgrade` on a release that knows it",
+			m.Settings.RequiredFormat, c.settings.Format))
+	}
 	backup, total := m.ID(), m.Bytes()
 	earlier, err := c.tellHeads(ctx, "checking the cluster", actInspect, backup)
 	if err == nil && earlier == len(m.Chains) {

@@ -1,10 +1,13 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func startABC(t *testing.T) *world {
@@ -41,5 +44,19 @@ func TestAMemberKnowsWhenItsHeadFellSilent(t *testing.T) {
 	w.issue([]string{"b", "c"})
 	if _, lost := b.Gate().HeadLost(); lost {
 		t.Error("the new head takes itself for silent")
+	}
+}
+
+func TestAStartedReplicaWaitsOutTheLongestLeaseOfItsView(t *testing.T) { // L7
+	w := startABC(t)
+	d := w.node("d") // Its settings have a lease of one second.
+	next := view.View{Number: w.node("a").View().Number + 1, LongestLease: 3 * time.Second}
+	next.Members = append(slices.Clone(w.node("a").View().Members), view.Member{Node: "d", Incarnation: d.Report(w.now).Incarnation, Since: next.Number})
+	w.node("a").Assign(w.now, &view.Assignment{View: next})
+	for _, opened := range []bool{false, true} {
+		w.wait(2 * time.Second)
+		if got := d.Report(w.now).Opened == next.Number; got != opened {
+			t.Errorf("at %v, the view has opened: %v", w.now, got)
+		}
 	}
 }

@@ -1,8 +1,6 @@
 package drill
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -36,19 +34,7 @@ func TestDrillsCatchBrokenLeases(t *testing.T) {
 
 // buildMutant returns the path of a picket-lab with one replacement in a file under internal/.
 func buildMutant(t *testing.T, file, from, to string) string {
-	dir := t.TempDir()
-	original, err := filepath.Abs(filepath.Join("..", "..", file))
-	clustertest.Must(t, err)
-	source, err := os.ReadFile(original)
-	clustertest.Must(t, err)
-	if n := strings.Count(string(source), from); n != 1 {
-		t.Fatalf("%s has %q %d times; make this mutant break the rule as it is now written", file, from, n)
-	}
-	edited, overlay, lab := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "picket-lab")
-	clustertest.Must(t, os.WriteFile(edited, []byte(strings.Replace(string(source), from, to, 1)), 0o644))
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
-	clustertest.Must(t, err)
-	clustertest.Must(t, os.WriteFile(overlay, replace, 0o644))
+	overlay, lab := clustertest.Overlay(t, clustertest.Edit{File: file, From: from, To: to}), filepath.Join(t.TempDir(), "picket-lab")
 	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", lab, "github.com/tallow-arcade/picket/cmd/picket-lab")
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)

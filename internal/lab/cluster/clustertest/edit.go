@@ -16,6 +16,14 @@ type Edit struct{ File, From, To string }
 // EditedBinary is like Binary, but the compiler reads edited copies of some files.
 func EditedBinary(t testing.TB, edits []Edit) string {
 	t.Helper()
+	path, err := build(t.TempDir(), "picket", "-overlay", Overlay(t, edits...))
+	Must(t, err)
+	return path
+}
+
+// Overlay returns the file with which the go command's -overlay makes these edits.
+func Overlay(t testing.TB, edits ...Edit) string {
+	t.Helper()
 	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
 	Must(t, err)
 	dir, replace := t.TempDir(), map[string]string{}
@@ -32,7 +40,5 @@ func EditedBinary(t testing.TB, edits []Edit) string {
 	overlay, err := json.Marshal(map[string]any{"Replace": replace})
 	Must(t, err)
 	Must(t, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
-	path, err := build(dir, "picket", "-overlay", filepath.Join(dir, "overlay.json"))
-	Must(t, err)
-	return path
+	return filepath.Join(dir, "overlay.json")
 }
