@@ -45,7 +45,7 @@ func TestSecurity(t *testing.T) {
 		for _, door := range []struct{ name, addr, knock, answer string }{
 			{"the peer port", view.PeerPort.At(node.Addr), greeting(transport.Witness) + `{"witness":"` + node.Name + "\"}\n", `{"term"`},
 			{"the reports", manager.Addr, post(control.SessionPath, ""), "HTTP/1.1 101"},
-			{"the notes", manager.Addr, post(control.NotesPath, `{"manager":"m2","addr":"`+c.Managers()[1].Addr+`"}`), "HTTP/1.1 200"},
+			{"the notes", manager.Addr, post(control.NotesPath, fmt.Sprintf(`{"manager":"m2","addr":%q,"knows":{"newest":%d}}`, c.Managers()[1].Addr, format.Known.Newest)), "HTTP/1.1 200"},
 			// Three empty RequestVotes, enough to fill a TLS header. Any answer will do.
 			{"Raft", view.RaftPort.At(manager.Addr), strings.Repeat("\x01\x80", 3), ""},
 		} {
