@@ -35,7 +35,9 @@ Both sides of a promise used to take its length from their own settings. If thos
 The longest lease never falls. Letting it would need proof that no process still asks for the old length, which is the agreement that this design avoids.
 So a restart waits 3 s for good after a lease of 3 s, and `picket settings` refuses more than 10 s.
 
-MUTANTS
+**Measured.** The simulator's operator changes the lease amid all the faults. It catches three mutants: a giver that goes by its own lease, which is the old code (seed 116, a stale read),
+a short promise that ends a long one (seed 236), and an arbiter that starts from the present lease (seed 692). The replica's start-up wait has only a unit test,
+and the longer wait for a lost witness has no check aimed at it.
 
 ## Replicas
 
