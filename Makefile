@@ -9,7 +9,7 @@ build:
 	go build -trimpath -o bin/ ./cmd/...
 
 # These tests of real processes take 15 s to a minute each, and are left to `make test-long`.
-LONG := UpgradeAndRollBack RandomDamageOnEveryReplica AScrubMendsColdData OneBadBitOnEachNode FeedDrill AnErasedPlayerLeavesBackupsAndDisks ExamplesRetryRightly HotKey BackupThatPausesTransfersConservesCoins CatchUp LostWritesFailADrill DrillsCatchBrokenLeases ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
+LONG := UpgradeAndRollBack RandomDamageOnEveryReplica AScrubMendsColdData OneBadBitOnEachNode FeedDrill AnErasedPlayerLeavesBackupsAndDisks ExamplesRetryRightly HotKey EveryCutIsOneInstant RestoreOnePlayer RestoreALostChain BackupToS3 CatchUp LostWritesFailADrill DrillsCatchBrokenLeases ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
 	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost NodeReturns SpareReplacesALostNode Security Dev DevExplainsAnUnfinishedRestore \
 	ManagersOnOldDisksLoseNoWrite NeitherOfTwoHistoriesTakesWrites GivingUpACopyEndsTheHalt ALeaderThatIsCutOffFromTheNodesHandsOver \
 	RealPacketLoss TwoEmptyManagersAndOneThatWasAwayLoseNoWrite NodesStopManagersThatNoWitnessCould ClientsCannotTakeANodesMemory \
@@ -25,7 +25,7 @@ test: lint tools
 	$(GO_TEST) -skip $(LONG_PATTERN) ./...
 	go -C compare test ./...
 
-test-long: tools
+test-long: tools bin/versitygw
 	$(GO_TEST) -run $(LONG_PATTERN) ./...
 	$(GO_TEST) ./internal/store -run 'AgainstModel|ConcurrentUse' -rapid.checks 100 -histories 3
 	go test -tags invariants ./internal/store -run RandomDamage -damage-runs 6
@@ -68,6 +68,10 @@ tools:
 test/clients/node_modules: test/clients/package-lock.json
 	cd test/clients && npm ci --no-audit --no-fund --ignore-scripts
 	touch $@
+
+# A real S3 server, for the test of backups. It is in no go.mod.
+bin/versitygw:
+	GOBIN=$(CURDIR)/bin go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 
 clean:
 	rm -rf bin test/clients/node_modules

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallow-arcade/picket/client"
@@ -22,9 +23,15 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+var backupFiles, _ = zstd.NewReader(nil)
+
 func filesWith(dir, text string) (paths []string) {
 	filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
-		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(text)) {
+		data, _ := os.ReadFile(path)
+		if plain, err := backupFiles.DecodeAll(data, nil); err == nil {
+			data = plain
+		}
+		if bytes.Contains(data, []byte(text)) {
 			paths = append(paths, path)
 		}
 		return nil
@@ -105,6 +112,10 @@ func TestAnErasedPlayerLeavesBackupsAndDisks(t *testing.T) {
 		must(t, err)
 	}
 
+	earlier := t.TempDir()
+	if picket(t, c, "backup", earlier); len(filesWith(earlier, secret)) == 0 {
+		t.Fatal("the test cannot see into a backup")
+	}
 	if keys, err := store.EraseTag(ctx, "{p:1}"); keys != 4 || err != nil {
 		t.Fatalf("it erased %d keys: %v", keys, err)
 	}

@@ -3,45 +3,99 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"strings"
 	"time"
+
+	"filippo.io/age"
 
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/cli"
 )
 
-type backupCommand struct {
+// copyFlags are shared by backup and archive.
+type copyFlags struct {
 	adminFlags
-	Folder         string       `arg:"" type:"path" help:"A new folder for the backup."`
-	Rate           cli.ByteSize `default:"200MiB" help:"The most to copy in a second, from all nodes together."`
-	Parallel       int          `default:"4" help:"Chains to copy at a time."`
-	Partial        bool         `xor:"whole" help:"Leave out any chain that cannot be read, rather than fail. The exit code is then 3."`
-	PauseTransfers bool         `xor:"whole" help:"Keep transfers pending until the backup is done. Without this, it may hold one half of a transfer that runs meanwhile."`
+	Location  string        `arg:"" help:"A folder, or s3://bucket/prefix."`
+	EncryptTo []string      `placeholder:"KEY" help:"Encrypt to these public keys from age-keygen, separated by commas."`
+	Rate      cli.ByteSize  `default:"200MiB" help:"The most to copy in a second, from all nodes together."`
+	Parallel  int           `default:"4" help:"Chains to copy at a time."`
+	Hold      time.Duration `default:"50ms" help:"The longest that writes may be held for a cut. One that takes longer is given up, and tried again."`
+}
+
+func (f copyFlags) run(work func(backup.Options) (*backup.Manifest, error)) (*backup.Manifest, error) {
+	return withBars(f.adminFlags, f.Parallel, f.Rate, func(o backup.Options) (_ *backup.Manifest, err error) {
+		if o.Hold = f.Hold; len(f.EncryptTo) > 0 {
+			if o.Recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(f.EncryptTo, "\n"))); err != nil {
+				return nil, fmt.Errorf("--encrypt-to: %w", err)
+			}
+		}
+		return work(o)
+	})
+}
+
+type backupCommand struct {
+	copyFlags
+	Partial bool `help:"Leave out any chain that cannot be read, and do without a cut if none can be had, rather than fail. The exit code is then 3."`
 }
 
 func (c *backupCommand) Help() string {
-	return "Each chain is copied at one commit point, with its request IDs and every write " +
-		"that was acknowledged before this command began. The cluster serves meanwhile."
+	return "The location must be new or empty. The backup is the whole cluster at one instant, with its request IDs. The cluster serves meanwhile."
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	m, err := withBars(c.adminFlags, c.Parallel, c.Rate, func(o backup.Options) (*backup.Manifest, error) {
-		o.Partial, o.PauseTransfers = c.Partial, c.PauseTransfers
-		return backup.Take(ctx, o, c.Folder)
+	m, err := c.run(func(o backup.Options) (*backup.Manifest, error) {
+		o.Partial = c.Partial
+		return backup.Take(ctx, o, c.Location)
 	})
 	if err != nil {
 		return err
 	}
-	return describeBackup(c.Folder+" holds", m)
+	if err := describeBackup(c.Location+" holds", m); err != nil || !m.CutAt.IsZero() {
+		return err
+	}
+	return exitPartial
 }
+
+type archiveCommand struct {
+	copyFlags
+	Every time.Duration `default:"30s" help:"The time between cuts, which are the instants that can be restored."`
+}
+
+func (c *archiveCommand) Help() string {
+	return "It takes a backup if the location has none, and then adds every change to it until it is stopped. Started again, it goes on from its last cut."
+}
+
+func (c *archiveCommand) Run(ctx context.Context) error {
+	_, err := c.run(func(o backup.Options) (*backup.Manifest, error) {
+		return nil, backup.Archive(ctx, o, c.Location, backup.Archiving{
+			Every: c.Every,
+			Began: func(m *backup.Manifest) { describeBackup("going on from", m) },
+			Added: func(cut backup.Cut) {
+				fmt.Printf("cut at %s: %.1f MB more\n", instant(cut.At), float64(cut.Stored())/1e6)
+			},
+			Missed: func(err error) { fmt.Fprintf(os.Stderr, "no cut at %s: %v\n", instant(time.Now()), err) },
+		})
+	})
+	return err
+}
+
+// instant is exact enough to be given back as --to.
+func instant(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
 
 // describeBackup prints what a backup holds. Of a partial one it prints what it lacks too, and returns exitPartial.
 func describeBackup(lead string, m *backup.Manifest) error {
-	megabytes, began, missing := float64(m.Bytes())/1e6, m.Began.UTC().Format(time.RFC3339), m.Missing()
+	plain, stored := m.Bytes()
+	content := fmt.Sprintf("%.1f MB stored in %.1f MB, as of the cut at %s", float64(plain)/1e6, float64(stored)/1e6, instant(m.CutAt))
+	if m.CutAt.IsZero() {
+		content = fmt.Sprintf("%.1f MB, with every write acknowledged before %s, but NOT OF ONE INSTANT", float64(plain)/1e6, instant(m.Began))
+	}
+	missing := m.Missing()
 	if len(missing) == 0 {
-		fmt.Printf("%s backup %s: %d chains, %.1f MB, with every write acknowledged before %s\n", lead, m.ID(), len(m.Chains), megabytes, began)
+		fmt.Printf("%s backup %s: %d chains, %s\n", lead, m.ID(), len(m.Chains), content)
 		return nil
 	}
-	fmt.Printf("%s PARTIAL backup %s: only %d of %d chains, %.1f MB, begun at %s\n", lead, m.ID(), len(m.Chains)-len(missing), len(m.Chains), megabytes, began)
+	fmt.Printf("%s PARTIAL backup %s: only %d of %d chains, %s\n", lead, m.ID(), len(m.Chains)-len(missing), len(m.Chains), content)
 	for _, id := range missing {
 		first, last := id.Slots(len(m.Chains))
 		fmt.Printf("  It lacks chain %d (slots %d-%d): %s\n", id, first, last, m.Chains[id].Missing)

@@ -1,40 +1,54 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"time"
+
+	"filippo.io/age"
 
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/cli"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 type restoreCommand struct {
-	Folder   string       `arg:"" type:"path" help:"The backup's folder."`
-	Managers []string     `placeholder:"HOST:PORT" help:"The new cluster's managers, separated by commas."`
-	Check    bool         `help:"Only check that the backup is whole and sound. This needs no cluster."`
-	Certs    string       `placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
-	Rate     cli.ByteSize `default:"200MiB" help:"The most to send in a second. Every replica writes it."`
-	Parallel int          `default:"4" help:"Chains to fill at a time."`
-	Partial  bool         `help:"Accept a partial backup, and leave the chains that it lacks empty. The exit code is then 3."`
+	Location string        `arg:"" help:"The backup's folder, or s3://bucket/prefix."`
+	Managers []string      `placeholder:"HOST:PORT" help:"The cluster's managers, separated by commas."`
+	To       time.Time     `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
+	Tag      string        `xor:"part" placeholder:"{TAG}" help:"Put back only this hash tag's keys, in a running cluster."`
+	Chain    *view.ChainID `xor:"part" placeholder:"N" help:"Bring back only this chain, which has lost all its disks, in a running cluster."`
+	Check    bool          `help:"Only check that the backup is whole and sound, which needs no cluster. With --tag or --chain, only list the transfers that cross the cut."`
+	Identity string        `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted backup."`
+	Certs    string        `placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
+	Rate     cli.ByteSize  `default:"200MiB" help:"The most to send in a second. Every replica writes it."`
+	Parallel int           `default:"4" help:"Chains to fill at a time."`
+	Partial  bool          `help:"Accept a partial backup, and leave the chains that it lacks empty. With --tag or --chain, accept an incomplete list of transfers. The exit code is then 3."`
 }
 
 func (c *restoreCommand) Help() string {
-	return "The cluster must be empty, and have as many chains as the backup. A chain refuses clients " +
+	return "Without --tag or --chain, the cluster must be empty, and have as many chains as the backup. A chain refuses clients " +
 		"until all of it is there. If this command is interrupted, run it again: it carries on."
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	if c.Check {
-		return c.check(ctx)
+	part := c.Tag != "" || c.Chain != nil
+	switch {
+	case c.Check && !part:
+		m, err := withBackup(c, func(o backup.Options) (*backup.Manifest, error) { return backup.Check(ctx, o, c.Location) })
+		if err != nil {
+			return err
+		}
+		return describeBackup("sound:", m)
+	case len(c.Managers) == 0:
+		return errors.New("give the cluster's --managers, or --check to read the backup alone")
+	case part:
+		return c.restorePart(ctx)
 	}
-	if len(c.Managers) == 0 {
-		return errors.New("give the new cluster's --managers, or --check to read the backup alone")
-	}
-	restored, err := withBars(adminFlags{Managers: c.Managers, Certs: c.Certs}, c.Parallel, c.Rate, func(o backup.Options) (*backup.Restored, error) {
-		o.Partial = c.Partial
-		return backup.Restore(ctx, o, c.Folder)
-	})
+	restored, err := withBackup(c, func(o backup.Options) (*backup.Restored, error) { return backup.Restore(ctx, o, c.Location) })
 	if err != nil {
 		return err
 	}
@@ -44,12 +58,55 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	return describeBackup("restored", restored.Manifest)
 }
 
-func (c *restoreCommand) check(ctx context.Context) error {
-	m, err := withBars(adminFlags{}, c.Parallel, 0, func(o backup.Options) (*backup.Manifest, error) {
-		return backup.Check(ctx, o, c.Folder)
+func withBackup[Result any](c *restoreCommand, run func(backup.Options) (Result, error)) (Result, error) {
+	return withBars(adminFlags{Managers: c.Managers, Certs: c.Certs}, c.Parallel, c.Rate, func(o backup.Options) (none Result, _ error) {
+		o.Partial, o.To, o.DryRun = c.Partial, c.To, c.Check
+		if c.Identity != "" {
+			keys, err := os.ReadFile(c.Identity)
+			if err == nil {
+				o.Identities, err = age.ParseIdentities(bytes.NewReader(keys))
+			}
+			if err != nil {
+				return none, fmt.Errorf("--identity: %w", err)
+			}
+		}
+		return run(o)
+	})
+}
+
+func (c *restoreCommand) restorePart(ctx context.Context) error {
+	m, err := withBackup(c, func(o backup.Options) (*backup.Mended, error) {
+		if c.Chain != nil {
+			return backup.RestoreChain(ctx, o, c.Location, *c.Chain)
+		}
+		return backup.RestoreTag(ctx, o, c.Location, c.Tag)
 	})
 	if err != nil {
 		return err
 	}
-	return describeBackup("sound:", m)
+	did, at := "restored", m.CutAt
+	if c.Check {
+		did = "would restore"
+	}
+	if at.IsZero() {
+		at = m.Began
+	}
+	if c.Chain != nil {
+		fmt.Printf("%s chain %d as of %s. Its later writes are lost, erasures included; start a new archive now\n", did, *c.Chain, instant(at))
+	} else {
+		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(at))
+	}
+	fmt.Printf("%d transfers cross the cut. Of each, one half is undone and the other stands (docs/backup.md)\n", len(m.Crossings))
+	for _, t := range m.Crossings {
+		if t.Steps != "" {
+			fmt.Printf("  %q: its %s half is undone; its steps are %s\n", t.ID, t.Undone, t.Steps)
+		} else {
+			fmt.Printf("  %q: its %s half is undone; its away half changed %q\n", t.ID, t.Undone, t.Keys)
+		}
+	}
+	if m.Unlisted != nil {
+		fmt.Printf("That list is INCOMPLETE: %v\n", m.Unlisted)
+		return exitPartial
+	}
+	return nil
 }

@@ -9,11 +9,13 @@ import (
 
 // audited names the requests that begin an operator's action. The steps that follow them, and mere questions, would flood the log.
 var audited = map[action]string{
-	actSnapshot: "backup",
-	actPause:    "pause-transfers",
-	actSeal:     "restore",
-	actDigest:   "verify",
-	actPurge:    "purge",
+	actSnapshot:   "backup",
+	actHold:       "cut",
+	actSeed:       "restore-chain",
+	actRestoreTag: "restore-tag",
+	actSeal:       "restore",
+	actDigest:     "verify",
+	actPurge:      "purge",
 }
 
 // audit logs who asked. A scrub is the cluster's own doing.

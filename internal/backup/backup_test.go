@@ -138,7 +138,7 @@ func refusesBadBackups(t *testing.T, s *shop, good string) {
 		{last, "no such file", nil},
 		{"manifest.json", "never finished", nil},
 		{"manifest.json", "damaged", func(b []byte) []byte { return b[:len(b)/2] }},
-		{"manifest.json", "version 3", func(b []byte) []byte { return bytes.Replace(b, []byte(`"version": 2`), []byte(`"version": 3`), 1) }},
+		{"manifest.json", "version 4", func(b []byte) []byte { return bytes.Replace(b, []byte(`"version":3`), []byte(`"version":4`), 1) }},
 	} {
 		dir := t.TempDir()
 		must(t, os.CopyFS(dir, os.DirFS(good)))
@@ -218,7 +218,7 @@ func TestRestoreOwnsUpToChainsThatItLeftAlone(t *testing.T) {
 	options, restored := s.options(), int64(0)
 	options.Progress = func(p backup.Progress) {
 		if p.Stage == "restoring" {
-			if restored += p.Done; restored == m.Chains[0].Bytes {
+			if restored += p.Done; restored == m.Chains[0].Size() {
 				interrupt()
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -29,9 +30,17 @@ type Options struct {
 	// BytesPerSecond limits a backup or a restore as a whole; 0 for no limit.
 	BytesPerSecond int64
 	// Partial lets a backup leave out the chains that it cannot read, and a restore take such a backup.
+	// It lets the restore of one chain or tag go on if not all transfers can be listed.
 	Partial bool
-	// PauseTransfers keeps transfers pending while a backup is taken, so that it has none by halves.
-	PauseTransfers bool
+	// Hold is the longest that a head holds its writes for a cut; 0 for DefaultHold.
+	Hold time.Duration
+	// Recipients are whom a backup is encrypted to, if any, and Identities are what opens it.
+	Recipients []age.Recipient
+	Identities []age.Identity
+	// To has a restore use the last cut before that time, and not the newest.
+	To time.Time
+	// DryRun has the restore of one chain or tag change nothing.
+	DryRun bool
 	// Progress, if set, is called from many goroutines.
 	Progress func(Progress)
 }
@@ -135,11 +144,19 @@ func (c *cluster) stage(ctx context.Context, name string, work func(context.Cont
 
 // retry calls try with the chain's newest members, head first, until it succeeds or fails for good.
 func (c *cluster) retry(ctx context.Context, id view.ChainID, try func(members []string, attempt int) error) error {
-	for attempt, pause := 0, firstPause; ; attempt, pause = attempt+1, min(2*pause, maxPause) {
-		err := errors.New("it has no members")
-		if members := c.status.Load().Chains[id].Members; len(members) > 0 {
-			err = try(members, attempt)
+	return c.persist(ctx, func(attempt int) error {
+		members := c.status.Load().Chains[id].Members
+		if len(members) == 0 {
+			return errors.New("it has no members")
 		}
+		return try(members, attempt)
+	})
+}
+
+// persist calls try until it succeeds or fails for good.
+func (c *cluster) persist(ctx context.Context, try func(attempt int) error) error {
+	for attempt, pause := 0, firstPause; ; attempt, pause = attempt+1, min(2*pause, maxPause) {
+		err := try(attempt)
 		if err == nil || isFinal(err) || errors.Is(err, errGaveUp) {
 			return err
 		}
@@ -149,10 +166,14 @@ func (c *cluster) retry(ctx context.Context, id view.ChainID, try func(members [
 		if !wait.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
-		// Without the managers, the members that were last known are the best guess.
-		if status, err := c.admin.Status(ctx); err == nil && status.Settings.Cluster == c.settings.Cluster {
-			c.status.Store(status)
-		}
+		c.refresh(ctx)
+	}
+}
+
+// refresh asks for the chains' members. Without the managers, those that were last known are the best guess.
+func (c *cluster) refresh(ctx context.Context) {
+	if status, err := c.admin.Status(ctx); err == nil && status.Settings.Cluster == c.settings.Cluster {
+		c.status.Store(status)
 	}
 }
 

@@ -1,25 +1,31 @@
 package backup
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"hash"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/durable"
+	"gocloud.dev/gcerrors"
+
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// FormatVersion changes when a release could misread an older one's backup.
-const FormatVersion = 2
+// A backup's files are:
+//
+//	manifest.json                  a Manifest
+//	chain-00007.snapshot           a chain's state at some position
+//	changes/00007/FROM-TO          the entries that lead on from there
+//	cuts/0000000001.json           a Cut that the archive has added
+//
+// The second and third are both streams of package snapshot. In a file of changes, each chunk is one entry's effects.
 
-// oldestFormat is the first that this release restores. Format 2 added only new kinds of rows.
+// FormatVersion changes when a release could misread an older one's backup.
+const FormatVersion = 3
+
+// oldestFormat is the first that this release restores. Format 2 added new kinds of rows, and 3 cuts and compression.
 const oldestFormat = 1
 
 const manifestName = "manifest.json"
@@ -28,40 +34,85 @@ const manifestName = "manifest.json"
 type Manifest struct {
 	Version int `json:"version"`
 	// Began is on the command's clock. The backup has every write acknowledged before it.
-	Began    time.Time     `json:"began"`
-	Finished time.Time     `json:"finished"`
-	Settings view.Settings `json:"settings"`
-	Chains   []ChainFile   `json:"chains"` // indexed by ChainID
+	Began    time.Time `json:"began"`
+	Finished time.Time `json:"finished"`
+	// CutAt is just after the instant at which all chains are. It is zero if there is no such instant.
+	CutAt     time.Time     `json:"cut_at,omitzero"`
+	Encrypted bool          `json:"encrypted,omitempty"`
+	Settings  view.Settings `json:"settings"`
+	Chains    []ChainFiles  `json:"chains"` // indexed by ChainID
 }
 
-// ChainFile describes one chain's snapshot.
-type ChainFile struct {
+// File describes a snapshot, or some changes. Position is where it leaves the chain.
+type File struct {
+	From     view.Position `json:"from,omitzero"`
 	Position view.Position `json:"position"`
-	Bytes    int64         `json:"bytes"`
-	SHA256   string        `json:"sha256"`
+	Content
+}
+
+// ChainFiles describes one chain's snapshot, and the changes that bring it to the cut.
+type ChainFiles struct {
+	File
+	Changes []File `json:"changes,omitempty"`
 	// Missing says why a partial backup has no file for this chain.
 	Missing string `json:"missing,omitempty"`
 }
 
-func chainPath(dir string, id view.ChainID) string {
-	return filepath.Join(dir, fmt.Sprintf("chain-%05d.snapshot", id))
+func snapshotName(id view.ChainID) string { return fmt.Sprintf("chain-%05d.snapshot", id) }
+
+func changesName(id view.ChainID, f File) string {
+	return fmt.Sprintf("changes/%05d/%d-%d", id, f.From.Seq, f.Position.Seq)
+}
+
+// files returns the snapshot, and then the changes.
+func (c ChainFiles) files() []File {
+	if c.Missing != "" {
+		return nil
+	}
+	return slices.Concat([]File{c.File}, c.Changes)
+}
+
+func (c ChainFiles) end() view.Position {
+	if len(c.Changes) == 0 {
+		return c.Position
+	}
+	return c.Changes[len(c.Changes)-1].Position
+}
+
+// Size is that of all the chain's files, before compression.
+func (c ChainFiles) Size() (total int64) {
+	for _, file := range c.files() {
+		total += file.Bytes
+	}
+	return total
 }
 
 // ID names the backup by its content.
 func (m *Manifest) ID() string {
 	sum := sha256.New()
-	for _, file := range m.Chains {
-		sum.Write([]byte(file.SHA256))
+	for _, chain := range m.Chains {
+		for _, file := range chain.files() {
+			sum.Write([]byte(file.SHA256))
+		}
 	}
 	return hex.EncodeToString(sum.Sum(nil)[:8])
 }
 
-// Bytes is the size of all the chains' files.
-func (m *Manifest) Bytes() (total int64) {
-	for _, file := range m.Chains {
-		total += file.Bytes
+// Bytes is the size of all the chains' files, before compression and after.
+func (m *Manifest) Bytes() (plain, stored int64) {
+	for _, chain := range m.Chains {
+		for _, file := range chain.files() {
+			plain, stored = plain+file.Bytes, stored+file.storedBytes()
+		}
 	}
-	return total
+	return plain, stored
+}
+
+func (f File) storedBytes() int64 {
+	if f.Stored == 0 {
+		return f.Bytes
+	}
+	return f.Stored
 }
 
 // Missing lists the chains that a partial backup lacks.
@@ -74,51 +125,17 @@ func (m *Manifest) Missing() (chains []view.ChainID) {
 	return chains
 }
 
-func readManifest(dir string) (*Manifest, error) {
-	path := filepath.Join(dir, manifestName)
-	encoded, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s has no %s, so it is not a backup, or one that never finished", dir, manifestName)
-	} else if err != nil {
-		return nil, err
-	}
+func (s *storage) manifest(ctx context.Context) (*Manifest, error) {
 	m := new(Manifest)
-	switch err := json.Unmarshal(encoded, m); {
+	switch err := s.getJSON(ctx, manifestName, m); {
+	case gcerrors.Code(err) == gcerrors.NotFound:
+		return nil, fmt.Errorf("%s has no %s, so it is not a backup, or one that never finished", s.location, manifestName)
 	case err != nil:
-		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+		return nil, err
 	case m.Version < oldestFormat || m.Version > FormatVersion:
-		return nil, fmt.Errorf("%s has version %d and this release reads %d to %d; use the release that wrote it", path, m.Version, oldestFormat, FormatVersion)
+		return nil, fmt.Errorf("%s has version %d and this release reads %d to %d; use the release that wrote it", manifestName, m.Version, oldestFormat, FormatVersion)
 	case len(m.Chains) != m.Settings.Chains:
-		return nil, fmt.Errorf("%s is damaged: it lists %d of %d chains", path, len(m.Chains), m.Settings.Chains)
+		return nil, fmt.Errorf("%s is damaged: it lists %d of %d chains", manifestName, len(m.Chains), m.Settings.Chains)
 	}
 	return m, nil
-}
-
-// write makes the manifest appear whole, and only after the chains' files are safe.
-func (m *Manifest) write(dir string) error {
-	encoded, err := json.MarshalIndent(m, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(durable.SyncDir(dir), durable.SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
-		return err
-	}
-	return durable.ReplaceFile(filepath.Join(dir, manifestName), append(encoded, '\n'))
-}
-
-// tally measures the bytes of a chain's file as they pass.
-type tally struct {
-	bytes int64
-	sum   hash.Hash
-}
-
-func newTally() *tally { return &tally{sum: sha256.New()} }
-
-func (t *tally) Write(b []byte) (int, error) {
-	t.bytes += int64(len(b))
-	return t.sum.Write(b)
-}
-
-func (t *tally) file(p view.Position) ChainFile {
-	return ChainFile{Position: p, Bytes: t.bytes, SHA256: hex.EncodeToString(t.sum.Sum(nil))}
 }

@@ -18,13 +18,20 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// Replica is a node's replica of one chain. The methods are those of backend.Replica, and one more.
+// Replica is a node's replica of one chain. The first methods are those of backend.Replica.
 type Replica interface {
 	Await(chain.Read)
 	Confirm(chain.Ticket) bool
 	Write(chain.Write)
 	Status() chain.Status
+
 	Disk() *store.Chain
+	// These are those of chain.Replica.
+	LogEnd() (view.Position, error)
+	HoldLog() (view.Position, error)
+	ReleaseLog() (view.Position, error)
+	// Seed installs a snapshot, unless the replica is a member or has a later log.
+	Seed(io.Reader) error
 }
 
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
@@ -48,6 +55,10 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 		switch replica := replicaOf(r.Chain); {
 		case r.Action == actPurge:
 			answer.Purge, err = purge(ctx, conn, disk, replicaOf)
+		case r.Action == actHeads:
+			answer, err = logEnds(r.Chains, replicaOf, Replica.LogEnd)
+		case r.Action == actHold:
+			return hold(conn, r, replicaOf)
 		case replica == nil:
 			err = chain.ErrElsewhere
 		case r.Action == actSnapshot:
@@ -56,8 +67,12 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 			answer.Seq, err = position(ctx, replica)
 		case r.Action == actDigest:
 			answer.Digest, err = digest(ctx, conn, replica, r.Seq, r.Scrub)
-		case r.Action == actPause, r.Action == actRenew, r.Action == actResume:
-			err = runPauseStep(ctx, replica, r)
+		case r.Action == actChanges:
+			return sendChanges(ctx, conn, pace, replica, r)
+		case r.Action == actSeed:
+			err = seed(replica, r)
+		case r.Action == actRestoreTag:
+			err = restoreTag(ctx, replica, r, rows)
 		case r.Action == actInspect, r.Action == actSeal, r.Action == actFill:
 			answer.Restoration, err = runStep(ctx, replica, r, rows)
 		default:

@@ -22,7 +22,7 @@ type step struct {
 
 func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (kv.Restoration, error) {
 	if r.Backup == "" || !rows.Valid() {
-		return kv.Restoration{}, final(errors.New("the node got a malformed request"))
+		return kv.Restoration{}, errMalformed
 	}
 	s := &step{request: r, rows: rows, done: make(chan error, 1)}
 	head.Write(s)
@@ -55,10 +55,19 @@ func (s *step) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	case s.Chunk > at.Chunks:
 		s.refused = fmt.Errorf("it was sent chunk %d but needs %d", s.Chunk, at.Chunks)
 	case turn.FullMember != "":
-		s.refused = fmt.Errorf("the disk of node %s is nearly full", turn.FullMember)
+		s.refused = errFull(turn)
 	default:
-		s.reached.Chunks, s.reached.Done = at.Chunks+1, len(s.rows) == 0
-		return kv.RestoreStep(s.reached, s.rows)
+		s.reached.Chunks, s.reached.Done = at.Chunks+1, s.Last
+		effects := kv.RestoreStep(s.reached, s.rows)
+		if now := turn.Time.Time(); s.Last && s.AfterLoss && now.After(command.Horizon(state)) {
+			// Nobody knows which UUIDv7s were spent after the cut, so all earlier ones are refused (W6).
+			effects = append(effects, command.RaiseHorizon(now)...)
+		}
+		return effects
 	}
 	return nil
+}
+
+func errFull(turn kv.Turn) error {
+	return fmt.Errorf("the disk of node %s is nearly full", turn.FullMember)
 }

@@ -5,65 +5,104 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-// Take copies every chain of a running cluster into dir, which must be new or empty.
-// With [Options.Partial], it copies every chain that it can read.
-func Take(ctx context.Context, options Options, dir string) (*Manifest, error) {
+// followEvery is how often a backup fetches the changes of the chains that it has copied. So the feed need not last as long as the backup.
+const followEvery = 15 * time.Second
+
+// Take copies every chain of a running cluster to a location that is new or empty, and brings them all to one cut (B2).
+// With [Options.Partial], it copies every chain that it can read, and does without a cut if it must.
+func Take(ctx context.Context, options Options, location string) (*Manifest, error) {
 	began := time.Now()
 	c, err := connect(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	defer c.close()
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	s, err := openStorage(ctx, location, true)
+	if err != nil {
 		return nil, err
 	}
-	if present, err := os.ReadDir(dir); err != nil {
+	defer s.Close()
+	if empty, err := s.isEmpty(ctx); err != nil {
 		return nil, err
-	} else if len(present) > 0 {
-		return nil, fmt.Errorf("%s is not empty, and a backup never overwrites; choose a new folder", dir)
+	} else if !empty {
+		return nil, fmt.Errorf("%s is not empty, and a backup never overwrites; choose a new folder", location)
 	}
 
-	m := &Manifest{Version: FormatVersion, Began: began, Settings: c.settings, Chains: make([]ChainFile, c.settings.Chains)}
-	copyAll := func(ctx context.Context) error {
-		return c.stage(ctx, "copying", func(ctx context.Context, id view.ChainID) (err error) {
-			m.Chains[id], err = c.copyChain(ctx, id, chainPath(dir, id))
-			return err
-		})
-	}
-	if c.PauseTransfers {
-		err = c.whilePaused(ctx, copyAll)
-	} else {
-		err = copyAll(ctx)
-	}
+	m := &Manifest{Version: FormatVersion, Began: began, Encrypted: len(c.Recipients) > 0, Settings: c.settings, Chains: make([]ChainFiles, c.settings.Chains)}
+	f := &follower{cluster: c, storage: s, chains: map[view.ChainID]*ChainFiles{}}
+	err = f.copyChains(ctx, m)
 	if err == nil && len(m.Missing()) == len(m.Chains) {
 		err = fmt.Errorf("no chain could be read; chain 0: %s", m.Chains[0].Missing)
 	}
 	if err == nil {
+		m.CutAt, err = f.finishAtCut(ctx)
+	}
+	if err == nil {
 		m.Finished = time.Now()
-		err = m.write(dir)
+		err = s.putJSON(ctx, manifestName, m)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w; the cluster is unchanged, and %s holds no usable backup", err, dir)
+		return nil, fmt.Errorf("%w; the cluster is unchanged, and %s holds no usable backup", err, location)
 	}
 	return m, nil
 }
 
+// copyChains stores the snapshots, and meanwhile the changes that follow them.
+func (f *follower) copyChains(ctx context.Context, m *Manifest) error {
+	group, ctx := errgroup.WithContext(ctx)
+	copying, done := context.WithCancel(ctx)
+	group.Go(func() error {
+		defer done()
+		return f.stage(ctx, "copying", func(ctx context.Context, id view.ChainID) (err error) {
+			if m.Chains[id], err = f.copyChain(ctx, id); err == nil && m.Chains[id].Missing == "" {
+				f.add(id, &m.Chains[id])
+			}
+			return err
+		})
+	})
+	group.Go(func() error {
+		for wait.Sleep(copying, followEvery) {
+			if err := f.advance(copying, nil); errors.Is(err, errFellOff) && !f.Partial {
+				return err // Any other failure may pass, or else shows again at the cut.
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (f *follower) finishAtCut(ctx context.Context) (at time.Time, err error) {
+	err = f.persist(ctx, func(int) (err error) {
+		at, err = f.advanceToCut(ctx)
+		return err
+	})
+	switch {
+	case !errors.Is(err, errGaveUp):
+		return at, err
+	case !f.Partial:
+		return at, fmt.Errorf("%w; to accept a backup whose chains are not at one instant, give --partial", err)
+	}
+	return time.Time{}, nil
+}
+
 // copyChain tries each member in turn.
-func (c *cluster) copyChain(ctx context.Context, id view.ChainID, path string) (saved ChainFile, err error) {
-	err = c.retry(ctx, id, func(members []string, attempt int) (err error) {
-		saved, err = c.save(ctx, members[(int(id)+attempt)%len(members)], id, path)
+func (f *follower) copyChain(ctx context.Context, id view.ChainID) (saved ChainFiles, err error) {
+	err = f.retry(ctx, id, func(members []string, attempt int) (err error) {
+		saved.File, err = f.save(ctx, members[(int(id)+attempt)%len(members)], id)
 		// Waiting out every attempt on each of many lost chains would delay the rescue of the others.
-		if err != nil && !isFinal(err) && c.Partial && attempt+1 >= len(members) && c.isDown(id) {
+		if err != nil && !isFinal(err) && f.Partial && attempt+1 >= len(members) && f.isDown(id) {
 			return fmt.Errorf("%w; %w, since the managers too say that the chain is down", err, errGaveUp)
 		}
 		return err
@@ -71,10 +110,10 @@ func (c *cluster) copyChain(ctx context.Context, id view.ChainID, path string) (
 	switch {
 	case !errors.Is(err, errGaveUp):
 		return saved, err
-	case !c.Partial:
+	case !f.Partial:
 		return saved, fmt.Errorf("%w; to back up the other chains without it, give --partial", err)
 	}
-	return ChainFile{Missing: err.Error()}, os.RemoveAll(path)
+	return ChainFiles{Missing: err.Error()}, nil
 }
 
 func (c *cluster) isDown(id view.ChainID) bool {
@@ -83,50 +122,39 @@ func (c *cluster) isDown(id view.ChainID) bool {
 	return status.Leader != "" && (health == plan.Down || health == plan.Unheard)
 }
 
-// save checks the stream as it writes it, so that a backup that ends well is sound.
-func (c *cluster) save(ctx context.Context, source string, id view.ChainID, path string) (saved ChainFile, err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return saved, final(err)
-	}
-	defer file.Close()
-	err = c.talk(ctx, source, func(l link) error {
+// save stores a snapshot, less the TXN replies that have been erased but not yet forgotten (X3).
+func (f *follower) save(ctx context.Context, source string, id view.ChainID) (saved File, err error) {
+	err = f.talk(ctx, source, func(l link) error {
 		if _, err := l.call(request{Action: actSnapshot, Chain: id}, nil); err != nil {
 			return err
 		}
-		tally := newTally()
-		position, err := c.copyRedacted(ctx, io.MultiWriter(file, tally), l.stream(), id)
-		saved = tally.file(position)
+		rows, err := snapshot.NewReader(l.stream(), id)
+		if err != nil {
+			return err
+		}
+		saved.Position = rows.Position
+		saved.Content, err = f.storage.putStream(ctx, snapshotName(id), f.Recipients, func(w io.Writer) error {
+			return f.copyStream(ctx, w, rows, new(command.Redactor).Redact)
+		})
 		return err
 	})
-	if err == nil {
-		err = file.Sync()
-	}
-	if local, ok := errors.AsType[*os.PathError](err); ok { // Another source would not help.
-		return saved, final(local)
-	}
 	return saved, err
 }
 
-// copyRedacted copies a snapshot, less the TXN replies that have been erased but not yet forgotten (X3).
-func (c *cluster) copyRedacted(ctx context.Context, to io.Writer, from io.Reader, id view.ChainID) (view.Position, error) {
-	in, err := snapshot.NewReader(from, id)
+// copyStream checks a stream as it writes it, so that a backup that ends well is sound.
+func (c *cluster) copyStream(ctx context.Context, to io.Writer, from *snapshot.Reader, edit func(kv.Batch) kv.Batch) error {
+	out, err := snapshot.NewWriter(to, from.Header)
 	if err != nil {
-		return view.Position{}, err
+		return err
 	}
-	out, err := snapshot.NewWriter(to, in.Header)
-	if err != nil {
-		return view.Position{}, err
-	}
-	var redactor command.Redactor
-	err = in.Chunks(func(rows kv.Batch) error {
+	err = from.Chunks(func(rows kv.Batch) error {
 		if err := c.rate.WaitN(ctx, len(rows)); err != nil {
 			return err
 		}
-		return out.Chunk(redactor.Redact(rows))
+		return out.Chunk(edit(rows))
 	})
 	if err != nil {
-		return view.Position{}, err
+		return err
 	}
-	return in.Position, out.Finish()
+	return out.Finish()
 }

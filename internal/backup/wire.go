@@ -1,4 +1,4 @@
-// Package backup is `picket backup`, `restore`, `verify` and `purge`: both the command's
+// Package backup is `picket backup`, `archive`, `restore`, `verify` and `purge`: both the command's
 // side and the node's. docs/backup.md describes them for operators.
 package backup
 
@@ -22,10 +22,14 @@ const (
 	// actDigest asks for a hash of the state at Seq.
 	actDigest action = "digest"
 
-	// These ask the head to pause transfers for the named backup, to go on doing so, and to stop.
-	actPause  action = "pause"
-	actRenew  action = "renew"
-	actResume action = "resume"
+	// actChanges is answered with the Seq at which they end, and then the entries after From follow, if there are any.
+	actChanges action = "changes"
+
+	// actHeads asks whether the node heads all the Chains. actHold has them hold their logs
+	// until actRelease follows on the same connection, or for Hold. All three get the logs' ends.
+	actHeads   action = "heads"
+	actHold    action = "hold"
+	actRelease action = "release"
 
 	// actPurge has the node rewrite its files without deleted data. It names no chain.
 	actPurge action = "purge"
@@ -33,8 +37,12 @@ const (
 	actInspect action = "inspect"
 	// actSeal begins a restore, which closes the chain to clients.
 	actSeal action = "seal"
-	// actFill is followed by Size bytes of rows. With none, it ends the restore.
+	// actSeed is actSeal for a chain that has lost all its disks, and so has no head.
+	actSeed action = "seed"
+	// actFill is followed by Size bytes of effects. The Last one ends the restore.
 	actFill action = "fill"
+	// actRestoreTag is followed by Size bytes of rows, which are to replace the Tag's.
+	actRestoreTag action = "restore-tag"
 )
 
 type request struct {
@@ -45,6 +53,16 @@ type request struct {
 	Backup string       `json:"backup,omitempty"`
 	Chunk  uint64       `json:"chunk,omitempty"`
 	Size   uint32       `json:"size,omitempty"`
+	Last   bool         `json:"last,omitempty"`
+	// AfterLoss says that the chain had taken writes which the backup lacks, from clients that are still there.
+	AfterLoss bool `json:"after_loss,omitempty"`
+
+	From      view.Position  `json:"from,omitzero"`
+	To        view.Position  `json:"to,omitzero"`
+	Chains    []view.ChainID `json:"chains,omitempty"`
+	Hold      time.Duration  `json:"hold,omitempty"`
+	Tag       []byte         `json:"tag,omitempty"`
+	RequestID string         `json:"request_id,omitempty"`
 }
 
 type reply struct {
@@ -52,10 +70,11 @@ type reply struct {
 	Working bool     `json:"working,omitempty"`
 	Refusal *refusal `json:"refusal,omitempty"`
 
-	Seq         view.Seq       `json:"seq,omitempty"`
-	Digest      string         `json:"digest,omitempty"`
-	Restoration kv.Restoration `json:"restoration,omitzero"`
-	Purge       nodePurged     `json:"purge,omitzero"`
+	Seq         view.Seq        `json:"seq,omitempty"`
+	Positions   []view.Position `json:"positions,omitempty"`
+	Digest      string          `json:"digest,omitempty"`
+	Restoration kv.Restoration  `json:"restoration,omitzero"`
+	Purge       nodePurged      `json:"purge,omitzero"`
 }
 
 // refusal is an error that crosses the wire.
@@ -80,6 +99,7 @@ func isFinal(err error) bool {
 }
 
 var (
+	errMalformed  = &refusal{Why: "the node got a malformed request", Final: true}
 	errPassed     = &refusal{Why: "the chain had passed the entry at which to compare"}
 	errNotReached = &refusal{Why: "the chain did not reach the entry at which to compare"}
 )

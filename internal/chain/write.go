@@ -22,6 +22,8 @@ type writes struct {
 	lastHuge view.Seq // see isHuge
 	// watches follows, at the head, the keys that clients have watched (W9). A long write has it on loan too.
 	watches *kv.Watches
+	// logHeld is set while a backup takes its cut (B1).
+	logHeld bool
 	// budget is what is left of eventBudget.
 	budget kv.Budget
 }
@@ -56,7 +58,7 @@ func (r *Replica) Write(now Time, w Write) {
 
 // runWrites executes the held writes that the rules allow, in order.
 func (r *Replica) runWrites() {
-	if !r.isHead() || r.blockage() != "" || !r.finishLong() {
+	if !r.isHead() || r.logHeld || r.blockage() != "" || !r.finishLong() {
 		return
 	}
 	r.doDuties()

@@ -147,10 +147,6 @@ func (r *Redactor) Redact(rows kv.Batch) kv.Batch {
 	redacted := make(kv.Batch, 0, len(rows))
 	for op := range rows.Ops() {
 		switch op.Key[0] {
-		case kv.SpaceChain:
-			if bytes.Equal(op.Key, pausesKey) { // A restored cluster has no backup to wait for.
-				continue
-			}
 		case kv.SpaceTombstone:
 			if r.tombstones == nil {
 				r.tombstones = map[string]uint64{}

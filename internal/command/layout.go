@@ -26,7 +26,6 @@ import (
 //	'i' tag                       a request ID of 'r'   (empty)
 //	'r' slot(2) request ID        (empty)               a receipt
 //	't' UUIDv7(16) slot(2)        (empty)               a receipt
-//	'c' 'b'                       a backup's name       until when it pauses transfers (T7)
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	'c' 'h'                       (empty)               the horizon (W6)
 //	                              'e'                   count of erasures
@@ -56,7 +55,6 @@ const (
 
 var (
 	horizonKey    = []byte{kv.SpaceChain, 'h'}
-	pausesKey     = []byte{kv.SpaceChain, 'b'}
 	escrowKey     = []byte{kv.SpaceChain, 'e'}
 	outboxKey     = []byte{kv.SpaceChain, 'o'}
 	sizeKey       = []byte{kv.SpaceChain, 'n'}

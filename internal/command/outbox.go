@@ -63,6 +63,7 @@ func (x *execution) hasTransfersFrom(tag []byte) (found bool) {
 // Parcel is a transfer in an outbox.
 type Parcel struct {
 	number Serial
+	away   view.Slot
 	args   [][]byte
 }
 
@@ -72,7 +73,7 @@ func ParcelIn(state kv.Reader, number Serial) (Parcel, bool) {
 	if !found {
 		return Parcel{}, false
 	}
-	return Parcel{number, parcelArgs(bytes.Clone(stored))}, true
+	return Parcel{number, view.Slot(binary.BigEndian.Uint16(stored)), parcelArgs(bytes.Clone(stored))}, true
 }
 
 func parcelArgs(stored []byte) [][]byte { return unpackWords(stored[2:]) }

@@ -18,7 +18,6 @@ import (
 //	deliver, settle         see post
 //	clock ms=N              sets the time, so that writes find the head behind with expiry
 //	expire most=N           deletes what has expired, as the head does
-//	pause ms=N, paused      sets a backup's pause, and asks whether it is still there
 //	dump                    shows the whole state
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
@@ -44,13 +43,6 @@ func TestScenarios(t *testing.T) {
 				td.ScanArgs(t, "most", &most)
 				d.expire(FirstAlarm(), most)
 				return describe(d.effects)
-			case "pause":
-				var ms int64
-				td.ScanArgs(t, "ms", &ms)
-				d.state.Apply(Pause("backup", kv.Timestamp(ms)))
-				return ""
-			case "paused":
-				return fmt.Sprint(IsPausedBy(d.state, "backup"))
 			case "dump":
 				return describe(d.state.Dump())
 			}

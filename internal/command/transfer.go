@@ -165,9 +165,6 @@ func (x *execution) deliver(t *transfer) result {
 		outcome, decided = receipt(stored).first().pack(nil), true
 	}
 	if !decided {
-		if x.awaitsBackup() {
-			return failure(errPaused)
-		}
 		first := x.runHalf(func() error { return x.runLegs(t.away.legs, nil) }, outcomeDone)
 		outcome = first.pack(nil)
 		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: id, Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.

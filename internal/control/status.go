@@ -96,6 +96,8 @@ type ChainStatus struct {
 	Open bool `json:"open"`
 	// Recovering says that the chain lost too many members at once (C3).
 	Recovering bool `json:"recovering,omitempty"`
+	// Lost says that all its members' disks are empty, or declared lost.
+	Lost bool `json:"lost,omitempty"`
 	// Silent lists the members that their chain-mates do not hear.
 	Silent []string `json:"silent,omitempty"`
 	Copies []Copy   `json:"copies,omitempty"`

@@ -2,9 +2,11 @@ package node
 
 import (
 	"errors"
+	"io"
 	"net"
 
 	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -26,3 +28,28 @@ func (n *node) serveOperator(c *cluster, conn net.Conn) error {
 }
 
 func (r *replica) Disk() *store.Chain { return r.disk }
+
+func (r *replica) LogEnd() (view.Position, error)     { return r.atLogEnd((*chain.Replica).LogEnd) }
+func (r *replica) HoldLog() (view.Position, error)    { return r.atLogEnd((*chain.Replica).HoldLog) }
+func (r *replica) ReleaseLog() (view.Position, error) { return r.atLogEnd((*chain.Replica).ReleaseLog) }
+
+func (r *replica) atLogEnd(event func(*chain.Replica, chain.Time) (view.Position, error)) (end view.Position, err error) {
+	r.with(func(logic *chain.Replica) { end, err = event(logic, now()) })
+	return end, err
+}
+
+func (r *replica) Seed(stream io.Reader) error {
+	snapshot, err := r.disk.ReceiveSnapshot(stream, nil)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Discard()
+	var wanted bool
+	if r.with(func(logic *chain.Replica) { wanted = logic.Install(now(), snapshot.Position) }); !wanted {
+		return nil
+	}
+	r.node.check(r.disk.Install(snapshot))
+	r.with(func(logic *chain.Replica) { logic.Replaced(now()) })
+	r.node.noteChange()
+	return nil
+}

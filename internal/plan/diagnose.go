@@ -39,6 +39,8 @@ type Diagnosis struct {
 	// Mending says that a repair is under way or due, and has all the nodes that it needs.
 	Mending bool   `json:"mending,omitempty"`
 	Copies  []Copy `json:"copies,omitempty"`
+	// Lost says that only a backup, or a disk that was given up, can bring the chain back.
+	Lost bool
 }
 
 // Copy is a learner's progress. Progress is nil unless it is receiving a snapshot.
@@ -133,8 +135,8 @@ func (c *draft) diagnoseRecovery() Diagnosis {
 // diagnoseLoss is for a chain of which no disk that C3 may use has a log. It claims
 // no more than that, since a node that has left the chain, or is down, may have a copy.
 func (c *draft) diagnoseLoss() Diagnosis {
-	d := Diagnosis{Health: Down, Problem: "its members' disks are all empty, or declared lost",
-		Remedy: "bring back one of those disks, or restore the cluster from a backup"}
+	d := Diagnosis{Health: Down, Lost: true, Problem: "its members' disks are all empty, or declared lost",
+		Remedy: "bring back one of those disks, or restore the chain from a backup with `picket restore --chain`"}
 	var holders []string
 	for _, n := range c.nodes {
 		if t := c.lastWordOf(n); !n.Lost && t != nil && t.Log != nil && t.Log.Seq > 0 {

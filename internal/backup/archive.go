@@ -1,0 +1,196 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"gocloud.dev/blob"
+
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// An archive is a backup that goes on: each further cut adds the changes since the last.
+
+// Cut lists those changes. It is written after them, so a cut that is there is whole.
+type Cut struct {
+	At      time.Time               `json:"at"`
+	Changes map[view.ChainID][]File `json:"changes"`
+}
+
+// Stored is the size of the changes.
+func (c Cut) Stored() (total int64) {
+	for _, files := range c.Changes {
+		for _, file := range files {
+			total += file.Stored
+		}
+	}
+	return total
+}
+
+const cutsFolder = "cuts/"
+
+// cutName counts from 1, and the backup's own cut is in its manifest.
+func cutName(number int) string { return fmt.Sprintf("%s%010d.json", cutsFolder, number) }
+
+// eachCut passes use the archive's cuts in order, until it returns false.
+func (s *storage) eachCut(ctx context.Context, use func(Cut) (more bool, err error)) error {
+	listing := s.List(&blob.ListOptions{Prefix: cutsFolder})
+	for number := 1; ; {
+		object, err := listing.Next(ctx)
+		switch {
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
+		case len(object.Key) != len(cutName(number)): // A crash has left half a file.
+			continue
+		case object.Key != cutName(number):
+			return fmt.Errorf("the archive is damaged: it lacks %s", cutName(number))
+		}
+		var cut Cut
+		if err := s.getJSON(ctx, object.Key, &cut); err != nil {
+			return err
+		}
+		if more, err := use(cut); err != nil || !more {
+			return err
+		}
+		number++
+	}
+}
+
+// extend makes the manifest that of a backup at the next cut.
+func (m *Manifest) extend(cut Cut) error {
+	for id, files := range cut.Changes {
+		for _, file := range files {
+			if int(id) >= len(m.Chains) || file.From != m.Chains[id].end() {
+				return fmt.Errorf("the archive is damaged: its cut at %s does not continue chain %d", formatTime(cut.At), id)
+			}
+			m.Chains[id].Changes = append(m.Chains[id].Changes, file)
+		}
+	}
+	m.CutAt = cut.At
+	return nil
+}
+
+func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+
+// Archiving says how often to cut, and whom to tell.
+type Archiving struct {
+	Every time.Duration
+	// Began gets the backup, as far as it has been archived.
+	Began  func(*Manifest)
+	Added  func(Cut)
+	Missed func(error)
+}
+
+// Archive adds cuts to the backup at a location until ctx ends, and first takes that backup if there is none.
+// It waits out any outage, and fails only if the archive can never go on.
+func Archive(ctx context.Context, options Options, location string, a Archiving) error {
+	s, err := openStorage(ctx, location, true)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	empty, err := s.isEmpty(ctx)
+	if err == nil && empty {
+		_, err = Take(ctx, options, location)
+	}
+	if err != nil {
+		return err
+	}
+	c, err := connect(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	m, err := s.manifest(ctx)
+	if err != nil {
+		return err
+	}
+	switch {
+	case m.CutAt.IsZero() || len(m.Missing()) > 0:
+		return errors.New("that backup is partial or of an earlier release, so no archive can go on from it; choose a new folder")
+	case m.Settings.Cluster != c.settings.Cluster:
+		return errors.New("that backup is of another cluster; choose a new folder")
+	case m.Encrypted != (len(c.Recipients) > 0):
+		return errors.New("give --encrypt-to if that backup was encrypted, and only then")
+	}
+	cuts := 0
+	if err := s.eachCut(ctx, func(cut Cut) (bool, error) { cuts++; return true, m.extend(cut) }); err != nil {
+		return err
+	}
+	a.Began(m)
+
+	r := &archiver{Archiving: a, cuts: cuts, follower: follower{cluster: c, storage: s, chains: map[view.ChainID]*ChainFiles{}}}
+	for id, files := range m.Chains {
+		r.add(view.ChainID(id), &ChainFiles{File: File{Position: files.end()}})
+	}
+	for next := time.Now(); wait.Sleep(ctx, time.Until(next)); {
+		next = time.Now().Add(a.Every)
+		switch err := r.addCut(ctx); {
+		case ctx.Err() != nil, err == nil:
+		case errors.Is(err, errFellOff), errors.Is(err, errOtherPast), errors.Is(err, errRival):
+			return fmt.Errorf("%w; this archive can be restored up to its last cut, but cannot go on: start another in a new folder", err)
+		default:
+			a.Missed(err)
+		}
+	}
+	return nil
+}
+
+var errRival = errors.New("another command has added to this archive")
+
+type archiver struct {
+	Archiving
+	follower
+	cuts int
+	// unwritten is a cut whose changes are stored, while it may or may not be.
+	unwritten *Cut
+}
+
+// attemptsPerCut is small, since each holds writes for a moment, and another cut is soon due anyway.
+const attemptsPerCut = 4
+
+func (r *archiver) addCut(ctx context.Context) error {
+	if r.unwritten != nil {
+		return r.write(ctx)
+	}
+	r.refresh(ctx)
+	cut := Cut{Changes: map[view.ChainID][]File{}}
+	err := r.persist(ctx, func(attempt int) (err error) {
+		if cut.At, err = r.advanceToCut(ctx); err != nil && attempt+1 == attemptsPerCut {
+			return fmt.Errorf("%w; %w", err, errGaveUp)
+		}
+		return err
+	})
+	if err != nil {
+		return errors.Join(err, r.advance(ctx, nil)) // The chains that work must not fall off their feeds.
+	}
+	for id, files := range r.chains {
+		if len(files.Changes) > 0 {
+			cut.Changes[id] = files.Changes
+			*files = ChainFiles{File: File{Position: files.end()}}
+		}
+	}
+	r.unwritten = &cut
+	return r.write(ctx)
+}
+
+func (r *archiver) write(ctx context.Context) error {
+	name, cut := cutName(r.cuts+1), *r.unwritten
+	if err := r.storage.putJSON(ctx, name, cut); err != nil {
+		var stored Cut
+		if r.storage.getJSON(ctx, name, &stored) != nil {
+			return err
+		} else if !stored.At.Equal(cut.At) {
+			return errRival
+		}
+	}
+	r.cuts, r.unwritten = r.cuts+1, nil
+	r.Added(cut)
+	return nil
+}

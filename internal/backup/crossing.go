@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/snapshot"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Crossing is a transfer of which a restore has undone one half, while the other stands.
+type Crossing struct {
+	ID string
+	// Undone is "home" or "away".
+	Undone string
+	// Steps are the transfer's, if its home is still known. Otherwise Keys are those that its away half changed.
+	Steps string
+	Keys  []string
+}
+
+// Mended is the outcome of restoring one chain or one tag into a running cluster.
+type Mended struct {
+	*Manifest
+	Keys      int // that the tag has now
+	Crossings []Crossing
+	// Unlisted says why there may be more of those. It is nil unless [Options.Partial] is set.
+	Unlisted error
+}
+
+// tolerate lets a restore go on with an incomplete list, if that was asked for.
+func (m *Mended) tolerate(err error, options Options) error {
+	switch {
+	case err == nil:
+	case !options.Partial:
+		return fmt.Errorf("listing the transfers since the cut: %w; to go on without the whole list, give --partial", err)
+	case m.Unlisted == nil:
+		m.Unlisted = err
+	}
+	return nil
+}
+
+var errOtherCluster = errors.New("the backup is of another cluster")
+
+// replay passes use each entry that a chain has committed after a position, once, and returns how far it got.
+func (c *cluster) replay(ctx context.Context, id view.ChainID, from view.Position, use func(effects kv.Batch) error) (view.Position, error) {
+	reached, used := from, 0
+	err := c.readChanges(ctx, id, from, view.Position{}, func(entries *snapshot.Reader) error {
+		reached = entries.Position
+		seen := 0 // A new attempt starts from the same position.
+		return entries.Chunks(func(effects kv.Batch) error {
+			if seen++; seen <= used {
+				return nil
+			}
+			used++
+			if err := use(effects); err != nil {
+				return final(err)
+			}
+			return nil
+		})
+	})
+	return reached, err
+}

@@ -1,0 +1,136 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"filippo.io/age"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/snapshot"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// source is a backup that is open for reading, as of one of its cuts.
+type source struct {
+	*Manifest
+	storage    *storage
+	identities []age.Identity
+}
+
+// openSource chooses the last cut before [Options.To], or else the newest.
+func openSource(ctx context.Context, options Options, location string) (_ *source, err error) {
+	s := new(source)
+	if s.storage, err = openStorage(ctx, location, false); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			s.close()
+		}
+	}()
+	if s.Manifest, err = s.storage.manifest(ctx); err != nil {
+		return nil, err
+	}
+	to := options.To
+	switch {
+	case s.Encrypted && len(options.Identities) == 0:
+		return nil, errors.New("this backup is encrypted; give --identity")
+	case !to.IsZero() && s.CutAt.IsZero():
+		return nil, errors.New("this backup is not of one instant, so --to cannot be used with it")
+	case !to.IsZero() && to.Before(s.CutAt):
+		return nil, fmt.Errorf("this backup's first cut is at %s; use an older one", formatTime(s.CutAt))
+	case s.Encrypted:
+		s.identities = options.Identities
+	}
+	return s, s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
+		if !to.IsZero() && cut.At.After(to) {
+			return false, nil
+		}
+		return true, s.extend(cut)
+	})
+}
+
+func (s *source) close() { s.storage.Close() }
+
+// scanFile passes use each chunk, before it knows that the file is the right one.
+func (s *source) scanFile(ctx context.Context, id view.ChainID, file File, use func(kv.Batch) error) error {
+	name := snapshotName(id)
+	if file.From != (view.Position{}) {
+		name = changesName(id, file)
+	}
+	return s.storage.getStream(ctx, name, file.Content, s.identities, func(stream io.Reader) error {
+		_, err := snapshot.Scan(stream, id, func(rows kv.Batch) error {
+			if s.Version == 1 {
+				rows = command.Rekey(rows)
+			}
+			return use(rows)
+		})
+		return err
+	})
+}
+
+// scan passes use the effects that make a chain, in chunks that are the same each time, each with the bytes
+// of the files that it accounts for. Only if all files prove to be the right ones does an empty chunk follow.
+func (s *source) scan(ctx context.Context, id view.ChainID, use func(effects kv.Batch, fileBytes int64) error) error {
+	var chunk kv.Batch
+	left := s.Chains[id].Size() // A chain that the backup lacks is restored as an empty one.
+	pass := func() error {
+		full := chunk
+		chunk, left = chunk[:0], left-int64(len(full))
+		return use(full, int64(len(full)))
+	}
+	for _, file := range s.Chains[id].files() {
+		err := s.scanFile(ctx, id, file, func(effects kv.Batch) error {
+			if chunk = append(chunk, effects...); len(chunk) < snapshot.ChunkBytes {
+				return nil
+			}
+			return pass()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if len(chunk) > 0 {
+		if err := pass(); err != nil {
+			return err
+		}
+	}
+	return use(nil, left)
+}
+
+// Check reads a whole backup and proves it sound. It needs no cluster.
+func Check(ctx context.Context, options Options, location string) (*Manifest, error) {
+	s, err := openSource(ctx, options, location)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	return s.Manifest, s.check(ctx, options)
+}
+
+func (s *source) check(ctx context.Context, options Options) error {
+	total, _ := s.Bytes()
+	return eachChain(ctx, len(s.Chains), options.Parallel, func(ctx context.Context, id view.ChainID) error {
+		return s.scan(ctx, id, func(_ kv.Batch, fileBytes int64) error {
+			options.report(Progress{Stage: "checking the backup", Done: fileBytes, Total: total, InBytes: true})
+			return ctx.Err()
+		})
+	})
+}
+
+// excerpt reads all of one chain, and so checks it too.
+func (s *source) excerpt(ctx context.Context, options Options, id view.ChainID, tag []byte) (*command.Excerpt, error) {
+	if why := s.Chains[id].Missing; why != "" {
+		return nil, fmt.Errorf("this backup lacks chain %d: %s", id, why)
+	}
+	e, total := command.NewExcerpt(tag), s.Chains[id].Size()
+	return e, s.scan(ctx, id, func(effects kv.Batch, fileBytes int64) error {
+		e.Apply(effects)
+		options.report(Progress{Stage: "reading the backup", Done: fileBytes, Total: total, InBytes: true})
+		return ctx.Err()
+	})
+}

@@ -1,0 +1,237 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// This is what a restore of one chain or one tag needs to know of the layout (B3, B4).
+
+// Excerpt follows part of a chain's state: its outbox and inboxes, and one tag if it is given one.
+type Excerpt struct {
+	tag   []byte
+	state *kv.Memory
+}
+
+// NewExcerpt returns that of an empty chain.
+func NewExcerpt(tag []byte) *Excerpt { return &Excerpt{tag, kv.NewMemory()} }
+
+// Apply takes the chain's next rows, or an entry's effects.
+func (e *Excerpt) Apply(effects kv.Batch) {
+	var kept kv.Batch
+	tombstone := tombstoneKey(xxhash.Sum64(e.tag))
+	for op := range effects.Ops() {
+		if bytes.Equal(op.Key, outboxKey) || isInbox(op.Key) || bytes.Equal(op.Key, tombstone) || isOfTag(op.Key, e.tag) {
+			kept.Add(op)
+		}
+	}
+	e.state.Apply(kept)
+}
+
+func isOfTag(key, tag []byte) bool {
+	return tag != nil && key[0] == kv.SpaceData && bytes.Equal(tagOf(key).name, tag)
+}
+
+// State returns what it has kept.
+func (e *Excerpt) State() kv.Reader { return e.state }
+
+// HasDelivered reports whether the inbox has the outcome of a transfer that was not settled yet.
+func (e *Excerpt) HasDelivered(origin view.ChainID, number Serial) (found bool) {
+	e.state.Fields(inboxKey(origin), number.field(), func(id, _ []byte) bool {
+		found = serialIn(id) == number
+		return false
+	})
+	return found
+}
+
+// Tag returns the rows for RestoreTag, and how many keys they make.
+func (e *Excerpt) Tag() (rows kv.Batch, keys int) {
+	for op := range e.state.Dump().Ops() {
+		if op.Key[0] != kv.SpaceChain {
+			rows.Add(op)
+		}
+		if op.Key[0] == kv.SpaceData && len(op.Field) == 0 {
+			keys++
+		}
+	}
+	return rows, keys
+}
+
+var (
+	// ErrTagBusy says that RestoreTag may work a moment later.
+	ErrTagBusy = errTransferPending
+	// ErrTagTooLarge says that it never will.
+	ErrTagTooLarge = fmt.Errorf("its keys take more than the %d MiB that one entry may; restore into a new cluster, and copy them from there", maxEffects>>20)
+
+	errErasedSince = errors.New("it has been erased since, and an erased player is never brought back")
+)
+
+// RestoreTag returns the effects that replace a tag's keys with an Excerpt's. It runs once for each
+// request ID, and changes no other ID, outbox or inbox. So nothing that has happened can happen again.
+func RestoreTag(state kv.Reader, turn kv.Turn, name []byte, requestID string, rows kv.Batch) (kv.Batch, error) {
+	x := beginWrite(state, turn)
+	x.restoreTag(tag{SlotOfTag(name), name}, requestID, rows)
+	err := x.err
+	if err != nil {
+		x.rollBack(savepoint{})
+	}
+	if err == errWritesTooMuch {
+		err = ErrTagTooLarge
+	}
+	return x.finishWrite(), err
+}
+
+// SlotOfTag returns the slot of a tag without its braces.
+func SlotOfTag(name []byte) view.Slot {
+	return view.SlotOf(slices.Concat([]byte("{"), name, []byte("}")))
+}
+
+func (x *execution) restoreTag(t tag, requestID string, rows kv.Batch) {
+	receiptKey, tombstone := appendReceiptKey(nil, t.slot, []byte(requestID)), tombstoneKey(xxhash.Sum64(t.name))
+	if _, done := x.state.Get(receiptKey, nil); done {
+		return
+	}
+	erasure := uint64(0)
+	for op := range rows.Ops() {
+		if bytes.Equal(op.Key, tombstone) {
+			erasure = storedNumber(op.Value, true)
+		}
+	}
+	switch {
+	case expired(x.state, receiptKey):
+		x.fail(errIDExpired)
+	case storedNumber(x.state.Get(tombstone, nil)) > erasure:
+		x.fail(errErasedSince)
+	case x.hasTransfersFrom(t.name): // Its settlement would pay for goods that the restore has put back.
+		x.fail(ErrTagBusy)
+	}
+	var present [][]byte
+	x.tagKeys(t, 0, func(key []byte) bool {
+		present = append(present, bytes.Clone(key))
+		return true
+	})
+	for _, key := range present {
+		x.remove(key, x.kind(key))
+	}
+	for op := range rows.Ops() {
+		switch {
+		case !isOfTag(op.Key, t.name):
+		case bytes.Equal(op.Field, alarmField):
+			x.moveAlarm(op.Key, noDeadline, parseTime(op.Value))
+		case len(op.Field) == 0:
+			x.keysAdded++
+			fallthrough
+		default:
+			x.change(kv.Put, op.Key, op.Field, op.Value)
+		}
+	}
+	x.change(kv.Put, receiptKey, nil, okay.pack(make([]byte, digestLen)))
+}
+
+// HasRequest reports whether an entry's effects are those of a request.
+func HasRequest(effects kv.Batch, id string) bool {
+	return slices.ContainsFunc(requestsIn(effects), func(r request) bool { return string(r.id) == id })
+}
+
+// Settled is the last stage of a transfer, as its home chain's entry shows it.
+type Settled struct {
+	Number   Serial
+	Refunded bool
+}
+
+// SettlementIn finds the settlement in an entry's effects, if it is one.
+func SettlementIn(effects kv.Batch) (s Settled, found bool) {
+	for op := range effects.Ops() {
+		switch {
+		case op.Kind == kv.Delete && bytes.Equal(op.Key, outboxKey):
+			s.Number, found = serialIn(op.Field), true
+		case found && op.Kind == kv.Put && (op.Key[0] == kv.SpaceReceipt || op.Key[0] == kv.SpaceTimed):
+			s.Refunded = !receipt(op.Value).applied()
+		}
+	}
+	return s, found
+}
+
+// Delivered is the middle stage of a transfer, as its away chain's entry shows it.
+type Delivered struct {
+	Origin  view.ChainID
+	Number  Serial
+	ID      string
+	Refused bool
+	// Keys are the users' keys that it changed.
+	Keys []string
+
+	receiptHash uint64
+	receipt     receipt
+}
+
+// DeliveryIn finds the delivery in an entry's effects, if it is one.
+func DeliveryIn(effects kv.Batch) (d Delivered, found bool) {
+	var keys [][]byte
+	for op := range effects.Ops() {
+		switch {
+		case op.Key[0] == kv.SpaceData:
+			keys = append(keys, op.Key[keyPrefixLen:])
+		case op.Kind == kv.Put && isInbox(op.Key) && len(op.Field) > 0:
+			outcome, id := unpack(op.Value)
+			d, found = Delivered{
+				Origin: view.ChainID(binary.BigEndian.Uint16(op.Key[2:])), Number: serialIn(op.Field), ID: string(id), Refused: !outcome.is(outcomeDone),
+				receiptHash: binary.BigEndian.Uint64(op.Field[8:]), receipt: outcome.pack(make([]byte, digestLen)),
+			}, true
+		case found && op.Kind == kv.Put && op.Key[0] == kv.SpaceTimed: // This copy has the digest too.
+			d.receipt = bytes.Clone(op.Value)
+		}
+	}
+	if !found || kv.IsRestoreStep(effects) {
+		return Delivered{}, false
+	}
+	for _, key := range keys {
+		d.Keys = append(d.Keys, string(key))
+	}
+	slices.Sort(d.Keys)
+	d.Keys = slices.Compact(d.Keys)
+	return d, true
+}
+
+// SpendID adds the effect that gives the home chain the transfer's receipt again, so that a repeat gets the outcome and moves nothing.
+// A delivery does not name the home slot, but its ID has a hash that shows which of that chain's slots it was.
+func (d Delivered) SpendID(effects *kv.Batch, chains int) {
+	first, last := d.Origin.Slots(chains)
+	for slot := first; slot <= last; slot++ {
+		if key := appendReceiptKey(nil, slot, []byte(d.ID)); xxhash.Sum64(key) == d.receiptHash {
+			effects.Add(kv.Op{Kind: kv.Put, Key: key, Value: d.receipt})
+		}
+	}
+}
+
+// ID returns the transfer's request ID.
+func (p Parcel) ID() string { return string(p.args[1]) }
+
+// HomeTag returns the tag of its home, without braces.
+func (p Parcel) HomeTag() []byte { return view.TagOf(p.args[0]) }
+
+// Away returns the slot of its other half.
+func (p Parcel) Away() view.Slot { return p.away }
+
+// Steps returns them as a client would type them.
+func (p Parcel) Steps() string {
+	var words []string
+	for _, arg := range p.args[2:] {
+		word := strconv.Quote(string(arg))
+		if word[1:len(word)-1] == string(arg) && len(arg) > 0 && !bytes.ContainsRune(arg, ' ') {
+			word = string(arg)
+		}
+		words = append(words, word)
+	}
+	return strings.Join(words, " ")
+}
