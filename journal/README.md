@@ -58,7 +58,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [go-client](go-client.md): why the Go client routes by itself
 - [security](security.md): two roles in certificates, and passwords for clients
 - [operations](operations.md): rolling restarts, alerts and units, tried as an operator would
-- [backup](backup.md): backup, restore and verify, while the cluster serves
+- [backup](backup.md): a cut across all chains with no clock, the archive, and restoring one chain or player
 - [import](import.md): moving in from Redis by scanning, not by replication
 
 ## Checking and measuring

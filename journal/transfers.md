@@ -2,7 +2,7 @@
 
 **Decision.** A transfer is three ordinary entries: *take* at home, *deliver* away, *settle* at home. An outbox in the home chain's state drives them.
 Its steps name goods (`GIVE`, `HGIVE`, `SGIVE`) rather than commands, so the store derives the refund. The away chain remembers each delivery until the home chain
-says that it is settled, and not for a time. [docs/transfers.md](../docs/transfers.md) is for users, and rules T1 to T7 are in [the protocol](../docs/protocol.md#transfers).
+says that it is settled, and not for a time. [docs/transfers.md](../docs/transfers.md) is for users, and rules T1 to T6 are in [the protocol](../docs/protocol.md#transfers).
 
 ## The problem
 
@@ -39,8 +39,8 @@ Both were found by thinking through a restore, before any code ran.
 - A backup may have the home chain with a transfer pending, and the away chain as of later, when the floor has passed it. The transfer could then never end.
   So the away chain also keeps a copy of each outcome among its timed request IDs. Only a delivery below the floor looks there.
 
-A backup can still hold half of a transfer that began and ended while it was taken. One cut across all chains would mend that with no pause, but every chain's snapshot would stay pinned
-for the hours that a full backup takes, and the death of one source would spoil it all. So `backup --pause-transfers` stops deliveries instead. It is not the default, since at 2 TB that is hours without a trade.
+At first a backup could still hold half of a transfer that began and ended while it was taken. One cut across all chains would mend that with no pause, but every chain's snapshot would stay pinned
+for the hours that a full backup takes, and the death of one source would spoil it all. So `backup --pause-transfers` stopped deliveries instead, which at 2 TB is hours without a trade. It went once the feed could [bring snapshots forward to a cut](backup.md), with nothing pinned.
 
 ## A drop that did not sell out
 

@@ -55,6 +55,12 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if restored.Earlier > 0 {
 		fmt.Printf("An earlier run had finished %d of the chains. They were left alone, with whatever clients have written to them since.\n", restored.Earlier)
 	}
+	for _, tag := range restored.Revived {
+		fmt.Printf("%q was erased after this cut, and is back; erase it again with `picket tag erase`\n", tag)
+	}
+	if restored.Unlisted != nil {
+		fmt.Printf("Other erased players may be back too, since the later cuts could not be read: %v\n", restored.Unlisted)
+	}
 	return describeBackup("restored", restored.Manifest)
 }
 

@@ -190,6 +190,8 @@ func TestEveryCutIsOneInstant(t *testing.T) {
 		_, err := old.store.Commit(ctx, client.NewTxn().Set(wallet, "0"))
 		must(t, err)
 	}
+	_, err := old.store.EraseTag(ctx, "{p:0}")
+	must(t, err)
 	third.await(1)
 	third.stop()
 	old.KillAll()
@@ -225,9 +227,7 @@ func TestEveryCutIsOneInstant(t *testing.T) {
 	}
 
 	fresh := start(t, config)
-	if out, err := fresh.picket("restore", dir, "--to", sound.Format(time.RFC3339Nano)); err != nil {
-		t.Fatalf("restore: %v\n%s", err, out)
-	}
+	fresh.expectOutput([]string{`"{p:0}" was erased after this cut`}, "restore", dir, "--to", sound.Format(time.RFC3339Nano))
 	if got, err := fresh.store.GetInt(ctx, relay[0]); got != relayed {
 		t.Errorf("the restored count is %d, and the cut's %d: %v", got, relayed, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"filippo.io/age"
 
@@ -133,4 +134,43 @@ func (s *source) excerpt(ctx context.Context, options Options, id view.ChainID, 
 		options.report(Progress{Stage: "reading the backup", Done: fileBytes, Total: total, InBytes: true})
 		return ctx.Err()
 	})
+}
+
+// laterFiles returns each chain's changes that the archive has after the chosen cut.
+func (s *source) laterFiles(ctx context.Context) ([][]File, error) {
+	later := make([][]File, len(s.Chains))
+	return later, s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
+		for id, chain := range s.Chains {
+			for _, file := range cut.Changes[view.ChainID(id)] {
+				if file.Position.Seq > chain.end().Seq {
+					later[id] = append(later[id], file)
+				}
+			}
+		}
+		return true, nil
+	})
+}
+
+// erasedLater returns the tags that the archive shows to have been erased after the chosen cut.
+func (s *source) erasedLater(ctx context.Context, options Options) ([]string, error) {
+	later, err := s.laterFiles(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tags := make([][]string, len(later))
+	err = eachChain(ctx, len(later), options.Parallel, func(ctx context.Context, id view.ChainID) error {
+		for _, file := range later[id] {
+			err := s.scanFile(ctx, id, file, func(effects kv.Batch) error {
+				if tag := command.ErasureIn(effects); tag != nil {
+					tags[id] = append(tags[id], "{"+string(tag)+"}")
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(tags...)))), err
 }

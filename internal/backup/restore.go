@@ -15,6 +15,9 @@ type Restored struct {
 	*Manifest
 	// Earlier counts the chains that an earlier call had finished. Clients may have changed them since.
 	Earlier int
+	// Revived are the tags that were erased after the cut. Unlisted says why there may be more.
+	Revived  []string
+	Unlisted error
 }
 
 // Restore fills an empty cluster from a backup, or carries on where an earlier call stopped.
@@ -51,7 +54,9 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	} else if err != nil { // The archive may have grown by then.
 		return nil, unfinished(err, " with --to "+formatTime(s.CutAt))
 	}
-	return &Restored{Manifest: s.Manifest, Earlier: earlier}, nil
+	restored := &Restored{Manifest: s.Manifest, Earlier: earlier}
+	restored.Revived, restored.Unlisted = s.erasedLater(ctx, options) // Damage to the later cuts is no reason to refuse this one.
+	return restored, nil
 }
 
 // openBoth opens a backup, and a cluster that has as many chains.

@@ -82,20 +82,14 @@ type tagHistory struct {
 
 // readArchive notes the entries after the cut that the archive has, and returns where those end.
 func (h *tagHistory) readArchive(ctx context.Context, s *source) (view.Position, error) {
-	id := h.chain
-	at := s.Chains[id].end()
-	err := s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
-		for _, file := range cut.Changes[id] {
-			if file.From != at {
-				continue
-			}
-			if err := s.scanFile(ctx, id, file, h.note); err != nil {
-				return false, err
-			}
-			at = file.Position
+	at := s.Chains[h.chain].end()
+	later, err := s.laterFiles(ctx)
+	for _, file := range later[h.chain] {
+		if err := s.scanFile(ctx, h.chain, file, h.note); err != nil {
+			return at, err
 		}
-		return true, nil
-	})
+		at = file.Position
+	}
 	return at, err
 }
 

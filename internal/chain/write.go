@@ -58,7 +58,7 @@ func (r *Replica) Write(now Time, w Write) {
 
 // runWrites executes the held writes that the rules allow, in order.
 func (r *Replica) runWrites() {
-	if !r.isHead() || r.logHeld || r.blockage() != "" || !r.finishLong() {
+	if r.logHeld || !r.isHead() || r.blockage() != "" || !r.finishLong() {
 		return
 	}
 	r.doDuties()

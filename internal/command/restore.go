@@ -138,6 +138,16 @@ func (x *execution) restoreTag(t tag, requestID string, rows kv.Batch) {
 	x.change(kv.Put, receiptKey, nil, okay.pack(make([]byte, digestLen)))
 }
 
+// ErasureIn returns the tag whose erasure an entry's effects complete, or nil.
+func ErasureIn(effects kv.Batch) []byte {
+	for op := range effects.Ops() {
+		if op.Key[0] == kv.SpaceIDList && op.Kind == kv.Clear {
+			return op.Key[1:]
+		}
+	}
+	return nil
+}
+
 // HasRequest reports whether an entry's effects are those of a request.
 func HasRequest(effects kv.Batch, id string) bool {
 	return slices.ContainsFunc(requestsIn(effects), func(r request) bool { return string(r.id) == id })
