@@ -114,15 +114,22 @@ func logEnds(ids []view.ChainID, replicaOf func(view.ChainID) Replica, method fu
 
 // hold answers actHold, and the actRelease that follows it.
 func hold(conn net.Conn, r request, replicaOf func(view.ChainID) Replica) error {
-	release := func() (reply, error) { return logEnds(r.Chains, replicaOf, Replica.ReleaseLog) }
+	var timers []*time.Timer
 	until := time.Now().Add(min(r.Hold, maxHold))
-	held, refused := logEnds(r.Chains, replicaOf, Replica.HoldLog)
-	defer time.AfterFunc(time.Until(until), func() { release() }).Stop()
+	held, refused := logEnds(r.Chains, replicaOf, func(head Replica) (view.Position, error) {
+		end, err := head.HoldLog()
+		// Each has a timer of its own, so that a replica whose lock is busy keeps no other from going on.
+		timers = append(timers, time.AfterFunc(time.Until(until), func() { head.ReleaseLog() }))
+		return end, err
+	})
 	err := respond(conn, held, refused)
 	if err == nil && refused == nil {
 		err = peer.ReadJSON(conn, new(request))
 	}
-	released, lost := release()
+	released, lost := logEnds(r.Chains, replicaOf, Replica.ReleaseLog)
+	for _, timer := range timers {
+		timer.Stop()
+	}
 	if err != nil || refused != nil {
 		return err
 	}
