@@ -1,6 +1,50 @@
-# Backup, restore and verify
+# Backups: one instant, any time, one player
 
-## Choices (reasoned; only the chosen side was built)
+A backup is each chain's snapshot, brought forward with the change feed to a *cut*: the ends of all heads' logs at one instant. To find that, heads hold their writes for two round trips.
+An archive adds a cut every 30 s. [docs/backup.md](../docs/backup.md) is for operators, and rules B1 to B4 are in [the protocol](../docs/protocol.md#backups).
+
+## The problem
+
+Each chain was copied as of its own instant, and a drop of 100 that was restored from such a backup had sold 192. Pausing transfers for the backup mended that for transfers alone, at the price of hours without a trade.
+A backup was also all or nothing: 2 TB each night, and only into a new cluster.
+
+## The cut (reasoned; only the chosen side was built)
+
+| Option | Why not |
+|---|---|
+| Cut each log at a time of day | Entries carry a time, but clocks differ by more than a round trip |
+| Markers between chains, as Chandy and Lamport do | Order also passes through clients, and no marker follows it there |
+| Hold acknowledgements | A write that is committed but not acknowledged can still be read, or be delivered as a transfer. Reads and couriers would have to be held too |
+| **Hold the log** | Chosen. What is not logged cannot leak. It costs the write path one flag, and reads nothing |
+| Cut first, and pin every chain there | Pins for hours, and the death of one source spoils it all. With the cut last, each chain is copied when it suits, from any member |
+
+A hold needs no name, and its timer need not be right. The second round asks where the log ends, and an end that has not moved proves the hold. So two commands can cut at once, and an idle chain never spoils a cut.
+
+## The archive and the restores (reasoned)
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What is archived | Each entry's effects, in the snapshot's stream format, over the operators' port | The commands that `PICKET FEED` shows lack receipts, outboxes and inboxes |
+| Files | One for each chain and cut | One for each cut means fewer objects, but needs an index, and a buffer for all chains |
+| Replay | Changes go through the log like a snapshot's rows | Folding them in the command would write less, but needs a store of its own |
+| One player | One entry that replaces the keys, and leaves all else | Rolling receipts back would let a retry buy twice |
+| Transfers that cross | Listed | Undoing the other half can fail, since those goods may be spent |
+| Starting a lost chain | A sealed, all but empty disk on one member, from which C3 recovers | A new command for the manager needs its own rules for fencing, and for an old disk that returns. C3 and C5 have those |
+| UUIDv7s spent after a lost chain's last cut | The horizon is raised to the present | Keeping the backup's gives known IDs their first reply, but applies the unknown ones again |
+
+What no archive can do: a lost chain's other IDs and its erasures after the last cut were on those disks alone. Only acknowledging after the archive has them would mend that.
+
+## Measured
+
+@@MEASURED@@
+
+`TestEveryCutIsOneInstant` can fail. With the second round's comparison left out, it found cuts that lacked an acknowledged write, and cuts that lacked one which had been read.
+
+A wrong guess: at first one timer let all of a node's chains go, and it started only once all were held. One replica whose lock was busy would have held up the rest, so each now has its own.
+
+The S3 client and what it brings along took the binary from 56 MB to 73 MB.
+
+## Earlier choices, which still stand (reasoned)
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
@@ -14,7 +58,7 @@
 | A lost chain | The backup fails, unless `--partial` is given both to it and to the restore. Each then exits with 3 | Leaving chains out by default would let a nightly job go on succeeding with holes. Naming the chains to skip is awkward when a dead rack has taken dozens |
 | Verify's commit point | A guess a little ahead, raised until no replica has passed it | A marker entry would make a read-only check need a writable chain |
 
-## Measured
+### Measured then
 
 One run, on a 32-core machine with a load near 100, so these show only that it works. 400 chains and 323 MB, under 5,000 operations
 a second with no error and a correct ledger: backup 3.7 s, verify 5.0 s. Restoring into six idle nodes took 14.4 s.
@@ -24,5 +68,5 @@ of the restore, a forgotten gift was given twice, and a known ID was refused.
 
 ## Known limits
 
-A restore has one chunk in flight for each chain, so it is slow on few chains or distant replicas.
-Verify is not throttled. There are no incremental backups, and no single instant across chains.
+A restore has one chunk in flight for each chain, so it is slow on few chains or distant replicas. It replays every change since the backup, and nothing folds an archive into a new backup.
+The commands keep the list of an archive's files in memory.

@@ -94,7 +94,7 @@ func TestRestoreOnePlayer(t *testing.T) {
 	if found, err := s.store.Exists(ctx, erased+"coins"); found || err != nil {
 		t.Errorf("an erased player is back: %v", err)
 	}
-	s.expectOutput([]string{"0 transfers cross"}, "restore", dir, "--tag", neighbour, "--to", to)
+	s.expectOutput([]string{`"others": its home half is undone`}, "restore", dir, "--tag", neighbour, "--to", to)
 	eventually(t, "a restored rental runs out", func() bool {
 		found, err := s.store.Exists(ctx, neighbour+"rental")
 		return err == nil && !found
