@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
-	"strings"
 	"time"
 
 	"filippo.io/age"
@@ -17,7 +17,7 @@ import (
 type copyFlags struct {
 	adminFlags
 	Location  string        `arg:"" help:"A folder, or s3://bucket/prefix."`
-	EncryptTo []string      `placeholder:"KEY" help:"Encrypt to these public keys from age-keygen, separated by commas."`
+	EncryptTo string        `type:"existingfile" placeholder:"FILE" help:"Encrypt to the public keys in this file, from 'age-keygen -y'."`
 	Rate      cli.ByteSize  `default:"200MiB" help:"The most to copy in a second, from all nodes together."`
 	Parallel  int           `default:"4" help:"Chains to copy at a time."`
 	Hold      time.Duration `default:"50ms" help:"The longest that writes may be held for a cut. One that takes longer is given up, and tried again."`
@@ -25,13 +25,25 @@ type copyFlags struct {
 
 func (f copyFlags) run(work func(backup.Options) (*backup.Manifest, error)) (*backup.Manifest, error) {
 	return withBars(f.adminFlags, f.Parallel, f.Rate, func(o backup.Options) (_ *backup.Manifest, err error) {
-		if o.Hold = f.Hold; len(f.EncryptTo) > 0 {
-			if o.Recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(f.EncryptTo, "\n"))); err != nil {
-				return nil, fmt.Errorf("--encrypt-to: %w", err)
-			}
+		o.Hold = f.Hold
+		if o.Recipients, err = readKeys(f.EncryptTo, age.ParsePostQuantumRecipients); err != nil {
+			return nil, fmt.Errorf("--encrypt-to: %w", err)
 		}
 		return work(o)
 	})
+}
+
+// readKeys returns none if there is no path.
+func readKeys[Key any](path string, parse func(io.Reader) ([]Key, error)) ([]Key, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return parse(file)
 }
 
 type backupCommand struct {

@@ -1,11 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"filippo.io/age"
@@ -65,16 +63,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 }
 
 func withBackup[Result any](c *restoreCommand, run func(backup.Options) (Result, error)) (Result, error) {
-	return withBars(adminFlags{Managers: c.Managers, Certs: c.Certs}, c.Parallel, c.Rate, func(o backup.Options) (none Result, _ error) {
+	return withBars(adminFlags{Managers: c.Managers, Certs: c.Certs}, c.Parallel, c.Rate, func(o backup.Options) (none Result, err error) {
 		o.Partial, o.To, o.DryRun = c.Partial, c.To, c.Check
-		if c.Identity != "" {
-			keys, err := os.ReadFile(c.Identity)
-			if err == nil {
-				o.Identities, err = age.ParseIdentities(bytes.NewReader(keys))
-			}
-			if err != nil {
-				return none, fmt.Errorf("--identity: %w", err)
-			}
+		if o.Identities, err = readKeys(c.Identity, age.ParseIdentities); err != nil {
+			return none, fmt.Errorf("--identity: %w", err)
 		}
 		return run(o)
 	})

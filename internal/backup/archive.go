@@ -9,6 +9,7 @@ import (
 
 	"gocloud.dev/blob"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
@@ -19,6 +20,8 @@ import (
 type Cut struct {
 	At      time.Time               `json:"at"`
 	Changes map[view.ChainID][]File `json:"changes"`
+	// RequiredFormat is the cluster's, which may have been upgraded since the backup.
+	RequiredFormat format.Level `json:"required_format"`
 }
 
 // Stored is the size of the changes.
@@ -72,7 +75,7 @@ func (m *Manifest) extend(cut Cut) error {
 			m.Chains[id].Changes = append(m.Chains[id].Changes, file)
 		}
 	}
-	m.CutAt = cut.At
+	m.CutAt, m.Settings.RequiredFormat = cut.At, max(m.Settings.RequiredFormat, cut.RequiredFormat)
 	return nil
 }
 
@@ -159,7 +162,6 @@ func (r *archiver) addCut(ctx context.Context) error {
 	if r.unwritten != nil {
 		return r.write(ctx)
 	}
-	r.refresh(ctx)
 	cut := Cut{Changes: map[view.ChainID][]File{}}
 	err := r.persist(ctx, func(attempt int) (err error) {
 		if cut.At, err = r.advanceToCut(ctx); err != nil && attempt+1 == attemptsPerCut {
@@ -176,6 +178,7 @@ func (r *archiver) addCut(ctx context.Context) error {
 			*files = ChainFiles{File: File{Position: files.end()}}
 		}
 	}
+	cut.RequiredFormat = r.requiredFormat(ctx)
 	r.unwritten = &cut
 	return r.write(ctx)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
 	"github.com/tallow-arcade/picket/internal/transport"
@@ -175,6 +176,12 @@ func (c *cluster) refresh(ctx context.Context) {
 	if status, err := c.admin.Status(ctx); err == nil && status.Settings.Cluster == c.settings.Cluster {
 		c.status.Store(status)
 	}
+}
+
+// requiredFormat covers all that has been copied so far.
+func (c *cluster) requiredFormat(ctx context.Context) format.Level {
+	c.refresh(ctx)
+	return c.status.Load().Settings.RequiredFormat
 }
 
 // link is a connection to a node.

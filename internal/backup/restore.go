@@ -59,22 +59,33 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	return restored, nil
 }
 
-// openBoth opens a backup, and a cluster that has as many chains.
+// openBoth opens a backup, and a cluster that can take it.
 func openBoth(ctx context.Context, options Options, location string) (*source, *cluster, error) {
 	s, err := openSource(ctx, options, location)
 	if err != nil {
 		return nil, nil, err
 	}
 	c, err := connect(ctx, options)
-	if err == nil && len(s.Chains) != c.settings.Chains {
-		c.close()
-		err = fmt.Errorf("the backup has %d chains and the cluster has %d; create a cluster with `picket init --chains %[1]d`", len(s.Chains), c.settings.Chains)
+	if err == nil {
+		if err = c.canTake(s.Manifest); err != nil {
+			c.close()
+		}
 	}
 	if err != nil {
 		s.close()
 		return nil, nil, err
 	}
 	return s, c, nil
+}
+
+func (c *cluster) canTake(m *Manifest) error {
+	switch {
+	case len(m.Chains) != c.settings.Chains:
+		return fmt.Errorf("the backup has %d chains and the cluster has %d; create a cluster with `picket init --chains %[1]d`", len(m.Chains), c.settings.Chains)
+	case m.Settings.RequiredFormat > c.settings.Format:
+		return fmt.Errorf("the backup needs format %d and the cluster uses %d; upgrade the cluster first", m.Settings.RequiredFormat, c.settings.Format)
+	}
+	return nil
 }
 
 func unchanged(err error) error { return fmt.Errorf("%w; nothing was changed", err) }

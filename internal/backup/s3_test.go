@@ -47,15 +47,17 @@ func TestBackupToS3(t *testing.T) {
 	location, dir := startS3(t)
 	ctx, old := clustertest.Context(t), start(t, cluster.Config{})
 	identities := map[string]string{}
-	var recipient *age.X25519Recipient
+	var recipient *age.HybridRecipient
 	for _, name := range []string{"wrong", "right"} {
-		identity, err := age.GenerateX25519Identity()
+		identity, err := age.GenerateHybridIdentity()
 		must(t, err)
 		identities[name], recipient = filepath.Join(t.TempDir(), name), identity.Recipient()
 		must(t, os.WriteFile(identities[name], []byte(identity.String()), 0o600))
 	}
+	recipients := filepath.Join(t.TempDir(), "recipients")
+	must(t, os.WriteFile(recipients, []byte(recipient.String()), 0o600))
 	written, traffic := old.fill(), old.startTraffic()
-	old.expectOutput([]string{"as of the cut"}, "backup", location, "--encrypt-to", recipient.String())
+	old.expectOutput([]string{"as of the cut"}, "backup", location, "--encrypt-to", recipients)
 	if out, err := old.picket("archive", location); err == nil || !strings.Contains(out, "--encrypt-to") {
 		t.Errorf("adding plain changes to an encrypted backup: %v\n%s", err, out)
 	}

@@ -50,7 +50,7 @@ func Take(ctx context.Context, options Options, location string) (*Manifest, err
 		m.CutAt, err = f.finishAtCut(ctx)
 	}
 	if err == nil {
-		m.Finished = time.Now()
+		m.Finished, m.Settings.RequiredFormat = time.Now(), c.requiredFormat(ctx)
 		err = s.putJSON(ctx, manifestName, m)
 	}
 	if err != nil {
