@@ -36,7 +36,19 @@ What no archive can do: a lost chain's other IDs and its erasures after the last
 
 ## Measured
 
-@@MEASURED@@
+One run each, on a shared 32-core machine with a load of 90 to 135, so the times are noisy. Five nodes, 400 chains and 271 MB, under 25,000 operations a second with a correct ledger.
+
+| | Time | |
+|---|---|---|
+| Backup to a folder | 3.1 s | 89 MB/s. zstd saved a tenth, since the workload's saves hardly compress |
+| Backup to versitygw, encrypted | 4.4 s | 62 MB/s |
+| Archive | | about 3.4 MB for each cut, 3 s apart |
+| Check of the backup and 11 cuts, 316 MB | 2.6 s | |
+| Restore of those into five idle nodes | 27 s | 12 MB/s, which each node writes |
+| Restore of one tag, which had no keys | 0.2 s | nearly all of it reading that chain's 0.8 MB |
+
+In a second run on cores of their own, a node held its writes for **0.4 to 1.2 ms** for a cut, and 0.75 ms at the median (50 holds). Over 25 s with a backup and nine more cuts, p99 was 1.8 ms for reads and 13.6 ms for writes.
+Both runs had one stall of about half a second for all writes. In the second that came before any backup had begun, so the shared disk is the likely cause. In the first it came while the archive ran.
 
 `TestEveryCutIsOneInstant` can fail. With the second round's comparison left out, it found cuts that lacked an acknowledged write, and cuts that lacked one which had been read.
 
