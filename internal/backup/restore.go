@@ -83,7 +83,8 @@ func (c *cluster) canTake(m *Manifest) error {
 	case len(m.Chains) != c.settings.Chains:
 		return fmt.Errorf("the backup has %d chains and the cluster has %d; create a cluster with `picket init --chains %[1]d`", len(m.Chains), c.settings.Chains)
 	case m.Settings.RequiredFormat > c.settings.Format:
-		return fmt.Errorf("the backup needs format %d and the cluster uses %d; upgrade the cluster first", m.Settings.RequiredFormat, c.settings.Format)
+		return fmt.Errorf("the backup may have data of format %d, and the cluster uses format %d; run `picket upgrade` on a release that knows it",
+			m.Settings.RequiredFormat, c.settings.Format)
 	}
 	return nil
 }
