@@ -92,6 +92,7 @@ func (r *Replica) maybeStandStill() {
 		return
 	}
 	r.stillUntil = r.now + r.standstill.Period
+	r.standstills++
 	r.host.TickAfter(r.standstill.Period)
 	for i := range r.questions {
 		r.questions[i].owed = r.questions[i].id != 0

@@ -119,6 +119,7 @@ type Replica struct {
 	outgoing     Message
 	reported     summary
 	answersGiven uint64
+	standstills  uint64
 	// sealed is set while the chain holds only part of a backup.
 	sealed bool
 	// sealUnknown says that the replica is sealed because damage hides whether it should be (D1).

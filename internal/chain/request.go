@@ -74,6 +74,8 @@ type Status struct {
 	Uncommitted int
 	// Answered counts the questions that this replica has answered as the tail (R2).
 	Answered uint64
+	// Standstills counts the times that it has promised to commit nothing (R6).
+	Standstills uint64
 }
 
 // Role is a replica's part in its chain. The only member of a chain is its head.

@@ -80,12 +80,13 @@ func (n *node) measureClients(m monitor.Metrics) {
 func (n *node) measureReplicas(m monitor.Metrics) {
 	roles := map[chain.Role]int{chain.Head: 0, chain.Middle: 0, chain.Tail: 0, chain.Learner: 0, chain.None: 0}
 	var leaseless, uncommitted int
-	var answered uint64
+	var answered, standstills uint64
 	for r := range n.replicas() {
 		status := r.Status()
 		roles[status.Role]++
 		uncommitted += status.Uncommitted
 		answered += status.Answered
+		standstills += status.Standstills
 		if !status.Lease && status.Role.IsMember() {
 			leaseless++
 		}
@@ -96,6 +97,7 @@ func (n *node) measureReplicas(m monitor.Metrics) {
 	m.Gauge("members_without_lease", "Members that refuse reads because their lease has expired.", float64(leaseless))
 	m.Gauge("entries_uncommitted", "Entries that are logged here but not known to be committed.", float64(uncommitted))
 	m.Counter("tail_answers_total", "Questions about the commit point that this node answered as a tail.", answered)
+	m.Counter("tail_standstills_total", "Times that this node stood still as a tail, for the readers of a hot key.", standstills)
 }
 
 func (n *node) measureTransfers(m monitor.Metrics) {

@@ -16,6 +16,7 @@ import (
 type conn struct {
 	node, addr string
 	direct     bool
+	noWait     bool
 	now        func() time.Duration
 
 	socket net.Conn
@@ -62,13 +63,16 @@ func (c *conn) dial() bool {
 		return false
 	}
 	c.socket, c.in = socket, bufio.NewReader(socket)
-	if c.direct {
-		hello := []op{{args: []string{"PICKET", "DIRECT"}}}
-		if c.send(hello); hello[0].reply != "+OK" {
-			c.close()
-		}
+	if c.direct && !c.ask("DIRECT") || c.noWait && !c.ask("NOWAIT") {
+		c.close()
 	}
 	return c.socket != nil
+}
+
+// ask sets one of the connection's modes.
+func (c *conn) ask(mode string) bool {
+	hello := []op{{args: []string{"PICKET", mode}}}
+	return c.send(hello) && hello[0].reply == "+OK"
 }
 
 func (c *conn) close() {

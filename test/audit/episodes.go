@@ -69,6 +69,7 @@ var episodes = []episode{
 	{"two nodes fall silent in turn while the managers have no majority", (*audit).readThroughOutage},
 	{"a lone survivor takes over from members that are still being read", (*audit).takeOver},
 	{"a node is killed just after a sweep of its blob files", (*audit).killAfterSweep},
+	{"a hot key's tail stands still, and then members fail", (*audit).heatKey},
 }
 
 func (a *audit) some(processes []process, n int) []process {

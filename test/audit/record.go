@@ -22,7 +22,7 @@ type op struct {
 }
 
 func (o *op) is(prefix string) bool { return strings.HasPrefix(o.reply, "-"+prefix) }
-func (o *op) turnedAway() bool      { return o.is("TRYAGAIN") || o.is("MOVED") }
+func (o *op) turnedAway() bool      { return o.is("TRYAGAIN") || o.is("MOVED") || o.is("WOULDWAIT") }
 func (o *op) final() bool           { return !o.turnedAway() && !o.is("INDOUBT") && o.reply != lost }
 
 // served counts a TXN's refusal, which is logged like any other outcome (W4).

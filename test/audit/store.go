@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -70,16 +71,25 @@ func (a *audit) expectNoOtherDamage() error {
 
 // expectEvictions fails a run in which every node's small keys fitted its cache.
 func (a *audit) expectEvictions() error {
-	evicted := regexp.MustCompile(`(?m)^picket_\w*small_keys_evicted_total\S* [1-9]`)
 	for _, p := range a.Nodes() {
-		response, err := http.Get("http://" + view.NodeAdminPort.At(p.Addr) + "/metrics")
-		if err != nil {
-			return err
-		}
-		metrics, err := io.ReadAll(response.Body)
-		if response.Body.Close(); err != nil || evicted.Match(metrics) {
+		if evicted, err := counter(p, `\w*small_keys_evicted_total`); err != nil || evicted > 0 {
 			return err
 		}
 	}
 	return errors.New("no node has evicted a key, so no cache was too small for the data")
+}
+
+// counter adds up a node's counters whose names match a pattern.
+func counter(p process, pattern string) (total float64, err error) {
+	response, err := http.Get("http://" + view.NodeAdminPort.At(p.Addr) + "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	for _, match := range regexp.MustCompile(`(?m)^picket_`+pattern+`\S* (\S+)`).FindAllSubmatch(metrics, -1) {
+		n, _ := strconv.ParseFloat(string(match[1]), 64)
+		total += n
+	}
+	return total, err
 }
