@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"strings"
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	// attemptTimeout is when a node counts as gone. One that runs answers within 1.5 s.
+	// attemptTimeout is how long a connection may be silent while it owes a reply. A node that runs answers within 1.5 s,
+	// but counts no time behind the connection's earlier requests, so neither does this.
 	attemptTimeout = 2 * time.Second
 	// connectTimeout is longer, because a node checks a password with a slow hash, one
 	// at a time. A request does not wait that long, but tries another node meanwhile.
@@ -22,7 +24,10 @@ const (
 	shunFor = time.Second
 )
 
-var errStillConnecting = errors.New("the connection is not ready yet")
+var (
+	errStillConnecting = errors.New("the connection is not ready yet")
+	errSilent          = errors.New("the node has stopped answering")
+)
 
 // links holds the connections, each made when it is first needed.
 //
@@ -49,6 +54,49 @@ type link struct {
 	err    error
 	// toldNoWait is when it last sent PICKET NOWAIT, in Unix seconds.
 	toldNoWait atomic.Int64
+	// heardAt is when the node last sent anything, as the time since started.
+	heardAt atomic.Int64
+}
+
+var started = time.Now()
+
+// untilSilent returns a context that ends once the node has sent nothing for attemptTimeout.
+func (l *link) untilSilent(caller context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(caller)
+	var check func()
+	check = func() {
+		if left := time.Duration(l.heardAt.Load()) + attemptTimeout - time.Since(started); left > 0 && ctx.Err() == nil {
+			time.AfterFunc(left, check)
+		} else {
+			cancel()
+		}
+	}
+	first := time.AfterFunc(attemptTimeout, check)
+	return ctx, func() { first.Stop(); cancel() }
+}
+
+// heardConn keeps its link's heardAt.
+type heardConn struct {
+	net.Conn
+	link *link
+}
+
+func (c heardConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.link.heardAt.Store(int64(time.Since(started)))
+	return n, err
+}
+
+func (l *link) dialSocket(ctx context.Context, addr string, dialer *net.Dialer, config *tls.Config) (net.Conn, error) {
+	dial := dialer.DialContext
+	if config != nil {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext
+	}
+	conn, err := dial(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return heardConn{conn, l}, nil
 }
 
 func newLinks(options Options) *links {
@@ -100,7 +148,7 @@ func (ls *links) send(caller context.Context, addr string, kind kind, words []st
 	if l == nil {
 		return reply, ErrClosed
 	}
-	ctx, cancel := context.WithTimeout(caller, attemptTimeout)
+	ctx, cancel := l.untilSilent(caller)
 	defer cancel()
 
 	select {
@@ -121,7 +169,9 @@ func (ls *links) send(caller context.Context, addr string, kind kind, words []st
 	}
 	result := l.conn.Do(ctx, l.conn.B().Arbitrary(words...).Build())
 	if result.NonRedisError() != nil && caller.Err() == nil {
-		ls.drop(id, l)
+		if ls.drop(id, l); ctx.Err() != nil {
+			return reply, errSilent
+		}
 	}
 	reply, err = result.ToMessage()
 	if rueidis.IsRedisNil(err) {
@@ -159,6 +209,7 @@ func (ls *links) dial(id linkID, l *link) {
 		Username:          ls.options.Username,
 		Password:          ls.options.Password,
 		Dialer:            net.Dialer{Timeout: connectTimeout, KeepAlive: 15 * time.Second},
+		DialCtxFn:         l.dialSocket,
 		DisableCache:      true, // A cached value would not be current.
 		DisableRetry:      true,
 		AlwaysPipelining:  true, // Else one caller's deadline would close the connection for all.

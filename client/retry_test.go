@@ -13,8 +13,8 @@ import (
 	"time"
 )
 
-// hangUp in a script drops the connection instead of answering.
-const hangUp = "hang up"
+// In a script, hangUp drops the connection instead of answering, and silence leaves it open with no more answers.
+const hangUp, silence = "hang up", "silence"
 
 // scriptedNode owns every slot, and gives each TXN or GET the next answer of a
 // script. When the script has run out, it ends the caller's context.
@@ -22,7 +22,8 @@ type scriptedNode struct {
 	net.Listener
 	giveUp func()
 	// helloTakes stands for the check of a password.
-	helloTakes time.Duration
+	helloTakes  time.Duration
+	answerTakes time.Duration
 
 	mu       sync.Mutex
 	script   []string
@@ -64,7 +65,10 @@ func (n *scriptedNode) serve(conn net.Conn) {
 			words[i] = string(word[:size])
 		}
 		answer := n.answer(words)
-		if answer == hangUp {
+		if answer == silence {
+			io.Copy(io.Discard, in)
+		}
+		if answer == hangUp || answer == silence {
 			return
 		}
 		io.WriteString(conn, answer+"\r\n")
@@ -79,6 +83,7 @@ func (n *scriptedNode) answer(words []string) (answer string) {
 	case "CLUSTER":
 		return fmt.Sprintf("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:%d", n.Addr().(*net.TCPAddr).Port)
 	case "TXN", "GET":
+		time.Sleep(n.answerTakes)
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.requests = append(n.requests, words)
@@ -138,4 +143,34 @@ func TestWhatARetryConcludes(t *testing.T) {
 func TestDialOutwaitsASlowPasswordCheck(t *testing.T) {
 	node := &scriptedNode{helloTakes: attemptTimeout + 100*time.Millisecond}
 	node.dial(t)
+}
+
+// A node reads a busy client more slowly, so a request may queue for any time. Sending it again would only add to the load.
+func TestARequestWaitsInAQueueThatMoves(t *testing.T) {
+	const requests = 30
+	node := &scriptedNode{giveUp: func() {}, script: slices.Repeat([]string{"*1\r\n:1"}, 10*requests), answerTakes: attemptTimeout / 20}
+	c := node.dial(t)
+	var callers sync.WaitGroup
+	for range requests {
+		callers.Go(func() {
+			if _, err := c.Commit(t.Context(), NewTxn().IncrBy("k", 1)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	callers.Wait()
+	node.mu.Lock()
+	defer node.mu.Unlock()
+	if len(node.requests) != requests {
+		t.Errorf("%d writes were sent %d times", requests, len(node.requests))
+	}
+}
+
+func TestASilentConnectionIsGivenUp(t *testing.T) {
+	node := &scriptedNode{giveUp: func() {}, script: []string{silence, "*1\r\n:1"}}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*attemptTimeout)
+	defer cancel()
+	if _, err := node.dial(t).Commit(ctx, NewTxn().IncrBy("k", 1)); err != nil {
+		t.Error(err)
+	}
 }
