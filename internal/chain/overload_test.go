@@ -10,12 +10,7 @@ import (
 func TestAQueueThatMovesRefusesNothing(t *testing.T) {
 	w := startABC(t)
 	script := "hold a long\na: long INCR coins\n" + strings.Repeat("a: INCR coins\n", 100) + "wait 5s\nrelease"
-	for line := range strings.SplitSeq(script, "\n") {
-		if err := w.do(line); err != nil {
-			t.Fatal(err)
-		}
-		w.settle()
-	}
+	w.play(t, script)
 	if got := w.out.String(); strings.Contains(got, "TRYAGAIN") || strings.Contains(got, "INDOUBT") || !strings.HasSuffix(got, "=> :101\n") {
 		t.Errorf("got ...%s", got[max(len(got)-200, 0):])
 	}
@@ -24,15 +19,36 @@ func TestAQueueThatMovesRefusesNothing(t *testing.T) {
 func TestAQueueThatStandsStillIsGivenUpInTime(t *testing.T) {
 	w := startABC(t)
 	big := "a: SET k " + strings.Repeat("x", 1<<20) + "\n"
-	for line := range strings.SplitSeq("hold c disk\n"+strings.Repeat(big, 5)+"a: INCR coins\nwait 1450ms", "\n") {
+	w.play(t, "hold c disk\n"+strings.Repeat(big, 5)+"a: INCR coins\nwait 1450ms")
+	got := w.out.String()
+	if strings.Count(got, "INDOUBT") != 4 || !strings.Contains(got, "a: INCR coins => TRYAGAIN the chain has committed nothing") {
+		t.Errorf("got %s", strings.ReplaceAll(got, "x", ""))
+	}
+}
+
+// The server sets no deadline of its own on a read that a replica holds, so the promised 1.5 s rests on this (W7).
+func TestADirtyReadThatGetsNoAnswerIsGivenUpInTime(t *testing.T) {
+	w := startABC(t)
+	w.play(t, "hold c disk\nhold c>b answer\na: SET k v\nb: GET k\nwait 1450ms")
+	if got := w.out.String(); !strings.Contains(got, "b: GET k => TRYAGAIN the chain has committed nothing") {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestAMembersQuestionsInFlightAreBounded(t *testing.T) { // R3
+	w := startABC(t)
+	w.play(t, "hold c disk\nhold c>b answer\na: SET k v\n"+strings.Repeat("b: GET k\n", 100)+"answers c")
+	if got := w.out.String(); got != "c has answered 64 questions\n" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func (w *world) play(t *testing.T, script string) {
+	for line := range strings.SplitSeq(script, "\n") {
 		if err := w.do(line); err != nil {
 			t.Fatal(err)
 		}
 		w.settle()
-	}
-	got := w.out.String()
-	if strings.Count(got, "INDOUBT") != 4 || !strings.Contains(got, "a: INCR coins => TRYAGAIN the chain has committed nothing") {
-		t.Errorf("got %s", strings.ReplaceAll(got, "x", ""))
 	}
 }
 
@@ -48,12 +64,7 @@ func TestNothingOverlooksAHugeEntry(t *testing.T) {
 		"a read where it is dirty": {"hold c>b commit\n" + huge + "\nb: SCARD s", "b: SCARD s => :9000"},
 	} {
 		w := startABC(t)
-		for line := range strings.SplitSeq(story.script, "\n") {
-			if err := w.do(line); err != nil {
-				t.Fatal(err)
-			}
-			w.settle()
-		}
+		w.play(t, story.script)
 		if got := w.out.String(); !strings.Contains(got, story.want) {
 			t.Errorf("%s: got ...%s", name, got[max(len(got)-80, 0):])
 		}

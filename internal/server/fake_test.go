@@ -37,6 +37,7 @@ func newCluster(t testing.TB, options Options) *cluster {
 	c := &cluster{t: t, nodes: map[string]*fakeNode{}}
 	for i := range c.chains {
 		c.chains[i] = &fakeChain{committed: kv.NewMemory(), newest: kv.NewMemory(), next: view.Position{Seq: 1}, dirty: map[string]bool{}}
+		c.chains[i].damaged = new(atomic.Bool)
 	}
 	for _, name := range []string{"a", "b", "c", "d"} {
 		n := &fakeNode{cluster: c, name: name}
@@ -163,6 +164,7 @@ type fakeChain struct {
 	unconfirm   atomic.Int32 // so many Confirms will fail
 	standsStill atomic.Bool
 	failingOver atomic.Bool
+	damaged     *atomic.Bool // shared with the copies that State makes
 	moving      atomic.Bool  // requests may wait for as long as it is held
 	diskDelay   atomic.Int64 // for each read; if it is set, nothing is in memory
 	headLostAt  atomic.Pointer[time.Time]
@@ -317,7 +319,7 @@ func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
 			return true
 		})
 	}
-	snapshot := &fakeChain{committed: kv.NewMemory()}
+	snapshot := &fakeChain{committed: kv.NewMemory(), damaged: r.damaged}
 	snapshot.committed.Apply(copied)
 	snapshot.stateMu.RLock()
 	return (*fakeReading)(snapshot)
@@ -333,10 +335,16 @@ func (r *fakeReplica) Peek(...[]byte) backend.Peek {
 
 type miss struct{ kv.Reader }
 
-func (miss) Missed() bool       { return true }
-func (miss) Err() error         { return nil }
-func (*fakeReading) Err() error { return nil }
-func (miss) Close()             {}
+func (miss) Missed() bool { return true }
+func (miss) Err() error   { return nil }
+func (miss) Close()       {}
+
+func (r *fakeReading) Err() error {
+	if r.damaged.Load() {
+		return chain.ErrDamaged
+	}
+	return nil
+}
 
 func (r *fakeReading) Missed() bool                              { return false }
 func (r *fakeReading) Close()                                    { r.stateMu.RUnlock() }

@@ -198,6 +198,96 @@ func TestHalfAReplyIsNeverFollowedByAnother(t *testing.T) {
 	})
 }
 
+func TestAStreamThatMeetsDamageIsNotPassedOffAsWhole(t *testing.T) { // D1
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		slow := c.connect(node).pour(encode("SET", "b", mib)).want("+OK").pour(hugeRead(), bytes.Repeat(encode("PING"), 100))
+		c.chains[0].damaged.Store(true)
+		slow.want("EOF")
+	})
+}
+
+func TestAStreamChecksTheLeaseBeforeItsFirstPiece(t *testing.T) { // R1
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		client := c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
+		c.chains[0].hold()
+		c.chains[0].unconfirm.Store(1)
+		client.send("MGET b b")
+		c.chains[0].wantWaiting(t, 0, 1)
+		c.chains[0].commit()
+		client.want("*2" + strings.Repeat(" $1048576 "+mib, 2))
+	})
+}
+
+// medium is about the largest value whose reply needs no claim.
+var medium = mib[:60_000]
+
+func TestRepliesDoNotPileUpBehindAWrite(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const reads = 400
+		client, server := c.connect("a").pour(encode("SET", "a", medium)).want("+OK"), c.nodes["a"].server
+		c.chains[0].hold()
+		client.pour(encode("SET", "b", "1"), bytes.Repeat(encode("GET", "a"), reads))
+		if queued := server.Stats().QueuedBytes; queued < 1<<20 || queued > 5<<20 {
+			t.Errorf("%d bytes of replies wait behind the write", queued)
+		}
+		c.chains[0].commit()
+		client.want("+OK").want(slices.Repeat([]string{"$60000 x..."}, reads)...)
+	})
+}
+
+func TestWithNoMemoryToSpareAQueueIsShort(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		const writes = 100
+		server := c.nodes[node].server
+		server.shared.Budget.Queued.Used.Add(1 << 30)
+		c.chains[0].hold()
+		client := c.connect(node).pour(bytes.Repeat(encode("SET", "b", mib[:1000]), writes))
+		for left := writes; left > 0; {
+			synctest.Wait()
+			waiting := len(c.chains[0].writes)
+			if queued := server.Stats().QueuedBytes; waiting == 0 || queued > 36<<10 {
+				t.Fatalf("%d writes are under way, and %d bytes queued", waiting, queued)
+			}
+			c.chains[0].commit()
+			client.want(slices.Repeat([]string{"+OK"}, waiting)...)
+			left -= waiting
+		}
+		server.shared.Budget.Queued.Used.Add(-1 << 30)
+	})
+}
+
+func TestAClientThatDoesNotReadIsHeldBack(t *testing.T) {
+	for _, value := range []string{medium, mib[:960_000]} { // Small and large replies take different paths.
+		eachRoute(t, func(t *testing.T, c *cluster, node string) {
+			const limit = 64 << 20
+			reads, beyond := limit*3/2/len(value), int64(1<<20)
+			if node == "d" { // The replies to the reads that it has forwarded, a queue's share of 4 MiB, are yet to come.
+				beyond += 4 << 20
+			}
+			client := c.connect(node).pour(encode("SET", "b", value)).want("+OK").pour(bytes.Repeat(encode("GET", "b"), reads), encode("INCR", "{b}n"))
+			time.Sleep(resp.StallLimit / 2)
+			if unread := c.nodes[node].server.Stats().BufferedBytes; unread < limit || unread > limit+beyond {
+				t.Errorf("%d bytes of replies are unread, and the limit is %d", unread, limit)
+			}
+			c.connect(node).send("GET {b}n").want("$-1")
+			client.want(slices.Repeat([]string{fmt.Sprintf("$%d x...", len(value))}, reads)...).want(":1")
+		})
+	}
+}
+
+func TestAClientThatReadsNothingIsCutOffEvenWithMemoryToSpare(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		server, deaf := c.nodes["a"].server, c.connect("a").send("PING")
+		if time.Sleep(resp.StallLimit - time.Second); server.Stats().Stalled != 0 {
+			t.Error("it was cut off early")
+		}
+		if time.Sleep(2 * time.Second); server.Stats().Stalled != 1 || server.Stats().BufferedBytes != 0 {
+			t.Errorf("it has not been cut off: %d bytes are unread", server.Stats().BufferedBytes)
+		}
+		deaf.want("EOF")
+	})
+}
+
 func TestOnlyAClientThatHasStoppedIsCutOff(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		server, save := c.nodes[node].server, encode("SET", "{b}save", mib)

@@ -187,6 +187,10 @@ type counter struct {
 	least, most int
 }
 
+func isStreamed(request string) bool {
+	return strings.HasPrefix(request, "MGET") && strings.Contains(request, "large")
+}
+
 func checkBatch(t *testing.T, client *client, counters []*counter, size int, request func(string, bool) string) (checked int) {
 	var requests []string
 	var targets []*counter
@@ -197,17 +201,13 @@ func checkBatch(t *testing.T, client *client, counters []*counter, size int, req
 	client.send(requests...)
 	for i, target := range targets {
 		reply, write := client.reply(), strings.Contains(requests[i], "INCR")
-		// Only half of a large reply may cost the connection. All behind it is then in doubt.
+		// Only half of a streamed reply may cost the connection, and with it the replies that were not yet read.
 		closed := reply == "EOF" || strings.HasSuffix(reply, "connection reset by peer") // if some of its input was unread
-		client.broken = client.broken || closed && strings.Contains(strings.Join(requests, " "), "large")
-		if client.broken {
-			target.most++
+		client.broken = client.broken || closed && slices.ContainsFunc(requests[i:], isStreamed)
+		if client.broken && !write || !client.broken && strings.HasPrefix(reply, "-TRYAGAIN") {
 			continue
 		}
-		if strings.HasPrefix(reply, "-TRYAGAIN") {
-			continue
-		}
-		if write && strings.HasPrefix(reply, "-INDOUBT") {
+		if write && (client.broken || strings.HasPrefix(reply, "-INDOUBT")) {
 			target.most++
 			continue
 		}
