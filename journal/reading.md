@@ -24,6 +24,21 @@ account, not a measurement. No behaviour was changed.
 
 What helped most: the diagram at the top of `pipeline`, the rules above `lane`, and that every event in `chain` ends in one `advance`.
 
+## A second reader, after fair shares and standstills
+
+Another reader who had not seen the code made the same two traces from `architecture.md`.
+
+| Where | Why | What was done |
+|---|---|---|
+| `architecture.md` | Its steps named no function between `Submit` and the replica, none for a clean read, and not the tail's file | It names them |
+| `Replica.Receive` | R6 is safe only if its time was read after the message came. That took three packages to find out | The comment demands it |
+| `credit` | It is room for a reply on a link, and at the tail it was dirty reads less writes | The tail's is `paid` |
+| `call.Execute` | It does not say that returning no effects undoes a request, or what the fence stops | Comments |
+| `note.ID<<16 \| slot` in `Submit` | A link's detail in the middle of every request's path | A comment |
+| `c.step > readInPieces` | It rests on the order of the constants | A comment says what is kept |
+
+Left alone: `room` is a size and also, by comparison with `resp.Small`, the flag for "large". That is tested in many places and named in none.
+
 ## Names
 
 Older entries of this journal may use the old ones. Files on disk, JSON keys, metrics and log messages keep their spellings.

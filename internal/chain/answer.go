@@ -33,8 +33,8 @@ type answers struct {
 	stillUntil Time
 	// wanted is set if a question has come since the last standstill began.
 	wanted bool
-	// credit is the dirty reads that members have told of, less ReadsPerWrite for each entry committed.
-	credit int
+	// paid is the dirty reads that members have told of, less ReadsPerWrite for each entry committed.
+	paid int
 }
 
 type question struct {
@@ -53,14 +53,14 @@ func (r *Replica) onQuestion(sender *mate, m *Message) {
 		*q = question{id: m.ID, asked: m.Asked, received: r.now, owed: true}
 		r.anyOwed, r.wanted = true, true
 	}
-	r.credit = min(r.credit+int(m.Reads), mostWritesPaid*r.standstill.ReadsPerWrite)
+	r.paid = min(r.paid+int(m.Reads), mostWritesPaid*r.standstill.ReadsPerWrite)
 }
 
 func (r *Replica) standsStill() bool { return r.now < r.stillUntil }
 
 // commit is the tail's commit of all up to its durable mark (W3, W4).
 func (r *Replica) commit() {
-	r.credit = max(r.credit-int(r.mark-min(r.mark, r.log.committed))*r.standstill.ReadsPerWrite, 0)
+	r.paid = max(r.paid-int(r.mark-min(r.mark, r.log.committed))*r.standstill.ReadsPerWrite, 0)
 	r.learnCommit(r.mark)
 	for i := range r.mates {
 		r.send(&r.mates[i], Message{Kind: Commit, Commit: r.mark})
@@ -88,7 +88,7 @@ func (r *Replica) answerQuestions() {
 // has the new commit point and the new promise without having to ask for them.
 func (r *Replica) maybeStandStill() {
 	r.wanted = false
-	if r.standstill.Period == 0 || !r.isOpen() || r.credit < leastWritesPaid*r.standstill.ReadsPerWrite {
+	if r.standstill.Period == 0 || !r.isOpen() || r.paid < leastWritesPaid*r.standstill.ReadsPerWrite {
 		return
 	}
 	r.stillUntil = r.now + r.standstill.Period

@@ -208,7 +208,8 @@ func (r *Replica) beat() {
 	}
 }
 
-// Receive handles a message from a replica on another node.
+// Receive handles a message from a replica on another node. The clock must have been read after
+// the message came, since a promise (L1) and a standstill (R6) are both counted from then.
 func (r *Replica) Receive(now Time, from string, m *Message) {
 	r.observe(now)
 	if m.NewView != nil {

@@ -137,7 +137,7 @@ func (c *call) Ready(ticket chain.Ticket, err error) {
 func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	// A TRANSFER runs again for its outcome, when it is too late to take it back.
 	repeat := c.ran && c.request.IsTransfer()
-	if c.fence.Load() && !repeat {
+	if c.fence.Load() && !repeat { // An earlier call of its lane has to run again, and this one must not pass it.
 		c.err = errOutgrown
 		return nil
 	}
@@ -147,6 +147,7 @@ func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 		c.reply, c.ran = reply, len(reply) > 0
 		return effects
 	}
+	// The reply has outgrown its room. Dropping the effects undoes the request, which runs again with more.
 	c.fence.Store(true)
 	c.err = errOutgrown
 	if c.write {

@@ -319,7 +319,7 @@ func (p *Pipeline) getShares(c *call, forwarded bool) bool {
 		return p.makeRoom(c, memory) && p.takeTurn(c)
 	}
 	c.room = resp.Small
-	if c.step > readInPieces {
+	if c.step > readInPieces { // From an earlier attempt it keeps only that it needs the disk, or is large.
 		c.step = readMemory
 	}
 	return c.reading || p.makeRoom(c, memory) // A local read makes room when it runs.

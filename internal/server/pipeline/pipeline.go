@@ -156,7 +156,7 @@ func (p *Pipeline) Submit(request Request, options Options) {
 	p.prepare(c, options.Protocol)
 	c.direct, c.edit = options.Direct, options.Edit
 	slot := c.request.Slot()
-	key := p.note.ID<<16 | uint64(slot)
+	key := p.note.ID<<16 | uint64(slot) // The ID tells another node's clients apart. Otherwise it is 0.
 	l := p.lanes[key]
 	if l == nil {
 		if !c.write && c.edit == nil && p.readAtOnce(c, slot.Chain(chains)) {

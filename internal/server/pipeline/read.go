@@ -20,7 +20,7 @@ const (
 	awaitRepair // It has met damage, which the node is mending.
 	awaitLease  // The lease turned out to be gone (R1).
 	torn        // It failed after a piece had been sent.
-	answered
+	answered    // Its reply, or the last piece of that, is ready.
 )
 
 // readAtOnce answers a clean read straight into the output, if it can. Most requests end here.
