@@ -477,3 +477,34 @@ Both gaps in the throttle's test were then closed: the bound is the one proposed
 
 One more reader repeated the audit on cfbee3a, the last change to the system. Seeds 1 and 50 held every promise, over 6.0 million commands.
 That reader found the throttle's test at least as strict as it first was, and saw it catch seven planted faults.
+
+## Standstills and fair shares
+
+By a reader who wrote none of either. No stale, torn, reordered or repeated answer was found, by reading or by running. Each run is a first try, on 7 real nodes of a very busy machine.
+
+| Promise | What was done | Verdict |
+|---|---|---|
+| Reads are current while a tail stands still (R6) | The audit's new episode, `-only "hot key"`: 1.3 million commands. It waits for `picket_tail_standstills_total` to rise, and reports a stale read if the tail commits in a standstill | Held |
+| The same, with `MULTI`, `PICKET NOWAIT`, forwarding and writes among the reads | A throw-away client of one counter: 12 million reads, 23,000 writes, 3,815 standstills, and 13 kills and pauses of tails, heads and middles | Held |
+| One connection's order, at most once, and a streamed reply of one instant | The same, with writes whose replies outgrow their room, and streams of a hash and of strings that are being rewritten: 51,000 replies through 10 kills and pauses | Held |
+| No refusal for load | 17,000 such requests with no fault | Held: no error |
+| Memory within the cache and 1 GB | Twelve scans over values of 256 KiB; 24 TXNs of 120 SETNX; 300 clients that ask for 2 GB each and read nothing | Held: 554 MiB at most, with a cache of 128 |
+| Forwarded reads avoid silent members | One or two members paused, with no manager's majority | Held: no error, 0.6 s at worst, and under 20 ms after the first 2 s |
+| An answer within 1.5 s | The same faults, beside forwarded writes | Held at 1.4 s. **Missed** at 2.6 s when the head fell silent 1.2 s after the tail. `commands.md` now says so |
+| A greedy client holds up nobody | 30 clients that read 200 MiB each, steadily, at 0.2 or 0.5 MB a second | **Missed, and not mended.** A GET of 100 KB had no reply in 10 s, and would wait until one of them ends. Small replies were prompt |
+| The Go client gets no error under load | 25,000 saves at once | **Missed, and mended** ([bugs.md](../docs/bugs.md)). 5,000 saves were sent 6,635 times before the mend, and 5,000 times after it |
+
+The episode's first draft watched only one node for standstills, and read too little. It once waited in vain for two minutes, and was stopped. It now watches all, with pipelines four times as long.
+
+### Replaced tests
+
+Each was compared with `622ca45`, and faults were planted where it seemed weaker. All that survived are caught now.
+
+| Test | Is the new one as strict? |
+|---|---|
+| `drill overload`, `drill greedy` | Yes, by reading: every old claim is kept, and any error now fails it |
+| The overload tests of `server` and `resp` | **No.** They passed with no limit on a connection's queue, none on its unread small replies, and no cut-off after 30 s. Four tests restore those. Two more catch a stream that skips the lease, or ends as if whole after damage |
+| The fake replica that gives up by itself | **No.** The 1.5 s of a dirty read rested on the fake alone. `TestADirtyReadThatGetsNoAnswerIsGivenUpInTime` holds the real one to it |
+| The order of large replies | Taking a reset for a close is right. But it let any batch with the word "large" lose its connection. Now a streamed read must be outstanding |
+| `hotkey_test.go`, `testdata/reads` | Yes: an answer that is older than the read is still caught. The new bound of 64 questions had no test, and has one |
+| `testdata/writes`, `testdata/horizon`, `chain/overload_test.go` | Yes, by reading. Only the refusals that W7 abolished are gone. The horizon's new wait lets the members compare clocks (E1), and it must still not move |
