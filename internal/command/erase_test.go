@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -95,5 +96,19 @@ func TestABackupLacksErasedRepliesAndKeepsTheirIDs(t *testing.T) {
 	}
 	if got := d.do(swap("4", "x")...).String(); got != `*["newcomer"]` {
 		t.Errorf("a later ID got %s", got)
+	}
+}
+
+// A step's error can quote one of its words.
+func TestOutcomeDoesNotShowAnErasedRefusal(t *testing.T) {
+	for _, id := range []string{"00000000-03e8-7000-8000-000000000001", "for-good"} {
+		d := newDB(t)
+		if got := d.do(txnOf(id, []string{"EXPIRE", "{t}name", "5", "secret"})...); !strings.Contains(got.text, "secret") {
+			t.Fatalf("the TXN got %v", got)
+		}
+		d.do("TAGERASE", "{t}")
+		if got := d.do("OUTCOME", "{t}", id); got.text != errNotATransfer.Error() {
+			t.Errorf("OUTCOME of %s got %v", id, got)
+		}
 	}
 }

@@ -59,7 +59,7 @@ func (r receipt) first() result {
 
 func (r receipt) parts() (erasures uint64, tags, outcome []byte) {
 	rest := r[digestLen:]
-	if rest[0] != receiptTagged {
+	if !r.isTagged() {
 		return 0, nil, rest
 	}
 	erasures, n := binary.Uvarint(rest[1:])
@@ -68,6 +68,7 @@ func (r receipt) parts() (erasures uint64, tags, outcome []byte) {
 	return erasures, rest[:8*count], rest[8*count:]
 }
 
+func (r receipt) isTagged() bool  { return r[digestLen] == receiptTagged }
 func (r receipt) isEmptied() bool { return r[digestLen] == receiptEmptied }
 
 // applied reports whether the TXN's steps took effect.

@@ -245,7 +245,8 @@ func outcomeOf(x *execution, c call) result {
 		return null
 	}
 	outcome := receipt(stored).first()
-	if outcome.kind != resultError && !outcome.is(outcomePending) && !outcome.is(outcomeDone) {
+	// Only a TXN's receipt has tags. Its refusal may have been erased with one of them (X2).
+	if receipt(stored).isTagged() || outcome.kind != resultError && !outcome.is(outcomePending) && !outcome.is(outcomeDone) {
 		return failure(errNotATransfer)
 	}
 	return outcome
