@@ -121,6 +121,34 @@ func TestShop(t *testing.T) {
 		}
 	})
 
+	t.Run("a receipt stays its owner's, for its first amount", func(t *testing.T) {
+		must(t, shop.Credit(ctx, "kept", "owner", 100))
+		for player, coins := range map[string]int64{"thief": 100, "owner": 900} {
+			if err := shop.Credit(ctx, "kept", player, coins); !errors.Is(err, ErrReceiptUsed) {
+				t.Errorf("%s presents it for %d coins: %v", player, coins, err)
+			}
+		}
+		must(t, shop.Credit(ctx, "kept", "owner", 100))
+		expectPlayer(t, "owner", Item{}, 100, 0)
+		expectPlayer(t, "thief", Item{}, 0, 0)
+	})
+
+	t.Run("a retried order ends as it first did", func(t *testing.T) {
+		cape := Item{"cape", 100}
+		must(t, shop.OpenDrop(ctx, cape, 2))
+		must(t, shop.Credit(ctx, "rich", "rich", 250))
+		for range 2 {
+			must(t, shop.BuyDrop(ctx, "o1", "rich", cape))
+			if err := shop.BuyDrop(ctx, "o2", "poor", cape); !errors.Is(err, ErrTooPoor) {
+				t.Errorf("an order that its player could not pay for: %v", err)
+			}
+			must(t, shop.Credit(ctx, "poor", "poor", 100))
+		}
+		expectPlayer(t, "rich", cape, 150, 1)
+		expectPlayer(t, "poor", cape, 100, 0)
+		expectStock(t, cape, 1)
+	})
+
 	t.Run("a rental runs out, and a retry does not renew it", func(t *testing.T) {
 		mule := Item{"mule", 10}
 		must(t, shop.Credit(ctx, "rider", "rider", 10))

@@ -40,6 +40,7 @@ func TestLimits(t *testing.T) {
 		{errWritesTooMuch, manyMembers},
 		{errWritesTooMuch, txnOf("appends", slices.Repeat([][]string{{"APPEND", "{t}0", "x"}}, 9)...)},
 		{errWritesTooMuch, txnOf("getdels", getdels...)},
+		{errReadsTooMuch, append([]string{"MGET"}, slices.Repeat([]string{"{t}0"}, 130)...)},
 		{errReadsTooMuch, txnOf("lengths", slices.Repeat([][]string{{"REQUIRE", "GT", "0", "STRLEN", "{t}0"}}, 130)...)},
 	} {
 		if got := d.do(c.words...); !got.failed() || !strings.HasPrefix(got.text, c.want.Error()) || len(d.effects) > 200 {
