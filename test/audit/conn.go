@@ -17,6 +17,7 @@ type conn struct {
 	node, addr string
 	direct     bool
 	noWait     bool
+	verbatim   bool // replies are kept whole
 	now        func() time.Duration
 
 	socket net.Conn
@@ -42,9 +43,11 @@ func (c *conn) send(ops []op) bool {
 		o := &ops[i]
 		o.node, o.direct, o.call, o.reply = c.node, c.direct, call, lost
 		if err == nil {
-			var reply string
-			if reply, err = readReply(c.in); err == nil {
-				o.reply = canonical(o.args, reply)
+			var reply value
+			if reply, err = readReply(c.in); err == nil && c.verbatim {
+				o.reply, o.items = reply.text, reply.items
+			} else if err == nil {
+				o.reply = canonical(o.args, reply.text)
 			} else if errors.Is(err, errMalformed) {
 				must(fmt.Errorf("%v: %w", o, err))
 			}
@@ -101,34 +104,53 @@ func insist(c *conn, ops []op) {
 
 var errMalformed = errors.New("malformed reply")
 
-// readReply spells a reply as "+OK", "-ERR text", ":1", "$text", "_" for nil, or "[:1 $text]".
-func readReply(in *bufio.Reader) (string, error) {
+// value is a reply, spelled as "+OK", "-ERR text", ":1", "$text", "_" for nil, "*-1" for a nil array, or "[:1 $text]".
+type value struct {
+	text  string
+	items []value // of an array
+}
+
+// word returns a string or number without its mark.
+func (v value) word() string { return v.text[1:] }
+
+func (v value) words() (words []string) {
+	for _, item := range v.items {
+		words = append(words, item.word())
+	}
+	return words
+}
+
+const aborted = "*-1"
+
+func readReply(in *bufio.Reader) (value, error) {
 	line, err := in.ReadString('\n')
 	if err != nil {
-		return "", err
+		return value{}, err
 	}
 	line = strings.TrimSuffix(line, "\r\n")
 	if len(line) == 0 {
-		return "", errMalformed
+		return value{}, errMalformed
 	}
 	n, _ := strconv.Atoi(line[1:])
 	switch {
 	case line == "$-1":
-		return "_", nil
+		return value{text: "_"}, nil
+	case line == aborted:
 	case line[0] != ':' && n < 0:
-		return "", fmt.Errorf("%w: %q", errMalformed, line)
+		return value{}, fmt.Errorf("%w: %q", errMalformed, line)
 	case line[0] == '$':
 		text := make([]byte, n+2)
 		_, err := io.ReadFull(in, text)
-		return "$" + string(text[:n]), err
+		return value{text: "$" + string(text[:n])}, err
 	case line[0] == '*':
-		items := make([]string, n)
+		items, texts := make([]value, n), make([]string, n)
 		for i := range items {
 			if items[i], err = readReply(in); err != nil {
-				return "", err
+				return value{}, err
 			}
+			texts[i] = items[i].text
 		}
-		return array(items), nil
+		return value{array(texts), items}, nil
 	}
-	return line, nil
+	return value{text: line}, nil
 }

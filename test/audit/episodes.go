@@ -25,16 +25,7 @@ var episodes = []episode{
 	{"the managers lose their majority during a replacement", (*audit).moment},
 	{"a node is cut off from all but its clients", (*audit).isolate},
 	{"faults overlap", (*audit).storm},
-	{"four nodes are wiped at once", func(a *audit) {
-		victims := a.some(a.Nodes(), 4)
-		for _, p := range victims {
-			p.Kill()
-		}
-		for _, p := range victims {
-			must(p.Wipe())
-		}
-		a.sleep(3 * time.Second)
-	}},
+	{"four nodes are wiped at once", (*audit).wipeFour},
 	{"everything stops, and two nodes and a manager return with old disks", func(a *audit) {
 		var restores []func() error
 		for _, p := range append(a.some(a.Nodes(), 2), a.some(a.Managers(), 1)...) {
@@ -84,6 +75,17 @@ func names(processes []process) (names []string) {
 		names = append(names, p.Name)
 	}
 	return names
+}
+
+func (a *audit) wipeFour() {
+	victims := a.some(a.Nodes(), 4)
+	for _, p := range victims {
+		p.Kill()
+	}
+	for _, p := range victims {
+		must(p.Wipe())
+	}
+	a.sleep(3 * time.Second)
 }
 
 func (a *audit) isolate() {

@@ -1,8 +1,10 @@
 // Command audit checks Picket's promises from the outside. It records what clients send
 // and get back while processes fail, and shares no checking code with the drills.
 //
-//	go run ./test/audit -seed 1 -duration 5m
+//	go run ./test/audit -seed 1 -duration 5m -rounds 3
 //
+// It has two parts, each on a cluster of its own. The first checks promises 1 to 5, for -duration. The second checks
+// transfers, WATCH, expiry, the feed and erasing, for so many -rounds of its episodes. Either can be 0.
 // The seed fixes the faults and each client's choices, but not their timing.
 package main
 
@@ -48,9 +50,12 @@ func main() {
 	seed := flag.Uint64("seed", 1, "chooses the faults and the commands")
 	duration := flag.Duration("duration", 2*time.Minute, "how long to go on starting faults")
 	pause := flag.Duration("pause", 10*time.Millisecond, "a client's mean pause between pipelines; the record stays in memory")
+	rounds := flag.Int("rounds", 1, "how often the economy goes through its episodes")
 	only := flag.String("only", "", "run only the episodes whose names contain this")
 	flag.Parse()
-	if episodes = slices.DeleteFunc(episodes, func(e episode) bool { return !strings.Contains(e.name, *only) }); len(episodes) == 0 {
+	unwanted := func(e episode) bool { return !strings.Contains(e.name, *only) }
+	episodes, economyEpisodes = slices.DeleteFunc(episodes, unwanted), slices.DeleteFunc(economyEpisodes, unwanted)
+	if len(episodes)+len(economyEpisodes) == 0 {
 		must(fmt.Errorf("no episode's name contains %q", *only))
 	}
 	dir, err := os.MkdirTemp("", "picket-audit-")
@@ -58,23 +63,38 @@ func main() {
 	fmt.Printf("seed %d; data and logs are in %s, and stay if the audit fails\n", *seed, dir)
 
 	go endOnSignal()
-	a := start(dir, *seed)
+	build := exec.Command("go", "build", "-o", dir, "github.com/tallow-arcade/picket/cmd/...")
+	build.Stderr = os.Stderr
+	must(build.Run())
+	var verdict sync.WaitGroup
+	if *duration > 0 && len(episodes) > 0 {
+		verdict.Go(auditStore(dir, *seed, *duration, *pause).conclude) // This takes a while, and nothing in it is timed.
+	}
+	if *rounds > 0 && len(economyEpisodes) > 0 {
+		auditEconomy(dir, *seed, *rounds, *pause)
+	}
+	verdict.Wait()
+	must(os.RemoveAll(dir))
+}
+
+func auditStore(dir string, seed uint64, duration, pause time.Duration) *audit {
+	a := start(dir, "store", seed, 0)
 	ctx, stop := context.WithCancel(context.Background())
 	var clients sync.WaitGroup
 	again := make(chan op, 256)
 	for i := range 6 * nodes { // on each node, half direct and a third read-only
-		t := &traffic{rand.New(rand.NewPCG(*seed, uint64(i+1))), a.recorder, a.connect(a.Nodes()[i/6], i%2 == 0), i%3 == 0, again}
-		clients.Go(func() { t.run(ctx, *pause, t.batch) })
+		t := &traffic{rand.New(rand.NewPCG(seed, uint64(i+1))), a.recorder, a.connect(a.Nodes()[i/6], i%2 == 0), i%3 == 0, again}
+		clients.Go(func() { t.run(ctx, pause, t.batch) })
 	}
 	for i, p := range a.Nodes() {
-		c := &collector{traffic: &traffic{rand.New(rand.NewPCG(*seed, uint64(100+i))), a.recorder, a.connect(p, i%3 == 0), false, again}}
-		clients.Go(func() { c.run(ctx, *pause, c.batch) })
-		h := hoarder{&traffic{rand.New(rand.NewPCG(*seed, uint64(200+i))), a.recorder, a.connect(p, i%3 == 1), false, again}}
-		clients.Go(func() { h.run(ctx, 3**pause, h.batch) })
+		c := &collector{traffic: &traffic{rand.New(rand.NewPCG(seed, uint64(100+i))), a.recorder, a.connect(p, i%3 == 0), false, again}}
+		clients.Go(func() { c.run(ctx, pause, c.batch) })
+		h := hoarder{&traffic{rand.New(rand.NewPCG(seed, uint64(200+i))), a.recorder, a.connect(p, i%3 == 1), false, again}}
+		clients.Go(func() { h.run(ctx, 3*pause, h.batch) })
 	}
-	for a.now() < *duration {
+	for a.now() < duration {
 		for _, i := range a.rand.Perm(len(episodes)) {
-			if a.now() < *duration {
+			if a.now() < duration {
 				a.sleep(2 * time.Second)
 				a.mend() // A member may have been removed meanwhile, for having been slow in the last episode.
 				fmt.Printf("%9.1fs %s\n", a.now().Seconds(), episodes[i].name)
@@ -85,20 +105,22 @@ func main() {
 	}
 	stop()
 	clients.Wait()
+	return a
+}
+
+func (a *audit) conclude() {
 	a.finish()
 	a.KillAll()
 	must(a.judge())
-	must(os.RemoveAll(dir))
 }
 
-func start(dir string, seed uint64) *audit {
-	build := exec.Command("go", "build", "-o", dir, "github.com/tallow-arcade/picket/cmd/...")
-	build.Stderr = os.Stderr
-	must(build.Run())
+// start uses the binaries in dir. A retention of 0 is the default.
+func start(dir, name string, seed uint64, retention time.Duration) *audit {
 	board, err := fault.NewBoard()
 	must(err)
 	c := startCluster(cluster.Config{
-		Dir: dir, Binary: filepath.Join(dir, "picket-lab"), Nodes: nodes, Settings: view.Settings{Chains: chains, Replicas: replicas, Lease: lease},
+		Dir: filepath.Join(dir, name), Binary: filepath.Join(dir, "picket-lab"), Nodes: nodes,
+		Settings: view.Settings{Chains: chains, Replicas: replicas, Lease: lease, RequestRetention: retention},
 		Prepare: func(p process) {
 			p.Argv = append(p.Argv, "--faults", board.Addr())
 			if p.Role == cluster.Node { // A cache that is always full takes other paths than one with some room, or with room for pages.

@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// never is later than any time in a record.
+const never = 1000 * time.Hour
+
 // lost stands for a reply that never came.
 const lost = "-LOST"
 
@@ -19,6 +22,7 @@ type op struct {
 	call, done time.Duration
 	args       []string
 	reply      string
+	items      []value // of an array, on a verbatim conn
 }
 
 func (o *op) is(prefix string) bool { return strings.HasPrefix(o.reply, "-"+prefix) }
