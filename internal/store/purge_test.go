@@ -83,3 +83,21 @@ func TestPurgeLeavesNothingThatWasDeleted(t *testing.T) {
 		t.Error("Purge succeeded beside data that was set aside")
 	}
 }
+
+func TestAPurgeSoonAfterAStartEmptiesTheLogToo(t *testing.T) {
+	const secret = "a player's secret"
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	s.commit(0, entry(1, put("dsmall", "", []byte(secret))))
+	for range 3 { // Each start takes the log to a later segment.
+		must(t, s.Close())
+		s = open(t, testOptions(disk))
+	}
+	defer s.Close()
+	s.commit(0, entry(2, put("dsmall", "", []byte(secret))))
+	s.commit(0, entry(3, kv.Op{Kind: kv.Clear, Key: []byte("dsmall")}))
+	must(t, s.Purge(t.Context()))
+	if paths := filesWith(t, disk, "node", secret); len(paths) > 0 {
+		t.Errorf("the secret is still in %v", paths)
+	}
+}

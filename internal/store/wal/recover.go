@@ -82,6 +82,7 @@ func (r *recovery) startWriter(segments []segment) (err error) {
 			return errors.Join(err, w.current.file.Close())
 		}
 	}
+	w.noteOldestFull()
 	w.prepareSpare(nil, false)
 	return nil
 }
