@@ -183,10 +183,11 @@ func (a *audit) gather(e *evidence) {
 	for _, o := range slices.Concat(append(slices.Collect(maps.Values(e.ops)), endowments())...) {
 		accounts[o.account] = true
 	}
-	rested := time.After(retention + lease) // for the last deadlines, and for the last IDs to be forgotten
+	awaitForgetting(c)
 	e.outcomes = awaitOutcomes(c, e.ops["transfers"])
-	<-rested
 	e.data = export(c, slices.Collect(maps.Keys(accounts)))
+	a.KillAll() // The feed must outlast this, and a purge must work on nodes that have just started.
+	a.mend()
 	var readers sync.WaitGroup
 	for chain := range chains {
 		for _, f := range []*feed{&e.feeds[chain], &e.reread[chain]} {
@@ -198,6 +199,19 @@ func (a *audit) gather(e *evidence) {
 	}
 	readers.Wait()
 	must(picket(a.Cluster, "purge", "--parallel", fmt.Sprint(nodes)))
+}
+
+// awaitForgetting returns once every chain has forgotten the UUIDv7s so far. The last deadlines are a second past by then.
+func awaitForgetting(c *conn) {
+	id := (&traffic{Rand: rand.New(rand.NewPCG(0, 0))}).uuid(time.Now())
+	var ops []op
+	for i := range 20 * chains { // enough to meet every chain
+		ops = append(ops, command("", "OUTCOME", fmt.Sprint(i), id))
+	}
+	for began := c.now(); len(ops) > 0 && c.now()-began < patience; time.Sleep(100 * time.Millisecond) {
+		insist(c, ops)
+		ops = slices.DeleteFunc(ops, func(o op) bool { return o.is("IDEXPIRED") })
+	}
 }
 
 // check runs the check of that name.
