@@ -41,6 +41,8 @@ A chain of three does not wait beyond the four leases that it always had. Those 
 The feed already had every applied entry, with a checksum and its position. It grows from 1 GiB to at most 16 while a chain of its node is short, and shrinks by 128 MiB a second.
 The price is that a node with `--feed-retention 0`, or a small `--feed-size`, has only its log to offer.
 
+To see the feed at work on real processes, we built them with a log of 512 KiB. `TestARestartCopiesNoReplica` passed. With the feed left out as well, it failed: two chains never got their node back in time.
+
 ## Measured, on the planner's idealized nodes
 
 | 400 chains | Views |
