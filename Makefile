@@ -3,17 +3,21 @@
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build compare generate test test-long lint tools clean
+.PHONY: build release compare generate test test-long lint tools clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
+
+# An archive for each platform, in dist/. See "Install" in docs/deploy.md.
+release:
+	.ci/release
 
 # These tests of real processes take 15 s to a minute each, and are left to `make test-long`.
 LONG := UpgradeAndRollBack RandomDamageOnEveryReplica AScrubMendsColdData OneBadBitOnEachNode FeedDrill AnErasedPlayerLeavesBackupsAndDisks ExamplesRetryRightly HotKey EveryCutIsOneInstant RestoreOnePlayer RestoreALostChain BackupToS3 CatchUp LostWritesFailADrill DrillsCatchBrokenLeases ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
 	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost NodeReturns SpareReplacesALostNode Security Dev DevExplainsAnUnfinishedRestore \
 	ManagersOnOldDisksLoseNoWrite NeitherOfTwoHistoriesTakesWrites GivingUpACopyEndsTheHalt ALeaderThatIsCutOffFromTheNodesHandsOver \
 	RealPacketLoss TwoEmptyManagersAndOneThatWasAwayLoseNoWrite NodesStopManagersThatNoWitnessCould ClientsCannotTakeANodesMemory \
-	ANearlyFullDiskRefusesOnlyNewData Expiry Import ReloadUnderLoad
+	ANearlyFullDiskRefusesOnlyNewData Expiry Import ReloadUnderLoad DashboardAgainstPrometheus CommandsFindDev
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
 # One package at a time: several start clusters, whose leases need some CPU.
@@ -35,6 +39,7 @@ lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
 	go -C compare vet ./...
+	GOOS=darwin GOARCH=arm64 go vet ./cmd/picket ./client ./examples/...
 	go tool staticcheck ./...
 
 # Rewrites the generated code, which is committed, after a change to a .proto file. It needs protoc.
@@ -74,4 +79,4 @@ bin/versitygw:
 	GOBIN=$(CURDIR)/bin go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 
 clean:
-	rm -rf bin test/clients/node_modules
+	rm -rf bin dist test/clients/node_modules

@@ -80,4 +80,5 @@ func TestDataLargerThanTheCache(t *testing.T) {
 			t.Fatalf("player %d has %.20q (%v)", n, got, err)
 		}
 	}
+	await(t, c, "the keys are counted", func(s *control.Status) bool { return s.Traffic.Keys == players && s.Nodes[0].Disk.FreeBytes > 0 })
 }

@@ -13,8 +13,8 @@ const leaderPatience = 10 * time.Second
 
 // adminFlags are shared by the commands that call the managers.
 type adminFlags struct {
-	Managers []string `required:"" placeholder:"HOST:PORT" help:"Every manager's address, separated by commas."`
-	Certs    string   `placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
+	Managers []string `dev:"managers" required:"" placeholder:"HOST:PORT" help:"Every manager's address, separated by commas. Default: those of a running 'picket dev'."`
+	Certs    string   `dev:"certs" placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
 }
 
 // adminNetwork returns the way to the managers for the holder of a --certs folder, or of none.

@@ -26,12 +26,12 @@ type benchCommand struct {
 }
 
 type benchRunCommand struct {
-	Addr     []string `group:"Cluster" default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"Any of the nodes (default: ${default})."`
-	Managers []string `group:"Cluster" placeholder:"HOST:PORT" help:"The managers, to count their CPU time too."`
+	Addr     []string `dev:"addr" group:"Cluster" default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"Any of the nodes (default: those of a running 'picket dev', or else ${default})."`
+	Managers []string `dev:"managers" group:"Cluster" placeholder:"HOST:PORT" help:"The managers, to count their CPU time too."`
 	User     string   `group:"Cluster" help:"The user for AUTH."`
-	Password string   `group:"Cluster" help:"The password for AUTH."`
-	TLSCA    string   `group:"Cluster" name:"tls-ca" env:"PICKET_TLS_CA" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this certificate authority."`
-	Certs    string   `group:"Cluster" placeholder:"DIR" help:"Credentials from 'picket certs admin', if --managers use TLS."`
+	Password string   `dev:"password" group:"Cluster" help:"The password for AUTH."`
+	TLSCA    string   `dev:"tls-ca" group:"Cluster" name:"tls-ca" env:"PICKET_TLS_CA" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this certificate authority."`
+	Certs    string   `dev:"certs" group:"Cluster" placeholder:"DIR" help:"Credentials from 'picket certs admin', if --managers use TLS."`
 
 	Rate     float64       `group:"Load" default:"625000" help:"Operations a second, arriving whether or not the cluster keeps up."`
 	Duration time.Duration `group:"Load" default:"30s" help:"How long to measure; 0 for until interrupted."`

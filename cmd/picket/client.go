@@ -12,10 +12,10 @@ import (
 
 // clientFlags are shared by the commands that are ordinary clients of the nodes.
 type clientFlags struct {
-	Addr     []string `default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"Any of the nodes (default: ${default})."`
+	Addr     []string `dev:"addr" default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"Any of the nodes (default: those of a running 'picket dev', or else ${default})."`
 	User     string   `help:"The user for AUTH."`
-	Password string   `help:"The password for AUTH."`
-	TLSCA    string   `name:"tls-ca" env:"PICKET_TLS_CA" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this certificate authority."`
+	Password string   `dev:"password" help:"The password for AUTH."`
+	TLSCA    string   `dev:"tls-ca" name:"tls-ca" env:"PICKET_TLS_CA" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this certificate authority."`
 }
 
 func (f clientFlags) dial(ctx context.Context) (*client.Client, error) {

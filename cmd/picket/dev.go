@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"os/signal"
 	"path/filepath"
 	"strings"
@@ -31,7 +32,8 @@ type devCommand struct {
 
 func (c *devCommand) Help() string {
 	return "Each manager and node is a process of its own, listed in DIR/cluster.json, so you can kill one and watch. " +
-		"None is restarted for you. Ctrl-C stops them all, and the next run picks the same data up."
+		"None is restarted for you. Ctrl-C stops them all, and the next run picks the same data up. " +
+		"While it runs, the other commands use it unless they are given --managers or --addr."
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
@@ -48,6 +50,11 @@ func (c *devCommand) Run(ctx context.Context) error {
 		return nil
 	case err != nil:
 		return err
+	}
+	if withdraw, err := announce(local); err != nil {
+		fmt.Fprintln(os.Stderr, "other commands will need flags to find this cluster:", err)
+	} else {
+		defer withdraw()
 	}
 	welcome(local, time.Since(began))
 

@@ -3,7 +3,11 @@
 // that break things are in picket-lab, which has no place in production.
 package main
 
-import "github.com/tallow-arcade/picket/internal/cli"
+import (
+	"github.com/alecthomas/kong"
+
+	"github.com/tallow-arcade/picket/internal/cli"
+)
 
 // commands has a field for each subcommand, and each subcommand has a file.
 type commands struct {
@@ -29,7 +33,8 @@ type commands struct {
 }
 
 func main() {
-	cli.Main("picket", "A replicated key-value store that speaks the Redis Cluster protocol.", new(commands))
+	cli.Main("picket", "A replicated key-value store that speaks the Redis Cluster protocol.", new(commands),
+		kong.Resolvers(devResolver()))
 }
 
 const (

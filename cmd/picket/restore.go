@@ -15,13 +15,13 @@ import (
 
 type restoreCommand struct {
 	Location string        `arg:"" help:"The backup's folder, or s3://bucket/prefix."`
-	Managers []string      `placeholder:"HOST:PORT" help:"The cluster's managers, separated by commas."`
+	Managers []string      `dev:"managers" placeholder:"HOST:PORT" help:"The cluster's managers, separated by commas."`
 	To       time.Time     `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
 	Tag      string        `xor:"part" placeholder:"{TAG}" help:"Put back only this hash tag's keys, in a running cluster."`
 	Chain    *view.ChainID `xor:"part" placeholder:"N" help:"Bring back only this chain, which has lost all its disks, in a running cluster."`
 	Check    bool          `help:"Only check that the backup is whole and sound, which needs no cluster. With --tag or --chain, only list the transfers that cross the cut."`
 	Identity string        `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted backup."`
-	Certs    string        `placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
+	Certs    string        `dev:"certs" placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
 	Rate     cli.ByteSize  `default:"200MiB" help:"The most to send in a second. Every replica writes it."`
 	Parallel int           `default:"4" help:"Chains to fill at a time."`
 	Partial  bool          `help:"Accept a partial backup, and leave the chains that it lacks empty. With --tag or --chain, accept an incomplete list of transfers. The exit code is then 3."`

@@ -17,19 +17,19 @@ import (
 
 // Main parses the command line into commands, a struct with a field for each
 // subcommand, and runs the chosen one. Its context ends on SIGINT or SIGTERM.
-func Main(name, description string, commands any) {
+func Main(name, description string, commands any, options ...kong.Option) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	slog.SetDefault(slog.New(slog.NewTextHandler(&processLog, nil)))
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	parsed := kong.Parse(commands,
+	parsed := kong.Parse(commands, append(options,
 		kong.Name(name),
 		kong.Description(description),
 		kong.DefaultEnvars("PICKET"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))...)
 	err := parsed.Run()
 	if code, ok := errors.AsType[ExitCode](err); ok {
 		os.Exit(int(code))

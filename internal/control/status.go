@@ -66,6 +66,7 @@ type NodeStatus struct {
 	// Requests is the reads and writes a second that clients send to this node.
 	Requests    float64        `json:"requests,omitempty"`
 	Memory      Memory         `json:"memory,omitzero"`
+	Disk        Disk           `json:"disk,omitzero"`
 	NearlyFull  bool           `json:"disk_nearly_full,omitempty"`
 	Damaged     []view.ChainID `json:"damaged,omitempty"` // see Traffic.Damaged
 	Differences []string       `json:"differences,omitempty"`

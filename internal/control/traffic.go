@@ -16,6 +16,10 @@ const hotKeysShown = 10
 type Traffic struct {
 	Reads  float64 `json:"reads,omitempty"`
 	Writes float64 `json:"writes,omitempty"`
+	// DiskReads are the reads that the cache could not serve.
+	DiskReads float64 `json:"disk_reads,omitempty"`
+	// Keys counts those of the chains that the node heads, so that the sum has each key once.
+	Keys int64 `json:"keys,omitempty"`
 	// Failures are the replies TRYAGAIN and INDOUBT.
 	Failures     float64  `json:"failures,omitempty"`
 	ReadLatency  Latency  `json:"read_latency,omitempty"`
@@ -23,6 +27,7 @@ type Traffic struct {
 	HotKeys      []HotKey `json:"hot_keys,omitempty"` // hottest first
 	// These are left out of sums.
 	Memory     Memory `json:"memory,omitzero"`
+	Disk       Disk   `json:"disk,omitzero"`
 	NearlyFull bool   `json:"disk_nearly_full,omitempty"`
 	// Damaged lists the chains of which damage to the node's disk has taken something that is not back yet.
 	Damaged []view.ChainID `json:"damaged,omitempty"`
@@ -36,6 +41,12 @@ type Memory struct {
 	Capacity int64 `json:"capacity"`
 	// Full says that they no longer fit, so that some are read from the disk.
 	Full bool `json:"full,omitempty"`
+}
+
+// Disk describes the file system of a node's folder, which others may use too.
+type Disk struct {
+	FreeBytes int64 `json:"free_bytes"`
+	SizeBytes int64 `json:"size_bytes"`
 }
 
 // Latency counts sampled requests by the upper bound of the time that they took.
@@ -55,6 +66,8 @@ func SumTraffic(parts []*Traffic) Traffic {
 	for _, part := range parts {
 		sum.Reads += part.Reads
 		sum.Writes += part.Writes
+		sum.DiskReads += part.DiskReads
+		sum.Keys += part.Keys
 		sum.Failures += part.Failures
 		sum.ReadLatency.add(part.ReadLatency)
 		sum.WriteLatency.add(part.WriteLatency)

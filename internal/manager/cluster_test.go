@@ -255,7 +255,8 @@ func (c *cluster) startNode(n *fakeNode) {
 	}
 	n.session = control.NewSession(control.SessionOptions{Managers: c.addrs(), Network: transport.TCP{},
 		Logger: c.logger(name), Report: n.report, OnMap: onMap, Traffic: func() control.Traffic {
-			return control.Traffic{Reads: 800, HotKeys: []control.HotKey{{Key: "<img src=x>", Rate: 1}}}
+			return control.Traffic{Reads: 800, DiskReads: 20, Keys: 111, Disk: control.Disk{FreeBytes: 7e9, SizeBytes: 9e9},
+				HotKeys: []control.HotKey{{Key: "<img src=x>", Rate: 1}}}
 		}})
 	c.spawn(name, func(ctx context.Context) error {
 		var serving sync.WaitGroup

@@ -10,6 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 //go:embed page
@@ -37,6 +38,15 @@ func (m *manager) adminSite() http.Handler {
 			return
 		}
 		writeJSON(w, chains[id].History)
+	})
+	site.HandleFunc("GET /locate", func(w http.ResponseWriter, r *http.Request) {
+		chains := len(m.machine.state().Plan.Chains)
+		if chains == 0 {
+			http.Error(w, "the cluster has no chains yet", http.StatusServiceUnavailable)
+			return
+		}
+		slot := view.SlotOf([]byte(r.FormValue("key")))
+		writeJSON(w, map[string]any{"slot": slot, "chain": slot.Chain(chains)})
 	})
 
 	mux := monitor.Handler(m.ready, m.measure)

@@ -55,7 +55,7 @@ func TestPageInABrowser(t *testing.T) {
 	shows := func(manager string, texts ...string) {
 		t.Helper()
 		page, err := exec.CommandContext(c.ctx(), browser, "--headless", "--no-sandbox", "--user-data-dir="+t.TempDir(),
-			"--virtual-time-budget=1200", "--dump-dom", c.url(manager, "/#7")).Output()
+			"--virtual-time-budget=1200", "--dump-dom", c.url(manager, "/?key=foo%7Ba%7D")).Output()
 		c.check(err)
 		for _, text := range texts {
 			if !strings.Contains(string(page), text) {
@@ -70,7 +70,8 @@ func TestPageInABrowser(t *testing.T) {
 	c.await("a copy is under way", func(s *control.Status) bool {
 		return slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return len(c.Copies) > 0 })
 	})
-	shows("m1", "draining", "2500.0 of 5000.0", `<a href="#7"`, "slots 14336–16383", "opened for clients", "3,200", "&lt;img src=x&gt;")
+	shows("m1", "draining", "2500.0 of 5000.0", `<a href="#7"`, "slots 14336–16383", "opened for clients", "3,200", "&lt;img src=x&gt;",
+		"slot 15495, chain", ">444<", "97.5%", "7.0 GB")
 
 	c.stop("m2", "m3")
 	c.await("m1 knows that it is alone", func(s *control.Status) bool { return s.Leader == "" && !s.Managers[1].Up })

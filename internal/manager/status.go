@@ -112,7 +112,7 @@ func nodeStatuses(s *plan.State, v sight) []control.NodeStatus {
 			node.Quarantine = &control.Quarantine{Reason: q.Reason, Strikes: q.Strikes, SteadySeconds: q.Steady.Seconds(), TermSeconds: q.Term.Seconds()}
 		}
 		if traffic := v.heard[name].Traffic; node.Up && traffic != nil {
-			node.Requests, node.Memory = traffic.Reads+traffic.Writes, traffic.Memory
+			node.Requests, node.Memory, node.Disk = traffic.Reads+traffic.Writes, traffic.Memory, traffic.Disk
 			node.NearlyFull, node.Damaged, node.Differences = traffic.NearlyFull, traffic.Damaged, traffic.Differences
 		}
 		nodes = append(nodes, node)

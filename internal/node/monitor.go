@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // ready does not depend on the managers once there is a map: whole chains need none.
@@ -31,6 +33,7 @@ func (n *node) measure(m monitor.Metrics) {
 	n.measureReplicas(m)
 	n.measureTransfers(m)
 
+	m.Gauge("keys", "Keys of the chains that this node heads.", float64(n.keys.Load()))
 	memory := n.store.Memory()
 	m.Gauge("small_keys", "Keys that are in memory.", float64(memory.Keys))
 	m.Gauge("small_keys_bytes", "Memory that they take.", float64(memory.Bytes))
@@ -71,6 +74,7 @@ func (n *node) measureClients(m monitor.Metrics) {
 		m.Histogram("request_duration_seconds", durations, traffic.LatencyBounds[:], h.Buckets[:], h.Sum, "kind", kind)
 	}
 	m.Counter("reads_awaited_total", "Reads that had to wait, mostly for a dirty key.", stats.Awaited)
+	m.Counter("reads_from_disk_total", "Reads that the cache could not serve, or that were too costly to run at once.", stats.FromDisk)
 	m.Counter("requests_forwarded_total", "Attempts to pass a request to another node.", stats.Forwarded)
 	for prefix, count := range stats.Errors {
 		m.Counter("errors_total", "Error replies, by their first word.", count, "prefix", prefix)
@@ -110,6 +114,24 @@ func (n *node) measureTransfers(m monitor.Metrics) {
 	m.Counter("transfers_unclaimed_total", "Settlements that had to pay some goods into a key beside their own.", stats.Unclaimed)
 }
 
+// countKeys keeps n.keys up to date. It may have to wait for the disk, which a report must not.
+func (n *node) countKeys() {
+	for wait.Sleep(n.ctx, time.Second) {
+		var total int64
+		for r := range n.replicas() {
+			if r.Status().Role != chain.Head {
+				continue
+			}
+			state := r.State()
+			if size := command.Size(state); state.Err() == nil {
+				total += size
+			}
+			state.Close()
+		}
+		n.keys.Store(total)
+	}
+}
+
 // trafficMeter returns a function that tells what clients did since its last call.
 func (n *node) trafficMeter() func() control.Traffic {
 	var before traffic.Stats
@@ -117,13 +139,16 @@ func (n *node) trafficMeter() func() control.Traffic {
 	return func() control.Traffic {
 		stats, seconds := n.server.Stats(), time.Since(since).Seconds()
 		failures := func(s traffic.Stats) uint64 { return s.Errors["TRYAGAIN"] + s.Errors["INDOUBT"] }
-		memory := n.store.Memory()
+		memory, space := n.store.Memory(), n.store.Space()
 		traffic := control.Traffic{
 			Memory:       control.Memory{Bytes: memory.Bytes, Capacity: memory.Capacity, Full: memory.Full()},
+			Disk:         control.Disk{FreeBytes: space.Free, SizeBytes: space.Size},
+			Keys:         n.keys.Load(),
 			NearlyFull:   n.store.NearlyFull(),
 			Damaged:      n.store.Damage().Chains,
 			Differences:  n.scrubs.differences(),
 			Reads:        float64(stats.Reads-before.Reads) / seconds,
+			DiskReads:    float64(stats.FromDisk-before.FromDisk) / seconds,
 			Writes:       float64(stats.Writes-before.Writes) / seconds,
 			Failures:     float64(failures(stats)-failures(before)) / seconds,
 			ReadLatency:  latencySince(before.ReadLatency, stats.ReadLatency),

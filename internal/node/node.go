@@ -92,6 +92,7 @@ type node struct {
 	loaded                  atomic.Bool  // its small keys
 	busyUntil               atomic.Int64 // a chain.Time
 	clockOffset             atomic.Int64 // see chain.Host
+	keys                    atomic.Int64 // see countKeys
 	stalls                  atomic.Uint64
 }
 
@@ -165,6 +166,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { n.gossip(n.ctx) })
 	n.background(func() { n.courier.Run(n.ctx) })
 	n.background(n.warm)
+	n.background(n.countKeys)
 	n.background(func() {
 		connections := min(monitor.AdminConnections, footprint.OpenFiles().Strangers)
 		monitor.Serve(n.ctx, admin, connections, monitor.Handler(n.ready, n.measure), n.Logger)

@@ -3,8 +3,6 @@ package transport
 import (
 	"crypto/tls"
 	"net"
-
-	"golang.org/x/sys/unix"
 )
 
 // Segments counts the packets of data that a connection has sent, and how many of those were lost.
@@ -24,15 +22,4 @@ func SegmentsOf(conn net.Conn) (counts Segments, ok bool) {
 		return counter.Segments()
 	}
 	return counts, false
-}
-
-// Segments asks the kernel. A retransmission that the other side reports as a duplicate was
-// no loss: TCP sends those whenever an acknowledgement is late, as on any busy machine.
-func (s *socket) Segments() (counts Segments, ok bool) {
-	s.raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			counts, ok = Segments{Sent: info.Data_segs_out, Lost: info.Total_retrans - info.Dsack_dups}, true
-		}
-	})
-	return counts, ok
 }

@@ -10,8 +10,6 @@ import (
 	"net"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Network dials and listens.
@@ -30,9 +28,7 @@ type TCP struct{}
 func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
 		var err error
-		return cmp.Or(socket.Control(func(fd uintptr) {
-			err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
-		}), err)
+		return cmp.Or(socket.Control(func(fd uintptr) { err = limitRetransmission(int(fd)) }), err)
 	}}
 	return newSocket(dialer.DialContext(ctx, "tcp", addr))
 }
@@ -43,4 +39,14 @@ func (TCP) Listen(addr string) (net.Listener, error) {
 		return nil, fmt.Errorf("%w; a process uses up to four ports in a row, so free this one or choose others", err)
 	}
 	return socketListener{listener}, nil
+}
+
+type socketListener struct{ net.Listener }
+
+func (l socketListener) Accept() (net.Conn, error) { return newSocket(l.Listener.Accept()) }
+
+// TryWriter is a connection that can write without waiting, as those of TCP can.
+type TryWriter interface {
+	// TryWrite writes as much as the connection takes at once, which may be nothing.
+	TryWrite([]byte) (int, error)
 }

@@ -65,8 +65,9 @@ func (p *Process) Start() error {
 	cmd.Env = append(slices.DeleteFunc(os.Environ(), setsAFlag), p.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	// Its own process group keeps a terminal's Ctrl-C from it, so that we choose
-	// the order of stopping. Pdeathsig leaves no orphan if we are killed.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	// the order of stopping.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	dieWithParent(cmd.SysProcAttr)
 
 	r := &run{done: make(chan struct{})}
 	started := make(chan error)

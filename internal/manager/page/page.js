@@ -17,6 +17,8 @@ function el(tag, attributes, ...children) {
 const span = (classes, ...children) => el("span", {class: classes}, ...children);
 const chainLink = id => el("a", {href: `#${id}`}, id);
 const number = n => Math.round(n).toLocaleString("en");
+const short = n => n.toLocaleString("en", {notation: n < 1e6 ? "standard" : "compact", maximumFractionDigits: 1});
+const percent = (part, whole) => whole ? `${Math.round(100 * part / whole)}%` : "–";
 const withCode = text => text.split("`").map((part, i) => i % 2 ? el("code", {}, part) : part);
 
 function drawTable(id, headings, rows, ifEmpty) {
@@ -76,8 +78,11 @@ function drawTraffic(traffic) {
     const p99 = traffic[`${field}_p99`] = quantile(field, 0.99);
     return tile(title, "busy", `${field}_p99`, p99 ? `≤ ${p99} ms` : "–", p99 ? `p50 ≤ ${quantile(field, 0.5)}` : "");
   };
-  $("tiles").replaceChildren(rate("Reads", "good", "reads"), rate("Writes", "good", "writes"),
-    latency("Read p99", "read_latency"), latency("Write p99", "write_latency"), rate("Told to retry", "bad", "failures"));
+  // A read that is tried again can miss twice, hence the floor.
+  const hits = traffic.hits = traffic.reads ? Math.max(1 - (traffic.disk_reads ?? 0) / traffic.reads, 0) : 0;
+  $("tiles").replaceChildren(tile("Keys", "busy", "keys", short(traffic.keys ?? 0), "in all"), rate("Reads", "good", "reads"), rate("Writes", "good", "writes"),
+    latency("Read p99", "read_latency"), latency("Write p99", "write_latency"),
+    tile("Cache hits", "good", "hits", traffic.reads ? `${(100 * hits).toFixed(1)}%` : "–", "of reads"), rate("Told to retry", "bad", "failures"));
   drawTable("keys", ["Key", "Chain", "Requests/s"],
     (traffic.hot_keys ?? []).map(k => [el("code", {}, k.key), chainLink(k.chain), number(k.rate)]), "No key stands out.");
 }
@@ -139,9 +144,12 @@ async function drawDetail({chains}) {
 function drawNodes({nodes}) {
   const state = n => n.lost ? ["unknown", "lost"] : n.draining ? ["busy", n.replicas ? "draining" : "drained"]
     : n.quarantine ? ["bad", "quarantined"] : n.up ? ["good", ""] : ["bad", "not reporting"];
-  drawTable("nodes", ["Node", "Replicas", "Heads", "Requests/s"], nodes.toSorted((a, b) => a.up - b.up).map(n => {
+  const disk = n => !n.disk ? "–" : el("span", {class: n.disk_nearly_full ? "dot bad" : "", title: `of ${(n.disk.size_bytes / 1e9).toFixed(1)} GB`},
+    `${(n.disk.free_bytes / 1e9).toFixed(1)} GB`);
+  drawTable("nodes", ["Node", "Replicas", "Heads", "Requests/s", "Cache used", "Disk free"], nodes.toSorted((a, b) => a.up - b.up).map(n => {
     const [tone, word] = state(n);
-    return [el("span", {class: `dot ${tone}`, title: n.addr}, n.name, " ", span("faint", word)), n.replicas, n.heads, number(n.requests ?? 0)];
+    return [el("span", {class: `dot ${tone}`, title: n.addr}, n.name, " ", span("faint", word)), n.replicas, n.heads, number(n.requests ?? 0),
+      percent(n.memory?.bytes, n.memory?.capacity), disk(n)];
   }), "No node has reported.");
 }
 
@@ -167,4 +175,18 @@ async function poll() {
   setTimeout(poll, pollEvery);
 }
 
+// lookUp shows the chain of the key in the address, so that a lookup can be sent to someone as a link.
+async function lookUp() {
+  const key = $("key").value = new URLSearchParams(location.search).get("key");
+  if (!key) return;
+  try {
+    const {slot, chain} = await ask(`locate${location.search}`);
+    $("found").replaceChildren(`slot ${slot}, chain `, chainLink(chain));
+    location.replace(`#${chain}`);
+  } catch (error) {
+    $("found").textContent = error.message;
+  }
+}
+
+lookUp();
 poll();

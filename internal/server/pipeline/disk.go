@@ -64,6 +64,9 @@ func (d *DiskReaders) next() (c *call) {
 func (p *Pipeline) readAtDisk(c *call) {
 	c.atDisk = true
 	p.start(c)
+	if c.step == readDisk {
+		p.conn.Counters.FromDisk.Add(1)
+	}
 	switch d := p.shared.Disk; {
 	case c.step == readInPieces:
 		d.pieces <- c

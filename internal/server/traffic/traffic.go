@@ -23,7 +23,9 @@ type Stats struct {
 	// first, whatever the outcome, so that they add up over a cluster.
 	Reads, Writes uint64
 	// Awaited counts the reads that a local replica could not admit at once.
-	Awaited   uint64
+	Awaited uint64
+	// FromDisk counts the reads that memory could not serve, or that were too costly for the event loop.
+	FromDisk  uint64
 	Forwarded uint64 // each attempt
 	// Errors counts the error replies to clients by their first word.
 	Errors map[string]uint64
@@ -66,8 +68,8 @@ var errorPrefixes = [...]string{
 
 // Counters belongs to one connection, so no two cores fight over it.
 type Counters struct {
-	Reads, Writes, Awaited, Forwarded atomic.Uint64
-	errors                            [len(errorPrefixes)]atomic.Uint64
+	Reads, Writes, Awaited, FromDisk, Forwarded atomic.Uint64
+	errors                                      [len(errorPrefixes)]atomic.Uint64
 }
 
 // AddError counts an error reply.
@@ -81,6 +83,7 @@ func (c *Counters) AddTo(stats *Stats) {
 	stats.Reads += c.Reads.Load()
 	stats.Writes += c.Writes.Load()
 	stats.Awaited += c.Awaited.Load()
+	stats.FromDisk += c.FromDisk.Load()
 	stats.Forwarded += c.Forwarded.Load()
 	for i, prefix := range errorPrefixes {
 		if n := c.errors[i].Load(); n > 0 {

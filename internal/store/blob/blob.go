@@ -115,8 +115,7 @@ func (s *Store) TryRead(dst []byte, ref Ref) bool {
 	} else if s.readUnwritten(dst, f, ref) {
 		return true
 	}
-	n, _ := unix.Preadv2(int(f.handle.Fd()), [][]byte{dst}, ref.offset(), unix.RWF_NOWAIT)
-	return n == len(dst) && ref.Matches(dst)
+	return readCached(f.handle.Fd(), dst, ref.offset()) && ref.Matches(dst)
 }
 
 func (s *Store) readUnwritten(dst []byte, f *file, ref Ref) bool {

@@ -32,9 +32,7 @@ func newArena(pages int) (*arena, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot reserve %d MiB for the cache: %w", pages*pageBytes>>20, err)
 	}
-	// A read goes to a random place, and with small pages much of its time goes on finding the
-	// page, above all in a virtual machine. A kernel without huge pages refuses, and no harm is done.
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	preferHugePages(memory)
 	return &arena{memory: memory}, nil
 }
 
@@ -48,8 +46,7 @@ func (a *arena) take() page {
 	a.used += pageBytes
 	for ; a.touched+hugePageBytes <= min(2*a.used, a.used+maxLeadBytes, len(a.memory)); a.touched += hugePageBytes {
 		ahead := a.memory[a.touched:][:hugePageBytes]
-		// This changes no byte, so it does not matter if the pages are in use by then. Old kernels refuse.
-		a.touching.Go(func() { _ = unix.Madvise(ahead, unix.MADV_POPULATE_WRITE) })
+		a.touching.Go(func() { touch(ahead) })
 	}
 	return page(a.used/pageBytes - 1)
 }

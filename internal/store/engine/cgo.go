@@ -3,9 +3,13 @@
 package engine
 
 /*
-#include <stddef.h>
-extern int malloc_trim(size_t) __attribute__((weak)); // Only glibc has it, or needs it.
-static void trim(void) { if (malloc_trim) malloc_trim(0); }
+#include <stdlib.h>
+#ifdef __GLIBC__ // Only glibc has malloc_trim, or needs it.
+#include <malloc.h>
+static void trim(void) { malloc_trim(0); }
+#else
+static void trim(void) {}
+#endif
 */
 import "C"
 

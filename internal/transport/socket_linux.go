@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // socket is a TCP connection that reads and writes without telling Go's scheduler.
@@ -93,12 +95,6 @@ func (s *socket) Read(b []byte) (int, error) {
 
 func (s *socket) Write(b []byte) (int, error) { return s.write(b, s.out.untilReady) }
 
-// TryWriter is a connection that can write without waiting, as those of TCP can.
-type TryWriter interface {
-	// TryWrite writes as much as the connection takes at once, which may be nothing.
-	TryWrite([]byte) (int, error)
-}
-
 func (s *socket) TryWrite(b []byte) (int, error) { return s.write(b, s.out.once) }
 
 func (s *socket) write(b []byte, attempt func(uintptr) bool) (written int, err error) {
@@ -110,6 +106,17 @@ func (s *socket) write(b []byte, attempt func(uintptr) bool) (written int, err e
 	return written, err
 }
 
-type socketListener struct{ net.Listener }
+// Segments asks the kernel. A retransmission that the other side reports as a duplicate was
+// no loss: TCP sends those whenever an acknowledgement is late, as on any busy machine.
+func (s *socket) Segments() (counts Segments, ok bool) {
+	s.raw.Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			counts, ok = Segments{Sent: info.Data_segs_out, Lost: info.Total_retrans - info.Dsack_dups}, true
+		}
+	})
+	return counts, ok
+}
 
-func (l socketListener) Accept() (net.Conn, error) { return newSocket(l.Listener.Accept()) }
+func limitRetransmission(fd int) error {
+	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+}
