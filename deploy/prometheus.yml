@@ -8,7 +8,7 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: picket
     scheme: https
-    # From: picket certs admin --ca ca --out monitor monitor
+    # From: picket certs monitor --ca ca --out monitor monitor
     tls_config: {ca_file: monitor/ca.crt, cert_file: monitor/tls.crt, key_file: monitor/tls.key}
     static_configs:
       # Every manager, at its --listen port plus 2.

@@ -58,6 +58,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [near-reads](near-reads.md): reads that stay in their zone, and never wait behind a dirty one
 - [go-client](go-client.md): why the Go client routes by itself
 - [security](security.md): two roles in certificates, and passwords for clients
+- [reloading](reloading.md): changing users, certificates and the CA while running, and how commands find `picket dev`
 - [operations](operations.md): rolling restarts, alerts and units, tried as an operator would
 - [backup](backup.md): a cut across all chains with no clock, the archive, and restoring one chain or player
 - [import](import.md): moving in from Redis by scanning, not by replication
