@@ -44,6 +44,8 @@ func (h holders) Holders(id view.ChainID) []string {
 	return others
 }
 
+func (h holders) Gaps(id view.ChainID) []view.Gap { return h.Map().Chains[id].Gaps }
+
 func (h holders) Ask(ctx context.Context, node string, need store.Need) (supply store.Supply, err error) {
 	conn, err := h.cluster.mesh.Dial(ctx, node, transport.Supply)
 	if err != nil {

@@ -51,10 +51,12 @@ func (g group) Ask(_ context.Context, node string, need Need) (Supply, error) {
 	return g[i].Supply(need), nil
 }
 
+func (group) Gaps(view.ChainID) []view.Gap { return nil }
+
 func (group) LogMended(view.ChainID) {}
 
 // tryMend looks for damage, and makes one attempt to mend it.
-func (s *testStore) tryMend(peers group) (failure error) {
+func (s *testStore) tryMend(peers Peers) (failure error) {
 	must(s.t, s.try(func() {
 		s.scrub(context.Background(), s.pacer.Stream(pacer.Fixed(pacer.Unlimited)))
 		s.engine.CutOutDamage()
@@ -68,8 +70,8 @@ func (s *testStore) tryMend(peers group) (failure error) {
 
 func mend(t *testing.T, s *testStore, peers ...*testStore) {
 	t.Helper()
-	if s.tryMend(peers) != nil {
-		must(t, s.tryMend(peers))
+	if s.tryMend(group(peers)) != nil {
+		must(t, s.tryMend(group(peers)))
 	}
 }
 
@@ -216,6 +218,9 @@ func TestSpoiledFiles(t *testing.T) {
 				t.Fatalf("%s %s: %v", file, name, err)
 			}
 			s.expectTruth(1, log)
+			if entries := s.Chain(1).Entries(1, 1<<30); !slices.EqualFunc(entries, log[:len(entries)], sameEntry) {
+				t.Errorf("%s %s: wrong entries", file, name)
+			}
 			mend(t, s, peer)
 			if n, ok := s.wholeLog(1, log); !ok || inPlace && n < len(log) {
 				t.Errorf("%s %s: %d entries are left; sound: %v", file, name, n, ok)
@@ -329,6 +334,44 @@ func TestALogIsCutBackOnlyIfNoWriteIsLost(t *testing.T) {
 	}
 	mend(t, s, storeWith(t, log[:2])) // A member never had it, so it never committed.
 	s.expectWhole(1, log[:2])
+}
+
+// restarted is a group whose chain was started again without some disk (C5).
+type restarted struct {
+	group
+	gap view.Gap
+}
+
+func (r restarted) Gaps(view.ChainID) []view.Gap { return []view.Gap{r.gap} }
+
+func (r restarted) View(id view.ChainID) *view.View {
+	v := r.group.View(id)
+	v.Number = r.gap.Until
+	return v
+}
+
+// The chain went on from the first entry while this store was thought lost. Its log now ends higher, but lacks the rest.
+func TestALogIsNotCutBackOnTheWordOfAnotherHistory(t *testing.T) {
+	log := []kv.Entry{entry(1), entry(2, put("db", "", noise(2, 100))), entry(3, put("dc", "", noise(3, 100)))}
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	for _, e := range log {
+		must(t, s.append(1, e))
+	}
+	must(t, s.Close())
+	flipIn(disk, filesUnder(t, disk, "node/data/log")[0], noise(2, 32))
+	s = open(t, testOptions(disk))
+	defer s.Close()
+
+	marker := entry(2)
+	marker.View = 2
+	peers := restarted{group{storeWith(t, []kv.Entry{log[0], marker})}, view.Gap{After: log[0].Position, Until: 2}}
+	if s.tryMend(peers) == nil {
+		t.Fatalf("the log was cut back to %v", s.Chain(1).log.Tip())
+	}
+	peers.group = append(peers.group, storeWith(t, log))
+	must(t, s.tryMend(peers))
+	s.expectWhole(1, log)
 }
 
 // A lost record may have replaced entries that are still there to read.

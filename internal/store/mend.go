@@ -25,6 +25,8 @@ type Peers interface {
 	View(view.ChainID) *view.View
 	// Holders lists the other nodes that this view names, or that are copying the chain.
 	Holders(view.ChainID) []string
+	// Gaps returns the spans of entries that the chain has gone on without (C5).
+	Gaps(view.ChainID) []view.Gap
 	// Ask returns what that node's Store.Supply does.
 	Ask(ctx context.Context, node string, need Need) (Supply, error)
 	// LogMended says that a chain is no longer Lacking.
@@ -277,7 +279,7 @@ func (m *mending) mendLog() error {
 	// The tables may show that there were entries after the tip. Any longer log has those, since they had committed.
 	if want.Seq < checkpoint.Committed && !m.askAround(Need{Last: view.Position{Seq: checkpoint.Committed}}, func(supply Supply) bool {
 		want = supply.Tip
-		return !supply.Lacking && want.Seq >= checkpoint.Committed && want.Compare(m.log.Tip()) > 0
+		return m.outdoneBy(supply, checkpoint) && want != m.log.Tip()
 	}) {
 		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
 	}
@@ -302,9 +304,7 @@ func (m *mending) mendLog() error {
 
 // doWithout cuts the log back to before its damage, if that can lose no write. others are the answers of the holders that lack the entry.
 func (m *mending) doWithout(entry view.Position, checkpoint disk.Checkpoint, others []Supply) error {
-	tip := m.log.Tip()
-	// Another whole log that is at least as good has every committed entry of this one (C3).
-	outdone := slices.ContainsFunc(others, func(s Supply) bool { return !s.Lacking && s.Tip.Compare(tip) >= 0 && s.Tip.Seq >= checkpoint.Committed })
+	outdone := slices.ContainsFunc(others, func(s Supply) bool { return m.outdoneBy(s, checkpoint) })
 	// An entry commits only once every member of its view has it.
 	newest := m.peers.View(m.id)
 	uncommitted := entry.Seq > m.log.Committed() && entry.View == newest.Number && m.absent == 0 &&
@@ -329,6 +329,14 @@ func (m *mending) doWithout(entry view.Position, checkpoint disk.Checkpoint, oth
 	m.store.check(m.Drop())
 	m.log.SetMended()
 	return nil
+}
+
+// outdoneBy reports whether the peer's log has every committed entry of this one. A whole log that
+// ranks at least as high does (C3), unless it went on without the end of this one (C5).
+func (m *mending) outdoneBy(peer Supply, checkpoint disk.Checkpoint) bool {
+	tip := m.log.Tip()
+	parted := slices.ContainsFunc(m.peers.Gaps(m.id), func(g view.Gap) bool { return g.Holds(tip) && !g.Holds(peer.Tip) })
+	return !peer.Lacking && !parted && peer.Tip.Compare(tip) >= 0 && peer.Tip.Seq >= checkpoint.Committed
 }
 
 // continueWith makes the entries all that follows the checkpoint.
