@@ -46,6 +46,7 @@ One run each, on a shared 32-core machine with a load of 90 to 135, so the times
 | Check of the backup and 11 cuts, 316 MB | 2.6 s | |
 | Restore of those into five idle nodes | 27 s | 12 MB/s, which each node writes |
 | Restore of one tag, which had no keys | 0.2 s | nearly all of it reading that chain's 0.8 MB |
+| Restore of a lost chain | 2.3 s | on another, idle cluster: about 80 MB, into three replicas |
 
 In a second run on cores of their own, a node held its writes for **0.4 to 1.2 ms** for a cut, and 0.75 ms at the median (50 holds). Over 25 s with a backup and nine more cuts, p99 was 1.8 ms for reads and 13.6 ms for writes.
 Both runs had one stall of about half a second for all writes. In the second that came before any backup had begun, so the shared disk is the likely cause. In the first it came while the archive ran.
