@@ -508,3 +508,62 @@ Each was compared with `622ca45`, and faults were planted where it seemed weaker
 | The order of large replies | Taking a reset for a close is right. But it let any batch with the word "large" lose its connection. Now a streamed read must be outstanding |
 | `hotkey_test.go`, `testdata/reads` | Yes: an answer that is older than the read is still caught. The new bound of 64 questions had no test, and has one |
 | `testdata/writes`, `testdata/horizon`, `chain/overload_test.go` | Yes, by reading. Only the refusals that W7 abolished are gone. The horizon's new wait lets the members compare clocks (E1), and it must still not move |
+
+## Transfers, WATCH, expiry, the feed and erasing
+
+By a reader who wrote none of them. **Two bugs were found, both in erasing, and both are mended** ([bugs.md](../docs/bugs.md)).
+`picket purge` reported success and left erased data in the log of a node that had lately started. And `OUTCOME` showed an erased TXN's refusal.
+
+The audit has a second part, on a cluster of its own, which added 26 s to a run. To run it alone:
+
+    go run ./test/audit -duration 0 -rounds 3
+
+84 clients and a reader for each chain's feed go on through six episodes: a head paused until it is deposed, a node cut off, the moment, overlapping faults,
+everything killed, and four nodes wiped. `request-retention` is 5 s, so that transfers outlive it. No client waits for a transfer that is in doubt.
+
+| Code | Seed | Rounds | Commands | Feed entries | Transfers done after their ID was forgotten | Refunds and swaps paid beside a spoiled key | Result |
+|---|---|---|---|---|---|---|---|
+| Before the mends | 1 | 1 | 502,453 | 155,907 | not counted | 347 | Passed |
+| The same | 2 | 1 | 425,953 | 102,305 | 50 | 244 | Passed |
+| Before the mend of the log | 1 | 1 | | | | | **Failed:** erased secrets in three nodes' logs |
+| With both mends | 1 | 1 | 314,656 | 77,075 | 17 | 149 | Passed |
+| 4878b6f | 7 | 3 | 1,267,160 | 349,919 | 65 | 893 | Passed |
+
+That bug showed only if a node had not filled a segment since its start. So the audit now restarts every node before the purge, and then found it in a run of one episode.
+
+| Promise | Source | Verdict |
+|---|---|---|
+| A transfer takes effect on both sides once or on neither, and the store finishes it. Every coin, item and skin is where the done transfers put it | promises.md | Held |
+| An outcome is final, the same from every node, and true. A refund is paid even if its key has got a deadline | transfers.md | Held. Other ways to spoil a key were not tried |
+| "Sold out" is true when it is said | transfers.md | Held. By reading, it needs all of a drop's claims to choose their home alike, as the page now says |
+| A watched EXEC loses no update, direct or forwarded, even after a failover. It is all or nothing, and nil means nothing | multi.md | Held |
+| Expiry, erasure and a transfer trip a WATCH | multi.md | Held, by hand. So does a deadline that had been dropped, as the page now says |
+| An EXEC over 8 MiB applies nothing, and a watched one's reply of 7 MiB is whole | multi.md | Held, by hand, on each node |
+| Open transactions take bounded memory | commands.md | Held, by hand: 500 of 3.6 MB left the peak at 362 MB. But a write of 1 MiB waited about 50 s behind them, on an overloaded machine. Small ones took 10 ms |
+| Stream IDs rise across failovers | commands.md | Held |
+| What was shown as gone never returns, also after a refused TXN. A repeat moves no deadline, and COPY and RENAME keep it | expiry.md | Held |
+| A deadline comes at most two leases early, and no write finds a key two leases late | expiry.md | Held, but all clocks were right |
+| A restore keeps deadlines and erased IDs, has no erased data, and refuses an old cursor | expiry.md, erasing.md, feed.md | Held, by hand, in backup format 2 |
+| The feed has no gap or repeat on any node, is never undone, is current, has each request once, and rebuilds the data | feed.md | Held |
+| An erased player is in no reply or export, and their IDs stay spent | erasing.md | **Failed for `OUTCOME`;** held otherwise |
+| After a purge they are in no log, table or blob file | erasing.md | **Failed,** and holds since the mend |
+| They leave the feed and its files in the stated time, and a reader gets `FELLOFF` | erasing.md, feed.md | Held, by hand, at a retention of 6 s |
+| An import copies values and deadlines exactly, takes a key whole or not at all, and names the rest | import.md | Held, by hand, from one Redis with no faults |
+
+**Not checked:** any speed or latency; wrong clocks; a full disk; stock clients; RESP3; resuming an import; "never in both places" at any instant but the last.
+
+**The checks can fail.** Each run ends with 16 forgeries of its own record. One build also had these faults planted together:
+
+| Broken on purpose | What the audit said |
+|---|---|
+| A delivery ignores its inbox | delivered 2 times; twice in the feed. So the episodes do cause late duplicates |
+| A head vouches for a key that it does not follow | a lost update |
+| COPY drops a field's deadline | never ran out; a wrong deadline |
+| An erasure keeps the replies of IDs that are kept for good | still on a disk after a purge. The log's bug could have caused that too |
+| The feed leaves out `DEL` and `SREM` | Not shown: that check's first eight complaints were of the duplicates |
+
+| Changed test | As strict as at 622ca45? |
+|---|---|
+| The shop's two subtests of a crash between two TXNs | That crash is gone with the code. But they also showed that a receipt stays its owner's, for its first amount, and that a refused order stays refused. **Nothing did any more; two subtests do again** |
+| The shop's rush through a failover | Stricter: every unit must sell, nothing settles it by hand, and each ledger must add up |
+| `TestLimits` | **Not quite, now mended.** `EXISTS` no longer reads values, but the case that replaced it is a write, which left a plain read's limit out. An `MGET` covers that |
