@@ -119,7 +119,8 @@ func (g *group) checkClaim(v *voter, claim notes.Note) {
 }
 
 // checkFloor is M3. It excuses only the limit that docs/promises.md states: some acceptor
-// has lost the note, and no other manager has it, or most witnesses have an older one, or none has it.
+// has lost the note, and most witnesses have an older one, or none has it. Or no other manager has it, all
+// of them have answered (unless there are no witnesses to ask), and no witness that answered knew better.
 func (g *group) checkFloor(v *voter) {
 	owed, panel := g.owed[v], v.keeper.Note().Panel
 	disk := notes.Note{Term: v.disk.term, Log: v.disk.log.LogPosition}
@@ -149,8 +150,11 @@ func (g *group) checkFloor(v *voter) {
 			stale++
 		}
 	}
-	misled := !slices.ContainsFunc(v.others(), func(o *voter) bool { return !ever(o.name, short) }) ||
-		len(panel.Witnesses) > 0 && (stale > len(panel.Witnesses)/2 || lacking == len(panel.Witnesses))
+	misled := !slices.ContainsFunc(v.others(), func(o *voter) bool { return !ever(o.name, short) })
+	if len(panel.Witnesses) > 0 {
+		warned := slices.ContainsFunc(panel.Witnesses, func(name string) bool { return v.answers[notes.Acceptor{Name: name}].Covers(owed) })
+		misled = misled && v.peersHeard() == len(v.others()) && !warned || stale > len(panel.Witnesses)/2 || lacking == len(panel.Witnesses)
+	}
 	if !lost || !misled {
 		g.fail(FloorHolds, "%v's floor is %+v, but it had a part in %+v", v, *v.floor, owed)
 	}
@@ -158,10 +162,20 @@ func (g *group) checkFloor(v *voter) {
 	g.beyondM3 = true
 }
 
+// peersHeard counts the other managers that have answered this run.
+func (v *voter) peersHeard() (n int) {
+	for acceptor := range v.answers {
+		if acceptor.Manager {
+			n++
+		}
+	}
+	return n
+}
+
 // checkStart has the two clauses of M3 whose harm is too rare to wait for. No forgetting excuses either.
 func (g *group) checkStart(v *voter) {
 	// A note may have reached the other managers and no witness.
-	if !v.heardPeer {
+	if v.peersHeard() == 0 {
 		g.fail(FloorAsks, "%v has a floor from its witnesses alone", v)
 	}
 	// A disk may hold a term without the vote that was cast in it, so even the best of logs must be refused.

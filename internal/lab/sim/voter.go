@@ -69,7 +69,7 @@ type voterProcess struct {
 	keeper     *notes.Keeper // nil while it is down
 	floor      *notes.Note   // nil until Raft has started
 	calls      map[notes.Acceptor]*call
-	heardPeer  bool // another manager has answered a call. Only the checks read it.
+	answers    map[notes.Acceptor]notes.Note // what each has answered. Only the checks read it.
 	outbox     []claimed
 	campaignAt time.Duration
 }
@@ -112,7 +112,8 @@ func (v *voter) start() {
 		names = append(names, o.name)
 	}
 	v.life++
-	v.voterProcess = voterProcess{keeper: notes.NewKeeper(names, v.disk.term, v.disk.held[v.name].Panel), calls: map[notes.Acceptor]*call{}}
+	v.voterProcess = voterProcess{keeper: notes.NewKeeper(names, v.disk.term, v.disk.held[v.name].Panel), calls: map[notes.Acceptor]*call{},
+		answers: map[notes.Acceptor]notes.Note{}}
 	v.watchStart(v)
 	v.tick()
 }
@@ -155,10 +156,7 @@ func (v *voter) advance() {
 			v.send(o, func() {
 				reply := new(o.disk.held.hold(v.name, note, told))
 				v.watchHeld(v, o.name, note)
-				o.send(v, func() {
-					v.heardPeer = true
-					answer(reply)
-				})
+				o.send(v, func() { answer(reply) })
 			})
 		})
 	}
@@ -191,6 +189,9 @@ func (v *voter) callAcceptor(to notes.Acceptor, request func(note notes.Note, to
 	answer := func(reply *notes.Note) {
 		if v.life == life && !c.finished {
 			c.finished, c.failed = true, reply == nil
+			if reply != nil {
+				v.answers[to] = v.answers[to].Merge(*reply)
+			}
 			v.keeper.Record(to, reply)
 			v.advance()
 		}
