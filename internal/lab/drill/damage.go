@@ -76,25 +76,32 @@ var rot = Drill{
 		r.start(r.nodes()...)
 		r.settle()
 
-		r.rotAll()
-		r.sleep(2)
-		r.verify()
-
-		r.kill(r.nodes()...)
-		found := map[*cluster.Process]int{}
-		for _, p := range r.nodes() {
-			found[p] = r.logged(p, foundDamage)
-		}
-		r.rotAll()
-		r.start(r.nodes()...)
-		r.figure("Writes resume with damage on every node", "%v", r.awaitWrites(history.Now()))
-		r.settle()
-		r.verify()
-		for _, p := range r.nodes() {
-			r.awaitMending(p, found[p])
+		for range 2 { // The second round spoils what the first has mended.
+			r.rotAndMend()
 		}
 		r.leaveOnly(r.shuffled(r.nodes())[:r.settings.MinReplicas]...)
 	},
+}
+
+// rotAndMend spoils the nodes while they run, and again while they are stopped.
+func (r *run) rotAndMend() {
+	r.rotAll()
+	r.sleep(2)
+	r.verify()
+
+	r.kill(r.nodes()...)
+	found := map[*cluster.Process]int{}
+	for _, p := range r.nodes() {
+		found[p] = r.logged(p, foundDamage)
+	}
+	r.rotAll()
+	r.start(r.nodes()...)
+	r.figure("Writes resume with damage on every node", "%v", r.awaitWrites(history.Now()))
+	r.settle()
+	r.verify()
+	for _, p := range r.nodes() {
+		r.awaitMending(p, found[p])
+	}
 }
 
 // rotAll flips bits in each kind of file on every node. A table's bad block takes many keys with it, so
