@@ -567,3 +567,39 @@ That bug showed only if a node had not filled a segment since its start. So the 
 | The shop's two subtests of a crash between two TXNs | That crash is gone with the code. But they also showed that a receipt stays its owner's, for its first amount, and that a refused order stays refused. **Nothing did any more; two subtests do again** |
 | The shop's rush through a failover | Stricter: every unit must sell, nothing settles it by hand, and each ledger must add up |
 | `TestLimits` | **Not quite, now mended.** `EXISTS` no longer reads values, but the case that replaced it is a write, which left a plain read's limit out. An `MGET` covers that |
+
+## Faults that strike every replica, and managers that wait
+
+By a reader who wrote none of it, with real processes on an overloaded machine, so the times mean little. A client of the reader's own made purchases and transfers
+throughout, and read through EXEC from any node. It knew what every answer must be, and checked each, and at the end every replica. Kills stood in for power cuts.
+
+**One bug was found, and mended.** A node that had been declared lost came back with writes that its chain lacked, and bad bits in its log. In three chains of eight it cut its log back,
+since the other history's ended higher (D4), and then joined. Had it been the only such copy, there would have been no alarm. It now waits for the entries, and the same trial keeps every write.
+
+| Promise | Trial | Verdict |
+|---|---|---|
+| Stale copies start no chain; a rebuild needs consent (M5) | Two nodes left behind, then all killed | Held. `node lost` served nothing, and the rebuild named all eight chains |
+| A copy that is ahead is kept, and halts its chain (C5) | The three return; all restart; the operator goes back to them | Held after the mend. So it did for copies 4 s ahead within one view. A lone *damaged* copy is kept and named, but halts nothing, as promises.md now says |
+| No false alarm (C5) | 150 s of failovers, lone survivors, stops of everything, empty disks and `node lost` | Held, over 25,930 purchases |
+| Writes resume within 10 s (M3, M7) | Both followers restart with three nodes dead; new addresses; a zone lost after a replacement; the leader cut from the nodes | Held, in 0.7 to 3.6 s. One failover of three nodes took 8 s, while every call to a witness timed out for load |
+| Old disks lose no view (M3) | Three times: witnesses change with a manager down, which returns beside one on an old disk | Held. Nobody led until the third was back |
+| Damage costs only what is damaged (D1 to D3, D5) | Two runs of five rounds of bits in the tables, blobs and logs of all five; kills amid mending; no manager majority | Held. No wrong HGETALL, HLEN, TTL, HSETNX, SCAN or EXEC, no key left unreadable, and no data set aside |
+| No entry is forgotten (D4) | Six times: a chain of three stops, and has one old disk and two damaged logs | Held |
+| A full disk refuses only new data (W8) | Five disks of 192 MiB, through two failovers and a restart of all | Held. No purchase got in, no node stopped, and deletes brought the writes back |
+| One client cannot stop a node | 4,200 idle connections; an urgent byte; 12 SCANs and 24 TXNs over large values; pipelined SETs beside a flood | Held. Peak memory did not move, and the SETs kept their order |
+| Space comes back | 500 MiB overwritten during a backup; a drain | Held: 190 MiB of blobs for 126 MiB of data, and none deleted but open. The drained node kept its two spare segments |
+
+`TestBackupAndRestore` had failed once, unexplained. It passed 12 times of 12, which explains nothing. Not tried: ioredis itself, and a disk that another program fills to the last byte.
+
+| Changed test | Is the new one as strict? |
+|---|---|
+| The managers' tests of witnesses, quorums, old disks and rebuilds; `TestSecurity`'s knock | Yes, by reading, under the new M3. Old managers that start before any node now lead until a node stops them, as promises.md says. No write may be lost, as before |
+| The simulator's `checkFloor` | **No.** It excused any low floor that no other manager could have raised, even if a witness had answered with the note. Now every manager must have answered, and no witness with the note. 28,339 stories pass, 1,647 of them with an excuse |
+| `checkClaim`, and the M3 mutants | Yes. The ten mutants of quorums and floors are caught. The two that went tested rules that are gone |
+| `TestFlippedBits`, `TestDamagedLogIsNotATornTail`, the missing blob files, `drill flipped-bits` | Yes, by reading. The damage must still be noticed, and most now demand that it is mended |
+| `TestSpoiledFiles` | **Not quite.** It had stopped comparing the log's entries, and does so again |
+| `drill rot` | **No.** With one round, nothing that was mended was spoiled again. It has two once more, and passes |
+| The sweep's test, `TestConcurrentUse`, the throttle's successors | Yes, by reading. The bounds on the pace are the same |
+| The small disk's ballast | Yes. The first refusal must come without it, and deletes must free more than it takes |
+| `TestFailedStartsDoNotEatTheRoomThatIsLeft`, and the learners' test | Each still fails without its mend: at the first restart, and with 114 MiB waiting |
+| The simulator's feed check | Yes. It runs once more than before, and excuses only a chain that waits for an operator. Both F1 mutants are caught |
