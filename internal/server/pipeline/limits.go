@@ -22,7 +22,7 @@ const (
 	WriteWindow = 512 << 10
 	lightWrites = 16 << 10
 	// writeOverhead is about as many bytes as take a chain as long as the smallest write does.
-	writeOverhead = 768
+	writeOverhead = 256
 	// turnSize is the least that a client gets of the window at each turn.
 	turnSize = 64 << 10
 	// windowStuck is how long a write waits at a window that does not move. A stalled chain's writes have filled it.
