@@ -3,6 +3,8 @@
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
+one_per = $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + $(1) - 1) / $(1) )))
+
 .PHONY: build release compare generate test test-long lint tools clean
 
 build:
@@ -20,9 +22,9 @@ LONG := UpgradeAndRollBack RandomDamageOnEveryReplica AScrubMendsColdData OneBad
 	ANearlyFullDiskRefusesOnlyNewData Expiry Import ReloadUnderLoad DashboardAgainstPrometheus CommandsFindDev
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
-# One package at a time: several start clusters, whose leases need some CPU.
+# Many tests start a cluster, whose leases need some CPU. So one runs for every five cores, and one package for every ten.
 # The tag turns on the costly assertions, in the tests and in the processes that they start.
-GO_TEST := go test -race -tags invariants -vet=off -p 1 -timeout 30m
+GO_TEST := go test -race -tags invariants -vet=off -p $(call one_per,10) -parallel $(call one_per,5) -timeout 30m
 
 test: lint tools
 	go build -race -tags invariants ./...

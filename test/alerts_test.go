@@ -20,6 +20,7 @@ const (
 )
 
 func TestAlertsPassPromtool(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("needs promtool, which .ci/run installs")
 	}
@@ -30,6 +31,7 @@ func TestAlertsPassPromtool(t *testing.T) {
 
 // An alert on a metric that nobody exports would never fire.
 func TestAlertsHaveMetricsAndRunbookEntries(t *testing.T) {
+	t.Parallel()
 	rules, err := os.ReadFile(alertRules)
 	must(t, err)
 	runbook, err := os.ReadFile("../docs/runbook.md")

@@ -14,6 +14,7 @@ import (
 )
 
 func TestBenchThroughKills(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
 	t.Run("one node", func(t *testing.T) {
 		benchThrough(t, c, func() { must(t, c.Nodes()[1].Restart()) })

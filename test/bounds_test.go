@@ -20,6 +20,7 @@ import (
 // Clients that never read their replies, or never finish their requests, take only so much of a
 // node's memory, whether it serves them itself or forwards for them. Other clients are still served.
 func TestClientsCannotTakeANodesMemory(t *testing.T) {
+	t.Parallel()
 	mib := strings.Repeat("x", 1<<20)
 	hugeReads := strings.Repeat(encode(append([]string{"MGET"}, slices.Repeat([]string{"big"}, 100)...)...), 4)
 	largeWriteReplies := strings.Repeat(encode("SET", "big", "v", "NX", "GET"), 100)

@@ -13,6 +13,7 @@ import (
 
 // Each change runs under traffic that may lose no request. With -v it shows the slowest write.
 func TestPlannedChanges(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
 	ledger := newLedger(t, c)
 	change := func(name string, events func()) {

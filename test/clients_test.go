@@ -17,6 +17,7 @@ import (
 // Each stock client funds a wallet with 1,000 coins, buys a sword for 300,
 // sends that request again, and reads the wallet and the sword from a replica.
 func TestStockClients(t *testing.T) {
+	t.Parallel()
 	const want = "OK 700 1 OK 700 1 700 1"
 	// With seven nodes, some that a client knows are not in the key's chain.
 	c := clustertest.Start(t, cluster.Config{Nodes: 7})

@@ -93,6 +93,7 @@ func flushAndStop(node *cluster.Process) {
 
 // TestOneBadBitOnEachNode spoils a different value of one chain on each of five nodes, so that none has a whole copy.
 func TestOneBadBitOnEachNode(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
 	awaitWhole(t, c)
 	values := map[string]string{}
@@ -164,6 +165,7 @@ func TestOneBadBitOnEachNode(t *testing.T) {
 }
 
 func TestAValueWithNoGoodCopyCostsOnlyItself(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
 	awaitWhole(t, c)
 	const lost = "{p:1}:lost"
@@ -190,6 +192,7 @@ func TestAValueWithNoGoodCopyCostsOnlyItself(t *testing.T) {
 
 // No client reads the values, and in the end only one node has them.
 func TestAScrubMendsColdData(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true, Prepare: func(p *cluster.Process) {
 		if p.Role == cluster.Node {
 			p.Argv = append(p.Argv, "--scrub-every=2s")

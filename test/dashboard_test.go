@@ -21,6 +21,7 @@ import (
 // A real Prometheus scrapes a cluster under load, with the configuration that we ship and a monitor's
 // certificate. Every query of the dashboard must then give a number.
 func TestDashboardAgainstPrometheus(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("prometheus"); err != nil {
 		t.Skip("needs prometheus, which .ci/run installs")
 	}

@@ -19,6 +19,7 @@ import (
 )
 
 func TestDev(t *testing.T) {
+	t.Parallel()
 	ctx, dir := clustertest.Context(t), t.TempDir()
 	host, claim, err := cluster.ReserveHost()
 	must(t, err)
@@ -83,6 +84,7 @@ func TestDev(t *testing.T) {
 }
 
 func TestDevExplainsAnUnfinishedRestore(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1})
 	ctx, config, saved := clustertest.Context(t), c.Config(), filepath.Join(t.TempDir(), "backup")
 	picket(t, c, "backup", saved)

@@ -40,6 +40,7 @@ func filesWith(dir, text string) (paths []string) {
 }
 
 func TestAnErasedPlayerLeavesBackupsAndDisks(t *testing.T) {
+	t.Parallel()
 	const secret = "Ada Lovelace of Ockham"
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 2, Replicas: 3, RequestRetention: 10 * time.Second},
 		Prepare: func(p *cluster.Process) {

@@ -16,6 +16,7 @@ import (
 
 // The examples in Python and TypeScript buy while their chain can commit nothing, for longer than their libraries retry.
 func TestExamplesRetryRightly(t *testing.T) {
+	t.Parallel()
 	built := t.TempDir()
 	modules, err := filepath.Abs("clients/node_modules")
 	must(t, err)

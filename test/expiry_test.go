@@ -27,6 +27,7 @@ while r.exists("py"): pass
 
 // TestExpiry follows deadlines from stock clients through a copy to an empty disk, a backup and a restore.
 func TestExpiry(t *testing.T) {
+	t.Parallel()
 	config := cluster.Config{Settings: view.Settings{Chains: 2, Replicas: 3}}
 	c, ctx := clustertest.Start(t, config), clustertest.Context(t)
 	host, port, _ := net.SplitHostPort(c.NodeAddrs()[0])

@@ -21,6 +21,7 @@ import (
 )
 
 func TestFeed(t *testing.T) {
+	t.Parallel()
 	const chains, players = 4, 12
 	// Each chain lacks one of the nodes, and n1 keeps no feed. Either has to ask the others.
 	c := clustertest.Start(t, cluster.Config{Nodes: 4, Managers: 1, Settings: view.Settings{Chains: chains, Replicas: 3}, Prepare: func(p *cluster.Process) {

@@ -14,6 +14,7 @@ import (
 
 // Idle connections, on any port, must leave a node the files that its disk needs.
 func TestIdleConnectionsLeaveFilesForTheDisk(t *testing.T) {
+	t.Parallel()
 	const limit = 512
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 1, Settings: view.Settings{Replicas: 1, Chains: 1},
 		Prepare: func(p *cluster.Process) {

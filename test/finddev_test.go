@@ -12,6 +12,7 @@ import (
 )
 
 func TestCommandsFindDev(t *testing.T) {
+	t.Parallel()
 	ctx, cache := clustertest.Context(t), t.TempDir()
 	command := func(args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(ctx, clustertest.Binary(t), args...)

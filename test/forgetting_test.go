@@ -144,6 +144,7 @@ func (f *forgetful) startManagersFirst() {
 
 // Witnesses that run stop the managers before they lead. If none does, the nodes stop them afterwards.
 func TestManagersOnOldDisksLoseNoWrite(t *testing.T) {
+	t.Parallel()
 	t.Run("nodes first", func(t *testing.T) {
 		f := startForgetful(t)
 		rollBack := f.saveManagers()
@@ -168,6 +169,7 @@ func TestManagersOnOldDisksLoseNoWrite(t *testing.T) {
 }
 
 func TestTwoEmptyManagersAndOneThatWasAwayLoseNoWrite(t *testing.T) {
+	t.Parallel()
 	f := startForgetful(t)
 	f.Managers()[2].Kill()
 	f.moveOn()
@@ -181,6 +183,7 @@ func TestTwoEmptyManagersAndOneThatWasAwayLoseNoWrite(t *testing.T) {
 
 // With the witnesses' notes gone too, the managers do lead, and M4 must stop them.
 func TestNodesStopManagersThatNoWitnessCould(t *testing.T) {
+	t.Parallel()
 	f := startForgetful(t)
 	rollBack := f.saveManagers()
 	f.moveOn()

@@ -44,6 +44,7 @@ func isNoSpace(err error) bool { return err != nil && strings.HasPrefix(err.Erro
 
 // One node of three has a small disk. It is the head of some chains, and further down in the others.
 func TestANearlyFullDiskRefusesOnlyNewData(t *testing.T) {
+	t.Parallel()
 	for name, valueBytes := range map[string]int{"in blob files": 100_000, "in the tables": 1000} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

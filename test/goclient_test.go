@@ -15,6 +15,7 @@ import (
 )
 
 func TestGoClient(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
 	ctx := clustertest.Context(t)
 	store := dial(t, c)

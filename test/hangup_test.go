@@ -12,6 +12,7 @@ import (
 
 // Log rotation and a closed terminal both send SIGHUP, often to every process at once.
 func TestHangupIsHarmless(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 1}})
 	store := dial(t, c)
 	for _, p := range c.Processes() {

@@ -79,6 +79,7 @@ func (f *forgetful) emptyManagers() {
 
 // Status once pointed to a rebuild here, which served the old value for good.
 func TestManagersThatRestartBesideStaleCopiesLoseNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, managersUp := range []int{3, 2} {
 		t.Run(fmt.Sprint(managersUp, " managers"), func(t *testing.T) {
 			f := startLeftBehind(t)
@@ -115,6 +116,7 @@ func (f *forgetful) rebuildWithoutTheOthers() {
 }
 
 func TestACopyWithWritesThatItsChainLacksIsKept(t *testing.T) {
+	t.Parallel()
 	f := startLeftBehind(t)
 	f.rebuildWithoutTheOthers()
 
@@ -144,6 +146,7 @@ func TestACopyWithWritesThatItsChainLacksIsKept(t *testing.T) {
 }
 
 func TestGivingUpACopyEndsTheHalt(t *testing.T) {
+	t.Parallel()
 	f := startLeftBehind(t)
 	f.rebuildWithoutTheOthers()
 	for _, p := range f.others {
@@ -157,6 +160,7 @@ func TestGivingUpACopyEndsTheHalt(t *testing.T) {
 
 // Managers on old disks start a chain again from an old copy, while its true members are out of reach.
 func TestNeitherOfTwoHistoriesTakesWrites(t *testing.T) {
+	t.Parallel()
 	f := startForgetful(t)
 	rollBack := f.saveManagers()
 	f.moveOn()

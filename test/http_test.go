@@ -17,6 +17,7 @@ import (
 
 // Every HTTP port refuses large requests, and makes room for a health check among any number of idle connections.
 func TestHTTPPortsAreBounded(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Replicas: 1}})
 	node, manager := c.Nodes()[0], c.Managers()[0]
 	adminPorts := []string{view.NodeAdminPort.At(node.Addr), view.ManagerAdminPort.At(manager.Addr)}

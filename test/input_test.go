@@ -18,6 +18,7 @@ import (
 
 // Bad input gets a clear error, and loses nothing.
 func TestBadInput(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
 	ledger := newLedger(t, c)
 	ledger.payEveryone()

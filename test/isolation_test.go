@@ -17,6 +17,7 @@ import (
 // Two clients of one node write to two chains that have the same head elsewhere, and the tail of
 // one chain is frozen. The healthy chain's write must be answered while the other still waits.
 func TestAStalledChainHoldsUpNoForwardedWriteToAnother(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 5, Settings: view.Settings{Replicas: 2, Chains: 32, Lease: 10 * time.Second}})
 	stalledKey, healthyKey, tail, via := chainsWithOneHead(t, c)
 	stalled, healthy := connect(t, via.Addr), connect(t, via.Addr)

@@ -19,6 +19,7 @@ import (
 // The largest legal requests take seconds of work. No chain may change its view over
 // that, and the chains that they are not sent to must not notice.
 func TestLargeRequestsCauseNoFailover(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Settings: view.Settings{Replicas: 3, Lease: time.Second}})
 	awaitWhole(t, c)
 	before := await(t, c, "there is a status", (*control.Status).Whole)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRebuildAfterEveryManagersDiskIsLost(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 7})
 	ledger := newLedger(t, c)
 	wipeManagers := func() {

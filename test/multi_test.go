@@ -20,6 +20,7 @@ import (
 // Each stock client funds a wallet with 1,000 coins in a MULTI. Under a WATCH, it then takes 300 and adds a line to
 // a stream. The first time, the wallet is changed and changed back meanwhile. It reports its tries, the wallet and the stream.
 func TestStockClientsUseMultiWatchAndStreams(t *testing.T) {
+	t.Parallel()
 	const want = "2 700 1 -300"
 	c := clustertest.Start(t, cluster.Config{})
 	for name, buy := range map[string]func(t *testing.T, mode, addr, player string) string{

@@ -98,6 +98,7 @@ func oldRequests() (requests []oldRequest) {
 }
 
 func TestRestoreAnOldReleasesBackup(t *testing.T) {
+	t.Parallel()
 	// The retention reaches back to before the backup, so no ID expires however late this runs.
 	retention := max(time.Since(oldTime), 0).Round(time.Hour) + 30*24*time.Hour
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Chains: oldChains, Replicas: 3, RequestRetention: retention}})
@@ -173,6 +174,7 @@ func expectOldData(t *testing.T, c *cluster.Cluster, conn *redis.Client) {
 // Format 2 added deadlines, streams and transfers. Its backup has the effects of the first two requests
 // below, on a wallet of 9, and a bonus that ran out five seconds after it was taken. Never write it again either.
 func TestRestoreABackupOfFormat2(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 3}})
 	picket(t, c, "restore", "testdata/backup-format-2")
 	conn := plain(t, c)

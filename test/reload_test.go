@@ -23,6 +23,7 @@ import (
 
 // TestReloadUnderLoad changes the users and replaces the CA as docs/security.md says. No process restarts, and no request fails.
 func TestReloadUnderLoad(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true})
 	ctx, binary, access, node := clustertest.Context(t), clustertest.Binary(t), c.Access(), c.Nodes()[0]
 	oldCA, secrets, dir := filepath.Dir(access.CAFile), filepath.Dir(access.AdminCerts), t.TempDir()
@@ -114,6 +115,7 @@ func TestReloadUnderLoad(t *testing.T) {
 }
 
 func TestMonitorsOnlyReadAndAdminsAreLogged(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true, Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 1, Replicas: 1}})
 	binary, ca, dir := clustertest.Binary(t), filepath.Dir(c.Access().CAFile), t.TempDir()
 	monitor, ada, node, manager := dir+"/monitor", dir+"/ada", c.Nodes()[0], c.Managers()[0]

@@ -16,6 +16,7 @@ import (
 
 // With five nodes, each is the head, a middle and the tail of some chain.
 func TestNodeReturns(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
 	ledger := newLedger(t, c)
 	nodes := c.Nodes()
@@ -49,6 +50,7 @@ func TestNodeReturns(t *testing.T) {
 
 // The spare must get everything, request IDs included: in the end it is the only one left.
 func TestSpareReplacesALostNode(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
 	ledger := newLedger(t, c)
 	ledger.payEveryone()
@@ -72,6 +74,7 @@ func TestSpareReplacesALostNode(t *testing.T) {
 // After every process has died, any one disk might be an old one, so the chains
 // wait for the node that does not return until an operator declares it lost (C3).
 func TestNodeLost(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
 	ledger := newLedger(t, c)
 	ledger.payEveryone()

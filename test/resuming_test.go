@@ -79,6 +79,7 @@ func awaitAdvice(t testing.TB, c *cluster.Cluster, saying string) (advice string
 }
 
 func TestFollowersRestartAfterThreeNodesDie(t *testing.T) {
+	t.Parallel()
 	c, ledger := startPaid(t, cluster.Config{})
 	kill(c.Nodes()[2:]...)
 	expectWrites(t, c, ledger)
@@ -91,6 +92,7 @@ func TestFollowersRestartAfterThreeNodesDie(t *testing.T) {
 
 // A bare majority needs its witnesses, and each is now at the address that another had.
 func TestEverythingRestartsOnNewAddresses(t *testing.T) {
+	t.Parallel()
 	c, ledger := startPaid(t, cluster.Config{})
 	moveNodes := func(addrs []string) {
 		c.KillAll()
@@ -113,6 +115,7 @@ func TestEverythingRestartsOnNewAddresses(t *testing.T) {
 }
 
 func TestAZoneIsLostAfterANodeWasReplaced(t *testing.T) {
+	t.Parallel()
 	zones := map[string]string{"n1": "a", "n2": "a", "n3": "b", "n4": "b", "n5": "c", "n6": "c"}
 	c, ledger := startPaid(t, cluster.Config{Prepare: func(p *cluster.Process) {
 		if p.Role == cluster.Node {
@@ -130,6 +133,7 @@ func TestAZoneIsLostAfterANodeWasReplaced(t *testing.T) {
 
 // Nothing tells the two managers that the dead are not behind a partition, so they wait, and say for what.
 func TestAManagerDiesWithThreeNodes(t *testing.T) {
+	t.Parallel()
 	c, ledger := startPaid(t, cluster.Config{})
 	_, followers := leaderAndFollowers(t, c)
 	kill(append(c.Nodes()[2:], followers[0])...)
@@ -139,6 +143,7 @@ func TestAManagerDiesWithThreeNodes(t *testing.T) {
 }
 
 func TestALeaderThatIsCutOffFromTheNodesHandsOver(t *testing.T) {
+	t.Parallel()
 	board, err := fault.NewBoard()
 	must(t, err)
 	t.Cleanup(board.Close)

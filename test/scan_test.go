@@ -39,6 +39,7 @@ func scanAll(t *testing.T, node *redis.Client) (keys []string) {
 }
 
 func TestScan(t *testing.T) {
+	t.Parallel()
 	// With chains of three on seven nodes, a replica lacks some of its masters' chains.
 	c := clustertest.Start(t, cluster.Config{Nodes: 7, Settings: view.Settings{Chains: 28, Replicas: 3}})
 	ctx := clustertest.Context(t)

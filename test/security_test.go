@@ -24,6 +24,7 @@ import (
 )
 
 func TestSecurity(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true})
 	ctx, binary, access := clustertest.Context(t), clustertest.Binary(t), c.Access()
 	node, manager := c.Nodes()[0], c.Managers()[0]

@@ -36,6 +36,7 @@ func converse(t *testing.T, addr string, steps ...[2]string) {
 
 // A client must never be led to believe in a feature that Picket lacks.
 func TestWhatIsNotDoneIsRefused(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
 	addr := c.NodeAddrs()[0]
 	converse(t, addr, [2]string{"SET wallet 100", "OK"})

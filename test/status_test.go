@@ -16,6 +16,7 @@ import (
 
 // TestStatusOfADyingChain reads `picket status` as one chain goes from well to beyond repair.
 func TestStatusOfADyingChain(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 3, Settings: view.Settings{Chains: 1, Replicas: 3}})
 	expect := func(code int, saying, notSaying string) {
 		t.Helper()
@@ -54,6 +55,7 @@ func TestStatusOfADyingChain(t *testing.T) {
 
 // Memory is the fast case and never a condition.
 func TestDataLargerThanTheCache(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Cache: "1MiB", Settings: view.Settings{Replicas: 1}})
 	const notice, players = "small keys no longer fit", 3000
 	await(t, c, "the node reports its memory", func(s *control.Status) bool { return s.Nodes[0].Memory.Capacity > 0 && len(s.Problems) == 0 })

@@ -18,6 +18,7 @@ import (
 )
 
 func TestTransfers(t *testing.T) {
+	t.Parallel()
 	const chains = 8
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 4, Settings: view.Settings{Chains: chains, Replicas: 2}})
 	ctx, store := clustertest.Context(t), dial(t, c)

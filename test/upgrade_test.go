@@ -42,6 +42,7 @@ const formatPackage = `"github.com/tallow-arcade/picket/internal/format"`
 
 // Two real builds take turns under traffic that may lose no request (U1 to U3).
 func TestUpgradeAndRollBack(t *testing.T) {
+	t.Parallel()
 	this, next := clustertest.Binary(t), clustertest.EditedBinary(t, nextRelease)
 	old := format.Known.Newest
 	c := clustertest.Start(t, cluster.Config{})

@@ -17,6 +17,7 @@ import (
 )
 
 func TestReadsStayInTheirZone(t *testing.T) {
+	t.Parallel()
 	const zone, reads = "zone2", 1000
 	c := clustertest.Start(t, cluster.Config{Nodes: 6, Zones: 3})
 	ctx, seed := clustertest.Context(t), c.NodeAddrs()[0]
