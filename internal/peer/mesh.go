@@ -54,20 +54,16 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 	return &Mesh{Options: options, ctx: ctx}
 }
 
-// route names a link. The short exchanges that someone waits for have their own. Behind a long queue of entries,
-// a lease message would make a busy node seem dead (M2), and a question to the tail would hold up reads.
+// route names a link. Lease messages have their own: behind a long queue of
+// entries they would make a busy node seem dead (M2).
 type route struct {
-	node    string
-	express bool
-}
-
-func isExpress(kind chain.Kind) bool {
-	return kind == chain.Ask || kind == chain.Grant || kind == chain.Question || kind == chain.Answer
+	node   string
+	leases bool
 }
 
 // Send queues a message until the next Flush. It never blocks.
 func (m *Mesh) Send(node string, message *chain.Message) {
-	to := route{node, isExpress(message.Kind)}
+	to := route{node, message.Kind == chain.Ask || message.Kind == chain.Grant}
 	l, ok := m.links.Load(to)
 	if !ok {
 		l, _ = m.links.LoadOrStore(to, newLink(m, node))
