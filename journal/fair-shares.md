@@ -65,6 +65,22 @@ A clean read in `BenchmarkReadOverTCP` took 0.95 µs of CPU against 0.9, with th
 It is a plain trade. A fixed window also limits a node's busy clients to 512 KiB for each write's latency, whatever causes that latency. At 400,000 operations a second on the overloaded machine,
 the median write took 130 ms without it (and 76 views changed), and 1,070 ms with it. Hence `--write-window`.
 
+## Lasting claims get only a part
+
+At first all large replies took turns at one pool, and all large requests at another. [The independent check](independent-check.md) showed that turns are fair only if they end.
+A stream or an open `MULTI` keeps its claim for as long as its client likes, so 26 slow readers kept a save of 100 KB waiting for minutes.
+
+Such claims now queue first for a part of their pool: 80 of the requests' 96 MiB, 48 of the replies' 64, and 24 of the relays' 32. The total is unchanged.
+A read does not know its size, so it first runs with room for the largest value, and becomes a stream only if it outgrows that.
+
+| On the tests' simulated clock (measured) | Before | After |
+|---|--:|--:|
+| A GET of 100 KB beside 30 slow readers, on the head or through another node | No reply in 60 s | No wait |
+| Two SETs of 1 MiB beside 50 idle transactions | 5 s | No wait |
+
+The price (reasoned, not timed): a streamed read makes its first MiB twice, and so does any work that comes before its first item. A node streams 20 replies where it streamed 26.
+Two separate pools would have been as simple, but saves could then not use the streams' memory while nobody streams.
+
 ## Reasoned, and not built
 
 - **A window for each chain.** The disks are shared by all of a node's chains, and one save on each of 400 is already 20 MB.
@@ -89,5 +105,7 @@ the median write took 130 ms without it (and 76 views changed), and 1,070 ms wit
 - The code did not shrink. `server`, `resp` and `eventloop` had 5,807 lines before this change and 6,153 after it. Streaming and credit take more lines than refusing did.
 - Pages of `SCAN`, `KEYS` and `PICKET FEED` are made outside the budget, one for each connection, and count only once they are unread.
 - A node holds whatever other nodes forward to it. Their windows and budgets bound that, and its own does not.
-- About 25 large reads are streamed at a time. That many clients that read slowly but steadily make the others' large replies wait.
+- Twenty reads are streamed at a time, and ten relayed. That many clients that read slowly but steadily make the others' replies of over 1,088 KiB wait. Large transactions likewise wait for idle ones.
+- A forwarded write can take 1.3 s at a head whose chain is stuck, and 1.4 s more if that head then falls silent. The forwarding node cannot tell a stuck chain from a queue that moves,
+  so a deadline of its own would fail writes for load. The head would have to tell it when a chain stops, and when it moves again. That is a new message on the link, and is not built.
 - A write that misses the cache still reads the disk inside the event loop.

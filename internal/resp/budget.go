@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Budget is the account of all the memory that clients can make a node hold. When it runs low,
@@ -17,11 +15,11 @@ import (
 // that a later stage needs. Queues get a share of what is free, and so shrink as more clients fill
 // theirs. A large request or reply is of no use in part, so these claim their memory whole, and take turns.
 type Budget struct {
-	Requests *wait.Semaphore // large requests, as they arrive
-	Replies  *wait.Semaphore // large replies, as they are made
-	Relays   *wait.Semaphore // large replies, as they arrive from another node
-	Queued   Pool            // requests under way, and replies that wait for earlier ones
-	Unread   Pool            // replies that the client has yet to read
+	Requests *Memory // large requests, as they arrive
+	Replies  *Memory // large replies, as they are made
+	Relays   *Memory // large replies, as they arrive from another node
+	Queued   Pool    // requests under way, and replies that wait for earlier ones
+	Unread   Pool    // replies that the client has yet to read
 
 	// Stalled counts the clients that have been cut off.
 	Stalled atomic.Uint64
@@ -34,7 +32,7 @@ const Small = 64 << 10
 // NewBudget returns a budget of 384 MiB.
 func NewBudget(logger *slog.Logger) *Budget {
 	return &Budget{
-		Requests: wait.NewSemaphore(96 << 20), Replies: wait.NewSemaphore(64 << 20), Relays: wait.NewSemaphore(32 << 20),
+		Requests: newMemory(96<<20, 80<<20), Replies: newMemory(64<<20, 48<<20), Relays: newMemory(32<<20, 24<<20),
 		Queued: Pool{size: 64 << 20}, Unread: Pool{size: 128 << 20}, logger: logger,
 	}
 }
@@ -50,7 +48,7 @@ func (p *Pool) Free() int64 { return p.size - p.Used.Load() }
 
 // short reports whether some clients are waiting for memory that others hold.
 func (b *Budget) short() bool {
-	return b.Requests.Contended() || b.Replies.Contended() || b.Relays.Contended() ||
+	return b.Requests.contended() || b.Replies.contended() || b.Relays.contended() ||
 		b.Queued.Free() < b.Queued.size/4 || b.Unread.Free() < b.Unread.size/4
 }
 

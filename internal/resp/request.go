@@ -5,8 +5,6 @@ import (
 	"io"
 	"net"
 	"time"
-
-	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // ErrTooLarge says that a request is over the limit. The reader skips it, and can be used further.
@@ -27,7 +25,7 @@ type RequestReader struct {
 	Retained int
 
 	// These are for a large request, if the reader has joined a Budget.
-	claim   *wait.Claim
+	claim   *Claim
 	stall   *StallTimer
 	most    int       // the bytes that the present request may come to
 	movedAt time.Time // when it last grew by Small bytes
@@ -73,15 +71,15 @@ func (r *RequestReader) Fill() error {
 		size = min(size, r.most)
 	}
 	if before < Small {
-		r.claim.Keep(0) // An earlier request's claim ends only now, when its connection has room for the next.
+		r.claim.Release() // An earlier request's claim ends only now, when its connection has room for the next.
 		return r.fill(size, Small)
 	}
-	if r.claim.Held() == 0 {
-		claim := r.most
-		if r.Retained > 0 { // A claim that had to grow later could wait for ever, on others that do the same.
-			claim = 2 * r.Limit
-		}
-		if !r.claim.Take(claim) {
+	claim, lasting := r.most, r.Retained > 0
+	if lasting { // A transaction claims at once all that it may come to, since it cannot let go of what it has.
+		claim = 2 * r.Limit
+	}
+	if !r.claim.Covers(claim) {
+		if !r.claim.Take(claim, lasting) {
 			return ErrNoRoom
 		}
 		r.movedAt = time.Now()

@@ -84,13 +84,20 @@ func (c *cluster) wantNothingHeld() {
 	for _, name := range []string{"d", "c", "b", "a"} {
 		server := c.nodes[name].server
 		server.Shutdown(ctx)
-		b, fresh := server.shared.Budget, resp.NewBudget(nil)
-		got := []int{b.Requests.Free(), b.Replies.Free(), b.Relays.Free(), int(b.Queued.Free()), int(b.Unread.Free()), server.shared.Window.Free()}
-		want := []int{fresh.Requests.Free(), fresh.Replies.Free(), fresh.Relays.Free(), int(fresh.Queued.Free()), int(fresh.Unread.Free()), pipeline.WriteWindow}
+		got := append(free(server.shared.Budget), server.shared.Window.Free())
+		want := append(free(resp.NewBudget(nil)), pipeline.WriteWindow)
 		if !slices.Equal(got, want) {
 			c.t.Errorf("node %s has %v free, want %v", name, got, want)
 		}
 	}
+}
+
+func free(b *resp.Budget) []int {
+	parts := []int{int(b.Queued.Free()), int(b.Unread.Free())}
+	for _, memory := range []*resp.Memory{b.Requests, b.Replies, b.Relays} {
+		parts = append(parts, memory.All.Free(), memory.Lasting.Free())
+	}
+	return parts
 }
 
 // pour sends requests for as long as the node takes to read them.
@@ -149,7 +156,7 @@ func TestAQueueThatMovesFailsNothing(t *testing.T) { // W7
 }
 
 func TestRepliesOfAnySizeKeepTheirPlaceAmongWrites(t *testing.T) {
-	for _, size := range []int{3000, 100_000, len(mib)} {
+	for _, size := range []int{3000, 100_000, 530_000, 560_000, len(mib)} {
 		eachRoute(t, func(t *testing.T, c *cluster, node string) {
 			value := fmt.Sprintf("$%d %s", size, mib[:size])
 			client := c.connect(node).pour(encode("SET", "b", mib[:size])).want("+OK")
@@ -203,6 +210,18 @@ func TestAStreamThatMeetsDamageIsNotPassedOffAsWhole(t *testing.T) { // D1
 		slow := c.connect(node).pour(encode("SET", "b", mib)).want("+OK").pour(hugeRead(), bytes.Repeat(encode("PING"), 100))
 		c.chains[0].damaged.Store(true)
 		slow.want("EOF")
+	})
+}
+
+func TestAWholeLargeReplyChecksTheLease(t *testing.T) { // R1
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		client := c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
+		c.chains[0].hold()
+		c.chains[0].unconfirm.Store(1)
+		client.send("GET b")
+		c.chains[0].wantWaiting(t, 0, 1)
+		c.chains[0].commit()
+		client.want("$1048576 " + mib)
 	})
 }
 
@@ -334,7 +353,7 @@ func TestWithNoMemoryToSpareLargeRequestsWaitAndSmallOnesGoOn(t *testing.T) {
 		c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
 		budget := c.nodes[node].server.shared.Budget
 		var others []*wait.Claim
-		for _, memory := range []*wait.Semaphore{budget.Requests, budget.Replies, budget.Relays} {
+		for _, memory := range []*wait.Semaphore{budget.Requests.All, budget.Replies.All, budget.Relays.All} {
 			others = append(others, memory.NewClaim(nil))
 			others[len(others)-1].Take(memory.Free())
 		}
@@ -355,5 +374,50 @@ func TestWithNoMemoryToSpareLargeRequestsWaitAndSmallOnesGoOn(t *testing.T) {
 		reader.want("$1048576 x...", "$1048576 x...")
 		swapper.want("$1048576 x...")
 		writer.want("+OK")
+	})
+}
+
+func TestSlowReadersOfHugeRepliesHoldUpNoSave(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		server := c.nodes[node].server
+		other := c.connect(node).pour(encode("SET", "b", mib), encode("SET", "{b}save", mib[:100_000])).want("+OK", "+OK")
+		server.shared.Budget.Unread.Used.Add(1 << 30) // So each has only one piece unread.
+		defer server.shared.Budget.Unread.Used.Add(-1 << 30)
+		var slowly sync.WaitGroup
+		defer slowly.Wait()
+		for range 30 {
+			slow := c.connect(node).pour(hugeRead())
+			defer slow.socket.Close()
+			slowly.Go(func() { io.Copy(io.Discard, pace{slow.socket}) })
+		}
+		began := time.Now()
+		other.send("GET {b}save", "GET b", "MGET {b}save {b}save", "SET b 1 NX GET").
+			want("$100000 x...", "$1048576 "+mib, "*2"+strings.Repeat(" $100000 "+mib[:100_000], 2), "$1048576 "+mib)
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("the saves took %v", waited)
+		}
+		if time.Sleep(2 * resp.StallLimitWhenShort); server.Stats().Stalled > 0 {
+			t.Error("a client that reads steadily was cut off")
+		}
+	})
+}
+
+func TestOpenTransactionsHoldUpNoSave(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		var idle []*client
+		for range 50 {
+			client := c.connect(node).pour(encode("MULTI"), encode("SET", "b", mib[:200_000]))
+			go io.Copy(io.Discard, client.socket)
+			idle = append(idle, client)
+		}
+		began := time.Now()
+		// The size of the second is not known until its end.
+		c.connect(node).pour(encode("SET", "b", mib), encode("SET", "b", mib, "NX")).want("+OK", "$-1")
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("the saves took %v", waited)
+		}
+		for _, client := range idle {
+			client.socket.Close()
+		}
 	})
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
-	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // call is one request. If it cannot be answered at once, it is in the reply
@@ -44,7 +44,7 @@ type progress struct {
 	size          int         // what it adds to Pipeline.queued
 	cost          int         // what it adds to Pipeline.writing
 	credit        int         // the room that its own node has for the reply, if that is another
-	claim         *wait.Claim // for a large reply
+	claim         *resp.Claim // for a large reply
 	begun         bool        // a piece of its reply has been sent
 
 	stage     stage
@@ -153,7 +153,7 @@ func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	if c.write {
 		c.room = len(reply)
 	} else {
-		c.step = readInPieces
+		c.step = readWhole
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ const (
 	pieceMakers = 4
 )
 
-// DiskReaders run the reads that memory cannot serve, and make the pieces of large replies.
+// DiskReaders run the reads that memory cannot serve, and make large replies, whole or in pieces.
 // So the event loop never waits for the disk, and a pipeline's misses overlap.
 type DiskReaders struct {
 	// A read that its client is waiting for does not queue behind those of deep pipelines.
@@ -31,7 +31,11 @@ func newDiskReaders(node *backend.Node) *DiskReaders {
 	for range pieceMakers {
 		d.running.Go(func() {
 			for c := range d.pieces {
-				c.readPiece()
+				if c.step == readWhole {
+					c.readWhole()
+				} else {
+					c.readPiece()
+				}
 				c.Done(nil)
 			}
 		})
@@ -68,7 +72,7 @@ func (p *Pipeline) readAtDisk(c *call) {
 		p.conn.Counters.FromDisk.Add(1)
 	}
 	switch d := p.shared.Disk; {
-	case c.step == readInPieces:
+	case c.step != readDisk:
 		d.pieces <- c
 	case c == p.first:
 		d.awaited <- c

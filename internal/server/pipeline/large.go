@@ -10,8 +10,12 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/forward"
 )
 
-// streamRoom is what a streamed read holds: a piece that ends in the largest value, and the store's copy of that value.
-const streamRoom = command.MaxValue * 5 / 2
+const (
+	// wholeRoom fits a reply of the largest value. A claim of any more counts as lasting (see resp.Memory).
+	wholeRoom = command.MaxValue + resp.Small
+	// streamRoom is what a streamed read holds: a piece that ends in the largest value, and the store's copy of that value.
+	streamRoom = command.MaxValue * 5 / 2
+)
 
 const (
 	errDropped chain.TryAgain = "the connection that the request came on has ended"
@@ -37,15 +41,47 @@ type stream struct {
 	spill func(piece []byte) bool // set while the read runs
 }
 
-// Spill makes a call a command.Sink. Unless it is streamed, it has outgrown its room.
+// Spill makes a call a command.Sink. Unless it runs as a large read, it has outgrown its room.
 func (c *call) Spill(piece []byte) bool {
 	return c.MayTakeLong() && c.stream.spill(piece)
 }
 
-// MayTakeLong is true of a streamed read, which runs outside the event loop, with memory set aside for it.
+// MayTakeLong is true of a large read, which runs outside the event loop, with memory set aside for it.
 func (c *call) MayTakeLong() bool {
 	c.outgrown = c.stream.spill == nil
 	return !c.outgrown
+}
+
+// readWhole makes a large reply in one go, so that its claim does not last for as long as a stream's may.
+// If the reply outgrows wholeRoom, it is thrown away, and the read runs again as a stream.
+func (c *call) readWhole() {
+	state := c.replica.State(c.Keys()...)
+	defer state.Close()
+	var whole []byte
+	fits := true
+	gather := func(piece []byte) bool {
+		if fits = fits && len(whole)+len(piece) <= wholeRoom; fits {
+			whole = append(whole, piece...)
+		}
+		return fits
+	}
+	c.stream.spill = gather
+	if rest := c.request.Read(state, c.replica, c.protocol, nil); whole == nil && len(rest) <= wholeRoom {
+		whole = rest
+	} else {
+		gather(rest)
+	}
+	c.stream.spill, c.reply = nil, nil
+	switch {
+	case state.Err() != nil:
+		c.step = awaitRepair
+	case !fits || c.request.Torn():
+		c.step = readInPieces
+	case !c.replica.Confirm(c.ticket):
+		c.step = awaitLease
+	default:
+		c.step, c.reply = answered, whole
+	}
 }
 
 // readPiece takes a streamed read one piece further.

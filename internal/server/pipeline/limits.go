@@ -116,7 +116,7 @@ func (p *Pipeline) hasRoom(bytes int) bool {
 //
 // The call at the front of the reply queue never waits for the others' memory, so the queue always moves.
 // Only that call may have a large reply, since no other's could be sent.
-func (p *Pipeline) makeRoom(c *call, memory *wait.Semaphore) bool {
+func (p *Pipeline) makeRoom(c *call, memory *resp.Memory) bool {
 	switch {
 	case p.conn.FromNode && c.room > c.credit:
 		p.askForCredit(c)
@@ -136,7 +136,7 @@ func (p *Pipeline) makeRoom(c *call, memory *wait.Semaphore) bool {
 	if c.claim == nil {
 		c.claim = memory.NewClaim(p.conn.Task.Wake)
 	}
-	if c.claim.Held() == 0 && !c.claim.Take(c.room) {
+	if !c.claim.Take(c.room, c.room > wholeRoom) {
 		p.block(c.lane)
 		return false
 	}

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
-	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // flushAt is the size beyond which a batch's replies take more than one write.
@@ -20,7 +20,7 @@ type output struct {
 	ready       buffer // replies that are in order and not yet written
 	waiting     buffer // replies that needed no call but are behind one
 	// lastLarge is the claim of a large reply that has filled the output buffer. It lasts until the client has read on.
-	lastLarge *wait.Claim
+	lastLarge *resp.Claim
 	ended     bool // the client can no longer be written to
 }
 

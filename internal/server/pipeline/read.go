@@ -15,7 +15,8 @@ type step uint8
 const (
 	readMemory   step = iota // in the event loop, which must never wait
 	readDisk                 // by a disk reader
-	readInPieces             // likewise, since its reply is large
+	readWhole                // likewise, with room for the largest value, since its reply is large
+	readInPieces             // likewise, as a stream, since its reply is larger still
 	sendPiece
 	awaitRepair // It has met damage, which the node is mending.
 	awaitLease  // The lease turned out to be gone (R1).
@@ -76,7 +77,7 @@ func (c *call) stepAfter(reply []byte, state kv.Reading, missed bool) step {
 	case state.Err() != nil:
 		return awaitRepair
 	case c.outgrown || len(reply) > resp.Small:
-		return readInPieces
+		return readWhole
 	case missed:
 		return readDisk
 	case !c.replica.Confirm(c.ticket):
@@ -127,7 +128,10 @@ func (p *Pipeline) runRead(c *call) bool {
 			c.reply = nil
 		}
 	default:
-		if c.step == readInPieces {
+		switch c.step {
+		case readWhole:
+			c.room = wholeRoom
+		case readInPieces:
 			c.room = streamRoom
 		}
 		if !p.makeRoom(c, p.shared.Budget.Replies) {
