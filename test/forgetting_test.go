@@ -26,7 +26,6 @@ type forgetful struct {
 const forgottenKey = "wallet"
 
 func startForgetful(t *testing.T) *forgetful {
-	t.Parallel()
 	f := &forgetful{T: t, Cluster: clustertest.Start(t, cluster.Config{Nodes: 7, Settings: view.Settings{Chains: 1, Replicas: 3, Lease: time.Second}})}
 	awaitWhole(t, f.Cluster)
 	f.set("old")

@@ -18,7 +18,6 @@ import (
 // startLeftBehind returns a cluster that has been killed. The key is "old" on n1
 // and n2, which had been stopped, and "new" on the three nodes that went on.
 func startLeftBehind(t *testing.T) *forgetful {
-	t.Parallel()
 	f := &forgetful{T: t, Cluster: clustertest.Start(t, cluster.Config{Settings: view.Settings{Chains: 2, Lease: time.Second}})}
 	f.first, f.others = f.Nodes()[:2], f.Nodes()[2:]
 	awaitWhole(t, f.Cluster)

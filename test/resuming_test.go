@@ -21,7 +21,6 @@ import (
 
 // startPaid starts a cluster of five nodes, in which every player has been paid.
 func startPaid(t *testing.T, config cluster.Config) (*cluster.Cluster, *ledger) {
-	t.Parallel()
 	config.Settings.Lease = time.Second
 	c := clustertest.Start(t, config)
 	awaitWhole(t, c)
