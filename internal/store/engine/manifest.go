@@ -91,6 +91,10 @@ func (e *Engine) prepareFolder() error {
 			err = errors.Join(err, syncFile(files, path))
 		case strings.HasPrefix(name, "OPTIONS-"): // Pebble writes it anew, and would refuse to open if it were damaged.
 			err = errors.Join(err, files.Remove(path))
+		case strings.HasSuffix(name, ".log"):
+			// Pebble makes one even though its log is off, and leaves it empty. To replay that it would flush, which starts
+			// any compaction that is due, and it would not finish opening until that had ended: many seconds, at our pace.
+			err = errors.Join(err, files.Remove(path))
 		}
 	}
 	return err

@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/store/pacer"
+)
+
+func TestOpenDoesNotWaitForACompaction(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	opts := Options{Dir: "state", IncomingDir: "incoming", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer),
+		BeforeTable: func() {}, Damaged: func(err error) { t.Error(err) }, Fail: func(err error) { panic(err) }}
+	e, err := Open(opts)
+	must(err)
+	must(e.Close())
+
+	behind := e.pebbleOptions()
+	behind.DisableAutomaticCompactions = true
+	db, err := pebble.Open(opts.Dir, behind)
+	must(err)
+	for range 2 * deepL0 {
+		must(db.Set(appendRow(nil, 1, []byte("key"), nil), nil, pebble.NoSync))
+		must(db.Flush())
+	}
+	must(db.Close())
+
+	opened, compacting := make(chan struct{}), make(chan struct{}, 2*deepL0)
+	opts.BeforeTable = func() {
+		compacting <- struct{}{}
+		select {
+		case <-opened:
+		case <-time.After(20 * time.Second):
+			t.Error("Open is waiting for a compaction")
+		}
+	}
+	e, err = Open(opts)
+	must(err)
+	close(opened)
+	<-compacting // It must still happen, with no write to set it off.
+	must(e.Close())
+}
