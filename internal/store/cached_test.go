@@ -247,6 +247,29 @@ type betweenSteps struct {
 
 func (b betweenSteps) Err() error { b.act(); return nil }
 
+func TestAChainThatIsToLoadFirstInterruptsAnother(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	for id := range view.ChainID(3) {
+		s.commit(id, entry(1, smallKeys(loadStepBytes*5/4)...))
+	}
+	must(t, s.Close())
+	s = roomyStore(t, disk)
+	begun, waiting, first := s.Chain(0), s.Chain(1), s.Chain(2)
+	queue := loadQueue{chains: []*Chain{begun, waiting, first}}
+	queue.load(betweenSteps{t.Context(), func() {
+		if first.LoadFirst(); (begun.Warm() || waiting.Warm()) && !first.Warm() {
+			t.Error("another chain was loaded before it")
+		}
+	}}, func(*Chain) bool { return true })
+	for id := range view.ChainID(3) {
+		if s.misses(id, "d0000") || s.misses(id, "d1300") || !s.Chain(id).Warm() {
+			t.Errorf("chain %d was not loaded", id)
+		}
+	}
+}
+
 func TestWarmDoesNotCarryOnInReplacedData(t *testing.T) {
 	t.Parallel()
 	ops := smallKeys(loadStepBytes * 5 / 4)
@@ -262,7 +285,7 @@ func TestWarmDoesNotCarryOnInReplacedData(t *testing.T) {
 		}
 	}})
 	must(t, err)
-	if c.load(t.Context()); s.get(1, "d0000", "") != string(ops[0].Value) {
+	if c.load(t.Context(), func() {}); s.get(1, "d0000", "") != string(ops[0].Value) {
 		t.Fatal("a key that had been loaded before the install is gone")
 	}
 }

@@ -29,6 +29,8 @@ type Chain struct {
 	// that the cache calls absent does not exist, and no one need ask the disk.
 	complete atomic.Bool
 	warm     atomic.Bool
+	// loadFirst is set by LoadFirst.
+	loadFirst atomic.Bool
 
 	// writing is held by whoever changes the chain's tables, or needs them to stand still. It comes before mu.
 	writing    sync.Mutex

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -189,7 +190,7 @@ func (c *Chain) Install(s *Snapshot) error {
 	if err := c.replace(s); err != nil {
 		return c.store.explain(fmt.Errorf("replacing chain %d: %w", c.id, err))
 	}
-	c.load(context.Background())
+	c.load(context.Background(), runtime.Gosched)
 	return nil
 }
 

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 	"runtime"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
+	"sync"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/record"
@@ -17,20 +17,55 @@ const loadStepBytes = 1 << 20
 // Warm loads the small keys of all chains into the cache, several chains at
 // a time, until it is full or ctx ends. In one pass a key costs a small part of what a miss does.
 func (s *Store) Warm(ctx context.Context) {
-	var loads errgroup.Group
-	loads.SetLimit(min(runtime.NumCPU()*3/4+1, 16))
-	for _, c := range s.allChains() {
-		loads.Go(func() error {
-			c.load(ctx)
-			c.maybeWriteBack()
-			return nil
-		})
+	queue := loadQueue{chains: s.allChains()}
+	var loaders sync.WaitGroup
+	for range min(runtime.NumCPU()*3/4+1, 16) {
+		loaders.Go(func() { queue.load(ctx, func(*Chain) bool { return true }) })
 	}
-	loads.Wait()
+	loaders.Wait()
 	if ctx.Err() == nil {
 		s.flush() // so that the next start need not replay it all again
 	}
 	s.changedSinceSweep.Store(true)
+}
+
+// LoadFirst has Warm take this chain before those for which it has not been called.
+func (c *Chain) LoadFirst() { c.loadFirst.Store(true) }
+
+// loadQueue has the chains that no loader has taken yet.
+type loadQueue struct {
+	mu     sync.Mutex
+	chains []*Chain
+}
+
+// load loads chains for as long as any that wait are wanted. Those that come first cut in between
+// another's steps, since the node learns which chains it heads only after loading has begun.
+func (q *loadQueue) load(ctx context.Context, wanted func(*Chain) bool) {
+	for c := q.take(wanted); c != nil; c = q.take(wanted) {
+		c.load(ctx, func() {
+			if runtime.Gosched(); !c.comesFirst() {
+				q.load(ctx, (*Chain).comesFirst)
+			}
+		})
+		c.maybeWriteBack()
+	}
+}
+
+func (c *Chain) comesFirst() bool { return c.loadFirst.Load() }
+
+func (q *loadQueue) take(wanted func(*Chain) bool) *Chain {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	i := slices.IndexFunc(q.chains, (*Chain).comesFirst)
+	if i < 0 {
+		i = slices.IndexFunc(q.chains, wanted)
+	}
+	if i < 0 {
+		return nil
+	}
+	c := q.chains[i]
+	q.chains = slices.Delete(q.chains, i, i+1)
+	return c
 }
 
 // Warm reports whether the chain's small keys are in the cache, or as many of them as fit.
@@ -41,7 +76,7 @@ func (c *Chain) setLoaded(complete bool) {
 	c.warm.Store(true)
 }
 
-func (c *Chain) load(ctx context.Context) {
+func (c *Chain) load(ctx context.Context, betweenSteps func()) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	generation := c.checkpoint.Generation
@@ -54,7 +89,7 @@ func (c *Chain) load(ctx context.Context) {
 			c.setLoaded(len(c.store.engine.Holes(c.id)) == 0)
 		}
 		c.writing.Unlock()
-		runtime.Gosched()
+		betweenSteps()
 		c.writing.Lock()
 	}
 }
