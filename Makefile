@@ -14,12 +14,18 @@ build:
 release:
 	.ci/release
 
-# These tests of real processes take 15 s to a minute each, and are left to `make test-long`.
-LONG := UpgradeAndRollBack RandomDamageOnEveryReplica AScrubMendsColdData OneBadBitOnEachNode FeedDrill AnErasedPlayerLeavesBackupsAndDisks ExamplesRetryRightly HotKey EveryCutIsOneInstant RestoreOnePlayer RestoreALostChain BackupToS3 CatchUp LostWritesFailADrill DrillsCatchBrokenLeases ForgottenIDsStayRefused VerifyNamesTheOddOneOut \
-	PlannedChanges RebuildAfterEveryManagersDiskIsLost NodeLost NodeReturns SpareReplacesALostNode Security Dev DevExplainsAnUnfinishedRestore \
-	ManagersOnOldDisksLoseNoWrite NeitherOfTwoHistoriesTakesWrites GivingUpACopyEndsTheHalt ALeaderThatIsCutOffFromTheNodesHandsOver \
-	RealPacketLoss TwoEmptyManagersAndOneThatWasAwayLoseNoWrite NodesStopManagersThatNoWitnessCould ClientsCannotTakeANodesMemory \
-	ANearlyFullDiskRefusesOnlyNewData Expiry Import ReloadUnderLoad DashboardAgainstPrometheus CommandsFindDev
+# These tests take 10 s to a few minutes each, and are left to `make test-long`.
+LONG := ACopyWithWritesThatItsChainLacksIsKept ALeaderThatIsCutOffFromTheNodesHandsOver ANearlyFullDiskRefusesOnlyNewData \
+	ARestartCopiesNoReplica AScrubMendsColdData AStalledChainHoldsUpNoForwardedWriteToAnother AZoneIsLostAfterANodeWasReplaced \
+	AnErasedPlayerLeavesBackupsAndDisks BackupToS3 BadInput BenchThroughKills CatchUp Chaos ClientsCannotTakeANodesMemory \
+	CommandsFindDev DashboardAgainstPrometheus Dev DevExplainsAnUnfinishedRestore DrillsCatchBrokenLeases EveryCutIsOneInstant \
+	EverythingRestartsOnNewAddresses ExamplesRetryRightly Expiry FeedDrill FollowersRestartAfterThreeNodesDie ForgottenIDsStayRefused \
+	GivingUpACopyEndsTheHalt HotKey IdleConnectionsLeaveFilesForTheDisk Import LargeRequestsCauseNoFailover LostWritesFailADrill \
+	ManagersOnOldDisksLoseNoWrite ManagersThatRestartBesideStaleCopiesLoseNoWrite MonitorsOnlyReadAndAdminsAreLogged \
+	NeitherOfTwoHistoriesTakesWrites NodeLost NodeReturns NodesStopManagersThatNoWitnessCould OneBadBitOnEachNode PlannedChanges \
+	RandomDamageOnEveryReplica RealPacketLoss RebuildAfterEveryManagersDiskIsLost ReloadUnderLoad RestoreALostChain \
+	RestoreAnOldReleasesBackup RestoreOnePlayer Security SettingsChangeAndANodeIsForgotten SpareReplacesALostNode \
+	TwoEmptyManagersAndOneThatWasAwayLoseNoWrite UpgradeAndRollBack VerifyNamesTheOddOneOut
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
 # Many tests start a cluster, whose leases need some CPU. So one runs for every five cores, and one package for every ten.

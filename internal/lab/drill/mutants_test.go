@@ -21,6 +21,7 @@ func TestDrillsCatchBrokenLeases(t *testing.T) {
 		{"V7", "plan/bar.go", "2*len(witnesses) <=", "2*(len(witnesses)-1) <=", "takeover", "no view leaves them out"},
 	} {
 		t.Run(m.rule, func(t *testing.T) {
+			t.Parallel()
 			lab := buildMutant(t, m.file, m.from, m.to)
 			args := strings.Fields("drill " + m.drill + " --seed=1 --rate=200 --no-aims")
 			args = append(args, "--dir", t.TempDir(), "--report", filepath.Join(t.TempDir(), "report.html"))
