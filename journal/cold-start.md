@@ -34,6 +34,11 @@ A node heads a fifth of its chains, so those now load first, and interrupt a cha
 
 Reads still took seconds until most keys were loaded, in either order.
 
+### The build that was kept did worse
+
+It has both changes, and the log of up to 1 GiB. In two more restarts, on a machine that was twice as busy, nodes opened in 2 to 3 s and writes resumed after 5 s.
+But their p99 stayed near 2 s until the loading had nearly ended, at 14 to 16 s. We do not know whether that came from the busy machine or from the longer log.
+
 ### Tried, and not kept
 
 Each of the first three was run once, together with heads first.
