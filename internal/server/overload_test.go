@@ -144,6 +144,30 @@ func TestSaversTakeTurnsAndPurchasesDoNotWait(t *testing.T) {
 	})
 }
 
+// Were each to have its full allowance, the head's queue would grow with their number. Clients would then
+// time out and connect again, which adds to it, and the node would never recover.
+func TestManyWritersShareTheirAllowance(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const writers, writes, size = 500, 20, 1000
+		f := c.chains[0]
+		f.hold()
+		var clients sync.WaitGroup
+		for range writers {
+			client := c.connect("a").pour(bytes.Repeat(encode("SET", "b", mib[:size]), writes))
+			clients.Go(func() { client.want(slices.Repeat([]string{"+OK"}, writes)...) })
+		}
+		f.commit()
+		synctest.Wait()
+		if len(f.writes) < writers || len(f.effects) > 5*pipeline.WriteWindow {
+			t.Errorf("%d writes of %d bytes in all are under way", len(f.writes), len(f.effects))
+		}
+		for ; len(f.writes) > 0; synctest.Wait() {
+			f.commit()
+		}
+		clients.Wait()
+	})
+}
+
 func TestAQueueThatMovesFailsNothing(t *testing.T) { // W7
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		c.chains[0].hold()

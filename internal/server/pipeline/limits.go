@@ -17,10 +17,12 @@ const (
 	queueDivisor = 16
 	minQueue     = 32 << 10
 
-	// WriteWindow is how many bytes of writes a node has under way by default, beyond lightWrites for each client.
+	// WriteWindow is how many bytes of writes a node has under way by default, beyond each client's allowance.
 	// Any more would only queue at a disk, ahead of everyone's purchases.
 	WriteWindow = 512 << 10
-	lightWrites = 16 << 10
+	// A client's allowance is lightWrites, or less once so many are writing that it would add up to more than allLightWrites.
+	lightWrites    = 16 << 10
+	allLightWrites = 1 << 20
 	// writeOverhead is about as many bytes as take a chain as long as the smallest write does.
 	writeOverhead = 256
 	// turnSize is the least that a client gets of the window at each turn.
@@ -47,7 +49,7 @@ type limits struct {
 	sliceUsed bool
 
 	writing int         // the bytes of the writes under way
-	window  *wait.Claim // for those beyond lightWrites
+	window  *wait.Claim // for those beyond its allowance
 	turn    struct {
 		wanted   bool
 		since    time.Duration // when the window last moved, as far as this pipeline has seen
@@ -144,21 +146,33 @@ func (p *Pipeline) makeRoom(c *call, memory *resp.Memory) bool {
 }
 
 // takeTurn counts a write as under way, or else blocks its lane and returns false.
-// Clients that want more than lightWrites take turns at the window, so each gets as many bytes as the next.
+// Clients that want more than their allowance take turns at the window, so each gets as many bytes as the next.
 func (p *Pipeline) takeTurn(c *call) bool {
 	if c.cost > 0 || p.conn.FromNode {
 		return true
 	}
 	cost := len(c.arena) + writeOverhead
-	lacking := p.writing + cost - lightWrites - p.window.Held()
+	lacking := p.writing + cost - p.allowance() - p.window.Held()
 	if lacking > 0 && !p.window.Take(max(lacking, turnSize)) && !p.mayPassWindow() {
 		p.turn.wanted = true
 		p.block(c.lane)
 		return false
 	}
+	if p.writing == 0 {
+		p.shared.writers.Add(1)
+	}
 	c.cost = cost
 	p.writing += cost
 	return true
+}
+
+// allowance is how many bytes of writes the client may have under way without a turn at the window.
+// One with none under way may always send a light write, so no client waits for a round of all the others.
+func (p *Pipeline) allowance() int {
+	if p.writing == 0 {
+		return lightWrites
+	}
+	return min(lightWrites, allLightWrites/int(p.shared.writers.Load()))
 }
 
 // mayPassWindow lets a client have one write under way while the window is stuck.
@@ -177,6 +191,11 @@ func (p *Pipeline) mayPassWindow() bool {
 }
 
 func (p *Pipeline) endTurn(c *call) {
-	p.writing -= c.cost
-	p.window.Keep(max(p.writing-lightWrites, 0))
+	if c.cost == 0 {
+		return
+	}
+	if p.writing -= c.cost; p.writing == 0 {
+		p.shared.writers.Add(-1)
+	}
+	p.window.Keep(max(p.writing-p.allowance(), 0))
 }

@@ -16,6 +16,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -36,7 +37,8 @@ type Shared struct {
 	Disk    *DiskReaders
 	Sampler traffic.Sampler
 	// Window is the writes that are under way: see WriteWindow.
-	Window *wait.Semaphore
+	Window  *wait.Semaphore
+	writers atomic.Int64 // the clients that have a write under way
 
 	node *backend.Node
 }
