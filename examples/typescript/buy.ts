@@ -55,6 +55,5 @@ try {
 } catch (error) {
   if (!(error instanceof Refused)) throw error;
   console.log("not enough coins");
-} finally {
-  store.disconnect();
 }
+process.exit(); // After a failover, ioredis may connect again despite disconnect(), and keep the process alive.
