@@ -61,11 +61,12 @@ func (o *outage) leftInDoubt(op *history.Op) bool {
 }
 
 // expectOnlyDirtyKeysRefused excuses a chain only for a write that its head logged before it could
-// know of the tail's death. How many chains have one is chance.
+// know of the tail's death. How many chains have one is chance. What counts is that it was still
+// unanswered, not when it was sent: a slow disk may keep a write under way for any time.
 func (o *outage) expectOnlyDirtyKeysRefused(served map[view.ChainID]bool) {
 	dirty := map[view.ChainID]bool{}
-	for op := range o.opsSince(o.planned.Add(-o.settings.Lease / 8)) {
-		if _, tailless := served[op.Chain]; tailless && isNewWrite(op) && o.leftInDoubt(op) {
+	for op := range o.opsSince(0) {
+		if _, tailless := served[op.Chain]; tailless && op.Return >= o.planned && isNewWrite(op) && o.leftInDoubt(op) {
 			dirty[op.Chain] = true
 			o.headsNotice().Case(op.Call.Sub(o.since) < o.leases(noticeLeases), "%v", op)
 		}
