@@ -231,6 +231,9 @@ func TestEveryCutIsOneInstant(t *testing.T) {
 	if got, err := fresh.store.GetInt(ctx, relay[0]); got != relayed {
 		t.Errorf("the restored count is %d, and the cut's %d: %v", got, relayed, err)
 	}
+	for id := range chains { // The restored outboxes and inboxes take new ones too.
+		must(t, fresh.store.Transfer(ctx, client.NewTransfer(wallets[id]).Give(wallets[id], wallets[(id+1)%chains], 1)))
+	}
 	eventually(t, "the transfers that were pending have ended, and no coin is missing", func() bool {
 		a, err0 := fresh.store.GetInt(ctx, wallets[0])
 		b, err1 := fresh.store.GetInt(ctx, wallets[1])
