@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"gocloud.dev/blob"
@@ -189,7 +191,7 @@ func (r *archiver) write(ctx context.Context) error {
 		var stored Cut
 		if r.storage.getJSON(ctx, name, &stored) != nil {
 			return err
-		} else if !stored.At.Equal(cut.At) {
+		} else if !stored.At.Equal(cut.At) || !maps.EqualFunc(stored.Changes, cut.Changes, slices.Equal) {
 			return errRival
 		}
 	}

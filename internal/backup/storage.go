@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"io/fs"
 	"net/url"
 	"os"
 	"path"
@@ -85,7 +86,14 @@ func (s *storage) put(ctx context.Context, name string, onlyIfNew bool, fill fun
 		w.Close()
 		return err
 	}
-	if err := errors.Join(w.Close(), s.syncFolders(name)); err != nil {
+	publish := w.Close
+	if onlyIfNew && file != nil {
+		// fileblob looks and then renames, so two processes may both succeed. A link is one step, if the file system has them.
+		if linked := os.Link(file.Name(), filepath.Join(s.location, name)); linked == nil || errors.Is(linked, fs.ErrExist) {
+			publish = func() error { discard(); w.Close(); return linked }
+		}
+	}
+	if err := errors.Join(publish(), s.syncFolders(name)); err != nil {
 		return final(err)
 	}
 	return nil
