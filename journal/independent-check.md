@@ -603,3 +603,34 @@ since the other history's ended higher (D4), and then joined. Had it been the on
 | The small disk's ballast | Yes. The first refusal must come without it, and deletes must free more than it takes |
 | `TestFailedStartsDoNotEatTheRoomThatIsLeft`, and the learners' test | Each still fails without its mend: at the first restart, and with 114 MiB waiting |
 | The simulator's feed check | Yes. It runs once more than before, and excuses only a chain that waits for an operator. Both F1 mutants are caught |
+
+## Backups, upgrades, and nodes that are waited for
+
+Each attack ran on real processes, with clients whose every answer was known in advance. They were written for this check alone, and are not kept.
+
+| Promise | Attack | Verdict |
+|---|---|---|
+| A cut is one instant (B1, B2) | Four heads cut off in turn, while the archiver could reach them. 284 cuts against the times of 33,375 writes | Held |
+| An archive outlives `kill -9`, and two commands cannot both add to it | Two archivers in that run, killed at random | **Failed:** the archive was damaged. It held after the mend, through 45 clashes and 9 kills |
+| `restore --tag` lists what crosses the cut (B3) | Transfers both ways, and a head killed. The list must explain every coin | **Failed** for a transfer that was pending at the cut; holds since the mend |
+| An erased player stays erased | 30 races of an erasure and a restore | Held |
+| `restore --chain` finishes pending transfers once (B4) | Transfers both ways throughout, each repeated afterwards | Held within `request-retention`. **Beyond it they stay pending. Not mended;** backup.md now says so |
+| An old disk that returns halts that chain | One from before the backup | Held, with no stale read |
+| A node that returns copies only what it missed (C6) | A head killed with 50 writes that it could not commit; a build with a log of 16 MiB, so that the feed supplied the rest | Held: no snapshot, none of those writes, equal replicas |
+| A place is kept, but not by a chain of three | A change of leader, and then a second death | Held |
+| The lease may be lowered (L7) | From 6 s to 0.5 s with a member cut off, and two nodes restarted | Held: its last read was at 5.43 s, and the next write's reply at 5.65 s |
+| A forgotten node returns as a new one (M8) | It ran on behind a partition | Held |
+| A rebuild keeps the newest settings | One node had missed the last change | Held, the longest lease included |
+| No old release runs beside a new format (U2, U3) | A rollback at four moments of `picket upgrade` | Held: refused each time, and no request lost |
+| Idle connections, urgent bytes, order under a flood | 4,200 connections with 4,096 files; 20 urgent bytes; ioredis on 5,060 keys beside 16 connections of GETs | Held |
+
+**Not checked:** S3, encryption, any speed, packet loss, a cold start.
+
+| Changed test | As strict as before? |
+|---|---|
+| `drill moment`: a chain with a dead tail serves reads unless a write was under way | **The claim was wrong.** It looked back an eighth of a lease, but in the run that failed writes were taking 1.0 to 1.6 s. All 16 chains that refused had a write in doubt. It now excuses a write that was still unanswered as the outage began, whenever it was sent |
+| The order of large replies | Stricter: only a streamed reply that is still to come excuses a closed connection, and a lost read excuses no increment |
+| `TestEveryCutIsOneInstant` | Stricter, but it had dropped a new transfer after the restore. That is back |
+| `backup_test.go`, `erase_test.go` | Yes. The latter now shows that it can see into a backup |
+| `TestRestoreOnePlayer` | Its earlier form was never committed. Its balances follow from the document |
+| The mutants of L2, L5 and L6; `checkPromise`; `TestSecurity`; the refusals of formats | Yes: the same faults and refusals, in new words |
