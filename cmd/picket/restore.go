@@ -96,7 +96,9 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 	}
 	fmt.Printf("%d transfers cross the cut. Of each, one half is undone and the other stands (docs/backup.md)\n", len(m.Crossings))
 	for _, t := range m.Crossings {
-		if t.Steps != "" {
+		if t.Undone == "payout" || t.Undone == "refund" {
+			fmt.Printf("  %q: only its %s is undone, as it was pending; its steps are %s\n", t.ID, t.Undone, t.Steps)
+		} else if t.Steps != "" {
 			fmt.Printf("  %q: its %s half is undone; its steps are %s\n", t.ID, t.Undone, t.Steps)
 		} else {
 			fmt.Printf("  %q: its %s half is undone; its away half changed %q\n", t.ID, t.Undone, t.Keys)

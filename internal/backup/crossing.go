@@ -13,7 +13,7 @@ import (
 // Crossing is a transfer of which a restore has undone one half, while the other stands.
 type Crossing struct {
 	ID string
-	// Undone is "home" or "away".
+	// Undone is the "home" or the "away" half. Of a transfer that was pending at the cut, it is only the home's "payout" or "refund".
 	Undone string
 	// Steps are the transfer's, if its home is still known. Otherwise Keys are those that its away half changed.
 	Steps string

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
@@ -99,6 +102,67 @@ func TestRestoreOnePlayer(t *testing.T) {
 		found, err := s.store.Exists(ctx, neighbour+"rental")
 		return err == nil && !found
 	})
+}
+
+// A cut that has a transfer pending has already taken what its home gives. So a restore undoes only what the settlement paid.
+func TestATransferThatWasPendingAtTheCutLosesOnlyItsPayout(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+	ann, bob := s.on(0, 0, ""), s.on(1, 0, "")
+	const each = 1_000_000
+	s.commit(client.NewTxn().Set(ann+"coins", fmt.Sprint(each)).Set(ann+"gems", "0"))
+	s.commit(client.NewTxn().Set(bob+"gems", fmt.Sprint(each)))
+	var over atomic.Bool
+	var trading sync.WaitGroup
+	stop := func() { over.Store(true); trading.Wait() }
+	defer stop()
+	for i := range 16 {
+		trading.Go(func() {
+			for n := 0; !over.Load(); n++ {
+				transfer := gift(fmt.Sprint("gift-", i, "-", n), ann+"coins", bob+"coins", 1)
+				if i%2 == 0 {
+					transfer = gift(fmt.Sprint("swap-", i, "-", n), ann+"coins", bob+"coins", 1).Give(bob+"gems", ann+"gems", 1)
+				}
+				if err := s.store.Transfer(ctx, transfer); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	a, options := s.startArchive(s.options(), dir), s.options()
+	eventually(t, "a cut has both gifts and swaps pending", func() bool {
+		options.To = a.await(1)
+		states, err := backup.States(ctx, options, dir)
+		must(t, err)
+		kinds := map[string]bool{}
+		command.ScanOutbox(states[0], 0, func(number command.Serial, _ view.Slot) bool {
+			parcel, _ := command.ParcelIn(states[0], number)
+			kinds[parcel.ID()[:4]] = true
+			return true
+		})
+		return len(kinds) == 2
+	})
+	stop()
+	a.stop()
+
+	mended, err := backup.RestoreTag(ctx, options, dir, ann)
+	must(t, err)
+	var doubledCoins, lostGems int64
+	for _, c := range mended.Crossings {
+		if c.Undone == "home" {
+			doubledCoins++
+		}
+		if strings.HasPrefix(c.ID, "swap") {
+			lostGems++
+		} else if c.Undone != "home" {
+			t.Errorf("%+v is listed, though nothing of it was undone", c)
+		}
+	}
+	for goods, want := range map[string]int64{"coins": each + doubledCoins, "gems": each - lostGems} {
+		hers, err := s.store.GetInt(ctx, ann+goods)
+		must(t, err)
+		s.expectNumber(bob+goods, want-hers)
+	}
 }
 
 func TestRestoreALostChain(t *testing.T) {

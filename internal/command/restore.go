@@ -157,6 +157,8 @@ func HasRequest(effects kv.Batch, id string) bool {
 type Settled struct {
 	Number   Serial
 	Refunded bool
+	// Paid says that it changed some key of its home.
+	Paid bool
 }
 
 // SettlementIn finds the settlement in an entry's effects, if it is one.
@@ -165,6 +167,8 @@ func SettlementIn(effects kv.Batch) (s Settled, found bool) {
 		switch {
 		case op.Kind == kv.Delete && bytes.Equal(op.Key, outboxKey):
 			s.Number, found = serialIn(op.Field), true
+		case op.Key[0] == kv.SpaceData:
+			s.Paid = true
 		case found && op.Kind == kv.Put && (op.Key[0] == kv.SpaceReceipt || op.Key[0] == kv.SpaceTimed):
 			s.Refunded = !receipt(op.Value).applied()
 		}
