@@ -1,8 +1,34 @@
 # What separate machines showed
 
-[docs/scaling.md](../docs/scaling.md) has the results. This is what changed on the way, and what is still open. Each figure is one run.
+**Decision.** Run a few large nodes, in three zones, and have each client read in its own. On separate machines the limit is packets and the slowest machine,
+and not the store's CPU, so many small nodes cost more and answer later. [docs/scaling.md](../docs/scaling.md) has the results of the present build.
 
-## A slow node is the emptiest node
+This page has what [the latest run](#the-second-run-at-full-size) taught us, then [what the earlier ones did](#what-the-earlier-runs-taught), and last
+[their figures](#the-figures-of-earlier-builds). Each figure is one run.
+
+## The second run at full size
+
+### Loading collapsed, and we blamed the packets
+
+On `218be44` the loading of 40 million players was slow, and we took the network for the cause, as it had been before. But the machines were 60% idle, all but one.
+
+The generators keep 123,000 writes open in all, and these gather at the slowest head, whose host took a quarter of its time. A connection there waited over 2 s for a reply, so its client closed it and sent
+everything again. The node went on with the writes of the closed connections. It had 1,977 connections where 240 were in use, and ran 6,500 requests a second to add 480 keys.
+Request IDs made the repeats harmless, but the queue never shrank.
+
+| Keys loaded a second, by 135 nodes | |
+|---|--:|
+| Clients give up on a silent connection after 2 s (`218be44`) | 40,000 to 50,000 |
+| They wait for 2 minutes, and so never repeat (`72e39ba`) | 570,000 at first, and 360,000 after three minutes |
+
+The cause was that each connection might have 16 KiB of writes under way, with no bound on the sum. They now share 1 MiB.
+We did not wait for that mend: the run began again from empty, with a throw-away generator that is patient while it loads and checks. At the peak it kept the 2 s.
+
+## What the earlier runs taught
+
+What these pages call open was so at the time. Restarts and cold starts have been [taken up since](cold-start.md).
+
+### A slow node is the emptiest node
 
 The first ten machines had two cores each and up to 45% of their time stolen. At 10,000 operations/s, writes took over a
 second, and the leader logged 1,152 moves of replicas in two minutes, against some 300 removals for slowness.
@@ -20,14 +46,14 @@ It may still take a repair, because a slow fifth replica is better than none.
 With the faster store those small machines were still saturated by the recording clients. They kept every promise through four power cuts, but
 needed up to 13 s after a restart, and were still removing slow members a minute later. The reported runs are on six cores.
 
-## Witnesses
+### Witnesses
 
 Cutting the power of five machines in ten stopped 385 chains, where I expected the 15 that had no survivor. The five held a manager and
 half the witnesses, so M3 froze membership, as it says it will. That showed a worse case, by reading and not by a run: witnesses were chosen
 in the order of their names, and names often begin with a zone. One zone could hold all 15, and its loss would freeze the cluster.
 They are now dealt to the zones in turn (`b1364bb`).
 
-## Healthy nodes are removed, and the network is why
+### Healthy nodes are removed, and the network is why
 
 I first suspected our own pauses. So each machine ran a UDP echo to its neighbour, 25 times a second, that shares nothing with Picket.
 
@@ -52,7 +78,7 @@ In the last, the echo fell silent 28 times, for up to 1 s, on machines all over 
 So 3 s seems to ride out the network's stalls, but not a machine that is too small. The ten machines' stall of 1.9 s would still have cost removals.
 It has a price: on one busy machine, `picket-lab drill moment --lease 3s --seed 594934363 --no-aims` resumed writes after 3.0 to 3.6 s, past the aim.
 
-## The read limit
+### The read limit
 
 Reads missed 5 ms at p99 by 2.7 ms. On one machine at peak, `perf` gave Picket's own code 4.7% of the cores, its system calls 8.3%, the tunnel
 9.2% and kernel workers about 7%. The echo alone has a p99 of 5.8 ms. No change to the store could meet the limit there, so I made none.
@@ -60,7 +86,7 @@ Reads missed 5 ms at p99 by 2.7 ms. On one machine at peak, `perf` gave Picket's
 I then guessed that four cores a machine would do, since the nodes had used only one of the six. They carried the rate, but the tunnel and the kernel
 took most of two more, and read p99 was 37 ms. The build differed too, so the cores are the likely cause and not a proven one.
 
-## Why the rate bent at 43% of linear
+### Why the rate bent at 43% of linear
 
 I expected CPU to set the limit at every size. At 98 machines the nodes used half the CPU a machine that they did at 10. There were two suspects.
 
@@ -73,7 +99,7 @@ I expected CPU to set the limit at every size. At 98 machines the nodes used hal
 | 800 nodes on 200 one-core machines | 282,098 | 1,730,528 |
 
 A one-core server moved 6,000 to 9,000 packets a second in both modes and at both sizes, whatever they held. With own chains, packets for each operation stay level as the cluster grows, and
-so does [the rate of each machine](../docs/scaling.md#the-highest-rate). The remedy is the application's: a back end has to serve the players of some slots. The store does nothing to arrange that.
+so does [the rate of each machine](#the-highest-rate). The remedy is the application's: a back end has to serve the players of some slots. The store does nothing to arrange that.
 
 **A closed loop piles up at the slowest machine.** Small, if it is there. Stopping one node of 80 for most of the time changed nothing beyond the noise, though that is a poor model of a slow machine.
 With own chains, 200 real machines lose only 4% to all causes together.
@@ -82,7 +108,7 @@ With own chains, 200 real machines lose only 4% to all causes together.
 operation, with as many packets. Either the machines differed, or they slow each other. So the figures of linearity compare sizes on the same machines, all of them busy. That hides
 whatever the shared hosts cost, which is not the store's doing, and it flatters the result against a cluster of ten that runs alone.
 
-## At the limit, on one-core machines
+### At the limit, on one-core machines
 
 I had extrapolated that the peak needs 200 one-core generators. Eighty carried it, with own chains and `--tick 500us`, though they were nearly full, and their own lag had a p99 of 32 ms.
 The leading manager moved 12,000 packets a second, and with the tunnel it kept 1.3 of its machine's two cores busy. Managers on one core were not tried at this size.
@@ -95,14 +121,14 @@ Three things showed there. The second has since been [dealt with](sick-nodes.md)
   Later a replica moved from it to another node of the same full machine: chains shun a node, not its machine.
 - **The managers stumble when 2,000 nodes connect at once.** On two cores the leader lost its lead during `init`, once in one run and twice in the other. That cost a few seconds.
 
-## All 40 million players
+### All 40 million players
 
 The question was whether anything breaks at 300 million keys that does not at 15 million. No answer was wrong. What broke was recovery.
 
 The machines' disks decided the shape: 135 of them, so that two zones could take the third's replicas. The generator was a throw-away variant that waits for
 a signal after loading, since a wrong guess at `--start-at` would have wasted the load. Its traffic and its checks were unchanged.
 
-### A build without cgo
+#### A build without cgo
 
 I built with `CGO_ENABLED=0`, out of habit, to have a binary that runs anywhere. The peak showed nothing: a node used half a core.
 After the power cut of all, nodes used three cores, even those that had finished loading, and most had not loaded their keys after 100 s.
@@ -121,7 +147,7 @@ the same build without a word, so this was a bug and not only my mistake. `7b91e
 Copies read the tables too, so the latencies of the earlier faults are probably worse than an ordinary build's. For the second cut the generators had already
 checked and left, so new ones sent the same traffic to the same players without a ledger.
 
-### Still open
+#### Still open
 
 - **A cold cluster at the peak is overloaded, with cgo too.** Until its keys are loaded a node reads them one by one from the tables, and that competes with the loading.
   In the one CPU profile, taken without cgo, those reads had a third of the node and the collector a quarter. The slowest writes went to the slowest machines, two of which lost 31% of their time to the host.
@@ -135,7 +161,7 @@ checked and left, so new ones sent the same traffic to the same players without 
 
 Fourteen machines vanished at once, shortly after the ledgers had been checked: nine nodes, a manager and four generators. Every chain went on, and came through the second power cut.
 
-## The runs that could not be made
+### The runs that could not be made
 
 Requests for 1,000 machines, and later for 924, 500, 124 and 52, all failed to start any. On a last day the machine time that was left could safely pay for 450. That request
 failed too, and one for 300 succeeded. Nothing larger is measured, and only 216 of the 300 held nodes.
@@ -143,9 +169,217 @@ failed too, and one for 300 succeeded. Nothing larger is measured, and only 216 
 The second run on 100 machines was cut from five minutes to 150 s, because starting the machines took twice as long as planned. In it I also started the
 smaller clusters' own-chains runs too late, and the generators refused. That is why four-core machines have no fair figure for own chains.
 
-## Smaller things
+### Smaller things
 
 - The first store reserved 71 MB of disk for an empty node, so 400 nodes filled an 8 GB disk. The log that replaced it starts at 256 KB.
 - The leader logs a view before the nodes hear of it. Killed at its 45th, it had told only 25 chains. That gave the moment a third kind of chain,
   whose new view only the dead leader knew to be committed.
 - The first run of the moment on 100 machines had no load but the recording clients, because the generators missed `--start-at` and rightly refused to run.
+
+## The figures of earlier builds
+
+The first builds, with the first store and few players, carried the peak on 2,000 nodes. No run met every aim:
+
+| Aim | 100 machines of 6 cores | 100 of 4 cores | 216 of one core, all but full | |
+|---|---|---|---|---|
+| Peak load for five minutes | 624,997/s | 625,047/s, for 150 s only | 624,724/s | met |
+| Writes: p99 of 25 ms | 17.4 ms | 87 ms | 1.9 s | met on six cores only |
+| Reads: p99 of 5 ms (a bare UDP echo's p99) | 7.7 ms (5.8) | 37 ms (17) | 338 ms (58) | **missed** |
+| No healthy node is removed | 20 removals, with a lease of 1 s | none, with 3 s | 5, with 3 s | **not met for five minutes** |
+| Ready within 60 s of the last node | 14 s | 8 s | 12 s | met |
+| Leading manager under one core | 0.32 for all three | 0.24 | 0.49 | met |
+| Writes resume within 10 s of the majority, 3 s as the aim | 2.5 s | not run | 7.3 s, and [some then stalled](#three-hundred-machines) | met; 3 s on six cores only |
+| 85% of linear, when a client talks to every node | 43% | 42% | 23% | **missed** |
+| The same, when it keeps to some chains | not run | 59%, against other machines | 96%, from 10 machines to 200 | met on one-core machines |
+| 1,000 one-core machines | | | 300 in all; [larger starts failed, and machine time ran out](#the-runs-that-could-not-be-made) | **not run** |
+
+### Forty million players
+
+135 machines of 5 cores and 20 GiB, in three zones, had one node each, with `--cache 12GiB` and default settings. Their 8 GiB disks set that number.
+Three more held the managers, and 40 of 4 cores made the load, each talking to every node. There were 300 million keys, with saves of 100 bytes in place of 10.5 KB.
+No delay was added between the zones. The build was `714b1f4`, **by mistake without cgo**, which [slowed the nodes](#a-build-without-cgo) once they had read much from their tables.
+
+| | |
+|---|---|
+| Loading | 449 s, and 2.3 ms of the nodes' CPU for each player |
+| Memory | 349 bytes a key in each replica, or 2.6 KB a player. A node had 3.9 GB of small keys, evicted none, and took at most 5.1 GB through the peak |
+| Disk | 255 bytes a key in each replica, with the request IDs of loading. A node had 2.8 GB of tables and 1.1 GB of log |
+| CPU at peak | 74 cores for the nodes, or 118 µs an operation, and 0.2 for the managers |
+| Reading everything back | 140 s |
+
+Four generators were lost after they had given their verdicts, so the latencies and counts of failures below are those of the other 36.
+
+| 600 s at peak | Count | p50 | p99 | p99.9 | Failed |
+|---|--:|--:|--:|--:|--:|
+| Reads | 324 million | 4.4 ms | 31 ms | 49 ms | 4,446 |
+| Writes | 13.5 million | 15 ms | 54 ms | 85 ms | 0 |
+| UDP echo from each generator to one node's machine | 540,000 | 3.7 ms | 28 ms | 44 ms | |
+
+**Both limits were missed, and the bare echo missed them too.** By the nodes' own sample, 98.9% of reads were answered within 0.1 ms.
+Three nodes were quarantined twice each, for 3 to 7 s, because links of theirs fell silent. The slowest write took 3.3 s.
+
+#### Faults at that load
+
+The peak went on for another 430 s, beside 6,000 operations a second on players with saves of 50 KB, and the recording clients.
+**The ledgers were correct for every answer and for all 40 million players,** and the record of 1.1 million requests kept every promise that a record can speak to.
+
+![Throughput through five faults](scaling/full-size.svg)
+
+| Fault | What clients saw | Repair |
+|---|---|---|
+| A node restarted with SIGTERM | 45 reads failed | It took 6 s to return, where its places are kept for 4. Its 15 replicas were copied to other nodes, within 20 s |
+| A machine destroyed | 4,500 reads failed. The slowest write took 2.1 s, against the 1.5 s aimed at | Its 15 chains had five members again after 25 to 35 s |
+| The moment: one manager killed, three machines cut off from all but the clients, and the leader killed as it logged the first removal | For 23 s, 45 chains refused writes, and 2.2% of reads failed, which is the three machines' share. On two chains the recorded key could not be read | **Every waiting write was done within 2 s** of one manager's restart |
+| Power cut of a zone, with the leading manager, for 22 s | 239,000 reads failed within 3 s. The slowest write of those seconds took 2.1 s. While 490 replicas were copied, p99 was about 100 ms for reads and 350 ms for writes | 17 chains still lacked a member 86 s after the cut. The zone's nodes loaded their keys in 38 to 86 s |
+| Power cut of all, for 8 s | The median chain took a write 4 s after the restart, and the last after 38 s. **It had not recovered when the load ended,** 108 s after the restart: read p99 was 2 s, and some writes had waited 118 s | The median node loaded its keys in 120 s, and the last in 203 s |
+
+That last failure came in part from the missing cgo, and [is mended](../docs/bugs.md). So the power of all was cut once more, and the nodes were started from an ordinary build of the same commit.
+Nine nodes and a manager had been lost for good, unplanned, under a minute before. The load was 90% of the peak, and only the recording clients were checked: their 365,000 requests kept every promise that a record can speak to.
+
+| With cgo | |
+|---|---|
+| The first write of a chain, after the restart | 4 s at the median, and 12 s for the last. The recording clients write about once a second, so these are upper bounds |
+| Back to normal | **45 s.** Read p99 was about 2 s for the first 28 s, and the slowest write took 53 s. **This misses the aim of writes on every chain within 10 s** |
+| Loading the small keys, all nodes at once and while serving | 73 s at the median and 125 s at most, or 17 s for each GB |
+| One node restarted with SIGTERM | Back in 3 s, and loaded 2.6 GB in 24 s, or 9 s for each GB. It had rejoined 10 of its 17 chains by then |
+
+#### Power cuts with saves in blob files
+
+Five more machines of 3 cores held 40,000 players with saves of full size, or 2.4 GB of blob files a node, under 4,500 reads and 4,500 writes a second.
+The power of all five was cut three times. Writes resumed 5 to 7 s after each restart, of which about 3 s went to opening the store.
+The ledger was correct, the record of 224,000 requests kept its promises, and `picket verify` found all 2,000 replicas equal.
+Nothing shows that a cut fell while a sweep was moving values, so only `internal/store`'s crash tests cover that.
+
+### One machine
+
+Idle nodes with one replica each, and three managers, on 8 cores. All figures but the last are for one node.
+
+| Nodes | Ready in | Memory | CPU | Connections | Traffic | Leading manager |
+|--:|--:|--:|--:|--:|--:|--:|
+| 5 | 1.1 s | 33 MB | 0.7% | 18 | 19 KB/s | 2% |
+| 100 | 1.5 s | 33 MB | 0.5% | 15 | 11 KB/s | 3% |
+| 400 | 2.0 s | 33 MB | 0.6% | 15 | 10 KB/s | 7% |
+
+A node's cost does not grow with the cluster, and the aims of 60 MB and 1% of a core are met. That is `5ecce1a`; earlier builds, on a
+noisier machine, took 1.0 to 1.4%.
+[The simulator](../docs/simulator.md) runs 2,000 nodes.
+
+### Ten machines: faults
+
+Ten machines of 6 cores had four nodes each, and 400 chains. An eleventh sent 10,000 operations/s of the store workload,
+and recorded over 5,000 more a second. Both ledgers were correct, and both records (1.5 million requests) kept every promise that
+a record can speak to.
+
+| Fault | What clients saw |
+|---|---|
+| Power cut, one machine | No chain went 3.5 s without a write, the shortest gap that this record shows for sure |
+| Power cut, five machines, with all replicas of 15 chains | 385 chains stopped, and resumed within 2.3 s of the restart. A manager and half the witnesses were among the five, so membership was frozen (M3) |
+| Power cut, all ten | Every chain took writes within 2.8 s of the restart |
+| Two machines cut off, but not from clients; one machine heard by no other | No gap of 3.5 s |
+| A zone of three machines cut off, with the leading manager | 13 chains had a gap of 3.5 to 4.1 s |
+| Clocks stepped two days forward on five machines and back on three | No member was removed |
+| One machine's disk capped at 20 operations/s | Its replicas were removed in 3 s, after 29 INDOUBT; then latency was as before |
+| A round trip of 4 ms between three zones, up from about 1 ms | The median write went from 4.7 to 8.7 ms. Reads stayed at 1.0 ms |
+
+Healthy members were removed here too, about 190 at a time, when the network stalled for a second or two.
+
+A power cut here drops all that was not synced, except for direct writes, which the log uses. So it tests the tables, the folders and the
+managers more than the log's own sync, which `internal/store`'s crash tests cover. **The check can fail:** a throw-away build
+whose log used neither sync nor direct writes lost all 400 chains. They stayed down rather than start empty (C3), and both checks failed.
+
+Those runs were on `65b159c` and `24e77c3`. A shorter one on `5ecce1a` cut the power of one machine, ran the moment on 200 chains (writes
+resumed in 1.2 s), and cut the power of all (2.3 s). Its ledger was correct, and no write was lost or doubled. Two machines recorded it, with
+`--clock-error 100ms`. The checker of that day gave up on its hot chains; since `63a9c34` it [decides such records](drills.md),
+and the same 583,000 requests keep every promise that a record can speak to.
+
+### A hundred machines
+
+100 machines of 6 cores had 20 nodes each. Three more held the managers, and 50 of 4 cores made the load, over 100,000 players.
+The build was `4260dfe`, and the lease the default 1 s.
+
+| 300 s | Count | p50 | p99 | p99.9 |
+|---|--:|--:|--:|--:|
+| Reads | 180,004,521 | 1.5 ms | 7.7 ms | 17 ms |
+| Writes | 7,495,825 | 6.8 ms | 17.4 ms | 35 ms |
+| UDP echo between neighbouring machines, the median 20 s | | 1.5 ms | 5.8 ms | |
+
+![Latency through five minutes](scaling/peak.svg)
+
+By the nodes' own sample, 95% of reads were answered within 0.1 ms and 99% within 2.5 ms. The rest of the time is the
+network's. The nodes used 104 cores in all and up to 235 MB each.
+
+The network also stalls. The echo, which watched one link of each machine, fell silent four times, for up to 1 s. A member that its chain
+does not hear for half a lease is removed, and that befell 20 replicas on seven machines, at a cost of 253 TRYAGAIN.
+
+**With `--lease 3s` none was removed,** in a second run (`714fa3a`) on 100 machines of 4 cores, with 40 generators. But it lasted only 150 s, and the echo never fell
+silent in it. Those machines were 70% busy, and even the echo's p99 was 17 ms. The median read took 7.0 ms and the median write 25 ms.
+Of 94 million operations 48 failed, all at one generator. The price of the longer lease is that a failover takes 3 s.
+
+#### A lost machine, and the moment
+
+![Throughput through both faults](scaling/moment.svg)
+
+At peak load one of the 99 machines left from an earlier run was destroyed. Its 20 chains had new views in about a second, and five members again within 6 s, with about 27 MB each to copy.
+
+Then one manager was killed, and three machines were cut off from all but the clients. The leader was killed as it issued the 45th
+view that removed them. That left 57 chains part-way for 19 s. Asking each of their replicas showed:
+
+| Chains | State |
+|--:|---|
+| 25 | Some replicas held the new view and some the old. In four, two replicas each called itself the head |
+| 32 | All held the old view. For 21 the dead leader had committed a new one |
+
+No replica that was cut off held a lease. The 57 refused writes, and the other 343 served on. One manager was started again, and
+2.5 s later every chain had taken a write; the spike in the plot is the writes that had been waiting. The ledger of 56 million operations was correct, and so was the record of 286,000.
+An earlier run, with the recording clients alone and 40 chains part-way, resumed in 2.7 s.
+
+### Three hundred machines
+
+216 one-core machines had nine or ten nodes each, and 80 more made the load. The three managers and a recorder had two cores each.
+The build was `714fa3a`, with `--lease 3s`. Each generator kept to five chains, and the 100,000 players were less skewed than usual (Zipf 0.5), so that one core could carry the most popular.
+
+**The peak all but filled these machines,** which were 6% idle on average. So this shows the store at its limit, and says little about latency.
+
+| 300 s | p50 | p99 | p99.9 | Failed, of 187 million |
+|---|--:|--:|--:|--:|
+| Reads | 33 ms | 338 ms | 1.3 s | 79,676 |
+| Writes | 210 ms | 1.9 s | 10 s | 6,481, all dropped by a generator unsent |
+| UDP echo | 9.8 ms | 58 ms | | |
+
+The ledger was correct. There were five removals, of two nodes on one machine that had no idle time. Each was back within 40 s.
+
+Then came the moment, at the same rate, over 40,000 players. One manager was killed, seven machines were cut off from all but the clients, and the leader was
+killed as it issued the views that removed them. That left 57 chains part-way for 18 s. In 29, some replicas held the new view and some the old, and in six
+of those two replicas each called itself the head. No replica that was cut off held a lease.
+
+One manager was started again. The median chain took a write 3.6 s later, and the last after 7.3 s. **Some then turned writes away as overloaded:** the recording
+clients, which write to each chain once a second, went up to 11.5 s without a success. One more node of that full machine was removed.
+The ledger of 43 million operations was correct, and so was the record of 136,000.
+
+### The highest rate
+
+![The highest rate at three sizes](scaling/rate.svg)
+
+**The store scales if each client keeps to some of the chains. It does not if each talks to every node.** A generator that spreads its requests
+over more nodes has fewer for each, so fewer share a packet, and on these machines packets set the rate.
+
+Each one-core machine had four nodes, and for every five there were two generators, with 1,024 operations open each. All players were equally popular, and each run took 10 s, on `714fa3a`.
+Ten clusters of ten ran beside the cluster of 100, and then the same machines made the cluster of 200. These rates are far outside the latency limits: read p99 was 0.2 to 1.7 s.
+
+| Machines | Own chains: operations/s | Of linear | Packets an operation | Every node: operations/s | Of linear | Packets an operation |
+|--:|--:|--:|--:|--:|--:|--:|
+| 10, mean (range) of ten | 90,283 (76,000 to 98,000) | 100% | 0.8 | 60,572 (47,000 to 74,000) | 100% | 1.5 |
+| 100 | 872,409 | 97% | 0.8 | 200,989 | 33% | 3.7 |
+| 200 | 1,730,528 | 96% | 0.8 | 282,098 | 23% | 4.4 |
+
+Machines of 4 cores, with 20 nodes each and 4,096 operations open in each generator, bend the same way:
+
+| Machines | Own chains | Every node | Of linear |
+|--:|--:|--:|--:|
+| 10, mean of four beside those of 30 | not run | 385,817 | 100% |
+| 30, mean of two | not run | 803,541 | 69% |
+| 100 | 3,350,352 | 1,620,409 | 42% |
+| 10 other machines, with little beside them | 566,058 | 508,846 | |
+
+Against that last row, own chains reach only 59% of linear. Those ten machines were a third faster on the same load, so the true share is probably higher; it was not measured.
+An earlier build, on six cores, kept 61% at 32 machines and 43% at 98, with generators that talked to every node.
