@@ -25,6 +25,11 @@ func Witnesses(s *State, seen *Observations, sitting []string, now time.Time) []
 	if len(sitting) > 0 && justElected || slices.Equal(chooseWitnesses(s.Nodes, sitting, staying), sitting) {
 		return sitting
 	}
+	// One that has missed two reports may have just died. It would keep its seat through this change, so wait to see.
+	inDoubt := func(name string) bool { return reached(name) && seen.quietFor(name, now) > s.Settings.Lease*2/3 }
+	if s.Initialized() && slices.ContainsFunc(sitting, inDoubt) {
+		return sitting
+	}
 	if next := chooseWitnesses(s.Nodes, sitting, reached); len(next) > 0 {
 		return next
 	}
