@@ -32,9 +32,13 @@ LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 # The tag turns on the costly assertions, in the tests and in the processes that they start.
 GO_TEST := go test -race -tags invariants -vet=off -p $(call one_per,10) -parallel $(call one_per,5) -timeout 30m
 
+# These packages share no state between goroutines, and the race detector would make their tests ten times slower.
+SEQUENTIAL := ./internal/lab/sim ./internal/plan ./internal/command
+
 test: lint tools
 	go build -race -tags invariants ./...
-	$(GO_TEST) -skip $(LONG_PATTERN) ./...
+	go test -tags invariants -vet=off $(SEQUENTIAL)
+	$(GO_TEST) -skip $(LONG_PATTERN) $$(go list ./... | grep -vxF "$$(go list $(SEQUENTIAL))")
 	go -C compare test ./...
 
 test-long: tools bin/versitygw
