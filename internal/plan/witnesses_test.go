@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -48,5 +49,21 @@ func TestWitnessesAreSpreadOverZones(t *testing.T) {
 	}
 	if again := chooseWitnesses(nodes, chosen, everyone); !slices.Equal(again, chosen) {
 		t.Errorf("the witnesses changed from %v to %v for no reason", chosen, again)
+	}
+}
+
+func TestNoSeatIsGivenOutWhileAWitnessMayHaveJustDied(t *testing.T) { // M3
+	s := &State{Settings: view.DefaultSettings(), Nodes: map[string]Node{}, Chains: []*Chain{{}}}
+	now, lease := time.Now(), s.Settings.Lease
+	for quiet, want := range map[time.Duration]string{lease / 2: "a b c new", lease * 9 / 10: "a b c", lease: "b c new"} {
+		seen := NewObservations(now.Add(-time.Minute))
+		for name, ago := range map[string]time.Duration{"a": quiet, "b": 0, "c": 0, "new": 0} {
+			info := view.NodeInfo{Name: name, Addr: name}
+			s.Nodes[name] = Node{NodeInfo: info}
+			seen.Hear(&view.NodeReport{Node: info}, now.Add(-ago))
+		}
+		if got := Witnesses(s, seen, []string{"a", "b", "c"}, now); strings.Join(got, " ") != want {
+			t.Errorf("with a quiet for %v: got %v, want %s", quiet, got, want)
+		}
 	}
 }
