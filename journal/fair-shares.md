@@ -51,7 +51,7 @@ Old changed the views of all 64 chains, and a node took 1,096 MiB. New changed n
 In `drill overload`, on nodes of one thread, nobody got an error. The flood got 126,000 operations a second, which is 66% of the best 3 s before it. Ordinary purchases had a p99 of 187 ms.
 
 **So the aims of twice the latency limits and 90% of the throughput are missed** beside floods of small writes, and not shown beside saves.
-A clean read in `BenchmarkReadOverTCP` took 0.95 µs of CPU against 0.9, with this round's other changes.
+A clean read in `BenchmarkReadOverTCP` took 0.95 µs of CPU against 0.9, with other changes that were made at the same time.
 
 ## The window's size (measured)
 

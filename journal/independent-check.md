@@ -135,7 +135,7 @@ Both passed at the first try, and caught all nine forgeries. Each kind of episod
 | 5. A request ID is applied at most once | Held |
 | The other rows of the table of promises above | Held, within the same limits |
 
-That table covers every promise of promises.md and of the brief. What was not checked above is still not: of the brief's three
+That table covers every promise of promises.md and of the requirements. What was not checked above is still not: of the requirements' three
 failures at scale, the hot key's throughput, the 5 GB copy and the 30 half-told chains rest on the drills.
 
 | Change to a test | Verdict |
@@ -379,14 +379,14 @@ in its two minutes of faults, and caught all nine forgeries. Each had 8 or 12 co
 
 | Promise | Source | Verdict |
 |---|---|---|
-| 1. No acknowledged write is lost while one replica of the view keeps its disk | the brief, promises.md | Held, with four nodes wiped at once and with old disks |
+| 1. No acknowledged write is lost while one replica of the view keeps its disk | the requirements, promises.md | Held, with four nodes wiped at once and with old disks |
 | 2. Each key is linearizable from any replica, and a command's keys are read or written at one instant | the same | Held, also while a lone survivor took over from members that were being read |
 | 3. A replica without a lease refuses reads; none acts on an old view or takes an old head's write | the same | A node without its lease served nothing. No effect of an old view or head was seen |
 | 4. Without a majority views are frozen, short chains acknowledge nothing, whole chains serve, and writes resume within 10 s | the same | Held. "Whole chains serve" asks only one read and one write of each |
 | 4. With one or two members silent in an outage, reads of clean keys stop for at most 2 s | promises.md | Held: at most 207 ms, in outages of about 9 s |
-| 5. A request ID is applied at most once, and a repeat gets the first reply; IDREUSED; IDEXPIRED | the brief, commands.md | Held |
-| A replacement misses no write | the brief | Held, on small chains. Not tried at 5 GB, nor whether the chain stalls |
-| Reads of a hot key hold up | the brief | Its answers were right. Throughput was not checked |
+| 5. A request ID is applied at most once, and a repeat gets the first reply; IDREUSED; IDEXPIRED | the requirements, commands.md | Held |
+| A replacement misses no write | the requirements | Held, on small chains. Not tried at 5 GB, nor whether the chain stalls |
+| Reads of a hot key hold up | the requirements | Its answers were right. Throughput was not checked |
 | TRYAGAIN, MOVED and REFUSED mean no effect; any node serves any command | commands.md | Held |
 | A pipeline's commands on one slot take effect in order, and no read shows less than the one before it | commands.md, storage.md | Held |
 | Answers do not depend on a key's form: record, rows, blob or evicted | storage.md | Held |
