@@ -48,7 +48,11 @@ func checkWatches(e *evidence, ops []op) error {
 		}
 	}
 	for _, ops := range byAccount(ops) {
-		var acknowledged []op // with the value as their reply
+		type write struct {
+			done  time.Duration
+			value int
+		}
+		var acknowledged []write
 		for i, o := range ops {
 			if o.args[0] != "EXEC" {
 				continue
@@ -58,7 +62,7 @@ func checkWatches(e *evidence, ops []op) error {
 			switch {
 			case len(o.items) == 3:
 				f.unless(id == o.items[1].word(), "an EXEC is lost: %v", &o)
-				acknowledged = append(acknowledged, op{done: o.done, reply: line[3]})
+				acknowledged = append(acknowledged, write{o.done, number(line[3])})
 			case o.final() || o.turnedAway():
 				f.unless(!applied, "an EXEC that failed was applied: %v", &o)
 			}
@@ -66,8 +70,8 @@ func checkWatches(e *evidence, ops []op) error {
 		for _, o := range ops {
 			if o.args[0] == "MGET" && len(o.items) == 2 {
 				f.unless(o.items[0].text == o.items[1].text, "half an EXEC: %v", &o)
-				next := fmt.Sprint(number(o.items[0].word()) + 1)
-				stale := slices.ContainsFunc(acknowledged, func(w op) bool { return w.done < o.call && w.reply == next })
+				read := number(o.items[0].word()) // Any higher value counts, since the next one's EXEC may have been left in doubt.
+				stale := slices.ContainsFunc(acknowledged, func(w write) bool { return w.done < o.call && w.value > read })
 				f.unless(!stale, "a stale read: %v", &o)
 			}
 		}
