@@ -634,3 +634,44 @@ Each attack ran on real processes, with clients whose every answer was known in 
 | `backup_test.go`, `erase_test.go` | Yes. The latter now shows that it can see into a backup |
 | `TestRestoreOnePlayer` | Its earlier form was never committed. Its balances follow from the document |
 | The mutants of L2, L5 and L6; `checkPromise`; `TestSecurity`; the refusals of formats | Yes: the same faults and refusals, in new words |
+
+## Repeated after the mends to those
+
+By a reader who wrote none of the system, on 67fdadf, on a machine that was overloaded up to fourfold.
+
+    go run ./test/audit -seed 4177 -duration 4m -rounds 2
+
+The first part met all 15 kinds of episode in 5,795,976 commands: 3,744,173 reads served, 329,727 writes acknowledged, and 4,330 in doubt or unanswered. All nine forgeries were caught.
+
+**The second part failed, and the fault was the audit's.** It found nothing wrong in the record, but then missed a forged stale read of a counter. It called a read stale only if the very next value had been acknowledged,
+so it was blind if that one EXEC had been left in doubt. (That is reasoned, since the record is not kept; a test of such a record shows the blindness.) Now any higher value counts, which is stricter.
+That part then ran once more, with the same seed and rounds: 1,048,076 commands and 322,376 entries of the feed. It passed, and caught all 16 forgeries.
+
+| Promise | Part | Verdict |
+|---|---|---|
+| 1. No acknowledged write is lost while one replica of the view keeps its disk | Both | Held, with four nodes wiped at once, old disks and damaged files |
+| 2. Each key is linearizable, and a command, TXN or EXEC takes one instant | Both | Held |
+| 3. Views are fenced, and a replica without its lease refuses reads | First | Held, as far as clients can see |
+| 4. Without a majority views are frozen, whole chains serve, short ones refuse writes and resume within 10 s | First | Held: 59 claims about leases and outages, and 18 short chains |
+| 4. Clean reads stop for at most 2 s meanwhile | First | Held: 144 ms at most |
+| 5. A request ID is applied at most once, and a repeat gets the first reply or `IDERASED` | Both | Held |
+| 6. A transfer takes effect on both sides once or on neither, and ends | Second | Held, also for 86 that outlived their IDs. "Never in both places" is checked only at the end |
+| The feed is current, is never undone, and has no gap or repeat | Second | Held |
+| WATCH loses no update; what has expired or been erased never returns | Second | Held |
+| A replacement misses no write; a hot key's answers are right | First | Held, on small chains |
+
+**Left to the drills and the simulator:** a hot key's throughput, a copy of 5 GB, 30 half-told chains, nine or more witnesses, and wrong clocks. No power was cut.
+
+The last changes had been read only by their authors. No wrong answer, lost write or deadlock was found in them.
+
+| Change | By reading, unless it says otherwise |
+|---|---|
+| One allowance of writes for all clients (3ba0f3b) | A client with no write under way can always send a light one, and an unneeded place at the window is given up. Its test fails without it. The queue still grows by one write for each connection |
+| No seat while a witness may have died (67fdadf) | It delays a change by a third of a lease for each death. It had only seeds, which pass; it now has a test that fails without it |
+| Memory for saves (daaf656) | No claim waits while it holds part of the same pool, and a read that is made whole confirms its lease afterwards |
+| Pebble's log is removed before opening (b6330ab) | Safe at any crash: with the log off, neither a write nor an ingestion puts anything in it |
+| Heads load first (32a7082) | A loader holds no lock while another chain cuts in, and that nests only once |
+| No cutting back on another history's word (132fe44); the excuse for a low floor (2862b4e) | Each only narrows what was allowed |
+| Rival archivers (77cc6a2); pending transfers in a restore (e8b554b, 8520df5) | A cut is synced before it is linked. The tests only gained checks |
+| The TypeScript example exits (6a4245c) | An error that it does not expect still ends it with a failure |
+| The tailless chain's excuse in `drill moment` (210d96e) | As strict, by a second reader too: it matches the promise's "keys that were being written when its tail fell silent" |
