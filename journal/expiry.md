@@ -55,7 +55,9 @@ The data was in memory (tmpfs), except in the first row. The p99s are of all 40 
 
 Paying afterwards let all 400 chains start at the same instant, and the slowest requests of one run all fell 0.1 s after the deadline. Booking first spreads that start.
 In the quietest run, each second's read p99 rose from about 1 ms to between 2 and 5 ms while keys expired, with one second at 38. No request failed in any run.
-These runs cannot say whether the limits hold at the peak of 625,000 a second, nor whether half the pace would help. That needs a quiet machine.
+
+On a 32-core machine of its own, with a real disk, one run of `32a7082` at 50,000 a second kept the limits: p99s of 2.7 and 23 ms, and no error. The keys went at an even 51,000 a second.
+The writes' margin is thin, and at least one second had a p99 of 42 ms. The peak of 625,000 a second has not been tried.
 
 60,000 values of 10 KB expired together on each of five nodes. Their blob files fell from 573 MB to 29 within 10 s, and to nothing within 40. The change feed kept its own copy, for its retention.
 

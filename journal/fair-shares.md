@@ -22,7 +22,13 @@ again after those that it had pipelined behind it, so 80 keys of 81 ended with a
 
 ## Measured
 
-All on a machine of 32 cores and one disk that other work kept at a load of 35 to 140. Each figure is one run. **The errors are the result; the times only show a direction.**
+**On a machine of its own, in three alternating pairs (`32a7082`), no ordinary client got an error, and no view changed.** [docs/speed.md](../docs/speed.md#beside-greedy-clients) has every run.
+Beside saves, the purchases' p99 fell from 688 to 1,131 ms to between 36 and 72, and the saves went as fast as before. Under overload the flood kept its rate, and purchases had a p99 of 81 to 124 ms.
+Beside writes that miss the cache, reads are still at 60 ms and purchases at over 300. The jobs run 14 to 23% slower at the median, and beside `credit-all` ordinary writes are slower too: a p99 of 22 to 45 ms against 19.
+
+### The first runs
+
+These were on a machine of 32 cores and one disk that other work kept at a load of 35 to 140. Each figure is one run. **The errors are the result; the times only show a direction.**
 
 `drill greedy` on twelve cores, with ten ordinary clients that send one request at a time. Old is `622ca45`, with the drill's files copied into it. Each cell is old → new.
 
@@ -50,7 +56,7 @@ Old changed the views of all 64 chains, and a node took 1,096 MiB. New changed n
 
 In `drill overload`, on nodes of one thread, nobody got an error. The flood got 126,000 operations a second, which is 66% of the best 3 s before it. Ordinary purchases had a p99 of 187 ms.
 
-**So the aims of twice the latency limits and 90% of the throughput are missed** beside floods of small writes, and not shown beside saves.
+**The aim of twice the latency limits is missed** beside floods of small writes. The 66% did not recur on a quiet machine.
 A clean read in `BenchmarkReadOverTCP` took 0.95 µs of CPU against 0.9, with other changes that were made at the same time.
 
 ## The window's size (measured)
@@ -98,7 +104,9 @@ Two separate pools would have been as simple, but saves could then not use the s
   The next run of the drill, without the leak, gave 480.
 - **Refusals had hidden a starved mailbox.** With nothing refused, four connections of costly writes kept one replica's lock busy, and each lease message took a turn of its own among them. The head was removed as silent.
   A mailbox now takes one turn for all that it has.
-- **Small writes were too cheap.** Counted by their bytes alone, 10,000 were under way, and purchases had a p99 of 440 ms. Each now counts 768 bytes more.
+- **Small writes were too cheap.** Counted by their bytes alone, 10,000 were under way, and purchases had a p99 of 440 ms. So each was counted 768 bytes more.
+- **That made them too dear.** In `write-heavy` (10,000 players, 1 ms between nodes, three runs of 8 s) the median write took 117, 309 and 440 ms, and the p99 was 1,497 to 2,361. The old build had 24, 29 and 55, and 56, 67 and 211.
+  Each now counts 256 bytes more (`539fecb`). That gave medians of 34, 42 and, on a disturbed host, 914 ms, and p99s of 99, 106 and 3,140.
 
 ## Not solved
 

@@ -47,7 +47,8 @@ the round trip, the relay's and the nodes' wake-ups, and 0.3 ms allowed for drif
 
 - Go's timers are up to a millisecond late, so I expected a finer one to be worth five points. It was worth none (above), probably because a busy node looks at its timers all the time.
 - I expected questions to gain from the lease messages' link, away from the entries. On five machines the median read did not move (6.6 to 7.6 ms against 6.2 to 7.2), and the median write
-  went from 18.5 to 22 ms, probably because a question no longer carried the held entries along. It was a change of one line and one run, and was not committed.
+  went from 18.5 to 22 ms, probably because a question no longer carried the held entries along. That was one run, so it was tried again (`120ba60`).
+  In quiet runs the median read stayed the same (3.6 against 3.7 ms with 1 ms between nodes, and 6.6 against 6.6 with 4 ms), and the median write took 2.5 to 3 ms longer. It was removed in `218be44`.
 
 ### Checking it
 

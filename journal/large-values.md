@@ -45,5 +45,5 @@ Here the references are a small fraction of the values, so a sweep just walks th
 
 - Large values are no longer compressed. The benchmark's saves cannot be, but real ones often can, and a client should do that itself.
 - The disk's writes rose from 305 to 320 MB/s for five nodes (measured, one run each). A save is still written twice, and again when it is moved.
-- I chose on short runs. Three of five minutes then showed [writes that stall for seconds](../docs/speed.md), which have not been profiled. The design that lost never ran that long.
+- I chose on short runs. Three of five minutes then showed [writes that stall for seconds](speed-history.md), which have not been profiled. The design that lost never ran that long.
 - The head read a save that it overwrote, to learn the key's type. A reference now has the value's first byte, which says that.

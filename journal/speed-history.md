@@ -1,0 +1,87 @@
+# What rebuilding the store and the request path gained
+
+**The rebuild carried the peak where the build before it collapsed, and paid for that in latency at moderate loads.** These runs are older than
+[the pacer](pacer.md) and [fair shares](fair-shares.md), which answer some of the misses below. [docs/speed.md](../docs/speed.md) has the set-up, and the present figures.
+
+The build is `f0afd1c` unless another is named.
+"Old" is `b028ebb`, from before the store and the request path were rebuilt. Old and new ran in turn on one machine, three times each, and every run is listed in its order.
+The host was shared: the first old run waited for it for 9% of its CPU time, and no other of those runs for as much as 1%.
+
+## The peak: 600,000 reads and 25,000 writes a second
+
+`real-saves` has 100,000 players with saves of full size, and a hot set that moves.
+
+| `real-saves`, `FOR=30s` | Delivered a second | Per CPU second | Reads p50 / p99 / p99.9, ms | Writes, ms | View changes | Limits |
+|---|--:|--:|---|---|--:|---|
+| New | 625,000 | 46,800 | 1.4 / 4.7 / 7.3 | 8.3 / 13 / 16 | 0 | within |
+| | 625,000 | 48,200 | 1.3 / 3.8 / 5.6 | 7.9 / 11 / 13 | 0 | within |
+| | 625,000 | 49,400 | 1.3 / 3.7 / 5.7 | 7.8 / 11 / 15 | 0 | within |
+| Old | 55,000 | 2,400 | p99 of 18 s | p99 of 40 s | 304 | outside |
+| | 66,000 | 2,600 | 18 s | 35 s | 238 | outside |
+| | 195,000 | 7,600 | 12 s | 31 s | 438 | outside |
+
+The old build collapsed, so the ratio between the two means little. On another machine it delivered 499,000 a second, at 19,600 per CPU second and with reads 6 s behind.
+
+**Five minutes of it miss both limits, in three runs of three** (`7b91e72`, on another machine of the same kind, and not in turn with the old build).
+
+| `real-saves`, `FOR=5m` | Delivered a second | Per CPU second | Reads p50 / p99 / p99.9, ms | Writes, ms | Attempts refused or in doubt | View changes | Largest node |
+|---|--:|--:|---|---|--:|--:|--:|
+| New | 625,000 | 43,300 | 1.6 / **9.4** / 78 | 9.1 / **167** / 681 | 48,000 | 0 | 1.51 GB |
+| | 625,000 | 43,700 | 1.4 / **8.1** / 214 | 8.4 / **1,358** / 3,697 | 524,000 | 0 | **1.58 GB** |
+| | 625,000 | 43,800 | 1.4 / **6.2** / 121 | 8.6 / **470** / 1,351 | 215,000 | **351** | **1.61 GB** |
+
+The medians hold, but writes stall for up to 5 s, views changed in one run with no fault, and a node can exceed its cache and 1 GB, or 1.54 GB.
+The cause has not been profiled. The nodes wrote 400 MB/s to their one disk, so the first suspect is five nodes [sweeping their blob files](../docs/storage.md#garbage-in-blob-files) at once (reasoned).
+The second run's summary was cut short before the ledger's verdict, so that verdict is unknown.
+
+`many-players` has two million players with small saves. It has had one long run, of `070eb6e`, and none in turn with the old build.
+On that other machine the old build delivered 493,000 a second, at 19,000 per CPU second and with reads 8 s behind.
+
+| `many-players`, `FOR=5m` | Delivered a second | Per CPU second | Reads p50 / p99, ms | Writes, ms | Largest node | Limits |
+|---|--:|--:|---|---|--:|---|
+| New | 625,000 | 43,800 | 1.7 / **8.5** | 11 / **30** | 7.9 GB | outside |
+
+The run begins while the nodes are still [compacting what was loaded](throttle.md#with-two-million-players). Loading took 300 s, and near its end a healthy node was kept out as slow.
+
+## Many connections, little memory, light load
+
+These have fewer players than their names' defaults, and are short. `shallow` had `PLAYERS=50000 FOR=6s`, and `starved` had `PLAYERS=200000 CACHE=51MiB RATE=200000 FOR=12s`.
+
+| `NAME` | Build | Thousands per CPU second | Gain, at the median | Read p50, ms | Read p99 | Write p50 | Write p99 |
+|---|---|---|--:|---|---|---|---|
+| `shallow-35k` | New | 11.7, 10.7, 12.7 | 2.9 times | 1.1 to 1.2 | 3.1, 3.1, 2.8 | 9.4 to 10 | 14, 14, 14 |
+| | Old | 3.8, 4.1, 4.1 | | 0.5 to 0.7 | 3.5, 2.8, 2.6 | 2.2 to 2.8 | 17, 21, 25 |
+| `shallow-100k` | New | 17.5, 18.9, 20.0 | 2.0 | 0.9 to 1.0 | 3.9, 3.6, 3.3 | 9.2 to 9.3 | 13, 13, 13 |
+| | Old | 10.4, 9.6, 9.6 | | 0.6 to 1.0 | 6.2, 3.6, 3.5 | 2.7 to 5.4 | 14, 6.8, 6.3 |
+| `shallow-300k` | New | 30.9, 30.7, 30.8 | 1.2 | 1.1 to 1.3 | 6.2, 5.6, 4.5 | 9.4 to 11 | 21, 19, 16 |
+| | Old | 27.9, 26.3, 26.0 | | 0.7 to 1.1 | 13, 6.5, 5.6 | 9.4 to 16 | 48, 23, 21 |
+| `shallow-4000` | New | 20.0, 20.4, 20.1 | 1.5 | 1.9 | 4.9, 5.2, 5.0 | 10 | 14, 15, 14 |
+| | Old | 13.2, 13.1, 13.3 | | 1.0 to 1.1 | 4.8, 4.7, 4.1 | 3.0 to 3.6 | 8.7, 9.2, 6.7 |
+| `starved` | New | 11.1, 12.0, 12.0 | 1.3 | 1.7 to 1.9 | 14, 7.2, 8.4 | 9.4 to 9.9 | 20, 16, 17 |
+| | Old | 7.7, 9.1, 9.2 | | 870 to 2,000 | 3,600, 2,800, 3,100 | 1,300 to 3,100 | 5,500, 3,700, 4,000 |
+| `light` | New | 2.2, 2.3, 2.3 | **0.75** | 0.20 to 0.22 | 1.1, 0.9, 1.1 | 1.7 | 3.9, 3.8, 3.7 |
+| | Old | 2.7, 3.0, 3.1 | | 0.20 to 0.23 | 1.2, 1.1, 1.0 | 1.6 to 1.8 | 3.8, 3.3, 3.3 |
+
+**The saving in CPU is paid for in latency.** A busy node [polls its clients at intervals](event-loop.md) and [syncs in rounds](links.md), so at moderate loads the median read
+takes up to twice as long as before, and the median write three to four times. With 4,000 connections the old build kept both limits in three runs of three, and the new in one.
+At light load the five nodes and their managers use 0.9 cores where they used 0.7. A profile shows no one cause: the scheduler, the handling of lease messages and the way to a client each take a little more.
+
+## Against the aims
+
+Rows marked † were measured on other machines or on a busy one, as their journal entries say.
+
+| Aim | Measured | |
+|---|---|---|
+| The peak for five minutes within the limits, at 45,000 operations per CPU second, in three runs of three | As above | **missed** by both |
+| 65,000 per CPU second for `many-players` | 43,800 | **missed** |
+| Twice the old build's work per CPU second with many connections | 1.2 to 2.9 times | met at the two lower rates only |
+| And when starved | 1.3 times. A miss costs [45 to 70 µs](store.md#wrong-guesses) | **missed** |
+| At light load, a read in 0.2 ms and a purchase in 1.5 ms | 0.20 to 0.22 ms, and 1.7 ms for all writes | **missed**, by the old build too |
+| A replica's write in 30 µs; 15 as the aim | [24 to 27 µs](store.md#what-to-write-measured), where it was 60† | met; not the aim |
+| Loading three times as fast | 100,000 players of full size in 26, 27 and 26 s, against 47, 33 and 33. When starved it is slower: 37 to 39 s against 28 to 33 | **missed** |
+| At most 2 KB of memory for a player's small keys | 1,868 bytes (`memory`) | met |
+| The 5 GB catch-up no slower | 31 s against 27 for one copy, and 99 s against 100 for four at once, in one `drill catch-up` of each† | not shown |
+| Back within the limits 20 s after a restart of all | [45 s](../docs/scaling.md#faults-at-that-load), with 40 million players† | **missed** |
+| Twice overloaded, 90% of the best rate | [66%](event-loop.md#shedding-load)† | **missed** |
+| A hot key keeps 90% of its reads | [70 to 77%](hot-keys.md#one-mechanism-in-the-gate)† | **missed** |
+| Five replicas read 4.5 times as fast as the tail, with a median within a tenth of its own | [2.9 times, and a median three times as long](links.md#all-replicas-against-the-tail-on-separate-machines-measured)† | **missed** |
