@@ -107,6 +107,8 @@ Two separate pools would have been as simple, but saves could then not use the s
 - **Small writes were too cheap.** Counted by their bytes alone, 10,000 were under way, and purchases had a p99 of 440 ms. So each was counted 768 bytes more.
 - **That made them too dear.** In `write-heavy` (10,000 players, 1 ms between nodes, three runs of 8 s) the median write took 117, 309 and 440 ms, and the p99 was 1,497 to 2,361. The old build had 24, 29 and 55, and 56, 67 and 211.
   Each now counts 256 bytes more (`539fecb`). That gave medians of 34, 42 and, on a disturbed host, 914 ms, and p99s of 99, 106 and 3,140.
+- **An allowance for each connection is no bound.** Loading 40 million players, a slow head's queue grew until clients timed out and connected again. It reached 1,977 connections for 240 clients,
+  and the cluster loaded 40,000 keys a second, where it loaded 570,000 with no resending. Clients now share one allowance (`3ba0f3b`). A test shows the shorter queue, but the collapse has not been provoked again on real machines.
 
 ## Not solved
 

@@ -675,3 +675,5 @@ The last changes had been read only by their authors. No wrong answer, lost writ
 | Rival archivers (77cc6a2); pending transfers in a restore (e8b554b, 8520df5) | A cut is synced before it is linked. The tests only gained checks |
 | The TypeScript example exits (6a4245c) | An error that it does not expect still ends it with a failure |
 | The tailless chain's excuse in `drill moment` (210d96e) | As strict, by a second reader too: it matches the promise's "keys that were being written when its tail fell silent" |
+
+The change to the audit's check of stale counters (`22e8f35`) was then read by someone who had not written it. It is stricter: every read that the old check called stale, the new one does too.
