@@ -21,8 +21,33 @@ Request IDs made the repeats harmless, but the queue never shrank.
 | Clients give up on a silent connection after 2 s (`218be44`) | 40,000 to 50,000 |
 | They wait for 2 minutes, and so never repeat (`72e39ba`) | 570,000 at first, and 360,000 after three minutes |
 
-The cause was that each connection might have 16 KiB of writes under way, with no bound on the sum. They now share 1 MiB.
+The cause was that each connection might have 16 KiB of writes under way, with no bound on the sum. They now share one allowance (`3ba0f3b`). **That mend has not been tried on this load with impatient clients.**
 We did not wait for that mend: the run began again from empty, with a throw-away generator that is patient while it loads and checks. At the peak it kept the 2 s.
+
+The slowest head still set the pace, with waits of up to 28 s there, and the rate fell to 200,000 keys a second.
+
+### The disks were too small
+
+We sized them by the earlier run, and forgot the reserve, which is 3.2 GB of an 8 GiB disk. At 276 million keys 25 nodes refused writes, as they should, and `picket status` said why.
+The generator takes NOSPACE for a wrong answer, so 28 that were still loading gave up. There was no time to load again, and [the results](../docs/scaling.md#forty-million-players) say what that cost.
+
+### A power cut leaves the heads uneven
+
+Nodes start seconds apart. Chains go on with the members that are up, and the others join at the tail. After the first cut a node headed from 0 to 14 chains, where three is even; that was put right within about two minutes.
+
+After the second, at the peak, one node headed 11 chains while it loaded its keys. The slowest writes of the two generators that we looked at had waited there for about 70 s, over 110 attempts.
+Clients that time out send again, and that node ran 2,800 writes a second where its share was about 700. So this looks like the collapse above in a milder form, although that build had the mend (reasoned, not confirmed).
+
+### Still open after the second run
+
+- **The uneven heads** above. Waiting a few seconds more for all members after a power cut, or moving heads off a node that is loading, might help. Neither was tried.
+- **A slow node is filled again.** One was quarantined three times in 100 s. Between them, balancing gave it whole copies of other chains.
+- **A short cut-off costs copies.** Four machines were cut off for 27 s, of which the managers had no majority for 16. About 50 replicas were copied, many of them only to even things out again.
+- **A chain is not ordered by zone.** 3.2 of its four links cross zones, where two would do. That would save about a third of the traffic of replication (reasoned).
+- **A restart fails a few reads** of a client that does not retry them, as the generator does not.
+- **On five machines, one slow machine got its peers quarantined.** While `many-players` loaded, one had a quarter of its time stolen. Of seven quarantines, five fell on other nodes, for their link to it. With the evening out, that made 8,200 views.
+
+A request for 1,000 machines, for 2,000 nodes and 200 generators, failed after 20 minutes with none started. We did not ask again.
 
 ## What the earlier runs taught
 
