@@ -1,5 +1,5 @@
 # `make test` is all that a change must pass. It installs what it lacks, and takes
-# about five minutes on 32 cores and eleven on two. .ci/run adds the longer runs.
+# about three minutes on 32 cores and eleven on two. .ci/run adds the longer runs.
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 

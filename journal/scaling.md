@@ -181,7 +181,7 @@ checked and left, so new ones sent the same traffic to the same players without 
   seconds old, and was filled again. With cgo another was back in 3 s, but loads its chains three at a time, and had regained only 10 of 17 places after 27 s. A node of 25 GB will lose more. The wait should follow the node's progress and not the clock (reasoned).
 - **A zone that is away for 22 s is rebuilt elsewhere.** The logs that survive show 487 copies made and 173 broken off in the two minutes after the cut. At the real size that is terabytes.
 - **Healthy nodes are still removed when links stall.** Loading cost 12 replicas their places for up to a second, and the peak had six quarantines. Twice, two links between four nodes timed out in the same instant, which points at the network.
-- **The moment was milder than the brief's.** The leader died after logging the removal from one chain of 45, so few chains can have held two views. On two chains the recorded key was unreadable throughout.
+- **The moment was milder than the one that the store is built for.** The leader died after logging the removal from one chain of 45, so few chains can have held two views. On two chains the recorded key was unreadable throughout.
   That is what [the limits](../docs/promises.md#limits) say of a key that is being written when its tail falls silent, but I did not confirm that these were such keys.
 
 Fourteen machines vanished at once, shortly after the ledgers had been checked: nine nodes, a manager and four generators. Every chain went on, and came through the second power cut.
