@@ -87,7 +87,7 @@ func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, error) 
 		return nil, err
 	}
 	ranges, _ := reply.ToArray()
-	r, nodes := &routes{byAddr: map[string]*node{}}, map[string]bool{}
+	r := &routes{byAddr: map[string]*node{}}
 	for _, slotRange := range ranges {
 		first, last, members, zones, err := parseRange(slotRange)
 		if err != nil {
@@ -98,15 +98,14 @@ func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, error) 
 		}
 		chain := near.Range[*node]{First: view.Slot(first), Last: view.Slot(last)}
 		for i, member := range members {
-			nodes[member] = true
 			chain.Members = append(chain.Members, r.node(member, zones[i], c.routes.Load()))
 		}
 		r.chains = append(r.chains, chain)
 	}
-	if len(nodes) == 0 {
+	if len(r.byAddr) == 0 {
 		return nil, errors.New("it knows of no chains yet")
 	}
-	r.nodes = slices.Collect(maps.Keys(nodes))
+	r.nodes = slices.Collect(maps.Keys(r.byAddr))
 	return r, nil
 }
 
