@@ -25,6 +25,7 @@ func Merge(parts []*Result) (*Result, error) {
 		Reads:   m.latency(totalDigits, func(r *Result) Latency { return r.Reads }),
 		Writes:  m.latency(totalDigits, func(r *Result) Latency { return r.Writes }),
 		Errors:  m.errors(func(r *Result) map[string]int64 { return r.Errors }),
+		Reasons: m.errors(func(r *Result) map[string]int64 { return r.Reasons }),
 		Server:  first.Server,
 		Ledger:  Ledger{Correct: true},
 	}

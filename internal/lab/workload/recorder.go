@@ -23,6 +23,7 @@ type recorder struct {
 	declines    int64
 	repeats     int64
 	lateRepeats int64
+	reasons     map[string]int64
 	slowest     []Request // the slowest first
 
 	mu       sync.Mutex // only interval is read while the lane runs
@@ -56,6 +57,7 @@ func newRecorder(w *Workload, start time.Duration) *recorder {
 		interval: newFigures(intervalDigits),
 		chains:   make([][classes]*gauge, w.store.Chains()),
 		lag:      newGauge(intervalDigits),
+		reasons:  map[string]int64{},
 	}
 	for i := range r.chains {
 		r.chains[i] = newFigures(chainDigits).gauges
@@ -98,6 +100,9 @@ func (r *recorder) recordError(op *Op) {
 	op.troubled = op.troubled || kind != "MOVED"
 	r.total.errors[kind]++
 	r.interval.errors[kind]++
+	if kind == "TRYAGAIN" {
+		r.reasons[op.err]++
+	}
 	if hear := r.workload.config.OnError; hear != nil {
 		r.workload.mu.Lock()
 		defer r.workload.mu.Unlock()
@@ -171,13 +176,16 @@ func (rs recorders) report(result *Result) {
 		for id, gauges := range r.chains {
 			figures{gauges: sum.chains[id]}.merge(figures{gauges: gauges})
 		}
+		for reason, count := range r.reasons {
+			sum.reasons[reason] += count
+		}
 		result.Declines += r.declines
 		result.Repeats += r.repeats
 		result.LateRepeats += r.lateRepeats
 		result.Slowest = slowest(append(result.Slowest, r.slowest...))
 	}
 	result.Reads, result.Writes = rs.summary(sum.total.gauges[reads]), rs.summary(sum.total.gauges[writes])
-	result.Errors, result.Generator.Lag = sum.total.errors, rs.summary(sum.lag)
+	result.Errors, result.Reasons, result.Generator.Lag = sum.total.errors, sum.reasons, rs.summary(sum.lag)
 	for id, gauges := range sum.chains {
 		result.Chains = append(result.Chains, Chain{id, rs.summary(gauges[reads]), rs.summary(gauges[writes])})
 	}

@@ -49,6 +49,9 @@ func (r *Result) printFigures(out io.Writer) {
 			slow.Ms, slow.Kind, slow.AtSeconds, slow.Chain, slow.Node, slow.Attempts)
 	}
 	line("errors", "%s", errorCounts(r.Errors))
+	for _, reason := range slices.Sorted(maps.Keys(r.Reasons)) {
+		line("", "%s %s", Grouped(r.Reasons[reason]), reason)
+	}
 	line("writes", "%s declined, %s sent twice", Grouped(r.Declines), Grouped(r.Repeats))
 	if job := r.Job; job != nil {
 		line("job", "%s, counted apart: %s turns in %.1f s; p99 %.2f ms for reads, %.2f ms for writes; errors: %s",

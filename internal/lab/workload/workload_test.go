@@ -56,6 +56,7 @@ func TestWritesAreRetriedWithTheirIDs(t *testing.T) {
 	faults := map[string]func(*call){
 		"TRYAGAIN":       func(c *call) { c.refuse("TRYAGAIN no lease") },
 		"MOVED":          func(c *call) { c.refuse("MOVED 1 127.0.0.1:1") },
+		"NOSPACE":        func(c *call) { c.refuse("NOSPACE a disk is nearly full") },
 		"INDOUBT":        func(c *call) { c.run(); c.refuse("INDOUBT the view changed") },
 		workload.Dropped: func(c *call) { c.run(); c.reply = nil },
 		workload.Timeout: func(c *call) { c.run(); c.silent = true },
