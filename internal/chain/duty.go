@@ -51,7 +51,7 @@ func (r *Replica) doDuties() {
 		if r.awaitsHuge() || d.last > r.log.applied.Seq || !d.Due(turn) || r.host.Overloaded() {
 			continue
 		}
-		r.budget = eventBudget
+		r.budget = EventBudget
 		state := r.host.State()
 		effects := d.Execute(r.overlay.Over(state), turn)
 		if !finishReading(state) {

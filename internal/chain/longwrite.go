@@ -4,8 +4,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
-// eventBudget is how much work writes may do within one event: a few milliseconds' worth.
-const eventBudget kv.Budget = 1024
+// EventBudget is how much work writes may do within one event: a few milliseconds' worth.
+const EventBudget kv.Budget = 1024
 
 // LongWrite is a write that is too much work to run inside the Replica. One SADD can name
 // 300,000 members, and a head that spent seconds on it would answer no ask for a promise,

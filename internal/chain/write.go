@@ -24,7 +24,7 @@ type writes struct {
 	watches *kv.Watches
 	// logHeld is set while a backup takes its cut (B1).
 	logHeld bool
-	// budget is what is left of eventBudget.
+	// budget is what is left of EventBudget.
 	budget kv.Budget
 }
 
@@ -62,7 +62,7 @@ func (r *Replica) runWrites() {
 		return
 	}
 	r.doDuties()
-	r.budget = eventBudget
+	r.budget = EventBudget
 	ran := 0
 	for _, w := range r.held {
 		if r.backlogged() || r.awaitsHuge() || r.long != nil || r.awaitsMajority(w) {

@@ -57,3 +57,32 @@ func TestSlowReadIsNotAnsweredWithoutALease(t *testing.T) {
 		client.want("-TRYAGAIN...")
 	})
 }
+
+// The head runs its writes one at a time, so one that waited for the disk there would hold up the others.
+func TestWritesFetchTheirKeysSideBySideAndKeepTheirOrder(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		f := c.chains[0]
+		f.evicted.Store("cold", 100*diskDelay)
+		f.evicted.Store("colder", 200*diskDelay)
+		began := time.Now()
+		slow := c.connect(node).send("MSET {b}colder 1 b 10", "INCR b", "MSET {b}cold 1 b 20", "INCR b", "GET b")
+		f.wantWaiting(t, 0, 0)
+		c.connect(node).send("INCR b").want(":1")
+		if took := time.Since(began); took > 0 {
+			t.Errorf("another client's write took %v", took)
+		}
+		slow.want("+OK", ":11", "+OK", ":21", "$2 21")
+		if took := time.Since(began); took != 200*diskDelay {
+			t.Errorf("the writes took %v", took)
+		}
+	})
+}
+
+func TestAWriteWhoseDiskHangsHasNoEffect(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		c.chains[0].evicted.Store("cold", 10*time.Second)
+		client := c.connect(node).send("INCR {b}cold").want("-TRYAGAIN...")
+		time.Sleep(time.Minute)
+		client.send("GET {b}cold").want("$-1")
+	})
+}

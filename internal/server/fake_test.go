@@ -167,6 +167,7 @@ type fakeChain struct {
 	damaged     *atomic.Bool // shared with the copies that State makes
 	moving      atomic.Bool  // requests may wait for as long as it is held
 	diskDelay   atomic.Int64 // for each read; if it is set, nothing is in memory
+	evicted     sync.Map     // the keys that end in these words are not in memory, and take so long to read
 	headLostAt  atomic.Pointer[time.Time]
 
 	stateMu   sync.RWMutex
@@ -309,7 +310,7 @@ func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
 	}
 	r.stateMu.RLock()
 	if len(keys) == 0 {
-		return (*fakeReading)(r.fakeChain)
+		return &evictions{fakeReading: (*fakeReading)(r.fakeChain)}
 	}
 	defer r.stateMu.RUnlock()
 	var copied kv.Batch
@@ -330,7 +331,31 @@ func (r *fakeReplica) Peek(...[]byte) backend.Peek {
 		return miss{kv.NewMemory()}
 	}
 	r.stateMu.RLock()
-	return (*fakeReading)(r.fakeChain)
+	return &evictions{fakeReading: (*fakeReading)(r.fakeChain), peeking: true}
+}
+
+// evictions is a reading that misses the keys in fakeChain.evicted, or else waits for them.
+type evictions struct {
+	*fakeReading
+	peeking, missed bool
+}
+
+func (e *evictions) Missed() bool                             { return e.missed }
+func (e *evictions) FirstByte(key, field []byte) (byte, bool) { return kv.First(e.Get(key, field)) }
+
+func (e *evictions) Get(key, field []byte) ([]byte, bool) {
+	for name, delay := range e.evicted.Range {
+		if !bytes.HasSuffix(key, []byte(name.(string))) {
+			continue
+		}
+		if e.missed = e.peeking; !e.peeking {
+			e.stateMu.RUnlock()
+			time.Sleep(delay.(time.Duration))
+			e.stateMu.RLock()
+			e.evicted.Delete(name)
+		}
+	}
+	return e.fakeReading.Get(key, field)
 }
 
 type miss struct{ kv.Reader }

@@ -210,6 +210,9 @@ func (r *Reading) fix(s *source) {
 			return
 		}
 	}
+	if r.peeking { // It never reads the tables.
+		return
+	}
 	if len(r.tables) == 0 || r.epoch != c.epoch {
 		r.tables, r.epoch = append(r.tables, c.store.engine.Read(c.id)), c.epoch
 	}

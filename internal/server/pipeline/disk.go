@@ -4,6 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 )
 
@@ -14,7 +17,7 @@ const (
 	pieceMakers = 4
 )
 
-// DiskReaders run the reads that memory cannot serve, and make large replies, whole or in pieces.
+// DiskReaders run the reads that memory cannot serve, fetch the keys of writes, and make large replies, whole or in pieces.
 // So the event loop never waits for the disk, and a pipeline's misses overlap.
 type DiskReaders struct {
 	// A read that its client is waiting for does not queue behind those of deep pipelines.
@@ -43,7 +46,11 @@ func newDiskReaders(node *backend.Node) *DiskReaders {
 	for range diskReaders {
 		d.running.Go(func() {
 			for c := d.next(); c != nil; c = d.next() {
-				c.readDisk()
+				if c.reading {
+					c.readDisk()
+				} else {
+					c.fetch()
+				}
 				d.movedAt.Store(int64(node.Uptime()))
 				c.Done(nil)
 			}
@@ -68,15 +75,56 @@ func (d *DiskReaders) next() (c *call) {
 func (p *Pipeline) readAtDisk(c *call) {
 	c.atDisk = true
 	p.start(c)
-	if c.step == readDisk {
+	if c.reading && c.step == readDisk {
 		p.conn.Counters.FromDisk.Add(1)
 	}
 	switch d := p.shared.Disk; {
-	case c.step != readDisk:
+	case c.reading && c.step != readDisk:
 		d.pieces <- c
-	case c == p.first:
+	case c == p.first, c.write && c.room >= resp.Small: // That much room shows a write to be first at its own node.
 		d.awaited <- c
 	default:
 		d.ahead <- c
 	}
+}
+
+// sendToHead gives a call to the local head, by way of a disk reader if its keys are not in memory.
+// The head runs one write at a time, under its lock, so a wait for the disk there would be everyone's.
+func (p *Pipeline) sendToHead(c *call) {
+	if c.missesCache() {
+		p.readAtDisk(c)
+	}
+	if l := c.lane; c.atDisk || len(l.unsent) > 0 {
+		l.unsent = append(l.unsent, c)
+	} else {
+		c.replica.Write(c)
+	}
+}
+
+func (l *lane) sendFetched() {
+	for len(l.unsent) > 0 && !l.unsent[0].atDisk {
+		c := l.unsent[0]
+		l.unsent = l.unsent[1:]
+		c.replica.Write(c)
+	}
+}
+
+func (c *call) missesCache() bool {
+	state := c.replica.Peek()
+	defer state.Close()
+	for _, key := range c.Keys() {
+		if state.FirstByte(key, nil); state.Missed() {
+			return true
+		}
+	}
+	return false
+}
+
+// fetch is a dry run, which brings into memory whatever the call will read at the head.
+// A call that is over the budget needs none, since the head runs it outside its lock.
+func (c *call) fetch() {
+	state, budget := c.replica.State(), chain.EventBudget
+	defer state.Close()
+	c.request.Execute(state, kv.Turn{Time: c.replica.ChainTime(), Budget: &budget, Watches: new(kv.Watches)}, c.protocol, c.reply[:0])
+	_ = state.Err() // The head will meet any damage too, and say so.
 }

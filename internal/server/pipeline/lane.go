@@ -25,6 +25,7 @@ import (
 //   - Any other local read is admitted at once, but runs only when it is first. It is
 //     held behind one that followed a write, which may show what the state does not yet.
 //   - A write is held while such reads have yet to run.
+//   - A call for the local head waits until its keys are in memory, and so do those behind it (disk.go).
 //   - A call whose reply outgrows its room at the head has no effect, and nor have those behind it. They all start again.
 //   - A call that is turned away starts again, with all that are behind it,
 //     unless one of those is a write that may have taken effect.
@@ -45,6 +46,7 @@ type lane struct {
 	writes    int           // commands that may change something
 	inFlight  int           // not reported on yet
 	applied   int           // writes that have reported a possible effect
+	unsent    []*call       // for the local head, once the first of them is back from the disk
 
 	detour
 	// troubledSince is when the first attempt began that has failed, if none has succeeded since. Otherwise it is never.
@@ -122,6 +124,7 @@ func (l *lane) setStage(c *call, stage stage) {
 // advance does all that the lane can do without waiting. An empty lane is freed.
 func (p *Pipeline) advance(l *lane) {
 	for p.unblock(l); l.first != nil; p.unblock(l) {
+		l.sendFetched()
 		if !p.settleFirst(l) && !p.startHeld(l) {
 			if deadline := p.deadline(l.first); p.now < deadline && deadline < never {
 				p.wakeBy(deadline)
@@ -147,7 +150,7 @@ func (p *Pipeline) settleFirst(l *lane) bool {
 		return false
 	case c.stage == held:
 		p.finish(c, backend.ErrNotPlaced)
-	case c.write:
+	case c.write && !c.atDisk:
 		p.finish(c, chain.ErrInDoubt)
 	default:
 		p.finish(c, backend.ErrReadLate)
@@ -207,6 +210,9 @@ func (p *Pipeline) finish(c *call, err error) {
 	}
 	if !c.reading { // The reads behind it must see what it did or saw, which may be newer than their arrival.
 		p.readsArrived = chain.JustNow
+	}
+	if len(l.unsent) > 0 && l.unsent[0] == c {
+		l.unsent = l.unsent[1:]
 	}
 	l.count(c, -1)
 	if l.first, c.lane = c.nextInLane, nil; l.held == c {
@@ -305,7 +311,7 @@ func (p *Pipeline) handOver(c *call, link *forward.Link) {
 	case c.reading:
 		p.admit(c)
 	default:
-		c.replica.Write(c)
+		p.sendToHead(c)
 	}
 }
 

@@ -239,16 +239,20 @@ func (p *Pipeline) Advance() {
 }
 
 func (p *Pipeline) takeReport(c *call) {
+	fetched := c.atDisk && !c.reading
 	c.atDisk = false
 	if c.lane == nil { // It came too late.
 		c.endLarge()
+		return
+	}
+	p.markDue(c.lane)
+	if fetched { // The head has yet to run it.
 		return
 	}
 	if c.room <= resp.Small {
 		c.resize(len(c.reply))
 	}
 	c.lane.setStage(c, reported)
-	p.markDue(c.lane)
 }
 
 func (p *Pipeline) markDue(l *lane) {
