@@ -39,6 +39,7 @@ def summary(name, cluster, result):
           f"device {(last.write_bytes - first.write_bytes) / 1e6:.0f} MB written and {(last.read_bytes - first.read_bytes) / 1e6:.0f} MB read,",
           f"generator's lag p99 {result['generator']['lag']['p99_ms']:.2f} ms,",
           "ledger", verdict(result["ledger"]))
+    disk(cluster, result)
     if job := result.get("job"):
         print(f"  {result['config']['job']}, apart from the above: {job['turns']} turns in {job['seconds']:.1f} s,",
               f"reads {latency(job['reads'])}, writes {latency(job['writes'])}, errors {job['errors']}")
@@ -48,15 +49,33 @@ def summary(name, cluster, result):
         print(f"  {step['rate']:.0f}/s: p99 of {step['read_p99_ms']:.2f} and {step['write_p99_ms']:.2f} ms")
 
 
+def slowest_syncs(cluster, result):
+    """Returns the slowest bare fdatasync of each second of the run, in ms."""
+    start, slowest = started(result), [0] * len(result["timeline"])
+    for ended, took in cluster.syncs:
+        for second in range(max(int(ended - took - start), 0), min(int(ended - start) + 1, len(slowest))):
+            slowest[second] = max(slowest[second], 1000 * took)
+    return slowest
+
+
+def disk(cluster, result):
+    """Says how many of the seconds with slow writes also saw the disk itself stall."""
+    slow = [sync for second, sync in zip(result["timeline"], slowest_syncs(cluster, result)) if second["writes"]["p99_ms"] > 25]
+    if slow:
+        print(f"  writes had a p99 over 25 ms in {len(slow)} of {len(result['timeline'])} seconds; in {sum(sync > 10 for sync in slow)} of those,",
+              f"a bare fdatasync took over 10 ms, and at most {max(slow):.0f}")
+
+
 def answered(second):
     return sum(second[kind]["count"] - second[kind]["failed"] for kind in ("reads", "writes"))
 
 
-def timeline(result):
+def timeline(cluster, result):
     seconds = result["timeline"]
     print("  thousands of operations, by second:", *(round(answered(second) / 1000) for second in seconds))
     for kind in ("read", "write"):
         print(f"  {kind} p99 in ms, by second:", *(f"{second[kind + 's']['p99_ms']:.1f}" for second in seconds))
+    print("  slowest bare fdatasync in ms, by second:", *map(round, slowest_syncs(cluster, result)))
 
 
 def recovery(result, since, rate):

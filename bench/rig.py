@@ -120,6 +120,7 @@ class Cluster:
         self.root = Path(tempfile.mkdtemp(prefix="picket-measure-"))
         self.dir = self.root / "cluster"
         self.children, self.processes, self.nodes, self.samples, self.results = [], [], [], [], []
+        self.syncs = []  # when each bare fdatasync ended, and how long it took
         self.ended = threading.Event()
 
     def __enter__(self):
@@ -175,6 +176,7 @@ class Cluster:
         self.nodes = [process for process in self.processes if process.role == "node"]
         moved = {}  # by process ID, so that a node which was killed keeps its share
         self.every(0.2, lambda: self.sample(moved))
+        self.every(0.02, self.time_sync)
 
     def delay_peers(self, round_trip, nodes):
         """Has the firewall send all connections to the nodes' peer ports through a relay. Clients use other ports."""
@@ -206,6 +208,17 @@ class Cluster:
             sum(io["write_bytes"] - io["cancelled_write_bytes"] for io in moved.values()),
             device_reads(self.root),
             max(node.proc("status").get("VmRSS", 0) for node in self.nodes) * 1024))
+
+    def time_sync(self):
+        """Overwrites one page beside the nodes' files and syncs it. No write of theirs can be quicker."""
+        file = os.open(self.root / "probe", os.O_WRONLY | os.O_CREAT)
+        try:
+            began = time.time()
+            os.write(file, bytes(4096))
+            os.fdatasync(file)
+            self.syncs.append((time.time(), time.time() - began))
+        finally:
+            os.close(file)
 
     def view_changes(self):
         """Counts the times that the managers have issued views since the cluster was ready."""
