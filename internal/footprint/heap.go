@@ -12,6 +12,8 @@ import (
 // there is live, and the collector would run many times a second if it let the heap merely double.
 func LimitHeap(bytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
+		// Go fills its heap from the bottom. The top stays in small pages, so that it can be given back one by one.
+		preferHugePages(bytes / 2)
 		debug.SetMemoryLimit(bytes)
 	}
 	if os.Getenv("GOGC") == "" {
