@@ -1,9 +1,16 @@
 package blob
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
 
-// readCached fills dst if the page cache has all of it.
+	"golang.org/x/sys/unix"
+)
+
+// readCached fills dst, which is not empty, if the page cache has all of it. The call cannot
+// block, so it is made without telling Go's scheduler, which would wake its monitor thread.
 func readCached(fd uintptr, dst []byte, offset int64) bool {
-	n, _ := unix.Preadv2(int(fd), [][]byte{dst}, offset, unix.RWF_NOWAIT)
-	return n == len(dst)
+	into := unix.Iovec{Base: &dst[0]}
+	into.SetLen(len(dst))
+	n, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	return int(n) == len(dst)
 }
