@@ -5,7 +5,7 @@
 // the leader, polls all the sockets and runs a Task for each that has work:
 //
 //   - When there is more work than the leader can do, helpers take tasks from the same
-//     queue, up to one worker for each core. They end as soon as it is empty.
+//     queue, up to one worker for each core. They stop as soon as it is empty.
 //   - When many connections each send a little, the leader polls at intervals, so that one
 //     wake-up serves several of them (coalesce.go).
 //   - A task that has to wait, or to do something slow, first detaches from the loop. It keeps
@@ -43,6 +43,8 @@ type Loop struct {
 	running   []*Task // those that have not detached
 	cores     int     // GOMAXPROCS, when help was last wanted
 	helpers   int
+	resting   int // former helpers, which wait for wanted. A new goroutine would have to grow its stack again.
+	wanted    sync.Cond
 	asleep    bool    // the leader waits for input, and must be interrupted for anything else
 	poller    *poller // nil until a connection needs one
 	coalescer coalescer
@@ -66,6 +68,7 @@ const (
 // New starts a loop.
 func New() *Loop {
 	l := &Loop{epoch: time.Now(), bell: wait.NewSignal(), cores: runtime.GOMAXPROCS(0)}
+	l.wanted.L = &l.mu
 	go l.lead()
 	return l
 }
@@ -75,6 +78,7 @@ func (l *Loop) Close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closed = true
+	l.wanted.Broadcast()
 	l.interrupt()
 }
 
@@ -101,12 +105,25 @@ func (l *Loop) help() {
 		switch l.work(helper) {
 		case left:
 			return
+		case usedSlice:
+			l.unlocked(runtime.Gosched)
 		case ranDry:
-			l.helpers--
-			return
+			if l.helpers--; l.closed {
+				return
+			}
+			l.resting++
+			l.wanted.Wait()
 		}
-		l.unlocked(runtime.Gosched)
 	}
+}
+
+func (l *Loop) addHelper() {
+	if l.helpers++; l.resting == 0 {
+		go l.help()
+		return
+	}
+	l.resting--
+	l.wanted.Signal()
 }
 
 func (l *Loop) unlocked(do func()) {
@@ -214,8 +231,7 @@ func (l *Loop) take(as role) *Task {
 	}
 	if !l.ready.empty() && l.now-l.busySince >= helpAfter {
 		if l.busySince, l.cores = l.now, runtime.GOMAXPROCS(0); 1+l.helpers < l.cores {
-			l.helpers++
-			go l.help()
+			l.addHelper()
 		}
 	}
 	return t
