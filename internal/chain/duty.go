@@ -13,7 +13,7 @@ import (
 // state, and may keep in memory only what saves it from looking. Its methods are called from
 // inside the Replica, so they must not block or call back.
 type Duty interface {
-	// Due reports whether there may be work. It is asked at every event, so it must be quick.
+	// Due reports whether there may be work. It is asked at every tick, write and applied entry, so it must be quick.
 	Due(kv.Turn) bool
 	// Execute returns the next entry's effects, if any, from the newest state, committed or not.
 	// It does no more than the turn's budget allows, and is not called again until that entry is applied.
@@ -43,9 +43,10 @@ func (r *Replica) mayDoDuties() bool { return r.clock.agreed && !r.sealed }
 
 // doDuties gives each duty one entry at a time, so that clients' writes never queue behind much of its work.
 func (r *Replica) doDuties() {
-	if !r.mayDoDuties() {
+	if !r.dutiesDue && len(r.held) == 0 || !r.mayDoDuties() {
 		return
 	}
+	r.dutiesDue = false
 	for i := range r.duties {
 		d, turn := &r.duties[i], r.turn()
 		if r.awaitsHuge() || d.last > r.log.applied.Seq || !d.Due(turn) || r.host.Overloaded() {

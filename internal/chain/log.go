@@ -130,7 +130,7 @@ func (r *Replica) Applied(now Time, seq view.Seq) {
 	if r.sealed {
 		r.reviewSeal()
 	}
-	r.readsMayMove = true
+	r.readsMayMove, r.dutiesDue = true, true
 	r.advance()
 }
 

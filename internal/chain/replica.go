@@ -125,6 +125,8 @@ type Replica struct {
 	// sealUnknown says that the replica is sealed because damage hides whether it should be (D1).
 	sealUnknown bool
 
+	// dutiesDue is set by a tick and by an applied entry. Other events are many, and would find no more work.
+	dutiesDue bool
 	newDuties func() []Duty
 	duties    []duty // none unless it is the head
 
@@ -180,7 +182,7 @@ func (r *Replica) Tick(now Time) (next Time) {
 		r.period = period
 		r.beat()
 	}
-	r.fetchDue = true
+	r.fetchDue, r.dutiesDue = true, true
 	r.advance()
 	r.releaseReads()
 	r.expireWrites()

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"slices"
+	"unique"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -141,6 +142,7 @@ func (r *Replica) meetMates() {
 			next = *known
 		}
 		next.Member = member
+		next.Node = unique.Make(next.Node).Value() // Every message reads it. One copy for all chains stays in the processor's cache.
 		mates = append(mates, next)
 	}
 	r.mates = mates
