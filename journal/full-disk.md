@@ -41,6 +41,15 @@ A TXN whose REQUIRE fails is refused too, since storing that outcome adds data. 
 **The first version failed that test.** Its reserve counted the tables as of a second before, and not the changes in memory. It took 74 MB of small keys, refused more, and then filled the disk by flushing them.
 Small keys fill only a third of so small a disk, since compacting may need their size again. That part of the reserve stops at 1 GiB.
 
+## The reserve was too large on a small disk
+
+On disks of 8 GiB, nodes refused writes with about 4.9 GB in use. Two things were wrong with the sum (reasoned from the code; a test covers each).
+
+- It kept 2 GiB for the log and the feed to fill, but on such a disk they take half a GiB each. That part now follows their size.
+- A compaction was counted twice: as the GiB that is kept for it, and again as the files that it had written into that GiB. So a node refused writes up to a GiB early, for as long as a large compaction ran.
+
+Such a disk now keeps about 2.1 GiB at rest, and 1.1 at the height of a compaction. Disks of 16 GiB or more gain only from the second change.
+
 ## Left open
 
 - The simulator has no full disks. One story and the test above cover W8.

@@ -36,12 +36,21 @@ func (o Options) measureSpace() Space {
 		return unknownSpace
 	}
 	size := int64(usage.TotalBytes)
-	// This much is for the log to grow, a sweep's moves, and the writes on their way. It is at least twice the log.
-	return Space{Size: size, Free: int64(usage.AvailBytes), Reserve: max(min(size/4, 2<<30), size/100)}
+	// Deletes may yet fill both the log and the feed. On a tiny disk the writes on their
+	// way need more than that, and on a huge one a sweep's moves do.
+	reserve := max(2*usualLogBytes(size), min(size/4, maxArrivingBytes), size/100)
+	return Space{Size: size, Free: int64(usage.AvailBytes), Reserve: reserve}
 }
 
-// maxCompactionBytes is about the most that compactions write before they remove anything.
-const maxCompactionBytes = 1 << 30
+// usualLogBytes is the size of the log, and of the feed, on a disk of this size.
+func usualLogBytes(diskBytes int64) int64 { return min(1<<30, diskBytes/16) }
+
+const (
+	// maxArrivingBytes is ample for what heads have taken by the time they hear that a disk is nearly full.
+	maxArrivingBytes = 512 << 20
+	// maxCompactionBytes is about the most that compactions write before they remove anything.
+	maxCompactionBytes = 1 << 30
+)
 
 // space is the store's latest knowledge of its room.
 type space struct {
@@ -75,9 +84,10 @@ func (s *Store) lookAtSpace() Space {
 	s.space.logged.Store(0)
 	now := s.opts.measureSpace()
 	// What is still in memory has to be written, and then all of it may be compacted at once.
+	// What compactions have written so far has come out of their share.
 	tables, unflushed := s.engine.Usage()
 	unflushed += s.writeBacks.bytes.Load()
-	now.Reserve += unflushed + min(tables+unflushed, maxCompactionBytes)
+	now.Reserve += unflushed + max(min(tables+unflushed, maxCompactionBytes)-s.engine.Compacted(), 0)
 	s.space.last = now
 	switch full := s.NearlyFull(); {
 	case !full && now.Free < now.Reserve:

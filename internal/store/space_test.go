@@ -203,3 +203,53 @@ func TestAReplayWritesLargeValuesAsItGoes(t *testing.T) {
 		t.Errorf("%d reads of %d came before the first write", readsBeforeWrite.Load(), reads.Load())
 	}
 }
+
+func TestTheReserveFollowsTheSizeOfTheDisk(t *testing.T) {
+	t.Parallel()
+	for size, want := range map[int64]int64{128 << 20: 32 << 20, 3 << 30: 512 << 20, 8 << 30: 1 << 30, 16 << 30: 2 << 30, 100 << 30: 2 << 30, 1000 << 30: 10 << 30} {
+		if got := (Options{FS: emptyDisk{size: size}}).measureSpace().Reserve; got != want {
+			t.Errorf("a disk of %d MiB keeps %d MiB, want %d", size>>20, got>>20, want>>20)
+		}
+	}
+}
+
+type emptyDisk struct {
+	vfs.FS
+	size int64
+}
+
+func (fs emptyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: uint64(fs.size), AvailBytes: uint64(fs.size)}, nil
+}
+
+func TestACompactionDoesNotCountAgainstTheReserveTwice(t *testing.T) {
+	t.Parallel()
+	var armed atomic.Bool
+	written, resume := make(chan struct{}), make(chan struct{})
+	s := open(t, testOptions(newToldFS(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".sst") && armed.Swap(false) {
+			close(written)
+			<-resume
+		}
+		return nil
+	})), toldSize)))
+	defer s.Close()
+	s.stopUpkeep()
+	s.smallKeys(1, 50)
+	must(t, s.flush())
+	s.commit(1, entry(51, put("d25", "new", nil)))
+	must(t, s.flush())
+	s.engine.Measure()
+	before := s.lookAtSpace().Reserve
+
+	armed.Store(true)
+	var compaction sync.WaitGroup
+	compaction.Go(func() { s.engine.Compact(t.Context()) })
+	<-written
+	s.engine.Measure()
+	if during := s.lookAtSpace().Reserve; during >= before {
+		t.Errorf("the reserve was %d bytes, and is %d now that a compaction has taken some of it", before, during)
+	}
+	close(resume)
+	compaction.Wait()
+}

@@ -162,7 +162,7 @@ func (s *Store) open() (err error) {
 	if s.opts.Feed.Bytes == 0 {
 		s.opts.missedBytes = min(maxMissedBytes, size/8)
 	}
-	usual := min(1<<30, size/16)
+	usual := usualLogBytes(size)
 	s.opts.LogBytes, s.opts.Feed.Bytes = cmp.Or(s.opts.LogBytes, usual), cmp.Or(s.opts.Feed.Bytes, usual)
 	o := s.opts
 	if s.identity, err = loadIdentity(o); err != nil {

@@ -26,7 +26,7 @@ func (e *Engine) FlushAtPace(ctx context.Context) bool {
 }
 
 // usage is kept up to date between two calls of Measure, since a small disk can fill meanwhile.
-type usage struct{ tables, unflushed atomic.Int64 }
+type usage struct{ tables, unflushed, compacted atomic.Int64 }
 
 func (u *usage) noteFlush(info pebble.FlushInfo) {
 	for _, table := range info.Output {
@@ -41,8 +41,15 @@ func (e *Engine) Usage() (tables, unflushed int64) {
 	return e.usage.tables.Load(), e.usage.unflushed.Load()
 }
 
-// Measure brings Usage up to date with compactions.
-func (e *Engine) Measure() { e.usage.tables.Store(e.db.Metrics().Total().TablesSize) }
+// Compacted returns how many bytes the compactions under way have written. Usage leaves those out.
+func (e *Engine) Compacted() int64 { return e.usage.compacted.Load() }
+
+// Measure brings Usage and Compacted up to date with compactions.
+func (e *Engine) Measure() {
+	metrics := e.db.Metrics()
+	e.usage.tables.Store(metrics.Total().TablesSize)
+	e.usage.compacted.Store(metrics.Compact.InProgressBytes)
+}
 
 // compactStepBytes bounds the room that Compact takes before it frees any.
 const compactStepBytes = 256 << 20
