@@ -32,7 +32,21 @@ A hold needs no name, and its timer need not be right. The second round asks whe
 | Starting a lost chain | A sealed, all but empty disk on one member, from which C3 recovers | A new command for the manager needs its own rules for fencing, and for an old disk that returns. C3 and C5 have those |
 | UUIDv7s spent after a lost chain's last cut | The horizon is raised to the present | Keeping the backup's gives known IDs their first reply, but applies the unknown ones again |
 
-What no archive can do: a lost chain's other IDs and its erasures after the last cut were on those disks alone. Only acknowledging after the archive has them would mend that.
+## A lost chain's last moments, and a large player (reasoned)
+
+At first a lost chain went back to the last cut. That freed 30 s of store receipts' IDs and revived 30 s of erasures, or hours' worth if another chain's outage had stopped the cuts.
+A transfer that was pending at the cut could also stay so for ever, once its other chain had forgotten the outcome.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Narrowing the window | One file a second for all chains, deleted after the next cut | A cut each second is 400 files a second, 35 million a day, all of which a restore must list. Acknowledging only after the archive has a write would close the window, but puts S3 in every purchase |
+| What those files hold | Every change | Only IDs and erasures would be smaller. But an ID that is spent without its write turns a retry into a lost purchase |
+| Joining them to a cut | They may overlap it, since an effect says what a field ends up as | Starting afresh at each cut leaves a gap for as long as that cut takes to store |
+| A forgotten outcome | The command looks for it, and settles while the chain is sealed | Letting the courier settle on "forgotten" is less code, but weakens T4 for every cluster, and cannot read the archive |
+| One that is known nowhere | Pay nothing, and list it | A refund or a payout could each make goods exist twice |
+| A player over 8 MiB | Seal the chain, as for any restore | Several entries in an open chain show half a player, and overwrite writes that come between. A lock on one tag would tax every request |
+
+What no archive can do: the last second was on those disks alone. The command prints where its knowledge ends, and `--erase` lets the back end's own records fill in before a client looks.
 
 ## Measured
 

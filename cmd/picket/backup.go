@@ -71,7 +71,8 @@ func (c *backupCommand) Run(ctx context.Context) error {
 
 type archiveCommand struct {
 	copyFlags
-	Every time.Duration `default:"30s" help:"The time between cuts, which are the instants that can be restored."`
+	Every       time.Duration `default:"30s" help:"The time between cuts, which are the instants that can be restored."`
+	RecentEvery time.Duration `default:"1s" help:"How often to store the changes since the last cut. That much of a chain goes with it, if it loses every disk. 0 for never."`
 }
 
 func (c *archiveCommand) Help() string {
@@ -81,7 +82,7 @@ func (c *archiveCommand) Help() string {
 func (c *archiveCommand) Run(ctx context.Context) error {
 	_, err := c.run(func(o backup.Options) (*backup.Manifest, error) {
 		return nil, backup.Archive(ctx, o, c.Location, backup.Archiving{
-			Every: c.Every,
+			Every: c.Every, RecentEvery: c.RecentEvery,
 			Began: func(m *backup.Manifest) { describeBackup("going on from", m) },
 			Added: func(cut backup.Cut) {
 				fmt.Printf("cut at %s: %.1f MB more\n", instant(cut.At), float64(cut.Stored())/1e6)

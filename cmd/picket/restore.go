@@ -19,6 +19,7 @@ type restoreCommand struct {
 	To       time.Time     `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
 	Tag      string        `xor:"part" placeholder:"{TAG}" help:"Put back only this hash tag's keys, in a running cluster."`
 	Chain    *view.ChainID `xor:"part" placeholder:"N" help:"Bring back only this chain, which has lost all its disks, in a running cluster."`
+	Erase    []string      `sep:"none" placeholder:"{TAG}" help:"With --chain, erase this hash tag before the chain opens, if it belongs there. Give it once for each tag."`
 	Check    bool          `help:"Only check that the backup is whole and sound, which needs no cluster. With --tag or --chain, only list the transfers that cross the cut."`
 	Identity string        `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted backup."`
 	Certs    string        `dev:"certs" placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
@@ -35,6 +36,8 @@ func (c *restoreCommand) Help() string {
 func (c *restoreCommand) Run(ctx context.Context) error {
 	part := c.Tag != "" || c.Chain != nil
 	switch {
+	case len(c.Erase) > 0 && c.Chain == nil:
+		return errors.New("--erase goes with --chain; otherwise use `picket tag erase`")
 	case c.Check && !part:
 		m, err := withBackup(c, func(o backup.Options) (*backup.Manifest, error) { return backup.Check(ctx, o, c.Location) })
 		if err != nil {
@@ -72,31 +75,37 @@ func withBackup[Result any](c *restoreCommand, run func(backup.Options) (Result,
 	})
 }
 
+const lostChain = `%s chain %d with every write that was acknowledged before %s, and with %d tags of --erase erased
+What it did from then until its loss may have been copied nowhere, and nothing can tell what that was:
+  Those writes are lost. Their UUIDv7s are refused, and their other request IDs are free. So it is safe to send those requests again.
+  Players who were erased in that time are back, unless --erase names them. Erase them again.
+Start a new archive once the chain is back.
+`
+
 func (c *restoreCommand) restorePart(ctx context.Context) error {
 	m, err := withBackup(c, func(o backup.Options) (*backup.Mended, error) {
 		if c.Chain != nil {
-			return backup.RestoreChain(ctx, o, c.Location, *c.Chain)
+			return backup.RestoreChain(ctx, o, c.Location, *c.Chain, c.Erase)
 		}
 		return backup.RestoreTag(ctx, o, c.Location, c.Tag)
 	})
 	if err != nil {
 		return err
 	}
-	did, at := "restored", m.CutAt
+	did := "restored"
 	if c.Check {
 		did = "would restore"
 	}
-	if at.IsZero() {
-		at = m.Began
-	}
 	if c.Chain != nil {
-		fmt.Printf("%s chain %d as of %s. Its later writes are lost, erasures included; start a new archive now\n", did, *c.Chain, instant(at))
+		fmt.Printf(lostChain, did, *c.Chain, instant(m.AsOf), len(m.Erased))
 	} else {
-		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(at))
+		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
 	}
 	fmt.Printf("%d transfers cross the cut. Of each, one half is undone and the other stands (docs/backup.md)\n", len(m.Crossings))
 	for _, t := range m.Crossings {
-		if t.Undone == "payout" || t.Undone == "refund" {
+		if t.Undone == "outcome" {
+			fmt.Printf("  %q: its outcome is lost, so its home has given and is neither paid nor refunded; its steps are %s\n", t.ID, t.Steps)
+		} else if t.Undone == "payout" || t.Undone == "refund" {
 			fmt.Printf("  %q: only its %s is undone, as it was pending; its steps are %s\n", t.ID, t.Undone, t.Steps)
 		} else if t.Steps != "" {
 			fmt.Printf("  %q: its %s half is undone; its steps are %s\n", t.ID, t.Undone, t.Steps)

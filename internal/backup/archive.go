@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"gocloud.dev/blob"
@@ -86,6 +87,8 @@ func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 // Archiving says how often to cut, and whom to tell.
 type Archiving struct {
 	Every time.Duration
+	// RecentEvery is how often the changes since the last cut are stored (B5); 0 for never.
+	RecentEvery time.Duration
 	// Began gets the backup, as far as it has been archived.
 	Began  func(*Manifest)
 	Added  func(Cut)
@@ -134,6 +137,16 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	for id, files := range m.Chains {
 		r.add(view.ChainID(id), &ChainFiles{File: File{Position: files.end()}})
 	}
+	if r.tailer, err = newTailer(ctx, c, s, r.ends()); err != nil {
+		return err
+	}
+	if a.RecentEvery > 0 {
+		tailing, stop := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer stop()
+		running.Go(func() { r.tailer.run(tailing, a.RecentEvery) })
+	}
 	for next := time.Now(); wait.Sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(a.Every)
 		switch err := r.addCut(ctx); {
@@ -155,6 +168,18 @@ type archiver struct {
 	cuts int
 	// unwritten is a cut whose changes are stored, while it may or may not be.
 	unwritten *Cut
+
+	tailer *tailer
+	// covered is the newest of its rounds that was stored before the cut began.
+	covered int64
+}
+
+func (r *archiver) ends() []view.Position {
+	ends := make([]view.Position, len(r.chains))
+	for id, files := range r.chains {
+		ends[id] = files.end()
+	}
+	return ends
 }
 
 // attemptsPerCut is small, since each holds writes for a moment, and another cut is soon due anyway.
@@ -164,6 +189,7 @@ func (r *archiver) addCut(ctx context.Context) error {
 	if r.unwritten != nil {
 		return r.write(ctx)
 	}
+	r.covered = r.tailer.written.Load()
 	cut := Cut{Changes: map[view.ChainID][]File{}}
 	err := r.persist(ctx, func(attempt int) (err error) {
 		if cut.At, err = r.advanceToCut(ctx); err != nil && attempt+1 == attemptsPerCut {
@@ -196,6 +222,7 @@ func (r *archiver) write(ctx context.Context) error {
 		}
 	}
 	r.cuts, r.unwritten = r.cuts+1, nil
+	r.tailer.forget(ctx, r.ends(), r.covered)
 	r.Added(cut)
 	return nil
 }

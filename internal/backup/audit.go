@@ -13,6 +13,8 @@ var audited = map[action]string{
 	actHold:       "cut",
 	actSeed:       "restore-chain",
 	actRestoreTag: "restore-tag",
+	actSealTag:    "restore-tag",
+	actErase:      "erase",
 	actSeal:       "restore",
 	actDigest:     "verify",
 	actPurge:      "purge",

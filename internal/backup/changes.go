@@ -30,22 +30,25 @@ func (c *cluster) readChanges(ctx context.Context, id view.ChainID, from, to vie
 		return nil
 	}
 	return c.retry(ctx, id, func(members []string, attempt int) error {
-		err := c.talk(ctx, members[(int(id)+attempt)%len(members)], func(l link) error {
-			answer, err := l.call(request{Action: actChanges, Chain: id, From: from, To: to}, nil)
-			if err != nil || answer.Seq == from.Seq {
-				return err
-			}
-			entries, err := snapshot.NewReader(bufio.NewReader(l.stream()), id)
-			if err != nil {
-				return err
-			}
-			return use(entries)
-		})
+		err := c.talk(ctx, members[(int(id)+attempt)%len(members)], func(l link) error { return l.changes(id, from, to, use) })
 		if errors.Is(err, errFellOff) && attempt+1 >= len(members) {
 			return fmt.Errorf("%w; %w", err, errGaveUp)
 		}
 		return err
 	})
+}
+
+// changes makes one request for them.
+func (l link) changes(id view.ChainID, from, to view.Position, use func(*snapshot.Reader) error) error {
+	answer, err := l.call(request{Action: actChanges, Chain: id, From: from, To: to}, nil)
+	if err != nil || answer.Seq == from.Seq {
+		return err
+	}
+	entries, err := snapshot.NewReader(bufio.NewReader(l.stream()), id)
+	if err != nil {
+		return err
+	}
+	return use(entries)
 }
 
 // sendChanges answers actChanges.

@@ -210,6 +210,17 @@ func (c *cluster) ask(ctx context.Context, node string, r request) (answer reply
 	return answer, err
 }
 
+// askHead asks until the chain's head answers.
+func (c *cluster) askHead(ctx context.Context, r request, rows []byte) (answer reply, err error) {
+	err = c.retry(ctx, r.Chain, func(members []string, _ int) error {
+		return c.talk(ctx, members[0], func(l link) error {
+			answer, err = l.call(r, rows)
+			return err
+		})
+	})
+	return answer, err
+}
+
 func (l link) call(r request, rows []byte) (reply, error) {
 	r.Size = uint32(len(rows))
 	l.SetWriteDeadline(time.Now().Add(nodeSilence))

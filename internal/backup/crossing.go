@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
@@ -14,6 +15,7 @@ import (
 type Crossing struct {
 	ID string
 	// Undone is the "home" or the "away" half. Of a transfer that was pending at the cut, it is only the home's "payout" or "refund".
+	// It is the "outcome" if nobody knows that any more. The home has then given, and been neither paid nor refunded.
 	Undone string
 	// Steps are the transfer's, if its home is still known. Otherwise Keys are those that its away half changed.
 	Steps string
@@ -23,7 +25,10 @@ type Crossing struct {
 // Mended is the outcome of restoring one chain or one tag into a running cluster.
 type Mended struct {
 	*Manifest
-	Keys      int // that the tag has now
+	// AsOf is the time up to which it has been restored.
+	AsOf      time.Time
+	Keys      int      // that the tag has now
+	Erased    []string // the keys whose tags were erased before the chain opened
 	Crossings []Crossing
 	// Unlisted says why there may be more of those. It is nil unless [Options.Partial] is set.
 	Unlisted error

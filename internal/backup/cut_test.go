@@ -43,6 +43,10 @@ type archive struct {
 }
 
 func (s *shop) startArchive(options backup.Options, location string) *archive {
+	return s.startArchiveEvery(50*time.Millisecond, options, location)
+}
+
+func (s *shop) startArchiveEvery(every time.Duration, options backup.Options, location string) *archive {
 	ctx, cancel := context.WithCancel(clustertest.Context(s.t))
 	var running sync.WaitGroup
 	a := &archive{t: s.t, stop: func() { cancel(); running.Wait() }}
@@ -53,7 +57,7 @@ func (s *shop) startArchive(options backup.Options, location string) *archive {
 		a.cuts = append(a.cuts, at)
 	}
 	running.Go(func() {
-		err := backup.Archive(ctx, options, location, backup.Archiving{Every: 50 * time.Millisecond,
+		err := backup.Archive(ctx, options, location, backup.Archiving{Every: every, RecentEvery: 10 * time.Millisecond,
 			Began:  func(m *backup.Manifest) { add(m.CutAt) },
 			Added:  func(cut backup.Cut) { add(cut.At) },
 			Missed: func(err error) { s.t.Log("no cut:", err) },

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -21,4 +22,14 @@ func States(ctx context.Context, options Options, location string) (states []*kv
 		}
 	}
 	return states, nil
+}
+
+// RecentUntil returns the time up to which a lost chain would be restored.
+func RecentUntil(ctx context.Context, location string, id view.ChainID) (time.Time, error) {
+	s, err := openSource(ctx, Options{}, location)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer s.close()
+	return s.addRecent(ctx, id)
 }

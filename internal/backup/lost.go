@@ -15,11 +15,11 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// RestoreChain brings a chain that has lost every disk back to the backup's newest cut, while the others serve (B4).
-// With [Options.DryRun] it only says what that would undo.
-func RestoreChain(ctx context.Context, options Options, location string, id view.ChainID) (*Mended, error) {
+// RestoreChain brings a chain that has lost every disk back to the last entry that the archive has of it, while the others serve (B4).
+// Those of the keys in erase that belong to it have their tags erased before it opens. With [Options.DryRun] it only says what would be undone.
+func RestoreChain(ctx context.Context, options Options, location string, id view.ChainID, erase []string) (*Mended, error) {
 	if !options.To.IsZero() {
-		return nil, unchanged(errors.New("a lost chain goes to the newest cut, since an earlier one would free request IDs and revive erased players"))
+		return nil, unchanged(errors.New("a lost chain goes as far as the archive does, since an earlier cut would free request IDs and revive erased players"))
 	}
 	s, c, err := openBoth(ctx, options, location)
 	if err != nil {
@@ -32,21 +32,18 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 		return nil, unchanged(fmt.Errorf("the chains are numbered from 0 to %d", len(s.Chains)-1))
 	case s.Settings.Cluster != c.settings.Cluster:
 		return nil, unchanged(errOtherCluster)
-	case !c.isLost(id) && c.status.Load().Chains[id].Health != string(plan.Restoring):
+	case !c.isLost(id) && !c.isRestoring(id):
 		return nil, unchanged(fmt.Errorf("chain %d is not lost: `picket status` must say that its members' disks are all empty, or declared lost", id))
 	}
-	excerpt, err := s.excerpt(ctx, options, id, nil)
-	if err != nil {
-		return nil, unchanged(err)
+	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, outcomes: map[command.Serial][]byte{}, listed: map[transferName]bool{}}
+	for _, key := range erase {
+		if tag := view.TagOf([]byte(key)); tag == nil {
+			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
+		} else if command.SlotOfTag(tag).Chain(len(s.Chains)) == id {
+			l.Erased = append(l.Erased, key)
+		}
 	}
-	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, chain: id, excerpt: excerpt}
-	if s.CutAt.IsZero() {
-		err = l.tolerate(errors.New("the backup is not of one instant"), options)
-	}
-	if err == nil {
-		err = c.stage(ctx, "listing transfers", func(ctx context.Context, other view.ChainID) error { return l.survey(ctx, c, other) })
-	}
-	if err != nil {
+	if err := l.investigate(ctx); err != nil {
 		return nil, unchanged(err)
 	} else if options.DryRun {
 		return &l.Mended, nil
@@ -60,7 +57,7 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 		return nil
 	})
 	if err == nil {
-		err = c.fill(ctx, s, request{Chain: id, AfterLoss: true}, l.receipts, s.Chains[id].Size())
+		err = c.fill(ctx, s, request{Chain: id, AfterLoss: true}, l.finish, s.size(id))
 	}
 	if err != nil {
 		return nil, unfinished(err, "")
@@ -69,6 +66,10 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 }
 
 func (c *cluster) isLost(id view.ChainID) bool { return c.status.Load().Chains[id].Lost }
+
+func (c *cluster) isRestoring(id view.ChainID) bool {
+	return c.status.Load().Chains[id].Health == string(plan.Restoring)
+}
 
 // seed gives a node's empty replica a state that is sealed, and has nothing else. The manager then recovers
 // the chain from that as from any disk (C3). It is older than every real one, so it can never win against one.
@@ -84,77 +85,195 @@ func seed(replica Replica, r request) error {
 	return replica.Seed(&stream)
 }
 
-// loss finds, in the other chains' feeds, the transfers whose half was lost with a chain.
+// loss is what the archive and the other chains know of a lost one.
 type loss struct {
 	source  *source
+	cluster *cluster
 	chain   view.ChainID
-	excerpt *command.Excerpt // of the lost chain, at the cut
+	excerpt *command.Excerpt // of the lost chain, as it will be restored
 
 	mu sync.Mutex
 	Mended
-	receipts kv.Batch // of the transfers that began there after the cut
+	listed   map[transferName]bool
+	receipts kv.Batch // of the transfers that began there later
+	// outcomes are those of the transfers in its outbox that have been delivered. An empty one is known to nobody.
+	outcomes map[command.Serial][]byte
 }
 
-func (l *loss) survey(ctx context.Context, c *cluster, other view.ChainID) error {
-	if other == l.chain {
-		return nil
+type transferName struct {
+	home   view.ChainID
+	number command.Serial
+}
+
+func (l *loss) investigate(ctx context.Context) (err error) {
+	s, c := l.source, l.cluster
+	if l.AsOf, err = s.addRecent(ctx, l.chain); err != nil {
+		return fmt.Errorf("%w; to go on without that file, and the later ones, delete it", err)
 	}
-	since := command.NewExcerpt(nil)
-	_, err := c.replay(ctx, other, l.source.Chains[other].end(), func(effects kv.Batch) error {
-		defer since.Apply(effects)
-		if d, found := command.DeliveryIn(effects); found && d.Origin == l.chain {
-			l.noteDelivery(d)
+	if l.excerpt, err = s.excerpt(ctx, c.Options, l.chain, nil); err != nil {
+		return err
+	}
+	if s.CutAt.IsZero() {
+		if err := l.tolerate(errors.New("the backup is not of one instant"), c.Options); err != nil {
+			return err
 		}
-		s, found := command.SettlementIn(effects)
-		if !found || s.Refunded || l.excerpt.HasDelivered(other, s.Number) {
+	}
+	if err := l.survey(ctx); err != nil {
+		return err
+	}
+	var pending []command.Serial
+	command.ScanOutbox(l.excerpt.State(), 0, func(number command.Serial, _ view.Slot) bool {
+		pending = append(pending, number)
+		return true
+	})
+	for _, number := range pending {
+		if err := l.tolerate(l.findOutcome(ctx, number), c.Options); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// survey reads what the other chains have done since the cut: first in the archive, which outlasts their feeds, and then in those.
+func (l *loss) survey(ctx context.Context) error {
+	at, since := make([]view.Position, len(l.Chains)), make([]*command.Excerpt, len(l.Chains))
+	for id, files := range l.Chains {
+		at[id], since[id] = files.end(), command.NewExcerpt(nil)
+	}
+	err := l.source.eachSpan(ctx, func(s *span) error {
+		if s.Chain == l.chain || !s.continues(at[s.Chain]) {
 			return nil
 		}
-		parcel, err := l.findParcel(ctx, other, s.Number, since)
-		if err == nil && parcel.Away().Chain(len(l.Chains)) == l.chain {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.Crossings = append(l.Crossings, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
+		for _, effects := range s.Entries {
+			if err := l.note(ctx, s.Chain, effects, since[s.Chain]); err != nil {
+				return err
+			}
 		}
-		return err
+		at[s.Chain] = s.To
+		return nil
 	})
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.tolerate(err, c.Options)
+	if err := l.tolerate(err, l.cluster.Options); err != nil {
+		return err
+	}
+	return l.cluster.stage(ctx, "listing transfers", func(ctx context.Context, other view.ChainID) error {
+		if other == l.chain {
+			return nil
+		}
+		_, err := l.cluster.replay(ctx, other, at[other], func(effects kv.Batch) error { return l.note(ctx, other, effects, since[other]) })
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.tolerate(err, l.cluster.Options)
+	})
+}
+
+// note takes another chain's next entry, which it may have had before.
+func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, since *command.Excerpt) error {
+	defer since.Apply(effects)
+	if d, found := command.DeliveryIn(effects); found && d.Origin == l.chain {
+		l.noteDelivery(d)
+	}
+	s, found := command.SettlementIn(effects)
+	if !found || s.Refunded || l.excerpt.HasDelivered(other, s.Number) {
+		return nil
+	}
+	parcel, found := command.ParcelIn(since.State(), s.Number)
+	if !found { // It began before the cut, and nearly always just before.
+		err := l.searchBack(ctx, other, func(before *command.Excerpt) bool {
+			parcel, found = command.ParcelIn(before.State(), s.Number)
+			return found
+		})
+		if !found {
+			return errors.Join(errors.New("the backup lacks a transfer that was pending at its cut"), err)
+		}
+	}
+	if parcel.Away().Chain(len(l.Chains)) == l.chain {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.list(transferName{other, s.Number}, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
+	}
+	return nil
+}
+
+func (l *loss) list(name transferName, c Crossing) {
+	if !l.listed[name] {
+		l.listed[name], l.Crossings = true, append(l.Crossings, c)
+	}
 }
 
 func (l *loss) noteDelivery(d command.Delivered) {
-	if d.Number <= command.LastSerial(l.excerpt.State()) {
-		return // It is in the restored outbox, and the other chain will repeat its outcome (T3).
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if d.SpendID(&l.receipts, len(l.Chains)); !d.Refused {
-		l.Crossings = append(l.Crossings, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
+	if d.Number > command.LastSerial(l.excerpt.State()) {
+		if d.SpendID(&l.receipts, len(l.Chains)); !d.Refused {
+			l.list(transferName{l.chain, d.Number}, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
+		}
+	} else if _, pending := command.ParcelIn(l.excerpt.State(), d.Number); pending {
+		l.outcomes[d.Number] = d.Outcome()
 	}
+}
+
+// findOutcome is for a transfer in the restored outbox. If the lost chain went on to settle it,
+// the other chain may have forgotten the outcome by now (T6), and no repeat of the delivery would end it.
+func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
+	if l.outcomes[number] != nil {
+		return nil
+	}
+	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
+	away := parcel.Away().Chain(len(l.Chains))
+	answer, unasked := l.cluster.askHead(ctx, request{Action: actRecall, Chain: away, Origin: l.chain, Transfer: number}, parcel.Pack())
+	if unasked == nil && answer.Outcome == nil && !answer.Forgotten {
+		return nil // It was never delivered, and will be now.
+	}
+	if answer.Outcome == nil {
+		err := l.searchBack(ctx, away, func(before *command.Excerpt) bool {
+			answer.Outcome = before.Outcome(l.chain, number)
+			return answer.Outcome != nil
+		})
+		if err = errors.Join(unasked, err); answer.Outcome == nil && err != nil {
+			return err
+		}
+	}
+	if l.outcomes[number] = answer.Outcome; answer.Outcome == nil {
+		l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "outcome", Steps: parcel.Steps()})
+	}
+	return nil
 }
 
 var errFound = errors.New("found")
 
-// findParcel looks in the backup for a transfer that began before the cut. That was nearly always just before.
-func (l *loss) findParcel(ctx context.Context, id view.ChainID, number command.Serial, since *command.Excerpt) (command.Parcel, error) {
-	parcel, found := command.ParcelIn(since.State(), number)
-	if found {
-		return parcel, nil
-	}
-	for _, file := range slices.Backward(l.source.Chains[id].files()) {
+// searchBack goes through a chain's files, newest first, until found says that it has what it seeks.
+func (l *loss) searchBack(ctx context.Context, id view.ChainID, found func(*command.Excerpt) bool) error {
+	for _, file := range slices.Backward(l.Chains[id].files()) {
 		before := command.NewExcerpt(nil)
 		err := l.source.scanFile(ctx, id, file, func(effects kv.Batch) error {
-			before.Apply(effects)
-			if parcel, found = command.ParcelIn(before.State(), number); found {
+			if before.Apply(effects); found(before) {
 				return errFound
 			}
 			return nil
 		})
-		if found {
-			return parcel, nil
+		if errors.Is(err, errFound) {
+			return nil
 		} else if err != nil {
-			return parcel, err
+			return err
 		}
 	}
-	return parcel, errors.New("the backup lacks a transfer that was pending at its cut")
+	return nil
+}
+
+// finish does what no client may come before, once the chain has all its rows. It returns the effects for the entry that opens it.
+func (l *loss) finish(head link) (kv.Batch, error) {
+	for number, outcome := range l.outcomes {
+		if _, err := head.call(request{Action: actSettle, Chain: l.chain, Backup: l.source.ID(), Transfer: number}, outcome); err != nil {
+			return nil, err
+		}
+	}
+	for _, key := range l.Erased {
+		for more := true; more; {
+			answer, err := head.call(request{Action: actErase, Chain: l.chain, Backup: l.source.ID(), Tag: view.TagOf([]byte(key))}, nil)
+			if more = answer.More; err != nil {
+				return nil, fmt.Errorf("erasing %s: %w", key, err)
+			}
+		}
+	}
+	return l.receipts, nil
 }

@@ -19,6 +19,7 @@ import (
 //	chain-00007.snapshot           a chain's state at some position
 //	changes/00007/FROM-TO          the entries that lead on from there
 //	cuts/0000000001.json           a Cut that the archive has added
+//	recent/000000000001            all chains' changes in a second or so, until a cut has them
 //
 // The second and third are both streams of package snapshot. In a file of changes, each chunk is one entry's effects.
 
@@ -85,6 +86,14 @@ func (c ChainFiles) Size() (total int64) {
 		total += file.Bytes
 	}
 	return total
+}
+
+// asOf is a time before which the backup lacks no acknowledged write, give or take the moment that a cut takes.
+func (m *Manifest) asOf() time.Time {
+	if m.CutAt.IsZero() {
+		return m.Began
+	}
+	return m.CutAt
 }
 
 // ID names the backup by its content.

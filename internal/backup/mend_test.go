@@ -14,7 +14,6 @@ import (
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -166,7 +165,6 @@ func TestATransferThatWasPendingAtTheCutLosesOnlyItsPayout(t *testing.T) {
 }
 
 func TestRestoreALostChain(t *testing.T) {
-	const lost, other = view.ChainID(0), view.ChainID(1)
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
 	written := s.fill()
 	ann, bob, erased := s.on(lost, players, "coins"), s.on(other, players, "coins"), s.on(lost, players+1, "coins")
@@ -189,20 +187,7 @@ func TestRestoreALostChain(t *testing.T) {
 	unarchived, sent, got := client.NewTxn().IncrBy(ann, 1000), gift("sent", ann, bob, 10), gift("got", bob, ann, 3)
 	s.commit(unarchived)
 	must(t, errors.Join(s.store.Transfer(ctx, sent), s.store.Transfer(ctx, got)))
-	status, err := s.Await(ctx, (*control.Status).Whole)
-	must(t, err)
-	doomed := status.Chains[lost].Members
-	for _, name := range doomed {
-		s.Process(name).Pause()
-	}
-	for _, name := range doomed {
-		s.Process(name).Kill()
-	}
-	for _, name := range doomed {
-		must(t, errors.Join(s.Process(name).Wipe(), s.Process(name).Start()))
-	}
-	_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[lost].Lost && s.Chains[other].Writable })
-	must(t, err)
+	s.loseChain()
 	waiting := gift("waiting", bob, ann, 5)
 	must(t, s.store.StartTransfer(ctx, waiting))
 
@@ -213,7 +198,7 @@ func TestRestoreALostChain(t *testing.T) {
 			interrupt()
 		}
 	}
-	_, err = backup.RestoreChain(interrupted, options, dir, lost)
+	_, err = backup.RestoreChain(interrupted, options, dir, lost, nil)
 	expectError(t, err, "run it again")
 	for _, node := range s.Nodes() {
 		if reply, err := direct(t, node, "EXISTS", ann); err == nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"filippo.io/age"
 
@@ -20,6 +21,49 @@ type source struct {
 	*Manifest
 	storage    *storage
 	identities []age.Identity
+	// recent leads one lost chain on from the cut.
+	recent span
+}
+
+// addRecent takes a chain as far as the archive goes, and returns a time before which it then lacks no acknowledged write.
+func (s *source) addRecent(ctx context.Context, id view.ChainID) (time.Time, error) {
+	s.recent = span{Chain: id, To: s.Chains[id].end(), Asked: s.asOf()}
+	err := s.eachSpan(ctx, func(next *span) error {
+		if next.Chain != id || !next.continues(s.recent.To) {
+			return nil
+		}
+		if next.To != s.recent.To {
+			s.recent.To, s.recent.Entries = next.To, append(s.recent.Entries, next.Entries...)
+		}
+		if next.Asked.After(s.recent.Asked) {
+			s.recent.Asked = next.Asked
+		}
+		return nil
+	})
+	return s.recent.Asked, err
+}
+
+func (s *source) recentOf(id view.ChainID) []kv.Batch {
+	if id != s.recent.Chain {
+		return nil
+	}
+	return s.recent.Entries
+}
+
+// ID names all that scan passes on.
+func (s *source) ID() string {
+	if len(s.recent.Entries) == 0 {
+		return s.Manifest.ID()
+	}
+	return fmt.Sprint(s.Manifest.ID(), "+", s.recent.To)
+}
+
+func (s *source) size(id view.ChainID) int64 {
+	size := s.Chains[id].Size()
+	for _, effects := range s.recentOf(id) {
+		size += int64(len(effects))
+	}
+	return size
 }
 
 // openSource chooses the last cut before [Options.To], or else the newest.
@@ -78,20 +122,25 @@ func (s *source) scanFile(ctx context.Context, id view.ChainID, file File, use f
 // of the files that it accounts for. Only if all files prove to be the right ones does an empty chunk follow.
 func (s *source) scan(ctx context.Context, id view.ChainID, use func(effects kv.Batch, fileBytes int64) error) error {
 	var chunk kv.Batch
-	left := s.Chains[id].Size() // A chain that the backup lacks is restored as an empty one.
+	left := s.size(id) // A chain that the backup lacks is restored as an empty one.
 	pass := func() error {
 		full := chunk
 		chunk, left = chunk[:0], left-int64(len(full))
 		return use(full, int64(len(full)))
 	}
+	add := func(effects kv.Batch) error {
+		if chunk = append(chunk, effects...); len(chunk) < snapshot.ChunkBytes {
+			return nil
+		}
+		return pass()
+	}
 	for _, file := range s.Chains[id].files() {
-		err := s.scanFile(ctx, id, file, func(effects kv.Batch) error {
-			if chunk = append(chunk, effects...); len(chunk) < snapshot.ChunkBytes {
-				return nil
-			}
-			return pass()
-		})
-		if err != nil {
+		if err := s.scanFile(ctx, id, file, add); err != nil {
+			return err
+		}
+	}
+	for _, effects := range s.recentOf(id) {
+		if err := add(effects); err != nil {
 			return err
 		}
 	}
@@ -128,7 +177,7 @@ func (s *source) excerpt(ctx context.Context, options Options, id view.ChainID, 
 	if why := s.Chains[id].Missing; why != "" {
 		return nil, fmt.Errorf("this backup lacks chain %d: %s", id, why)
 	}
-	e, total := command.NewExcerpt(tag), s.Chains[id].Size()
+	e, total := command.NewExcerpt(tag), s.size(id)
 	return e, s.scan(ctx, id, func(effects kv.Batch, fileBytes int64) error {
 		e.Apply(effects)
 		options.report(Progress{Stage: "reading the backup", Done: fileBytes, Total: total, InBytes: true})
@@ -158,12 +207,15 @@ func (s *source) erasedLater(ctx context.Context, options Options) ([]string, er
 		return nil, err
 	}
 	tags := make([][]string, len(later))
+	note := func(id view.ChainID, effects kv.Batch) {
+		if tag := command.ErasureIn(effects); tag != nil {
+			tags[id] = append(tags[id], "{"+string(tag)+"}")
+		}
+	}
 	err = eachChain(ctx, len(later), options.Parallel, func(ctx context.Context, id view.ChainID) error {
 		for _, file := range later[id] {
 			err := s.scanFile(ctx, id, file, func(effects kv.Batch) error {
-				if tag := command.ErasureIn(effects); tag != nil {
-					tags[id] = append(tags[id], "{"+string(tag)+"}")
-				}
+				note(id, effects)
 				return nil
 			})
 			if err != nil {
@@ -172,5 +224,15 @@ func (s *source) erasedLater(ctx context.Context, options Options) ([]string, er
 		}
 		return nil
 	})
+	if err == nil {
+		err = s.eachSpan(ctx, func(recent *span) error {
+			if recent.To.Compare(s.Chains[recent.Chain].end()) > 0 {
+				for _, effects := range recent.Entries {
+					note(recent.Chain, effects)
+				}
+			}
+			return nil
+		})
+	}
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(tags...)))), err
 }

@@ -99,19 +99,17 @@ func unfinished(err error, how string) error {
 func (c *cluster) tellHeads(ctx context.Context, stage string, act action, backup string) (int, error) {
 	var finished atomic.Int64
 	err := c.stage(ctx, stage, func(ctx context.Context, id view.ChainID) error {
-		return c.retry(ctx, id, func(members []string, _ int) error {
-			answer, err := c.ask(ctx, members[0], request{Action: act, Chain: id, Backup: backup})
-			if err == nil && answer.Restoration.Done {
-				finished.Add(1)
-			}
-			return err
-		})
+		answer, err := c.askHead(ctx, request{Action: act, Chain: id, Backup: backup}, nil)
+		if err == nil && answer.Restoration.Done {
+			finished.Add(1)
+		}
+		return err
 	})
 	return int(finished.Load()), err
 }
 
-// fill sends a sealed chain the chunks that it lacks. The entry that opens it has the last effects too.
-func (c *cluster) fill(ctx context.Context, s *source, r request, last kv.Batch, total int64) error {
+// fill sends a sealed chain the chunks that it lacks. If finish is set, it comes last, and returns effects for the entry that opens the chain.
+func (c *cluster) fill(ctx context.Context, s *source, r request, finish func(link) (kv.Batch, error), total int64) error {
 	id, shown := r.Chain, int64(0)
 	r.Backup = s.ID()
 	progress := func(reached int64) { // A new attempt reads the files from their start.
@@ -124,15 +122,17 @@ func (c *cluster) fill(ctx context.Context, s *source, r request, last kv.Batch,
 		if err != nil {
 			return err
 		} else if answer.Restoration.Done {
-			progress(s.Chains[id].Size())
+			progress(s.size(id))
 			return nil
 		}
 		return c.talk(ctx, members[0], func(l link) error {
 			r.Action = actFill
 			reached := int64(0)
-			return s.scan(ctx, id, func(effects kv.Batch, fileBytes int64) error {
-				if r.Last = len(effects) == 0; r.Last {
-					effects = last
+			return s.scan(ctx, id, func(effects kv.Batch, fileBytes int64) (err error) {
+				if r.Last = len(effects) == 0; r.Last && finish != nil {
+					if effects, err = finish(l); err != nil {
+						return err
+					}
 				}
 				if r.Chunk >= answer.Restoration.Chunks {
 					if err := c.rate.WaitN(ctx, len(effects)); err != nil {

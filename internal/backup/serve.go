@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -68,13 +69,14 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 		case r.Action == actDigest:
 			answer.Digest, err = digest(ctx, conn, replica, r.Seq, r.Scrub)
 		case r.Action == actChanges:
-			return sendChanges(ctx, conn, pace, replica, r)
+			if err := sendChanges(ctx, conn, pace, replica, r); err != nil {
+				return err
+			}
+			continue
 		case r.Action == actSeed:
 			err = seed(replica, r)
-		case r.Action == actRestoreTag:
-			err = restoreTag(ctx, replica, r, rows)
-		case r.Action == actInspect, r.Action == actSeal, r.Action == actFill:
-			answer.Restoration, err = runStep(ctx, replica, r, rows)
+		case slices.Contains(steps, r.Action):
+			answer, err = runStep(ctx, replica, r, rows)
 		default:
 			err = final(fmt.Errorf("the node does not know %q; run the same release on both sides", r.Action))
 		}

@@ -5,69 +5,144 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
-// step is one request of a restore, as a chain.RestoreWrite. A step that was
-// taken before changes nothing, so the command may repeat any that is in doubt.
+// step is a request that a head runs as a chain.Write. One that was taken
+// before changes nothing, so the command may repeat any that is in doubt.
 type step struct {
 	request
 	rows kv.Batch
 
-	reached kv.Restoration
+	answer  reply
 	refused error
 	done    chan error
 }
 
-func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (kv.Restoration, error) {
-	if r.Backup == "" || !rows.Valid() {
-		return kv.Restoration{}, errMalformed
-	}
+var steps = []action{actInspect, actSeal, actFill, actRestoreTag, actSealTag, actRecall, actSettle, actErase}
+
+// sealedStep is one that a sealed chain takes.
+type sealedStep struct{ *step }
+
+func (sealedStep) Restores() {}
+
+func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (reply, error) {
 	s := &step{request: r, rows: rows, done: make(chan error, 1)}
-	head.Write(s)
+	var write chain.Write = s
+	if r.Backup != "" {
+		write = sealedStep{s}
+	}
+	if !s.isWellFormed() {
+		return reply{}, errMalformed
+	}
+	head.Write(write)
 	select {
 	case err := <-s.done:
-		if err == nil && s.refused != nil {
-			err = final(s.refused)
+		switch {
+		case err != nil:
+			return reply{}, err
+		case s.refused == nil || s.Action != actErase && errors.Is(s.refused, command.ErrTagBusy):
+			return s.answer, s.refused
 		}
-		return s.reached, err
+		return reply{}, final(s.refused)
 	case <-ctx.Done():
-		return kv.Restoration{}, ctx.Err()
+		return reply{}, ctx.Err()
 	}
 }
 
-func (s *step) Restores()      {}
+func (s *step) isWellFormed() bool {
+	switch s.Action {
+	case actRecall:
+		return s.Backup == ""
+	case actRestoreTag:
+		return s.Backup == "" && len(s.Tag) > 0 && s.RequestID != "" && s.rows.Valid()
+	case actSettle:
+		return s.Backup != ""
+	}
+	return s.Backup != "" && s.rows.Valid()
+}
+
 func (s *step) Done(err error) { s.done <- err }
 
-func (s *step) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
-	s.reached = kv.RestorationOf(state)
-	switch at := s.reached; {
-	case at.Backup == "" && !command.IsEmpty(state):
-		s.refused = errors.New("it is not empty")
-	case at.Backup == "" && s.Action == actSeal:
-		s.reached.Backup = s.Backup
-		return kv.RestoreStep(s.reached, nil)
-	case at.Backup == "" && s.Action == actInspect:
-	case at.Backup != s.Backup:
-		s.refused = fmt.Errorf("it holds another backup, %q", at.Backup)
-	case s.Action != actFill || at.Done || s.Chunk < at.Chunks:
-	case s.Chunk > at.Chunks:
-		s.refused = fmt.Errorf("it was sent chunk %d but needs %d", s.Chunk, at.Chunks)
-	case turn.FullMember != "":
-		s.refused = errFull(turn)
-	default:
-		s.reached.Chunks, s.reached.Done = at.Chunks+1, s.Last
-		effects := kv.RestoreStep(s.reached, s.rows)
-		if now := turn.Time.Time(); s.Last && s.AfterLoss && now.After(command.Horizon(state)) {
-			// Nobody knows which UUIDv7s were spent after the cut, so all earlier ones are refused (W6).
-			effects = append(effects, command.RaiseHorizon(now)...)
-		}
-		return effects
+func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
+	s.answer = reply{Restoration: kv.RestorationOf(state)}
+	if effects, s.refused = s.run(state, turn); turn.Budget.Spent() {
+		return nil
 	}
-	return nil
+	if len(effects) > 0 && turn.FullMember != "" && (s.Action == actFill || s.Action == actRestoreTag || s.Action == actSealTag) {
+		effects, s.refused = nil, fmt.Errorf("the disk of node %s is nearly full", turn.FullMember)
+	}
+	return effects
 }
 
-func errFull(turn kv.Turn) error {
-	return fmt.Errorf("the disk of node %s is nearly full", turn.FullMember)
+func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) {
+	switch at := &s.answer.Restoration; {
+	case s.Action == actRecall:
+		s.answer.Outcome, s.answer.Forgotten, err = command.Recall(state, s.Origin, s.Transfer, s.rows)
+		return nil, err
+	case s.Action == actRestoreTag:
+		return command.RestoreTag(state, turn, s.Tag, s.RequestID, s.rows)
+	case s.Action == actSealTag:
+		return s.sealTag(state, turn)
+	case at.Backup == "" && !command.IsEmpty(state):
+		return nil, errors.New("it is not empty")
+	case at.Backup == "" && s.Action == actSeal:
+		at.Backup = s.Backup
+		return kv.RestoreStep(*at, nil), nil
+	case at.Backup == "" && s.Action == actInspect:
+		return nil, nil
+	case at.Backup != s.Backup:
+		return nil, fmt.Errorf("it holds another backup, %q", at.Backup)
+	case at.Done:
+		return nil, nil
+	case s.Action == actFill:
+		return s.fill(state, turn)
+	case s.Action == actSettle:
+		return command.SettleRestored(state, turn, s.Transfer, s.rows)
+	case s.Action == actErase:
+		effects, s.answer.More, err = command.EraseTag(state, turn, s.Tag)
+		return effects, err
+	}
+	return nil, nil
+}
+
+func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
+	at, rows := &s.answer.Restoration, s.rows
+	switch {
+	case s.Chunk < at.Chunks:
+		return nil, nil
+	case s.Chunk > at.Chunks:
+		return nil, fmt.Errorf("it was sent chunk %d but needs %d", s.Chunk, at.Chunks)
+	case s.Tag != nil:
+		var err error
+		if rows, err = command.FillTag(state, turn, s.Tag, s.RequestID, s.rows, s.Last); err != nil {
+			return nil, err
+		}
+	}
+	at.Chunks, at.Done = at.Chunks+1, s.Last
+	effects := kv.RestoreStep(*at, rows)
+	if now := turn.Time.Time(); s.Last && s.AfterLoss && now.After(command.Horizon(state)) {
+		// Nobody knows which UUIDv7s were spent in the chain's last moments, so all earlier ones are refused (W6).
+		effects = append(effects, command.RaiseHorizon(now)...)
+	}
+	return effects, nil
+}
+
+// sealTag takes over from an earlier restore of the same tag, which was interrupted.
+func (s *step) sealTag(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
+	at := &s.answer.Restoration
+	switch {
+	case at.Backup == s.Backup && at.Chunks > 0:
+		return nil, nil
+	case at.UnderWay() && !isRestoreOf(s.Tag, at.Backup):
+		return nil, errors.New("another restore of its chain is unfinished")
+	}
+	removals, more, err := command.ClearTag(state, turn, s.Tag, s.RequestID, s.rows)
+	if err != nil {
+		return nil, err
+	}
+	*at, s.answer.More = kv.Restoration{Backup: s.Backup}, more
+	return kv.RestoreStep(*at, removals), nil
 }

@@ -142,6 +142,8 @@ type Content struct {
 	SHA256 string `json:"sha256"`
 	// Stored is its size after zstd, and age if that was asked for. It is 0 in formats 1 and 2, which have neither.
 	Stored int64 `json:"stored,omitempty"`
+	// unlisted says that only Stored is known, so zstd's own checksum must do.
+	unlisted bool
 }
 
 // putStream compresses what fill writes, and encrypts it if there are recipients.
@@ -207,7 +209,7 @@ func (s *storage) getStream(ctx context.Context, name string, want Content, iden
 		return fmt.Errorf("reading %s: %w", name, source.err)
 	case decoded.err != nil || errors.Is(err, snapshot.ErrBad):
 		return final(fmt.Errorf("%s is damaged: checksum mismatch (%w)", name, err))
-	case err == nil && (plain.bytes != want.Bytes || plain.sha256() != want.SHA256):
+	case err == nil && !want.unlisted && (plain.bytes != want.Bytes || plain.sha256() != want.SHA256):
 		return notTheFile
 	}
 	return err

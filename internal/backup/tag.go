@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -15,7 +17,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// RestoreTag puts the keys of one hash tag back as they were at a cut, in one entry of a running cluster (B3).
+// RestoreTag puts the keys of one hash tag back as they were at a cut, in a running cluster (B3).
+// That is one entry if they fit. Otherwise their chain is sealed meanwhile, so that no client sees a part of them.
 // With [Options.DryRun] it only says what that would undo.
 func RestoreTag(ctx context.Context, options Options, location, key string) (*Mended, error) {
 	tag := view.TagOf([]byte(key))
@@ -33,16 +36,15 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	if err != nil {
 		return nil, unchanged(err)
 	}
-	rows, keys := excerpt.Tag()
-	if len(rows) > snapshot.MaxChunkBytes {
-		return nil, unchanged(command.ErrTagTooLarge)
-	}
-	h := &tagHistory{Mended: Mended{Manifest: s.Manifest, Keys: keys}, chain: id, tag: tag, excerpt: excerpt, lastBefore: command.LastSerial(excerpt.State())}
+	rows, tombstone, keys := excerpt.Tag()
+	h := &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf(), Keys: keys}, chain: id, tag: tag, excerpt: excerpt,
+		lastBefore: command.LastSerial(excerpt.State()), requestID: uuid.Must(uuid.NewV7()).String()}
 
+	sealed := c.isRestoring(id) // An earlier run was interrupted. The chain's feed can be read only once this one has finished.
 	at, err := h.readArchive(ctx, s)
 	if err == nil && s.Settings.Cluster != c.settings.Cluster {
 		err = errOtherCluster
-	} else if err == nil {
+	} else if err == nil && (!sealed || options.DryRun) {
 		at, err = c.replay(ctx, id, at, h.note)
 	}
 	if err := h.tolerate(err, options); err != nil {
@@ -51,22 +53,59 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		return &h.Mended, nil
 	}
 
-	h.requestID = uuid.Must(uuid.NewV7()).String()
-	err = c.retry(ctx, id, func(members []string, _ int) error {
-		return c.talk(ctx, members[0], func(l link) error {
-			_, err := l.call(request{Action: actRestoreTag, Chain: id, Tag: tag, RequestID: h.requestID}, rows)
-			return err
-		})
-	})
+	r := request{Action: actRestoreTag, Chain: id, Tag: tag, RequestID: h.requestID}
+	if err = errTagTooLarge; !sealed && len(rows)+len(tombstone) <= snapshot.MaxChunkBytes {
+		_, err = c.askHead(ctx, r, append(rows, tombstone...))
+	}
+	if errors.Is(err, errTagTooLarge) {
+		r.Action, r.Backup = actSealTag, restoreOf(tag)+h.requestID
+		if _, err = c.askHead(ctx, r, tombstone); err == nil {
+			if err := c.fillTag(ctx, r, rows, tombstone); err != nil {
+				return nil, unfinished(err, " with --to "+formatTime(h.AsOf))
+			}
+		}
+	}
 	if isFinal(err) {
 		return nil, unchanged(fmt.Errorf("%s was not restored: %w", key, err))
 	} else if err != nil {
-		return nil, fmt.Errorf("%w; %s is either restored or unchanged; run this again", err, key)
+		return nil, fmt.Errorf("%w; %s may or may not be restored, and its chain may refuse clients; run this again", err, key)
 	}
 	if h.Unlisted == nil {
 		_, h.Unlisted = c.replay(ctx, id, at, h.note) // More may have crossed meanwhile.
 	}
 	return &h.Mended, nil
+}
+
+var errTagTooLarge = final(command.ErrTagTooLarge)
+
+// restoreOf starts the name under which a tag's restore seals its chain. That name stays there, so it has only a hash of the tag.
+func restoreOf(tag []byte) string { return fmt.Sprintf("tag %x ", xxhash.Sum64(tag)) }
+
+func isRestoreOf(tag []byte, name string) bool { return strings.HasPrefix(name, restoreOf(tag)) }
+
+// fillTag follows the first actSealTag. It does not heed the rate, since the chain refuses its clients until the last chunk.
+func (c *cluster) fillTag(ctx context.Context, r request, rows, tombstone kv.Batch) error {
+	for more := true; more; {
+		answer, err := c.askHead(ctx, r, tombstone)
+		if more = answer.More; err != nil {
+			return err
+		}
+	}
+	chunks := []kv.Batch{nil}
+	for op := range rows.Ops() {
+		if len(chunks[len(chunks)-1]) >= snapshot.ChunkBytes {
+			chunks = append(chunks, nil)
+		}
+		chunks[len(chunks)-1].Add(op)
+	}
+	for i, chunk := range chunks {
+		r.Action, r.Chunk, r.Last = actFill, uint64(i), i == len(chunks)-1
+		if _, err := c.askHead(ctx, r, chunk); err != nil {
+			return err
+		}
+		c.report(Progress{Stage: "restoring", Done: int64(len(chunk)), Total: int64(len(rows)), InBytes: true})
+	}
+	return nil
 }
 
 // tagHistory finds a tag's transfers in its chain's entries, from the cut up to the restore.
@@ -94,7 +133,7 @@ func (h *tagHistory) readArchive(ctx context.Context, s *source) (view.Position,
 }
 
 func (h *tagHistory) note(effects kv.Batch) error {
-	if h.restored = h.restored || command.HasRequest(effects, h.requestID); h.restored {
+	if h.restored = h.restored || command.RestoresTag(effects, h.tag, h.requestID); h.restored {
 		return nil
 	}
 	// One that began after the cut and was refunded has moved nothing.
@@ -116,42 +155,4 @@ func (h *tagHistory) note(effects kv.Batch) error {
 	}
 	h.excerpt.Apply(effects)
 	return nil
-}
-
-// tagStep is actRestoreTag as a chain.Write.
-type tagStep struct {
-	request
-	rows    kv.Batch
-	refused error
-	done    chan error
-}
-
-func restoreTag(ctx context.Context, head Replica, r request, rows kv.Batch) error {
-	if len(r.Tag) == 0 || r.RequestID == "" || !rows.Valid() {
-		return errMalformed
-	}
-	s := &tagStep{request: r, rows: rows, done: make(chan error, 1)}
-	head.Write(s)
-	select {
-	case err := <-s.done:
-		switch {
-		case err != nil:
-			return err
-		case s.refused == nil || errors.Is(s.refused, command.ErrTagBusy):
-			return s.refused
-		}
-		return final(s.refused)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (s *tagStep) Done(err error) { s.done <- err }
-
-func (s *tagStep) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
-	effects, s.refused = command.RestoreTag(state, turn, s.Tag, s.RequestID, s.rows)
-	if len(effects) > 0 && turn.FullMember != "" {
-		effects, s.refused = nil, errFull(turn)
-	}
-	return effects
 }

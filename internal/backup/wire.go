@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -43,6 +44,16 @@ const (
 	actFill action = "fill"
 	// actRestoreTag is followed by Size bytes of rows, which are to replace the Tag's.
 	actRestoreTag action = "restore-tag"
+	// actSealTag begins that for a tag which is too large for one entry, and is followed by its tombstone.
+	// It seals the chain, and is repeated while there are More keys to remove. Then actFill brings the Tag's rows.
+	actSealTag action = "seal-tag"
+
+	// actRecall asks a Transfer's away chain for its Outcome, and is followed by the parcel.
+	actRecall action = "recall"
+	// actSettle ends a Transfer in a sealed chain's outbox, and is followed by its outcome, if that is known.
+	actSettle action = "settle"
+	// actErase erases a Tag in a sealed chain, and is repeated while there is More.
+	actErase action = "erase"
 )
 
 type request struct {
@@ -63,6 +74,8 @@ type request struct {
 	Hold      time.Duration  `json:"hold,omitempty"`
 	Tag       []byte         `json:"tag,omitempty"`
 	RequestID string         `json:"request_id,omitempty"`
+	Origin    view.ChainID   `json:"origin,omitempty"`
+	Transfer  command.Serial `json:"transfer,omitempty"`
 }
 
 type reply struct {
@@ -75,6 +88,9 @@ type reply struct {
 	Digest      string          `json:"digest,omitempty"`
 	Restoration kv.Restoration  `json:"restoration,omitzero"`
 	Purge       nodePurged      `json:"purge,omitzero"`
+	More        bool            `json:"more,omitempty"`
+	Outcome     []byte          `json:"outcome,omitempty"`
+	Forgotten   bool            `json:"forgotten,omitempty"`
 }
 
 // refusal is an error that crosses the wire.

@@ -32,6 +32,8 @@ func (r *Replica) LogEnd(now Time) (view.Position, error) {
 		return view.Position{}, ErrNoLease
 	case !r.isOpen():
 		return view.Position{}, ErrChanging
+	case r.sealed: // No cut may have half of a restore.
+		return view.Position{}, r.whySealed()
 	}
 	return r.log.last(), nil
 }

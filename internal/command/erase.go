@@ -32,12 +32,21 @@ var (
 
 // tagErase replies with the number of keys that it removed, and 1 if more of the tag's data is left for another call.
 func tagErase(x *execution, c call) result {
-	t := tagOf(c.key())
+	removed, more := x.erase(tagOf(c.key()))
+	if x.err != nil {
+		return null
+	}
+	reply := result{kind: resultArray}
+	reply.add(integer(removed))
+	reply.add(boolean(more))
+	return reply
+}
+
+func (x *execution) erase(t tag) (removed int, more bool) {
 	if x.hasTransfersFrom(t.name) {
 		x.fail(errTransferPending)
 	}
 	var keys, ids [][]byte
-	more := false
 	collect := func(list *[][]byte, name []byte) bool {
 		if more = len(keys)+len(ids) == maxErased; !more {
 			*list = append(*list, bytes.Clone(name))
@@ -45,7 +54,7 @@ func tagErase(x *execution, c call) result {
 		return !more
 	}
 	if x.tagKeys(t, 0, func(key []byte) bool { return collect(&keys, key) }); x.err != nil {
-		return null
+		return 0, false
 	}
 	list := appendIDListKey(nil, t.name)
 	x.state.Fields(list, nil, func(id, _ []byte) bool { return collect(&ids, id) })
@@ -67,11 +76,7 @@ func tagErase(x *execution, c call) result {
 	number := binary.AppendUvarint(nil, erasures(x.state)+1)
 	x.change(kv.Put, horizonKey, erasuresField, number)
 	x.change(kv.Put, tombstoneKey(xxhash.Sum64(t.name)), nil, number)
-
-	reply := result{kind: resultArray}
-	reply.add(integer(len(keys)))
-	reply.add(boolean(more))
-	return reply
+	return len(keys), more
 }
 
 // erasures returns how many the chain has had.

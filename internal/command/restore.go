@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,42 +46,52 @@ func isOfTag(key, tag []byte) bool {
 // State returns what it has kept.
 func (e *Excerpt) State() kv.Reader { return e.state }
 
-// HasDelivered reports whether the inbox has the outcome of a transfer that was not settled yet.
-func (e *Excerpt) HasDelivered(origin view.ChainID, number Serial) (found bool) {
-	e.state.Fields(inboxKey(origin), number.field(), func(id, _ []byte) bool {
-		found = serialIn(id) == number
+// Outcome returns that of a transfer which the inbox still has, or nil.
+func (e *Excerpt) Outcome(origin view.ChainID, number Serial) (outcome []byte) {
+	e.state.Fields(inboxKey(origin), number.field(), func(id, stored []byte) bool {
+		if serialIn(id) == number {
+			first, _ := unpack(stored)
+			outcome = first.pack(nil)
+		}
 		return false
 	})
-	return found
+	return outcome
 }
 
-// Tag returns the rows for RestoreTag, and how many keys they make.
-func (e *Excerpt) Tag() (rows kv.Batch, keys int) {
+// HasDelivered reports whether a transfer, if it was for this chain, has run here.
+func (e *Excerpt) HasDelivered(origin view.ChainID, number Serial) bool {
+	return number < inboxFloor(e.state, inboxKey(origin)) || e.Outcome(origin, number) != nil
+}
+
+// Tag returns the rows of the tag's keys, and how many keys they make. The tombstone is the row, if any, that says when it was last erased.
+func (e *Excerpt) Tag() (rows, tombstone kv.Batch, keys int) {
 	for op := range e.state.Dump().Ops() {
-		if op.Key[0] != kv.SpaceChain {
-			rows.Add(op)
-		}
-		if op.Key[0] == kv.SpaceData && len(op.Field) == 0 {
-			keys++
+		switch op.Key[0] {
+		case kv.SpaceTombstone:
+			tombstone.Add(op)
+		case kv.SpaceData:
+			if rows.Add(op); len(op.Field) == 0 {
+				keys++
+			}
 		}
 	}
-	return rows, keys
+	return rows, tombstone, keys
 }
 
 var (
-	// ErrTagBusy says that RestoreTag may work a moment later.
+	// ErrTagBusy says that RestoreTag or ClearTag may work a moment later.
 	ErrTagBusy = errTransferPending
-	// ErrTagTooLarge says that it never will.
-	ErrTagTooLarge = fmt.Errorf("its keys take more than the %d MiB that one entry may; restore into a new cluster, and copy them from there", maxEffects>>20)
+	// ErrTagTooLarge says that RestoreTag never will, and ClearTag and FillTag must do it.
+	ErrTagTooLarge = fmt.Errorf("its keys take more than the %d MiB that one entry may", maxEffects>>20)
 
 	errErasedSince = errors.New("it has been erased since, and an erased player is never brought back")
+	errOutcomeLost = errors.New("IDEXPIRED this transfer's outcome was lost with its chain, and is left to the operator")
 )
 
-// RestoreTag returns the effects that replace a tag's keys with an Excerpt's. It runs once for each
-// request ID, and changes no other ID, outbox or inbox. So nothing that has happened can happen again.
-func RestoreTag(state kv.Reader, turn kv.Turn, name []byte, requestID string, rows kv.Batch) (kv.Batch, error) {
+// restoreStep returns the effects of run, or none if it fails.
+func restoreStep(state kv.Reader, turn kv.Turn, run func(*execution)) (kv.Batch, error) {
 	x := beginWrite(state, turn)
-	x.restoreTag(tag{SlotOfTag(name), name}, requestID, rows)
+	run(x)
 	err := x.err
 	if err != nil {
 		x.rollBack(savepoint{})
@@ -91,15 +102,57 @@ func RestoreTag(state kv.Reader, turn kv.Turn, name []byte, requestID string, ro
 	return x.finishWrite(), err
 }
 
+// RestoreTag returns the effects that replace a tag's keys with an Excerpt's rows and tombstone. It runs once for each
+// request ID, and changes no other ID, outbox or inbox. So nothing that has happened can happen again.
+func RestoreTag(state kv.Reader, turn kv.Turn, name []byte, requestID string, rows kv.Batch) (kv.Batch, error) {
+	return restoreStep(state, turn, func(x *execution) {
+		if t := tagNamed(name); x.mayRestore(t, requestID, rows) {
+			x.clearTag(t, math.MaxInt)
+			x.fillTag(t, rows)
+			x.spend(t, requestID)
+		}
+	})
+}
+
+// ClearTag is the start of a RestoreTag in many entries, between which no client may come. It removes some of the keys, and reports whether more are left.
+func ClearTag(state kv.Reader, turn kv.Turn, name []byte, requestID string, tombstone kv.Batch) (effects kv.Batch, more bool, err error) {
+	effects, err = restoreStep(state, turn, func(x *execution) {
+		if t := tagNamed(name); x.mayRestore(t, requestID, tombstone) {
+			more = x.clearTag(t, maxErased)
+		} else {
+			x.fail(errors.New("it has been restored, and another restore of its chain has followed"))
+		}
+	})
+	return effects, more, err
+}
+
+// FillTag follows ClearTag, once for each part of the rows.
+func FillTag(state kv.Reader, turn kv.Turn, name []byte, requestID string, rows kv.Batch, last bool) (kv.Batch, error) {
+	return restoreStep(state, turn, func(x *execution) {
+		if x.fillTag(tagNamed(name), rows); last {
+			x.spend(tagNamed(name), requestID)
+		}
+	})
+}
+
+// EraseTag is TAGERASE.
+func EraseTag(state kv.Reader, turn kv.Turn, name []byte) (effects kv.Batch, more bool, err error) {
+	effects, err = restoreStep(state, turn, func(x *execution) { _, more = x.erase(tagNamed(name)) })
+	return effects, more, err
+}
+
+func tagNamed(name []byte) tag { return tag{SlotOfTag(name), name} }
+
 // SlotOfTag returns the slot of a tag without its braces.
 func SlotOfTag(name []byte) view.Slot {
 	return view.SlotOf(slices.Concat([]byte("{"), name, []byte("}")))
 }
 
-func (x *execution) restoreTag(t tag, requestID string, rows kv.Batch) {
+// mayRestore is false if the restore has run before, or has to fail.
+func (x *execution) mayRestore(t tag, requestID string, rows kv.Batch) bool {
 	receiptKey, tombstone := appendReceiptKey(nil, t.slot, []byte(requestID)), tombstoneKey(xxhash.Sum64(t.name))
 	if _, done := x.state.Get(receiptKey, nil); done {
-		return
+		return false
 	}
 	erasure := uint64(0)
 	for op := range rows.Ops() {
@@ -115,14 +168,24 @@ func (x *execution) restoreTag(t tag, requestID string, rows kv.Batch) {
 	case x.hasTransfersFrom(t.name): // Its settlement would pay for goods that the restore has put back.
 		x.fail(ErrTagBusy)
 	}
+	return x.err == nil
+}
+
+func (x *execution) clearTag(t tag, most int) (more bool) {
 	var present [][]byte
 	x.tagKeys(t, 0, func(key []byte) bool {
-		present = append(present, bytes.Clone(key))
-		return true
+		if more = len(present) == most; !more {
+			present = append(present, bytes.Clone(key))
+		}
+		return !more
 	})
 	for _, key := range present {
 		x.remove(key, x.kind(key))
 	}
+	return more
+}
+
+func (x *execution) fillTag(t tag, rows kv.Batch) {
 	for op := range rows.Ops() {
 		switch {
 		case !isOfTag(op.Key, t.name):
@@ -135,7 +198,43 @@ func (x *execution) restoreTag(t tag, requestID string, rows kv.Batch) {
 			x.change(kv.Put, op.Key, op.Field, op.Value)
 		}
 	}
-	x.change(kv.Put, receiptKey, nil, okay.pack(make([]byte, digestLen)))
+}
+
+func (x *execution) spend(t tag, requestID string) {
+	x.change(kv.Put, appendReceiptKey(nil, t.slot, []byte(requestID)), nil, okay.pack(make([]byte, digestLen)))
+}
+
+// Recall returns what the away chain still knows of a transfer from origin, given as Parcel.Pack. It changes nothing.
+// If the outcome is nil, the transfer has either not been delivered, or been settled and forgotten.
+func Recall(state kv.Reader, origin view.ChainID, number Serial, parcel []byte) (outcome []byte, forgotten bool, err error) {
+	t, err := newTransfer(unpackWords(parcel))
+	if err != nil {
+		return nil, false, err
+	}
+	t.origin, t.number = origin, number
+	outcome, _, forgotten = (&execution{state: state}).recall(t)
+	return outcome, forgotten, nil
+}
+
+// SettleRestored settles a transfer, if it is still in the outbox. With no outcome it
+// pays nothing out and refunds nothing, since either could make goods exist twice.
+func SettleRestored(state kv.Reader, turn kv.Turn, number Serial, outcome []byte) (kv.Batch, error) {
+	parcel, pending := ParcelIn(state, number)
+	if !pending {
+		return nil, nil
+	}
+	t, err := newTransfer(parcel.args)
+	if err != nil {
+		return nil, err
+	}
+	return restoreStep(state, turn, func(x *execution) {
+		if t.number, t.outcome = number, failure(errOutcomeLost); len(outcome) == 0 {
+			x.end(t)
+		} else {
+			t.outcome, _ = unpack(outcome)
+			x.settle(t)
+		}
+	})
 }
 
 // ErasureIn returns the tag whose erasure an entry's effects complete, or nil.
@@ -148,9 +247,15 @@ func ErasureIn(effects kv.Batch) []byte {
 	return nil
 }
 
-// HasRequest reports whether an entry's effects are those of a request.
-func HasRequest(effects kv.Batch, id string) bool {
-	return slices.ContainsFunc(requestsIn(effects), func(r request) bool { return string(r.id) == id })
+// RestoresTag reports whether an entry's effects complete the restore that has this request ID.
+func RestoresTag(effects kv.Batch, name []byte, requestID string) bool {
+	receiptKey := appendReceiptKey(nil, SlotOfTag(name), []byte(requestID))
+	for op := range effects.Ops() {
+		if bytes.Equal(op.Key, receiptKey) {
+			return true
+		}
+	}
+	return false
 }
 
 // Settled is the last stage of a transfer, as its home chain's entry shows it.
@@ -217,6 +322,9 @@ func DeliveryIn(effects kv.Batch) (d Delivered, found bool) {
 	return d, true
 }
 
+// Outcome returns it as SettleRestored takes it.
+func (d Delivered) Outcome() []byte { return d.receipt.first().pack(nil) }
+
 // SpendID adds the effect that gives the home chain the transfer's receipt again, so that a repeat gets the outcome and moves nothing.
 // A delivery does not name the home slot, but its ID has a hash that shows which of that chain's slots it was.
 func (d Delivered) SpendID(effects *kv.Batch, chains int) {
@@ -230,6 +338,9 @@ func (d Delivered) SpendID(effects *kv.Batch, chains int) {
 
 // ID returns the transfer's request ID.
 func (p Parcel) ID() string { return string(p.args[1]) }
+
+// Pack returns it as Recall takes it.
+func (p Parcel) Pack() []byte { return packWords(nil, p.args) }
 
 // HomeTag returns the tag of its home, without braces.
 func (p Parcel) HomeTag() []byte { return view.TagOf(p.args[0]) }

@@ -149,31 +149,43 @@ func (x *execution) runLeg(l *leg) error {
 // deliver is the second stage (T3). It replies with the outcome as a string, so that
 // no error that arises on the way can be mistaken for a refusal.
 func (x *execution) deliver(t *transfer) result {
-	inbox, id := inboxKey(t.origin), t.deliveryID()
-	// The copy outlives the inbox's, for a restored backup that has the home chain as of an earlier time.
-	copyKey := binary.BigEndian.AppendUint16(append([]byte{kv.SpaceTimed}, id...), uint16(t.away.slot))
-	outcome, decided := x.state.Get(inbox, id)
-	if decided {
-		first, _ := unpack(outcome)
-		outcome = first.pack(nil)
-	}
-	if !decided && t.number < inboxFloor(x.state, inbox) {
-		stored, kept := x.state.Get(copyKey, nil)
-		if !kept || expired(x.state, copyKey) {
-			return failure(errForgotten)
-		}
-		outcome, decided = receipt(stored).first().pack(nil), true
+	outcome, decided, forgotten := x.recall(t)
+	if forgotten {
+		return failure(errForgotten)
 	}
 	if !decided {
 		first := x.runHalf(func() error { return x.runLegs(t.away.legs, nil) }, outcomeDone)
+		inbox, copyKey := inboxKey(t.origin), t.copyKey()
 		outcome = first.pack(nil)
-		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: id, Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.
+		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: t.deliveryID(), Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.
 		if !expired(x.state, copyKey) {
 			x.draft.add(kv.Op{Kind: kv.Put, Key: copyKey, Value: first.pack(bytes.Clone(t.digest[:]))})
 		}
 		x.raiseFloor(inbox, t.floor)
 	}
 	return result{kind: resultBulk, text: outcome}
+}
+
+// recall returns the packed outcome of a delivery that has run before.
+func (x *execution) recall(t *transfer) (outcome []byte, decided, forgotten bool) {
+	inbox := inboxKey(t.origin)
+	if stored, found := x.state.Get(inbox, t.deliveryID()); found {
+		first, _ := unpack(stored)
+		return first.pack(nil), true, false
+	}
+	if settled := t.number < inboxFloor(x.state, inbox); !settled {
+		return nil, false, false
+	}
+	stored, kept := x.state.Get(t.copyKey(), nil)
+	if !kept || expired(x.state, t.copyKey()) {
+		return nil, true, true
+	}
+	return receipt(stored).first().pack(nil), true, false
+}
+
+// copyKey holds a copy of the outcome that outlives the inbox's, for a home chain that is restored as of an earlier time.
+func (t *transfer) copyKey() []byte {
+	return binary.BigEndian.AppendUint16(append([]byte{kv.SpaceTimed}, t.deliveryID()...), uint16(t.away.slot))
 }
 
 // deliveryID starts with the serial, and so with a time, as a UUIDv7 does. The rest tells
@@ -196,12 +208,17 @@ func (x *execution) settle(t *transfer) result {
 	if succeeded { // Somebody may have spoiled a stream since. That costs the lines alone.
 		x.runHalf(func() error { return x.runLegs(t.home.legs, (*leg).isLine) }, okay)
 	}
+	x.end(t)
+	return integer(beside)
+}
+
+// end takes a transfer out of the outbox, and stores its outcome.
+func (x *execution) end(t *transfer) {
 	x.changeEscrow(t, -1)
 	x.draft.add(kv.Op{Kind: kv.Delete, Key: outboxKey, Field: t.number.field()})
 	if !expired(x.state, t.receiptKey) {
 		x.putOutcome(t, t.outcome)
 	}
-	return integer(beside)
 }
 
 // payOut adds goods to their key, and reports whether it could. Since they left, the key may have changed its

@@ -1,0 +1,264 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const lost, other = view.ChainID(0), view.ChainID(1)
+
+// loseChain wipes all disks of one of the two chains. It needs six nodes.
+func (s *shop) loseChain() {
+	ctx := clustertest.Context(s.t)
+	status, err := s.Await(ctx, (*control.Status).Whole)
+	must(s.t, err)
+	doomed := status.Chains[lost].Members
+	for _, name := range doomed {
+		s.Process(name).Pause()
+	}
+	for _, name := range doomed {
+		s.Process(name).Kill()
+	}
+	for _, name := range doomed {
+		must(s.t, errors.Join(s.Process(name).Wipe(), s.Process(name).Start()))
+	}
+	_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[lost].Lost && s.Chains[other].Writable })
+	must(s.t, err)
+}
+
+// B5
+func TestALostChainKeepsWhatCameAfterItsLastCut(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	ann, bob := s.on(lost, players, "coins"), s.on(other, players, "coins")
+	erased, erasedLast := s.on(lost, players+1, "coins"), s.on(lost, players+2, "coins")
+	for _, wallet := range []string{ann, bob, erased, erasedLast} {
+		s.commit(client.NewTxn().Set(wallet, "100"))
+	}
+	traffic := s.startTraffic()
+	a := s.startArchive(s.options(), dir)
+	a.await(3) // These cuts fall within rounds.
+	a.stop()
+	a = s.startArchiveEvery(time.Hour, s.options(), dir)
+	a.await(1)
+
+	receipt, sent, got := client.NewTxnWithID("receipt").IncrBy(ann, 20), gift("sent", ann, bob, 10), gift("got", bob, ann, 3)
+	s.commit(receipt)
+	must(t, errors.Join(s.store.Transfer(ctx, sent), s.store.Transfer(ctx, got)))
+	_, err := s.store.EraseTag(ctx, erased)
+	must(t, err)
+	acknowledged, by := traffic.counts(), time.Now()
+	eventually(t, "the archive has all that", func() bool {
+		until, err := backup.RecentUntil(ctx, dir, lost)
+		return err == nil && until.After(by)
+	})
+	traffic.stop()
+	a.stop()
+	_, err = s.store.EraseTag(ctx, erasedLast)
+	must(t, err)
+	s.loseChain()
+
+	s.expectOutput([]string{"1 tags of --erase", "copied nowhere", "0 transfers cross"}, "restore", dir, "--chain", "0", "--erase", erasedLast, "--erase", bob)
+	s.expectNumber(ann, 100+20-10+3)
+	s.commit(receipt)
+	must(t, errors.Join(s.store.Transfer(ctx, sent), s.store.Transfer(ctx, got)))
+	s.expectNumber(ann, 100+20-10+3)
+	s.expectNumber(bob, 100+10-3)
+	for _, key := range []string{erased, erasedLast} {
+		if found, err := s.store.Exists(ctx, key); found || err != nil {
+			t.Errorf("%s is back: %v", key, err)
+		}
+	}
+	for p := range players {
+		expectOneCommitPoint(t, s, p, acknowledged[p])
+	}
+	s.expectEqualReplicas()
+	if _, err := os.Stat(filepath.Join(dir, "recent", "000000000001")); err == nil {
+		t.Error("the archive keeps rounds that its cuts have made needless")
+	}
+}
+
+// feedless is a Network over which no node will tell its changes.
+type feedless struct{ transport.Network }
+
+func (f feedless) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := f.Network.Dial(ctx, addr)
+	return feedlessConn{conn}, err
+}
+
+type feedlessConn struct{ net.Conn }
+
+func (c feedlessConn) Write(b []byte) (int, error) {
+	return c.Conn.Write(bytes.Replace(b, []byte(`"changes"`), []byte(`"unknown"`), 1))
+}
+
+// The other chain has forgotten how the transfers ended that were pending at the cut. Each swaps a coin for a gem.
+func TestALateRestoreEndsEveryTransfer(t *testing.T) {
+	for _, feed := range []bool{true, false} {
+		t.Run(fmt.Sprint("feed=", feed), func(t *testing.T) {
+			const each = 1_000_000
+			config := withRetention(time.Second)
+			config.Nodes = 6
+			ctx, s := clustertest.Context(t), start(t, config)
+			ann, bob := s.on(lost, 0, ""), s.on(other, 0, "")
+			s.commit(client.NewTxnWithID("ann").Set(ann+"coins", fmt.Sprint(each)))
+			s.commit(client.NewTxnWithID("bob").Set(bob+"gems", fmt.Sprint(each)))
+			swap := func(id string) *client.Transfer {
+				return gift(id, ann+"coins", bob+"coins", 1).Give(bob+"gems", ann+"gems", 1)
+			}
+			var over atomic.Bool
+			var trading sync.WaitGroup
+			stop := func() { over.Store(true); trading.Wait() }
+			defer stop()
+			for i := range 16 {
+				trading.Go(func() {
+					for n := 0; !over.Load(); n++ {
+						if err := s.store.Transfer(ctx, swap(fmt.Sprint("swap-", i, "-", n))); err != nil {
+							t.Error(err)
+							return
+						}
+					}
+				})
+			}
+			var dir string
+			var pending map[string]bool // whether each had been delivered
+			eventually(t, "a cut has transfers at both stages", func() bool {
+				dir, pending = t.TempDir(), map[string]bool{}
+				_, err := backup.Take(ctx, s.options(), dir)
+				must(t, err)
+				states, err := backup.States(ctx, s.options(), dir)
+				must(t, err)
+				away, stages := command.NewExcerpt(nil), map[bool]bool{}
+				away.Apply(states[other].Dump())
+				command.ScanOutbox(states[lost], 0, func(number command.Serial, _ view.Slot) bool {
+					parcel, _ := command.ParcelIn(states[lost], number)
+					pending[parcel.ID()] = away.HasDelivered(lost, number)
+					stages[pending[parcel.ID()]] = true
+					return true
+				})
+				return len(stages) == 2
+			})
+			stop()
+			for i := range 3 { // These raise the floor.
+				must(t, s.store.Transfer(ctx, swap(fmt.Sprint("last-", i))))
+			}
+			probe := client.NewTxnWithID(uuid.Must(uuid.NewV7()).String()).IncrBy(bob+"probes", 1)
+			eventually(t, "the other chain's horizon has passed", func() bool {
+				_, err := s.store.Commit(ctx, probe)
+				return errors.Is(err, client.ErrIDExpired)
+			})
+			s.loseChain()
+
+			options := s.options()
+			if !feed {
+				options.Network, options.Partial = feedless{options.Network}, true
+			}
+			mended, err := backup.RestoreChain(ctx, options, dir, lost, nil)
+			must(t, err)
+			unknown := map[string]bool{}
+			for _, c := range mended.Crossings {
+				if c.Undone == "outcome" {
+					unknown[c.ID] = true
+				}
+			}
+			for id, delivered := range pending {
+				brief, cancel := context.WithTimeout(ctx, 20*time.Second)
+				err := s.store.Transfer(brief, swap(id))
+				if cancel(); unknown[id] != (!feed && !delivered) || unknown[id] != errors.Is(err, client.ErrIDExpired) || !unknown[id] && err != nil {
+					t.Fatalf("%s, delivered at the cut: %t, listed as unknown: %t, now gives %v", id, delivered, unknown[id], err)
+				}
+			}
+			for player, want := range map[string]int64{ann: each - int64(len(unknown)), bob: each} {
+				coins, err := s.store.GetInt(ctx, player+"coins")
+				must(t, err)
+				s.expectNumber(player+"gems", want-coins)
+			}
+			_, err = s.store.EraseTag(ctx, ann) // This waits for any transfer that is still pending.
+			must(t, err)
+		})
+	}
+}
+
+func TestRestoreAPlayerTooLargeForOneEntry(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+	ann, bob := s.on(0, players, ""), s.on(1, players, "")
+	for i := range 20 {
+		s.commit(client.NewTxn().Do("HSET", ann+"saves", fmt.Sprint(i), strings.Repeat(fmt.Sprint(i%10), 1<<19)))
+	}
+	s.commit(client.NewTxn().Set(ann+"coins", "100").Do("SET", ann+"boost", "1", "EX", "3600"))
+	then, err := s.store.ExportTag(ctx, ann)
+	must(t, err)
+	s.startTraffic()
+	_, err = backup.Take(ctx, s.options(), dir)
+	must(t, err)
+
+	bad := client.NewTxnWithID("bad").Do("HDEL", ann+"saves", "3")
+	for i := range 2500 { // More than one entry removes.
+		bad.Set(fmt.Sprint(ann, "junk", i), "1")
+	}
+	s.commit(bad)
+	must(t, s.store.Transfer(ctx, gift("sent", ann+"coins", bob+"coins", 10)))
+
+	interrupted, interrupt := context.WithCancel(ctx)
+	options := s.options()
+	options.Progress = func(p backup.Progress) {
+		if p.Stage == "restoring" {
+			interrupt()
+		}
+	}
+	_, err = backup.RestoreTag(interrupted, options, dir, ann)
+	expectError(t, err, "run it again")
+	for _, node := range s.Nodes() {
+		if reply, err := direct(t, node, "HLEN", ann+"saves"); err == nil {
+			t.Fatalf("%s answers %v from half a player", node.Name, reply)
+		}
+	}
+	_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[0].Health == "restoring" })
+	must(t, err)
+	_, err = backup.RestoreTag(ctx, s.options(), dir, s.on(0, 0, ""))
+	expectError(t, err, "another restore", "nothing was changed")
+
+	head := s.headOf(0)
+	options = s.options()
+	options.Progress = func(p backup.Progress) {
+		if p.Stage == "restoring" && head.Running() {
+			head.Kill()
+		}
+	}
+	mended, err := backup.RestoreTag(ctx, options, dir, ann)
+	must(t, err)
+	if head.Running() || len(mended.Crossings) != 1 || mended.Unlisted != nil {
+		t.Errorf("the head runs: %t; these cross: %v (%v)", head.Running(), mended.Crossings, mended.Unlisted)
+	}
+	must(t, head.Start())
+	s.commit(bad)
+	if now, err := s.store.ExportTag(ctx, ann); fmt.Sprint(now) != fmt.Sprint(then) {
+		t.Errorf("the player has %d commands' worth (%v), and had %d", len(now), err, len(then))
+	}
+	s.expectEqualReplicas()
+
+	_, err = s.store.EraseTag(ctx, ann)
+	must(t, err)
+	_, err = backup.RestoreTag(ctx, s.options(), dir, ann)
+	expectError(t, err, "erased since", "nothing was changed")
+}

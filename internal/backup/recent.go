@@ -1,0 +1,219 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"gocloud.dev/blob"
+	"gocloud.dev/gcerrors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/snapshot"
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// Cuts are too dear to take every second, and there are none while a chain is down. So between them an archive
+// keeps the recent changes too (B5). Each round of those is one file for all chains, which the next cut makes needless.
+
+const recentFolder = "recent/"
+
+func roundName(number int64) string { return fmt.Sprintf("%s%012d", recentFolder, number) }
+
+// span is one chain's part of a round. A round's file is a stream of these, in gob.
+type span struct {
+	Chain    view.ChainID
+	From, To view.Position
+	Entries  []kv.Batch
+	// Asked is on the command's clock. The span ends after every write that was acknowledged before it.
+	Asked time.Time
+}
+
+// continues reports whether the span leads on from a position. It may begin earlier, since rounds take no notice of cuts.
+// That does no harm: an effect says what a field ends up as, so to apply the last entries again changes nothing.
+func (s *span) continues(at view.Position) bool {
+	return s.From.Compare(at) <= 0 && at.Compare(s.To) <= 0
+}
+
+type round struct {
+	number, size int64
+}
+
+func (s *storage) rounds(ctx context.Context) (rounds []round, _ error) {
+	for listing := s.List(&blob.ListOptions{Prefix: recentFolder}); ; {
+		object, err := listing.Next(ctx)
+		if err == io.EOF {
+			return rounds, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if number, err := strconv.ParseInt(object.Key[len(recentFolder):], 10, 64); err == nil { // A crash may have left half a file.
+			rounds = append(rounds, round{number, object.Size})
+		}
+	}
+}
+
+// eachSpan passes use the recent changes, oldest first.
+func (s *source) eachSpan(ctx context.Context, use func(*span) error) error {
+	rounds, err := s.storage.rounds(ctx)
+	for _, r := range rounds {
+		name := roundName(r.number)
+		err := s.storage.getStream(ctx, name, Content{Stored: r.size, unlisted: true}, s.identities, func(stream io.Reader) error {
+			for decoder := gob.NewDecoder(stream); ; {
+				var next span
+				if err := decoder.Decode(&next); err == io.EOF {
+					return nil
+				} else if err != nil || int(next.Chain) >= len(s.Chains) || slices.ContainsFunc(next.Entries, func(b kv.Batch) bool { return !b.Valid() }) {
+					return errors.Join(snapshot.ErrBad, err)
+				} else if err := use(&next); err != nil {
+					return err
+				}
+			}
+		})
+		if err == nil {
+			continue
+		} else if _, gone := s.storage.Attributes(ctx, name); gcerrors.Code(gone) != gcerrors.NotFound { // A new cut may have made it needless.
+			return err
+		}
+	}
+	return err
+}
+
+// tailer writes the rounds.
+type tailer struct {
+	*cluster
+	storage *storage
+	// written is the newest round that is stored.
+	written atomic.Int64
+	// lastCut has where each chain was at the archive's newest cut.
+	lastCut atomic.Pointer[[]view.Position]
+
+	at       []view.Position
+	failures []int // which picks each chain's member
+}
+
+func newTailer(ctx context.Context, c *cluster, s *storage, cut []view.Position) (*tailer, error) {
+	t := &tailer{cluster: c, storage: s, at: slices.Clone(cut), failures: make([]int, len(cut))}
+	t.lastCut.Store(&cut)
+	earlier, err := s.rounds(ctx)
+	if len(earlier) > 0 {
+		t.written.Store(earlier[len(earlier)-1].number)
+	}
+	return t, err
+}
+
+// run reports no failure, since the next cut meets the same trouble and does.
+func (t *tailer) run(ctx context.Context, every time.Duration) {
+	for next := time.Now(); wait.Sleep(ctx, time.Until(next)); {
+		next = time.Now().Add(every)
+		for id, cut := range *t.lastCut.Load() {
+			if cut.Compare(t.at[id]) > 0 {
+				t.at[id] = cut
+			}
+		}
+		if before := slices.Clone(t.failures); t.addRound(ctx) == nil && slices.Equal(before, t.failures) {
+			continue
+		}
+		brief, cancel := context.WithDeadline(ctx, next)
+		t.refresh(brief)
+		cancel()
+	}
+}
+
+var errNothingNew = errors.New("no chain has changed")
+
+func (t *tailer) addRound(ctx context.Context) error {
+	reached := slices.Clone(t.at)
+	_, err := t.storage.putStream(ctx, roundName(t.written.Load()+1), t.Recipients, func(w io.Writer) error {
+		var mu sync.Mutex
+		encoder := gob.NewEncoder(w)
+		err := t.fetchAll(ctx, func(s *span) error {
+			mu.Lock()
+			defer mu.Unlock()
+			reached[s.Chain] = s.To
+			return encoder.Encode(s)
+		})
+		if err == nil && slices.Equal(reached, t.at) {
+			return errNothingNew
+		}
+		return err
+	})
+	switch {
+	case err == nil:
+		t.at = reached
+		t.written.Add(1)
+	case !errors.Is(err, errNothingNew):
+		return err
+	}
+	return nil
+}
+
+// tailedNodes is how many nodes a round asks at a time.
+const tailedNodes = 16
+
+// fetchAll asks for each chain once, over one connection to each node. A chain that fails waits for the next round, and another member.
+func (t *tailer) fetchAll(ctx context.Context, keep func(*span) error) error {
+	asked := map[string][]view.ChainID{}
+	for id, chain := range t.status.Load().Chains {
+		if len(chain.Members) > 0 {
+			node := chain.Members[(id+t.failures[id])%len(chain.Members)]
+			asked[node] = append(asked[node], view.ChainID(id))
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(tailedNodes)
+	for node, left := range asked {
+		group.Go(func() (unkept error) {
+			t.talk(ctx, node, func(l link) error {
+				for ; len(left) > 0 && unkept == nil; left = left[1:] {
+					s, err := l.span(left[0], t.at[left[0]])
+					if _, refused := errors.AsType[*refusal](err); refused {
+						t.failures[left[0]]++
+					} else if err != nil {
+						return err
+					} else {
+						unkept = keep(s)
+					}
+				}
+				return nil
+			})
+			for _, id := range left {
+				t.failures[id]++
+			}
+			return unkept
+		})
+	}
+	return group.Wait()
+}
+
+func (l link) span(id view.ChainID, from view.Position) (*span, error) {
+	s := &span{Chain: id, From: from, To: from, Asked: time.Now()}
+	return s, l.changes(id, from, view.Position{}, func(entries *snapshot.Reader) error {
+		s.To = entries.Position
+		return entries.Chunks(func(effects kv.Batch) error {
+			s.Entries = append(s.Entries, bytes.Clone(effects))
+			return nil
+		})
+	})
+}
+
+// forget deletes the rounds up to one that was stored before a cut began. Any that stays only takes room, and goes after the next cut.
+func (t *tailer) forget(ctx context.Context, cut []view.Position, through int64) {
+	t.lastCut.Store(&cut)
+	rounds, _ := t.storage.rounds(ctx)
+	for _, r := range rounds {
+		if r.number <= through {
+			t.storage.Delete(ctx, roundName(r.number))
+		}
+	}
+}
