@@ -150,7 +150,9 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	for next := time.Now(); wait.Sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(a.Every)
 		switch err := r.addCut(ctx); {
-		case ctx.Err() != nil, err == nil:
+		case ctx.Err() != nil:
+		case err == nil:
+			r.tailer.forget(ctx, r.ends(), r.covered)
 		case errors.Is(err, errFellOff), errors.Is(err, errOtherPast), errors.Is(err, errRival):
 			return fmt.Errorf("%w; this archive can be restored up to its last cut, but cannot go on: start another in a new folder", err)
 		default:
@@ -222,7 +224,6 @@ func (r *archiver) write(ctx context.Context) error {
 		}
 	}
 	r.cuts, r.unwritten = r.cuts+1, nil
-	r.tailer.forget(ctx, r.ends(), r.covered)
 	r.Added(cut)
 	return nil
 }
