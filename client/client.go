@@ -24,7 +24,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
+	"strings"
 	"time"
 
 	"github.com/redis/rueidis"
@@ -47,13 +47,9 @@ type Options struct {
 // Client is a handle on one cluster. It is safe for concurrent use, and calls
 // from many goroutines share pipelined connections, so a program needs only one.
 type Client struct {
-	seeds  []string
 	links  *links
-	routes atomic.Pointer[routes]
-	near   *near.Router[*node]
+	router *near.Router[*node]
 	reader *near.Reader[*node]
-	stale  wait.Signal // asks for fresh routes
-	close  context.CancelFunc
 }
 
 // Dial connects to the cluster that any of the given nodes belongs to. It fails
@@ -65,28 +61,26 @@ func Dial(ctx context.Context, addrs []string, options Options) (*Client, error)
 	if len(addrs) == 0 {
 		return nil, errors.New("picket: Dial needs the address of at least one node")
 	}
-	c := &Client{seeds: slices.Clone(addrs), links: newLinks(options), stale: wait.NewSignal()}
-	c.near = near.NewRouter[*node](options.Zone)
-	c.reader = c.near.NewReader()
+	c := &Client{links: newLinks(options)}
 	giveUp := time.Now().Add(connectTimeout)
-	err := c.refresh(ctx, addrs)
+	ranges, err := c.firstLayout(ctx, addrs)
 	for errors.Is(err, errStillConnecting) && time.Now().Before(giveUp) {
-		err = c.refresh(ctx, addrs)
+		ranges, err = c.firstLayout(ctx, addrs)
 	}
 	if err != nil {
 		c.links.close()
 		return nil, err
 	}
-	var open context.Context
-	open, c.close = context.WithCancel(context.Background())
-	go c.keepRoutesFresh(open)
-	go c.near.Run(open, c.links.probe)
+	c.router = near.NewRouter(ranges, near.Options[*node]{
+		Seeds: slices.Clone(addrs), Zone: options.Zone, RefreshEvery: refreshEvery, NewNode: newNode, Layout: c.layout, Probe: c.probe,
+	})
+	c.reader = c.router.NewReader()
 	return c, nil
 }
 
 // Close drops every connection. Calls that are under way end with [ErrClosed].
 func (c *Client) Close() {
-	c.close()
+	c.router.Close()
 	c.links.close()
 }
 
@@ -106,10 +100,13 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 	var (
 		last    error  // why the latest attempt failed
 		inDoubt bool   // some attempt may have been applied
-		movedTo string // where the latest attempt was told to go
+		tried   string // where the latest attempt went
+		movedTo string // and where it was told to go
 	)
+	slot := view.SlotOf([]byte(key))
 	for attempt := 0; pause(ctx, attempt); attempt++ {
-		addr, reply, err := c.attempt(ctx, kind, key, words, movedTo, attempt == 0)
+		n, via := c.pick(kind, slot, tried, movedTo)
+		reply, err := c.attempt(ctx, n, via, slot, words)
 		if err == nil {
 			return reply, nil
 		}
@@ -122,10 +119,10 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 			return reply, failure.err
 		}
 		if ctx.Err() == nil || last == nil {
-			last = fmt.Errorf("%s: %v", addr, err)
+			last = fmt.Errorf("%s: %v", n.Addr, err)
 		}
-		movedTo = failure.movedTo
-		c.stale.Wake()
+		tried, movedTo = n.Addr, failure.movedTo
+		c.router.Refresh()
 	}
 	verdict := ErrUnavailable
 	if inDoubt {
@@ -137,19 +134,22 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 	return rueidis.RedisMessage{}, fmt.Errorf("%w: %w; last try: %v", verdict, ctx.Err(), last)
 }
 
-// attempt sends a read to a near node at first. If that fails, any replica will do.
-func (c *Client) attempt(ctx context.Context, kind kind, key string, words []string, movedTo string, first bool) (addr string, reply rueidis.RedisMessage, err error) {
-	if kind == read && first {
-		if n, ok := c.reader.Pick(view.SlotOf([]byte(key))); ok && !c.links.shuns(n.addr) {
-			reply, err = c.links.read(ctx, n, words)
-			return n.addr, reply, err
-		}
+// attempt sends a request to one node, and notes what that shows of the node's health.
+func (c *Client) attempt(ctx context.Context, n *node, via kind, slot view.Slot, words []string) (rueidis.RedisMessage, error) {
+	timed := via == quickRead && c.links.connected(linkID{n.Addr, via}) && n.StartTiming()
+	reply, err := c.links.send(ctx, linkID{n.Addr, via}, words, func() bool { return c.router.FailedOver(slot, n) })
+	refusal, refused := errors.AsType[*rueidis.RedisError](err)
+	if timed {
+		n.StopTiming(err == nil || refused)
 	}
-	if addr = movedTo; addr == "" {
-		addr = c.pick(kind, key)
+	_, unsent := err.(unsentError)
+	switch {
+	case refused && via == quickRead && strings.HasPrefix(refusal.Error(), "WOULDWAIT"):
+		return c.attempt(ctx, n, read, slot, words)
+	case err != nil && (unsent || !refused) && ctx.Err() == nil:
+		c.router.Fail(n)
 	}
-	reply, err = c.links.send(ctx, addr, kind, words)
-	return addr, reply, err
+	return reply, err
 }
 
 // pause waits before an attempt, and reports whether there is time left for it.

@@ -5,12 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/redis/rueidis"
+
+	"github.com/tallow-arcade/picket/internal/near"
 )
 
 const (
@@ -20,8 +21,6 @@ const (
 	// connectTimeout is longer, because a node checks a password with a slow hash, one
 	// at a time. A request does not wait that long, but tries another node meanwhile.
 	connectTimeout = 15 * time.Second
-	// shunFor is how long other replicas are preferred to one that failed.
-	shunFor = time.Second
 )
 
 var (
@@ -35,10 +34,10 @@ var (
 // chains of one head the same replicas, and learns of a new head up to a second late.
 type links struct {
 	options Options
+	timeout time.Duration // attemptTimeout, except in tests
 
-	mu      sync.RWMutex
-	open    map[linkID]*link // nil once closed
-	shunned map[string]time.Time
+	mu   sync.RWMutex
+	open map[linkID]*link // nil once closed
 }
 
 // Replies on a connection keep their order, so each kind of request has its own. Reads
@@ -60,18 +59,21 @@ type link struct {
 
 var started = time.Now()
 
-// untilSilent returns a context that ends once the node has sent nothing for attemptTimeout.
-func (l *link) untilSilent(caller context.Context) (context.Context, context.CancelFunc) {
+// untilSilent returns a context that ends once the node has sent nothing for the timeout,
+// or sooner if its reply is overdue and failedOver says that another node has taken its place.
+func (l *link) untilSilent(caller context.Context, timeout time.Duration, failedOver func() bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(caller)
+	began := time.Since(started)
 	var check func()
 	check = func() {
-		if left := time.Duration(l.heardAt.Load()) + attemptTimeout - time.Since(started); left > 0 && ctx.Err() == nil {
-			time.AfterFunc(left, check)
-		} else {
+		silence := time.Since(started) - max(began, time.Duration(l.heardAt.Load()))
+		if ctx.Err() != nil || silence >= timeout || silence >= near.Overdue && failedOver() {
 			cancel()
+		} else {
+			time.AfterFunc(max(near.Overdue-silence, near.RecheckEvery), check)
 		}
 	}
-	first := time.AfterFunc(attemptTimeout, check)
+	first := time.AfterFunc(near.Overdue, check)
 	return ctx, func() { first.Stop(); cancel() }
 }
 
@@ -100,34 +102,7 @@ func (l *link) dialSocket(ctx context.Context, addr string, dialer *net.Dialer, 
 }
 
 func newLinks(options Options) *links {
-	return &links{options: options, open: map[linkID]*link{}, shunned: map[string]time.Time{}}
-}
-
-// read makes one attempt at a read, and notes how promptly the node answers.
-func (ls *links) read(ctx context.Context, n *node, words []string) (rueidis.RedisMessage, error) {
-	timed := ls.connected(linkID{n.addr, quickRead}) && n.StartTiming()
-	reply, err := ls.send(ctx, n.addr, quickRead, words)
-	refusal, refused := errors.AsType[*rueidis.RedisError](err)
-	if timed {
-		n.StopTiming(err == nil || refused)
-	}
-	switch {
-	case refused && strings.HasPrefix(refusal.Error(), "WOULDWAIT"):
-		return ls.send(ctx, n.addr, read, words)
-	case err != nil && !refused && ctx.Err() == nil:
-		n.Fail()
-	}
-	return reply, err
-}
-
-// probe pings a node twice, since the first may have to connect and log in.
-func (ls *links) probe(ctx context.Context, n *node) (took time.Duration, err error) {
-	for i := 0; i < 2 && err == nil; i++ {
-		began := time.Now()
-		_, err = ls.send(ctx, n.addr, quickRead, []string{"PING"})
-		took = time.Since(began)
-	}
-	return took, err
+	return &links{options: options, timeout: attemptTimeout, open: map[linkID]*link{}}
 }
 
 func (ls *links) connected(id linkID) bool {
@@ -142,13 +117,12 @@ func (ls *links) connected(id linkID) bool {
 }
 
 // send makes one attempt. A nil reply is no error.
-func (ls *links) send(caller context.Context, addr string, kind kind, words []string) (reply rueidis.RedisMessage, err error) {
-	id := linkID{addr, kind}
+func (ls *links) send(caller context.Context, id linkID, words []string, failedOver func() bool) (reply rueidis.RedisMessage, err error) {
 	l := ls.get(id)
 	if l == nil {
 		return reply, ErrClosed
 	}
-	ctx, cancel := l.untilSilent(caller)
+	ctx, cancel := l.untilSilent(caller, ls.timeout, failedOver)
 	defer cancel()
 
 	select {
@@ -157,14 +131,13 @@ func (ls *links) send(caller context.Context, addr string, kind kind, words []st
 		if caller.Err() != nil {
 			return reply, unsentError{caller.Err()}
 		}
-		ls.shun(addr)
 		return reply, unsentError{errStillConnecting}
 	}
 	if l.err != nil {
 		return reply, unsentError{l.err}
 	}
 	// It is repeated now and then, since rueidis redials a connection that broke while idle.
-	if now := time.Now().Unix(); kind == quickRead && l.toldNoWait.Swap(now) != now {
+	if now := time.Now().Unix(); id.kind == quickRead && l.toldNoWait.Swap(now) != now {
 		l.conn.Do(ctx, l.conn.B().Arbitrary("PICKET", "NOWAIT").Build())
 	}
 	result := l.conn.Do(ctx, l.conn.B().Arbitrary(words...).Build())
@@ -225,37 +198,12 @@ func (ls *links) dial(id linkID, l *link) {
 
 // drop gives up on a link, so that the next attempt at its address dials anew.
 func (ls *links) drop(id linkID, l *link) {
-	ls.shun(id.addr)
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.open[id] == l {
 		delete(ls.open, id)
 		go l.close()
 	}
-}
-
-func (ls *links) shun(addr string) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	ls.shunned[addr] = time.Now().Add(shunFor)
-}
-
-func (ls *links) shuns(addr string) bool {
-	ls.mu.RLock()
-	defer ls.mu.RUnlock()
-	until, shunned := ls.shunned[addr]
-	return shunned && time.Now().Before(until)
-}
-
-// prefer returns the first address from addrs[start] on, going round, that has
-// not failed lately; or addrs[start] if all have.
-func (ls *links) prefer(addrs []string, start int) string {
-	for i := range addrs {
-		if addr := addrs[(start+i)%len(addrs)]; !ls.shuns(addr) {
-			return addr
-		}
-	}
-	return addrs[start]
 }
 
 func (ls *links) close() {

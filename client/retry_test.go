@@ -28,10 +28,11 @@ type scriptedNode struct {
 	mu       sync.Mutex
 	script   []string
 	requests [][]string
+	// members, if set, replaces the node itself in its reply to CLUSTER SLOTS.
+	members []*scriptedNode
 }
 
-// dial starts the node, and returns a client of it.
-func (n *scriptedNode) dial(t *testing.T) *Client {
+func (n *scriptedNode) start(t *testing.T) *scriptedNode {
 	var err error
 	if n.Listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
 		t.Fatal(err)
@@ -42,6 +43,14 @@ func (n *scriptedNode) dial(t *testing.T) *Client {
 			go n.serve(conn)
 		}
 	}()
+	return n
+}
+
+// dial returns a client of the node, which it starts if need be.
+func (n *scriptedNode) dial(t *testing.T) *Client {
+	if n.Listener == nil {
+		n.start(t)
+	}
 	c, err := Dial(t.Context(), []string{n.Addr().String()}, Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -81,7 +90,17 @@ func (n *scriptedNode) answer(words []string) (answer string) {
 		time.Sleep(n.helloTakes)
 		return "%1\r\n+proto\r\n:3"
 	case "CLUSTER":
-		return fmt.Sprintf("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:%d", n.Addr().(*net.TCPAddr).Port)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		members := n.members
+		if members == nil {
+			members = []*scriptedNode{n}
+		}
+		answer = fmt.Sprintf("*1\r\n*%d\r\n:0\r\n:16383", 2+len(members))
+		for i, m := range members {
+			answer += fmt.Sprintf("\r\n*2\r\n+127.0.0.1\r\n:%d", m.Addr().(*net.TCPAddr).Port+min(i, 1))
+		}
+		return answer
 	case "TXN", "GET":
 		time.Sleep(n.answerTakes)
 		n.mu.Lock()
@@ -171,6 +190,20 @@ func TestASilentConnectionIsGivenUp(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*attemptTimeout)
 	defer cancel()
 	if _, err := node.dial(t).Commit(ctx, NewTxn().IncrBy("k", 1)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASilentHeadIsGivenUpOnceAnotherNodeNamesItsSuccessor(t *testing.T) {
+	head, next := (&scriptedNode{script: []string{silence}}).start(t), (&scriptedNode{script: []string{"*1\r\n:1"}}).start(t)
+	head.mu.Lock()
+	head.members = []*scriptedNode{head, next}
+	head.mu.Unlock()
+	c := head.dial(t)
+	c.links.timeout = time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := c.Commit(ctx, NewTxn().IncrBy("k", 1)); err != nil {
 		t.Error(err)
 	}
 }

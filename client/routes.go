@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -17,127 +15,99 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-const (
-	// refreshEvery picks up the changes that cause no error, such as a new replica.
-	refreshEvery = 10 * time.Second
-	// refreshGap keeps many failed requests from becoming as many refreshes.
-	refreshGap = 100 * time.Millisecond
-)
-
-// routes says where each slot lives. Old routes cost a hop and are otherwise
-// harmless, because a node forwards what it cannot serve.
-type routes struct {
-	members [view.SlotCount][]string // head first
-	nodes   []string                 // every address in members
-	chains  []near.Range[*node]
-	byAddr  map[string]*node
-}
+const refreshEvery = 10 * time.Second
 
 // node is what the client knows of one address.
-type node struct {
-	near.Health
-	addr string
-}
+type node struct{ near.Health }
 
-// pick returns the key's head for a write, and any of its replicas for a read.
-func (c *Client) pick(kind kind, key string) string {
-	routes := c.routes.Load()
-	members := routes.members[view.SlotOf([]byte(key))]
+func newNode(m near.Member) *node { return &node{near.Health{Member: m}} }
+
+// pick returns where an attempt goes, given where the last one went, if any. A read goes to a near
+// node at first, and then to any replica. A write goes to the head, or if that is down to a member that forwards it.
+func (c *Client) pick(kind kind, slot view.Slot, tried, movedTo string) (n *node, via kind) {
+	members := c.router.Members(slot)
 	switch {
+	case movedTo != "":
+		nodes := c.router.Nodes()
+		if i := slices.IndexFunc(nodes, func(n *node) bool { return n.Addr == movedTo }); i >= 0 {
+			return nodes[i], kind
+		}
+		return newNode(near.Member{Addr: movedTo}), kind
 	case len(members) == 0:
-		return c.links.prefer(routes.nodes, rand.IntN(len(routes.nodes)))
+		return near.Any(c.router.Nodes(), tried), kind
 	case kind == write:
-		return c.links.prefer(members, 0)
-	default:
-		return c.links.prefer(members, rand.IntN(len(members)))
+		return members[max(slices.IndexFunc(members, func(n *node) bool { return !n.Down() }), 0)], write
+	case tried == "":
+		if n, ok := c.reader.Pick(slot); ok {
+			return n, quickRead
+		}
 	}
+	return near.Any(members, tried), read
 }
 
-func (c *Client) keepRoutesFresh(ctx context.Context) {
-	for c.stale.Wait(ctx, refreshEvery) {
-		// Ask one node, and another next time, since this one may be cut off. If it
-		// fails, the old routes stay, and requests that fail on them will ask again.
-		known := slices.Concat(c.routes.Load().nodes, c.seeds)
-		c.refresh(ctx, []string{c.links.prefer(known, rand.IntN(len(known)))})
-		time.Sleep(refreshGap)
+// probe pings a node twice, since the first may have to connect and log in.
+func (c *Client) probe(ctx context.Context, n *node) (took time.Duration, err error) {
+	for i := 0; i < 2 && err == nil; i++ {
+		began := time.Now()
+		_, err = c.links.send(ctx, linkID{n.Addr, quickRead}, []string{"PING"}, never)
+		took = time.Since(began)
 	}
+	return took, err
 }
 
-// refresh takes the routes of the first of the nodes that has any.
-func (c *Client) refresh(ctx context.Context, addrs []string) error {
+func never() bool { return false }
+
+// firstLayout returns the layout of the first of the nodes that has any.
+func (c *Client) firstLayout(ctx context.Context, addrs []string) ([]near.Range, error) {
 	var failures []error
 	for _, addr := range addrs {
-		routes, err := c.fetchRoutes(ctx, addr)
+		ranges, err := c.layout(ctx, addr)
 		if err == nil {
-			c.routes.Store(routes)
-			c.near.SetLayout(routes.chains)
-			return nil
+			return ranges, nil
 		}
 		if denial := judge(err).err; errors.Is(denial, ErrDenied) {
-			return denial
+			return nil, denial
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", addr, err))
 	}
-	return fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
+	return nil, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
 }
 
-func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, error) {
-	reply, err := c.links.send(ctx, addr, read, []string{"CLUSTER", "SLOTS"})
+func (c *Client) layout(ctx context.Context, addr string) (ranges []near.Range, err error) {
+	reply, err := c.links.send(ctx, linkID{addr, read}, []string{"CLUSTER", "SLOTS"}, never)
 	if err != nil {
 		return nil, err
 	}
-	ranges, _ := reply.ToArray()
-	r := &routes{byAddr: map[string]*node{}}
-	for _, slotRange := range ranges {
-		first, last, members, zones, err := parseRange(slotRange)
-		if err != nil {
-			return nil, err
+	rows, _ := reply.ToArray()
+	for _, row := range rows {
+		chain, ok := parseRange(row)
+		if !ok {
+			return nil, errors.New("its reply to CLUSTER SLOTS is malformed")
 		}
-		for slot := first; slot <= last; slot++ {
-			r.members[slot] = members
-		}
-		chain := near.Range[*node]{First: view.Slot(first), Last: view.Slot(last)}
-		for i, member := range members {
-			chain.Members = append(chain.Members, r.node(member, zones[i], c.routes.Load()))
-		}
-		r.chains = append(r.chains, chain)
+		ranges = append(ranges, chain)
 	}
-	if len(r.byAddr) == 0 {
+	if len(ranges) == 0 {
 		return nil, errors.New("it knows of no chains yet")
 	}
-	r.nodes = slices.Collect(maps.Keys(r.byAddr))
-	return r, nil
-}
-
-// node returns the same node for an address as the earlier routes did, so that its health is remembered.
-func (r *routes) node(addr, zone string, earlier *routes) *node {
-	n := r.byAddr[addr]
-	if n == nil && earlier != nil {
-		n = earlier.byAddr[addr]
-	}
-	if n == nil || n.Zone != zone {
-		n = &node{Health: near.Health{Zone: zone}, addr: addr}
-	}
-	r.byAddr[addr] = n
-	return n
+	return ranges, nil
 }
 
 // parseRange reads one element of CLUSTER SLOTS: [first, last, [host, port, ID, {facts}]...].
-func parseRange(slotRange rueidis.RedisMessage) (first, last int64, members, zones []string, err error) {
-	malformed := errors.New("its reply to CLUSTER SLOTS is malformed")
-	parts, _ := slotRange.ToArray()
-	if len(parts) < 2 {
-		return 0, 0, nil, nil, malformed
+func parseRange(row rueidis.RedisMessage) (chain near.Range, ok bool) {
+	parts, _ := row.ToArray()
+	if len(parts) < 3 {
+		return chain, false
 	}
 	first, badFirst := parts[0].AsInt64()
 	last, badLast := parts[1].AsInt64()
-	if badFirst != nil || badLast != nil || first < 0 || last >= view.SlotCount {
-		return 0, 0, nil, nil, malformed
+	if badFirst != nil || badLast != nil || first < 0 || last < first || last >= view.SlotCount {
+		return chain, false
 	}
+	chain.First, chain.Last = view.Slot(first), view.Slot(last)
 	for i, part := range parts[2:] {
 		node, _ := part.ToArray()
 		if len(node) < 2 {
-			return 0, 0, nil, nil, malformed
+			return chain, false
 		}
 		host, _ := node[0].ToString()
 		port, _ := node[1].AsInt64()
@@ -148,8 +118,8 @@ func parseRange(slotRange rueidis.RedisMessage) (first, last int64, members, zon
 		if len(node) > 3 {
 			facts, _ = node[3].AsStrMap()
 		}
-		zones = append(zones, facts["availability-zone"])
-		members = append(members, net.JoinHostPort(host, strconv.FormatInt(port, 10)))
+		addr := net.JoinHostPort(host, strconv.FormatInt(port, 10))
+		chain.Members = append(chain.Members, near.Member{Addr: addr, Zone: facts["availability-zone"]})
 	}
-	return first, last, members, zones, nil
+	return chain, true
 }

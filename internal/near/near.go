@@ -1,4 +1,7 @@
-// Package near chooses the replicas that a client reads from: those in its own zone, that
+// Package near is a client's knowledge of a cluster: where each slot is (router.go), and which nodes
+// are slow or down (health.go). The Go client and `picket bench` both route by it.
+//
+// A Reader chooses the replicas to read from: those in the client's own zone, that
 // answer promptly, and no more of them than it needs. Every replica is current, so the choice
 // is only about cost: bytes between zones are paid for, and fewer nodes mean fuller packets.
 package near
@@ -23,18 +26,6 @@ type Node interface {
 	health() *Health
 }
 
-// Range is the slots of one chain, and its members.
-type Range[N Node] struct {
-	First, Last view.Slot
-	Members     []N
-}
-
-// layout is never changed once published. A new one tells the Readers to choose again.
-type layout[N Node] struct {
-	ranges  []Range[N]
-	rangeOf *[view.SlotCount]uint16 // an index of ranges plus one, or 0
-}
-
 // Reader is one client's choice. Each makes its own at random, so many load the nodes evenly.
 // It is safe for concurrent use.
 type Reader[N Node] struct {
@@ -51,11 +42,11 @@ type choice[N Node] struct {
 // Pick returns a node to read the slot from, unless it knows of none.
 func (r *Reader[N]) Pick(slot view.Slot) (node N, ok bool) {
 	l, c := r.router.layout.Load(), r.choice.Load()
-	if l == nil || l.rangeOf[slot] == 0 {
+	if l.rangeOf[slot] == 0 {
 		return node, false
 	}
 	if c == nil || c.of != l {
-		c = &choice[N]{l, r.choose(l.ranges)}
+		c = &choice[N]{l, r.choose(l.members)}
 		r.choice.Store(c)
 	}
 	nodes := c.nodes[l.rangeOf[slot]-1]
@@ -64,12 +55,14 @@ func (r *Reader[N]) Pick(slot view.Slot) (node N, ok bool) {
 
 // choose ranks the nodes in this reader's own order. It takes the first few, and then the first member
 // of each chain that those do not hold. A chain's reads are spread over all its members that were taken.
-func (r *Reader[N]) choose(ranges []Range[N]) [][]N {
+func (r *Reader[N]) choose(chains [][]N) [][]N {
 	byRank := func(a, b N) int { return cmp.Compare(maphash.Comparable(r.seed, a), maphash.Comparable(r.seed, b)) }
-	eligible := make([][]N, len(ranges))
-	for i, chain := range ranges {
-		prompt := preferably(chain.Members, func(n N) bool { return !n.health().aside.Load() })
-		eligible[i] = preferably(prompt, func(n N) bool { return n.health().Zone == r.router.zone || r.router.zone == "" })
+	eligible := make([][]N, len(chains))
+	zone := r.router.options.Zone
+	for i, members := range chains {
+		up := preferably(members, func(n N) bool { return !n.health().Down() })
+		quick := preferably(up, func(n N) bool { return n.health().state.Load() == prompt })
+		eligible[i] = preferably(quick, func(n N) bool { return n.health().Zone == zone || zone == "" })
 	}
 	all := slices.Concat(eligible...)
 	slices.SortFunc(all, byRank)

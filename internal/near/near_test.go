@@ -1,9 +1,12 @@
 package near
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,31 +18,38 @@ import (
 type node struct {
 	Health
 	delay atomic.Int64
+	dead  atomic.Bool
 }
 
-// cluster spreads 400 chains of five over three zones, two members to a zone at most.
-func cluster(size int, zone string) (*Router[*node], []*node) {
-	random := rand.New(rand.NewPCG(1, 2))
-	nodes := make([]*node, size)
-	for i := range nodes {
-		nodes[i] = &node{Health: Health{Zone: fmt.Sprint("z", i%3)}}
+func newNode(m Member) *node { return &node{Health: Health{Member: m}} }
+
+func probe(_ context.Context, n *node) (time.Duration, error) {
+	if n.dead.Load() {
+		return 0, errors.New("it is dead")
 	}
-	var ranges []Range[*node]
+	return time.Duration(n.delay.Load()), nil
+}
+
+// cluster spreads 400 chains of five over three zones, two members to a zone at most. The first node is in z0.
+func cluster(t *testing.T, size int, zone string) (*Router[*node], []*node) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var ranges []Range
 	for id := range view.ChainID(400) {
-		var chain Range[*node]
+		var chain Range
 		chain.First, chain.Last = id.Slots(400)
 		inZone := map[string]int{}
 		for _, i := range random.Perm(size) {
-			if n := nodes[i]; inZone[n.Zone] < 2 && len(chain.Members) < 5 {
-				inZone[n.Zone]++
-				chain.Members = append(chain.Members, n)
+			if m := (Member{fmt.Sprint(i), fmt.Sprint("z", i%3)}); inZone[m.Zone] < 2 && len(chain.Members) < 5 {
+				inZone[m.Zone]++
+				chain.Members = append(chain.Members, m)
 			}
 		}
 		ranges = append(ranges, chain)
 	}
-	router := NewRouter[*node](zone)
-	router.SetLayout(ranges)
-	return router, nodes
+	layout := func(context.Context, string) ([]Range, error) { return ranges, nil }
+	router := NewRouter(ranges, Options[*node]{Zone: zone, RefreshEvery: time.Hour, NewNode: newNode, Layout: layout, Probe: probe})
+	t.Cleanup(router.Close)
+	return router, slices.SortedFunc(slices.Values(router.Nodes()), func(a, b *node) int { return cmp.Compare(a.Addr, b.Addr) })
 }
 
 func readEverySlot(r *Reader[*node], reads map[*node]int) map[*node]int {
@@ -51,7 +61,7 @@ func readEverySlot(r *Reader[*node], reads map[*node]int) map[*node]int {
 }
 
 func TestReadsStayInTheirZone(t *testing.T) {
-	router, _ := cluster(21, "z1")
+	router, _ := cluster(t, 21, "z1")
 	reads := readEverySlot(router.NewReader(), map[*node]int{})
 	for n := range reads {
 		if n.Zone != "z1" {
@@ -64,7 +74,7 @@ func TestReadsStayInTheirZone(t *testing.T) {
 }
 
 func TestEachClientUsesFewNodesAndTogetherTheyUseAll(t *testing.T) {
-	router, nodes := cluster(30, "")
+	router, nodes := cluster(t, 30, "")
 	if used := len(readEverySlot(router.NewReader(), map[*node]int{})); used > 24 {
 		t.Errorf("one client reads from %d nodes of 30", used)
 	}
@@ -83,11 +93,8 @@ func TestEachClientUsesFewNodesAndTogetherTheyUseAll(t *testing.T) {
 func TestASlowOrDeadNodeIsLeftUntilItRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		epoch = time.Now()
-		router, nodes := cluster(6, "z0")
+		router, nodes := cluster(t, 6, "z0")
 		reader, sick := router.NewReader(), nodes[0]
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		go router.Run(ctx, func(_ context.Context, n *node) (time.Duration, error) { return time.Duration(n.delay.Load()), nil })
 		// usesSick has every node answer one read, with the given delays, and waits for the verdict.
 		usesSick := func(itsDelay, othersDelay time.Duration) bool {
 			for _, n := range nodes {
@@ -113,21 +120,57 @@ func TestASlowOrDeadNodeIsLeftUntilItRecovers(t *testing.T) {
 		if usesSick(50*ms, ms) {
 			t.Error("a slow node is still used")
 		}
-		if time.Sleep(3 * probeEvery); usesSick(50*ms, ms) {
+		if time.Sleep(3 * probeEvery[slow]); usesSick(50*ms, ms) {
 			t.Error("it was taken back while it was slow")
 		}
 		sick.delay.Store(int64(ms))
-		if time.Sleep(probeEvery); !usesSick(ms, ms) {
+		if time.Sleep(probeEvery[slow]); !usesSick(ms, ms) {
 			t.Error("it was not taken back")
 		}
-		if sick.Fail(); usesSick(ms, ms) {
+		sick.dead.Store(true)
+		if router.Fail(sick); usesSick(ms, ms) {
 			t.Error("a node that failed is still used")
 		}
-		time.Sleep(probeEvery)
+		sick.dead.Store(false)
+		time.Sleep(judgeEvery)
 		usesSick(3*judgeEvery, ms)
 		if time.Sleep(judgeEvery + ms); readEverySlot(reader, map[*node]int{})[sick] > 0 {
 			t.Error("a node that does not answer is still used")
 		}
 		time.Sleep(judgeEvery)
 	})
+}
+
+func TestAFailoverIsFoundWhicheverNodeIsAskedFirst(t *testing.T) {
+	chain := func(addrs ...string) []Range {
+		r := Range{Last: view.SlotCount - 1}
+		for _, addr := range addrs {
+			r.Members = append(r.Members, Member{Addr: addr})
+		}
+		return []Range{r}
+	}
+	for range 50 {
+		synctest.Test(t, func(t *testing.T) {
+			const failover = 600 * time.Millisecond
+			died := time.Now()
+			layout := func(ctx context.Context, addr string) ([]Range, error) {
+				switch {
+				case addr == "a":
+					<-ctx.Done()
+					return nil, ctx.Err()
+				case time.Since(died) < failover:
+					return chain("a", "b", "c"), nil
+				}
+				return chain("b", "c"), nil
+			}
+			router := NewRouter(chain("a", "b", "c"), Options[*node]{RefreshEvery: time.Hour, NewNode: newNode, Layout: layout, Probe: probe})
+			defer router.Close()
+			head := router.Members(0)[0]
+			for time.Sleep(Overdue); !router.FailedOver(0, head); time.Sleep(RecheckEvery) {
+			}
+			if took := time.Since(died); took < failover || took > failover+refreshPatience+3*RecheckEvery {
+				t.Errorf("the head was given up after %v", took)
+			}
+		})
+	}
 }

@@ -3,6 +3,7 @@ package near
 import (
 	"context"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,154 +14,163 @@ import (
 )
 
 const (
-	judgeEvery = 200 * time.Millisecond
-	// A node is slow if its quickest reply took slowFactor times the median node's, and slowMargin more, in two
-	// judgements running. So when all are slow, none is set aside.
-	slowFactor = 4
-	slowMargin = 10 * time.Millisecond
-	// probeEvery is how often a node that is set aside gets another chance.
-	probeEvery = time.Second
+	// refreshGap keeps many failed requests from becoming as many refreshes.
+	refreshGap = 50 * time.Millisecond
+	// refreshPatience is how long one node has to give the layout before another is asked as well.
+	refreshPatience = 200 * time.Millisecond
+
+	// Overdue is how long a connection may be silent before the client looks for a failover. Waiting for
+	// the connection to time out would cost twice as long as the failover itself.
+	Overdue = 300 * time.Millisecond
+	// RecheckEvery is how often it looks from then on.
+	RecheckEvery = 100 * time.Millisecond
 )
 
-// Health is what a client knows of one node. It comes from timing real
-// reads, since probes from thousands of clients would be a load of their own.
-type Health struct {
-	Zone string // must not change
+// Member is a node as CLUSTER SLOTS lists it.
+type Member struct{ Addr, Zone string }
 
-	aside    atomic.Bool
-	failed   atomic.Bool
-	timing   atomic.Int64 // when the read that is being timed began, or 0
-	quickest atomic.Int64 // of the reads timed since the last judgement, or 0
-	wasSlow  bool         // at the last judgement
+// Range is the slots of one chain, and its members, head first. It has at least one.
+type Range struct {
+	First, Last view.Slot
+	Members     []Member
 }
 
-func (h *Health) health() *Health { return h }
+// Options say how a Router reaches its cluster.
+type Options[N Node] struct {
+	Seeds []string // are asked when the nodes of the layout fail
+	Zone  string   // the client's, or ""
+	// RefreshEvery picks up the changes that cause no error, such as a new replica.
+	RefreshEvery time.Duration
 
-var epoch = time.Now()
-
-func now() int64 { return int64(time.Since(epoch)) + 1 }
-
-// StartTiming reports whether the caller's read is to be timed. If so, StopTiming must follow its end.
-func (h *Health) StartTiming() bool { return h.timing.Load() == 0 && h.timing.CompareAndSwap(0, now()) }
-
-// StopTiming follows a reply, or the failure to get one.
-func (h *Health) StopTiming(answered bool) {
-	took := now() - h.timing.Load() + 1
-	if quickest := h.quickest.Load(); answered && (quickest == 0 || took < quickest) {
-		h.quickest.Store(took)
-	}
-	h.timing.Store(0)
+	NewNode func(Member) N
+	Layout  func(ctx context.Context, addr string) ([]Range, error)
+	// Probe returns how long the node took to answer, not counting any login.
+	Probe func(context.Context, N) (time.Duration, error)
 }
 
-// Fail says that the node could not be reached.
-func (h *Health) Fail() { h.failed.Store(true) }
-
-// delay returns the quickest reply since it was last called, or else how long one has been owed, or 0.
-func (h *Health) delay() time.Duration {
-	quickest := h.quickest.Swap(0)
-	if began := h.timing.Load(); quickest == 0 && began != 0 {
-		return time.Duration(now() - began)
-	}
-	return time.Duration(quickest)
-}
-
-// Router follows a cluster's layout and the health of its nodes, for any number of Readers.
+// Router follows a cluster's layout and the health of its nodes. It is safe for concurrent use.
+// An old layout costs a hop and is otherwise harmless, because a node forwards what it cannot serve.
 type Router[N Node] struct {
-	zone   string
-	layout atomic.Pointer[layout[N]]
-	median atomic.Int64 // of the nodes' delays
+	options Options[N]
+	ctx     context.Context // ends with Close
+	Close   context.CancelFunc
+
+	adopting sync.Mutex
+	layout   atomic.Pointer[layout[N]]
+	stale    wait.Signal
+	median   atomic.Int64 // of the nodes' delays
 }
 
-// NewRouter takes the client's zone, or "" if it has none.
-func NewRouter[N Node](zone string) *Router[N] { return &Router[N]{zone: zone} }
+// layout is never changed once published. A new one tells the Readers to choose again.
+type layout[N Node] struct {
+	ranges  []Range
+	members [][]N                   // by range
+	rangeOf *[view.SlotCount]uint16 // an index of ranges plus one, or 0
+	nodes   []N
+	byName  map[Member]N
+}
+
+// NewRouter starts with the given layout, which must have a chain, and keeps it up to date until Close.
+func NewRouter[N Node](ranges []Range, options Options[N]) *Router[N] {
+	r := &Router[N]{options: options, stale: wait.NewSignal()}
+	r.ctx, r.Close = context.WithCancel(context.Background())
+	r.layout.Store(new(layout[N]))
+	r.adopt(ranges)
+	go r.followLayout()
+	go r.watchDelays()
+	return r
+}
 
 // NewReader returns a new choice of nodes.
 func (r *Router[N]) NewReader() *Reader[N] { return &Reader[N]{router: r, seed: maphash.MakeSeed()} }
 
-// SetLayout says where the slots are. It keeps the ranges.
-func (r *Router[N]) SetLayout(ranges []Range[N]) {
-	l := &layout[N]{rangeOf: new([view.SlotCount]uint16)}
-	for _, chain := range ranges {
-		if len(chain.Members) > 0 {
-			l.ranges = append(l.ranges, chain)
-			for slot := chain.First; slot <= chain.Last; slot++ {
-				l.rangeOf[slot] = uint16(len(l.ranges))
+// Members returns the slot's members, head first, or nil if it knows of none. The caller must not change them.
+func (r *Router[N]) Members(slot view.Slot) []N {
+	l := r.layout.Load()
+	if i := l.rangeOf[slot]; i > 0 {
+		return l.members[i-1]
+	}
+	return nil
+}
+
+// Nodes returns every node of the layout. The caller must not change them.
+func (r *Router[N]) Nodes() []N { return r.layout.Load().nodes }
+
+// Any draws one of the nodes that are not down, or of all if all are. It avoids the one at the given address if it can.
+func Any[N Node](nodes []N, butAddr string) N {
+	if n := nodes[rand.IntN(len(nodes))]; !n.health().Down() && n.health().Addr != butAddr {
+		return n
+	}
+	// Draw again. Taking the next in line would double that one's load.
+	nodes = preferably(nodes, func(n N) bool { return !n.health().Down() })
+	nodes = preferably(nodes, func(n N) bool { return n.health().Addr != butAddr })
+	return nodes[rand.IntN(len(nodes))]
+}
+
+// Refresh asks for a new layout, and does not wait for it.
+func (r *Router[N]) Refresh() { r.stale.Wake() }
+
+// FailedOver is for a request whose reply is Overdue. It reports whether the slot's chain has gone on
+// without the node, so that the request had better be sent elsewhere. If not, it has other nodes asked again.
+func (r *Router[N]) FailedOver(slot view.Slot, n N) bool {
+	members := r.Members(slot)
+	if len(members) > 0 && !slices.Contains(members, n) {
+		return true
+	}
+	r.Refresh()
+	return false
+}
+
+// followLayout asks another node each time, since any one may be cut off, or be the one that has just died.
+func (r *Router[N]) followLayout() {
+	var asked string
+	var failed atomic.Bool // a refresh has, so the seeds may know better
+	for wait.Sleep(r.ctx, refreshGap) && r.stale.Wait(r.ctx, r.options.RefreshEvery) {
+		n := Any(r.Nodes(), asked).health()
+		if asked = n.Addr; failed.Swap(false) || n.Down() {
+			candidates := append([]string{asked}, r.options.Seeds...)
+			asked = candidates[rand.IntN(len(candidates))]
+		}
+		answered := make(wait.Signal)
+		go func(addr string) {
+			defer close(answered)
+			if ranges, err := r.options.Layout(r.ctx, addr); err == nil && len(ranges) > 0 {
+				r.adopt(ranges)
+			} else {
+				failed.Store(true)
 			}
+		}(asked)
+		answered.Wait(r.ctx, refreshPatience)
+	}
+}
+
+// adopt publishes a layout. A node that stays in it is the same N as before, so its health is remembered.
+func (r *Router[N]) adopt(ranges []Range) {
+	r.adopting.Lock()
+	defer r.adopting.Unlock()
+	earlier := r.layout.Load()
+	if slices.EqualFunc(ranges, earlier.ranges, Range.equal) {
+		return
+	}
+	l := &layout[N]{ranges: ranges, members: make([][]N, len(ranges)), rangeOf: new([view.SlotCount]uint16), byName: map[Member]N{}}
+	for i, chain := range ranges {
+		for _, member := range chain.Members {
+			n, listed := l.byName[member]
+			if !listed {
+				if n, listed = earlier.byName[member]; !listed {
+					n = r.options.NewNode(member)
+				}
+				l.byName[member], l.nodes = n, append(l.nodes, n)
+			}
+			l.members[i] = append(l.members[i], n)
+		}
+		for slot := chain.First; slot <= chain.Last; slot++ {
+			l.rangeOf[slot] = uint16(i + 1)
 		}
 	}
 	r.layout.Store(l)
 }
 
-// chooseAgain makes the Readers do so. If it loses a race, a new layout has done the same.
-func (r *Router[N]) chooseAgain() {
-	l := r.layout.Load()
-	r.layout.CompareAndSwap(l, new(*l))
-}
-
-func (r *Router[N]) nodes() (nodes []N) {
-	listed := map[N]bool{}
-	if l := r.layout.Load(); l != nil {
-		for _, chain := range l.ranges {
-			for _, n := range chain.Members {
-				if !listed[n] {
-					listed[n], nodes = true, append(nodes, n)
-				}
-			}
-		}
-	}
-	return nodes
-}
-
-// Run sets aside the nodes that fail or are slow, until ctx ends. It takes one back once
-// a probe is prompt. The probe returns how long the node took to answer, not counting any login.
-func (r *Router[N]) Run(ctx context.Context, probe func(context.Context, N) (time.Duration, error)) {
-	var probing sync.WaitGroup
-	defer probing.Wait()
-	for wait.Sleep(ctx, judgeEvery) {
-		for _, n := range r.judge() {
-			n.health().aside.Store(true)
-			r.chooseAgain()
-			probing.Go(func() {
-				for wait.Sleep(ctx, probeEvery) && slices.Contains(r.nodes(), n) {
-					if took, err := probe(ctx, n); err == nil && !r.isSlow(took) {
-						break
-					}
-				}
-				n.health().failed.Store(false)
-				n.health().aside.Store(false)
-				r.chooseAgain()
-			})
-		}
-	}
-}
-
-// judge returns the nodes to set aside.
-func (r *Router[N]) judge() (bad []N) {
-	delays := map[N]time.Duration{}
-	var sorted []time.Duration
-	for _, n := range r.nodes() {
-		switch delay := n.health().delay(); {
-		case n.health().aside.Load():
-		case n.health().failed.Load():
-			bad = append(bad, n)
-		case delay > 0:
-			delays[n], sorted = delay, append(sorted, delay)
-		}
-	}
-	slices.Sort(sorted)
-	if len(sorted) > 1 { // A lone node is held to the last limit. If it is set aside, others take its reads.
-		r.median.Store(int64(sorted[(len(sorted)-1)/2]))
-	}
-	for n, delay := range delays {
-		h, slow := n.health(), r.isSlow(delay)
-		if slow && h.wasSlow {
-			bad = append(bad, n)
-		}
-		h.wasSlow = slow
-	}
-	return bad
-}
-
-func (r *Router[N]) isSlow(delay time.Duration) bool {
-	return delay > slowFactor*time.Duration(r.median.Load())+slowMargin
+func (a Range) equal(b Range) bool {
+	return a.First == b.First && a.Last == b.Last && slices.Equal(a.Members, b.Members)
 }

@@ -8,7 +8,7 @@ import (
 const (
 	Unreachable = "UNREACHABLE" // not sent: the node is down
 	Backlog     = "BACKLOG"     // not sent: too much is waiting already
-	Dropped     = "DROPPED"     // the connection broke
+	Dropped     = "DROPPED"     // the connection broke, or its node was silent and has been replaced
 	Timeout     = "TIMEOUT"     // the connection fell silent
 	Garbled     = "GARBLED"     // the reply made no sense, which is a wrong answer
 )

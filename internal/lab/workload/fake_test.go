@@ -27,6 +27,7 @@ type fake struct {
 	meddle   func(*call) // nil for an honest cluster
 	password string
 	redis    bool // replicas are listed on their own ports
+	failover bool // node 0 is in no chain
 	calls    int
 	enough   func() // called after each call
 }
@@ -138,8 +139,12 @@ func (f *fake) slots() []byte {
 	out := command.AppendArray(nil, 2)
 	for chain := range 2 {
 		first, last := view.ChainID(chain).Slots(2)
-		out = command.AppendInt(command.AppendInt(command.AppendArray(out, 5), int64(first)), int64(last))
-		for place, node := range []int{chain, 1 - chain, 2} {
+		members := []int{chain, 1 - chain, 2}
+		if f.failover {
+			members = []int{1, 2}
+		}
+		out = command.AppendInt(command.AppendInt(command.AppendArray(out, 2+len(members)), int64(first)), int64(last))
+		for place, node := range members {
 			port := f.listeners[node].Addr().(*net.TCPAddr).Port
 			if place > 0 && !f.redis {
 				port += int(view.ReplicaPort)

@@ -138,15 +138,15 @@ func (l *lane) repeat(op *Op, now time.Duration) {
 	l.attempt(op)
 }
 
-// willRetry says whether a failed attempt gets another. A measured read does
-// not, so that each error shows, but it does follow MOVED like any client.
+// willRetry says whether a failed attempt gets another. A measured read that a node has refused does not, so that it shows
+// as failed. One that was redirected or lost its connection is sent elsewhere, as by any good client, for about a quarter of a second.
 func (l *lane) willRetry(op *Op) bool {
-	const mostRedirects = 5
+	const mostAttempts = 9
 	kind := errorKind(op.err)
 	if op.Kind.IsWrite() || l.recorder == nil {
 		return retryable(kind)
 	}
-	return kind == "MOVED" && op.attempts <= mostRedirects
+	return (kind == "MOVED" || kind == Unreachable || kind == Dropped) && op.attempts < mostAttempts
 }
 
 // awaitRoom returns once fewer than so many operations are open, or false if ctx ends.

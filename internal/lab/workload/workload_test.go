@@ -89,6 +89,25 @@ func TestWritesAreRetriedWithTheirIDs(t *testing.T) {
 	}
 }
 
+// The timeout here is a minute, so it is the new layout that ends the wait.
+func TestRequestsToASilentNodeGoElsewhereAfterTheFailover(t *testing.T) {
+	for _, clients := range []int{0, 6} {
+		f := startFake(t)
+		w := f.load(t, wire.Options{Clients: clients}, small())
+		result := f.drive(t, w, 2000, func(c *call) {
+			if c.silent = c.node == 0 && c.number > 100; c.silent {
+				f.failover = true
+			} else {
+				c.run()
+			}
+		})
+		must(t, w.Check(t.Context()).Err())
+		if result.Errors[workload.Dropped] == 0 || result.Errors[workload.Timeout] > 0 || result.Reads.Failed+result.Writes.Failed > 0 {
+			t.Errorf("with %d clients, the errors were %v, and %d reads and %d writes failed", clients, result.Errors, result.Reads.Failed, result.Writes.Failed)
+		}
+	}
+}
+
 func TestARestartFailsNoRequestOnTheConnectionsThatWereIdle(t *testing.T) {
 	for _, clients := range []int{0, 6} {
 		f, config := startFake(t), small()

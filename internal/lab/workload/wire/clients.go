@@ -75,11 +75,11 @@ func (s *Store) exchange(n *node, k *socket, ops []*workload.Op) *socket {
 	}
 	if k == nil {
 		var failure string
-		if k, failure = s.reach(s.ctx, n); k == nil {
+		if k, failure = s.reach(s.ctx, n, ops[0]); k == nil {
 			failAll(ops, failure)
 			return nil
 		}
-		k.onBreak = func() { s.shun(n) }
+		k.onBreak = func() { s.fail(n) }
 	}
 	timed := !ops[0].Kind.IsWrite() && n.StartTiming()
 	k.encode(ops)

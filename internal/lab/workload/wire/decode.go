@@ -5,18 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/near"
 )
 
-var errGarbled = errors.New("the reply is not what the command returns")
+var (
+	errGarbled    = errors.New("the reply is not what the command returns")
+	errFailedOver = errors.New("the node is silent, and the chain has gone on without it")
+)
 
 // A decoder reads RESP2 replies in place. Its first error sticks, and all reads
 // after it return zeros, so a reply is decoded in straight lines and checked once.
 type decoder struct {
 	conn    net.Conn
 	timeout time.Duration
+	// failedOver, if set, is asked while a reply is overdue, and ends the wait for it.
+	failedOver func() bool
+
 	buffer  []byte
 	unread  []byte // within buffer
 	filled  bool   // the last read filled the buffer
@@ -172,14 +180,28 @@ func (d *decoder) need(n int) bool {
 			d.buffer = make([]byte, max(n, 2*len(d.buffer), smallest))
 		}
 		kept := copy(d.buffer, d.unread)
-		d.conn.SetReadDeadline(time.Now().Add(d.timeout))
-		read, err := d.conn.Read(d.buffer[kept:])
+		read, err := d.read(d.buffer[kept:])
 		d.unread, d.filled = d.buffer[:kept+read], kept+read == len(d.buffer)
 		if read == 0 && err != nil {
 			d.err, d.unread = err, nil
 		}
 	}
 	return d.err == nil
+}
+
+// read waits for input until the timeout, or until the chain has failed over.
+func (d *decoder) read(p []byte) (int, error) {
+	began := time.Now()
+	for patience := near.Overdue; ; patience += near.RecheckEvery {
+		d.conn.SetReadDeadline(began.Add(min(patience, d.timeout)))
+		n, err := d.conn.Read(p)
+		if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || patience >= d.timeout {
+			return n, err
+		}
+		if d.failedOver != nil && d.failedOver() {
+			return 0, errFailedOver
+		}
+	}
 }
 
 func (d *decoder) garbled(format string, args ...any) {

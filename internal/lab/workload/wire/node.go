@@ -16,9 +16,6 @@ import (
 type node struct {
 	near.Health
 	index int // in Store.nodes
-	addr  string
-	// down is set from a connection's failure until the node answers a PING.
-	down atomic.Bool
 	// outages counts the times that it has gone down. A socket that was idle then may
 	// lead to a process that has died, and would say so only at the cost of a request.
 	outages atomic.Int32
@@ -29,27 +26,27 @@ type node struct {
 
 const errDown = workload.Unreachable + " the node has not answered since a connection to it failed"
 
-// shun keeps requests away from a node until it answers again.
-func (s *Store) shun(n *node) {
-	const probeGap = 50 * time.Millisecond
-	s.suspectRoutes()
-	n.Fail()
-	if n.down.Swap(true) {
-		return
+// node is called when an address enters the layout. One that was in it before may have restarted since.
+func (s *Store) node(m near.Member) *node {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byAddr[m.Addr] == nil {
+		s.byAddr[m.Addr] = &node{index: len(s.nodes), Health: near.Health{Member: m}}
+		s.nodes = append(s.nodes, s.byAddr[m.Addr])
 	}
-	n.outages.Add(1)
-	s.background.Go(func() {
-		for {
-			if _, err := s.ask(s.ctx, n.addr, "PING"); err == nil || !wait.Sleep(s.ctx, probeGap) {
-				n.down.Store(false)
-				return
-			}
-		}
-	})
+	s.byAddr[m.Addr].outages.Add(1)
+	return s.byAddr[m.Addr]
+}
+
+// fail keeps requests away from a node until it answers again.
+func (s *Store) fail(n *node) {
+	if s.router.Fail(n) {
+		n.outages.Add(1)
+	}
 }
 
 func (s *Store) probe(ctx context.Context, n *node) (time.Duration, error) {
-	k, err := s.connect(ctx, n.addr)
+	k, err := s.connect(ctx, n.Addr)
 	if err != nil {
 		return 0, err
 	}
@@ -75,22 +72,34 @@ func (s *Store) knownNodes() []*node {
 	return slices.Clone(s.nodes)
 }
 
-// reach connects to a node, or says why not.
-func (s *Store) reach(ctx context.Context, n *node) (_ *socket, failure string) {
-	if n.down.Load() {
+// reach connects to a node for the sake of an operation, or says why not.
+func (s *Store) reach(ctx context.Context, n *node, op *workload.Op) (_ *socket, failure string) {
+	if n.Down() {
 		return nil, errDown
 	}
-	outages := n.outages.Load()
-	k, err := s.connect(ctx, n.addr)
-	switch {
-	case err == nil:
-		k.outages = outages
-		return k, ""
-	case ctx.Err() != nil:
-		return nil, errClosed
+	outages, slot := n.outages.Load(), op.Player.Slot
+	wanted, giveUp := context.WithCancel(ctx)
+	waiting, connected := context.WithCancel(ctx)
+	go func() {
+		for pause := near.Overdue; wait.Sleep(waiting, pause); pause = near.RecheckEvery {
+			if s.router.FailedOver(slot, n) {
+				giveUp()
+			}
+		}
+	}()
+	k, err := s.connect(wanted, n.Addr)
+	connected()
+	if err != nil {
+		if giveUp(); ctx.Err() != nil {
+			return nil, errClosed
+		}
+		s.fail(n)
+		return nil, workload.Unreachable + " " + err.Error()
 	}
-	s.shun(n)
-	return nil, workload.Unreachable + " " + err.Error()
+	closeSocket := k.close
+	k.outages, k.awaited, k.close = outages, slot, func() { closeSocket(); giveUp() }
+	k.in.failedOver = func() bool { return s.router.FailedOver(k.awaited, n) }
+	return k, ""
 }
 
 // outlived reports whether the node has gone down since this connection was opened.

@@ -45,7 +45,7 @@ func (b *batch) release() {
 const queuedBatches = 256
 
 func newPipelines(s *Store) *pipelines {
-	c := &pipelines{store: s, reader: s.near.NewReader()}
+	c := &pipelines{store: s, reader: s.router.NewReader()}
 	c.ctx, c.cancel = context.WithCancel(s.ctx)
 	return c
 }
@@ -122,7 +122,7 @@ func (c *pipelines) send(p *pipe) {
 		if s == nil || s.ctx.Err() != nil || s.outlived(p.node) {
 			s.end()
 			var failure string
-			if s, failure = c.open(p); s == nil {
+			if s, failure = c.open(p, b.ops[0]); s == nil {
 				failAll(b.ops, failure)
 				b.release()
 				continue
@@ -146,9 +146,9 @@ type session struct {
 	owed sync.WaitGroup // the batches that were sent and have not ended
 }
 
-func (c *pipelines) open(p *pipe) (_ *session, failure string) {
+func (c *pipelines) open(p *pipe, first *workload.Op) (_ *session, failure string) {
 	n := p.node
-	k, failure := c.store.reach(c.ctx, n)
+	k, failure := c.store.reach(c.ctx, n, first)
 	if k == nil {
 		return nil, failure
 	}
@@ -156,7 +156,7 @@ func (c *pipelines) open(p *pipe) (_ *session, failure string) {
 	s := &session{socket: k, ctx: ctx, sent: make(chan *batch, queuedBatches)}
 	k.onBreak = func() {
 		if ctx.Err() == nil {
-			c.store.shun(n)
+			c.store.fail(n)
 			broken()
 		}
 	}
@@ -166,8 +166,11 @@ func (c *pipelines) open(p *pipe) (_ *session, failure string) {
 	c.running.Go(func() {
 		defer broken()
 		defer s.close()
-		waiting := c.newPipe(n, false)
-		defer close(waiting.outbox)
+		var waiting *pipe
+		if p.noWait {
+			waiting = c.newPipe(n, false)
+			defer close(waiting.outbox)
+		}
 		for b := range s.sent {
 			err := s.receive(b.ops)
 			if b.timed {

@@ -1,45 +1,30 @@
 package wire
 
 import (
-	"math/rand/v2"
-
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 	"github.com/tallow-arcade/picket/internal/near"
-	"github.com/tallow-arcade/picket/internal/view"
 )
-
-// routes has each slot's members, head first. It is never changed once published.
-type routes [view.SlotCount]*[]*node
 
 // route finds a node for the operation. If there is none, it fails the operation and returns nil.
 func (s *Store) route(op *workload.Op, reader *near.Reader[*node]) *node {
-	members := *s.routes.Load()[op.Player.Slot]
+	members := s.router.Members(op.Player.Slot)
+	var n *node
 	switch {
+	case len(members) == 0:
 	case op.Kind.IsWrite() || s.options.ReadFrom == Head:
-		members = members[:1]
+		n = members[0]
 	case s.options.ReadFrom == Tail:
-		members = members[len(members)-1:]
+		n = members[len(members)-1]
+	case s.options.ReadFrom == Near && op.Node == "":
+		n, _ = reader.Pick(op.Player.Slot)
+	default: // A retry may go anywhere else.
+		n = near.Any(members, op.Node)
 	}
-	n := members[rand.IntN(len(members))]
-	if s.options.ReadFrom == Near && !op.Kind.IsWrite() && op.Node == "" { // A retry may go anywhere.
-		if chosen, ok := reader.Pick(op.Player.Slot); ok {
-			n = chosen
-		}
+	if n != nil {
+		op.Node = n.Addr
 	}
-	if n.down.Load() {
-		// Draw again among the living. Taking the next in line would double that one's load.
-		living := 0
-		for _, other := range members {
-			if !other.down.Load() {
-				if living++; rand.IntN(living) == 0 {
-					n = other
-				}
-			}
-		}
-	}
-	op.Node = n.addr
-	if n.down.Load() {
-		s.suspectRoutes()
+	if n == nil || n.Down() {
+		s.router.Refresh()
 		op.Fail(errDown)
 		return nil
 	}

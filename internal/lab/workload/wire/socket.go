@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // A socket is one connection. One goroutine may send while another receives.
@@ -22,7 +23,8 @@ type socket struct {
 	// wouldWait has the reads that were turned away after PICKET NOWAIT, and so have not ended.
 	wouldWait []*workload.Op
 
-	outages int32 // of its node, when it was opened
+	outages int32     // of its node, when it was opened
+	awaited view.Slot // of the operation whose reply is being read
 	// onBreak runs before the operations fail, so that their next attempts avoid this socket.
 	onBreak func()
 }
@@ -112,6 +114,7 @@ func (k *socket) receive(ops []*workload.Op) error {
 		return k.receiveAndWait(ops)
 	}
 	for i, op := range ops {
+		k.awaited = op.Player.Slot
 		reply, refusal := k.in.reply(op.Kind)
 		if k.in.err != nil {
 			return k.abort(ops[i:])
@@ -124,6 +127,7 @@ func (k *socket) receive(ops []*workload.Op) error {
 func (k *socket) receiveAndWait(ops []*workload.Op) error {
 	k.held = k.held[:0]
 	for _, op := range ops {
+		k.awaited = op.Player.Slot
 		reply, refusal := k.in.reply(op.Kind)
 		k.held = append(k.held, heldReply{*reply, refusal})
 	}
@@ -152,7 +156,7 @@ func (k *socket) end(op *workload.Op, reply *workload.Reply, refusal string) {
 	if strings.HasPrefix(refusal, "CLUSTERDOWN") && k.store.isRedis() {
 		refusal = "TRYAGAIN " + refusal
 	}
-	k.store.suspectRoutes()
+	k.store.router.Refresh()
 	op.Fail(refusal)
 }
 

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
@@ -20,7 +19,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/near"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // ReadFrom says which members of a chain get its reads.
@@ -61,9 +59,7 @@ type Store struct {
 	admin   *control.Client // nil without managers
 	chains  int
 	chainOf [view.SlotCount]uint16 // as of Dial
-	routes  atomic.Pointer[routes]
-	near    *near.Router[*node]
-	stale   wait.Signal // asks for new routes
+	router  *near.Router[*node]
 
 	ctx        context.Context // ends with Close
 	cancel     context.CancelFunc
@@ -84,9 +80,7 @@ func Dial(ctx context.Context, options Options) (*Store, error) {
 	options.Network = cmp.Or[transport.Network](options.Network, transport.TCP{})
 	options.AdminNetwork = cmp.Or[transport.Network](options.AdminNetwork, transport.TCP{})
 	options.Timeout = cmp.Or(options.Timeout, 2*time.Second)
-	s := &Store{options: options, stale: wait.NewSignal(), byAddr: map[string]*node{}}
-	s.routes.Store(new(routes))
-	s.near = near.NewRouter[*node](options.Zone)
+	s := &Store{options: options, byAddr: map[string]*node{}}
 
 	var failures []error
 	for _, addr := range options.Addrs {
@@ -98,16 +92,16 @@ func Dial(ctx context.Context, options Options) (*Store, error) {
 			failures = append(failures, fmt.Errorf("%s: %w", addr, err))
 			continue
 		}
-		s.adopt(ranges)
-		s.clientsPerNode = (options.Clients + len(s.nodes) - 1) / len(s.nodes)
+		// The layout is asked for every second, since a node forwards what it is not responsible for without complaint.
+		s.router = near.NewRouter(ranges, near.Options[*node]{
+			Seeds: options.Addrs, Zone: options.Zone, RefreshEvery: time.Second, NewNode: s.node, Layout: s.askLayout, Probe: s.probe,
+		})
+		nodes := len(s.router.Nodes())
+		s.clientsPerNode = (options.Clients + nodes - 1) / nodes
 		if len(options.Managers) > 0 {
 			s.admin = control.NewClient(options.Managers, options.AdminNetwork)
 		}
 		s.ctx, s.cancel = context.WithCancel(context.Background())
-		s.background.Go(s.followLayout)
-		if options.ReadFrom == Near {
-			s.background.Go(func() { s.near.Run(s.ctx, s.probe) })
-		}
 		return s, nil
 	}
 	return nil, fmt.Errorf("no node gave the cluster's layout; check the addresses, and that the cluster is ready:\n%w", errors.Join(failures...))
@@ -115,6 +109,7 @@ func Dial(ctx context.Context, options Options) (*Store, error) {
 
 // Close ends the store's own work. Close its Conns first.
 func (s *Store) Close() {
+	s.router.Close()
 	s.cancel()
 	s.background.Wait()
 	if s.admin != nil {
@@ -139,7 +134,7 @@ func (s *Store) ChainOf(slot view.Slot) int { return int(s.chainOf[slot]) }
 // Open implements workload.Store.
 func (s *Store) Open() workload.Conn {
 	if s.options.Clients > 0 {
-		return &sharedClients{store: s, reader: s.near.NewReader()}
+		return &sharedClients{store: s, reader: s.router.NewReader()}
 	}
 	return newPipelines(s)
 }

@@ -28,9 +28,9 @@ func (s *Store) Usage(ctx context.Context) []workload.Usage {
 	}
 	for _, n := range s.knownNodes() {
 		asking.Go(func() error {
-			reply, err := s.ask(ctx, n.addr, "INFO")
+			reply, err := s.ask(ctx, n.Addr, "INFO")
 			if err == nil {
-				add(parseInfo(n.addr, reply.text))
+				add(parseInfo(n.Addr, reply.text))
 			}
 			return err
 		})
