@@ -210,6 +210,22 @@ func TestANodeThatNeverAnsweredPutsNoWriteInDoubt(t *testing.T) {
 	})
 }
 
+func TestAForwardedWriteIsGivenUpOnceItsSilentHeadIsReplaced(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const failover = 650 * time.Millisecond
+		c.nodes["a"].mute = true
+		began, client := time.Now(), c.connect("d").send("INCR b")
+		time.Sleep(failover)
+		c.chains[0].setMembers("b", "c")
+		c.chains[1].setMembers("b", "c")
+		c.tell("b", "c", "d")
+		client.want("-INDOUBT...").send("INCR b").want(":1")
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("a failover of %v cost %v", failover, took)
+		}
+	})
+}
+
 func TestADetourEndsWhenItLeadsNowhere(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		// The head is b, but b turns a write away once, and c still believes in a.

@@ -62,7 +62,7 @@ type outbox struct {
 func NewCourier(name string, node backend.Backend, logger *slog.Logger) *Courier {
 	n := &backend.Node{Backend: node, Name: name, Started: time.Now()}
 	return &Courier{
-		node: n, router: forward.Router{Links: forward.NewLinks(node.DialForward, logger), View: n.View}, logger: logger,
+		node: n, router: forward.Router{Links: forward.NewLinks(n, logger), View: n.View}, logger: logger,
 		wake: wait.NewSignal(), due: map[view.ChainID]bool{}, outboxes: map[view.ChainID]*outbox{},
 	}
 }

@@ -111,6 +111,16 @@ func (n *Node) View(id view.ChainID) *view.View {
 	return &view.View{Chain: id}
 }
 
+// IsMember reports whether the named node is in any chain.
+func (n *Node) IsMember(name string) bool {
+	for id := range view.ChainID(n.Chains()) {
+		if n.View(id).Names(name) {
+			return true
+		}
+	}
+	return false
+}
+
 // HeadSilent reports whether this node knows the chain's head to be silent,
 // and whether a failover should have replaced that head by now.
 func (n *Node) HeadSilent(id view.ChainID) (silent, overdue bool) {

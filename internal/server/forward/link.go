@@ -27,7 +27,7 @@ const (
 	// however long its queues are, so the link counts as broken after linkSilence.
 	pingEvery   = 200 * time.Millisecond
 	linkSilence = 6 * pingEvery
-	// Its reads are taken elsewhere sooner, since that puts nothing in doubt.
+	// Its reads are taken elsewhere sooner, since that puts nothing in doubt. So are its writes given up, once it has been replaced.
 	readSilence = 2 * pingEvery
 	linkIdle    = 30 * time.Second
 
@@ -37,7 +37,10 @@ const (
 // ErrUnreachable says that the request had no effect, and that another node may do better.
 const ErrUnreachable chain.TryAgain = "the node that serves this key cannot be reached"
 
-var errIdle = errors.New("idle")
+var (
+	errIdle     = errors.New("idle")
+	errReplaced = errors.New("it is silent, and its chains have gone on without it")
+)
 
 // Moved is another node's MOVED. It names the head as that node sees it.
 type Moved string
@@ -62,8 +65,12 @@ type ClientCall interface {
 	Pause(far *Paused, needs int, piece []byte)
 }
 
-// Dialer connects to the named node.
-type Dialer func(ctx context.Context, node string) (net.Conn, error)
+// Cluster is how links find their nodes.
+type Cluster interface {
+	DialForward(ctx context.Context, node string) (net.Conn, error)
+	// IsMember reports whether the node is in any chain.
+	IsMember(node string) bool
+}
 
 // Key says which requests share a link. Reads stay apart from
 // writes, so that a large reply to one does not delay the other.
@@ -75,7 +82,7 @@ type Key struct {
 
 // Links is a node's connections for forwarding, which all its clients share.
 type Links struct {
-	dial    Dialer
+	cluster Cluster
 	logger  *slog.Logger
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -89,9 +96,9 @@ type Links struct {
 }
 
 // NewLinks returns a set with no links yet.
-func NewLinks(dial Dialer, logger *slog.Logger) *Links {
+func NewLinks(cluster Cluster, logger *slog.Logger) *Links {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Links{dial: dial, logger: logger, ctx: ctx, stop: stop, open: map[Key]*Link{}}
+	return &Links{cluster: cluster, logger: logger, ctx: ctx, stop: stop, open: map[Key]*Link{}}
 }
 
 // Get returns a link at once. A new one connects in the background.
@@ -125,7 +132,7 @@ func (ls *Links) Answers(key Key) bool {
 func (ls *Links) run(l *Link) {
 	ctx, cancel := context.WithTimeout(ls.ctx, dialTimeout)
 	greetBy, _ := ctx.Deadline()
-	socket, err := ls.dial(ctx, l.Node)
+	socket, err := ls.cluster.DialForward(ctx, l.Node)
 	cancel()
 	if err == nil {
 		err = l.carry(ls.ctx, socket, greetBy)
@@ -346,6 +353,9 @@ func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
 		socket.SetReadDeadline(time.Now().Add(pingEvery))
 		if err := replies.Fill(); silent >= linkSilence || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
+		}
+		if silent >= readSilence && l.Writes && !l.links.cluster.IsMember(l.Node) {
+			return errReplaced
 		}
 		l.mu.Lock()
 		if len(l.calls) > 0 {

@@ -46,7 +46,7 @@ type Shared struct {
 // NewShared starts the readers of the disk.
 func NewShared(node *backend.Node, writeWindow int, logger *slog.Logger) *Shared {
 	return &Shared{
-		Budget: resp.NewBudget(logger), Links: forward.NewLinks(node.DialForward, logger), Disk: newDiskReaders(node),
+		Budget: resp.NewBudget(logger), Links: forward.NewLinks(node, logger), Disk: newDiskReaders(node),
 		Window: wait.NewSemaphore(writeWindow), node: node,
 	}
 }
