@@ -16,7 +16,7 @@ release:
 
 # These tests take 10 s to a few minutes each, and are left to `make test-long`.
 LONG := ALateRestoreEndsEveryTransfer ALostChainKeepsWhatCameAfterItsLastCut RestoreAPlayerTooLargeForOneEntry \
-	ACopyWithWritesThatItsChainLacksIsKept ALeaderThatIsCutOffFromTheNodesHandsOver ANearlyFullDiskRefusesOnlyNewData \
+	ACopyWithWritesThatItsChainLacksIsKept ALeaderThatIsCutOffFromTheNodesHandsOver ALeavingNodeSendsItsClientsElsewhere ANearlyFullDiskRefusesOnlyNewData \
 	ARestartCopiesNoReplica AScrubMendsColdData AStalledChainHoldsUpNoForwardedWriteToAnother AZoneIsLostAfterANodeWasReplaced \
 	AnErasedPlayerLeavesBackupsAndDisks BackupToS3 BadInput BenchThroughKills CatchUp Chaos ClientsCannotTakeANodesMemory \
 	CommandsFindDev DashboardAgainstPrometheus Dev DevExplainsAnUnfinishedRestore DrillsCatchBrokenLeases EveryCutIsOneInstant \

@@ -16,10 +16,11 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+const ownNetwork = "TEST_IN_OWN_NETWORK"
+
 // inOwnNetwork reports whether the test runs in a network namespace of its own. If not, it runs it again in one.
 func inOwnNetwork(t *testing.T) bool {
-	const inside = "TEST_IN_OWN_NETWORK"
-	if os.Getenv(inside) != "" {
+	if os.Getenv(ownNetwork) != "" {
 		run(t, "ip", "link", "set", "lo", "up")
 		return true
 	}
@@ -28,7 +29,7 @@ func inOwnNetwork(t *testing.T) bool {
 	}
 	t.Parallel()
 	cmd := exec.CommandContext(t.Context(), "unshare", "-Urn", os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
-	cmd.Env = append(os.Environ(), inside+"=1")
+	cmd.Env = append(os.Environ(), ownNetwork+"=1")
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
 	must(t, err)

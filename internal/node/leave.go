@@ -11,12 +11,14 @@ const (
 	// leavePatience is how long a leaving node waits for the manager to take it out
 	// of another chain. The manager may have no majority, or need this node to stay.
 	leavePatience = 2 * time.Second
+	// drainTimeout bounds the wait for clients to go elsewhere. Those that have no map never do.
+	drainTimeout = 3 * time.Second
 	// finishTimeout covers the requests in flight, which are answered within 1.5 s.
 	finishTimeout = 2 * time.Second
 )
 
 // leave has the manager take this node out of its chains while it can still hand
-// its promises back (L3), so that they need not wait out a lease.
+// its promises back (L3), so that they need not wait out a lease. Then it sends its clients elsewhere.
 func (n *node) leave(ctx context.Context) {
 	n.Logger.Info("leaving its chains before it stops")
 	n.leaving.Store(true)
@@ -33,6 +35,9 @@ func (n *node) leave(ctx context.Context) {
 		}
 	}
 	time.Sleep(2 * chain.TickEvery) // for the last hand-backs to leave
+	draining, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	n.server.Drain(draining)
 }
 
 func (n *node) memberships() (count int) {

@@ -31,6 +31,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/redis"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const errStopping chain.TryAgain = "this node is shutting down"
@@ -214,6 +215,20 @@ func (s *Server) Stats() traffic.Stats {
 	}
 	s.shared.Sampler.AddTo(&stats, s.node.Uptime())
 	return stats
+}
+
+// Drain is for a node that has left its chains. It goes on forwarding, and tells clients with MOVED
+// that their maps are old. It returns once they have sent nothing for a while, or when ctx ends.
+func (s *Server) Drain(ctx context.Context) {
+	const quiet = 500 * time.Millisecond
+	s.commands.Draining.Store(true)
+	for before := s.Stats(); before.Clients > 0 && wait.Sleep(ctx, quiet); {
+		after := s.Stats()
+		if after.Reads+after.Writes == before.Reads+before.Writes {
+			return
+		}
+		before = after
+	}
 }
 
 // Shutdown stops accepting and reading, answers every request that it has read, and

@@ -41,7 +41,9 @@ func (s *Session) Moved(request *command.Request, alone bool, now time.Duration)
 			return err
 		}
 	}
-	if !h.followsMap || s.Direct || chains == 0 {
+	// A cluster client asks for the map on one connection of its pool, and some never ask again
+	// because a connection has closed. So a draining node tells all, at the price of an error for a plain client.
+	if !h.followsMap && !s.node.Draining.Load() || s.Direct || chains == 0 {
 		return nil
 	}
 	v := s.node.View(slot.Chain(chains))

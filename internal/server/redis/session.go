@@ -47,6 +47,8 @@ type Node struct {
 	Logins     *auth.Logins // nil if clients need no password
 	MaxClients int
 	Stats      func() traffic.Stats
+	// Draining says that the node has left its chains, and is about to close its connections.
+	Draining atomic.Bool
 
 	topology atomic.Pointer[topology]
 }
