@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -13,43 +12,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/record"
 )
-
-// changes are the effects of some entries, which the tables do not have yet.
-type changes struct {
-	// forgotten comes first: it removes the keys of kv.SpaceTimed below it.
-	forgotten []byte
-	keys      map[string]change
-	bytes     int64 // that were allocated for them
-	due       bool  // a write-back is on its way
-}
-
-// change is the net effect on one key.
-type change struct {
-	// delta is never altered, so a reader may keep it after it has let go of the lock.
-	delta record.Record
-	// blind says that the delta can be written without reading the key: see engine.Batch.ChangeRecord.
-	blind bool
-}
-
-// changeOverhead is roughly what a change takes besides its key and delta.
-const changeOverhead = 64
-
-// deltaOf returns what the changes do to a key, or nil.
-func (ch *changes) deltaOf(key []byte) record.Record {
-	delta := ch.keys[string(key)].delta
-	if key[0] == kv.SpaceTimed && bytes.Compare(key, ch.forgotten) < 0 {
-		return record.Merged(record.Empty, delta)
-	}
-	return delta
-}
-
-// forget removes the keys of kv.SpaceTimed below this one.
-func (ch *changes) forget(below []byte) {
-	maps.DeleteFunc(ch.keys, func(key string, _ change) bool { return key[0] == kv.SpaceTimed && key < string(below) })
-	if bytes.Compare(below, ch.forgotten) > 0 {
-		ch.forgotten = bytes.Clone(below)
-	}
-}
 
 // Apply makes entries part of what Read shows. They must be committed, synced, and the
 // next in order. It does no I/O, unless a digest waits. Calls for one chain must not overlap.
@@ -99,7 +61,7 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 	c.feed.Add(e, refs)
 	c.midEntry.Store(true)
 	defer c.midEntry.Store(false)
-	for key, delta := range record.Deltas(s.ops) {
+	for key, delta := range record.Deltas(&s.delta, s.ops) {
 		c.mu.Lock()
 		c.applyTo(key, delta, s)
 		c.mu.Unlock()
@@ -109,9 +71,9 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if forgotten != nil {
-		c.active.forget(forgotten)
+		c.changes().forget(forgotten)
 	}
-	for key, delta := range record.Deltas(s.timed) {
+	for key, delta := range record.Deltas(&s.delta, s.timed) {
 		c.applyTo(key, delta, s)
 	}
 	c.applied = e.Position
@@ -122,25 +84,43 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 // rows, or uncached. That last says only that the key may exist, until the tables are asked.
 var uncached record.Record
 
+// applyTo does not keep the delta.
 func (c *Chain) applyTo(key []byte, delta record.Record, s *scratch) {
-	earlier := c.active.keys[string(key)]
-	next := change{delta: record.Merged(earlier.delta, delta), blind: earlier.blind && earlier.delta.IsWhole()}
-	if engine.HasRecord(key) {
-		s.buffer = s.buffer[:0]
-		if cached, found := c.cached(&s.buffer, key); cached.IsWhole() {
-			s.merged = record.Merge(s.merged, cached, delta)
-			next = c.keep(key, next, s.merged)
-		} else if !found {
-			c.store.small.Put(c.id, key, uncached)
+	switch whole := c.applyToCache(key, delta, s); {
+	case key[0] == kv.SpaceTimed:
+		c.addRecent(key, delta, len(delta))
+	case whole != nil && whole.IsSmall():
+		c.addRecent(key, record.Shorter(whole, delta), len(whole))
+	default:
+		earlier := c.changes().keys[string(key)]
+		next := change{delta: record.Merged(earlier.delta, bytes.Clone(delta)), blind: earlier.blind && earlier.delta.IsWhole()}
+		if whole != nil {
+			next = changeTo(whole, next.delta)
 		}
+		c.setChange(key, next)
 	}
-	c.setChange(key, next)
 }
 
-// keep puts a key's new record in the cache if it is small. The tables must not have the key
-// as rows, nor be about to. It returns the change, which needs no read unless a short delta
-// makes the key large: one entry can do that to gigabytes of records, too many to hold on to.
-func (c *Chain) keep(key []byte, ch change, whole record.Record) change {
+// applyToCache returns the key's new record, if the cache had the old one.
+func (c *Chain) applyToCache(key []byte, delta record.Record, s *scratch) (whole record.Record) {
+	if !engine.HasRecord(key) {
+		return nil
+	}
+	s.buffer = s.buffer[:0]
+	cached, found := c.cached(&s.buffer, key)
+	if !found {
+		c.store.small.Put(c.id, key, uncached)
+	}
+	if !cached.IsWhole() {
+		return nil
+	}
+	s.merged = record.Merge(s.merged, cached, delta)
+	c.keep(key, s.merged)
+	return s.merged
+}
+
+// keep puts a key's new record in the cache if it is small.
+func (c *Chain) keep(key []byte, whole record.Record) {
 	switch {
 	case !whole.IsSmall():
 		c.store.small.Put(c.id, key, uncached)
@@ -149,21 +129,6 @@ func (c *Chain) keep(key []byte, ch change, whole record.Record) change {
 	default:
 		c.store.small.Put(c.id, key, whole)
 	}
-	if record.Shorter(whole, ch.delta).IsWhole() {
-		return change{bytes.Clone(whole), true}
-	}
-	return change{ch.delta, whole.IsSmall()}
-}
-
-func (c *Chain) setChange(key []byte, ch change) {
-	if c.active.keys == nil {
-		c.active.keys = map[string]change{}
-	}
-	c.active.keys[string(key)] = ch
-	// Every new copy of a delta counts, so a large one that keeps changing is soon written back.
-	size := int64(changeOverhead + len(key) + len(ch.delta))
-	c.active.bytes += size
-	c.store.writeBacks.bytes.Add(size)
 }
 
 // cached returns what the cache has for a key, or Empty if the cache can tell that there is no such key.
@@ -178,20 +143,21 @@ func (c *Chain) cached(buffer *[]byte, key []byte) (r record.Record, found bool)
 
 // fill caches a key, given its record in the tables. That must still be so, and the key have no frozen change.
 func (c *Chain) fill(key []byte, stored record.Record) {
-	ch, changed := c.active.keys[string(key)]
+	ch, changed := c.changes().keys[string(key)]
 	if !changed || stored.IsStub() {
 		c.store.small.Put(c.id, key, stored)
 		return
 	}
 	whole := record.Merged(stored, ch.delta)
-	c.setChange(key, c.keep(key, ch, whole))
+	c.keep(key, whole)
+	c.setChange(key, changeTo(whole, ch.delta))
 }
 
 // scratch is memory that one Apply borrows.
 type scratch struct {
-	ops, timed []kv.Op
-	buffer     []byte
-	merged     record.Record
+	ops, timed    []kv.Op
+	buffer        []byte
+	delta, merged record.Record
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -200,7 +166,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 const maxPooledOps = 4096
 
 func (s *scratch) release() {
-	if len(s.ops)+len(s.timed) <= maxPooledOps && cap(s.merged) <= maxPooledBytes {
+	if len(s.ops)+len(s.timed) <= maxPooledOps && cap(s.delta)+cap(s.merged) <= maxPooledBytes {
 		clear(s.ops)
 		clear(s.timed)
 		s.ops, s.timed = s.ops[:0], s.timed[:0]

@@ -47,7 +47,7 @@ type Chain struct {
 	// and never during I/O, since its callers may hold their replica's lock.
 	mu      sync.Mutex
 	applied view.Position
-	active  changes // since the last write-back began
+	active  changes // since the last write-back began; look at them through changes
 	frozen  changes // those that the present write-back has not finished with
 	// epoch counts the times that changes were frozen or left for the tables. What was
 	// read from the tables fits together with the changes only within one epoch.

@@ -217,8 +217,8 @@ func (c *Chain) fillHole(span engine.Span, state *kv.Memory) {
 	}
 	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}
 	w.batch.Fill(span)
-	for key, fields := range record.Deltas(ops) {
-		whole := record.Merged(record.Empty, fields)
+	for key, fields := range record.Deltas(new(record.Record), ops) {
+		whole := record.Merge(nil, record.Empty, fields)
 		if !engine.HasRecord(key) {
 			w.batch.ChangeRows(key, fields)
 			w.written = append(w.written, written{key: key})
@@ -245,7 +245,7 @@ func (c *Chain) forgetLayout(span engine.Span, filled []written) {
 			c.store.small.Put(c.id, w.key, uncached)
 		}
 	}
-	for key, ch := range c.active.keys {
+	for key, ch := range c.changes().keys {
 		if span.Has([]byte(key)) && engine.HasRecord([]byte(key)) {
 			c.active.keys[key] = change{delta: ch.delta}
 			c.store.small.Put(c.id, []byte(key), uncached)

@@ -96,7 +96,7 @@ func (c *Chain) read(peeking bool, together [][]byte) *Reading {
 func (c *Chain) hasChanged(key []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.active.deltaOf(key) != nil
+	return c.changes().deltaOf(key) != nil
 }
 
 // maxPeekBytes is how much a Peek copies from the page cache. More would take long enough to count as waiting.
@@ -197,7 +197,7 @@ func (r *Reading) fix(s *source) {
 	if r.fromCache(s).IsWhole() {
 		return
 	}
-	s.frozen, s.delta.Record = c.frozen.deltaOf(s.key), c.active.deltaOf(s.key)
+	s.frozen, s.delta.Record = c.frozen.deltaOf(s.key), c.changes().deltaOf(s.key)
 	switch {
 	case s.frozen.IsWhole(), s.delta.IsWhole(), s.key[0] == kv.SpaceTimed && bytes.Compare(s.key, c.lastTimed) > 0:
 		s.base.Record = record.Empty

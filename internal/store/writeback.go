@@ -66,8 +66,11 @@ func (c *Chain) freezeChanges() (upTo view.Position, needed bool) {
 	c.feed.Seal()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if needed = c.applied != c.checkpoint.Position || len(c.active.keys) > 0; needed {
-		c.frozen, c.active = c.active, changes{keys: make(map[string]change, min(len(c.active.keys), 1024))}
+	keys := len(c.changes().keys)
+	if needed = c.applied != c.checkpoint.Position || keys > 0; needed {
+		// The next changes will be much like these.
+		next := changes{keys: make(map[string]change, min(keys, 1024)), recent: make(kv.Batch, 0, min(c.active.bytes/2, 64<<10))}
+		c.frozen, c.active = c.active, next
 		c.epoch++
 	}
 	return c.applied, needed
@@ -154,7 +157,7 @@ func (w *writeBack) commit(at disk.Checkpoint) {
 	w.frozen.forgotten = nil
 	for _, done := range w.written {
 		delete(w.frozen.keys, string(done.key))
-		if _, changed := w.active.keys[string(done.key)]; done.stored.IsEmpty() && !changed {
+		if done.stored.IsEmpty() && w.changes().deltaOf(done.key) == nil {
 			w.store.small.Delete(w.id, done.key)
 		} else if done.stored != nil {
 			w.fill(done.key, done.stored)

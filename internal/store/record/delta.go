@@ -9,8 +9,8 @@ import (
 )
 
 // Deltas yields what the ops, in their order, do to each key. A key that they clear gets a whole
-// record. The records are the caller's to keep. It reorders ops, of which none may be a Forget.
-func Deltas(ops []kv.Op) iter.Seq2[[]byte, Record] {
+// record. Each is in the buffer's place, until the next. It reorders ops, of which none may be a Forget.
+func Deltas(buffer *Record, ops []kv.Op) iter.Seq2[[]byte, Record] {
 	return func(yield func([]byte, Record) bool) {
 		slices.SortStableFunc(ops, func(a, b kv.Op) int { return bytes.Compare(a.Key, b.Key) })
 		for len(ops) > 0 {
@@ -18,7 +18,7 @@ func Deltas(ops []kv.Op) iter.Seq2[[]byte, Record] {
 			for n < len(ops) && bytes.Equal(ops[n].Key, key) {
 				n++
 			}
-			if !yield(key, deltaOf(ops[:n])) {
+			if *buffer = deltaOf(*buffer, ops[:n]); !yield(key, *buffer) {
 				return
 			}
 			ops = ops[n:]
@@ -27,7 +27,7 @@ func Deltas(ops []kv.Op) iter.Seq2[[]byte, Record] {
 }
 
 // deltaOf packs the ops of one key.
-func deltaOf(ops []kv.Op) Record {
+func deltaOf(buffer Record, ops []kv.Op) Record {
 	kind, size := byte(kindDelta), 1
 	for i, op := range slices.Backward(ops) {
 		if op.Kind == kv.Clear {
@@ -48,7 +48,7 @@ func deltaOf(ops []kv.Op) Record {
 		return a - b
 	})
 
-	delta := append(make(Record, 0, size), kind)
+	delta := append(slices.Grow(buffer[:0], size), kind)
 	for i, at := range order {
 		switch op := &ops[at]; {
 		case i+1 < len(order) && bytes.Equal(ops[order[i+1]].Field, op.Field): // A later op overwrites it.

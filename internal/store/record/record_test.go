@@ -49,7 +49,7 @@ func TestMergeAgainstModel(t *testing.T) {
 				effects.Add(op)
 			}
 			state.Apply(effects)
-			for _, delta := range Deltas(ops) {
+			for _, delta := range Deltas(new(Record), ops) {
 				whole, folded = Merge(nil, whole, delta), Merged(folded, delta)
 			}
 			for how, got := range map[string]Record{"one by one": whole, "folded": Merged(Empty, folded), "twice": Merged(whole, folded)} {
@@ -74,7 +74,7 @@ func TestDeltasKeepTheOrderOfEachKeysOps(t *testing.T) {
 		ops = append(ops, kv.Op{Kind: kv.Put, Key: []byte{byte(2 - i%3)}, Value: []byte{byte(i)}})
 	}
 	var got []byte
-	for key, delta := range Deltas(ops) {
+	for key, delta := range Deltas(new(Record), ops) {
 		for c := delta.Fields(); c.Next(); {
 			got = slices.Concat(got, key, c.Value)
 		}
@@ -109,7 +109,7 @@ func TestTheFormatOnDisk(t *testing.T) {
 	if got := NewWhole(nil).Add([]byte("a"), []byte("xy")).Add([]byte("b"), nil); string(got) != "w\x01\x03axy\x01\x01b" {
 		t.Errorf("a whole record is %q", got)
 	}
-	if got := deltaOf([]kv.Op{{Kind: kv.Delete, Field: []byte("a")}}); string(got) != "d\x01\x00a" || string(Stub) != "s" {
+	if got := deltaOf(nil, []kv.Op{{Kind: kv.Delete, Field: []byte("a")}}); string(got) != "d\x01\x00a" || string(Stub) != "s" {
 		t.Errorf("a tombstone is %q, and a stub %q", got, Stub)
 	}
 }
