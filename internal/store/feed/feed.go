@@ -241,10 +241,10 @@ type block struct {
 	last       view.Seq
 	newest     kv.Timestamp
 
-	entries []kv.Entry // until it has been written; they are only ever appended to
-	bytes   int        // of those
-	refs    []blob.Ref // for their values that are blob.Wanted, in order; none in a Copy
-	place   place      // from then on
+	entries []kv.Entry  // until it has been written; they are only ever appended to
+	bytes   int         // of those
+	refs    []reference // for their values that are blob.Wanted, in order; none in a Copy
+	place   place       // from then on
 }
 
 func (b *block) add(e kv.Entry) {
@@ -287,7 +287,9 @@ func (c *Chain) Add(e kv.Entry, refs []blob.Ref) {
 		c.open = &block{chain: c.id, generation: c.generation, entries: make([]kv.Entry, 0, usualEntries)}
 		c.blocks = append(c.blocks, c.open)
 	}
-	c.open.refs = append(c.open.refs, refs...)
+	for _, ref := range refs {
+		c.open.refs = append(c.open.refs, reference{e.Seq, ref})
+	}
 	if c.open.add(e); c.open.bytes >= blockBytes {
 		c.seal()
 	}

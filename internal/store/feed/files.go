@@ -49,12 +49,12 @@ func sum(b []byte) { be.PutUint32(b, crc32.Checksum(b[4:], castagnoli)) }
 func sound(b []byte) bool { return be.Uint32(b) == crc32.Checksum(b[4:], castagnoli) }
 
 // appendBlock puts the references, if there are any, in the places of their values.
-func appendBlock(out []byte, entries []kv.Entry, refs []blob.Ref) []byte {
+func appendBlock(out []byte, entries []kv.Entry, refs []reference) []byte {
 	start := len(out)
 	out = append(disk.AppendPosition(be.AppendUint32(out, 0), entries[0].Prev()), byte(min(len(refs), 1)))
 	var shortened kv.Batch
 	for _, e := range entries {
-		if len(refs) > 0 {
+		if len(refs) > 0 && refs[0].seq == e.Seq {
 			shortened, refs = withRefs(shortened[:0], e.Effects, refs)
 			e.Effects = shortened
 		}

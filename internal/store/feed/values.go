@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Saved games are most of what is written, and the store has just put each in a blob file. Writing them
@@ -26,7 +27,7 @@ func (f *files) valuesPath(number uint32, id blob.FileID) string {
 }
 
 // link reports whether the last pair has a link to the file of each reference.
-func (f *files) link(refs []blob.Ref) bool {
+func (f *files) link(refs []reference) bool {
 	last := &f.all[len(f.all)-1]
 	for _, ref := range refs {
 		if id := ref.File(); last.links[id] == nil {
@@ -39,11 +40,17 @@ func (f *files) link(refs []blob.Ref) bool {
 	return true
 }
 
-// withRefs returns the effects with the references in place of the values that are blob.Wanted, and the references that are left.
-func withRefs(buffer, effects kv.Batch, refs []blob.Ref) (kv.Batch, []blob.Ref) {
+// reference is where the store has put a value of an entry.
+type reference struct {
+	seq view.Seq
+	blob.Ref
+}
+
+// withRefs returns an entry's effects with the references in place of the values that are blob.Wanted, and the references that are left.
+func withRefs(buffer, effects kv.Batch, refs []reference) (kv.Batch, []reference) {
 	for op := range effects.Ops() {
 		if blob.Wanted(op.Value) {
-			op.Value, refs = refs[0], refs[1:]
+			op.Value, refs = refs[0].Ref, refs[1:]
 		}
 		buffer.Add(op)
 	}
