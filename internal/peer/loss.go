@@ -29,13 +29,13 @@ type sample struct{ sent, lost int32 }
 // Sample is called once a lease. It returns the nodes to which the mesh's packets are being lost, sorted.
 func (l *LossMeter) Sample(m *Mesh) (lossy []string) {
 	counted, latest := map[net.Conn]transport.Segments{}, map[string]sample{}
-	for _, value := range m.links.Range {
-		link := value.(*link)
-		conn := link.connection()
-		if now, ok := transport.SegmentsOf(conn); ok {
-			before, s := l.counted[conn], latest[link.node]
-			counted[conn] = now
-			latest[link.node] = sample{s.sent + int32(now.Sent-before.Sent), s.lost + int32(now.Lost-before.Lost)}
+	for node, to := range *m.peers.Load() {
+		for _, conn := range []net.Conn{to.leases.connection(), to.rest.connection()} {
+			if now, ok := transport.SegmentsOf(conn); ok {
+				before, s := l.counted[conn], latest[node]
+				counted[conn] = now
+				latest[node] = sample{s.sent + int32(now.Sent-before.Sent), s.lost + int32(now.Lost-before.Lost)}
+			}
 		}
 	}
 	l.counted = counted

@@ -8,6 +8,7 @@ package peer
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -38,8 +39,10 @@ type Options struct {
 // Mesh is one node's links to the others. It connects only to those that it has something to say to.
 type Mesh struct {
 	Options
-	ctx   context.Context
-	links sync.Map // by route
+	ctx context.Context
+	// peers has the links by node. Every message looks here, so the map never changes, and is replaced under adding.
+	peers  atomic.Pointer[map[string]links]
+	adding sync.Mutex
 	// heardAt has the address that each node gave when it last connected. It may
 	// be newer than the manager's word, or the only word during an outage.
 	heardAt sync.Map
@@ -51,24 +54,37 @@ type Mesh struct {
 
 // NewMesh returns a Mesh that lasts until ctx ends.
 func NewMesh(ctx context.Context, options Options) *Mesh {
-	return &Mesh{Options: options, ctx: ctx}
+	m := &Mesh{Options: options, ctx: ctx}
+	m.peers.Store(&map[string]links{})
+	return m
 }
 
-// route names a link. Lease messages have their own: behind a long queue of
-// entries they would make a busy node seem dead (M2).
-type route struct {
-	node   string
-	leases bool
-}
+// links are those to one node. Lease messages have their own: behind a long
+// queue of entries they would make a busy node seem dead (M2).
+type links struct{ leases, rest *link }
 
 // Send queues a message until the next Flush. It never blocks.
 func (m *Mesh) Send(node string, message *chain.Message) {
-	to := route{node, message.Kind == chain.Ask || message.Kind == chain.Grant}
-	l, ok := m.links.Load(to)
+	to, ok := (*m.peers.Load())[node]
 	if !ok {
-		l, _ = m.links.LoadOrStore(to, newLink(m, node))
+		to = m.addPeer(node)
 	}
-	l.(*link).enqueue(message)
+	if message.Kind == chain.Ask || message.Kind == chain.Grant {
+		to.leases.enqueue(message)
+	} else {
+		to.rest.enqueue(message)
+	}
+}
+
+func (m *Mesh) addPeer(node string) links {
+	m.adding.Lock()
+	defer m.adding.Unlock()
+	peers := maps.Clone(*m.peers.Load())
+	if _, ok := peers[node]; !ok {
+		peers[node] = links{newLink(m, node), newLink(m, node)}
+		m.peers.Store(&peers)
+	}
+	return peers[node]
 }
 
 // Flush starts the queued messages on their way. Whoever has a batch of events
