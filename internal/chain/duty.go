@@ -52,6 +52,7 @@ func (r *Replica) doDuties() {
 		if r.awaitsHuge() || d.last > r.log.applied.Seq || !d.Due(turn) || r.host.Overloaded() {
 			continue
 		}
+		r.updateOverlay()
 		r.budget = EventBudget
 		state := r.host.State()
 		effects := d.Execute(r.overlay.Over(state), turn)

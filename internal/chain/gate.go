@@ -30,11 +30,6 @@ type Gate struct {
 	passed     atomic.Uint64 // the highest mark passed in any view of this generation
 	// currentAsOf is a time such that all that commits before it is applied here. In a standstill it is in the future.
 	currentAsOf atomic.Int64
-	// touched is the dirty set, as a hash table without locks. Each place holds the sequence number of
-	// the newest passed entry that touches a key, above a tag made of tagBits more of that key's hash.
-	// Nothing needs clearing, since a key is clean once applied has reached that number. While two dirty
-	// keys share a place its tag is anyTag, which matches every key: a clean key may wait, but no dirty key gets through.
-	touched [512]atomic.Uint64
 
 	clockOffset atomic.Int64 // see ChainTime
 	// dirtyReads counts those since the last question, for the tail to decide on a standstill.
@@ -45,6 +40,12 @@ type Gate struct {
 	headLostAt  atomic.Int64 // 0 unless another member is the head, and is silent
 
 	generations uint64 // how many there have been
+
+	// touched is the dirty set, as a hash table without locks. Each place holds the sequence number of
+	// the newest passed entry that touches a key, above a tag made of tagBits more of that key's hash.
+	// Nothing needs clearing, since a key is clean once applied has reached that number. While two dirty
+	// keys share a place its tag is anyTag, which matches every key: a clean key may wait, but no dirty key gets through.
+	touched [512]atomic.Uint64
 }
 
 const (

@@ -90,14 +90,26 @@ func isHuge(e kv.Entry) bool {
 
 func (r *Replica) awaitsHuge() bool { return r.log.applied.Seq < r.lastHuge }
 
-func (r *Replica) addToOverlay(e kv.Entry) {
+// noteLogged follows each entry in the head's log.
+func (r *Replica) noteLogged(e kv.Entry) {
 	if isHuge(e) {
 		r.lastHuge = e.Seq
 		r.watches = new(kv.Watches)
 	} else {
-		r.overlay.Add(e.Seq, e.Effects)
 		r.watches.Note(e)
 	}
+}
+
+// updateOverlay comes before anything runs against the newest state (W1), and
+// no sooner: most entries are applied before their chain's next write comes.
+func (r *Replica) updateOverlay() {
+	last := r.log.last().Seq
+	for _, e := range r.log.between(max(r.overlaid, r.log.applied.Seq), last) {
+		if !isHuge(e) {
+			r.overlay.Add(e.Seq, e.Effects)
+		}
+	}
+	r.overlaid = last
 }
 
 func (r *Replica) removeFromOverlay(applied []kv.Entry) {
@@ -106,7 +118,7 @@ func (r *Replica) removeFromOverlay(applied []kv.Entry) {
 		return
 	}
 	for _, e := range applied {
-		if !isHuge(e) {
+		if e.Seq <= r.overlaid && !isHuge(e) {
 			r.overlay.Remove(e.Seq, e.Effects)
 		}
 	}

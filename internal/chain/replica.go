@@ -132,7 +132,7 @@ type Replica struct {
 
 	clock clock
 	log   log
-	gate  Gate
+	gate  *Gate
 	membership
 	leases
 	arbitration
@@ -147,7 +147,7 @@ type Replica struct {
 // New starts a replica as a new incarnation, which is in no view (C2).
 func New(config Config, host Host) *Replica {
 	r := &Replica{host: host, chain: config.Chain, node: config.Node, settings: config.Settings, blockedSince: never}
-	r.standstill, r.newDuties = config.Standstill, config.Duties
+	r.standstill, r.newDuties, r.gate = config.Standstill, config.Duties, new(Gate)
 	r.log.reset(config.Applied)
 	r.log.add(config.Unapplied)
 	r.log.synced = r.log.last().Seq
@@ -172,7 +172,7 @@ func (r *Replica) Configure(settings view.Settings) {
 func (r *Replica) Settings() view.Settings { return r.settings }
 
 // Gate returns the part of the replica that clean reads use.
-func (r *Replica) Gate() *Gate { return &r.gate }
+func (r *Replica) Gate() *Gate { return r.gate }
 
 // Tick lets time pass, and returns when the replica wants the next. It wants
 // one within TickEvery of calling Host.Changed, too. Extra ones do no harm.
@@ -218,7 +218,9 @@ func (r *Replica) Receive(now Time, from string, m *Message) {
 		r.adopt(m.NewView) // V3
 	}
 	r.dispatch(from, m)
-	r.advance()
+	if m.Kind != Ask || m.NewView != nil { // Giving a promise makes nothing possible, and is half of an idle node's work.
+		r.advance()
+	}
 }
 
 func (r *Replica) dispatch(from string, m *Message) {

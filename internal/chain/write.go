@@ -17,8 +17,9 @@ type writes struct {
 	// undone are executed writes whose entries this view has cut. If it opens,
 	// they certainly never happened, and can be sent to the new head.
 	undone []owedReply
-	// overlay has, at the head, the effects of every entry not yet applied (W1), but for huge ones.
+	// overlay has, at the head, the effects of the entries up to overlaid that are not yet applied, but for huge ones.
 	overlay  *kv.Overlay
+	overlaid view.Seq // see updateOverlay
 	lastHuge view.Seq // see isHuge
 	// watches follows, at the head, the keys that clients have watched (W9). A long write has it on loan too.
 	watches *kv.Watches
@@ -83,6 +84,7 @@ func (r *Replica) execute(w heldWrite) {
 		w.Done(r.whySealed())
 		return
 	}
+	r.updateOverlay()
 	state, turn := r.host.State(), r.clientsTurn()
 	effects := w.Execute(r.overlay.Over(state), turn)
 	if !finishReading(state) {
@@ -113,7 +115,7 @@ func (r *Replica) logEffects(w heldWrite, effects kv.Batch, at kv.Timestamp) {
 func (r *Replica) append(effects kv.Batch, at kv.Timestamp) {
 	last := r.log.last()
 	entry := kv.Entry{Position: view.Position{View: r.view.Number, Seq: last.Seq + 1}, PrevView: last.View, Time: at, Effects: effects}
-	r.addToOverlay(entry)
+	r.noteLogged(entry)
 	r.persist(entry)
 	for _, d := range r.duties {
 		d.Logged(entry)
@@ -191,14 +193,14 @@ func (r *Replica) changeHead() {
 		w.Done(ErrElsewhere)
 	}
 	r.held = nil
-	r.lastHuge = 0
+	r.lastHuge, r.overlaid = 0, 0
 	r.overlay = new(kv.Overlay) // A long write may still be reading the old one.
 	r.watches = new(kv.Watches)
 	r.takeUpDuties()
 	r.majorityInFlight, r.unconfirmedSince = false, never
 	if r.isHead() {
 		for _, e := range r.log.entries {
-			r.addToOverlay(e)
+			r.noteLogged(e)
 		}
 	}
 }
