@@ -36,11 +36,20 @@ func (x *execution) spillPiece(out []byte) []byte {
 	if x.err != nil {
 		return out
 	}
-	if x.spilled += len(out); !x.sink.Spill(out) {
+	// The sink may wait long for its client, and no large buffer should stay alive meanwhile.
+	if cap(out) > 4*pieceSize {
+		x.handToSink(out)
+		return nil
+	}
+	x.handToSink(out)
+	return out[:0]
+}
+
+func (x *execution) handToSink(piece []byte) {
+	if x.spilled += len(piece); !x.sink.Spill(piece) {
 		x.fail(errSinkClosed)
 	}
 	x.bytesRead = math.MinInt // A reply that is never whole needs no limit.
-	return out[:0]
 }
 
 // cutBack takes back the reply from the given offset on, to make way for an error.

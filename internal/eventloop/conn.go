@@ -71,6 +71,7 @@ func (c *readAhead) Close() error {
 	c.unread, c.err = bytes.Buffer{}, net.ErrClosed
 	c.taken.Signal()
 	c.mu.Unlock()
+	c.task.broken.Store(true)
 	c.task.Wake()
 	return c.Conn.Close()
 }

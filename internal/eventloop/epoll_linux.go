@@ -107,6 +107,9 @@ func (p *poller) poll(yield func(*Task) bool) {
 		if s == nil {
 			continue
 		}
+		if event.Events&(unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+			s.task.broken.Store(true)
+		}
 		if event.Events&(unix.EPOLLOUT|ended) != 0 {
 			s.writable.Wake()
 		}
@@ -248,6 +251,7 @@ func (s *socket) Close() error {
 	s.fd = -1
 	s.alwaysRead.Store(true)
 	s.writable.Wake()
+	s.task.broken.Store(true)
 	s.task.Wake()
 	return err
 }

@@ -2,12 +2,14 @@ package eventloop
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // Task is the work of one connection. It runs whenever it has been woken, and never twice at once.
 type Task struct {
-	loop *Loop
+	loop   *Loop
+	broken atomic.Bool
 
 	// The loop's lock guards these.
 	run       func() // nil before Start and after End
@@ -47,6 +49,10 @@ func (t *Task) Wake() {
 }
 
 // The methods below are for the task's own function.
+
+// Broken reports whether the attached connection has been reset or closed, which also wakes the task.
+// The end of its input is not that: the other side may still be reading. If it is not, it resets the connection when it is next written to.
+func (t *Task) Broken() bool { return t.broken.Load() }
 
 // SliceUsed reports whether the task should wake itself and return, so that others can run.
 func (t *Task) SliceUsed() bool { return time.Since(t.loop.epoch)-t.started >= timeSlice }

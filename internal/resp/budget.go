@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Budget is the account of all the memory that clients can make a node hold. When it runs low,
@@ -14,12 +16,17 @@ import (
 // It has a part for each stage of a request's life, so that what waits at one stage cannot take the memory
 // that a later stage needs. Queues get a share of what is free, and so shrink as more clients fill
 // theirs. A large request or reply is of no use in part, so these claim their memory whole, and take turns.
+//
+// A turn is fair only if it ends. An open transaction or a stream lasts for as long as
+// its client likes, so each has a part of its own, in which it holds as little as it can.
 type Budget struct {
-	Requests *Memory // large requests, as they arrive
-	Replies  *Memory // large replies, as they are made
-	Relays   *Memory // large replies, as they arrive from another node
-	Queued   Pool    // requests under way, and replies that wait for earlier ones
-	Unread   Pool    // replies that the client has yet to read
+	Requests     *wait.Semaphore // large requests, as they arrive
+	Transactions *wait.Semaphore // large transactions, from MULTI to EXEC
+	Replies      *wait.Semaphore // large replies and pieces, from when they are made until there is room for them in Unread
+	Relays       *wait.Semaphore // likewise, those that come from another node
+	Streams      *wait.Semaphore // what streamed reads keep between their pieces
+	Queued       Pool            // requests under way, and replies that wait for earlier ones
+	Unread       Pool            // replies that the client has yet to read
 
 	// Stalled counts the clients that have been cut off.
 	Stalled atomic.Uint64
@@ -29,10 +36,13 @@ type Budget struct {
 // Small is the most that a request or a reply can take without a claim.
 const Small = 64 << 10
 
-// NewBudget returns a budget of 384 MiB.
+const transactionsSize = 48 << 20
+
+// NewBudget returns a budget of 432 MiB.
 func NewBudget(logger *slog.Logger) *Budget {
 	return &Budget{
-		Requests: newMemory(96<<20, 80<<20), Replies: newMemory(64<<20, 48<<20), Relays: newMemory(32<<20, 24<<20),
+		Requests: wait.NewSemaphore(64 << 20), Transactions: wait.NewSemaphore(transactionsSize),
+		Replies: wait.NewSemaphore(48 << 20), Relays: wait.NewSemaphore(48 << 20), Streams: wait.NewSemaphore(32 << 20),
 		Queued: Pool{size: 64 << 20}, Unread: Pool{size: 128 << 20}, logger: logger,
 	}
 }
@@ -48,7 +58,7 @@ func (p *Pool) Free() int64 { return p.size - p.Used.Load() }
 
 // short reports whether some clients are waiting for memory that others hold.
 func (b *Budget) short() bool {
-	return b.Requests.contended() || b.Replies.contended() || b.Relays.contended() ||
+	return b.Requests.Contended() || b.Transactions.Contended() || b.Replies.Contended() || b.Relays.Contended() || b.Streams.Contended() ||
 		b.Queued.Free() < b.Queued.size/4 || b.Unread.Free() < b.Unread.size/4
 }
 

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // ErrTooLarge says that a request is over the limit. The reader skips it, and can be used further.
@@ -25,10 +27,11 @@ type RequestReader struct {
 	Retained int
 
 	// These are for a large request, if the reader has joined a Budget.
-	claim   *Claim
-	stall   *StallTimer
-	most    int       // the bytes that the present request may come to
-	movedAt time.Time // when it last grew by Small bytes
+	budget               *Budget
+	request, transaction *wait.Claim
+	stall                *StallTimer
+	most                 int       // the bytes that the present request may come to
+	movedAt              time.Time // when it last grew by Small bytes
 
 	words [][]byte
 	// A request that is not whole yet has been checked up to scanned, and lacks
@@ -47,21 +50,23 @@ func NewRequestReader(src io.Reader, limit int) *RequestReader {
 
 // Join has the reader claim memory for large requests. If it has to wait for that, wake is called when it may go on.
 func (r *RequestReader) Join(budget *Budget, conn net.Conn, wake func()) {
-	r.claim, r.stall = budget.Requests.NewClaim(wake), budget.NewStallTimer(conn, "sending its request")
+	r.budget, r.stall = budget, budget.NewStallTimer(conn, "sending its request")
+	r.request, r.transaction = budget.Requests.NewClaim(wake), budget.Transactions.NewClaim(wake)
 }
 
 // Close gives back what the reader holds of a budget.
 func (r *RequestReader) Close() {
-	if r.claim != nil {
+	if r.budget != nil {
 		r.stall.Stop()
-		r.claim.Release()
+		r.request.Release()
+		r.transaction.Release()
 	}
 }
 
 // Fill reads from the source once. It invalidates what was returned before.
 // After ErrNoRoom, or the source's own error for having nothing yet, it may be called again.
 func (r *RequestReader) Fill() error {
-	if r.claim == nil {
+	if r.budget == nil {
 		return r.buffer.Fill()
 	}
 	size, before := r.nextSize(), r.Retained+r.Buffered()
@@ -71,21 +76,18 @@ func (r *RequestReader) Fill() error {
 		size = min(size, r.most)
 	}
 	if before < Small {
-		r.claim.Release() // An earlier request's claim ends only now, when its connection has room for the next.
+		r.request.Release() // An earlier request's claim ends only now, when its connection has room for the next.
+		r.transaction.Release()
+		r.movedAt = time.Time{}
 		return r.fill(size, Small)
 	}
-	claim, lasting := r.most, r.Retained > 0
-	if lasting { // A transaction claims at once all that it may come to, since it cannot let go of what it has.
-		claim = 2 * r.Limit
-	}
-	if !r.claim.Covers(claim) {
-		if !r.claim.Take(claim, lasting) {
-			return ErrNoRoom
-		}
-		r.movedAt = time.Now()
+	if !r.claimMemory() {
+		r.stall.Stop()
+		r.movedAt = time.Time{} // The wait is not the client's doing.
+		return ErrNoRoom
 	}
 	err := r.fill(size, Small-1) // So less than Small bytes of the next request are left over.
-	if (r.Retained+r.Buffered())/Small != before/Small {
+	if (r.Retained+r.Buffered())/Small != before/Small || r.movedAt.IsZero() {
 		r.movedAt = time.Now()
 	}
 	if err != nil {
@@ -94,6 +96,28 @@ func (r *RequestReader) Fill() error {
 		r.stall.Stop()
 	}
 	return err
+}
+
+// claimMemory reports whether the reader holds enough of the budget to read on.
+func (r *RequestReader) claimMemory() bool {
+	if r.Retained == 0 {
+		r.transaction.Release()
+		return r.request.Cover(r.most)
+	}
+	r.request.Release()
+	need := r.Retained + 2*Small
+	if r.Buffered() >= Small {
+		need = r.Retained + r.most
+	}
+	if r.transaction.Held() >= need {
+		return true
+	}
+	// A transaction cannot let go of what it has. So once half of the memory is taken,
+	// each claims all that it may come to, and they never all wait for each other.
+	if r.budget.Transactions.Free() < transactionsSize/2 {
+		need = 2 * r.Limit
+	}
+	return r.transaction.Take(need - r.transaction.Held())
 }
 
 // Next returns the words of the next request, or nil if Fill must come first.

@@ -76,7 +76,7 @@ func newConn(s *Server, id int64, socket net.Conn, port view.Port) *conn {
 		stream = records{c.secure}
 	}
 	c.requests = resp.NewRequestReader(stream, maxRequestBeforeLogin)
-	if !c.fromNode { // Another node has claimed memory of its own for each request, and its link must never wait.
+	if !c.fromNode { // Another node has claimed memory of its own for each request.
 		c.requests.Join(s.shared.Budget, socket, c.task.Wake)
 	}
 	c.pipeline = s.shared.New(pipeline.Conn{
@@ -126,6 +126,9 @@ func (c *conn) loggedIn() {
 // node has answered, starts new ones, and writes the replies. The event loop runs it again when there is
 // more input or another answer. An error ends the connection.
 func (c *conn) serve() error {
+	if c.task.Broken() {
+		return io.EOF // What it has sent, and we have not begun, is dropped.
+	}
 	c.pipeline.Advance()
 	for !c.pipeline.Full() && !c.pipeline.SliceUsed() {
 		words, err := c.requests.Next()
@@ -224,12 +227,19 @@ func (c *conn) count(write bool) {
 
 // runSessionCommand runs a command that is not about one slot's data, such as AUTH, CLUSTER or SCAN.
 func (c *conn) runSessionCommand(own *redis.Command, words [][]byte) error {
-	slow, earlierFinished := c.session.Needs(own, words)
-	if slow {
+	needs := c.session.Needs(own, words)
+	if needs >= redis.Time {
 		c.task.Detach()
 	}
-	if earlierFinished {
+	if needs >= redis.EarlierReplies {
 		c.pipeline.Drain()
+	}
+	if needs >= redis.Room {
+		sent := c.pipeline.AwaitRoom()
+		defer sent()
+	}
+	if c.task.Broken() {
+		return io.EOF
 	}
 	reply, err := c.session.Run(own, words, c.pipeline.Buffer(), c.server.node.Uptime()+backend.AnswerWithin)
 	if err == redis.ErrSubmitted {

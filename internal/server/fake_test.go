@@ -173,17 +173,19 @@ type fakeChain struct {
 	stateMu   sync.RWMutex
 	committed *kv.Memory
 
-	mu      sync.RWMutex
-	newest  *kv.Memory
-	next    view.Position
-	watches kv.Watches
-	held    bool
-	commits int
-	refusal error // for every write
-	dirty   map[string]bool
-	effects kv.Batch
-	writes  []chain.Write
-	reads   []chain.Read
+	mu         sync.RWMutex
+	newest     *kv.Memory
+	next       view.Position
+	watches    kv.Watches
+	held       bool
+	commits    int
+	refusal    error // for every write
+	backlogged bool  // writes wait in backlog, and have not run
+	backlog    []chain.Write
+	dirty      map[string]bool
+	effects    kv.Batch
+	writes     []chain.Write
+	reads      []chain.Read
 	// The state is current for reads that arrived before currentAsOf, which is when the last commit's last Await was made.
 	askedAt, currentAsOf chain.Time
 }
@@ -271,6 +273,26 @@ func (r *fakeReplica) Write(write chain.Write) {
 		write.Done(r.refusal)
 		return
 	}
+	if r.backlogged {
+		r.backlog = append(r.backlog, write)
+		return
+	}
+	r.run(write)
+}
+
+// runBacklog runs so many of the writes that the head has held back.
+func (f *fakeChain) runBacklog(writes int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for ; writes > 0 && len(f.backlog) > 0; f.backlog = f.backlog[1:] {
+		if (&fakeReplica{fakeChain: f}).run(f.backlog[0]) {
+			writes--
+		}
+	}
+}
+
+// run reports whether the write had any effect.
+func (r *fakeReplica) run(write chain.Write) bool {
 	effects := write.Execute(r.newest, kv.Turn{Position: r.next, Time: r.ChainTime(), Watches: &r.watches})
 	r.newest.Apply(effects)
 	r.watches.Note(kv.Entry{Position: r.next, Effects: effects})
@@ -284,6 +306,7 @@ func (r *fakeReplica) Write(write chain.Write) {
 	} else {
 		giveUp(r.fakeChain, &r.writes, write, func() { write.Done(chain.ErrInDoubt) })
 	}
+	return len(effects) > 0
 }
 
 // giveUp fails a request if the chain commits nothing for as long as a real one would wait (W7).

@@ -129,7 +129,7 @@ func TestATransactionHoldsBoundedMemory(t *testing.T) {
 		set := func(size int) string {
 			return string(command.AppendBulk(command.AppendBulk(command.AppendBulk(command.AppendArray(nil, 3), "SET"), "b"), strings.Repeat("v", size)))
 		}
-		requests := c.nodes["d"].server.shared.Budget.Requests.All
+		requests := c.nodes["d"].server.shared.Budget.Transactions
 		all := requests.Free()
 		used := func() int { return all - requests.Free() }
 		client := c.connect("d").send("MULTI").want("+OK")

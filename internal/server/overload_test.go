@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -85,7 +86,7 @@ func (c *cluster) wantNothingHeld() {
 		server := c.nodes[name].server
 		server.Shutdown(ctx)
 		got := append(free(server.shared.Budget), server.shared.Window.Free())
-		want := append(free(resp.NewBudget(nil)), pipeline.WriteWindow)
+		want := append(free(resp.NewBudget(nil)), server.shared.Window.Size())
 		if !slices.Equal(got, want) {
 			c.t.Errorf("node %s has %v free, want %v", name, got, want)
 		}
@@ -94,8 +95,8 @@ func (c *cluster) wantNothingHeld() {
 
 func free(b *resp.Budget) []int {
 	parts := []int{int(b.Queued.Free()), int(b.Unread.Free())}
-	for _, memory := range []*resp.Memory{b.Requests, b.Replies, b.Relays} {
-		parts = append(parts, memory.All.Free(), memory.Lasting.Free())
+	for _, memory := range []*wait.Semaphore{b.Requests, b.Transactions, b.Replies, b.Relays, b.Streams} {
+		parts = append(parts, memory.Free())
 	}
 	return parts
 }
@@ -141,6 +142,36 @@ func TestSaversTakeTurnsAndPurchasesDoNotWait(t *testing.T) {
 			}
 		}
 		clients.Wait()
+	})
+}
+
+func TestTheWindowIsAsLargeAsPurchasesCanAfford(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		f, window := c.chains[0], c.nodes["a"].server.shared.Window
+		f.hold()
+		saver, buyer := c.connect("a"), c.connect("a")
+		go io.Copy(io.Discard, saver.socket)
+		go func() {
+			for save, err := encode("SET", "{b}save", medium), error(nil); err == nil; {
+				_, err = saver.socket.Write(save)
+			}
+		}()
+		buy := func(times int, takes time.Duration) {
+			for range times {
+				buyer.send("INCR b")
+				time.Sleep(takes)
+				f.commit()
+				buyer.want(":...")
+			}
+		}
+		if buy(60, 15*time.Millisecond); window.Size() < 4*pipeline.WriteWindow {
+			t.Errorf("with purchases in time, the window has grown only to %d", window.Size())
+		}
+		if buy(6, 40*time.Millisecond); window.Size() > pipeline.WriteWindow {
+			t.Errorf("with purchases late, the window is still %d", window.Size())
+		}
+		saver.socket.Close()
+		f.commit()
 	})
 }
 
@@ -377,7 +408,7 @@ func TestWithNoMemoryToSpareLargeRequestsWaitAndSmallOnesGoOn(t *testing.T) {
 		c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
 		budget := c.nodes[node].server.shared.Budget
 		var others []*wait.Claim
-		for _, memory := range []*wait.Semaphore{budget.Requests.All, budget.Replies.All, budget.Relays.All} {
+		for _, memory := range []*wait.Semaphore{budget.Requests, budget.Replies, budget.Relays} {
 			others = append(others, memory.NewClaim(nil))
 			others[len(others)-1].Take(memory.Free())
 		}
@@ -443,5 +474,112 @@ func TestOpenTransactionsHoldUpNoSave(t *testing.T) {
 		for _, client := range idle {
 			client.socket.Close()
 		}
+	})
+}
+
+func TestSlowReadersHoldUpAnotherStreamForOnePieceAtMost(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		const pieceTakes = command.MaxValue / (2 * resp.Small) * resp.StallLimitWhenShort
+		server := c.nodes[node].server
+		other := c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
+		server.shared.Budget.Unread.Used.Add(1 << 30) // So each has only one piece unread.
+		defer server.shared.Budget.Unread.Used.Add(-1 << 30)
+		var slowly sync.WaitGroup
+		defer slowly.Wait()
+		before := liveBytes()
+		for range 55 {
+			slow := c.connect(node).pour(hugeRead())
+			defer slow.socket.Close()
+			slowly.Go(func() { io.Copy(io.Discard, pace{slow.socket}) })
+		}
+		if held := liveBytes() - before; held > (48+55+10)<<20 { // the pieces, the fake's copies, and a little
+			t.Errorf("the streams hold %d MiB", held>>20)
+		}
+		began := time.Now()
+		other.send("MGET b b").want("*2" + strings.Repeat(" $1048576 "+mib, 2))
+		if waited := time.Since(began); waited > 4*pieceTakes { // It has a first try, two pieces and an end.
+			t.Errorf("the reply took %v", waited)
+		}
+		if server.Stats().Stalled > 0 {
+			t.Error("a client that reads steadily was cut off")
+		}
+	})
+}
+
+func liveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestIdleTransactionsHoldUpALargeOneOnlyUntilTheyAreCutOff(t *testing.T) {
+	for size, longest := range map[int]time.Duration{200_000: 0, len(mib): 10 * resp.StallLimitWhenShort} {
+		eachRoute(t, func(t *testing.T, c *cluster, node string) {
+			for range 50 {
+				idle := c.connect(node).pour(encode("MULTI"), encode("SET", "b", mib[:size]))
+				defer idle.socket.Close()
+				go io.Copy(io.Discard, idle.socket)
+			}
+			began, save := time.Now(), encode("SET", "b", mib)
+			c.connect(node).pour(encode("MULTI"), save, save, save, encode("EXEC")).want("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*3 +OK +OK +OK")
+			if waited := time.Since(began); waited > longest {
+				t.Errorf("beside transactions of %d bytes, it took %v", size, waited)
+			}
+		})
+	}
+}
+
+// Each holds a part of what it needs, and together they need several times the memory that there is.
+func TestLargeTransactionsDoNotWaitForEachOtherForEver(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		var clients sync.WaitGroup
+		for range 60 {
+			client, save := c.connect("a"), encode("SET", "b", mib[:500_000])
+			clients.Go(func() {
+				for _, request := range [][]byte{encode("MULTI"), save, save, save, save} {
+					client.socket.Write(request)
+					client.want("+...")
+					time.Sleep(10 * time.Millisecond)
+				}
+				client.send("EXEC").want("*4...")
+			})
+		}
+		clients.Wait()
+	})
+}
+
+func TestAPageOfAScanWaitsForItsMemory(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		relays := c.nodes["a"].server.shared.Budget.Relays
+		others := relays.NewClaim(nil)
+		others.Take(relays.Free())
+		client := c.connect("a").send("SET b 1", "KEYS *").want("+OK")
+		time.AfterFunc(10*time.Second, others.Release)
+		began := time.Now()
+		if client.want("*1 $1 b"); time.Since(began) != 10*time.Second {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		c.wantNothingHeld()
+	})
+}
+
+func TestAHeadWithNoMemoryToSpareLeavesALinkUnreadAndAlive(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const writes = 300
+		f, head := c.chains[0], c.nodes["a"].server
+		head.shared.Budget.Queued.Used.Add(1 << 30)
+		f.hold()
+		f.moving.Store(true)
+		client := c.connect("d").pour(bytes.Repeat(encode("SET", "b", mib[:100]), writes))
+		time.Sleep(10 * time.Second)
+		if queued := head.Stats().QueuedBytes; queued > 36<<10 {
+			t.Errorf("the head has queued %d bytes", queued)
+		}
+		f.locked(func() { f.held = false })
+		f.commit()
+		client.want(slices.Repeat([]string{"+OK"}, writes)...)
+		head.shared.Budget.Queued.Used.Add(-1 << 30)
+		c.wantNothingHeld()
 	})
 }

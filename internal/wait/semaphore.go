@@ -38,6 +38,14 @@ func (s *Semaphore) Returned() uint64 {
 	return s.returned
 }
 
+// Grow adds units to the semaphore, or takes some away.
+func (s *Semaphore) Grow(units int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.free += units
+	s.giveBack(0)
+}
+
 // giveBack is called with s.mu held.
 func (s *Semaphore) giveBack(units int) {
 	s.free += units
@@ -83,6 +91,16 @@ func (c *Claim) Take(units int) bool {
 	c.held, c.asked = c.held+units, 0
 	s.giveBack(0) // It may have asked for more than it takes.
 	return true
+}
+
+// Cover is Take for a claim that needs so many units in all. It first gives
+// up any that it holds, since claims that waited while they held some could wait for each other.
+func (c *Claim) Cover(units int) bool {
+	if c.held >= units {
+		return true
+	}
+	c.Keep(0)
+	return c.Take(units)
 }
 
 // Keep gives back all but so many units.

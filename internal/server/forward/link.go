@@ -18,17 +18,18 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
 	dialTimeout = 500 * time.Millisecond // the greeting included
-	// A node that owes replies is pinged after each pingEvery of silence. One that runs answers at once,
+	// A node that owes replies is pinged after each PingEvery of silence. One that runs answers at once,
 	// however long its queues are, so the link counts as broken after linkSilence.
-	pingEvery   = 200 * time.Millisecond
-	linkSilence = 6 * pingEvery
+	PingEvery   = 200 * time.Millisecond
+	linkSilence = 6 * PingEvery
 	// Its reads are taken elsewhere sooner, since that puts nothing in doubt. So are its writes given up, once it has been replaced.
-	readSilence = 2 * pingEvery
+	readSilence = 2 * PingEvery
 	linkIdle    = 30 * time.Second
 
 	keptBatch = 256 << 10 // A larger buffer is not used again.
@@ -123,8 +124,8 @@ func (ls *Links) Get(key Key) *Link {
 // been silent, the link is tried again in the background, so that no read has to find out.
 func (ls *Links) Answers(key Key) bool {
 	since, silent := ls.silent.Load(key.Node)
-	if silent && time.Since(since.(time.Time)) > pingEvery && ls.silent.CompareAndSwap(key.Node, since, time.Now()) {
-		ls.Get(key).ping()
+	if silent && time.Since(since.(time.Time)) > PingEvery && ls.silent.CompareAndSwap(key.Node, since, time.Now()) {
+		ls.Get(key).tell(Note{Kind: Ping})
 	}
 	return !silent
 }
@@ -192,10 +193,15 @@ func (l *Link) Send(call Call) {
 	l.queue(note, call.Words())
 }
 
-func (l *Link) ping() {
+// Abandon says that a client no longer wants its calls on a slot. They end as usual, but may have no effect.
+func (l *Link) Abandon(client uint64, slot view.Slot) {
+	l.tell(Note{Kind: Request, ID: client, Credit: int(slot)})
+}
+
+func (l *Link) tell(note Note) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue(Note{Kind: Ping}, nil)
+	l.queue(note, nil)
 }
 
 // queue is called with l.mu held.
@@ -350,7 +356,7 @@ func (l *Link) next(socket net.Conn, replies *resp.ReplyReader) ([]byte, error) 
 func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
 	var silent, idle time.Duration
 	for {
-		socket.SetReadDeadline(time.Now().Add(pingEvery))
+		socket.SetReadDeadline(time.Now().Add(PingEvery))
 		if err := replies.Fill(); silent >= linkSilence || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
@@ -362,10 +368,10 @@ func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
 			if silent >= readSilence && !l.Writes {
 				l.giveReadsBack()
 			}
-			silent += pingEvery
+			silent += PingEvery
 			l.queue(Note{Kind: Ping}, nil)
 		} else if l.paused == 0 {
-			idle += pingEvery
+			idle += PingEvery
 			l.broken = idle >= linkIdle // Under the lock, so that closing puts no write in doubt.
 		}
 		closing := l.broken

@@ -9,7 +9,7 @@ import (
 // A link carries RESP. Both ends number the requests, from 0 for the greeting, and each later reply
 // comes after the number of its request. Replies do not keep their order, or one stalled chain would hold up all the others.
 //
-// A link carries many clients, and neither end may ever stop reading it for the sake of one. So each
+// A link carries many clients, and neither end may stop reading it for the sake of one. So each
 // request brings credit: the room that its own node has set aside for the reply. A request whose reply
 // needs more is paused, and goes on when its own node resumes it:
 //
@@ -19,6 +19,9 @@ import (
 //	◄── :-7  $65540 ...      a piece of its reply; it is paused again
 //	──► Note{Resume, 7}
 //	◄── :7   $1234 ...       the last piece. A reply that needs only one comes as it is
+//
+// A Request note with no request after it says that the client has gone, and has a slot in place of credit.
+// Those of its requests on that slot that have not run are then refused.
 
 // Note is a word that a node puts before a request, or sends by itself.
 type Note struct {
@@ -36,6 +39,9 @@ const (
 	Drop // The request, and those that wait behind it, are no longer wanted.
 	Ping // It is answered as request 0.
 )
+
+// Pong is the answer to a Ping. A node may also send it unasked.
+const Pong = ":0\r\n+PONG\r\n"
 
 const noteSize = 1 + 8 + 4
 

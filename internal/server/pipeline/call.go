@@ -9,9 +9,9 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // call is one request. If it cannot be answered at once, it is in the reply
@@ -43,8 +43,10 @@ type progress struct {
 	arrived       time.Duration
 	size          int         // what it adds to Pipeline.queued
 	cost          int         // what it adds to Pipeline.writing
+	alone         bool        // it began with nothing of its client's before it
 	credit        int         // the room that its own node has for the reply, if that is another
-	claim         *resp.Claim // for a large reply
+	claim         *wait.Claim // for a large reply, or its next piece
+	open          *wait.Claim // for a stream
 	begun         bool        // a piece of its reply has been sent
 
 	stage     stage

@@ -51,7 +51,7 @@ type lane struct {
 	detour
 	// troubledSince is when the first attempt began that has failed, if none has succeeded since. Otherwise it is never.
 	troubledSince time.Duration
-	// fence is set, by the head's goroutine, when a reply outgrows its room. The calls behind it then do not run.
+	// While fence is set, the head runs none of the calls: one's reply has outgrown its room, or their client has gone.
 	fence        atomic.Bool
 	gaveUp       bool // on a call that is still in flight
 	due, blocked bool // listed in Pipeline.due, and in limits.blocked
@@ -142,6 +142,8 @@ func (p *Pipeline) advance(l *lane) {
 // on or has run out of time. It returns false if the call must go on waiting.
 func (p *Pipeline) settleFirst(l *lane) bool {
 	switch c := l.first; {
+	case p.abandoned && c.stage != inFlight:
+		p.finish(c, errDropped)
 	case c.stage == reported:
 		return p.settleReported(c)
 	case p.holdsUpOthers(c) && p.now >= c.arrived+ReadHoldUp && c.replica.FailingOver():
@@ -160,8 +162,6 @@ func (p *Pipeline) settleFirst(l *lane) bool {
 
 func (p *Pipeline) settleReported(c *call) bool {
 	switch l := c.lane; {
-	case p.ended && !c.write && c.room > resp.Small: // Nobody wants the rest of its reply.
-		p.finish(c, errDropped)
 	case len(c.gathered) > maxGathered:
 		p.finish(c, errGathered)
 	case c.err == nil && c.reading:
@@ -252,6 +252,7 @@ func (p *Pipeline) restart(l *lane) bool {
 		l.setStage(c, held)
 		c.endLarge()
 		c.claim.Release()
+		c.open.Release()
 		c.reply, c.gathered, c.claim, c.err = c.reply[:0], nil, nil, nil
 	}
 	l.fence.Store(false)
@@ -263,7 +264,7 @@ func (p *Pipeline) restart(l *lane) bool {
 // its turn by the lane's rules, the route that the calls before it have taken, and its shares.
 func (p *Pipeline) startHeld(l *lane) bool {
 	c := l.held
-	if c == nil || p.now >= p.deadline(c) || !l.mayStart(c) {
+	if c == nil || p.abandoned || p.now >= p.deadline(c) || !l.mayStart(c) {
 		return false
 	}
 	c.following = !c.write && l.writes > 0

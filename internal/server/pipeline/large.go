@@ -8,13 +8,14 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/forward"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 const (
-	// wholeRoom fits a reply of the largest value. A claim of any more counts as lasting (see resp.Memory).
+	// wholeRoom fits a reply of the largest value.
 	wholeRoom = command.MaxValue + resp.Small
-	// streamRoom is what a streamed read holds: a piece that ends in the largest value, and the store's copy of that value.
-	streamRoom = command.MaxValue * 5 / 2
+	// pieceRoom is what making a piece takes: one that ends in the largest value, and the store's copy of that value.
+	pieceRoom = command.MaxValue * 5 / 2
 )
 
 const (
@@ -35,11 +36,15 @@ var (
 
 // stream is a read whose reply goes out piece by piece, each made when the client has room for it.
 // The read is a coroutine that keeps its state open, so all pieces are of one instant.
+// Each piece takes its own turn at the memory for replies, so a slow client holds up others for one piece at most.
 type stream struct {
-	next  func() ([]byte, bool)
+	next  func() (step, bool)
 	stop  func()
 	spill func(piece []byte) bool // set while the read runs
 }
+
+// streamSize is about what a stream keeps between its pieces: its buffers, and the store's copy of each key's record.
+func (c *call) streamSize() int { return 4*resp.Small + min(len(c.Keys()), 1024)*4<<10 }
 
 // Spill makes a call a command.Sink. Unless it runs as a large read, it has outgrown its room.
 func (c *call) Spill(piece []byte) bool {
@@ -52,7 +57,7 @@ func (c *call) MayTakeLong() bool {
 	return !c.outgrown
 }
 
-// readWhole makes a large reply in one go, so that its claim does not last for as long as a stream's may.
+// readWhole makes a large reply in one go, so that it never waits for a stream to end.
 // If the reply outgrows wholeRoom, it is thrown away, and the read runs again as a stream.
 func (c *call) readWhole() {
 	state := c.replica.State(c.Keys()...)
@@ -89,15 +94,15 @@ func (c *call) readPiece() {
 	if c.stream.next == nil {
 		c.stream.next, c.stream.stop = iter.Pull(c.pieces)
 	}
-	if piece, more := c.stream.next(); more {
-		c.reply, c.step = piece, sendPiece
+	if next, more := c.stream.next(); more {
+		c.step = next
 	} else {
 		c.stream = stream{}
 	}
 }
 
-// pieces yields all but the last piece, which it leaves as the call's reply.
-func (c *call) pieces(yield func([]byte) bool) {
+// pieces leaves each piece as the call's reply, and yields after all but the last.
+func (c *call) pieces(yield func(step) bool) {
 	state := c.replica.State(c.Keys()...)
 	defer state.Close()
 	// The state's instant is fixed by the time of the first piece, so the lease matters only until then (R1).
@@ -108,10 +113,10 @@ func (c *call) pieces(yield func([]byte) bool) {
 	}
 	c.stream.spill = func(piece []byte) bool {
 		ok := trusted()
-		begun = begun || ok
-		return ok && yield(piece)
+		begun, c.reply = begun || ok, piece
+		return ok && yield(sendPiece)
 	}
-	c.reply = c.request.Read(state, c.replica, c.protocol, c.reply[:0])
+	c.reply = c.request.Read(state, c.replica, c.protocol, nil)
 	switch {
 	case trusted() && !c.request.Torn():
 		c.step = answered
@@ -127,7 +132,7 @@ func (c *call) pieces(yield func([]byte) bool) {
 // sendPiece sends a part of a reply. Only the call at the front has one, or a call whose own node has given it credit.
 func (p *Pipeline) sendPiece(c *call) {
 	piece := c.reply
-	c.reply, c.begun = c.reply[:0], c.edit == nil
+	c.reply, c.begun = nil, c.edit == nil
 	switch {
 	case p.conn.FromNode:
 		p.pause(c)
@@ -137,6 +142,9 @@ func (p *Pipeline) sendPiece(c *call) {
 	default:
 		p.send(piece)
 	}
+	c.claim.Keep(len(piece))
+	p.endClaim(c.claim)
+	c.claim = nil
 }
 
 // endLarge frees what a call has held for a large reply, but for its claim.
@@ -187,8 +195,12 @@ func (p *Pipeline) TakeNote(words [][]byte) [][]byte {
 	case note.Kind == forward.Request && len(words) > 1:
 		p.note = note
 		return words[1:]
+	case note.Kind == forward.Request:
+		if l := p.lanes[laneKey(note.ID, view.Slot(note.Credit))]; l != nil {
+			p.drop(l)
+		}
 	case note.Kind == forward.Ping:
-		p.send([]byte(":0\r\n+PONG\r\n"))
+		p.send([]byte(forward.Pong))
 	case note.Kind == forward.Resume && c != nil:
 		delete(p.paused, c.number)
 		c.credit = c.room
@@ -215,8 +227,9 @@ func (p *Pipeline) pause(c *call) {
 	p.send(command.AppendInt(nil, -int64(c.number)))
 }
 
-// drop ends a paused call, and those behind it, which must not take effect without it.
+// drop ends all of a lane's calls, since none may take effect without those before it.
 func (p *Pipeline) drop(l *lane) {
+	l.fence.Store(true)
 	for l.first != nil {
 		p.finish(l.first, errDropped)
 	}

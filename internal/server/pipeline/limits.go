@@ -6,29 +6,17 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-// A connection gets a fair share of three things: the event loop's time, memory, and the disks' bandwidth.
+// A connection gets a fair share of three things: the event loop's time, memory, and the disks' bandwidth (window.go).
 // When it has used up one of them, it is not read for a while, and TCP passes that on to the client.
-// Another node's connection has no shares, since that node has already held each of its clients to theirs.
+// Another node has already held each of its clients to their shares, so its link waits only once the queues' memory has run out.
 const (
 	// A connection may queue 1/queueDivisor of the memory that is free for queues, and at least minQueue.
 	queueDivisor = 16
 	minQueue     = 32 << 10
-
-	// WriteWindow is how many bytes of writes a node has under way by default, beyond each client's allowance.
-	// Any more would only queue at a disk, ahead of everyone's purchases.
-	WriteWindow = 512 << 10
-	// A client's allowance is lightWrites, or less once so many are writing that it would add up to more than allLightWrites.
-	lightWrites    = 16 << 10
-	allLightWrites = 1 << 20
-	// writeOverhead is about as many bytes as take a chain as long as the smallest write does.
-	writeOverhead = 256
-	// turnSize is the least that a client gets of the window at each turn.
-	turnSize = 64 << 10
-	// windowStuck is how long a write waits at a window that does not move. A stalled chain's writes have filled it.
-	windowStuck = 100 * time.Millisecond
 
 	// ReadHoldUp is how long a read may hold up the requests behind it, should its chain be in trouble.
 	ReadHoldUp = 20 * time.Millisecond
@@ -48,13 +36,6 @@ type limits struct {
 	work      int // since the last look at the clock: one for each request, each four words, and each KiB in or out
 	sliceUsed bool
 
-	writing int         // the bytes of the writes under way
-	window  *wait.Claim // for those beyond its allowance
-	turn    struct {
-		wanted   bool
-		since    time.Duration // when the window last moved, as far as this pipeline has seen
-		returned uint64
-	}
 	writeRoom int // for a write's reply; it grows with those that the connection has had
 }
 
@@ -68,7 +49,20 @@ func (p *Pipeline) Full() bool {
 		}
 		p.hot = nil
 	}
-	return p.outputFull || !p.conn.FromNode && (len(p.blocked) > 0 || !p.hasRoom(0))
+	if p.conn.FromNode {
+		return p.outputFull || p.linkFull()
+	}
+	return p.outputFull || len(p.blocked) > 0 || !p.hasRoom(0)
+}
+
+// linkFull is never true while a call is paused, since the note that ends the pause has to be read.
+func (p *Pipeline) linkFull() bool {
+	if p.queued.Load() < minQueue || p.shared.Budget.Queued.Free() > 0 || len(p.paused) > 0 {
+		return false
+	}
+	p.send([]byte(forward.Pong)) // Its pings go unread too, and it must not take this node for dead.
+	p.wakeBy(p.now + forward.PingEvery)
+	return true
 }
 
 // SliceUsed reports whether the task should let others run. If so, it has been woken to run again.
@@ -118,7 +112,7 @@ func (p *Pipeline) hasRoom(bytes int) bool {
 //
 // The call at the front of the reply queue never waits for the others' memory, so the queue always moves.
 // Only that call may have a large reply, since no other's could be sent.
-func (p *Pipeline) makeRoom(c *call, memory *resp.Memory) bool {
+func (p *Pipeline) makeRoom(c *call, memory *wait.Semaphore) bool {
 	switch {
 	case p.conn.FromNode && c.room > c.credit:
 		p.askForCredit(c)
@@ -132,70 +126,32 @@ func (p *Pipeline) makeRoom(c *call, memory *resp.Memory) bool {
 		p.block(c.lane)
 		return false
 	}
-	if c.room <= resp.Small {
-		return true
+	return c.room <= resp.Small || p.claim(c, &c.claim, memory, c.room)
+}
+
+// claim has one of a call's claims cover so many bytes, or else blocks its lane and returns false.
+func (p *Pipeline) claim(c *call, claim **wait.Claim, memory *wait.Semaphore, bytes int) bool {
+	if *claim == nil {
+		*claim = memory.NewClaim(p.conn.Task.Wake)
 	}
-	if c.claim == nil {
-		c.claim = memory.NewClaim(p.conn.Task.Wake)
-	}
-	if !c.claim.Take(c.room, c.room > wholeRoom) {
+	covered := (*claim).Cover(bytes)
+	if !covered {
 		p.block(c.lane)
-		return false
 	}
-	return true
+	return covered
 }
 
-// takeTurn counts a write as under way, or else blocks its lane and returns false.
-// Clients that want more than their allowance take turns at the window, so each gets as many bytes as the next.
-func (p *Pipeline) takeTurn(c *call) bool {
-	if c.cost > 0 || p.conn.FromNode {
-		return true
+// AwaitRoom is makeRoom for a large reply that needs no call, such as a page of a scan.
+// It comes after Drain, and blocks. The function that it returns must follow the reply.
+func (p *Pipeline) AwaitRoom() (sent func()) {
+	memory := p.shared.Budget.Relays // A client's page may come from another node, which must not wait for the same part.
+	if p.conn.FromNode {
+		memory = p.shared.Budget.Replies
 	}
-	cost := len(c.arena) + writeOverhead
-	lacking := p.writing + cost - p.allowance() - p.window.Held()
-	if lacking > 0 && !p.window.Take(max(lacking, turnSize)) && !p.mayPassWindow() {
-		p.turn.wanted = true
-		p.block(c.lane)
-		return false
+	claim := memory.NewClaim(p.conn.Task.Wake)
+	for p.Advance(); !p.abandoned && (p.outputFull || !claim.Cover(wholeRoom)); p.Advance() {
+		p.Flush()
+		p.conn.Task.Wait()
 	}
-	if p.writing == 0 {
-		p.shared.writers.Add(1)
-	}
-	c.cost = cost
-	p.writing += cost
-	return true
-}
-
-// allowance is how many bytes of writes the client may have under way without a turn at the window.
-// One with none under way may always send a light write, so no client waits for a round of all the others.
-func (p *Pipeline) allowance() int {
-	if p.writing == 0 {
-		return lightWrites
-	}
-	return min(lightWrites, allLightWrites/int(p.shared.writers.Load()))
-}
-
-// mayPassWindow lets a client have one write under way while the window is stuck.
-func (p *Pipeline) mayPassWindow() bool {
-	if p.writing > 0 {
-		return false
-	}
-	if returned := p.shared.Window.Returned(); returned != p.turn.returned || p.turn.since == 0 {
-		p.turn.returned, p.turn.since = returned, p.now
-	}
-	if until := p.turn.since + windowStuck; p.now < until {
-		p.wakeBy(until)
-		return false
-	}
-	return true
-}
-
-func (p *Pipeline) endTurn(c *call) {
-	if c.cost == 0 {
-		return
-	}
-	if p.writing -= c.cost; p.writing == 0 {
-		p.shared.writers.Add(-1)
-	}
-	p.window.Keep(max(p.writing-p.allowance(), 0))
+	return func() { p.endClaim(claim) }
 }

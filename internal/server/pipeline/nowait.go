@@ -14,7 +14,7 @@ func (p *Pipeline) ReadOrRefuse(request Request, protocol command.Protocol) {
 	c, chains := request.call, p.node.Chains()
 	p.prepare(c, protocol)
 	slot := c.request.Slot()
-	if chains == 0 || p.lanes[uint64(slot)] != nil || !p.readAtOnce(c, slot.Chain(chains)) {
+	if chains == 0 || p.lanes[laneKey(0, slot)] != nil || !p.readAtOnce(c, slot.Chain(chains)) {
 		p.Fail(errWouldWait)
 	}
 }

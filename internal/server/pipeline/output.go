@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // flushAt is the size beyond which a batch's replies take more than one write.
@@ -20,8 +20,7 @@ type output struct {
 	ready       buffer // replies that are in order and not yet written
 	waiting     buffer // replies that needed no call but are behind one
 	// lastLarge is the claim of a large reply that has filled the output buffer. It lasts until the client has read on.
-	lastLarge *resp.Claim
-	ended     bool // the client can no longer be written to
+	lastLarge *wait.Claim
 }
 
 // buffer is borrowed from a pool only while it is needed, so that an idle connection holds none.
@@ -116,12 +115,18 @@ func (p *Pipeline) sendCall(c *call) {
 		}
 	}
 	p.addQueued(-c.size - c.behind)
-	if c.claim != nil && p.outputFull && p.lastLarge == nil {
-		p.lastLarge = c.claim
-	} else {
-		c.claim.Release()
-	}
+	p.endClaim(c.claim)
+	c.open.Release()
 	c.recycle()
+}
+
+// endClaim follows the sending of what the claim was for.
+func (p *Pipeline) endClaim(claim *wait.Claim) {
+	if claim != nil && p.outputFull && p.lastLarge == nil {
+		p.lastLarge = claim
+	} else {
+		claim.Release()
+	}
 }
 
 func (p *Pipeline) sendReply(c *call) {
@@ -130,7 +135,6 @@ func (p *Pipeline) sendReply(c *call) {
 	}
 	switch {
 	case c.begun && c.failure != nil && !p.conn.FromNode: // Half a reply can be neither finished nor taken back.
-		p.ended = true
 		p.conn.OutputBuffer.Close()
 	case c.failure != nil:
 		p.sendWhole(c, command.AppendError(p.ready.get().AvailableBuffer(), c.failure.Error()))
@@ -196,12 +200,12 @@ func (p *Pipeline) Flush() {
 }
 
 // write sends what is ready, and then more, which is too large to be worth copying.
-// If that fails, the output buffer has closed the socket, and the connection's next read fails too.
+// If that fails, the output buffer closes the socket, and the connection's task finds it broken.
 func (p *Pipeline) write(more []byte) {
 	for _, data := range [...][]byte{p.ready.get().Bytes(), more} {
 		if len(data) > 0 {
-			_, err := p.conn.Stream.Write(data)
-			p.ended, p.outputFull = p.ended || err != nil, p.conn.OutputBuffer.Full()
+			p.conn.Stream.Write(data)
+			p.outputFull = p.conn.OutputBuffer.Full()
 		}
 	}
 	p.ready.release() // Only now, since more may lie in its unused end.

@@ -16,7 +16,6 @@ import (
 	"io"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -27,7 +26,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Shared is what all of a node's pipelines have in common.
@@ -36,9 +34,7 @@ type Shared struct {
 	Links   *forward.Links
 	Disk    *DiskReaders
 	Sampler traffic.Sampler
-	// Window is the writes that are under way: see WriteWindow.
-	Window  *wait.Semaphore
-	writers atomic.Int64 // the clients that have a write under way
+	Window  *Window
 
 	node *backend.Node
 }
@@ -47,7 +43,7 @@ type Shared struct {
 func NewShared(node *backend.Node, writeWindow int, logger *slog.Logger) *Shared {
 	return &Shared{
 		Budget: resp.NewBudget(logger), Links: forward.NewLinks(node, logger), Disk: newDiskReaders(node),
-		Window: wait.NewSemaphore(writeWindow), node: node,
+		Window: newWindow(writeWindow), node: node,
 	}
 }
 
@@ -78,10 +74,12 @@ type Pipeline struct {
 	number uint64 // the present request's place among all the connection's, from 0
 	output
 	limits
+	writer
 
 	lanes     map[uint64]*lane // by slot, and on another node's connection by client too
 	mostLanes int              // that the map has held
 	due       []*lane          // to be advanced
+	abandoned bool             // by its client
 
 	// These are for another node's connection.
 	note   forward.Note     // of the present request
@@ -158,7 +156,7 @@ func (p *Pipeline) Submit(request Request, options Options) {
 	p.prepare(c, options.Protocol)
 	c.direct, c.edit = options.Direct, options.Edit
 	slot := c.request.Slot()
-	key := p.note.ID<<16 | uint64(slot) // The ID tells another node's clients apart. Otherwise it is 0.
+	key := laneKey(p.note.ID, slot)
 	l := p.lanes[key]
 	if l == nil {
 		if !c.write && c.edit == nil && p.readAtOnce(c, slot.Chain(chains)) {
@@ -215,6 +213,9 @@ func (p *Pipeline) Advance() {
 		p.takeReport(c)
 	}
 	clear(p.reports)
+	if !p.abandoned && p.conn.Task.Broken() {
+		p.abandon()
+	}
 	for _, l := range p.blocked {
 		l.blocked = false
 		p.markDue(l)
@@ -253,6 +254,20 @@ func (p *Pipeline) takeReport(c *call) {
 		c.resize(len(c.reply))
 	}
 	c.lane.setStage(c, reported)
+}
+
+// abandon stops all work that has not begun, here and at other heads. A client that has given up sends its requests
+// again on a new connection, and a node that ran both sets would fall ever further behind.
+// The calls in flight keep their shares until they have reported, so connecting again gains a client nothing.
+func (p *Pipeline) abandon() {
+	p.abandoned = true
+	for _, l := range p.lanes {
+		l.fence.Store(true)
+		if l.link != nil && l.inFlight > 0 {
+			l.link.Abandon(uint64(p.conn.ID), l.slot)
+		}
+		p.markDue(l)
+	}
 }
 
 func (p *Pipeline) markDue(l *lane) {
@@ -306,6 +321,9 @@ func (p *Pipeline) Close() {
 		p.alarm.Stop()
 	}
 }
+
+// laneKey tells another node's clients apart. On any other connection, client is 0.
+func laneKey(client uint64, slot view.Slot) uint64 { return client<<16 | uint64(slot) }
 
 var lanePool = sync.Pool{New: func() any { return new(lane) }}
 

@@ -128,18 +128,27 @@ func (p *Pipeline) runRead(c *call) bool {
 			c.reply = nil
 		}
 	default:
-		switch c.step {
-		case readWhole:
-			c.room = wholeRoom
-		case readInPieces:
-			c.room = streamRoom
-		}
-		if !p.makeRoom(c, p.shared.Budget.Replies) {
+		if !p.makeRoomAtDisk(c) {
 			return false
 		}
 		p.readAtDisk(c)
 	}
 	return true
+}
+
+func (p *Pipeline) makeRoomAtDisk(c *call) bool {
+	switch c.step {
+	case readWhole:
+		c.room = wholeRoom
+	case readInPieces:
+		if c.room < pieceRoom { // It must not keep the room of its first try while it waits for other streams to end.
+			c.claim.Release()
+		}
+		if c.room = pieceRoom; !p.claim(c, &c.open, p.shared.Budget.Streams, c.streamSize()) {
+			return false
+		}
+	}
+	return p.makeRoom(c, p.shared.Budget.Replies)
 }
 
 // awaitLease starts a read again after its ticket was not confirmed.

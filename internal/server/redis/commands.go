@@ -19,9 +19,18 @@ type Command struct {
 	sub        []Command
 	beforeAuth bool
 	inMulti    inMulti
-	slow       bool // it may wait, or take long
-	readsData  bool // so it is slow, and must see the connection's earlier writes
+	needs      Needs
 }
+
+// Needs is what a command must have before it runs. Each includes those before it.
+type Needs uint8
+
+const (
+	Nothing        Needs = iota
+	Time                 // outside the event loop, since it may wait or take long
+	EarlierReplies       // since it must see the connection's earlier writes
+	Room                 // for a large reply
+)
 
 // inMulti is what becomes of a command between MULTI and EXEC.
 type inMulti uint8
@@ -40,8 +49,8 @@ func init() {
 		{name: "ping", arity: -1, run: (*Session).ping, inMulti: queued},
 		{name: "echo", arity: 2, run: (*Session).ping, inMulti: queued},
 		{name: "time", arity: 1, run: (*Session).time, inMulti: queued},
-		{name: "hello", arity: -1, run: (*Session).hello, beforeAuth: true, slow: true},
-		{name: "auth", arity: -2, run: (*Session).auth, beforeAuth: true, slow: true},
+		{name: "hello", arity: -1, run: (*Session).hello, beforeAuth: true, needs: Time},
+		{name: "auth", arity: -2, run: (*Session).auth, beforeAuth: true, needs: Time},
 		{name: "quit", arity: -1, run: (*Session).quit, beforeAuth: true, inMulti: atOnce},
 		{name: "select", arity: 2, run: (*Session).selectDB, inMulti: queued},
 		{name: "readonly", arity: 1, run: (*Session).readOnly},
@@ -52,13 +61,13 @@ func init() {
 		{name: "discard", arity: 1, run: (*Session).discard, inMulti: atOnce},
 		{name: "watch", arity: -2, run: (*Session).watch, inMulti: atOnce},
 		{name: "unwatch", arity: 1, run: (*Session).unwatch, inMulti: queued},
-		{name: "wait", arity: 3, run: (*Session).wait, readsData: true},
-		{name: "waitaof", arity: 4, run: (*Session).wait, readsData: true},
-		{name: "keys", arity: 2, run: (*Session).keys, readsData: true},
-		{name: "randomkey", arity: 1, run: (*Session).randomKey, readsData: true},
-		{name: "info", arity: -1, run: (*Session).info, slow: true, inMulti: queued},
-		{name: "scan", arity: -2, run: (*Session).scan, readsData: true},
-		{name: "dbsize", arity: 1, run: (*Session).dbSize, readsData: true},
+		{name: "wait", arity: 3, run: (*Session).wait, needs: EarlierReplies},
+		{name: "waitaof", arity: 4, run: (*Session).wait, needs: EarlierReplies},
+		{name: "keys", arity: 2, run: (*Session).keys, needs: Room},
+		{name: "randomkey", arity: 1, run: (*Session).randomKey, needs: EarlierReplies},
+		{name: "info", arity: -1, run: (*Session).info, needs: Time, inMulti: queued},
+		{name: "scan", arity: -2, run: (*Session).scan, needs: Room},
+		{name: "dbsize", arity: 1, run: (*Session).dbSize, needs: EarlierReplies},
 		{name: "client", arity: -2, sub: []Command{
 			{name: "id", arity: 2, run: (*Session).clientID},
 			{name: "getname", arity: 2, run: (*Session).clientGetName},
@@ -77,9 +86,9 @@ func init() {
 			{name: "getkeys", arity: -3, run: (*Session).commandGetKeys},
 		}},
 		{name: "cluster", arity: -2, sub: []Command{
-			{name: "slots", arity: 2, run: (*Session).clusterSlots, slow: true},
-			{name: "nodes", arity: 2, run: (*Session).clusterNodes, slow: true},
-			{name: "info", arity: 2, run: (*Session).clusterInfo, slow: true},
+			{name: "slots", arity: 2, run: (*Session).clusterSlots, needs: Time},
+			{name: "nodes", arity: 2, run: (*Session).clusterNodes, needs: Time},
+			{name: "info", arity: 2, run: (*Session).clusterInfo, needs: Time},
 			{name: "keyslot", arity: 3, run: (*Session).clusterKeySlot},
 			{name: "myid", arity: 2, run: (*Session).clusterMyID},
 		}},
@@ -87,9 +96,9 @@ func init() {
 			{name: "direct", arity: 2, run: (*Session).picketDirect},
 			{name: "nowait", arity: 2, run: (*Session).picketNoWait},
 			{name: "view", arity: 3, run: (*Session).picketView},
-			{name: "scan", arity: -3, run: (*Session).picketScan, readsData: true},
+			{name: "scan", arity: -3, run: (*Session).picketScan, needs: Room},
 			{name: "chains", arity: 2, run: (*Session).picketChains},
-			{name: "feed", arity: -4, run: (*Session).picketFeed, readsData: true},
+			{name: "feed", arity: -4, run: (*Session).picketFeed, needs: Room},
 		}},
 	}
 }
@@ -97,16 +106,15 @@ func init() {
 // Find returns the command of the given name, or nil.
 func Find(name []byte) *Command { return find(commands, name) }
 
-// Needs reports whether the command, or the subcommand that the words name, may block
-// or take long, and whether the connection's earlier requests must have finished before it runs.
-func (s *Session) Needs(c *Command, words [][]byte) (slow, earlierFinished bool) {
+// Needs returns what the command needs, or the subcommand that the words name.
+func (s *Session) Needs(c *Command, words [][]byte) Needs {
 	if c.name == "exec" && s.awaitsWatch() {
-		return true, true
+		return EarlierReplies
 	}
 	if len(words) > 1 {
 		c = cmp.Or(find(c.sub, words[1]), c)
 	}
-	return c.slow || c.readsData, c.readsData
+	return c.needs
 }
 
 func find(table []Command, name []byte) *Command {
@@ -168,7 +176,7 @@ func allCommands() []command.Info {
 		info := command.Info{Name: c.name, Arity: c.arity, Flags: []string{"loading", "stale"}}
 		if c.name == "watch" {
 			info.FirstKey, info.LastKey, info.Step = 1, -1, 1
-		} else if c.readsData && !strings.HasPrefix(c.name, "wait") { // A client must not send WAIT to a replica.
+		} else if c.needs >= EarlierReplies && !strings.HasPrefix(c.name, "wait") { // A client must not send WAIT to a replica.
 			info.Flags = []string{"readonly"}
 		}
 		all = append(all, info)

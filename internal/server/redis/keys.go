@@ -12,7 +12,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// maxKeysReply is small enough to need no room in the budget while it is built.
+// maxKeysReply fits the room that the budget has for a page.
 const maxKeysReply = 1 << 20
 
 const errTooManyKeys redisError = "ERR KEYS would return more than 1 MiB or take more than 1.5 s; use SCAN"

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+func TestWhatHasNotBegunIsDroppedOnceItsClientHasGone(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		f := c.chains[0]
+		f.locked(func() { f.backlogged = true })
+		client := c.connect(node).pour(bytes.Repeat(encode("INCR", "b"), 2000))
+		client.socket.Close()
+		synctest.Wait()
+		f.runBacklog(1) // Its reply shows that nobody is listening.
+		synctest.Wait()
+		f.locked(func() { f.backlogged = false })
+		f.runBacklog(2000)
+		synctest.Wait()
+		c.connect(node).send("GET b").want("$1 1")
+		if clients := c.nodes[node].server.Stats().Clients; clients != 1 {
+			t.Errorf("%d clients are connected", clients)
+		}
+	})
+}
+
+// This is what nc does at the end of its input.
+func TestAClientThatHasOnlyStoppedSendingIsServedToTheEnd(t *testing.T) {
+	for _, node := range []string{"a", "d"} {
+		const writes = 5000
+		c := newCluster(t, Options{})
+		c.chains[0].hold()
+		c.chains[0].moving.Store(true)
+		client := newClient(t, c.dial(node))
+		client.socket.Write(bytes.Repeat([]byte("INCR b\n"), writes))
+		client.socket.(*net.TCPConn).CloseWrite()
+		time.Sleep(20 * time.Millisecond)
+		c.chains[0].locked(func() { c.chains[0].held = false })
+		c.chains[0].commit()
+		for i := range writes {
+			client.want(fmt.Sprint(":", i+1))
+		}
+		client.want("EOF")
+	}
+}
+
+func TestAResetIsNoticedWithNoReplyToSend(t *testing.T) {
+	c := newCluster(t, Options{})
+	f := c.chains[0]
+	f.locked(func() { f.backlogged = true })
+	client := newClient(t, c.dial("d")).send("INCR b")
+	await := func(done func() bool) {
+		for !done() {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	await(func() bool { return c.nodes["a"].server.Stats().QueuedBytes > 0 })
+	client.socket.(*net.TCPConn).SetLinger(0)
+	client.socket.Close()
+	await(func() bool { return c.nodes["d"].server.Stats().Clients == 0 })
+	f.runBacklog(1)
+	newClient(t, c.dial("d")).send("GET b").want("$-1")
+}
+
+// Clients keep more writes open than a slow head can run before they lose patience, close their connections, and send them again.
+func TestASlowHeadKeepsItsGoodputUnderImpatientClients(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		const clients, depth, perSecond, seconds = 240, 512, 6500, 10 // as when the full-size cluster was loaded
+		f := c.chains[0]
+		f.locked(func() { f.backlogged = true })
+		ctx, stop := context.WithTimeout(context.Background(), seconds*time.Second)
+		defer stop()
+		var answered [clients]atomic.Int64
+		var running sync.WaitGroup
+		for i := range clients {
+			running.Go(func() {
+				for ctx.Err() == nil {
+					client := c.connect(node)
+					time.AfterFunc(2*time.Second, func() { client.socket.Close() })
+					go client.socket.Write(bytes.Repeat(encode("INCR", "b"), depth))
+					for strings.HasPrefix(client.reply(), ":") && ctx.Err() == nil {
+						answered[i].Add(1)
+					}
+				}
+			})
+		}
+		for wait.Sleep(ctx, 10*time.Millisecond) {
+			f.runBacklog(perSecond / 100)
+		}
+		running.Wait()
+		f.locked(func() { f.backlogged = false })
+		f.runBacklog(1 << 30)
+		total, least := 0, int64(perSecond*seconds)
+		for i := range answered {
+			total, least = total+int(answered[i].Load()), min(least, answered[i].Load())
+		}
+		t.Logf("%d of %d writes were answered, and at least %d of each client's", total, perSecond*seconds, least)
+		if total < perSecond*seconds*9/10 || least < perSecond*seconds/clients/4 {
+			t.Fail()
+		}
+	})
+}

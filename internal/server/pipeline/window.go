@@ -1,0 +1,139 @@
+package pipeline
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+const (
+	// WriteWindow is the least size of a Window by default. It may grow to maxGrowth times that.
+	WriteWindow = 512 << 10
+	maxGrowth   = 8
+	// A write is late after lateAlone if it is all that its client has asked for, and otherwise after lateInBulk.
+	lateAlone  = 25 * time.Millisecond
+	lateInBulk = 10 * lateAlone
+
+	// lightWrites is the most that a client may have under way without a turn at the window.
+	lightWrites = 16 << 10
+	// turnSize is the least that a client gets of the window at each turn.
+	turnSize = 64 << 10
+	// windowStuck is how long a write waits at a window that does not move. A stalled chain's writes have filled it.
+	windowStuck = 100 * time.Millisecond
+)
+
+// Window bounds the bytes of writes that a node's clients have under way, at its own heads or forwarded.
+//
+// Entries keep their order, so a purchase waits for all that were let in before it. But the more are
+// let in, the more share each sync and packet. So the window is as large as purchases can afford:
+// as in TCP, it grows slowly while it is well used, and halves when a write is late.
+type Window struct {
+	*wait.Semaphore
+	least   int
+	writers atomic.Int64 // the clients that have a write under way
+
+	// It changes once in each period of lateAlone.
+	size, periodEnd atomic.Int64
+	sawLate         atomic.Bool
+}
+
+func newWindow(least int) *Window {
+	w := &Window{Semaphore: wait.NewSemaphore(least), least: least}
+	w.size.Store(int64(least))
+	return w
+}
+
+// Size returns how many bytes the window has now, free or not.
+func (w *Window) Size() int { return int(w.size.Load()) }
+
+// adapt follows each write.
+func (w *Window) adapt(now time.Duration, late bool) {
+	if late {
+		w.sawLate.Store(true)
+	}
+	if end := w.periodEnd.Load(); int64(now) <= end || !w.periodEnd.CompareAndSwap(end, int64(now+lateAlone)) {
+		return
+	}
+	size := w.Size()
+	next := size + size/16
+	if w.sawLate.Swap(false) {
+		next = size / 2
+	} else if w.Free() > size/2 {
+		next = size - size/16
+	}
+	next = min(max(next, w.least), maxGrowth*w.least)
+	if w.size.CompareAndSwap(int64(size), int64(next)) {
+		w.Grow(next - size)
+	}
+}
+
+// writer is a pipeline's part of the window.
+type writer struct {
+	writing int         // the bytes of the writes under way
+	window  *wait.Claim // for those beyond its allowance
+	turn    struct {
+		wanted   bool
+		since    time.Duration // when the window last moved, as far as this pipeline has seen
+		returned uint64
+	}
+}
+
+// takeTurn counts a write as under way, or else blocks its lane and returns false.
+// Clients that want more than their allowance take turns at the window, so each gets as many bytes as the next.
+func (p *Pipeline) takeTurn(c *call) bool {
+	if c.cost > 0 || p.conn.FromNode {
+		return true
+	}
+	cost := c.requestSize()
+	lacking := p.writing + cost - p.allowance() - p.window.Held()
+	if lacking > 0 && !p.window.Take(max(lacking, turnSize)) && !p.mayPassWindow() {
+		p.turn.wanted = true
+		p.block(c.lane)
+		return false
+	}
+	if p.writing == 0 {
+		p.shared.Window.writers.Add(1)
+	}
+	c.cost, c.alone = cost, p.writing == 0 && c == p.first
+	p.writing += cost
+	return true
+}
+
+// allowance is how many bytes of writes the client may have under way without a turn. All allowances add up to
+// the least window. But a client with none under way may always send a light write, and never waits for a round of the others.
+func (p *Pipeline) allowance() int {
+	if p.writing == 0 {
+		return lightWrites
+	}
+	w := p.shared.Window
+	return min(lightWrites, w.least/int(w.writers.Load()))
+}
+
+// mayPassWindow lets a client have one write under way while the window is stuck.
+func (p *Pipeline) mayPassWindow() bool {
+	if p.writing > 0 {
+		return false
+	}
+	if returned := p.shared.Window.Returned(); returned != p.turn.returned || p.turn.since == 0 {
+		p.turn.returned, p.turn.since = returned, p.now
+	}
+	if until := p.turn.since + windowStuck; p.now < until {
+		p.wakeBy(until)
+		return false
+	}
+	return true
+}
+
+func (p *Pipeline) endTurn(c *call) {
+	if c.cost == 0 {
+		return
+	}
+	w, took := p.shared.Window, p.now-c.started
+	alone := c.alone && c == p.last && c.cost <= lightWrites
+	w.adapt(p.now, took > lateInBulk || alone && took > lateAlone)
+	if p.writing -= c.cost; p.writing == 0 {
+		w.writers.Add(-1)
+	}
+	p.window.Keep(max(p.writing-p.allowance(), 0))
+}
