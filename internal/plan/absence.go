@@ -8,9 +8,11 @@ import (
 // Replacing a node copies all that it holds, and if it then returns, as much is copied back. Waiting for it
 // costs only some time on one member fewer. Nobody knows whether it will return, so its chains wait for about as
 // long as the copying would take (C6). That at most doubles the time for which a dead node leaves them short.
+// Nodes that are away together are weighed together: there is more to copy, and they are likelier cut off than dead.
 
 // weighAbsences finds out how long each node's replicas take to copy, counting the places that are empty without it.
 func (p *planner) weighAbsences() {
+	absent := map[*node]bool{}
 	for _, c := range p.chains {
 		// An absent node may never have reported to this leader, so the members speak for it.
 		var copyTime time.Duration
@@ -24,6 +26,12 @@ func (p *planner) weighAbsences() {
 		}
 		for _, n := range c.absentees() {
 			n.copyTime += copyTime
+			absent[n] = true
+		}
+	}
+	for _, n := range p.nodes {
+		if p.large = p.large || p.exceeds(n.copyTime, grace); absent[n] {
+			p.absentCopyTime += n.copyTime
 		}
 	}
 }
@@ -67,11 +75,8 @@ func (c *draft) awaited() (nodes []*node, until time.Time) {
 	if len(c.members) <= c.safeSize() || len(c.members)+len(nodes) < c.settings.Replicas {
 		return nil, time.Time{}
 	}
-	var wait time.Duration
-	for _, n := range nodes {
-		wait = max(wait, min(n.copyTime, c.settings.NodeWait))
-	}
-	if until = c.local(c.Vacated).Add(wait); c.exceeds(wait, grace) && c.now.Before(until) {
+	wait := min(c.absentCopyTime, c.settings.NodeWait)
+	if until = c.local(c.Vacated).Add(wait); len(nodes) > 0 && c.large && c.exceeds(wait, grace) && c.now.Before(until) {
 		return nodes, until
 	}
 	return nil, time.Time{}
@@ -86,19 +91,9 @@ func (c *draft) hasLearner(n *node) bool {
 	return slices.ContainsFunc(c.Learners, func(l Learner) bool { return l.Node == n.Name })
 }
 
-// mayRearrange returns how many chains may change their order at a time. That is none until nodes have stopped
+// steady reports whether it is time to even things out. A large cluster waits until nodes have stopped
 // coming and going: while they are restarted in turn, each would undo the evening out that followed the last.
-func (p *planner) mayRearrange() int {
-	var calm time.Duration
-	for _, n := range p.nodes {
-		calm = max(calm, min(n.copyTime, steadyAfter.of(p.settings.Lease)))
-	}
-	unsteady := func(c *draft) bool { return c.waits() || p.now.Sub(p.local(later(c.Vacated, c.Restored))) < calm }
-	switch {
-	case !p.exceeds(calm, grace):
-		return maxRearranging
-	case slices.ContainsFunc(p.chains, unsteady):
-		return 0
-	}
-	return slowRearranging
+func (p *planner) steady() bool {
+	unsteady := func(c *draft) bool { return c.waits() || !p.passed(later(c.Vacated, c.Restored), steadyAfter) }
+	return !p.large || !slices.ContainsFunc(p.chains, unsteady) && !slices.ContainsFunc(p.nodes, (*node).loading)
 }

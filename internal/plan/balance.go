@@ -28,7 +28,7 @@ func (c *draft) quiet() bool {
 
 // moveReplicas starts copies that will replace badly placed members.
 func (p *planner) moveReplicas() {
-	room := p.room()
+	room, steady := p.room(), p.steady()
 	for _, c := range p.chains {
 		if !c.quiet() {
 			continue
@@ -41,6 +41,9 @@ func (p *planner) moveReplicas() {
 			continue
 		}
 		for _, from := range members {
+			if !steady && !from.Drained {
+				break // The drained come first.
+			}
 			if to := c.betterThan(from, members, room); to != nil {
 				c.addLearner(to, Learner{Replaces: from.Name})
 				break
@@ -139,7 +142,18 @@ func (p *planner) rearrange() {
 			busy++
 		}
 	}
-	limit := p.mayRearrange()
+	share := len(p.chains)/max(len(without(p.nodes, func(n *node) bool { return !n.usable() })), 1) + 1
+	for _, c := range p.chains {
+		if busy < maxRearranging && c.relieveHead(2*share) {
+			busy++
+		}
+	}
+	limit := maxRearranging
+	if !p.steady() {
+		return
+	} else if p.large {
+		limit = 1
+	}
 	for _, c := range p.chains {
 		if busy < limit && c.Heir == "" && c.quiet() && c.chooseHeir() {
 			busy, heirs = busy+1, heirs+1
@@ -152,15 +166,41 @@ func (p *planner) rearrange() {
 	}
 }
 
-func (c *draft) chooseHeir() bool {
+// relieveHead does not wait for calm. The last nodes to lose their power are left at the head of all of their chains,
+// and a head is slow until its keys are loaded. So one that is loading passes on what it heads beyond the limit.
+func (c *draft) relieveHead(limit int) bool {
+	if !c.open() || c.Heir != "" || c.Recovering || len(c.members) <= c.safeSize() {
+		return false
+	}
 	head := c.members[0].node
-	heir := slices.MinFunc(c.members, func(a, b member) int { return cmp.Compare(a.node.heads, b.node.heads) }).node
-	if head.heads <= heir.heads+1 || heir.Drained {
+	hasRoom := func(m member) bool { return m.node.heads < limit }
+	if head.heads <= limit || !head.loading() || c.disputed() || !c.mayKeep(c.everyone()&^1) || !slices.ContainsFunc(c.members, hasRoom) {
 		return false
 	}
 	head.heads--
-	heir.heads++
-	c.Heir = heir.Name
+	c.members[1].node.heads++
+	c.moveToEnd(0, "to even out heads")
+	return true
+}
+
+// leastLoaded returns the member that could best take on another head or tail, if any.
+func (c *draft) leastLoaded(members []member, count func(*node) int) (member, bool) {
+	members = without(members, func(m member) bool { return m.node.Drained || c.onProbation(m.node) })
+	if len(members) == 0 {
+		return member{}, false
+	}
+	return slices.MinFunc(members, func(a, b member) int { return cmp.Compare(count(a.node), count(b.node)) }), true
+}
+
+func (c *draft) chooseHeir() bool {
+	head := c.members[0].node
+	heir, found := c.leastLoaded(c.members, func(n *node) int { return n.heads })
+	if !found || head.heads <= heir.node.heads+1 {
+		return false
+	}
+	head.heads--
+	heir.node.heads++
+	c.Heir = heir.Node
 	c.moveToEnd(0, "to even out heads")
 	return true
 }
@@ -178,8 +218,8 @@ func (c *draft) advanceHeir() {
 
 func (c *draft) moveTail() bool {
 	tail := c.members[len(c.members)-1].node
-	next := slices.MinFunc(c.members[1:], func(a, b member) int { return cmp.Compare(a.node.tails, b.node.tails) })
-	if tail.tails <= next.node.tails+1 || next.node.Drained {
+	next, found := c.leastLoaded(c.members[1:], func(n *node) int { return n.tails })
+	if !found || tail.tails <= next.node.tails+1 {
 		return false
 	}
 	tail.tails--

@@ -36,8 +36,9 @@ type fakeNode struct {
 	dead, mute, leaving bool
 	slow, behind, busy  bool
 	lossy               []string
+	findsSlow           []string // whatever the others find
 	process, stalls     uint64
-	loading             bool
+	loading, warm       bool
 	trails, gains       view.Seq // how far behind it is as a learner, and by how much less at each step
 	frozen, woke        bool
 	lag                 time.Duration // how much later than the others it notices a silence
@@ -200,7 +201,7 @@ func (c *cluster) asMember(n *fakeNode, r *fakeReplica, a *view.Assignment) view
 			if c.now.Sub(since) >= c.state.Settings.Lease/2+n.lag {
 				report.Silent = append(report.Silent, m.Node)
 			}
-		} else if c.byName[m.Node].slow {
+		} else if c.byName[m.Node].slow || slices.Contains(n.findsSlow, m.Node) {
 			report.Slow = append(report.Slow, m.Node)
 		}
 	}
@@ -224,7 +225,7 @@ func (c *cluster) asOutsider(n *fakeNode, r *fakeReplica, a *view.Assignment) vi
 		report.Copy = &view.Progress{Done: int64(r.learning), Total: int64(c.copyTime)}
 		return report
 	}
-	report.Level, report.Behind = !n.loading && n.trails == 0, n.trails
+	report.Level, report.Behind = (!n.loading || n.warm) && n.trails == 0, n.trails
 	for _, m := range a.View.Members {
 		if since, silent := c.silentSince(n, a.View.Chain, m); silent {
 			if report.Level = false; c.now.Sub(since) >= c.state.Settings.Lease/2 {

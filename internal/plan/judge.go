@@ -29,17 +29,6 @@ const (
 
 var faults = []Fault{Silent, Slow, Lossy}
 
-// stands is how long a complaint must stand before it counts.
-func (f Fault) stands() leases {
-	switch f {
-	case Slow:
-		return slowFor
-	case Lossy:
-		return lossyFor
-	}
-	return 0
-}
-
 // complaint is one node's word against another that shares a view with it.
 type complaint struct {
 	from, about *node
@@ -114,10 +103,26 @@ func (c *draft) fileAbout(from *node, names []string, fault Fault, filed map[com
 }
 
 func (p *planner) file(k complaint, filed map[complaint]bool) {
-	if k.from != k.about && !k.from.Quarantined && !k.about.Quarantined && !filed[k] && p.passed(k.since, k.fault.stands()) {
+	if k.from != k.about && !k.from.Quarantined && !k.about.Quarantined && !filed[k] && p.passed(k.since, p.mustStand(k)) {
 		filed[k] = true
 		k.from.made, k.about.received = append(k.from.made, k), append(k.about.received, k)
 	}
+}
+
+// mustStand is how long a complaint must stand before it counts. Under a bulk load the node with
+// the most work is slow while its peers are not, and taking it out would only pass that work to the next.
+func (p *planner) mustStand(k complaint) leases {
+	switch {
+	case k.fault == Silent:
+		return 0
+	case k.fault == Lossy:
+		return lossyFor
+	case p.busy(k.about) || k.about.loading():
+		return slowForBusy
+	case p.large:
+		return slowForLarge
+	}
+	return slowFor
 }
 
 // judge quarantines the nodes that are sick, and releases those that are steady again.
@@ -152,8 +157,8 @@ func (p *planner) verdict(n *node, accusers map[*node][]*node) (fault Fault, evi
 	case len(n.received) > 0 && n.mostOfItsPeers(sound):
 		return n.received[0].fault, fmt.Sprintf("%d of its %d peers found it %s", len(sound), len(n.peers), n.symptom())
 	}
-	if ends, fault := p.badLinks(n); len(ends) > 0 && p.isWorstEnd(n, ends, accusers) {
-		return fault, fmt.Sprintf("its link to %s stayed %s", strings.Join(namesOf(ends), ", "), fault)
+	if ends := p.cutLinks(n); len(ends) > 0 && p.isWorstEnd(n, ends, accusers) {
+		return Silent, fmt.Sprintf("its link to %s stayed %s", strings.Join(namesOf(ends), ", "), Silent)
 	}
 	return "", ""
 }
@@ -219,25 +224,24 @@ func (n *node) symptom() string {
 	return string(n.received[0].fault)
 }
 
-// badLinks returns the nodes at the other end of this one's complaints, and of those about
-// it, once one of them has outlasted the stalls of a lossy network. A lasting silence is
-// left to M2 unless both ends report, since the end that complains may be the only one alive.
-func (p *planner) badLinks(n *node) (ends []*node, fault Fault) {
+// cutLinks returns the nodes at the other end of this one's complaints, and of those about it, once a silence
+// has outlasted the stalls of a lossy network. A link that is only slow or lossy still works, and is not worth a node.
+// A lasting silence is left to M2 unless both ends report, since the end that complains may be the only one alive.
+func (p *planner) cutLinks(n *node) (ends []*node) {
+	cut := false
 	for _, k := range slices.Concat(n.made, n.received) {
 		if !k.from.reporting || !k.about.reporting {
-			return nil, ""
+			return nil
 		}
 		if end := k.otherThan(n); !end.Quarantined && !slices.Contains(ends, end) {
 			ends = append(ends, end)
 		}
-		if k.fault != Lossy && p.passed(k.since, linkHearing) { // One lossy link is not worth a node.
-			fault = k.fault
-		}
+		cut = cut || k.fault == Silent && p.passed(k.since, linkHearing)
 	}
-	if fault == "" {
-		return nil, ""
+	if !cut {
+		return nil
 	}
-	return ends, fault
+	return ends
 }
 
 func (k complaint) otherThan(n *node) *node {
@@ -248,8 +252,8 @@ func (k complaint) otherThan(n *node) *node {
 }
 
 // isWorstEnd reports whether the node is the one to give up for these links: none of the
-// other ends has trouble with anyone else. Of the two ends of a lone link, it is the one with
-// the worse record, so that every chain gives up the same end, and the same one next time.
+// other ends has trouble with anyone else. Of the two ends of a lone link, it is the one that is
+// short of CPU or has the worse record, so that every chain gives up the same end, and the same one next time.
 func (p *planner) isWorstEnd(n *node, ends []*node, accusers map[*node][]*node) bool {
 	for _, end := range ends {
 		if slices.ContainsFunc(slices.Concat(end.made, end.received), func(k complaint) bool { return k.otherThan(end) != n }) {
@@ -257,6 +261,9 @@ func (p *planner) isWorstEnd(n *node, ends []*node, accusers map[*node][]*node) 
 		}
 	}
 	other := ends[0]
+	if len(ends) == 1 && p.busy(n) != p.busy(other) {
+		return p.busy(n)
+	}
 	return len(ends) > 1 || cmp.Or(cmp.Compare(len(accusers[n]), len(accusers[other])),
 		cmp.Compare(p.strikes(n), p.strikes(other)), cmp.Compare(n.Name, other.Name)) > 0
 }
@@ -264,13 +271,11 @@ func (p *planner) isWorstEnd(n *node, ends []*node, accusers map[*node][]*node) 
 // overloaded reports whether half of these nodes are short of CPU, or lately were. Any of
 // them may then answer late for a while, and a repair would only add to their work.
 func (p *planner) overloaded(nodes []*node) bool {
-	busy := 0
-	for _, n := range nodes {
-		if n.heard != nil && !p.passed(n.heard.busyAt, overloadFades) {
-			busy++
-		}
-	}
-	return 2*busy >= len(nodes)
+	return 2*len(without(nodes, p.busy)) <= len(nodes)
+}
+
+func (p *planner) busy(n *node) bool {
+	return n.heard != nil && !p.passed(n.heard.busyAt, overloadFades)
 }
 
 func namesOf(nodes []*node) (names []string) {

@@ -32,8 +32,11 @@ const (
 	// queues at different times, and a call of "slow" takes up to four leases to fade.
 	overloadFades leases = 5
 
-	// A call of "slow" must stand for this long before it counts.
-	slowFor leases = 1
+	// A call of "slow" must stand for this long before it counts: longer where a wrong verdict
+	// would cost much copying, and longer still if the node is short of CPU or loading its keys.
+	slowFor      leases = 1
+	slowForLarge leases = 10
+	slowForBusy  leases = 60
 	// And a lossy link for this long. If every link has begun to lose packets, the others have shown by then.
 	lossyFor leases = 2
 	// A silence counts against a node for this long after it began, and any complaint against its maker's word.
@@ -59,10 +62,14 @@ const (
 	// A learner that is neither level, copying, loading nor gaining ground for this long gives way to another.
 	stuckAfter leases = 10
 
+	// After a power cut, a chain that would restart with half of its members or so waits this long for the others.
+	lateStartFor leases = 3
+
 	// A chain is rearranged only after it has been left alone for this long.
 	quietFor leases = 2
-	// And only once no chain has lost or regained a member for this long, or less if replicas are small.
-	steadyAfter leases = 30
+	// In a large cluster nothing is evened out until no chain has lost or regained a member for this long.
+	// A node that has been released is given nothing for as long, doubled for each further strike.
+	steadyAfter leases = 60
 	// A change of view counts against maxRearranging for this long.
 	settleFor leases = 0.25
 	// A finished copy widens its node's window for this long.
@@ -89,7 +96,9 @@ const (
 	maxMoveWindow   = 16
 
 	// maxRearranging bounds the chains that change their order at one time. Each holds up its
-	// writes for a moment, so a cluster with enough data for its nodes to be waited for goes slowly.
-	maxRearranging  = 16
-	slowRearranging = 2
+	// writes for a moment, so a large cluster takes one at a time.
+	maxRearranging = 16
+
+	// followWithin is how many entries an absent member may lack and still be part of a recovered view, which has to wait for it.
+	followWithin = 1000
 )

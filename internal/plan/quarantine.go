@@ -106,7 +106,13 @@ func (p *planner) lastLoss(n *node) (last time.Time) {
 // suspect nodes are the last choice for a repair, and no choice for a move. They
 // hold the least, since their chains have left them, and would otherwise come first.
 func (p *planner) suspect(n *node) bool {
-	return n.Quarantined || n.blamed || !n.Overdue.IsZero() && !p.passed(n.Overdue, overdueFor)
+	return n.Quarantined || n.blamed || p.onProbation(n) || !n.Overdue.IsZero() && !p.passed(n.Overdue, overdueFor)
+}
+
+// onProbation reports whether the node was released too lately to be filled again. It may well relapse under the load.
+func (p *planner) onProbation(n *node) bool {
+	strikes := p.strikes(n)
+	return p.large && strikes > 0 && !p.passed(n.Since, steadyAfter*leases(int(1)<<(strikes-1)))
 }
 
 func (c *draft) quarantined() group {

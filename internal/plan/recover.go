@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -29,6 +30,14 @@ func (c *draft) recover() {
 		return
 	}
 	best, incomplete := offers[0], slices.ContainsFunc(c.asked(), c.lacksLog)
+	if !incomplete {
+		followers, late := c.absentFollowers(best)
+		if late && len(offers)+len(followers) <= c.safeSize() && !c.passed(lastStart(offers), lateStartFor) {
+			c.askForLogs()
+			return
+		}
+		offers = append(offers, followers...)
+	}
 	var members []view.Member
 	for _, o := range offers {
 		if o.diverged && !best.diverged {
@@ -44,6 +53,30 @@ func (c *draft) recover() {
 	c.issue(0, members, fmt.Sprintf("recovered from the log of %s, which ends at %v", best.node.Name, best.log))
 	c.Chosen = c.View.Members[0]
 	c.noteGap(best, incomplete)
+}
+
+// absentFollowers returns the absent members that are back and nearly level with the best log, and whether others may yet be.
+// Machines lose their power seconds apart, and the chain removes the first to go. Safety does not need them, but
+// as learners they would join only once their keys are loaded, and the few that lasted would bear all of the load till then.
+func (c *draft) absentFollowers(best offer) (followers []offer, late bool) {
+	for _, n := range c.absentees() {
+		switch t := c.outsiderReport(n); {
+		case slices.Contains(c.asked(), n.Name):
+		case !n.reached || t == nil || t.Log == nil:
+			late = true
+		case n.usable() && !n.Quarantined && !t.Diverged && t.Log.Compare(best.log) <= 0 && t.Log.Seq+followWithin >= best.log.Seq:
+			followers = append(followers, offer{n, t.Incarnation, *t.Log, false})
+		}
+	}
+	sortByLog(followers)
+	return followers, late
+}
+
+func lastStart(offers []offer) (last time.Time) {
+	for _, o := range offers {
+		last = later(last, o.node.heard.startedAt)
+	}
+	return last
 }
 
 // asked returns the nodes that may hold the newest write.

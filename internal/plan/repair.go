@@ -19,6 +19,9 @@ func (c *draft) admitLearners() bool {
 		if t == nil || !t.Level || !n.present || !n.usable() || c.keepsOut(n) {
 			continue
 		}
+		if n.loading() && len(c.members) > c.safeSize() {
+			continue // It has this chain's keys, but loading the others' takes the CPU that clients would need.
+		}
 		reason := l.Node + " joined"
 		if keep.size()+len(newcomers) >= c.settings.Replicas {
 			replaced := c.named([]string{l.Replaces})

@@ -21,6 +21,7 @@ import (
 //	log NODE VIEW SEQ            sets where the node's logs end
 //	cut NODE from NODE...        both ways; heal ends every fault but a death
 //	lose NODE to NODE...         its packets to those are being lost, and to no others
+//	late NODE to NODE...         those find it slow, and no others do
 //	mute NODE...                 the leader no longer hears it
 //	slow|stop|add NODE...        stop asks to leave
 //	freeze|wake NODE...          it stands still, or goes on
@@ -30,6 +31,7 @@ import (
 //	deaf NODE...                 it hears nobody, though all hear it
 //	lag NODE DURATION            it notices silences later than the others, or sooner
 //	load|loaded NODE...          it is loading its keys, or has done so
+//	warm NODE...                 it is still loading, but only the keys of other chains
 //	trail NODE ENTRIES GAIN      as a learner it is so far behind, and gains so many at each step
 //	roll DURATION NODE...        each stops in turn, and is away for that long
 //	lost|drain NODE              the operator's commands
@@ -134,6 +136,10 @@ func (c *cluster) do(verb string, args []string) {
 		}
 	case "lose":
 		c.byName[args[0]].lossy = args[2:]
+	case "late":
+		for _, other := range args[2:] {
+			c.byName[other].findsSlow = args[:1]
+		}
 	case "stutter":
 		for end := c.now.Add(c.duration(args[1])); c.now.Before(end); {
 			c.doTo("freeze", args[0])
@@ -207,6 +213,8 @@ func (c *cluster) doTo(verb, name string) {
 		n.frozen, n.woke = false, true
 	case "load", "loaded":
 		n.loading = verb == "load"
+	case "warm":
+		n.warm = true
 	case "busy":
 		n.busy = true
 	case "idle":

@@ -20,6 +20,11 @@ type planner struct {
 	byName   map[string]*node
 	chains   []*draft
 
+	// large says that some node has enough data to be waited for (C6). Moving data is then worth avoiding.
+	large bool
+	// absentCopyTime is how long it would take to copy the replicas of all the absent nodes.
+	absentCopyTime time.Duration
+
 	arbitration *arbitration
 	arbiters    view.Arbiters // for new views
 }
@@ -74,8 +79,8 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 	for _, c := range s.Chains {
 		p.chains = append(p.chains, p.newDraft(c))
 	}
-	p.gatherComplaints()
 	p.weighAbsences()
+	p.gatherComplaints()
 	return p
 }
 
