@@ -24,6 +24,8 @@ Each keeps what was measured apart from what was only reasoned.
 
 - [planner](planner.md): whom to remove, where to copy, and how fast
 - [waiting-for-a-node](waiting-for-a-node.md): a restart that costs what was missed, and not what is held
+- [leaving-and-dying](leaving-and-dying.md): what clients see when a node stops on request, or falls silent
+- [power-cut](power-cut.md): why a power cut left the heads uneven, and restarting chains whole
 - [sick-nodes](sick-nodes.md): judging a node that stalls or loses packets once, and keeping it out until it is steady
 - [manager-memory](manager-memory.md): a manager that comes back with an old disk, and all of them with none
 - [election-timers](election-timers.md): why a slow disk deposed one leader after another

@@ -1,7 +1,8 @@
 # Sick nodes
 
 **The decision.** The leader judges each node once, against its peers: by their complaints and by the kernel's count of lost packets. Only the word of a peer whose own links are
-mostly good counts, and at most a fifth of the machines are out at a time ([M6](../docs/protocol.md)). [The last section](#loss-and-when-everything-is-bad) is about loss and the bound, which came later.
+mostly good counts, and at most a fifth of the machines are out at a time ([M6](../docs/protocol.md)). [Loss and the bound](#loss-and-when-everything-is-bad) came later,
+and so did [telling busy from sick](#busy-is-not-sick).
 
 **The problem.** The planner knew what to do about the dead, but not about a node that half works. Each chain judged its own members, and forgot
 a silence as soon as it was over. We wrote the drills `stutter`, `lossy` and `cut-link` first, and all three failed. No answer was wrong.
@@ -100,3 +101,29 @@ An idle cluster has only its lease messages to count, and there it took 9.7 s. U
 
 **What is left.** The judge is no shorter than it was: the rule for a lone cut link stays, since nothing else gives up the same end in every chain.
 The bound costs a second sick node its quarantine in a cluster of five machines. The stall of 135 machines' network has been played only as a scenario of the planner.
+
+## Busy is not sick
+
+**The problem, measured on real machines.** Seven nodes of 135 were quarantined as slow during a bulk load, and two as they loaded their keys after a power cut. Of five machines, one had a quarter of its time stolen,
+and five of the seven quarantines fell on its peers, for their link to it.
+
+**Comparing a node's delays with its peers' cannot mend that** (reasoned). A load that runs flat out goes as fast as its slowest node, so that one has the queue and the others look well.
+The rule against peers was already there, and this is the case in which it is wrong. Nor does the work done tell: a disk that has turned slow still takes the same bytes, in larger groups.
+
+So we took a rule out, and made the other patient.
+
+- **A slow link is no longer a fault.** Only a cut one must cost somebody a place, since its chains stand still. A slow node has to be found slow by most of its peers.
+- **Slowness must last in proportion to what a mistake costs:** a lease where replicas are small, ten where they are not, and sixty if the node is short of CPU or loading.
+  We did not excuse such a node altogether, since a starved machine would then hold its chains up for good.
+
+**Measured,** one run each: five nodes under a bulk load for 40 s, with one stopped for 150 to 350 ms at a time, about half of the time. `89e0f57` quarantined it for its links to two peers, in 100 views. Now nothing changes.
+That run did not blame a healthy peer. `testdata/slow` has the case that does, where `89e0f57` removed the same node five times in a minute. Whether ten leases outlast the spells of a bulk load on 135 machines has not been measured.
+
+Loss was tried again with nftables, on eight nodes with 100 chains and 10,000 operations a second, one run:
+
+| | Named after | Most quarantined | Chains' time on three copies or fewer | Views |
+|---|--:|--:|--:|--:|
+| 5% of one node's packets, for 40 s | 6.5 s, and it stayed out | 1 | 0 | 144 |
+| 10% on every link, for 45 s | | 0 | 0.4% | 272 |
+
+The p99 of reads and of writes was 4 and 13 ms before the loss, and 2.5 to 5.4 and 7 to 21 ms in the seconds that we sampled once the node was out. It was released 9 s after the loss ended.

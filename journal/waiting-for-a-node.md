@@ -1,8 +1,8 @@
 # Waiting for a node
 
-**Decision.** A chain that has lost one member of five keeps its place for as long as copying all of that node's replicas would take, up to five
+**Decision.** A chain that has lost one member of five keeps its place for as long as copying the replicas of all absent nodes would take, up to five
 minutes (C6). The node then fetches what it missed from the others' logs, or from their change feeds where the logs do not reach back.
-Heads and tails are evened out afterwards, two chains at a time, once no node has come or gone for half a minute.
+Heads and tails are evened out afterwards, one chain at a time, once no node has come or gone for a minute.
 
 ## The problem
 
@@ -58,4 +58,13 @@ So the slow pace now begins at the size where waiting does.
 Chains that lack one member of a dead node are repaired later. In the `repair` drill they waited 24 s for their first copy, and those that lacked two 5 s.
 
 A member can only join at the end (V2). So when every node has restarted, the first to do so heads all of its chains and the last is their tail:
-333 of 400 on six nodes, until the half minute of calm has passed. Evening out between restarts would avoid that, at about 570 more views for each.
+333 of 400 on six nodes, until the minute of calm has passed. Evening out between restarts would avoid that, at about 570 more views for each.
+
+## After the run on 135 machines
+
+**Four machines were cut off for 27 s, and about 50 replicas were copied.** Each was waited for as if it were the only one, which was 20 s. The price of replacing is now that of all the absent nodes, which would have been 80 s.
+Machines that go together are also likelier to be behind one switch than dead. The cost is that a chain which lacks one of two dead nodes waits twice as long; those that lack both do not wait.
+
+**Evening out began too soon.** Only heads and tails waited for calm, and for as little as 4 s. Replicas did not wait at all, so a node that had been quarantined three times in 100 s was refilled each time.
+Now all three wait a minute, and a released node waits a minute more for each strike, doubling. Reordering takes one chain at a time, which is about 8 views a second.
+A cluster whose nodes can be copied in four leases is still evened out at once: it costs little there, and the drills wait for it.
