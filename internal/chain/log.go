@@ -35,7 +35,8 @@ func (l *log) at(seq view.Seq) view.Position {
 	if seq == l.applied.Seq {
 		return l.applied
 	}
-	return l.entries[seq-l.applied.Seq-1].Position
+	// Most callers want only the Seq, and this way they do not wait for the entry to come from memory.
+	return view.Position{View: l.entries[seq-l.applied.Seq-1].View, Seq: seq}
 }
 
 func (l *log) holds(p view.Position) bool {
