@@ -61,9 +61,14 @@ const (
 )
 
 func (c *Cache) locate(chain view.ChainID, key []byte) (*shard, name) {
+	shard, name := c.hash(chain, key)
+	return &c.shards[shard], name
+}
+
+func (c *Cache) hash(chain view.ChainID, key []byte) (shard int, _ name) {
 	const golden = 0x9e3779b97f4a7c15 // spreads the chain over all bits
 	hash := maphash.Bytes(c.seed, key) + uint64(chain)*golden
-	return &c.shards[hash&uint64(len(c.shards)-1)], name{chain, key, uint32(hash >> 32)}
+	return int(hash) & (len(c.shards) - 1), name{chain, key, uint32(hash >> 32)}
 }
 
 // Get returns a copy of the value, for which it appends to the buffer. A key that is read is evicted later.

@@ -94,3 +94,21 @@ func TestKeysThatAreReadOutlastAFloodOfOthers(t *testing.T) {
 		t.Errorf("%d of %d reads of the hot keys missed", misses, reads)
 	}
 }
+
+func TestBatchesFillATableThatGrows(t *testing.T) {
+	t.Parallel()
+	const keys = 100_000
+	c, skipped := open(t, 32<<20), func(key, _ []byte) bool { return key[len(key)-1] == '7' }
+	batch := c.NewBatch(1)
+	for i := range keys {
+		if batch.Add(fmt.Append(nil, i), fmt.Append(nil, -i)); batch.Bytes() > 10_000 || i == keys-1 {
+			batch.Put(skipped)
+		}
+	}
+	for i := range keys {
+		key := fmt.Append(nil, i)
+		if value, result := c.Get(new([]byte), 1, key); skipped(key, nil) != (result == Absent) || result == Found && string(value) != fmt.Sprint(-i) {
+			t.Fatalf("key %d is %d, with %q", i, result, value)
+		}
+	}
+}

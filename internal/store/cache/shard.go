@@ -195,21 +195,42 @@ func (s *shard) growTable() bool {
 	if pages == len(s.table) {
 		return false
 	}
-	old := make([]slot, 0, s.keys)
-	for at := range s.slots {
-		if slot := s.slot(at); !slot.free() {
-			old = append(old, *slot)
-		}
-	}
+	oldPages, oldSlots := len(s.table), s.slots
 	s.pool.resize(&s.table, pages*pageBytes)
 	s.slots = pages * slotsPerPage
-	for page := range pages {
+	for page := oldPages; page < pages; page++ {
 		clear(s.pool.at(s.table, page*pageBytes))
 	}
-	for _, slot := range old {
+	s.spread(oldSlots)
+	return true
+}
+
+// spread moves the slots of a table that has grown to their new places. It needs no copy of them,
+// which could take hundreds of megabytes, since all shards grow at about the same time.
+//
+// Every home has moved up. So it goes from the top down, and has only moved slots above it.
+// The few whose probes would pass over the others wait until the end.
+func (s *shard) spread(oldSlots int) {
+	var waiting []slot
+	for at := oldSlots - 1; at >= 0; at-- {
+		moving := *s.slot(at)
+		if moving.free() {
+			continue
+		}
+		*s.slot(at) = slot{}
+		to := s.home(moving.hash)
+		for at <= to && to < s.slots && !s.slot(to).free() {
+			to++
+		}
+		if at <= to && to < s.slots {
+			*s.slot(to) = moving
+		} else {
+			waiting = append(waiting, moving)
+		}
+	}
+	for _, slot := range waiting {
 		s.insert(slot)
 	}
-	return true
 }
 
 // evictOne is CLOCK, but with a hand that jumps at random. One that swept the table
