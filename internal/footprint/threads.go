@@ -12,6 +12,8 @@ const (
 	minThreads = 4
 	// spareThreads keep a compaction or the collector from holding up the network.
 	spareThreads = 2
+	// diskThreads are for goroutines that wait for the disk. Each keeps its thread until Go notices, which can take 10 ms.
+	diskThreads  = 8
 	samplePeriod = 100 * time.Millisecond
 	// Threads grow by half once they are this busy, and otherwise move toward the
 	// number that would have been comfortable for the last settleAfter.
@@ -26,6 +28,7 @@ const (
 // than work, that waking and going back to sleep wastes CPU (journal/links.md).
 type Threads struct {
 	count, most int
+	set         int   // what GOMAXPROCS is
 	recent      usage // since the last sample
 	settled     usage // since count last changed, or could have
 }
@@ -37,21 +40,32 @@ func (u usage) coresSince(earlier usage) float64 {
 	return float64(u.cpu-earlier.cpu) / float64(u.at-earlier.at)
 }
 
-// NewThreads starts from the runtime's own choice, which is also the most it will allow.
+// NewThreads starts from the runtime's own choice, which is also the most that the load can call for.
 func NewThreads(now time.Duration) *Threads {
 	count, start := runtime.GOMAXPROCS(0), usage{now, cpuTime()}
-	return &Threads{count: count, most: count, recent: start, settled: start}
+	return &Threads{count: count, most: count, set: count, recent: start, settled: start}
 }
 
-// Adjust should be called several times a second.
-func (t *Threads) Adjust(now time.Duration) {
-	if t.most <= minThreads || now-t.recent.at < samplePeriod || os.Getenv("GOMAXPROCS") != "" {
+// Adjust should be called several times a second. While the node is loading its keys, it allows more threads than there are
+// cores. Requests then wait neither for others that wait for the disk, nor for the loaders, which the kernel interrupts sooner than Go would.
+func (t *Threads) Adjust(now time.Duration, loading bool) {
+	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	t.sample(usage{now, cpuTime()})
-	if t.count != runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(t.count)
+	if t.most > minThreads && now-t.recent.at >= samplePeriod {
+		t.sample(usage{now, cpuTime()})
 	}
+	if want := t.want(loading); want != t.set {
+		runtime.GOMAXPROCS(want)
+		t.set = want
+	}
+}
+
+func (t *Threads) want(loading bool) int {
+	if loading {
+		return t.most + diskThreads
+	}
+	return t.count
 }
 
 func (t *Threads) sample(u usage) {

@@ -21,3 +21,10 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestALoadingNodeHasMoreThreadsThanCores(t *testing.T) {
+	threads := Threads{count: minThreads, most: 16}
+	if loading, loaded := threads.want(true), threads.want(false); loading <= 16 || loaded != minThreads {
+		t.Errorf("%d threads while loading, and %d after", loading, loaded)
+	}
+}

@@ -34,7 +34,7 @@ func (n *node) tick(ctx context.Context) {
 		}
 		n.flush()
 		n.askArbiters()
-		threads.Adjust(at)
+		threads.Adjust(at, !n.loaded.Load())
 		if m := n.Map(); m != nil {
 			lease := m.Settings.Lease
 			n.slowDisk.Store(disk.sample(at, n.store.Backlog() > 0, n.store.SyncLag(), lease))
