@@ -7,6 +7,12 @@ package engine
 #ifdef __GLIBC__ // Only glibc has malloc_trim, or needs it.
 #include <malloc.h>
 static void trim(void) { malloc_trim(0); }
+
+// By default each thread has its own arena, which keeps what is freed there. Pebble's blocks are read on any
+// thread, so the arenas came to twice the size of its cache. This has to run before Go starts its threads.
+__attribute__((constructor)) static void useOneArena(void) {
+	if (!getenv("MALLOC_ARENA_MAX")) mallopt(M_ARENA_MAX, 1);
+}
 #else
 static void trim(void) {}
 #endif
