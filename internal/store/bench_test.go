@@ -5,6 +5,7 @@ import (
 	"flag"
 	"io"
 	"os"
+	"os/exec"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,7 @@ var (
 	playersFlag = flag.Int("players", 20000, "players in the benchmarks")
 	saveFlag    = flag.Int("save", 10500, "bytes in each save")
 	dirFlag     = flag.String("dir", "", "a folder that keeps the players from run to run")
-	profileFlag = flag.String("profile", "", "a file for a CPU profile that leaves the loading out")
+	profileFlag = flag.String("profile", "", "a file for a CPU profile of what is measured")
 	itemsFlag   = flag.Int("items", 60, "median size of an inventory")
 	cacheFlag   = flag.Int64("cache", 1024, "CacheBytes in MiB")
 	writesFlag  = flag.Int("writes", 25000, "entries a second in BenchmarkPeak")
@@ -38,12 +39,7 @@ func BenchmarkPeak(b *testing.B) {
 	stop := n.offer(*writesFlag, *readsFlag)
 	time.Sleep(10 * time.Second) // fills the caches
 	n.resetLatencies()
-	if *profileFlag != "" {
-		file, err := os.Create(*profileFlag)
-		must(b, err)
-		must(b, pprof.StartCPUProfile(file))
-		defer pprof.StopCPUProfile()
-	}
+	defer startProfile(b)()
 	cpu, written := usage()
 	for b.Loop() {
 		time.Sleep(time.Second)
@@ -79,6 +75,48 @@ func BenchmarkCopy(b *testing.B) {
 	}
 	stop()
 	n.report(b)
+}
+
+// BenchmarkLoad opens a store of 15 chains and loads its small keys, after dropping its files from the kernel's cache.
+// A million players are 2.3 GB: -players 1000000 -save 100 -cache 8192 -benchtime 3x.
+func BenchmarkLoad(b *testing.B) {
+	n := newBenchNode(b, 15)
+	opts := n.store.opts
+	var loading, cpu time.Duration
+	var gigabytes float64
+	for b.Loop() {
+		must(b, n.store.Close())
+		dropFromPageCache(b, opts.Dir)
+		var err error
+		n.store, err = Open(opts)
+		must(b, err)
+		stopProfile := startProfile(b)
+		began := time.Now()
+		cpuBefore, _ := usage()
+		n.store.Warm(b.Context())
+		cpuAfter, _ := usage()
+		loading, cpu, gigabytes = loading+time.Since(began), cpu+cpuAfter-cpuBefore, gigabytes+float64(n.store.Memory().Bytes)/1e9
+		stopProfile()
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(gigabytes/float64(b.N), "GB")
+	b.ReportMetric(loading.Seconds()/gigabytes, "s/GB")
+	b.ReportMetric(cpu.Seconds()/gigabytes, "core-s/GB")
+}
+
+// dropFromPageCache uses GNU dd, since not every system that builds these tests has fadvise.
+func dropFromPageCache(b *testing.B, dir string) {
+	must(b, exec.Command("find", dir, "-type", "f", "-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";").Run())
+}
+
+func startProfile(b *testing.B) (stop func()) {
+	if *profileFlag == "" {
+		return func() {}
+	}
+	file, err := os.Create(*profileFlag)
+	must(b, err)
+	must(b, pprof.StartCPUProfile(file))
+	return pprof.StopCPUProfile
 }
 
 // benchNode plays the node: it applies each entry as soon as it is synced.

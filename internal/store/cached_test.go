@@ -397,7 +397,7 @@ func TestPowerCutAmidASplitWriteBack(t *testing.T) {
 	s.get(1, "da", "") // Now only dz has to be read.
 	log := []kv.Entry{entry(1, first...)}
 	log = append(log, entry(2, bulk("da", 1<<20)...))
-	for i := range maxReplayBytes >> 20 {
+	for i := range maxCopyingBytes >> 20 {
 		log = append(log, entry(view.Seq(i+3), put("da", fmt.Sprint(i), nil), put("dz", "", noise(i, 8))))
 	}
 	log = append(log, entry(view.Seq(len(log)+1), kv.Op{Kind: kv.Forget, Key: []byte("t5")}, put("t2", "", nil), put("da", "last", nil)))

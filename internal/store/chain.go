@@ -105,15 +105,11 @@ func (c *Chain) startAt(at disk.Checkpoint) {
 	c.epoch++
 }
 
-// maxReplayBytes of changes are written back even during a replay. Each change
-// to a key copies its delta, so one that grew without end would take quadratic time.
-const maxReplayBytes = 16 * maxChainChangeBytes
-
 // replayStepBytes of a chain's log are read at a time.
 const replayStepBytes = 1 << 20
 
 // replay applies again the entries that are known to have been applied. Their changes stay in
-// memory for now: once Warm has loaded their keys, they can be written back without a read.
+// memory if they fit: once Warm has loaded their keys, they can be written back without a read.
 func (c *Chain) replay(flushed disk.Checkpoint) error {
 	c.writing.Lock()
 	c.startAt(flushed)
@@ -145,7 +141,7 @@ func (c *Chain) applyLogged(entries []kv.Entry, flushed disk.Checkpoint) {
 			break
 		}
 		// The tables have some effects up to flushed.Committed, so no earlier checkpoint would be true.
-		if c.apply(e); c.active.bytes > maxReplayBytes && e.Seq >= flushed.Committed {
+		if c.apply(e); c.mustWriteBackCold() && e.Seq >= flushed.Committed {
 			c.writeBackLocked()
 		}
 	}

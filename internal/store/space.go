@@ -127,7 +127,8 @@ func (s *Store) reclaimWhenDue(ctx context.Context) {
 		began, applied := time.Now(), s.entriesApplied()
 		s.log.Trim()
 		tables, _ := s.engine.Usage()
-		if s.replacedBytes.Load() > max(tables/2, worthwhile) || s.NearlyFull() && applied != compacted {
+		due := s.replacedBytes.Load() > max(tables/2, worthwhile) || s.NearlyFull() && applied != compacted
+		if due && !s.loading.Load() {
 			s.replacedBytes.Store(0)
 			s.writeBackAll()
 			s.engine.Compact(ctx)

@@ -96,6 +96,7 @@ type Events interface {
 // Store is a node's open data folder.
 type Store struct {
 	opts   Options
+	cores  int // GOMAXPROCS, before the node fits that to its load
 	lock   io.Closer
 	log    *wal.Log
 	engine *engine.Engine
@@ -106,6 +107,7 @@ type Store struct {
 
 	writeBacks writeBacks
 	chainCount atomic.Int64
+	loading    atomic.Bool // Warm has begun, and has not got through all chains
 
 	pacer       pacer.Pacer
 	digests     *pacer.Stream
@@ -133,7 +135,7 @@ type Store struct {
 
 // Open opens the data folder, or creates it. Reads go to the disk until Warm has run.
 func Open(opts Options) (*Store, error) {
-	s := &Store{opts: opts.withDefaults(), chains: map[view.ChainID]*Chain{}}
+	s := &Store{opts: opts.withDefaults(), cores: runtime.GOMAXPROCS(0), chains: map[view.ChainID]*Chain{}}
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
 	s.digests, s.scrubs = s.pacer.Stream(pacer.Fixed(digestRate)), s.pacer.Stream(pacer.Fixed(scrubRate))
 	s.feedReads, s.readingFeed = s.pacer.Stream(pacer.Fixed(feedRate)), make(chan struct{}, maxFeedReads)
@@ -196,7 +198,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	var replays errgroup.Group
-	replays.SetLimit(runtime.GOMAXPROCS(0))
+	replays.SetLimit(s.cores)
 	for _, id := range slices.Concat(s.log.Chains(), slices.Collect(maps.Keys(flushed))) {
 		if s.chains[id] == nil {
 			c := s.addChain(id)
@@ -224,7 +226,13 @@ func (s *Store) Pacer() *pacer.Pacer { return &s.pacer }
 type tables struct{ *Store }
 
 func (t tables) Flushed() map[view.ChainID]disk.Checkpoint { return t.engine.Flushed() }
-func (t tables) Flush()                                    { t.flush() }
+
+// Flush lets the log grow while the store loads. The log's next segment waits for this, and so in the end would every write.
+func (t tables) Flush() {
+	if !t.loading.Load() {
+		t.flush()
+	}
+}
 
 // flush makes all that has been applied outlast a crash without the log.
 func (s *Store) flush() {
@@ -243,7 +251,9 @@ func (s *Store) writeBackAll() {
 func (s *Store) Close() error {
 	s.stopUpkeep()
 	s.log.Drain()
-	s.flush()
+	if !s.loading.Load() { // Otherwise it is quicker to leave the changes to the next start, which finds them in the log.
+		s.flush()
+	}
 	return s.closeParts()
 }
 
@@ -295,7 +305,7 @@ func (s *Store) allChains() []*Chain {
 // Backlog is the size of the entries that wait to be synced, and of the changes that are overdue
 // to be written back. Append and Apply never block, so the caller must use it to bound them.
 func (s *Store) Backlog() int64 {
-	return s.log.Backlog() + s.blobs.Backlog() + s.feed.Backlog() + max(s.writeBacks.bytes.Load()-maxChangeBytes, 0)
+	return s.log.Backlog() + s.blobs.Backlog() + s.feed.Backlog() + s.overdueChanges()
 }
 
 // SyncLag is the longer of the last log sync and the one in progress.

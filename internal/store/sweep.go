@@ -55,7 +55,7 @@ func (s *Store) sweepWhenDue(ctx context.Context) {
 	for wait.Sleep(ctx, 250*time.Millisecond) {
 		since, grown := time.Since(last), s.newValueBytes()-putBefore
 		rested := since > 25*walk+10*time.Second || s.NearlyFull() && since > time.Second
-		if grown > s.growthPerSweep() || rested && s.changedSinceSweep.Load() {
+		if due := grown > s.growthPerSweep() || rested && s.changedSinceSweep.Load(); due && !s.loading.Load() {
 			last, putBefore = time.Now(), s.newValueBytes()
 			plan := s.planSweep(float64(grown) / since.Seconds())
 			plan.recent = grown > s.growthPerSweep() && !s.NearlyFull()

@@ -8,22 +8,33 @@ import (
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/cache"
+	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/record"
 )
 
-// loadStepBytes is how much is loaded while the chain's write-backs wait.
-const loadStepBytes = 1 << 20
+const (
+	// loadStepBytes is how much is put in the cache under the chain's lock, in about a millisecond.
+	loadStepBytes = 1 << 20
+	// maxLoaders are more than a disk can feed.
+	maxLoaders = 16
+)
 
 // Warm loads the small keys of all chains into the cache, several chains at
 // a time, until it is full or ctx ends. In one pass a key costs a small part of what a miss does.
+//
+// Until a chain is loaded, writing its changes back takes a miss for each key. So while
+// Warm runs, the store puts off whatever would do that: write-backs, flushes and sweeps.
 func (s *Store) Warm(ctx context.Context) {
+	s.loading.Store(true)
 	queue := loadQueue{chains: s.allChains()}
 	var loaders sync.WaitGroup
-	for range min(runtime.NumCPU()*3/4+1, 16) {
+	for range min(s.cores*3/4+1, maxLoaders) {
 		loaders.Go(func() { queue.load(ctx, func(*Chain) bool { return true }) })
 	}
 	loaders.Wait()
 	if ctx.Err() == nil {
+		s.loading.Store(false)
 		s.flush() // so that the next start need not replay it all again
 	}
 	s.changedSinceSweep.Store(true)
@@ -79,12 +90,14 @@ func (c *Chain) setLoaded(complete bool) {
 func (c *Chain) load(ctx context.Context, betweenSteps func()) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	l := loader{Chain: c, batch: c.store.small.NewBatch(c.id)}
+	defer l.closeTables()
 	generation := c.checkpoint.Generation
 	// If the data is replaced meanwhile, Install loads it.
 	for next := []byte{0}; !c.Warm() && ctx.Err() == nil && generation == c.checkpoint.Generation; {
 		if c.store.small.Usage().Full() {
 			c.setLoaded(false)
-		} else if next = c.loadStep(next); next == nil {
+		} else if next = l.step(next); next == nil {
 			c.completeButForHoles = true
 			c.setLoaded(len(c.store.engine.Holes(c.id)) == 0)
 		}
@@ -94,21 +107,53 @@ func (c *Chain) load(ctx context.Context, betweenSteps func()) {
 	}
 }
 
-// loadStep loads some keys from this one on, and returns the first that it left out, if any.
+// loader is one pass over a chain's records.
+type loader struct {
+	*Chain
+	batch *cache.Batch
+	// tables stay open from step to step, for as long as they are current. The disk reads ahead only for a reader that has gone on for a while.
+	tables   *engine.Reader
+	openedIn uint64 // an epoch
+}
+
+// step loads some keys from this one on, and returns the first that it left out, if any. The caller holds writing.
 // A key that is created meanwhile is not missed, since Apply notes every key in the cache.
-func (c *Chain) loadStep(from []byte) (next []byte) {
-	tables, size := c.store.engine.Read(c.id), 0
-	defer tables.Close()
-	tables.Records(from, func(key []byte, stored record.Record) bool {
-		if size >= loadStepBytes {
+func (l *loader) step(from []byte) (next []byte) {
+	if l.tables == nil || l.openedIn != l.epoch {
+		l.closeTables()
+		l.tables, l.openedIn = l.store.engine.Read(l.id), l.epoch
+	}
+	l.tables.Records(from, func(key []byte, stored record.Record) bool {
+		if l.batch.Bytes() >= loadStepBytes {
 			next = bytes.Clone(key)
 			return false
 		}
-		size += len(key) + len(stored)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.fill(key, stored)
+		l.batch.Add(key, stored)
 		return true
 	})
-	return c.goOnAfter(tables.Err(), kv.Op{Key: from}, kv.Op{Key: next}).Key
+	l.cacheBatch()
+	err := l.tables.Err()
+	if err != nil {
+		l.closeTables()
+	}
+	return l.goOnAfter(err, kv.Op{Key: from}, kv.Op{Key: next}).Key
+}
+
+func (l *loader) cacheBatch() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.batch.Put(func(key, stored []byte) bool {
+		_, changed := l.changes().keys[string(key)]
+		if changed {
+			l.fill(key, stored)
+		}
+		return changed
+	})
+}
+
+func (l *loader) closeTables() {
+	if l.tables != nil {
+		l.tables.Close()
+		l.tables = nil
+	}
 }

@@ -20,6 +20,10 @@ import (
 const (
 	maxChangeBytes      = 64 << 20 // of all chains, which share it equally
 	maxChainChangeBytes = 1 << 20
+	// maxColdChangeBytes may gather from the replay on, while chains wait to be loaded. It is more than a crash usually leaves to replay.
+	maxColdChangeBytes = 3 * maxChangeBytes
+	// maxCopyingBytes is how much such a chain may spend on copying the deltas of a few keys.
+	maxCopyingBytes = 16 * maxChainChangeBytes
 	// maxWriteBacks can overlap their reads of the disk, when small keys do not fit in the cache.
 	maxWriteBacks = 4
 	// maxBatchReads bounds the records that a write-back has read, and holds until they are cached.
@@ -33,13 +37,28 @@ type writeBacks struct {
 	running   sync.WaitGroup
 }
 
+// changeShare is how many bytes of changes each chain may have.
+func (s *Store) changeShare() int64 {
+	return min(maxChangeBytes/s.chainCount.Load(), maxChainChangeBytes)
+}
+
+// overdueChanges is the size of the changes that should have been written back by now.
+func (s *Store) overdueChanges() int64 {
+	if s.loading.Load() {
+		return max(s.writeBacks.bytes.Load()-maxColdChangeBytes, 0)
+	}
+	return max(s.writeBacks.bytes.Load()-maxChangeBytes, 0)
+}
+
 // maybeWriteBack starts a write-back once the chain has about its share of changes.
 func (c *Chain) maybeWriteBack() {
-	w := &c.store.writeBacks
-	share := min(maxChangeBytes/c.store.chainCount.Load(), maxChainChangeBytes)
+	w, share := &c.store.writeBacks, c.store.changeShare()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.active.due || c.active.bytes < share-int64(c.early*float64(share/2)) {
+		return
+	}
+	if c.store.loading.Load() && !c.Warm() && !c.mustWriteBackCold() {
 		return
 	}
 	// Chains that started together must not go on writing back together.
@@ -49,6 +68,16 @@ func (c *Chain) maybeWriteBack() {
 		defer func() { <-w.semaphore }()
 		c.writeBack()
 	})
+}
+
+// mustWriteBackCold reports whether the changes cannot wait until the chain is loaded, although each key then costs a miss.
+// Either memory is short, or a delta keeps growing: each change to a key copies that, which would take quadratic time.
+func (c *Chain) mustWriteBackCold() bool {
+	if c.store.writeBacks.bytes.Load() > maxColdChangeBytes {
+		return c.active.bytes >= c.store.changeShare()
+	}
+	const missBytes = 4 << 10 // the least that a miss copies
+	return c.active.bytes > max(maxCopyingBytes, int64(len(c.active.keys))*missBytes)
 }
 
 // writeBack gives the tables all that has been applied.

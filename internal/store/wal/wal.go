@@ -50,7 +50,7 @@ type Options struct {
 type Tables interface {
 	// Flushed returns the checkpoints that would outlast a crash.
 	Flushed() map[view.ChainID]disk.Checkpoint
-	// Flush brings those up to all that has been applied.
+	// Flush brings those up to all that has been applied. If it does not, the log keeps its segments and asks again.
 	Flush()
 }
 
