@@ -15,7 +15,8 @@ release:
 	.ci/release
 
 # These tests take 10 s to a few minutes each, and are left to `make test-long`.
-LONG := ALateRestoreEndsEveryTransfer ALostChainKeepsWhatCameAfterItsLastCut RestoreAPlayerTooLargeForOneEntry \
+LONG := ReplicasChangeBothWays \
+	ALateRestoreEndsEveryTransfer ALostChainKeepsWhatCameAfterItsLastCut RestoreAPlayerTooLargeForOneEntry \
 	ACopyWithWritesThatItsChainLacksIsKept ALeaderThatIsCutOffFromTheNodesHandsOver ALeavingNodeSendsItsClientsElsewhere ANearlyFullDiskRefusesOnlyNewData \
 	ARestartCopiesNoReplica AScrubMendsColdData AStalledChainHoldsUpNoForwardedWriteToAnother AZoneIsLostAfterANodeWasReplaced \
 	AnErasedPlayerLeavesBackupsAndDisks BackupToS3 BadInput BenchThroughKills CatchUp Chaos ClientsCannotTakeANodesMemory \

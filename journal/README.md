@@ -10,7 +10,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [links](links.md): three designs for the links between replicas, when to batch, and which tricks earn their place
 - [lease](lease.md): how long a failover takes, and keeping reads going through it
 - [arbiters](arbiters.md): keeping reads through the moment, while a lone survivor can still take over
-- [upgrades](upgrades.md): one format level that rises in two steps, and a lease that can change
+- [upgrades](upgrades.md): one format level that rises in two steps, and a lease and sizes that can change
 - [outage-settings](outage-settings.md): what to serve while the manager has no majority
 - [overload](overload.md): telling a busy node from a broken one
 - [hot-keys](hot-keys.md): a tail that stands still for a key that is nearly always dirty, and one round trip for any other

@@ -2,7 +2,7 @@
 
 **Decision.** One format level covers the wire and both kinds of folder. It rises on the operator's word, in two steps: first every process marks its folder,
 and only then does any write the new format (U1 to U3). A promise carries its own length, so the lease changes with no agreement at all (L7).
-`replicas` and `min-replicas` stay fixed. A node is forgotten only once no chain names it (M8).
+Each view carries its own `replicas` and `min-replicas`, so those change chain by chain (L8). A node is forgotten only once no chain names it (M8).
 
 Only the chosen designs were built. The other options below were rejected by reasoning, and have no numbers.
 
@@ -42,4 +42,15 @@ and the longer wait for a lost witness has no check aimed at it.
 ## Replicas
 
 L2, L5 and V7 count a quorum from `replicas` and `min-replicas` on both sides. A member that still believes in five may do without two promises, while a manager that believes
-in three keeps two members with no bar. The sound way is to put both numbers in each view, and have the planner honour those of every view that may be in use. That touches most of the planner, and was not attempted. The command refuses, and says why.
+in three keeps two members with no bar. So at first the command refused to change them.
+
+- **Two steps across the cluster,** as for formats, need every process up, just when an operator may want fewer replicas because some are gone.
+- **Keep the largest ever,** as for the lease, is less code. But then a cluster could never go back to surviving on one disk.
+- **Both numbers in each view** (chosen). The planner honours the larger of old and new until the new view has opened, as it already did for arbiters. This was feared to touch most of the planner. It took one
+  file of 45 lines, since only V2, V7 and C3 need the view's numbers, and repair may go by the settings.
+
+A chain grows first and takes the higher `replicas` afterwards. The other way round, W5 would count it as short for the hours that 400 copies take, and a manager outage would stop every write.
+A view that has no sizes means those of the cluster's creation, so nothing changes on the wire until an operator asks. An earlier release would ignore them, hence format 6.
+
+**Measured.** The simulator draws sizes from 1 to 7 amid all the faults, and splits the nodes just as they change. 5,000 such stories passed. It catches five mutants, four of them within 100 seeds. The fifth forgets the old
+`min-replicas` before the new view opens, and shows as a stale lease at seed 1700. The story's first failures were its own: it asked for more replicas than it would leave nodes, and held chains of one to promises about clocks and spare members.

@@ -27,7 +27,8 @@ func TestSettingsChangeAndANodeIsForgotten(t *testing.T) {
 		t.Helper()
 		expectRefusal(t, saying, append(args, "--managers", managers(c))...)
 	}
-	refused("old quorum", "settings", "--replicas", "4")
+	refused("start more nodes", "settings", "--replicas", "5")
+	refused("between 1 and the 3", "settings", "--min-replicas", "4")
 	refused("at most", "settings", "--lease", "1h")
 	refused("at least", "settings", "--lease", "1ms")
 
@@ -63,6 +64,53 @@ func TestSettingsChangeAndANodeIsForgotten(t *testing.T) {
 		await(t, c, "it is back as a new node", func(s *control.Status) bool { return s.Whole() && replicasOn(s, gone) > 0 })
 	})
 	ledger.check()
+}
+
+// L8
+func TestReplicasChangeBothWays(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 5, Settings: view.Settings{Replicas: 3}})
+	ledger, nodes := newLedger(t, c), c.Nodes()
+	awaitMembers := func(members int) {
+		t.Helper()
+		await(t, c, fmt.Sprint("every chain has ", members, " members"), func(s *control.Status) bool {
+			return s.Whole() && !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return len(c.Members) != members || !c.Open })
+		})
+	}
+	ledger.during(func() {
+		nodes[0].Pause() // It wakes with the old sizes.
+		picket(t, c, "settings", "--replicas", "5", "--min-replicas", "2")
+		awaitRemoval(t, c, nodes[0])
+		nodes[0].Resume()
+		awaitMembers(5)
+	})
+	ledger.check()
+
+	// Chains of three could not all outlive this.
+	ledger.during(func() {
+		for _, node := range nodes[:3] {
+			node.Kill()
+		}
+		for _, node := range nodes[:3] {
+			awaitRemoval(t, c, node)
+		}
+		await(t, c, "two nodes carry every chain on", (*control.Status).Writable)
+		for _, node := range nodes[:3] {
+			must(t, node.Start())
+		}
+		awaitMembers(5)
+	})
+	ledger.check()
+
+	ledger.during(func() {
+		picket(t, c, "settings", "--replicas", "2", "--min-replicas", "1")
+		awaitMembers(2)
+		nodes[4].Kill() // With min-replicas 2, its chains would now wait for it.
+		awaitRemoval(t, c, nodes[4])
+		awaitMembers(2)
+	})
+	ledger.check()
+	picket(t, c, "verify")
 }
 
 func TestAShorterRetentionReachesARunningHead(t *testing.T) {

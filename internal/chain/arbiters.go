@@ -16,7 +16,7 @@ type arbitration struct {
 
 // mayLack is how many of its mates' promises a lease from the arbiters may do without.
 // A view that needs no bar keeps one member more than that, and so one whose promise is held (V7).
-func (r *Replica) mayLack() int { return r.settings.Quorum() - 1 }
+func (r *Replica) mayLack() int { return r.sizes().Quorum() - 1 }
 
 // askArbiters follows each beat. It waits for real silence and ignores a refused connection, since
 // the manager has usually removed a dead member by then, and a promise could delay the next view.

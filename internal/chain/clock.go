@@ -45,7 +45,7 @@ func (r *Replica) setClock() {
 		}
 	}
 	switch n := len(lows); {
-	case n >= min(clocksNeeded, r.settings.Replicas):
+	case n >= min(clocksNeeded, r.sizes().Replicas):
 		slices.Sort(lows)
 		slices.Sort(highs)
 		r.clock.agreed = true

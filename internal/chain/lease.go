@@ -187,7 +187,7 @@ func (r *Replica) publishLease() {
 		ends = append(ends, m.promisedUntil)
 	}
 	slices.Sort(ends)
-	byMates := allBut(r.settings.MinReplicas-1, ends)
+	byMates := allBut(r.sizes().MinReplicas-1, ends)
 	byArbiters := min(allBut(r.mayLack(), ends), r.arbitersPromiseUntil())
 	switch until := max(byMates, byArbiters); {
 	case !r.isMember():

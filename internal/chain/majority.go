@@ -22,7 +22,7 @@ type MajorityQuestion struct {
 }
 
 func (r *Replica) needsMajority() bool {
-	return len(r.view.Members) < r.settings.Replicas && !r.settings.ShortChainWrites
+	return len(r.view.Members) < r.sizes().Replicas && !r.settings.ShortChainWrites
 }
 
 // awaitsMajority reports whether W5 holds a write up, and if so asks the manager.

@@ -303,7 +303,7 @@ func (r *Replica) blockage() TryAgain {
 	switch {
 	case r.halted:
 		return ErrHalted
-	case r.anySilent || len(r.view.Members) < r.settings.MinReplicas: // C3 may leave so few.
+	case r.anySilent || len(r.view.Members) < r.sizes().MinReplicas: // C3 may leave so few.
 		return ErrMemberMissing
 	case !r.hasLease():
 		return ErrNoLease

@@ -32,6 +32,9 @@ type mate struct {
 // View returns the newest view that the replica knows. It must not be changed.
 func (r *Replica) View() *view.View { return r.view }
 
+// sizes are the view's, and not those of the settings, which may be older or newer (L8).
+func (r *Replica) sizes() view.Sizes { return r.settings.SizesOf(r.view) }
+
 func (r *Replica) isMember() bool { return r.place >= 0 }
 func (r *Replica) isHead() bool   { return r.place == 0 }
 func (r *Replica) isTail() bool   { return r.isMember() && r.place == len(r.view.Members)-1 }

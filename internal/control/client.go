@@ -65,6 +65,8 @@ func checkTimes(s view.Settings) error {
 
 // SettingsRequest changes those of the settings that it has.
 type SettingsRequest struct {
+	Replicas         *int           `json:"replicas,omitempty"`
+	MinReplicas      *int           `json:"min_replicas,omitempty"`
 	Lease            *time.Duration `json:"lease,omitempty"`
 	RequestRetention *time.Duration `json:"request_retention,omitempty"`
 	NodeWait         *time.Duration `json:"node_wait,omitempty"`
@@ -76,6 +78,8 @@ func (r SettingsRequest) Apply(s view.Settings) (view.Settings, error) {
 	if longest := max(longestNewLease, s.LongestLease()); r.Lease != nil && *r.Lease > longest {
 		return s, Errorf(Invalid, "--lease can be raised to %v at most, not %v", longest, *r.Lease)
 	}
+	s.Replicas = *cmp.Or(r.Replicas, &s.Replicas)
+	s.MinReplicas = *cmp.Or(r.MinReplicas, &s.MinReplicas)
 	s.Lease = *cmp.Or(r.Lease, &s.Lease)
 	s.RequestRetention = *cmp.Or(r.RequestRetention, &s.RequestRetention)
 	s.NodeWait = *cmp.Or(r.NodeWait, &s.NodeWait)

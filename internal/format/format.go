@@ -19,7 +19,10 @@ type Range struct {
 }
 
 // Known is what this release reads and writes. Lower numbers were those of the releases that had no levels.
-var Known = Range{Oldest: 5, Newest: 5}
+var Known = Range{Oldest: 5, Newest: 6}
+
+// ViewSizes is the level from which a view may carry its own replicas and min-replicas (L8).
+const ViewSizes Level = 6
 
 func (r Range) String() string {
 	if r.Oldest == r.Newest {

@@ -133,7 +133,7 @@ func chainStatuses(s *plan.State, v sight, diagnoses []plan.Diagnosis, leading b
 	for id, d := range diagnoses {
 		c := s.Chains[id]
 		// A short chain's head cannot know that its question would go unanswered (W5).
-		permitted := leading || s.Settings.ShortChainWrites || len(c.View.Members) >= s.Settings.Replicas
+		permitted := leading || s.Settings.ShortChainWrites || len(c.View.Members) >= s.Settings.SizesOf(&c.View).Replicas
 		chain := control.ChainStatus{ID: c.View.Chain, View: c.View.Number, Members: c.View.Nodes(), Learners: []string{},
 			Writable: d.Writable && permitted, Health: string(d.Health), Problem: d.Problem, Lost: d.Lost,
 			Open: c.View.Number > 0 && c.Opened == c.View.Number, Recovering: c.Recovering}

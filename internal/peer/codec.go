@@ -54,7 +54,8 @@ func encodeView(v *view.View) *peerpb.View {
 	if v == nil {
 		return nil
 	}
-	wire := &peerpb.View{Provisional: v.Provisional, Witnesses: v.Arbiters.Witnesses, Managers: v.Arbiters.Managers, LongestLease: int64(v.LongestLease)}
+	wire := &peerpb.View{Provisional: v.Provisional, Witnesses: v.Arbiters.Witnesses, Managers: v.Arbiters.Managers, LongestLease: int64(v.LongestLease),
+		Replicas: uint32(v.Sizes.Replicas), MinReplicas: uint32(v.Sizes.MinReplicas)}
 	for _, m := range v.Members {
 		wire.Members = append(wire.Members, &peerpb.Member{Node: m.Node, Incarnation: uint64(m.Incarnation), Since: uint64(m.Since)})
 	}
@@ -108,6 +109,7 @@ func decodeView(wire *peerpb.View, id view.ChainID, number view.Number) (*view.V
 		return nil, errMalformed
 	}
 	v := &view.View{Chain: id, Number: number, Provisional: wire.Provisional, LongestLease: time.Duration(wire.LongestLease)}
+	v.Sizes = view.Sizes{Replicas: int(wire.Replicas), MinReplicas: int(wire.MinReplicas)}
 	v.Arbiters = view.Arbiters{Witnesses: slices.Clone(wire.Witnesses), Managers: slices.Clone(wire.Managers)}
 	for _, m := range wire.Members {
 		if v.Names(m.Node) {

@@ -13,7 +13,7 @@ import (
 
 // healthy reports whether the chain is whole, and every member has just said so.
 func (c *draft) healthy() bool {
-	if c.issued || !c.open() || c.View.Provisional || c.Recovering || len(c.members) < c.settings.Replicas || len(c.candidates()) > 0 {
+	if c.issued || !c.open() || c.View.Provisional || c.Recovering || !c.resized() || len(c.members) < c.settings.Replicas || len(c.candidates()) > 0 {
 		return false
 	}
 	return c.everyone() == c.those(func(m *member) bool {

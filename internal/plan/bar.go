@@ -112,7 +112,7 @@ func (c *draft) renewArbiters() {
 
 // awaitsBar reports whether the next view has to wait, and if so stores the bar that it waits for.
 func (c *draft) awaitsBar(keep group, next *view.View) bool {
-	if (keep&c.proven()).size() >= c.settings.Quorum() || !c.leavesOutRunning(next) {
+	if (keep&c.proven()).size() >= c.binding().Quorum() || !c.leavesOutRunning(next) {
 		return false
 	}
 	if c.leaseRuledOut(c.View.Arbiters) && c.leaseRuledOut(c.Outgoing) {

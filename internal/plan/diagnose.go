@@ -152,7 +152,7 @@ func (c *draft) diagnoseLoss() Diagnosis {
 
 func (c *draft) diagnoseShort() Diagnosis {
 	d := Diagnosis{Health: Short}
-	if len(c.members) < c.settings.MinReplicas {
+	if len(c.members) < c.binding().MinReplicas {
 		d.Health = Down
 	}
 	for _, l := range c.Learners {

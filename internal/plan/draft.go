@@ -100,10 +100,10 @@ func (c *draft) noteOpened() {
 	}
 	c.Opened, c.changed = opened, true
 	if c.open() {
-		c.Outgoing = view.Arbiters{}
+		c.Outgoing, c.OutgoingSizes = view.Arbiters{}, view.Sizes{}
 	}
 	// A view of fewer than min-replicas must not become the only place to look for the data.
-	if len(c.members) >= c.settings.MinReplicas {
+	if len(c.members) >= c.binding().MinReplicas {
 		c.Former = without(c.Former, func(f Former) bool { return f.Until < opened })
 	}
 }
@@ -166,13 +166,13 @@ func (c *draft) mayKeep(keep group) bool {
 
 // keepsEnoughProven allows for a view from C3 that has fewer than min-replicas members.
 func (c *draft) keepsEnoughProven(keep group) bool {
-	return (keep & c.proven()).size() >= min(c.settings.MinReplicas, len(c.members))
+	return (keep & c.proven()).size() >= min(c.binding().MinReplicas, len(c.members))
 }
 
 // issue makes the next view: the members kept, in their order, and then the newcomers (V2).
 // If that view has to wait for a bar (V7) it is not made, and a later round will ask for it again.
 func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
-	next := view.View{Chain: c.View.Chain, Number: c.View.Number + 1, LongestLease: c.settings.LongestLease()}
+	next := view.View{Chain: c.View.Chain, Number: c.View.Number + 1, LongestLease: c.settings.LongestLease(), Sizes: c.View.Sizes}
 	for _, m := range c.among(keep) {
 		next.Members = append(next.Members, m.Member)
 	}

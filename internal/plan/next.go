@@ -57,6 +57,7 @@ func (c *draft) mend() {
 	case c.admitLearners():
 	case c.bootstrapping():
 		c.issue(c.everyone(), nil, "opened for clients") // V6
+	case c.resize():
 	default:
 		c.renewArbiters()
 	}

@@ -1,11 +1,13 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -22,10 +24,8 @@ func Init(s *State, settings view.Settings) ([]Change, error) {
 		return nil, ErrInitialized
 	case settings.Chains < 1 || settings.Chains > view.SlotCount:
 		return nil, fmt.Errorf("a cluster has 1 to %d chains, not %d", view.SlotCount, settings.Chains)
-	case settings.Replicas < 1 || settings.Replicas > maxReplicas:
-		return nil, fmt.Errorf("a chain has 1 to %d replicas, not %d", maxReplicas, settings.Replicas)
-	case settings.MinReplicas < 1 || settings.MinReplicas > settings.Replicas:
-		return nil, fmt.Errorf("min-replicas must be between 1 and the %d replicas, not %d", settings.Replicas, settings.MinReplicas)
+	case checkSizes(settings.Sizes()) != nil:
+		return nil, checkSizes(settings.Sizes())
 	case settings.Lease <= 0:
 		return nil, fmt.Errorf("the lease must be longer than %v", settings.Lease)
 	case len(s.Nodes) < settings.Replicas:
@@ -33,6 +33,16 @@ func Init(s *State, settings view.Settings) ([]Change, error) {
 			settings.Replicas, len(s.Nodes))
 	}
 	return []Change{{Init: &settings}}, nil
+}
+
+func checkSizes(s view.Sizes) error {
+	switch {
+	case s.Replicas < 1 || s.Replicas > maxReplicas:
+		return fmt.Errorf("a chain has 1 to %d replicas, not %d", maxReplicas, s.Replicas)
+	case s.MinReplicas < 1 || s.MinReplicas > s.Replicas:
+		return fmt.Errorf("min-replicas must be between 1 and the %d replicas, not %d", s.Replicas, s.MinReplicas)
+	}
+	return nil
 }
 
 // MarkLost returns the changes that record the operator's word that nodes are
@@ -56,17 +66,22 @@ func MarkLost(s *State, seen *Observations, names []string, now time.Time) (chan
 
 // Drain returns the changes that start to empty a node, or that let it take replicas again.
 func Drain(s *State, name string, drained bool) ([]Change, error) {
-	others := 0
-	for _, n := range s.Nodes {
-		if n.Name != name && !n.Drained && !n.Lost {
-			others++
-		}
-	}
+	others := s.hostsBut(name)
 	if _, known := s.Nodes[name]; known && drained && others < s.Settings.Replicas {
 		return nil, fmt.Errorf("draining %s would leave %d nodes for chains of %d replicas; start another node first",
 			name, others, s.Settings.Replicas)
 	}
 	return changeNode(s, name, func(n *Node) { n.Drained = drained })
+}
+
+// hostsBut counts the nodes that may be given replicas, other than the named one.
+func (s *State) hostsBut(name string) (count int) {
+	for _, n := range s.Nodes {
+		if n.Name != name && !n.Drained && !n.Lost {
+			count++
+		}
+	}
+	return count
 }
 
 func changeNode(s *State, name string, edit func(*Node)) ([]Change, error) {
@@ -81,12 +96,23 @@ func changeNode(s *State, name string, edit func(*Node)) ([]Change, error) {
 
 // Configure returns the changes that give a cluster these settings.
 func Configure(s *State, to view.Settings) ([]Change, error) {
-	switch from := s.Settings; {
+	from := s.Settings
+	switch {
 	case !s.Initialized():
 		return nil, errUninitialized
-	case to.Chains != from.Chains || to.Replicas != from.Replicas || to.MinReplicas != from.MinReplicas:
-		return nil, errors.New("chains, replicas and min-replicas cannot be changed")
-	case to.Lease != from.Lease:
+	case to.Chains != from.Chains:
+		return nil, errors.New("the number of chains cannot be changed")
+	case to.Sizes() == from.Sizes():
+	case checkSizes(to.Sizes()) != nil:
+		return nil, checkSizes(to.Sizes())
+	case from.Format < format.ViewSizes:
+		return nil, fmt.Errorf("replicas and min-replicas can be changed from format %d on; run `picket upgrade` first", format.ViewSizes)
+	case to.Replicas > from.Replicas && to.Replicas > s.hostsBut(""):
+		return nil, fmt.Errorf("%d replicas need as many nodes, and there are %d; start more nodes first", to.Replicas, s.hostsBut(""))
+	default:
+		to.FirstSizes = cmp.Or(from.FirstSizes, from.Sizes())
+	}
+	if to.Lease != from.Lease {
 		to.FormerLease = from.LongestLease()
 	}
 	return changeSettings(s, to), nil

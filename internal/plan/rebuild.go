@@ -150,6 +150,9 @@ func (h *heard) chains() []view.ChainID {
 func fenced(s *State, id view.ChainID, holders, absent []string, now time.Time) *Chain {
 	number := view.Number(s.Version)
 	c := &Chain{View: view.View{Chain: id, Number: number}, Recovering: true}
+	if s.Settings.FirstSizes != (view.Sizes{}) {
+		c.View.Sizes = s.Settings.Sizes()
+	}
 	for i := range holders {
 		name := holders[(i+int(id))%len(holders)] // Of equal logs the first wins, so spread the heads.
 		if i < s.Settings.Replicas {

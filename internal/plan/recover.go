@@ -45,7 +45,7 @@ func (c *draft) recover() {
 		}
 		// With min-replicas above 1, V2 could not drop a follower that turned out to
 		// be too far behind, so those that lack anything come back as learners.
-		if len(members) < c.settings.Replicas && (c.settings.MinReplicas == 1 || o.log == best.log) {
+		if len(members) < c.settings.Replicas && (c.binding().MinReplicas == 1 || o.log == best.log) {
 			members = append(members, view.Member{Node: o.node.Name, Incarnation: o.incarnation})
 		}
 	}

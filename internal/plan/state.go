@@ -54,6 +54,8 @@ type Chain struct {
 	Bar view.Number `json:"bar,omitempty"`
 	// Outgoing are the arbiters of the views from Opened onward, where they differ from those of View.
 	Outgoing view.Arbiters `json:"outgoing,omitzero"`
+	// OutgoingSizes are the same for its Sizes (L8).
+	OutgoingSizes view.Sizes `json:"outgoing_sizes,omitzero"`
 	// Chosen is the member whose log C3 last chose. It counts as proven.
 	Chosen view.Member `json:"chosen,omitzero"`
 	// Recovering says that C3 has asked the members of View for their logs.

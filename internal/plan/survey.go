@@ -123,4 +123,4 @@ func later(a, b time.Time) time.Time {
 }
 
 // safeSize is the fewest members that the planner leaves a chain when it has the choice.
-func (p *planner) safeSize() int { return max(p.settings.MinReplicas, p.settings.Quorum()) }
+func (p *planner) safeSize() int { return max(p.settings.MinReplicas, p.settings.Sizes().Quorum()) }

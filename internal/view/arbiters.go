@@ -41,7 +41,3 @@ type Ref struct {
 
 // Ref returns the view's name.
 func (v *View) Ref() Ref { return Ref{v.Chain, v.Number} }
-
-// Quorum is a majority of a full chain, or half of an even one. A lease from the arbiters may lack
-// fewer members than this (L5), and a view that keeps so many proven ones needs no bar (V7).
-func (s Settings) Quorum() int { return (s.Replicas-1)/2 + 1 }

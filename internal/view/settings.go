@@ -7,8 +7,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/format"
 )
 
-// Settings come from the manager alone. Chains, Replicas and MinReplicas are fixed when the cluster is created:
-// safety rests on every process using the same ones. The others may change, and processes hear of that at different times.
+// Settings come from the manager alone. Chains is fixed when the cluster is created.
+// The others may change, and processes hear of that at different times.
 type Settings struct {
 	Cluster  string    `json:"cluster"` // a random ID, so that no process joins the wrong cluster
 	Created  time.Time `json:"created"`
@@ -16,6 +16,8 @@ type Settings struct {
 	Replicas int       `json:"replicas"`
 	// MinReplicas is the fewest proven members that may carry a chain on (V2, L2, C3).
 	MinReplicas int `json:"min_replicas"`
+	// FirstSizes are the Replicas and MinReplicas that the cluster was created with. They are zero until either is changed (L8).
+	FirstSizes Sizes `json:"first_sizes,omitzero"`
 	// ShortChainWrites lifts W5: a chain that lacks a member takes writes
 	// without asking whether the manager has a majority.
 	ShortChainWrites bool          `json:"short_chain_writes"`

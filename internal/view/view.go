@@ -56,6 +56,8 @@ type View struct {
 	Arbiters Arbiters `json:"arbiters,omitzero"`
 	// LongestLease is that of the settings when the view was issued. A member's own may be older (L7).
 	LongestLease time.Duration `json:"longest_lease,omitempty"`
+	// Sizes are zero while they are those that the cluster was created with. Read them with Settings.SizesOf.
+	Sizes Sizes `json:"sizes,omitzero"`
 }
 
 // Index returns the place of that very incarnation, or -1.

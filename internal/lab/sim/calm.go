@@ -37,7 +37,7 @@ func (w *world) calm() {
 	} else if w.chance(0.15) {
 		w.run(max(ended+w.leases(2)-w.now, 0)) // A member may yet be removed for a cut that has just healed.
 		w.checkFailoverAmidChanges()
-	} else if w.chance(0.15) {
+	} else if s := w.shape.settings; w.chance(0.15) && s.Replicas-s.MinReplicas >= 2 { // Two nodes may die for good.
 		w.checkSettling()
 		w.checkReadsGoOn()
 	}
@@ -98,7 +98,7 @@ func (o *oracle) needsNoManager() bool {
 			able++
 		}
 	}
-	return !newest.Provisional && able == len(newest.Members) && able >= o.shape.settings.Replicas
+	return !newest.Provisional && able == len(newest.Members) && able >= o.sizesOf(newest).Replicas
 }
 
 func (w *world) checkResumption() {
@@ -146,7 +146,7 @@ func (o *oracle) isWhole() bool {
 		return false
 	}
 	a := &o.manager.current.Chains[o.id]
-	return a.Whole && a.View.Number == o.current.Number && proven == o.shape.settings.Replicas
+	return a.Whole && a.View.Number == o.current.Number && proven == o.shape.settings.Replicas && o.sizesOf(o.current) == o.shape.settings.Sizes()
 }
 
 // checkSettling sees that the planner's balancing comes to an end.

@@ -35,6 +35,8 @@ const (
 	LostReturned
 	NodeForgotten
 	LeaseChanged
+	ChainGrew
+	FailoverAmidResize
 	UnsyncedLost
 	OldDisk
 	EmptyDisk
@@ -106,6 +108,8 @@ var stateNames = [states]string{
 	LostReturned:             "a lost node came back with its disk",
 	NodeForgotten:            "a lost node was forgotten",
 	LeaseChanged:             "the lease was changed",
+	ChainGrew:                "a chain grew to a raised number of replicas",
+	FailoverAmidResize:       "a chain lost members before its view with new sizes had opened",
 	UnsyncedLost:             "a crash dropped unsynced entries",
 	OldDisk:                  "a node came back on an old disk",
 	EmptyDisk:                "a node came back on an empty disk",

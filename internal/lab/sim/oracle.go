@@ -31,6 +31,8 @@ type oracle struct {
 
 	follower       *follower // nil in most stories
 	awaitsOperator bool      // see checkFailoverAmidChanges
+	// fewClocks says that replicas has been below three, so that a wrong clock could not be outvoted (E1).
+	fewClocks bool
 
 	issuedAt        time.Duration
 	lastWriteServed time.Duration // when the newest write that was acknowledged had arrived
@@ -133,6 +135,13 @@ func (o *oracle) checkOpening(v *view.View) {
 	}
 }
 
+func (w *world) sizesOf(v *view.View) view.Sizes {
+	if v.Sizes == (view.Sizes{}) {
+		return w.shape.firstSizes
+	}
+	return v.Sizes
+}
+
 func (o *oracle) leavesOut(r *replica) bool { return o.current.Index(r.info.Name, r.incarnation) < 0 }
 
 // checkAppend is V3, V4 and L4.
@@ -159,7 +168,7 @@ func (o *oracle) checkAppend(r *replica, entries []kv.Entry) {
 
 // checkWrite sees that a head may log a client's write that arrived at the given time.
 func (o *oracle) checkWrite(r *replica, arrived time.Duration) {
-	if v := r.logic.View(); len(v.Members) < o.shape.settings.MinReplicas {
+	if v := r.logic.View(); len(v.Members) < o.sizesOf(v).MinReplicas {
 		o.fail(EnoughDisks, "%v logs a write in %v", r, v)
 	}
 	o.checkMajority(r, arrived, "logs")
@@ -168,7 +177,7 @@ func (o *oracle) checkWrite(r *replica, arrived time.Duration) {
 // checkMajority sees that a short chain serves no write that arrived after the majority went (W5).
 func (o *oracle) checkMajority(r *replica, arrived time.Duration, does string) {
 	v, settings := r.logic.View(), o.shape.settings
-	if len(v.Members) < settings.Replicas && !o.manager.leading && o.manager.lastLed < arrived {
+	if len(v.Members) < o.sizesOf(v).Replicas && !o.manager.leading && o.manager.lastLed < arrived {
 		if !settings.ShortChainWrites {
 			o.fail(ShortRefuses, "%v %s a write in %v", r, does, v)
 		}
@@ -199,7 +208,7 @@ func (o *oracle) noteRestart(n *node) {
 
 func (o *oracle) noteIssued(was, is *plan.Chain) {
 	o.tracef("chain %d: %v (%s)", o.id, is.View, is.History[len(is.History)-1].Reason)
-	o.issuedAt = o.now
+	o.issuedAt, o.fewClocks = o.now, o.fewClocks || o.sizesOf(&is.View).Replicas < 3
 	if was.View.Number == 0 || was.View.Provisional {
 		o.reachIf(was.View.Provisional && is.View.Provisional, BootstrapRetried)
 		return
@@ -213,6 +222,8 @@ func (o *oracle) noteIssued(was, is *plan.Chain) {
 	o.reachIf(was.View.Number > o.current.Number, UnopenedReplaced)
 	o.reachIf(was.Bar == was.View.Number && slices.Equal(members, was.View.Members), TakeoverCalledOff)
 	o.reachIf(len(members) == 1, OneMemberLeft)
+	o.reachIf(o.sizesOf(&is.View).Replicas > o.sizesOf(&was.View).Replicas, ChainGrew)
+	o.reachIf(was.OutgoingSizes != view.Sizes{} && is.OutgoingSizes == was.OutgoingSizes && len(members) < len(was.View.Members), FailoverAmidResize)
 	o.reachIf(recovered, Recovered)
 	o.reachIf(recovered && len(was.Former) > 0, RecoveredAcrossViews)
 	o.reachIf(recovered && slices.ContainsFunc(was.View.Members, func(m view.Member) bool { return o.manager.state.Nodes[m.Node].Lost }), RecoveredWithoutLost)

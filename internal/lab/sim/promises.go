@@ -80,7 +80,7 @@ func (o *oracle) checkTakeover(before *plan.State, next *view.View) {
 				stay++
 			}
 		}
-		if 2*stay >= o.shape.settings.Replicas || len(v.Arbiters.Witnesses) == 0 {
+		if 2*stay >= o.sizesOf(v).Replicas || len(v.Arbiters.Witnesses) == 0 {
 			continue
 		}
 		witnesses, managers := o.willing(before, v.Arbiters.Witnesses, v), o.willing(before, v.Arbiters.Managers, v)

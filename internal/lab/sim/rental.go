@@ -47,7 +47,7 @@ func (o *oracle) rent() {
 }
 
 func (r *rental) noteLogged(head *replica) {
-	r.unvouched = head.clock.wasWrong && len(head.logic.View().Members) < min(3, head.shape.settings.Replicas) || head.shape.settings.Replicas < 3
+	r.unvouched = head.clock.wasWrong && len(head.logic.View().Members) < 3
 }
 
 func (r *rental) isIn(state kv.Reader, clock kv.Clock) bool {
@@ -81,7 +81,7 @@ func (o *oracle) checkRentals(e kv.Entry) {
 			continue
 		}
 		o.reach(RentalExpired)
-		if allowance, promised := o.clockAllowance(); promised && !r.unvouched && o.now < r.earliest-allowance {
+		if allowance, promised := o.clockAllowance(); promised && !r.unvouched && !o.fewClocks && o.now < r.earliest-allowance {
 			o.fail(OnTime, "%s goes %v early, in %v", r.name, r.earliest-o.now, e.Position)
 		}
 	}

@@ -17,6 +17,7 @@ func (w *world) resuming() {
 	s := &w.shape
 	s.forgetful, s.nodes, s.machines, s.lopsided = true, 5, 5, false
 	s.settings.Replicas, s.settings.MinReplicas, s.thinkTime = 5, 1, 300*ms
+	s.firstSizes = s.settings.Sizes()
 	w.boot()
 	w.nemesis.over = true
 	w.group.tendWitnesses()

@@ -18,7 +18,7 @@ func TestTheMomentAtFullSize(t *testing.T) {
 	w := newWorld(1, 0, Options{})
 	w.shape = shape{settings: view.DefaultSettings(), nodes: 2000, machines: 100,
 		latency: ms / 2, syncTime: 2 * ms, copyTime: 500 * ms, thinkTime: 300 * ms, keptEntries: 1000}
-	w.shape.settings.Created = epoch
+	w.shape.settings.Created, w.shape.firstSizes = epoch, w.shape.settings.Sizes()
 	result := w.play(func() {
 		w.boot()
 		w.checkResumption()

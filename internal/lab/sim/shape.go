@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -13,6 +14,7 @@ import (
 // bug that needs a slow network hides in every run that has a fast one.
 type shape struct {
 	settings        view.Settings
+	firstSizes      view.Sizes // The settings have the present ones.
 	nodes, machines int
 	latency         time.Duration // the mean of one hop
 	syncTime        time.Duration
@@ -54,10 +56,11 @@ func (w *world) drawShape(o Options) shape {
 		lopsided:    w.chance(0.3) && o.Chains == 0,
 	}
 	s.machines = cmp.Or(o.Machines, s.nodes)
-	s.settings.Created = epoch
+	s.settings.Created, s.settings.Format = epoch, format.Known.Newest
 	s.settings.Chains = cmp.Or(o.Chains, oneOf(w, 2, 2, 2, 3))
 	s.settings.Replicas = cmp.Or(o.Replicas, s.settings.Replicas)
 	s.settings.MinReplicas = min(oneOf(w, 1, 1, 2), s.settings.Replicas)
+	s.firstSizes = s.settings.Sizes()
 	s.settings.ShortChainWrites = w.chance(0.3)
 	s.settings.Lease = oneOf(w, 400*ms, 400*ms, time.Second)
 	s.settings.RequestRetention = oneOf(w, 2*time.Second, 24*time.Hour)

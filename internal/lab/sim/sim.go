@@ -45,7 +45,7 @@ func (f *Failure) Error() string {
 // Run plays one seed: a time of faults, and then a calm in which all must mend.
 // Odd seeds go on to a second story, in a new world whose managers forget,
 // and one in four of the others to one whose managers have their majority while nodes are gone for good.
-// Half of the others go on to the story of the feed and of erasing, and the rest to that of an operator.
+// Half of the others go on to the story of the feed and of erasing, and the rest to two of an operator.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
@@ -63,7 +63,13 @@ func Run(seed uint64, options Options) Result {
 		w = newWorld(seed, 5, options)
 		w.tracef("the story of an operator begins")
 		w.result = first
-		return w.play(w.operating)
+		if first = w.play(w.operating); first.Failure != nil {
+			return first
+		}
+		w = newWorld(seed, 6, options)
+		w.tracef("the story of changing sizes begins")
+		w.result = first
+		return w.play(w.resizing)
 	}
 	if first.Failure != nil {
 		return first

@@ -339,6 +339,8 @@ type View struct {
 	Witnesses     []string               `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Managers      []string               `protobuf:"bytes,4,rep,name=managers,proto3" json:"managers,omitempty"`
 	LongestLease  int64                  `protobuf:"varint,5,opt,name=longest_lease,json=longestLease,proto3" json:"longest_lease,omitempty"`
+	Replicas      uint32                 `protobuf:"varint,6,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	MinReplicas   uint32                 `protobuf:"varint,7,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +406,20 @@ func (x *View) GetManagers() []string {
 func (x *View) GetLongestLease() int64 {
 	if x != nil {
 		return x.LongestLease
+	}
+	return 0
+}
+
+func (x *View) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *View) GetMinReplicas() uint32 {
+	if x != nil {
+		return x.MinReplicas
 	}
 	return 0
 }
@@ -506,13 +522,15 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tprev_view\x18\x03 \x01(\x04R\bprevView\x12\x18\n" +
 	"\aeffects\x18\x04 \x01(\fR\aeffects\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\xb6\x01\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\xf5\x01\n" +
 	"\x04View\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.picket.peer.MemberR\amembers\x12 \n" +
 	"\vprovisional\x18\x02 \x01(\bR\vprovisional\x12\x1c\n" +
 	"\twitnesses\x18\x03 \x03(\tR\twitnesses\x12\x1a\n" +
 	"\bmanagers\x18\x04 \x03(\tR\bmanagers\x12#\n" +
-	"\rlongest_lease\x18\x05 \x01(\x03R\flongestLease\"T\n" +
+	"\rlongest_lease\x18\x05 \x01(\x03R\flongestLease\x12\x1a\n" +
+	"\breplicas\x18\x06 \x01(\rR\breplicas\x12!\n" +
+	"\fmin_replicas\x18\a \x01(\rR\vminReplicas\"T\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
