@@ -28,6 +28,8 @@ type acceptor struct {
 	due  wait.Signal
 	stop context.CancelFunc
 	err  error // of the last call
+	// asked is when that call began.
+	asked time.Time
 	// nodes counts those that have a stream open to it, if it is a manager that answers (M7).
 	nodes int
 	// formats are the levels at which it could work, likewise (U2).
@@ -95,13 +97,14 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 		request := control.NoteRequest{Manager: n.roster.self, Addr: n.roster.given[n.roster.self],
 			Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
 		n.mu.Unlock()
+		asked := time.Now()
 		call, cancel := context.WithTimeout(ctx, noteTimeout)
 		held, err := hold(call, request)
 		cancel()
 		if ctx.Err() != nil {
 			return
 		}
-		if n.record(to, a, held, err) {
+		if n.record(to, a, asked, held, err) {
 			n.logger.Warn("a holder of this manager's note does not take it; still trying", "holder", to.Name, "error", err)
 		}
 		if err == nil {
@@ -113,14 +116,14 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 }
 
 // record takes the outcome of one call, and reports whether it is a new kind of failure.
-func (n *noteReplicator) record(from notes.Acceptor, a *acceptor, reply control.NoteReply, err error) (newFailure bool) {
+func (n *noteReplicator) record(from notes.Acceptor, a *acceptor, asked time.Time, reply control.NoteReply, err error) (newFailure bool) {
 	held := &reply.Note
 	if err != nil {
 		held = nil
 	}
 	n.update(func() {
 		newFailure = err != nil && (a.err == nil || control.CodeOf(a.err) != control.CodeOf(err))
-		a.err, a.nodes, a.formats = err, reply.Nodes, reply.Formats
+		a.asked, a.err, a.nodes, a.formats = asked, err, reply.Nodes, reply.Formats
 		n.keeper.Record(from, held)
 		n.announce()
 	})

@@ -209,6 +209,25 @@ func (n *noteReplicator) await(ctx context.Context, done func() bool) error {
 	}
 }
 
+// recheck calls the managers that seem to be up, and waits briefly for the outcome. Otherwise a script that
+// has just restarted one would be told that all is well, and would go on to stop the next.
+func (n *noteReplicator) recheck(ctx context.Context) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, noteRetry)
+	defer cancel()
+	for _, a := range n.managers {
+		a.due.Wake()
+	}
+	n.await(ctx, func() bool {
+		for _, a := range n.managers {
+			if a.err == nil && a.asked.Before(began) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 // answering reports whether another manager took the last note that it was sent.
 func (n *noteReplicator) answering(manager string) bool {
 	n.mu.Lock()

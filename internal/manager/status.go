@@ -22,6 +22,7 @@ func (m *manager) status(ctx context.Context, request control.StatusRequest) (*c
 	status := new(control.Status)
 	_, leader := m.raft.Load().LeaderWithID()
 	if leader == "" || string(leader) == m.Name || request.Relayed || m.askLeader(ctx, string(leader), status) != nil {
+		m.noteReplicator.recheck(ctx)
 		status = m.ownStatus(m.majority.confirm(ctx) == nil)
 	}
 	status.From = m.Name
