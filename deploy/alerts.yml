@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "{{ $value }} chains still lack a member."
           runbook: docs/runbook.md#picketchainsshort
+      - alert: PicketArchiveStale
+        # A cluster that has never had an archive shows 0.
+        expr: time() - (max(picket_archive_cut_timestamp_seconds) > 0) > 600
+        labels: {severity: page}
+        annotations:
+          summary: "The archive has stored no cut for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#picketarchivestale
       - alert: PicketViewsChurning
         expr: sum(increase(picket_views_total[10m])) > sum(picket_chains)
         for: 30m

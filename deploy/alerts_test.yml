@@ -337,3 +337,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: n1, reason: unfinished}
             exp_annotations: {summary: n1 cannot compare the replicas of 2 chains., runbook: "docs/runbook.md#picketscrubunfinished"}
+
+  - name: an archive starts, and stops after its cut of minute 20
+    interval: 1m
+    input_series:
+      - {series: 'picket_archive_cut_timestamp_seconds{instance="n1"}', values: 0x14 900+60x5 1200x30}
+      - {series: 'picket_archive_cut_timestamp_seconds{instance="n2"}', values: 0x14 900x36}
+      - {series: 'picket_archive_cut_timestamp_seconds{instance="n3"}', values: 0x51}
+    alert_rule_test:
+      - {alertname: PicketArchiveStale, eval_time: 14m}
+      - {alertname: PicketArchiveStale, eval_time: 29m}
+      - alertname: PicketArchiveStale
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: The archive has stored no cut for 11m 0s., runbook: "docs/runbook.md#picketarchivestale"}

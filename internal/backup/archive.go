@@ -153,6 +153,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 		case ctx.Err() != nil:
 		case err == nil:
 			r.tailer.forget(ctx, r.ends(), r.covered)
+			r.announce(ctx)
 		case errors.Is(err, errFellOff), errors.Is(err, errOtherPast), errors.Is(err, errRival):
 			return fmt.Errorf("%w; this archive can be restored up to its last cut, but cannot go on: start another in a new folder", err)
 		default:
@@ -174,6 +175,17 @@ type archiver struct {
 	tailer *tailer
 	// covered is the newest of its rounds that was stored before the cut began.
 	covered int64
+}
+
+// announce has a few nodes show in their metrics that a cut was stored. A metric of this process would vanish just when it matters.
+func (r *archiver) announce(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var telling sync.WaitGroup
+	for _, node := range r.status.Load().Chains[0].Members {
+		telling.Go(func() { r.ask(ctx, node, request{Action: actArchived}) }) // Any one of them is enough.
+	}
+	telling.Wait()
 }
 
 func (r *archiver) ends() []view.Position {

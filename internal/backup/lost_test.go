@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,13 +62,19 @@ func TestALostChainKeepsWhatCameAfterItsLastCut(t *testing.T) {
 	a := s.startArchive(s.options(), dir)
 	a.await(3) // These cuts fall within rounds.
 	a.stop()
+	metrics, err := http.Get("http://" + view.NodeAdminPort.At(s.headOf(0).Addr) + "/metrics")
+	must(t, err)
+	defer metrics.Body.Close()
+	if text, _ := io.ReadAll(metrics.Body); !regexp.MustCompile(`\npicket_archive_cut_timestamp_seconds [1-9]`).Match(text) {
+		t.Error("no metric tells of the archive's cuts")
+	}
 	a = s.startArchiveEvery(time.Hour, s.options(), dir)
 	a.await(1)
 
 	receipt, sent, got := client.NewTxnWithID("receipt").IncrBy(ann, 20), gift("sent", ann, bob, 10), gift("got", bob, ann, 3)
 	s.commit(receipt)
 	must(t, errors.Join(s.store.Transfer(ctx, sent), s.store.Transfer(ctx, got)))
-	_, err := s.store.EraseTag(ctx, erased)
+	_, err = s.store.EraseTag(ctx, erased)
 	must(t, err)
 	acknowledged, by := traffic.counts(), time.Now()
 	eventually(t, "the archive has all that", func() bool {

@@ -33,6 +33,8 @@ type Replica interface {
 	ReleaseLog() (view.Position, error)
 	// Seed installs a snapshot, unless the replica is a member or has a later log.
 	Seed(io.Reader) error
+	// NoteArchived is for the node's metrics.
+	NoteArchived()
 }
 
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
@@ -73,6 +75,8 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 				return err
 			}
 			continue
+		case r.Action == actArchived:
+			replica.NoteArchived()
 		case r.Action == actSeed:
 			err = seed(replica, r)
 		case slices.Contains(steps, r.Action):

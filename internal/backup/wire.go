@@ -32,6 +32,9 @@ const (
 	actHold    action = "hold"
 	actRelease action = "release"
 
+	// actArchived says that an archive has stored a cut.
+	actArchived action = "archived"
+
 	// actPurge has the node rewrite its files without deleted data. It names no chain.
 	actPurge action = "purge"
 	// actInspect asks the head whether actSeal would succeed.

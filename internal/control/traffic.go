@@ -14,7 +14,8 @@ const hotKeysShown = 10
 // Traffic is what clients did in about the last second. It is for people to look
 // at; no decision rests on it. Rates are per second.
 type Traffic struct {
-	Reads  float64 `json:"reads,omitempty"`
+	Reads float64 `json:"reads,omitempty"`
+	// Writes leaves out those that got an error, such as TRYAGAIN or REFUSED.
 	Writes float64 `json:"writes,omitempty"`
 	// DiskReads are the reads that the cache could not serve.
 	DiskReads float64 `json:"disk_reads,omitempty"`

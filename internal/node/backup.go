@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -28,6 +29,8 @@ func (n *node) serveOperator(c *cluster, conn net.Conn) error {
 }
 
 func (r *replica) Disk() *store.Chain { return r.disk }
+
+func (r *replica) NoteArchived() { r.node.archivedAt.Store(time.Now().Unix()) }
 
 func (r *replica) LogEnd() (view.Position, error)     { return r.atLogEnd((*chain.Replica).LogEnd) }
 func (r *replica) HoldLog() (view.Position, error)    { return r.atLogEnd((*chain.Replica).HoldLog) }

@@ -48,6 +48,7 @@ func (n *node) measure(m monitor.Metrics) {
 	m.Gauge("chains_damaged", "Chains of which damage has taken something that is not back yet.", float64(len(damage.Chains)))
 	n.scrubs.measure(m)
 
+	m.Gauge("archive_cut_timestamp_seconds", "When an archive last told this process of a cut that it had stored, or 0. Only chain 0's members are told.", float64(n.archivedAt.Load()))
 	m.Gauge("feed_bytes", "What the change feed takes on disk.", float64(n.store.FeedSize()))
 	m.Flag("disk_slow", "Whether the node tells the managers that its disk is slow.", n.slowDisk.Load())
 	m.Gauge("disk_backlog_bytes", "Entries that wait to be synced.", float64(n.store.Backlog()))
@@ -149,7 +150,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 			Differences:  n.scrubs.differences(),
 			Reads:        float64(stats.Reads-before.Reads) / seconds,
 			DiskReads:    float64(stats.FromDisk-before.FromDisk) / seconds,
-			Writes:       float64(stats.Writes-before.Writes) / seconds,
+			Writes:       float64(stats.Written-before.Written) / seconds,
 			Failures:     float64(failures(stats)-failures(before)) / seconds,
 			ReadLatency:  latencySince(before.ReadLatency, stats.ReadLatency),
 			WriteLatency: latencySince(before.WriteLatency, stats.WriteLatency),

@@ -93,6 +93,7 @@ type node struct {
 	busyUntil               atomic.Int64 // a chain.Time
 	clockOffset             atomic.Int64 // see chain.Host
 	keys                    atomic.Int64 // see countKeys
+	archivedAt              atomic.Int64 // in seconds since 1970
 	stalls                  atomic.Uint64
 }
 

@@ -89,6 +89,18 @@ func TestShutdownCutsAClientThatDoesNotRead(t *testing.T) {
 	})
 }
 
+func TestStatsTellWritesThatSucceed(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		socket := c.pipe("a")
+		go io.Copy(io.Discard, socket)
+		socket.Write([]byte("SET k word\nINCR k\nGET k\n"))
+		time.Sleep(time.Second)
+		if stats := c.nodes["a"].server.Stats(); stats.Writes != 2 || stats.Written != 1 {
+			t.Errorf("%+v", stats)
+		}
+	})
+}
+
 func TestStatsFindTheHotKey(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		socket := c.pipe("a")

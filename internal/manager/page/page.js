@@ -73,14 +73,14 @@ function tile(title, tone, field, value, aside) {
 
 function drawTraffic(traffic) {
   if (samples.push(traffic) > samplesKept) samples.shift();
-  const rate = (title, tone, field) => tile(title, tone, field, number(traffic[field] ?? 0), "a second");
+  const rate = (title, tone, field, aside = "a second") => tile(title, tone, field, number(traffic[field] ?? 0), aside);
   const latency = (title, field) => {
     const p99 = traffic[`${field}_p99`] = quantile(field, 0.99);
     return tile(title, "busy", `${field}_p99`, p99 ? `≤ ${p99} ms` : "–", p99 ? `p50 ≤ ${quantile(field, 0.5)}` : "");
   };
   // A read that is tried again can miss twice, hence the floor.
   const hits = traffic.hits = traffic.reads ? Math.max(1 - (traffic.disk_reads ?? 0) / traffic.reads, 0) : 0;
-  $("tiles").replaceChildren(tile("Keys", "busy", "keys", short(traffic.keys ?? 0), "in all"), rate("Reads", "good", "reads"), rate("Writes", "good", "writes"),
+  $("tiles").replaceChildren(tile("Keys", "busy", "keys", short(traffic.keys ?? 0), "in all"), rate("Reads", "good", "reads"), rate("Writes", "good", "writes", "succeed a second"),
     latency("Read p99", "read_latency"), latency("Write p99", "write_latency"),
     tile("Cache hits", "good", "hits", traffic.reads ? `${(100 * hits).toFixed(1)}%` : "–", "of reads"), rate("Told to retry", "bad", "failures"));
   drawTable("keys", ["Key", "Chain", "Requests/s"],

@@ -153,7 +153,9 @@ func (p *Pipeline) sendWhole(c *call, reply []byte) {
 	if c.edit != nil {
 		reply = c.edit(reply)
 	}
-	p.countError(reply)
+	if p.countError(reply); reply[0] != '-' && c.write && !p.conn.FromNode {
+		p.conn.Counters.Written.Add(1)
+	}
 	p.send(reply)
 }
 

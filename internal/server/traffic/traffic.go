@@ -22,6 +22,8 @@ type Stats struct {
 	// Reads and Writes count clients' data commands at the node that they reached
 	// first, whatever the outcome, so that they add up over a cluster.
 	Reads, Writes uint64
+	// Written counts the writes whose reply was no error.
+	Written uint64
 	// Awaited counts the reads that a local replica could not admit at once.
 	Awaited uint64
 	// FromDisk counts the reads that memory could not serve, or that were too costly for the event loop.
@@ -68,8 +70,8 @@ var errorPrefixes = [...]string{
 
 // Counters belongs to one connection, so no two cores fight over it.
 type Counters struct {
-	Reads, Writes, Awaited, FromDisk, Forwarded atomic.Uint64
-	errors                                      [len(errorPrefixes)]atomic.Uint64
+	Reads, Writes, Written, Awaited, FromDisk, Forwarded atomic.Uint64
+	errors                                               [len(errorPrefixes)]atomic.Uint64
 }
 
 // AddError counts an error reply.
@@ -82,6 +84,7 @@ func (c *Counters) AddError(reply []byte) {
 func (c *Counters) AddTo(stats *Stats) {
 	stats.Reads += c.Reads.Load()
 	stats.Writes += c.Writes.Load()
+	stats.Written += c.Written.Load()
 	stats.Awaited += c.Awaited.Load()
 	stats.FromDisk += c.FromDisk.Load()
 	stats.Forwarded += c.Forwarded.Load()
