@@ -5,7 +5,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
 one_per = $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + $(1) - 1) / $(1) )))
 
-.PHONY: build release compare generate test test-long lint tools clean
+.PHONY: build release compare generate test test-waiting test-busy test-long lint tools clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -30,31 +30,45 @@ LONG := ReplicasChangeBothWays \
 	TwoEmptyManagersAndOneThatWasAwayLoseNoWrite UpgradeAndRollBack VerifyNamesTheOddOneOut
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
-# Many tests start a cluster, whose leases need some CPU. So one runs for every five cores, and one package for every ten.
+# Everything is built and vetted with these, so that it is compiled once: from an empty cache, each further way costs two cores two minutes.
 # The tag turns on the costly assertions, in the tests and in the processes that they start.
-GO_TEST := go test -race -tags invariants -vet=off -p $(call one_per,10) -parallel $(call one_per,5) -timeout 30m
+CHECKED := -race -tags=invariants
+
+# Many tests start a cluster, whose leases need some CPU. So one runs for every five cores, and one package for every ten.
+# Without GORACE, each process would sleep for a second as it exits.
+GO_TEST := GORACE=atexit_sleep_ms=0 go test $(CHECKED) -vet=off -p $(call one_per,10) -parallel $(call one_per,5) -timeout 30m
 
 # These packages share no state between goroutines, and the race detector would make their tests ten times slower.
 SEQUENTIAL := ./internal/lab/sim ./internal/plan ./internal/command
+# These keep a core busy, and hold no lease on a real clock.
+BUSY := ./internal/server ./internal/store/...
 
-test: lint tools
-	go build -race -tags invariants ./...
-	go test -tags invariants -vet=off $(SEQUENTIAL)
-	$(GO_TEST) -skip $(LONG_PATTERN) $$(go list ./... | grep -vxF "$$(go list $(SEQUENTIAL))")
-	go -C compare test ./...
+# The tests of clusters mostly wait. All else runs beside them, in the time that they leave.
+test: tools
+	GOGC=400 go build $(CHECKED) ./...
+	$(MAKE) --no-print-directory --jobs 2 --output-sync=line test-waiting test-busy
+
+test-waiting:
+	@$(GO_TEST) -skip $(LONG_PATTERN) $$(go list ./... | grep -vxF "$$(go list $(SEQUENTIAL) $(BUSY))")
+
+test-busy:
+	GOGC=400 nice $(MAKE) --no-print-directory lint
+	@nice env $(GO_TEST) -skip $(LONG_PATTERN) $(BUSY)
+	GOGC=400 nice go test -tags invariants -vet=off $(SEQUENTIAL)
+	GOGC=400 nice go -C compare test $(CHECKED) -vet=off ./...
 
 test-long: tools bin/versitygw
 	$(GO_TEST) -run $(LONG_PATTERN) ./...
 	$(GO_TEST) ./internal/store -run 'AgainstModel|ConcurrentUse' -rapid.checks 100 -histories 3
 	go test -tags invariants ./internal/store -run RandomDamage -damage-runs 6
 	CGO_ENABLED=0 go test ./internal/store -run WithoutCgo
+	GOOS=darwin GOARCH=arm64 go vet ./cmd/picket ./client ./examples/...
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet ./...
-	go -C compare vet ./...
-	GOOS=darwin GOARCH=arm64 go vet ./cmd/picket ./client ./examples/...
-	go tool staticcheck ./...
+	go vet $(CHECKED) ./...
+	go -C compare vet $(CHECKED) ./...
+	GOFLAGS="$$(go env GOFLAGS) $(CHECKED)" $$(go tool -n staticcheck) ./...
 
 # Rewrites the generated code, which is committed, after a change to a .proto file. It needs protoc.
 PEERPB := github.com/tallow-arcade/picket/internal/peer/peerpb

@@ -72,7 +72,8 @@ func build(dir, command string, flags ...string) (string, error) {
 	if invariants.Enabled {
 		tags += "invariants"
 	}
-	args := slices.Concat([]string{"build", race, tags, "-o", path}, flags, []string{"github.com/tallow-arcade/picket/cmd/" + command})
+	// Without the debugger's tables, linking takes half as long.
+	args := slices.Concat([]string{"build", race, tags, "-ldflags=-w", "-o", path}, flags, []string{"github.com/tallow-arcade/picket/cmd/" + command})
 	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s: %w\n%s", command, err, out)
 	}
