@@ -346,8 +346,10 @@ func (r *Replica) noteMovement() {
 
 // moving reports whether requests are merely queued behind other work. If so they
 // outlast their deadlines, since load is never a reason to refuse (W7).
-func (r *Replica) moving() bool {
-	return r.isMember() && r.now < min(r.movedAt+patience, r.deadline(), r.majorityDeadline())
+func (r *Replica) moving() bool { return r.isMember() && r.now < r.movingUntil() }
+
+func (r *Replica) movingUntil() Time {
+	return min(r.movedAt+patience, r.deadline(), r.majorityDeadline())
 }
 
 // trouble says why a request has run out of time.

@@ -87,7 +87,7 @@ func (r *Replica) Status(now Time) Status {
 	return Status{
 		View: uint64(r.view.Number), Role: r.role(), Lease: r.hasLease(),
 		Committed: uint64(r.log.committed), Uncommitted: int(r.log.last().Seq - r.log.committed),
-		Answered: r.answersGiven, Standstills: r.standstills,
+		Answered: r.answersGiven, Standstills: r.standstills, Patience: max(r.movingUntil()-r.now, 0),
 	}
 }
 

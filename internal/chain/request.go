@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 )
@@ -76,6 +77,8 @@ type Status struct {
 	Answered uint64
 	// Standstills counts the times that it has promised to commit nothing (R6).
 	Standstills uint64
+	// Patience is how much longer requests will outlast their deadlines, if the chain does nothing more (W7).
+	Patience time.Duration
 }
 
 // Role is a replica's part in its chain. The only member of a chain is its head.

@@ -84,6 +84,7 @@ type fakeNode struct {
 	known    atomic.Pointer[view.Map]
 	heard    [2]atomic.Pointer[view.View] // overrules the map
 	links    atomic.Int64
+	gagged   atomic.Bool // what it sends on its links is lost
 
 	mu      sync.Mutex
 	down    bool
@@ -142,10 +143,22 @@ func (n *fakeNode) DialForward(_ context.Context, name string) (net.Conn, error)
 		go io.Copy(io.Discard, theirs)
 		go io.WriteString(theirs, "+OK\r\n")
 	default:
-		go far.server.ServeForwarded(theirs)
+		go far.server.ServeForwarded(gaggable{theirs, &far.gagged})
 	}
 	n.links.Add(1)
 	return countedLink{ours, sync.OnceFunc(func() { n.links.Add(-1) })}, nil
+}
+
+type gaggable struct {
+	net.Conn
+	gagged *atomic.Bool
+}
+
+func (g gaggable) Write(p []byte) (int, error) {
+	if g.gagged.Load() {
+		return len(p), nil
+	}
+	return g.Conn.Write(p)
 }
 
 // cut breaks the links to the node, and decides whether new ones are refused.
@@ -421,7 +434,11 @@ func (r *fakeReplica) HeadLost() (time.Duration, bool) {
 }
 
 func (r *fakeReplica) Status() chain.Status {
-	return chain.Status{View: uint64(r.view.Load().Number), Role: chain.Middle, Lease: true, Committed: 9, Answered: 3}
+	status := chain.Status{View: uint64(r.view.Load().Number), Role: chain.Middle, Lease: true, Committed: 9, Answered: 3}
+	if r.moving.Load() {
+		status.Patience = backend.StartWithin
+	}
+	return status
 }
 
 // client speaks in inline commands, and shows replies with a space for each line break.

@@ -226,6 +226,33 @@ func TestAForwardedWriteIsGivenUpOnceItsSilentHeadIsReplaced(t *testing.T) {
 	})
 }
 
+func TestAForwardedWriteWaitsNoLongerBecauseItsStuckHeadFallsSilent(t *testing.T) {
+	for after := 50 * time.Millisecond; after < backend.StartWithin; after += 120 * time.Millisecond {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.chains[0].hold()
+			began, client := time.Now(), c.connect("d").send("INCR b", "INCR b")
+			time.AfterFunc(after, func() { c.nodes["a"].gagged.Store(true) })
+			if client.want("-INDOUBT...", "-INDOUBT..."); time.Since(began) > 1500*time.Millisecond {
+				t.Errorf("with a head that fell silent after %v, they took %v", after, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestAShortSilenceFailsNoWriteOfAQueueThatMoves(t *testing.T) { // W7
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].hold()
+		c.chains[0].moving.Store(true)
+		client := c.connect("d").send("INCR b")
+		for _, gagged := range []bool{false, false, true, false} {
+			c.nodes["a"].gagged.Store(gagged)
+			time.Sleep(time.Second)
+		}
+		c.chains[0].commit()
+		client.want(":1")
+	})
+}
+
 func TestADetourEndsWhenItLeadsNowhere(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		// The head is b, but b turns a write away once, and c still believes in a.

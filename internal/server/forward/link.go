@@ -174,6 +174,7 @@ type Link struct {
 type pending struct {
 	Call
 	inPieces bool
+	dueAt    time.Time // if the head has said when it would give this write up
 }
 
 // Send does not block. Its callers bound what a link holds.
@@ -329,9 +330,23 @@ func (l *Link) readReplies(socket net.Conn, replies *resp.ReplyReader) error {
 		}
 		if number == 0 {
 			l.links.silent.Delete(l.Node)
+			l.notePatience(value)
 		} else if !l.deliver(uint64(max(number, -number)), number < 0, value) {
 			return errors.New("a reply to no request")
 		}
+	}
+}
+
+func (l *Link) notePatience(pong []byte) {
+	var number, milliseconds uint64
+	if _, err := fmt.Sscanf(string(pong), patienceFormat, &number, &milliseconds); err != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if call, found := l.calls[number]; found {
+		call.dueAt = time.Now().Add(time.Duration(milliseconds) * time.Millisecond)
+		l.calls[number] = call
 	}
 }
 
@@ -365,9 +380,7 @@ func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
 		}
 		l.mu.Lock()
 		if len(l.calls) > 0 {
-			if silent >= readSilence && !l.Writes {
-				l.giveReadsBack()
-			}
+			l.giveBack(silent >= readSilence && !l.Writes)
 			silent += PingEvery
 			l.queue(Note{Kind: Ping}, nil)
 		} else if l.paused == 0 {
@@ -382,14 +395,22 @@ func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
 	}
 }
 
-// giveReadsBack lets another member serve them. The link stays, for the sake of any reply that has begun.
-func (l *Link) giveReadsBack() {
-	l.links.silent.Store(l.Node, time.Now())
+// giveBack follows a silence. It ends the writes that are overdue, and if so told all reads, which another member can serve.
+// The link stays, for the sake of other writes, and of any reply that has begun.
+func (l *Link) giveBack(reads bool) {
+	if reads {
+		l.links.silent.Store(l.Node, time.Now())
+	}
 	for _, number := range slices.Sorted(maps.Keys(l.calls)) {
-		if call := l.calls[number]; !call.inPieces {
-			l.calls[number] = pending{Call: unwanted{}}
+		switch call := l.calls[number]; {
+		case reads && !call.inPieces:
 			call.Done(ErrUnreachable)
+		case !call.dueAt.IsZero() && time.Until(call.dueAt) <= 0:
+			call.Done(chain.ErrInDoubt)
+		default:
+			continue
 		}
+		l.calls[number] = pending{Call: unwanted{}}
 	}
 }
 
@@ -406,6 +427,7 @@ func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {
 	l.mu.Lock()
 	call, found := l.calls[number]
 	delete(l.calls, number)
+	call.dueAt = time.Time{} // A pause starts its wait afresh.
 	if found && pauses {
 		l.paused++
 	}
@@ -418,7 +440,7 @@ func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {
 	case pauses && value[0] == ':':
 		client.Pause(&Paused{l, number, call}, int(parseInt(value)), nil)
 	case pauses:
-		client.Pause(&Paused{l, number, pending{client, true}}, 0, content(value))
+		client.Pause(&Paused{l, number, pending{Call: client, inPieces: true}}, 0, content(value))
 	case call.inPieces && value[0] == '$':
 		call.Deliver(content(value))
 	case call.inPieces:

@@ -2,6 +2,8 @@ package forward
 
 import (
 	"encoding/binary"
+	"fmt"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
 )
@@ -42,6 +44,14 @@ const (
 
 // Pong is the answer to a Ping. A node may also send it unasked.
 const Pong = ":0\r\n+PONG\r\n"
+
+// patienceFormat is a Pong that says more: a write's number, and the milliseconds after which its head would give it up.
+const patienceFormat = "+PATIENCE %d %d\r\n"
+
+// AppendPatience is for a write that has waited for a while.
+func AppendPatience(out []byte, number uint64, left time.Duration) []byte {
+	return fmt.Appendf(out, ":0\r\n"+patienceFormat, number, left.Milliseconds())
+}
 
 const noteSize = 1 + 8 + 4
 

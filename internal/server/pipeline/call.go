@@ -57,6 +57,7 @@ type progress struct {
 	atDisk    bool
 	replica   backend.Replica
 	since     chain.Time    // see Arrived
+	toldAt    time.Duration // see tellPatience
 	retryAt   time.Duration // after it has met damage
 
 	edit     func(reply []byte) []byte // see Options.Edit

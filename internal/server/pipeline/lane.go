@@ -132,6 +132,9 @@ func (p *Pipeline) advance(l *lane) {
 			if p.holdsUpOthers(l.first) {
 				p.wakeBy(p.now + ReadHoldUp)
 			}
+			if p.conn.FromNode {
+				p.tellPatience(l.first)
+			}
 			return
 		}
 	}

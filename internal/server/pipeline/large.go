@@ -7,6 +7,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -209,6 +210,20 @@ func (p *Pipeline) TakeNote(words [][]byte) [][]byte {
 		p.drop(c.lane)
 	}
 	return nil
+}
+
+// tellPatience lets the other node give a waiting write up on time, should this one fall silent.
+// It cannot have a deadline of its own, since only the head can tell a stuck chain from a long queue (W7).
+func (p *Pipeline) tellPatience(c *call) {
+	if !c.write || c.stage != inFlight || c.replica == nil {
+		return
+	}
+	const every = forward.PingEvery / 2 // So the link never falls silent while this node runs.
+	if p.now >= max(c.started, c.toldAt)+every {
+		c.toldAt = p.now
+		p.send(forward.AppendPatience(nil, c.number, max(c.started+backend.StartWithin-p.now, c.replica.Status().Patience)))
+	}
+	p.wakeBy(max(c.started, c.toldAt) + every)
 }
 
 // askForCredit waits until the call is the first of its lane, so that all behind a paused call have had no effect.
