@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 )
 
@@ -81,7 +80,7 @@ func (p *Pipeline) readAtDisk(c *call) {
 	switch d := p.shared.Disk; {
 	case c.reading && c.step != readDisk:
 		d.pieces <- c
-	case c == p.first, c.write && c.room >= resp.Small: // That much room shows a write to be first at its own node.
+	case c == p.first:
 		d.awaited <- c
 	default:
 		d.ahead <- c
