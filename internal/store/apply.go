@@ -42,8 +42,8 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 	var forgotten []byte
 	var refs []blob.Ref
 	for op := range e.Effects.Ops() {
-		if blob.Wanted(op.Value) {
-			op.Value = c.store.blobs.Put(op.Value)
+		if blob.Wanted(op) {
+			op.Value = c.putValue(op)
 			refs = append(refs, op.Value)
 		}
 		switch {

@@ -56,6 +56,7 @@ type Chain struct {
 	// IDs a lookup. Nor have they any below firstTimed, which spares Forget a walk over tombstones.
 	firstTimed, lastTimed []byte
 	digests               []*digestRequest
+	idRefs                idRefs
 
 	early float64 // how far before its share of changes the next write-back starts
 }
@@ -102,6 +103,7 @@ func (c *Chain) startAt(at disk.Checkpoint) {
 	defer c.mu.Unlock()
 	c.checkpoint, c.applied = at, at.Position
 	c.firstTimed, c.lastTimed = nil, lastTimed
+	c.idRefs = idRefs{}
 	c.epoch++
 }
 

@@ -211,8 +211,8 @@ func (m *mending) withSupply(supply Supply, use func(*kv.Memory)) bool {
 func (c *Chain) fillHole(span engine.Span, state *kv.Memory) {
 	ops := slices.Collect(state.Dump().Ops())
 	for i, op := range ops {
-		if blob.Wanted(op.Value) {
-			ops[i].Value = c.store.blobs.Put(op.Value)
+		if blob.Wanted(op) {
+			ops[i].Value = c.putValue(op)
 		}
 	}
 	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 )
 
@@ -40,7 +41,7 @@ func (s *Store) scrub(ctx context.Context, pace *pacer.Stream) {
 func (c *Chain) checkValues(ctx context.Context, pace *pacer.Stream) {
 	c.writeBack()
 	var step []badValue // that may be
-	c.walkRefs(ctx, pace, func(op kv.Op, ref blob.Ref) {
+	c.walkSpan(ctx, engine.AllKeys, pace, func(op kv.Op, ref blob.Ref) {
 		step = append(step, badValue{bytes.Clone(op.Key), bytes.Clone(op.Field), bytes.Clone(ref)})
 	}, func() {
 		for _, v := range step {

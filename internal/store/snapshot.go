@@ -157,7 +157,7 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 		blobs := s.chain.store.blobs
 		defer blobs.Flush() // before the next chunk takes this one's place
 		for op := range puts.Ops() {
-			if blob.Wanted(op.Value) {
+			if blob.Wanted(op) {
 				op.Value = blobs.Put(op.Value)
 			}
 			if err := s.tables.Add(op); err != nil {

@@ -27,8 +27,6 @@ const (
 	// In bytes a second: how fast the tables are walked, and values are moved when no new ones press.
 	walkRate    = 128 << 20
 	minMoveRate = 16 << 20
-	// A walk reads the tables in steps of about this size.
-	walkStepBytes = 256 << 10
 )
 
 // census is what a walk found of the files that were finished when it began. They only get emptier, so it errs on the safe side as it ages.
@@ -146,7 +144,6 @@ func (s *Store) removeRetired() {
 func (s *Store) countLive(ctx context.Context, chains []*Chain, walk *pacer.Stream) map[blob.FileID]int64 {
 	live := map[blob.FileID]int64{}
 	for _, c := range chains {
-		c.writeBack()
 		c.walkRefs(ctx, walk, func(op kv.Op, ref blob.Ref) {
 			if !s.blobs.Has(ref.File()) {
 				c.readValue(nil, op.Key, op.Field, ref) // which has it mended
@@ -183,7 +180,6 @@ func chooseVictims(files census, plan sweepPlan) (victims map[blob.FileID]bool, 
 // A file stays, and is taken out of from, while it has a value that is yet to be mended.
 func (c *Chain) moveValues(ctx context.Context, from map[blob.FileID]bool, live map[blob.FileID]int64, walk, moves *pacer.Stream) {
 	var step []kv.Op
-	c.writeBack()
 	c.walkRefs(ctx, walk, func(op kv.Op, ref blob.Ref) {
 		if live[ref.File()] += int64(ref.Size()); from[ref.File()] {
 			step = append(step, kv.Op{Key: bytes.Clone(op.Key), Field: bytes.Clone(op.Field), Value: bytes.Clone(ref)})
@@ -247,25 +243,4 @@ func (c *Chain) inEpoch(epoch uint64, change func()) bool {
 		change()
 	}
 	return c.epoch == epoch
-}
-
-// walkRefs visits every reference that the chain's tables have throughout. It takes no lock: a
-// reference never passes from one field to another, so it cannot hide in the part that has been walked.
-func (c *Chain) walkRefs(ctx context.Context, pace *pacer.Stream, visit func(kv.Op, blob.Ref), afterStep func()) {
-	for next := (kv.Op{Key: []byte{0}}); next.Key != nil && ctx.Err() == nil; {
-		tables, size := c.store.engine.Snapshot(c.id), 0
-		stop, err := tables.Fields(next, func(op kv.Op) bool {
-			if size >= walkStepBytes {
-				return false
-			}
-			if size += 2 + len(op.Field) + len(op.Value); blob.IsRef(op.Value) {
-				visit(op, op.Value)
-			}
-			return true
-		})
-		tables.Close()
-		next = c.goOnAfter(err, next, stop)
-		afterStep()
-		pace.Wait(ctx, size)
-	}
 }

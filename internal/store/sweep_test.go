@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -88,6 +90,73 @@ func TestAValueThatLooksLikeAReference(t *testing.T) {
 	if got := s.get(1, "dk", ""); !blob.IsRef(forged) || got != string(forged) {
 		t.Errorf("got %q", got)
 	}
+}
+
+// A day's request IDs are far larger than the records, and sweeps come every few seconds.
+func TestASweepDoesNotReadTheRequestIDs(t *testing.T) {
+	t.Parallel()
+	s := open(t, testOptions(vfs.NewMem()))
+	defer s.Close()
+	s.stopUpkeep()
+	ops := []kv.Op{put("dsave", "", noise(0, saveBytes))}
+	for i := range 10 * walkStepBytes / saveBytes {
+		ops = append(ops, put(fmt.Sprint("r", i), "", noise(i, saveBytes)))
+	}
+	s.commit(1, entry(1, ops...))
+	walk := func() (refs, steps int) {
+		s.Chain(1).walkRefs(t.Context(), s.atOnce().walk, func(kv.Op, blob.Ref) { refs++ }, func() { steps++ })
+		return refs, steps
+	}
+	if refs, steps := walk(); refs != 1 || steps < 10 {
+		t.Errorf("the first walk found %d references in %d steps", refs, steps)
+	}
+	if refs, steps := walk(); refs != 1 || steps != 1 {
+		t.Errorf("the second walk found %d references in %d steps", refs, steps)
+	}
+}
+
+func TestSweepsKeepTheValuesOfRequestIDs(t *testing.T) {
+	t.Parallel()
+	s := sweptStore(t)
+	s.stopUpkeep()
+	var log []kv.Entry
+	commit := func(ops ...kv.Op) {
+		log = append(log, entry(view.Seq(len(log)+1), ops...))
+		s.commit(1, log[len(log)-1])
+	}
+	// Each round leaves nothing but the IDs' values in the files before it.
+	sweepThrice := func(when string) {
+		for round := range 3 {
+			for range 12 {
+				s.commit(2, entry(s.Chain(2).Applied()+1, put("dsave", "", noise(round, saveBytes))))
+			}
+			must(t, s.sweep())
+			s.Chain(1).walkSpan(t.Context(), engine.AllKeys, s.atOnce().walk, func(op kv.Op, ref blob.Ref) {
+				if !s.blobs.Has(ref.File()) {
+					t.Fatalf("sweep %d %s removed the value of %s", round, when, op.Key)
+				}
+			}, func() {})
+			if !bytes.Equal(s.dump(1), stateAfter(log).Dump()) {
+				t.Fatalf("sweep %d %s changed the data", round, when)
+			}
+		}
+	}
+	lookalike := s.blobs.Put([]byte("x"))
+	commit(put("rfirst", "", lookalike))
+	sweepThrice("of a new chain")
+	commit(put("rlater", "", lookalike), put("tlater", "", lookalike))
+	sweepThrice("after the IDs had been listed")
+
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	s.Store.sweep(ended, s.atOnce())
+	sweepThrice("after one that was cut short")
+
+	stream := s.snapshot(1)
+	must(t, s.Chain(1).Drop())
+	must(t, s.sweep())
+	s.install(1, stream)
+	sweepThrice("of a copy")
 }
 
 // A sweep that goes by the last one's count frees files a round later, and must lose nothing for that.

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
@@ -35,8 +36,11 @@ const refMarker, refBytes = "\xff\xb1", 19
 // IsRef reports whether a stored value is a Ref.
 func IsRef(stored []byte) bool { return len(stored) == refBytes && string(stored[:2]) == refMarker }
 
-// Wanted reports whether a value must be stored as a Ref: if it is large, or would be taken for one.
-func Wanted(value []byte) bool { return len(value) > MaxInline || IsRef(value) }
+// Wanted reports whether an op's value must be stored as a Ref: if it is large, or would be taken for one.
+// A request ID keeps even a large reply with it, so that a sweep need not look through the IDs.
+func Wanted(op kv.Op) bool {
+	return len(op.Value) > MaxInline && op.Key[0] <= kv.SpaceData || IsRef(op.Value)
+}
 
 var be, castagnoli = binary.BigEndian, crc32.MakeTable(crc32.Castagnoli)
 

@@ -289,7 +289,7 @@ func (s *salvage) loseStubs(chain view.ChainID, keys Span) {
 
 // keysIn returns the keys that may have anything in a span of Pebble's keys, which lies within one section of the chain.
 func keysIn(section byte, chain view.ChainID, part Span) Span {
-	keys := Span{part.From[prefixLen:], allKeys.To}
+	keys := Span{part.From[prefixLen:], AllKeys.To}
 	if section != sectionRecords {
 		keys.From = keyOfBound(keys.From)
 	}
@@ -301,9 +301,9 @@ func keysIn(section byte, chain view.ChainID, part Span) Span {
 		keys.To = after(keyOfBound(part.To[prefixLen:]))
 	}
 	if section == sectionIDs {
-		return keys.within(Span{recordKeys.To, allKeys.To})
+		return keys.within(Span{RecordKeys.To, AllKeys.To})
 	}
-	return keys.within(recordKeys)
+	return keys.within(RecordKeys)
 }
 
 // keyOfBound is splitRow for bytes that need not be a whole row.

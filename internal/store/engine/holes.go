@@ -43,9 +43,10 @@ func (s Span) equal(other Span) bool {
 
 func after(key []byte) []byte { return append(slices.Clip(key), 0) }
 
+// The spans of all of a chain's keys, and of those for which HasRecord is true.
 var (
-	allKeys    = Span{[]byte{0}, []byte{0xff}}
-	recordKeys = Span{allKeys.From, []byte{kv.SpaceData + 1}} // see HasRecord
+	AllKeys    = Span{[]byte{0}, []byte{0xff}}
+	RecordKeys = Span{AllKeys.From, []byte{kv.SpaceData + 1}}
 )
 
 // Hole is a span of a chain whose keys were lost with a damaged block of a table. Whatever the tables have there means
@@ -147,11 +148,11 @@ func (e *Engine) SaveFills() {
 
 // Fill starts to replace a span with what the rest of the Batch writes there. It is no hole once that is committed.
 func (b *Batch) Fill(span Span) {
-	if s := span.within(recordKeys); !s.IsEmpty() {
+	if s := span.within(RecordKeys); !s.IsEmpty() {
 		b.engine.check(b.pebble.DeleteRange(appendRecordKey(nil, b.chain, s.From), appendRecordKey(nil, b.chain, s.To), nil))
 		b.engine.check(b.pebble.DeleteRange(rowIn(sectionRows, b.chain, s.From), rowIn(sectionRows, b.chain, s.To), nil))
 	}
-	if s := span.within(Span{recordKeys.To, allKeys.To}); !s.IsEmpty() {
+	if s := span.within(Span{RecordKeys.To, AllKeys.To}); !s.IsEmpty() {
 		b.engine.check(b.pebble.DeleteRange(rowIn(sectionIDs, b.chain, s.From), rowIn(sectionIDs, b.chain, s.To), nil))
 	}
 	b.fills = &span

@@ -166,7 +166,7 @@ func (r *Replacement) ingest(at disk.Checkpoint) error {
 	if err == nil {
 		r.paths = nil
 		e.setLatest(r.chain, at)
-		e.removeHoles(r.chain, allKeys)
+		e.removeHoles(r.chain, AllKeys)
 	}
 	return err
 }

@@ -151,7 +151,7 @@ func (r *Reader) Rows(key, from []byte, yield func(field, value []byte) bool) {
 
 // Records yields the keys that have a record and are at least from, with their records.
 func (r *Reader) Records(from []byte, yield func(key []byte, stored record.Record) bool) {
-	r.records(Span{from, recordKeys.To}, yield)
+	r.records(Span{from, RecordKeys.To}, yield)
 }
 
 func (r *Reader) records(keys Span, yield func(key []byte, stored record.Record) bool) {
@@ -226,7 +226,7 @@ func (s *Snapshot) Fields(from kv.Op, yield func(kv.Op) bool) (next kv.Op, err e
 	if err := s.engine.cutSince(s.cuts); err != nil { // Once open, the readers are safe from cuts.
 		return next, err
 	}
-	rows.untilHole(Span{from.Key, allKeys.To}, func(keys Span) bool {
+	rows.untilHole(Span{from.Key, AllKeys.To}, func(keys Span) bool {
 		return s.fields(records, rows, keys, from.Field, func(op kv.Op) bool {
 			if !yield(op) {
 				next = kv.Op{Key: bytes.Clone(op.Key), Field: bytes.Clone(op.Field)}
@@ -254,7 +254,7 @@ func (s *Snapshot) fields(records, rows *Reader, keys Span, firstField []byte, y
 	if HasRecord(keys.From) {
 		rows.it.SetBounds(start, prefixEnd(sectionRows, s.chain))
 		rows.it.First()
-		records.records(keys.within(recordKeys), func(key []byte, stored record.Record) bool {
+		records.records(keys.within(RecordKeys), func(key []byte, stored record.Record) bool {
 			if stored.IsStub() {
 				rows.upper = appendRowsEnd(rows.upper[:0], s.chain, key)
 				yieldRows(rows.upper)

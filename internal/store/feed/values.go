@@ -49,7 +49,7 @@ type reference struct {
 // withRefs returns an entry's effects with the references in place of the values that are blob.Wanted, and the references that are left.
 func withRefs(buffer, effects kv.Batch, refs []reference) (kv.Batch, []reference) {
 	for op := range effects.Ops() {
-		if blob.Wanted(op.Value) {
+		if blob.Wanted(op) {
 			op.Value, refs = refs[0].Ref, refs[1:]
 		}
 		buffer.Add(op)
