@@ -28,7 +28,8 @@ def summary(name, cluster, result):
     """Prints one line. Latencies are p50/p99/p99.9/max."""
     samples = samples_during(cluster, result)
     first, last = samples[0], samples[-1]
-    print(f"{name}: {result['ops_per_second']:.0f}/s, {result['ops_per_cpu_second']:.0f}/CPU s,",
+    cores = result["server"]["nodes"]["cpu_seconds"] / result["seconds"] + max(last.managers_cpu - first.managers_cpu, 0) / (last.time - first.time)
+    print(f"{name}: {result['ops_per_second']:.0f}/s, {result['ops_per_second'] / cores if cores else 0:.0f}/CPU s,",
           f"reads {latency(result['reads'])}, writes {latency(result['writes'])},",
           "within" if result["within_limits"] else "OUTSIDE", "limits,",
           f"worst second's read p99 {max(second['reads']['p99_ms'] for second in result['timeline']):.2f} ms,",

@@ -20,7 +20,8 @@ PEAK = 625_000
 LEAST_FREE_DISK = 2e9
 
 # Sample is the nodes at one moment: the bytes that they have moved so far, the device's reads, and the largest one's resident memory.
-Sample = collections.namedtuple("Sample", "time read_bytes write_bytes device_reads resident")
+# It also has the managers' CPU time, which `picket bench` cannot ask of every older build.
+Sample = collections.namedtuple("Sample", "time read_bytes write_bytes device_reads resident managers_cpu")
 
 
 class Failed(Exception):
@@ -61,6 +62,12 @@ class Process:
             text = Path(f"/proc/{self.pid}/{file}").read_text()
             return {name: int(value) for name, value in re.findall(r"^(\w+):\s+(\d+)", text, re.MULTILINE)}
         return {}
+
+    def cpu_seconds(self):
+        with contextlib.suppress(OSError):
+            user, system = Path(f"/proc/{self.pid}/stat").read_text().split()[13:15]
+            return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+        return 0
 
     def pin(self, cores):
         for thread in os.listdir(f"/proc/{self.pid}/task"):
@@ -207,7 +214,8 @@ class Cluster:
             sum(io["read_bytes"] for io in moved.values()),
             sum(io["write_bytes"] - io["cancelled_write_bytes"] for io in moved.values()),
             device_reads(self.root),
-            max(node.proc("status").get("VmRSS", 0) for node in self.nodes) * 1024))
+            max(node.proc("status").get("VmRSS", 0) for node in self.nodes) * 1024,
+            sum(process.cpu_seconds() for process in self.processes if process.role == "manager")))
 
     def time_sync(self):
         """Overwrites one page beside the nodes' files and syncs it. No write of theirs can be quicker."""
