@@ -98,6 +98,7 @@ func (l *link) dialSocket(ctx context.Context, addr string, dialer *net.Dialer, 
 	if err != nil {
 		return nil, err
 	}
+	near.ResetOnClose(conn)
 	return heardConn{conn, l}, nil
 }
 

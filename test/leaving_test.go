@@ -30,7 +30,7 @@ func TestALeavingNodeSendsItsClientsElsewhere(t *testing.T) {
 	defer stop()
 	for _, fromReplicas := range []bool{false, true} {
 		store := redis.NewClusterClient(&redis.ClusterOptions{
-			Addrs: c.NodeAddrs(), ReadOnly: fromReplicas, ClusterStateReloadInterval: time.Hour, ReadTimeout: clustertest.Patience,
+			Addrs: c.NodeAddrs(), ReadOnly: fromReplicas, ClusterStateReloadInterval: time.Hour, ReadTimeout: clustertest.Patience, DialerRetries: 1,
 		})
 		for first := range 4 {
 			clients.Go(func() {
@@ -53,7 +53,7 @@ func TestALeavingNodeSendsItsClientsElsewhere(t *testing.T) {
 	finishBench := startBench(t, c, "--rate=1000")
 	for _, node := range c.Nodes()[:3] {
 		must(t, node.Stop())
-		time.Sleep(time.Second)
+		time.Sleep(2 * time.Second) // longer than its retries
 		must(t, node.Start())
 		picket(t, c, "status", "--wait", clustertest.Patience.String())
 	}

@@ -2,8 +2,10 @@ package near
 
 import (
 	"context"
+	"crypto/tls"
 	"hash/maphash"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -119,6 +121,17 @@ func (r *Router[N]) FailedOver(slot view.Slot, n N) bool {
 	}
 	r.Refresh()
 	return false
+}
+
+// ResetOnClose is for a connection that may be given up. A reset tells the node at once
+// to drop the requests that it has not run, where an orderly close would queue behind them.
+func ResetOnClose(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if socket, ok := conn.(interface{ SetLinger(int) error }); ok {
+		socket.SetLinger(0)
+	}
 }
 
 // followLayout asks another node each time, since any one may be cut off, or be the one that has just died.

@@ -153,16 +153,19 @@ func (c *draft) removeLeaving() bool {
 	if leaving == 0 || keep.size() < c.safeSize() || keep&c.present() == 0 || !c.mayKeep(keep) {
 		return false
 	}
-	// A head that is removed cannot learn what became of its writes, and they end INDOUBT (R5). So it
-	// first goes to the end of the chain, where it sees them commit as that view opens.
-	switch tail := len(c.members) - 1; {
-	case c.disputed():
-	case leaving.has(0) && c.open():
-		c.moveToEnd(0, "before it stops")
-		return true
-	case leaving.has(tail) && c.members[tail].Since == c.View.Number && !c.open() && !c.passed(c.changedAt, handOverFor):
+	if !c.disputed() && !c.open() && !c.passed(c.changedAt, handOverFor) || c.stepDown(leaving, "before it stops") {
 		return true
 	}
 	c.issue(keep, nil, c.list(leaving)+" stopping")
+	return true
+}
+
+// stepDown comes before a planned removal, and reports whether it has taken this round. A head that is removed cannot learn
+// what became of its writes, and they end INDOUBT (R5). So it first goes to the end, and sees them commit as that view opens.
+func (c *draft) stepDown(going group, why string) bool {
+	if !going.has(0) || !c.open() || c.disputed() || !c.mayKeep(c.everyone()&^1) {
+		return false
+	}
+	c.moveToEnd(0, why)
 	return true
 }

@@ -26,7 +26,7 @@ const (
 	// And one that may well be mistaken must stand unchanged for this long. By then it has
 	// usually passed, or M6 has found the node that is to blame.
 	longHearing leases = 3
-	// A head that is about to stop has this long to see its writes commit.
+	// A member that asks to leave stays until the newest view has opened, or for this long.
 	handOverFor leases = 1
 	// An overload counts for this long after it was last reported. Members drain their
 	// queues at different times, and a call of "slow" takes up to four leases to fade.

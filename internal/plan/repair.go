@@ -28,6 +28,9 @@ func (c *draft) admitLearners() bool {
 			if replaced == 0 || len(c.members) > c.settings.Replicas {
 				continue
 			}
+			if c.stepDown(replaced, "before it is replaced") {
+				return true
+			}
 			if c.mayKeep(keep &^ replaced) { // Otherwise the chain is one too long for a view.
 				keep &^= replaced
 				reason += " in place of " + l.Replaces

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
+	"github.com/tallow-arcade/picket/internal/near"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -43,6 +44,7 @@ func (s *Store) connect(ctx context.Context, addr string) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
+	near.ResetOnClose(raw)
 	unwatch := context.AfterFunc(ctx, func() { raw.Close() })
 	k := &socket{store: s, conn: raw, close: func() { unwatch(); raw.Close() }}
 	if s.options.TLS != nil {
