@@ -10,14 +10,25 @@ The Go client and `picket bench` share all of this, in `internal/near`.
 
 | Option (reasoned) | Verdict |
 |---|---|
-| Only have clients retry | Enough for ours. go-redis asks for the map after MOVED, but not after a closed connection, so it spends its retries on the same address |
+| Only have clients retry | Enough for ours. A stock client first spends its retries on the same address, which takes redis-py over a second |
 | Wait a fixed time before closing | A node forwards without complaint, so a stock client learns nothing from it |
 | MOVED to the connections that have asked for the map | go-redis asks on one connection of its pool, and writes on others |
-| **MOVED to all, as sparingly as ever, until they fall quiet** | Chosen. A client with no cluster mode may get a MOVED for one slot a second, in the three seconds before it loses its connection anyway |
+| **MOVED for everything to those, and now and then to all others, until they fall quiet** | Chosen. A client with no cluster mode may get a MOVED for one slot a second, in the three seconds before it loses its connection anyway |
+
+We believed that go-redis never asks for the map after a failed connection. Version 9.24 does, and its test passes without the MOVED too.
+Three restarts under redis-py 4.3, one run each:
+
+| Slowest request, and errors | `89e0f57` | Now |
+|---|--:|--:|
+| Reading from heads | 1.2 s, 2 | 1.1 s, 0 |
+| Reading from replicas | 1.1 s, 1 | 0.06 s, 10 |
+
+The errors of the last row are an `IndexError` in redis-py. It takes turns among replicas with one counter for each head, and a MOVED leaves it a shorter list for that slot.
 
 **What we had not expected.** The first run of the test with go-redis failed on INDOUBT. A head that is removed cannot learn whether its last entries committed (R5).
 The Go client and `bench` send such a TXN again, so no run had shown a failed write. We could have had the head hold new writes and finish the old before it asks to leave, which is a new state
 for the replica. Moving it to the end first uses a view that balancing already makes, and the simulator already tries. It costs one more view for each chain that the node heads.
+The test then failed once more in the same way, where a head was replaced to even out replicas. So every planned removal of a head begins with that move.
 
 **A node that returns** joined each chain as soon as that chain's keys were loaded, and so served reads, and was the tail, while its loaders still had most of its cores.
 It now joins when all are loaded. Its chains are a member short for longer, by half of the loading time on average (reasoned).

@@ -19,8 +19,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 )
 
-// go-redis asks for the map after a MOVED, and not after a connection has closed. So unless it is told,
-// it spends all of its retries on the node that has gone.
+// go-redis does not send a write again after INDOUBT, and `picket bench` counts every request that fails.
 func TestALeavingNodeSendsItsClientsElsewhere(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 6})

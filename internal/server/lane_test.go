@@ -359,6 +359,21 @@ func TestOnlyClientsThatFollowTheMapAreMoved(t *testing.T) {
 	})
 }
 
+func TestADrainingNodeMovesItsClients(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		plain, follower := c.connect("a"), c.connect("a").send("READONLY").want("+OK")
+		c.chains[0].setMembers("b", "c")
+		c.chains[1].setMembers("b", "c")
+		c.tell("a", "b", "c")
+		var draining sync.WaitGroup
+		draining.Go(func() { c.nodes["a"].server.Drain(t.Context()) })
+		synctest.Wait()
+		follower.send("GET b", "SET f 1").want("-MOVED...", "-MOVED...")
+		plain.send("SET b 1").want("-MOVED...").send("SET f 1").want("+OK")
+		draining.Wait()
+	})
+}
+
 func TestAReadGivesWayOnlyInAFailoverAndOnlyToManyOthers(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.dirty(t)

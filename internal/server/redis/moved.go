@@ -41,19 +41,23 @@ func (s *Session) Moved(request *command.Request, alone bool, now time.Duration)
 			return err
 		}
 	}
-	// A cluster client asks for the map on one connection of its pool, and some never ask again
-	// because a connection has closed. So a draining node tells all, at the price of an error for a plain client.
-	if !h.followsMap && !s.node.Draining.Load() || s.Direct || chains == 0 {
+	// A cluster client asks for the map on only one connection of its pool. So a draining
+	// node hints to all, at the price of an error for a plain client, which is about to get one anyway.
+	draining := s.node.Draining.Load()
+	if !h.followsMap && !draining || s.Direct || chains == 0 {
 		return nil
 	}
 	v := s.node.View(slot.Chain(chains))
 	if len(v.Members) == 0 || v.Members[0].Node == s.node.Name || !request.IsWrite() && v.Names(s.node.Name) {
 		return nil
 	}
+	if draining && h.followsMap { // Some learn one slot from each.
+		return s.node.Redirect(slot, false)
+	}
 	version := s.node.Map().Version
 	if h.misrouted++; !alone || now < h.until || h.mapSeen == version && h.misrouted < MovedAfter {
 		return nil
 	}
-	*h = hints{followsMap: true, mapSeen: version, slot: slot, until: now + MovedFor}
+	*h = hints{followsMap: h.followsMap, mapSeen: version, slot: slot, until: now + MovedFor}
 	return s.node.Redirect(slot, false)
 }
