@@ -69,6 +69,7 @@ var edits = []edit{
 	{"W1 nothing overtakes a long write", "chain/write.go", "if r.budget.Spent() {", "if r.budget.Spent() && r.long != nil {\nr.held = append(r.held, w)\n} else if r.budget.Spent() {"},
 	{"W1 nothing overtakes a long write", "chain/longwrite.go", "return r.long == nil", "return true"},
 	{"W1 a new head knows its unapplied entries", "chain/write.go", "for _, e := range r.log.entries {", "for _, e := range r.log.entries[:0] {"},
+	{"W1 a new head knows its unapplied entries", "chain/write.go", "r.lastHuge, r.overlaid = 0, 0", "r.lastHuge, r.overlaid = 0, r.log.last().Seq"},
 	{"W1 look the request ID up", "command/txn.go", "if !seen {", "if !seen || true {"},
 	{"W2 mark keys dirty", "chain/gate.go", "g.touch(op.Key, e.Seq)", "_ = op"},
 	{"W3 wait for the own disk", "chain/replicate.go", "mark := r.log.synced", "mark := r.log.last().Seq"},
