@@ -30,6 +30,9 @@ The Go client and `bench` send such a TXN again, so no run had shown a failed wr
 for the replica. Moving it to the end first uses a view that balancing already makes, and the simulator already tries. It costs one more view for each chain that the node heads.
 The test then failed once more in the same way, where a head was replaced to even out replicas. So every planned removal of a head begins with that move.
 
+On busy cores the test still failed 5 times in 12, with a chain shut for most of a lease. A replica that had just been replaced came back for the place of the node that was leaving,
+and had a promise out to that node, whose hand-back goes only to members. A learner now calls itself level only when no promise binds it, and 12 runs of 12 passed.
+
 **A node that returns** joined each chain as soon as that chain's keys were loaded, and so served reads, and was the tail, while its loaders still had most of its cores.
 It now joins when all are loaded. Its chains are a member short for longer, by half of the loading time on average (reasoned).
 

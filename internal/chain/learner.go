@@ -153,7 +153,7 @@ func (r *Replica) onTooFar(from string, committed view.Position) {
 
 // mayJoin reports whether joining now would cost the chain nothing but a moment.
 func (r *Replica) mayJoin() bool {
-	return r.isLearner() && r.level && !r.isBusy() && r.now >= r.startupEnds() && !r.host.SlowDisk() && r.host.Warm() &&
+	return r.isLearner() && r.level && !r.isBusy() && !r.boundByPromise() && !r.host.SlowDisk() && r.host.Warm() &&
 		!slices.ContainsFunc(r.mates, func(m mate) bool { return !m.answersPromptly(r.beats) })
 }
 

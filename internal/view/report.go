@@ -79,7 +79,7 @@ type Report struct {
 	// Diverged says that this copy has committed entries which the chain lacks (C5).
 	Diverged bool `json:"diverged,omitempty"`
 	// Level says that this learner is ready to join View: it is nearly level with
-	// its source, every member answers it, and its start-up wait is over (C1, L3).
+	// its source, every member answers it, and no promise of its own would hold the next view up (C1, L3).
 	Level bool `json:"level,omitempty"`
 	// Behind is how many committed entries this learner lacked when its source last answered.
 	Behind Seq `json:"behind,omitempty"`
