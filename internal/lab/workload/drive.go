@@ -35,7 +35,7 @@ func (w *Workload) drive(ctx context.Context, c Config) *Result {
 			} else {
 				l.pace(ctx, laneRate, start, end)
 			}
-			l.drain()
+			l.drain(drainTime)
 		})
 	}
 	var job *JobResult
@@ -124,8 +124,8 @@ func (l *lane) pace(ctx context.Context, rate float64, start, end time.Duration)
 }
 
 // drain gives the open operations a while to finish, and closes the lane.
-func (l *lane) drain() {
-	ctx, cancel := context.WithTimeout(context.Background(), drainTime)
+func (l *lane) drain(within time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), within)
 	defer cancel()
 	l.awaitRoom(ctx, 1)
 	l.close()

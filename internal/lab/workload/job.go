@@ -87,7 +87,7 @@ func (l *lane) runJob(ctx context.Context, start, end time.Duration) *JobResult 
 		l.free = l.free[:0] // each turn brings its own
 		alarm.sleepUntil(now + tick)
 	}
-	l.drain()
+	l.drain(10 * drainTime) // All that it has open may be huge reads, which take seconds on a healthy store.
 
 	var figures Result
 	recorders{l.recorder}.report(&figures)
