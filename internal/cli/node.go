@@ -44,7 +44,7 @@ type NodeCommand struct {
 
 	FeedRetention time.Duration `default:"24h" help:"How long this node keeps changes for the change feed; 0 for not at all."`
 	FeedSize      ByteSize      `placeholder:"SIZE" help:"The most disk that the change feed takes, for all chains. Beyond it, the oldest changes go early (default: 1GiB, or a sixteenth of a small disk; and up to 16GiB, or an eighth, while another node is away and will need them)."`
-	WriteWindow   ByteSize      `default:"512KiB" help:"The bytes of writes that this node's busy clients may always have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
+	WriteWindow   ByteSize      `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
 	nodeSecurity
 }
 

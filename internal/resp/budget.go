@@ -38,10 +38,10 @@ const Small = 64 << 10
 
 const transactionsSize = 48 << 20
 
-// NewBudget returns a budget of 432 MiB.
+// NewBudget returns a budget of 464 MiB.
 func NewBudget(logger *slog.Logger) *Budget {
 	return &Budget{
-		Requests: wait.NewSemaphore(64 << 20), Transactions: wait.NewSemaphore(transactionsSize),
+		Requests: wait.NewSemaphore(96 << 20), Transactions: wait.NewSemaphore(transactionsSize),
 		Replies: wait.NewSemaphore(48 << 20), Relays: wait.NewSemaphore(48 << 20), Streams: wait.NewSemaphore(32 << 20),
 		Queued: Pool{size: 64 << 20}, Unread: Pool{size: 128 << 20}, logger: logger,
 	}

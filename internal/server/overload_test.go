@@ -175,6 +175,32 @@ func TestTheWindowIsAsLargeAsPurchasesCanAfford(t *testing.T) {
 	})
 }
 
+// Many nodes may be forwarding to one head, and its queue is the sum of their windows.
+func TestTheWindowShrinksWhileAnotherHeadIsSlow(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		f, window := c.chains[0], c.nodes["d"].server.shared.Window
+		f.locked(func() { f.backlogged = true })
+		for range 4 {
+			client := c.connect("d").pour(bytes.Repeat(encode("INCR", "b"), 10_000))
+			go io.Copy(io.Discard, client.socket)
+		}
+		run := func(perSecond int) {
+			for range 300 {
+				time.Sleep(10 * time.Millisecond)
+				f.runBacklog(perSecond / 100)
+			}
+		}
+		if run(300); window.Size() > pipeline.WriteWindow/4 {
+			t.Errorf("with a slow head, the window is %d", window.Size())
+		}
+		if run(10_000); window.Size() < pipeline.WriteWindow {
+			t.Errorf("with that over, the window is %d", window.Size())
+		}
+		f.locked(func() { f.backlogged = false })
+		f.runBacklog(1 << 30)
+	})
+}
+
 // Were each to have its full allowance, the head's queue would grow with their number. Clients would then
 // time out and connect again, which adds to it, and the node would never recover.
 func TestManyWritersShareTheirAllowance(t *testing.T) {

@@ -8,12 +8,11 @@ import (
 )
 
 const (
-	// WriteWindow is the least size of a Window by default. It may grow to maxGrowth times that.
+	// WriteWindow is the usual size of a Window by default. It may become windowRange times larger, or smaller.
 	WriteWindow = 512 << 10
-	maxGrowth   = 8
-	// A write is late after lateAlone if it is all that its client has asked for, and otherwise after lateInBulk.
-	lateAlone  = 25 * time.Millisecond
-	lateInBulk = 10 * lateAlone
+	windowRange = 8
+	// A write that is all that its client has asked for is late after lateAfter. Any write is very late after ten times that.
+	lateAfter = 25 * time.Millisecond
 
 	// lightWrites is the most that a client may have under way without a turn at the window.
 	lightWrites = 16 << 10
@@ -28,41 +27,58 @@ const (
 // Entries keep their order, so a purchase waits for all that were let in before it. But the more are
 // let in, the more share each sync and packet. So the window is as large as purchases can afford:
 // as in TCP, it grows slowly while it is well used, and halves when a write is late.
+//
+// A slow disk or a distant member makes writes late too, so that takes it no lower than its usual size. It goes lower only
+// while forwarded writes are very late. Many nodes may be feeding one slow head, whose queue must stay shorter than clients' patience.
 type Window struct {
 	*wait.Semaphore
-	least   int
+	usual   int
 	writers atomic.Int64 // the clients that have a write under way
 
-	// It changes once in each period of lateAlone.
-	size, periodEnd atomic.Int64
-	sawLate         atomic.Bool
+	// It changes once in each period of lateAfter.
+	size, periodEnd      atomic.Int64
+	sawLate, sawSlowHead atomic.Bool
 }
 
-func newWindow(least int) *Window {
-	w := &Window{Semaphore: wait.NewSemaphore(least), least: least}
-	w.size.Store(int64(least))
+func newWindow(usual int) *Window {
+	w := &Window{Semaphore: wait.NewSemaphore(usual), usual: usual}
+	w.size.Store(int64(usual))
 	return w
 }
 
 // Size returns how many bytes the window has now, free or not.
 func (w *Window) Size() int { return int(w.size.Load()) }
 
-// adapt follows each write.
-func (w *Window) adapt(now time.Duration, late bool) {
-	if late {
+// note follows each write. It is alone if its client has asked for nothing else.
+func (w *Window) note(took time.Duration, alone, forwarded bool) {
+	switch veryLate := took > 10*lateAfter; {
+	case veryLate && forwarded:
+		w.sawSlowHead.Store(true)
+	case veryLate, took > lateAfter && alone:
 		w.sawLate.Store(true)
 	}
-	if end := w.periodEnd.Load(); int64(now) <= end || !w.periodEnd.CompareAndSwap(end, int64(now+lateAlone)) {
+}
+
+// adapt resizes the window if a period has ended.
+func (w *Window) adapt(now time.Duration) {
+	if end := w.periodEnd.Load(); int64(now) <= end || !w.periodEnd.CompareAndSwap(end, int64(now+lateAfter)) {
 		return
 	}
-	size := w.Size()
-	next := size + size/16
-	if w.sawLate.Swap(false) {
-		next = size / 2
-	} else if w.Free() > size/2 {
-		next = size - size/16
+	size, late, slowHead := w.Size(), w.sawLate.Swap(false), w.sawSlowHead.Swap(false)
+	smaller, larger := size-size/16, size+size/16
+	var next int
+	switch {
+	case size > w.usual && (late || slowHead):
+		next = max(size/2, w.usual)
+	case slowHead:
+		next = max(smaller, w.usual/windowRange)
+	case late || size < w.usual:
+		next = min(larger, w.usual)
+	case w.Free() > size/2:
+		next = max(smaller, w.usual)
+	default:
+		next = min(larger, w.usual*windowRange)
 	}
-	next = min(max(next, w.least), maxGrowth*w.least)
 	if w.size.CompareAndSwap(int64(size), int64(next)) {
 		w.Grow(next - size)
 	}
@@ -101,13 +117,13 @@ func (p *Pipeline) takeTurn(c *call) bool {
 }
 
 // allowance is how many bytes of writes the client may have under way without a turn. All allowances add up to
-// the least window. But a client with none under way may always send a light write, and never waits for a round of the others.
+// the usual window at most. But a client with none under way may always send a light write, and never waits for a round of the others.
 func (p *Pipeline) allowance() int {
 	if p.writing == 0 {
 		return lightWrites
 	}
 	w := p.shared.Window
-	return min(lightWrites, w.least/int(w.writers.Load()))
+	return min(lightWrites, min(w.Size(), w.usual)/int(w.writers.Load()))
 }
 
 // mayPassWindow lets a client have one write under way while the window is stuck.
@@ -129,9 +145,9 @@ func (p *Pipeline) endTurn(c *call) {
 	if c.cost == 0 {
 		return
 	}
-	w, took := p.shared.Window, p.now-c.started
-	alone := c.alone && c == p.last && c.cost <= lightWrites
-	w.adapt(p.now, took > lateInBulk || alone && took > lateAlone)
+	w := p.shared.Window
+	w.note(p.now-c.started, c.alone && c == p.last && c.cost <= lightWrites, c.lane.link != nil)
+	w.adapt(p.now)
 	if p.writing -= c.cost; p.writing == 0 {
 		w.writers.Add(-1)
 	}
