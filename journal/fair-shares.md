@@ -2,6 +2,7 @@
 
 **Decision: load is never a reason to refuse. Each connection gets a share of a node's time, memory and disks, and one that has used up a share is not read for a while.**
 [The architecture](../docs/architecture.md#fair-shares) says how, and [commands.md](../docs/commands.md#connections) has the rules. It came in `d5f9240`.
+[A later entry](impatient-clients.md) makes the window adapt, and deals with clients that give up.
 
 ## The problem
 
@@ -71,27 +72,28 @@ A clean read in `BenchmarkReadOverTCP` took 0.95 µs of CPU against 0.9, with ot
 It is a plain trade. A fixed window also limits a node's busy clients to 512 KiB for each write's latency, whatever causes that latency. At 400,000 operations a second on the overloaded machine,
 the median write took 130 ms without it (and 76 views changed), and 1,070 ms with it. Hence `--write-window`.
 
-## Lasting claims get only a part
+## A turn must end
 
 At first all large replies took turns at one pool, and all large requests at another. [The independent check](independent-check.md) showed that turns are fair only if they end.
 A stream or an open `MULTI` keeps its claim for as long as its client likes, so 26 slow readers kept a save of 100 KB waiting for minutes.
 
-Such claims now queue first for a part of their pool: 80 of the requests' 96 MiB, 48 of the replies' 64, and 24 of the relays' 32. The total is unchanged.
-A read does not know its size, so it first runs with room for the largest value, and becomes a stream only if it outgrows that.
+The first mend had such claims queue for a part of their pool. That freed saves, but twenty slow readers still held up every other stream until their own had ended, and eight idle transactions all other large ones.
+
+Since `a2d0d1f` a stream takes a turn for each piece, and between pieces holds about 256 KiB of a pool of its own. A transaction claims what it holds, until half of its pool is taken. Only then does each claim all that it may come to,
+so that they cannot all wait for each other. A read does not know its size, so it first runs with room for the largest value, and becomes a stream only if it outgrows that.
 
 | On the tests' simulated clock (measured) | Before | After |
 |---|--:|--:|
 | A GET of 100 KB beside 30 slow readers, on the head or through another node | No reply in 60 s | No wait |
 | Two SETs of 1 MiB beside 50 idle transactions | 5 s | No wait |
+| A stream beside 55 slow readers | | At most one of their pieces for each of its own |
+| A large transaction beside 50 idle ones of 200 KB, or of 1 MiB | | No wait, or 6 s |
 
-The price (reasoned, not timed): a streamed read makes its first MiB twice, and so does any work that comes before its first item. A node streams 20 replies where it streamed 26.
-Two separate pools would have been as simple, but saves could then not use the streams' memory while nobody streams.
+The price (reasoned, not timed): a streamed read makes its first MiB twice, and so does any work that comes before its first item.
 
 ## Reasoned, and not built
 
 - **A window for each chain.** The disks are shared by all of a node's chains, and one save on each of 400 is already 20 MB.
-- **A window that adapts to latency.** Aiming at a fixed latency collapses on slow disks or distant nodes. Aiming at the least recent latency drifts upward, unless the node drains its queue now and then, as BBR does.
-  That is the next thing to try, on a quiet machine.
 - **A window at the head for forwarded writes too.** Two nodes' windows could each fill with writes that wait for the other's.
 - **A stream for each client on a link, as in HTTP/2.** A client's replies keep their order, so later ones could use up the credit that its first one needs.
 - **One pool of memory.** Connections that hold a large request and wait for a large reply could take all of it. So each stage has its part.
@@ -108,14 +110,13 @@ Two separate pools would have been as simple, but saves could then not use the s
 - **That made them too dear.** In `write-heavy` (10,000 players, 1 ms between nodes, three runs of 8 s) the median write took 117, 309 and 440 ms, and the p99 was 1,497 to 2,361. The old build had 24, 29 and 55, and 56, 67 and 211.
   Each now counts 256 bytes more (`539fecb`). That gave medians of 34, 42 and, on a disturbed host, 914 ms, and p99s of 99, 106 and 3,140.
 - **An allowance for each connection is no bound.** Loading 40 million players, a slow head's queue grew until clients timed out and connected again. It reached 1,977 connections for 240 clients,
-  and the cluster loaded 40,000 keys a second, where it loaded 570,000 with no resending. Clients now share one allowance (`3ba0f3b`). A test shows the shorter queue, but the collapse has not been provoked again on real machines.
+  and the cluster loaded 40,000 keys a second, where it loaded 570,000 with no resending. Clients now share one allowance (`3ba0f3b`). A test shows the shorter queue, but that [did not end the collapse](impatient-clients.md#the-collapse).
 
 ## Not solved
 
-- The code did not shrink. `server`, `resp` and `eventloop` had 5,807 lines before this change and 6,153 after it. Streaming and credit take more lines than refusing did.
-- Pages of `SCAN`, `KEYS` and `PICKET FEED` are made outside the budget, one for each connection, and count only once they are unread.
-- A node holds whatever other nodes forward to it. Their windows and budgets bound that, and its own does not.
-- Twenty reads are streamed at a time, and ten relayed. That many clients that read slowly but steadily make the others' replies of over 1,088 KiB wait. Large transactions likewise wait for idle ones.
-- A forwarded write can take 1.3 s at a head whose chain is stuck, and 1.4 s more if that head then falls silent. The forwarding node cannot tell a stuck chain from a queue that moves,
-  so a deadline of its own would fail writes for load. The head would have to tell it when a chain stops, and when it moves again. That is a new message on the link, and is not built.
-- A write that misses the cache still reads the disk inside the event loop.
+- **The code did not shrink.** `server`, `resp` and `eventloop` had 5,368 lines at `622ca45`, and have about 7,000. About 800 of the growth are new features: MULTI, the feed, KEYS and its kin, TIME, NOWAIT, the transfers' router, and draining.
+  Streaming, credit and taking turns need more lines than refusing did. Without the loop's second ready queue, purchases beside a flood of GETs had a p99 of 36 and 43 ms, against 33, 33 and 39, so it stays, on thin evidence.
+- About 120 clients that read slowly but steadily, or 8 whose requests name a thousand keys, make other streams wait until one of theirs has ended.
+- What a stream keeps between its pieces is an estimate. One of a hash with values of 1 MiB may keep 2 MiB.
+- A page of the feed is counted as 1,088 KiB, even if it has one entry that is larger.
+- A link is read whatever the memory while one of its calls is paused.

@@ -491,7 +491,7 @@ By a reader who wrote none of either. No stale, torn, reordered or repeated answ
 | Memory within the cache and 1 GB | Twelve scans over values of 256 KiB; 24 TXNs of 120 SETNX; 300 clients that ask for 2 GB each and read nothing | Held: 554 MiB at most, with a cache of 128 |
 | Forwarded reads avoid silent members | One or two members paused, with no manager's majority | Held: no error, 0.6 s at worst, and under 20 ms after the first 2 s |
 | An answer within 1.5 s | The same faults, beside forwarded writes | Held at 1.4 s. **Missed** at 2.6 s when the head fell silent 1.2 s after the tail. `commands.md` now says so |
-| A greedy client holds up nobody | 30 clients that read 200 MiB each, steadily, at 0.2 or 0.5 MB a second | **Missed.** A GET of 100 KB had no reply in 10 s, and would wait until one of them ends. Small replies were prompt. [Since mended](fair-shares.md#lasting-claims-get-only-a-part) for replies of up to one value's size |
+| A greedy client holds up nobody | 30 clients that read 200 MiB each, steadily, at 0.2 or 0.5 MB a second | **Missed.** A GET of 100 KB had no reply in 10 s, and would wait until one of them ends. Small replies were prompt. [Since mended](fair-shares.md#a-turn-must-end) for replies of up to one value's size |
 | The Go client gets no error under load | 25,000 saves at once | **Missed, and mended** ([bugs.md](../docs/bugs.md)). 5,000 saves were sent 6,635 times before the mend, and 5,000 times after it |
 
 The episode's first draft watched only one node for standstills, and read too little. It once waited in vain for two minutes, and was stopped. It now watches all, with pipelines four times as long.
@@ -539,7 +539,7 @@ That bug showed only if a node had not filled a segment since its start. So the 
 | A watched EXEC loses no update, direct or forwarded, even after a failover. It is all or nothing, and nil means nothing | multi.md | Held |
 | Expiry, erasure and a transfer trip a WATCH | multi.md | Held, by hand. So does a deadline that had been dropped, as the page now says |
 | An EXEC over 8 MiB applies nothing, and a watched one's reply of 7 MiB is whole | multi.md | Held, by hand, on each node |
-| Open transactions take bounded memory | commands.md | Held, by hand: 500 of 3.6 MB left the peak at 362 MB. But a write of 1 MiB waited about 50 s behind them, on an overloaded machine. Small ones took 10 ms. [Since mended](fair-shares.md#lasting-claims-get-only-a-part) for writes outside a transaction |
+| Open transactions take bounded memory | commands.md | Held, by hand: 500 of 3.6 MB left the peak at 362 MB. But a write of 1 MiB waited about 50 s behind them, on an overloaded machine. Small ones took 10 ms. [Since mended](fair-shares.md#a-turn-must-end) for writes outside a transaction |
 | Stream IDs rise across failovers | commands.md | Held |
 | What was shown as gone never returns, also after a refused TXN. A repeat moves no deadline, and COPY and RENAME keep it | expiry.md | Held |
 | A deadline comes at most two leases early, and no write finds a key two leases late | expiry.md | Held, but all clocks were right |
