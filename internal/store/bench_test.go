@@ -78,7 +78,7 @@ func BenchmarkCopy(b *testing.B) {
 }
 
 // BenchmarkLoad opens a store of 15 chains and loads its small keys, after dropping its files from the kernel's cache.
-// A million players are 2.3 GB: -players 1000000 -save 100 -cache 8192 -benchtime 3x.
+// A million players are 2.8 GB: -players 1000000 -save 100 -cache 8192 -benchtime 3x.
 func BenchmarkLoad(b *testing.B) {
 	n := newBenchNode(b, 15)
 	opts := n.store.opts

@@ -19,7 +19,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/footprint"
@@ -183,10 +182,6 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// The tables are a small part of the data, and compressing them was 40% of what compactions cost.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-
-	// A walk asks for 256 KiB at a time. The kernel may be set to read 16 MiB ahead of each, and misses and the log's syncs would queue behind that.
-	o.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
-	o.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 
 	o.Experimental.ReadSamplingMultiplier = -1 // no compactions for reads' sake
 	o.Experimental.EnableColumnarBlocks = func() bool { return true }
