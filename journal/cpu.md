@@ -1,5 +1,8 @@
 # Where a node's CPU goes
 
+**The decision:** keep Go's scheduler, and spend the effort on fewer wake-ups and fewer waits for memory. A node computes little. Over a third of its CPU is
+system calls and waking threads, and much of the rest is waiting for the state of one of 400 chains to come from memory. [The fifth round](#a-fifth-round-paying-for-the-new-features) is the latest.
+
 The aim was 625,000 operations a second on at most 14 cores, with p99 under 5 ms for reads and 25 ms for writes. With the
 [log](log-placement.md) and the [cache](value-cache.md) in place, the cluster first took 20 cores and could not keep up.
 
@@ -91,6 +94,64 @@ I had expected 5%. Leaving out the two pairs in which the machine plainly change
 
 Sending a batch's questions to the tail together, at its end, gave nothing in two pairs. One small thing stayed: a connection's map of lanes never shrank after a burst, and looking
 into it was 0.9% of the profile. It is now replaced, and no longer shows there.
+
+## A fifth round: paying for the new features
+
+Expiry, transfers, the change feed and fair shares had made the main job 4 to 9% dearer than at `622ca45`, and 14% at light load. The aim was to win that back, and then to go on toward 65,000 operations per CPU second.
+
+**How it was measured.** Runs of one build on a busy machine differ by a tenth, which hides any single step. So two clusters ran *at the same time* on the same nine cores, each with its own load, for 8 s.
+Both then meet the same noise, and their ratio mostly repeats to 1 or 2%. The one that starts second gains up to 1%. The price is that each runs at a fifth of the peak, that the cores are crowded,
+and that the processor's caches are shared, which may flatter a change that saves waits for memory. Other work used the disk and the other cores throughout, so the latencies say little.
+
+**Part of the loss was the meter's.** This `picket bench` cannot read the CPU time of `622ca45`'s managers, so it counted them for the new build alone.
+They take 0.07 cores: 9% of a light load, and 0.5% of the peak. The figures below against `622ca45` are for the nodes only.
+
+**What the profile showed.** No new function was slow. `perf` put the time on single instructions, each the first to touch some chain's state: the feed's open block, a duty, a mate's name, the newest entry.
+Each feature had added one or two such waits to every write or message. So the steps below mostly touch less memory, or touch it together.
+
+| Kept | Why | Gain on `small-saves` |
+|---|---|---|
+| The lower half of the heap in huge pages (`f97832d`) | That had gone when the cache left the heap, since little on it is live. But that little is what every request touches | 4.5% and 4.5% |
+| A chain's changes are a list, which is indexed when someone looks a key up (`51f89e1`) | Each key of each write waited five or so times for its place in a cold map, on five replicas. Only the head and the write-back ever look | 2.4% and 6.2%. In the profile, applying fell from 10.5% to 7% |
+| The head fills its overlay only when another write needs it; the gate's hot fields share a line; an ask for a promise does not run `advance`; links are found in a plain map (`6b47fe7`, `77d0b18`) | Most entries are applied before their chain's next write | 4.0% and 2.5% together |
+| Saves are read from the page cache by a raw system call (`71c7c40`) | An ordinary one wakes Go's monitor thread | None there. That thread fell from 2.6% of `real-saves` to 1.1% |
+| The loop's helpers keep their goroutines (`6a757bd`) | Each new one grew its stack again | 1.3% of a profile |
+| Duties are asked at ticks, writes and applied entries, and not at every message (`496a2d3`) | | About 0.5% of a profile |
+| Where the log ends is told without reading the last entry (`347a627`) | | 0.3% of a profile, and about 1% on `write-heavy` |
+| The feed copies an entry whole unless it has a large value (`d1d3a9e`) | One save made it encode a whole block anew | None there. That function was 3.3% of loading |
+
+The result is `f22b96c` against `622ca45`, in thousands of operations per second of the nodes' CPU. Each row has two pairs, and no run had an error or a wrong ledger.
+
+| | Operations a second | Old | New | Gain | Read p99 in ms, old | New |
+|---|--:|---|---|---|---|---|
+| `small-saves`, side by side | 120,000 | 39.8, 39.8 | 42.6, 42.6 | 7%, 7% | 12, 9.0 | 9.8, 11 |
+| `real-saves` | 100,000 | 31.5, 33.6 | 35.1, 36.2 | 11%, 8% | 14, 8.7 | 11, 11 |
+| `shallow-100k` | 25,000 | 10.6, 11.4 | 11.2, 12.3 | 5%, 8% | 22, 31 | 19, 44 |
+| `write-heavy` | 25,000 | 7.9, 8.0 | 8.6, 8.5 | 8%, 6% | 37, 7.7 | 29, 7.3 |
+| `light` | 2,000 | 2.82, 2.75 | 2.76, 2.84 | −2%, 3% | 2.1, 2.2 | 1.9, 2.2 |
+| `small-saves`, in turn | 250,000 | 49.8, 48.3 | 55.3, 51.4 | 11%, 6% | 6.6, 7.2 | 4.1, 5.1 |
+| `real-saves`, in turn | 200,000 | 38.9, 38.9 | 46.6, 42.6 | 20%, 9% | 6.7, 8.2 | 3.4, 5.2 |
+
+In the last row, loading 8,000 players took 3.3 s twice, against 4.8 and 3.8. None of this was run at the peak, which nine cores cannot carry.
+
+**Huge pages first made the slowest reads slower,** as they had in the first round: `write-heavy`'s read p99 was 6.3 to 13 ms against 5.0 to 10 beside it. While the heap grew, up to 6% of the CPU went on first touches,
+many under a chain's lock. Each collection now has the pages up to the next one's goal supplied in the background (`aedce12`). No first touch then showed on a request's path, and the p99 was 7.6 ms against 7.4.
+The price is memory: a node reaches its heap's goal at once, so an idle one of one chain takes 64 MB where it took 42, and one at `light` 0.38 GB where it took 0.22 after ten seconds. Setting `GOMEMLIMIT` turns all of this off.
+
+**The raw read has a risk** (reasoned). On a miss, new kernels start the disk's read inside the call, which can wait if the device's queue is full. A collection that starts just then holds up the node for as long.
+
+| Tried, and not kept | Found |
+|---|---|
+| Building with a profile, again | 0.6% and 0.4%, which is the second starter's edge. A cold build took 3.6 CPU minutes. It cannot help code that waits for memory |
+| Giving up the log writer's processor before each sync, as gVisor does through the runtime's `entersyscallblock` | The monitor thread polls throughout a sync, and is 14% of a light load. It fell only to 11%. Four pairs gave 1.01, 0.98, 1.005 and 0.95 |
+| Three threads and one spare, now that compactions are paced (`real-saves`, in turn) | 1% and 3%, with a slowest read of 25 and 19 ms against 11 and 13 |
+| The feed's open block inside its chain, and a cache write that skips the table of pages | 1% of a profile, but 0.99, 1.01 and 1.02 in three pairs |
+
+**My wrong guesses:** that the feed's cost was its writing, which is 0.3%, where adding to a block was 1.2%; and that the collector made the p99. It runs every 5 to 20 s, and is 0.4% of `write-heavy`.
+
+**65,000 was not reached.** At 330,000 operations a second, after the first steps, a node was: a third in the kernel; 13% applying entries, now about 9%; 14% clean reads, of which 6 are the cache's waits for memory; and 6% running writes.
+The largest thing that is left is the questions to the tail, which I put at 13% with their wake-ups. Asking less often would make dirty reads slower, and [they were made quicker on purpose](hot-keys.md).
+Lease messages are about 4% there, and a quarter of a light load. One ask for all the chains that two nodes share would remove most of that, but changes the wire and rule L1.
 
 ## Why not 90,000
 
