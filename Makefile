@@ -15,7 +15,7 @@ release:
 	.ci/release
 
 # These tests take 10 s to a few minutes each, and are left to `make test-long`.
-LONG := ReplicasChangeBothWays \
+LONG := ReplicasChangeBothWays RestoreTwoLostChains \
 	ALateRestoreEndsEveryTransfer ALostChainKeepsWhatCameAfterItsLastCut RestoreAPlayerTooLargeForOneEntry \
 	ACopyWithWritesThatItsChainLacksIsKept ALeaderThatIsCutOffFromTheNodesHandsOver ALeavingNodeSendsItsClientsElsewhere ANearlyFullDiskRefusesOnlyNewData \
 	ARestartCopiesNoReplica AScrubMendsColdData AStalledChainHoldsUpNoForwardedWriteToAnother AZoneIsLostAfterANodeWasReplaced \

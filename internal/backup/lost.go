@@ -156,10 +156,13 @@ func (l *loss) survey(ctx context.Context) error {
 		return err
 	}
 	return l.cluster.stage(ctx, "listing transfers", func(ctx context.Context, other view.ChainID) error {
-		if other == l.chain {
+		if other == l.chain || l.cluster.isLost(other) { // Another lost chain will have only what the archive has.
 			return nil
 		}
 		_, err := l.cluster.replay(ctx, other, at[other], func(effects kv.Batch) error { return l.note(ctx, other, effects, since[other]) })
+		if errors.Is(err, errOtherPast) { // So has one that was restored before this one.
+			return nil
+		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		return l.tolerate(err, l.cluster.Options)
@@ -220,11 +223,13 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 	}
 	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
 	away := parcel.Away().Chain(len(l.Chains))
-	answer, unasked := l.cluster.askHead(ctx, request{Action: actRecall, Chain: away, Origin: l.chain, Transfer: number}, parcel.Pack())
-	if unasked == nil && answer.Outcome == nil && !answer.Forgotten {
-		return nil // It was never delivered, and will be now.
+	var answer reply
+	var unasked error
+	awayLost := l.cluster.isLost(away)
+	if !awayLost {
+		answer, unasked = l.cluster.askHead(ctx, request{Action: actRecall, Chain: away, Origin: l.chain, Transfer: number}, parcel.Pack())
 	}
-	if answer.Outcome == nil {
+	if answer.Outcome == nil && (awayLost || unasked != nil || answer.Forgotten) {
 		err := l.searchBack(ctx, away, func(before *command.Excerpt) bool {
 			answer.Outcome = before.Outcome(l.chain, number)
 			return answer.Outcome != nil
@@ -232,6 +237,9 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 		if err = errors.Join(unasked, err); answer.Outcome == nil && err != nil {
 			return err
 		}
+	}
+	if answer.Outcome == nil && !answer.Forgotten {
+		return nil // It was never delivered, and will be now.
 	}
 	if l.outcomes[number] = answer.Outcome; answer.Outcome == nil {
 		l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "outcome", Steps: parcel.Steps()})

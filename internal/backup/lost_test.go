@@ -31,21 +31,29 @@ import (
 
 const lost, other = view.ChainID(0), view.ChainID(1)
 
+// wipe takes the nodes' disks at one instant.
+func (s *shop) wipe(nodes []*cluster.Process) {
+	for _, node := range nodes {
+		node.Pause()
+	}
+	for _, node := range nodes {
+		node.Kill()
+	}
+	for _, node := range nodes {
+		must(s.t, errors.Join(node.Wipe(), node.Start()))
+	}
+}
+
 // loseChain wipes all disks of one of the two chains. It needs six nodes.
 func (s *shop) loseChain() {
 	ctx := clustertest.Context(s.t)
 	status, err := s.Await(ctx, (*control.Status).Whole)
 	must(s.t, err)
-	doomed := status.Chains[lost].Members
-	for _, name := range doomed {
-		s.Process(name).Pause()
+	var doomed []*cluster.Process
+	for _, name := range status.Chains[lost].Members {
+		doomed = append(doomed, s.Process(name))
 	}
-	for _, name := range doomed {
-		s.Process(name).Kill()
-	}
-	for _, name := range doomed {
-		must(s.t, errors.Join(s.Process(name).Wipe(), s.Process(name).Start()))
-	}
+	s.wipe(doomed)
 	_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[lost].Lost && s.Chains[other].Writable })
 	must(s.t, err)
 }
@@ -270,4 +278,47 @@ func TestRestoreAPlayerTooLargeForOneEntry(t *testing.T) {
 	must(t, err)
 	_, err = backup.RestoreTag(ctx, s.options(), dir, ann)
 	expectError(t, err, "erased since", "nothing was changed")
+}
+
+// Each chain goes as far as the archive has it, so transfers between them cross in both directions.
+func TestRestoreTwoLostChains(t *testing.T) {
+	const each = 1_000_000
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+	wallets := []string{s.on(lost, 0, "coins"), s.on(other, 0, "coins")}
+	for _, wallet := range wallets {
+		s.commit(client.NewTxn().Set(wallet, fmt.Sprint(each)))
+	}
+	a := s.startArchiveEvery(time.Hour, s.options(), dir)
+	a.await(1)
+	trading, stop := context.WithCancel(ctx)
+	var traders sync.WaitGroup
+	var done atomic.Int64
+	for i := range 16 {
+		traders.Go(func() {
+			for n := 0; s.store.Transfer(trading, gift(fmt.Sprint(i, "-", n), wallets[i%2], wallets[1-i%2], 1)) == nil; n++ {
+				done.Add(1)
+			}
+		})
+	}
+	eventually(t, "many transfers are done", func() bool { return done.Load() > 300 })
+	a.stop()
+	stop()
+	traders.Wait()
+	s.wipe(s.Nodes())
+	_, err := s.Await(ctx, func(s *control.Status) bool { return s.Chains[lost].Lost && s.Chains[other].Lost })
+	must(t, err)
+
+	want := int64(2 * each)
+	for _, id := range []view.ChainID{lost, other} {
+		mended, err := backup.RestoreChain(ctx, s.options(), dir, id, nil)
+		must(t, err)
+		for _, c := range mended.Crossings {
+			want += map[string]int64{"home": 1, "away": -1}[c.Undone]
+		}
+	}
+	eventually(t, "every coin is in a wallet, or on the list", func() bool {
+		hers, err := s.store.GetInt(ctx, wallets[0])
+		his, failed := s.store.GetInt(ctx, wallets[1])
+		return errors.Join(err, failed) == nil && hers+his == want
+	})
 }
