@@ -15,19 +15,20 @@ release:
 	.ci/release
 
 # These tests take 10 s to a few minutes each, and are left to `make test-long`.
-LONG := ReplicasChangeBothWays RestoreTwoLostChains \
-	ALateRestoreEndsEveryTransfer ALostChainKeepsWhatCameAfterItsLastCut RestoreAPlayerTooLargeForOneEntry \
-	ACopyWithWritesThatItsChainLacksIsKept ALeaderThatIsCutOffFromTheNodesHandsOver ALeavingNodeSendsItsClientsElsewhere ANearlyFullDiskRefusesOnlyNewData \
-	ARestartCopiesNoReplica AScrubMendsColdData AStalledChainHoldsUpNoForwardedWriteToAnother AZoneIsLostAfterANodeWasReplaced \
-	AnErasedPlayerLeavesBackupsAndDisks BackupToS3 BadInput BenchThroughKills CatchUp Chaos ClientsCannotTakeANodesMemory \
-	CommandsFindDev DashboardAgainstPrometheus Dev DevExplainsAnUnfinishedRestore DrillsCatchBrokenLeases EveryCutIsOneInstant \
+LONG := AClientThatDoesNotReadIsHeldBack ACopyWithWritesThatItsChainLacksIsKept ALateRestoreEndsEveryTransfer \
+	ALeaderThatIsCutOffFromTheNodesHandsOver ALeavingNodeSendsItsClientsElsewhere ALostChainKeepsWhatCameAfterItsLastCut \
+	ANearlyFullDiskRefusesOnlyNewData ARestartCopiesNoReplica ARightGuessWaitsBehindTheWrongOnes AScrubMendsColdData \
+	AStalledChainHoldsUpNoForwardedWriteToAnother AZoneIsLostAfterANodeWasReplaced AnErasedPlayerLeavesBackupsAndDisks BackupToS3 \
+	BadInput BenchThroughKills CatchUp Chaos ClientsCannotTakeANodesMemory CommandsFindDev DashboardAgainstPrometheus Dev \
+	DevExplainsAnUnfinishedRestore DrillsCatchBrokenLeases EmptyDiskCatchesUpFromASnapshot EveryCutIsOneInstant \
 	EverythingRestartsOnNewAddresses ExamplesRetryRightly Expiry FeedDrill FollowersRestartAfterThreeNodesDie ForgottenIDsStayRefused \
 	GivingUpACopyEndsTheHalt HotKey IdleConnectionsLeaveFilesForTheDisk Import LargeRequestsCauseNoFailover LostWritesFailADrill \
 	ManagersOnOldDisksLoseNoWrite ManagersThatRestartBesideStaleCopiesLoseNoWrite Moment MonitorsOnlyReadAndAdminsAreLogged \
 	NeitherOfTwoHistoriesTakesWrites NodeLost NodeReturns NodesStopManagersThatNoWitnessCould OneBadBitOnEachNode PlannedChanges \
-	RandomDamageOnEveryReplica RealPacketLoss RebuildAfterEveryManagersDiskIsLost ReloadUnderLoad RestoreALostChain \
-	RestoreAnOldReleasesBackup RestoreOnePlayer Security SettingsChangeAndANodeIsForgotten SpareReplacesALostNode \
-	TwoEmptyManagersAndOneThatWasAwayLoseNoWrite UpgradeAndRollBack VerifyNamesTheOddOneOut
+	RandomDamageOnEveryReplica RealPacketLoss RebuildAfterEveryManagersDiskIsLost ReloadUnderLoad ReplicasChangeBothWays \
+	RepliesOfAnySizeKeepTheirPlaceAmongWrites RestoreALostChain RestoreAPlayerTooLargeForOneEntry RestoreAnOldReleasesBackup \
+	RestoreOnePlayer RestoreTwoLostChains Security SettingsChangeAndANodeIsForgotten SpareReplacesALostNode \
+	StockClientsUseMultiWatchAndStreams TwoEmptyManagersAndOneThatWasAwayLoseNoWrite UpgradeAndRollBack VerifyNamesTheOddOneOut
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
 # Everything is built and vetted with these, so that it is compiled once: from an empty cache, each further way costs two cores two minutes.
