@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -21,7 +22,10 @@ type step struct {
 	done    chan error
 }
 
-var steps = []action{actInspect, actSeal, actFill, actRestoreTag, actSealTag, actRecall, actSettle, actErase}
+var steps = []action{actInspect, actSeal, actFill, actRestoreTag, actSealTag, actFillTag, actRecall, actSettle, actErase}
+
+// addingSteps are refused while a disk is nearly full. The first of a large tag's is among them, so that it seals no chain in vain.
+var addingSteps = []action{actFill, actRestoreTag, actSealTag, actFillTag}
 
 // sealedStep is one that a sealed chain takes.
 type sealedStep struct{ *step }
@@ -71,7 +75,7 @@ func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
 	if effects, s.refused = s.run(state, turn); turn.Budget.Spent() {
 		return nil
 	}
-	if len(effects) > 0 && turn.FullMember != "" && (s.Action == actFill || s.Action == actRestoreTag || s.Action == actSealTag) {
+	if len(effects) > 0 && turn.FullMember != "" && slices.Contains(addingSteps, s.Action) {
 		effects, s.refused = nil, fmt.Errorf("the disk of node %s is nearly full", turn.FullMember)
 	}
 	return effects
@@ -97,7 +101,7 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 		return nil, fmt.Errorf("it holds another backup, %q", at.Backup)
 	case at.Done:
 		return nil, nil
-	case s.Action == actFill:
+	case s.Action == actFill, s.Action == actFillTag:
 		return s.fill(state, turn)
 	case s.Action == actSettle:
 		return command.SettleRestored(state, turn, s.Transfer, s.rows)
@@ -115,7 +119,7 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 		return nil, nil
 	case s.Chunk > at.Chunks:
 		return nil, fmt.Errorf("it was sent chunk %d but needs %d", s.Chunk, at.Chunks)
-	case s.Tag != nil:
+	case s.Action == actFillTag:
 		var err error
 		if rows, err = command.FillTag(state, turn, s.Tag, s.RequestID, s.rows, s.Last); err != nil {
 			return nil, err

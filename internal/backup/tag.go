@@ -99,7 +99,7 @@ func (c *cluster) fillTag(ctx context.Context, r request, rows, tombstone kv.Bat
 		chunks[len(chunks)-1].Add(op)
 	}
 	for i, chunk := range chunks {
-		r.Action, r.Chunk, r.Last = actFill, uint64(i), i == len(chunks)-1
+		r.Action, r.Chunk, r.Last = actFillTag, uint64(i), i == len(chunks)-1
 		if _, err := c.askHead(ctx, r, chunk); err != nil {
 			return err
 		}

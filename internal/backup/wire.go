@@ -48,8 +48,9 @@ const (
 	// actRestoreTag is followed by Size bytes of rows, which are to replace the Tag's.
 	actRestoreTag action = "restore-tag"
 	// actSealTag begins that for a tag which is too large for one entry, and is followed by its tombstone.
-	// It seals the chain, and is repeated while there are More keys to remove. Then actFill brings the Tag's rows.
+	// It seals the chain, and is repeated while there are More keys to remove. Then actFillTag brings the rows, as actFill does.
 	actSealTag action = "seal-tag"
+	actFillTag action = "fill-tag"
 
 	// actRecall asks a Transfer's away chain for its Outcome, and is followed by the parcel.
 	actRecall action = "recall"
