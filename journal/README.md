@@ -36,7 +36,7 @@ Each keeps what was measured apart from what was only reasoned.
 
 - [damage](damage.md): mending bad bits in place, from peers that are damaged too
 - [store](store.md): small keys in memory, and three ways to write them to disk
-- [cold-start](cold-start.md): why writes waited after a power cut, and what bounds loading
+- [cold-start](cold-start.md): why requests waited after a power cut, and what bounds loading
 - [large-values](large-values.md): saves in Pebble, or in blob files of our own
 - [log-placement](log-placement.md): the log inside Pebble or beside it
 - [value-cache](value-cache.md): a cache of whole keys, or Pebble's alone
