@@ -36,6 +36,9 @@ and had a promise out to that node, whose hand-back goes only to members. A lear
 **A node that returns** joined each chain as soon as that chain's keys were loaded, and so served reads, and was the tail, while its loaders still had most of its cores.
 It now joins when all are loaded. Its chains are a member short for longer, by half of the loading time on average (reasoned).
 
+**Measured,** one run: six nodes with 40,000 players were restarted in turn under 20,000 operations a second, all on the same five cores. No request failed, the only errors were ten MOVEDs, and nothing was copied.
+The p99 of the 26 s was 4.4 ms for reads and 20 ms for writes. In the calm seconds it was 1 and 4 to 8 ms, and in the worst 10 and 29 ms. These nodes loaded their keys in under a second, so this says little about a long load.
+
 `bench` sends a read elsewhere if it lost its connection or never had one. The error is still counted, and the read still counts as late. A read that a node refuses still fails.
 
 ## A silent death
