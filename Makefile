@@ -1,5 +1,5 @@
-# `make test` is all that a change must pass. It installs what it lacks, and takes
-# about three minutes on 32 cores and eleven on two. .ci/run adds the longer runs.
+# `make test` is all that a change must pass. It installs what it lacks. On two cores it takes nine and
+# a half minutes from an empty build cache, of which three are the first compile. .ci/run adds the longer runs.
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
