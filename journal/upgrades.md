@@ -52,6 +52,6 @@ in three keeps two members with no bar. So at first the command refused to chang
 A chain grows first and takes the higher `replicas` afterwards. The other way round, W5 would count it as short for the hours that 400 copies take, and a manager outage would stop every write.
 A view that has no sizes means those of the cluster's creation, so nothing changes on the wire until an operator asks. An earlier release would ignore them, hence format 6.
 
-**Measured.** The simulator draws sizes from 1 to 7 amid all the faults, and splits the nodes just as they change. 5,000 such stories passed. It catches five mutants, four of them within 100 seeds. The fifth forgets the old
+**Measured.** The simulator draws sizes from 1 to 7 amid all the faults, and splits the nodes just as they change. 12,000 such stories passed. It catches five mutants, four of them within 100 seeds. The fifth forgets the old
 `min-replicas` before the new view opens, and shows as a stale lease at seed 1700. On five real nodes with 400 chains and 300 MB, on two cores, going from five replicas to two took 7 s, and back to five 16 s.
 The story's first failures were its own: it asked for more replicas than it would leave nodes, and held chains of one to promises about clocks and spare members.
