@@ -188,7 +188,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	s.engine.Measure()
-	if s.lookAtSpace(); s.NearlyFull() {
+	if s.lookAtSpace(); s.NearlyFull() && s.blobs.Size() > 0 {
 		s.removeUnusedBlobs()
 	}
 	flushed := s.engine.Flushed()
