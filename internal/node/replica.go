@@ -198,7 +198,7 @@ func (h host) replace(work func()) {
 func (h host) ConfirmMajority(q chain.MajorityQuestion) { h.node.askMajority(h.replica, q) }
 
 func (h host) Changed() {
-	// Until its keys are loaded, a head reads the disk for one write after another. Other members need no read to apply them.
+	// Until its keys are loaded, each write at a head waits for a read of the disk. Other members need no read to apply them.
 	if v := h.logic.View(); v != nil && len(v.Members) > 0 && v.Members[0].Node == h.node.Info.Name {
 		h.disk.LoadFirst()
 	}
