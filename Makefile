@@ -15,7 +15,7 @@ release:
 	.ci/release
 
 # These tests take 10 s to a few minutes each, and are left to `make test-long`.
-LONG := AClientThatDoesNotReadIsHeldBack ACopyWithWritesThatItsChainLacksIsKept ALateRestoreEndsEveryTransfer \
+LONG := AClientThatDoesNotReadIsHeldBack ACopyWithWritesThatItsChainLacksIsKept ALateRestoreEndsEveryTransfer ALostChainFinishesItsTransfersToItself \
 	ALeaderThatIsCutOffFromTheNodesHandsOver ALeavingNodeSendsItsClientsElsewhere ALostChainKeepsWhatCameAfterItsLastCut \
 	ANearlyFullDiskRefusesOnlyNewData ARestartCopiesNoReplica ARightGuessWaitsBehindTheWrongOnes AScrubMendsColdData \
 	AStalledChainHoldsUpNoForwardedWriteToAnother AZoneIsLostAfterANodeWasReplaced AnErasedPlayerLeavesBackupsAndDisks BackupToS3 \

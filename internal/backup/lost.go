@@ -223,6 +223,9 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 	}
 	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
 	away := parcel.Away().Chain(len(l.Chains))
+	if away == l.chain {
+		return nil // Both of its halves go back to one instant, so it goes on from there.
+	}
 	var answer reply
 	var unasked error
 	awayLost := l.cluster.isLost(away)

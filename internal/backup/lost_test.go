@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -160,20 +162,10 @@ func TestALateRestoreEndsEveryTransfer(t *testing.T) {
 			var dir string
 			var pending map[string]bool // whether each had been delivered
 			eventually(t, "a cut has transfers at both stages", func() bool {
-				dir, pending = t.TempDir(), map[string]bool{}
-				_, err := backup.Take(ctx, s.options(), dir)
-				must(t, err)
-				states, err := backup.States(ctx, s.options(), dir)
-				must(t, err)
-				away, stages := command.NewExcerpt(nil), map[bool]bool{}
-				away.Apply(states[other].Dump())
-				command.ScanOutbox(states[lost], 0, func(number command.Serial, _ view.Slot) bool {
-					parcel, _ := command.ParcelIn(states[lost], number)
-					pending[parcel.ID()] = away.HasDelivered(lost, number)
-					stages[pending[parcel.ID()]] = true
-					return true
-				})
-				return len(stages) == 2
+				dir = t.TempDir()
+				pending = s.takePending(dir, other)
+				stages := slices.Collect(maps.Values(pending))
+				return slices.Contains(stages, true) && slices.Contains(stages, false)
 			})
 			stop()
 			for i := range 3 { // These raise the floor.
@@ -321,4 +313,73 @@ func TestRestoreTwoLostChains(t *testing.T) {
 		his, failed := s.store.GetInt(ctx, wallets[1])
 		return errors.Join(err, failed) == nil && hers+his == want
 	})
+}
+
+// Two players may share a chain. Both halves of their transfer then go back to one instant, and there is no other chain to ask.
+func TestALostChainFinishesItsTransfersToItself(t *testing.T) {
+	const each = 1_000_000
+	ctx, s := clustertest.Context(t), start(t, cluster.Config{Nodes: 6})
+	ann, bob := s.on(lost, 0, "coins"), s.on(lost, 1, "coins")
+	s.commit(client.NewTxn().Set(ann, fmt.Sprint(each)))
+	var over atomic.Bool
+	var giving sync.WaitGroup
+	stop := func() { over.Store(true); giving.Wait() }
+	defer stop()
+	for i := range 16 {
+		giving.Go(func() {
+			for n := 0; !over.Load(); n++ {
+				if err := s.store.Transfer(ctx, gift(fmt.Sprint("gift-", i, "-", n), ann, bob, 1)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	var dir string
+	var pending map[string]bool // whether each had been delivered
+	eventually(t, "a cut has a transfer that is yet to be delivered", func() bool {
+		dir = t.TempDir()
+		pending = s.takePending(dir, lost)
+		return slices.Contains(slices.Collect(maps.Values(pending)), false)
+	})
+	stop()
+	s.loseChain()
+
+	interrupted, interrupt := context.WithCancel(ctx) // The second run finds the chain sealed, and no longer lost.
+	options := s.options()
+	options.Progress = func(p backup.Progress) {
+		if p.Stage == "restoring" {
+			interrupt()
+		}
+	}
+	_, err := backup.RestoreChain(interrupted, options, dir, lost, nil)
+	expectError(t, err, "run it again")
+	mended, err := backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+	must(t, err)
+	if len(mended.Crossings) > 0 {
+		t.Errorf("these are said to cross: %v", mended.Crossings)
+	}
+	for id := range pending {
+		must(t, s.store.Transfer(ctx, gift(id, ann, bob, 1)))
+	}
+	hers, err := s.store.GetInt(ctx, ann)
+	must(t, err)
+	s.expectNumber(bob, each-hers)
+}
+
+// takePending takes a backup. For each transfer that it has in the lost chain's outbox, it says whether the away chain has had it.
+func (s *shop) takePending(dir string, away view.ChainID) (delivered map[string]bool) {
+	ctx := clustertest.Context(s.t)
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(s.t, err)
+	states, err := backup.States(ctx, s.options(), dir)
+	must(s.t, err)
+	inbox, delivered := command.NewExcerpt(nil), map[string]bool{}
+	inbox.Apply(states[away].Dump())
+	command.ScanOutbox(states[lost], 0, func(number command.Serial, _ view.Slot) bool {
+		parcel, _ := command.ParcelIn(states[lost], number)
+		delivered[parcel.ID()] = inbox.HasDelivered(lost, number)
+		return true
+	})
+	return delivered
 }
