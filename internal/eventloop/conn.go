@@ -71,7 +71,8 @@ func (c *readAhead) Close() error {
 	c.unread, c.err = bytes.Buffer{}, net.ErrClosed
 	c.taken.Signal()
 	c.mu.Unlock()
-	c.task.broken.Store(true)
+	err := c.Conn.Close()
+	c.task.broken.Store(true) // Only now can nothing more be sent.
 	c.task.Wake()
-	return c.Conn.Close()
+	return err
 }

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -109,4 +110,34 @@ func TestASlowHeadKeepsItsGoodputUnderImpatientClients(t *testing.T) {
 			t.Fail()
 		}
 	})
+}
+
+// A broken connection's writes all end with TRYAGAIN, even those that have run. So it must be closed before it counts as broken.
+func TestAClientThatIsBeingCutOffIsNotToldThatItsWriteHadNoEffect(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		f, server := c.chains[0], c.nodes["a"].server
+		f.hold()
+		f.moving.Store(true)
+		ours, theirs := net.Pipe()
+		go server.serve(slowToClose{theirs}, view.HeadPort)
+		client := newClient(t, ours).send("INCR b")
+		synctest.Wait()
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		go server.Shutdown(ended)
+		synctest.Wait()
+		f.commit()
+		if reply := client.reply(); strings.HasPrefix(reply, "-TRYAGAIN") {
+			t.Errorf("a write that was applied got %s", reply)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// slowToClose stands for a goroutine that loses its core just before it closes a connection.
+type slowToClose struct{ net.Conn }
+
+func (s slowToClose) Close() error {
+	time.Sleep(time.Second)
+	return s.Conn.Close()
 }
