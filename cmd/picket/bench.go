@@ -53,6 +53,7 @@ type benchRunCommand struct {
 	LateRepeat      time.Duration `group:"Workload" placeholder:"20s" help:"Send a tenth of the repeats this much later."`
 	Job             workload.Job  `group:"Workload" placeholder:"NAME" help:"Run credit-all, logins or collectors beside the ordinary traffic, and report it apart."`
 	JobRate         float64       `group:"Workload" default:"100" help:"The job's turns a second: players credited, logins, or whole reads of a collector's inventory."`
+	JobAgain        bool          `group:"Workload" help:"Start the job over once it has reached every player."`
 	Seed            uint64        `group:"Workload" placeholder:"N" help:"Names the players, so it must be new to the cluster (default: random)."`
 
 	ReadFrom wire.ReadFrom `group:"Connections" enum:"all,head,tail,near" default:"all" help:"Which replicas get the reads: all, head or tail, as with a stock client; or near, as with the Go client."`
@@ -166,7 +167,7 @@ func (b *benchRunCommand) config() (workload.Config, error) {
 	c := workload.Config{
 		Seed: b.Seed, Players: b.Players, Zipf: b.Zipf, HotShift: b.HotShift, ReadsPerWrite: b.ReadsPerWrite,
 		InventoryMedian: b.InventoryMedian, InventoryMax: b.InventoryMax, SaveBytes: b.SaveBytes,
-		RepeatPercent: b.RepeatPercent, LateRepeat: b.LateRepeat, Job: b.Job, JobRate: b.JobRate,
+		RepeatPercent: b.RepeatPercent, LateRepeat: b.LateRepeat, Job: b.Job, JobRate: b.JobRate, JobAgain: b.JobAgain,
 		Rate: b.Rate, Shape: b.Shape, InFlight: b.InFlight, Lanes: b.Lanes, Tick: b.Tick,
 		Warmup: b.Warmup, Duration: b.Duration, Interval: b.Interval, Parts: 1,
 		OwnChains: b.OwnChains, Unmetered: b.Unmetered,

@@ -33,6 +33,8 @@ type Config struct {
 	// Job, if set, runs beside the ordinary traffic, and takes JobRate turns a second.
 	Job     Job     `json:"job,omitempty"`
 	JobRate float64 `json:"job_rate,omitempty"`
+	// JobAgain starts a job over once it has reached every player, so that it lasts as long as the run.
+	JobAgain bool `json:"job_again,omitempty"`
 
 	// Rate is the operations that arrive each second, over all parts.
 	Rate float64 `json:"rate"`

@@ -51,7 +51,7 @@ func (l *lane) turn(n int) []*Op {
 		}
 		return ops
 	}
-	if n >= ordinary {
+	if n >= ordinary && !w.config.JobAgain {
 		return nil
 	}
 	// A prime stride reaches each player once, and not in the order in which they were written to disk.

@@ -32,6 +32,24 @@ func TestAJobReachesEveryPlayerOnceAndIsCountedApart(t *testing.T) {
 	}
 }
 
+func TestAJobStartsOverIfAsked(t *testing.T) {
+	f, config := startFake(t), small()
+	config.Job, config.JobRate, config.JobAgain, config.ReadsPerWrite = workload.CreditAll, 10_000, true, 1e12
+	w := f.load(t, wire.Options{}, config)
+	credits := 0
+	result := f.drive(t, w, 1<<30, func(c *call) {
+		if c.run(); c.isWrite() {
+			if credits++; credits == 3*config.Players {
+				c.fake.calls = 1 << 30
+			}
+		}
+	})
+	must(t, w.Check(t.Context()).Err())
+	if result.Job.Turns <= 2*config.Players {
+		t.Errorf("the job took %d turns over %d players", result.Job.Turns, config.Players)
+	}
+}
+
 func TestACollectorsInventoryIsCheckedDuringTheRun(t *testing.T) {
 	f, config := startFake(t), small()
 	config.Job, config.JobRate, config.Seed = workload.Collectors, 10, 7
