@@ -97,15 +97,18 @@ func (c *conn) run() {
 	}
 }
 
+// start does the TLS handshake, on the task's first run.
 func (c *conn) start() error {
 	if c.started {
 		return nil
 	}
-	if c.started = true; c.secure != nil {
+	c.started = true
+	if c.secure != nil {
 		c.task.Detach()
 		c.blocking = true // A handshake cannot be left half done and taken up again.
 		err := c.secure.Handshake()
-		if c.blocking = false; err != nil {
+		c.blocking = false
+		if err != nil {
 			c.server.Logger.Debug("a client failed the TLS handshake", "client", c.out.RemoteAddr(), "error", err)
 			return io.EOF
 		}
@@ -175,7 +178,7 @@ func (c *conn) dispatch(words [][]byte) error {
 		}
 	}
 	c.inBatch++
-	request, err := c.pipeline.Parse(words)
+	request, err := c.pipeline.Parse(words) // Nearly every request is a data command, so that is tried first.
 	if err == nil {
 		err = c.serveData(words, request)
 	} else if own := redis.Find(words[0]); own != nil && errors.Is(err, command.ErrUnknown) {
@@ -185,14 +188,6 @@ func (c *conn) dispatch(words [][]byte) error {
 		c.refuse(err)
 	}
 	return nil
-}
-
-func (c *conn) startRequest(request pipeline.Request) {
-	if c.session.NoWait && !request.IsWrite() {
-		c.pipeline.ReadOrRefuse(request, c.session.Protocol)
-	} else {
-		c.pipeline.Submit(request, pipeline.Options{Protocol: c.session.Protocol, Direct: c.session.Direct})
-	}
 }
 
 // serveData answers, starts or queues a data command, or returns the error that it gets instead.
@@ -211,7 +206,7 @@ func (c *conn) serveData(words [][]byte, request pipeline.Request) error {
 	if c.session.InMulti() {
 		return c.queue(words)
 	}
-	c.startRequest(request)
+	c.pipeline.Submit(request, pipeline.Options{Protocol: c.session.Protocol, Direct: c.session.Direct, NoWait: c.session.NoWait})
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -56,7 +57,7 @@ type progress struct {
 	following bool          // it started as a read behind a write
 	atDisk    bool
 	replica   backend.Replica
-	since     chain.Time    // see Arrived
+	asOf      chain.Time    // a dirty read must see all that had committed by then: see Pipeline.readsArrived
 	toldAt    time.Duration // see tellPatience
 	retryAt   time.Duration // after it has met damage
 
@@ -74,7 +75,7 @@ type stage uint8
 const (
 	held     stage = iota // not started
 	inFlight              // a replica, a link or a disk reader will report on it
-	reported              // its outcome is back, for settleFirst to act on
+	reported              // it is back, for settleFirst to act on. A local read may only have been admitted
 )
 
 const (
@@ -100,6 +101,9 @@ func (c *call) parse(words [][]byte) error {
 }
 
 func (c *call) requestSize() int { return callOverhead + len(c.arena) + wordOverhead*len(c.words) }
+
+// large reports whether the call's reply needs a claim on the budget. A smaller one counts as queued.
+func (c *call) large() bool { return c.room > resp.Small }
 
 // resize counts the call as queued, with so many bytes for its reply.
 func (c *call) resize(reply int) {
@@ -127,7 +131,7 @@ func (c *call) recycle() {
 // These methods make a call a chain.Read. The replica calls Ready once a dirty read may go ahead.
 
 func (c *call) Keys() [][]byte      { return c.request.Keys() }
-func (c *call) Arrived() chain.Time { return c.since }
+func (c *call) Arrived() chain.Time { return c.asOf }
 
 func (c *call) Ready(ticket chain.Ticket, err error) {
 	c.ticket = ticket

@@ -16,9 +16,9 @@ const (
 	pieceMakers = 4
 )
 
-// DiskReaders run the reads that memory cannot serve, fetch the keys of writes, and make large replies, whole or in pieces.
+// diskPool runs the reads that memory cannot serve, fetches the keys of writes, and makes large replies, whole or in pieces.
 // So the event loop never waits for the disk, and a pipeline's misses overlap.
-type DiskReaders struct {
+type diskPool struct {
 	// A read that its client is waiting for does not queue behind those of deep pipelines.
 	// The budget bounds the queues long before they are full.
 	awaited, ahead, pieces chan *call
@@ -28,8 +28,8 @@ type DiskReaders struct {
 	close   func()
 }
 
-func newDiskReaders(node *backend.Node) *DiskReaders {
-	d := &DiskReaders{awaited: make(chan *call, 1<<15), ahead: make(chan *call, 1<<15), pieces: make(chan *call, 1<<15)}
+func newDiskPool(node *backend.Node) *diskPool {
+	d := &diskPool{awaited: make(chan *call, 1<<15), ahead: make(chan *call, 1<<15), pieces: make(chan *call, 1<<15)}
 	for range pieceMakers {
 		d.running.Go(func() {
 			for c := range d.pieces {
@@ -63,7 +63,7 @@ func newDiskReaders(node *backend.Node) *DiskReaders {
 	return d
 }
 
-func (d *DiskReaders) next() (c *call) {
+func (d *diskPool) next() (c *call) {
 	select {
 	case c = <-d.awaited:
 	case c = <-d.ahead:
@@ -71,16 +71,16 @@ func (d *DiskReaders) next() (c *call) {
 	return c
 }
 
-func (p *Pipeline) readAtDisk(c *call) {
+func (p *Pipeline) sendToDisk(c *call) {
 	c.atDisk = true
 	p.start(c)
 	if c.reading && c.step == readDisk {
 		p.conn.Counters.FromDisk.Add(1)
 	}
-	switch d := p.shared.Disk; {
+	switch d := p.shared.disk; {
 	case c.reading && c.step != readDisk:
 		d.pieces <- c
-	case c == p.first:
+	case c == p.front:
 		d.awaited <- c
 	default:
 		d.ahead <- c
@@ -91,7 +91,7 @@ func (p *Pipeline) readAtDisk(c *call) {
 // The head runs one write at a time, under its lock, so a wait for the disk there would be everyone's.
 func (p *Pipeline) sendToHead(c *call) {
 	if c.missesCache() {
-		p.readAtDisk(c)
+		p.sendToDisk(c)
 	}
 	if l := c.lane; c.atDisk || len(l.unsent) > 0 {
 		l.unsent = append(l.unsent, c)
@@ -120,7 +120,7 @@ func (c *call) missesCache() bool {
 }
 
 // fetch is a dry run, which brings into memory whatever the call will read at the head.
-// A call that is over the budget needs none, since the head runs it outside its lock.
+// A call that outruns chain.EventBudget needs none, since the head runs it outside its lock.
 func (c *call) fetch() {
 	state, budget := c.replica.State(), chain.EventBudget
 	defer state.Close()

@@ -67,10 +67,10 @@ func (l *lane) noteTrouble(since time.Duration) { l.troubledSince = min(l.troubl
 // by itself when nothing moves (W7). So a call has a deadline only while its lane is in trouble, or the disk may have hung.
 func (p *Pipeline) deadline(c *call) time.Duration {
 	switch {
-	case c.begun || c.atDisk && c.room > resp.Small: // A streamed read may take any time.
+	case c.begun || c.atDisk && c.large(): // A streamed read may take any time.
 		return never
 	case c.atDisk:
-		return max(c.started, time.Duration(p.shared.Disk.movedAt.Load())) + backend.AnswerWithin
+		return max(c.started, time.Duration(p.shared.disk.movedAt.Load())) + backend.AnswerWithin
 	case c.stage == held:
 		return max(c.arrived, c.lane.troubledSince) + backend.StartWithin
 	}
@@ -121,24 +121,31 @@ func (l *lane) setStage(c *call, stage stage) {
 	l.count(c, +1)
 }
 
-// advance does all that the lane can do without waiting. An empty lane is freed.
-func (p *Pipeline) advance(l *lane) {
-	for p.unblock(l); l.first != nil; p.unblock(l) {
+// advanceLane does all that the lane can do without waiting. An empty lane is freed.
+func (p *Pipeline) advanceLane(l *lane) {
+	for l.first != nil {
+		p.unblock(l) // A share that it still lacks blocks it again.
 		l.sendFetched()
 		if !p.settleFirst(l) && !p.startHeld(l) {
-			if deadline := p.deadline(l.first); p.now < deadline && deadline < never {
-				p.wakeBy(deadline)
-			}
-			if p.holdsUpOthers(l.first) {
-				p.wakeBy(p.now + ReadHoldUp)
-			}
-			if p.conn.FromNode {
-				p.tellPatience(l.first)
-			}
+			p.setAlarms(l.first)
 			return
 		}
 	}
+	p.unblock(l)
 	p.freeLane(l)
+}
+
+// setAlarms is for the first call of a lane that has to wait. The lane must be advanced in time even if no report comes.
+func (p *Pipeline) setAlarms(c *call) {
+	if deadline := p.deadline(c); p.now < deadline && deadline < never {
+		p.wakeBy(deadline)
+	}
+	if p.holdsUpOthers(c) {
+		p.wakeBy(p.now + ReadHoldUp)
+	}
+	if p.conn.FromNode {
+		p.tellPatience(c)
+	}
 }
 
 // settleFirst acts on the lane's first call, if it has been reported
@@ -167,7 +174,7 @@ func (p *Pipeline) settleReported(c *call) bool {
 	switch l := c.lane; {
 	case len(c.gathered) > maxGathered:
 		p.finish(c, errGathered)
-	case c.err == nil && c.reading:
+	case c.err == nil && c.reading: // It has been admitted, or is back from a disk reader.
 		return p.runRead(c)
 	case c.err == errPaused:
 		return p.relay(c)
@@ -202,10 +209,11 @@ func (p *Pipeline) finish(c *call, err error) {
 		l.noteTrouble(c.started)
 	}
 	p.endTurn(c)
-	if err == nil && c.room <= resp.Small {
+	if err == nil && !c.large() {
 		c.resize(len(c.reply))
 	}
-	if c.failure = err; err != nil {
+	c.failure = err
+	if err != nil {
 		l.detour.node = "" // It may lead nowhere, and the lane of a hot slot never ends.
 		if turnedAway(err) {
 			c.failure = p.node.Redirect(l.slot, p.conn.FromNode)
@@ -218,7 +226,8 @@ func (p *Pipeline) finish(c *call, err error) {
 		l.unsent = l.unsent[1:]
 	}
 	l.count(c, -1)
-	if l.first, c.lane = c.nextInLane, nil; l.held == c {
+	l.first, c.lane = c.nextInLane, nil
+	if l.held == c {
 		l.held = l.first
 	}
 	p.sendFinished(c)
@@ -233,7 +242,7 @@ func isTrouble(reply []byte) bool {
 // A key that was being written when its tail died cannot be read for up to a lease.
 // Such a read is worth holding on its own, but not at the price of all the others.
 func (p *Pipeline) holdsUpOthers(c *call) bool {
-	return c == p.first && c.reading && c.replica != nil && c.stage == inFlight && p.queued.Load() >= minQueue
+	return c == p.front && c.reading && c.replica != nil && c.stage == inFlight && p.queued.Load() >= minQueue
 }
 
 // mayRestart reports whether a failed call had no effect, and could do better on another try.
@@ -271,11 +280,11 @@ func (p *Pipeline) startHeld(l *lane) bool {
 		return false
 	}
 	c.following = !c.write && l.writes > 0
-	link, err := p.route(l, c, c.following)
+	link, err := p.route(c)
 	switch {
 	case err == errNotYet:
 		return false
-	case c != l.first && (err != nil || link != l.link):
+	case c != l.first && (err != nil || link != l.link): // The calls before it must finish first.
 		return false
 	case err != nil:
 		p.finish(c, err)

@@ -166,7 +166,8 @@ func (p *Pipeline) relay(c *call) bool {
 	if len(c.reply) > 0 {
 		p.sendPiece(c)
 	}
-	if p.noteRoom(c); !p.makeRoom(c, p.shared.Budget.Relays) {
+	p.noteRoom(c)
+	if !p.makeRoom(c, p.shared.Budget.Relays) {
 		return false
 	}
 	p.start(c)
@@ -178,7 +179,7 @@ func (p *Pipeline) relay(c *call) bool {
 
 // noteRoom gives later writes the room that this one turned out to need, so that they need not run twice too.
 func (p *Pipeline) noteRoom(c *call) {
-	if c.write && c.room <= resp.Small {
+	if c.write && !c.large() {
 		p.writeRoom = max(p.writeRoom, min(2*c.room, resp.Small))
 	}
 }
@@ -205,7 +206,7 @@ func (p *Pipeline) TakeNote(words [][]byte) [][]byte {
 	case note.Kind == forward.Resume && c != nil:
 		delete(p.paused, c.number)
 		c.credit = c.room
-		p.advance(c.lane)
+		p.advanceLane(c.lane)
 	case note.Kind == forward.Drop && c != nil:
 		p.drop(c.lane)
 	}
@@ -248,5 +249,5 @@ func (p *Pipeline) drop(l *lane) {
 	for l.first != nil {
 		p.finish(l.first, errDropped)
 	}
-	p.advance(l)
+	p.advanceLane(l)
 }

@@ -117,16 +117,16 @@ func (p *Pipeline) makeRoom(c *call, memory *wait.Semaphore) bool {
 	case p.conn.FromNode && c.room > c.credit:
 		p.askForCredit(c)
 		return false
-	case p.conn.FromNode:
-	case c == p.first && !p.outputFull:
+	case p.conn.FromNode: // Its own node has set the room aside.
+	case c == p.front && !p.outputFull:
 		c.room = max(c.room, resp.Small)
-	case c.room <= resp.Small && !p.outputFull && p.hasRoom(c.room):
+	case !c.large() && !p.outputFull && p.hasRoom(c.room):
 		c.resize(c.room)
 	default:
 		p.block(c.lane)
 		return false
 	}
-	return c.room <= resp.Small || p.claim(c, &c.claim, memory, c.room)
+	return !c.large() || p.claim(c, &c.claim, memory, c.room)
 }
 
 // claim has one of a call's claims cover so many bytes, or else blocks its lane and returns false.
@@ -149,9 +149,6 @@ func (p *Pipeline) AwaitRoom() (sent func()) {
 		memory = p.shared.Budget.Replies
 	}
 	claim := memory.NewClaim(p.conn.Task.Wake)
-	for p.Advance(); !p.abandoned && (p.outputFull || !claim.Cover(wholeRoom)); p.Advance() {
-		p.Flush()
-		p.conn.Task.Wait()
-	}
+	p.waitUntil(func() bool { return p.abandoned || !p.outputFull && claim.Cover(wholeRoom) })
 	return func() { p.endClaim(claim) }
 }

@@ -16,7 +16,7 @@ const flushAt = 128 << 10
 // output puts replies in order. Another node's connection needs no order, and has no reply
 // queue: each of its replies is sent as soon as it is known, after the number of its request.
 type output struct {
-	first, last *call  // the reply queue; the first has not finished
+	front, back *call  // the reply queue; the call at the front has not finished
 	ready       buffer // replies that are in order and not yet written
 	waiting     buffer // replies that needed no call but are behind one
 	// lastLarge is the claim of a large reply that has filled the output buffer. It lasts until the client has read on.
@@ -36,7 +36,8 @@ func (b *buffer) get() *bytes.Buffer {
 }
 
 func (b *buffer) release() {
-	if b.borrowed.Reset(); b.borrowed.Cap() <= 4*flushAt {
+	b.borrowed.Reset()
+	if b.borrowed.Cap() <= 4*flushAt {
 		bufferPool.Put(b.borrowed)
 	}
 	b.borrowed = nil
@@ -45,7 +46,7 @@ func (b *buffer) release() {
 // Buffer returns what to append the present request's reply to, before passing it to Reply.
 // It is the unused end of where the reply will go, so most replies are never copied.
 func (p *Pipeline) Buffer() []byte {
-	if p.first != nil {
+	if p.front != nil {
 		return p.waiting.get().AvailableBuffer()
 	}
 	return p.label(p.ready.get().AvailableBuffer(), p.number)
@@ -61,12 +62,13 @@ func (p *Pipeline) label(out []byte, number uint64) []byte {
 // Reply answers the present request.
 func (p *Pipeline) Reply(reply []byte) {
 	p.number++
-	if p.countError(reply); p.first == nil {
+	p.countError(reply)
+	if p.front == nil {
 		p.send(reply)
 		return
 	}
 	p.waiting.get().Write(reply)
-	p.last.behind += len(reply)
+	p.back.behind += len(reply)
 	p.addQueued(len(reply))
 }
 
@@ -79,16 +81,13 @@ func (p *Pipeline) countError(reply []byte) {
 	}
 }
 
-func (p *Pipeline) enqueue(c *call) {
-	switch {
-	case p.conn.FromNode:
-		return
-	case p.first == nil:
-		p.first = c
-	default:
-		p.last.next = c
+func (o *output) push(c *call) {
+	if o.front == nil {
+		o.front = c
+	} else {
+		o.back.next = c
 	}
-	p.last = c
+	o.back = c
 }
 
 // sendFinished sends what it can, now that a call has finished.
@@ -96,8 +95,8 @@ func (p *Pipeline) sendFinished(c *call) {
 	if p.conn.FromNode {
 		p.sendCall(c)
 	}
-	for p.first != nil && p.first.lane == nil {
-		c, p.first = p.first, p.first.next
+	for p.front != nil && p.front.lane == nil {
+		c, p.front = p.front, p.front.next
 		p.sendCall(c)
 	}
 }
@@ -110,9 +109,6 @@ func (p *Pipeline) sendCall(c *call) {
 	delete(p.paused, c.number)
 	if c.behind > 0 {
 		p.send(p.waiting.get().Next(c.behind))
-		if p.waiting.get().Len() == 0 {
-			p.waiting.release()
-		}
 	}
 	p.addQueued(-c.size - c.behind)
 	p.endClaim(c.claim)
@@ -153,7 +149,8 @@ func (p *Pipeline) sendWhole(c *call, reply []byte) {
 	if c.edit != nil {
 		reply = c.edit(reply)
 	}
-	if p.countError(reply); reply[0] != '-' && c.write && !p.conn.FromNode {
+	p.countError(reply)
+	if reply[0] != '-' && c.write && !p.conn.FromNode {
 		p.conn.Counters.Written.Add(1)
 	}
 	p.send(reply)
@@ -178,7 +175,10 @@ func (p *Pipeline) send(replies []byte) {
 	p.work += len(replies) >> 10
 	if len(replies) > flushAt {
 		p.write(replies)
-	} else if p.ready.get().Write(replies); p.ready.get().Len() >= flushAt {
+		return
+	}
+	p.ready.get().Write(replies)
+	if p.ready.get().Len() >= flushAt {
 		p.write(nil)
 	}
 }
@@ -193,7 +193,7 @@ func (p *Pipeline) Flush() {
 		p.spare.recycle()
 		p.spare = nil
 	}
-	if p.waiting.borrowed != nil && p.first == nil {
+	if p.waiting.borrowed != nil && p.waiting.borrowed.Len() == 0 {
 		p.waiting.release()
 	}
 	if p.ready.borrowed != nil {

@@ -13,6 +13,7 @@
 package pipeline
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"sync"
@@ -31,26 +32,26 @@ import (
 // Shared is what all of a node's pipelines have in common.
 type Shared struct {
 	Budget  *resp.Budget
-	Links   *forward.Links
-	Disk    *DiskReaders
 	Sampler traffic.Sampler
 	Window  *Window
 
-	node *backend.Node
+	node  *backend.Node
+	links *forward.Links
+	disk  *diskPool
 }
 
 // NewShared starts the readers of the disk.
 func NewShared(node *backend.Node, writeWindow int, logger *slog.Logger) *Shared {
 	return &Shared{
-		Budget: resp.NewBudget(logger), Links: forward.NewLinks(node, logger), Disk: newDiskReaders(node),
-		Window: newWindow(writeWindow), node: node,
+		Budget: resp.NewBudget(logger), Window: newWindow(writeWindow),
+		node: node, links: forward.NewLinks(node, logger), disk: newDiskPool(node),
 	}
 }
 
 // Close must come after every pipeline's. Once it returns, no replica is used any more.
 func (s *Shared) Close() {
-	s.Links.Close()
-	s.Disk.close()
+	s.links.Close()
+	s.disk.close()
 }
 
 // Conn is the connection that a pipeline serves.
@@ -97,8 +98,7 @@ type Pipeline struct {
 	arrived time.Duration // when the present batch of requests did
 	// readsArrived is the time of arrival that this batch's reads give the replicas (chain.Read.Arrived), so
 	// that they can share one question to the tail. It is chain.JustNow until the first of them is dirty.
-	// It goes back to that when later reads have more to see:
-	// at a new batch, and after a write.
+	// It goes back to that when later reads have more to see: at a new batch, and after a write.
 	readsArrived chain.Time
 }
 
@@ -127,7 +127,7 @@ type Request struct {
 	call *call
 }
 
-// Parse copies and parses a request, which must then get one of Submit, ReadOrRefuse, Reply and Fail.
+// Parse copies and parses a request, which must then get one of Submit, Reply and Fail.
 func (p *Pipeline) Parse(words [][]byte) (Request, error) {
 	if p.spare == nil {
 		p.spare = callPool.Get().(*call)
@@ -142,44 +142,53 @@ func (p *Pipeline) Parse(words [][]byte) (Request, error) {
 type Options struct {
 	Protocol command.Protocol
 	Direct   bool // it is never forwarded: see PICKET DIRECT
+	// NoWait has a read turned away unless it can be answered at once, since one that waited would hold up all the replies behind it.
+	NoWait bool
 	// Edit, if set, gets the whole reply or error just before it is sent, in the connection's task. It needs the node to have a map.
 	Edit func(reply []byte) []byte
 }
 
+var errWouldWait = errors.New("WOULDWAIT send this read on another connection")
+
 // Submit answers a request if it is a clean read, and otherwise queues it as a call, which startHeld sends on its way.
 func (p *Pipeline) Submit(request Request, options Options) {
-	c, chains := request.call, p.node.Chains()
-	if chains == 0 {
-		p.Fail(backend.ErrNoMap)
-		return
-	}
-	p.prepare(c, options.Protocol)
-	c.direct, c.edit = options.Direct, options.Edit
-	slot := c.request.Slot()
-	key := laneKey(p.note.ID, slot)
-	l := p.lanes[key]
-	if l == nil {
-		if !c.write && c.edit == nil && p.readAtOnce(c, slot.Chain(chains)) {
-			return
-		}
-		l = p.newLane(key, slot, slot.Chain(chains))
-	}
-	p.spare = nil
-	p.number++
-	c.room, c.credit = p.writeRoom, p.note.Credit
-	if p.conn.FromNode {
-		c.room = min(c.credit, resp.Small)
-	}
-	c.resize(0)
-	p.enqueue(c)
-	l.push(c)
-	p.advance(l)
-}
-
-func (p *Pipeline) prepare(c *call, protocol command.Protocol) {
-	c.pipeline, c.protocol, c.number, c.arrived = p, protocol, p.number, p.arrived
+	c := request.call
+	c.pipeline, c.number, c.arrived = p, p.number, p.arrived
+	c.protocol, c.direct, c.edit = options.Protocol, options.Direct, options.Edit
 	c.write, c.step = c.request.IsWrite(), readMemory
 	c.request.SpillTo(c)
+
+	slot, chains := c.request.Slot(), p.node.Chains()
+	key := laneKey(p.note.ID, slot)
+	l := p.lanes[key] // If there is one, the request must not pass the calls in it.
+	if l == nil && chains > 0 && !c.write && c.edit == nil && p.readAtOnce(c, slot.Chain(chains)) {
+		return
+	}
+	switch {
+	case options.NoWait && !c.write:
+		p.Fail(errWouldWait)
+	case chains == 0:
+		p.Fail(backend.ErrNoMap)
+	case l == nil:
+		p.queue(c, p.newLane(key, slot, slot.Chain(chains)))
+	default:
+		p.queue(c, l)
+	}
+}
+
+// queue puts the present request in the reply queue and in its lane, and starts it if it can.
+func (p *Pipeline) queue(c *call, l *lane) {
+	p.spare = nil
+	p.number++
+	if p.conn.FromNode {
+		c.room, c.credit = min(p.note.Credit, resp.Small), p.note.Credit
+	} else {
+		c.room = p.writeRoom
+		p.output.push(c)
+	}
+	c.resize(0)
+	l.push(c)
+	p.advanceLane(l)
 }
 
 // report hands a call back to its pipeline. Any goroutine may call it.
@@ -229,13 +238,13 @@ func (p *Pipeline) Advance() {
 	}
 	for _, l := range p.due {
 		l.due = false
-		p.advance(l)
+		p.advanceLane(l)
 	}
 	p.due = p.due[:0]
 	// A call that was blocked may have come to the front.
-	for before := (*call)(nil); p.first != nil && p.first != before; {
-		before = p.first
-		p.advance(before.lane)
+	for before := (*call)(nil); p.front != nil && p.front != before; {
+		before = p.front
+		p.advanceLane(before.lane)
 	}
 }
 
@@ -250,7 +259,7 @@ func (p *Pipeline) takeReport(c *call) {
 	if fetched { // The head has yet to run it.
 		return
 	}
-	if c.room <= resp.Small {
+	if !c.large() {
 		c.resize(len(c.reply))
 	}
 	c.lane.setStage(c, reported)
@@ -283,21 +292,25 @@ func (p *Pipeline) wakeBy(at time.Duration) {
 	if p.alarmAt != 0 && p.alarmAt <= at {
 		return
 	}
-	if p.alarmAt = at; p.alarm == nil {
+	p.alarmAt = at
+	if p.alarm == nil {
 		p.alarm = time.AfterFunc(at-p.node.Uptime(), p.conn.Task.Wake)
 	} else {
 		p.alarm.Reset(at - p.node.Uptime())
 	}
 }
 
-// Drain blocks until every request has been answered.
-// It may have used up a wake-up that was meant for the task's other work.
-func (p *Pipeline) Drain() {
-	for p.Advance(); !p.Empty(); p.Advance() {
+// waitUntil keeps the pipeline moving, outside the event loop, until done says so.
+// It may use up a wake-up that was meant for the task's other work.
+func (p *Pipeline) waitUntil(done func() bool) {
+	for p.Advance(); !done(); p.Advance() {
 		p.Flush()
 		p.conn.Task.Wait()
 	}
 }
+
+// Drain blocks until every request has been answered.
+func (p *Pipeline) Drain() { p.waitUntil(p.Empty) }
 
 // Close answers every request, and writes the replies.
 func (p *Pipeline) Close() {
@@ -338,7 +351,8 @@ func (p *Pipeline) newLane(key uint64, slot view.Slot, id view.ChainID) *lane {
 // freeLane also replaces a map that a burst has grown. It would never shrink, and every request looks into it.
 func (p *Pipeline) freeLane(l *lane) {
 	const fewLanes = 64
-	if delete(p.lanes, l.key); p.Empty() && p.mostLanes > fewLanes {
+	delete(p.lanes, l.key)
+	if p.Empty() && p.mostLanes > fewLanes {
 		p.lanes, p.mostLanes = map[uint64]*lane{}, 0
 	}
 	if p.hot == l {

@@ -25,11 +25,10 @@ const (
 )
 
 // readAtOnce answers a clean read straight into the output, if it can. Most requests end here.
+// One that it has tried in vain keeps the step that it turned out to need.
 func (p *Pipeline) readAtOnce(c *call, id view.ChainID) bool {
-	if c.replica = p.node.Replica(id); c.replica == nil {
-		return false
-	}
-	if !p.admitAtOnce(c) {
+	c.replica = p.node.Replica(id)
+	if c.replica == nil || !p.admitAtOnce(c) {
 		return false
 	}
 	reply := c.readMemory(p.Buffer())
@@ -97,7 +96,7 @@ func (p *Pipeline) admit(c *call) {
 	if c != c.lane.first && c.replica.TailStandsStill() && !p.conn.FromNode {
 		p.hot = c.lane
 	}
-	c.since = p.readsArrived
+	c.asOf = p.readsArrived
 	p.conn.Counters.Awaited.Add(1)
 	c.replica.Await(c)
 }
@@ -121,17 +120,17 @@ func (p *Pipeline) runRead(c *call) bool {
 			p.block(c.lane)
 			return false
 		}
-		if !p.makeRoom(c, nil) {
+		if !p.makeRoom(c, p.shared.Budget.Replies) {
 			return false
 		}
 		if c.reply = c.readMemory(c.reply[:0]); c.step != answered {
 			c.reply = nil
 		}
-	default:
+	case readDisk, readWhole, readInPieces:
 		if !p.makeRoomAtDisk(c) {
 			return false
 		}
-		p.readAtDisk(c)
+		p.sendToDisk(c)
 	}
 	return true
 }
@@ -144,7 +143,8 @@ func (p *Pipeline) makeRoomAtDisk(c *call) bool {
 		if c.room < pieceRoom { // It must not keep the room of its first try while it waits for other streams to end.
 			c.claim.Release()
 		}
-		if c.room = pieceRoom; !p.claim(c, &c.open, p.shared.Budget.Streams, c.streamSize()) {
+		c.room = pieceRoom
+		if !p.claim(c, &c.open, p.shared.Budget.Streams, c.streamSize()) {
 			return false
 		}
 	}
@@ -159,7 +159,7 @@ func (p *Pipeline) awaitLease(c *call) {
 		return
 	}
 	c.claim.Release()
-	c.since, c.step, c.room = chain.JustNow, readMemory, resp.Small
+	c.asOf, c.step, c.room = chain.JustNow, readMemory, resp.Small
 	p.start(c)
 	c.replica.Await(c)
 }

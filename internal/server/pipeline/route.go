@@ -37,12 +37,13 @@ type detour struct {
 var errNotYet = errors.New("the call has no route yet")
 
 // route returns the link that a call should take, or nil for the local replica.
-func (p *Pipeline) route(l *lane, c *call, following bool) (*forward.Link, error) {
+func (p *Pipeline) route(c *call) (*forward.Link, error) {
+	l := c.lane
 	if p.now < l.pauseUntil {
 		p.wakeBy(l.pauseUntil)
 		return nil, errNotYet
 	}
-	if following && l.link == nil || !following && c.direct {
+	if c.following && l.link == nil || !c.following && c.direct {
 		return nil, nil
 	}
 	// A write is not sent to a head that is known to be silent. It may wait out a failover. Once that is
@@ -57,9 +58,9 @@ func (p *Pipeline) route(l *lane, c *call, following bool) (*forward.Link, error
 		}
 	}
 	v := p.node.View(l.chain)
-	key := forward.Key{Protocol: c.protocol, Writes: c.write || following}
+	key := forward.Key{Protocol: c.protocol, Writes: c.write || c.following}
 	switch {
-	case following:
+	case c.following:
 		key.Node = l.link.Node
 	case len(v.Members) == 0:
 		return nil, backend.ErrNoView
@@ -75,7 +76,7 @@ func (p *Pipeline) route(l *lane, c *call, following bool) (*forward.Link, error
 	if key.Node == p.node.Name {
 		return nil, nil
 	}
-	return p.shared.Links.Get(key), nil
+	return p.shared.links.Get(key), nil
 }
 
 // memberToRead prefers a member that answers, and then one in this node's zone. Connections start their search at different ones.
@@ -85,7 +86,7 @@ func (p *Pipeline) memberToRead(v *view.View, key forward.Key) string {
 	for i := range v.Members {
 		key.Node = v.Members[(start+i)%len(v.Members)].Node
 		switch {
-		case !p.shared.Links.Answers(key):
+		case !p.shared.links.Answers(key):
 		case nodes[key.Node].Zone == nodes[p.node.Name].Zone:
 			return key.Node
 		case far == "":
@@ -118,7 +119,8 @@ func (p *Pipeline) reroute(l *lane, err error) {
 		l.detour.node = nodes[(slices.Index(nodes, failed)+1)%len(nodes)]
 	}
 	l.within = v.Number
-	if l.retries++; l.retries > freeRetries {
+	l.retries++
+	if l.retries > freeRetries {
 		l.pauseUntil = p.now + retryPause
 	}
 }

@@ -111,7 +111,7 @@ func (p *Pipeline) takeTurn(c *call) bool {
 	if p.writing == 0 {
 		p.shared.Window.writers.Add(1)
 	}
-	c.cost, c.alone = cost, p.writing == 0 && c == p.first
+	c.cost, c.alone = cost, p.writing == 0 && c == p.front
 	p.writing += cost
 	return true
 }
@@ -146,7 +146,7 @@ func (p *Pipeline) endTurn(c *call) {
 		return
 	}
 	w := p.shared.Window
-	w.note(p.now-c.started, c.alone && c == p.last && c.cost <= lightWrites, c.lane.link != nil)
+	w.note(p.now-c.started, c.alone && c == p.back && c.cost <= lightWrites, c.lane.link != nil)
 	w.adapt(p.now)
 	if p.writing -= c.cost; p.writing == 0 {
 		w.writers.Add(-1)
