@@ -48,7 +48,8 @@ func (c *readAhead) run() {
 			c.unread.Write(buffer[:n])
 			c.err = err
 		}
-		for c.task.Wake(); c.unread.Len() >= readAheadBytes; {
+		c.task.Wake()
+		for c.unread.Len() >= readAheadBytes {
 			c.taken.Wait()
 		}
 		ended = c.err != nil

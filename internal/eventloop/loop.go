@@ -108,7 +108,8 @@ func (l *Loop) help() {
 		case usedSlice:
 			l.unlocked(runtime.Gosched)
 		case ranDry:
-			if l.helpers--; l.closed {
+			l.helpers--
+			if l.closed {
 				return
 			}
 			l.resting++
@@ -118,7 +119,8 @@ func (l *Loop) help() {
 }
 
 func (l *Loop) addHelper() {
-	if l.helpers++; l.resting == 0 {
+	l.helpers++
+	if l.resting == 0 {
 		go l.help()
 		return
 	}
@@ -144,7 +146,8 @@ func (l *Loop) pause(idle bool) {
 	case p == nil:
 		l.unlocked(runtime.Gosched)
 	case !idle:
-		if l.unlocked(p.yield); 1+l.helpers >= l.cores {
+		l.unlocked(p.yield)
+		if 1+l.helpers >= l.cores {
 			l.unlocked(runtime.Gosched) // Go runs the newest of what it found first, which is the leader.
 		}
 	case rest > 0:
@@ -165,7 +168,8 @@ func (l *Loop) interrupt() {
 	if !l.asleep {
 		return
 	}
-	if l.asleep = false; l.poller != nil {
+	l.asleep = false
+	if l.poller != nil {
 		l.poller.interrupt()
 	} else {
 		l.bell.Wake()
@@ -214,7 +218,8 @@ func (l *Loop) schedule(t *Task) {
 	if t.woken || t.run == nil {
 		return
 	}
-	if t.woken = true; t.role != notRunning {
+	t.woken = true
+	if t.role != notRunning {
 		t.wokenCond.Signal()
 		return
 	}
@@ -230,7 +235,8 @@ func (l *Loop) take(as role) *Task {
 		l.watchdog = time.AfterFunc(stallAfter, l.watch)
 	}
 	if !l.ready.empty() && l.now-l.busySince >= helpAfter {
-		if l.busySince, l.cores = l.now, runtime.GOMAXPROCS(0); 1+l.helpers < l.cores {
+		l.busySince, l.cores = l.now, runtime.GOMAXPROCS(0)
+		if 1+l.helpers < l.cores {
 			l.addHelper()
 		}
 	}
@@ -242,7 +248,8 @@ func (l *Loop) finish(t *Task) role {
 	as := t.role
 	l.ready.charge(t, l.now-t.started)
 	l.running = slices.DeleteFunc(l.running, func(other *Task) bool { return other == t })
-	if t.role = notRunning; t.woken {
+	t.role = notRunning
+	if t.woken {
 		t.woken = false
 		l.schedule(t)
 		l.interrupt()

@@ -43,7 +43,8 @@ func (t *Task) Wake() {
 	l := t.loop
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.schedule(t); !l.ready.empty() {
+	l.schedule(t)
+	if !l.ready.empty() {
 		l.interrupt()
 	}
 }
@@ -68,7 +69,8 @@ func (t *Task) Detach() {
 func (t *Task) Wait() {
 	t.loop.mu.Lock()
 	defer t.loop.mu.Unlock()
-	for t.loop.detach(t); !t.woken; {
+	t.loop.detach(t)
+	for !t.woken {
 		t.wokenCond.Wait()
 	}
 	t.woken = false

@@ -69,8 +69,8 @@ const (
 	StallLimitWhenShort = time.Second
 )
 
-// StallTimer cuts a client off if it stalls. It is safe for concurrent use.
-type StallTimer struct {
+// stallTimer cuts a client off if it stalls. It is safe for concurrent use.
+type stallTimer struct {
 	budget *Budget
 	conn   net.Conn
 	what   string
@@ -80,13 +80,13 @@ type StallTimer struct {
 	timer *time.Timer
 }
 
-// NewStallTimer returns a timer that is not running. what is for the log.
-func (b *Budget) NewStallTimer(conn net.Conn, what string) *StallTimer {
-	return &StallTimer{budget: b, conn: conn, what: what}
+// newStallTimer returns a timer that is not running. what is for the log.
+func (b *Budget) newStallTimer(conn net.Conn, what string) *stallTimer {
+	return &stallTimer{budget: b, conn: conn, what: what}
 }
 
 // Start says that the node is waiting for the client, which last made progress at the given time.
-func (t *StallTimer) Start(since time.Time) {
+func (t *stallTimer) Start(since time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.since = since
@@ -96,13 +96,13 @@ func (t *StallTimer) Start(since time.Time) {
 }
 
 // Stop says that the node is no longer waiting for the client.
-func (t *StallTimer) Stop() {
+func (t *stallTimer) Stop() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.since = time.Time{}
 }
 
-func (t *StallTimer) check() {
+func (t *stallTimer) check() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch stalled := time.Since(t.since); {

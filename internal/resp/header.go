@@ -3,7 +3,6 @@ package resp
 import (
 	"bytes"
 	"fmt"
-	"strconv"
 )
 
 // maxHeader is the longest line that can hold a type byte and a length.
@@ -41,8 +40,4 @@ func bulkHeader(in []byte) (n, size int, err error) {
 		return 0, 0, ProtocolError("invalid bulk length")
 	}
 	return n, size, nil
-}
-
-func appendHeader(out []byte, kind byte, n int) []byte {
-	return append(strconv.AppendInt(append(out, kind), int64(n), 10), "\r\n"...)
 }

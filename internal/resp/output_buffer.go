@@ -19,7 +19,7 @@ import (
 type OutputBuffer struct {
 	net.Conn
 	pool  *Pool
-	stall *StallTimer
+	stall *stallTimer
 	wake  func()
 
 	mu      sync.Mutex
@@ -32,7 +32,7 @@ type OutputBuffer struct {
 
 // NewOutputBuffer wraps conn. If that is no TryWriter, every write goes through the goroutine.
 func NewOutputBuffer(conn net.Conn, budget *Budget, wake func()) *OutputBuffer {
-	b := &OutputBuffer{Conn: conn, pool: &budget.Unread, stall: budget.NewStallTimer(conn, "reading its replies"), wake: wake}
+	b := &OutputBuffer{Conn: conn, pool: &budget.Unread, stall: budget.newStallTimer(conn, "reading its replies"), wake: wake}
 	b.drained.L = &b.mu
 	return b
 }

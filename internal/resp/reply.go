@@ -34,6 +34,18 @@ func (r *ReplyReader) Next() ([]byte, error) {
 	return reply, nil
 }
 
+// Await returns the next reply, and reads for as long as that takes. It is valid until the next call.
+func (r *ReplyReader) Await() ([]byte, error) {
+	for {
+		if reply, err := r.Next(); reply != nil || err != nil {
+			return reply, err
+		}
+		if err := r.Fill(); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // frameValue measures the first value, less the values inside it. The size is 0 if it is not whole yet.
 func frameValue(in []byte) (size, children int, err error) {
 	if len(in) == 0 {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -29,7 +30,7 @@ type RequestReader struct {
 	// These are for a large request, if the reader has joined a Budget.
 	budget               *Budget
 	request, transaction *wait.Claim
-	stall                *StallTimer
+	stall                *stallTimer
 	most                 int       // the bytes that the present request may come to
 	movedAt              time.Time // when it last grew by Small bytes
 
@@ -50,7 +51,7 @@ func NewRequestReader(src io.Reader, limit int) *RequestReader {
 
 // Join has the reader claim memory for large requests. If it has to wait for that, wake is called when it may go on.
 func (r *RequestReader) Join(budget *Budget, conn net.Conn, wake func()) {
-	r.budget, r.stall = budget, budget.NewStallTimer(conn, "sending its request")
+	r.budget, r.stall = budget, budget.newStallTimer(conn, "sending its request")
 	r.request, r.transaction = budget.Requests.NewClaim(wake), budget.Transactions.NewClaim(wake)
 }
 
@@ -219,9 +220,9 @@ func (r *RequestReader) skipRequest() error {
 
 // AppendRequest encodes a request.
 func AppendRequest(out []byte, words [][]byte) []byte {
-	out = appendHeader(out, '*', len(words))
+	out = command.AppendArray(out, len(words))
 	for _, word := range words {
-		out = append(append(appendHeader(out, '$', len(word)), word...), "\r\n"...)
+		out = command.AppendBulk(out, word)
 	}
 	return out
 }

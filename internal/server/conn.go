@@ -190,6 +190,12 @@ func (c *conn) dispatch(words [][]byte) error {
 	return nil
 }
 
+// refuse answers the present request with an error, which dooms a transaction that is open.
+func (c *conn) refuse(err error) {
+	c.session.Refused()
+	c.pipeline.Fail(err)
+}
+
 // serveData answers, starts or queues a data command, or returns the error that it gets instead.
 func (c *conn) serveData(words [][]byte, request pipeline.Request) error {
 	if request.IsInternal() && !c.fromNode {
@@ -204,7 +210,11 @@ func (c *conn) serveData(words [][]byte, request pipeline.Request) error {
 		return err
 	}
 	if c.session.InMulti() {
-		return c.queue(words)
+		reply, err := c.session.Queue(words, c.pipeline.Buffer())
+		if err == nil {
+			c.pipeline.Reply(reply)
+		}
+		return err
 	}
 	c.pipeline.Submit(request, pipeline.Options{Protocol: c.session.Protocol, Direct: c.session.Direct, NoWait: c.session.NoWait})
 	return nil
@@ -244,6 +254,16 @@ func (c *conn) runSessionCommand(own *redis.Command, words [][]byte) error {
 		return nil
 	}
 	c.pipeline.Reply(reply)
+	return err
+}
+
+// submit is redis.Conn.Submit. The request needs no permission: a WATCH
+// changes nothing, and an EXEC's commands had theirs when they were queued.
+func (c *conn) submit(words [][]byte, edit func(reply []byte) []byte) error {
+	request, err := c.pipeline.Parse(words)
+	if err == nil {
+		c.pipeline.Submit(request, pipeline.Options{Protocol: c.session.Protocol, Direct: c.session.Direct, Edit: edit})
+	}
 	return err
 }
 

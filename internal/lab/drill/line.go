@@ -62,16 +62,7 @@ func (l *line) send(requests []byte) error {
 }
 
 // receive returns the next reply, which is valid until the next call.
-func (l *line) receive() ([]byte, error) {
-	for {
-		if reply, err := l.replies.Next(); reply != nil || err != nil {
-			return reply, err
-		}
-		if err := l.replies.Fill(); err != nil {
-			return nil, err
-		}
-	}
-}
+func (l *line) receive() ([]byte, error) { return l.replies.Await() }
 
 func (l *line) ask(request []byte) (string, error) {
 	if err := l.send(request); err != nil {

@@ -48,22 +48,17 @@ type Moved string
 
 func (m Moved) Error() string { return "the head is " + string(m) }
 
-// Call is a request to forward. It ends with one call of either Deliver or Done, which must not block.
+// Call is a request to forward. It ends with one call of either Deliver or Done. No method may block.
 type Call interface {
 	Words() [][]byte
 	IsWrite() bool
-	// Deliver must copy the reply.
-	Deliver(reply []byte)
-	Done(error)
-}
-
-// ClientCall is a Call that a client has sent. Any other must be a write, and has all the credit that it asks for.
-type ClientCall interface {
-	Call
 	// Credit names the client, and says how large a reply there is room for.
 	Credit() (client uint64, room int)
 	// Pause hands the call back, with either the room that it needs or a piece of its reply, which it must copy.
 	Pause(far *Paused, needs int, piece []byte)
+	// Deliver must copy the reply.
+	Deliver(reply []byte)
+	Done(error)
 }
 
 // Cluster is how links find their nodes.
@@ -179,10 +174,7 @@ type pending struct {
 
 // Send does not block. Its callers bound what a link holds.
 func (l *Link) Send(call Call) {
-	note := Note{Kind: Request, Credit: resp.Small}
-	if client, ok := call.(ClientCall); ok {
-		note.ID, note.Credit = client.Credit()
-	}
+	client, credit := call.Credit()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.broken {
@@ -191,7 +183,7 @@ func (l *Link) Send(call Call) {
 	}
 	l.newest++
 	l.calls[l.newest] = pending{Call: call}
-	l.queue(note, call.Words())
+	l.queue(Note{Kind: Request, ID: client, Credit: credit}, call.Words())
 }
 
 // Abandon says that a client no longer wants its calls on a slot. They end as usual, but may have no effect.
@@ -225,7 +217,8 @@ func (p *Paused) Resume() {
 	l := p.link
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.paused--; l.broken {
+	l.paused--
+	if l.broken {
 		p.call.Done(ErrUnreachable)
 		return
 	}
@@ -260,30 +253,26 @@ func (l *Link) failAll() {
 func (l *Link) carry(ctx context.Context, socket net.Conn, greetBy time.Time) error {
 	ctx, end := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { socket.Close() })
-	replies := resp.NewReplyReader(socket)
-	if err := l.greet(socket, replies, greetBy); err != nil {
+	if err := l.greet(socket, greetBy); err != nil {
 		end(err)
 		return err
 	}
 	var writer sync.WaitGroup
 	writer.Go(func() { end(l.writeRequests(ctx, socket)) })
-	end(l.readReplies(socket, replies))
+	end(l.readReplies(resp.NewReplyReader(watched{l, socket})))
 	writer.Wait()
 	return context.Cause(ctx)
 }
 
 // greet comes before any call is sent. A node that is paused or cut off may still
 // accept connections, and every write that was sent to it would be in doubt.
-func (l *Link) greet(socket net.Conn, replies *resp.ReplyReader, by time.Time) error {
+func (l *Link) greet(socket net.Conn, by time.Time) error {
 	socket.SetDeadline(by)
 	defer socket.SetDeadline(time.Time{})
-	_, err := fmt.Fprintf(socket, "HELLO %d\r\n", l.Protocol)
-	var reply []byte
-	for reply == nil && err == nil {
-		if err = replies.Fill(); err == nil {
-			reply, err = replies.Next()
-		}
+	if _, err := fmt.Fprintf(socket, "HELLO %d\r\n", l.Protocol); err != nil {
+		return err
 	}
+	reply, err := resp.NewReplyReader(socket).Await() // Nothing follows it until a request has been sent.
 	if err == nil && reply[0] == '-' {
 		return fmt.Errorf("greeted with %q", reply)
 	}
@@ -317,14 +306,14 @@ func (l *Link) writeRequests(ctx context.Context, socket net.Conn) error {
 	}
 }
 
-func (l *Link) readReplies(socket net.Conn, replies *resp.ReplyReader) error {
+func (l *Link) readReplies(replies *resp.ReplyReader) error {
 	for {
-		label, err := l.next(socket, replies)
+		label, err := replies.Await()
 		if err != nil {
 			return err
 		}
 		number := parseInt(label)
-		value, err := l.next(socket, replies)
+		value, err := replies.Await()
 		if err != nil {
 			return err
 		}
@@ -355,28 +344,22 @@ func parseInt(value []byte) int64 {
 	return n
 }
 
-// next waits for the other node's next value.
-func (l *Link) next(socket net.Conn, replies *resp.ReplyReader) ([]byte, error) {
-	for {
-		if value, err := replies.Next(); value != nil || err != nil {
-			return value, err
-		}
-		if err := l.fill(socket, replies); err != nil {
-			return nil, err
-		}
-	}
+// watched is a link's socket, whose reads notice silence.
+type watched struct {
+	*Link
+	socket net.Conn
 }
 
-// fill waits for input. It gives up on a node that is silent while it owes a reply, and on an idle link.
-func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
+// Read gives up on a node that is silent while it owes a reply, and on an idle link.
+func (l watched) Read(p []byte) (int, error) {
 	var silent, idle time.Duration
 	for {
-		socket.SetReadDeadline(time.Now().Add(PingEvery))
-		if err := replies.Fill(); silent >= linkSilence || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
+		l.socket.SetReadDeadline(time.Now().Add(PingEvery))
+		if n, err := l.socket.Read(p); n > 0 || silent >= linkSilence || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
 		}
 		if silent >= readSilence && l.Writes && !l.links.cluster.IsMember(l.Node) {
-			return errReplaced
+			return 0, errReplaced
 		}
 		l.mu.Lock()
 		if len(l.calls) > 0 {
@@ -390,7 +373,7 @@ func (l *Link) fill(socket net.Conn, replies *resp.ReplyReader) error {
 		closing := l.broken
 		l.mu.Unlock()
 		if closing {
-			return errIdle
+			return 0, errIdle
 		}
 	}
 }
@@ -417,10 +400,12 @@ func (l *Link) giveBack(reads bool) {
 // unwanted takes the place of a call that has been given back, whose reply may yet come.
 type unwanted struct{}
 
-func (unwanted) Words() [][]byte { return nil }
-func (unwanted) IsWrite() bool   { return false }
-func (unwanted) Deliver([]byte)  {}
-func (unwanted) Done(error)      {}
+func (unwanted) Words() [][]byte                    { return nil }
+func (unwanted) Credit() (uint64, int)              { return 0, 0 }
+func (unwanted) Pause(far *Paused, _ int, _ []byte) { far.Resume() }
+func (unwanted) IsWrite() bool                      { return false }
+func (unwanted) Deliver([]byte)                     {}
+func (unwanted) Done(error)                         {}
 
 // deliver ends or pauses a call, and reports whether there was one of that number.
 func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {
@@ -432,15 +417,12 @@ func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {
 		l.paused++
 	}
 	l.mu.Unlock()
-	client, isClients := call.Call.(ClientCall)
 	switch {
 	case !found:
-	case pauses && !isClients:
-		(&Paused{l, number, call}).Resume()
 	case pauses && value[0] == ':':
-		client.Pause(&Paused{l, number, call}, int(parseInt(value)), nil)
+		call.Pause(&Paused{l, number, call}, int(parseInt(value)), nil)
 	case pauses:
-		client.Pause(&Paused{l, number, pending{Call: client, inPieces: true}}, 0, content(value))
+		call.Pause(&Paused{l, number, pending{Call: call.Call, inPieces: true}}, 0, content(value))
 	case call.inPieces && value[0] == '$':
 		call.Deliver(content(value))
 	case call.inPieces:

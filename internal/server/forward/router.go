@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -44,16 +45,18 @@ func (r Router) send(ctx context.Context, node string, words [][]byte) ([]byte, 
 	}
 }
 
-// ownWrite is a Call with no client behind it.
+// ownWrite is a Call with no client behind it. It has all the credit that it asks for, and a write's reply never comes in pieces.
 type ownWrite struct {
 	words [][]byte
 	reply []byte
 	done  chan error
 }
 
-func (w *ownWrite) Words() [][]byte { return w.words }
-func (w *ownWrite) IsWrite() bool   { return true }
-func (w *ownWrite) Done(err error)  { w.done <- err }
+func (w *ownWrite) Words() [][]byte                    { return w.words }
+func (w *ownWrite) IsWrite() bool                      { return true }
+func (w *ownWrite) Credit() (uint64, int)              { return 0, resp.Small }
+func (w *ownWrite) Pause(far *Paused, _ int, _ []byte) { far.Resume() }
+func (w *ownWrite) Done(err error)                     { w.done <- err }
 
 func (w *ownWrite) Deliver(reply []byte) {
 	w.reply = bytes.Clone(reply)

@@ -175,7 +175,7 @@ func (c *call) Done(err error) {
 	c.pipeline.report(c)
 }
 
-// These make it a forward.ClientCall, along with Done.
+// These make it a forward.Call, along with Done.
 
 func (c *call) Words() [][]byte       { return c.words }
 func (c *call) IsWrite() bool         { return c.write }

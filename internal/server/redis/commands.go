@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/server/backend"
 )
 
 // Command is a command that the server runs itself, as against a data command on one slot.
@@ -18,6 +19,7 @@ type Command struct {
 	// sub replaces run if the command is given any argument.
 	sub        []Command
 	beforeAuth bool
+	needsMap   bool
 	inMulti    inMulti
 	needs      Needs
 }
@@ -63,11 +65,11 @@ func init() {
 		{name: "unwatch", arity: 1, run: (*Session).unwatch, inMulti: queued},
 		{name: "wait", arity: 3, run: (*Session).wait, needs: EarlierReplies},
 		{name: "waitaof", arity: 4, run: (*Session).wait, needs: EarlierReplies},
-		{name: "keys", arity: 2, run: (*Session).keys, needs: Room},
-		{name: "randomkey", arity: 1, run: (*Session).randomKey, needs: EarlierReplies},
+		{name: "keys", arity: 2, run: (*Session).keys, needs: Room, needsMap: true},
+		{name: "randomkey", arity: 1, run: (*Session).randomKey, needs: EarlierReplies, needsMap: true},
 		{name: "info", arity: -1, run: (*Session).info, needs: Time, inMulti: queued},
-		{name: "scan", arity: -2, run: (*Session).scan, needs: Room},
-		{name: "dbsize", arity: 1, run: (*Session).dbSize, needs: EarlierReplies},
+		{name: "scan", arity: -2, run: (*Session).scan, needs: Room, needsMap: true},
+		{name: "dbsize", arity: 1, run: (*Session).dbSize, needs: EarlierReplies, needsMap: true},
 		{name: "client", arity: -2, sub: []Command{
 			{name: "id", arity: 2, run: (*Session).clientID},
 			{name: "getname", arity: 2, run: (*Session).clientGetName},
@@ -95,10 +97,10 @@ func init() {
 		{name: "picket", arity: -2, sub: []Command{
 			{name: "direct", arity: 2, run: (*Session).picketDirect},
 			{name: "nowait", arity: 2, run: (*Session).picketNoWait},
-			{name: "view", arity: 3, run: (*Session).picketView},
-			{name: "scan", arity: -3, run: (*Session).picketScan, needs: Room},
-			{name: "chains", arity: 2, run: (*Session).picketChains},
-			{name: "feed", arity: -4, run: (*Session).picketFeed, needs: Room},
+			{name: "view", arity: 3, run: (*Session).picketView, needsMap: true},
+			{name: "scan", arity: -3, run: (*Session).picketScan, needs: Room, needsMap: true},
+			{name: "chains", arity: 2, run: (*Session).picketChains, needsMap: true},
+			{name: "feed", arity: -4, run: (*Session).picketFeed, needs: Room, needsMap: true},
 		}},
 	}
 }
@@ -142,7 +144,7 @@ func (s *Session) run(c *Command, words [][]byte) error {
 	switch {
 	case !c.takes(len(words)):
 		return command.WrongArity(c.name)
-	case s.access == "" && !c.beforeAuth:
+	case !s.LoggedIn() && !c.beforeAuth:
 		return ErrNoAuth
 	case s.InMulti() && c.inMulti != atOnce:
 		return s.queueOwn(c, words)
@@ -152,11 +154,11 @@ func (s *Session) run(c *Command, words [][]byte) error {
 
 func (s *Session) runNow(c *Command, words [][]byte) error {
 	if c.sub == nil || len(words) == 1 {
-		return c.run(s, words[1:])
+		return c.call(s, words[1:])
 	}
 	switch sub := find(c.sub, words[1]); {
 	case sub != nil && sub.takes(len(words)):
-		return sub.run(s, words[2:])
+		return sub.call(s, words[2:])
 	case sub != nil:
 		return command.WrongArity(c.name + "|" + sub.name)
 	case command.Is(words[1], "help"):
@@ -167,6 +169,13 @@ func (s *Session) runNow(c *Command, words [][]byte) error {
 		return nil
 	}
 	return command.UnknownSubcommand(c.name, words[1])
+}
+
+func (c *Command) call(s *Session, args [][]byte) error {
+	if c.needsMap && s.node.Chains() == 0 {
+		return backend.ErrNoMap
+	}
+	return c.run(s, args)
 }
 
 // allCommands is what COMMAND lists.

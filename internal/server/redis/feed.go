@@ -3,7 +3,6 @@ package redis
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"math"
 	"slices"
 
@@ -15,20 +14,13 @@ import (
 )
 
 func (s *Session) picketChains([][]byte) error {
-	chains := s.node.Chains()
-	if chains == 0 {
-		return backend.ErrNoMap
-	}
-	s.out = command.AppendInt(s.out, int64(chains))
+	s.out = command.AppendInt(s.out, int64(s.node.Chains()))
 	return nil
 }
 
 // picketFeed replies with a page of one chain's change feed. That is a read of every key (R1, R2),
 // so an empty page means that the reader has had every write that was acknowledged before it asked.
 func (s *Session) picketFeed(args [][]byte) error {
-	if s.node.Chains() == 0 {
-		return backend.ErrNoMap
-	}
 	feed, err := command.ParseFeed(args, s.node.Map().Settings)
 	if err != nil {
 		return err
@@ -100,11 +92,8 @@ func (s *Session) feedFrom(node string, args [][]byte) error {
 		feed, _ := command.ParseFeed(args, s.node.Map().Settings)
 		return s.readFeed(feed)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), s.deadline-s.node.Uptime())
-	defer cancel()
-	switch reply, err := s.scanLink.ask(ctx, s.node, node, append([][]byte{[]byte("picket"), []byte("feed")}, args...)); {
+	switch reply, err := s.ask(node, "feed", args); {
 	case err != nil:
-		s.scanLink.close()
 	case reply[0] != '-':
 		s.out = append(s.out, reply...)
 		return nil

@@ -54,9 +54,9 @@ func (s *Session) keys(args [][]byte) error {
 // randomKey returns one of the first keys that a SCAN meets from a random cursor.
 func (s *Session) randomKey([][]byte) error {
 	cursor, wrapped := command.CursorAt(rand.N[view.Slot](view.SlotCount))|uint64(rand.Uint32()), false
-	for s.node.Uptime() < s.deadline {
-		if chains := s.node.Chains(); chains > 0 && !s.lists(s.node.View(command.Scan{Cursor: cursor}.Slot().Chain(chains))) {
-			first, _ := command.Scan{Cursor: cursor}.Slot().Chain(chains).Slots(chains)
+	for chains := s.node.Chains(); s.node.Uptime() < s.deadline; {
+		if id := (command.Scan{Cursor: cursor}).Slot().Chain(chains); !s.lists(s.node.View(id)) {
+			first, _ := id.Slots(chains)
 			cursor = command.CursorAt(first) // From a chain's start, SCAN skips to one that it covers.
 		}
 		next, names, err := s.page(cursor)

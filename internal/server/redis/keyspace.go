@@ -1,7 +1,6 @@
 package redis
 
 import (
-	"bytes"
 	"context"
 	"net"
 	"slices"
@@ -29,12 +28,8 @@ func (s *Session) lists(v *view.View) bool {
 }
 
 func (s *Session) dbSize([][]byte) error {
-	chains := s.node.Chains()
-	if chains == 0 {
-		return backend.ErrNoMap
-	}
 	var total, size int64
-	for id := range view.ChainID(chains) {
+	for id := range view.ChainID(s.node.Chains()) {
 		if !s.lists(s.node.View(id)) {
 			continue
 		}
@@ -51,11 +46,7 @@ func (s *Session) dbSize([][]byte) error {
 // is the node itself. On the replica port it takes in chains that the node does not hold: a Redis
 // replica has all of its master's slots, so clients scan one replica in its master's place.
 func (s *Session) scan(args [][]byte) error {
-	chains := s.node.Chains()
-	if chains == 0 {
-		return backend.ErrNoMap
-	}
-	heads, masters := make([]string, chains), map[string]bool{}
+	heads, masters := make([]string, s.node.Chains()), map[string]bool{}
 	for id := range heads {
 		if v := s.node.View(view.ChainID(id)); len(v.Members) > 0 {
 			if heads[id] = v.Members[0].Node; s.lists(v) {
@@ -63,25 +54,22 @@ func (s *Session) scan(args [][]byte) error {
 			}
 		}
 	}
-	return s.scanPage(args, chains, func(id view.ChainID) bool { return masters[heads[id]] })
+	return s.scanPage(args, func(id view.ChainID) bool { return masters[heads[id]] })
 }
 
 // picketScan covers every chain, so it misses nothing however the heads move meanwhile.
 func (s *Session) picketScan(args [][]byte) error {
-	chains := s.node.Chains()
-	if chains == 0 {
-		return backend.ErrNoMap
-	}
-	return s.scanPage(args, chains, func(view.ChainID) bool { return true })
+	return s.scanPage(args, func(view.ChainID) bool { return true })
 }
 
 // scanPage replies with one page of one chain. The page is the cursor's own if the cursor is
 // part of the way through a chain, covered or not, and otherwise starts the next covered chain.
-func (s *Session) scanPage(args [][]byte, chains int, covers func(view.ChainID) bool) error {
+func (s *Session) scanPage(args [][]byte, covers func(view.ChainID) bool) error {
 	scan, err := command.ParseScan(append([][]byte{[]byte("scan")}, args...))
 	if err != nil {
 		return err
 	}
+	chains := s.node.Chains()
 	startOf := func(id view.ChainID) uint64 {
 		if int(id) == chains {
 			return 0 // This cursor ends a scan.
@@ -102,7 +90,7 @@ func (s *Session) scanPage(args [][]byte, chains int, covers func(view.ChainID) 
 			return s.node.Redirect(scan.Slot(), s.fromNode())
 		}
 		cursor := strconv.AppendUint(nil, scan.Cursor, 10)
-		return s.forwardScan(v, append([][]byte{[]byte("picket"), []byte("scan"), cursor}, args[1:]...))
+		return s.forwardScan(v, append([][]byte{cursor}, args[1:]...))
 	}
 	var names [][]byte
 	var next uint64
@@ -118,21 +106,17 @@ func (s *Session) scanPage(args [][]byte, chains int, covers func(view.ChainID) 
 
 // forwardScan passes on the page of the first member that gives one.
 // It starts at the tail, which never has to ask what is committed.
-func (s *Session) forwardScan(v *view.View, words [][]byte) error {
-	ctx, cancel := context.WithTimeout(context.Background(), s.deadline-s.node.Uptime())
-	defer cancel()
+func (s *Session) forwardScan(v *view.View, args [][]byte) error {
 	for _, member := range slices.Backward(v.Members) {
-		reply, err := s.scanLink.ask(ctx, s.node, member.Node, words)
-		if err == nil && !bytes.HasPrefix(reply, []byte("-")) {
+		if reply, err := s.ask(member.Node, "scan", args); err == nil && reply[0] != '-' {
 			s.out = append(s.out, reply...)
 			return nil
 		}
-		s.scanLink.close()
 	}
 	return backend.ErrNotPlaced
 }
 
-// scanLink is a client's own connection to the node that serves its scan, kept from page to page.
+// scanLink is a client's own connection to the node that serves its scan or feed, kept from page to page.
 // A page holds up the connection that it runs on, so it must stay off the links that clients share.
 type scanLink struct {
 	node    string
@@ -140,24 +124,27 @@ type scanLink struct {
 	replies *resp.ReplyReader
 }
 
-// ask returns the node's reply, which is valid until the next call.
-func (l *scanLink) ask(ctx context.Context, self *Node, node string, words [][]byte) (reply []byte, err error) {
+// ask sends a subcommand of PICKET to another node. The reply is valid until the next call.
+func (s *Session) ask(node, subcommand string, args [][]byte) (reply []byte, err error) {
+	l, deadline := &s.scanLink, s.node.Started.Add(s.deadline)
 	if l.node != node {
 		l.close()
-		socket, err := self.DialForward(ctx, node)
+		ctx, cancel := context.WithDeadline(context.Background(), deadline)
+		defer cancel()
+		socket, err := s.node.DialForward(ctx, node)
 		if err != nil {
 			return nil, err
 		}
 		*l = scanLink{node, socket, resp.NewReplyReader(socket)}
 	}
-	deadline, _ := ctx.Deadline()
 	l.socket.SetDeadline(deadline)
-	_, err = l.socket.Write(resp.AppendRequest(nil, words))
+	_, err = l.socket.Write(resp.AppendRequest(nil, append([][]byte{[]byte("picket"), []byte(subcommand)}, args...)))
 	// A node puts the request's number before a reply. With one request at a time, it can be skipped.
 	for err == nil && (reply == nil || reply[0] == ':') {
-		if reply, err = l.replies.Next(); reply == nil && err == nil {
-			err = l.replies.Fill()
-		}
+		reply, err = l.replies.Await()
+	}
+	if err != nil {
+		l.close()
 	}
 	return reply, err
 }

@@ -51,8 +51,6 @@ func (s *Session) transaction() *transaction {
 	return s.txn
 }
 
-func (s *Session) endTransaction() { s.txn = nil }
-
 // Retained returns the bytes that the session holds for an EXEC to come. It is above 0 from MULTI on.
 func (s *Session) Retained() int {
 	if s.txn == nil {
@@ -139,13 +137,13 @@ func (s *Session) discard([][]byte) error {
 	if !s.InMulti() {
 		return redisError("ERR DISCARD without MULTI")
 	}
-	s.endTransaction()
+	s.txn = nil
 	return s.ok(nil)
 }
 
 func (s *Session) unwatch([][]byte) error {
 	if !s.InMulti() {
-		s.endTransaction()
+		s.txn = nil
 	}
 	return s.ok(nil)
 }
@@ -214,7 +212,7 @@ func (s *Session) exec([][]byte) error {
 		return redisError("ERR EXEC without MULTI")
 	}
 	t := s.txn
-	s.endTransaction()
+	s.txn = nil
 	switch {
 	case t.failed:
 		return errExecAbort

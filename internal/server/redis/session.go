@@ -93,7 +93,8 @@ type Session struct {
 // NewSession returns a session, which has logged in already if it needs no password.
 func (n *Node) NewSession(conn Conn) *Session {
 	s := &Session{Protocol: command.RESP2, node: n, conn: conn, stopAwaitingRevocation: func() bool { return false }}
-	if s.Direct = s.fromNode(); s.fromNode() || n.Logins == nil {
+	s.Direct = s.fromNode()
+	if s.fromNode() || n.Logins == nil {
 		s.user, s.access = "default", auth.ReadWrite
 	}
 	return s
@@ -110,7 +111,7 @@ func (s *Session) fromNode() bool { return s.conn.Port == view.PeerPort }
 // LoggedIn reports whether the client may do more than log in.
 func (s *Session) LoggedIn() bool { return s.access != "" }
 
-// Permit returns the error that a data command gets in place of running, if any.
+// Permit returns the error that a data command gets in place of running, if any. A read uses up a CLIENT CACHING YES.
 func (s *Session) Permit(name []byte, write bool) error {
 	switch {
 	case !s.LoggedIn():
@@ -185,7 +186,7 @@ func (s *Session) hello(args [][]byte) error {
 			return err
 		}
 	}
-	if s.access == "" {
+	if !s.LoggedIn() {
 		return redisError("NOAUTH HELLO must be called with the client already authenticated, otherwise the " +
 			"HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client and select the " +
 			"RESP protocol version at the same time")

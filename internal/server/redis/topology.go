@@ -217,11 +217,7 @@ func (s *Session) clusterMyID([][]byte) error {
 }
 
 func (s *Session) picketView(args [][]byte) error {
-	chains := s.node.Chains()
-	if chains == 0 {
-		return backend.ErrNoMap
-	}
-	id := view.SlotOf(args[0]).Chain(chains)
+	id := view.SlotOf(args[0]).Chain(s.node.Chains())
 	status := chain.Status{Role: chain.None}
 	if replica := s.node.Replica(id); replica != nil {
 		status = replica.Status()

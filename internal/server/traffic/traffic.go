@@ -26,7 +26,7 @@ type Stats struct {
 	Written uint64
 	// Awaited counts the reads that a local replica could not admit at once.
 	Awaited uint64
-	// FromDisk counts the reads that memory could not serve, or that were too costly for the event loop.
+	// FromDisk counts the reads that memory could not serve.
 	FromDisk  uint64
 	Forwarded uint64 // each attempt
 	// Errors counts the error replies to clients by their first word.
