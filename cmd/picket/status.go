@@ -26,7 +26,8 @@ type statusCommand struct {
 
 func (c *statusCommand) Help() string {
 	return "The exit code is 0 if all is well, 3 if something is wrong but every chain takes writes, 4 if some chain does not, " +
-		"and 1 if no manager answers or --wait runs out. With --json it is 0 whenever there is a status to print."
+		"and 1 if no manager answers or --wait runs out. With --json it is 0 whenever there is a status to print. " +
+		"A planned change of members can give 4 for a moment, so scripts should use --wait."
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -76,11 +77,11 @@ func (c *statusCommand) print(out io.Writer, s *control.Status) {
 	rows = nil
 	for _, n := range s.Nodes {
 		if state := nodeState(n); c.All || len(s.Nodes) <= longestTable || state != "up" {
-			place := cmp.Or(strings.Trim(n.Zone+"/"+n.Machine, "/"), "-")
-			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s", n.Name, n.Addr, place, n.Replicas, n.Heads, state))
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%d\t%s", n.Name, n.Addr, cmp.Or(n.Zone, "-"), cmp.Or(n.Machine, "-"),
+				n.Replicas, n.Heads, state))
 		}
 	}
-	c.table(out, "NODE\tADDRESS\tMACHINE\tREPLICAS\tHEADS\tSTATE", rows)
+	c.table(out, "NODE\tADDRESS\tZONE\tMACHINE\tREPLICAS\tHEADS\tSTATE", rows)
 
 	rows = nil
 	var copies []string
