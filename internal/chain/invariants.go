@@ -63,7 +63,7 @@ func (r *Replica) checkOpenGate() {
 				break
 			}
 		}
-		r.assert(dirty, "a key is dirty from when its entry may commit until it is applied (W2)")
+		r.assert(dirty, "a key is dirty from when its entry may commit until it is applied (W3, R1)")
 	}
 }
 

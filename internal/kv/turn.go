@@ -9,9 +9,6 @@ import (
 // Timestamp is a time of day, in milliseconds since 1970.
 type Timestamp int64
 
-// Add returns the time that is d later.
-func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d.Milliseconds()) }
-
 // Time returns the same instant.
 func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t)) }
 

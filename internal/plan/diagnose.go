@@ -25,29 +25,29 @@ const (
 
 // Diagnosis says how a chain is doing, for `picket status`.
 type Diagnosis struct {
-	Health Health `json:"health"`
+	Health Health
 	// Writable says that the head has just reported that it takes writes in the newest view.
-	Writable bool `json:"writable"`
+	Writable bool
 	// Problem says in a few words what is wrong, the same words for every chain with that problem.
-	Problem string `json:"problem,omitempty"`
+	Problem string
 	// WaitingFor lists the nodes that the chain waits for.
-	WaitingFor []string `json:"waiting_for,omitempty"`
+	WaitingFor []string
 	// Until is when it will stop waiting for them and be repaired, if it keeps their places (C6).
-	Until time.Time `json:"until,omitzero"`
+	Until time.Time
 	// Remedy is what an operator can do, if the chain may not mend by itself.
-	Remedy string `json:"remedy,omitempty"`
+	Remedy string
 	// Mending says that a repair is under way or due, and has all the nodes that it needs.
-	Mending bool   `json:"mending,omitempty"`
-	Copies  []Copy `json:"copies,omitempty"`
+	Mending bool
+	Copies  []Copy
 	// Lost says that only a backup, or a disk that was given up, can bring the chain back.
 	Lost bool
 }
 
 // Copy is a learner's progress. Progress is nil unless it is receiving a snapshot.
 type Copy struct {
-	Node     string         `json:"node"`
-	Source   string         `json:"source"`
-	Progress *view.Progress `json:"progress,omitempty"`
+	Node     string
+	Source   string
+	Progress *view.Progress
 }
 
 // Diagnose returns the diagnosis of each chain.

@@ -147,11 +147,11 @@ func (c *draft) removeQuarantined() bool {
 
 // Quarantine describes a quarantined node, for `picket status`.
 type Quarantine struct {
-	Reason  string `json:"reason"`
-	Strikes int    `json:"strikes"`
+	Reason  string
+	Strikes int
 	// It is released once it has been steady for its term.
-	Steady time.Duration `json:"steady"`
-	Term   time.Duration `json:"term"`
+	Steady time.Duration
+	Term   time.Duration
 }
 
 // Quarantines returns the quarantined nodes that still run. Of one that is down, that says it all.

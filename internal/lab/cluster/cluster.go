@@ -192,13 +192,9 @@ func (c *Cluster) newManager(i int) *Process {
 }
 
 func (c *Cluster) newNode(i int) *Process {
-	machine := i
-	if c.config.Machines > 0 {
-		machine %= c.config.Machines
-	}
-	args := []string{"--managers", strings.Join(c.ManagerAddrs(), ","), "--machine", fmt.Sprint("machine", machine+1)}
+	args := []string{"--managers", strings.Join(c.ManagerAddrs(), ","), "--machine", fmt.Sprint("machine", i+1)}
 	if c.config.Zones > 0 {
-		args = append(args, "--zone", fmt.Sprint("zone", machine%c.config.Zones+1))
+		args = append(args, "--zone", fmt.Sprint("zone", i%c.config.Zones+1))
 	}
 	if c.config.TLS {
 		args = append(args, "--users", c.config.secret("users"))

@@ -26,9 +26,8 @@ type Config struct {
 
 	Nodes    int // by default as many as Settings.Replicas
 	Managers int // by default 3
-	// Machines and Zones label the nodes, which are dealt out to the machines,
-	// and those to the zones. By default each node is a machine, in no zone.
-	Machines, Zones int
+	// Zones is how many zones the nodes are dealt out to; by default none. Each node counts as a machine.
+	Zones int
 
 	// Settings are those of a new cluster. A zero field takes its default.
 	Settings view.Settings

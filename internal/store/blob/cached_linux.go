@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readCached fills dst, which is not empty, if the page cache has all of it. The call cannot
-// block, so it is made without telling Go's scheduler, which would wake its monitor thread.
+// readCached fills dst, which is not empty, if the page cache has all of it. The call does not wait
+// for the data, so it is made without telling Go's scheduler, which would wake its monitor thread.
 func readCached(fd uintptr, dst []byte, offset int64) bool {
 	into := unix.Iovec{Base: &dst[0]}
 	into.SetLen(len(dst))
