@@ -28,7 +28,7 @@ The errors of the last row are an `IndexError` in redis-py. It takes turns among
 **What we had not expected.** The first run of the test with go-redis failed on INDOUBT. A head that is removed cannot learn whether its last entries committed (R5).
 The Go client and `bench` send such a TXN again, so no run had shown a failed write. We could have had the head hold new writes and finish the old before it asks to leave, which is a new state
 for the replica. Moving it to the end first uses a view that balancing already makes, and the simulator already tries. It costs one more view for each chain that the node heads.
-The test then failed once more in the same way, where a head was replaced to even out replicas. So every planned removal of a head begins with that move.
+The test then failed once more in the same way, where a head was replaced to even out replicas. So a replacement begins with that move too. Dropping a member that is one too many, as after lowering `replicas`, still does not.
 
 On busy cores the test still failed 5 times in 12, with a chain shut for most of a lease. A replica that had just been replaced came back for the place of the node that was leaving,
 and had a promise out to that node, whose hand-back goes only to members. A learner now calls itself level only when no promise binds it, and 12 runs of 12 passed.
