@@ -40,6 +40,7 @@ It made the rest simpler too. A save's key is an ordinary small key, so only the
 
 The usual way is to store each value's key beside it, read an old file through, and look each key up. Or the writer counts what it overwrites, which takes a read for each write.
 Here the references are a small fraction of the values, so a sweep just walks through all of them. It gets exact counts, the files need no format and no recovery, and a missing file shows.
+I forgot that the tables also hold [the request IDs](pacer.md#sweeps-walked-through-every-request-id).
 
 ## The price
 

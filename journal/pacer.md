@@ -37,7 +37,30 @@ The rates leave out the first minute, in which there is nothing to sweep. In tha
 **I guessed that pacing the moves would be enough.** But the count took a third of each round and moved nothing, so the moves still came ten seconds on and eight off.
 The walk that moves now counts as well. Its count is a round old when it is used, which costs a little room and halves the walking.
 
-The machine was too busy to show what the pacer does for latency. That needs a long `real-saves` on a quiet one.
+The machine was too busy to show what the pacer does for latency. [docs/speed.md](../docs/speed.md) has runs on a quiet one, with a bare `fdatasync` beside them.
+
+## Sweeps walked through every request ID
+
+**A sweep now reads a chain's request IDs once, and not in every round** (`b0a410b`).
+
+A walk is cheap only while the tables are small beside the saves. But it also read the request IDs, since a reply of over 1 KiB went to a blob file like any value.
+Those grow by about 90 MB a minute at the peak, for a day. No short run can show that. I found it by reading, after a profile had put 8% of a node's CPU on the walk.
+
+An ID now keeps its reply in the tables. It can still have a reference: from an earlier build, or because its 19 bytes happen to look like one. So each chain lists such keys in memory, from one full walk.
+Pebble's block properties could skip the blocks without references, and need no list. But a skipped block hides its deletions too, so the walk would meet references that are gone (reasoned, not built).
+
+One node had a machine of 8 cores and a disk to itself, with the generator beside it. For 30 minutes it took one node's share of the peak in `real-saves`: 120,000 reads and all 25,000 writes a second, with no replication.
+
+| Measured, one run each | CPU seconds in each of minutes 2 to 6 | 26 to 30 | Read p99, ms | Write p99 | Slowest write | Largest, GB |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 108 | 155 | 1.7 | 5.9 | 136 | 1.42 |
+| After | 129 | 147 | 3.8 | 9.5 | 62 | 1.32 |
+
+The two machines differed: the second was a fifth slower from the start, and its host stole eight times as much. So compare each row with itself, and not the latencies.
+Both rise by a sixth when the moves begin, in the seventh minute. After that the first climbs by a quarter, from 128, and the second does not. **Both kept the limits, with no error, and their blob files stayed between 6.3 and 7.5 GB.**
+So I was wrong to think that the walk explained the bad latencies of earlier long runs. It would have mattered after hours.
+
+The same run of `many-players` had a quarter of its machine's time stolen, and p99s of 39 and 111 ms, with no error.
 
 ## Writing a save once
 
