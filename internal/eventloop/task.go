@@ -29,7 +29,7 @@ func (l *Loop) NewTask() *Task {
 	return t
 }
 
-// Start gives the task its function, and wakes it. The function should do what it can
+// Start gives the task its function, or a new one, and wakes it. The function should do what it can
 // without waiting, and return. It must allow for being run when there is nothing to do.
 func (t *Task) Start(run func()) {
 	t.loop.mu.Lock()

@@ -75,7 +75,7 @@ func (n *node) measureClients(m monitor.Metrics) {
 		m.Histogram("request_duration_seconds", durations, traffic.LatencyBounds[:], h.Buckets[:], h.Sum, "kind", kind)
 	}
 	m.Counter("reads_awaited_total", "Reads that had to wait, mostly for a dirty key.", stats.Awaited)
-	m.Counter("reads_from_disk_total", "Reads that the cache could not serve, or that were too costly to run at once.", stats.FromDisk)
+	m.Counter("reads_from_disk_total", "Reads that the cache could not serve.", stats.FromDisk)
 	m.Counter("requests_forwarded_total", "Attempts to pass a request to another node.", stats.Forwarded)
 	for prefix, count := range stats.Errors {
 		m.Counter("errors_total", "Error replies, by their first word.", count, "prefix", prefix)

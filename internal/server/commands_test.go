@@ -9,6 +9,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -65,6 +66,10 @@ func TestANodeWithNoMap(t *testing.T) {
 		client := c.connect("a").send("PING", "GET b", "DBSIZE", "PICKET VIEW b", "CLUSTER SLOTS", "INFO", "CLUSTER INFO").
 			want("+PONG", "-TRYAGAIN...", "-TRYAGAIN...", "-TRYAGAIN...", "-CLUSTERDOWN...", "$...")
 		wantText(t, client.reply(), "cluster_state:fail")
+		for _, request := range []string{"SET b 1", "SCAN 0", "KEYS *", "RANDOMKEY", "PICKET SCAN 0", "PICKET CHAINS", "PICKET FEED 0 0"} {
+			client.send(request).want("-" + backend.ErrNoMap.Error())
+		}
+		client.send("PICKET NOWAIT", "GET b", "SET b 1").want("+OK", "-WOULDWAIT...", "-TRYAGAIN...")
 	})
 }
 

@@ -54,7 +54,6 @@ type conn struct {
 	stop     context.CancelFunc
 	closed   chan struct{}
 
-	started  bool
 	blocking bool // reads of the socket wait for input
 	inBatch  int  // the requests so far from the last read of the socket
 }
@@ -86,23 +85,8 @@ func newConn(s *Server, id int64, socket net.Conn, port view.Port) *conn {
 	return c
 }
 
-// run is the connection's task.
-func (c *conn) run() {
-	err := c.start()
-	if err == nil {
-		err = c.serve()
-	}
-	if err != nil {
-		c.close(err)
-	}
-}
-
-// start does the TLS handshake, on the task's first run.
-func (c *conn) start() error {
-	if c.started {
-		return nil
-	}
-	c.started = true
+// start is the first run of the connection's task.
+func (c *conn) start() {
 	if c.secure != nil {
 		c.task.Detach()
 		c.blocking = true // A handshake cannot be left half done and taken up again.
@@ -110,13 +94,21 @@ func (c *conn) start() error {
 		c.blocking = false
 		if err != nil {
 			c.server.Logger.Debug("a client failed the TLS handshake", "client", c.out.RemoteAddr(), "error", err)
-			return io.EOF
+			c.close(io.EOF)
+			return
 		}
 	}
 	if c.session.LoggedIn() {
 		c.loggedIn()
 	}
-	return nil
+	c.task.Start(c.run)
+}
+
+// run is every later run.
+func (c *conn) run() {
+	if err := c.serve(); err != nil {
+		c.close(err)
+	}
 }
 
 func (c *conn) loggedIn() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -39,6 +40,22 @@ func TestSlowReadKeepsItsPlaceAmongWrites(t *testing.T) {
 		reads, replies := coldPipeline(c, 40)
 		c.connect("a").send(append(reads, "GET b", "INCR b", "GET b", "INCR b")...).
 			want(append(replies, "$-1", ":1", "$1 1", ":2")...)
+	})
+}
+
+func TestAReadThatMeetsDamageWaitsForItToBeMended(t *testing.T) { // D1
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		client := c.connect(node).send("SET b 1").want("+OK")
+		c.chains[0].damaged.Store(true)
+		time.AfterFunc(300*time.Millisecond, func() { c.chains[0].damaged.Store(false) })
+		client.send("GET b", "GET b").want("$1 1", "$1 1")
+
+		c.chains[0].damaged.Store(true)
+		start := time.Now()
+		client.send("GET b", "GET b").want("-"+chain.ErrDamaged.Error(), "-"+chain.ErrDamaged.Error())
+		if took := time.Since(start); took > 1500*time.Millisecond {
+			t.Errorf("the errors came after %v of the fake clock", took)
+		}
 	})
 }
 

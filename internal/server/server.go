@@ -156,7 +156,7 @@ func (s *Server) admit(socket net.Conn, port view.Port) (*conn, error) {
 	}
 	s.conns[c] = struct{}{}
 	s.serving.Add(1)
-	c.task.Start(c.run)
+	c.task.Start(c.start)
 	return c, nil
 }
 

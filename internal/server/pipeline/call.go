@@ -59,7 +59,6 @@ type progress struct {
 	replica   backend.Replica
 	asOf      chain.Time    // a dirty read must see all that had committed by then: see Pipeline.readsArrived
 	toldAt    time.Duration // see tellPatience
-	retryAt   time.Duration // after it has met damage
 
 	edit     func(reply []byte) []byte // see Options.Edit
 	gathered []byte                    // the pieces so far, if they are for edit

@@ -49,6 +49,7 @@ type lane struct {
 	unsent    []*call       // for the local head, once the first of them is back from the disk
 
 	detour
+	pauseUntil time.Duration // see retryPause
 	// troubledSince is when the first attempt began that has failed, if none has succeeded since. Otherwise it is never.
 	troubledSince time.Duration
 	// While fence is set, the head runs none of the calls: one's reply has outgrown its room, or their client has gone.
@@ -75,6 +76,14 @@ func (p *Pipeline) deadline(c *call) time.Duration {
 		return max(c.arrived, c.lane.troubledSince) + backend.StartWithin
 	}
 	return max(c.arrived, c.lane.troubledSince) + backend.AnswerWithin
+}
+
+// pausing reports whether the lane must wait before its next try. If so, it will be advanced then.
+func (p *Pipeline) pausing(l *lane) bool {
+	if p.now < l.pauseUntil {
+		p.wakeBy(l.pauseUntil)
+	}
+	return p.now < l.pauseUntil
 }
 
 // start marks a call as in flight. It must come before the call is handed to anyone.

@@ -1,8 +1,6 @@
 package pipeline
 
 import (
-	"time"
-
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
@@ -109,7 +107,7 @@ func (p *Pipeline) runRead(c *call) bool {
 	case awaitLease:
 		p.awaitLease(c)
 	case awaitRepair:
-		return p.awaitRepair(c)
+		p.awaitRepair(c)
 	case torn:
 		p.finish(c, errTorn)
 	case sendPiece:
@@ -127,7 +125,7 @@ func (p *Pipeline) runRead(c *call) bool {
 			c.reply = nil
 		}
 	case readDisk, readWhole, readInPieces:
-		if !p.makeRoomAtDisk(c) {
+		if p.pausing(c.lane) || !p.makeRoomAtDisk(c) {
 			return false
 		}
 		p.sendToDisk(c)
@@ -164,23 +162,13 @@ func (p *Pipeline) awaitLease(c *call) {
 	c.replica.Await(c)
 }
 
-// mendingPause is how long a read that has met damage waits for that to be mended, before it tries again.
-const mendingPause = 20 * time.Millisecond
-
-func (p *Pipeline) awaitRepair(c *call) bool {
+// awaitRepair has a read that has met damage try again after a pause, in which that may have been mended.
+func (p *Pipeline) awaitRepair(c *call) {
 	c.lane.noteTrouble(p.now)
-	if c.retryAt == 0 {
-		c.retryAt = p.now + mendingPause
-	}
-	switch {
-	case c.retryAt >= p.deadline(c):
+	if p.now+retryPause >= p.deadline(c) {
 		p.finish(c, chain.ErrDamaged)
-	case p.now < c.retryAt:
-		p.wakeBy(c.retryAt)
-		return false
-	default:
-		c.claim.Release()
-		c.step, c.room, c.retryAt = readDisk, resp.Small, 0
+		return
 	}
-	return true
+	c.claim.Release()
+	c.step, c.room, c.lane.pauseUntil = readDisk, resp.Small, p.now+retryPause
 }

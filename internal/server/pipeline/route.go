@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A lane that has been turned away freeRetries times pauses before each further try.
+	// A lane that has been turned away freeRetries times, or has met damage, pauses before each further try.
 	freeRetries = 2
 	retryPause  = 10 * time.Millisecond
 )
@@ -27,10 +27,9 @@ func turnedAway(err error) bool {
 // detour is what a lane has learned from being turned away. This node's view may
 // stay stale for as long as the manager is down, but the members know better (V3).
 type detour struct {
-	node       string      // where to try instead
-	within     view.Number // a newer view overrules it
-	retries    int
-	pauseUntil time.Duration
+	node    string      // where to try instead
+	within  view.Number // a newer view overrules it
+	retries int
 }
 
 // errNotYet says that a call is to be held, and that its lane will be advanced again.
@@ -39,8 +38,7 @@ var errNotYet = errors.New("the call has no route yet")
 // route returns the link that a call should take, or nil for the local replica.
 func (p *Pipeline) route(c *call) (*forward.Link, error) {
 	l := c.lane
-	if p.now < l.pauseUntil {
-		p.wakeBy(l.pauseUntil)
+	if p.pausing(l) {
 		return nil, errNotYet
 	}
 	if c.following && l.link == nil || !c.following && c.direct {

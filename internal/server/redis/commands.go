@@ -153,29 +153,31 @@ func (s *Session) run(c *Command, words [][]byte) error {
 }
 
 func (s *Session) runNow(c *Command, words [][]byte) error {
-	if c.sub == nil || len(words) == 1 {
-		return c.call(s, words[1:])
-	}
-	switch sub := find(c.sub, words[1]); {
-	case sub != nil && sub.takes(len(words)):
-		return sub.call(s, words[2:])
-	case sub != nil:
-		return command.WrongArity(c.name + "|" + sub.name)
-	case command.Is(words[1], "help"):
-		s.out = command.AppendArray(s.out, len(c.sub))
-		for _, sub := range c.sub {
-			s.out = command.AppendSimple(s.out, strings.ToUpper(c.name+" "+sub.name))
+	args := words[1:]
+	if c.sub != nil && len(args) > 0 {
+		sub := find(c.sub, args[0])
+		switch {
+		case sub == nil && command.Is(args[0], "help"):
+			return s.help(c)
+		case sub == nil:
+			return command.UnknownSubcommand(c.name, args[0])
+		case !sub.takes(len(words)):
+			return command.WrongArity(c.name + "|" + sub.name)
 		}
-		return nil
+		c, args = sub, args[1:]
 	}
-	return command.UnknownSubcommand(c.name, words[1])
-}
-
-func (c *Command) call(s *Session, args [][]byte) error {
 	if c.needsMap && s.node.Chains() == 0 {
 		return backend.ErrNoMap
 	}
 	return c.run(s, args)
+}
+
+func (s *Session) help(c *Command) error {
+	s.out = command.AppendArray(s.out, len(c.sub))
+	for _, sub := range c.sub {
+		s.out = command.AppendSimple(s.out, strings.ToUpper(c.name+" "+sub.name))
+	}
+	return nil
 }
 
 // allCommands is what COMMAND lists.
