@@ -112,10 +112,38 @@ The price (reasoned, not timed): a streamed read makes its first MiB twice, and 
 - **An allowance for each connection is no bound.** Loading 40 million players, a slow head's queue grew until clients timed out and connected again. It reached 1,977 connections for 240 clients,
   and the cluster loaded 40,000 keys a second, where it loaded 570,000 with no resending. Clients now share one allowance (`3ba0f3b`). A test shows the shorter queue, but that [did not end the collapse](impatient-clients.md#the-collapse).
 
+## The size of the code
+
+**It did not shrink.** The aim was fewer mechanisms, constants and lines in `server`, `resp` and `eventloop` than before. These are lines without tests, with comments and blank ones:
+
+| | `622ca45` | Before a reader went over it (`4fdf7bf`) | After |
+|---|--:|--:|--:|
+| `server`, `backend` and `traffic` | 936 | 953 | 930 |
+| `pipeline` | 1,349 | 2,112 | 2,113 |
+| `forward` | 309 | 594 | 579 |
+| `redis` | 1,199 | 1,771 | 1,753 |
+| `resp` | 784 | 735 | 743 |
+| `eventloop` | 791 | 804 | 814 |
+| **All** | **5,368** | **6,969** | **6,932** |
+| Named numeric constants | 64 | 67 | 66 |
+
+About 800 of the growth are new features: MULTI, the feed, KEYS and its kin, TIME, NOWAIT, the transfers' router, and draining. The other 750 are there because streaming, credit and taking turns need more lines than refusing did.
+
+[The reader](reading.md#a-third-reader-after-impatient-clients) made one of each of these: two ways to submit a read, two kinds of forwarded call, three loops that await a reply, two pauses before a retry,
+two ways to ask another node for a page, two places that free waiting replies, and six checks for a map. Giving hidden effects their own lines took a part of that back. `BenchmarkReadOverTCP` did not change beyond its noise, nor in its allocations.
+
+Each mechanism that remains either keeps a promise to clients or is there for speed. These are of the second kind, and could go if a benchmark allows. Together they are only about 100 lines (reasoned):
+
+| Could go | What to measure |
+|---|---|
+| The loop's second ready queue | Without it, purchases beside a flood of GETs had a p99 of 36 and 43 ms, against 33, 33 and 39. It stays on that thin evidence |
+| The pool of lanes, with `gaveUp`; replacing a map of lanes that has grown | CPU at the peak. Each purchase would allocate a lane |
+| Helpers that rest, in place of ending | CPU at a load that needs a helper now and then |
+| The disk readers' two queues | A lone miss beside deep pipelines of misses |
+| `writeRoom`, which learns the size of a connection's replies | Writes with replies of 1 to 64 KiB, which would run twice when pipelined |
+
 ## Not solved
 
-- **The code did not shrink.** `server`, `resp` and `eventloop` had 5,368 lines at `622ca45`, and have about 7,000. About 800 of the growth are new features: MULTI, the feed, KEYS and its kin, TIME, NOWAIT, the transfers' router, and draining.
-  Streaming, credit and taking turns need more lines than refusing did. Without the loop's second ready queue, purchases beside a flood of GETs had a p99 of 36 and 43 ms, against 33, 33 and 39, so it stays, on thin evidence.
 - About 120 clients that read slowly but steadily, or 8 whose requests name a thousand keys, make other streams wait until one of theirs has ended.
 - What a stream keeps between its pieces is an estimate. One of a hash with values of 1 MiB may keep 2 MiB.
 - A page of the feed is counted as 1,088 KiB, even if it has one entry that is larger.

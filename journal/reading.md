@@ -39,6 +39,24 @@ Another reader who had not seen the code made the same two traces from `architec
 
 Left alone: `room` is a size and also, by comparison with `resp.Small`, the flag for "large". That is tested in many places and named in none.
 
+## A third reader, after impatient clients
+
+The same two traces, and then all of `server`, `resp` and `eventloop`. [Fair shares](fair-shares.md#the-size-of-the-code) has what that did for their size.
+
+| Where | Why | What was done |
+|---|---|---|
+| `architecture.md` | A write's steps left out the window, at which it may wait longest, and named no function after `Execute`. It said that a reply of over 64 KiB is streamed, which was no longer so | Mended, with the way back for both requests |
+| `p.first`, `l.first` | One letter told the reply queue from a lane, often in one condition | The queue has a `front` and a `back` |
+| `Pipeline.Advance`, `Pipeline.advance` | One capital told all lanes from one. The second also set three alarms, and unblocked the lane in its loop's header | `advanceLane` and `setAlarms` |
+| `room <= resp.Small` | The flag for "large" that the second reader left | `call.large` |
+| A dirty read is "reported" | That was said to mean that its outcome is back, but it has not run yet | The comments say that it has only been admitted |
+| `readAtDisk` | Purchases go through it too | `sendToDisk` |
+| `makeRoom(c, nil)`, `route(l, c, c.following)`, `call.since` | A nil that is safe for a reason in another file; three arguments for one; a time of what? | The real pool, `route(c)`, `asOf` |
+| `conn.refuse` | Every error's path led to `multi.go` | It is in `conn.go` |
+| `if p.countError(reply); p.first == nil`, and about 25 like it | An effect hid in a condition | Each is on a line of its own |
+
+Left alone: "forward" is what a node does with a client's request, and also what `chain` does with an entry. And `pipeline` asks in about twenty places whether its connection is another node's.
+
 ## Names
 
 Older entries of this journal may use the old ones. Files on disk, JSON keys, metrics and log messages keep their spellings.
