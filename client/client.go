@@ -106,7 +106,7 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 	slot := view.SlotOf([]byte(key))
 	for attempt := 0; pause(ctx, attempt); attempt++ {
 		n, via := c.pick(kind, slot, tried, movedTo)
-		reply, err := c.attempt(ctx, n, via, slot, words)
+		reply, err := c.attempt(ctx, n, via, words)
 		if err == nil {
 			return reply, nil
 		}
@@ -135,9 +135,9 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 }
 
 // attempt sends a request to one node, and notes what that shows of the node's health.
-func (c *Client) attempt(ctx context.Context, n *node, via kind, slot view.Slot, words []string) (rueidis.RedisMessage, error) {
+func (c *Client) attempt(ctx context.Context, n *node, via kind, words []string) (rueidis.RedisMessage, error) {
 	timed := via == quickRead && c.links.connected(linkID{n.Addr, via}) && n.StartTiming()
-	reply, err := c.links.send(ctx, linkID{n.Addr, via}, words, func() bool { return c.router.FailedOver(slot, n) })
+	reply, err := c.links.send(ctx, linkID{n.Addr, via}, words, func() bool { return c.router.FailedOver(n) })
 	refusal, refused := errors.AsType[*rueidis.RedisError](err)
 	if timed {
 		n.StopTiming(err == nil || refused)
@@ -145,7 +145,7 @@ func (c *Client) attempt(ctx context.Context, n *node, via kind, slot view.Slot,
 	_, unsent := err.(unsentError)
 	switch {
 	case refused && via == quickRead && strings.HasPrefix(refusal.Error(), "WOULDWAIT"):
-		return c.attempt(ctx, n, read, slot, words)
+		return c.attempt(ctx, n, read, words)
 	case err != nil && (unsent || !refused) && ctx.Err() == nil:
 		c.router.Fail(n)
 	}

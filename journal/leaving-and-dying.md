@@ -1,7 +1,7 @@
 # Leaving and dying, as clients see it
 
 **Decision.** A node that is asked to stop moves itself off the head of its chains, leaves them, and then tells its clients with MOVED for up to three seconds.
-A client whose reply is 0.3 s overdue asks other nodes for the layout, and gives the request up once its chain has gone on without that node.
+A client whose reply is 0.3 s overdue asks other nodes for the layout, and gives the request up once all chains have gone on without that node.
 The Go client and `picket bench` share all of this, in `internal/near`.
 
 ## A planned stop
@@ -50,6 +50,9 @@ The p99 of the 26 s was 4.4 ms for reads and 20 ms for writes. In the calm secon
 | A timeout of 1 s | A node may hold a request for 1.5 s, and a busy one for longer. Sending those again is how a slow head collapsed |
 | Send the write to a second member as well | The same load, and just when there is least room for it |
 | **Ask others whether the node is still a member** | Chosen. Nothing is sent again unless the managers have given the node up too. A client asks at most twenty times a second |
+
+At first it was enough that the request's own chain had gone on. `drill moment` showed the mistake: a healthy node had just been replaced in one chain, and was forwarding a request to it
+while that chain was half told. The client took the node for dead, and failed 66 requests of chains that were whole.
 
 **Measured** with `BenchmarkSilentDeath`: seven nodes, 10,000 operations a second, and nftables dropping every packet of one node's ports. Five cores of a shared machine.
 

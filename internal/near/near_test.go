@@ -166,11 +166,27 @@ func TestAFailoverIsFoundWhicheverNodeIsAskedFirst(t *testing.T) {
 			router := NewRouter(chain("a", "b", "c"), Options[*node]{RefreshEvery: time.Hour, NewNode: newNode, Layout: layout, Probe: probe})
 			defer router.Close()
 			head := router.Members(0)[0]
-			for time.Sleep(Overdue); !router.FailedOver(0, head); time.Sleep(RecheckEvery) {
+			for time.Sleep(Overdue); !router.FailedOver(head); time.Sleep(RecheckEvery) {
 			}
 			if took := time.Since(died); took < failover || took > failover+refreshPatience+3*RecheckEvery {
 				t.Errorf("the head was given up after %v", took)
 			}
 		})
 	}
+}
+
+func TestANodeThatHasLeftOneChainIsNotGivenUp(t *testing.T) {
+	a, b := Member{Addr: "a"}, Member{Addr: "b"}
+	layout := func(first ...Member) []Range {
+		return []Range{{Last: 99, Members: first}, {First: 100, Last: view.SlotCount - 1, Members: []Member{a, b}}}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		router := NewRouter(layout(a, b), Options[*node]{RefreshEvery: Overdue, NewNode: newNode, Probe: probe,
+			Layout: func(context.Context, string) ([]Range, error) { return layout(b), nil }})
+		defer router.Close()
+		head := router.Members(0)[0]
+		if time.Sleep(2 * Overdue); router.Members(0)[0] == head || router.FailedOver(head) {
+			t.Error("the layout did not change, or the node was given up")
+		}
+	})
 }

@@ -112,11 +112,11 @@ func Any[N Node](nodes []N, butAddr string) N {
 // Refresh asks for a new layout, and does not wait for it.
 func (r *Router[N]) Refresh() { r.stale.Wake() }
 
-// FailedOver is for a request whose reply is Overdue. It reports whether the slot's chain has gone on
-// without the node, so that the request had better be sent elsewhere. If not, it has other nodes asked again.
-func (r *Router[N]) FailedOver(slot view.Slot, n N) bool {
-	members := r.Members(slot)
-	if len(members) > 0 && !slices.Contains(members, n) {
+// FailedOver is for a request whose reply is Overdue. It reports whether all chains have gone on without the node,
+// so that its requests had better be sent elsewhere. If not, it has other nodes asked again.
+// One chain is not enough: a healthy node that has left it may be forwarding the request, and serving others.
+func (r *Router[N]) FailedOver(n N) bool {
+	if !slices.Contains(r.Nodes(), n) {
 		return true
 	}
 	r.Refresh()

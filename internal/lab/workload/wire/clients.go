@@ -75,7 +75,7 @@ func (s *Store) exchange(n *node, k *socket, ops []*workload.Op) *socket {
 	}
 	if k == nil {
 		var failure string
-		if k, failure = s.reach(s.ctx, n, ops[0]); k == nil {
+		if k, failure = s.reach(s.ctx, n); k == nil {
 			failAll(ops, failure)
 			return nil
 		}

@@ -14,7 +14,7 @@ import (
 
 var (
 	errGarbled    = errors.New("the reply is not what the command returns")
-	errFailedOver = errors.New("the node is silent, and the chain has gone on without it")
+	errFailedOver = errors.New("the node is silent, and its chains have gone on without it")
 )
 
 // A decoder reads RESP2 replies in place. Its first error sticks, and all reads
@@ -189,7 +189,7 @@ func (d *decoder) need(n int) bool {
 	return d.err == nil
 }
 
-// read waits for input until the timeout, or until the chain has failed over.
+// read waits for input until the timeout, or until the node's chains have failed over.
 func (d *decoder) read(p []byte) (int, error) {
 	began := time.Now()
 	for patience := near.Overdue; ; patience += near.RecheckEvery {

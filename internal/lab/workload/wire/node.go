@@ -72,17 +72,17 @@ func (s *Store) knownNodes() []*node {
 	return slices.Clone(s.nodes)
 }
 
-// reach connects to a node for the sake of an operation, or says why not.
-func (s *Store) reach(ctx context.Context, n *node, op *workload.Op) (_ *socket, failure string) {
+// reach connects to a node, or says why not.
+func (s *Store) reach(ctx context.Context, n *node) (_ *socket, failure string) {
 	if n.Down() {
 		return nil, errDown
 	}
-	outages, slot := n.outages.Load(), op.Player.Slot
+	outages := n.outages.Load()
 	wanted, giveUp := context.WithCancel(ctx)
 	waiting, connected := context.WithCancel(ctx)
 	go func() {
 		for pause := near.Overdue; wait.Sleep(waiting, pause); pause = near.RecheckEvery {
-			if s.router.FailedOver(slot, n) {
+			if s.router.FailedOver(n) {
 				giveUp()
 			}
 		}
@@ -97,8 +97,8 @@ func (s *Store) reach(ctx context.Context, n *node, op *workload.Op) (_ *socket,
 		return nil, workload.Unreachable + " " + err.Error()
 	}
 	closeSocket := k.close
-	k.outages, k.awaited, k.close = outages, slot, func() { closeSocket(); giveUp() }
-	k.in.failedOver = func() bool { return s.router.FailedOver(k.awaited, n) }
+	k.outages, k.close = outages, func() { closeSocket(); giveUp() }
+	k.in.failedOver = func() bool { return s.router.FailedOver(n) }
 	return k, ""
 }
 

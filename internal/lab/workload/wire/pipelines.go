@@ -122,7 +122,7 @@ func (c *pipelines) send(p *pipe) {
 		if s == nil || s.ctx.Err() != nil || s.outlived(p.node) {
 			s.end()
 			var failure string
-			if s, failure = c.open(p, b.ops[0]); s == nil {
+			if s, failure = c.open(p); s == nil {
 				failAll(b.ops, failure)
 				b.release()
 				continue
@@ -146,9 +146,9 @@ type session struct {
 	owed sync.WaitGroup // the batches that were sent and have not ended
 }
 
-func (c *pipelines) open(p *pipe, first *workload.Op) (_ *session, failure string) {
+func (c *pipelines) open(p *pipe) (_ *session, failure string) {
 	n := p.node
-	k, failure := c.store.reach(c.ctx, n, first)
+	k, failure := c.store.reach(c.ctx, n)
 	if k == nil {
 		return nil, failure
 	}

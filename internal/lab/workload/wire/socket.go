@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 	"github.com/tallow-arcade/picket/internal/near"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // A socket is one connection. One goroutine may send while another receives.
@@ -24,8 +23,7 @@ type socket struct {
 	// wouldWait has the reads that were turned away after PICKET NOWAIT, and so have not ended.
 	wouldWait []*workload.Op
 
-	outages int32     // of its node, when it was opened
-	awaited view.Slot // of the operation whose reply is being read
+	outages int32 // of its node, when it was opened
 	// onBreak runs before the operations fail, so that their next attempts avoid this socket.
 	onBreak func()
 }
@@ -116,7 +114,6 @@ func (k *socket) receive(ops []*workload.Op) error {
 		return k.receiveAndWait(ops)
 	}
 	for i, op := range ops {
-		k.awaited = op.Player.Slot
 		reply, refusal := k.in.reply(op.Kind)
 		if k.in.err != nil {
 			return k.abort(ops[i:])
@@ -129,7 +126,6 @@ func (k *socket) receive(ops []*workload.Op) error {
 func (k *socket) receiveAndWait(ops []*workload.Op) error {
 	k.held = k.held[:0]
 	for _, op := range ops {
-		k.awaited = op.Player.Slot
 		reply, refusal := k.in.reply(op.Kind)
 		k.held = append(k.held, heldReply{*reply, refusal})
 	}
