@@ -29,6 +29,15 @@ replies that outgrow their room, keeps the head from running what waits there. A
 
 Reasoned, and not built: an urgent byte as a probe, which some middleboxes put into the stream; and serving clients that have sent a FIN last, whose connections would pile up until the node had no room for live ones.
 
+## Long rounds starved some clients
+
+At full size the slowest head now kept its goodput, but generators still gave up, after a minute with no progress. A turn at the window was 64 KiB, and that head had 220 connections.
+A connection whose next write was over 16 KiB got no reply until its turn came. It timed out before that, connected again with the same write in front, and joined the back of the queue.
+That is reasoned from the head's counters and the code. On the tests' simulated clock, with that head's rate and connections, a save of 20 KB waited 7.4 s.
+
+**A turn is now the window divided among the clients that are writing,** and that save waits under a second. The worst-served of 240 impatient clients gets 87% of an even share, where the test had asked for a quarter.
+The price is that a write larger than the turn still goes whole, so among many clients those with large writes get more bytes than the others. It has not been run at full size.
+
 ## Writes that miss the cache
 
 Purchases beside them had a p99 of over 300 ms, and we blamed the disk reads under the head's lock. **That guess was wrong.** With the reads moved to the disk readers, the p99 was 533 ms, against 444 and 557.

@@ -106,9 +106,44 @@ func TestASlowHeadKeepsItsGoodputUnderImpatientClients(t *testing.T) {
 			total, least = total+int(answered[i].Load()), min(least, answered[i].Load())
 		}
 		t.Logf("%d of %d writes were answered, and at least %d of each client's", total, perSecond*seconds, least)
-		if total < perSecond*seconds*9/10 || least < perSecond*seconds/clients/4 {
+		if total < perSecond*seconds*9/10 || least < perSecond*seconds/clients/2 {
 			t.Fail()
 		}
+	})
+}
+
+// A write that is not light waits for a round of all the clients. One who gives up before that starts at the back again, for ever.
+func TestARoundOfTheWindowIsShortHoweverManyClientsTakeTurns(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		const clients, perSecond = 220, 3300 // as at the slowest head of the full-size cluster
+		f := c.chains[0]
+		f.locked(func() { f.backlogged = true })
+		ctx, stop := context.WithCancel(context.Background())
+		var running sync.WaitGroup
+		for range clients {
+			client := c.connect(node)
+			context.AfterFunc(ctx, func() { client.socket.Close() })
+			go client.socket.Write(bytes.Repeat(encode("INCR", "b"), 2000))
+			running.Go(func() {
+				for strings.HasPrefix(client.reply(), ":") {
+				}
+			})
+		}
+		running.Go(func() {
+			for wait.Sleep(ctx, 10*time.Millisecond) {
+				f.runBacklog(perSecond / 100)
+			}
+		})
+		time.Sleep(3 * time.Second)
+		began := time.Now()
+		c.connect(node).send("SET b2{b} " + strings.Repeat("x", 20_000)).want("+OK")
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("a save took %v", took)
+		}
+		stop()
+		running.Wait()
+		f.locked(func() { f.backlogged = false })
+		f.runBacklog(1 << 30)
 	})
 }
 

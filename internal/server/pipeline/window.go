@@ -16,8 +16,8 @@ const (
 
 	// lightWrites is the most that a client may have under way without a turn at the window.
 	lightWrites = 16 << 10
-	// turnSize is the least that a client gets of the window at each turn.
-	turnSize = 64 << 10
+	// longestTurn is the most that a client gets of the window at a turn, unless its write is larger.
+	longestTurn = 64 << 10
 	// windowStuck is how long a write waits at a window that does not move. A stalled chain's writes have filled it.
 	windowStuck = 100 * time.Millisecond
 )
@@ -48,6 +48,9 @@ func newWindow(usual int) *Window {
 
 // Size returns how many bytes the window has now, free or not.
 func (w *Window) Size() int { return int(w.size.Load()) }
+
+// turn shrinks as more clients write, so that a round of them all takes about as long as the window's writes do.
+func (w *Window) turn() int { return min(longestTurn, w.Size()/int(w.writers.Load()+1)) }
 
 // note follows each write. It is alone if its client has asked for nothing else.
 func (w *Window) note(took time.Duration, alone, forwarded bool) {
@@ -103,7 +106,7 @@ func (p *Pipeline) takeTurn(c *call) bool {
 	}
 	cost := c.requestSize()
 	lacking := p.writing + cost - p.allowance() - p.window.Held()
-	if lacking > 0 && !p.window.Take(max(lacking, turnSize)) && !p.mayPassWindow() {
+	if lacking > 0 && !p.window.Take(max(lacking, p.shared.Window.turn())) && !p.mayPassWindow() {
 		p.turn.wanted = true
 		p.block(c.lane)
 		return false
