@@ -19,6 +19,8 @@ type conn struct {
 	noWait     bool
 	verbatim   bool // replies are kept whole
 	now        func() time.Duration
+	// between, if set, comes before each reply is read, and may give the connection up.
+	between func(replies int) (goOn bool)
 
 	socket net.Conn
 	in     *bufio.Reader
@@ -42,6 +44,9 @@ func (c *conn) send(ops []op) bool {
 	for i := range ops {
 		o := &ops[i]
 		o.node, o.direct, o.call, o.reply = c.node, c.direct, call, lost
+		if err == nil && c.between != nil && !c.between(i) {
+			err = net.ErrClosed
+		}
 		if err == nil {
 			var reply value
 			if reply, err = readReply(c.in); err == nil && c.verbatim {

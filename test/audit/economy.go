@@ -31,6 +31,7 @@ var economyEpisodes = []episode{
 	{"faults overlap", (*audit).storm},
 	{"everything is killed", func(a *audit) { a.KillAll() }},
 	{"four nodes are wiped at once", (*audit).wipeFour},
+	{"nodes leave on request", (*audit).leaveInTurn},
 }
 
 // evidence is all that the economy's checks go by.
@@ -150,6 +151,7 @@ func auditEconomy(dir string, seed uint64, rounds int, pause time.Duration) {
 	}
 	for range rounds {
 		for _, i := range a.rand.Perm(len(economyEpisodes)) {
+			a.changeReleases()
 			time.Sleep(lease)
 			a.mend()
 			fmt.Printf("%9.1fs %s\n", a.now().Seconds(), economyEpisodes[i].name)

@@ -21,6 +21,8 @@ type episode struct {
 	run  func(*audit)
 }
 
+const resizing = "the sizes of chains change amid faults"
+
 var episodes = []episode{
 	{"the managers lose their majority during a replacement", (*audit).moment},
 	{"a node is cut off from all but its clients", (*audit).isolate},
@@ -61,6 +63,10 @@ var episodes = []episode{
 	{"a lone survivor takes over from members that are still being read", (*audit).takeOver},
 	{"a node is killed just after a sweep of its blob files", (*audit).killAfterSweep},
 	{"a hot key's tail stands still, and then members fail", (*audit).heatKey},
+	{"clients give their connections up", (*audit).quitAtOnce},
+	{"nodes leave on request", (*audit).leaveInTurn},
+	{"machines lose their power seconds apart", (*audit).losePowerInTurn},
+	{resizing, (*audit).resize},
 }
 
 func (a *audit) some(processes []process, n int) []process {

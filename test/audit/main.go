@@ -46,6 +46,8 @@ type audit struct {
 	backupBegan, backupEnded time.Duration
 }
 
+var earlierRelease = flag.String("from", "", "a folder with an earlier release's picket-lab; processes start with that, and keep changing releases")
+
 func main() {
 	seed := flag.Uint64("seed", 1, "chooses the faults and the commands")
 	duration := flag.Duration("duration", 2*time.Minute, "how long to go on starting faults")
@@ -53,7 +55,9 @@ func main() {
 	rounds := flag.Int("rounds", 1, "how often the economy goes through its episodes")
 	only := flag.String("only", "", "run only the episodes whose names contain this")
 	flag.Parse()
-	unwanted := func(e episode) bool { return !strings.Contains(e.name, *only) }
+	unwanted := func(e episode) bool {
+		return !strings.Contains(e.name, *only) || e.name == resizing && *earlierRelease != ""
+	}
 	episodes, economyEpisodes = slices.DeleteFunc(episodes, unwanted), slices.DeleteFunc(economyEpisodes, unwanted)
 	if len(episodes)+len(economyEpisodes) == 0 {
 		must(fmt.Errorf("no episode's name contains %q", *only))
@@ -91,10 +95,13 @@ func auditStore(dir string, seed uint64, duration, pause time.Duration) *audit {
 		clients.Go(func() { c.run(ctx, pause, c.batch) })
 		h := hoarder{&traffic{rand.New(rand.NewPCG(seed, uint64(200+i))), a.recorder, a.connect(p, i%3 == 1), false, again}}
 		clients.Go(func() { h.run(ctx, 3*pause, h.batch) })
+		q := a.newQuitter(p, rand.New(rand.NewPCG(seed, uint64(300+i))))
+		clients.Go(func() { q.run(ctx, 50*pause) })
 	}
 	for a.now() < duration {
 		for _, i := range a.rand.Perm(len(episodes)) {
 			if a.now() < duration {
+				a.changeReleases()
 				a.sleep(2 * time.Second)
 				a.mend() // A member may have been removed meanwhile, for having been slow in the last episode.
 				fmt.Printf("%9.1fs %s\n", a.now().Seconds(), episodes[i].name)
@@ -122,7 +129,9 @@ func start(dir, name string, seed uint64, retention time.Duration) *audit {
 		Dir: filepath.Join(dir, name), Binary: filepath.Join(dir, "picket-lab"), Nodes: nodes,
 		Settings: view.Settings{Chains: chains, Replicas: replicas, Lease: lease, RequestRetention: retention},
 		Prepare: func(p process) {
-			p.Argv = append(p.Argv, "--faults", board.Addr())
+			if p.Argv = append(p.Argv, "--faults", board.Addr()); *earlierRelease != "" {
+				p.Argv[0] = earlierBinary()
+			}
 			if p.Role == cluster.Node { // A cache that is always full takes other paths than one with some room, or with room for pages.
 				p.Argv = append(p.Argv, "--cache", []string{"2MiB", "16MiB", "256MiB"}[number(p.Name[1:])%3])
 			}

@@ -18,6 +18,7 @@ type op struct {
 	account    string // the hash tag of its keys
 	node       string
 	direct     bool // the node was not to forward it
+	awaited    bool // its client had stopped sending, and read on for its reply
 	pipeline   int  // the same for commands that were sent together
 	call, done time.Duration
 	args       []string
