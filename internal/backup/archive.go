@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 
 // Cut lists those changes. It is written after them, so a cut that is there is whole.
 type Cut struct {
+	// The cut has every write that was acknowledged before Began, and none that was sent after At.
+	Began   time.Time               `json:"began,omitzero"`
 	At      time.Time               `json:"at"`
 	Changes map[view.ChainID][]File `json:"changes"`
 	// RequiredFormat is the cluster's, which may have been upgraded since the backup.
@@ -78,6 +81,7 @@ func (m *Manifest) extend(cut Cut) error {
 			m.Chains[id].Changes = append(m.Chains[id].Changes, file)
 		}
 	}
+	m.Began = cmp.Or(cut.Began, m.Began) // An earlier release's cut does not say.
 	m.CutAt, m.Settings.RequiredFormat = cut.At, max(m.Settings.RequiredFormat, cut.RequiredFormat)
 	return nil
 }
@@ -206,6 +210,7 @@ func (r *archiver) addCut(ctx context.Context) error {
 	r.covered = r.tailer.written.Load()
 	cut := Cut{Changes: map[view.ChainID][]File{}}
 	err := r.persist(ctx, func(attempt int) (err error) {
+		cut.Began = time.Now().UTC()
 		if cut.At, err = r.advanceToCut(ctx); err != nil && attempt+1 == attemptsPerCut {
 			return fmt.Errorf("%w; %w", err, errGaveUp)
 		}

@@ -383,3 +383,49 @@ func (s *shop) takePending(dir string, away view.ChainID) (delivered map[string]
 	})
 	return delivered
 }
+
+// holdWatcher is a Network that notes when it last asked a head to hold its log.
+type holdWatcher struct {
+	transport.Network
+	last *atomic.Pointer[time.Time]
+}
+
+func (h holdWatcher) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := h.Network.Dial(ctx, addr)
+	return holdWatcherConn{conn, h.last}, err
+}
+
+type holdWatcherConn struct {
+	net.Conn
+	last *atomic.Pointer[time.Time]
+}
+
+func (c holdWatcherConn) Write(b []byte) (int, error) {
+	if bytes.Contains(b, []byte(`"action":"hold"`)) {
+		c.last.Store(new(time.Now()))
+	}
+	return c.Conn.Write(b)
+}
+
+// Heads go on before a cut is given its time. What they acknowledge in between is not in the cut.
+func TestALostChainIsPromisedNoWriteFromAfterItsCut(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+	var held atomic.Pointer[time.Time]
+	options := s.options()
+	options.Network = holdWatcher{options.Network, &held}
+	expectPromise := func(of string, from time.Time) {
+		if until, err := backup.RecentUntil(ctx, dir, lost); err != nil || until.Before(from) || until.After(*held.Load()) {
+			t.Errorf("%s began at %v and held the logs at %v, but promises the writes up to %v (%v)", of, from, *held.Load(), until, err)
+		}
+	}
+	began := time.Now()
+	_, err := backup.Take(ctx, options, dir)
+	must(t, err)
+	expectPromise("a backup", began)
+
+	began = time.Now()
+	archiving, stop := context.WithCancel(ctx)
+	must(t, backup.Archive(archiving, options, dir, backup.Archiving{Every: time.Second,
+		Began: func(*backup.Manifest) {}, Added: func(backup.Cut) { stop() }, Missed: func(err error) { t.Log("no cut:", err) }}))
+	expectPromise("a later cut", began)
+}

@@ -88,7 +88,7 @@ func (c ChainFiles) Size() (total int64) {
 	return total
 }
 
-// asOf is a time before which the backup lacks no acknowledged write, give or take the moment that a cut takes.
+// asOf names the backup's instant, as --to takes it. Only Began is a time before which it surely lacks no write.
 func (m *Manifest) asOf() time.Time {
 	if m.CutAt.IsZero() {
 		return m.Began

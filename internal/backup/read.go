@@ -27,7 +27,7 @@ type source struct {
 
 // addRecent takes a chain as far as the archive goes, and returns a time before which it then lacks no acknowledged write.
 func (s *source) addRecent(ctx context.Context, id view.ChainID) (time.Time, error) {
-	s.recent = span{Chain: id, To: s.Chains[id].end(), Asked: s.asOf()}
+	s.recent = span{Chain: id, To: s.Chains[id].end(), Asked: s.Began}
 	err := s.eachSpan(ctx, func(next *span) error {
 		if next.Chain != id || !next.continues(s.recent.To) {
 			return nil
