@@ -677,3 +677,51 @@ The last changes had been read only by their authors. No wrong answer, lost writ
 | The tailless chain's excuse in `drill moment` (210d96e) | As strict, by a second reader too: it matches the promise's "keys that were being written when its tail fell silent" |
 
 The change to the audit's check of stale counters (`22e8f35`) was then read by someone who had not written it. It is stricter: every read that the old check called stale, the new one does too.
+
+## Dropped work, cold starts, leaving, new sizes and late restores
+
+By a reader who wrote none of the system, on all that changed after 89e0f57. The machine had up to three times as much work as cores. The audit lost no check, and gained these:
+
+- Clients send deep pipelines of writes, and then reset, close or half-close the connection. With no fault, what takes effect must be each pipeline's beginning.
+  That caught three mutants, in one episode each: a hit that passes a miss, a half-close that counts as broken, and a later write that runs after an earlier one was dropped.
+- Episodes in which nodes leave, machines lose their power seconds apart, and `replicas` and `min-replicas` change amid faults.
+- `-from DIR` starts on an earlier release's binaries, and upgrades or rolls back three processes before each episode.
+
+| Commit | Seed | Run | Episodes | Commands | Writes acknowledged | Entries of the feed |
+|---|---|---|---|---|---|---|
+| f455ac7 | 5101 | Both parts | 22 | 6,284,417 | 368,868 | 259,574 |
+| f455ac7 | 5102 | Both, `-from` 89e0f57 | 15 | 6,692,374 | 410,649 | 212,435 |
+| 859bf18 | 5103 to 5105 | Only sizes, power cuts, or giving up | 18 | 4,632,930 | 360,285 | |
+| 859bf18 | 1 | Both | 14 | 2,846,661 | 190,331 | 231,021 |
+| 231f74a | 5107 | Both | 20 | 5,597,899 | 391,055 | 175,233 |
+
+Episodes, commands and writes are the first part's. All passed at the first try, and caught every forgery. **Promises 1 to 6 held**, within the limits of the last section.
+The runs after f455ac7 kept their data in memory (tmpfs). Other promises were tried by programs that are not kept, on commits from 45fac29 to 231f74a:
+
+| Promise | How | Verdict |
+|---|---|---|
+| A client that only stops sending is served to the end | 480 pipelines under TLS, ended in five ways | Held |
+| A stop amid loading loses nothing | 126 starts under 1.3 million checked TXNs, 37 of them ended by a signal before the load had | Held, with a cache that fits and one that does not |
+| A full disk refuses only new data | Three nodes on file systems of 4 GiB with saves, and of 3 GiB with small values; all killed four times while full | Held. The least room was 293 MiB |
+| A node takes at most 1 GB over `--cache` | 1,480 hostile connections of eight kinds, also across a restart of all | Held, **narrowly**: 896 MiB over, while loading |
+| An upgrade rolls both ways | From 89e0f57 and back, with large replies kept under request IDs, and purges; then `picket upgrade` | Held |
+| A lost chain has every write up to the printed time, and each transfer runs once or is listed | One to four chains lost under 32 clients and an archive, 12 times | **Failed once**: three writes from the last 2 ms were missing. It held in the six runs after the mend |
+| No read or cut has half of a large player | Eight restores under 255,000 reads, and 180 cuts, of which 54 were read | Held |
+
+Three bugs are in [bugs.md](../docs/bugs.md): that one, and two that were found by reading. The checker mended them, so **those mends have had no second reader**.
+One flaw was found by reading, and left: a TRANSFER that has fetched its keys, and must then start again behind a reply that outgrew its room, first waits a second for an outcome that cannot come.
+
+**Not checked:** a real power cut, which a kill is not; stock clients while a node leaves; the Go client's giving up, but by reading; a change of sizes while the managers have no majority;
+`--erase` under traffic; and anything at full size.
+
+| Change to a test | Verdict |
+|---|---|
+| Impatient clients: 6,500 writes a second, from 1,000 | **Lighter, after a failure.** At 1,000 the store answers 82%, and 90% if forwarded, against the 90% asked. That bound was out of reach, since each orderly close costs at least one write. Nothing tests that rate now. If nothing is dropped the test fails, with 45% |
+| The worst-served of them gets a quarter of a share, from a third | **Weaker, and the store was at fault.** It gave 30%, and clients then starved at full size. 231f74a mended that, and asks for half |
+| A large transaction waits at most 10 s beside idle ones, from 5 | **Weaker.** It waits 6 s, and 89e0f57 passes that case too. Only the case of 200 KB fails there. [multi.md](../docs/multi.md) promises no more |
+| Slow streams hold at most 113 MiB, from 64 | The test was wrong: 55 MiB are the fake's copies. They hold 99, and 147 if a stream keeps its buffer. It fails on 89e0f57 |
+| `plan/testdata/slow` and `absence` | They follow rules that were changed on purpose, and that promises.md states. The old case of a busy node is kept, with its new minute |
+| The simulator goes by each view's sizes, and excuses chains that were too small | As strict for the stories that it had |
+| The second edit of the mutant of a new head's overlay | Together they break the rule as the one did. Leaving out the duties' update of the overlay is caught too, at seed 1 |
+| `TestPowerCutAmidASplitWriteBack` | As strict: it fails without its guard, before and after |
+| Tests that moved to `make test-long`; the client's and router's fakes | As strict, and CI still runs them |
