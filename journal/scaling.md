@@ -3,8 +3,58 @@
 **Decision.** Run a few large nodes, in three zones, and have each client read in its own. On separate machines the limit is packets and the slowest machine,
 and not the store's CPU, so many small nodes cost more and answer later. [docs/scaling.md](../docs/scaling.md) has the results of the present build.
 
-This page has what [the latest run](#the-second-run-at-full-size) taught us, then [what the earlier ones did](#what-the-earlier-runs-taught), and last
+This page has what [the latest run](#the-third-run-at-full-size) taught us, then [the second](#the-second-run-at-full-size) and [the earlier ones](#what-the-earlier-runs-taught), and last
 [their figures](#the-figures-of-earlier-builds). Each figure is one run.
+
+## The third run at full size
+
+### What the rehearsal found
+
+The second run had been spoilt by things that a small one would have shown. So this time 15 machines first took the same load for each node, and the same faults, on `b0a410b`.
+
+- **A node with a nearly full disk took 49 s to start.** It walked all its tables in search of unused blob files, though it had no blob file at all. After a power cut its 18 chains waited for it. `03bc08a` skips the walk then; a node that has blob files still makes it.
+- **Repair fills nodes to their reserve.** After two deaths and a cut-off of 29 s, nodes had 18 or 19 replicas in place of 15, and some refused writes for half a minute, while the one that had returned held five. Placement does not know of free space. That is still so, and the full run had 144 nodes in place of 135 to stay clear of it.
+- **The recording clients do not know NOSPACE.** All 4,867 replies that the check called undocumented were that one. It also counted 479 transfers' outcomes as changed, which is the number of their replies that were classed as unexpected. We left the check as it is.
+
+**The rehearsal did not find the next fault.** It had a tenth of the connections, and no machine as slow as the slowest of 144.
+
+### Loading starved some clients
+
+The generators were impatient this time, and gave up on a connection after 2 s. The collapse of the second run did not return: the cluster loaded 270,000 keys a second on average, where that one had fallen to 50,000.
+
+But the open writes still gather at the slowest head. When we looked, it had 4.6 MB queued, and no other node had a tenth of that. It had only 220 connections, so it was not working for closed ones. Its mean write had taken 0.8 s, and it had answered TRYAGAIN 191,000 times, for reasons that we did not record.
+Most generators got through, and 12 got none of their last writes through for a minute.
+
+The likely cause is that each connection's turn at the window was 64 KiB, so that a round of 220 took longer than a client's 2 s, and a client that connected again went to the back. A test on one machine reproduced that, and `231f74a` mends it. We did not confirm it on these machines.
+
+A generator that gives up takes its ledger with it, and the disks had no room for fresh players. What a player starts with follows from the seed, so a throw-away generator read its 1.3 million players back, in one to two minutes, and wrote the few that were incomplete.
+
+### A node that is loading falls behind
+
+We expected the [work on cold starts](cold-start.md) to make the power cut mild. It did bring the last chain's first write from 32 s to 9 s, and no node headed more than six chains once all were writable. But it left reads worse:
+
+| After a power cut of all, at the peak | Second run | Third run |
+|---|--:|--:|
+| Players in the traffic | 5.1 million | 40 million |
+| The last chain's first write | 32 s | 9.2 s |
+| Read p99 was over 5 s for | 20 s | 190 s |
+| The slowest write | 77 s | 60 s |
+| Loading, the median node | 79 s | 86 s |
+| The last node | 146 s | 340 s |
+
+The runs differ in more than the build. With eight times the players in the traffic, more reads miss (reasoned). The first run had them all too, and was back to normal in 45 s, but on machines of 5 cores.
+
+After 160 s, 18 nodes were still loading. They headed three to six chains, and their machines were 8 to 21% idle. Five of the slowest were profiled. Each got 1.1 cores of its machine's three, and **reads and writes that missed the cache took 40% of that, and the loader 18%.**
+So the further a node is behind, the less it has for catching up. Clients that read in their own zone went on sending to it, though their reads took 20 s and another zone would have answered at once.
+
+Reasoned, and not tried: a client could leave a near replica that is far slower than a distant one, or a node could give its loader a fixed share. On machines with cores to spare, neither may matter.
+
+### Still open after the third run
+
+- The slow reads above, and placement that ignores free space.
+- **Heads are evened out only after a minute of calm.** Two nodes were each dropped from a chain just after the cut, and rejoined it only after 2.5 and 4 minutes. Evening out began about 100 s after that.
+- **0.8% of reads failed during the moment,** against 0.1% in the second run. The four machines that were cut off held 2.8% of the replicas. We did not look into which reads failed.
+- **The limit for reads has never been met on separate machines.** On these, most bare echoes missed it too.
 
 ## The second run at full size
 
@@ -29,7 +79,7 @@ The slowest head still set the pace, with waits of up to 28 s there, and the rat
 ### The disks were too small
 
 We sized them by the earlier run, and forgot the reserve, which is 3.2 GB of an 8 GiB disk. At 276 million keys 25 nodes refused writes, as they should, and `picket status` said why.
-The generator takes NOSPACE for a wrong answer, so 28 that were still loading gave up. There was no time to load again, and [the results](../docs/scaling.md#forty-million-players) say what that cost.
+The generator takes NOSPACE for a wrong answer, so 28 that were still loading gave up. There was no time to load again, and [the results](#the-second-runs-figures) say what that cost.
 
 ### A power cut leaves the heads uneven
 
@@ -217,6 +267,81 @@ The first builds, with the first store and few players, carried the peak on 2,00
 | 85% of linear, when a client talks to every node | 43% | 42% | 23% | **missed** |
 | The same, when it keeps to some chains | not run | 59%, against other machines | 96%, from 10 machines to 200 | met on one-core machines |
 | 1,000 one-core machines | | | 300 in all; [larger starts failed, and machine time ran out](#the-runs-that-could-not-be-made) | **not run** |
+
+### The second run's figures
+
+135 machines of 3 cores and 12 GiB, in three zones, had one node each, with `--cache 8GiB --feed-size 256MiB`. Three more held the managers. Thirty made the load, with `--read-from near`.
+Saves had 100 bytes in place of 10.5 KB. No delay was added between the zones, since the network's own round trip was 2 to 3 ms.
+
+**The run fell short of the plan in two ways,** both because the disks had only 8 GiB:
+
+- At 92% of the loading, nodes reached their [reserve](../docs/storage.md) and refused writes. So the nodes ran `b43b519` with one change, a reserve 2 GB smaller.
+- That refusal ended 28 of the 30 generators, and their ledgers with them. New ones made up the 300 million keys with fresh players. So **the peak and the ledgers cover 5.1 million players,** and the other keys only lay in memory and on disk.
+
+[An earlier build](#forty-million-players) had all 40 million in its traffic and its ledgers. The generators gave up on a silent connection after 2 s, as usual, but waited longer while [loading and checking](#loading-collapsed-and-we-blamed-the-packets).
+
+| 55 s at peak | A second | p50 | p99 | p99.9 | Failed |
+|---|--:|--:|--:|--:|--:|
+| Reads | 600,015 | 7.1 ms | 40 ms | 75 ms | 0 |
+| Writes | 25,030 | 24 ms | 88 ms | 148 ms | 0 |
+| TCP echo to one node's machine: the median generator (the best, and the worst) | | 5 ms (2.5, 18) | 19 ms (13, 56) | | |
+
+The nodes used 72 cores in all, or 115 µs an operation. Each had 3.9 GB of small keys, and took at most 5.9 GB of memory and about 4.9 GB of disk. No view changed.
+
+**A hot key** beside the peak took 48,800 writes a minute and kept 70% of its read rate (54 to 91% in six rounds): 340,000 reads a second against 489,000. The aim is 90%. Every read was current, and the peak's own latency did not rise.
+
+#### Faults in the second run
+
+The recording clients ran throughout, and **their record of 1.3 million requests kept every promise that a record can speak to.** The ledgers of the 28 new generators were correct.
+**The other two said "not correct",** since the generator counts NOSPACE as a wrong answer. Their 45,020 and 42,844 wrong answers are exactly their counts of NOSPACE, so reading their players back found no other.
+
+![Throughput through the faults](scaling/second-run.svg)
+
+| Fault | What clients saw | Repair |
+|---|---|---|
+| Three nodes restarted in turn, with SIGTERM | 52, 36 and 116 reads failed, on connections that closed or could not be made. No write failed, and the slowest took 0.44 s | Nothing was copied. Each node had loaded its keys and was in all its chains after 30 to 40 s |
+| A machine destroyed | 2,600 reads failed. New views came in about a second, but the slowest write took 2.1 s, which matches the client's own timeout | Its 15 chains waited 20 s for it, and had five members again after 30 to 50 s |
+| The moment: one manager killed, four machines cut off from all but the clients, and the leader killed once it had logged 36 removals | For 16 s, 58 chains refused writes, and 0.1% of reads failed. In each, the members that were cut off held the old view and the others the new. In 12, two replicas each called itself the head. None that was cut off held a lease | **Every chain had taken a write 1.8 s after** one manager's restart. About 50 replicas were then copied |
+| Power cut of all nodes and managers, for about 8 s | The median chain took a write 4.5 s after the restart, and the last after 32 s. Read p99 was over 5 s for the first 20 s. **Errors went on for 70 s, and the slowest write took 77 s.** That is worse than the [earlier build's 45 s](#faults-at-that-load), on machines of 5 cores | The median node loaded its keys in 79 s, or 21 s a GB, and the last in 146 s |
+| Power cut of the nodes alone, at a fifteenth of the peak | By `picket status`, every chain took writes after 6 s | The median node loaded its keys in 30 s, and the last in 104 s |
+
+The recording clients write to a chain about once a second, so their times are upper bounds. [The section above](#a-power-cut-leaves-the-heads-uneven) has what we know of the slow recovery.
+
+While the cluster loaded as fast as it could, seven nodes were quarantined as slow, ten times in all. At the peak none was, but for two just after the power cut.
+
+### The highest rate, reading in one's own zone
+
+**A client that talks to every node does not scale, and one that reads in its own zone does little better.** A generator that spreads its requests
+over more nodes has fewer for each, so fewer share a packet, and on these machines packets set the rate.
+
+Machines of one core, in three zones, had one node each, with four chains and 200 players a machine. Saves were small, and all players equally popular. For every five machines there were two generators,
+with 1,024 operations open on two lanes. Ten clusters of ten ran side by side on the machines that also made the cluster of 100. Each run took 10 s, on `0738d75`, and every ledger was correct.
+
+| Machines | Reading from all: operations/s | Of linear | `--read-from near`: operations/s | Of linear |
+|--:|--:|--:|--:|--:|
+| 10, mean of ten | 56,410 | 100% | 87,542 | 100% |
+| 100 | 212,656† | 38% | 376,645 | **43%, where the aim was 60%** |
+
+† This was the cluster's first run, and had 27,779 UNREACHABLE or TIMEOUT errors. The run beside it had none.
+
+Reading near gives 1.6 to 1.8 times the rate, but hardly changes the bend. Placement scatters the chains, so a client still needs nearly its whole zone, and its writes go to every head.
+**What does scale is a back end that serves the players of some chains only:** on `714fa3a` that kept [96% of linear from 10 machines to 200](#the-highest-rate). The application has to arrange it.
+
+Reads do stay in their zone. With only one zone's generators running on the clusters of ten, all 232,066 reads were served in that zone, from 5,438 to 6,298 on each of its 40 nodes.
+
+### Thirty minutes on five machines
+
+One run each of `218be44`, on five separate machines of 8 cores, with three more making the load. Their packets went through a slow tunnel, so a bare TCP echo ran beside them.
+The ranges are over the three generators. Both ledgers were correct.
+
+| | Minutes | Delivered a second | Reads p50 / p99, ms | Writes | Echo | Largest node | A node's disk, at a third, two thirds and the end |
+|---|--:|--:|---|---|---|--:|---|
+| `real-saves` | 30 | 625,000 | 14 to 19 / **168 to 1,662** | 34 to 38 / **114 to 134** | 3 to 5 / 13 to 36 | 1.4 GiB | 9.0, 10.3, 10.0 GiB |
+| `many-players` | 26 | 604,000 | 25 to 28 / **180 to 15,245** | 74 to 76 / **210 to 636** | 9 to 11 / 41 to 68 | 7.2 GiB | 9.8, 10.8, 11.9 GiB |
+
+**Both miss the limits by far more than the echo does, and that has not been profiled.** Memory was level in both, and the disk in `real-saves`.
+`real-saves` had no view change, but 41,000 TRYAGAIN whose cause is unknown, and one generator dropped 187,000 operations unsent.
+In `many-players` one generator dropped 33 million and could not reach a node for 105,000 more, while the other two had no error. Healthy nodes were quarantined while it loaded, and it was cut short.
 
 ### Forty million players
 

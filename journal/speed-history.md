@@ -81,7 +81,7 @@ Rows marked † were measured on other machines or on a busy one, as their journ
 | Loading three times as fast | 100,000 players of full size in 26, 27 and 26 s, against 47, 33 and 33. When starved it is slower: 37 to 39 s against 28 to 33 | **missed** |
 | At most 2 KB of memory for a player's small keys | 1,868 bytes (`memory`) | met |
 | The 5 GB catch-up no slower | 31 s against 27 for one copy, and 99 s against 100 for four at once, in one `drill catch-up` of each† | not shown |
-| Back within the limits 20 s after a restart of all | [45 s](../docs/scaling.md#faults-at-that-load), with 40 million players† | **missed** |
+| Back within the limits 20 s after a restart of all | [45 s](scaling.md#faults-at-that-load), with 40 million players† | **missed** |
 | Twice overloaded, 90% of the best rate | [66%](event-loop.md#shedding-load)† | **missed** |
 | A hot key keeps 90% of its reads | [70 to 77%](hot-keys.md#one-mechanism-in-the-gate)† | **missed** |
 | Five replicas read 4.5 times as fast as the tail, with a median within a tenth of its own | [2.9 times, and a median three times as long](links.md#all-replicas-against-the-tail-on-separate-machines-measured)† | **missed** |
