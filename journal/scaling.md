@@ -22,7 +22,7 @@ The second run had been spoilt by things that a small one would have shown. So t
 
 The generators were impatient this time, and gave up on a connection after 2 s. The collapse of the second run did not return: the cluster loaded 270,000 keys a second on average, where that one had fallen to 50,000.
 
-But the open writes still gather at the slowest head. When we looked, it had 4.6 MB queued, and no other node had a tenth of that. It had only 220 connections, so it was not working for closed ones. Its mean write had taken 0.8 s, and it had answered TRYAGAIN 191,000 times, for reasons that we did not record.
+But the open writes still gather at the slowest head. When we looked, it had 4.6 MB queued, and no other node had a tenth of that. It had only 220 connections, so it was not working for closed ones. Its mean write had taken 0.8 s, and it had answered TRYAGAIN 191,000 times, for reasons that we did not record. That counter turned out to include the dropped requests of closed connections, and no longer does.
 Most generators got through, and 12 got none of their last writes through for a minute.
 
 The likely cause is that each connection's turn at the window was 64 KiB, so that a round of 220 took longer than a client's 2 s, and a client that connected again went to the back. A test on one machine reproduced that, and `231f74a` mends it. We did not confirm it on these machines.

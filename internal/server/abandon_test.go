@@ -29,8 +29,8 @@ func TestWhatHasNotBegunIsDroppedOnceItsClientHasGone(t *testing.T) {
 		f.runBacklog(2000)
 		synctest.Wait()
 		c.connect(node).send("GET b").want("$1 1")
-		if clients := c.nodes[node].server.Stats().Clients; clients != 1 {
-			t.Errorf("%d clients are connected", clients)
+		if stats := c.nodes[node].server.Stats(); stats.Clients != 1 || stats.Errors["TRYAGAIN"] > 0 {
+			t.Errorf("%d clients are connected, and %d were told to try again", stats.Clients, stats.Errors["TRYAGAIN"])
 		}
 	})
 }

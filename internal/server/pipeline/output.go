@@ -76,7 +76,7 @@ func (p *Pipeline) Reply(reply []byte) {
 func (p *Pipeline) Fail(err error) { p.Reply(command.AppendError(p.Buffer(), err.Error())) }
 
 func (p *Pipeline) countError(reply []byte) {
-	if reply[0] == '-' && !p.conn.FromNode {
+	if reply[0] == '-' && !p.conn.FromNode && !p.abandoned {
 		p.conn.Counters.AddError(reply)
 	}
 }
