@@ -75,6 +75,10 @@ With one arena the peak was 4.7 GB, and loading was no slower. Growing the cache
 Half of what is left is Pebble's: it allocates, reads, checks and caches each block, and its iterators cannot be told to bypass the cache. A third is putting keys in our cache.
 The kernel's supplying fresh pages took from nothing to 1.8 s a GB. Each GB also reads 0.9 GB, so **a disk of 250 MB/s bounds loading at 3.6 s a GB**, and 2 s needs 450 MB/s.
 
+**On a machine that ran nothing else, 16 cores loaded at 1.49 and 1.38 s a GB** (`a5468ac`; two runs, each the mean of three loads of 2.7 GB). That took 8.7 and 8.0 core-seconds a GB, so only six of the cores were busy. We did not look for what the others waited for.
+
+    taskset -c 0-15 go test ./internal/store -run xxx -bench Load -players 1000000 -save 100 -cache 8192 -benchtime 3x
+
 ## Opening
 
 A store that was killed at the whole peak, with a full log of 1 GiB, opened in 1.8 s on three cores, with 2.4 s of CPU. Half of that is the replay. With the disk of 250 MB/s a node served after 5.2 to 6.3 s, of which 4.3 are reading the log.

@@ -85,3 +85,23 @@ Rows marked † were measured on other machines or on a busy one, as their journ
 | Twice overloaded, 90% of the best rate | [66%](event-loop.md#shedding-load)† | **missed** |
 | A hot key keeps 90% of its reads | [70 to 77%](hot-keys.md#one-mechanism-in-the-gate)† | **missed** |
 | Five replicas read 4.5 times as fast as the tail, with a median within a tenth of its own | [2.9 times, and a median three times as long](links.md#all-replicas-against-the-tail-on-separate-machines-measured)† | **missed** |
+
+## When fair shares were new
+
+Against `622ca45`, in three alternating pairs on a busy host. `docs/speed.md` as of `677bd37` has every run.
+
+- `cb44b34` did 4 to 9% less of the main job for each CPU second, and 14% less at light load. None of its six runs at the peak kept the limits. A profile put 2.7 points of 6 on the change feed.
+- `drill hot-key` failed at full size on that build (seed 896305543), on its claim of 90% and no other. Readers kept 76 to 85% when healthy, 78 to 88% with slow disks, and 63 to 72% with slow links. The writes' p99 was 24, 54 and 41 ms.
+- On `32a7082`, beside writes that miss the cache, ordinary reads had a p99 of 59 to 64 ms and purchases of 311 to 352. Under overload it was 11 to 17, and 81 to 124.
+- In one run of `bench/expiry` on that build, beside 50,000 operations a second, a million keys were gone in about 20 s. The p99s were 2.7 and 23 ms, with no error.
+
+## The slow seconds are mostly the disk's
+
+`PLAYERS=50000 FOR=100s TIMELINE=1 bench/measure real-saves`, in three alternating pairs. A slow second is one whose writes had a p99 over 25 ms.
+
+| | Read p99, ms | Write p99 | TRYAGAIN | Slow seconds | Of those, with a bare `fdatasync` over 10 ms | The slowest of them, ms | Written to the one disk |
+|---|---|---|---|---|---|---|--:|
+| `622ca45` | 29, 5.4, 6.0 | 257, 26, 170 | 42,514; 0; 34,449 | 13, 10, 9 | 12, 9, 8 | 158, 40, 96 | 380 MB/s |
+| `f21856d` | 6.0, 5.2, 5.5 | 101, 30, 78 | 0 | 19, 18, 37 | 17, 16, 35 | 107, 41, 80 | 415 MB/s |
+
+With small saves, the change feed adds about 45% to the bytes written: 2.1 GB against 1.46 in 20 s.
