@@ -105,3 +105,16 @@ Against `622ca45`, in three alternating pairs on a busy host. `docs/speed.md` as
 | `f21856d` | 6.0, 5.2, 5.5 | 101, 30, 78 | 0 | 19, 18, 37 | 17, 16, 35 | 107, 41, 80 | 415 MB/s |
 
 With small saves, the change feed adds about 45% to the bytes written: 2.1 GB against 1.46 in 20 s.
+
+## Against the first builds
+
+These are of `a5468ac` and `fc7c168`, which are a few commits before `677bd37`. [The baseline](baseline.md) cannot carry the peak.
+
+| `NAME`, `PLAYERS`, `FOR` | Build | Thousands a second | Per CPU second | Read p99, ms | Write p99 |
+|---|---|---|---|---|---|
+| `small-saves`, 50,000, 15 s | New | 625 | 53.7, 53.2, 55.8 | 3.6, 3.4, 3.3 | 11, 10, 10 |
+| | `b028ebb` | 691 (catching up), 625, 625 | 47.5, 46.6, 48.5 | 2,365, 6.5, 4.6 | 196, 19, 18 |
+| `real-saves`, 50,000, 20 s | New | 625 | 45.9, 46.6, 48.6 | 7.5, 6.3, 3.7 | 257, 37, 12 |
+| | `b028ebb` | 439, 126, 428 | 18.3, 4.9, 17.4 | 7,176, 16,589, 5,304 | 6,918, 22,774, 4,952 |
+| `few-players`, 10,000, 15 s, `RATE=50000` | New | 50 | 15.5, 15.2, 15.5 | 1.7, 1.6, 1.5 | **12, 12, 12** |
+| | `b73c677`, the baseline | 50 | 6.4, 6.9, 6.9 | 7.8, 7.1, 6.4 | 7.3, 6.6, 6.5 |
