@@ -23,9 +23,16 @@ type Network interface {
 const unacknowledgedTimeout = 3 * time.Second
 
 // TCP is the plain Network.
-type TCP struct{}
+type TCP struct {
+	// AsClient leaves out unacknowledgedTimeout, which also ends a connection that the other side
+	// has stopped reading. A node does that to a client that sends more than its share.
+	AsClient bool
+}
 
-func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
+func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if t.AsClient {
+		return newSocket(new(net.Dialer).DialContext(ctx, "tcp", addr))
+	}
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
 		var err error
 		return cmp.Or(socket.Control(func(fd uintptr) { err = limitRetransmission(int(fd)) }), err)
