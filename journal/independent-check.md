@@ -725,3 +725,9 @@ One flaw was found by reading, and left: a TRANSFER that has fetched its keys, a
 | The second edit of the mutant of a new head's overlay | Together they break the rule as the one did. Leaving out the duties' update of the overlay is caught too, at seed 1 |
 | `TestPowerCutAmidASplitWriteBack` | As strict: it fails without its guard, before and after |
 | Tests that moved to `make test-long`; the client's and router's fakes | As strict, and CI still runs them |
+
+### After the last mends
+
+Another reader, who had written none of it, ran the audit on 136d868 with a new seed (3.6 million commands). Every promise held, and all 25 forgeries were caught.
+That commit also changed the drills' generator, which no longer has the kernel's limit of 3 s on data that is not taken. The reader confirmed the diagnosis, and that a silent node is still given up after 2 s.
+It found one gap, for clients that do not pipeline and are blocked in a write. Those now have a deadline too.

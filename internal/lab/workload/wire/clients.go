@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 	"github.com/tallow-arcade/picket/internal/near"
@@ -83,6 +84,7 @@ func (s *Store) exchange(n *node, k *socket, ops []*workload.Op) *socket {
 	}
 	timed := !ops[0].Kind.IsWrite() && n.StartTiming()
 	k.encode(ops)
+	k.conn.SetWriteDeadline(time.Now().Add(s.options.Timeout)) // Nobody is reading yet, to notice a silence.
 	if k.flush() != nil {
 		k.close() // so receive fails too, and ends the operation
 	}
