@@ -145,20 +145,8 @@ func TestALateRestoreEndsEveryTransfer(t *testing.T) {
 			swap := func(id string) *client.Transfer {
 				return gift(id, ann+"coins", bob+"coins", 1).Give(bob+"gems", ann+"gems", 1)
 			}
-			var over atomic.Bool
-			var trading sync.WaitGroup
-			stop := func() { over.Store(true); trading.Wait() }
+			stop := s.trade(ctx, func(i, n int) *client.Transfer { return swap(fmt.Sprint("swap-", i, "-", n)) })
 			defer stop()
-			for i := range 16 {
-				trading.Go(func() {
-					for n := 0; !over.Load(); n++ {
-						if err := s.store.Transfer(ctx, swap(fmt.Sprint("swap-", i, "-", n))); err != nil {
-							t.Error(err)
-							return
-						}
-					}
-				})
-			}
 			var dir string
 			var pending map[string]bool // whether each had been delivered
 			eventually(t, "a cut has transfers at both stages", func() bool {
@@ -321,20 +309,8 @@ func TestALostChainFinishesItsTransfersToItself(t *testing.T) {
 	ctx, s := clustertest.Context(t), start(t, cluster.Config{Nodes: 6})
 	ann, bob := s.on(lost, 0, "coins"), s.on(lost, 1, "coins")
 	s.commit(client.NewTxn().Set(ann, fmt.Sprint(each)))
-	var over atomic.Bool
-	var giving sync.WaitGroup
-	stop := func() { over.Store(true); giving.Wait() }
+	stop := s.trade(ctx, func(i, n int) *client.Transfer { return gift(fmt.Sprint("gift-", i, "-", n), ann, bob, 1) })
 	defer stop()
-	for i := range 16 {
-		giving.Go(func() {
-			for n := 0; !over.Load(); n++ {
-				if err := s.store.Transfer(ctx, gift(fmt.Sprint("gift-", i, "-", n), ann, bob, 1)); err != nil {
-					t.Error(err)
-					return
-				}
-			}
-		})
-	}
 	var dir string
 	var pending map[string]bool // whether each had been delivered
 	eventually(t, "a cut has a transfer that is yet to be delivered", func() bool {

@@ -19,6 +19,23 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+// trade has 16 clients send one transfer after another, of which none may fail. next makes client i's nth.
+func (s *shop) trade(ctx context.Context, next func(i, n int) *client.Transfer) (stop func()) {
+	var over atomic.Bool
+	var trading sync.WaitGroup
+	for i := range 16 {
+		trading.Go(func() {
+			for n := 0; !over.Load(); n++ {
+				if err := s.store.Transfer(ctx, next(i, n)); err != nil {
+					s.t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	return func() { over.Store(true); trading.Wait() }
+}
+
 func (s *shop) commit(txn *client.Txn) {
 	s.t.Helper()
 	_, err := s.store.Commit(clustertest.Context(s.t), txn)
@@ -110,24 +127,13 @@ func TestATransferThatWasPendingAtTheCutLosesOnlyItsPayout(t *testing.T) {
 	const each = 1_000_000
 	s.commit(client.NewTxn().Set(ann+"coins", fmt.Sprint(each)).Set(ann+"gems", "0"))
 	s.commit(client.NewTxn().Set(bob+"gems", fmt.Sprint(each)))
-	var over atomic.Bool
-	var trading sync.WaitGroup
-	stop := func() { over.Store(true); trading.Wait() }
+	stop := s.trade(ctx, func(i, n int) *client.Transfer {
+		if i%2 == 0 {
+			return gift(fmt.Sprint("swap-", i, "-", n), ann+"coins", bob+"coins", 1).Give(bob+"gems", ann+"gems", 1)
+		}
+		return gift(fmt.Sprint("gift-", i, "-", n), ann+"coins", bob+"coins", 1)
+	})
 	defer stop()
-	for i := range 16 {
-		trading.Go(func() {
-			for n := 0; !over.Load(); n++ {
-				transfer := gift(fmt.Sprint("gift-", i, "-", n), ann+"coins", bob+"coins", 1)
-				if i%2 == 0 {
-					transfer = gift(fmt.Sprint("swap-", i, "-", n), ann+"coins", bob+"coins", 1).Give(bob+"gems", ann+"gems", 1)
-				}
-				if err := s.store.Transfer(ctx, transfer); err != nil {
-					t.Error(err)
-					return
-				}
-			}
-		})
-	}
 	a, options := s.startArchive(s.options(), dir), s.options()
 	eventually(t, "a cut has both gifts and swaps pending", func() bool {
 		options.To = a.await(1)
