@@ -30,7 +30,8 @@ func (p *planner) weighAbsences() {
 		}
 	}
 	for _, n := range p.nodes {
-		if p.large = p.large || p.exceeds(n.copyTime, grace); absent[n] {
+		p.large = p.large || p.exceeds(n.copyTime, grace)
+		if absent[n] {
 			p.absentCopyTime += n.copyTime
 		}
 	}

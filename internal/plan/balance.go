@@ -148,10 +148,11 @@ func (p *planner) rearrange() {
 			busy++
 		}
 	}
-	limit := maxRearranging
 	if !p.steady() {
 		return
-	} else if p.large {
+	}
+	limit := maxRearranging
+	if p.large {
 		limit = 1
 	}
 	for _, c := range p.chains {
