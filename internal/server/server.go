@@ -59,10 +59,11 @@ type Server struct {
 	loop     *eventloop.Loop
 	shared   *pipeline.Shared
 	commands *redis.Node
+	// stopping ends with Shutdown.
+	stopping context.Context
+	stop     context.CancelFunc
 
 	mu              sync.Mutex
-	stopping        bool
-	listeners       []net.Listener
 	conns           map[*conn]struct{}
 	clients         int       // conns, less those from other nodes
 	unauthenticated list.List // the clients that have yet to log in, oldest first
@@ -84,6 +85,7 @@ func New(options Options) *Server {
 		conns:   map[*conn]struct{}{},
 		closed:  traffic.NewStats(),
 	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.commands = &redis.Node{Node: node, Zone: s.Zone, MaxClients: s.MaxClients, Stats: s.Stats}
 	if s.Users != nil {
 		s.commands.Logins = auth.NewLogins(s.Users)
@@ -93,18 +95,13 @@ func New(options Options) *Server {
 
 // Serve accepts clients on view.HeadPort or view.ReplicaPort. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener, port view.Port) error {
-	s.mu.Lock()
-	s.listeners = append(s.listeners, listener)
-	if s.stopping {
-		listener.Close()
-	}
-	s.mu.Unlock()
+	context.AfterFunc(s.stopping, func() { listener.Close() })
 	for {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
 			s.serve(socket, port) // In this goroutine, or the sockets that wait to be refused could use up the files.
-		case s.isStopping():
+		case s.stopping.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -139,7 +136,7 @@ func (s *Server) serve(socket net.Conn, port view.Port) *conn {
 func (s *Server) admit(socket net.Conn, port view.Port) (*conn, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.stopping {
+	if s.stopping.Err() != nil {
 		return nil, errStopping
 	}
 	if port != view.PeerPort {
@@ -195,12 +192,6 @@ func (s *Server) release(c *conn) {
 	s.serving.Done()
 }
 
-func (s *Server) isStopping() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.stopping
-}
-
 // Stats may be called at any time. It does not hold up requests.
 func (s *Server) Stats() traffic.Stats {
 	s.mu.Lock()
@@ -235,23 +226,9 @@ func (s *Server) Drain(ctx context.Context) {
 // closes the connections. If ctx ends first, it cuts them and returns ctx's error.
 // Once it returns, the Backend's replicas are no longer used.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.mu.Lock()
-	s.stopping = true
-	for _, listener := range s.listeners {
-		listener.Close()
-	}
-	for c := range s.conns {
-		c.stopReading()
-	}
-	s.mu.Unlock()
-
-	spare := context.AfterFunc(ctx, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for c := range s.conns {
-			c.out.Close()
-		}
-	})
+	s.stop()
+	s.forEachConn((*conn).stopReading)
+	spare := context.AfterFunc(ctx, func() { s.forEachConn(func(c *conn) { c.out.Close() }) })
 	s.serving.Wait()
 	s.shared.Close()
 	s.loop.Close()
@@ -259,4 +236,12 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		return ctx.Err()
 	}
 	return nil
+}
+
+func (s *Server) forEachConn(do func(*conn)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.conns {
+		do(c)
+	}
 }

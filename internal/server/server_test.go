@@ -113,7 +113,7 @@ func TestStatsFindTheHotKey(t *testing.T) {
 		socket.Write(requests)
 		time.Sleep(traffic.HotKeysWindow)
 		stats := c.nodes["a"].server.Stats()
-		if stats.Reads != 2*pairs || stats.ReadLatency.Count == 0 || len(stats.HotKeys) != 1 || stats.HotKeys[0].Key != "hot" {
+		if stats.Reads != 2*pairs || stats.ReadLatency == (traffic.Histogram{}) || len(stats.HotKeys) != 1 || stats.HotKeys[0].Key != "hot" {
 			t.Fatalf("%+v", stats)
 		}
 		if share := stats.HotKeys[0].Rate * traffic.HotKeysWindow.Seconds() / pairs; share < 0.5 || share > 1.5 {

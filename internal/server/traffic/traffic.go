@@ -52,7 +52,6 @@ var LatencyBounds = [...]time.Duration{
 // Histogram holds the times from a request's arrival until its reply was next to be sent.
 type Histogram struct {
 	Buckets [len(LatencyBounds) + 1]uint64 // not cumulative; the last has no bound
-	Count   uint64
 	Sum     time.Duration
 }
 
@@ -139,7 +138,6 @@ func (s *Sampler) Add(words [][]byte, write bool, arrived, now time.Duration) {
 	}
 	bucket, _ := slices.BinarySearch(LatencyBounds[:], now-arrived)
 	h.Buckets[bucket]++
-	h.Count++
 	h.Sum += now - arrived
 
 	s.roll(now)
