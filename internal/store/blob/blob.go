@@ -20,6 +20,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/store/engine"
 )
 
 // MaxInline is the longest value that stays with its key: 1 KiB of a user's, and what a command stores with it.
@@ -39,7 +40,7 @@ func IsRef(stored []byte) bool { return len(stored) == refBytes && string(stored
 // Wanted reports whether an op's value must be stored as a Ref: if it is large, or would be taken for one.
 // A request ID keeps even a large reply with it, so that a sweep need not look through the IDs.
 func Wanted(op kv.Op) bool {
-	return len(op.Value) > MaxInline && op.Key[0] <= kv.SpaceData || IsRef(op.Value)
+	return len(op.Value) > MaxInline && engine.HasRecord(op.Key) || IsRef(op.Value)
 }
 
 var be, castagnoli = binary.BigEndian, crc32.MakeTable(crc32.Castagnoli)
