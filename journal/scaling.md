@@ -14,7 +14,7 @@ The second run had been spoilt by things that a small one would have shown. So t
 
 - **A node with a nearly full disk took 49 s to start.** It walked all its tables in search of unused blob files, though it had no blob file at all. After a power cut its 18 chains waited for it. `03bc08a` skips the walk then; a node that has blob files still makes it.
 - **Repair fills nodes to their reserve.** After two deaths and a cut-off of 29 s, nodes had 18 or 19 replicas in place of 15, and some refused writes for half a minute, while the one that had returned held five. Placement does not know of free space. That is still so, and the full run had 144 nodes in place of 135 to stay clear of it.
-- **The recording clients do not know NOSPACE.** All 4,867 replies that the check called undocumented were that one. It also counted 479 transfers' outcomes as changed, which is the number of their replies that were classed as unexpected. We left the check as it is.
+- **The recording clients did not know NOSPACE.** All 4,867 replies that the check called undocumented were that one. It also counted 479 transfers' outcomes as changed, which is the number of their replies that were classed as unexpected. They now take it for an attempt without effect, and check that it had none. It still fails a run, under a claim of its own, since a record cannot tell whether a disk was really full.
 
 **The rehearsal did not find the next fault.** It had a tenth of the connections, and no machine as slow as the slowest of 144.
 

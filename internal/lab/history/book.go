@@ -60,6 +60,7 @@ func checkBook(findings *Findings, b *Book) {
 	for _, p := range b.Postings {
 		postings[p.Name] = p
 		expected.Case(p.Outcome != Unexpected, "%s: %+v", b.Key, p)
+		findings.roomy().Case(p.Outcome != NoSpace, "%s: %+v", b.Key, p)
 		current.Case(p.Seen >= p.Known || p.Outcome == Unexpected, "%s: %+v", b.Key, p)
 	}
 	for _, c := range b.Copies {

@@ -35,6 +35,7 @@ func Check(record Record) Findings {
 		expected := findings.Claim(Recovers, "every reply is one that the documentation allows")
 		for _, op := range ops {
 			expected.Case(op.Outcome != Unexpected, "%v", op)
+			findings.roomy().Case(op.Outcome != NoSpace, "%v", op)
 			if op.Outcome == OK && !op.Again {
 				served[op.Kind]++
 			}
@@ -50,6 +51,11 @@ func Check(record Record) Findings {
 	}
 	checkRentals(&findings, record.Rentals)
 	return findings
+}
+
+// roomy fails a run in which NOSPACE came. The reply is a documented one, but a record cannot tell whether it was due.
+func (f *Findings) roomy() *Finding {
+	return f.Claim(Recovers, "no request was turned away for want of disk space")
 }
 
 const never = Time(math.MaxInt64)

@@ -124,6 +124,7 @@ func TestCheck(t *testing.T) {
 			s.receipts["d"] = 1000
 		}},
 		{"a strange reply", "documentation", func(s *story) { s.read(0).Outcome = Unexpected }},
+		{"a full disk", "disk space", func(s *story) { s.write("d", 1000, NoSpace, 0) }},
 		{"an idle chain", "served reads and writes", func(s *story) { s.Chains = 2 }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

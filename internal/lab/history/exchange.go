@@ -95,7 +95,9 @@ func (a *account) command(op *Op) []string {
 		"3", "INCRBY", a.balanceKey, amount}
 }
 
-var outcomeOfError = map[string]Outcome{"TRYAGAIN": TryAgain, "MOVED": Moved, "INDOUBT": InDoubt, "REFUSED": Refused, "IDERASED": Erased}
+var outcomeOfError = map[string]Outcome{
+	"TRYAGAIN": TryAgain, "MOVED": Moved, "NOSPACE": NoSpace, "INDOUBT": InDoubt, "REFUSED": Refused, "IDERASED": Erased,
+}
 
 func (a *account) interpret(op *Op, reply any) {
 	if text, failed := reply.(errorReply); failed {

@@ -96,6 +96,7 @@ const (
 
 	TryAgain Outcome = "tryagain"
 	Moved    Outcome = "moved"
+	NoSpace  Outcome = "nospace"
 	Unsent   Outcome = "unsent" // the node could not be dialled
 
 	InDoubt    Outcome = "indoubt"
@@ -107,7 +108,7 @@ const (
 func (o Outcome) Final() bool { return o == OK || o == Refused || o == Erased }
 
 // Void reports whether the attempt certainly had no effect.
-func (o Outcome) Void() bool { return o == TryAgain || o == Moved || o == Unsent }
+func (o Outcome) Void() bool { return o == TryAgain || o == Moved || o == NoSpace || o == Unsent }
 
 // Sight is a node's answer to PICKET VIEW.
 type Sight struct {

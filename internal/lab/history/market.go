@@ -79,6 +79,7 @@ func checkMarket(findings *Findings, m Market, chains int) {
 		}
 		for _, o := range t.Outcomes {
 			steady.Case(o != Unexpected && (!o.Final() || o == final) && (o != Pending || !ended), "%+v", *t)
+			findings.roomy().Case(o != NoSpace, "%+v", *t)
 			ended = ended || o.Final()
 		}
 		if final == OK {
