@@ -37,10 +37,13 @@ import (
 // Options says how to connect. The zero value suits `picket dev`.
 type Options struct {
 	// TLS, if set, secures every connection. Its RootCAs must hold the cluster's CA.
+	// Set it if the nodes have --certs. That costs them 3 to 7% of their CPU (journal/switches.md).
 	TLS *tls.Config
 	// Username and Password are those of a line in the nodes' users file.
 	Username, Password string
 	// Zone is where this program runs, as in the nodes' --zone. Reads stay in it while they can.
+	// That spares the traffic between zones, and reading near gave 1.6 to 1.8 times the rate of reading from all nodes
+	// (journal/near-reads.md and scaling.md). It is empty since a Client cannot find it out. Set it whenever the nodes have zones.
 	Zone string
 }
 

@@ -65,6 +65,7 @@ func (c *Client) Transfer(ctx context.Context, t *Transfer) error {
 }
 
 // StartTransfer is [Client.Transfer], but returns nil as soon as the Transfer is certain to be finished, one way or the other.
+// That took 1.3 ms in place of 3.2 (journal/switches.md), but does not tell whether it was refused. Use it for gifts and payouts in bulk.
 func (c *Client) StartTransfer(ctx context.Context, t *Transfer) error {
 	_, err := c.do(ctx, write, t.home, append([]string{"TRANSFER", t.home, t.ID(), "NOWAIT"}, t.steps.words...)...)
 	return err

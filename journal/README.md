@@ -75,6 +75,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [scaling](scaling.md): what 10 to 300 separate machines and all 40 million players showed, and what is still open
 - [baseline](baseline.md): the first version that did everything, and its figures
 - [cpu](cpu.md): wake-ups and waits for memory, from 20 cores and falling behind to winning back what new features cost
+- [switches](switches.md): what TLS, the costly assertions and `TRANSFER NOWAIT` cost or gain
 - [speed-history](speed-history.md): what rebuilding the store and the request path gained, and the aims that it missed
 - [load-generator](load-generator.md): offering peak load on time, and checking every answer
 - [comparison](comparison.md): setting up etcd and Redis fairly

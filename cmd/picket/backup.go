@@ -16,7 +16,9 @@ import (
 // copyFlags are shared by backup and archive.
 type copyFlags struct {
 	adminFlags
-	Location  string        `arg:"" help:"A folder, or s3://bucket/prefix."`
+	Location string `arg:"" help:"A folder, or s3://bucket/prefix."`
+	// EncryptTo gains safety. An encrypted backup to S3 ran at 62 MB/s, and a plain one to a folder at 89; the cipher's own part was not
+	// measured (journal/backup.md). It is off since a lost key loses the backup. Turn it on if others can read the location.
 	EncryptTo string        `type:"existingfile" placeholder:"FILE" help:"Encrypt to the public keys in this file, from 'age-keygen -y'."`
 	Rate      cli.ByteSize  `default:"200MiB" help:"The most to copy in a second, from all nodes together."`
 	Parallel  int           `default:"4" help:"Chains to copy at a time."`

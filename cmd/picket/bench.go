@@ -56,6 +56,8 @@ type benchRunCommand struct {
 	JobAgain        bool          `group:"Workload" help:"Start the job over once it has reached every player."`
 	Seed            uint64        `group:"Workload" placeholder:"N" help:"Names the players, so it must be new to the cluster (default: random)."`
 
+	// "near" gave 1.6 to 1.8 times the rate of "all" on separate machines (journal/scaling.md). It is off since
+	// stock clients read from all. Choose it, with Zone, to measure what the Go client would get.
 	ReadFrom wire.ReadFrom `group:"Connections" enum:"all,head,tail,near" default:"all" help:"Which replicas get the reads: all, head or tail, as with a stock client; or near, as with the Go client."`
 	Zone     string        `group:"Connections" env:"-" help:"With --read-from near, prefer the nodes of this zone."`
 	Clients  int           `group:"Connections" placeholder:"N" help:"Use N connections with one request in flight each, and no pipelining."`
@@ -64,10 +66,12 @@ type benchRunCommand struct {
 	Timeout  time.Duration `group:"Connections" default:"2s" help:"Give up on a connection that owes a reply and is silent for this long."`
 	Patience time.Duration `group:"Connections" default:"1m" help:"Give up loading or checking after this long without progress."`
 
-	Part      string `group:"Many machines" placeholder:"I/N" xor:"parts,then" help:"Be part I, counted from 0, of N that share --seed, --rate and --players."`
-	StartAt   int64  `group:"Many machines" placeholder:"UNIX-SECONDS" help:"After loading, start the warm-up at this time."`
-	OwnChains bool   `group:"Many machines" help:"Give each part the players of its own share of the chains."`
-	Unmetered bool   `group:"Many machines" help:"Do not ask every node for its CPU time."`
+	Part    string `group:"Many machines" placeholder:"I/N" xor:"parts,then" help:"Be part I, counted from 0, of N that share --seed, --rate and --players."`
+	StartAt int64  `group:"Many machines" placeholder:"UNIX-SECONDS" help:"After loading, start the warm-up at this time."`
+	// OwnChains kept 96% of linear growth from 10 machines to 200, where reading near kept 43% at 100 (journal/scaling.md).
+	// It is off since an application has to be built that way. Turn it on if each of your back ends serves only some chains' players.
+	OwnChains bool `group:"Many machines" help:"Give each part the players of its own share of the chains."`
+	Unmetered bool `group:"Many machines" help:"Do not ask every node for its CPU time."`
 
 	Interval    time.Duration `group:"Output" default:"1s" help:"The step of the timeline."`
 	benchOutput `group:"Output"`

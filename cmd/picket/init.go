@@ -19,10 +19,16 @@ type initCommand struct {
 
 // settingsFlags are a new cluster's settings.
 type settingsFlags struct {
-	Chains           int           `default:"400" help:"Number of chains. It cannot be changed later."`
-	Replicas         int           `default:"5" help:"Replicas of each chain."`
-	MinReplicas      int           `default:"1" help:"Fewest replicas that may carry a chain on. With 2, a chain with a silent member serves reads through a manager outage, but losing all but one replica needs an operator."`
-	ShortChainWrites string        `enum:"majority,always" default:"majority" help:"When a chain that lacks a member takes writes: while the managers have a 'majority', or 'always'."`
+	Chains   int `default:"400" help:"Number of chains. It cannot be changed later."`
+	Replicas int `default:"5" help:"Replicas of each chain."`
+	// With a MinReplicas of 2, no write ever rests on one disk, and it sends no extra message (journal/outage-settings.md). It is 1 since
+	// a chain is promised to outlive all but one replica. Choose 2 if you would rather have an operator restart a lone survivor.
+	MinReplicas int `default:"1" help:"Fewest replicas that may carry a chain on. With 2, a chain with a silent member serves reads through a manager outage, but losing all but one replica needs an operator."`
+	// With "always", all 400 chains wrote through a manager outage that cut a repair short, against 150 (journal/outage-settings.md). It is
+	// off since such chains are promised to refuse writes. Turn it on if taking purchases matters more than their fifth copy.
+	ShortChainWrites string `enum:"majority,always" default:"majority" help:"When a chain that lacks a member takes writes: while the managers have a 'majority', or 'always'."`
+	// A Lease of 3s removed none of five nodes that stalled for a second, where 1s removed all (journal/scaling.md). But a failover then
+	// stops writes for 3 s. Raise it if healthy nodes are being removed.
 	Lease            time.Duration `default:"1s" help:"Lease period. A failover takes about this long."`
 	RequestRetention time.Duration `default:"24h" help:"How long UUIDv7 request IDs are remembered."`
 	NodeWait         time.Duration `default:"5m" help:"The longest that chains wait for a node that is away before they replace it. They wait less if copying its data would take less."`

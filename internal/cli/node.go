@@ -36,15 +36,21 @@ type NodeCommand struct {
 	Advertise string     `placeholder:"HOST" help:"The name by which others reach this node, if not that of --listen."`
 	Managers  []string   `required:"" placeholder:"HOST:PORT" help:"The managers' addresses."`
 	Machine   string     `help:"The machine that this node runs on. A chain's replicas are kept on different ones."`
-	Zone      string     `help:"The zone that this node runs in. A chain's replicas are spread over them."`
-	Cache     ByteSize   `placeholder:"SIZE" help:"Memory for caching data. The node uses at most about 1 GB more (default: nearly half of the machine's or container's memory)."`
-	CopyRate  ByteSize   `default:"200MiB" help:"The most that this node sends in a second to new replicas, and to backups, and that it receives. Less while its disk is slow."`
+	// Zone also lets clients read in their own zone, which gave 1.6 to 1.8 times the rate of reading from all nodes
+	// (journal/scaling.md). It is off since a node cannot find out where it is. Set it on all nodes if there are several zones.
+	Zone     string   `help:"The zone that this node runs in. A chain's replicas are spread over them."`
+	Cache    ByteSize `placeholder:"SIZE" help:"Memory for caching data. The node uses at most about 1 GB more (default: nearly half of the machine's or container's memory)."`
+	CopyRate ByteSize `default:"200MiB" help:"The most that this node sends in a second to new replicas, and to backups, and that it receives. Less while its disk is slow."`
 
 	ScrubEvery time.Duration `default:"168h" help:"How often each chain's replicas are read in full and compared; 0 for never. Give every node the same."`
 
+	// A FeedRetention of 0 saves 4% of the bytes written and under 2% of the CPU (journal/feed.md). The feed is kept since history cannot
+	// be turned on afterwards, and since a node that has been away catches up from it. Choose 0 only if nobody reads it and disk is short.
 	FeedRetention time.Duration `default:"24h" help:"How long this node keeps changes for the change feed; 0 for not at all."`
 	FeedSize      ByteSize      `placeholder:"SIZE" help:"The most disk that the change feed takes, for all chains. Beyond it, the oldest changes go early (default: 1GiB, or a sixteenth of a small disk; and up to 16GiB, or an eighth, while another node is away and will need them)."`
-	WriteWindow   ByteSize      `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
+	// WriteWindow trades purchases' latency for bulk writers' rate. A quarter of the default halved the first, and nearly halved the second
+	// (journal/impatient-clients.md). The default is at the knee. Lower it if batch jobs may take twice as long; the help says when to raise it.
+	WriteWindow ByteSize `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
 	nodeSecurity
 }
 

@@ -12,6 +12,8 @@ import (
 
 // serverSecurity is the flags that nodes and managers share.
 type serverSecurity struct {
+	// Certs gains safety, and costs 3 to 7% of the operations per CPU second at the peak (journal/switches.md).
+	// It is off only because it needs credentials. Turn it on for anything beyond loopback.
 	Certs    string `group:"Security" placeholder:"DIR" help:"Credentials from 'picket certs server'. They turn on TLS for every port."`
 	Insecure bool   `group:"Security" help:"Listen beyond loopback even without TLS and passwords."`
 }

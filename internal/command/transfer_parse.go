@@ -65,6 +65,8 @@ type leg struct {
 }
 
 // parseTransfer parses what follows the name in: TRANSFER key request-id [NOWAIT] steps...
+// NOWAIT answers after one commit in place of three: in 1.3 ms against 3.2 (journal/switches.md). It is off
+// since its reply does not give the outcome. It is for gifts and payouts in bulk, whose sender can ask later.
 func (r *Request) parseTransfer(args [][]byte) error {
 	waits := len(args) < 3 || !Is(args[2], "nowait")
 	if !waits {

@@ -49,6 +49,8 @@ func NewThreads(now time.Duration) *Threads {
 // Adjust should be called several times a second. While the node is loading its keys, it allows more threads than there are
 // cores. Requests then wait neither for others that wait for the disk, nor for the loaders, which the kernel interrupts sooner than Go would.
 func (t *Threads) Adjust(now time.Duration, loading bool) {
+	// Setting GOMAXPROCS gains only runs that repeat better. Too high a number is costly: 32 did 35,900 operations
+	// per CPU second where 4 did 44,600 (journal/cpu.md). Set it for a benchmark that pins each node to its cores.
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}

@@ -69,8 +69,13 @@ type Conn struct {
 // Session is what a client has said about itself and its wishes. It is not safe for concurrent use.
 type Session struct {
 	Protocol command.Protocol
-	Direct   bool // its requests are never forwarded
-	NoWait   bool // its reads are answered at once or not at all
+	// Direct says that its requests are never forwarded. That gains no speed, and is off since a client
+	// with no cluster mode cannot follow a MOVED. It is for tools that must hear from one replica (journal/switches.md).
+	Direct bool
+	// NoWait says that its reads are answered at once or not at all, so no clean one waits behind a dirty one. With 1 ms between
+	// nodes, the median read took 1.4 to 1.7 ms against a stock client's 3.5 to 3.8 (journal/near-reads.md). It is off since
+	// a stock client does not know WOULDWAIT. It is for one that pipelines, and sends such reads again on a second connection.
+	NoWait bool
 
 	node     *Node
 	conn     Conn

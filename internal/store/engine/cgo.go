@@ -10,6 +10,8 @@ static void trim(void) { malloc_trim(0); }
 
 // By default each thread has its own arena, which keeps what is freed there. Pebble's blocks are read on any
 // thread, so the arenas came to twice the size of its cache. This has to run before Go starts its threads.
+// Setting MALLOC_ARENA_MAX brings them back. Loading was no faster with them, and took 5.8 GB in place of 4.7
+// (journal/cold-start.md). Set it only if a profile shows threads waiting for malloc's lock.
 __attribute__((constructor)) static void useOneArena(void) {
 	if (!getenv("MALLOC_ARENA_MAX")) mallopt(M_ARENA_MAX, 1);
 }
