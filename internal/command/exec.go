@@ -13,10 +13,14 @@ import (
 //	PICKET.EXEC <w> (<key> <version>){w} [<n> <word>{n}]...        replies as EXEC does
 //
 // A version is the end of the head's log, and kv.Watches knows whether a key has changed since (W9).
+// A command that the session has answered by itself, such as a PING, is queued as PICKET.REPLY <its reply>.
 const (
 	WatchName = "picket.watch"
 	ExecName  = "picket.exec"
+	ReplyName = "picket.reply"
 )
+
+var replySpec = spec{list: func(_ *execution, c call, _ Protocol, out []byte) []byte { return append(out, c.args[0]...) }}
 
 // watchSpec is a write, so that it runs on the head, and is answered only once its version has committed (W4).
 var watchSpec = spec{name: "watch", args: "k", more: "k", write: true, single: watch}
@@ -38,6 +42,8 @@ type transaction struct {
 	queued   []queued
 	txns     int
 	write    bool
+	// internal is set if it has a PICKET.REPLY. A client could make that anything, and garble a link between nodes.
+	internal bool
 }
 
 // queued is a command, or else a TXN.
@@ -85,6 +91,10 @@ func (r *Request) parseExec(words [][]byte) error {
 }
 
 func (r *Request) parseQueued(words [][]byte) (q queued, err error) {
+	if Is(words[0], ReplyName) && len(words) == 2 {
+		r.exec.internal = true
+		return queued{call: call{spec: &replySpec, args: words[1:]}}, nil
+	}
 	if !MayQueue(words[0]) {
 		return q, ErrNotInMulti
 	} else if s := lookup(words[0]); s != nil {

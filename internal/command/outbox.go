@@ -160,7 +160,9 @@ func (x *execution) raiseFloor(inbox []byte, to Serial) {
 func (r *Request) IsTransfer() bool { return r.transfer != nil && !r.transfer.internal }
 
 // IsInternal reports whether only a node may send the request.
-func (r *Request) IsInternal() bool { return r.transfer != nil && r.transfer.internal }
+func (r *Request) IsInternal() bool {
+	return r.transfer != nil && r.transfer.internal || r.exec != nil && r.exec.internal
+}
 
 // AwaitsOutcome reports whether the last Execute left a transfer pending whose caller wants to hear its outcome.
 func (r *Request) AwaitsOutcome() bool {

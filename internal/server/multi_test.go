@@ -35,6 +35,9 @@ func TestMulti(t *testing.T) {
 			client.send("MULTI", "DEL b", wrong, "DEL b", "EXEC").want("+OK", queued, "-...", queued, "-EXECABORT...")
 		}
 		client.send("GET b").want("$1 2")
+		// Half a reply, were it passed on, would garble a link that other clients share.
+		client.send("PICKET.EXEC 0 2 GET b 2 PICKET.REPLY *9", "PICKET.REPLY *9").want("-NOPERM...", "-ERR unknown...")
+		client.send("MULTI", "PICKET.EXEC 0 2 GET b 2 PICKET.REPLY *9", "EXEC").want("+OK", "-NOPERM...", "-EXECABORT...")
 	})
 }
 

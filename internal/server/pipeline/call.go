@@ -60,10 +60,9 @@ type progress struct {
 	asOf      chain.Time    // a dirty read must see all that had committed by then: see Pipeline.readsArrived
 	toldAt    time.Duration // see tellPatience
 
-	edit     func(reply []byte) []byte // see Options.Edit
-	gathered []byte                    // the pieces so far, if they are for edit
-	failure  error                     // is its reply, if it is set
-	behind   int                       // the bytes of output.waiting that follow its reply
+	edit    func(reply []byte) []byte // see Options.Edit
+	failure error                     // is its reply, if it is set
+	behind  int                       // the bytes of output.waiting that follow its reply
 
 	lane             *lane // nil once it has finished
 	next, nextInLane *call

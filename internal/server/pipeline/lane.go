@@ -181,8 +181,6 @@ func (p *Pipeline) settleFirst(l *lane) bool {
 
 func (p *Pipeline) settleReported(c *call) bool {
 	switch l := c.lane; {
-	case len(c.gathered) > maxGathered:
-		p.finish(c, errGathered)
 	case c.err == nil && c.reading: // It has been admitted, or is back from a disk reader.
 		return p.runRead(c)
 	case c.err == errPaused:
@@ -274,7 +272,7 @@ func (p *Pipeline) restart(l *lane) bool {
 		c.endLarge()
 		c.claim.Release()
 		c.open.Release()
-		c.reply, c.gathered, c.claim, c.err = c.reply[:0], nil, nil, nil
+		c.reply, c.claim, c.err = c.reply[:0], nil, nil
 	}
 	l.fence.Store(false)
 	l.held = l.first

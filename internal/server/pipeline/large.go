@@ -24,11 +24,7 @@ const (
 	errTorn    chain.TryAgain = "the read failed part of the way through its reply"
 )
 
-// maxGathered bounds a reply that has to be whole to be edited.
-const maxGathered = 8 << 20
-
 var (
-	errGathered = errors.New("EXECABORT Transaction discarded because it has connection commands, and a reply of over 8 MiB")
 	// errOutgrown says that a call had no effect, since its reply, or that of one before it in its lane, outgrew its room.
 	errOutgrown = errors.New("the reply outgrew its room")
 	// errPaused says that another node waits for credit before it goes on with the call.
@@ -133,14 +129,11 @@ func (c *call) pieces(yield func(step) bool) {
 // sendPiece sends a part of a reply. Only the call at the front has one, or a call whose own node has given it credit.
 func (p *Pipeline) sendPiece(c *call) {
 	piece := c.reply
-	c.reply, c.begun = nil, c.edit == nil
-	switch {
-	case p.conn.FromNode:
+	c.reply, c.begun = nil, true
+	if p.conn.FromNode {
 		p.pause(c)
 		p.sendBulk(piece)
-	case c.edit != nil:
-		c.gathered = append(c.gathered, piece...)
-	default:
+	} else {
 		p.send(piece)
 	}
 	c.claim.Keep(len(piece))

@@ -134,8 +134,6 @@ func (p *Pipeline) sendReply(c *call) {
 		p.conn.OutputBuffer.Close()
 	case c.failure != nil:
 		p.sendWhole(c, command.AppendError(p.ready.get().AvailableBuffer(), c.failure.Error()))
-	case c.gathered != nil:
-		p.sendWhole(c, append(c.gathered, c.reply...))
 	case !c.begun:
 		p.sendWhole(c, c.reply)
 	case p.conn.FromNode:

@@ -3,12 +3,12 @@ package redis
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 )
 
@@ -35,11 +35,9 @@ type transaction struct {
 
 	open   bool // MULTI has been sent
 	failed bool // and a command has been refused since
-	// words has the queued data commands, each after its word count.
-	words [][]byte
-	// replies has an item for each queued command: nil for one of those, or else the session's own reply.
-	replies [][]byte
-	mixed   bool // some are the session's own
+	// words has the queued commands, each after its word count.
+	words   [][]byte
+	hasData bool // not all of them are the session's own
 
 	size int
 }
@@ -87,6 +85,11 @@ func (s *Session) Queue(words [][]byte, out []byte) ([]byte, error) {
 	if !command.MayQueue(words[0]) {
 		return nil, command.ErrNotInMulti
 	}
+	s.txn.hasData = true
+	return s.queue(words, out)
+}
+
+func (s *Session) queue(words [][]byte, out []byte) ([]byte, error) {
 	words = append([][]byte{number(len(words))}, words...)
 	if err := s.grow(words...); err != nil {
 		return nil, err
@@ -94,13 +97,12 @@ func (s *Session) Queue(words [][]byte, out []byte) ([]byte, error) {
 	for _, word := range words {
 		s.txn.words = append(s.txn.words, bytes.Clone(word))
 	}
-	s.txn.replies = append(s.txn.replies, nil)
 	return command.AppendSimple(out, "QUEUED"), nil
 }
 
 // queueOwn runs one of the session's commands at once, and keeps its reply for EXEC.
 // That will do only for a command that changes nothing and reads no data.
-func (s *Session) queueOwn(c *Command, words [][]byte) error {
+func (s *Session) queueOwn(c *Command, words [][]byte) (err error) {
 	if c.inMulti != queued {
 		return command.ErrNotInMulti
 	}
@@ -109,12 +111,8 @@ func (s *Session) queueOwn(c *Command, words [][]byte) error {
 	if err := s.runNow(c, words); err != nil {
 		s.out = command.AppendError(nil, err.Error())
 	}
-	if err := s.grow(s.out); err != nil {
-		return err
-	}
-	s.txn.replies, s.txn.mixed = append(s.txn.replies, s.out), true
-	s.out = command.AppendSimple(out, "QUEUED")
-	return nil
+	s.out, err = s.queue([][]byte{[]byte(command.ReplyName), s.out}, out)
+	return err
 }
 
 func number(n int) []byte { return strconv.AppendInt(nil, int64(n), 10) }
@@ -219,8 +217,11 @@ func (s *Session) exec([][]byte) error {
 	case t.unvouched:
 		s.out = command.AppendNullArray(s.out, s.Protocol)
 		return nil
-	case len(t.words) == 0 && len(t.watched) == 0:
-		s.out = append(s.out, t.addOwnReplies(command.AppendArray(nil, 0))...)
+	case !t.hasData && len(t.watched) == 0: // It has no slot to go to. Each step is a count, a name and a reply.
+		s.out = command.AppendArray(s.out, len(t.words)/3)
+		for step := range slices.Chunk(t.words, 3) {
+			s.out = append(s.out, step[2]...)
+		}
 		return nil
 	case s.node.Chains() == 0:
 		return backend.ErrNoMap
@@ -236,30 +237,11 @@ func (s *Session) exec([][]byte) error {
 			if bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || bytes.HasPrefix(reply, []byte("-MOVED")) {
 				return aborted
 			}
-			return t.addOwnReplies(reply)
+			return reply
 		}
-	} else if t.mixed {
-		edit = t.addOwnReplies
 	}
-	words, t.words = append(words, t.words...), nil
-	if err := s.conn.Submit(words, edit); err != nil {
+	if err := s.conn.Submit(append(words, t.words...), edit); err != nil {
 		return err
 	}
 	return ErrSubmitted
-}
-
-// addOwnReplies puts the session's replies in their places among those of the data commands.
-func (t *transaction) addOwnReplies(reply []byte) []byte {
-	if !t.mixed || reply[0] != '*' || reply[1] == '-' { // There are none, or the reply is an error or nil.
-		return reply
-	}
-	_, items, _ := bytes.Cut(reply, []byte("\r\n"))
-	out := command.AppendArray(nil, len(t.replies))
-	for _, item := range t.replies {
-		if item == nil {
-			item, items = resp.CutReply(items)
-		}
-		out = append(out, item...)
-	}
-	return out
 }
