@@ -5,7 +5,8 @@ import (
 	"math"
 )
 
-// pieceSize is the least that a Sink is given at a time.
+// pieceSize is the least that a Sink is given at a time. A Sink that may take long
+// gets no piece until the reply is as large as a value can be, so most replies stay whole.
 const pieceSize = 64 << 10
 
 // Sink takes a long reply piece by piece, so that it is never whole in memory.
@@ -36,6 +37,10 @@ func (x *execution) spillPiece(out []byte) []byte {
 	if x.err != nil {
 		return out
 	}
+	x.bytesRead = math.MinInt // A reply that is never whole in memory needs no limit.
+	if x.spilled == 0 && len(out) < MaxValue && x.sink.MayTakeLong() {
+		return out
+	}
 	// The sink may wait long for its client, and no large buffer should stay alive meanwhile.
 	if cap(out) > 4*pieceSize {
 		x.handToSink(out)
@@ -49,7 +54,6 @@ func (x *execution) handToSink(piece []byte) {
 	if x.spilled += len(piece); !x.sink.Spill(piece) {
 		x.fail(errSinkClosed)
 	}
-	x.bytesRead = math.MinInt // A reply that is never whole needs no limit.
 }
 
 // cutBack takes back the reply from the given offset on, to make way for an error.

@@ -158,7 +158,7 @@ func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	if c.write {
 		c.room = len(reply)
 	} else {
-		c.step = readWhole
+		c.step = readLarge
 	}
 	return nil
 }

@@ -33,11 +33,7 @@ func newDiskPool(node *backend.Node) *diskPool {
 	for range pieceMakers {
 		d.running.Go(func() {
 			for c := range d.pieces {
-				if c.step == readWhole {
-					c.readWhole()
-				} else {
-					c.readPiece()
-				}
+				c.readPiece()
 				c.Done(nil)
 			}
 		})

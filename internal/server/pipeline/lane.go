@@ -54,7 +54,6 @@ type lane struct {
 	troubledSince time.Duration
 	// While fence is set, the head runs none of the calls: one's reply has outgrown its room, or their client has gone.
 	fence        atomic.Bool
-	gaveUp       bool // on a call that is still in flight
 	due, blocked bool // listed in Pipeline.due, and in limits.blocked
 }
 
@@ -204,9 +203,7 @@ func (p *Pipeline) settleReported(c *call) bool {
 // finish ends the first call of a lane, with its reply or else the error.
 func (p *Pipeline) finish(c *call, err error) {
 	l := c.lane
-	if c.stage == inFlight {
-		l.gaveUp = true
-	} else {
+	if c.stage != inFlight {
 		c.endLarge()
 	}
 	switch {
@@ -345,7 +342,7 @@ func (p *Pipeline) getShares(c *call, forwarded bool) bool {
 		return p.makeRoom(c, memory) && p.takeTurn(c)
 	}
 	c.room = resp.Small
-	if c.step > readInPieces { // From an earlier attempt it keeps only that it needs the disk, or is large.
+	if c.step > readLarge { // From an earlier attempt it keeps only that it needs the disk, or is large.
 		c.step = readMemory
 	}
 	return c.reading || p.makeRoom(c, memory) // A local read makes room when it runs.

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
-	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -53,16 +53,6 @@ func (p *Pipeline) Full() bool {
 		return p.outputFull || p.linkFull()
 	}
 	return p.outputFull || len(p.blocked) > 0 || !p.hasRoom(0)
-}
-
-// linkFull is never true while a call is paused, since the note that ends the pause has to be read.
-func (p *Pipeline) linkFull() bool {
-	if p.queued.Load() < minQueue || p.shared.Budget.Queued.Free() > 0 || len(p.paused) > 0 {
-		return false
-	}
-	p.send([]byte(forward.Pong)) // Its pings go unread too, and it must not take this node for dead.
-	p.wakeBy(p.now + forward.PingEvery)
-	return true
 }
 
 // SliceUsed reports whether the task should let others run. If so, it has been woken to run again.
@@ -149,6 +139,6 @@ func (p *Pipeline) AwaitRoom() (sent func()) {
 		memory = p.shared.Budget.Replies
 	}
 	claim := memory.NewClaim(p.conn.Task.Wake)
-	p.waitUntil(func() bool { return p.abandoned || !p.outputFull && claim.Cover(wholeRoom) })
-	return func() { p.endClaim(claim) }
+	p.waitUntil(func() bool { return p.abandoned || !p.outputFull && claim.Cover(command.MaxValue) })
+	return func() { p.endClaim(claim, command.MaxValue) }
 }

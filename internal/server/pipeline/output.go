@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"bytes"
-	"fmt"
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -62,7 +61,7 @@ func (p *Pipeline) label(out []byte, number uint64) []byte {
 // Reply answers the present request.
 func (p *Pipeline) Reply(reply []byte) {
 	p.number++
-	p.countError(reply)
+	p.count(reply, false)
 	if p.front == nil {
 		p.send(reply)
 		return
@@ -75,9 +74,14 @@ func (p *Pipeline) Reply(reply []byte) {
 // Fail answers the present request with an error.
 func (p *Pipeline) Fail(err error) { p.Reply(command.AppendError(p.Buffer(), err.Error())) }
 
-func (p *Pipeline) countError(reply []byte) {
-	if reply[0] == '-' && !p.conn.FromNode && !p.abandoned {
+// count is for each whole reply. Another node has counted its own clients' requests.
+func (p *Pipeline) count(reply []byte, write bool) {
+	switch {
+	case p.conn.FromNode:
+	case reply[0] == '-' && !p.abandoned:
 		p.conn.Counters.AddError(reply)
+	case reply[0] != '-' && write:
+		p.conn.Counters.Written.Add(1)
 	}
 }
 
@@ -103,62 +107,56 @@ func (p *Pipeline) sendFinished(c *call) {
 
 func (p *Pipeline) sendCall(c *call) {
 	p.sample(c)
+	sent := 0
 	if p.paused[c.number] == nil { // The other node expects no more of a call that it has dropped.
-		p.sendReply(c)
+		sent = p.sendReply(c)
 	}
 	delete(p.paused, c.number)
 	if c.behind > 0 {
 		p.send(p.waiting.get().Next(c.behind))
 	}
 	p.addQueued(-c.size - c.behind)
-	p.endClaim(c.claim)
+	p.endClaim(c.claim, sent)
 	c.open.Release()
 	c.recycle()
 }
 
-// endClaim follows the sending of what the claim was for.
-func (p *Pipeline) endClaim(claim *wait.Claim) {
+// endClaim follows the sending of what the claim was for, which came to so many bytes.
+func (p *Pipeline) endClaim(claim *wait.Claim, bytes int) {
 	if claim != nil && p.outputFull && p.lastLarge == nil {
+		claim.Keep(bytes)
 		p.lastLarge = claim
 	} else {
 		claim.Release()
 	}
 }
 
-func (p *Pipeline) sendReply(c *call) {
+// sendReply sends a call's reply or error, or the last piece of its reply, and returns the size.
+func (p *Pipeline) sendReply(c *call) int {
+	var reply []byte
+	if c.failure == nil {
+		reply = c.reply
+	} else { // The call may still be in flight, and then its reply is not ours to look at.
+		reply = command.AppendError(nil, c.failure.Error())
+	}
+	if c.edit != nil {
+		reply = c.edit(reply)
+	}
 	if p.conn.FromNode {
 		p.send(p.label(p.ready.get().AvailableBuffer(), c.number))
 	}
 	switch {
-	case c.begun && c.failure != nil && !p.conn.FromNode: // Half a reply can be neither finished nor taken back.
-		p.conn.OutputBuffer.Close()
-	case c.failure != nil:
-		p.sendWhole(c, command.AppendError(p.ready.get().AvailableBuffer(), c.failure.Error()))
 	case !c.begun:
-		p.sendWhole(c, c.reply)
-	case p.conn.FromNode:
-		p.sendBulk(c.reply)
+		p.count(reply, c.write)
+		p.send(reply)
+	case c.failure != nil && !p.conn.FromNode: // Half a reply can be neither finished nor taken back.
+		p.conn.OutputBuffer.Close()
+	case c.failure == nil && p.conn.FromNode:
+		p.sendBulk(reply)
 	default:
-		p.send(c.reply)
+		p.send(reply)
 	}
-}
-
-func (p *Pipeline) sendWhole(c *call, reply []byte) {
-	if c.edit != nil {
-		reply = c.edit(reply)
-	}
-	p.countError(reply)
-	if reply[0] != '-' && c.write && !p.conn.FromNode {
-		p.conn.Counters.Written.Add(1)
-	}
-	p.send(reply)
-}
-
-// sendBulk sends a piece of a reply to another node.
-func (p *Pipeline) sendBulk(piece []byte) {
-	p.send(fmt.Appendf(nil, "$%d\r\n", len(piece)))
-	p.send(piece)
-	p.send([]byte("\r\n"))
+	return len(reply)
 }
 
 // sample may record a data command that is being answered.

@@ -338,11 +338,8 @@ func (p *Pipeline) Close() {
 // laneKey tells another node's clients apart. On any other connection, client is 0.
 func laneKey(client uint64, slot view.Slot) uint64 { return client<<16 | uint64(slot) }
 
-var lanePool = sync.Pool{New: func() any { return new(lane) }}
-
 func (p *Pipeline) newLane(key uint64, slot view.Slot, id view.ChainID) *lane {
-	l := lanePool.Get().(*lane)
-	l.key, l.slot, l.chain, l.troubledSince = key, slot, id, never
+	l := &lane{key: key, slot: slot, chain: id, troubledSince: never}
 	p.lanes[key] = l
 	p.mostLanes = max(p.mostLanes, len(p.lanes))
 	return l
@@ -357,9 +354,5 @@ func (p *Pipeline) freeLane(l *lane) {
 	}
 	if p.hot == l {
 		p.hot = nil
-	}
-	if !l.gaveUp { // Otherwise a call may yet look at its fence.
-		*l = lane{}
-		lanePool.Put(l)
 	}
 }

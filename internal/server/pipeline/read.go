@@ -11,10 +11,9 @@ import (
 type step uint8
 
 const (
-	readMemory   step = iota // in the event loop, which must never wait
-	readDisk                 // by a disk reader
-	readWhole                // likewise, with room for the largest value, since its reply is large
-	readInPieces             // likewise, as a stream, since its reply is larger still
+	readMemory step = iota // in the event loop, which must never wait
+	readDisk               // by a disk reader
+	readLarge              // by a piece maker, as a stream
 	sendPiece
 	awaitRepair // It has met damage, which the node is mending.
 	awaitLease  // The lease turned out to be gone (R1).
@@ -74,7 +73,7 @@ func (c *call) stepAfter(reply []byte, state kv.Reading, missed bool) step {
 	case state.Err() != nil:
 		return awaitRepair
 	case c.outgrown || len(reply) > resp.Small:
-		return readWhole
+		return readLarge
 	case missed:
 		return readDisk
 	case !c.replica.Confirm(c.ticket):
@@ -111,7 +110,10 @@ func (p *Pipeline) runRead(c *call) bool {
 	case torn:
 		p.finish(c, errTorn)
 	case sendPiece:
-		c.step = readInPieces
+		c.step = readLarge
+		if !p.keepOpen(c) {
+			return false
+		}
 		p.sendPiece(c)
 	case readMemory:
 		if p.SliceUsed() {
@@ -124,29 +126,19 @@ func (p *Pipeline) runRead(c *call) bool {
 		if c.reply = c.readMemory(c.reply[:0]); c.step != answered {
 			c.reply = nil
 		}
-	case readDisk, readWhole, readInPieces:
-		if p.pausing(c.lane) || !p.makeRoomAtDisk(c) {
+	case readLarge:
+		c.room = pieceRoom
+		if c.open != nil && !p.keepOpen(c) {
+			return false
+		}
+		fallthrough
+	case readDisk:
+		if p.pausing(c.lane) || !p.makeRoom(c, p.shared.Budget.Replies) {
 			return false
 		}
 		p.sendToDisk(c)
 	}
 	return true
-}
-
-func (p *Pipeline) makeRoomAtDisk(c *call) bool {
-	switch c.step {
-	case readWhole:
-		c.room = wholeRoom
-	case readInPieces:
-		if c.room < pieceRoom { // It must not keep the room of its first try while it waits for other streams to end.
-			c.claim.Release()
-		}
-		c.room = pieceRoom
-		if !p.claim(c, &c.open, p.shared.Budget.Streams, c.streamSize()) {
-			return false
-		}
-	}
-	return p.makeRoom(c, p.shared.Budget.Replies)
 }
 
 // awaitLease starts a read again after its ticket was not confirmed.
