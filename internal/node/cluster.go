@@ -199,7 +199,7 @@ func (n *node) DialForward(ctx context.Context, node string) (net.Conn, error) {
 	if c == nil {
 		return nil, errNotJoined
 	}
-	return c.mesh.Dial(ctx, node, transport.Forward)
+	return c.mesh.Dial(transport.AllowingBackpressure(ctx), node, transport.Forward)
 }
 
 var errNotJoined = errors.New("this node has not heard from a manager yet")

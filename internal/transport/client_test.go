@@ -20,7 +20,7 @@ func TestAClientOutlastsANodeThatDoesNotReadIt(t *testing.T) {
 			io.Copy(io.Discard, conn)
 		}
 	}()
-	conn, err := TCP{AsClient: true}.Dial(t.Context(), listener.Addr().String())
+	conn, err := TCP{}.Dial(AllowingBackpressure(t.Context()), listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}

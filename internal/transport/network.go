@@ -22,15 +22,19 @@ type Network interface {
 // back off for minutes, and stay silent long after the partition had healed.
 const unacknowledgedTimeout = 3 * time.Second
 
-// TCP is the plain Network.
-type TCP struct {
-	// AsClient leaves out unacknowledgedTimeout, which also ends a connection that the other side
-	// has stopped reading. A node does that to a client that sends more than its share.
-	AsClient bool
+// AllowingBackpressure has a Dial leave out unacknowledgedTimeout, which also ends a connection that the other side has
+// stopped reading. A node does that to those who send more than their share. They must notice silence by themselves.
+func AllowingBackpressure(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backpressureKey{}, true)
 }
 
-func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	if t.AsClient {
+type backpressureKey struct{}
+
+// TCP is the plain Network.
+type TCP struct{}
+
+func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if ctx.Value(backpressureKey{}) != nil {
 		return newSocket(new(net.Dialer).DialContext(ctx, "tcp", addr))
 	}
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {

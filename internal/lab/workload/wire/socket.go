@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 	"github.com/tallow-arcade/picket/internal/near"
+	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 // A socket is one connection. One goroutine may send while another receives.
@@ -38,7 +39,7 @@ type heldReply struct {
 func (s *Store) connect(ctx context.Context, addr string) (*socket, error) {
 	dialing, cancel := context.WithTimeout(ctx, s.options.Timeout)
 	defer cancel()
-	raw, err := s.options.Network.Dial(dialing, addr)
+	raw, err := s.options.Network.Dial(transport.AllowingBackpressure(dialing), addr)
 	if err != nil {
 		return nil, err
 	}

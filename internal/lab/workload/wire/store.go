@@ -77,7 +77,7 @@ func Dial(ctx context.Context, options Options) (*Store, error) {
 	if len(options.Addrs) == 0 {
 		return nil, errors.New("no node's address was given")
 	}
-	options.Network = cmp.Or[transport.Network](options.Network, transport.TCP{AsClient: true})
+	options.Network = cmp.Or[transport.Network](options.Network, transport.TCP{})
 	options.AdminNetwork = cmp.Or[transport.Network](options.AdminNetwork, transport.TCP{})
 	options.Timeout = cmp.Or(options.Timeout, 2*time.Second)
 	s := &Store{options: options, byAddr: map[string]*node{}}
