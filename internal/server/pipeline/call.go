@@ -118,7 +118,7 @@ func (c *call) recycle() {
 		return
 	}
 	if cap(c.reply) > keptInCall {
-		c.reply = nil
+		c.freeReply()
 	}
 	if cap(c.arena)+wordOverhead*cap(c.words) <= keptInCall {
 		c.progress, c.reply, c.err = progress{}, c.reply[:0], nil

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"errors"
 	"iter"
+	"sync"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -31,6 +32,19 @@ type stream struct {
 	next  func() (step, bool)
 	stop  func()
 	spill func(piece []byte) bool // set while the read runs
+}
+
+// A firstPiece has room for most large replies. Growing a buffer for each, and collecting it, took a fifth of their time.
+type firstPiece [command.MaxValue + resp.Small]byte
+
+var firstPieces = sync.Pool{New: func() any { return new(firstPiece) }}
+
+// freeReply must come after the reply has been sent.
+func (c *call) freeReply() {
+	if cap(c.reply) == len(firstPiece{}) {
+		firstPieces.Put((*firstPiece)(c.reply[:cap(c.reply)]))
+	}
+	c.reply = nil
 }
 
 // streamSize is about what a stream keeps between its pieces: its buffers, and the store's copy of each key's record.
@@ -74,7 +88,7 @@ func (c *call) pieces(yield func(step) bool) {
 		begun, c.reply = begun || ok, piece
 		return ok && yield(sendPiece)
 	}
-	c.reply = c.request.Read(state, c.replica, c.protocol, nil)
+	c.reply = c.request.Read(state, c.replica, c.protocol, firstPieces.Get().(*firstPiece)[:0])
 	switch {
 	case trusted() && !c.request.Torn():
 		c.step = answered
@@ -101,16 +115,15 @@ func (p *Pipeline) keepOpen(c *call) bool {
 
 // sendPiece sends a part of a reply. Only the call at the front has one, or a call whose own node has given it credit.
 func (p *Pipeline) sendPiece(c *call) {
-	piece := c.reply
-	c.reply, c.begun = nil, true
 	if p.conn.FromNode {
 		p.pause(c)
-		p.sendBulk(piece)
+		p.sendBulk(c.reply)
 	} else {
-		p.send(piece)
+		p.send(c.reply)
 	}
-	p.endClaim(c.claim, len(piece))
-	c.claim = nil
+	p.endClaim(c.claim, len(c.reply))
+	c.freeReply()
+	c.claim, c.begun = nil, true
 }
 
 // endLarge frees what a call has held for a large reply, but for its claim.
