@@ -146,5 +146,5 @@ Each mechanism that remains either keeps a promise to clients or is there for sp
 
 - About 120 clients that read slowly but steadily, or 8 whose requests name a thousand keys, make other streams wait until one of theirs has ended.
 - What a stream keeps between its pieces is an estimate. One of a hash with values of 1 MiB may keep 2 MiB.
-- A page of the feed is counted as 1,088 KiB, even if it has one entry that is larger.
+- A page of the feed is counted as 1 MiB, even if it has one entry that is larger.
 - A link is read whatever the memory while one of its calls is paused.

@@ -22,6 +22,7 @@ import (
 type Budget struct {
 	Requests     *wait.Semaphore // large requests, as they arrive
 	Transactions *wait.Semaphore // large transactions, from MULTI to EXEC
+	Overdraft    *wait.Semaphore // lets one of those go on, to at most 10 MiB, while they have used up their part
 	Replies      *wait.Semaphore // large replies and pieces, from when they are made until there is room for them in Unread
 	Relays       *wait.Semaphore // likewise, those that come from another node
 	Streams      *wait.Semaphore // what streamed reads keep between their pieces
@@ -36,12 +37,10 @@ type Budget struct {
 // Small is the most that a request or a reply can take without a claim.
 const Small = 64 << 10
 
-const transactionsSize = 48 << 20
-
 // NewBudget returns a budget of 464 MiB.
 func NewBudget(logger *slog.Logger) *Budget {
 	return &Budget{
-		Requests: wait.NewSemaphore(96 << 20), Transactions: wait.NewSemaphore(transactionsSize),
+		Requests: wait.NewSemaphore(96 << 20), Transactions: wait.NewSemaphore(38 << 20), Overdraft: wait.NewSemaphore(1),
 		Replies: wait.NewSemaphore(48 << 20), Relays: wait.NewSemaphore(48 << 20), Streams: wait.NewSemaphore(32 << 20),
 		Queued: Pool{size: 64 << 20}, Unread: Pool{size: 128 << 20}, logger: logger,
 	}

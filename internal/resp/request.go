@@ -28,11 +28,11 @@ type RequestReader struct {
 	Retained int
 
 	// These are for a large request, if the reader has joined a Budget.
-	budget               *Budget
-	request, transaction *wait.Claim
-	stall                *stallTimer
-	most                 int       // the bytes that the present request may come to
-	movedAt              time.Time // when it last grew by Small bytes
+	budget                          *Budget
+	request, transaction, overdraft *wait.Claim
+	stall                           *stallTimer
+	most                            int       // the bytes that the present request may come to
+	movedAt                         time.Time // when it last grew by Small bytes
 
 	words [][]byte
 	// A request that is not whole yet has been checked up to scanned, and lacks
@@ -52,7 +52,7 @@ func NewRequestReader(src io.Reader, limit int) *RequestReader {
 // Join has the reader claim memory for large requests. If it has to wait for that, wake is called when it may go on.
 func (r *RequestReader) Join(budget *Budget, conn net.Conn, wake func()) {
 	r.budget, r.stall = budget, budget.newStallTimer(conn, "sending its request")
-	r.request, r.transaction = budget.Requests.NewClaim(wake), budget.Transactions.NewClaim(wake)
+	r.request, r.transaction, r.overdraft = budget.Requests.NewClaim(wake), budget.Transactions.NewClaim(wake), budget.Overdraft.NewClaim(wake)
 }
 
 // Close gives back what the reader holds of a budget.
@@ -60,7 +60,7 @@ func (r *RequestReader) Close() {
 	if r.budget != nil {
 		r.stall.Stop()
 		r.request.Release()
-		r.transaction.Release()
+		r.endTransaction()
 	}
 }
 
@@ -78,7 +78,7 @@ func (r *RequestReader) Fill() error {
 	}
 	if before < Small {
 		r.request.Release() // An earlier request's claim ends only now, when its connection has room for the next.
-		r.transaction.Release()
+		r.endTransaction()
 		r.movedAt = time.Time{}
 		return r.fill(size, Small)
 	}
@@ -102,7 +102,7 @@ func (r *RequestReader) Fill() error {
 // claimMemory reports whether the reader holds enough of the budget to read on.
 func (r *RequestReader) claimMemory() bool {
 	if r.Retained == 0 {
-		r.transaction.Release()
+		r.endTransaction()
 		return r.request.Cover(r.most)
 	}
 	r.request.Release()
@@ -110,15 +110,21 @@ func (r *RequestReader) claimMemory() bool {
 	if r.Buffered() >= Small {
 		need = r.Retained + r.most
 	}
-	if r.transaction.Held() >= need {
+	if r.overdraft.Held() > 0 || r.transaction.Held() >= need {
 		return true
 	}
-	// A transaction cannot let go of what it has. So once half of the memory is taken,
-	// each claims all that it may come to, and they never all wait for each other.
-	if r.budget.Transactions.Free() < transactionsSize/2 {
-		need = 2 * r.Limit
+	// A transaction cannot let go of what it has. Without the overdraft, they could all wait for each other.
+	if !r.transaction.Take(need-r.transaction.Held()) && !r.overdraft.Take(1) {
+		return false
 	}
-	return r.transaction.Take(need - r.transaction.Held())
+	r.transaction.Withdraw()
+	r.overdraft.Withdraw()
+	return true
+}
+
+func (r *RequestReader) endTransaction() {
+	r.transaction.Release()
+	r.overdraft.Release()
 }
 
 // Next returns the words of the next request, or nil if Fill must come first.

@@ -95,7 +95,7 @@ func (c *cluster) wantNothingHeld() {
 
 func free(b *resp.Budget) []int {
 	parts := []int{int(b.Queued.Free()), int(b.Unread.Free())}
-	for _, memory := range []*wait.Semaphore{b.Requests, b.Transactions, b.Replies, b.Relays, b.Streams} {
+	for _, memory := range []*wait.Semaphore{b.Requests, b.Transactions, b.Overdraft, b.Replies, b.Relays, b.Streams} {
 		parts = append(parts, memory.Free())
 	}
 	return parts
@@ -540,7 +540,7 @@ func liveBytes() int64 {
 }
 
 func TestIdleTransactionsHoldUpALargeOneOnlyUntilTheyAreCutOff(t *testing.T) {
-	for size, longest := range map[int]time.Duration{200_000: 0, len(mib): 10 * resp.StallLimitWhenShort} {
+	for size, longest := range map[int]time.Duration{200_000: 0, len(mib): 5 * resp.StallLimitWhenShort} {
 		eachRoute(t, func(t *testing.T, c *cluster, node string) {
 			for range 50 {
 				idle := c.connect(node).pour(encode("MULTI"), encode("SET", "b", mib[:size]))
