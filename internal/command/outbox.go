@@ -169,6 +169,9 @@ func (r *Request) AwaitsOutcome() bool {
 	return r.transfer != nil && r.transfer.waits && r.transfer.pending
 }
 
+// ForgetOutcome has AwaitsOutcome say no until a TRANSFER has been executed again.
+func (r *Request) ForgetOutcome() { r.transfer.pending = false }
+
 // TransferID is the same for a TRANSFER, its repeats and its Settlement.
 func (r *Request) TransferID() string { return string(r.transfer.receiptKey) }
 

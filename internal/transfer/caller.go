@@ -34,6 +34,7 @@ type caller struct {
 }
 
 func (c *caller) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
+	c.request.ForgetOutcome() // A dry run may have left one, and the write may decline to run now.
 	effects := c.Write.Execute(state, turn)
 	if turn.Budget.Spent() || !c.request.AwaitsOutcome() {
 		return effects
