@@ -89,7 +89,7 @@ so that they cannot all wait for each other. A read does not know its size, so i
 | A stream beside 55 slow readers | | At most one of their pieces for each of its own |
 | A large transaction beside 50 idle ones of 200 KB, or of 1 MiB | | No wait, or 6 s |
 
-The price (reasoned, not timed): a streamed read makes its first MiB twice, and so does any work that comes before its first item.
+A streamed read then made its first MiB twice. [It no longer does](large-replies.md), and transactions now have an overdraft in place of their reserves.
 
 ## Reasoned, and not built
 
