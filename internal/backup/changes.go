@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
@@ -83,7 +84,7 @@ func sendChanges(ctx context.Context, conn net.Conn, pace *pacer.Stream, replica
 
 // endOfChanges checks that both ends of the request are in the chain's history.
 func endOfChanges(ctx context.Context, replica Replica, r request) (view.Position, error) {
-	ticket, err := admit(ctx, replica)
+	ticket, err := chain.AwaitAnyKey(ctx, replica)
 	if err != nil {
 		return view.Position{}, err
 	}

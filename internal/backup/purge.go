@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/store"
@@ -93,7 +94,7 @@ func purge(ctx context.Context, conn net.Conn, disk *store.Store, replicaOf func
 			if replica == nil {
 				return errors.New("it has not joined the cluster yet")
 			}
-			if _, err := admit(ctx, replica); err != nil {
+			if _, err := chain.AwaitAnyKey(ctx, replica); err != nil {
 				return fmt.Errorf("its copy of chain %d may be out of date (%w)", id, err)
 			}
 			state := replica.Disk().Read()

@@ -101,7 +101,7 @@ func respond(conn net.Conn, answer reply, err error) error {
 // sendSnapshot is a read of every key (R1, R2), so the snapshot has every write
 // that was acknowledged before the request came.
 func sendSnapshot(ctx context.Context, conn net.Conn, pace *pacer.Stream, replica Replica) error {
-	ticket, err := admit(ctx, replica)
+	ticket, err := chain.AwaitAnyKey(ctx, replica)
 	if err != nil {
 		return respond(conn, reply{}, err)
 	}
@@ -129,20 +129,9 @@ func (c *confirmed) Write(b []byte) (int, error) {
 	return c.Writer.Write(b)
 }
 
-func admit(ctx context.Context, replica Replica) (chain.Ticket, error) {
-	read := chain.NewAnyKeyRead()
-	replica.Await(read)
-	select {
-	case admission := <-read:
-		return admission.Ticket, admission.Err
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
-}
-
 // position is answered only by a replica that would answer a read.
 func position(ctx context.Context, replica Replica) (view.Seq, error) {
-	_, err := admit(ctx, replica)
+	_, err := chain.AwaitAnyKey(ctx, replica)
 	return view.Seq(replica.Status().Committed), err
 }
 

@@ -1,22 +1,26 @@
 package chain
 
-// AnyKeyRead is a Read of the whole chain, whose caller waits to receive its Admission.
-type AnyKeyRead chan Admission
+import "context"
 
-// Admission is what Read.Ready was told.
-type Admission struct {
-	Ticket Ticket
-	Err    error
+// AwaitAnyKey has a replica admit a read of the whole chain, for a caller that can wait until ctx ends.
+func AwaitAnyKey(ctx context.Context, replica interface{ Await(Read) }) (Ticket, error) {
+	read := make(anyKeyRead, 1) // so that Ready does not block if the caller has given up
+	replica.Await(read)
+	select {
+	case admission := <-read:
+		return admission.ticket, admission.err
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
 }
 
-// NewAnyKeyRead has room for the Admission, so that Ready does not block if the caller has given up.
-func NewAnyKeyRead() AnyKeyRead { return make(AnyKeyRead, 1) }
+type anyKeyRead chan admission
 
-// Keys implements Read.
-func (AnyKeyRead) Keys() [][]byte { return nil }
+type admission struct {
+	ticket Ticket
+	err    error
+}
 
-// Arrived implements Read.
-func (AnyKeyRead) Arrived() Time { return JustNow }
-
-// Ready implements Read.
-func (r AnyKeyRead) Ready(ticket Ticket, err error) { r <- Admission{ticket, err} }
+func (anyKeyRead) Keys() [][]byte                   { return nil }
+func (anyKeyRead) Arrived() Time                    { return JustNow }
+func (r anyKeyRead) Ready(ticket Ticket, err error) { r <- admission{ticket, err} }

@@ -74,9 +74,14 @@ func frameValue(in []byte) (size, children int, err error) {
 	return size + n + 2, 0, nil
 }
 
-// CutReply splits off the first of some whole and well-formed replies.
-func CutReply(replies []byte) (first, rest []byte) {
-	r := ReplyReader{buffer: buffer{data: replies}}
-	first, _ = r.Next()
-	return first, replies[len(first):]
+// Strings returns the bulk strings in a reply, however deep they lie. The reply must be whole and well-formed.
+func Strings(reply []byte) (all [][]byte) {
+	for len(reply) > 0 {
+		if n, start, _ := header(reply); reply[0] == '$' && n >= 0 {
+			all = append(all, reply[start:start+n])
+		}
+		size, _, _ := frameValue(reply)
+		reply = reply[size:]
+	}
+	return all
 }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -30,6 +31,12 @@ var everyReply = []string{
 func TestReplies(t *testing.T) {
 	if got := replies(strings.NewReader(strings.Join(everyReply, "") + "*2\r\n:1\r\n")); !slices.Equal(got, everyReply) {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestStrings(t *testing.T) {
+	if got := fmt.Sprintf("%q", Strings([]byte(strings.Join(everyReply, "")))); got != `["\r\n\r\n" "a"]` {
+		t.Errorf("got %s", got)
 	}
 }
 

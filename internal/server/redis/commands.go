@@ -2,8 +2,8 @@ package redis
 
 import (
 	"cmp"
-	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -14,8 +14,7 @@ import (
 type Command struct {
 	name  string
 	arity int // counts the name; -n means at least n
-	// run appends the reply to s.out, or returns the error that is the reply.
-	run func(s *Session, args [][]byte) error
+	run   func(s *Session, args [][]byte) (reply any, err error)
 	// sub replaces run if the command is given any argument.
 	sub        []Command
 	beforeAuth bool
@@ -56,15 +55,15 @@ func init() {
 		{name: "quit", arity: -1, run: (*Session).quit, beforeAuth: true, inMulti: atOnce},
 		{name: "select", arity: 2, run: (*Session).selectDB, inMulti: queued},
 		{name: "readonly", arity: 1, run: (*Session).readOnly},
-		{name: "readwrite", arity: 1, run: (*Session).ok},
-		{name: "asking", arity: 1, run: (*Session).ok},
+		{name: "readwrite", arity: 1, run: (*Session).accept},
+		{name: "asking", arity: 1, run: (*Session).accept},
 		{name: "multi", arity: 1, run: (*Session).multi, inMulti: atOnce},
 		{name: "exec", arity: 1, run: (*Session).exec, inMulti: atOnce},
 		{name: "discard", arity: 1, run: (*Session).discard, inMulti: atOnce},
 		{name: "watch", arity: -2, run: (*Session).watch, inMulti: atOnce},
 		{name: "unwatch", arity: 1, run: (*Session).unwatch, inMulti: queued},
-		{name: "wait", arity: 3, run: (*Session).wait, needs: EarlierReplies},
-		{name: "waitaof", arity: 4, run: (*Session).wait, needs: EarlierReplies},
+		{name: "wait", arity: 3, run: (*Session).wait, needs: EarlierReplies, needsMap: true},
+		{name: "waitaof", arity: 4, run: (*Session).wait, needs: EarlierReplies, needsMap: true},
 		{name: "keys", arity: 2, run: (*Session).keys, needs: Room, needsMap: true},
 		{name: "randomkey", arity: 1, run: (*Session).randomKey, needs: EarlierReplies, needsMap: true},
 		{name: "info", arity: -1, run: (*Session).info, needs: Time, inMulti: queued},
@@ -134,55 +133,49 @@ func (c *Command) takes(words int) bool { return words == c.arity || c.arity < 0
 // that reply, ErrSubmitted if the reply comes later, and any other error in place of a reply.
 // The deadline is in the node's uptime.
 func (s *Session) Run(c *Command, words [][]byte, out []byte, deadline time.Duration) ([]byte, error) {
-	s.out, s.deadline = out, deadline
-	err := s.run(c, words)
-	out, s.out = s.out, nil
+	s.deadline = deadline
+	reply, err := s.run(c, words)
+	if err == nil || err == ErrQuit {
+		out = encode(out, s.Protocol, reply)
+	}
 	return out, err
 }
 
-func (s *Session) run(c *Command, words [][]byte) error {
+func (s *Session) run(c *Command, words [][]byte) (any, error) {
 	switch {
 	case !c.takes(len(words)):
-		return command.WrongArity(c.name)
+		return nil, command.WrongArity(c.name)
 	case !s.LoggedIn() && !c.beforeAuth:
-		return ErrNoAuth
+		return nil, ErrNoAuth
 	case s.InMulti() && c.inMulti != atOnce:
 		return s.queueOwn(c, words)
 	}
 	return s.runNow(c, words)
 }
 
-func (s *Session) runNow(c *Command, words [][]byte) error {
+func (s *Session) runNow(c *Command, words [][]byte) (any, error) {
 	args := words[1:]
 	if c.sub != nil && len(args) > 0 {
 		sub := find(c.sub, args[0])
 		switch {
 		case sub == nil && command.Is(args[0], "help"):
-			return s.help(c)
+			return arrayOf(c.sub, func(sub Command) any { return status(strings.ToUpper(c.name + " " + sub.name)) }), nil
 		case sub == nil:
-			return command.UnknownSubcommand(c.name, args[0])
+			return nil, command.UnknownSubcommand(c.name, args[0])
 		case !sub.takes(len(words)):
-			return command.WrongArity(c.name + "|" + sub.name)
+			return nil, command.WrongArity(c.name + "|" + sub.name)
 		}
 		c, args = sub, args[1:]
 	}
 	if c.needsMap && s.node.Chains() == 0 {
-		return backend.ErrNoMap
+		return nil, backend.ErrNoMap
 	}
 	return c.run(s, args)
 }
 
-func (s *Session) help(c *Command) error {
-	s.out = command.AppendArray(s.out, len(c.sub))
-	for _, sub := range c.sub {
-		s.out = command.AppendSimple(s.out, strings.ToUpper(c.name+" "+sub.name))
-	}
-	return nil
-}
-
-// allCommands is what COMMAND lists.
-func allCommands() []command.Info {
-	all := slices.Clone(command.Table())
+// listed is what COMMAND lists: the data commands, and then the server's own.
+var listed = sync.OnceValue(func() []command.Info {
+	all := command.Table()
 	for _, c := range commands {
 		info := command.Info{Name: c.name, Arity: c.arity, Flags: []string{"loading", "stale"}}
 		if c.name == "watch" {
@@ -193,83 +186,60 @@ func allCommands() []command.Info {
 		all = append(all, info)
 	}
 	return all
+})
+
+func findInfo(name []byte) (command.Info, bool) {
+	for _, info := range listed() {
+		if command.Is(name, info.Name) {
+			return info, true
+		}
+	}
+	return command.Info{}, false
 }
 
-func findInfo(all []command.Info, name []byte) int {
-	return slices.IndexFunc(all, func(info command.Info) bool { return command.Is(name, info.Name) })
+func describe(info command.Info) any {
+	flags := set(arrayOf(info.Flags, func(flag string) any { return status(flag) }))
+	none := []any{} // There are no ACL categories, tips, key specifications or subcommands.
+	return []any{info.Name, info.Arity, flags, info.FirstKey, info.LastKey, info.Step, none, none, none, none}
 }
 
-func (s *Session) commandInfo(names [][]byte) error {
-	all := allCommands()
+func (s *Session) commandInfo(names [][]byte) (any, error) {
 	if len(names) == 0 {
-		s.out = command.AppendArray(s.out, len(all))
-		for _, info := range all {
-			s.appendInfo(info)
+		return arrayOf(listed(), describe), nil
+	}
+	if len(names) > 2*len(listed()) { // A small request must not buy a huge reply.
+		return nil, errSyntax
+	}
+	return arrayOf(names, func(name []byte) any {
+		if info, found := findInfo(name); found {
+			return describe(info)
 		}
 		return nil
-	}
-	if len(names) > 2*len(all) { // A small request must not buy a huge reply.
-		return errSyntax
-	}
-	s.out = command.AppendArray(s.out, len(names))
-	for _, name := range names {
-		if i := findInfo(all, name); i >= 0 {
-			s.appendInfo(all[i])
-		} else {
-			s.out = command.AppendNull(s.out, s.Protocol)
-		}
-	}
-	return nil
+	}), nil
 }
 
-func (s *Session) appendInfo(info command.Info) {
-	out := command.AppendBulk(command.AppendArray(s.out, 10), info.Name)
-	out = command.AppendSet(command.AppendInt(out, int64(info.Arity)), s.Protocol, len(info.Flags))
-	for _, flag := range info.Flags {
-		out = command.AppendSimple(out, flag)
-	}
-	for _, n := range []int{info.FirstKey, info.LastKey, info.Step} {
-		out = command.AppendInt(out, int64(n))
-	}
-	for range 4 { // No ACL categories, tips, key specifications or subcommands.
-		out = command.AppendArray(out, 0)
-	}
-	s.out = out
+func (s *Session) commandCount([][]byte) (any, error) { return len(listed()), nil }
+
+func (s *Session) commandList([][]byte) (any, error) {
+	return arrayOf(listed(), func(info command.Info) any { return info.Name }), nil
 }
 
-func (s *Session) commandCount([][]byte) error {
-	s.out = command.AppendInt(s.out, int64(len(allCommands())))
-	return nil
-}
-
-func (s *Session) commandList([][]byte) error {
-	all := allCommands()
-	s.out = command.AppendArray(s.out, len(all))
-	for _, info := range all {
-		s.out = command.AppendBulk(s.out, info.Name)
-	}
-	return nil
-}
-
-func (s *Session) commandGetKeys(words [][]byte) error {
-	all := allCommands()
-	i := findInfo(all, words[0])
-	if i < 0 {
-		return redisError("ERR Invalid command specified")
-	}
-	info := all[i]
+func (s *Session) commandGetKeys(words [][]byte) (any, error) {
+	info, found := findInfo(words[0])
 	if info.LastKey < 0 {
 		info.LastKey += len(words)
 	}
-	if info.FirstKey == 0 {
-		return redisError("ERR The command has no key arguments")
+	switch {
+	case !found:
+		return nil, redisError("ERR Invalid command specified")
+	case info.FirstKey == 0:
+		return nil, redisError("ERR The command has no key arguments")
+	case max(info.FirstKey, info.LastKey) >= len(words):
+		return nil, redisError("ERR Invalid number of arguments specified for command")
 	}
-	if max(info.FirstKey, info.LastKey) >= len(words) {
-		return redisError("ERR Invalid number of arguments specified for command")
-	}
-	s.out = command.AppendArray(s.out, (info.LastKey-info.FirstKey)/info.Step+1)
+	var keys []any
 	for i := info.FirstKey; i <= info.LastKey; i += info.Step {
-		s.out = command.AppendBulk(s.out, words[i])
+		keys = append(keys, string(words[i]))
 	}
-	return nil
+	return keys, nil
 }

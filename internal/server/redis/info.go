@@ -46,7 +46,7 @@ var infoSections = []struct {
 	{"Picket", picketInfo},
 }
 
-func (s *Session) info(args [][]byte) error {
+func (s *Session) info(args [][]byte) (any, error) {
 	asked := func(name string) bool {
 		return slices.ContainsFunc(args, func(arg []byte) bool { return command.Is(arg, name) })
 	}
@@ -57,8 +57,7 @@ func (s *Session) info(args [][]byte) error {
 			sections = append(sections, "# "+section.title+"\r\n"+section.lines(s))
 		}
 	}
-	s.out = command.AppendVerbatim(s.out, s.Protocol, strings.Join(sections, "\r\n"))
-	return nil
+	return verbatim(strings.Join(sections, "\r\n")), nil
 }
 
 // infoLines formats names and their values.

@@ -1,11 +1,11 @@
 package redis
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -27,25 +27,24 @@ func (s *Session) lists(v *view.View) bool {
 	return place == 0
 }
 
-func (s *Session) dbSize([][]byte) error {
+func (s *Session) dbSize([][]byte) (any, error) {
 	var total, size int64
 	for id := range view.ChainID(s.node.Chains()) {
 		if !s.lists(s.node.View(id)) {
 			continue
 		}
 		if err := s.readChain(id, func(state kv.Reader) { size = command.Size(state) }); err != nil {
-			return err
+			return nil, err
 		}
 		total += size
 	}
-	s.out = command.AppendInt(s.out, total)
-	return nil
+	return total, nil
 }
 
-// scan covers every chain of each master that this port is listed with. On the head port, that
-// is the node itself. On the replica port it takes in chains that the node does not hold: a Redis
+// covered returns the chains that SCAN covers: all those of each master that this port is listed with. On the
+// head port, that is the node itself. On the replica port it takes in chains that the node does not hold: a Redis
 // replica has all of its master's slots, so clients scan one replica in its master's place.
-func (s *Session) scan(args [][]byte) error {
+func (s *Session) covered() func(view.ChainID) bool {
 	heads, masters := make([]string, s.node.Chains()), map[string]bool{}
 	for id := range heads {
 		if v := s.node.View(view.ChainID(id)); len(v.Members) > 0 {
@@ -54,66 +53,65 @@ func (s *Session) scan(args [][]byte) error {
 			}
 		}
 	}
-	return s.scanPage(args, func(id view.ChainID) bool { return masters[heads[id]] })
+	return func(id view.ChainID) bool { return masters[heads[id]] }
+}
+
+func (s *Session) scan(args [][]byte) (any, error) {
+	next, names, err := s.page(s.covered(), args...)
+	return encoded(command.AppendScan(nil, next, names)), err
 }
 
 // picketScan covers every chain, so it misses nothing however the heads move meanwhile.
-func (s *Session) picketScan(args [][]byte) error {
-	return s.scanPage(args, func(view.ChainID) bool { return true })
+func (s *Session) picketScan(args [][]byte) (any, error) {
+	next, names, err := s.page(func(view.ChainID) bool { return true }, args...)
+	return encoded(command.AppendScan(nil, next, names)), err
 }
 
-// scanPage replies with one page of one chain. The page is the cursor's own if the cursor is
+// page takes SCAN's arguments, and returns one page of one chain. The page is the cursor's own if the cursor is
 // part of the way through a chain, covered or not, and otherwise starts the next covered chain.
-func (s *Session) scanPage(args [][]byte, covers func(view.ChainID) bool) error {
+func (s *Session) page(covers func(view.ChainID) bool, args ...[]byte) (next uint64, names [][]byte, err error) {
 	scan, err := command.ParseScan(append([][]byte{[]byte("scan")}, args...))
 	if err != nil {
-		return err
+		return 0, nil, err
 	}
-	chains := s.node.Chains()
-	startOf := func(id view.ChainID) uint64 {
-		if int(id) == chains {
-			return 0 // This cursor ends a scan.
-		}
-		first, _ := id.Slots(chains)
-		return command.CursorAt(first)
-	}
-	id := scan.Slot().Chain(chains)
-	for scan.Cursor == startOf(id) && !covers(id) {
+	id := scan.Slot().Chain(s.node.Chains())
+	for scan.Cursor == s.startOf(id) && !covers(id) {
 		id++
-		if scan.Cursor = startOf(id); scan.Cursor == 0 {
-			s.out = command.AppendScan(s.out, 0, nil)
-			return nil
+		if scan.Cursor = s.startOf(id); scan.Cursor == 0 {
+			return 0, nil, nil
 		}
 	}
-	if v := s.node.View(id); !v.Names(s.node.Name) {
-		if s.Direct {
-			return s.node.Redirect(scan.Slot(), s.fromNode())
-		}
-		cursor := strconv.AppendUint(nil, scan.Cursor, 10)
-		return s.forwardScan(v, append([][]byte{cursor}, args[1:]...))
+	switch v := s.node.View(id); {
+	case v.Names(s.node.Name):
+		err = s.readChain(id, func(state kv.Reader) { names, next = scan.Page(state) })
+		return cmp.Or(next, s.startOf(id+1)), names, err
+	case s.Direct:
+		return 0, nil, s.node.Redirect(scan.Slot(), s.fromNode())
+	default:
+		return s.pageFromMember(v, append([][]byte{number(scan.Cursor)}, args[1:]...))
 	}
-	var names [][]byte
-	var next uint64
-	if err := s.readChain(id, func(state kv.Reader) { names, next = scan.Page(state) }); err != nil {
-		return err
-	}
-	if next == 0 {
-		next = startOf(id + 1)
-	}
-	s.out = command.AppendScan(s.out, next, names)
-	return nil
 }
 
-// forwardScan passes on the page of the first member that gives one.
+// startOf returns the cursor that starts a chain. After the last chain comes 0, which ends a scan.
+func (s *Session) startOf(id view.ChainID) uint64 {
+	if int(id) == s.node.Chains() {
+		return 0
+	}
+	first, _ := id.Slots(s.node.Chains())
+	return command.CursorAt(first)
+}
+
+// pageFromMember returns the page of the first member that gives one.
 // It starts at the tail, which never has to ask what is committed.
-func (s *Session) forwardScan(v *view.View, args [][]byte) error {
+func (s *Session) pageFromMember(v *view.View, args [][]byte) (next uint64, names [][]byte, err error) {
 	for _, member := range slices.Backward(v.Members) {
 		if reply, err := s.ask(member.Node, "scan", args); err == nil && reply[0] != '-' {
-			s.out = append(s.out, reply...)
-			return nil
+			page := resp.Strings(reply) // the cursor, and then the names
+			next, err = strconv.ParseUint(string(page[0]), 10, 64)
+			return next, page[1:], err
 		}
 	}
-	return backend.ErrNotPlaced
+	return 0, nil, backend.ErrNotPlaced
 }
 
 // scanLink is a client's own connection to the node that serves its scan or feed, kept from page to page.
@@ -163,6 +161,8 @@ func (s *Session) readChain(id view.ChainID, read func(kv.Reader)) error {
 	if replica == nil {
 		return chain.ErrChanging
 	}
+	ctx, cancel := context.WithDeadlineCause(context.Background(), s.node.Started.Add(s.deadline), backend.ErrReadLate)
+	defer cancel()
 	ticket, admitted := replica.Admit(nil, chain.JustNow)
 	for {
 		if admitted {
@@ -177,23 +177,12 @@ func (s *Session) readChain(id view.ChainID, read func(kv.Reader)) error {
 				return nil
 			}
 		}
-		left := s.deadline - s.node.Uptime()
-		if left <= 0 {
-			return backend.ErrReadLate
-		}
-		wait := chain.NewAnyKeyRead()
-		replica.Await(wait)
-		var admission chain.Admission
-		select {
-		case admission = <-wait:
-		case <-time.After(left):
-			return backend.ErrReadLate
-		}
-		if admission.Err == chain.ErrElsewhere {
+		next, err := chain.AwaitAnyKey(ctx, replica)
+		if err == chain.ErrElsewhere {
 			return chain.ErrChanging
-		} else if admission.Err != nil {
-			return admission.Err
+		} else if err != nil {
+			return err
 		}
-		ticket, admitted = admission.Ticket, true
+		ticket, admitted = next, true
 	}
 }

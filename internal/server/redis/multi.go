@@ -86,75 +86,70 @@ func (s *Session) Queue(words [][]byte, out []byte) ([]byte, error) {
 		return nil, command.ErrNotInMulti
 	}
 	s.txn.hasData = true
-	return s.queue(words, out)
-}
-
-func (s *Session) queue(words [][]byte, out []byte) ([]byte, error) {
-	words = append([][]byte{number(len(words))}, words...)
-	if err := s.grow(words...); err != nil {
+	if err := s.queue(words...); err != nil {
 		return nil, err
-	}
-	for _, word := range words {
-		s.txn.words = append(s.txn.words, bytes.Clone(word))
 	}
 	return command.AppendSimple(out, "QUEUED"), nil
 }
 
-// queueOwn runs one of the session's commands at once, and keeps its reply for EXEC.
-// That will do only for a command that changes nothing and reads no data.
-func (s *Session) queueOwn(c *Command, words [][]byte) (err error) {
-	if c.inMulti != queued {
-		return command.ErrNotInMulti
+func (s *Session) queue(words ...[]byte) error {
+	words = append([][]byte{number(len(words))}, words...)
+	if err := s.grow(words...); err != nil {
+		return err
 	}
-	out := s.out
-	s.out = nil
-	if err := s.runNow(c, words); err != nil {
-		s.out = command.AppendError(nil, err.Error())
+	for _, word := range words {
+		s.txn.words = append(s.txn.words, bytes.Clone(word))
 	}
-	s.out, err = s.queue([][]byte{[]byte(command.ReplyName), s.out}, out)
-	return err
-}
-
-func number(n int) []byte { return strconv.AppendInt(nil, int64(n), 10) }
-
-// reject replies with an error that, unlike a refusal, leaves the transaction as it was.
-func (s *Session) reject(text string) error {
-	s.out = command.AppendError(s.out, text)
 	return nil
 }
 
-func (s *Session) multi([][]byte) error {
+// queueOwn runs one of the session's commands at once, and keeps its reply for EXEC.
+// That will do only for a command that changes nothing and reads no data.
+func (s *Session) queueOwn(c *Command, words [][]byte) (any, error) {
+	if c.inMulti != queued {
+		return nil, command.ErrNotInMulti
+	}
+	reply, err := s.runNow(c, words)
+	if err != nil {
+		reply = err
+	}
+	return status("QUEUED"), s.queue([]byte(command.ReplyName), encode(nil, s.Protocol, reply))
+}
+
+func number[N int | uint64](n N) []byte { return strconv.AppendUint(nil, uint64(n), 10) }
+
+func (s *Session) multi([][]byte) (any, error) {
 	if s.InMulti() {
-		return s.reject("ERR MULTI calls can not be nested")
+		return redisError("ERR MULTI calls can not be nested"), nil // As a reply and not a refusal, it leaves the transaction as it was.
 	}
 	s.transaction().open = true
-	return s.ok(nil)
+	return ok, nil
 }
 
-func (s *Session) discard([][]byte) error {
+func (s *Session) discard([][]byte) (any, error) {
 	if !s.InMulti() {
-		return redisError("ERR DISCARD without MULTI")
+		return nil, redisError("ERR DISCARD without MULTI")
 	}
 	s.txn = nil
-	return s.ok(nil)
+	return ok, nil
 }
 
-func (s *Session) unwatch([][]byte) error {
+func (s *Session) unwatch([][]byte) (any, error) {
 	if !s.InMulti() {
 		s.txn = nil
 	}
-	return s.ok(nil)
+	return ok, nil
 }
 
 // watch dooms the next EXEC if it fails, since a client that pipelines may not have looked at its reply.
-func (s *Session) watch(keys [][]byte) error {
+func (s *Session) watch(keys [][]byte) (any, error) {
 	if s.InMulti() {
-		return s.reject("ERR WATCH inside MULTI is not allowed")
+		return redisError("ERR WATCH inside MULTI is not allowed"), nil
 	}
 	t := s.transaction()
 	err := s.submitWatch(t, keys)
 	t.unvouched = t.unvouched || err != ErrSubmitted
-	return err
+	return nil, err
 }
 
 func (s *Session) submitWatch(t *transaction, keys [][]byte) error {
@@ -205,26 +200,21 @@ func (s *Session) watching() bool { return s.txn != nil && len(s.txn.watched) > 
 // awaitsWatch reports whether an EXEC would have to wait for a version.
 func (s *Session) awaitsWatch() bool { return s.InMulti() && s.txn.awaiting > 0 }
 
-func (s *Session) exec([][]byte) error {
+func (s *Session) exec([][]byte) (any, error) {
 	if !s.InMulti() {
-		return redisError("ERR EXEC without MULTI")
+		return nil, redisError("ERR EXEC without MULTI")
 	}
 	t := s.txn
 	s.txn = nil
 	switch {
 	case t.failed:
-		return errExecAbort
+		return nil, errExecAbort
 	case t.unvouched:
-		s.out = command.AppendNullArray(s.out, s.Protocol)
-		return nil
+		return encoded(command.AppendNullArray(nil, s.Protocol)), nil
 	case !t.hasData && len(t.watched) == 0: // It has no slot to go to. Each step is a count, a name and a reply.
-		s.out = command.AppendArray(s.out, len(t.words)/3)
-		for step := range slices.Chunk(t.words, 3) {
-			s.out = append(s.out, step[2]...)
-		}
-		return nil
+		return arrayOf(slices.Collect(slices.Chunk(t.words, 3)), func(step [][]byte) any { return encoded(step[2]) }), nil
 	case s.node.Chains() == 0:
-		return backend.ErrNoMap
+		return nil, backend.ErrNoMap
 	}
 	words := [][]byte{[]byte(command.ExecName), number(len(t.watched))}
 	for key, version := range t.watched {
@@ -241,7 +231,7 @@ func (s *Session) exec([][]byte) error {
 		}
 	}
 	if err := s.conn.Submit(append(words, t.words...), edit); err != nil {
-		return err
+		return nil, err
 	}
-	return ErrSubmitted
+	return nil, ErrSubmitted
 }

@@ -90,9 +90,7 @@ type Session struct {
 
 	name, library, libraryVersion string
 
-	// These are set while a command runs.
-	out      []byte
-	deadline time.Duration
+	deadline time.Duration // of the command that is running
 }
 
 // NewSession returns a session, which has logged in already if it needs no password.
@@ -148,31 +146,28 @@ func (s *Session) logIn(user, password []byte) error {
 	return nil
 }
 
-func (s *Session) auth(args [][]byte) error {
+func (s *Session) auth(args [][]byte) (any, error) {
 	switch {
 	case len(args) > 2:
-		return errSyntax
+		return nil, errSyntax
 	case len(args) == 1 && s.node.Logins == nil:
-		return redisError("ERR AUTH <password> called without any password configured for the default user. " +
+		return nil, redisError("ERR AUTH <password> called without any password configured for the default user. " +
 			"Are you sure your configuration is correct?")
 	case len(args) == 1:
 		args = [][]byte{[]byte("default"), args[0]}
 	}
-	if err := s.logIn(args[0], args[1]); err != nil {
-		return err
-	}
-	return s.ok(nil)
+	return ok, s.logIn(args[0], args[1])
 }
 
-func (s *Session) hello(args [][]byte) error {
+func (s *Session) hello(args [][]byte) (any, error) {
 	protocol, name := s.Protocol, []byte(s.name)
 	if len(args) > 0 {
 		n, err := strconv.Atoi(string(args[0]))
 		if err != nil {
-			return redisError("ERR Protocol version is not an integer or out of range")
+			return nil, redisError("ERR Protocol version is not an integer or out of range")
 		}
 		if protocol, args = command.Protocol(n), args[1:]; protocol != command.RESP2 && protocol != command.RESP3 {
-			return redisError("NOPROTO unsupported protocol version")
+			return nil, redisError("NOPROTO unsupported protocol version")
 		}
 	}
 	var credentials [][]byte
@@ -183,120 +178,84 @@ func (s *Session) hello(args [][]byte) error {
 		case command.Is(args[0], "setname") && len(args) >= 2:
 			name, args = args[1], args[2:]
 		default:
-			return fmt.Errorf("ERR Syntax error in HELLO option '%.128s'", args[0])
+			return nil, fmt.Errorf("ERR Syntax error in HELLO option '%.128s'", args[0])
 		}
 	}
 	if credentials != nil {
 		if err := s.logIn(credentials[0], credentials[1]); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if !s.LoggedIn() {
-		return redisError("NOAUTH HELLO must be called with the client already authenticated, otherwise the " +
+		return nil, redisError("NOAUTH HELLO must be called with the client already authenticated, otherwise the " +
 			"HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client and select the " +
 			"RESP protocol version at the same time")
 	}
 	if err := setLabel(&s.name, name); err != nil {
-		return err
+		return nil, err
 	}
 	s.Protocol = protocol
 	role := "master"
 	if s.conn.Port == view.ReplicaPort {
 		role = "replica"
 	}
-	pairs := []any{"server", "redis", "version", redisVersion, "proto", int64(protocol), "id", s.conn.ID,
-		"mode", "cluster", "role", role, "modules", nil}
+	reply := pairs{"server", "redis", "version", redisVersion, "proto", int(protocol), "id", s.conn.ID,
+		"mode", "cluster", "role", role, "modules", []any{}}
 	if s.node.Zone != "" {
-		pairs = append(pairs, "availability_zone", s.node.Zone) // as Valkey 8 does
+		reply = append(reply, "availability_zone", s.node.Zone) // as Valkey 8 does
 	}
-	s.appendPairs(pairs...)
-	return nil
+	return reply, nil
 }
 
-// appendPairs appends a map. Its names and values are strings, int64s, or nil for an empty array.
-func (s *Session) appendPairs(pairs ...any) {
-	s.out = command.AppendMap(s.out, s.Protocol, len(pairs)/2)
-	for _, item := range pairs {
-		switch item := item.(type) {
-		case string:
-			s.out = command.AppendBulk(s.out, item)
-		case int64:
-			s.out = command.AppendInt(s.out, item)
-		default:
-			s.out = command.AppendArray(s.out, 0)
-		}
-	}
-}
+// accept is for a command that changes nothing here.
+func (s *Session) accept([][]byte) (any, error) { return ok, nil }
 
-func (s *Session) ok([][]byte) error {
-	s.out = command.AppendSimple(s.out, "OK")
-	return nil
-}
-
-func (s *Session) ping(args [][]byte) error {
+func (s *Session) ping(args [][]byte) (any, error) {
 	switch len(args) {
 	case 0:
-		s.out = command.AppendSimple(s.out, "PONG")
+		return status("PONG"), nil
 	case 1:
-		s.out = command.AppendBulk(s.out, args[0])
-	default:
-		return command.WrongArity("ping")
+		return string(args[0]), nil
 	}
-	return nil
+	return nil, command.WrongArity("ping")
 }
 
-func (s *Session) quit([][]byte) error {
-	s.ok(nil)
-	return ErrQuit
-}
+func (s *Session) quit([][]byte) (any, error) { return ok, ErrQuit }
 
-func (s *Session) selectDB(args [][]byte) error {
+func (s *Session) selectDB(args [][]byte) (any, error) {
 	if n, err := strconv.Atoi(string(args[0])); err != nil {
-		return errNotInteger
+		return nil, errNotInteger
 	} else if n != 0 {
-		return redisError("ERR SELECT is not allowed in cluster mode")
+		return nil, redisError("ERR SELECT is not allowed in cluster mode")
 	}
-	return s.ok(nil)
+	return ok, nil
 }
 
 // readOnly changes nothing about reads, which every replica serves anyway.
-func (s *Session) readOnly([][]byte) error {
+func (s *Session) readOnly([][]byte) (any, error) {
 	s.hints.followsMap = true
-	return s.ok(nil)
+	return ok, nil
 }
 
-func (s *Session) clientID([][]byte) error {
-	s.out = command.AppendInt(s.out, s.conn.ID)
-	return nil
-}
+func (s *Session) clientID([][]byte) (any, error) { return s.conn.ID, nil }
 
-func (s *Session) clientGetName([][]byte) error {
+func (s *Session) clientGetName([][]byte) (any, error) {
 	if s.name == "" {
-		s.out = command.AppendNull(s.out, s.Protocol)
-	} else {
-		s.out = command.AppendBulk(s.out, s.name)
+		return nil, nil
 	}
-	return nil
+	return s.name, nil
 }
 
-func (s *Session) clientSetName(args [][]byte) error {
-	if err := setLabel(&s.name, args[0]); err != nil {
-		return err
-	}
-	return s.ok(nil)
-}
+func (s *Session) clientSetName(args [][]byte) (any, error) { return ok, setLabel(&s.name, args[0]) }
 
-func (s *Session) clientSetInfo(args [][]byte) error {
-	label := &s.library
-	if command.Is(args[0], "lib-ver") {
-		label = &s.libraryVersion
-	} else if !command.Is(args[0], "lib-name") {
-		return fmt.Errorf("ERR Unrecognized option '%.128s'", args[0])
+func (s *Session) clientSetInfo(args [][]byte) (any, error) {
+	switch {
+	case command.Is(args[0], "lib-name"):
+		return ok, setLabel(&s.library, args[1])
+	case command.Is(args[0], "lib-ver"):
+		return ok, setLabel(&s.libraryVersion, args[1])
 	}
-	if err := setLabel(label, args[1]); err != nil {
-		return err
-	}
-	return s.ok(nil)
+	return nil, fmt.Errorf("ERR Unrecognized option '%.128s'", args[0])
 }
 
 func setLabel(label *string, value []byte) error {
@@ -307,46 +266,44 @@ func setLabel(label *string, value []byte) error {
 	return nil
 }
 
-func (s *Session) clientInfo([][]byte) error {
-	s.out = command.AppendVerbatim(s.out, s.Protocol, fmt.Sprintf(
-		"id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
-		s.conn.ID, s.conn.Remote, s.conn.Local, s.name, s.user, s.Protocol, s.library, s.libraryVersion))
-	return nil
+func (s *Session) clientInfo([][]byte) (any, error) {
+	return verbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
+		s.conn.ID, s.conn.Remote, s.conn.Local, s.name, s.user, s.Protocol, s.library, s.libraryVersion)), nil
 }
 
 // clientTracking accepts only the form that tracks nothing by itself, which rueidis sends on
 // every connection. Under any other, a client would cache reads and never hear that they are stale.
-func (s *Session) clientTracking(args [][]byte) error {
+func (s *Session) clientTracking(args [][]byte) (any, error) {
 	if len(args) != 2 || !command.Is(args[0], "on") || !command.Is(args[1], "optin") {
-		return errNoCaching
+		return nil, errNoCaching
 	}
-	return s.ok(nil)
+	return ok, nil
 }
 
 // clientSwitch accepts NO-EVICT and NO-TOUCH. They exempt a client from
 // Redis's eviction of clients and its ageing of keys, and Picket has neither.
-func (s *Session) clientSwitch(args [][]byte) error {
+func (s *Session) clientSwitch(args [][]byte) (any, error) {
 	if !command.Is(args[0], "on") && !command.Is(args[0], "off") {
-		return errSyntax
+		return nil, errSyntax
 	}
-	return s.ok(nil)
+	return ok, nil
 }
 
 // clientCaching dooms the next read if it is meant for a cache. The read
 // itself must fail, because clients do not look at this command's reply.
-func (s *Session) clientCaching(args [][]byte) error {
+func (s *Session) clientCaching(args [][]byte) (any, error) {
 	if s.caching = command.Is(args[0], "yes"); !s.caching && !command.Is(args[0], "no") {
-		return errSyntax
+		return nil, errSyntax
 	}
-	return s.ok(nil)
+	return ok, nil
 }
 
-func (s *Session) picketDirect([][]byte) error {
+func (s *Session) picketDirect([][]byte) (any, error) {
 	s.Direct = true
-	return s.ok(nil)
+	return ok, nil
 }
 
-func (s *Session) picketNoWait([][]byte) error {
+func (s *Session) picketNoWait([][]byte) (any, error) {
 	s.NoWait = true
-	return s.ok(nil)
+	return ok, nil
 }

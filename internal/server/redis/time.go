@@ -4,16 +4,12 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-func (s *Session) time([][]byte) error {
+func (s *Session) time([][]byte) (any, error) {
 	now := s.chainTime()
-	s.out = command.AppendArray(s.out, 2)
-	s.out = command.AppendBulk(s.out, strconv.FormatInt(now.Unix(), 10))
-	s.out = command.AppendBulk(s.out, strconv.Itoa(now.Nanosecond()/1000))
-	return nil
+	return []any{strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond() / 1000)}, nil
 }
 
 // chainTime prefers the time of a chain that this node serves, which its own clock cannot throw off (E1).

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -15,19 +14,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// endpoint is one client port of a node. Redis clients take every address to be either
-// a master or a replica, so each node shows as two: one of each.
-type endpoint struct {
-	id   string
-	host string
-	port int
-	zone string
-}
-
-func endpointOf(node view.NodeInfo, port view.Port) endpoint {
-	host, number := backend.Address(node, port)
-	return endpoint{id: endpointID(node.Name, port), host: host, port: number, zone: node.Zone}
-}
+// Redis clients take every address to be either a master or a replica,
+// so each node shows as two endpoints: one for each of its client ports.
 
 // endpointID looks like a Redis node's ID, and stays the same for as long as the node's name does.
 func endpointID(node string, port view.Port) string {
@@ -35,24 +23,31 @@ func endpointID(node string, port view.Port) string {
 	return fmt.Sprintf("%x", sum[:20])
 }
 
-// String puts no brackets around an IPv6 host, as Redis does not.
-func (e endpoint) String() string { return e.host + ":" + strconv.Itoa(e.port) }
+// endpoint describes one for CLUSTER SLOTS. It gives the zone in the fourth element,
+// which Redis 7 keeps for such facts, so that a client learns it without connecting.
+func endpoint(node view.NodeInfo, port view.Port) []any {
+	host, number := backend.Address(node, port)
+	facts := []any{host, number, endpointID(node.Name, port)}
+	if node.Zone != "" {
+		facts = append(facts, pairs{"availability-zone", node.Zone})
+	}
+	return facts
+}
 
 // topology is a Map in Redis Cluster's terms, with any newer views that the node has
 // heard of from others (V3). It is built once, when a client first asks.
 type topology struct {
 	of       *view.Map
-	views    []*view.View                // by chain
-	slots    map[command.Protocol][]byte // the reply to CLUSTER SLOTS
-	ranges   map[string][]string         // the slots that each node heads
-	follows  map[string]string           // the head whose replica each node claims to be
-	assigned int                         // slots
+	views    []*view.View                 // by chain
+	slots    map[command.Protocol]encoded // the reply to CLUSTER SLOTS
+	ranges   map[string][]string          // the slots that each node heads
+	follows  map[string]string            // the head whose replica each node claims to be
+	assigned int                          // slots
 }
 
 func (n *Node) newTopology(m *view.Map) *topology {
-	t := &topology{of: m, ranges: map[string][]string{}}
-	t.slots = map[command.Protocol][]byte{command.RESP2: nil, command.RESP3: nil}
-	chains := 0
+	t := &topology{of: m, ranges: map[string][]string{}, slots: map[command.Protocol]encoded{}}
+	var slots []any
 	shared := map[string]map[string]int{}
 	for id := range m.Chains {
 		v := n.View(view.ChainID(id))
@@ -66,28 +61,21 @@ func (n *Node) newTopology(m *view.Map) *topology {
 		}
 		first, last := view.ChainID(id).Slots(len(m.Chains))
 		head := nodes[0]
-		chains++
 		t.assigned += int(last-first) + 1
 		t.ranges[head] = append(t.ranges[head], fmt.Sprintf("%d-%d", first, last))
 
-		for protocol, out := range t.slots {
-			out = command.AppendArray(out, 2+len(nodes))
-			out = command.AppendInt(command.AppendInt(out, int64(first)), int64(last))
-			out = appendEndpoint(out, protocol, endpointOf(m.Nodes[head], view.HeadPort))
-			for _, node := range nodes[1:] {
-				out = appendEndpoint(out, protocol, endpointOf(m.Nodes[node], view.ReplicaPort))
-			}
-			t.slots[protocol] = out
-		}
+		entry := []any{int(first), int(last), endpoint(m.Nodes[head], view.HeadPort)}
 		for _, node := range nodes[1:] {
+			entry = append(entry, endpoint(m.Nodes[node], view.ReplicaPort))
 			if shared[node] == nil {
 				shared[node] = map[string]int{}
 			}
 			shared[node][head]++
 		}
+		slots = append(slots, entry)
 	}
-	for protocol, entries := range t.slots {
-		t.slots[protocol] = append(command.AppendArray(nil, chains), entries...)
+	for _, protocol := range []command.Protocol{command.RESP2, command.RESP3} {
+		t.slots[protocol] = encode(nil, protocol, slots)
 	}
 	t.follows = chooseMasters(shared)
 	return t
@@ -106,17 +94,6 @@ func chooseMasters(shared map[string]map[string]int) map[string]string {
 		followers[head]++
 	}
 	return follows
-}
-
-// appendEndpoint gives a zone in the fourth element, which Redis 7 keeps for such facts, so that a
-// client learns it without connecting.
-func appendEndpoint(out []byte, protocol command.Protocol, e endpoint) []byte {
-	out = command.AppendBulk(command.AppendArray(out, 3+int(count(e.zone != ""))), e.host)
-	out = command.AppendBulk(command.AppendInt(out, int64(e.port)), e.id)
-	if e.zone != "" {
-		out = command.AppendBulk(command.AppendBulk(command.AppendMap(out, protocol, 1), "availability-zone"), e.zone)
-	}
-	return out
 }
 
 // currentTopology returns nil until the node has a map.
@@ -151,27 +128,28 @@ func (s *Session) fetchTopology() (*topology, error) {
 	return t, nil
 }
 
-func (s *Session) clusterSlots([][]byte) error {
-	t, err := s.fetchTopology()
-	if err == nil {
-		s.out = append(s.out, t.slots[s.Protocol]...)
-	}
-	return err
-}
-
-func (s *Session) clusterNodes([][]byte) error {
+func (s *Session) clusterSlots([][]byte) (any, error) {
 	t, err := s.fetchTopology()
 	if err != nil {
-		return err
+		return nil, err
+	}
+	return t.slots[s.Protocol], nil
+}
+
+func (s *Session) clusterNodes([][]byte) (any, error) {
+	t, err := s.fetchTopology()
+	if err != nil {
+		return nil, err
 	}
 	var text strings.Builder
 	line := func(name string, port view.Port, flags, master string, ranges []string) {
 		if name == s.node.Name && port == s.conn.Port {
 			flags = "myself," + flags
 		}
-		e, bus := endpointOf(t.of.Nodes[name], port), endpointOf(t.of.Nodes[name], view.PeerPort)
+		host, number := backend.Address(t.of.Nodes[name], port)
+		_, bus := backend.Address(t.of.Nodes[name], view.PeerPort)
 		state := strings.Join(append([]string{"connected"}, ranges...), " ")
-		fmt.Fprintf(&text, "%s %s@%d %s %s 0 0 %d %s\n", e.id, e, bus.port, flags, master, t.of.Version, state)
+		fmt.Fprintf(&text, "%s %s:%d@%d %s %s 0 0 %d %s\n", endpointID(name, port), host, number, bus, flags, master, t.of.Version, state)
 	}
 	// A node that is in no chain may be dead, and tools would stumble over it.
 	for _, name := range slices.Sorted(maps.Keys(t.of.Nodes)) {
@@ -185,11 +163,10 @@ func (s *Session) clusterNodes([][]byte) error {
 			line(name, view.ReplicaPort, "master", "-", nil)
 		}
 	}
-	s.out = command.AppendVerbatim(s.out, s.Protocol, text.String())
-	return nil
+	return verbatim(text.String()), nil
 }
 
-func (s *Session) clusterInfo([][]byte) error {
+func (s *Session) clusterInfo([][]byte) (any, error) {
 	t := s.node.currentTopology()
 	if t == nil {
 		t = &topology{of: &view.Map{}}
@@ -198,25 +175,20 @@ func (s *Session) clusterInfo([][]byte) error {
 	if t.assigned == view.SlotCount {
 		state = "ok"
 	}
-	s.out = command.AppendVerbatim(s.out, s.Protocol, infoLines(
+	return verbatim(infoLines(
 		"cluster_state", state, "cluster_slots_assigned", t.assigned, "cluster_slots_ok", t.assigned,
 		"cluster_slots_pfail", 0, "cluster_slots_fail", 0,
 		"cluster_known_nodes", len(t.ranges)+len(t.follows), "cluster_size", len(t.ranges),
-		"cluster_current_epoch", t.of.Version, "cluster_my_epoch", t.of.Version))
-	return nil
+		"cluster_current_epoch", t.of.Version, "cluster_my_epoch", t.of.Version)), nil
 }
 
-func (s *Session) clusterKeySlot(args [][]byte) error {
-	s.out = command.AppendInt(s.out, int64(view.SlotOf(args[0])))
-	return nil
+func (s *Session) clusterKeySlot(args [][]byte) (any, error) { return int(view.SlotOf(args[0])), nil }
+
+func (s *Session) clusterMyID([][]byte) (any, error) {
+	return endpointID(s.node.Name, s.conn.Port), nil
 }
 
-func (s *Session) clusterMyID([][]byte) error {
-	s.out = command.AppendBulk(s.out, endpointID(s.node.Name, s.conn.Port))
-	return nil
-}
-
-func (s *Session) picketView(args [][]byte) error {
+func (s *Session) picketView(args [][]byte) (any, error) {
 	id := view.SlotOf(args[0]).Chain(s.node.Chains())
 	status := chain.Status{Role: chain.None}
 	if replica := s.node.Replica(id); replica != nil {
@@ -225,9 +197,8 @@ func (s *Session) picketView(args [][]byte) error {
 	if status.Role == chain.None {
 		status.View = max(status.View, uint64(s.node.View(id).Number))
 	}
-	s.appendPairs("chain", int64(id), "view", int64(status.View), "role", string(status.Role),
-		"lease", count(status.Lease), "committed", int64(status.Committed), "uncommitted", int64(status.Uncommitted))
-	return nil
+	return pairs{"chain", int(id), "view", int64(status.View), "role", string(status.Role),
+		"lease", count(status.Lease), "committed", int64(status.Committed), "uncommitted", status.Uncommitted}, nil
 }
 
 func count(b bool) int64 {
