@@ -51,6 +51,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [client-pipeline](client-pipeline.md): running one connection's requests side by side, and answering in order
 - [event-loop](event-loop.md): a goroutine for each connection, `gnet`, or a loop of our own
 - [scan](scan.md): which keys an address must return, when chains overlap and clients expect shards
+- [own-commands](own-commands.md): HELLO, SCAN and their kin return their replies, and what else was weighed to make the server smaller
 - [multi](multi.md): MULTI as one entry, and WATCH with no version in any key
 - [redis-commands](redis-commands.md): streams, fair random picks, and set algebra in bounded memory
 - [feed](feed.md): where the change feed is kept, so that it outlasts its replicas and writes no save twice
