@@ -57,6 +57,46 @@ func BenchmarkPeak(b *testing.B) {
 	n.report(b)
 }
 
+// BenchmarkCold times a replica's write and a read by themselves, as a busy node meets them: its other work has pushed
+// the state of the chain out of the processor's caches. An iteration is one round of the peak. Run it with -players 100000 -save 256.
+func BenchmarkCold(b *testing.B) {
+	const writes, reads = 60, 300
+	n := newBenchNode(b, 400)
+	p, otherWork := newPlayers(*playersFlag, len(n.chains), *itemsFlag), make([]byte, 64<<20)
+	var applying, reading time.Duration
+	start := time.Now()
+	for round := 0; b.Loop(); round++ {
+		var chains []*benchChain
+		var entries []kv.Entry
+		for range writes {
+			player := p.draw(start)
+			c := n.chains[p.chain(player)]
+			c.last++
+			e := entry(c.last)
+			e.Effects, _ = p.write(player)
+			chains, entries = append(chains, c), append(entries, e)
+		}
+		for i := round % 8 << 23; i < (round%8+1)<<23; i += 64 {
+			otherWork[i]++
+		}
+		began := time.Now()
+		for i, c := range chains {
+			c.Apply(entries[i : i+1])
+		}
+		applied := time.Now()
+		for range reads {
+			player := p.draw(start)
+			r := n.chains[p.chain(player)].Peek()
+			p.read(r, player)
+			r.Close()
+		}
+		applying, reading = applying+applied.Sub(began), reading+time.Since(applied)
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(applying)/float64(b.N*writes), "ns/apply")
+	b.ReportMetric(float64(reading)/float64(b.N*reads), "ns/read")
+}
+
 // BenchmarkCopy copies a chain between two stores, while the source takes writes and reads.
 func BenchmarkCopy(b *testing.B) {
 	n := newBenchNode(b, 1)
