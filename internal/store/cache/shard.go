@@ -101,6 +101,13 @@ func (s *shard) after(at int) int {
 // steps is how far a probe goes from one slot to another.
 func (s *shard) steps(from, to int) int { return (to - from + s.slots) % s.slots }
 
+// inFirstPage returns a slot's item as far as the end of its first page, which is nearly always all of it.
+func (s *shard) inFirstPage(slot *slot) []byte {
+	size := sizeOf(slot.class())
+	rest := s.pool.arena.bytes(slot.page)[int(slot.index)*size%pageBytes:]
+	return rest[:min(size, len(rest))]
+}
+
 // find returns the key's slot or -1, and its value, for which it appends to the buffer.
 func (s *shard) find(buffer *[]byte, n name) (at int, value []byte) {
 	for at := s.home(n.hash); s.slots > 0 && !s.slot(at).free(); at = s.after(at) {
@@ -110,10 +117,10 @@ func (s *shard) find(buffer *[]byte, n name) (at int, value []byte) {
 		}
 		// One copy of it all lets the processor wait for its lines of memory side by side.
 		start, size := len(*buffer), sizeOf(slot.class())
-		if offset := int(slot.index) * size; offset%pageBytes+size <= pageBytes {
-			*buffer = append(*buffer, s.pool.arena.bytes(slot.page)[offset%pageBytes:][:size]...)
+		if item := s.inFirstPage(slot); len(item) == size {
+			*buffer = append(*buffer, item...)
 		} else {
-			*buffer = s.pool.read(*buffer, s.classes[slot.class()].items, offset, size)
+			*buffer = s.pool.read(*buffer, s.classes[slot.class()].items, int(slot.index)*size, size)
 		}
 		item := (*buffer)[start:]
 		keyEnd := headerBytes + int(le.Uint16(item))
@@ -158,7 +165,13 @@ func (s *shard) put(n name, value []byte) {
 	le.PutUint16(header[:], uint16(len(n.key)))
 	le.PutUint16(header[2:], uint16(len(value)))
 	le.PutUint32(header[4:], n.hash)
-	s.pool.write(s.classes[class].items, int(s.slot(at).index)*sizeOf(class), header[:], n.key, value)
+	if item := s.inFirstPage(s.slot(at)); len(item) == sizeOf(class) {
+		copy(item, header[:])
+		copy(item[headerBytes:], n.key)
+		copy(item[headerBytes+len(n.key):], value)
+	} else {
+		s.pool.write(s.classes[class].items, int(s.slot(at).index)*sizeOf(class), header[:], n.key, value)
+	}
 }
 
 // point gives a slot its item.
