@@ -56,8 +56,10 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 			s.timed = append(s.timed, op)
 		default:
 			s.ops = append(s.ops, op)
+			s.noteKey(op.Key)
 		}
 	}
+	c.prefetch(s.keys, len(e.Effects))
 	c.feed.Add(e, refs)
 	c.midEntry.Store(true)
 	defer c.midEntry.Store(false)
@@ -78,6 +80,14 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 	}
 	c.applied = e.Position
 	return len(c.digests) > 0
+}
+
+// prefetch fetches side by side the keys that an entry changes, and the memory in which its changes will be noted.
+func (c *Chain) prefetch(keys [][]byte, entryBytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	recent := c.active.recent
+	c.store.small.Prefetch(c.id, keys, recent[len(recent):min(len(recent)+entryBytes, cap(recent))])
 }
 
 // The cache has one of three things for a key: its whole record, a stub if the tables have it as
@@ -156,6 +166,7 @@ func (c *Chain) fill(key []byte, stored record.Record) {
 // scratch is memory that one Apply borrows.
 type scratch struct {
 	ops, timed    []kv.Op
+	keys          [][]byte // of ops, to be prefetched
 	buffer        []byte
 	delta, merged record.Record
 }
@@ -165,11 +176,19 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // maxPooledOps keeps one large entry from pinning memory.
 const maxPooledOps = 4096
 
+// noteKey leaves out most repeats, since the ops of one key tend to come in a row.
+func (s *scratch) noteKey(key []byte) {
+	if last := len(s.keys) - 1; last < 0 || !bytes.Equal(s.keys[last], key) {
+		s.keys = append(s.keys, key)
+	}
+}
+
 func (s *scratch) release() {
 	if len(s.ops)+len(s.timed) <= maxPooledOps && cap(s.delta)+cap(s.merged) <= maxPooledBytes {
 		clear(s.ops)
 		clear(s.timed)
-		s.ops, s.timed = s.ops[:0], s.timed[:0]
+		clear(s.keys)
+		s.ops, s.timed, s.keys = s.ops[:0], s.timed[:0], s.keys[:0]
 		scratches.Put(s)
 	}
 }

@@ -53,8 +53,8 @@ func (s *shard) putAll(items []item) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Looking at all their slots first lets the processor fetch those side by side.
-	for i := 0; i < len(items) && s.slots > 0; i++ {
-		s.slot(s.home(items[i].hash)).free()
+	for _, it := range items {
+		s.prefetchSlot(it.hash)
 	}
 	for _, it := range items {
 		s.put(it.name, it.value)
