@@ -8,6 +8,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
+	"github.com/tallow-arcade/picket/internal/store/record"
 )
 
 // A walk reads the tables in steps of about this size.
@@ -72,8 +73,17 @@ func (c *Chain) walkRefs(ctx context.Context, pace *pacer.Stream, visit func(kv.
 func (c *Chain) walkSpan(ctx context.Context, keys engine.Span, pace *pacer.Stream, visit func(kv.Op, blob.Ref), afterStep func()) {
 	for next := (kv.Op{Key: keys.From}); next.Key != nil && keys.Has(next.Key) && ctx.Err() == nil; {
 		tables, size := c.store.engine.Snapshot(c.id), 0
-		stop, err := tables.Fields(next, func(op kv.Op) bool {
-			if size >= walkStepBytes || bytes.Compare(op.Key, keys.To) >= 0 {
+		endsStep := func(key []byte) bool { return size >= walkStepBytes || bytes.Compare(key, keys.To) >= 0 }
+		// Most of the tables are inventories and the like, with many fields and no reference.
+		skip := func(key []byte, stored record.Record) bool {
+			if endsStep(key) || blob.MayHaveRef(stored) {
+				return false
+			}
+			size += len(stored)
+			return true
+		}
+		stop, err := tables.FieldsExcept(skip, next, func(op kv.Op) bool {
+			if endsStep(op.Key) {
 				return false
 			}
 			if size += 2 + len(op.Field) + len(op.Value); blob.IsRef(op.Value) {

@@ -7,6 +7,7 @@
 package blob
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,6 +37,9 @@ const refMarker, refBytes = "\xff\xb1", 19
 
 // IsRef reports whether a stored value is a Ref.
 func IsRef(stored []byte) bool { return len(stored) == refBytes && string(stored[:2]) == refMarker }
+
+// MayHaveRef reports whether any part of these bytes could be a Ref.
+func MayHaveRef(stored []byte) bool { return bytes.Contains(stored, []byte(refMarker)) }
 
 // Wanted reports whether an op's value must be stored as a Ref: if it is large, or would be taken for one.
 // A request ID keeps even a large reply with it, so that a sweep need not look through the IDs.

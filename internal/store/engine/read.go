@@ -220,6 +220,11 @@ func (s *Snapshot) Close() { s.engine.check(s.pebble.Close()) }
 //
 // It stops at damage, with the error of Reader.Err. It has then left out no field before the last that it yielded, or before a Hole.
 func (s *Snapshot) Fields(from kv.Op, yield func(kv.Op) bool) (next kv.Op, err error) {
+	return s.FieldsExcept(func([]byte, record.Record) bool { return false }, from, yield)
+}
+
+// FieldsExcept is Fields, but leaves out the whole records for which skip returns true.
+func (s *Snapshot) FieldsExcept(skip func(key []byte, whole record.Record) bool, from kv.Op, yield func(kv.Op) bool) (next kv.Op, err error) {
 	records, rows := s.engine.readFrom(s.pebble, s.chain, nil), s.engine.readFrom(s.pebble, s.chain, s.holes)
 	defer records.Close()
 	defer rows.Close()
@@ -227,7 +232,7 @@ func (s *Snapshot) Fields(from kv.Op, yield func(kv.Op) bool) (next kv.Op, err e
 		return next, err
 	}
 	rows.untilHole(Span{from.Key, AllKeys.To}, func(keys Span) bool {
-		return s.fields(records, rows, keys, from.Field, func(op kv.Op) bool {
+		return s.fields(records, rows, keys, from.Field, skip, func(op kv.Op) bool {
 			if !yield(op) {
 				next = kv.Op{Key: bytes.Clone(op.Key), Field: bytes.Clone(op.Field)}
 			}
@@ -237,7 +242,7 @@ func (s *Snapshot) Fields(from kv.Op, yield func(kv.Op) bool) (next kv.Op, err e
 	return next, cmp.Or(records.err, rows.err)
 }
 
-func (s *Snapshot) fields(records, rows *Reader, keys Span, firstField []byte, yield func(kv.Op) bool) (stopped bool) {
+func (s *Snapshot) fields(records, rows *Reader, keys Span, firstField []byte, skip func([]byte, record.Record) bool, yield func(kv.Op) bool) (stopped bool) {
 	op := kv.Op{Kind: kv.Put}
 	// The stubs and their rows are in the same order, so one pass over each will do.
 	yieldRows := func(below []byte) {
@@ -258,6 +263,8 @@ func (s *Snapshot) fields(records, rows *Reader, keys Span, firstField []byte, y
 			if stored.IsStub() {
 				rows.upper = appendRowsEnd(rows.upper[:0], s.chain, key)
 				yieldRows(rows.upper)
+			} else if skip(key, stored) {
+				return true
 			}
 			for c := stored.Fields(); !stopped && c.Next(); {
 				if !bytes.Equal(key, keys.From) || bytes.Compare(c.Name, firstField) >= 0 {
