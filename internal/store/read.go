@@ -362,6 +362,19 @@ func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool)
 		r.values = r.values[:kept]
 		return ok && yield(field, value)
 	}
+	if !changed && base.IsWhole() { // as for every key in the cache: there is nothing to merge
+		for field, stored := range base.From(from).Rest() {
+			if blob.IsRef(stored) {
+				more = yieldValue(field, stored)
+			} else {
+				more = yield(field, stored)
+			}
+			if !more {
+				break
+			}
+		}
+		return
+	}
 	yieldChange := func() {
 		more = changes.Deleted || yieldValue(changes.Name, changes.Value)
 		changed = changes.Next()

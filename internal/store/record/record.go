@@ -8,6 +8,7 @@ package record
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 )
 
 // Record is a byte that gives its kind, and then fields in ascending order. A field is
@@ -82,6 +83,19 @@ func (c *Cursor) Next() bool {
 	name, value, end, deleted := split(c.rest)
 	c.Name, c.Value, c.Deleted, c.rest = c.rest[name:value:value], c.rest[value:end:end], deleted, c.rest[end:]
 	return true
+}
+
+// Rest yields the names and values that Next would come to, in a whole record. It is quicker, since it stores nothing.
+func (c Cursor) Rest() iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, value []byte) bool) {
+		for rest := c.rest; len(rest) > 0; {
+			name, value, end, _ := split(rest)
+			if !yield(rest[name:value:value], rest[value:end:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
 }
 
 // split returns where the first field's name and value start, and where it ends.
