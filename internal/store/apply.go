@@ -98,6 +98,7 @@ var uncached record.Record
 func (c *Chain) applyTo(key []byte, delta record.Record, s *scratch) {
 	switch whole := c.applyToCache(key, delta, s); {
 	case key[0] == kv.SpaceTimed:
+		c.active.newestID = max(c.active.newestID, timeOf(key))
 		c.addRecent(key, delta, len(delta))
 	case whole != nil && whole.IsSmall():
 		c.addRecent(key, record.Shorter(whole, delta), len(whole))

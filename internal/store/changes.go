@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
 	"unsafe"
 
@@ -22,6 +23,10 @@ type changes struct {
 	// the map of one among hundreds of chains. So they are folded in together, by Chain.changes.
 	recent    kv.Batch
 	foldBytes int // about how much that will copy
+
+	// newestID is the highest timeOf any key of kv.SpaceTimed in them. Nearly
+	// every request ID is newer, so the head's look for it need not fold anything.
+	newestID uint64
 }
 
 // change is the net effect on one key.
@@ -87,6 +92,21 @@ func (c *Chain) changes() *changes {
 	ch.recent, ch.foldBytes = ch.recent[len(ch.recent):], 0
 	c.countChange(copied)
 	return ch
+}
+
+// activeDeltaOf returns what the active changes do to a key, or nil.
+func (c *Chain) activeDeltaOf(key []byte) record.Record {
+	if key[0] == kv.SpaceTimed && timeOf(key) > c.active.newestID && c.active.forgotten == nil {
+		return nil
+	}
+	return c.changes().deltaOf(key)
+}
+
+// timeOf returns the start of a key of kv.SpaceTimed, as a number.
+func timeOf(key []byte) uint64 {
+	var start [8]byte
+	copy(start[:], key[1:])
+	return binary.BigEndian.Uint64(start[:])
 }
 
 // addRecent copies a blind change to a key, whose record has so many bytes.

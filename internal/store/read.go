@@ -197,7 +197,7 @@ func (r *Reading) fix(s *source) {
 	if r.fromCache(s).IsWhole() {
 		return
 	}
-	s.frozen, s.delta.Record = c.frozen.deltaOf(s.key), c.changes().deltaOf(s.key)
+	s.frozen, s.delta.Record = c.frozen.deltaOf(s.key), c.activeDeltaOf(s.key)
 	switch {
 	case s.frozen.IsWhole(), s.delta.IsWhole(), s.key[0] == kv.SpaceTimed && bytes.Compare(s.key, c.lastTimed) > 0:
 		s.base.Record = record.Empty
