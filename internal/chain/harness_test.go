@@ -110,7 +110,7 @@ func (n *node) start() {
 	n.Replica = chain.New(chain.Config{
 		Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now, Learners: &n.learners,
 		Applied: n.applied, Unapplied: n.log[n.applied.Seq-n.floor:],
-		Duties: func() []chain.Duty { return duty.All(n.Settings, new(duty.Pacer)) },
+		Duties: func() []chain.Duty { return duty.All(n.Settings, new(duty.Pacer), duty.InMemory) },
 	}, n)
 }
 

@@ -3,6 +3,7 @@ package duty
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -29,10 +30,14 @@ type expiry struct {
 	batch    int
 	booked   bool          // the pacer has given the batch a time
 	startsAt time.Duration // on the steady clock
+
+	fetch    Fetch
+	fetching bool        // the batch's dry run has been started
+	fetched  atomic.Bool // and has ended
 }
 
-func newExpiry(pacer *Pacer) *expiry {
-	return &expiry{next: command.FirstAlarm(), pacer: pacer, batch: firstBatch}
+func newExpiry(pacer *Pacer, fetch Fetch) *expiry {
+	return &expiry{next: command.FirstAlarm(), pacer: pacer, batch: firstBatch, fetch: fetch}
 }
 
 func (e *expiry) Due(turn kv.Turn) bool { return e.next != nil && e.next.Time() <= turn.Time }
@@ -44,8 +49,14 @@ func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	if turn.Steady < e.startsAt {
 		return nil
 	}
+	if !e.fetching {
+		e.startFetch(turn.Time)
+	}
+	if !e.fetched.Load() {
+		return nil
+	}
 	effects, next := command.Expire(state, turn.Time, e.next, e.batch)
-	e.next, e.booked = next, false
+	e.next, e.booked, e.fetching = next, false, false
 	if len(effects) > 0 {
 		e.own = turn.Position
 	}
@@ -55,6 +66,16 @@ func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 		e.batch = firstBatch
 	}
 	return effects
+}
+
+func (e *expiry) startFetch(now kv.Timestamp) {
+	from, batch := e.next, e.batch
+	e.fetching = true
+	e.fetched.Store(false)
+	e.fetch(func(applied kv.Reader) {
+		command.Expire(applied, now, from, batch)
+		e.fetched.Store(true)
+	})
 }
 
 func (e *expiry) Logged(entry kv.Entry) {

@@ -3,6 +3,7 @@ package duty
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -17,7 +18,9 @@ type head struct {
 	turn  kv.Turn
 }
 
-func newHead(pacer *Pacer) *head { return &head{expiry: newExpiry(pacer), state: kv.NewMemory()} }
+func newHead(pacer *Pacer) *head {
+	return &head{expiry: newExpiry(pacer, InMemory), state: kv.NewMemory()}
+}
 
 func (h *head) log(effects kv.Batch) {
 	h.state.Apply(effects)
@@ -69,5 +72,34 @@ func TestExpiryKeepsUpWithFasterWrites(t *testing.T) {
 	}
 	if left := command.Size(h.state); left > 4*largestBatch {
 		t.Errorf("%d keys are left", left)
+	}
+}
+
+// keysRead is a state that notes which keys are looked up.
+type keysRead struct {
+	kv.Reader
+	keys map[string]bool
+}
+
+func (r keysRead) Get(key, field []byte) ([]byte, bool) {
+	r.keys[string(key)] = true
+	return r.Reader.Get(key, field)
+}
+
+func TestExpiryReadsOnlyWhatItHasFetched(t *testing.T) {
+	var dryRuns []func(kv.Reader)
+	h := newHead(new(Pacer))
+	h.fetch = func(dryRun func(kv.Reader)) { dryRuns = append(dryRuns, dryRun) }
+	h.set(t, firstBatch, 1000)
+	h.step(1000)
+	h.step(1001)
+	if left := command.Size(h.state); left != firstBatch || len(dryRuns) != 1 {
+		t.Fatalf("%d keys are left, with %d dry runs under way", left, len(dryRuns))
+	}
+	outside, inside := keysRead{h.state, map[string]bool{}}, keysRead{h.state, map[string]bool{}}
+	dryRuns[0](outside)
+	h.log(h.Execute(inside, h.turn))
+	if left := command.Size(h.state); left != 0 || !maps.Equal(outside.keys, inside.keys) {
+		t.Errorf("%d keys are left; %d were fetched, and %d read", left, len(outside.keys), len(inside.keys))
 	}
 }

@@ -41,7 +41,7 @@ func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
 	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: chain.DefaultStandstill, Started: n.started, Learners: &n.learners}
 	config.Applied, config.Unapplied = r.disk.Recover()
-	config.Duties = func() []chain.Duty { return duty.All(r.logic.Settings, &n.expiryPacer) }
+	config.Duties = func() []chain.Duty { return duty.All(r.logic.Settings, &n.expiryPacer, r.fetch) }
 	r.logic = chain.New(config, host{r})
 	r.gate = r.logic.Gate()
 	return r
@@ -211,12 +211,25 @@ func (h host) TickAfter(d time.Duration) {
 		h.alarm.Reset(d)
 		return
 	}
-	h.alarm = time.AfterFunc(d, func() {
-		h.with(func(logic *chain.Replica) {
-			if h.node.ctx.Err() == nil {
-				logic.Tick(now())
-			}
-		})
+	h.alarm = time.AfterFunc(d, h.tickNow)
+}
+
+func (r *replica) tickNow() {
+	r.with(func(logic *chain.Replica) {
+		if r.node.ctx.Err() == nil {
+			logic.Tick(now())
+		}
+	})
+}
+
+// fetch is a duty.Fetch.
+func (r *replica) fetch(dryRun func(kv.Reader)) {
+	r.node.background(func() {
+		state := r.disk.Read()
+		dryRun(state)
+		_ = state.Err() // The head will meet any damage too.
+		state.Close()
+		r.tickNow()
 	})
 }
 

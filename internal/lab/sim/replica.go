@@ -37,7 +37,7 @@ func (n *node) startReplica(id view.ChainID) *replica {
 	r.logic = chain.New(chain.Config{
 		Chain: id, Node: n.info.Name, Settings: n.latest.Settings, Standstill: n.shape.standstill, Started: n.started,
 		Applied: positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
-		Duties: func() []chain.Duty { return duty.All(r.logic.Settings, new(duty.Pacer)) },
+		Duties: func() []chain.Duty { return duty.All(r.logic.Settings, new(duty.Pacer), duty.InMemory) },
 	}, r)
 	n.replicas, r.oracle.replicas = append(n.replicas, r), append(r.oracle.replicas, r)
 	n.changed()
