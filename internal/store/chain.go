@@ -20,10 +20,9 @@ import (
 // The state is the tables, with the frozen changes over them, and the active changes over those.
 // The cache has that same state of some keys, already put together.
 type Chain struct {
-	store *Store
-	id    view.ChainID
-	log   *wal.Chain
-	feed  *feed.Chain
+	store    *Store
+	id       view.ChainID
+	midEntry atomic.Bool // set while some of an entry shows, and perhaps not all
 
 	// complete says that every key with a record has been put in the cache. So one
 	// that the cache calls absent does not exist, and no one need ask the disk.
@@ -31,6 +30,9 @@ type Chain struct {
 	warm     atomic.Bool
 	// loadFirst is set by LoadFirst.
 	loadFirst atomic.Bool
+
+	log  *wal.Chain
+	feed *feed.Chain
 
 	// writing is held by whoever changes the chain's tables, or needs them to stand still. It comes before mu.
 	writing    sync.Mutex
@@ -41,7 +43,6 @@ type Chain struct {
 	// applying is held while an entry is applied, and by whoever must not see a part of one. It comes between
 	// writing and mu. Changing applied takes both this and mu.
 	applying sync.Mutex
-	midEntry atomic.Bool // set while some of an entry shows, and perhaps not all
 
 	// mu guards the rest, and every change to the chain's keys in the caches. It is held only briefly,
 	// and never during I/O, since its callers may hold their replica's lock.

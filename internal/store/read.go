@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -31,6 +32,7 @@ type Reading struct {
 	byKey   map[string]int // indexes sources, if they are more than a few
 	copies  []byte
 	pin     blob.Pin
+	stripe  int    // of its pins. A pooled reading stays with one core, and so then does the stripe.
 	values  []byte // the first that were read from blobs
 
 	tables []*engine.Reader // the last was opened in epoch
@@ -57,7 +59,7 @@ type source struct {
 	rowsBytes int // that have been read
 }
 
-var readings = sync.Pool{New: func() any { return new(Reading) }}
+var readings = sync.Pool{New: func() any { return &Reading{stripe: rand.Int()} }}
 
 // Read returns the committed state, with the given keys as of one instant. It shows at least every
 // Apply that has returned, and all of any entry that an earlier Read has shown in a given key.
@@ -69,7 +71,7 @@ func (c *Chain) Peek(together ...[]byte) *Reading { return c.read(true, together
 
 func (c *Chain) read(peeking bool, together [][]byte) *Reading {
 	r := readings.Get().(*Reading)
-	r.chain, r.pin, r.peeking, r.onlyTables = c, c.store.blobs.Pin(int(c.id)), peeking, len(together) > maxKeysUnderLock
+	r.chain, r.pin, r.peeking, r.onlyTables = c, c.store.blobs.Pin(r.stripe), peeking, len(together) > maxKeysUnderLock
 	switch {
 	case len(together) == 0, r.onlyTables:
 	case len(together) == 1:
@@ -429,7 +431,7 @@ func (r *Reading) Close() {
 	if cap(r.copies)+cap(r.values) <= maxPooledBytes && r.byKey == nil {
 		clear(r.sources)
 		clear(r.tables)
-		*r = Reading{sources: r.sources[:0], copies: r.copies[:0], values: r.values[:0], tables: r.tables[:0]}
+		*r = Reading{sources: r.sources[:0], copies: r.copies[:0], values: r.values[:0], tables: r.tables[:0], stripe: r.stripe}
 		readings.Put(r)
 	}
 }

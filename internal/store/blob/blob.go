@@ -73,6 +73,7 @@ type file struct {
 	// written is how much can be read through handle. The values after that are in unwritten, by offset.
 	written atomic.Int64
 	handle  vfs.File
+	fd      uintptr // of handle; asking for it each time would wait for memory twice more
 
 	// The store's mu guards these.
 	size      int64
@@ -124,7 +125,7 @@ func (s *Store) TryRead(dst []byte, ref Ref) bool {
 	} else if s.readUnwritten(dst, f, ref) {
 		return true
 	}
-	return readCached(f.handle.Fd(), dst, ref.offset()) && ref.Matches(dst)
+	return readCached(f.fd, dst, ref.offset()) && ref.Matches(dst)
 }
 
 func (s *Store) readUnwritten(dst []byte, f *file, ref Ref) bool {

@@ -154,7 +154,7 @@ func (s *Store) openFile(id FileID) error {
 	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
-	f := &file{id: id, handle: handle, size: info.Size()}
+	f := &file{id: id, handle: handle, fd: handle.Fd(), size: info.Size()}
 	f.written.Store(f.size)
 	s.allFiles()[id], s.nextID, s.bytes = f, max(s.nextID, id+1), s.bytes+f.size
 	return nil
@@ -242,6 +242,7 @@ func (s *Store) write(f *file, values []byte) {
 		s.syncOpen()
 		f.handle, err = o.FS.OpenReadWrite(s.Path(f.id), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 		o.Check(err)
+		f.fd = f.handle.Fd()
 		o.Check(disk.SyncDir(o.FS, o.Dir))
 		o.Check(s.writeList())
 		s.open, s.synced, s.underWay = f, 0, 0
