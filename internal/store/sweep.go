@@ -21,8 +21,10 @@ import (
 // While new values keep coming, the walk that moves also counts for the next sweep, and is spread
 // over the time until that is due. So one follows another, and the disk sees a steady load.
 const (
-	// A sweep leaves at most this share of the files as garbage; the second when the disk is nearly full.
+	// A sweep leaves at most this share of the files as garbage. The more it leaves, the emptier are the files
+	// that it takes: at a quarter it moves 1.3 bytes for each new one, and at two fifths 0.6. See allowedGarbage.
 	maxGarbage         = 1.0 / 4
+	maxGarbageWithRoom = 2.0 / 5
 	maxGarbageWhenFull = 1.0 / 32
 	// In bytes a second: how fast the tables are walked, and values are moved when no new ones press.
 	walkRate    = 128 << 20
@@ -78,7 +80,7 @@ func (s *Store) planSweep(arrivalRate float64) sweepPlan {
 		return lateness * lateness
 	}
 	plan := sweepPlan{
-		garbage: maxGarbage,
+		garbage: allowedGarbage(s.blobs.Size(), s.Space()),
 		maxMove: min(4*int64(growth), s.Space().Free/4),
 		walk:    s.pacer.Stream(func() float64 { return walkRate * urgency() }),
 		moveRate: func(total int64) pacer.Rate {
@@ -91,6 +93,12 @@ func (s *Store) planSweep(arrivalRate float64) sweepPlan {
 		s.blobs.Finish()
 	}
 	return plan
+}
+
+// allowedGarbage spends room that nothing else wants on fewer writes: garbage may take a sixth of what is free.
+// So the share falls gradually as the disk fills, and no sweep has to catch up all at once.
+func allowedGarbage(blobBytes int64, space Space) float64 {
+	return min(max(float64(space.Free/6)/float64(blobBytes+1), maxGarbage), maxGarbageWithRoom)
 }
 
 // sweep frees the space of garbage. It returns how long it took to find that, if it had to look.
