@@ -88,4 +88,4 @@ wait itself, and the other node goes by that only if the link falls silent. No m
 - A client with one request at a time, which closes with a FIN, costs the node that request. If every such client gives up before its turn, none is served.
 - A head that runs only 1,000 writes a second for 240 impatient clients answers 82% of them, where we aimed at 90%. The test was first written at that rate, failed, and was moved to the 6,500 of the real incident.
 - A window shrinks to about 50 small writes. With over a hundred nodes forwarding to one slow head, its queue can still outlast 2 s. That has not been run.
-- A head's own entries, for expiry and for settling transfers, still read the disk under its lock.
+- A head's own entries, for expiry and for settling transfers, read the disk under its lock. [Since solved](store-costs.md#a-heads-own-entries).

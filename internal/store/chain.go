@@ -20,6 +20,7 @@ import (
 // The state is the tables, with the frozen changes over them, and the active changes over those.
 // The cache has that same state of some keys, already put together.
 type Chain struct {
+	// The fields that a read needs come first, so that it waits for one line of memory.
 	store    *Store
 	id       view.ChainID
 	midEntry atomic.Bool // set while some of an entry shows, and perhaps not all
