@@ -106,7 +106,7 @@ func (r *Replica) updateOverlay() {
 	last := r.log.last().Seq
 	for _, e := range r.log.between(max(r.overlaid, r.log.applied.Seq), last) {
 		if !isHuge(e) {
-			r.overlay.Defer(e.Seq, e.Effects)
+			r.overlay.Add(e.Seq, e.Effects)
 		}
 	}
 	r.overlaid = last

@@ -10,7 +10,7 @@ type overlaid struct {
 
 // pending returns what the overlay says of a field, if it hides the base there.
 func (v *overlaid) pending(key, field []byte) (value []byte, ok, hides bool) {
-	pending := v.overlay.find(key)
+	pending := v.overlay.keys[string(key)]
 	if pending == nil {
 		return nil, false, false
 	}
@@ -33,7 +33,7 @@ func (v *overlaid) FirstByte(key, field []byte) (byte, bool) {
 }
 
 func (v *overlaid) Fields(key, from []byte, yield func(field, value []byte) bool) {
-	pending := v.overlay.find(key)
+	pending := v.overlay.keys[string(key)]
 	if pending == nil {
 		v.base.Fields(key, from, yield)
 		return
@@ -57,7 +57,6 @@ func (v *overlaid) Keys(from []byte, yield func(key []byte) bool) {
 	// Whether a pending key exists may depend on the base, which cannot be
 	// asked while it yields. So that is settled first.
 	var changes []change
-	v.overlay.indexDeferred()
 	for _, name := range sortedFrom(v.overlay.keys, from) {
 		if name[0] != from[0] {
 			break

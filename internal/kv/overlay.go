@@ -1,10 +1,7 @@
 package kv
 
 import (
-	"slices"
 	"unsafe"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -23,26 +20,6 @@ type Overlay struct {
 	spare  []*pendingKey // empty, so that a steady stream of writes allocates nothing
 	view   overlaid
 	effort int
-
-	deferred []deferredEntry // newer than all in keys, oldest first
-}
-
-// deferredEntry is one that Defer has left out of the maps.
-type deferredEntry struct {
-	seq     view.Seq
-	effects Batch
-	keys    keyFilter
-}
-
-// maxDeferred entries are quick to look through for each key.
-const maxDeferred = 16
-
-// keyFilter is a Bloom filter, for the few keys of a usual entry.
-type keyFilter uint64
-
-func filterOf(key []byte) keyFilter {
-	hash := xxhash.Sum64(key)
-	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
 }
 
 // Bounds on what an idle Overlay keeps for reuse. A node has hundreds of them.
@@ -68,42 +45,6 @@ type pendingField struct {
 // Add lays the entry's effects on top. Entries come in order, and the batch
 // must never change afterwards.
 func (o *Overlay) Add(seq view.Seq, b Batch) {
-	o.indexDeferred()
-	o.index(seq, b)
-}
-
-// Defer is Add for an entry that will most likely be removed before anyone looks for its keys, as at a head
-// whose writes are of different players. Putting it in the maps and taking it out is mostly waiting for memory.
-func (o *Overlay) Defer(seq view.Seq, b Batch) {
-	if len(o.deferred) == maxDeferred {
-		o.indexDeferred()
-	}
-	e := deferredEntry{seq: seq, effects: b}
-	for op := range b.Ops() {
-		e.keys |= filterOf(op.Key)
-	}
-	o.deferred = append(o.deferred, e)
-}
-
-// find returns what the entries do to a key, or nil.
-func (o *Overlay) find(key []byte) *pendingKey {
-	if len(o.deferred) > 0 {
-		wanted := filterOf(key)
-		if slices.ContainsFunc(o.deferred, func(e deferredEntry) bool { return e.keys&wanted == wanted }) {
-			o.indexDeferred()
-		}
-	}
-	return o.keys[string(key)]
-}
-
-func (o *Overlay) indexDeferred() {
-	for _, e := range o.deferred {
-		o.index(e.seq, e.effects)
-	}
-	o.deferred = slices.Delete(o.deferred, 0, len(o.deferred))
-}
-
-func (o *Overlay) index(seq view.Seq, b Batch) {
 	for op := range b.Ops() {
 		if op.Kind == Forget {
 			continue
@@ -123,10 +64,6 @@ func (o *Overlay) index(seq view.Seq, b Batch) {
 // Remove drops the oldest entry, once every base that will be used has applied
 // it. What later entries have overwritten stays.
 func (o *Overlay) Remove(seq view.Seq, b Batch) {
-	if len(o.deferred) > 0 && o.deferred[0].seq == seq {
-		o.deferred = slices.Delete(o.deferred, 0, 1)
-		return
-	}
 	for op := range b.Ops() {
 		switch key := o.keys[string(op.Key)]; {
 		case key == nil:
@@ -147,7 +84,7 @@ func (o *Overlay) Remove(seq view.Seq, b Batch) {
 // Overwritten reports whether a later entry has made the entry's op pointless.
 // The entry must be in the overlay.
 func (o *Overlay) Overwritten(seq view.Seq, op Op) bool {
-	key := o.find(op.Key)
+	key := o.keys[string(op.Key)]
 	if op.Kind == Clear {
 		return key.cleared != seq
 	}
@@ -155,7 +92,7 @@ func (o *Overlay) Overwritten(seq view.Seq, op Op) bool {
 }
 
 // Touches reports whether any of the entries changes the key.
-func (o *Overlay) Touches(key []byte) bool { return o.find(key) != nil }
+func (o *Overlay) Touches(key []byte) bool { return o.keys[string(key)] != nil }
 
 // Effort returns how many changes listings of fields have sorted or passed over since the last call.
 func (o *Overlay) Effort() (changes int) {

@@ -53,14 +53,6 @@ func observe(r Reader, limit int) (seen []string) {
 	return seen
 }
 
-func keysFrom(r Reader, from []byte) (keys []string) {
-	r.Keys(from, func(key []byte) bool {
-		keys = append(keys, string(key))
-		return true
-	})
-	return keys
-}
-
 func TestOverlayShowsTheNewestStateOverAnyPrefix(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var (
@@ -76,14 +68,6 @@ func TestOverlayShowsTheNewestStateOverAnyPrefix(t *testing.T) {
 				overlay.Add(view.Seq(len(log)), b)
 				newest.Apply(b)
 			},
-			"defer some": func(t *rapid.T) {
-				for range rapid.IntRange(1, maxDeferred+2).Draw(t, "entries") {
-					b := drawBatch(t)
-					log = append(log, b)
-					overlay.Defer(view.Seq(len(log)), b)
-					newest.Apply(b)
-				}
-			},
 			"apply": func(*rapid.T) {
 				if applied < len(log) {
 					base.Apply(log[applied])
@@ -96,28 +80,12 @@ func TestOverlayShowsTheNewestStateOverAnyPrefix(t *testing.T) {
 					removed++
 				}
 			},
-			"drain": func(t *rapid.T) {
-				for upTo := rapid.IntRange(applied, len(log)).Draw(t, "upTo"); applied < upTo; applied++ {
-					base.Apply(log[applied])
-				}
-				for ; removed < applied; removed++ {
-					overlay.Remove(view.Seq(removed+1), log[removed])
-				}
-			},
 			"": func(t *rapid.T) {
-				if rapid.Bool().Draw(t, "unobserved") { // Looking puts the deferred entries in the maps.
-					return
-				}
-				if key := []byte(rapid.SampledFrom(testKeys).Draw(t, "first")); rapid.Bool().Draw(t, "listed") {
-					if got, want := keysFrom(overlay.Over(base), key), keysFrom(newest, key); !slices.Equal(got, want) {
-						t.Fatalf("got keys %q\nwant %q", got, want)
-					}
-				}
 				limit := rapid.IntRange(1, 5).Draw(t, "limit")
 				if got, want := observe(overlay.Over(base), limit), observe(newest, limit); !slices.Equal(got, want) {
 					t.Fatalf("got %q\nwant %q", got, want)
 				}
-				if removed == len(log) && len(overlay.keys)+len(overlay.deferred) > 0 {
+				if removed == len(log) && len(overlay.keys) > 0 {
 					t.Fatalf("%d keys outlived their entries", len(overlay.keys))
 				}
 			},
