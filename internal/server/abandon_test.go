@@ -75,8 +75,15 @@ func TestAResetIsNoticedWithNoReplyToSend(t *testing.T) {
 
 // Clients keep more writes open than a slow head can run before they lose patience, close their connections, and send them again.
 func TestASlowHeadKeepsItsGoodputUnderImpatientClients(t *testing.T) {
+	// The higher rate is that of the full-size cluster's slowest head, while it was loaded.
+	for _, perSecond := range []int{1000, 6500} {
+		t.Run(fmt.Sprint(perSecond), func(t *testing.T) { testImpatientClients(t, perSecond) })
+	}
+}
+
+func testImpatientClients(t *testing.T, perSecond int) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
-		const clients, depth, perSecond, seconds = 240, 512, 6500, 10 // as when the full-size cluster was loaded
+		const clients, depth, seconds = 240, 512, 10
 		f := c.chains[0]
 		f.locked(func() { f.backlogged = true })
 		ctx, stop := context.WithTimeout(context.Background(), seconds*time.Second)
@@ -106,7 +113,7 @@ func TestASlowHeadKeepsItsGoodputUnderImpatientClients(t *testing.T) {
 			total, least = total+int(answered[i].Load()), min(least, answered[i].Load())
 		}
 		t.Logf("%d of %d writes were answered, and at least %d of each client's", total, perSecond*seconds, least)
-		if total < perSecond*seconds*9/10 || least < perSecond*seconds/clients/2 {
+		if total < perSecond*seconds*9/10 || least < int64(perSecond*seconds/clients/2) {
 			t.Fail()
 		}
 	})

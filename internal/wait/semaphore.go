@@ -8,10 +8,9 @@ import (
 // Semaphore hands out so many units, first come first served, to claimants that must not block.
 // A claim is granted as soon as any unit is free, so one of any size gets its turn.
 type Semaphore struct {
-	mu       sync.Mutex
-	free     int
-	waiting  list.List // of *Claim
-	returned uint64
+	mu      sync.Mutex
+	free    int
+	waiting list.List // of *Claim
 }
 
 // NewSemaphore returns a semaphore of so many units.
@@ -31,13 +30,6 @@ func (s *Semaphore) Free() int {
 	return s.free
 }
 
-// Returned counts the units that have been given back. While it rises, the queue is moving.
-func (s *Semaphore) Returned() uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.returned
-}
-
 // Grow adds units to the semaphore, or takes some away.
 func (s *Semaphore) Grow(units int) {
 	s.mu.Lock()
@@ -49,7 +41,6 @@ func (s *Semaphore) Grow(units int) {
 // giveBack is called with s.mu held.
 func (s *Semaphore) giveBack(units int) {
 	s.free += units
-	s.returned += uint64(units)
 	for s.free > 0 && s.waiting.Len() > 0 {
 		c := s.waiting.Remove(s.waiting.Front()).(*Claim)
 		s.free -= c.asked

@@ -44,7 +44,7 @@ type progress struct {
 	arrived       time.Duration
 	size          int         // what it adds to Pipeline.queued
 	cost          int         // what it adds to Pipeline.writing
-	alone         bool        // it began with nothing of its client's before it
+	alone         bool        // it is light, and began with nothing of its client's before it
 	credit        int         // the room that its own node has for the reply, if that is another
 	claim         *wait.Claim // for a large reply, or its next piece
 	open          *wait.Claim // for a stream

@@ -181,9 +181,8 @@ func (p *Pipeline) send(replies []byte) {
 
 // Flush writes the replies that are ready, and gives back what the pipeline has no use for until it runs again.
 func (p *Pipeline) Flush() {
-	if !p.turn.wanted {
+	if !p.wantsTurn {
 		p.window.Withdraw()
-		p.turn.since = 0
 	}
 	if p.spare != nil {
 		p.spare.recycle()

@@ -209,7 +209,7 @@ func (p *Pipeline) report(c *call) {
 
 // Advance takes in the reports, and does all that they and the clock allow.
 func (p *Pipeline) Advance() {
-	p.now, p.sliceUsed, p.turn.wanted = p.node.Uptime(), false, false
+	p.now, p.sliceUsed, p.wantsTurn = p.node.Uptime(), false, false
 	p.outputFull = p.outputFull && p.conn.OutputBuffer.Full()
 	if !p.outputFull {
 		p.lastLarge.Release()
