@@ -118,8 +118,8 @@ func (c *Chain) applyToCache(key []byte, delta record.Record, s *scratch) (whole
 		return nil
 	}
 	s.buffer = s.buffer[:0]
-	cached, found := c.cached(&s.buffer, key)
-	if !found {
+	cached, result := c.cached(&s.buffer, key)
+	if result == cache.Absent { // A cache that evicts takes no key for absent, and so needs no marker.
 		c.store.small.Put(c.id, key, uncached)
 	}
 	if !cached.IsWhole() {
@@ -143,13 +143,13 @@ func (c *Chain) keep(key []byte, whole record.Record) {
 }
 
 // cached returns what the cache has for a key, or Empty if the cache can tell that there is no such key.
-func (c *Chain) cached(buffer *[]byte, key []byte) (r record.Record, found bool) {
+func (c *Chain) cached(buffer *[]byte, key []byte) (record.Record, cache.Result) {
 	complete := c.complete.Load()
 	value, result := c.store.small.Get(buffer, c.id, key)
 	if result == cache.Absent && complete {
-		return record.Empty, true
+		return record.Empty, cache.Found
 	}
-	return value, result == cache.Found
+	return value, result
 }
 
 // fill caches a key, given its record in the tables. That must still be so, and the key have no frozen change.

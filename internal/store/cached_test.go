@@ -431,3 +431,18 @@ func TestKeysStartAnywhere(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullCacheTakesInAKeyThatIsReadButNotOneThatIsOnlyWritten(t *testing.T) {
+	t.Parallel()
+	s, _ := coldStore(t, put("dk", "a", []byte("old")))
+	for i := 0; s.small.Usage().Evictions == 0; i++ {
+		s.small.Put(2, fmt.Append(nil, i), make([]byte, 30_000))
+	}
+	s.commit(1, entry(2, put("dk", "b", []byte("new"))))
+	if s.Chain(1).writeBack(); s.cached(1, "dk") != nil {
+		t.Error("the write-back brought the key into the cache")
+	}
+	if s.get(1, "dk", "a") != "old" || s.get(1, "dk", "b") != "new" || s.misses(1, "dk") {
+		t.Error("a read is wrong, or did not bring the key into the cache")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/cache"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/record"
@@ -189,7 +190,7 @@ func (w *writeBack) commit(at disk.Checkpoint) {
 		if done.stored.IsEmpty() && w.changes().deltaOf(done.key) == nil {
 			w.store.small.Delete(w.id, done.key)
 		} else if done.stored != nil {
-			w.fill(done.key, done.stored)
+			w.refresh(done.key, done.stored)
 		} else if done.key[0] == kv.SpaceTimed {
 			w.noteTimed(done.key)
 		}
@@ -198,6 +199,14 @@ func (w *writeBack) commit(at disk.Checkpoint) {
 	if len(w.frozen.keys) == 0 {
 		w.store.writeBacks.bytes.Add(-w.frozen.bytes)
 		w.frozen = changes{}
+	}
+}
+
+// refresh brings a key up to date in the cache, but does not bring it back into a full one. Every member
+// writes it back, and most never read it, so they would evict a key that is in use for one that is not.
+func (w *writeBack) refresh(key []byte, stored record.Record) {
+	if _, result := w.cached(new([]byte), key); result != cache.MaybeEvicted {
+		w.fill(key, stored)
 	}
 }
 
