@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,32 +19,32 @@ import (
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-// poller watches the sockets with an epoll instance of its own. The leader still parks in Go's
-// poller, so that its thread is free for other goroutines. What Go watches is a second instance, the
-// gate, in which the leader enables just the descriptor that it waits for. If Go watched the
-// sockets' instance itself, every packet would wake a thread, even while the leader was at work.
+// poller watches the sockets with an epoll instance of its own.
 //
-// None of the system calls here can block, so they are made without telling Go's scheduler.
-// Otherwise it would wake its monitor thread for each, and another to take over after 20 µs.
+// Its system calls are all short, and are made without telling Go's scheduler. Otherwise
+// it would wake its monitor thread for each, and another to take over after 20 µs.
 type poller struct {
-	sockets, timer, always, gate int // always is always readable
-
+	sockets int
+	bell    int // is among the sockets, and ends a wait
+	// gate is a second instance, which Go's poller watches, and which watches the first during park alone.
+	// If Go watched the sockets itself, every packet would wake a thread, even while the leader was at work.
+	gate     int
 	gateFile *os.File
 	gateConn syscall.RawConn
-	conns    map[int32]*socket
-	events   [256]unix.EpollEvent
+
+	conns  map[int32]*socket
+	events [256]unix.EpollEvent
 }
 
 func newPoller() (*poller, error) {
-	p, errs := &poller{conns: map[int32]*socket{}}, [6]error{}
+	p, errs := &poller{conns: map[int32]*socket{}}, [5]error{}
 	p.sockets, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	p.timer, errs[1] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
-	p.always, errs[2] = unix.Eventfd(1, unix.EFD_CLOEXEC)
-	p.gate, errs[3] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	errs[4] = errors.Join(unix.SetNonblock(p.gate, true), control(p.gate, unix.EPOLL_CTL_ADD, p.sockets, 0),
-		control(p.gate, unix.EPOLL_CTL_ADD, p.timer, 0), control(p.gate, unix.EPOLL_CTL_ADD, p.always, 0))
+	p.bell, errs[1] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	p.gate, errs[2] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	errs[3] = errors.Join(unix.SetNonblock(p.gate, true), control(p.gate, unix.EPOLL_CTL_ADD, p.sockets, 0),
+		control(p.sockets, unix.EPOLL_CTL_ADD, p.bell, unix.EPOLLIN))
 	p.gateFile = os.NewFile(uintptr(p.gate), "epoll")
-	p.gateConn, errs[5] = p.gateFile.SyscallConn()
+	p.gateConn, errs[4] = p.gateFile.SyscallConn()
 	err := errors.Join(append(errs[:], p.gateFile.SetReadDeadline(time.Time{}))...) // That fails unless Go polls it.
 	if err != nil {
 		p.close()
@@ -54,9 +55,8 @@ func newPoller() (*poller, error) {
 
 func (p *poller) close() {
 	p.gateFile.Close()
-	for _, fd := range []int{p.sockets, p.timer, p.always} {
-		unix.Close(fd)
-	}
+	unix.Close(p.sockets)
+	unix.Close(p.bell)
 }
 
 func control(epoll, op, fd int, events uint32) error {
@@ -72,31 +72,57 @@ func epollNow(epoll int, events []unix.EpollEvent) []unix.EpollEvent {
 	return events[:n]
 }
 
-// park waits until a descriptor is readable, and passes through Go's poller even if it is already.
-func (p *poller) park(fd int) {
+// keepCoreFor bounds a wait in the kernel, so that all the threads of an idle process go to sleep.
+const keepCoreFor = 5 * time.Millisecond
+
+// await returns when a socket has an event, or the bell rings.
+func (p *poller) await(keepCore bool) {
+	if !keepCore {
+		p.park()
+	} else if !block(p.sockets, keepCoreFor) {
+		p.park()
+		runtime.Gosched() // This thread was the one that watched Go's timers and sockets. That wakes another to do so.
+	}
+}
+
+func (p *poller) yield() {
+	p.ring()
+	p.park()
+	p.silence()
+}
+
+// sleep does not use Go's timers, which round up to a millisecond.
+func (p *poller) sleep(d time.Duration) { block(-1, d) }
+
+// block waits in the kernel until a descriptor is readable, and returns false if the time ran out first.
+// To Go it seems to be computing. The signal with which Go preempts it ends the wait, so it holds up no collection.
+func block(fd int, d time.Duration) bool {
+	watched, timeout := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(d))
+	n, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return n != 0
+}
+
+// park waits for an event in Go's poller, and passes through that even if there is one already.
+func (p *poller) park() {
 	parked := false
 	p.gateConn.Read(func(uintptr) (done bool) {
 		if done, parked = parked, true; !done {
 			// An event that is still on the gate's ready list from last time would not be announced again.
 			epollNow(p.gate, make([]unix.EpollEvent, 1))
-			control(p.gate, unix.EPOLL_CTL_MOD, fd, unix.EPOLLIN)
+			control(p.gate, unix.EPOLL_CTL_MOD, p.sockets, unix.EPOLLIN)
 		}
 		return done
 	})
-	control(p.gate, unix.EPOLL_CTL_MOD, fd, 0)
+	control(p.gate, unix.EPOLL_CTL_MOD, p.sockets, 0)
 }
 
-// await returns when a socket has an event, or at interrupt. After it must come resume.
-func (p *poller) await()     { p.park(p.sockets) }
-func (p *poller) interrupt() { p.gateFile.SetReadDeadline(time.Unix(1, 0)) }
-func (p *poller) resume()    { p.gateFile.SetReadDeadline(time.Time{}) }
+// The bell goes on ringing until it is silenced, so that a helper's poll cannot take it from the leader.
+func (p *poller) ring()    { p.useBell(unix.SYS_WRITE) }
+func (p *poller) silence() { p.useBell(unix.SYS_READ) }
 
-func (p *poller) yield() { p.park(p.always) }
-
-// sleep does not use Go's timers, which round up to a millisecond.
-func (p *poller) sleep(d time.Duration) {
-	unix.TimerfdSettime(p.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
-	p.park(p.timer)
+func (p *poller) useBell(call uintptr) {
+	count := uint64(1)
+	unix.RawSyscall(call, uintptr(p.bell), uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
 }
 
 // poll yields the tasks of the sockets that have had input since the last poll.

@@ -13,9 +13,9 @@ type poller struct{}
 func (*Task) attachToPoller(net.Conn) net.Conn { return nil }
 
 func (*poller) poll(func(*Task) bool) {}
-func (*poller) await()                {}
-func (*poller) interrupt()            {}
-func (*poller) resume()               {}
+func (*poller) await(bool)            {}
+func (*poller) ring()                 {}
+func (*poller) silence()              {}
 func (*poller) yield()                {}
 func (*poller) sleep(time.Duration)   {}
 func (*poller) close()                {}

@@ -24,13 +24,14 @@ import (
 )
 
 const (
-	// timeSlice is how long a task runs before others get their turn, and how long a worker
-	// runs tasks before the rest of the process gets its turn.
+	// timeSlice is how long a task runs before others get their turn, and how long a worker's turn lasts.
 	timeSlice = 250 * time.Microsecond
 	// helpAfter is how long the workers may be busy without a break before another joins them.
 	helpAfter = 2 * timeSlice
 	// stallAfter is the watchdog's period, and how long a task may run before the watchdog detaches it.
 	stallAfter = 5 * time.Millisecond
+	// spareCores is how many the workers must leave to other goroutines, if the leader is to keep its own. See pause.
+	spareCores = 2
 )
 
 // Loop runs tasks. It is safe for concurrent use.
@@ -41,10 +42,8 @@ type Loop struct {
 	mu        sync.Mutex
 	ready     queues
 	running   []*Task // those that have not detached
-	cores     int     // GOMAXPROCS, when help was last wanted
+	cores     int     // GOMAXPROCS, as the watchdog last found it
 	helpers   int
-	resting   int // former helpers, which wait for wanted. A new goroutine would have to grow its stack again.
-	wanted    sync.Cond
 	asleep    bool    // the leader waits for input, and must be interrupted for anything else
 	poller    *poller // nil until a connection needs one
 	coalescer coalescer
@@ -68,7 +67,6 @@ const (
 // New starts a loop.
 func New() *Loop {
 	l := &Loop{epoch: time.Now(), bell: wait.NewSignal(), cores: runtime.GOMAXPROCS(0)}
-	l.wanted.L = &l.mu
 	go l.lead()
 	return l
 }
@@ -78,7 +76,6 @@ func (l *Loop) Close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closed = true
-	l.wanted.Broadcast()
 	l.interrupt()
 }
 
@@ -109,23 +106,9 @@ func (l *Loop) help() {
 			l.unlocked(runtime.Gosched)
 		case ranDry:
 			l.helpers--
-			if l.closed {
-				return
-			}
-			l.resting++
-			l.wanted.Wait()
+			return
 		}
 	}
-}
-
-func (l *Loop) addHelper() {
-	l.helpers++
-	if l.resting == 0 {
-		go l.help()
-		return
-	}
-	l.resting--
-	l.wanted.Signal()
 }
 
 func (l *Loop) unlocked(do func()) {
@@ -134,28 +117,33 @@ func (l *Loop) unlocked(do func()) {
 	do()
 }
 
-// pause parks the leader until there may be work. It parks even if there is some already, because
-// Go looks at the network only when it has nothing to run. Otherwise a node that its clients
-// keep busy would leave the messages between replicas, which those clients wait for, unread.
+// pause comes between the leader's turns at work. If it is idle, that lasts until there may be more.
+//
+// While other goroutines have cores to spare, the leader keeps its own, even as it waits: a trip through Go's scheduler
+// costs more than most turns do. Otherwise it parks in Go's poller. It does that even if it has work, because Go
+// looks at the network only when it has nothing to run, and would leave the messages about leases unread.
 func (l *Loop) pause(idle bool) {
 	p, rest := l.poller, l.coalescer.rest(l.now)
+	spare := l.cores - 1 - l.helpers
+	l.asleep = idle && rest <= 0
 	switch {
 	case p == nil && idle:
-		l.asleep = true
 		l.unlocked(func() { <-l.bell })
 	case p == nil:
 		l.unlocked(runtime.Gosched)
-	case !idle:
+	case l.asleep:
+		l.unlocked(func() { p.await(spare >= spareCores) })
+		if !l.asleep {
+			p.silence()
+		}
+	case spare < spareCores:
 		l.unlocked(p.yield)
-		if 1+l.helpers >= l.cores {
+		if spare <= 0 {
 			l.unlocked(runtime.Gosched) // Go runs the newest of what it found first, which is the leader.
 		}
-	case rest > 0:
+	}
+	if idle && rest > 0 {
 		l.unlocked(func() { p.sleep(rest) })
-	default:
-		l.asleep = true
-		l.unlocked(p.await)
-		p.resume()
 	}
 	l.asleep, l.now = false, time.Since(l.epoch)
 	if idle {
@@ -170,7 +158,7 @@ func (l *Loop) interrupt() {
 	}
 	l.asleep = false
 	if l.poller != nil {
-		l.poller.interrupt()
+		l.poller.ring()
 	} else {
 		l.bell.Wake()
 	}
@@ -235,9 +223,10 @@ func (l *Loop) take(as role) *Task {
 		l.watchdog = time.AfterFunc(stallAfter, l.watch)
 	}
 	if !l.ready.empty() && l.now-l.busySince >= helpAfter {
-		l.busySince, l.cores = l.now, runtime.GOMAXPROCS(0)
+		l.busySince = l.now
 		if 1+l.helpers < l.cores {
-			l.addHelper()
+			l.helpers++
+			go l.help()
 		}
 	}
 	return t
@@ -274,6 +263,7 @@ func (l *Loop) watch() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Since(l.epoch)
+	l.cores = runtime.GOMAXPROCS(0)
 	if len(l.running) == 0 && now-l.now >= stallAfter {
 		l.watchdog = nil
 		return

@@ -62,6 +62,37 @@ func TestBusyTasksGetAWorkerForEachCoreAndNoMore(t *testing.T) {
 	}
 }
 
+// The leader waits for the sockets and the bell together, and helpers poll both. It must still hear every ring.
+func TestNoWakeIsLostToAHelpersPoll(t *testing.T) {
+	l := New()
+	defer l.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	task, ran := l.NewTask(), make(chan struct{}, 1)
+	defer task.Attach(conn).Close()
+	defer task.End()
+	for range 1000 {
+		l.mu.Lock()
+		task.run = func() { ran <- struct{}{} }
+		l.interrupt()
+		l.poll() // as a helper does
+		l.mu.Unlock()
+		task.Wake()
+		select {
+		case <-ran:
+		case <-time.After(10 * time.Second):
+			t.Fatal("the task never ran")
+		}
+	}
+}
+
 // echo copies a connection's input back to it. It writes with Write, so it has to detach.
 func echo(l *Loop, conn net.Conn, done func()) {
 	task := l.NewTask()
