@@ -27,8 +27,8 @@ const (
 // link queues the messages for one node. It has goroutines and a connection
 // only while it is in use.
 //
-// Whoever flushes a link also writes to it, if the socket takes the whole queue at once. Otherwise,
-// and with TLS, the link's goroutine does. So a peer that has stopped reading holds up nobody.
+// Whoever flushes a link also writes to it, if the socket takes the whole queue at once.
+// Otherwise the link's goroutine does. So a peer that has stopped reading holds up nobody.
 type link struct {
 	mesh *Mesh
 	node string
@@ -42,9 +42,10 @@ type link struct {
 	running bool
 	conn    net.Conn // nil while it has none
 
-	writing sync.Mutex // guards the rest
-	direct  transport.TryWriter
-	batch   []byte // taken from the queue
+	writing sync.Mutex          // guards the rest
+	seal    func([]byte) []byte // encrypts
+	direct  transport.TryWriter // the socket, if it is one
+	batch   []byte              // taken from the queue, and sealed
 	written int
 }
 
@@ -98,6 +99,7 @@ func (l *link) takeQueue() {
 	l.batch, l.queue, l.written = l.queue, l.batch[:0], 0
 	l.urgent = false
 	l.mu.Unlock()
+	l.batch = l.seal(l.batch)
 	l.used.Store(true)
 }
 
@@ -124,12 +126,13 @@ func (l *link) serve() (broke bool) {
 		time.Sleep(redialAfter)
 		return false
 	}
-	l.attach(conn)
-	if err = l.pump(conn); err != nil {
+	socket, seal := transport.SplitWrites(conn)
+	l.attach(socket, seal)
+	if err = l.pump(conn, socket); err != nil {
 		l.mesh.Logger.Info("lost the link to a node", "peer", l.node, "error", err)
 	}
 	conn.Close()
-	l.attach(nil)
+	l.attach(nil, nil)
 	return err != nil
 }
 
@@ -139,17 +142,17 @@ func (l *link) connection() net.Conn {
 	return l.conn
 }
 
-func (l *link) attach(conn net.Conn) {
+func (l *link) attach(socket net.Conn, seal func([]byte) []byte) {
 	l.mu.Lock()
-	l.conn = conn
+	l.conn = socket
 	l.mu.Unlock()
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	l.direct, _ = conn.(transport.TryWriter) // TLS is not one.
-	l.batch, l.written = nil, 0
+	l.direct, _ = socket.(transport.TryWriter)
+	l.seal, l.batch, l.written = seal, nil, 0
 }
 
-func (l *link) pump(conn net.Conn) error {
+func (l *link) pump(conn, socket net.Conn) error {
 	idle := time.NewTicker(idleTimeout)
 	defer idle.Stop()
 	ended := make(chan error, 1)
@@ -158,7 +161,7 @@ func (l *link) pump(conn net.Conn) error {
 		ended <- err
 	}()
 	for {
-		if err := l.write(conn); err != nil {
+		if err := l.write(socket); err != nil {
 			return err
 		}
 		for woken := false; !woken; {
@@ -179,26 +182,26 @@ func (l *link) pump(conn net.Conn) error {
 }
 
 // write sends what tryWrite left over, and then the queue.
-func (l *link) write(conn net.Conn) error {
+func (l *link) write(socket net.Conn) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	if err := l.finishBatch(conn); err != nil {
+	if err := l.finishBatch(socket); err != nil {
 		return err
 	}
 	l.takeQueue()
 	if l.direct != nil {
 		l.written, _ = l.direct.TryWrite(l.batch) // This spares most writes a deadline's timer.
 	}
-	return l.finishBatch(conn)
+	return l.finishBatch(socket)
 }
 
-func (l *link) finishBatch(conn net.Conn) error {
+func (l *link) finishBatch(socket net.Conn) error {
 	if l.written == len(l.batch) {
 		return nil
 	}
-	conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-	defer conn.SetWriteDeadline(time.Time{})
-	n, err := conn.Write(l.batch[l.written:])
+	socket.SetWriteDeadline(time.Now().Add(writeTimeout))
+	defer socket.SetWriteDeadline(time.Time{})
+	n, err := socket.Write(l.batch[l.written:])
 	l.written += n
 	return err
 }

@@ -1,9 +1,6 @@
 package transport
 
-import (
-	"crypto/tls"
-	"net"
-)
+import "net"
 
 // Segments counts the packets of data that a connection has sent, and how many of those were lost.
 type Segments struct{ Sent, Lost uint32 }
@@ -13,11 +10,8 @@ type SegmentCounter interface {
 	Segments() (counts Segments, ok bool)
 }
 
-// SegmentsOf returns a connection's counts so far. They wrap around, so only differences mean anything.
+// SegmentsOf returns a socket's counts so far. They wrap around, so only differences mean anything.
 func SegmentsOf(conn net.Conn) (counts Segments, ok bool) {
-	if secure, is := conn.(*tls.Conn); is {
-		conn = secure.NetConn()
-	}
 	if counter, is := conn.(SegmentCounter); is {
 		return counter.Segments()
 	}

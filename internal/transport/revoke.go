@@ -4,16 +4,42 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"sync/atomic"
 )
 
 // trackedConn is the socket under a TLS connection, which Credentials.Reload may have to close.
 type trackedConn struct {
 	net.Conn
 	owner *Credentials
+	// replacement, once it is set, carries the bytes in place of Conn. A Close may come at any moment, even then.
+	replacement atomic.Pointer[net.Conn]
 }
 
+// ReplaceSocket has replace take over a connection's socket, from under its TLS if it has any. It returns the connection to use.
+func ReplaceSocket(conn net.Conn, replace func(socket net.Conn) net.Conn) net.Conn {
+	secure, ok := conn.(*tls.Conn)
+	if !ok {
+		return replace(conn)
+	}
+	tracked := secure.NetConn().(*trackedConn)
+	tracked.owner.mu.Lock() // or a Reload could close just the socket that is being given up
+	defer tracked.owner.mu.Unlock()
+	tracked.replacement.Store(new(replace(tracked.Conn)))
+	return conn
+}
+
+func (t *trackedConn) socket() net.Conn {
+	if replacement := t.replacement.Load(); replacement != nil {
+		return *replacement
+	}
+	return t.Conn
+}
+
+func (t *trackedConn) Read(p []byte) (int, error)  { return t.socket().Read(p) }
+func (t *trackedConn) Write(p []byte) (int, error) { return t.socket().Write(p) }
+
 func (c *Credentials) track(socket net.Conn) *trackedConn {
-	conn := &trackedConn{socket, c}
+	conn := &trackedConn{Conn: socket, owner: c}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.open[conn] = nil
@@ -38,11 +64,8 @@ func (t *trackedConn) Close() error {
 	t.owner.mu.Lock()
 	delete(t.owner.open, t)
 	t.owner.mu.Unlock()
-	return t.Conn.Close()
+	return t.socket().Close()
 }
-
-// Segments implements SegmentCounter.
-func (t *trackedConn) Segments() (Segments, bool) { return SegmentsOf(t.Conn) }
 
 // closeUnlessTrusted closes only the socket. Whoever uses the connection sees it break, and closes the rest.
 func (c *identity) closeUnlessTrusted(conn *trackedConn, authority *x509.Certificate) {
@@ -50,6 +73,6 @@ func (c *identity) closeUnlessTrusted(conn *trackedConn, authority *x509.Certifi
 		return
 	}
 	if _, err := authority.Verify(x509.VerifyOptions{Roots: c.authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err != nil {
-		conn.Conn.Close()
+		conn.socket().Close()
 	}
 }

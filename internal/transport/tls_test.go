@@ -115,6 +115,55 @@ func TestTwoAuthoritiesAtOnce(t *testing.T) {
 	}
 }
 
+// A link between nodes sends past TLS, and receives through a socket that the event loop has put in place.
+func TestALinkIsEncryptedAndCanBeRevoked(t *testing.T) {
+	dir := issue(t, must(certs.NewAuthority(t.TempDir())), transport.Server, time.Hour, "127.0.0.1")
+	network := func() transport.TLS {
+		return transport.TLS{Inner: transport.TCP{}, Credentials: must(transport.LoadCredentials(dir, transport.Server))}
+	}
+	sender, receiver := network(), network()
+	listener := must(receiver.Listen("127.0.0.1:0"))
+	defer listener.Close()
+	accepted := make(chan net.Conn)
+	go func() { accepted <- must(listener.Accept()) }()
+	socket, seal := transport.SplitWrites(must(sender.Dial(t.Context(), listener.Addr().String())))
+	defer socket.Close()
+	conn := <-accepted
+	exchange := func(plain string) {
+		sealed, got := seal([]byte(plain)), make([]byte, len(plain))
+		socket.Write(sealed)
+		if _, err := io.ReadFull(conn, got); string(got) != plain || strings.Contains(string(sealed), plain) {
+			t.Fatalf("%q was sent as %q, and arrived as %q: %v", plain, sealed, got, err)
+		}
+	}
+	exchange("the first message")
+
+	replacement := new(closeWatcher)
+	conn = transport.ReplaceSocket(conn, func(socket net.Conn) net.Conn {
+		replacement.Conn = socket
+		return replacement
+	})
+	exchange("the second message")
+
+	other := issue(t, must(certs.NewAuthority(t.TempDir())), transport.Server, time.Hour, "127.0.0.1")
+	for _, file := range []string{transport.AuthorityFile, transport.CertificateFile, transport.KeyFile} {
+		os.WriteFile(filepath.Join(dir, file), must(os.ReadFile(filepath.Join(other, file))), 0o600)
+	}
+	if err := receiver.Credentials.Reload(); err != nil || !replacement.closed {
+		t.Errorf("the socket outlasted its CA: %v", err)
+	}
+}
+
+type closeWatcher struct {
+	net.Conn
+	closed bool
+}
+
+func (w *closeWatcher) Close() error {
+	w.closed = true
+	return w.Conn.Close()
+}
+
 func TestUselessCredentialsAreRefusedAtOnce(t *testing.T) {
 	ca := must(certs.NewAuthority(t.TempDir()))
 	for want, dir := range map[string]string{
