@@ -18,6 +18,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/duty"
+	"github.com/tallow-arcade/picket/internal/eventloop"
 	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/monitor"
@@ -70,6 +71,7 @@ type node struct {
 
 	store   *store.Store
 	rounds  *rounds
+	loop    *eventloop.Loop
 	witness *control.Witness
 	arbiter *control.Arbiter
 	session *control.Session
@@ -149,8 +151,10 @@ func Run(ctx context.Context, options Options) error {
 		Dir: n.Dir, Traffic: n.trafficMeter(),
 	})
 	n.courier = transfer.NewCourier(n.Info.Name, n, n.Logger)
+	n.loop = eventloop.New()
+	defer n.loop.Close()
 	n.server = server.New(server.Options{Name: n.Info.Name, Zone: n.Info.Zone, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users,
-		WriteWindow: n.WriteWindow})
+		Loop: n.loop, WriteWindow: n.WriteWindow})
 
 	var stop context.CancelFunc
 	n.ctx, stop = context.WithCancel(context.WithoutCancel(ctx))

@@ -9,7 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/eventloop"
 	"github.com/tallow-arcade/picket/internal/footprint"
+	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
@@ -67,7 +69,7 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 	}
 	switch purpose {
 	case transport.Messages:
-		return c.mesh.Receive(from, conn)
+		return n.receive(c.mesh.NewReceiver(from), conn)
 	case transport.Snapshot:
 		return n.serveCopy(conn)
 	case transport.Supply:
@@ -81,4 +83,33 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 		return nil
 	}
 	return fmt.Errorf("%s asked for %q, which this release does not know", from, purpose)
+}
+
+// receive delivers a link's messages until it ends.
+//
+// A link for leases keeps this goroutine, where no client can hold it up. The other kind moves to the event loop,
+// so that an answer or a commit reaches the client that waits for it without waking a thread.
+func (n *node) receive(receiver *peer.Receiver, conn net.Conn) error {
+	for !receiver.CarriesData() {
+		if err := receiver.Receive(conn); err != nil {
+			return err
+		}
+	}
+	task, ended := n.loop.NewTask(), make(chan error, 1)
+	conn = transport.ReplaceSocket(conn, task.Attach)
+	defer conn.Close()
+	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
+	task.Start(func() {
+		var err error
+		for err == nil && !task.SliceUsed() {
+			err = receiver.Receive(conn)
+		}
+		if err == nil {
+			task.Wake()
+		} else if err != eventloop.ErrWouldBlock {
+			task.End()
+			ended <- err
+		}
+	})
+	return <-ended
 }

@@ -29,42 +29,57 @@ func (e *encoder) appendFrame(b []byte, m *chain.Message) []byte {
 	return b
 }
 
-// Receive delivers the messages that a node sends on conn, until it ends.
-func (m *Mesh) Receive(from string, conn io.Reader) error {
-	var decoder decoder
-	var message chain.Message
+// Receiver delivers the messages that one node sends on one connection.
+type Receiver struct {
+	mesh    *Mesh
+	from    string
+	decoder decoder
+	message chain.Message
+	usual   []byte
+	buffer  []byte // usual, or a larger one for a single message
+	filled  int
+}
+
+// NewReceiver is for a connection on which ReadHello has returned from.
+func (m *Mesh) NewReceiver(from string) *Receiver {
 	usual := make([]byte, readBuffer)
-	buffer, filled := usual, 0
-	for {
-		n, err := conn.Read(buffer[filled:])
-		if err != nil {
+	return &Receiver{mesh: m, from: from, usual: usual, buffer: usual}
+}
+
+// CarriesData reports whether the connection has turned out not to be a link for leases.
+func (r *Receiver) CarriesData() bool { return r.message.Kind != 0 && !isLease(&r.message) }
+
+// Receive reads the connection once, and delivers the messages that are then whole.
+func (r *Receiver) Receive(conn io.Reader) error {
+	n, err := conn.Read(r.buffer[r.filled:])
+	if err != nil {
+		return err
+	}
+	now, rest, needed := r.mesh.Now(), r.buffer[:r.filled+n], 0
+	for len(rest) >= frameHeader {
+		size := binary.LittleEndian.Uint32(rest)
+		if size > maxFrameBytes {
+			return fmt.Errorf("a message of %d bytes is too large", size)
+		}
+		end := frameHeader + int(size)
+		if len(rest) < end {
+			needed = end
+			break
+		}
+		if err := r.decoder.decodeFrame(rest[:end], &r.message); err != nil {
 			return err
 		}
-		now, rest, needed := m.Now(), buffer[:filled+n], 0
-		for len(rest) >= frameHeader {
-			size := binary.LittleEndian.Uint32(rest)
-			if size > maxFrameBytes {
-				return fmt.Errorf("a message of %d bytes is too large", size)
-			}
-			end := frameHeader + int(size)
-			if len(rest) < end {
-				needed = end
-				break
-			}
-			if err := decoder.decodeFrame(rest[:end], &message); err != nil {
-				return err
-			}
-			m.Deliver(now, from, &message)
-			rest = rest[end:]
-		}
-		m.Flush()
-		if needed <= len(usual) {
-			buffer = usual
-		} else if needed > len(buffer) {
-			buffer = make([]byte, needed)
-		}
-		filled = copy(buffer, rest)
+		r.mesh.Deliver(now, r.from, &r.message)
+		rest = rest[end:]
 	}
+	r.mesh.Flush()
+	if needed <= len(r.usual) {
+		r.buffer = r.usual
+	} else if needed > len(r.buffer) {
+		r.buffer = make([]byte, needed)
+	}
+	r.filled = copy(r.buffer, rest)
+	return nil
 }
 
 func (d *decoder) decodeFrame(frame []byte, m *chain.Message) error {

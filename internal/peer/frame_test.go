@@ -40,7 +40,10 @@ func receiveAll(stream io.Reader) (got []chain.Message, err error) {
 			got[len(got)-1].Entries = slices.Clone(m.Entries)
 		},
 	}}
-	return got, mesh.Receive("n1", stream)
+	for receiver := mesh.NewReceiver("n1"); err == nil; {
+		err = receiver.Receive(stream)
+	}
+	return got, err
 }
 
 func TestMessagesSurviveTheWire(t *testing.T) {

@@ -63,13 +63,15 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 // queue of entries they would make a busy node seem dead (M2).
 type links struct{ leases, rest *link }
 
+func isLease(m *chain.Message) bool { return m.Kind == chain.Ask || m.Kind == chain.Grant }
+
 // Send queues a message until the next Flush. It never blocks.
 func (m *Mesh) Send(node string, message *chain.Message) {
 	to, ok := (*m.peers.Load())[node]
 	if !ok {
 		to = m.addPeer(node)
 	}
-	if message.Kind == chain.Ask || message.Kind == chain.Grant {
+	if isLease(message) {
 		to.leases.enqueue(message)
 	} else {
 		to.rest.enqueue(message)

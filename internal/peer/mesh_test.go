@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"net"
@@ -27,7 +28,8 @@ func (e *echo) Dial(context.Context, string) (net.Conn, error) {
 	go func() {
 		transport.ReadGreeting(far)
 		from, _ := e.mesh.ReadHello(far)
-		e.mesh.Receive(from, far)
+		for receiver := e.mesh.NewReceiver(from); receiver.Receive(far) == nil; {
+		}
 	}()
 	return near, nil
 }
@@ -52,6 +54,19 @@ func TestLeaseMessagesDoNotWaitBehindEntries(t *testing.T) {
 	case <-asked:
 	case <-time.After(time.Minute):
 		t.Fatal("the request for a promise never arrived")
+	}
+}
+
+func TestAReceiverTellsDataFromLeases(t *testing.T) {
+	mesh := NewMesh(t.Context(), Options{Now: func() chain.Time { return 0 }, Deliver: func(chain.Time, string, *chain.Message) {}})
+	for kind, data := range map[chain.Kind]bool{chain.Ask: false, chain.Grant: false, chain.News: true, chain.Append: true} {
+		receiver, frame := mesh.NewReceiver("n1"), new(encoder).appendFrame(nil, &chain.Message{Kind: kind})
+		if receiver.Receive(bytes.NewReader(frame[:frameHeader])); receiver.CarriesData() {
+			t.Errorf("kind %d: it decided before it had a whole message", kind)
+		}
+		if receiver.Receive(bytes.NewReader(frame[frameHeader:])); receiver.CarriesData() != data {
+			t.Errorf("kind %d: it carries data is not %t", kind, data)
+		}
 	}
 }
 

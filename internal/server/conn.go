@@ -61,7 +61,7 @@ type conn struct {
 // newConn attaches a socket to the event loop. The caller must start the task.
 func newConn(s *Server, id int64, socket net.Conn, port view.Port) *conn {
 	c := &conn{server: s, fromNode: port == view.PeerPort, closed: make(chan struct{})}
-	c.task = s.loop.NewTask()
+	c.task = s.Loop.NewTask()
 	c.stopping, c.stop = context.WithCancel(context.Background())
 	socket = c.task.Attach(socket)
 	c.session = s.commands.NewSession(redis.Conn{

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/eventloop"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
@@ -45,6 +46,8 @@ func newCluster(t testing.TB, options Options) *cluster {
 			n.replicas[i] = &fakeReplica{chain, name}
 		}
 		options.Name, options.Backend = name, n
+		options.Loop = eventloop.New()
+		t.Cleanup(options.Loop.Close)
 		n.server = New(options)
 		c.nodes[name] = n
 		t.Cleanup(func() { n.server.Shutdown(context.Background()) })

@@ -48,6 +48,8 @@ type Options struct {
 	WriteWindow int
 	// TLS, if set, is required on the client ports.
 	TLS *tls.Config
+	// Loop runs the connections, and must last until Shutdown has returned.
+	Loop *eventloop.Loop
 	// Users, if set, makes clients authenticate.
 	Users *auth.Users
 }
@@ -56,7 +58,6 @@ type Options struct {
 type Server struct {
 	Options
 	node     *backend.Node
-	loop     *eventloop.Loop
 	shared   *pipeline.Shared
 	commands *redis.Node
 	// stopping ends with Shutdown.
@@ -80,7 +81,6 @@ func New(options Options) *Server {
 	s := &Server{
 		Options: options,
 		node:    node,
-		loop:    eventloop.New(),
 		shared:  pipeline.NewShared(node, cmp.Or(options.WriteWindow, pipeline.WriteWindow), options.Logger),
 		conns:   map[*conn]struct{}{},
 		closed:  traffic.NewStats(),
@@ -231,7 +231,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	spare := context.AfterFunc(ctx, func() { s.forEachConn(func(c *conn) { c.out.Close() }) })
 	s.serving.Wait()
 	s.shared.Close()
-	s.loop.Close()
 	if !spare() {
 		return ctx.Err()
 	}
