@@ -19,6 +19,16 @@ The 2% of `invariants` is within the noise. That run's p99s are from one second 
 
 On an idle `picket dev`, one client made 200 transfers of each kind, one at a time, twice over. The median `TRANSFER` took 3.0 and 3.4 ms, and with `NOWAIT` 1.2 and 1.4.
 
+### Rounds
+
+`--round` was a constant. These are two runs each of `622ca45`, built with other values, in thousands of operations per CPU second and the median write in ms.
+
+| | 100,000 a second, on 64 connections to a node | The peak |
+|---|---|---|
+| 2.5 ms | 20 to 21, and 9.1 | 61 to 63, and 8.8 |
+| 1 ms | 17, and 4.5 | 54 to 60, and 4.3 to 5.1 |
+| No rounds | 13 to 14, and 2.3 | 49 to 50, and 3.6 to 5.3 |
+
 ## Reasoned
 
 `PICKET DIRECT` changes nothing for a request that reaches the right node, and answers any other with `MOVED`. So there is no speed to measure.

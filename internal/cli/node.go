@@ -51,7 +51,19 @@ type NodeCommand struct {
 	// WriteWindow trades purchases' latency for bulk writers' rate. A quarter of the default halved the first, and nearly halved the second
 	// (journal/impatient-clients.md). The default is at the knee. Lower it if batch jobs may take twice as long; the help says when to raise it.
 	WriteWindow ByteSize `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
+	// Round trades a write's latency for CPU: it waits for up to six rounds on its way down a chain of five and back, and has 25 ms.
+	// With 0, the median write fell from 9 ms to between 2 and 5, and a node did 20 to 35% less for its CPU (journal/switches.md).
+	// The default is long since no player notices 9 ms. Shorten it if clients wait for one write after another, and there is CPU to spare.
+	Round time.Duration `default:"2.5ms" help:"How often a busy node syncs its log and passes writes on; 0 for at once. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
 	nodeSecurity
+}
+
+// Validate is called by the parser of the command line.
+func (c *NodeCommand) Validate() error {
+	if c.Round < 0 || c.Round > 25*time.Millisecond {
+		return errors.New("--round must be from 0 to 25ms, since a write waits for up to six rounds")
+	}
+	return nil
 }
 
 // Help is the long text of --help.
@@ -92,7 +104,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	return node.Run(ctx, node.Options{
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
 		Listen: c.Listen.String(), Managers: c.Managers, Dir: c.Dir,
-		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate), ScrubEvery: c.ScrubEvery, WriteWindow: int(c.WriteWindow),
+		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate), ScrubEvery: c.ScrubEvery, WriteWindow: int(c.WriteWindow), Round: c.Round,
 		Feed:    feed.Limits{Retention: max(c.FeedRetention, 0), Bytes: int64(c.FeedSize)},
 		Network: network, FS: env.FS, Deaf: env.Deaf, ClockSkew: env.ClockSkew, ClientTLS: clientTLS, Users: users,
 		Logger: logger, Leave: terminated.Done(),

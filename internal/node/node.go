@@ -45,6 +45,8 @@ type Options struct {
 	// ScrubEvery is how often each chain's replicas are compared, or 0 for never.
 	ScrubEvery  time.Duration
 	WriteWindow int // see server.Options
+	// Round is how often a busy node syncs its log and flushes its links, or 0 for as soon as it can.
+	Round time.Duration
 
 	Network transport.Network // to other nodes and the managers
 	FS      vfs.FS            // nil for the real one
@@ -108,7 +110,7 @@ func Run(ctx context.Context, options Options) error {
 		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
 		lookups:           lookups{semaphore: make(chan struct{}, maxLookups)},
 	}
-	n.rounds = newRounds(n.holdLinks, func() bool { return n.store.Backlog() > 0 })
+	n.rounds = newRounds(n.Round, n.holdLinks, func() bool { return n.store.Backlog() > 0 })
 	var listeners [view.PeerPort + 1]net.Listener
 	for port := range view.PeerPort + 1 {
 		network := transport.Network(transport.TCP{})

@@ -6,10 +6,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/pace"
 )
 
-// roundPeriod is how often a busy node syncs its log and flushes its links. A write
-// waits for up to six rounds on its way down a chain of five and back, and has 25 ms.
-const roundPeriod = 2500 * time.Microsecond
-
 // rounds batches a node's writes, on the disk and on the links together.
 //
 // A sync or a packet costs far more in system calls and wake-ups than the entries that it carries.
@@ -21,6 +17,7 @@ const roundPeriod = 2500 * time.Microsecond
 // It wakes once for all the writes of a round, and so does each neighbour for each send. On a quiet
 // node nothing is held back, and the log syncs as soon as it has an entry. A pace.Governor chooses.
 type rounds struct {
+	period time.Duration // or 0, for no rounds
 	// hold sends what the links have held back, and says whether they are to hold back more.
 	hold func(bool)
 	// unsynced reports whether the log has entries to sync, and so will call afterSync again.
@@ -32,8 +29,8 @@ type rounds struct {
 	began    time.Time
 }
 
-func newRounds(hold func(bool), unsynced func() bool) *rounds {
-	r := &rounds{hold: hold, unsynced: unsynced}
+func newRounds(period time.Duration, hold func(bool), unsynced func() bool) *rounds {
+	r := &rounds{period: period, hold: hold, unsynced: unsynced}
 	r.overdue = time.AfterFunc(time.Hour, r.send)
 	r.overdue.Stop()
 	return r
@@ -41,15 +38,15 @@ func newRounds(hold func(bool), unsynced func() bool) *rounds {
 
 // afterSync ends one round and begins the next. The log's goroutine calls it, and syncs again when it returns.
 func (r *rounds) afterSync(entries int) {
-	busy := r.governor.Observe(time.Now(), entries)
+	busy := r.period > 0 && r.governor.Observe(time.Now(), entries)
 	if !busy {
 		r.overdue.Stop()
 		r.hold(false)
 		return
 	}
 	r.hold(true)
-	r.overdue.Reset(2 * roundPeriod)
-	time.Sleep(roundPeriod - time.Since(r.began))
+	r.overdue.Reset(2 * r.period)
+	time.Sleep(r.period - time.Since(r.began))
 	r.began = time.Now()
 	r.send()
 }
@@ -58,6 +55,6 @@ func (r *rounds) afterSync(entries int) {
 func (r *rounds) send() {
 	more := r.unsynced()
 	if r.hold(more); more {
-		r.overdue.Reset(roundPeriod)
+		r.overdue.Reset(r.period)
 	}
 }

@@ -19,9 +19,11 @@ type roundsRig struct {
 	longestWait  time.Duration
 }
 
+const roundPeriod = 2500 * time.Microsecond
+
 func newRoundsRig() *roundsRig {
 	r := new(roundsRig)
-	r.rounds = newRounds(
+	r.rounds = newRounds(roundPeriod,
 		func(on bool) { r.locked(func() { r.holding = on; r.flush() }) },
 		func() (unsynced bool) { r.locked(func() { unsynced = r.backlog > 0 }); return },
 	)
