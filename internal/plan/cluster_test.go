@@ -3,6 +3,7 @@ package plan
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -39,6 +40,7 @@ type fakeNode struct {
 	findsSlow           []string // whatever the others find
 	process, stalls     uint64
 	loading, warm       bool
+	mapless             bool     // it reports, but has had no map since it started, and so has no replicas yet
 	trails, gains       view.Seq // how far behind it is as a learner, and by how much less at each step
 	frozen, woke        bool
 	lag                 time.Duration // how much later than the others it notices a silence
@@ -161,6 +163,9 @@ func (c *cluster) report() {
 			} else {
 				report.Replicas = append(report.Replicas, c.asOutsider(n, r, a))
 			}
+		}
+		if n.mapless {
+			report.Replicas, report.Stored = nil, slices.Sorted(maps.Keys(n.replicas))
 		}
 		if n.woke { // As on a real node, the first word on waking may not tell of the stall.
 			n.woke = false

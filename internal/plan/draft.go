@@ -150,6 +150,15 @@ func (c *draft) reporting() group {
 	return c.those(func(m *member) bool { return !m.gone && m.node.reporting })
 }
 
+// alive returns the members whose own incarnations the leader hears. A node that has just restarted is present before it shows that
+// its members are gone. To keep those would remove the others one by one after a power cut, and leave the last at the head of all its chains.
+func (c *draft) alive() group {
+	return c.present() & c.those(func(m *member) bool {
+		t := c.lastWordOf(m.node)
+		return t != nil && t.Incarnation == m.Incarnation
+	})
+}
+
 // proven returns the members that hold every committed write. A view opens only
 // once all of its members have synced its marker, so one's word proves them all.
 func (c *draft) proven() group {

@@ -35,7 +35,7 @@ func (c *draft) removeFailed() bool {
 			keep = best
 		}
 	}
-	if keep == c.everyone() || keep&c.present() == 0 || !c.mayKeep(keep) {
+	if keep == c.everyone() || keep&c.alive() == 0 || !c.mayKeep(keep) {
 		return false
 	}
 	var reasons []string

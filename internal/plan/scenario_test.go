@@ -32,6 +32,7 @@ import (
 //	lag NODE DURATION            it notices silences later than the others, or sooner
 //	load|loaded NODE...          it is loading its keys, or has done so
 //	warm NODE...                 it is still loading, but only the keys of other chains
+//	mapless|mapped NODE...       it has started and reports no replicas yet, or now does
 //	trail NODE ENTRIES GAIN      as a learner it is so far behind, and gains so many at each step
 //	roll DURATION NODE...        each stops in turn, and is away for that long
 //	lost|drain NODE              the operator's commands
@@ -213,6 +214,8 @@ func (c *cluster) doTo(verb, name string) {
 		n.frozen, n.woke = false, true
 	case "load", "loaded":
 		n.loading = verb == "load"
+	case "mapless", "mapped":
+		n.mapless = verb == "mapless"
 	case "warm":
 		n.warm = true
 	case "busy":
