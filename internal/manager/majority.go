@@ -12,6 +12,10 @@ import (
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
+// majorityGap is the least time between two rounds. While a chain is short, a busy head asks again as soon as it has
+// its answer, and on a quick network the managers would spend cores on thousands of rounds a second.
+const majorityGap = time.Millisecond
+
 // majority answers W5's question: does this manager lead a majority, now?
 //
 // The library's VerifyLeader will not do, since it counts the answers to requests
@@ -98,10 +102,11 @@ func (m *majority) run(ctx context.Context, prod func()) {
 		r := m.next
 		m.next = nil
 		m.mu.Unlock()
-		question := m.ticket()
+		began, question := time.Now(), m.ticket()
 		prod()
 		r.err = m.collect(ctx, question)
 		close(r.done)
+		time.Sleep(majorityGap - time.Since(began))
 	}
 }
 
