@@ -38,6 +38,7 @@ type Gate struct {
 
 	failingOver atomic.Bool
 	headLostAt  atomic.Int64 // 0 unless another member is the head, and is silent
+	warmMate    atomic.Pointer[string]
 
 	generations uint64 // how many there have been
 

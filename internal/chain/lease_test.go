@@ -47,6 +47,27 @@ func TestAMemberKnowsWhenItsHeadFellSilent(t *testing.T) {
 	}
 }
 
+func TestAColdMemberFindsAWarmMateThatAnswers(t *testing.T) {
+	w := startABC(t)
+	a, b, c := w.node("a"), w.node("b"), w.node("c")
+	want := func(node string) {
+		t.Helper()
+		if w.wait(time.Second); a.Gate().WarmMate() != node {
+			t.Errorf("its warm mate is %q, want %q", a.Gate().WarmMate(), node)
+		}
+	}
+	a.cold, b.cold, c.cold = true, true, true
+	want("")
+	c.cold = false
+	want("c")
+	c.paused = true
+	want("")
+	b.cold = false
+	want("b")
+	a.cold = false
+	want("")
+}
+
 func TestAStartedReplicaWaitsOutTheLongestLeaseOfItsView(t *testing.T) { // L7
 	w := startABC(t)
 	d := w.node("d") // Its settings have a lease of one second.

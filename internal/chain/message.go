@@ -15,7 +15,7 @@ type Kind uint8
 const (
 	News        Kind = iota + 1 // the view (V3), and NearlyFull (W8)
 	Ask                         // for a promise (L1): ID, Asked, Lease
-	Grant                       // ID, Asked, Lease, Promised, SlowDisk, NearlyFull, Commit, TimeOfDay
+	Grant                       // ID, Asked, Lease, Promised, SlowDisk, NearlyFull, Cold, Commit, TimeOfDay
 	HandBack                    // the sender's incarnation is over (L3)
 	Append                      // to the successor (W2, W3): Entries, Last, Mark
 	Want                        // to the predecessor, for what the sender lacks (V4): Last, Matched
@@ -56,6 +56,7 @@ type Message struct {
 	Promised   bool // unset for a learner, which only checks that it is heard
 	SlowDisk   bool
 	NearlyFull bool
+	Cold       bool // the sender has yet to load the chain's keys
 	TooFar     bool // the logs do not meet, so the learner needs a snapshot
 }
 

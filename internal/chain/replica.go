@@ -205,6 +205,7 @@ func (r *Replica) beat() {
 	r.writtenOff = r.lastQuestion
 	r.repeatMajorityQuestion()
 	r.repeatFetch()
+	r.reviewWarmMate()
 	if r.sealUnknown {
 		r.reviewSeal()
 	}

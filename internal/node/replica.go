@@ -82,6 +82,7 @@ func (r *replica) Confirm(ticket chain.Ticket) bool {
 func (r *replica) ChainTime() kv.Timestamp              { return r.gate.ChainTime(now()) }
 func (r *replica) TailStandsStill() bool                { return r.gate.TailStandsStill() }
 func (r *replica) FailingOver() bool                    { return r.gate.FailingOver() }
+func (r *replica) WarmMate() string                     { return r.gate.WarmMate() }
 func (r *replica) History() kv.History                  { return r.disk.History() }
 func (r *replica) State(together ...[]byte) kv.Reading  { return r.disk.Read(together...) }
 func (r *replica) Peek(together ...[]byte) backend.Peek { return r.disk.Peek(together...) }
@@ -198,12 +199,20 @@ func (h host) replace(work func()) {
 func (h host) ConfirmMajority(q chain.MajorityQuestion) { h.node.askMajority(h.replica, q) }
 
 func (h host) Changed() {
-	// Until its keys are loaded, each write at a head waits for a read of the disk. Other members need no read to apply them.
-	if v := h.logic.View(); v != nil && len(v.Members) > 0 && v.Members[0].Node == h.node.Info.Name {
-		h.disk.LoadFirst()
-	}
+	h.disk.SetUrgency(h.urgency())
 	h.node.cluster.Load().noteView(h.logic.View())
 	h.node.noteChange()
+}
+
+// urgency says who would wait for the disk while the chain's keys are not loaded. Only a head needs to read them for a write.
+func (h host) urgency() store.Urgency {
+	switch v, self := h.logic.View(), h.node.Info.Name; {
+	case len(v.Members) > 0 && v.Members[0].Node == self:
+		return store.WritesWait
+	case v.Names(self) && h.WarmMate() == "":
+		return store.ReadsWait
+	}
+	return store.NobodyWaits
 }
 
 func (h host) TickAfter(d time.Duration) {

@@ -35,6 +35,30 @@ func TestSlowReadsOverlap(t *testing.T) {
 	})
 }
 
+func TestAColdMemberSendsItsMissesToAWarmOneThatAnswers(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		reads, replies := coldPipeline(c, 40)
+		for _, chain := range c.chains {
+			chain.setMembers("a", "b", "c")
+			chain.warmMates.Store("a", "b")
+		}
+		c.tell("a", "b", "c")
+		client, cold := c.connect("a"), c.nodes["a"].server
+		client.send(reads...).want(replies...)
+		if fromDisk := cold.Stats().FromDisk; fromDisk != 0 {
+			t.Errorf("the cold member read %d keys from its disk", fromDisk)
+		}
+
+		c.nodes["b"].cut(true)
+		client.send(reads...).want(replies...)
+		before := cold.Stats().FromDisk
+		client.send(reads...).want(replies...)
+		if fromDisk := cold.Stats().FromDisk - before; fromDisk != 40 {
+			t.Errorf("with the warm member gone, the cold one served %d reads of 40", fromDisk)
+		}
+	})
+}
+
 func TestSlowReadKeepsItsPlaceAmongWrites(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		reads, replies := coldPipeline(c, 40)

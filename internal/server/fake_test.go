@@ -185,6 +185,7 @@ type fakeChain struct {
 	diskDelay   atomic.Int64 // for each read; if it is set, nothing is in memory
 	evicted     sync.Map     // the keys that end in these words are not in memory, and take so long to read
 	headLostAt  atomic.Pointer[time.Time]
+	warmMates   sync.Map // by node
 
 	stateMu   sync.RWMutex
 	committed *kv.Memory
@@ -428,6 +429,13 @@ func (r *fakeReplica) TailStandsStill() bool { return r.standsStill.Load() }
 func (r *fakeReplica) History() kv.History { return nil }
 
 func (r *fakeReplica) FailingOver() bool { return r.failingOver.Load() }
+
+func (r *fakeReplica) WarmMate() string {
+	if node, found := r.warmMates.Load(r.node); found {
+		return node.(string)
+	}
+	return ""
+}
 
 func (r *fakeReplica) HeadLost() (time.Duration, bool) {
 	if at := r.headLostAt.Load(); at != nil {

@@ -259,10 +259,10 @@ func TestAChainThatIsToLoadFirstInterruptsAnother(t *testing.T) {
 	begun, waiting, first := s.Chain(0), s.Chain(1), s.Chain(2)
 	queue := loadQueue{chains: []*Chain{begun, waiting, first}}
 	queue.load(betweenSteps{t.Context(), func() {
-		if first.LoadFirst(); (begun.Warm() || waiting.Warm()) && !first.Warm() {
+		if first.SetUrgency(WritesWait); (begun.Warm() || waiting.Warm()) && !first.Warm() {
 			t.Error("another chain was loaded before it")
 		}
-	}}, func(*Chain) bool { return true })
+	}}, NobodyWaits)
 	for id := range view.ChainID(3) {
 		if s.misses(id, "d0000") || s.misses(id, "d1300") || !s.Chain(id).Warm() {
 			t.Errorf("chain %d was not loaded", id)

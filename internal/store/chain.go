@@ -29,8 +29,8 @@ type Chain struct {
 	// that the cache calls absent does not exist, and no one need ask the disk.
 	complete atomic.Bool
 	warm     atomic.Bool
-	// loadFirst is set by LoadFirst.
-	loadFirst atomic.Bool
+	// loadUrgency is set by SetUrgency.
+	loadUrgency atomic.Int32
 
 	log  *wal.Chain
 	feed *feed.Chain

@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/cache"
 	"github.com/tallow-arcade/picket/internal/store/engine"
@@ -30,7 +32,7 @@ func (s *Store) Warm(ctx context.Context) {
 	queue := loadQueue{chains: s.allChains()}
 	var loaders sync.WaitGroup
 	for range min(s.cores*3/4+1, maxLoaders) {
-		loaders.Go(func() { queue.load(ctx, func(*Chain) bool { return true }) })
+		loaders.Go(func() { queue.load(ctx, NobodyWaits) })
 	}
 	loaders.Wait()
 	if ctx.Err() == nil {
@@ -40,8 +42,20 @@ func (s *Store) Warm(ctx context.Context) {
 	s.changedSinceSweep.Store(true)
 }
 
-// LoadFirst has Warm take this chain before those for which it has not been called.
-func (c *Chain) LoadFirst() { c.loadFirst.Store(true) }
+// Urgency says who waits for a chain to be loaded. Warm takes the most urgent chains first.
+type Urgency int32
+
+const (
+	// NobodyWaits has the chain loaded with the CPU that requests leave over.
+	NobodyWaits Urgency = iota - 1
+	ReadsWait           // which is assumed until SetUrgency is called
+	WritesWait
+)
+
+// SetUrgency may be called at any time.
+func (c *Chain) SetUrgency(u Urgency) { c.loadUrgency.Store(int32(u)) }
+
+func (c *Chain) urgency() Urgency { return Urgency(c.loadUrgency.Load()) }
 
 // loadQueue has the chains that no loader has taken yet.
 type loadQueue struct {
@@ -49,34 +63,30 @@ type loadQueue struct {
 	chains []*Chain
 }
 
-// load loads chains for as long as any that wait are wanted. Those that come first cut in between
-// another's steps, since the node learns which chains it heads only after loading has begun.
-func (q *loadQueue) load(ctx context.Context, wanted func(*Chain) bool) {
-	for c := q.take(wanted); c != nil; c = q.take(wanted) {
+// load loads the chains that are at least so urgent. A more urgent one cuts in between
+// another's steps, since the node learns its place in each chain only after loading has begun.
+func (q *loadQueue) load(ctx context.Context, least Urgency) {
+	for c := q.take(least); c != nil; c = q.take(least) {
 		c.load(ctx, func() {
-			if runtime.Gosched(); !c.comesFirst() {
-				q.load(ctx, (*Chain).comesFirst)
-			}
+			runtime.Gosched()
+			q.load(ctx, c.urgency()+1)
 		})
 		c.maybeWriteBack()
 	}
 }
 
-func (c *Chain) comesFirst() bool { return c.loadFirst.Load() }
-
-func (q *loadQueue) take(wanted func(*Chain) bool) *Chain {
+func (q *loadQueue) take(least Urgency) *Chain {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	i := slices.IndexFunc(q.chains, (*Chain).comesFirst)
-	if i < 0 {
-		i = slices.IndexFunc(q.chains, wanted)
-	}
-	if i < 0 {
+	if len(q.chains) == 0 {
 		return nil
 	}
-	c := q.chains[i]
-	q.chains = slices.Delete(q.chains, i, i+1)
-	return c
+	next := slices.MaxFunc(q.chains, func(a, b *Chain) int { return cmp.Compare(a.urgency(), b.urgency()) })
+	if next.urgency() < least {
+		return nil
+	}
+	q.chains = slices.DeleteFunc(q.chains, func(c *Chain) bool { return c == next })
+	return next
 }
 
 // Warm reports whether the chain's small keys are in the cache, or as many of them as fit.
@@ -123,6 +133,20 @@ func (l *loader) step(from []byte) (next []byte) {
 		l.closeTables()
 		l.tables, l.openedIn = l.store.engine.Read(l.id), l.epoch
 	}
+	if l.store.loading.Load() && l.urgency() == NobodyWaits {
+		footprint.RunAtLowPriority(func() { next = l.readBatch(from) })
+	} else {
+		next = l.readBatch(from)
+	}
+	l.cacheBatch() // This takes locks that requests need, so it must never have to wait for a core.
+	err := l.tables.Err()
+	if err != nil {
+		l.closeTables()
+	}
+	return l.goOnAfter(err, kv.Op{Key: from}, kv.Op{Key: next}).Key
+}
+
+func (l *loader) readBatch(from []byte) (next []byte) {
 	l.tables.Records(from, func(key []byte, stored record.Record) bool {
 		if l.batch.Bytes() >= loadStepBytes {
 			next = bytes.Clone(key)
@@ -131,12 +155,7 @@ func (l *loader) step(from []byte) (next []byte) {
 		l.batch.Add(key, stored)
 		return true
 	})
-	l.cacheBatch()
-	err := l.tables.Err()
-	if err != nil {
-		l.closeTables()
-	}
-	return l.goOnAfter(err, kv.Op{Key: from}, kv.Op{Key: next}).Key
+	return next
 }
 
 func (l *loader) cacheBatch() {

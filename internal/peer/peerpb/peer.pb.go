@@ -53,6 +53,7 @@ type Message struct {
 	NearlyFull    bool                   `protobuf:"varint,22,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	MaxBytes      uint32                 `protobuf:"varint,23,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	Lease         int64                  `protobuf:"varint,24,opt,name=lease,proto3" json:"lease,omitempty"`
+	Cold          bool                   `protobuf:"varint,25,opt,name=cold,proto3" json:"cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +254,13 @@ func (x *Message) GetLease() int64 {
 		return x.Lease
 	}
 	return 0
+}
+
+func (x *Message) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
 }
 
 type Entry struct {
@@ -488,7 +496,7 @@ var File_internal_peer_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\x87\x05\n" +
+	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\x9b\x05\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -516,7 +524,8 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\vnearly_full\x18\x16 \x01(\bR\n" +
 	"nearlyFull\x12\x1b\n" +
 	"\tmax_bytes\x18\x17 \x01(\rR\bmaxBytes\x12\x14\n" +
-	"\x05lease\x18\x18 \x01(\x03R\x05lease\"x\n" +
+	"\x05lease\x18\x18 \x01(\x03R\x05lease\x12\x12\n" +
+	"\x04cold\x18\x19 \x01(\bR\x04cold\"x\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +

@@ -56,6 +56,8 @@ type Replica interface {
 	FailingOver() bool
 	// HeadLost reports whether the chain's head has fallen silent, and how long ago. It takes no lock.
 	HeadLost() (ago time.Duration, lost bool)
+	// WarmMate names a member that has loaded the chain's keys while this one has not, or else is "". It takes no lock.
+	WarmMate() string
 	// Clock tells the chain's time. It takes no lock.
 	kv.Clock
 	// Write hands a request to the head. It may execute before Write returns.

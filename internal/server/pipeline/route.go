@@ -67,7 +67,7 @@ func (p *Pipeline) route(c *call) (*forward.Link, error) {
 	case c.write:
 		key.Node = v.Members[0].Node
 	case v.Names(p.node.Name):
-		key.Node = p.node.Name
+		key.Node = p.selfUnlessCold(l.chain, key)
 	default:
 		key.Node = p.memberToRead(v, key)
 	}
@@ -75,6 +75,16 @@ func (p *Pipeline) route(c *call) (*forward.Link, error) {
 		return nil, nil
 	}
 	return p.shared.links.Get(key), nil
+}
+
+// selfUnlessCold spares a member the reads that would miss its cache while it loads, if another member has the keys in memory.
+func (p *Pipeline) selfUnlessCold(id view.ChainID, key forward.Key) string {
+	if replica := p.node.Replica(id); replica != nil {
+		if key.Node = replica.WarmMate(); key.Node != "" && p.shared.links.Answers(key) {
+			return key.Node
+		}
+	}
+	return p.node.Name
 }
 
 // memberToRead prefers a member that answers, and then one in this node's zone. Connections start their search at different ones.
