@@ -28,12 +28,13 @@ func (s *Store) fitFeed(space Space) {
 	}
 }
 
-// EntriesAfter is Entries for a log that ends at a position, and also looks in the change feed.
+// EntriesAfter is Entries for a log that ends at a position, and looks in the change feed first.
+// That has the newest entries in memory and the others in blocks, while each entry of the log takes a read of the disk.
 // It returns nil if it has no entry that follows that very position.
 func (c *Chain) EntriesAfter(at view.Position, maxBytes int) []kv.Entry {
-	entries := c.Entries(at.Seq+1, maxBytes)
+	entries := c.fedEntries(at.Seq+1, maxBytes)
 	if len(entries) == 0 {
-		entries = c.fedEntries(at.Seq+1, maxBytes)
+		entries = c.Entries(at.Seq+1, maxBytes)
 	}
 	if len(entries) == 0 || entries[0].Prev() != at {
 		return nil
