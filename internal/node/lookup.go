@@ -49,11 +49,10 @@ func (r *replica) lookUp(from string, m chain.Message) {
 }
 
 func (r *replica) readFor(m *chain.Message) []kv.Entry {
-	if m.Kind == chain.Want { // Its chain is waiting for it.
-		return r.disk.Entries(m.Last.Seq+1, m.Room())
+	if m.Kind == chain.Fetch { // A Want takes no turn, since its chain is waiting for it.
+		r.node.lookups.semaphore <- struct{}{}
+		defer func() { <-r.node.lookups.semaphore }()
 	}
-	r.node.lookups.semaphore <- struct{}{}
-	defer func() { <-r.node.lookups.semaphore }()
 	// The log of a node that crashed may end in entries that were never committed.
 	if entries := r.disk.EntriesAfter(m.Last, m.Room()); len(entries) > 0 || m.Matched == m.Last {
 		return entries
