@@ -58,6 +58,9 @@ type Message struct {
 	NearlyFull bool
 	Cold       bool // the sender has yet to load the chain's keys
 	TooFar     bool // the logs do not meet, so the learner needs a snapshot
+
+	// Opening says that the sender's view has yet to open, which reads may be waiting for. It is for the sender's own link, and is not sent.
+	Opening bool
 }
 
 // Room returns how many bytes of entries the answer to a Fetch or a Want should have. It has one entry at least.
@@ -73,6 +76,7 @@ func (r *Replica) reply(node string, to *Message, m Message) {
 
 func (r *Replica) post(node string, to view.Incarnation, knowsView view.Number, m Message) {
 	m.Chain, m.From, m.To, m.View = r.chain, r.incarnation, to, r.view.Number
+	m.Opening = !r.isOpen()
 	if knowsView < r.view.Number {
 		m.NewView = r.view
 	}

@@ -49,7 +49,7 @@ func receiveAll(stream io.Reader) (got []chain.Message, err error) {
 func TestMessagesSurviveTheWire(t *testing.T) {
 	sent := []chain.Message{fullMessage(1), fullMessage(3 * readBuffer), fullMessage(readBuffer - 200), fullMessage(0)}
 	for field, value := range reflect.ValueOf(sent[0]).Fields() {
-		if value.IsZero() {
+		if value.IsZero() && field.Name != "Opening" { // which is not sent
 			t.Fatalf("fullMessage leaves out %s", field.Name)
 		}
 	}
