@@ -36,6 +36,7 @@ Each keeps what was measured apart from what was only reasoned.
 
 - [damage](damage.md): mending bad bits in place, from peers that are damaged too
 - [store](store.md): small keys in memory, and three ways to write them to disk
+- [store-costs](store-costs.md): fewer waits for memory in an apply, and more garbage for fewer writes
 - [cold-start](cold-start.md): why requests waited after a power cut, and what bounds loading
 - [large-values](large-values.md): saves in Pebble, or in blob files of our own
 - [log-placement](log-placement.md): the log inside Pebble or beside it
@@ -81,3 +82,4 @@ Each keeps what was measured apart from what was only reasoned.
 - [speed-history](speed-history.md): what rebuilding the store and the request path gained, and the aims that it missed
 - [load-generator](load-generator.md): offering peak load on time, and checking every answer
 - [comparison](comparison.md): setting up etcd and Redis fairly
+- [roofline](roofline.md): what the hardware allows, against what a node takes

@@ -1,0 +1,32 @@
+# The roofline
+
+What the hardware allows, against what a node takes.
+
+## Storage: what a read and a replica's write need
+
+**A read and an apply take about three times what they need, and the difference is mostly waiting for memory.** What was changed, and what failed, is in [store-costs](store-costs.md).
+
+These were measured with a small C program on a virtual machine of 32 AMD EPYC cores (Zen 5), with ext4, while others used it too.
+
+| | Costs |
+|---|---|
+| A miss to memory, in huge pages | 174 ns; 12 ns each if 16 are awaited side by side |
+| Copying from cold memory | 190 ns for 64 bytes, 330 for an inventory of 1,400, 890 for a save of 10,500; 23 GB/s in bulk |
+| Copying a save that is in the core's cache | 70 ns |
+| Reading a save from the page cache | 1.3 to 1.8 µs; 0.8 to 1.0 through a mapping |
+| A buffered write of 256 KiB or more, with its write-back | 0.23 to 0.39 ns a byte; **0.7 to 1.6 in the first run** |
+| A direct write | 0.13 ns a byte at 256 KiB, and 0.03 at 1 MiB: about 33 µs a call |
+
+The first run's writes probably went to memory that the virtual machine had never touched. That would be the "allocation of the page cache" that is up to 3% of some profiles, and absent from others of the same build.
+
+"Needs" is reasoned from those. "Takes" is from profiles of `29d0b81` at the peak, and the counts of misses are from reading the code.
+
+| | Needs | Takes |
+|---|---|---|
+| A clean read, of the workload's mix | 2 misses in a row, the slot and the item, and one copy: about 0.5 µs | 1.6 µs, and 1.85 with real saves. 0.4 of that is computing. It also waits for its chain's state, a shard's lock and a pin, and copies twice |
+| Applying a write | 3 misses in a row, for the chain and the entry, all its slots, and all its items: about 1.5 µs with the merging | 5.4 µs. About 20 misses, one after another, since a lock lies between any two |
+| Copies of a save on a replica | 4: from the socket, to the next socket, to the log, to the page cache | 7, with those of decoding, encoding and gathering for the blob file. The other three are 0.5% of a node |
+| Bytes written for a byte of saves | 1, and 0.2 for the other writes | 4.1: 1.2 to the log, 1 to a blob file, 1.3 moved by sweeps, and the rest to the feed and the tables |
+
+So a store at this roofline would save about 16% of a node: 9 on reads and 7 on applying. About a quarter of that has been had. The second copy of a record is not worth removing: the first is the wait
+for memory, and the second takes tens of nanoseconds. Nor is direct I/O for the feed, whose writing is under 1% at the peak. And a node's first GiB of log is written twice, first as zeros, which inflates the bytes of any short run.
