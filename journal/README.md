@@ -25,6 +25,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [planner](planner.md): whom to remove, where to copy, and how fast
 - [waiting-for-a-node](waiting-for-a-node.md): a restart that costs what was missed, and not what is held
 - [leaving-and-dying](leaving-and-dying.md): what clients see when a node stops on request, or falls silent
+- [restart-latency](restart-latency.md): what each slow second of a planned restart waits for
 - [power-cut](power-cut.md): why a power cut left the heads uneven, and restarting chains whole
 - [sick-nodes](sick-nodes.md): judging a node that stalls or loses packets once, and keeping it out until it is steady
 - [manager-memory](manager-memory.md): a manager that comes back with an old disk, and all of them with none
@@ -38,6 +39,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [store](store.md): small keys in memory, and three ways to write them to disk
 - [store-costs](store-costs.md): fewer waits for memory in an apply, and more garbage for fewer writes
 - [cold-start](cold-start.md): why requests waited after a power cut, and what bounds loading
+- [warm-mates](warm-mates.md): after a power cut, reading from whichever member has loaded the chain
 - [large-values](large-values.md): saves in Pebble, or in blob files of our own
 - [log-placement](log-placement.md): the log inside Pebble or beside it
 - [value-cache](value-cache.md): a cache of whole keys, or Pebble's alone

@@ -7,7 +7,7 @@ import (
 
 // A node that has been away fetches the entries that it missed (C1). At the peak the log may reach back only half a
 // minute, and a longer one would cost memory for each entry and time at each start. The change feed has the same entries
-// and costs only disk. So it supplies the older ones, and grows while a chain lacks a member.
+// and costs only disk. So it supplies them, and grows while a chain lacks a member.
 
 const (
 	// maxMissedBytes is over eight minutes of the peak on a node that holds all 400 chains.
