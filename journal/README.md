@@ -61,6 +61,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [erasing](erasing.md): finding one player's keys and stored replies, and getting them off the disks
 - [fair-shares](fair-shares.md): backpressure in place of refusals: time, memory, the disks and links
 - [impatient-clients](impatient-clients.md): dropping abandoned work, a write window that adapts, and writes that miss the cache
+- [cold-writes](cold-writes.md): what held up purchases beside writes that miss the cache, a simpler window, and why overload is still a miss
 - [large-replies](large-replies.md): making a large reply once, an overdraft for transactions, and the shorter designs that were not built
 - [client-memory](client-memory.md): the first budget for all connections, which fair shares replaced
 - [near-reads](near-reads.md): reads that stay in their zone, and never wait behind a dirty one

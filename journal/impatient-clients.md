@@ -2,6 +2,7 @@
 
 **Decision: work for a broken connection is dropped unless it has begun. The window of writes follows the latency of purchases. A write fetches its keys before the head runs it.**
 These finish [fair shares](fair-shares.md). They came in `c6a3278`, `a2d0d1f` and `18cce15`.
+[A later entry](cold-writes.md) simplifies the window, and finds the real cause of the latency beside writes that miss the cache.
 
 All times here are from seven cores and a disk that other work shared, with the load on the same cores. Runs of one build differ by a quarter, so only larger differences count. "Before" is `89e0f57`.
 
@@ -86,6 +87,6 @@ wait itself, and the other node goes by that only if the link falls silent. No m
 ## Not solved
 
 - A client with one request at a time, which closes with a FIN, costs the node that request. If every such client gives up before its turn, none is served.
-- A head that runs only 1,000 writes a second for 240 impatient clients answers 82% of them, where we aimed at 90%. The test was first written at that rate, failed, and was moved to the 6,500 of the real incident.
+- A head that runs only 1,000 writes a second for 240 impatient clients answers 82% of them, where we aimed at 90%. The test was first written at that rate, failed, and was moved to the 6,500 of the real incident. [That has since been mended](cold-writes.md#a-head-that-runs-1000-writes-a-second).
 - A window shrinks to about 50 small writes. With over a hundred nodes forwarding to one slow head, its queue can still outlast 2 s. That has not been run.
 - A head's own entries, for expiry and for settling transfers, read the disk under its lock. [Since solved](store-costs.md#a-heads-own-entries).
