@@ -138,9 +138,6 @@ func (l *Loop) pause(idle bool) {
 		}
 	case spare < spareCores:
 		l.unlocked(p.yield)
-		if spare <= 0 {
-			l.unlocked(runtime.Gosched) // Go runs the newest of what it found first, which is the leader.
-		}
 	}
 	if idle && rest > 0 {
 		l.unlocked(func() { p.sleep(rest) })
