@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -138,7 +139,11 @@ func (p *poller) poll(yield func(*Task) bool) {
 		if event.Events&(unix.EPOLLOUT|ended) != 0 {
 			s.writable.Wake()
 		}
+		if event.Events&(unix.EPOLLPRI|ended) != 0 {
+			s.alwaysRead.Store(true)
+		}
 		if event.Events&(unix.EPOLLIN|ended) != 0 {
+			s.readable.Store(true)
 			yield(s.task)
 		}
 	}
@@ -148,7 +153,12 @@ func (p *poller) poll(yield func(*Task) bool) {
 type socket struct {
 	net.Conn // closed, and kept for its addresses
 	task     *Task
-	writable wait.Signal
+
+	// Events are edge-triggered. A read that does not fill its buffer has taken all the input,
+	// so no second one is needed to find that out. There are two exceptions, which bring no further edge:
+	// the end of the input, and input behind an urgent byte. A socket that has had either is always read.
+	readable, alwaysRead atomic.Bool
+	writable             wait.Signal
 
 	mu sync.Mutex // keeps the descriptor from being closed, and its number reused, during a call
 	fd int        // -1 once it is closed
@@ -184,7 +194,7 @@ func (l *Loop) add(s *socket) (err error) {
 			return err
 		}
 	}
-	if err = control(l.poller.sockets, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err == nil {
+	if err = control(l.poller.sockets, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN|unix.EPOLLPRI|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err == nil {
 		l.poller.conns[int32(s.fd)] = s
 	}
 	return err
@@ -211,8 +221,14 @@ func (s *socket) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
-	n, err := s.transfer(unix.SYS_RECVFROM, p[:min(len(p), maxTransfer)])
-	if n == 0 {
+	if !s.readable.Swap(false) && !s.alwaysRead.Load() {
+		return 0, ErrWouldBlock
+	}
+	p = p[:min(len(p), maxTransfer)]
+	n, err := s.transfer(unix.SYS_RECVFROM, p)
+	if n == len(p) {
+		s.readable.Store(true)
+	} else if n == 0 {
 		err = cmp.Or(err, io.EOF)
 	}
 	return n, err
@@ -259,6 +275,7 @@ func (s *socket) Close() error {
 	l.mu.Unlock()
 	err := unix.Close(s.fd)
 	s.fd = -1
+	s.alwaysRead.Store(true)
 	s.writable.Wake()
 	s.task.broken.Store(true)
 	s.task.Wake()
