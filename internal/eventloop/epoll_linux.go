@@ -85,12 +85,6 @@ func (p *poller) await(keepCore bool) {
 	}
 }
 
-func (p *poller) yield() {
-	p.ring()
-	p.park()
-	p.silence()
-}
-
 // sleep does not use Go's timers, which round up to a millisecond.
 func (p *poller) sleep(d time.Duration) { block(-1, d) }
 

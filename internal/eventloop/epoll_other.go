@@ -16,6 +16,5 @@ func (*poller) poll(func(*Task) bool) {}
 func (*poller) await(bool)            {}
 func (*poller) ring()                 {}
 func (*poller) silence()              {}
-func (*poller) yield()                {}
 func (*poller) sleep(time.Duration)   {}
 func (*poller) close()                {}

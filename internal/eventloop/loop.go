@@ -42,7 +42,6 @@ type Loop struct {
 	mu        sync.Mutex
 	ready     queues
 	running   []*Task // those that have not detached
-	cores     int     // GOMAXPROCS, as the watchdog last found it
 	helpers   int
 	asleep    bool    // the leader waits for input, and must be interrupted for anything else
 	poller    *poller // nil until a connection needs one
@@ -66,7 +65,7 @@ const (
 
 // New starts a loop.
 func New() *Loop {
-	l := &Loop{epoch: time.Now(), bell: wait.NewSignal(), cores: runtime.GOMAXPROCS(0)}
+	l := &Loop{epoch: time.Now(), bell: wait.NewSignal()}
 	go l.lead()
 	return l
 }
@@ -84,9 +83,9 @@ func (l *Loop) Close() {
 func (l *Loop) lead() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for last := ranDry; !l.closed; {
-		l.pause(last == ranDry && l.ready.empty())
-		if last = l.work(leader); last == left {
+	for !l.closed {
+		l.pause(l.ready.empty())
+		if !l.work(leader) {
 			return
 		}
 	}
@@ -98,16 +97,12 @@ func (l *Loop) lead() {
 func (l *Loop) help() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for {
-		switch l.work(helper) {
-		case left:
-			return
-		case usedSlice:
-			l.unlocked(runtime.Gosched)
-		case ranDry:
+	for l.work(helper) {
+		if l.ready.empty() {
 			l.helpers--
 			return
 		}
+		l.unlocked(runtime.Gosched)
 	}
 }
 
@@ -117,6 +112,9 @@ func (l *Loop) unlocked(do func()) {
 	do()
 }
 
+// freeCores is how many of the process's cores have no worker.
+func (l *Loop) freeCores() int { return runtime.GOMAXPROCS(0) - 1 - l.helpers }
+
 // pause comes between the leader's turns at work. If it is idle, that lasts until there may be more.
 //
 // While other goroutines have cores to spare, the leader keeps its own, even as it waits: a trip through Go's scheduler
@@ -124,20 +122,21 @@ func (l *Loop) unlocked(do func()) {
 // looks at the network only when it has nothing to run, and would leave the messages about leases unread.
 func (l *Loop) pause(idle bool) {
 	p, rest := l.poller, l.coalescer.rest(l.now)
-	spare := l.cores - 1 - l.helpers
+	keepCore := l.freeCores() >= spareCores
 	l.asleep = idle && rest <= 0
 	switch {
 	case p == nil && idle:
 		l.unlocked(func() { <-l.bell })
 	case p == nil:
 		l.unlocked(runtime.Gosched)
-	case l.asleep:
-		l.unlocked(func() { p.await(spare >= spareCores) })
+	case l.asleep || !keepCore:
+		if !l.asleep {
+			p.ring() // so that it only passes through
+		}
+		l.unlocked(func() { p.await(keepCore) })
 		if !l.asleep {
 			p.silence()
 		}
-	case spare < spareCores:
-		l.unlocked(p.yield)
 	}
 	if idle && rest > 0 {
 		l.unlocked(func() { p.sleep(rest) })
@@ -173,30 +172,23 @@ func (l *Loop) poll() bool {
 	return !l.ready.empty()
 }
 
-// outcome is why a worker has stopped working.
-type outcome uint8
-
-const (
-	ranDry outcome = iota
-	usedSlice
-	left // its task detached, and took the goroutine with it
-)
-
-func (l *Loop) work(as role) outcome {
+// work is a worker's turn. It runs tasks for a time slice, or until none is ready and no socket has input.
+// It returns false if a task has detached, and taken the goroutine with it.
+func (l *Loop) work(as role) (stillWorker bool) {
 	l.now = time.Since(l.epoch)
-	for end := l.now + timeSlice; l.now < end; {
-		if l.ready.empty() && (l.coalescer.rest(l.now) > 0 || !l.poll()) {
-			l.busySince = l.now
-			return ranDry
+	for end := l.now + timeSlice; !l.ready.empty() || l.coalescer.rest(l.now) <= 0 && l.poll(); {
+		if l.now >= end {
+			return true
 		}
 		t := l.take(as)
 		l.unlocked(t.run)
 		l.now = time.Since(l.epoch)
 		if l.finish(t) == detached {
-			return left
+			return false
 		}
 	}
-	return usedSlice
+	l.busySince = l.now
+	return true
 }
 
 func (l *Loop) schedule(t *Task) {
@@ -221,7 +213,7 @@ func (l *Loop) take(as role) *Task {
 	}
 	if !l.ready.empty() && l.now-l.busySince >= helpAfter {
 		l.busySince = l.now
-		if 1+l.helpers < l.cores {
+		if l.freeCores() > 0 {
 			l.helpers++
 			go l.help()
 		}
@@ -260,7 +252,6 @@ func (l *Loop) watch() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Since(l.epoch)
-	l.cores = runtime.GOMAXPROCS(0)
 	if len(l.running) == 0 && now-l.now >= stallAfter {
 		l.watchdog = nil
 		return
