@@ -53,6 +53,7 @@ Each keeps what was measured apart from what was only reasoned.
 
 - [client-pipeline](client-pipeline.md): running one connection's requests side by side, and answering in order
 - [event-loop](event-loop.md): a goroutine for each connection, `gnet`, or a loop of our own
+- [one-loop](one-loop.md): the peers' links in the clients' event loop, and a leader that keeps its core
 - [scan](scan.md): which keys an address must return, when chains overlap and clients expect shards
 - [own-commands](own-commands.md): HELLO, SCAN and their kin return their replies, and what else was weighed to make the server smaller
 - [multi](multi.md): MULTI as one entry, and WATCH with no version in any key

@@ -48,7 +48,7 @@ That is short of twice. A machine that is short of cores flatters the old build,
 
 ## What went with the old design
 
-- **Turns.** The leader parks in Go's poller after every time slice, which does what their pipe did.
+- **Turns.** The leader parks in Go's poller after every time slice, which does what their pipe did. It [now](one-loop.md) does so only when cores are short.
 - **Streaks and the store's permits.** The store now says whether a read needs the disk, and such reads go to one pool.
 - **Held replies.** They saved a sixth of the writes to sockets, for a gain that was never told from noise, and delayed the replies before a dirty read.
 - **Shared Awaits, repeated replies and crowds.** See [hot-keys](hot-keys.md#one-mechanism-in-the-gate).

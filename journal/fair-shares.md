@@ -136,9 +136,9 @@ Each mechanism that remains either keeps a promise to clients or is there for sp
 
 | Could go | What to measure |
 |---|---|
-| The loop's second ready queue | Without it, purchases beside a flood of GETs had a p99 of 36 and 43 ms, against 33, 33 and 39. It stays on that thin evidence |
+| The loop's second ready queue | Without it, purchases beside a flood of GETs had a p99 of 36 and 43 ms, against 33, 33 and 39. It stays, and [later runs](one-loop.md#each-mechanism-taken-out) bear that out |
 | The pool of lanes, with `gaveUp`; replacing a map of lanes that has grown | CPU at the peak. Each purchase would allocate a lane |
-| Helpers that rest, in place of ending | CPU at a load that needs a helper now and then |
+| Helpers that rest, in place of ending | CPU at a load that needs a helper now and then. They have [since gone](one-loop.md#each-mechanism-taken-out) |
 | The disk readers' two queues | A lone miss beside deep pipelines of misses |
 | `writeRoom`, which learns the size of a connection's replies | Writes with replies of 1 to 64 KiB, which would run twice when pipelined |
 

@@ -36,6 +36,8 @@ the kept design on the same machine, as the median of the runs. Single ratios mo
 So rounds gain about 12% where the old rests did nothing, and nothing at 10,000 writes a second, where those had begun to work. At 25,000 the two were
 within 2%, with the earlier server. These machines were short of CPU at all but light load. On roomier ones the shallow load's median write went from 2 ms to about 8: that is the price.
 
+The links have [since moved](one-loop.md) to the clients' event loop, which has neither of the faults below.
+
 **One loop is the cheapest, and still lost.** Two other series put its gain over rounds at 5 to 7%. But it applies all of a node's entries on one
 thread, and a commit point waits for the receiver's round too. At 25,000 writes a second it saved nothing, and the median write took 24 ms against 14.
 Offered 100,000 a second, it fell over a second behind where rounds kept a median of 53 ms (one run each, on 32 cores that other work had overloaded, so only a hint).

@@ -2,6 +2,32 @@
 
 What the hardware allows, against what a node takes.
 
+## The kernel and Go's scheduler
+
+**Sleeping and waking cost more than all the packets, and were the part that could be saved.** A node at the peak slept 10,000 times a second, now sleeps about 6,700, and needs about 3,800.
+The changes are in [one-loop](one-loop.md).
+
+The prices are from a small C program on a virtual machine of 32 AMD EPYC cores, over loopback. The counts are `perf stat`'s, for one second of one node of five in `small-saves`, with 20,000 players.
+That node serves 125,000 operations a second. "Needs" is reasoned.
+
+| | µs of CPU | `29d0b81` | Now | Needs |
+|---|--:|--:|--:|---|
+| A send to a client. 1 KB and 16 KB cost the same | 3.9 | 11,300 | 10,900 | 10,000: one for each batch that clients send |
+| A send to a peer | 3.9 | 9,800 | 10,400 to 12,200 | 3,200 for 400 rounds, and about 6,500 questions and answers if none is to wait |
+| A receive, with the ACK that it sends | 3.4 | 16,300 | 16,900 | As many; arrivals that come together share one |
+| A receive that finds nothing | 0.25 | 5,300 | 100 | None |
+| A call of epoll that does not sleep | 0.1 to 0.5 | 25,400 | 11,000 | One for each turn of the loop |
+| A write of 32 KiB and its `fdatasync`, which takes 185 µs | 33 | 370 | 370 | 400 |
+| A sleep and its wake-up, half to each side | 19 | 10,000 | 6,400 to 6,900 | About 3,000 for a loop that is idle between batches, and 800 for the log |
+| Calls of futex, among those | | 7,200 | 3,200 | 800 |
+| In all, µs for each operation | | 2.8 | 2.3 | 1.8 |
+
+The profile gave the kernel 38% of `29d0b81`, which is 4.1 µs, and system calls 26% of the first trial of the new design. That is more than the table, since a real call finds the processor's caches cold,
+and since the table leaves out page faults and the background's writes.
+
+Packets are now over half of this floor, and clients decide how many of them there are. What is left above it is helpers that start and stop, the log's writer, Go's timers and its monitor thread: about 0.5 µs, or 5% of a node.
+`io_uring` would save the entry to each call, which is under 0.25 µs, and not TCP's work, so it was not tried.
+
 ## Storage: what a read and a replica's write need
 
 **A read and an apply take about three times what they need, and the difference is mostly waiting for memory.** What was changed, and what failed, is in [store-costs](store-costs.md).
