@@ -1,7 +1,7 @@
 # Peers in the clients' event loop
 
 **The decision:** a peer's entries, marks, commits, questions and answers are received by a task of the event loop, as a client's requests are. Lease messages keep a goroutine of their own.
-And while two cores are free for other goroutines, the loop's leader waits in the kernel and not in Go's poller. Together these give about 10% more operations per CPU second at the peak, and a quarter more at light load.
+And while two cores are free for other goroutines, the loop's leader waits in the kernel and not in Go's poller. Together these give about 8% more operations per CPU second at the peak, and a quarter more at light load.
 
 **The price** is that a peer's message waits for the loop. Where many sparse clients make it poll at intervals, a write takes about 2.5 ms longer. And a lock that applying an entry waits for now holds up a worker, until the watchdog detaches it.
 
@@ -26,7 +26,7 @@ Those were prototypes, in a quiet minute. The rest compare the kept design with 
 
 | Thousands per CPU second | Before | After | |
 |---|---|---|---|
-| `small-saves` at the peak, in turn | 90, 89, 99 | 105, 94, 107 | Read p99 8.3, 26, 3.7 ms against 6.4, 10, 6.4. It followed the generator's own lag in both |
+| `small-saves` at the peak, in turn | 90, 89, 99, 87, 90, 87 | 105, 94, 107, 98, 86, 96 | Read p99 8.3, 26, 3.7, 16, 12, 42 ms against 6.4, 10, 6.4, 11, 21, 80. It followed the generator's own lag in both, so **this does not show that latency is no worse** |
 | `ROUND_TRIP=1ms` at 150,000, side by side | 45.4 | 50.0 | |
 | `TLS=1` at 150,000, side by side | 40.2 | 52.5 | |
 | `write-heavy` at 60,000, side by side | 13.6 | 14.7 | |
@@ -34,6 +34,9 @@ Those were prototypes, in a quiet minute. The rest compare the kept design with 
 | `shallow-35k`, in turn | 15.4 | 23.3 | Reads 0.9 / 2.3 ms against 0.8 / 1.9; **writes 9.8 / 16 against 12.5 / 18** |
 | `shallow-100k` | 23.4 | 34.3 | Writes 10.1 / 21 against 10.5 / 17 |
 | `shallow-300k` and `-4000` | 62, 31 | 64, 31 | The host was busy for three of the four |
+
+A hot key kept 89% of its clean rate, against 85% before (4 × 128, one run each). `drill greedy` and `drill overload` passed, with no view change. Beside a flood of GETs, ordinary reads had a p99 of 8 ms against 10, and purchases 47 against 38.
+The one run of `drill overload` on a build from before these changes failed: an ordinary client waited 2.0 s. The host and its disk were busy, and the cause was not looked into.
 
 † Against `29d0b81`, and with the links for leases still in the loop.
 
