@@ -80,3 +80,10 @@ Each was read by someone who had not written it, for whether it asks less of the
   and refused the key. After the outage, and before the client's retry, a read of each showed the old balance plus exactly that write's amount. So both writes had been
   logged, and the refusals were right. The excuse needs that chain's own failed head, and keeps the time limit and the allowance of one unexplained chain.
   It cannot tell a write that the head never logged, so a chain that wrongly refused reads could hide behind one, but only if it had lost both ends.
+
+## A state that 400 seeds did not reach
+
+After the planner stopped taking a node that has just restarted for a survivor ([warm-mates](warm-mates.md)), `TestSeeds` failed: no seed reached the limit of M4, where a view's number would be used again.
+No promise was broken. In 4,000 seeds, 36 had reached it before that change and 24 after, so any change had up to one chance in eleven of failing this way.
+Running more seeds would have weakened that check. The seeds and their faults stay as they were, and up to a fifth of the second stories now end with one more fault, which aims at that limit. It is reached by 61 of 4,000.
+A first try, in which a node stayed down while the managers forgot its removal, gave only 29: the other nodes remembered, and raised the alarm.

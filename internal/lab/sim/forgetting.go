@@ -12,6 +12,9 @@ func (w *world) forgetting() {
 	w.boot()
 	w.checkResumption() // A rebuild cannot tell a chain that was never opened from one that has lost its data.
 	w.injectFaults(forgettingFaults)
+	if w.nemesis.harm > 0 && w.chance(0.2) {
+		w.forgetUnheard()
+	}
 	w.endFaults()
 	g, m := w.group, &w.manager
 	since := w.now
@@ -101,6 +104,21 @@ func (w *world) forgetTogether(victims []*node) {
 		v.spoil(v.backup)
 	}
 	w.crashNodes(oneOf(w, victims, w.nodes))
+}
+
+// forgetUnheard aims at M4's limit. Views change while some nodes are cut off. Then the managers
+// forget those views, and hear only from the nodes that never knew of them.
+func (w *world) forgetUnheard() {
+	for _, v := range w.group.voters {
+		v.backup = v.disk
+	}
+	half := (len(w.nodes) + 1) / 2
+	unaware, aware := slices.Clone(w.nodes[:half]), slices.Clone(w.nodes[half:])
+	w.cutBothWays(unaware, append(aware, nil), w.leases(3))
+	w.run(w.leases(2.9))
+	w.cutBothWays(aware, append(unaware, nil), w.leases(6))
+	w.forgetTogether(nil)
+	w.run(w.leases(6))
 }
 
 func (w *world) cutManagerOff([]*node) {
