@@ -609,3 +609,20 @@ func TestAHeadWithNoMemoryToSpareLeavesALinkUnreadAndAlive(t *testing.T) {
 		c.wantNothingHeld()
 	})
 }
+
+// Load is never a reason to refuse, and the streams that wait must hold nothing that the open ones need in order to end.
+func TestStreamsBeyondTheLimitWaitTheirTurn(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
+		streams := c.nodes["a"].server.shared.Budget.Streams
+		others := streams.NewClaim(nil)
+		others.Take(streams.Free() - 1) // So one at a time is open.
+		defer others.Release()
+		var clients sync.WaitGroup
+		for range 40 {
+			client := c.connect(node)
+			clients.Go(func() { client.send("MGET b b b").want("*3" + strings.Repeat(" $1048576 "+mib, 3)) })
+		}
+		clients.Wait()
+	})
+}

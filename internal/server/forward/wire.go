@@ -22,6 +22,8 @@ import (
 //	──► Note{Resume, 7}
 //	◄── :7   $1234 ...       the last piece. A reply that needs only one comes as it is
 //
+// A stream that has to wait for others to end is paused with a smaller need, and so gives its room back.
+//
 // A Request note with no request after it says that the client has gone, and has a slot in place of credit.
 // Those of its requests on that slot that have not run are then refused.
 

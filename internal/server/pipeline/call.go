@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -185,6 +186,6 @@ func (c *call) Deliver(reply []byte) {
 }
 
 func (c *call) Pause(far *forward.Paused, needs int, piece []byte) {
-	c.far, c.room, c.reply = far, max(c.room, needs), append(c.reply, piece...)
+	c.far, c.room, c.reply = far, cmp.Or(needs, c.room), append(c.reply, piece...)
 	c.Done(errPaused)
 }

@@ -109,7 +109,13 @@ func (p *Pipeline) keepOpen(c *call) bool {
 	}
 	c.endLarge()
 	c.claim.Release()
-	c.reply = nil
+	c.reply, c.step = nil, readLarge // The read that was stopped has called itself torn.
+
+	// Nor must it hold the room that another node has set aside, which the open streams need too.
+	if c.credit > resp.Small {
+		c.room = resp.Small
+		p.askForCredit(c)
+	}
 	return false
 }
 
@@ -143,6 +149,9 @@ func (p *Pipeline) relay(c *call) bool {
 	c.lane.troubledSince = never
 	if len(c.reply) > 0 {
 		p.sendPiece(c)
+	}
+	if !c.large() { // It may be giving its room back: see keepOpen.
+		c.claim.Release()
 	}
 	p.noteRoom(c)
 	if !p.makeRoom(c, p.shared.Budget.Relays) {

@@ -127,10 +127,10 @@ func (p *Pipeline) runRead(c *call) bool {
 			c.reply = nil
 		}
 	case readLarge:
-		c.room = pieceRoom
-		if c.open != nil && !p.keepOpen(c) {
+		if p.paused[c.number] != nil || c.open != nil && !p.keepOpen(c) {
 			return false
 		}
+		c.room = pieceRoom
 		fallthrough
 	case readDisk:
 		if p.pausing(c.lane) || !p.makeRoom(c, p.shared.Budget.Replies) {
