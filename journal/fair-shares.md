@@ -114,33 +114,34 @@ A streamed read then made its first MiB twice. [It no longer does](large-replies
 
 ## The size of the code
 
-**It did not shrink.** The aim was fewer mechanisms, constants and lines in `server`, `resp` and `eventloop` than before. These are lines without tests, with comments and blank ones:
+**It has fewer mechanisms than before, one constant fewer, and a quarter more lines.** The aim was fewer of all three, in `server`, `resp` and `eventloop`. These are lines without tests, with comments and blank ones:
 
-| | `622ca45` | Before a reader went over it (`4fdf7bf`) | After |
-|---|--:|--:|--:|
-| `server`, `backend` and `traffic` | 936 | 953 | 930 |
-| `pipeline` | 1,349 | 2,112 | 2,113 |
-| `forward` | 309 | 594 | 579 |
-| `redis` | 1,199 | 1,771 | 1,753 |
-| `resp` | 784 | 735 | 743 |
-| `eventloop` | 791 | 804 | 814 |
-| **All** | **5,368** | **6,969** | **6,932** |
-| Named numeric constants | 64 | 67 | 66 |
+| | `622ca45` | With fair shares (`4fdf7bf`) | After a reader went over it | After a second design of its parts |
+|---|--:|--:|--:|--:|
+| `server`, `backend` and `traffic` | 936 | 953 | 930 | 914 |
+| `pipeline` | 1,349 | 2,112 | 2,113 | 2,092 |
+| `forward` | 309 | 594 | 579 | 581 |
+| `redis` | 1,199 | 1,771 | 1,753 | 1,637 |
+| `resp` | 784 | 735 | 743 | 753 |
+| `eventloop` | 791 | 804 | 814 | 811 |
+| **All** | **5,368** | **6,969** | **6,932** | **6,788** |
+| Named numeric constants | 64 | 67 | 66 | 63 |
 
-About 800 of the growth are new features: MULTI, the feed, KEYS and its kin, TIME, NOWAIT, the transfers' router, and draining. The other 750 are there because streaming, credit and taking turns need more lines than refusing did.
+About 750 of the growth are new features: MULTI, the feed, KEYS and its kin, TIME, NOWAIT, the transfers' router, and draining. The other 670 are there because streaming, credit and taking turns need more lines than refusing did.
 
 [The reader](reading.md#a-third-reader-after-impatient-clients) made one of each of these: two ways to submit a read, two kinds of forwarded call, three loops that await a reply, two pauses before a retry,
-two ways to ask another node for a page, two places that free waiting replies, and six checks for a map. Giving hidden effects their own lines took a part of that back. `BenchmarkReadOverTCP` did not change beyond its noise, nor in its allocations.
+two ways to ask another node for a page, two places that free waiting replies, and six checks for a map.
 
-Each mechanism that remains either keeps a promise to clients or is there for speed. These are of the second kind, and could go if a benchmark allows. Together they are only about 100 lines (reasoned):
+Then each part was designed again, and most mechanisms that are there only for speed were taken out in turn:
 
-| Could go | What to measure |
-|---|---|
-| The loop's second ready queue | Without it, purchases beside a flood of GETs had a p99 of 36 and 43 ms, against 33, 33 and 39. It stays, and [later runs](one-loop.md#each-mechanism-taken-out) bear that out |
-| The pool of lanes, with `gaveUp`; replacing a map of lanes that has grown | CPU at the peak. Each purchase would allocate a lane |
-| Helpers that rest, in place of ending | CPU at a load that needs a helper now and then. They have [since gone](one-loop.md#each-mechanism-taken-out) |
-| The disk readers' two queues | A lone miss beside deep pipelines of misses |
-| `writeRoom`, which learns the size of a connection's replies | Writes with replies of 1 to 64 KiB, which would run twice when pipelined |
+| Part | Went | Stays, since taking it out hurt |
+|---|---|---|
+| [Large replies](large-replies.md) | The whole read beside the stream, gathering a stream, transactions' reserves, the pool of lanes | |
+| [The window](cold-writes.md) | Separate sizes for an allowance and a turn | Its other rules, and the disk readers' two queues |
+| [The event loop](one-loop.md) | Resting helpers, a timer, a second yield | The queue for heavy tasks, polling at intervals, skipping empty reads |
+| [The server's own commands](own-commands.md) | Each command's own encoding | |
+
+Designs that would save hundreds of lines [all cost clients something](large-replies.md#designs-that-would-be-shorter-and-why-they-were-not-built-reasoned), so the aim for lines was given up.
 
 ## Not solved
 

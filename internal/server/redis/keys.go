@@ -10,15 +10,13 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// maxKeysReply fits the room that the budget has for a page.
-const maxKeysReply = 1 << 20
-
+// A reply must fit the room that the budget has for a page, which is that of the largest value.
 const errTooManyKeys redisError = "ERR KEYS would return more than 1 MiB or take more than 1.5 s; use SCAN"
 
 // keys is a whole SCAN at once, so it covers the same chains.
 func (s *Session) keys(args [][]byte) (any, error) {
 	var all []byte
-	for cursor, count := uint64(0), 0; len(all) <= maxKeysReply && s.node.Uptime() < s.deadline; {
+	for cursor, count := uint64(0), 0; len(all) <= command.MaxValue && s.node.Uptime() < s.deadline; {
 		next, names, err := s.page(s.covered(), number(cursor), []byte("match"), args[0], []byte("count"), []byte("1000"))
 		if err != nil {
 			return nil, err
