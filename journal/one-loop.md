@@ -3,7 +3,7 @@
 **The decision:** a peer's entries, marks, commits, questions and answers are received by a task of the event loop, as a client's requests are. Lease messages keep a goroutine of their own.
 And while two cores are free for other goroutines, the loop's leader waits in the kernel and not in Go's poller. Together these give about 8% more operations per CPU second at the peak, and a quarter more at light load.
 
-**The price** is that a peer's message waits for the loop. Where many sparse clients make it poll at intervals, a write takes about 2.5 ms longer. And a lock that applying an entry waits for now holds up a worker, until the watchdog detaches it.
+**The price** is that a peer's message waits for the task that is running, though [not for an interval](#links-do-not-wait-for-an-interval). And a lock that applying an entry waits for now holds up a worker, until the watchdog detaches it.
 
 ## The problem
 
@@ -43,6 +43,22 @@ The one run of `drill overload` on a build from before these changes failed: an 
 **Under TLS, whoever flushes a link now writes to it,** as without. The link encrypts its batch first, and sends that on the bare socket, where a write may be left half done. By itself: 42.0 to 48.5, side by side.
 
 With 1 ms between nodes, `622ca45` had been 5% cheaper. That did not show again: side by side it gave 48.1, against 49.6 for the commit before these changes. So its cause was not found.
+
+## Links do not wait for an interval
+
+As first built (`6ad8bde`), a link's message waited with the clients' for the loop's next poll. A write crosses six links, so where many sparse clients had the loop poll at intervals, it took 3 ms longer than on `622ca45`.
+That bought CPU with those clients' time. Now input on a link ends the loop's sleep, and the clients are polled along with it.
+
+These are two runs each of 4 s, in turn, on twelve cores of a busy machine, whose p99s said nothing. Each cell has thousands of operations per CPU second, and the median read and write in ms.
+
+| | `622ca45` | Links wait | Links end the sleep |
+|---|---|---|---|
+| `shallow-35k` | 15.2, 13.4; 0.86, 0.84; 9.5, 8.2 | 18.4, 16.7; 0.83, 0.85; 11.9, 11.5 | 16.6, 16.6; 0.61, 0.59; 9.7, 10.0 |
+| `shallow-100k` | 21.8, 22.1; 0.87, 0.80; 9.5, 9.1 | 28.6, 25.4; 0.73, 0.85; 10.9, 11.4 | 27.8, 27.3; 0.64, 0.66; 10.8, 10.2 |
+| `shallow-4000` | 27.3, 27.2; 1.8, 1.6; 10.8, 10.4 | 33.2, 29.2; 1.5, 2.1; 12.6, 15.5 | 33.1, 31.8; 1.2, 1.3; 11.1, 11.4 |
+
+So by itself it gives back up to 10% of the CPU at the lowest load, and takes up to 2 ms off a write and a quarter off a read. Writes are still up to 1 ms or so slower than on `622ca45`.
+Reasoned, and not built: polling the links just before each round. It would save four of the six waits, and cost two wake-ups a round.
 
 ## Each mechanism taken out
 

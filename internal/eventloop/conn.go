@@ -26,6 +26,12 @@ func (t *Task) Attach(conn net.Conn) net.Conn {
 	return c
 }
 
+// AttachUrgent is Attach for a connection whose input must not wait for the next poll, when those come at intervals.
+func (t *Task) AttachUrgent(conn net.Conn) net.Conn {
+	t.urgent = true
+	return t.Attach(conn)
+}
+
 // readAhead is a connection that cannot be polled, because the system has no poller here or
 // because it is no plain socket. A goroutine waits for its input, and keeps up to readAheadBytes for the task.
 type readAhead struct {

@@ -26,7 +26,8 @@ import (
 type poller struct {
 	sockets int
 	bell    int // is among the sockets, and ends a wait
-	// gate is a second instance, which Go's poller watches, and which watches the first during park alone.
+	urgent  int // another instance, with those of the sockets whose input ends a sleep
+	// gate is a third, which Go's poller watches, and which watches the first during park alone.
 	// If Go watched the sockets itself, every packet would wake a thread, even while the leader was at work.
 	gate     int
 	gateFile *os.File
@@ -37,12 +38,13 @@ type poller struct {
 }
 
 func newPoller() (*poller, error) {
-	p, errs := &poller{conns: map[int32]*socket{}}, [5]error{}
+	p, errs := &poller{conns: map[int32]*socket{}}, [6]error{}
 	p.sockets, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.bell, errs[1] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	p.gate, errs[2] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	errs[3] = errors.Join(unix.SetNonblock(p.gate, true), control(p.gate, unix.EPOLL_CTL_ADD, p.sockets, 0),
 		control(p.sockets, unix.EPOLL_CTL_ADD, p.bell, unix.EPOLLIN))
+	p.urgent, errs[5] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.gateFile = os.NewFile(uintptr(p.gate), "epoll")
 	p.gateConn, errs[4] = p.gateFile.SyscallConn()
 	err := errors.Join(append(errs[:], p.gateFile.SetReadDeadline(time.Time{}))...) // That fails unless Go polls it.
@@ -57,6 +59,7 @@ func (p *poller) close() {
 	p.gateFile.Close()
 	unix.Close(p.sockets)
 	unix.Close(p.bell)
+	unix.Close(p.urgent)
 }
 
 func control(epoll, op, fd int, events uint32) error {
@@ -86,7 +89,7 @@ func (p *poller) await(keepCore bool) {
 }
 
 // sleep does not use Go's timers, which round up to a millisecond.
-func (p *poller) sleep(d time.Duration) { block(-1, d) }
+func (p *poller) sleep(d time.Duration) { block(p.urgent, d) }
 
 // block waits in the kernel until a descriptor is readable, and returns false if the time ran out first.
 // To Go it seems to be computing. The signal with which Go preempts it ends the wait, so it holds up no collection.
@@ -187,6 +190,9 @@ func (l *Loop) add(s *socket) (err error) {
 		if l.poller, err = newPoller(); err != nil {
 			return err
 		}
+	}
+	if s.task.urgent {
+		control(l.poller.urgent, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN) // Should that fail, its input only waits a little.
 	}
 	if err = control(l.poller.sockets, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN|unix.EPOLLPRI|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err == nil {
 		l.poller.conns[int32(s.fd)] = s

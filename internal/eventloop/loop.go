@@ -7,7 +7,7 @@
 //   - When there is more work than the leader can do, helpers take tasks from the same
 //     queue, up to one worker for each core. They stop as soon as it is empty.
 //   - When many connections each send a little, the leader polls at intervals, so that one
-//     wake-up serves several of them (coalesce.go).
+//     wake-up serves several of them (coalesce.go). Input on an urgent connection cuts an interval short.
 //   - A task that has to wait, or to do something slow, first detaches from the loop. It keeps
 //     its goroutine, and the loop gets a new one. A watchdog does this for a task that stalls unawares.
 //

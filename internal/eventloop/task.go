@@ -9,6 +9,7 @@ import (
 // Task is the work of one connection. It runs whenever it has been woken, and never twice at once.
 type Task struct {
 	loop   *Loop
+	urgent bool
 	broken atomic.Bool
 
 	// The loop's lock guards these.

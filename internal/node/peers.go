@@ -96,7 +96,7 @@ func (n *node) receive(receiver *peer.Receiver, conn net.Conn) error {
 		}
 	}
 	task, ended := n.loop.NewTask(), make(chan error, 1)
-	conn = transport.ReplaceSocket(conn, task.Attach)
+	conn = transport.ReplaceSocket(conn, task.AttachUrgent) // A write crosses six links, and would wait at each.
 	defer conn.Close()
 	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
 	task.Start(func() {
