@@ -21,12 +21,13 @@ func (a *audit) backUp() {
 // a read that was made while the backup ran, and it must know the IDs from before.
 func (a *audit) restore(accounts map[string][]op) {
 	config := a.Config()
-	config.Dir, config.Host, config.Nodes, config.Prepare = filepath.Join(config.Dir, "restored"), "", replicas, nil
+	config.Dir, config.Host, config.Port, config.Nodes, config.Prepare = filepath.Join(config.Dir, "restored"), *host, *firstPort+400, replicas, nil
 	config.Binary, config.Cache = picketBeside(config.Binary), "16MiB" // This cluster takes no faults.
 	restored := startCluster(config)
 	defer restored.Close()
 	must(picket(restored, "restore", a.backupDir()))
 	c := a.connect(restored.Nodes()[0], false)
+	c.access = restored.Access()
 	defer c.close()
 	for account, earlier := range accounts {
 		ops := everything(account)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -10,11 +11,14 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
 )
 
 // conn is a client of one node that never sends anything twice.
 type conn struct {
 	node, addr string
+	access     cluster.Access
 	direct     bool
 	noWait     bool
 	verbatim   bool // replies are kept whole
@@ -22,7 +26,8 @@ type conn struct {
 	// between, if set, comes before each reply is read, and may give the connection up.
 	between func(replies int) (goOn bool)
 
-	socket net.Conn
+	tcp    *net.TCPConn
+	socket net.Conn // tcp, or TLS over it
 	in     *bufio.Reader
 }
 
@@ -70,16 +75,21 @@ func (c *conn) dial() bool {
 	if err != nil {
 		return false
 	}
+	if c.tcp = socket.(*net.TCPConn); *secure {
+		config := c.access.TLS.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(c.addr)
+		socket = tls.Client(socket, config)
+	}
 	c.socket, c.in = socket, bufio.NewReader(socket)
-	if c.direct && !c.ask("DIRECT") || c.noWait && !c.ask("NOWAIT") {
+	if *secure && !c.ask("AUTH", c.access.Password) || c.direct && !c.ask("PICKET", "DIRECT") || c.noWait && !c.ask("PICKET", "NOWAIT") {
 		c.close()
 	}
 	return c.socket != nil
 }
 
 // ask sets one of the connection's modes.
-func (c *conn) ask(mode string) bool {
-	hello := []op{{args: []string{"PICKET", mode}}}
+func (c *conn) ask(args ...string) bool {
+	hello := []op{{args: args}}
 	return c.send(hello) && hello[0].reply == "+OK"
 }
 
@@ -91,7 +101,7 @@ func (c *conn) close() {
 }
 
 func (a *audit) connect(p process, direct bool) *conn {
-	return &conn{node: p.Name, addr: p.Addr, direct: direct, now: a.now}
+	return &conn{node: p.Name, addr: p.Addr, access: a.Access(), direct: direct, now: a.now}
 }
 
 // insist sends ops that are safe to repeat until all have a final reply. They count as sent at the first attempt.

@@ -122,7 +122,7 @@ func (a *audit) connectVerbatim(p process, direct bool) *conn {
 }
 
 func auditEconomy(dir string, seed uint64, rounds int, pause time.Duration) {
-	a := start(dir, "economy", seed, retention)
+	a := start(dir, "economy", 200, seed, retention)
 	e := &evidence{began: a.began, ops: map[string][]op{}}
 	c := a.connectVerbatim(a.Nodes()[0], false)
 	insist(c, endowments())

@@ -75,7 +75,7 @@ func (a *audit) awaitStandstills() {
 	const enough = 50
 	standstills := func() (total float64) {
 		for _, p := range a.Nodes() {
-			n, err := counter(p, "tail_standstills_total")
+			n, err := a.counter(p, "tail_standstills_total")
 			must(err)
 			total += n
 		}

@@ -46,7 +46,13 @@ type audit struct {
 	backupBegan, backupEnded time.Duration
 }
 
-var earlierRelease = flag.String("from", "", "a folder with an earlier release's picket-lab; processes start with that, and keep changing releases")
+var (
+	earlierRelease = flag.String("from", "", "a folder with an earlier release's picket-lab; processes start with that, and keep changing releases")
+	secure         = flag.Bool("tls", false, "use TLS on every port, and passwords")
+	host           = flag.String("host", "", "the loopback address to use; by default a free one")
+	feedSize       = flag.String("feed-size", "", "each node's --feed-size in the first part, which otherwise takes 10 GB of disk within minutes")
+	firstPort      = flag.Int("port", 7000, "the first node's port; the audit uses up to 100 below it and 500 above")
+)
 
 func main() {
 	seed := flag.Uint64("seed", 1, "chooses the faults and the commands")
@@ -82,7 +88,7 @@ func main() {
 }
 
 func auditStore(dir string, seed uint64, duration, pause time.Duration) *audit {
-	a := start(dir, "store", seed, 0)
+	a := start(dir, "store", 0, seed, 0)
 	ctx, stop := context.WithCancel(context.Background())
 	var clients sync.WaitGroup
 	again := make(chan op, 256)
@@ -121,12 +127,13 @@ func (a *audit) conclude() {
 	must(a.judge())
 }
 
-// start uses the binaries in dir. A retention of 0 is the default.
-func start(dir, name string, seed uint64, retention time.Duration) *audit {
+// start uses the binaries in dir, and ports at an offset from the first. A retention of 0 is the default.
+func start(dir, name string, offset int, seed uint64, retention time.Duration) *audit {
 	board, err := fault.NewBoard()
 	must(err)
 	c := startCluster(cluster.Config{
 		Dir: filepath.Join(dir, name), Binary: filepath.Join(dir, "picket-lab"), Nodes: nodes,
+		TLS: *secure, Host: *host, Port: *firstPort + offset,
 		Settings: view.Settings{Chains: chains, Replicas: replicas, Lease: lease, RequestRetention: retention},
 		Prepare: func(p process) {
 			if p.Argv = append(p.Argv, "--faults", board.Addr()); *earlierRelease != "" {
@@ -134,6 +141,9 @@ func start(dir, name string, seed uint64, retention time.Duration) *audit {
 			}
 			if p.Role == cluster.Node { // A cache that is always full takes other paths than one with some room, or with room for pages.
 				p.Argv = append(p.Argv, "--cache", []string{"2MiB", "16MiB", "256MiB"}[number(p.Name[1:])%3])
+				if *feedSize != "" && name == "store" {
+					p.Argv = append(p.Argv, "--feed-size", *feedSize)
+				}
 			}
 		},
 	})
@@ -174,6 +184,9 @@ func patiently() (context.Context, context.CancelFunc) {
 // picket runs an operator's command on a cluster.
 func picket(c *cluster.Cluster, args ...string) error {
 	args = append(args, "--managers", strings.Join(c.ManagerAddrs(), ","))
+	if *secure {
+		args = append(args, "--certs", c.Access().AdminCerts)
+	}
 	if out, err := exec.Command(picketBeside(c.Config().Binary), args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("picket %s: %w\n%s", args[0], err, out)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -31,6 +30,7 @@ func (q *quitter) run(ctx context.Context, pause time.Duration) {
 			q.sent = append(q.sent, ops)
 		}
 		q.conn.close()
+		q.conn.between = nil // A login must be read to its end.
 	}
 }
 
@@ -52,7 +52,7 @@ func (q *quitter) batch() []op {
 
 // quit reads some of the replies, or all of them after it has only stopped sending.
 func (q *quitter) quit(ops []op) bool {
-	socket, wanted := q.conn.socket.(*net.TCPConn), q.IntN(2)*q.IntN(len(ops))
+	socket, wanted := q.conn.tcp, q.IntN(2)*q.IntN(len(ops))
 	stopSending := q.IntN(3) == 0
 	if stopSending && q.IntN(2) == 0 {
 		wanted = len(ops)

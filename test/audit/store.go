@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -72,7 +73,7 @@ func (a *audit) expectNoOtherDamage() error {
 // expectEvictions fails a run in which every node's small keys fitted its cache.
 func (a *audit) expectEvictions() error {
 	for _, p := range a.Nodes() {
-		if evicted, err := counter(p, `\w*small_keys_evicted_total`); err != nil || evicted > 0 {
+		if evicted, err := a.counter(p, `\w*small_keys_evicted_total`); err != nil || evicted > 0 {
 			return err
 		}
 	}
@@ -80,8 +81,11 @@ func (a *audit) expectEvictions() error {
 }
 
 // counter adds up a node's counters whose names match a pattern.
-func counter(p process, pattern string) (total float64, err error) {
-	response, err := http.Get("http://" + view.NodeAdminPort.At(p.Addr) + "/metrics")
+func (a *audit) counter(p process, pattern string) (total float64, err error) {
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+		return a.Access().Network.Dial(ctx, addr)
+	}}}
+	response, err := client.Get("http://" + view.NodeAdminPort.At(p.Addr) + "/metrics")
 	if err != nil {
 		return 0, err
 	}
