@@ -731,3 +731,41 @@ One flaw was found by reading, and left: a TRANSFER that has fetched its keys, a
 Another reader, who had written none of it, ran the audit on 136d868 with a new seed (3.6 million commands). Every promise held, and all 25 forgeries were caught.
 That commit also changed the drills' generator, which no longer has the kernel's limit of 3 s on data that is not taken. The reader confirmed the diagnosis, and that a silent node is still given up after 2 s.
 It found one gap, for clients that do not pipeline and are blocked in a write. Those now have a deadline too.
+
+## One loop, pooled replies, warm mates and a cheaper store
+
+By a reader who wrote none of the system, on all that changed after 29d0b81. The runs have the code of 73c9cff, or of 9610f8a for seeds 6103 to 6107. The audit lost no check, and gained `-tls`, `-host`, `-port` and `-feed-size`.
+
+| Seeds | Run | Episodes | Commands | Writes acknowledged | Entries of the feed |
+|---|---|---|---|---|---|
+| 6101, 6107; 6102 under TLS; 6105 and 6106 with one kind of episode each | The first part, with a feed of 96 MiB | 55, of all 20 kinds | 6,802,440 | 379,725 | |
+| 6108 | The first part, on 9fc4cac, where a link's input ends the loop's sleep | 12 | 1,653,259 | 94,220 | |
+| 6103; 6104 under TLS | The second part | 21 | 1,371,585 | | 349,913 |
+
+All passed, and caught every forgery. **Promises 1 to 6 held**, and so did those of the feed, WATCH, expiry and erasing.
+Four earlier starts of 6101 and 6102 were stopped for want of disk, before any verdict. The runs that followed were shorter, and their clients paused longer: 20 or 30 ms, for 10.
+
+A program that is not kept tried the risky changes on the binary that ships, with and without TLS. Nodes were killed and paused, and everything was killed nine times.
+
+| Promise | How | Verdict |
+|---|---|---|
+| A large reply is current, of one instant, and has nobody else's bytes | 42,000 GETs, MGETs and EXECs of up to 6 MiB with self-checking contents, local and forwarded, beside 3,500 readers that vanished | Held. It caught a mutant that shares four buffers, but not one that returns its buffer a moment early |
+| Eviction shows nothing stale, and forgets no request ID | A cache of 2 MiB under 40 MB of keys: 2.6 million reads, 263,000 TXNs and 131,000 repeats, with IDs out of order | Held. It caught a mutant of `newestID`, and one whose fill ignores newer changes |
+| Reads are current and in order while members load | 400,000 keys and 1.5 million reads. A build that logs it chose a warm mate 2,051 times | Held |
+| What has expired never returns, and all expires | 34,000 sightings of expired keys, across those faults | Held |
+| Clients cannot starve the links in the event loop | 600 floods of GETs at one member, for 10 s | Held: writes had a p99 of 259 ms, and 268 on 29d0b81 |
+| Load is never a reason to refuse | 300 streamed reads at once | **Failed**: 186 got `TRYAGAIN`. With only that mended, forwarded ones waited for each other for good, as on 29d0b81. All 300 are served since 73c9cff |
+
+Both bugs are in [bugs.md](../docs/bugs.md). The checker mended them, so **that mend has had no independent check**.
+
+By reading: no client can reach `PICKET.REPLY`; a round of W5 still begins after all who share it have asked; a missing marker in the cache is the same as one that was evicted; and the dry runs change nothing.
+One flaw was left: during an upgrade from 29d0b81, an EXEC with a `PING` or the like should fail with an error at a head that does not yet know `PICKET.REPLY`.
+
+**Not checked:** a real power cut; an upgrade; revocation, the overdraft and the window, but by reading and by their own tests; the bound on memory under hostile clients; and anything at full size.
+
+| Change to a test | Verdict |
+|---|---|
+| The history checker takes `NOSPACE` for an attempt without effect | Stricter. It still fails the run, by name, and such a write must now leave no receipt |
+| Impatient clients at 1,000 writes a second again; 5 s beside idle transactions | Stricter: both undo what the last check found weakened |
+| The simulator's `forgetUnheard` | It adds a fault to a fifth of one story's runs, and changes no check. Those seeds now play out differently |
+| The rest | As strict: they follow renamed code, or add cases |
