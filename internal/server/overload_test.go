@@ -201,6 +201,27 @@ func TestTheWindowShrinksWhileAnotherHeadIsSlow(t *testing.T) {
 	})
 }
 
+// While syncs are slow, the rate is the window over the latency. A smaller window would only add a queue in front of it.
+func TestTheWindowDoesNotShrinkForSlowCommits(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		f, window := c.chains[0], c.nodes["a"].server.shared.Window
+		f.hold()
+		for range 4 {
+			client := c.connect("a").pour(bytes.Repeat(encode("INCR", "b"), 2000))
+			go io.Copy(io.Discard, client.socket)
+		}
+		for range 5 {
+			time.Sleep(400 * time.Millisecond)
+			f.commit()
+		}
+		if synctest.Wait(); window.Size() < pipeline.WriteWindow {
+			t.Errorf("the window is %d", window.Size())
+		}
+		f.locked(func() { f.held = false })
+		f.commit()
+	})
+}
+
 // Were each to have its full allowance, the head's queue would grow with their number. Clients would then
 // time out and connect again, which adds to it, and the node would never recover.
 func TestManyWritersShareTheirAllowance(t *testing.T) {

@@ -29,6 +29,7 @@ type call struct {
 	room     int  // how large its reply may be: see makeRoom
 	outgrown bool
 	ran      bool // at the head, in its present attempt
+	ranAt    time.Duration
 	stream   stream
 	far      *forward.Paused
 	err      error
@@ -150,7 +151,7 @@ func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	c.outgrown = false
 	effects, reply := c.request.Execute(state, turn, c.protocol, c.reply[:0])
 	if repeat || !c.outgrown && len(reply) <= c.room {
-		c.reply, c.ran = reply, len(reply) > 0
+		c.reply, c.ran, c.ranAt = reply, len(reply) > 0, c.pipeline.node.Uptime()
 		return effects
 	}
 	// The reply has outgrown its room. Dropping the effects undoes the request, which runs again with more.

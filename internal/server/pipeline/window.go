@@ -27,8 +27,8 @@ const (
 // as in TCP, it grows slowly while it is well used, and halves when a write is late.
 //
 // A slow disk or a distant member makes writes late too, so that takes it no lower than its usual size. It goes lower only
-// for a slow head, whose queue must stay shorter than its clients' patience: that is, while all writes are very late,
-// or any that was forwarded, since many nodes may be feeding that head.
+// for a slow head, whose queue must stay shorter than its clients' patience: that is, while all writes are very late
+// to be run here, or any that was forwarded is very late to come back, since many nodes may be feeding that head.
 type Window struct {
 	*wait.Semaphore
 	usual   int
@@ -53,12 +53,16 @@ func (w *Window) Size() int { return int(w.size.Load()) }
 // It shrinks as more clients write, so that neither the head's queue nor a round of turns grows with their number.
 func (w *Window) share() int { return min(lightWrite, w.Size()/int(w.writers.Load()+1)) }
 
-// note follows each write. It is alone if its client has asked for nothing else.
-func (w *Window) note(took time.Duration, alone, forwarded bool) {
-	if took > lateAfter && alone {
+// note follows each write.
+func (w *Window) note(c *call, now time.Duration, alone bool) {
+	if took := now - c.started; took > 10*lateAfter || alone && took > lateAfter {
 		w.sawLate.Store(true)
 	}
-	if took <= 10*lateAfter {
+	queuedUntil, forwarded := now, c.lane.link != nil
+	if c.stage == reported && c.ran { // here, so its wait for the commit can be left out
+		queuedUntil = c.ranAt
+	}
+	if queuedUntil-c.started <= 10*lateAfter {
 		w.sawTimely.Store(true)
 	} else if forwarded {
 		w.sawSlowHead.Store(true)
@@ -139,7 +143,7 @@ func (p *Pipeline) endTurn(c *call) {
 		return
 	}
 	w := p.shared.Window
-	w.note(p.now-c.started, c.alone && c == p.back, c.lane.link != nil)
+	w.note(c, p.now, c.alone && c == p.back)
 	w.adapt(p.now)
 	if p.writing -= c.cost; p.writing == 0 {
 		w.writers.Add(-1)
