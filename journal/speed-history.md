@@ -118,3 +118,83 @@ These are of `a5468ac` and `fc7c168`, which are a few commits before `677bd37`. 
 | | `b028ebb` | 439, 126, 428 | 18.3, 4.9, 17.4 | 7,176, 16,589, 5,304 | 6,918, 22,774, 4,952 |
 | `few-players`, 10,000, 15 s, `RATE=50000` | New | 50 | 15.5, 15.2, 15.5 | 1.7, 1.6, 1.5 | **12, 12, 12** |
 | | `b73c677`, the baseline | 50 | 6.4, 6.9, 6.9 | 7.8, 7.1, 6.4 | 7.3, 6.6, 6.5 |
+
+## Before the links joined the event loop
+
+"New" is `677bd37`, or `43c44e1` where marked ‡ and for the hot key, the jobs and the last run of `greedy`. "Old" is `622ca45`. `docs/speed.md` as of `88b7957` has the settings.
+
+| `NAME`, `PLAYERS`, `FOR` | Build | Thousands per CPU second | At the median | Read p99, ms | Write p99 | Runs within the limits |
+|---|---|---|--:|---|---|--:|
+| `many-players`, 2,000,000, 60 s | New | 47.6 | −1% | 4.9 | 38 | 0 |
+| | Old | 47.9 | | 5.3 | 53 | 0 |
+| `real-saves`, 50,000, 45 s | New | 47.0, 47.2, 48.4 | +1% | 4.99, 8.5, 8.1 | 15, 24, 22 | 1 |
+| | Old | 45.4, 46.9, 47.2 | | 5.6, 5.7, 6.3 | 39, 15, 16 | 0 |
+| `small-saves`, 50,000, 12 s | New | 53.7, 52.0, 53.2 | +3% | 3.5, 4.5, 3.7 | 11, 13, 11 | 3 |
+| | Old | 51.4, 52.8, 51.7 | | 4.3, 3.5, 5.5 | 12, 10, 14 | 2 |
+| `small-saves`, 20,000, 5 s, `ROUND_TRIP=1ms` | New ‡ | 51.2, 51.4, 51.8 | **−5%** | 9.4, 7.7, 7.1 | 22, 19, 19 | 0 |
+| | Old | 54.0, 53.9, 53.4 | | 22, 22, 13 | 24, 24, 17 | 0 |
+| `shallow`, 20,000, 5 s: `-35k` | New | 13.2, 12.2, 12.5 | +3% | 2.8, 3.0, 2.8 | 14, 14, 14 | 3 |
+| | Old | 12.1, 12.3, 11.6 | | 3.1, 2.9, 3.3 | 14, 14, 14 | 3 |
+| `-100k` | New | 19.2, 17.8, 18.3 | +9% | 3.5, 3.6, 3.7 | 13, 13, 14 | 3 |
+| | Old | 16.8, 17.2, 16.5 | | 4.5, 3.7, 4.7 | 14, 13, 14 | 3 |
+| `-300k` | New | 31.8, 32.3, 32.1 | 0% | 4.5, 7.8, 5.6 | 16, 24, 21 | 1 |
+| | Old | 32.2, 31.3, 32.1 | | 5.9, 5.1, 6.4 | 20, 17, 22 | 0 |
+| `-4000` | New | 21.0, 20.4, 20.6 | +2% | 4.9, 5.2, 5.2 | 14, 14, 15 | 1 |
+| | Old | 18.9, 20.2, 20.1 | | 5.5, 4.97, 5.02 | 14, 14, 14 | 1 |
+| `write-heavy`, 30,000, 7 s | New | 16.0, 16.3, 16.9 | +2% | 6.9, 6.9, 5.4 | 22, 25, 19 | 0 |
+| | Old | 16.0, 16.0, 16.1 | | 7.5, 6.3, 8.4 | 22, 21, 26 | 0 |
+| `light`, 1,000, 7 s | New | 2.36, 2.44, 2.69 | +5% | 1.1, 1.1, 1.2 | 3.6, 4.0, 4.8 | 3 |
+| | Old | 2.34, 2.54, 2.26 | | 1.1, 1.0, 1.1 | 4.3, 3.3, 4.3 | 3 |
+
+| Between nodes | Connections × reads in flight | Share of the clean rate, new | Old | The writes' p99 in ms, new | Old |
+|---|---|---|---|---|---|
+| Loopback | 4 × 128 | 85, 88, 89% | 62, 65, 62% | 14, 14, 14 | 5.0, 5.3, 5.2 |
+| | 32 × 8 | 91, 87, 88% | 64, 64, 68% | 16, 15, 14 | 9.0, 6.4, 61 |
+| `ROUND_TRIP=1ms` | 4 × 128 | 71, 71, 74% | 30, 32, 30% | 20, 20, 19 | 9.3, 9.9, 8.0 |
+| | 32 × 8 | 70, 74, 70% | 35, 35, 34% | 21, 19, 20 | 11, 11, 9.8 |
+
+| Beside | Errors, old | Read p99 in ms, new | Old | Purchase p99, new | Old | Greedy requests a second, new | Old |
+|---|---|---|---|---|---|---|---|
+| Nobody | 0, 0, † | 0.7, 0.8, 0.7, 0.7 | 0.9, 0.8, † | 10, 11, 11, 11 | 12, 11, † | | |
+| Saves of 50 KB | 708, 400, 632 | 2.3, 2.0, 2.4, 2.1 | 27, 19, 39 | 38, 48, 40, 44 | 688, 922, 1,131 | 2,671, 2,633, 2,589, 2,840 | 2,784, 2,246, † |
+| Writes that miss the cache | 0, 43, 8 | **28, 35, 32, 29** | 58, 38, 157 | **110, 121, 138, 110** | 631, 545, 516 | 70, 59, 57, 65 thousand | 73, 69, 73 |
+| A flood of GETs | 88, 118, 90 | 3.7, 2.9, 3.6, 3.1 | 4.8, 5.1, 6.0 | 14, 14, 15, 14 | 18, 20, 24 | 2.8, 2.7, 3.3, 3.3 million | 3.7, 3.8, 4.2 |
+| GETs of 1 MiB | 0 | 2.6, 3.7, 3.2, 2.8 | 6.6, 5.5, 6.4 | 13, 14, 14, 13 | 20, 20, 20 | 1,567, 1,473, 1,445, 1,485 | 607, 639, 620 |
+| HGETALLs of 30,000 fields | 0 | 3.2, 2.0, 2.0, 1.9 | 2.1, 2.7, 2.3 | 17, 12, 13, 12 | 13, 13, 13 | 259, 345, 333, 365 | 342, 322, 324 |
+| INCRs of one key | 0 | 1.5, 1.4, 1.4, 1.2 | 1.6, 1.9, 1.6 | 16, 17, 17, 18 | 15, 166, 133 | 49, 76, 72, 73 thousand | 89, 85, 108 |
+| SMEMBERS of a million | 0 | 2.2, 1.3, 2.6, 1.1 | 1.1, 0.9, 1.1 | 13, 12, 14, 11 | 12, 12, 12 | 4, 5, 4, 5 | 2, 3, 2 |
+| Stalled requests | 4, 0, 0 | 1.8, 1.3, 1.4, 1.0 | 1.4, 1.4, 1.4 | 16, 13, 14, 12 | 32, 33, 24 | | |
+
+| | Best found, thousands a second | Served under overload | Ordinary clients' errors | Their read p99, ms | Purchase p99 |
+|---|---|---|--:|---|---|
+| New | 218, 225, 198 | 240, 234, 203 | 0 | 9.2, 9.3, 9.3 | **65, 73, 71** |
+| Old | 81 | 78, and 6.2 million TRYAGAIN | 1,050 | 56 | 336 |
+
+| Job, N, `PLAYERS` | Build | Thousands of turns a second | Ordinary read p99, ms | Write p99 | The job's errors |
+|---|---|---|---|---|---|
+| `logins`, 80,000, 20,000 | New | 40, 46, 45 | 2.9, 2.6, 2.5 | 13, 13, 13 | 0 |
+| | Old | 40, 45, 43 | 3.5, 2.8, 2.6 | 14, 13, 13 | 0 |
+| `collectors`, 2,800, 5,000 | New | **0.95, 1.09, 1.04** | 5.7, 4.96, 4.7 | 16, 15, 15 | 0 |
+| | Old | 1.71, 1.80, 1.81 | 6.6, 7.0, 6.6 | 19, 21, 19 | 7,892, 7,919, 8,060 TRYAGAIN |
+| `credit-all`, 300,000, 20,000 | New | **151, 169, 166** | 5.4, 5.6, 5.2 | 23, 24, 23 | 0 |
+| | Old | 186, 187, 189 | 5.7, 5.6, 5.1 | 24, 23, 24 | 0 |
+
+† That part of the output was lost. In its one `restart-one`, `43c44e1` had p99s of 46 and 72 ms against 8.4 and 21. After `restart-all` it was within the limits in 5.9 and 10.9 s.
+`drill overload` failed one run of three (seed 809759320), with 1,999 errors in the flood. The same seed failed again once in four runs: the generator's kernel gave up a connection that a node had not read for 3 s. `picket bench` has that limit no longer.
+
+## On a busier host
+
+`6ad8bde` against `622ca45`, with the settings of `docs/speed.md`, but 10 s for `ROUND_TRIP`. The new waited for the host for 6, 4 and 4% of their CPU time, and the old for 17, 1 and 9%.
+The only errors were 4,436 TRYAGAINs in the old build's first `real-saves`. **These runs showed the slower writes in `shallow`,** which `9fc4cac` then mended in part, at the price of the gain in `-35k`.
+
+| | Thousands per CPU second, new | Old | Read p99 in ms, new | Old | Write p99, new | Old |
+|---|---|---|---|---|---|---|
+| `real-saves` | 51.3, 50.6, 51.6 | 45.6, 45.6, 47.4 | 7.4, 9.2, 7.1 | 49, 4.4, 15 | 20, 85, 19 | 462, 13, 113 |
+| `small-saves` | 60.2, 61.5, 60.8 | 51.7, 51.2, 48.3 | 4.7, 4.7, 4.6 | 8.8, 5.4, 5.7 | 13, 13, 13 | 21, 15, 15 |
+| With `ROUND_TRIP=1ms` | 56.0, 56.5, 55.7 | 56.3, 53.4, 51.2 | 11, 8.9, 9.0 | 41, 15, 19 | 30, 23, 22 | 38, 19, 22 |
+| `shallow-35k` | 14.2, 14.9, 14.6 | 10.6, 11.8, 10.5 | 3.2, 3.1, 3.1 | 3.5, 3.2, 3.7 | **18, 19, 18** | 14, 14, 15 |
+| `-100k` | 20.8, 21.1, 22.0 | 16.1, 17.0, 16.1 | 3.9, 3.8, 3.7 | 4.9, 3.9, 4.6 | **16, 16, 17** | 15, 13, 14 |
+| `-300k` | 33.2, 33.3, 33.4 | 32.1, 30.9, 30.8 | 6.6, 4.98, 4.97 | 8.5, 5.7, 6.7 | 23, 19, 18 | 27, 18, 21 |
+| `-4000` | 21.8, 23.1, 23.3 | 17.8, 18.6, 19.0 | 5.7, 5.5, 5.3 | 5.8, 5.4, 5.2 | **19, 19, 19** | 15, 15, 15 |
+| `write-heavy` | 17.0, 16.5, 17.5 | 15.6, 15.5, 15.7 | 7.1, 9.8, 6.8 | 16, 13, 8.1 | 26, 32, 24 | 42, 33, 25 |
+| `light` | 2.51, 2.58, 3.33 | 2.12, 1.94, 2.06 | 1.2, 1.2, 0.7 | 1.3, 1.5, 1.2 | 4.8, 4.8, 3.3 | 4.8, 4.6, 4.4 |
