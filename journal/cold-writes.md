@@ -75,7 +75,10 @@ It answered 82% of them for 240 impatient clients. The window shrank only for fo
 The window now also shrinks while *all* writes are very late, and that head answers 90.1 to 90.3%. The test has that rate again.
 It cannot do much better: a FIN proves nothing, so each of the test's 960 closes costs one write, which leaves 90.4%.
 
-The price (reasoned): if every write takes over 250 ms for seconds on end, as on a very slow disk, busy clients get as little as an eighth of the window. Forwarded writes always did.
+That had a price, which thirty minutes of `real-saves` then showed. For about five seconds the shared disk's syncs took up to 170 ms, so every write was very late, and the window shrank.
+But while syncs are slow, the rate is the window over the latency. A queue grew in front of the window, and writes waited 2.9 s. (The stall is measured; that the window shrank in it is reasoned.)
+So at a local head only the wait *to be run* now counts toward shrinking below the usual size (`330a948`). The slow head still answers 90.1 to 90.3%, and `TestTheWindowDoesNotShrinkForSlowCommits` fails without it.
+A window of the usual size still limits the rate in such a stall, and `real-saves` has not had its thirty minutes again.
 
 ## Overload is still a miss
 
