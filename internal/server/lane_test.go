@@ -391,6 +391,17 @@ func TestAReadGivesWayOnlyInAFailoverAndOnlyToManyOthers(t *testing.T) {
 	})
 }
 
+// The replies pile up after the read's lane was last looked at, and nothing more arrives to make the connection look again.
+func TestAReadGivesWayToTheRestOfItsOwnBatch(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("b").pour(encode("SET", "a", medium)).want("+OK")
+		c.dirty(t)
+		c.chains[0].failingOver.Store(true)
+		client.send("GET b", "GET a").want("-TRYAGAIN the key was being written when its chain lost a member", "$60000...")
+		c.chains[0].commit()
+	})
+}
+
 func TestAReadOfAChainWithNoReplicaHereHoldsUpOthers(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.chains[0].setMembers("d")

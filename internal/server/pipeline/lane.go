@@ -148,9 +148,6 @@ func (p *Pipeline) setAlarms(c *call) {
 	if deadline := p.deadline(c); p.now < deadline && deadline < never {
 		p.wakeBy(deadline)
 	}
-	if p.holdsUpOthers(c) {
-		p.wakeBy(p.now + ReadHoldUp)
-	}
 	if p.conn.FromNode {
 		p.tellPatience(c)
 	}

@@ -181,6 +181,9 @@ func (p *Pipeline) send(replies []byte) {
 
 // Flush writes the replies that are ready, and gives back what the pipeline has no use for until it runs again.
 func (p *Pipeline) Flush() {
+	if p.front != nil && p.holdsUpOthers(p.front) { // Only now is it known how much has queued behind it.
+		p.wakeBy(p.now + ReadHoldUp)
+	}
 	if !p.wantsTurn {
 		p.window.Withdraw()
 	}
