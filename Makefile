@@ -29,7 +29,7 @@ LONG := AClientThatDoesNotReadIsHeldBack ACopyWithWritesThatItsChainLacksIsKept 
 	RandomDamageOnEveryReplica RealPacketLoss RebuildAfterEveryManagersDiskIsLost ReloadUnderLoad ReplicasChangeBothWays \
 	RepliesOfAnySizeKeepTheirPlaceAmongWrites RestoreALostChain RestoreAPlayerTooLargeForOneEntry RestoreAnOldReleasesBackup \
 	RestoreOnePlayer RestoreTwoLostChains Security SettingsChangeAndANodeIsForgotten SpareReplacesALostNode \
-	StockClientsUseMultiWatchAndStreams TwoEmptyManagersAndOneThatWasAwayLoseNoWrite UpgradeAndRollBack VerifyNamesTheOddOneOut
+	StockClientsUseMultiWatchAndStreams StreamsBeyondTheLimitWaitTheirTurn TwoEmptyManagersAndOneThatWasAwayLoseNoWrite UpgradeAndRollBack VerifyNamesTheOddOneOut
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
 # Everything is built and vetted with these, so that it is compiled once: from an empty cache, each further way costs two cores two minutes.
