@@ -119,15 +119,15 @@ A streamed read then made its first MiB twice. [It no longer does](large-replies
 | | `622ca45` | With fair shares (`4fdf7bf`) | After a reader went over it | After a second design of its parts |
 |---|--:|--:|--:|--:|
 | `server`, `backend` and `traffic` | 936 | 953 | 930 | 914 |
-| `pipeline` | 1,349 | 2,112 | 2,113 | 2,092 |
+| `pipeline` | 1,349 | 2,112 | 2,113 | 2,097 |
 | `forward` | 309 | 594 | 579 | 581 |
 | `redis` | 1,199 | 1,771 | 1,753 | 1,637 |
 | `resp` | 784 | 735 | 743 | 753 |
-| `eventloop` | 791 | 804 | 814 | 811 |
-| **All** | **5,368** | **6,969** | **6,932** | **6,788** |
+| `eventloop` | 791 | 804 | 814 | 824 |
+| **All** | **5,368** | **6,969** | **6,932** | **6,806** |
 | Named numeric constants | 64 | 67 | 66 | 63 |
 
-About 750 of the growth are new features: MULTI, the feed, KEYS and its kin, TIME, NOWAIT, the transfers' router, and draining. The other 670 are there because streaming, credit and taking turns need more lines than refusing did.
+About 750 of the growth are new features: MULTI, the feed, KEYS and its kin, TIME, NOWAIT, the transfers' router, and draining. The other 700 are there because streaming, credit and taking turns need more lines than refusing did.
 
 [The reader](reading.md#a-third-reader-after-impatient-clients) made one of each of these: two ways to submit a read, two kinds of forwarded call, three loops that await a reply, two pauses before a retry,
 two ways to ask another node for a page, two places that free waiting replies, and six checks for a map.

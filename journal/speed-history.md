@@ -198,3 +198,27 @@ The only errors were 4,436 TRYAGAINs in the old build's first `real-saves`. **Th
 | `-4000` | 21.8, 23.1, 23.3 | 17.8, 18.6, 19.0 | 5.7, 5.5, 5.3 | 5.8, 5.4, 5.2 | **19, 19, 19** | 15, 15, 15 |
 | `write-heavy` | 17.0, 16.5, 17.5 | 15.6, 15.5, 15.7 | 7.1, 9.8, 6.8 | 16, 13, 8.1 | 26, 32, 24 | 42, 33, 25 |
 | `light` | 2.51, 2.58, 3.33 | 2.12, 1.94, 2.06 | 1.2, 1.2, 0.7 | 1.3, 1.5, 1.2 | 4.8, 4.8, 3.3 | 4.8, 4.6, 4.4 |
+
+## Thirty minutes on separate machines
+
+One run each of `677bd37` at the peak, on five separate machines of 8 cores, with six more making the load, and `--request-retention 5m`. We chose the five from seven by a short test of their speed. Their packets went through a [slow tunnel](../docs/scaling.md), so a bare TCP echo and a bare `fdatasync` ran beside them.
+Both delivered 625,000 operations a second, with **no refusal, no view change and a correct ledger. Both missed the limits.** [An earlier build](scaling.md#thirty-minutes-on-five-machines) missed them by far more.
+
+| | `real-saves` | `many-players` |
+|---|---|---|
+| Reads, p50 / p99 in ms | 9.3 / **67** | 6.3 / **31** |
+| Writes | 25 / **79** | 25 / **58** |
+| Read p99, in the best and the worst five minutes | 31, 128 | 24, 37 |
+| The bare echo, over the six generators | 2.5 to 5.1 / 8 to 21 | 1.9 to 4.3 / 7 to 14 |
+| The bare `fdatasync`, over the five nodes | 0.4 to 0.7 / 1.4 to 4.4 | 0.5 to 1.2 / 1.8 to 6.5 |
+| Errors | None | 10,495 writes dropped unsent, in the first 10 s |
+| The nodes' CPU, in all | 11.6 cores | 10.8 cores |
+| Time that the host took from a node | 1 to 4% | 1 to 14% |
+| The largest node | 1.1 GiB, level | 7.2 GiB, level |
+| A node's disk | 8.7 to 10.2 GB, level | About 9 GiB at first and 10 at the end, **still rising** |
+
+The probes' figures are those of their median period, of 20 s for the echo and 5 s for the sync, so they leave out the worst spells.
+
+The echo alone misses the read limit, and the disks were quick. But the network is not the whole miss: in the first five minutes of `real-saves`, one node's own sample had a tenth of its reads over 5 ms. We have not found why.
+
+The dropped writes were those of three generators that began the peak while the other three were still loading as fast as they could. **Their writes waited up to 7.6 s behind that load.** `231f74a` has since changed how such clients take turns, and has not had this run.
