@@ -188,7 +188,7 @@ func (c *Courier) try(o *outbox, d Delivery) error {
 	if err != nil {
 		return err
 	}
-	fetch(o.replica, request)
+	backend.Fetch(o.replica, request, nil)
 	s := &settlement{request: request, callers: &c.callers, done: make(chan error, 1)}
 	o.replica.Write(s)
 	select {
@@ -203,15 +203,6 @@ func (c *Courier) try(o *outbox, d Delivery) error {
 	}
 	c.count(s)
 	return nil
-}
-
-// fetch is a dry run, which brings into memory what the head will read under its lock.
-// A request that outruns chain.EventBudget needs none, since the head runs it outside that.
-func fetch(head backend.Replica, request *command.Request) {
-	state, budget := head.State(), chain.EventBudget
-	defer state.Close()
-	request.Execute(state, kv.Turn{Time: head.ChainTime(), Budget: &budget}, command.RESP2, nil)
-	_ = state.Err() // The head will meet any damage too, and say so.
 }
 
 func (c *Courier) count(s *settlement) {

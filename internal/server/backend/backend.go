@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -63,6 +64,15 @@ type Replica interface {
 	// Write hands a request to the head. It may execute before Write returns.
 	Write(chain.Write)
 	Status() chain.Status
+}
+
+// Fetch gives a request a dry run, which brings into memory whatever the head will read under its lock.
+// A request that outruns chain.EventBudget needs none, since the head runs it outside that. The reply is made in scratch, and thrown away.
+func Fetch(head Replica, request *command.Request, scratch []byte) {
+	state, budget := head.State(), chain.EventBudget
+	defer state.Close()
+	request.Execute(state, kv.Turn{Time: head.ChainTime(), Budget: &budget, Watches: new(kv.Watches)}, command.RESP2, scratch[:0])
+	_ = state.Err() // The head will meet any damage too, and say so.
 }
 
 // Peek is a reading of what is in memory.

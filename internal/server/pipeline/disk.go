@@ -4,8 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 )
 
@@ -44,7 +42,7 @@ func newDiskPool(node *backend.Node) *diskPool {
 				if c.reading {
 					c.readDisk()
 				} else {
-					c.fetch()
+					backend.Fetch(c.replica, &c.request, c.reply)
 				}
 				d.movedAt.Store(int64(node.Uptime()))
 				c.Done(nil)
@@ -113,13 +111,4 @@ func (c *call) missesCache() bool {
 		}
 	}
 	return false
-}
-
-// fetch is a dry run, which brings into memory whatever the call will read at the head.
-// A call that outruns chain.EventBudget needs none, since the head runs it outside its lock.
-func (c *call) fetch() {
-	state, budget := c.replica.State(), chain.EventBudget
-	defer state.Close()
-	c.request.Execute(state, kv.Turn{Time: c.replica.ChainTime(), Budget: &budget, Watches: new(kv.Watches)}, c.protocol, c.reply[:0])
-	_ = state.Err() // The head will meet any damage too, and say so.
 }
