@@ -161,8 +161,6 @@ func (s *Session) readChain(id view.ChainID, read func(kv.Reader)) error {
 	if replica == nil {
 		return chain.ErrChanging
 	}
-	ctx, cancel := context.WithDeadlineCause(context.Background(), s.node.Started.Add(s.deadline), backend.ErrReadLate)
-	defer cancel()
 	ticket, admitted := replica.Admit(nil, chain.JustNow)
 	for {
 		if admitted {
@@ -177,7 +175,9 @@ func (s *Session) readChain(id view.ChainID, read func(kv.Reader)) error {
 				return nil
 			}
 		}
+		ctx, cancel := context.WithDeadlineCause(context.Background(), s.node.Started.Add(s.deadline), backend.ErrReadLate)
 		next, err := chain.AwaitAnyKey(ctx, replica)
+		cancel()
 		if err == chain.ErrElsewhere {
 			return chain.ErrChanging
 		} else if err != nil {
