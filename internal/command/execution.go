@@ -13,16 +13,17 @@ import (
 // dropped, and in the end the error replaces the reply and all effects. So a
 // command is written as if nothing could fail, in the order of Redis's checks.
 type execution struct {
-	state     kv.Reader // with the draft laid over it, in a write
-	err       error
-	bytesRead int
-	spilled   int  // the bytes of the reply that the sink has had
-	torn      bool // see Request.Torn
-	sink      Sink
-	readLimit int
-	visits    int      // see gather.go
-	turn      kv.Turn  // of a write, or of a read that has followed one to the head
-	clock     kv.Clock // of any other read
+	state      kv.Reader // with the draft laid over it, in a write
+	err        error
+	bytesRead  int
+	spilled    int  // the bytes of the reply that the sink has had
+	torn       bool // see Request.Torn
+	sink       Sink
+	readLimit  int
+	writeLimit int      // on the draft's size
+	visits     int      // see gather.go
+	turn       kv.Turn  // of a write, or of a read that has followed one to the head
+	clock      kv.Clock // of any other read
 
 	draft     draft
 	keysAdded int64 // less those removed
@@ -39,7 +40,7 @@ func newExecution() *execution {
 
 func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
-	x.readLimit, x.visits = maxRead, 0
+	x.readLimit, x.writeLimit, x.visits = maxRead, maxEffects, 0
 }
 
 // now returns the chain's time, which is the same throughout a request.
@@ -146,14 +147,14 @@ func (x *execution) change(kind kv.Kind, key, field, value []byte) {
 	}
 	x.draft.add(kv.Op{Kind: kind, Key: key, Field: field, Value: value})
 	x.spendOnField(len(key) + len(field) + len(value))
-	if x.draft.size() > maxEffects {
+	if x.draft.size() > x.writeLimit {
 		x.fail(errWritesTooMuch)
 	}
 }
 
 // checkDraft follows each command of a TXN or an EXEC, whose reply has the given size so far.
 func (x *execution) checkDraft(replySize int) {
-	if x.draft.size()+replySize > maxEffects {
+	if x.draft.size()+replySize > x.writeLimit {
 		x.fail(errWritesTooMuch)
 	}
 	// Each listing of a key goes through all that the request has changed in it.

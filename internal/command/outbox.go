@@ -166,11 +166,14 @@ func (r *Request) IsInternal() bool {
 
 // AwaitsOutcome reports whether the last Execute left a transfer pending whose caller wants to hear its outcome.
 func (r *Request) AwaitsOutcome() bool {
-	return r.transfer != nil && r.transfer.waits && r.transfer.pending
+	return r.transfer != nil && r.transfer.waits && r.transfer.found == stillPending
 }
 
-// ForgetOutcome has AwaitsOutcome say no until a TRANSFER has been executed again.
-func (r *Request) ForgetOutcome() { r.transfer.pending = false }
+// HasOutcome reports whether the last Execute replied with how the transfer ended.
+func (r *Request) HasOutcome() bool { return r.transfer.found == ended }
+
+// ForgetOutcome has both of those say no until a TRANSFER has been executed again.
+func (r *Request) ForgetOutcome() { r.transfer.found = nothingFound }
 
 // TransferID is the same for a TRANSFER, its repeats and its Settlement.
 func (r *Request) TransferID() string { return string(r.transfer.receiptKey) }

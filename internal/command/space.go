@@ -32,7 +32,7 @@ func (x *execution) runWhenFull(r *Request, member string, p Protocol, out []byt
 		return out
 	}
 	if x.rollBack(before); r.transfer != nil {
-		r.transfer.pending = false
+		r.ForgetOutcome()
 	}
 	return AppendError(out[:start], "NOSPACE the disk of node "+member+" is nearly full, so this attempt was not applied; reads and deletes still work")
 }

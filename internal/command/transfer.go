@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -40,7 +41,7 @@ func (r result) is(status result) bool {
 
 // take is the first stage (T1). Like a TXN, it runs only if its ID is new.
 func (x *execution) take(t *transfer) result {
-	t.pending = false
+	t.found = nothingFound
 	if expired(x.state, t.receiptKey) {
 		return failure(errIDExpired)
 	}
@@ -59,7 +60,9 @@ func (x *execution) take(t *transfer) result {
 		return failure(errIDReused)
 	}
 	outcome := receipt(stored).first()
-	if t.pending = outcome.is(outcomePending); t.pending && t.waits {
+	if !outcome.is(outcomePending) {
+		t.found = ended
+	} else if t.found = stillPending; t.waits {
 		return failure(ErrStillPending)
 	}
 	return outcome
@@ -90,25 +93,40 @@ func (x *execution) recover() {
 	}
 }
 
-// takeAtHome leaves for settle what enters the home keys, and the ledger's lines. But it tries them
-// out, so that a transfer which is bound to meet trouble there is refused before it starts.
+// takeAtHome first tries out all the home legs, in order. So a REQUIRE sees the steps before it, and a transfer that is
+// bound to meet trouble is refused before it starts. Then it takes what leaves. The rest is for settle.
 func (x *execution) takeAtHome(t *transfer) error {
-	if err := x.runLegs(t.home.legs, func(l *leg) bool { return !l.awaitsOutcome() }); err != nil {
+	before := x.savepoint()
+	if err := x.runLegs(t.home.legs); err != nil {
 		return err
 	}
-	defer x.rollBack(x.savepoint())
-	return x.runLegs(t.home.legs, (*leg).awaitsOutcome)
+	x.rollBack(before)
+	for i := range t.home.legs {
+		l := &t.home.legs[i]
+		if l.isLine() && len(l.step.args[0]) > maxHomeKey {
+			return inStep(l.number, errHomeKeyTooLong)
+		} else if !l.leaving {
+			continue
+		}
+		if err := x.runLeg(l); err == errInEscrow || x.err != nil {
+			return err
+		} else if err != nil {
+			return l.refusal("cannot take at home what the transfer has yet to bring; make the other tag its home")
+		}
+	}
+	return x.err
 }
 
-func (l *leg) isLine() bool        { return l.goods == nil && l.step.write }
-func (l *leg) awaitsOutcome() bool { return l.isLine() || l.goods != nil && !l.leaving }
+func (l *leg) isLine() bool { return l.goods == nil && l.step.write }
 
-func (x *execution) runLegs(legs []leg, chosen func(*leg) bool) error {
+func (l *leg) refusal(why string) error {
+	return fmt.Errorf("REFUSED step %d: %s %s", l.number, strings.ToUpper(l.goods.name), why)
+}
+
+func (x *execution) runLegs(legs []leg) error {
 	for i := range legs {
-		if l := &legs[i]; chosen == nil || chosen(l) {
-			if err := x.runLeg(l); err != nil {
-				return err
-			}
+		if err := x.runLeg(&legs[i]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -141,7 +159,7 @@ func (x *execution) runLeg(l *leg) error {
 	if x.err != nil {
 		return inStep(l.number, x.err)
 	} else if refusal != "" {
-		return fmt.Errorf("REFUSED step %d: %s %s", l.number, strings.ToUpper(g.name), refusal)
+		return l.refusal(refusal)
 	}
 	return nil
 }
@@ -154,7 +172,7 @@ func (x *execution) deliver(t *transfer) result {
 		return failure(errForgotten)
 	}
 	if !decided {
-		first := x.runHalf(func() error { return x.runLegs(t.away.legs, nil) }, outcomeDone)
+		first := x.runHalf(func() error { return x.runLegs(t.away.legs) }, outcomeDone)
 		inbox, copyKey := inboxKey(t.origin), t.copyKey()
 		outcome = first.pack(nil)
 		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: t.deliveryID(), Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.
@@ -194,7 +212,7 @@ func (t *transfer) deliveryID() []byte {
 	return binary.BigEndian.AppendUint64(t.number.field(), xxhash.Sum64(t.receiptKey))
 }
 
-// settle is the last stage (T4). Nothing in it can fail (T5). It replies with how many legs had to be paid beside their keys.
+// settle is the last stage (T4). Nothing in it can fail (T5). It replies with how many legs had to go beside their keys.
 func (x *execution) settle(t *transfer) result {
 	if _, waiting := x.state.Get(outboxKey, t.number.field()); !waiting {
 		return null
@@ -205,8 +223,10 @@ func (x *execution) settle(t *transfer) result {
 			beside++
 		}
 	}
-	if succeeded { // Somebody may have spoiled a stream since. That costs the lines alone.
-		x.runHalf(func() error { return x.runLegs(t.home.legs, (*leg).isLine) }, okay)
+	for i := range t.home.legs {
+		if l := &t.home.legs[i]; succeeded && l.isLine() && !x.writeLine(t, l) {
+			beside++
+		}
 	}
 	x.end(t)
 	return integer(beside)
@@ -223,20 +243,42 @@ func (x *execution) end(t *transfer) {
 
 // payOut adds goods to their key, and reports whether it could. Since they left, the key may have changed its
 // type, grown too large, or gained the member again or a deadline.
-// The goods then go to a new key beside it, where they are still the player's.
 func (x *execution) payOut(t *transfer, l *leg) (inPlace bool) {
-	entering := leg{number: l.number, goods: l.goods, key: l.key}
-	for try := 0; x.err == nil; try++ {
-		if x.runHalf(func() error { return x.runLeg(&entering) }, okay).is(okay) {
-			return try == 0
-		}
-		name := fmt.Appendf(nil, "%s:unclaimed:%s", l.name, t.args[1])
-		if try > 0 {
-			name = fmt.Appendf(name, ":%d", try+1)
-		}
-		entering.key = appendKey(nil, t.home.slot, name)
+	entering := func(key []byte) *leg { return &leg{number: l.number, goods: l.goods, key: key} }
+	return x.place(t, l.name, entering(l.key), entering)
+}
+
+// writeLine adds a line to its stream, and reports whether it could. Since the take,
+// the key may have changed its type, or the stream passed the line's ID.
+func (x *execution) writeLine(t *transfer, l *leg) (inPlace bool) {
+	return x.place(t, l.step.args[0], l, func(key []byte) *leg {
+		_, line := x.parseTrimming(l.step.args[1:], true) // The options are for the stream itself, and could drop the line.
+		c := callOn(key, line...)
+		c.spec = l.step.spec
+		return &leg{number: l.number, step: step{call: c}}
+	})
+}
+
+// place runs a leg of a settlement, and reports whether that worked. If not, it
+// runs the leg that beside makes for a new key next to the named one, which is still the player's.
+func (x *execution) place(t *transfer, name []byte, l *leg, beside func(key []byte) *leg) (inPlace bool) {
+	works := func(l *leg) bool { return x.runHalf(func() error { return x.runLeg(l) }, okay).is(okay) }
+	if works(l) {
+		return true
 	}
-	return false // The budget is spent, and the write will run again.
+	// What goes beside is small. With no limit, only a key that exists can turn it away, so the search ends.
+	defer func(limit int) { x.writeLimit = limit }(x.writeLimit)
+	x.writeLimit = math.MaxInt
+	for try := 1; x.err == nil; try++ { // Otherwise the budget is spent, and the write will run again.
+		other := fmt.Appendf(nil, "%s:unclaimed:%s", name, t.args[1])
+		if try > 1 {
+			other = fmt.Appendf(other, ":%d", try)
+		}
+		if key := appendKey(nil, t.home.slot, other); !x.kind(key).timed && works(beside(key)) {
+			break
+		}
+	}
+	return false
 }
 
 var outcomeSpec = spec{name: "outcome", args: "kv", single: outcomeOf}

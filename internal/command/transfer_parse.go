@@ -14,7 +14,7 @@ import (
 const (
 	maxTransferSteps = 64
 	maxTransferSize  = 64 << 10
-	// maxHomeKey leaves room for the name of the key beside it (see payOut).
+	// maxHomeKey leaves room for the name of the key beside it (see place).
 	maxHomeKey = MaxKey - 2*MaxID
 )
 
@@ -40,13 +40,23 @@ type transfer struct {
 
 	stage func(*execution, *transfer) result
 	// These are for take.
-	waits, pending bool
+	waits bool
+	found finding
 	// These are for deliver and settle, which are internal.
 	internal      bool
 	number, floor Serial
 	origin        view.ChainID
 	outcome       result
 }
+
+// finding is what a run of take has learned of its transfer.
+type finding uint8
+
+const (
+	nothingFound finding = iota
+	stillPending
+	ended
+)
 
 // half is the part of a transfer that touches one slot.
 type half struct {

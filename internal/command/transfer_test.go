@@ -70,3 +70,66 @@ func TestSettlementIsTheSameWithAnyBudget(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func (d *db) say(line string) string {
+	d.t.Helper()
+	return d.do(strings.Fields(line)...).String()
+}
+
+// want runs each line, and compares its reply with the text that follows it.
+func (d *db) want(pairs ...string) {
+	d.t.Helper()
+	for ; len(pairs) > 0; pairs = pairs[2:] {
+		if got := d.say(pairs[0]); got != pairs[1] {
+			d.t.Fatalf("%.200s: got %.200s, want %.200s", pairs[0], got, pairs[1])
+		}
+	}
+}
+
+// finish delivers and settles a transfer, and returns the settlement's reply.
+func (d *db) finish(number Serial) string {
+	d.t.Helper()
+	parcel, _ := ParcelIn(d.state, number)
+	request, err := parcel.Settlement(d.append(nil, parcel.Delivery(0, 0)))
+	if err != nil {
+		d.t.Fatalf("%v", err)
+	}
+	budget := kv.Budget(5_000_000)
+	effects, reply := request.Execute(d.state, kv.Turn{Time: d.now, Overdue: d.overdue, Budget: &budget}, RESP2, nil)
+	if budget.Spent() {
+		d.t.Fatalf("the settlement does not end")
+	}
+	d.state.Apply(effects)
+	return strings.TrimSpace(string(reply))
+}
+
+func TestADoneTransferLosesNoLine(t *testing.T) {
+	d := newDB(t)
+	d.want("SET {a}coins 10", "+OK", "XADD {a}spoiled 1-0 k v", `"1-0"`,
+		"TRANSFER {a} id NOWAIT 4 GIVE {a}coins {b}coins 1 5 XADD {a}passed 2-0 k passed"+
+			" 8 XADD {a}spoiled NOMKSTREAM MAXLEN 0 2-0 k spoiled 5 XADD {a}sound 2-0 k sound", "+PENDING",
+		"XADD {a}passed 3-0 k v", `"3-0"`, "SET {a}spoiled v", "+OK",
+		"XADD {a}passed:unclaimed:id 1-0 k v", `"1-0"`, "EXPIRE {a}passed:unclaimed:id 1", ":1")
+	if beside := d.finish(LastSerial(d.state)); beside != ":2" {
+		t.Errorf("the settlement replies %s", beside)
+	}
+	d.want("XRANGE {a}sound - +", `*[*["2-0" *["k" "sound"]]]`,
+		"XRANGE {a}passed:unclaimed:id:2 - +", `*[*["2-0" *["k" "passed"]]]`,
+		"XRANGE {a}spoiled:unclaimed:id - +", `*[*["2-0" *["k" "spoiled"]]]`,
+		"TRANSFER {a} long 4 GIVE {a}coins {b}coins 1 5 XADD {a}"+strings.Repeat("k", maxHomeKey)+" * k v",
+		"-"+inStep(2, errHomeKeyTooLong).Error())
+	d.checkCounts()
+}
+
+func TestHomeStepsRunInOrder(t *testing.T) {
+	newDB(t).want("HSET {a}items crown 1", ":1",
+		"TRANSFER {a} second 5 HGIVE {drop}stock {a}items crown 1 6 REQUIRE LE 1 HGET {a}items crown",
+		"-REFUSED step 2: REQUIRE LE on HGET does not hold",
+		"TRANSFER {a} first NOWAIT 5 HGIVE {drop}stock {a}items hat 1 6 REQUIRE EQ 1 HGET {a}items hat", "+PENDING",
+		"HGET {a}items hat", "nil($-1)",
+		"TRANSFER {a} fee 4 GIVE {b}coins {a}coins 100 4 GIVE {a}coins {b}fees 30",
+		"-REFUSED step 2: GIVE cannot take at home what the transfer has yet to bring; make the other tag its home",
+		"SET {a}coins 30", "+OK",
+		"TRANSFER {a} paid NOWAIT 4 GIVE {b}coins {a}coins 100 4 GIVE {a}coins {b}fees 30", "+PENDING",
+		"GET {a}coins", `"0"`)
+}

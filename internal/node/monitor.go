@@ -112,7 +112,7 @@ func (n *node) measureTransfers(m monitor.Metrics) {
 	m.Gauge("transfer_oldest_pending_seconds", "The age of the oldest of those.", stats.Oldest.Seconds())
 	m.Counter("transfers_settled_total", settled, stats.Done, "outcome", "done")
 	m.Counter("transfers_settled_total", settled, stats.Refunded, "outcome", "refunded")
-	m.Counter("transfers_unclaimed_total", "Settlements that had to pay some goods into a key beside their own.", stats.Unclaimed)
+	m.Counter("transfers_unclaimed_total", "Settlements that had to put some goods, or a ledger line, into a key beside their own.", stats.Unclaimed)
 }
 
 // countKeys keeps n.keys up to date. It may have to wait for the disk, which a report must not.

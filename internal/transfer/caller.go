@@ -62,7 +62,8 @@ func (c *caller) Done(err error) {
 	}()
 }
 
-// awaitOutcome returns nil once the client's write has its reply. The goods have been taken, so any other end is a doubt (W4).
+// awaitOutcome returns nil once the client's write has the outcome as its reply. The goods have been
+// taken, so any other end is a doubt (W4), whatever the second run said: its ID may have just expired.
 func (c *caller) awaitOutcome() error {
 	late := time.NewTimer(outcomeWithin - time.Since(c.began))
 	defer late.Stop()
@@ -71,11 +72,11 @@ func (c *caller) awaitOutcome() error {
 	case <-late.C:
 		return stillPending{}
 	}
-	r := &repeat{Write: c.Write, done: make(chan error, 1)}
+	r := &repeat{Write: c.Write, request: c.request, done: make(chan error, 1)}
 	c.submit(r)
 	select {
 	case err := <-r.done:
-		if err == nil {
+		if err == nil && c.request.HasOutcome() {
 			return nil
 		}
 	case <-late.C:
@@ -93,7 +94,8 @@ func (stillPending) Is(target error) bool { return target == chain.ErrInDoubt }
 // repeat is the second run of a client's write, which may be given up while the head still has it.
 type repeat struct {
 	chain.Write
-	done chan error
+	request *command.Request
+	done    chan error
 
 	mu        sync.Mutex
 	abandoned bool
@@ -105,6 +107,7 @@ func (r *repeat) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	if r.abandoned {
 		return nil
 	}
+	r.request.ForgetOutcome()
 	return r.Write.Execute(state, turn)
 }
 

@@ -2,8 +2,10 @@ package transfer
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -40,4 +42,47 @@ func TestATransferThatDidNotRunAwaitsNoOutcome(t *testing.T) {
 			t.Error("it waits for a settlement that will not come")
 		}
 	})
+}
+
+// clientWrite keeps the reply of its last run.
+type clientWrite struct {
+	request  *command.Request
+	declines bool
+	reply    []byte
+	done     chan error
+}
+
+func (w *clientWrite) Done(err error) { w.done <- err }
+
+func (w *clientWrite) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
+	if !w.declines {
+		effects, w.reply = w.request.Execute(state, turn, command.RESP2, nil)
+	}
+	return effects
+}
+
+func TestATransferThatTookGoodsEndsInItsOutcomeOrInDoubt(t *testing.T) {
+	for name, meanwhile := range map[string]func(*kv.Memory, *clientWrite){
+		"nothing":            func(*kv.Memory, *clientWrite) {},
+		"the ID expires":     func(state *kv.Memory, _ *clientWrite) { state.Apply(command.RaiseHorizon(time.UnixMilli(2000))) },
+		"the write declines": func(_ *kv.Memory, w *clientWrite) { w.declines = true },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			state, courier := kv.NewMemory(), NewCourier("n1", nil, nil)
+			apply(state, parse(t, fields("SET {a}coins 5")))
+			w := &clientWrite{done: make(chan error, 1)}
+			w.request = parse(t, fields("TRANSFER {a} 00000000-03e8-7000-8000-000000000001 4 GIVE {a}coins {b}coins 1"))
+			courier.Write(0, w.request, w, func(w chain.Write) {
+				state.Apply(w.Execute(state, kv.Turn{}))
+				w.Done(nil)
+			})
+			settle := deliverNewest(t, state)
+			meanwhile(state, w)
+			apply(state, settle)
+			courier.callers.release(w.request.TransferID())
+			if err := <-w.done; name == "nothing" && (err != nil || string(w.reply) != "+DONE\r\n") || name != "nothing" && !errors.Is(err, chain.ErrInDoubt) {
+				t.Errorf("%s: it ends with %v and the reply %q", name, err, w.reply)
+			}
+		})
+	}
 }

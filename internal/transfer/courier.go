@@ -176,7 +176,22 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 	c.lookSoon(id)
 }
 
+// isSettled asks the committed state. A settlement that ended in doubt, or an earlier head's, may have committed since.
+func (o *outbox) isSettled(d Delivery) (bool, error) {
+	state := o.replica.State()
+	_, unsettled := command.ParcelIn(state, d.Number)
+	err := state.Err()
+	if state.Close(); err == nil && !o.replica.Confirm(o.ticket) {
+		err = chain.ErrNoLease
+	}
+	return !unsettled, err
+}
+
 func (c *Courier) try(o *outbox, d Delivery) error {
+	// The other chain may have forgotten a settled transfer, or been restored to before it, and would then run it afresh (T2).
+	if settled, err := o.isSettled(d); settled || err != nil {
+		return err
+	}
 	o.mu.Lock()
 	words := o.queue.Request(d)
 	o.mu.Unlock()
@@ -216,7 +231,7 @@ func (c *Courier) count(s *settlement) {
 	}
 	if string(s.reply) != ":0\r\n" {
 		c.unclaimed.Add(1)
-		c.logger.Warn("a transfer's goods did not fit their key, and are in KEY:unclaimed:ID beside it", "slot", s.request.Slot())
+		c.logger.Warn("a transfer's goods or ledger line did not fit their key, and are in KEY:unclaimed:ID beside it", "slot", s.request.Slot())
 	}
 }
 
@@ -241,7 +256,7 @@ func (s *settlement) Done(err error) { s.done <- err }
 type Stats struct {
 	Pending int
 	Oldest  time.Duration // the age of the oldest that is pending
-	// These count settlements. Unclaimed ones paid some goods beside their key.
+	// These count settlements. Unclaimed ones put some goods, or a line, beside their key.
 	Done, Refunded, Unclaimed uint64
 }
 

@@ -128,7 +128,7 @@ var edits = []edit{
 	{"T3 a refusal is remembered too", "command/transfer.go", "if !decided {", "if !decided || resultKind(outcome[0]) == resultError {"},
 	{"T4 no refund on a doubt", "command/outbox.go", "return nil, errors.New(string(header[1:]))", "outcome = failure(errors.New(\"REFUSED\")).pack(nil)"},
 	{"T4 settle once", "command/transfer.go", "; !waiting {", "; !waiting && false {"},
-	{"T5 pay beside a key that has no room", "command/transfer.go", "for try := 0; x.err == nil; try++ {", "for try := 0; try == 0; try++ {"},
+	{"T5 pay beside a key that has no room", "command/transfer.go", "for try := 1; x.err == nil; try++ {", "for try := 1; try == 0; try++ {"},
 	{"T6 apply nothing below the floor", "command/transfer.go", "t.number < inboxFloor(x.state, inbox)", "false"},
 	{"T6 the floor is the oldest unsettled transfer", "transfer/queue.go", "q.lane(d.To).started[0]", "d.Number"},
 	{"C1 a member takes no snapshot", "chain/learner.go", "if r.isMember() || r.replacing || p.Compare(r.log.last()) <= 0 {", "if r.replacing {"},

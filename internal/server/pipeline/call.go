@@ -151,7 +151,8 @@ func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	c.outgrown = false
 	effects, reply := c.request.Execute(state, turn, c.protocol, c.reply[:0])
 	if repeat || !c.outgrown && len(reply) <= c.room {
-		c.reply, c.ran, c.ranAt = reply, len(reply) > 0, c.pipeline.node.Uptime()
+		// A run that spends the budget has no reply. It does not undo the one before it.
+		c.reply, c.ran, c.ranAt = reply, repeat || len(reply) > 0, c.pipeline.node.Uptime()
 		return effects
 	}
 	// The reply has outgrown its room. Dropping the effects undoes the request, which runs again with more.
