@@ -144,6 +144,8 @@ func Run(ctx context.Context, options Options) error {
 		if err := n.store.Claim(cluster, n.Info.Name); err != nil {
 			return err
 		}
+	} else if len(n.store.Chains()) > 0 {
+		return store.Unlabelled(n.Dir)
 	}
 	if n.witness, err = control.OpenWitness(n.Dir); err != nil {
 		return err

@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
@@ -18,6 +20,7 @@ const (
 	identityFile = "identity.json"
 	damagedDir   = "damaged" // holds each dataDir that Quarantine set aside
 	dataDir      = "data"    // holds the following, so that one rename takes them all
+	labelFile    = "cluster.json"
 	stateDir     = "state"
 	blobDir      = "blobs"
 	feedDir      = "feed"
@@ -102,6 +105,9 @@ func (s *Store) Claim(cluster, node string) error {
 		return s.explain(err)
 	}
 	s.identity = want
+	if err := want.label(s.opts); err != nil {
+		return s.explain(err)
+	}
 	return nil
 }
 
@@ -127,12 +133,83 @@ func (s *Store) RequireFormat(level format.Level) error {
 	return nil
 }
 
-func loadIdentity(o Options) (identity, error) {
-	f, err := o.FS.Open(o.path(identityFile))
+// Unlabelled is the refusal of a folder whose data could be any cluster's (I6).
+func Unlabelled(dir string) error {
+	return fmt.Errorf("%s has data, but no %s that says of which cluster; nothing was changed; "+
+		"restore that file, or use an empty --dir to copy the data afresh", dir, identityFile)
+}
+
+// dataLabel is kept inside dataDir, which may be moved, or mounted, without the rest of the folder (I6).
+type dataLabel struct {
+	Cluster string `json:"cluster"`
+	Sum     uint32 `json:"sum"` // so that damage is not taken for another cluster's name
+}
+
+func labelFor(cluster string) dataLabel {
+	return dataLabel{cluster, crc32.ChecksumIEEE([]byte(cluster))}
+}
+
+func (id identity) label(o Options) error {
+	if err := disk.MakeDir(o.FS, o.path(dataDir)); err != nil {
+		return err
+	}
+	return disk.WriteJSON(o.FS, o.path(dataDir, labelFile), labelFor(id.Cluster))
+}
+
+// labelledAs returns the cluster that the data says it is of, or "" if it has no sound label.
+func labelledAs(o Options) (string, error) {
+	f, err := o.FS.Open(o.path(dataDir, labelFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		id := identity{Format: format.Known.Oldest}
-		return id, id.save(o)
+		return "", nil
 	} else if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	var label dataLabel
+	if json.NewDecoder(f).Decode(&label) != nil || label != labelFor(label.Cluster) {
+		return "", nil
+	}
+	return label.Cluster, nil
+}
+
+// loadIdentity refuses data that is not known to be of the folder's cluster.
+func loadIdentity(o Options) (identity, error) {
+	cluster, err := labelledAs(o)
+	if err != nil {
+		return identity{}, err
+	}
+	id, err := readIdentity(o)
+	missing := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case missing && cluster == "" && holdsData(o):
+		return id, Unlabelled(o.Dir)
+	case missing:
+		id = identity{Format: format.Known.Oldest, Cluster: cluster}
+		return id, id.save(o)
+	case err != nil || cluster == id.Cluster:
+	case id.Cluster == "":
+		id.Cluster = cluster
+	case cluster != "":
+		err = fmt.Errorf("the folder is of cluster %s, but %s holds data of cluster %s; nothing was changed; "+
+			"put the right data there, or move that away to copy the data afresh", id.Cluster, o.path(dataDir), cluster)
+	default: // The data is new, or from before there were labels. A full disk must not keep the node from starting.
+		if err := id.label(o); err != nil {
+			o.Logger.Warn("cannot label the data with its cluster; trying again at the next start", "error", err)
+		}
+	}
+	return id, err
+}
+
+func holdsData(o Options) bool {
+	return slices.ContainsFunc([]string{stateDir, logDir}, func(part string) bool {
+		_, err := o.FS.Stat(o.path(dataDir, part))
+		return err == nil
+	})
+}
+
+func readIdentity(o Options) (identity, error) {
+	f, err := o.FS.Open(o.path(identityFile))
+	if err != nil {
 		return identity{}, err
 	}
 	defer f.Close()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -293,4 +294,34 @@ func TestAReadShowsAllOfAnEntryThatAnEarlierReadShowed(t *testing.T) {
 	}
 	done.Store(true)
 	reader.Wait()
+}
+
+func TestDataIsNeverTakenForAnotherClusters(t *testing.T) {
+	folderOf := func(cluster string) Options {
+		opts := testOptions(nil)
+		opts.Dir = t.TempDir()
+		s := open(t, opts)
+		must(t, s.Claim(cluster, "n1"))
+		s.commit(3, entry(1, put("dk", "", nil)))
+		must(t, s.Close())
+		return opts
+	}
+	blue, red := folderOf("blue"), folderOf("red")
+	must(t, os.RemoveAll(red.Dir+"/data"))
+	must(t, os.CopyFS(red.Dir+"/data", os.DirFS(blue.Dir+"/data")))
+	_, err := tryOpen(t, red)
+	wantError(t, err, "holds data of cluster blue")
+
+	must(t, os.Remove(red.Dir+"/identity.json"))
+	s := open(t, red)
+	wantError(t, s.Claim("red", "n1"), "holds data of cluster blue")
+	must(t, s.Close())
+
+	// An earlier release left no label in the data. It gets one, but only from the folder's own identity.
+	must(t, os.Remove(blue.Dir+"/data/cluster.json"))
+	must(t, open(t, blue).Close())
+	must(t, os.Remove(blue.Dir+"/data/cluster.json"))
+	must(t, os.Remove(blue.Dir+"/identity.json"))
+	_, err = tryOpen(t, blue)
+	wantError(t, err, "says of which cluster")
 }
