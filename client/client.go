@@ -56,7 +56,8 @@ type Client struct {
 }
 
 // Dial connects to the cluster that any of the given nodes belongs to. It fails
-// if none of them answers. The context bounds this call only.
+// if none of them answers, or if they are of different clusters. The context bounds this call only.
+// The Client stays with that cluster, whatever comes to run at its nodes' addresses.
 //
 // The Client learns of other nodes every few seconds, and asks the given ones
 // again if those fail. So give several, or a DNS name that outlives any node.
@@ -69,6 +70,9 @@ func Dial(ctx context.Context, addrs []string, options Options) (*Client, error)
 	ranges, err := c.firstLayout(ctx, addrs)
 	for errors.Is(err, errStillConnecting) && time.Now().Before(giveUp) {
 		ranges, err = c.firstLayout(ctx, addrs)
+	}
+	if err == nil {
+		err = c.checkSeeds(ctx, addrs, ranges)
 	}
 	if err != nil {
 		c.links.close()

@@ -124,6 +124,7 @@ func judge(err error) failure {
 	if unsent { // The node turned the connection away, perhaps for having too many.
 		return failure{retry: true}
 	}
-	// rueidis has dropped the prefix ERR.
-	return failure{err: fmt.Errorf("%w: %s", ErrInvalid, reply.Error()), outcome: true}
+	// rueidis has dropped the prefix ERR. Only an error that names a step is sure to be the request's own outcome.
+	// Any other may be this node's word on this attempt, and says nothing of an earlier one.
+	return failure{err: fmt.Errorf("%w: %s", ErrInvalid, reply.Error()), outcome: strings.Contains(reply.Error(), "(TXN step ")}
 }

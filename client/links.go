@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +27,8 @@ const (
 
 var (
 	errStillConnecting = errors.New("the connection is not ready yet")
+	errRedial          = errors.New("the connection broke while it was idle")
+	errOtherCluster    = errors.New("the node is of another cluster")
 	errSilent          = errors.New("the node has stopped answering")
 )
 
@@ -35,6 +39,8 @@ var (
 type links struct {
 	options Options
 	timeout time.Duration // attemptTimeout, except in tests
+	// cluster is that of the first node that named one. No connection to a node of another is ever used.
+	cluster atomic.Pointer[string]
 
 	mu   sync.RWMutex
 	open map[linkID]*link // nil once closed
@@ -51,8 +57,8 @@ type link struct {
 	dialed chan struct{} // closed once conn and err are set
 	conn   rueidis.Client
 	err    error
-	// toldNoWait is when it last sent PICKET NOWAIT, in Unix seconds.
-	toldNoWait atomic.Int64
+	// hasSocket is set by the first and only dial.
+	hasSocket atomic.Bool
 	// heardAt is when the node last sent anything, as the time since started.
 	heardAt atomic.Int64
 }
@@ -89,7 +95,11 @@ func (c heardConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// dialSocket does not let rueidis redial, since another cluster's node may have the address by then.
 func (l *link) dialSocket(ctx context.Context, addr string, dialer *net.Dialer, config *tls.Config) (net.Conn, error) {
+	if l.hasSocket.Swap(true) {
+		return nil, errRedial
+	}
 	dial := dialer.DialContext
 	if config != nil {
 		dial = (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext
@@ -119,6 +129,13 @@ func (ls *links) connected(id linkID) bool {
 
 // send makes one attempt. A nil reply is no error.
 func (ls *links) send(caller context.Context, id linkID, words []string, failedOver func() bool) (reply rueidis.RedisMessage, err error) {
+	if reply, err = ls.sendOnce(caller, id, words, failedOver); errors.Is(err, errRedial) {
+		return ls.sendOnce(caller, id, words, failedOver)
+	}
+	return reply, err
+}
+
+func (ls *links) sendOnce(caller context.Context, id linkID, words []string, failedOver func() bool) (reply rueidis.RedisMessage, err error) {
 	l := ls.get(id)
 	if l == nil {
 		return reply, ErrClosed
@@ -137,10 +154,6 @@ func (ls *links) send(caller context.Context, id linkID, words []string, failedO
 	if l.err != nil {
 		return reply, unsentError{l.err}
 	}
-	// It is repeated now and then, since rueidis redials a connection that broke while idle.
-	if now := time.Now().Unix(); id.kind == quickRead && l.toldNoWait.Swap(now) != now {
-		l.conn.Do(ctx, l.conn.B().Arbitrary("PICKET", "NOWAIT").Build())
-	}
 	result := l.conn.Do(ctx, l.conn.B().Arbitrary(words...).Build())
 	if result.NonRedisError() != nil && caller.Err() == nil {
 		if ls.drop(id, l); ctx.Err() != nil {
@@ -151,7 +164,7 @@ func (ls *links) send(caller context.Context, id linkID, words []string, failedO
 	if rueidis.IsRedisNil(err) {
 		return reply, nil
 	}
-	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" { // rueidis redials a connection that broke while idle.
+	if errors.Is(err, errRedial) {
 		return reply, unsentError{err}
 	}
 	return reply, err
@@ -193,8 +206,33 @@ func (ls *links) dial(id linkID, l *link) {
 		WriteBufferEachConn: 32 << 10,
 	})
 	if l.err != nil {
+		l.conn = nil
+	} else {
+		l.err = ls.greet(id, l.conn)
+	}
+	if l.err != nil {
 		ls.drop(id, l)
 	}
+}
+
+// greet makes a new connection ready for requests, if its node is of the client's cluster (I7 of docs/protocol.md).
+func (ls *links) greet(id linkID, conn rueidis.Client) error {
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	defer cancel()
+	requests := rueidis.Commands{conn.B().Arbitrary("PICKET", "CLUSTER").Build()}
+	if id.kind == quickRead {
+		requests = append(requests, conn.B().Arbitrary("PICKET", "NOWAIT").Build())
+	}
+	theirs, err := conn.DoMulti(ctx, requests...)[0].ToString()
+	if err != nil && strings.HasPrefix(err.Error(), "unknown subcommand") {
+		return nil // An earlier release, which must stay usable while it is being replaced.
+	} else if err != nil {
+		return err
+	}
+	if ls.cluster.CompareAndSwap(nil, &theirs); theirs != *ls.cluster.Load() {
+		return fmt.Errorf("%w: %s, not %s", errOtherCluster, theirs, *ls.cluster.Load())
+	}
+	return nil
 }
 
 // drop gives up on a link, so that the next attempt at its address dials anew.

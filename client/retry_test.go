@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -24,6 +25,7 @@ type scriptedNode struct {
 	// helloTakes stands for the check of a password.
 	helloTakes  time.Duration
 	answerTakes time.Duration
+	cluster     atomic.Pointer[string] // nil for a release that does not say
 
 	mu       sync.Mutex
 	script   []string
@@ -89,6 +91,11 @@ func (n *scriptedNode) answer(words []string) (answer string) {
 	case "HELLO":
 		time.Sleep(n.helloTakes)
 		return "%1\r\n+proto\r\n:3"
+	case "PICKET":
+		if cluster := n.cluster.Load(); cluster != nil {
+			return "+" + *cluster
+		}
+		return "-ERR unknown subcommand 'CLUSTER'. Try PICKET HELP."
 	case "CLUSTER":
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -126,7 +133,8 @@ func TestWhatARetryConcludes(t *testing.T) {
 	}{
 		"through every passing failure": {script: []string{"-TRYAGAIN a", hangUp, "-INDOUBT b", "-MOVED 1 127.0.0.1:1", applied}},
 		"a refusal ends the doubt":      {script: []string{"-INDOUBT a", "-REFUSED step 1: b"}, want: ErrRefused},
-		"so does an error in a step":    {script: []string{hangUp, "-ERR overflow"}, want: ErrInvalid},
+		"so does an error in a step":    {script: []string{hangUp, "-ERR overflow (TXN step 1)"}, want: ErrInvalid},
+		"but no other error does":       {script: []string{hangUp, "-ERR max number of clients reached"}, want: ErrInvalid, inDoubt: true},
 		"nor does a full disk":          {script: []string{"-INDOUBT a", "-NOSPACE b"}, want: ErrNoSpace, inDoubt: true},
 		"an expired ID does not":        {script: []string{"-INDOUBT a", "-IDEXPIRED b"}, want: ErrIDExpired, inDoubt: true},
 		"nor does a denial":             {script: []string{hangUp, "-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied, inDoubt: true},
@@ -205,5 +213,50 @@ func TestASilentHeadIsGivenUpOnceAnotherNodeNamesItsSuccessor(t *testing.T) {
 	defer cancel()
 	if _, err := c.Commit(ctx, NewTxn().IncrBy("k", 1)); err != nil {
 		t.Error(err)
+	}
+}
+
+func (n *scriptedNode) of(cluster string) *scriptedNode {
+	n.cluster.Store(&cluster)
+	return n
+}
+
+// The connection breaks, and by the next dial a node of another cluster has the address.
+func TestAClientStaysWithItsCluster(t *testing.T) {
+	node := (&scriptedNode{giveUp: func() {}, script: []string{"*1\r\n:1", hangUp, "*1\r\n:2"}}).of("ours")
+	c := node.dial(t)
+	if _, err := c.Commit(t.Context(), NewTxn().IncrBy("k", 1)); err != nil {
+		t.Fatal(err)
+	}
+	node.of("theirs")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	buy := NewTxn().IncrBy("k", 1)
+	if _, err := c.Commit(ctx, buy); err == nil {
+		t.Fatal("another cluster took the write")
+	}
+	node.of("ours")
+	if _, err := c.Commit(t.Context(), buy); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// rueidis would redial by itself, and ask nothing.
+func TestAnIdleConnectionIsNotRedialedUnchecked(t *testing.T) {
+	node := (&scriptedNode{giveUp: func() {}, script: []string{hangUp, "+theirs", "+theirs"}}).of("ours")
+	c := node.dial(t)
+	conn := c.links.get(linkID{node.Addr().String(), read}).conn
+	node.of("theirs")
+	for range 3 {
+		if conn.Do(t.Context(), conn.B().Arbitrary("GET", "k").Build()).Error() == nil {
+			t.Fatal("another cluster answered")
+		}
+	}
+}
+
+func TestDialRefusesNodesOfTwoClusters(t *testing.T) {
+	heir, ours := new(scriptedNode).of("theirs").start(t), new(scriptedNode).of("ours").start(t)
+	if _, err := Dial(t.Context(), []string{heir.Addr().String(), ours.Addr().String()}, Options{}); !errors.Is(err, errOtherCluster) {
+		t.Errorf("got %v", err)
 	}
 }

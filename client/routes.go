@@ -73,6 +73,31 @@ func (c *Client) firstLayout(ctx context.Context, addrs []string) ([]near.Range,
 	return nil, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
 }
 
+// checkSeeds asks the given nodes that the first layout does not list. The one that gave it may have merely inherited its address.
+func (c *Client) checkSeeds(ctx context.Context, addrs []string, ranges []near.Range) error {
+	unlisted := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
+		return slices.ContainsFunc(ranges, func(r near.Range) bool {
+			return slices.ContainsFunc(r.Members, func(m near.Member) bool { return m.Addr == addr })
+		})
+	})
+	failures := make(chan error, len(unlisted))
+	for _, addr := range unlisted {
+		go func() {
+			if _, err := c.links.send(ctx, linkID{addr, read}, []string{"PING"}, never); errors.Is(err, errOtherCluster) {
+				failures <- fmt.Errorf("picket: the given nodes are not all of one cluster: %s: %w", addr, err)
+			} else {
+				failures <- nil
+			}
+		}()
+	}
+	for range unlisted {
+		if err := <-failures; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *Client) layout(ctx context.Context, addr string) (ranges []near.Range, err error) {
 	reply, err := c.links.send(ctx, linkID{addr, read}, []string{"CLUSTER", "SLOTS"}, never)
 	if err != nil {

@@ -96,6 +96,7 @@ func init() {
 		{name: "picket", arity: -2, sub: []Command{
 			{name: "direct", arity: 2, run: (*Session).picketDirect},
 			{name: "nowait", arity: 2, run: (*Session).picketNoWait},
+			{name: "cluster", arity: 2, run: (*Session).picketCluster, needsMap: true},
 			{name: "view", arity: 3, run: (*Session).picketView, needsMap: true},
 			{name: "scan", arity: -3, run: (*Session).picketScan, needs: Room, needsMap: true},
 			{name: "chains", arity: 2, run: (*Session).picketChains, needsMap: true},

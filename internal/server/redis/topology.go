@@ -188,6 +188,9 @@ func (s *Session) clusterMyID([][]byte) (any, error) {
 	return endpointID(s.node.Name, s.conn.Port), nil
 }
 
+// picketCluster lets a client make sure of whom it has reached (I7). The answer never changes while the node runs.
+func (s *Session) picketCluster([][]byte) (any, error) { return s.node.Map().Settings.Cluster, nil }
+
 func (s *Session) picketView(args [][]byte) (any, error) {
 	id := view.SlotOf(args[0]).Chain(s.node.Chains())
 	status := chain.Status{Role: chain.None}
