@@ -26,6 +26,8 @@ import (
 type Options struct {
 	Managers []string
 	Network  transport.Network
+	// Cluster, if set, is the one that is meant. Managers of others are then passed over.
+	Cluster string
 	// Parallel is the number of chains worked on at a time.
 	Parallel int
 	// BytesPerSecond limits a backup or a restore as a whole; 0 for no limit.
@@ -82,6 +84,7 @@ type cluster struct {
 
 func connect(ctx context.Context, options Options) (*cluster, error) {
 	c := &cluster{Options: options, admin: control.NewClient(options.Managers, options.Network)}
+	c.admin.Mean(options.Cluster)
 	status, err := c.admin.Status(ctx)
 	if err == nil && len(status.Chains) == 0 {
 		err = errors.New("the cluster has no chains yet; run `picket init` first")

@@ -30,6 +30,8 @@ type ArbiterRequest struct {
 	To    view.Arbiter `json:"to"`
 	Bar   bool         `json:"bar,omitempty"`
 	Views []view.Ref   `json:"views"`
+	// From is the manager that bars.
+	From Sender `json:"from,omitzero"`
 	// Lease is how long the promises are to last (L7).
 	Lease time.Duration `json:"lease,omitempty"`
 }
@@ -80,7 +82,7 @@ func fetchBriefing(ctx context.Context, c *Client, request BriefingRequest) (arb
 	defer c.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := askAll[arbiter.Briefing](ctx, c, BriefingPath, request)
+	answers := askAll[arbiter.Briefing](ctx, c, c.managers, request.Knows.Cluster, BriefingPath, request)
 	for range c.managers {
 		if answer := <-answers; answer.err == nil {
 			return answer.reply, nil
@@ -104,12 +106,12 @@ func (a *Arbiter) Answer(_ context.Context, request ArbiterRequest) (reply Arbit
 	return reply, nil
 }
 
-// Serve answers on a connection to a node's peer port, whose greeting has been read.
-func (a *Arbiter) Serve(conn net.Conn) {
+// Serve answers on a connection to a node's peer port, whose greeting has been read. heeds is the node's Session.Heeds.
+func (a *Arbiter) Serve(conn net.Conn, heeds func(Sender) bool) {
 	stream := newStream(conn, conn)
 	for {
 		var request ArbiterRequest
-		if stream.receive(&request, 2*arbiterIdle) != nil {
+		if stream.receive(&request, 2*arbiterIdle) != nil || request.Bar && !heeds(request.From) {
 			return
 		}
 		if reply, _ := a.Answer(context.Background(), request); stream.send(reply) != nil {

@@ -8,9 +8,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
@@ -34,6 +37,7 @@ const (
 type Client struct {
 	managers []string
 	http     *http.Transport
+	cluster  atomic.Pointer[string] // see Mean
 }
 
 // InitRequest creates a cluster once so many nodes report.
@@ -210,24 +214,24 @@ func (c *Client) Await(ctx context.Context, done func(*Status) bool) (*Status, e
 }
 
 // Status asks every manager, and returns the leader's answer or else the newest.
-// It fails only if none answers.
+// It fails if none answers, or if it is not clear which cluster is meant (I3).
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	answers, cluster, err := c.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var best *Status
 	var failures []error
 	selves := map[string]ManagerStatus{}
-	answers := askAll[Status](ctx, c, StatusPath, StatusRequest{})
-	for range c.managers {
-		answer := <-answers
+	for _, answer := range answers {
 		if answer.err != nil {
 			failures = append(failures, answer.err)
 			continue
 		}
-		status := &answer.reply
-		if best == nil {
-			defer time.AfterFunc(stragglerWait, cancel).Stop()
+		if answer.cluster != cluster {
+			continue // It has none, and its lead says nothing about ours.
 		}
+		status := &answer.reply
 		if best == nil || status.outranks(best) {
 			best = status
 		}
@@ -252,11 +256,94 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return best, nil
 }
 
+// survey asks every manager for its status, and returns the cluster that they run, or "" if none that answered
+// has one. The first that is found is the client's for good, and an answer from any other is then a failure.
+func (c *Client) survey(ctx context.Context) (answers []answer[Status], cluster string, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	meant, hurried := c.meant(), false
+	runs := map[string][]string{} // addresses by cluster
+	arriving := askAll[Status](ctx, c, c.managers, "", StatusPath, StatusRequest{})
+	for range c.managers {
+		a := <-arriving
+		a.cluster = cmp.Or(a.reply.Settings.Cluster, a.cluster)
+		if meant != "" && a.cluster != "" && a.cluster != meant {
+			a.err = fmt.Errorf("%s: it runs cluster %s, not %s", a.addr, a.cluster, meant)
+		} else if a.cluster != "" {
+			cluster, runs[a.cluster] = a.cluster, append(runs[a.cluster], a.addr)
+		}
+		if !hurried && (a.err == nil || CodeOf(a.err) == Waiting) {
+			hurried = true
+			defer time.AfterFunc(stragglerWait, cancel).Stop()
+		}
+		answers = append(answers, a)
+	}
+	if meant != "" || cluster == "" {
+		return answers, cluster, nil
+	}
+	if len(runs) > 1 {
+		var list []string
+		for _, id := range slices.Sorted(maps.Keys(runs)) {
+			list = append(list, id+" at "+strings.Join(slices.Sorted(slices.Values(runs[id])), ","))
+		}
+		return nil, "", Errorf(WrongCluster, "these managers run different clusters: %s; nothing was changed; correct --managers", strings.Join(list, ", and "))
+	}
+	for _, a := range answers {
+		var group []string
+		for _, manager := range a.reply.Managers {
+			group = append(group, manager.Addr)
+		}
+		if a.cluster == cluster && len(runs[cluster]) <= len(c.managers)/2 && strayAddress(a.addr, c.managers, group) {
+			return nil, "", Errorf(WrongCluster, "%s is one of the managers %s of cluster %s, and most of --managers are not, so another cluster "+
+				"may be meant; nothing was changed; correct --managers", a.addr, strings.Join(group, ","), cluster)
+		}
+	}
+	c.Mean(cluster)
+	return answers, cluster, nil
+}
+
+// Mean binds the client to a cluster, unless it is bound already or that is "".
+func (c *Client) Mean(cluster string) {
+	if cluster != "" {
+		c.cluster.CompareAndSwap(nil, &cluster)
+	}
+}
+
+func (c *Client) meant() string { return *cmp.Or(c.cluster.Load(), new("")) }
+
+// audience is whom a command goes to, and the cluster that it names.
+type audience struct {
+	addrs   []string
+	cluster string
+}
+
+// findAudience leaves out the managers that have shown themselves to be strangers, since those of an earlier release would obey.
+func (c *Client) findAudience(ctx context.Context) (to audience, err error) {
+	answers, cluster, err := c.survey(ctx)
+	for _, a := range answers {
+		_, refused := errors.AsType[*Error](a.err)
+		// With no cluster to name, a command is safe only with those that have just answered.
+		if answered := a.err == nil || refused; answered && a.cluster == cluster || cluster != "" && a.cluster == "" && a.err != nil {
+			to.addrs = append(to.addrs, a.addr)
+		}
+	}
+	to.cluster = cluster
+	return to, err
+}
+
 // command repeats an idempotent call until the leader carries it out or refuses it.
 func (c *Client) command(ctx context.Context, path string, request any, waiting func(string)) error {
 	var told string
-	for {
-		err := c.askLeader(ctx, path, request)
+	var to audience
+	for surveyed := time.Now(); ; {
+		var err error
+		if to.cluster == "" || time.Since(surveyed) > callTimeout {
+			to, err = c.findAudience(ctx)
+			surveyed = time.Now()
+		}
+		if err == nil {
+			err = c.askLeader(ctx, to, path, request)
+		}
 		if err == nil || !passes(err) {
 			return err
 		}
@@ -275,13 +362,13 @@ func (c *Client) command(ctx context.Context, path string, request any, waiting 
 var ErrNotLeader = Errorf(Unavailable, "none of these managers leads a majority")
 
 // askLeader asks every manager at once, so that a paused one delays nothing.
-func (c *Client) askLeader(ctx context.Context, path string, request any) error {
+func (c *Client) askLeader(ctx context.Context, to audience, path string, request any) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var waiting []string
 	failure := errors.New("no manager answers")
-	answers := askAll[struct{}](ctx, c, path, request)
-	for range c.managers {
+	answers := askAll[struct{}](ctx, c, to.addrs, to.cluster, path, request)
+	for range to.addrs {
 		answer := <-answers
 		refusal, refused := errors.AsType[*Error](answer.err)
 		switch {
@@ -302,17 +389,19 @@ func (c *Client) askLeader(ctx context.Context, path string, request any) error 
 }
 
 type answer[Reply any] struct {
-	reply Reply
-	err   error
+	addr    string
+	cluster string // that the manager runs, if it said
+	reply   Reply
+	err     error
 }
 
-func askAll[Reply any](ctx context.Context, c *Client, path string, request any) <-chan answer[Reply] {
-	answers := make(chan answer[Reply], len(c.managers))
-	for _, addr := range c.managers {
+func askAll[Reply any](ctx context.Context, c *Client, addrs []string, cluster, path string, request any) <-chan answer[Reply] {
+	answers := make(chan answer[Reply], len(addrs))
+	for _, addr := range addrs {
 		go func() {
-			var a answer[Reply]
-			if err := c.Call(ctx, addr, path, request, &a.reply); err != nil {
-				a.err = fmt.Errorf("%s: %w", addr, err)
+			a := answer[Reply]{addr: addr}
+			if a.cluster, a.err = c.call(ctx, addr, cluster, path, request, &a.reply); a.err != nil {
+				a.err = fmt.Errorf("%s: %w", addr, a.err)
 			}
 			answers <- a
 		}()
@@ -322,21 +411,29 @@ func askAll[Reply any](ctx context.Context, c *Client, path string, request any)
 
 // Call makes one call to one manager. It is the other side of Handle.
 func (c *Client) Call(ctx context.Context, addr, path string, request, reply any) error {
+	_, err := c.call(ctx, addr, "", path, request, reply)
+	return err
+}
+
+// call is meant for a cluster unless that is "", and returns the one that the manager says it runs.
+func (c *Client) call(ctx context.Context, addr, meant, path string, request, reply any) (cluster string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	post, err := newRequest(ctx, addr, path, bytes.NewReader(encodeLine(request)))
 	if err != nil {
-		return err
+		return "", err
 	}
+	post.Header.Set(clusterHeader, meant)
 	// Every call is idempotent, so net/http may repeat one that met a stale connection.
 	post.Header["Idempotency-Key"] = nil
 	response, err := c.http.RoundTrip(post)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer response.Body.Close()
+	cluster = response.Header.Get(clusterHeader)
 	if response.StatusCode != http.StatusOK {
-		return readError(response)
+		return cluster, readError(response)
 	}
-	return json.NewDecoder(response.Body).Decode(reply)
+	return cluster, json.NewDecoder(response.Body).Decode(reply)
 }

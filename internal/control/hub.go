@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ type HubOptions struct {
 	OnReport func()
 	// Confirm returns nil if this manager led a majority at some time after the call began.
 	Confirm func(context.Context) error
+	// Peers has the managers' addresses, as this one was given them.
+	Peers []string
 }
 
 // Hub is a manager's side of every node's Session.
@@ -54,7 +57,7 @@ type Heard struct {
 
 // NewHub returns a hub that has no map and does not lead.
 func NewHub(options HubOptions) *Hub {
-	return &Hub{options: options, intro: intro{Process: rand.Uint64(), Blank: true},
+	return &Hub{options: options, intro: intro{Process: rand.Uint64(), Blank: true, Peers: options.Peers},
 		updates: map[uint64][]byte{}, subscribers: map[string]*subscriber{}, heard: map[string]Heard{}}
 }
 
@@ -79,6 +82,31 @@ func (h *Hub) Introduce(moved []string) {
 	}
 }
 
+// Process tells this run of the manager from every other.
+func (h *Hub) Process() uint64 { return h.intro.Process }
+
+// Belong says which cluster the manager runs, as soon as it knows, and drops the nodes of others (I1).
+func (h *Hub) Belong(cluster string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.belong(cluster)
+}
+
+func (h *Hub) belong(cluster string) {
+	if cluster == "" || cluster == h.intro.Cluster {
+		return
+	}
+	h.intro.Cluster = cluster
+	for name, sub := range h.subscribers {
+		if h.checkCluster(name, sub.Cluster) != nil {
+			sub.stream.Close()
+			delete(h.subscribers, name)
+		}
+	}
+	maps.DeleteFunc(h.heard, func(name string, heard Heard) bool { return h.checkCluster(name, heard.Report.Cluster) != nil })
+	h.reintroduce()
+}
+
 func (h *Hub) reintroduce() {
 	for _, sub := range h.subscribers {
 		sub.introduced = false
@@ -93,6 +121,7 @@ func (h *Hub) Publish(m *view.Map) {
 	if h.feed.latest != nil && m.Version <= h.feed.latest.Version {
 		return
 	}
+	h.belong(m.Settings.Cluster)
 	if h.intro.Blank || h.intro.Alarm != m.Alarm {
 		h.intro.Blank, h.intro.Alarm = false, m.Alarm
 		h.reintroduce()

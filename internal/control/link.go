@@ -23,15 +23,41 @@ type link struct {
 	term    uint64      // the term in which the manager says it leads, or 0
 	intro   intro
 	learned bool // the address came from a manager, not from the flags
+	foreign bool // the last stream ended because the manager runs another cluster
 }
 
-var errDuplicate = errors.New("another link leads to the same manager")
+var (
+	errDuplicate = errors.New("another link leads to the same manager")
+	errStranger  = errors.New("it knows no cluster, and this node's own has a leader")
+)
+
+// stranger reports whether the node has a cluster, and this manager has none (I1).
+func (l *link) stranger() bool {
+	return l.intro.Blank && l.intro.Cluster == "" && l.session.cluster() != ""
+}
+
+// misdirected reports whether most of the managers in the flags run another cluster. Fewer may have merely inherited addresses.
+func (s *Session) misdirected() bool {
+	foreign := 0
+	for _, l := range s.links {
+		if l.foreign && !l.learned {
+			foreign++
+		}
+	}
+	return foreign > len(s.options.Managers)/2
+}
 
 // meet takes a manager's intro, and opens links to the replacements that it names.
 func (l *link) meet(intro intro) error {
 	s := l.session
 	if l.learned && slices.ContainsFunc(s.links, func(o *link) bool { return !o.learned && o.intro.Process == intro.Process }) {
 		return errDuplicate
+	}
+	if err := s.checkCluster(intro.Cluster); err != nil {
+		return err
+	}
+	if s.cluster() == "" && !l.learned && strayAddress(l.addr, s.options.Managers, slices.Concat(intro.Peers, intro.Moved)) {
+		return fmt.Errorf("it is one of the managers %v, and most of --managers are not, so this new node does not join it", intro.Peers)
 	}
 	l.intro = intro
 	// A node that knows better than the managers takes no map from them, and so halts its own (M4).
@@ -57,13 +83,15 @@ func (l *link) run(ctx context.Context) error {
 		greeted, err := l.converse(ctx)
 		s.mu.Lock()
 		s.setTerm(l, 0)
-		serving := s.latest != nil
+		code := CodeOf(err)
+		l.foreign = code == WrongCluster
+		// A manager that was started wrongly must not stop nodes that serve.
+		fatal := code == NameTaken || code != Unavailable && s.latest == nil && (!l.foreign || s.misdirected())
 		s.mu.Unlock()
 		if ctx.Err() != nil || errors.Is(err, errDuplicate) {
 			return nil
 		}
-		// A manager that was started wrongly must not stop nodes that serve.
-		if code := CodeOf(err); code == NameTaken || code != Unavailable && !serving {
+		if fatal {
 			return fmt.Errorf("manager at %s: %w", l.addr, err)
 		}
 		if greeted || !complained {

@@ -239,6 +239,10 @@ func (s *Session) receive(from *link, message fromManager) error {
 			return err
 		}
 	}
+	// The stream would keep this node's name from a namesake that does belong there.
+	if s.leader != nil && from.stranger() && len(from.intro.Peers) > 0 {
+		return errStranger
+	}
 	if u := message.Update; u != nil {
 		if err := s.checkCluster(u.Map.Settings.Cluster); err != nil {
 			return err
@@ -248,17 +252,15 @@ func (s *Session) receive(from *link, message fromManager) error {
 			s.mapped.Wake()
 		}
 	}
-	s.answer(message.Confirmed, message.Denied)
+	if !from.stranger() {
+		s.answer(message.Confirmed, message.Denied)
+	}
 	s.setTerm(from, message.Term)
 	return nil
 }
 
 func (s *Session) checkCluster(theirs string) error {
-	ours := s.hello.Cluster
-	if s.latest != nil {
-		ours = s.latest.Settings.Cluster
-	}
-	return checkCluster(s.hello.Node.Name, ours, theirs)
+	return checkCluster(s.hello.Node.Name, s.cluster(), theirs)
 }
 
 func checkCluster(node, nodes, managers string) error {
@@ -277,17 +279,22 @@ func (s *Session) answer(confirmed, denied uint64) {
 	}
 }
 
-// setTerm notes what a manager claims, and turns to whichever now claims the most.
+// setTerm notes what a manager claims, and turns to whichever now claims the most. That is never a stranger,
+// which gets reports only as all do while there is no leader: enough for a rebuild (M5).
 func (s *Session) setTerm(of *link, term uint64) {
-	if of.term == term {
+	changed := of.term != term
+	of.term = term
+	var leader *link
+	for _, l := range s.links {
+		if l.term > 0 && !l.stranger() && (leader == nil || l.term > leader.term) {
+			leader = l
+		}
+	}
+	if !changed && leader == s.leader {
 		return
 	}
-	of.term = term
-	s.leader = nil
+	s.leader = leader
 	for _, l := range s.links {
-		if l.term > 0 && (s.leader == nil || l.term > s.leader.term) {
-			s.leader = l
-		}
 		l.due.Wake()
 	}
 	if s.leader == nil {

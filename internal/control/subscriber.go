@@ -94,6 +94,11 @@ func (h *Hub) tryAdmit(sub *subscriber, arrived time.Time) (bool, error) {
 		}
 	}
 	if old := h.subscribers[sub.Node.Name]; old != nil {
+		// Either may turn out to be a stranger, so neither is told to stop.
+		if h.intro.Cluster == "" && old.Cluster != sub.Cluster && old.Node.Addr != sub.Node.Addr {
+			return false, Errorf(Unavailable, "this manager knows no cluster yet, and a node named %s of another has reached it from %s",
+				sub.Node.Name, old.Node.Addr)
+		}
 		// At the same address, the old process must be gone. Elsewhere it may be
 		// running: wait until it speaks again, or its stream times out.
 		if old.Node.Addr != sub.Node.Addr {
@@ -111,10 +116,7 @@ func (h *Hub) tryAdmit(sub *subscriber, arrived time.Time) (bool, error) {
 }
 
 func (h *Hub) checkCluster(node, cluster string) error {
-	if h.feed.latest == nil {
-		return nil
-	}
-	return checkCluster(node, cluster, h.feed.latest.Settings.Cluster)
+	return checkCluster(node, cluster, h.intro.Cluster)
 }
 
 func (h *Hub) remove(sub *subscriber) {

@@ -97,4 +97,8 @@ type intro struct {
 	Blank   bool     `json:"blank,omitempty"` // it has no map
 	Alarm   bool     `json:"alarm,omitempty"` // it has raised M4's alarm
 	Moved   []string `json:"moved,omitempty"` // the addresses of managers that replaced others
+	// Cluster is the one that it runs, which it may know before it has a map. Peers are the addresses
+	// in its --peers. A release before rule I1 gives neither.
+	Cluster string   `json:"cluster,omitempty"`
+	Peers   []string `json:"peers,omitempty"`
 }

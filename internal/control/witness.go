@@ -19,21 +19,42 @@ import (
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
+// Caller is how a manager opens a note, or a connection to a Raft port (I2).
+type Caller struct {
+	Manager string `json:"manager"`
+	Sender
+	Group string `json:"group,omitempty"` // empty while the manager does not know its own
+	// Managers has the names of all, sorted, and To is the one that is meant. A release before rule I2 gives neither.
+	Managers []string `json:"managers,omitempty"`
+	To       string   `json:"to,omitempty"`
+}
+
 // NoteRequest gives an acceptor a note, and is answered with a NoteReply. The zero Note only reads.
 type NoteRequest struct {
 	Manager string     `json:"manager"`
-	Addr    string     `json:"addr"`            // so that a manager that was replaced can be refused
-	Group   string     `json:"group,omitempty"` // empty while the manager does not know its own
+	Group   string     `json:"group,omitempty"`
 	Note    notes.Note `json:"note"`
+	// These, with Manager and Group, are as in a Caller.
+	Sender
+	Managers []string `json:"managers,omitempty"`
+	To       string   `json:"to,omitempty"`
 	// Knows is the manager's format.Known, so that one which is too old can be refused (U3).
 	Knows format.Range `json:"knows,omitzero"`
 	// Witness is the node that is meant. Another may have inherited its address, and must not count twice.
 	Witness string `json:"witness,omitempty"`
 }
 
+// Caller returns who has sent the request.
+func (r NoteRequest) Caller() Caller { return Caller{r.Manager, r.Sender, r.Group, r.Managers, r.To} }
+
+// OnlyReads reports whether the request would change nothing anywhere.
+func (r NoteRequest) OnlyReads() bool { return notes.Note{}.Covers(r.Note) }
+
 // NoteReply is all that an acceptor holds for that manager.
 type NoteReply struct {
 	notes.Note
+	// Process is the acceptor's, if it is a manager of a release that has rule I2.
+	Process uint64 `json:"process,omitempty"`
 	// Nodes counts the nodes that have a stream open to the acceptor, if it is a manager that could lead (M7).
 	Nodes int `json:"nodes,omitempty"`
 	// Formats are the levels at which the acceptor could work, if it is a manager (U2).
@@ -81,12 +102,13 @@ func (w *Witness) Hold(request NoteRequest) (notes.Note, error) {
 }
 
 // Serve answers a manager, as the node of this name, on a connection whose greeting has been read, and closes it.
-func (w *Witness) Serve(conn net.Conn, name string) {
+// takes is the node's Session.TakesNote.
+func (w *Witness) Serve(conn net.Conn, name string, takes func(NoteRequest) bool) {
 	defer conn.Close()
 	stream := newStream(conn, conn)
 	for {
 		var request NoteRequest
-		if stream.receive(&request, time.Minute) != nil || request.Witness != name {
+		if stream.receive(&request, time.Minute) != nil || request.Witness != name || !takes(request) {
 			return
 		}
 		held, err := w.Hold(request)
@@ -110,7 +132,11 @@ func NewWitnessClient(network transport.Network, name string, locate func(node s
 
 // Hold is Witness.Hold on that node.
 func (c *WitnessClient) Hold(ctx context.Context, request NoteRequest) (held NoteReply, err error) {
-	request.Witness, c.addr = c.name, c.locate(c.name)
+	if addr := c.locate(c.name); addr != c.addr {
+		c.Close()
+		c.addr = addr
+	}
+	request.Witness = c.name
 	err = c.call(ctx, request, &held)
 	return held, err
 }

@@ -34,6 +34,9 @@ type acceptor struct {
 	nodes int
 	// formats are the levels at which it could work, likewise (U2).
 	formats format.Range
+	// process is the one that answered, if it is a manager. See also noteReplicator.ungreeting.
+	process    uint64
+	ungreeting bool
 }
 
 type holdFunc func(context.Context, control.NoteRequest) (control.NoteReply, error)
@@ -52,6 +55,7 @@ func (n *noteReplicator) run(ctx context.Context) {
 	}
 	for {
 		panel := n.followPanel(ctx, &senders)
+		n.hub.Belong(control.ClusterOf(panel.Group))
 		// With its panel on its own disk, a manager can start beside one whose disk is empty.
 		if _, err := n.held.Hold(control.NoteRequest{Manager: n.roster.self, Note: notes.Note{Panel: panel}}); err != nil {
 			n.logger.Error("cannot store the list of witnesses", "error", err)
@@ -93,8 +97,9 @@ func (n *noteReplicator) followPanel(ctx context.Context, senders *sync.WaitGrou
 
 func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *acceptor, refresh time.Duration, hold holdFunc) {
 	for {
+		self := n.introduce(to.Name)
 		n.mu.Lock()
-		request := control.NoteRequest{Manager: n.roster.self, Addr: n.roster.given[n.roster.self],
+		request := control.NoteRequest{Manager: self.Manager, Sender: self.Sender, Managers: self.Managers, To: self.To,
 			Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
 		n.mu.Unlock()
 		asked := time.Now()
@@ -124,6 +129,10 @@ func (n *noteReplicator) record(from notes.Acceptor, a *acceptor, asked time.Tim
 	n.update(func() {
 		newFailure = err != nil && (a.err == nil || control.CodeOf(a.err) != control.CodeOf(err))
 		a.asked, a.err, a.nodes, a.formats = asked, err, reply.Nodes, reply.Formats
+		// A call that merely failed says nothing of the release.
+		if a.process = reply.Process; err == nil || control.CodeOf(err) != control.Unavailable {
+			a.ungreeting = err == nil && reply.Process == 0
+		}
 		n.keeper.Record(from, held)
 		n.announce()
 	})

@@ -34,7 +34,7 @@ func (m *manager) controlAPI() http.Handler {
 	mux.Handle(control.UpgradePath, control.HandleAction(m.Logger, m.upgrade))
 	mux.Handle(control.SettingsPath, command(m, configure))
 	mux.Handle(control.ForgetPath, command(m, m.forget))
-	return mux
+	return control.ForCluster(m.cluster, mux)
 }
 
 // holdNote is this manager as an acceptor (M3).
@@ -42,7 +42,7 @@ func (m *manager) holdNote(_ context.Context, request control.NoteRequest) (repl
 	if err := control.CheckFormat("manager "+request.Manager, request.Knows, m.machine.state().Plan.Settings.RequiredFormat); err != nil {
 		return reply, err
 	}
-	reply.Formats = m.folder.formats()
+	reply.Formats, reply.Process = m.folder.formats(), m.hub.Process()
 	if m.noteReplicator.atFloor() {
 		reply.Nodes = m.hub.Connected()
 	}

@@ -265,7 +265,7 @@ func (c *cluster) startNode(n *fakeNode) {
 		serving.Go(func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				context.AfterFunc(ctx, func() { conn.Close() })
-				serving.Go(func() { transport.ReadGreeting(conn); n.witness.Serve(conn, name) })
+				serving.Go(func() { transport.ReadGreeting(conn); n.witness.Serve(conn, name, n.session.TakesNote) })
 			}
 		})
 		return n.session.Run(ctx)

@@ -36,7 +36,7 @@ type gate struct {
 func newGate(ctx context.Context, m *manager, listener net.Listener, floor notes.Note, logger hclog.Logger) *gate {
 	g := &gate{ctx: ctx, manager: m, floor: floor, incoming: make(chan raft.RPC)}
 	g.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream:  &streams{Listener: listener, ctx: ctx, roster: m.roster, network: m.Network},
+		Stream:  &streams{Listener: listener, ctx: ctx, roster: m.roster, identity: m.noteReplicator, network: m.Network},
 		MaxPool: raftPoolSize,
 		Timeout: raftTimeout,
 		Logger:  logger,

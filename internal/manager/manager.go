@@ -93,7 +93,8 @@ func Run(ctx context.Context, options Options) error {
 	m.client = control.NewClient(nil, options.Network)
 	defer m.client.Close()
 	m.majority = newMajority(len(options.Peers))
-	m.hub = control.NewHub(control.HubOptions{OnReport: m.reported.Wake, Confirm: m.majority.confirm})
+	m.hub = control.NewHub(control.HubOptions{OnReport: m.reported.Wake, Confirm: m.majority.confirm,
+		Peers: slices.Sorted(maps.Values(options.Peers))})
 	if m.noteReplicator, err = newNoteReplicator(m); err != nil {
 		return err
 	}
@@ -102,6 +103,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := folder.replay(m.machine); err != nil {
 		return err
 	}
+	m.hub.Belong(m.cluster())
 	return m.run(ctx, listeners[:])
 }
 

@@ -22,6 +22,7 @@ import (
 type noteReplicator struct {
 	roster       *roster
 	held         *control.Witness // the others' notes, and our own panel
+	hub          *control.Hub
 	client       *control.Client
 	network      transport.Network
 	locate       func(node string) (addr string)
@@ -42,7 +43,7 @@ func newNoteReplicator(m *manager) (*noteReplicator, error) {
 		return nil, folder.damaged(err)
 	}
 	own, err := folder.notes.Hold(control.NoteRequest{Manager: roster.self})
-	n := &noteReplicator{roster: roster, held: folder.notes, client: m.client, network: m.Network, locate: m.locate, logger: m.Logger,
+	n := &noteReplicator{roster: roster, held: folder.notes, hub: m.hub, client: m.client, network: m.Network, locate: m.locate, logger: m.Logger,
 		panelChanged: wait.NewSignal(), keeper: notes.NewKeeper(roster.others(), term, own.Panel),
 		managers: map[string]*acceptor{}, witnesses: map[string]*acceptor{}, news: make(chan struct{})}
 	for _, name := range roster.others() {
@@ -53,22 +54,8 @@ func newNoteReplicator(m *manager) (*noteReplicator, error) {
 
 // hold keeps another manager's note.
 func (n *noteReplicator) hold(request control.NoteRequest) (held notes.Note, err error) {
-	n.mu.Lock()
-	group, sender := n.keeper.Note().Panel.Group, n.managers[request.Manager]
-	if sender != nil && sender.err != nil {
-		sender.due.Wake() // It seems to be back.
-	}
-	n.mu.Unlock()
-	switch {
-	case sender == nil:
-		return held, control.Errorf(control.WrongCluster, "%s knows the managers %s, and no other named %s",
-			n.roster.self, strings.Join(n.roster.names, ","), request.Manager)
-	case group != "" && request.Group != "" && request.Group != group:
-		return held, control.Errorf(control.WrongCluster, "this folder is of cluster %s, but manager %s runs cluster %s",
-			request.Group, n.roster.self, group)
-	case n.roster.replaced(request.Manager, request.Addr):
-		return held, control.Errorf(control.Invalid, "`picket manager replace` has moved %s to %s, and this process is at %s",
-			request.Manager, n.roster.addr(request.Manager), request.Addr)
+	if err := n.admit(request.Caller(), request.OnlyReads()); err != nil {
+		return held, err
 	}
 	request.Group = "" // A manager with an empty disk must find its note without it.
 	return n.held.Hold(request)

@@ -21,7 +21,8 @@ func (m *manager) status(ctx context.Context, request control.StatusRequest) (*c
 	}
 	status := new(control.Status)
 	_, leader := m.raft.Load().LeaderWithID()
-	if leader == "" || string(leader) == m.Name || request.Relayed || m.askLeader(ctx, string(leader), status) != nil {
+	if leader == "" || string(leader) == m.Name || request.Relayed || m.askLeader(ctx, string(leader), status) != nil ||
+		status.Settings.Cluster != m.cluster() { // Another cluster's manager may have the leader's address by now.
 		m.noteReplicator.recheck(ctx)
 		status = m.ownStatus(m.majority.confirm(ctx) == nil)
 	}

@@ -110,9 +110,12 @@ func (n *node) join(m *view.Map) *cluster {
 		Lookup:         func(node string) string { return c.latest.Load().Nodes[node].Addr },
 		RequiredFormat: func() format.Level { return c.latest.Load().Settings.RequiredFormat },
 		Deliver:        deliver, Refused: n.onRefused, Now: now,
+		Led: n.session.HasLeader, Marks: n.session.Marks,
 	})
+	// Clients are served from the moment that c is stored, and would take a chain with no view for one that is not ours.
 	for id := range c.views {
 		c.views[id].Store(&view.View{Chain: view.ChainID(id)})
+		c.noteView(new(m.Chains[id].View))
 	}
 	for _, id := range n.store.Chains() {
 		n.startReplica(c, id, m.Settings)

@@ -52,11 +52,11 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 		return fmt.Errorf("only a server may ask for %q", purpose)
 	}
 	if purpose == transport.Witness {
-		n.witness.Serve(conn, n.Info.Name) // M3: even before this node has joined.
+		n.witness.Serve(conn, n.Info.Name, n.session.TakesNote) // M3: even before this node has joined.
 		return nil
 	}
 	if purpose == transport.Arbiter {
-		n.arbiter.Serve(conn)
+		n.arbiter.Serve(conn, n.session.Heeds)
 		return nil
 	}
 	c := n.cluster.Load()

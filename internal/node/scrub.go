@@ -46,7 +46,7 @@ func (n *node) scrubInTurn(ctx context.Context, chains int) {
 }
 
 func (n *node) scrub(ctx context.Context, id view.ChainID) {
-	found := backup.Scrub(ctx, backup.Options{Managers: n.Managers, Network: n.Network}, id)
+	found := backup.Scrub(ctx, backup.Options{Managers: n.session.Managers(), Cluster: n.Map().Settings.Cluster, Network: n.Network}, id)
 	if ctx.Err() != nil {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
@@ -29,14 +30,56 @@ type hello struct {
 	// too old gets no new bytes, even if a manager with an old disk has let it in (U3).
 	Knows    format.Range `json:"knows"`
 	Requires format.Level `json:"requires,omitempty"`
+	// Marks are those of the caller's managers.
+	Marks []string `json:"marks,omitempty"`
+}
+
+// move is a node's own word that it has left the address in the map. It holds until the managers have a say.
+type move struct{ from, to string }
+
+func (m *Mesh) locate(node string) string {
+	addr := m.Lookup(node)
+	if heard, ok := m.heardAt.Load(node); ok {
+		if moved := heard.(move); moved.from == addr && !m.led() {
+			return moved.to
+		}
+		m.heardAt.CompareAndDelete(node, heard)
+	}
+	return addr
+}
+
+// follow notes where a caller is, or refuses one that may be a copy of the node whose name it gives (I4, I5).
+func (m *Mesh) follow(h hello) error {
+	if h.From.Addr == "" { // an operator's command
+		return nil
+	}
+	mapped := m.Lookup(h.From.Name)
+	if h.From.Addr == mapped {
+		m.heardAt.Delete(h.From.Name)
+		return nil
+	}
+	ours := m.marks()
+	shared := len(ours) == 0 || len(h.Marks) == 0 || slices.ContainsFunc(h.Marks, func(mark string) bool { return slices.Contains(ours, mark) })
+	if m.led() || !shared {
+		return fmt.Errorf("the caller says that it is %s at %s, but the map has that node at %q; "+
+			"it has just moved or joined, or else runs on a copy of that node's folder", h.From.Name, h.From.Addr, mapped)
+	}
+	m.heardAt.Store(h.From.Name, move{mapped, h.From.Addr})
+	return nil
+}
+
+func (m *Mesh) led() bool { return m.Led != nil && m.Led() }
+
+func (m *Mesh) marks() []string {
+	if m.Marks == nil {
+		return nil
+	}
+	return m.Marks()
 }
 
 // Dial connects to a node's peer port. The other side calls ReadHello.
 func (m *Mesh) Dial(ctx context.Context, node string, purpose transport.Purpose) (net.Conn, error) {
-	addr := m.Lookup(node)
-	if heard, ok := m.heardAt.Load(node); ok {
-		addr = heard.(string)
-	}
+	addr := m.locate(node)
 	if addr == "" {
 		return nil, fmt.Errorf("the address of node %s is not known yet", node)
 	}
@@ -48,7 +91,7 @@ func (m *Mesh) Dial(ctx context.Context, node string, purpose transport.Purpose)
 		return nil, err
 	}
 	if err = transport.Greet(conn, purpose); err == nil {
-		err = WriteJSON(conn, hello{Cluster: m.Cluster, From: m.Self, To: node, Knows: format.Known, Requires: m.requiredFormat()})
+		err = WriteJSON(conn, hello{Cluster: m.Cluster, From: m.Self, To: node, Knows: format.Known, Requires: m.requiredFormat(), Marks: m.marks()})
 	}
 	if err != nil {
 		conn.Close()
@@ -73,10 +116,7 @@ func (m *Mesh) ReadHello(conn net.Conn) (string, error) {
 	if err := h.Knows.Check("the cluster", m.requiredFormat()); err != nil {
 		return "", fmt.Errorf("refusing %s: %w", h.From.Name, err)
 	}
-	if h.From.Addr != "" {
-		m.heardAt.Store(h.From.Name, h.From.Addr)
-	}
-	return h.From.Name, nil
+	return h.From.Name, m.follow(h)
 }
 
 func (m *Mesh) requiredFormat() format.Level {

@@ -28,6 +28,10 @@ type Options struct {
 	RequiredFormat func() format.Level
 	// Lookup returns the address of a node as the manager last gave it, or "".
 	Lookup func(node string) string
+	// Led, if set, reports whether a leader is in touch, so that Lookup is current.
+	Led func() bool
+	// Marks, if set, returns what tells the node's managers from copies of them (I5).
+	Marks func() []string
 	// Deliver takes a message, which it must not keep. The time was read after
 	// the message had arrived.
 	Deliver func(now chain.Time, from string, m *chain.Message)
@@ -43,8 +47,7 @@ type Mesh struct {
 	// peers has the links by node. Every message looks here, so the map never changes, and is replaced under adding.
 	peers  atomic.Pointer[map[string]links]
 	adding sync.Mutex
-	// heardAt has the address that each node gave when it last connected. It may
-	// be newer than the manager's word, or the only word during an outage.
+	// heardAt has a move for each node that has connected from another address than the map's, while no manager led (I4).
 	heardAt sync.Map
 
 	// These links have messages to flush. A patient link has only such as mayWait.

@@ -1,0 +1,91 @@
+package control
+
+import (
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// clusterHeader names, in a call, the cluster that is meant, and in an answer the manager's own (I3).
+const clusterHeader = "Picket-Cluster"
+
+// ClusterOf returns the cluster that a group of managers runs. A rebuild makes a new group, and keeps the cluster (M5).
+func ClusterOf(group string) string {
+	cluster, _, _ := strings.Cut(group, "-")
+	return cluster
+}
+
+// ForCluster turns away the calls that are meant for another cluster. ours returns "" while the manager knows of none.
+func ForCluster(ours func() string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		cluster, meant := ours(), r.Header.Get(clusterHeader)
+		w.Header().Set(clusterHeader, cluster)
+		switch {
+		case meant == "" || meant == cluster:
+			next.ServeHTTP(w, r)
+		default: // The caller asks the other managers too.
+			writeError(w, ErrNotLeader)
+		}
+	})
+}
+
+// strayAddress reports whether addr, at which a manager has answered, looks left over in a list that means other managers:
+// that manager has it among the addresses of its group, spelled alike, and yet most of the list is not of that group.
+func strayAddress(addr string, list, group []string) bool {
+	foreign := slices.DeleteFunc(slices.Clone(list), func(a string) bool { return slices.Contains(group, a) })
+	return slices.Contains(group, addr) && len(foreign) > len(list)/2
+}
+
+// cluster returns the node's, or "" if it has none yet. The caller holds the lock.
+func (s *Session) cluster() string {
+	if s.latest != nil {
+		return s.latest.Settings.Cluster
+	}
+	return s.hello.Cluster
+}
+
+// Marks returns what tells this node's managers from copies of them that run elsewhere: their processes
+// and their addresses, as last heard (I5). It is empty if they are of a release that does not say.
+func (s *Session) Marks() (marks []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.links {
+		if len(l.intro.Peers) == 0 || l.intro.Cluster != s.cluster() {
+			continue
+		}
+		marks = append(marks, strconv.FormatUint(l.intro.Process, 36))
+		for _, addr := range l.intro.Peers {
+			if host, _, _ := net.SplitHostPort(addr); host != "" && !net.ParseIP(host).IsUnspecified() {
+				marks = append(marks, addr)
+			}
+		}
+	}
+	slices.Sort(marks)
+	return slices.Compact(marks)
+}
+
+// Sender says which manager process has sent a note or a bar. It is zero from a release that does not say.
+type Sender struct {
+	Process uint64 `json:"process,omitempty"`
+	Addr    string `json:"addr,omitempty"`
+}
+
+// Heeds reports whether the sender is one of this node's managers: a process that it has
+// reached, or one at an address that it has for them. A copy of one is neither (I5).
+func (s *Session) Heeds(sender Sender) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return sender.Process == 0 || slices.Contains(s.options.Managers, sender.Addr) || slices.ContainsFunc(s.links, func(l *link) bool {
+		return l.intro.Process == sender.Process || l.addr == sender.Addr || slices.Contains(l.intro.Peers, sender.Addr)
+	})
+}
+
+// TakesNote reports whether the node may answer as a witness of that manager (I2, I5).
+func (s *Session) TakesNote(request NoteRequest) bool {
+	s.mu.Lock()
+	err := checkCluster("", s.cluster(), ClusterOf(request.Group))
+	s.mu.Unlock()
+	return err == nil && (request.OnlyReads() || s.Heeds(request.Sender))
+}

@@ -1,0 +1,154 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/notes"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func nodeOf(cluster, addr string) view.NodeReport {
+	report := nodeAt(addr)
+	report.Cluster = cluster
+	return report
+}
+
+func TestANodeIsNotLedByAManagerWithNoCluster(t *testing.T) {
+	agree := func(context.Context) error { return nil }
+	ours, ourAddr := newTestHub(t, agree)
+	stranger, strangeAddr := newTestHub(t, agree)
+	ours.Publish(newMap("ours"))
+	stranger.Lead(9)
+	session, _ := run(t, nodeOf("ours", "a:1"), ourAddr, strangeAddr)
+	eventually(t, "it could be told to rebuild", heardFrom(stranger, "a:1", 9))
+	if err := session.ConfirmMajority(t.Context()); !errors.Is(err, ErrNoMajority) {
+		t.Fatalf("a stranger's majority gave %v", err)
+	}
+	ours.Lead(2)
+	eventually(t, "the lower term has the node", heardFrom(ours, "a:1", 2))
+}
+
+func TestAStartingManagerStopsNoNamesake(t *testing.T) {
+	hub, addr := newTestHub(t, nil)
+	theirs, theirAddr := newTestHub(t, nil)
+	theirs.Publish(newMap("theirs"))
+	_, strangerEnded := run(t, nodeOf("theirs", "b:1"), theirAddr, addr)
+	eventually(t, "the stranger has the name", heardFrom(hub, "b:1", 0))
+	if err := hub.admit(t.Context(), &subscriber{hello: hello{Node: nodeAt("a:1").Node, Cluster: "ours"}}); CodeOf(err) != Unavailable {
+		t.Fatalf("the true node got %v", err)
+	}
+	_, ended := run(t, nodeOf("ours", "a:1"), addr)
+	hub.Publish(newMap("ours"))
+	eventually(t, "the true node has the name", heardFrom(hub, "a:1", 0))
+	if len(ended)+len(strangerEnded) > 0 {
+		t.Error("a node has stopped")
+	}
+}
+
+func TestOneInheritedAddressStopsNoStartingNode(t *testing.T) {
+	ours, ourAddr := newTestHub(t, nil)
+	theirs, theirAddr := newTestHub(t, nil)
+	theirs.Publish(newMap("theirs"))
+	session, ended := run(t, nodeOf("ours", "a:1"), ourAddr, theirAddr, "127.0.0.1:1")
+	eventually(t, "the stranger has refused", func() bool {
+		session.mu.Lock()
+		defer session.mu.Unlock()
+		return len(session.links) == 3 && session.links[1].foreign
+	})
+	ours.Lead(1)
+	if eventually(t, "its own leader hears it", func() bool { return len(ended) > 0 || heardFrom(ours, "a:1", 1)() }); len(ended) > 0 {
+		t.Error(<-ended)
+	}
+}
+
+func TestANewNodeDoesNotJoinByALeftoverAddress(t *testing.T) {
+	s := NewSession(SessionOptions{Managers: []string{"a1:1", "a2:1", "old:1"}})
+	if (&link{session: s, addr: "old:1"}).meet(intro{Cluster: "theirs", Peers: []string{"b1:1", "b2:1", "old:1"}}) == nil {
+		t.Error("it would join the heir of one address")
+	}
+	for _, peers := range [][]string{{"a1:1", "a2:1", "new:1"}, {"spelled:1", "spelled:2", "spelled:3"}} {
+		if err := (&link{session: s, addr: "a1:1"}).meet(intro{Cluster: "ours", Peers: peers}); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAWitnessTakesNotesOnlyFromItsOwnManagers(t *testing.T) {
+	hub, addr := newTestHub(t, nil)
+	session, _ := run(t, nodeOf("ours", "a:1"), addr)
+	eventually(t, "the node has met its manager", heardFrom(hub, "a:1", 0))
+	note := notes.Note{Term: 2}
+	for name, test := range map[string]struct {
+		request NoteRequest
+		taken   bool
+	}{
+		"the process that it has reached": {NoteRequest{Group: "ours", Note: note, Sender: Sender{hub.Process(), "spelled:1"}}, true},
+		"a new one at that address":       {NoteRequest{Group: "ours-rebuilt", Note: note, Sender: Sender{1, addr}}, true},
+		"an earlier release":              {NoteRequest{Group: "ours", Note: note, Sender: Sender{0, "spelled:1"}}, true},
+		"a copy":                          {NoteRequest{Group: "ours", Note: note, Sender: Sender{1, "copy:1"}}, false},
+		"another cluster's, which reads":  {NoteRequest{Group: "theirs", Sender: Sender{1, addr}}, false},
+	} {
+		if session.TakesNote(test.request) != test.taken {
+			t.Errorf("%s: taken is not %t", name, test.taken)
+		}
+	}
+}
+
+// fakeManager leads a cluster, and counts the commands that it obeys.
+type fakeManager struct {
+	addr    string
+	cluster atomic.Value
+	obeyed  atomic.Int32
+}
+
+func newFakeManager(t *testing.T, cluster string) *fakeManager {
+	m, mux := new(fakeManager), http.NewServeMux()
+	m.cluster.Store(cluster)
+	ours := func() string { return m.cluster.Load().(string) }
+	mux.Handle(StatusPath, Handle(func(context.Context, StatusRequest) (Status, error) {
+		return Status{Leader: "m1", Settings: view.Settings{Cluster: ours()}, Managers: []ManagerStatus{{Addr: m.addr}}}, nil
+	}))
+	mux.Handle(DrainPath, Handle(func(context.Context, DrainRequest) (int32, error) { m.obeyed.Add(1); return 0, ErrNotLeader }))
+	server := httptest.NewUnstartedServer(ForCluster(ours, mux))
+	m.addr = server.Listener.Addr().String()
+	server.Start()
+	t.Cleanup(server.Close)
+	return m
+}
+
+func TestCommandsReachOneClusterOnly(t *testing.T) {
+	ours, heir := newFakeManager(t, "ours"), newFakeManager(t, "theirs")
+	drain := func(c *Client) error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		return c.Drain(ctx, "n1")
+	}
+	for _, addrs := range [][]string{{ours.addr, heir.addr}, {"127.0.0.1:1", "127.0.0.1:2", heir.addr}} {
+		c := NewClient(addrs, transport.TCP{})
+		if _, err := c.Status(t.Context()); CodeOf(err) != WrongCluster || CodeOf(drain(c)) != WrongCluster {
+			t.Errorf("%v: status gave %v, or the command was not refused", addrs, err)
+		}
+	}
+
+	// A client that has found its cluster goes on with it, as an archive must.
+	heir.cluster.Store("")
+	c := NewClient([]string{ours.addr, heir.addr}, transport.TCP{})
+	for _, cluster := range []string{"", "theirs"} {
+		heir.cluster.Store(cluster)
+		if status, err := c.Status(t.Context()); err != nil || status.Settings.Cluster != "ours" {
+			t.Errorf("beside a manager of %q, got %+v, %v", cluster, status, err)
+		}
+		drain(c)
+	}
+	c.askLeader(t.Context(), audience{[]string{heir.addr}, "ours"}, DrainPath, DrainRequest{})
+	if heir.obeyed.Load() > 0 {
+		t.Error("the other cluster was given a command")
+	}
+}

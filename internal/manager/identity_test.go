@@ -1,0 +1,78 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// It once took the leader's whole log, and went on to lead the cluster as a majority of one.
+func TestAManagerWithoutItsPeersGetsNoLog(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.init()
+	stray := c.managers(c.leader())[0]
+	c.stop(stray)
+	c.wipe(stray)
+	options := c.options(stray)
+	options.Peers = map[string]string{stray: options.Listen}
+	c.spawn(stray, func(ctx context.Context) error { return Run(ctx, options) })
+	c.eventually("the stray leads itself", func() bool {
+		status, err := c.statusOf(stray)
+		if err == nil && status.Version > 0 {
+			t.Fatal("the stray has the cluster's state")
+		}
+		return err == nil && status.Leader == stray
+	})
+	c.check(c.admin.Undrain(c.ctx(), "n1"))
+	if status, _ := c.statusOf(stray); status.Version > 0 {
+		t.Error("the stray has the cluster's state")
+	}
+}
+
+func TestBothOfAManagersPortsCheckTheCaller(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	group := c.init().Settings.Cluster
+	call := func(edit func(*control.Caller)) (raftPort, notes error) {
+		caller := control.Caller{Manager: "m1", Managers: c.managers(), To: "m2", Group: group, Sender: control.Sender{Process: 1, Addr: c.peers["m1"]}}
+		edit(&caller)
+		conn, err := transport.TCP{}.Dial(c.ctx(), view.RaftPort.At(c.peers["m2"]))
+		c.check(err)
+		defer conn.Close()
+		request := control.NoteRequest{Manager: caller.Manager, Managers: caller.Managers, To: caller.To, Group: caller.Group, Sender: caller.Sender, Knows: format.Known}
+		request.Note.Term = 1
+		return greet(conn, caller), c.admin.Call(c.ctx(), c.peers["m2"], control.NotesPath, request, new(control.NoteReply))
+	}
+	if raftPort, notes := call(func(*control.Caller) {}); raftPort != nil || notes != nil {
+		t.Fatalf("a true manager got %v and %v", raftPort, notes)
+	}
+	for who, edit := range map[string]func(*control.Caller){
+		"another cluster's leader":       func(c *control.Caller) { c.Group = "other" },
+		"one with other peers":           func(c *control.Caller) { c.Managers = []string{"m1", "m2", "m4"} },
+		"one that means another":         func(c *control.Caller) { c.To = "m3" },
+		"an empty one of some other set": func(c *control.Caller) { c.Group, c.Addr = "", "elsewhere:1" },
+	} {
+		if raftPort, notes := call(edit); raftPort == nil || notes == nil {
+			t.Errorf("%s got %v and %v", who, raftPort, notes)
+		}
+	}
+	c.eventually("a copy of a manager that runs is refused", func() bool {
+		raftPort, notes := call(func(c *control.Caller) { c.Addr = "copy:1" })
+		return raftPort != nil && notes != nil
+	})
+
+	conn, err := transport.TCP{}.Dial(c.ctx(), view.RaftPort.At(c.peers["m2"]))
+	c.check(err)
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(patience))
+	conn.Write([]byte{0}) // begins the library's AppendEntries
+	if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("a caller with no greeting was let in")
+	}
+}

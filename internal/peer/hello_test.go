@@ -1,0 +1,78 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// directory is node n1's knowledge of n2, and a Network that notes where it dials.
+type directory struct {
+	transport.Network
+	mesh           *Mesh
+	mapped, dialed string
+	led            bool
+}
+
+func newDirectory(t *testing.T) *directory {
+	d := &directory{mapped: "a:0"}
+	d.mesh = NewMesh(t.Context(), Options{Network: d, Self: view.NodeInfo{Name: "n1"}, Lookup: func(string) string { return d.mapped },
+		Led: func() bool { return d.led }, Marks: func() []string { return []string{"m1:1", "m2:1"} }})
+	return d
+}
+
+// Dial succeeds, as it does at an address that another process has inherited.
+func (d *directory) Dial(_ context.Context, addr string) (net.Conn, error) {
+	d.dialed = addr
+	near, far := net.Pipe()
+	far.Close()
+	return near, nil
+}
+
+func (d *directory) calledFrom(addr string, marks ...string) error {
+	near, far := net.Pipe()
+	go WriteJSON(near, hello{From: view.NodeInfo{Name: "n2", Addr: addr}, To: "n1", Knows: format.Known, Marks: marks})
+	_, err := d.mesh.ReadHello(far)
+	return errors.Join(err, far.Close())
+}
+
+func (d *directory) wantDial(t *testing.T, when, want string) {
+	t.Helper()
+	if d.mesh.Dial(t.Context(), "n2", transport.Forward); d.dialed != view.PeerPort.At(want) {
+		t.Errorf("%s, it dialled %s; want the peer port of %s", when, d.dialed, want)
+	}
+}
+
+func TestANodesOwnWordOnItsAddressHoldsUntilTheManagersSpeak(t *testing.T) {
+	d := newDirectory(t)
+	d.calledFrom("a:0")
+	d.mapped = "b:0"
+	d.wantDial(t, "after the map has moved it", "b:0")
+	d.calledFrom("c:0", "m2:1")
+	d.wantDial(t, "after it has moved in an outage", "c:0")
+	d.mapped = "d:0"
+	d.wantDial(t, "after the map has moved it again", "d:0")
+	d.calledFrom("e:0")
+	d.led = true
+	d.wantDial(t, "under a leader", "d:0")
+}
+
+func TestACopyOfANodeCannotTakeItsName(t *testing.T) {
+	d := newDirectory(t)
+	if d.calledFrom("copy:0", "copy:1") == nil {
+		t.Error("with no leader, a node of other managers was let in")
+	}
+	d.wantDial(t, "after the copy has called", "a:0")
+	d.led = true
+	if d.calledFrom("copy:0") == nil {
+		t.Error("under a leader, a node was let in from an address that the map does not have")
+	}
+	if err := d.calledFrom("a:0", "moved:1"); err != nil {
+		t.Errorf("at its own address, the node got %v", err)
+	}
+}
