@@ -63,7 +63,9 @@ func (s *Store) purgeBlobs(ctx context.Context, files map[blob.FileID]int64) err
 	if err := s.awaitFinished(ctx, files); err != nil {
 		return err
 	}
+	s.sweeping.Lock()
 	live := s.countLive(ctx, s.allChains(), s.planSweep(0).walk)
+	s.sweeping.Unlock()
 	maps.DeleteFunc(files, func(id blob.FileID, size int64) bool { return live[id] == size })
 	for len(files) > 0 {
 		plan, before := s.planSweep(0), len(files)

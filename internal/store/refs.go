@@ -40,7 +40,8 @@ func (c *Chain) noteRef(key []byte) {
 	c.idRefs.keys[string(key)] = true
 }
 
-// walkRefs visits every reference that the chain has throughout. It is for one sweep at a time.
+// walkRefs visits every reference that the chain has throughout. The caller holds sweeping:
+// a second walk would find the list of IDs empty, and so miss their references.
 func (c *Chain) walkRefs(ctx context.Context, pace *pacer.Stream, visit func(kv.Op, blob.Ref), afterStep func()) {
 	c.mu.Lock()
 	listed := c.idRefs

@@ -148,7 +148,7 @@ func (s *Store) removeRetired() {
 	s.blobs.RemoveRetired()
 }
 
-// countLive returns how many bytes of each file are referred to.
+// countLive returns how many bytes of each file are referred to. The caller holds sweeping.
 func (s *Store) countLive(ctx context.Context, chains []*Chain, walk *pacer.Stream) map[blob.FileID]int64 {
 	live := map[blob.FileID]int64{}
 	for _, c := range chains {
@@ -158,6 +158,9 @@ func (s *Store) countLive(ctx context.Context, chains []*Chain, walk *pacer.Stre
 			}
 			live[ref.File()] += int64(ref.Size())
 		}, func() {})
+	}
+	if ctx.Err() == nil {
+		s.blobs.ForgetLost(live)
 	}
 	return live
 }

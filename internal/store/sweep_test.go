@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -65,9 +67,10 @@ func TestASweepSparesWhatIsBeingReadOrReceived(t *testing.T) {
 	received, err := s.Chain(1).ReceiveSnapshot(bytes.NewReader(stream), nil)
 	must(t, err)
 
+	first := slices.Min(slices.Collect(maps.Keys(s.blobs.Finished())))
 	must(t, s.Chain(1).Drop())
 	must(t, s.sweep())
-	if _, kept := s.blobs.Finished()[0]; kept {
+	if _, kept := s.blobs.Finished()[first]; kept {
 		t.Fatal("the sweep retired nothing")
 	}
 	if value, _ := reading.Get(key, nil); !bytes.Equal(value, noise(1, saveBytes)) {

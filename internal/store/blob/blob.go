@@ -100,16 +100,20 @@ func (s *Store) Read(dst []byte, ref Ref) error {
 	}
 	if s.readUnwritten(dst, f, ref) {
 		return nil
+	} else if f.written.Load() == 0 { // It may have no handle yet.
+		return disk.Damaged("%v has no value at offset %d", ref.File(), ref.offset())
 	}
 	return ref.Read(dst, f.handle)
 }
 
 // Read copies the value from its file into dst, which has its Size.
 func (r Ref) Read(dst []byte, file io.ReaderAt) error {
-	if _, err := file.ReadAt(dst, r.offset()); errors.Is(err, unix.EIO) { // as a disk answers for a bad sector
+	if n, err := file.ReadAt(dst, r.offset()); errors.Is(err, unix.EIO) { // as a disk answers for a bad sector
 		return disk.Damaged("%v cannot be read at offset %d: %v", r.File(), r.offset(), err)
 	} else if err != nil && !errors.Is(err, io.EOF) {
 		return err
+	} else if n < len(dst) { // What dst had before might pass the checksum.
+		return disk.Damaged("%v ends before its value at offset %d does", r.File(), r.offset())
 	}
 	if !r.Matches(dst) {
 		return disk.Damaged("%v has a bad value at offset %d", r.File(), r.offset())
@@ -125,7 +129,7 @@ func (s *Store) TryRead(dst []byte, ref Ref) bool {
 	} else if s.readUnwritten(dst, f, ref) {
 		return true
 	}
-	return readCached(f.fd, dst, ref.offset()) && ref.Matches(dst)
+	return f.written.Load() > 0 && readCached(f.fd, dst, ref.offset()) && ref.Matches(dst)
 }
 
 func (s *Store) readUnwritten(dst []byte, f *file, ref Ref) bool {

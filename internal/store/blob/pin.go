@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
 // A file ends in two steps. Retire says that the store's present state no longer refers to it.
@@ -95,7 +97,7 @@ func (s *Store) RemoveRetired() {
 	s.opts.Check(s.writeList())
 	s.writing.Unlock()
 	for _, f := range files {
-		s.opts.Check(errors.Join(f.handle.Close(), s.opts.FS.Remove(s.Path(f.id))))
+		s.opts.Check(errors.Join(f.handle.Close(), disk.Remove(s.opts.FS, s.Path(f.id))))
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	// Files grow with the data, so that there are about so many of them to keep open.
 	usualFiles   = 256
 	maxFileBytes = 1 << 30
+	// firstID is above all numbers of the releases that did not record theirs with the tables, and so could forget one.
+	firstID = 1 << 30
 )
 
 // Options configure a Store. All are required.
@@ -49,6 +51,7 @@ type Store struct {
 	open             *file // the last that was written to
 	synced, underWay int64 // how much of it is on disk, and on its way there
 	buffer           []byte
+	lost             []FileID // listed and missing, and perhaps still referred to
 	flushes          sync.WaitGroup
 
 	mu          sync.Mutex
@@ -70,7 +73,7 @@ type queued struct {
 
 // Open opens the folder, or creates it.
 func Open(opts Options) (*Store, error) {
-	s := &Store{opts: opts}
+	s := &Store{opts: opts, nextID: firstID}
 	s.files.Store(&map[FileID]*file{})
 	s.era.Store(new(era))
 	if err := disk.MakeDir(opts.FS, opts.Dir); err != nil {
@@ -105,7 +108,7 @@ func (s *Store) listPath() string { return s.opts.Dir + ".json" }
 
 // writeList comes after a file is created, and before one is removed.
 func (s *Store) writeList() error {
-	ids := []FileID{}
+	ids := append([]FileID{}, s.lost...)
 	for id, f := range s.allFiles() {
 		if f.handle != nil {
 			ids = append(ids, id)
@@ -134,9 +137,35 @@ func (s *Store) checkList() error {
 	for _, id := range ids {
 		if !s.Has(id) {
 			s.missing, s.nextID = disk.Damaged("%v is missing", id), max(s.nextID, id+1)
+			s.lost = append(s.lost, id)
 		}
 	}
 	return nil
+}
+
+// ForgetLost takes the missing files off the list, but for those that a whole count has found to be referred to.
+func (s *Store) ForgetLost(live map[FileID]int64) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	before := len(s.lost)
+	if s.lost = slices.DeleteFunc(s.lost, func(id FileID) bool { return live[id] == 0 }); len(s.lost) < before {
+		s.opts.Check(s.writeList())
+	}
+}
+
+// NextID is above the number of every file so far.
+func (s *Store) NextID() FileID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.nextID
+}
+
+// SkipTo keeps new files from getting a lower number. A reference to a lost file must never lead into a new
+// one, where only a checksum would tell the values apart. It comes before the first Put.
+func (s *Store) SkipTo(id FileID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.nextID = max(s.nextID, id)
 }
 
 // Missing returns ErrDamaged if Open found that files were gone, or could not tell.

@@ -52,6 +52,14 @@ func SyncDir(disk vfs.FS, dir string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
+// Remove deletes a file, unless something else has.
+func Remove(disk vfs.FS, path string) error {
+	if err := disk.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // WriteJSON replaces a small file, in one step that outlasts a power cut.
 func WriteJSON(disk vfs.FS, path string, value any) error {
 	text, err := json.Marshal(value)

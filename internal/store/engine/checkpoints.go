@@ -24,7 +24,13 @@ type checkpointNote struct {
 	// Newest is the highest number among the checkpoints' tables. A list of tables that
 	// ends below it has lost its own end, and describes an earlier state than Flushed does.
 	Newest uint64
+	// NextBlob is the highest that Options.NextBlob has returned.
+	NextBlob uint32
 }
+
+// NextBlob returns a number above that of every blob file to which the tables referred at Open. Each checkpoint
+// has it, so it is as new as the tables are, whatever has become of the blob files and of their list.
+func (e *Engine) NextBlob() uint32 { return e.nextBlob }
 
 func (e *Engine) notePath() string { return e.opts.Dir + ".checkpoints" }
 
@@ -51,7 +57,8 @@ func (e *Engine) noteFlushed() map[view.ChainID]disk.Checkpoint {
 	read := func() (map[view.ChainID]disk.Checkpoint, error) {
 		e.cutting.RLock()
 		defer e.cutting.RUnlock()
-		return readCheckpoints(e.db)
+		flushed, _, err := readCheckpoints(e.db)
+		return flushed, err
 	}
 	flushed, err := read()
 	for ; e.isDamage(err); flushed, err = read() {
@@ -77,7 +84,7 @@ func (e *Engine) updateNote(change func(*checkpointNote)) {
 	e.noteMu.Lock()
 	defer e.noteMu.Unlock()
 	note := e.note
-	note.Written = map[view.ChainID]view.Seq{}
+	note.Written, note.NextBlob = map[view.ChainID]view.Seq{}, max(e.nextBlob, e.opts.NextBlob())
 	for chain, at := range e.latestCheckpoints() {
 		note.Written[chain] = max(at.Seq, at.Committed)
 	}
@@ -99,16 +106,19 @@ func (note checkpointNote) checkpoints() map[view.ChainID]disk.Checkpoint {
 	return all
 }
 
-func readCheckpoints(db *pebble.DB) (map[view.ChainID]disk.Checkpoint, error) {
+func readCheckpoints(db *pebble.DB) (flushed map[view.ChainID]disk.Checkpoint, nextBlob uint32, err error) {
 	it, err := db.NewIter(&pebble.IterOptions{UpperBound: []byte{sectionCheckpoints + 1}, OnlyReadGuaranteedDurable: true})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	flushed := map[view.ChainID]disk.Checkpoint{}
+	flushed = map[view.ChainID]disk.Checkpoint{}
 	for it.First(); it.Valid(); it.Next() {
 		flushed[view.ChainID(binary.BigEndian.Uint16(it.Key()[1:]))] = parseCheckpoint(it.Value())
+		if rest := it.Value()[checkpointBytes:]; len(rest) > 0 { // An earlier release wrote none.
+			nextBlob = max(nextBlob, binary.BigEndian.Uint32(rest))
+		}
 	}
-	return flushed, cmp.Or(it.Error(), it.Close())
+	return flushed, nextBlob, cmp.Or(it.Error(), it.Close())
 }
 
 // findCheckpoints returns those of the tables or, if they are damaged, those of the note.
@@ -122,7 +132,8 @@ func (e *Engine) findCheckpoints(db *pebble.DB) (flushed map[view.ChainID]disk.C
 		return nil, false, err
 	}
 	listComplete = e.note.Flushed != nil && newest >= e.note.Newest
-	if flushed, err = readCheckpoints(db); pebble.IsCorruptionError(err) && listComplete {
+	flushed, nextBlob, err := readCheckpoints(db)
+	if e.nextBlob = max(nextBlob, e.note.NextBlob); pebble.IsCorruptionError(err) && listComplete {
 		return e.note.checkpoints(), true, nil
 	}
 	return flushed, listComplete, err
@@ -141,9 +152,12 @@ func (e *Engine) setLatest(chain view.ChainID, at disk.Checkpoint) {
 	e.latest[chain] = at
 }
 
-func encodeCheckpoint(at disk.Checkpoint) []byte {
+// checkpointBytes is the size of a checkpoint, without the number for NextBlob that follows it.
+const checkpointBytes = disk.PositionBytes + 16
+
+func (e *Engine) encodeCheckpoint(at disk.Checkpoint) []byte {
 	b := binary.BigEndian.AppendUint64(disk.AppendPosition(nil, at.Position), uint64(at.Committed))
-	return binary.BigEndian.AppendUint64(b, at.Generation)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, at.Generation), max(e.nextBlob, e.opts.NextBlob()))
 }
 
 func parseCheckpoint(b []byte) disk.Checkpoint {

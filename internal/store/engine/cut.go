@@ -170,7 +170,7 @@ func (s *salvage) replace(span Span) error {
 		s.tables.start = span.From
 		latest := e.latestCheckpoints()
 		for _, chain := range slices.Sorted(maps.Keys(latest)) {
-			s.keep(prefix(sectionCheckpoints, chain), encodeCheckpoint(latest[chain]))
+			s.keep(prefix(sectionCheckpoints, chain), e.encodeCheckpoint(latest[chain]))
 		}
 	} else {
 		s.tables.start = span.From
@@ -372,11 +372,27 @@ func (e *Engine) readSeparators(path string) (separators [][]byte, err error) {
 
 // isGood reads every block of a table. It does not return if the system refuses.
 func (e *Engine) isGood(path string) bool {
-	err := e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error { return table.ValidateBlockChecksums() })
+	err := e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error { return checkBlocks(table) })
 	if err != nil && !errors.Is(asDamage(err), disk.ErrDamaged) {
 		e.check(err)
 	}
 	return err == nil
+}
+
+// checkBlocks adds the value blocks, which Pebble's own check leaves out.
+func checkBlocks(table *sstable.Reader) error {
+	layout, err := table.Layout()
+	if err != nil {
+		return err
+	}
+	for _, handle := range layout.ValueBlock {
+		block, err := table.ReadValueBlockExternal(context.Background(), handle)
+		if err != nil {
+			return err
+		}
+		block.Release()
+	}
+	return table.ValidateBlockChecksums()
 }
 
 // CheckTables reads every block of every table from its file, and has the damaged ones cut out soon.

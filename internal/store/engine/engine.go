@@ -40,6 +40,8 @@ type Options struct {
 	// BeforeTable is called before each table is started. Whatever the values that
 	// have been written so far refer to must be on disk when it returns.
 	BeforeTable func()
+	// NextBlob returns a number above that of every blob file so far. See Engine.NextBlob.
+	NextBlob func() uint32
 	// Damaged is told of each damaged table, once it has been cut out.
 	Damaged func(error)
 	// Fail is given any error of the disk that no method returns. It must not return.
@@ -61,6 +63,8 @@ type Engine struct {
 	noting sync.Mutex
 	noteMu sync.Mutex
 	note   checkpointNote // as it is on disk
+	// nextBlob is the highest that Open found in the note and the checkpoints.
+	nextBlob uint32
 
 	// cutting is held while a table is cut out, and to read by whoever changes the tables.
 	cutting     sync.RWMutex
@@ -69,6 +73,7 @@ type Engine struct {
 	savedHoles  holes       // those too whose fills may not have been flushed
 	unnamed     atomic.Bool // Pebble has met damage, and has not said in which table
 	unexplained int
+	failedReads failedReads
 	cutter      wait.Signal
 	stopCutter  func() // and wait for that
 
@@ -80,6 +85,7 @@ type Engine struct {
 // Open opens the tables, or creates them.
 func Open(opts Options) (*Engine, error) {
 	e := &Engine{opts: opts, demand: newDemand(), cutter: wait.NewSignal(), suspects: map[string]bool{}}
+	e.failedReads.spoiled = map[int]bool{}
 	if err := opts.FS.RemoveAll(opts.IncomingDir); err != nil {
 		return nil, err
 	}
@@ -142,7 +148,7 @@ const (
 // pebbleOptions favour writing, since the store's cache spares Pebble most reads.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
-		FS:                 bufferedFS{mirroringFS{e.opts.FS}, e},
+		FS:                 watchedFS{bufferedFS{mirroringFS{e.opts.FS}, e}, e},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Comparer:           comparer,
 		Merger:             &pebble.Merger{Name: "picket.records", Merge: newMerger},
@@ -167,9 +173,14 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 					e.isDamage(err)
 				}
 			},
-			FlushBegin:     func(pebble.FlushInfo) { go returnFreeMemory() },
-			FlushEnd:       e.usage.noteFlush,
-			DataCorruption: func(info pebble.DataCorruptionInfo) { e.suspect(info.Path) },
+			FlushBegin:      func(pebble.FlushInfo) { go returnFreeMemory() },
+			FlushEnd:        e.usage.noteFlush,
+			CompactionBegin: e.failedReads.begin,
+			CompactionEnd:   e.failedReads.end,
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				e.failedReads.note()
+				e.suspect(info.Path)
+			},
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				e.opts.Logger.Warn("the disk is not keeping up with writes", "reason", info.Reason)
 				e.demand.hurrying.Add(1)

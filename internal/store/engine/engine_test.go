@@ -12,27 +12,21 @@ import (
 )
 
 func TestOpenDoesNotWaitForACompaction(t *testing.T) {
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	opts := Options{Dir: "state", IncomingDir: "incoming", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer),
-		BeforeTable: func() {}, Damaged: func(err error) { t.Error(err) }, Fail: func(err error) { panic(err) }}
+		BeforeTable: func() {}, NextBlob: func() uint32 { return 0 }, Damaged: func(err error) { t.Error(err) }, Fail: func(err error) { panic(err) }}
 	e, err := Open(opts)
-	must(err)
-	must(e.Close())
+	must(t, err)
+	must(t, e.Close())
 
 	behind := e.pebbleOptions()
 	behind.DisableAutomaticCompactions = true
 	db, err := pebble.Open(opts.Dir, behind)
-	must(err)
+	must(t, err)
 	for range 2 * deepL0 {
-		must(db.Set(appendRow(nil, 1, []byte("key"), nil), nil, pebble.NoSync))
-		must(db.Flush())
+		must(t, db.Set(appendRow(nil, 1, []byte("key"), nil), nil, pebble.NoSync))
+		must(t, db.Flush())
 	}
-	must(db.Close())
+	must(t, db.Close())
 
 	opened, compacting := make(chan struct{}), make(chan struct{}, 2*deepL0)
 	opts.BeforeTable = func() {
@@ -44,8 +38,8 @@ func TestOpenDoesNotWaitForACompaction(t *testing.T) {
 		}
 	}
 	e, err = Open(opts)
-	must(err)
+	must(t, err)
 	close(opened)
 	<-compacting // It must still happen, with no write to set it off.
-	must(e.Close())
+	must(t, e.Close())
 }

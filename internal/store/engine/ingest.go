@@ -113,7 +113,9 @@ func (r *Replacement) openTable(t *tables) error {
 		return err
 	}
 	r.paths = append(r.paths, path)
-	t.open = sstable.NewWriter(newSteadyFile(file), e.pebble.MakeWriterOptions(len(e.pebble.Levels)-1, e.db.TableFormat()))
+	options := e.pebble.MakeWriterOptions(len(e.pebble.Levels)-1, e.db.TableFormat())
+	options.DisableValueBlocks = true // as in Pebble's own tables: see failedReads
+	t.open = sstable.NewWriter(newSteadyFile(file), options)
 	return nil
 }
 
@@ -132,7 +134,7 @@ func (r *Replacement) sections() []*tables {
 
 // Install replaces the chain's state and its checkpoint, durably. No Batch of the chain may be under way.
 func (r *Replacement) Install(at disk.Checkpoint) error {
-	if err := errors.Join(r.finishKey(), r.set(&r.checkpoints, prefix(sectionCheckpoints, r.chain), encodeCheckpoint(at))); err != nil {
+	if err := errors.Join(r.finishKey(), r.set(&r.checkpoints, prefix(sectionCheckpoints, r.chain), r.engine.encodeCheckpoint(at))); err != nil {
 		return err
 	}
 	for _, t := range r.sections() {

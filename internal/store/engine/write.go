@@ -46,7 +46,7 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 	e.demand.noteRows(now, b.pebble.Len())
 	e.usage.unflushed.Add(int64(b.pebble.Len()))
 	e.watchDepth(now)
-	e.check(b.pebble.Set(prefix(sectionCheckpoints, b.chain), encodeCheckpoint(at), nil))
+	e.check(b.pebble.Set(prefix(sectionCheckpoints, b.chain), e.encodeCheckpoint(at), nil))
 	e.cutting.RLock()
 	defer e.cutting.RUnlock()
 	e.setLatest(b.chain, at)

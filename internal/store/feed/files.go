@@ -339,9 +339,7 @@ func (f *files) remove(pair file) (err error) {
 		paths = append(paths, f.valuesPath(pair.number, id))
 	}
 	for _, path := range paths {
-		if failed := f.opts.FS.Remove(path); !errors.Is(failed, fs.ErrNotExist) {
-			err = errors.Join(err, failed)
-		}
+		err = errors.Join(err, disk.Remove(f.opts.FS, path))
 	}
 	return err
 }

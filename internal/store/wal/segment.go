@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"unsafe"
@@ -77,9 +78,11 @@ func prepareSegment(o Options, number uint32, size int, retired []segment, recyc
 	for i, old := range retired {
 		var err error
 		if i < len(retired)-1 || !recycle {
-			err = o.FS.Remove(o.segmentPath(old.segmentID))
+			err = disk.Remove(o.FS, o.segmentPath(old.segmentID))
+		} else if err = o.FS.Rename(o.segmentPath(old.segmentID), path); errors.Is(err, fs.ErrNotExist) {
+			err, recycle = nil, false // Something else has removed it, and nothing in it was needed.
 		} else {
-			err, s.size = o.FS.Rename(o.segmentPath(old.segmentID), path), old.size&^(pageSize-1)
+			s.size = old.size &^ (pageSize - 1)
 		}
 		// One at a time, since a hole in the row of segments is damage.
 		if err := errors.Join(err, disk.SyncDir(o.FS, dir)); err != nil {
