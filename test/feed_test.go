@@ -86,6 +86,26 @@ func TestFeed(t *testing.T) {
 		}
 	})
 
+	t.Run("PICKET DIRECT does not make one member's gap the chain's", func(t *testing.T) {
+		n1 := redis.NewClient(&redis.Options{Addr: c.NodeAddrs()[0],
+			OnConnect: func(ctx context.Context, conn *redis.Conn) error { return conn.Do(ctx, "PICKET", "DIRECT").Err() }})
+		defer n1.Close()
+		served := 0
+		for chain, cursor := range start {
+			for _, from := range []string{string(cursor), "OLDEST"} {
+				page, err := n1.Do(ctx, "PICKET", "FEED", chain, from).Slice()
+				if err != nil && strings.HasPrefix(err.Error(), "MOVED") {
+					continue
+				} else if served++; err != nil || len(page[1].([]any)) == 0 {
+					t.Errorf("chain %d from %s gave %v, %v", chain, from, page, err)
+				}
+			}
+		}
+		if served == 0 {
+			t.Error("n1 is in no chain")
+		}
+	})
+
 	t.Run("picket feed goes on where it stopped", func(t *testing.T) {
 		cursors := filepath.Join(t.TempDir(), "cursors.json")
 		feed := func() (ids []string, out string) {

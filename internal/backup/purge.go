@@ -15,6 +15,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Purged says what has left the disks of the nodes that were purged.
@@ -89,6 +90,9 @@ type nodePurged struct {
 func purge(ctx context.Context, conn net.Conn, disk *store.Store, replicaOf func(view.ChainID) Replica) (nodePurged, error) {
 	done := nodePurged{Horizon: time.Now(), FeedStays: disk.FeedStays()}
 	err := whileWorking(ctx, conn, func(ctx context.Context) error {
+		if err := awaitCopies(ctx, disk, replicaOf); err != nil {
+			return err
+		}
 		for _, id := range disk.Chains() {
 			replica := replicaOf(id)
 			if replica == nil {
@@ -108,6 +112,29 @@ func purge(ctx context.Context, conn net.Conn, disk *store.Store, replicaOf func
 		return disk.Purge(ctx)
 	})
 	return done, err
+}
+
+// joinWait is how long a replica has to join its chain, once its copy has arrived.
+const joinWait = 15 * time.Second
+
+// awaitCopies waits until the node has joined the chains that it is copying. A copy may be of a time before an erasure.
+func awaitCopies(ctx context.Context, disk *store.Store, replicaOf func(view.ChainID) Replica) error {
+	for id := range view.ChainID(view.SlotCount) { // There are no more chains than that.
+		replica := replicaOf(id)
+		learning := func() bool { return replica != nil && replica.Status().Role == chain.Learner }
+		if !learning() {
+			continue
+		}
+		if err := disk.AwaitSnapshots(ctx); err != nil {
+			return err
+		}
+		for giveUp := time.Now().Add(joinWait); learning(); {
+			if time.Now().After(giveUp) || !wait.Sleep(ctx, 50*time.Millisecond) {
+				return fmt.Errorf("it is still copying chain %d, which may bring erased data; purge again once it has joined", id)
+			}
+		}
+	}
+	return disk.AwaitSnapshots(ctx) // One that is no longer wanted may yet be installed.
 }
 
 // whileWorking shows signs of life until work returns, and so also learns if the command has gone.

@@ -52,10 +52,12 @@ func (s *source) recentOf(id view.ChainID) []kv.Batch {
 
 // ID names all that scan passes on.
 func (s *source) ID() string {
+	// A restore carries on by the count of its chunks, so not from those of a release that divided them otherwise.
+	const chunking = "/2"
 	if len(s.recent.Entries) == 0 {
-		return s.Manifest.ID()
+		return s.Manifest.ID() + chunking
 	}
-	return fmt.Sprint(s.Manifest.ID(), "+", s.recent.To)
+	return fmt.Sprint(s.Manifest.ID(), chunking, "+", s.recent.To)
 }
 
 func (s *source) size(id view.ChainID) int64 {
@@ -134,8 +136,25 @@ func (s *source) scan(ctx context.Context, id view.ChainID, use func(effects kv.
 		}
 		return pass()
 	}
-	for _, file := range s.Chains[id].files() {
-		if err := s.scanFile(ctx, id, file, add); err != nil {
+	addRows := func(file File) error {
+		rows := command.RowChunker{Size: snapshot.ChunkBytes, Full: add}
+		if err := s.scanFile(ctx, id, file, rows.Add); err != nil {
+			return err
+		}
+		rest, err := rows.Rest()
+		if err != nil {
+			return err
+		}
+		return add(rest)
+	}
+	for i, file := range s.Chains[id].files() {
+		var err error
+		if i == 0 { // the snapshot
+			err = addRows(file)
+		} else {
+			err = s.scanFile(ctx, id, file, add)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -91,13 +91,19 @@ func (c *cluster) fillTag(ctx context.Context, r request, rows, tombstone kv.Bat
 			return err
 		}
 	}
-	chunks := []kv.Batch{nil}
-	for op := range rows.Ops() {
-		if len(chunks[len(chunks)-1]) >= snapshot.ChunkBytes {
-			chunks = append(chunks, nil)
-		}
-		chunks[len(chunks)-1].Add(op)
+	var chunks []kv.Batch
+	chunker := command.RowChunker{Size: snapshot.ChunkBytes, Full: func(chunk kv.Batch) error {
+		chunks = append(chunks, bytes.Clone(chunk))
+		return nil
+	}}
+	if err := chunker.Add(rows); err != nil {
+		return err
 	}
+	rest, err := chunker.Rest()
+	if err != nil {
+		return err
+	}
+	chunks = append(chunks, rest)
 	for i, chunk := range chunks {
 		r.Action, r.Chunk, r.Last = actFillTag, uint64(i), i == len(chunks)-1
 		if _, err := c.askHead(ctx, r, chunk); err != nil {

@@ -14,7 +14,10 @@ type changeList struct {
 	out   []byte
 	count int
 	// deadlines come last, since a command can give one only to what exists.
+	// Only the newest of each counts, and none from before its key was cleared: a restore joins many entries into one.
 	deadlines kv.Batch
+	newest    map[string]map[string]int // which of them that is, from 1, by key and field
+	held      int
 	trimmed   map[string]bool         // streams
 	wholeKeys bool                    // the Ops are all of each key, rather than a change to it
 	afterEach func(out []byte) []byte // may take the finished commands away
@@ -39,8 +42,9 @@ func (l *changeList) add(op kv.Op) {
 	switch key := op.Key[keyPrefixLen:]; {
 	case op.Kind == kv.Clear:
 		l.command("DEL", key)
+		delete(l.newest, string(op.Key))
 	case len(op.Field) > 0 && op.Field[0] == fieldDeadline:
-		l.deadlines.Add(op)
+		l.holdDeadline(op)
 	case len(op.Field) > 0:
 		l.addMember(key, op)
 	case op.Kind == kv.Put:
@@ -89,6 +93,19 @@ func (l *changeList) addMember(key []byte, op kv.Op) {
 	}
 }
 
+func (l *changeList) holdDeadline(op kv.Op) {
+	if l.held++; !l.wholeKeys {
+		if l.newest == nil {
+			l.newest = map[string]map[string]int{}
+		}
+		if l.newest[string(op.Key)] == nil {
+			l.newest[string(op.Key)] = map[string]int{}
+		}
+		l.newest[string(op.Key)][string(op.Field)] = l.held
+	}
+	l.deadlines.Add(op)
+}
+
 func (l *changeList) addDeadline(op kv.Op) {
 	name, args := "PERSIST", [][]byte(nil)
 	if op.Kind == kv.Put {
@@ -132,8 +149,11 @@ func (l *changeList) endCommand() {
 
 // finish makes an array of the commands, the first of which is at start.
 func (l *changeList) finish(start int) []byte {
+	n := 0
 	for op := range l.deadlines.Ops() {
-		l.addDeadline(op)
+		if n++; l.wholeKeys || l.newest[string(op.Key)][string(op.Field)] == n {
+			l.addDeadline(op)
+		}
 	}
 	l.endCommand()
 	return slices.Insert(l.out, start, AppendArray(nil, l.count)...)

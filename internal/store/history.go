@@ -30,7 +30,7 @@ func (h applied) Newest() view.Position {
 
 func (h applied) Oldest() view.Position {
 	newest := h.Newest()
-	if oldest, any := h.feed.Oldest(); any {
+	if oldest, any := h.feed.Oldest(newest.Seq); any {
 		return oldest
 	}
 	return newest

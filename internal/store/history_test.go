@@ -178,3 +178,37 @@ func TestDamageToTheFeedIsOnlyAGap(t *testing.T) {
 	}
 	s.expectFeed(0, log[:len(got)])
 }
+
+// trimming is a slow copy's link, behind which the source's feed loses its oldest entries.
+type trimming struct {
+	bytes.Buffer
+	trim func()
+}
+
+func (w *trimming) Write(p []byte) (int, error) {
+	if trim := w.trim; trim != nil && w.Len() > 100<<10 {
+		w.trim = nil
+		trim()
+	}
+	return w.Buffer.Write(p)
+}
+
+func TestTheOldestEntryLeadsToTheNewest(t *testing.T) {
+	source, learner := open(t, feedOptions(vfs.NewMem(), 2<<20)), open(t, feedOptions(vfs.NewMem(), 64<<20))
+	defer source.Close()
+	defer learner.Close()
+	log := source.commitMore(0, nil, 400, 0)
+	stream := &trimming{trim: func() {
+		source.commitMore(1, nil, 300, 0)
+		source.feed.Trim()
+	}}
+	must(t, source.Chain(0).WriteCopy(stream))
+	snapshot, err := learner.Chain(0).ReceiveCopy(stream, nil)
+	must(t, err)
+	must(t, learner.Chain(0).Install(snapshot))
+	kept := source.fed(0)
+	if len(kept) == 0 || len(kept) > 300 {
+		t.Fatalf("the source has kept %d entries", len(kept))
+	}
+	learner.expectFeed(0, log[len(log)-len(kept):])
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/store/blob"
@@ -35,12 +36,8 @@ func (s *Store) Purge(ctx context.Context) error {
 	s.writeBackAll()
 	s.blobs.Finish()
 	oldBlobs := s.blobs.Sizes()
-	for _, closed := range s.openPins() {
-		select {
-		case <-closed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if err := s.AwaitSnapshots(ctx); err != nil {
+		return err
 	}
 	if err := s.purgeBlobs(ctx, oldBlobs); err != nil {
 		return err
@@ -94,14 +91,26 @@ func (s *Store) awaitFinished(ctx context.Context, files map[blob.FileID]int64) 
 	return ctx.Err()
 }
 
-// notePin returns what to call once the pinned state has been closed.
+// AwaitSnapshots waits for those that are being sent or received now to be closed, installed or discarded.
+func (s *Store) AwaitSnapshots(ctx context.Context) error {
+	for _, closed := range s.openPins() {
+		select {
+		case <-closed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// notePin returns what to call once a pinned state has been closed, or a received one has been used up.
 func (s *Store) notePin() (unpin func()) {
 	closed := make(chan struct{})
 	s.pins.Store(closed, true)
-	return func() {
+	return sync.OnceFunc(func() {
 		s.pins.Delete(closed)
 		close(closed)
-	}
+	})
 }
 
 func (s *Store) openPins() (open []chan struct{}) {

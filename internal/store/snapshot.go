@@ -122,11 +122,12 @@ type Snapshot struct {
 	chain        *Chain
 	tables       *engine.Replacement
 	releaseBlobs func()
+	closed       func()
 	feed         feed.Copy
 }
 
 func (c *Chain) emptySnapshot() *Snapshot {
-	return &Snapshot{chain: c, tables: c.store.engine.NewReplacement(c.id), releaseBlobs: c.store.blobs.Hold()}
+	return &Snapshot{chain: c, tables: c.store.engine.NewReplacement(c.id), releaseBlobs: c.store.blobs.Hold(), closed: c.store.notePin()}
 }
 
 // ReceiveSnapshot reads what WriteSnapshot wrote for this chain, and no further.
@@ -170,6 +171,7 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 
 // Discard deletes the snapshot's files. It does nothing after Install.
 func (s *Snapshot) Discard() {
+	defer s.closed()
 	s.releaseBlobs()
 	s.feed.Release()
 	s.chain.store.changedSinceSweep.Store(true)

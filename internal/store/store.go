@@ -126,7 +126,7 @@ type Store struct {
 	stopUpkeep        func()       // and wait for that
 
 	purging sync.Mutex
-	pins    sync.Map // has a channel for each pinned state, which is closed with it
+	pins    sync.Map // has a channel for each pinned state and each Snapshot, which is closed with it
 
 	mu       sync.Mutex
 	identity identity

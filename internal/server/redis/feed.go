@@ -28,9 +28,10 @@ func (s *Session) picketFeed(args [][]byte) (any, error) {
 	switch {
 	case len(nodes) == 0:
 		return nil, backend.ErrNoView
-	case s.Direct && v.Names(s.node.Name):
+	case s.fromNode() && v.Names(s.node.Name):
+		// Only a node gets one member's verdict, since it asks the others itself. A client would take it for the chain's (F3).
 		return s.feedFrom(s.node.Name, args)
-	case s.Direct:
+	case s.Direct && !v.Names(s.node.Name):
 		slot, _ := feed.Chain.Slots(s.node.Chains())
 		return nil, s.node.Redirect(slot, s.fromNode())
 	}

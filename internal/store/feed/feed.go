@@ -322,15 +322,28 @@ func (c *Chain) Entries(from view.Seq) []kv.Entry {
 	return entries
 }
 
-// Oldest returns the position before the oldest entry, if there is any.
-func (c *Chain) Oldest() (_ view.Position, ok bool) {
+// Oldest returns the position before the oldest entry from which the feed leads to the newest, if there is any.
+// A reader that started before a gap which every member has would fall off there, and start over, for good.
+func (c *Chain) Oldest(newest view.Seq) (_ view.Position, ok bool) {
 	since := c.store.oldestShown()
-	for _, e := range c.blockFrom(0, since) {
+	for _, e := range c.blockFrom(c.afterLastGap(newest), since) {
 		if e.Time >= since {
 			return e.Prev(), true
 		}
 	}
 	return view.Position{}, false
+}
+
+func (c *Chain) afterLastGap(newest view.Seq) view.Seq {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, b := range slices.Backward(c.blocks) {
+		if b.last < newest {
+			break
+		}
+		newest = min(newest, b.prev.Seq)
+	}
+	return newest + 1
 }
 
 // blockFrom returns the entries of the first readable block that reaches both the entry and the time.
