@@ -61,11 +61,11 @@ func (s *step) isWellFormed() bool {
 	case actRecall:
 		return s.Backup == ""
 	case actRestoreTag:
-		return s.Backup == "" && len(s.Tag) > 0 && s.RequestID != "" && s.rows.Valid()
+		return s.Backup == "" && len(s.Tag) > 0 && s.RequestID != "" && command.ValidRows(s.rows)
 	case actSettle:
 		return s.Backup != ""
 	}
-	return s.Backup != "" && s.rows.Valid()
+	return s.Backup != "" && command.ValidRows(s.rows)
 }
 
 func (s *step) Done(err error) { s.done <- err }

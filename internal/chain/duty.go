@@ -58,7 +58,7 @@ func (r *Replica) doDuties() {
 		effects := d.Execute(r.overlay.Over(state), turn)
 		if !finishReading(state) {
 			d.Duty = r.newDuties()[i] // What it remembers may be false too.
-		} else if len(effects) > 0 {
+		} else if len(effects) > 0 && len(effects) <= MaxEffects {
 			r.append(effects, turn.Time)
 			d.last = r.log.last().Seq
 		}

@@ -61,6 +61,8 @@ const (
 var (
 	// ErrElsewhere says that the request had no effect, and belongs on another node.
 	ErrElsewhere = errors.New("this replica does not serve the request")
+	// ErrTooLarge says that the write had no effect, and never will.
+	ErrTooLarge = errors.New("ERR request would write more than one entry can hold; split it up")
 	// ErrInDoubt says that the write was logged, and may or may not commit (W4).
 	ErrInDoubt = errors.New("INDOUBT the write may or may not have been applied; send it again with the same request ID")
 )

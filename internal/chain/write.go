@@ -10,6 +10,10 @@ import (
 // Writes wait at the head while so many bytes of its entries are not yet applied.
 const maxUnappliedBytes = 4 << 20
 
+// MaxEffects is the most that the head logs in one entry (W1). Commands keep far below it. But should one fail to,
+// an entry that no peer takes would stop its chain for good.
+const MaxEffects = 20 << 20
+
 type writes struct {
 	held []heldWrite // not yet executed, oldest first
 	long *LongWrite  // comes before those, and holds them up
@@ -105,6 +109,10 @@ func finishReading(state kv.Reading) bool {
 }
 
 func (r *Replica) logEffects(w heldWrite, effects kv.Batch, at kv.Timestamp) {
+	if len(effects) > MaxEffects {
+		w.Done(ErrTooLarge)
+		return
+	}
 	if len(effects) > 0 {
 		r.append(effects, at)
 	}

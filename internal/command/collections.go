@@ -30,6 +30,16 @@ func (c collection) field(name []byte) []byte {
 // probe looks for a member. After a miss, the caller must still check the key's type.
 func (c collection) probe(name []byte) ([]byte, bool) { return c.x.get(c.key, c.field(name)) }
 
+// contains is probe for a caller that needs no value, which may be large, or damaged.
+func (c collection) contains(name []byte) bool {
+	if c.x.err != nil {
+		return false
+	}
+	c.x.countRead(0)
+	_, found := c.x.state.FirstByte(c.key, c.field(name))
+	return found
+}
+
 func (c collection) get(name []byte) ([]byte, bool) {
 	value, found := c.probe(name)
 	if !found {
@@ -39,7 +49,10 @@ func (c collection) get(name []byte) ([]byte, bool) {
 }
 
 func (c collection) has(name []byte) bool {
-	_, found := c.get(name)
+	found := c.contains(name)
+	if !found {
+		c.x.expect(c.key, c.keyType)
+	}
 	return found
 }
 
@@ -59,7 +72,7 @@ func (c collection) put(name, value []byte) { c.x.change(kv.Put, c.key, c.field(
 func (c collection) remove(names [][]byte) result {
 	old, removed := c.x.expect(c.key, c.keyType), 0
 	for _, name := range names {
-		if _, found := c.probe(name); found {
+		if c.contains(name) {
 			c.x.change(kv.Delete, c.key, c.field(name), nil)
 			c.dropDeadline(old, name)
 			removed++

@@ -88,24 +88,9 @@ func (x *execution) unschedule(key []byte, alarm kv.Timestamp) {
 	}
 }
 
-// maxMembersToExpire bounds what a write spends on each key that it names, before it runs.
-const maxMembersToExpire = 256
-
-// expireOverdue deletes from a write's keys what the head has not got round to (E4).
-func (x *execution) expireOverdue(keys [][]byte) {
-	for _, key := range keys {
-		if key[0] != kv.SpaceData {
-			continue
-		}
-		if alarm := x.getTime(key, alarmField); alarm != noDeadline && alarm <= x.now() {
-			x.ring(key, alarm, maxMembersToExpire)
-		}
-	}
-}
-
-// ring deletes the key if its time is up, and otherwise at most so many of its members whose time is.
-// It sets the alarm for whatever comes next, and returns how many members went.
-func (x *execution) ring(key []byte, alarm kv.Timestamp, most int) (members int) {
+// ring deletes the key if its time is up, and otherwise the members whose time is, until so many have gone or their
+// effects take about so many bytes. It sets the alarm for whatever comes next, and returns how many members went.
+func (x *execution) ring(key []byte, alarm kv.Timestamp, most, room int) (members int) {
 	next := x.deadline(key, nil)
 	if next != noDeadline && next <= x.now() {
 		x.remove(key, header{timed: true})
@@ -117,7 +102,8 @@ func (x *execution) ring(key []byte, alarm kv.Timestamp, most int) (members int)
 			return false
 		}
 		at, member := parseTime(field[1:]), field[1+timeLen:]
-		if at <= x.now() && len(names) < most {
+		if at <= x.now() && len(names) < most && room > 0 {
+			room -= 3 * (len(key) + len(field)) // the member, its deadline, and its place in the queue
 			names = append(names, bytes.Clone(member[memberPrefixLen:]))
 			return true
 		}
@@ -146,6 +132,15 @@ func (a Alarm) Time() kv.Timestamp { return parseTime(a) }
 
 func (a Alarm) key() []byte { return a[timeLen:] }
 
+// PlaceAfter returns the place just after the schedule's first alarm that is at least from, or nil if there is none.
+func PlaceAfter(state kv.Reader, from Alarm) (place Alarm) {
+	state.Fields(scheduleKey, from, func(field, _ []byte) bool {
+		place = append(bytes.Clone(field), 0)
+		return false
+	})
+	return place
+}
+
 // AlarmSetBy returns the alarm that the Op sets, or nil.
 func AlarmSetBy(op kv.Op) Alarm {
 	if op.Kind == kv.Put && op.Key[0] == kv.SpaceExpiry {
@@ -173,7 +168,13 @@ func Expire(state kv.Reader, now kv.Timestamp, from Alarm, most int) (effects kv
 			next = alarm
 			break
 		}
-		done += max(1, x.ring(alarm.key(), alarm.Time(), most-done))
+		before := x.savepoint()
+		done += max(1, x.ring(alarm.key(), alarm.Time(), most-done, maxOverdueEffects))
+		if x.err != nil { // Half a change would leave a hash's count wrong for good.
+			x.rollBack(before)
+			next = alarm
+			break
+		}
 	}
 	effects = x.finishWrite()
 	for op := range effects.Ops() {

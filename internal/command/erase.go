@@ -64,8 +64,9 @@ func (x *execution) erase(t tag) (removed int, more bool) {
 	}
 	for _, id := range ids {
 		key := appendReceiptKey(nil, t.slot, id)
-		stored, _ := x.state.Get(key, nil)
-		x.change(kv.Put, key, nil, receipt(stored).emptied())
+		if stored, found := x.state.Get(key, nil); found { // A damaged reading finds nothing, and the head then drops the effects (D1).
+			x.change(kv.Put, key, nil, receipt(stored).emptied())
+		}
 		if more {
 			x.change(kv.Delete, list, id, nil)
 		}
@@ -107,6 +108,17 @@ func (t *txn) findTags() error {
 	slices.SortFunc(t.tags, bytes.Compare)
 	t.tags = slices.CompactFunc(t.tags, bytes.Equal)
 	return nil
+}
+
+// listingSize is no less than what listReceipt adds to the effects.
+func (t *txn) listingSize() (size int) {
+	const overhead = 7 // an Op's kind and lengths, and the key's space
+	if t.receiptKey[0] == kv.SpaceReceipt {
+		for _, name := range t.tags {
+			size += overhead + len(name) + len(t.receiptKey) - receiptPrefixLen
+		}
+	}
+	return size
 }
 
 // listReceipt lists a new receipt under its tags, if it is kept for good.

@@ -112,3 +112,13 @@ func TestOutcomeDoesNotShowAnErasedRefusal(t *testing.T) {
 		}
 	}
 }
+
+// A damaged reading finds nothing, and the head hears of the damage only after the run (D1).
+func TestErasureOutlivesAReceiptThatIsMissing(t *testing.T) {
+	d := newDB(t)
+	d.want("TXN {t} receipt 3 SET {t}k v", "*[+OK]")
+	var hole kv.Batch
+	hole.Add(kv.Op{Kind: kv.Clear, Key: appendReceiptKey(nil, SlotOfTag([]byte("t")), []byte("receipt"))})
+	d.state.Apply(hole)
+	d.want("TAGERASE {t}", "*[:1 :0]")
+}

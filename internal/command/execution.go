@@ -22,6 +22,7 @@ type execution struct {
 	readLimit  int
 	writeLimit int      // on the draft's size
 	visits     int      // see gather.go
+	overworked bool     // visits has passed its limit, even if the execution then recovered
 	turn       kv.Turn  // of a write, or of a read that has followed one to the head
 	clock      kv.Clock // of any other read
 
@@ -40,7 +41,7 @@ func newExecution() *execution {
 
 func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
-	x.readLimit, x.writeLimit, x.visits = maxRead, maxEffects, 0
+	x.readLimit, x.writeLimit, x.visits, x.overworked = maxRead, maxEffects, 0, false
 }
 
 // now returns the chain's time, which is the same throughout a request.

@@ -215,7 +215,7 @@ func (x *execution) namedFields(words [][]byte, errTooFew error) [][]byte {
 func (c collection) eachField(names [][]byte, reply func(name, member []byte) result) result {
 	replies := result{kind: resultArray}
 	for _, name := range names {
-		if _, found := c.probe(name); found {
+		if c.contains(name) {
 			replies.add(reply(name, c.field(name)))
 		} else {
 			replies.add(integer(-2))

@@ -14,6 +14,7 @@ const briefVisits = 2048
 // visit counts members that are looked at.
 func (x *execution) visit(members int) {
 	if x.visits += members; x.visits > maxVisits {
+		x.overworked = true
 		x.fail(errVisitsTooMany)
 	} else if x.visits > briefVisits && x.sink != nil && !x.sink.MayTakeLong() {
 		x.fail(errSinkClosed)

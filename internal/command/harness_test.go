@@ -84,6 +84,9 @@ func (d *db) append(out []byte, args [][]byte) []byte {
 func (d *db) checkCounts() {
 	d.t.Helper()
 	d.checkDeadlines()
+	if !ValidRows(d.state.Dump()) || !ValidRows(d.effects) {
+		d.t.Fatalf("a restore would refuse the state, or the last entry")
+	}
 	var keys int64
 	d.state.Keys([]byte{kv.SpaceData}, func(key []byte) bool {
 		keys++

@@ -33,7 +33,7 @@ func hscan(x *execution, c call, _ Protocol, out []byte) []byte {
 func hset(x *execution, c call) result {
 	hash, old, added := x.hash(c), x.expect(c.key(), typeHash), 0
 	for pairs := c.args[1:]; len(pairs) > 0; pairs = pairs[2:] {
-		if _, found := hash.probe(pairs[0]); found {
+		if hash.contains(pairs[0]) {
 			hash.dropDeadline(old, pairs[0])
 		} else {
 			added++
@@ -51,7 +51,7 @@ func hmset(x *execution, c call) result {
 
 func hsetnx(x *execution, c call) result {
 	hash := x.hash(c)
-	_, found := hash.probe(c.args[1])
+	found := hash.contains(c.args[1])
 	if !found {
 		hash.put(c.args[1], c.args[2])
 		hash.resize(1)

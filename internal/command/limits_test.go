@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func TestLimits(t *testing.T) {
@@ -67,6 +68,47 @@ func TestOnlyAnUnknownNameIsErrUnknown(t *testing.T) {
 	for line, want := range map[string]bool{"PING": true, "GET": false, "TXN k id 1 PING": false, "FCALL f 0": false} {
 		if err := r.Parse(toArgs(strings.Fields(line)...)); err == nil || errors.Is(err, ErrUnknown) != want {
 			t.Errorf("%s: %v", line, err)
+		}
+	}
+}
+
+func TestListingARequestIDCountsTowardTheLimit(t *testing.T) {
+	// CRC16 is linear, so bytes whose sum is 0 can be strung together in any order, and the sum stays 0.
+	var parts []string
+	for n := 0; len(parts) < 42; n++ {
+		if part := []byte{byte(n >> 16), byte(n >> 8), byte(n)}; view.SlotOf(part) == 0 && !strings.ContainsAny(string(part), "{}") && view.SlotOf(append(part, 0, 0)) == 0 && view.SlotOf(append(part, 0)) == 0 {
+			parts = append(parts, string(part))
+		}
+	}
+	var keys []string
+	for i := range 70_000 {
+		keys = append(keys, "{"+parts[i%42]+parts[i/42%42]+parts[i/42/42]+"}")
+	}
+	d, id := newDB(t), strings.Repeat("r", MaxID)
+	txn := func(steps ...[]string) reply {
+		words := txnOf(id, steps...)
+		words[1] = keys[0]
+		return d.do(words...)
+	}
+	if r := txn(append([]string{"DEL"}, keys...)); r.text != errWritesTooMuch.Error() || len(d.effects) > 0 {
+		t.Errorf("it replies %v, with %d bytes of effects", r, len(d.effects))
+	}
+	grow := func(key string) []string { return []string{"SETRANGE", key, "1000000", "x"} }
+	if r := txn(append([]string{"DEL"}, keys[:50_000]...), grow(keys[0]), grow(keys[1])); !strings.HasPrefix(r.text, errWritesTooMuch.Error()) || len(d.effects) > maxEffects {
+		t.Errorf("it replies %v, with %d bytes of effects", r, len(d.effects))
+	}
+}
+
+func TestRowsThatAreTooShortAreNotValid(t *testing.T) {
+	key := appendKey(nil, 0, []byte("{t}k"))
+	for _, op := range []kv.Op{
+		{Key: key[:3], Value: []byte("s")}, {Key: key}, {Key: key, Value: []byte("l")}, {Key: key, Field: alarmField},
+		{Key: key, Field: []byte("h")}, {Key: key, Field: []byte("d")}, {Key: []byte("r..id")}, {Key: scheduleKey, Field: []byte("x")},
+	} {
+		var rows kv.Batch
+		op.Kind = kv.Put
+		if rows.Add(op); ValidRows(rows) {
+			t.Errorf("%q is taken for a row", rows)
 		}
 	}
 }

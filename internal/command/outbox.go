@@ -112,10 +112,24 @@ func (p Parcel) Settlement(reply []byte) (*Request, error) {
 		return nil, err
 	}
 	t.number, t.internal = p.number, true
-	t.outcome, _ = unpack(outcome)
+	if t.outcome, err = unpackOutcome(outcome); err != nil {
+		return nil, err
+	}
 	r := new(Request)
 	r.stage(t, (*execution).settle, &t.home)
 	return r, nil
+}
+
+// unpackOutcome unpacks a delivery's outcome that has come from outside this process.
+func unpackOutcome(packed []byte) (result, error) {
+	if len(packed) > 0 {
+		if words := unpackWords(packed[1:]); len(words) == 1 && len(words[0]) > 0 {
+			if outcome := (result{kind: resultKind(packed[0]), text: words[0]}); outcome.is(outcomeDone) || outcome.kind == resultError {
+				return outcome, nil
+			}
+		}
+	}
+	return null, errors.New("ERR malformed outcome of a transfer")
 }
 
 // An inbox remembers the outcomes of the transfers that one chain has delivered to this one. Those below

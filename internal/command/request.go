@@ -192,16 +192,16 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
 	x := beginWrite(state, turn)
 	if turn.Overdue {
-		if x.expireOverdue(r.keys); x.err != nil {
-			x.rollBack(savepoint{})
-			out = AppendError(out, x.err.Error())
-			return x.finishWrite(), out
-		}
-	}
-	if turn.FullMember == "" {
-		out = x.run(r, p, out)
+		out = x.runWhenOverdue(r, p, out)
 	} else {
-		out = x.runWhenFull(r, turn.FullMember, p, out)
+		out = x.runWrite(r, p, out)
 	}
 	return x.finishWrite(), out
+}
+
+func (x *execution) runWrite(r *Request, p Protocol, out []byte) []byte {
+	if x.turn.FullMember != "" {
+		return x.runWhenFull(r, x.turn.FullMember, p, out)
+	}
+	return x.run(r, p, out)
 }

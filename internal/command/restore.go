@@ -227,14 +227,53 @@ func SettleRestored(state kv.Reader, turn kv.Turn, number Serial, outcome []byte
 	if err != nil {
 		return nil, err
 	}
-	return restoreStep(state, turn, func(x *execution) {
-		if t.number, t.outcome = number, failure(errOutcomeLost); len(outcome) == 0 {
-			x.end(t)
-		} else {
-			t.outcome, _ = unpack(outcome)
-			x.settle(t)
+	if t.number, t.outcome = number, failure(errOutcomeLost); len(outcome) == 0 {
+		return restoreStep(state, turn, func(x *execution) { x.end(t) })
+	}
+	if t.outcome, err = unpackOutcome(outcome); err != nil {
+		return nil, err
+	}
+	return restoreStep(state, turn, func(x *execution) { x.settle(t) })
+}
+
+// ValidRows reports whether bytes from outside this process form a Batch whose users' keys and receipts are long enough for their layout.
+func ValidRows(rows kv.Batch) bool {
+	if !rows.Valid() {
+		return false
+	}
+	for op := range rows.Ops() {
+		key, field, value := leastLengths(op)
+		if len(op.Key) < key || len(op.Field) < field || op.Kind == kv.Put && len(op.Value) < value {
+			return false
 		}
-	})
+	}
+	return true
+}
+
+func leastLengths(op kv.Op) (key, field, value int) {
+	switch space := op.Key[0]; {
+	case space == kv.SpaceReceipt && op.Kind == kv.Put:
+		return receiptPrefixLen, 0, digestLen + 1
+	case space == kv.SpaceTimed && op.Kind == kv.Put:
+		return 1 + 16, 0, digestLen + 1
+	case space == kv.SpaceExpiry && op.Kind == kv.Put:
+		return 0, timeLen + keyPrefixLen, 0
+	case space != kv.SpaceData:
+		return 0, 0, 0
+	case len(op.Field) == 0 && len(op.Value) > 0 && parseKind(op.Value[0], true).keyType == typeStream:
+		return keyPrefixLen, 0, 2 + 8 + streamIDLen
+	case len(op.Field) == 0:
+		return keyPrefixLen, 0, 1
+	case op.Field[0] == fieldQueue:
+		return keyPrefixLen, 1 + timeLen + memberPrefixLen, 0
+	case op.Field[0] == fieldDeadline && len(op.Field) > 1:
+		return keyPrefixLen, 1 + memberPrefixLen, timeLen
+	case op.Field[0] <= fieldDeadline:
+		return keyPrefixLen, 1, timeLen
+	case keyType(op.Field[0]) == typeStream:
+		return keyPrefixLen, 1 + 8, streamIDLen
+	}
+	return keyPrefixLen, memberPrefixLen, 0
 }
 
 // ErasureIn returns the tag whose erasure an entry's effects complete, or nil.

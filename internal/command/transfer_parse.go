@@ -39,6 +39,7 @@ type transfer struct {
 	home, away half
 
 	stage func(*execution, *transfer) result
+	here  *half // the one that the stage runs
 	// These are for take.
 	waits bool
 	found finding
@@ -92,7 +93,7 @@ func (r *Request) parseTransfer(args [][]byte) error {
 
 // stage makes the request one stage of a transfer.
 func (r *Request) stage(t *transfer, run func(*execution, *transfer) result, h *half) {
-	t.stage, r.transfer, r.slot, r.keys = run, t, h.slot, append(r.keys[:0], h.keys...)
+	t.stage, t.here, r.transfer, r.slot, r.keys = run, h, t, h.slot, append(r.keys[:0], h.keys...)
 }
 
 func newTransfer(args [][]byte) (*transfer, error) {
@@ -193,9 +194,13 @@ func packWords(out []byte, words [][]byte) []byte {
 	return out
 }
 
+// unpackWords returns none if the bytes did not come from packWords.
 func unpackWords(packed []byte) (words [][]byte) {
 	for len(packed) > 0 {
 		size, n := binary.Uvarint(packed)
+		if n <= 0 || size > uint64(len(packed)-n) {
+			return nil
+		}
 		words, packed = append(words, packed[n:][:size:size]), packed[n:][size:]
 	}
 	return words

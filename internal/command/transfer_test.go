@@ -133,3 +133,21 @@ func TestHomeStepsRunInOrder(t *testing.T) {
 		"TRANSFER {a} paid NOWAIT 4 GIVE {b}coins {a}coins 100 4 GIVE {a}coins {b}fees 30", "+PENDING",
 		"GET {a}coins", `"0"`)
 }
+
+func TestAMalformedParcelOrOutcomeIsAnError(t *testing.T) {
+	d := newDB(t)
+	d.want("SET {a}coins 1", "+OK", "TRANSFER {a} id NOWAIT 4 GIVE {a}coins {b}coins 1", "+PENDING")
+	number := LastSerial(d.state)
+	parcel, _ := ParcelIn(d.state, number)
+	for _, bad := range []string{"\x05", "\x80", "\x05\x09no", "\x04\x02OK", "\x05\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"} {
+		if _, _, err := Recall(d.state, 0, number, []byte(bad)); err == nil {
+			t.Errorf("%q is taken for a parcel", bad)
+		}
+		if _, err := SettleRestored(d.state, kv.Turn{}, number, []byte(bad)); err == nil {
+			t.Errorf("%q is taken for an outcome", bad)
+		}
+		if _, err := parcel.Settlement(AppendBulk(nil, bad)); err == nil {
+			t.Errorf("%q is taken for a delivery's reply", bad)
+		}
+	}
+}

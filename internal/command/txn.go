@@ -111,7 +111,9 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 	stored, seen := x.state.Get(t.receiptKey, nil)
 	x.spendOnField(len(stored))
 	if !seen {
-		if stored = x.runSteps(t); x.err == errTransferPending { // That passes, so it must not spend the ID.
+		stored = x.runSteps(t)
+		// A transfer passes, so it must not spend the ID. And with too many tags, not even a refusal can be listed.
+		if x.err == errTransferPending || stored == nil {
 			return AppendError(out, x.err.Error())
 		}
 		x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: stored})
@@ -125,11 +127,16 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 	return receipt(stored).appendReply(out, p)
 }
 
-// runSteps leaves the effects of all the steps in the draft, or of none.
+// runSteps leaves the effects of all the steps in the draft, or of none. It returns nil if the receipt would not fit.
 func (x *execution) runSteps(t *txn) receipt {
 	before := x.savepoint()
 	x.outcome = t.startReceipt(x.outcome[:0], x.state)
-	start := len(x.outcome)
+	start, listing := len(x.outcome), t.listingSize()
+	if x.draft.size()+start+listing > x.writeLimit {
+		x.fail(errWritesTooMuch)
+		return nil
+	}
+	x.writeLimit -= listing
 	for i := range t.steps {
 		if err := x.runStep(i+1, &t.steps[i]); err != nil {
 			x.rollBack(before)
@@ -137,6 +144,7 @@ func (x *execution) runSteps(t *txn) receipt {
 			break
 		}
 	}
+	x.writeLimit += listing
 	return x.outcome
 }
 

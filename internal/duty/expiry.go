@@ -19,12 +19,19 @@ const (
 	largestBatch = 128
 )
 
+// retryAfter is how long a key that cannot be read is left to be mended.
+const retryAfter = time.Second
+
 // expiry deletes keys and fields whose time is up (E3).
 type expiry struct {
-	// next is no later than the first alarm of the schedule, and nil if there is none. It tells without
-	// a lookup when there is work, and spares the store a walk over the alarms that have been deleted.
+	// next is no later than the first alarm of the schedule that has not been passed over, and nil if there is none.
+	// It tells without a lookup when there is work, and spares the store a walk over the alarms that have been deleted.
 	next command.Alarm
 	own  view.Position // of its newest entry, which next already allows for
+
+	// passed is no later than the alarms of the keys that could not be read, or nil. The others do not wait for those (D1).
+	passed  command.Alarm
+	retryAt time.Duration // on the steady clock
 
 	pacer    *Pacer
 	batch    int
@@ -32,17 +39,27 @@ type expiry struct {
 	startsAt time.Duration // on the steady clock
 
 	fetch    Fetch
-	fetching bool        // the batch's dry run has been started
-	fetched  atomic.Bool // and has ended
+	fetching bool          // the batch's dry run has been started
+	fetched  atomic.Bool   // and has ended
+	beyond   command.Alarm // if it met a damaged key, the place after the batch's first alarm
 }
 
 func newExpiry(pacer *Pacer, fetch Fetch) *expiry {
 	return &expiry{next: command.FirstAlarm(), pacer: pacer, batch: firstBatch, fetch: fetch}
 }
 
-func (e *expiry) Due(turn kv.Turn) bool { return e.next != nil && e.next.Time() <= turn.Time }
+// Due stays true while a key is passed over, so that a write to it looks at its deadlines (E4).
+func (e *expiry) Due(turn kv.Turn) bool { return e.passed != nil || e.nextIsDue(turn) }
+
+func (e *expiry) nextIsDue(turn kv.Turn) bool { return e.next != nil && e.next.Time() <= turn.Time }
 
 func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
+	if !e.nextIsDue(turn) {
+		if turn.Steady < e.retryAt || e.passed == nil {
+			return nil
+		}
+		e.next, e.passed = earlier(e.next, e.passed), nil
+	}
 	if !e.booked {
 		e.booked, e.startsAt = true, e.pacer.book(turn.Steady, e.batch)
 	}
@@ -55,12 +72,16 @@ func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	if !e.fetched.Load() {
 		return nil
 	}
+	if e.beyond != nil {
+		e.avoidDamage(turn)
+		return e.Execute(state, turn)
+	}
 	effects, next := command.Expire(state, turn.Time, e.next, e.batch)
 	e.next, e.booked, e.fetching = next, false, false
 	if len(effects) > 0 {
 		e.own = turn.Position
 	}
-	if e.Due(turn) {
+	if e.nextIsDue(turn) {
 		e.batch = min(2*e.batch, largestBatch)
 	} else {
 		e.batch = firstBatch
@@ -68,14 +89,40 @@ func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	return effects
 }
 
+// avoidDamage goes on one key at a time, and passes over the one that cannot be read.
+func (e *expiry) avoidDamage(turn kv.Turn) {
+	if e.batch == 1 {
+		e.passed, e.next, e.retryAt = earlier(e.passed, e.next), e.beyond, turn.Steady+retryAfter
+	}
+	e.batch, e.booked, e.fetching = 1, false, false
+}
+
+// earlier takes nil as later than any.
+func earlier(a, b command.Alarm) command.Alarm {
+	if a == nil || b != nil && bytes.Compare(b, a) < 0 {
+		return b
+	}
+	return a
+}
+
 func (e *expiry) startFetch(now kv.Timestamp) {
 	from, batch := e.next, e.batch
-	e.fetching = true
+	e.fetching, e.beyond = true, nil
 	e.fetched.Store(false)
 	e.fetch(func(applied kv.Reader) {
-		command.Expire(applied, now, from, batch)
+		beyond := command.PlaceAfter(applied, from)
+		if !isDamaged(applied) { // There is no way round damage in the schedule itself.
+			if command.Expire(applied, now, from, batch); isDamaged(applied) {
+				e.beyond = beyond
+			}
+		}
 		e.fetched.Store(true)
 	})
+}
+
+func isDamaged(state kv.Reader) bool {
+	reading, ok := state.(kv.Reading)
+	return ok && reading.Err() != nil
 }
 
 func (e *expiry) Logged(entry kv.Entry) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
@@ -101,5 +102,48 @@ func TestExpiryReadsOnlyWhatItHasFetched(t *testing.T) {
 	h.log(h.Execute(inside, h.turn))
 	if left := command.Size(h.state); left != 0 || !maps.Equal(outside.keys, inside.keys) {
 		t.Errorf("%d keys are left; %d were fetched, and %d read", left, len(outside.keys), len(inside.keys))
+	}
+}
+
+// holed is a reading that finds nothing of the keys whose names end in its suffix, and then says so.
+type holed struct {
+	kv.Reader
+	suffix string
+	err    error
+}
+
+func (h *holed) Err() error { return h.err }
+func (h *holed) Close()     {}
+
+func (h *holed) Get(key, field []byte) ([]byte, bool) {
+	if key[0] == kv.SpaceData && bytes.HasSuffix(key, []byte(h.suffix)) {
+		h.err = chain.ErrDamaged
+		return nil, false
+	}
+	return h.Reader.Get(key, field)
+}
+
+func TestExpiryPassesOverAKeyThatItCannotRead(t *testing.T) {
+	h, damaged := newHead(new(Pacer)), "-7"
+	h.fetch = func(dryRun func(kv.Reader)) { dryRun(&holed{Reader: h.state, suffix: damaged}) }
+	h.set(t, 20, 1000)
+	h.set(t, 20, 2500)
+	runUntil := func(end kv.Timestamp) {
+		for ; h.turn.Time < end; h.turn.Time, h.turn.Steady = h.turn.Time+25, h.turn.Steady+chain.TickEvery {
+			if state := (&holed{Reader: h.state, suffix: damaged}); h.Due(h.turn) {
+				if effects := h.Execute(state, h.turn); state.err == nil {
+					h.log(effects)
+				} else { // as the replica does
+					h.expiry = newExpiry(h.pacer, h.fetch)
+				}
+			}
+		}
+	}
+	if runUntil(4000); command.Size(h.state) != 2 || !h.Due(h.turn) {
+		t.Fatalf("%d keys are left, and writes look for what is overdue: %t", command.Size(h.state), h.Due(h.turn))
+	}
+	damaged = "mended"
+	if runUntil(6000); command.Size(h.state) != 0 || h.Due(h.turn) {
+		t.Errorf("%d keys are left once the damage is mended", command.Size(h.state))
 	}
 }

@@ -18,6 +18,9 @@ const (
 	readBuffer    = 128 << 10
 )
 
+// A frame has room for the largest entry, and all that may go with it. Otherwise this does not compile.
+const _ = uint(maxFrameBytes - chain.MaxEffects - 2*chain.MaxMessageBytes)
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func (e *encoder) appendFrame(b []byte, m *chain.Message) []byte {

@@ -244,7 +244,7 @@ type settlement struct {
 }
 
 func (s *settlement) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
-	if effects, s.reply = s.request.Execute(state, turn, command.RESP2, nil); !turn.Budget.Spent() {
+	if effects, s.reply = s.request.Execute(state, turn, command.RESP2, nil); !turn.Budget.Spent() && s.reply[0] != '-' {
 		s.callers.release(s.request.TransferID())
 	}
 	return effects

@@ -1,0 +1,38 @@
+package chain_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// unbounded is a write that heeds no limit.
+type unbounded struct {
+	long bool
+	err  error
+}
+
+func (u *unbounded) Done(err error) { u.err = err }
+
+func (u *unbounded) Execute(_ kv.Reader, turn kv.Turn) (effects kv.Batch) {
+	if u.long && !turn.Budget.Take(int(chain.EventBudget)+1) {
+		return nil
+	}
+	effects.Add(kv.Op{Kind: kv.Put, Key: []byte("cx"), Value: make([]byte, 32<<20)})
+	return effects
+}
+
+func TestTheHeadLogsNoEntryThatAPeerCannotTake(t *testing.T) {
+	for _, write := range []*unbounded{{long: false}, {long: true}} {
+		w := startABC(t)
+		head := w.node("a")
+		head.Write(head.now, write)
+		w.settle()
+		w.play(t, "a: INCR coins")
+		if _, logged := head.state.Get([]byte("cx"), nil); logged || write.err != chain.ErrTooLarge || !strings.HasSuffix(w.out.String(), "=> :1\n") {
+			t.Errorf("logged: %t; it ends with %v; and then %s", logged, write.err, w.out.String())
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package command
+
+import (
+	"errors"
+	"iter"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// While the head is behind with expiry, a write first deletes what is due of all that it could see (E4).
+// Those effects have an allowance of their own, and count toward none of the request's limits.
+
+// maxOverdueEffects is that allowance. It clears about 8,000 small fields.
+const maxOverdueEffects = 1 << 20
+
+// errStillExpiring answers a write that could see more than that. Its entry has only the deletions, so each try gets further.
+var errStillExpiring = errors.New("TRYAGAIN very many of this request's fields or keys have just run out, and are being deleted")
+
+// runWhenOverdue is runWrite for a head that is behind.
+func (x *execution) runWhenOverdue(r *Request, p Protocol, out []byte) []byte {
+	start, caughtUp := len(out), x.expireOverdue(r)
+	expiry := x.savepoint()
+	if x.err != nil { // The budget is spent, or the state damaged.
+		expiry = savepoint{}
+	} else if caughtUp {
+		x.writeLimit += x.draft.size()
+		x.bytesRead = 0
+		x.draft.overlay.Effort()
+		// The request's listings and roll-backs have to go through the deletions too. If that was too much, the next try is rid of them.
+		if out = x.runWrite(r, p, out); expiry.ops == 0 || !x.overworked {
+			return out
+		}
+	}
+	if x.rollBack(expiry); r.transfer != nil {
+		r.ForgetOutcome()
+	}
+	return AppendError(out[:start], errStillExpiring.Error())
+}
+
+// expireOverdue reports whether all that the request could see of what is due has gone.
+func (x *execution) expireOverdue(r *Request) bool {
+	for s := range x.sights(r) {
+		if !x.expireSight(s) {
+			return r.call.spec == &watchSpec // A WATCH shows nothing. What is left will only trip it.
+		}
+	}
+	return true
+}
+
+// sight is what one command can see of a key: all of it, or if names is not nil, only those fields of a hash.
+type sight struct {
+	key   []byte
+	names [][]byte
+}
+
+func (x *execution) expireSight(s sight) bool {
+	isDue := func(at kv.Timestamp) bool { return at != noDeadline && at <= x.now() }
+	alarm := x.getTime(s.key, alarmField)
+	if !isDue(alarm) {
+		return true
+	}
+	// A key's own deadline goes with its last field, so then the fields that are not named matter too.
+	if s.names != nil && x.deadline(s.key, nil) == noDeadline {
+		hash := collection{x, s.key, typeHash}
+		for i, name := range s.names {
+			if !isDue(x.deadline(s.key, hash.field(name))) {
+				continue
+			} else if x.draft.size() >= maxOverdueEffects {
+				return false
+			}
+			hash.remove(s.names[i : i+1])
+		}
+		return true
+	}
+	if room := maxOverdueEffects - x.draft.size(); room > 0 {
+		x.ring(s.key, alarm, room, room)
+	}
+	return !isDue(x.getTime(s.key, alarmField))
+}
+
+// sights yields those of the commands that the request is going to run.
+func (x *execution) sights(r *Request) iter.Seq[sight] {
+	return func(yield func(sight) bool) {
+		switch {
+		case r.transfer != nil:
+			x.transferSights(r.transfer, yield)
+		case r.exec != nil:
+			for _, watched := range r.keys[:len(r.exec.versions)] {
+				if !yield(sight{key: watched}) {
+					return
+				}
+			}
+			for _, q := range r.exec.queued {
+				if !q.sights(yield) || q.txn != nil && !x.txnSights(&q.txn.txn, yield) {
+					return
+				}
+			}
+		case r.isTxn():
+			x.txnSights(&r.txn, yield)
+		default:
+			r.call.sights(yield)
+		}
+	}
+}
+
+// isRepeat reports whether a request is answered by its ID alone.
+func (x *execution) isRepeat(receiptKey []byte) bool {
+	_, seen := x.state.FirstByte(receiptKey, nil)
+	return seen || expired(x.state, receiptKey)
+}
+
+func (x *execution) txnSights(t *txn, yield func(sight) bool) (more bool) {
+	if x.isRepeat(t.receiptKey) {
+		return true
+	}
+	for i := range t.steps {
+		if !t.steps[i].sights(yield) {
+			return false
+		}
+	}
+	return true
+}
+
+func (x *execution) transferSights(t *transfer, yield func(sight) bool) {
+	if !t.internal && x.isRepeat(t.receiptKey) {
+		return
+	}
+	for i, more := 0, true; more && i < len(t.here.legs); i++ {
+		switch l := &t.here.legs[i]; {
+		case l.goods != nil && l.goods.hasItem && l.goods.hasCount: // a hash's field
+			more = yield(sight{l.key, [][]byte{l.goods.item}})
+		case l.goods != nil:
+			more = yield(sight{key: l.key})
+		case l.isLine() || !t.settles():
+			more = l.step.sights(yield)
+		}
+	}
+}
+
+func (c call) sights(yield func(sight) bool) (more bool) {
+	for _, key := range c.keys {
+		s := sight{key: key}
+		if c.byField {
+			s.names = c.args[1:] // The other words among them do no harm.
+		}
+		if key[0] == kv.SpaceData && !yield(s) {
+			return false
+		}
+	}
+	return true
+}
