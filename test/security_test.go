@@ -47,8 +47,8 @@ func TestSecurity(t *testing.T) {
 			{"the peer port", view.PeerPort.At(node.Addr), greeting(transport.Witness) + `{"witness":"` + node.Name + "\"}\n", `{"term"`},
 			{"the reports", manager.Addr, post(control.SessionPath, ""), "HTTP/1.1 101"},
 			{"the notes", manager.Addr, post(control.NotesPath, fmt.Sprintf(`{"manager":"m2","addr":%q,"knows":{"newest":%d}}`, c.Managers()[1].Addr, format.Known.Newest)), "HTTP/1.1 200"},
-			// Three empty RequestVotes, enough to fill a TLS header. Any answer will do.
-			{"Raft", view.RaftPort.At(manager.Addr), strings.Repeat("\x01\x80", 3), ""},
+			// An empty greeting, long enough to fill a TLS header. Any answer will do.
+			{"Raft", view.RaftPort.At(manager.Addr), "p\x00\x04{  }", ""},
 		} {
 			for who, credentials := range map[string]string{
 				"a server": member, "an admin": admin, "another cluster's server": foreigner, "a client": "", "plain TCP": "",
