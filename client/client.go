@@ -144,7 +144,7 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 // attempt sends a request to one node, and notes what that shows of the node's health.
 func (c *Client) attempt(ctx context.Context, n *node, via kind, words []string) (rueidis.RedisMessage, error) {
 	timed := via == quickRead && c.links.connected(linkID{n.Addr, via}) && n.StartTiming()
-	reply, err := c.links.send(ctx, linkID{n.Addr, via}, words, func() bool { return c.router.FailedOver(n) })
+	reply, err := c.links.send(ctx, linkID{n.Addr, via}, words, routed{c.router, n})
 	refusal, refused := errors.AsType[*rueidis.RedisError](err)
 	if timed {
 		n.StopTiming(err == nil || refused)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,6 +24,8 @@ const (
 	// connectTimeout is longer, because a node checks a password with a slow hash, one
 	// at a time. A request does not wait that long, but tries another node meanwhile.
 	connectTimeout = 15 * time.Second
+	// maxUnanswered keeps a link's requests within rueidis's queue of 1,024, in which a request waits for room whatever its context says.
+	maxUnanswered = 1000
 )
 
 var (
@@ -57,6 +60,9 @@ type link struct {
 	dialed chan struct{} // closed once conn and err are set
 	conn   rueidis.Client
 	err    error
+	// places has an element for each request that has no reply yet. Those whose callers have left are counted in abandoned too.
+	places    chan struct{}
+	abandoned atomic.Int32
 	// hasSocket is set by the first and only dial.
 	hasSocket atomic.Bool
 	// heardAt is when the node last sent anything, as the time since started.
@@ -127,29 +133,69 @@ func (ls *links) connected(id linkID) bool {
 	return false
 }
 
+// watcher is what a sender knows of a node beyond its link, and whom to tell when the link fails with no caller left to see it.
+type watcher interface {
+	failedOver() bool
+	fail()
+}
+
+// unwatched is for requests that only ask after a node.
+type unwatched struct{}
+
+func (unwatched) failedOver() bool { return false }
+func (unwatched) fail()            {}
+
 // send makes one attempt. A nil reply is no error.
-func (ls *links) send(caller context.Context, id linkID, words []string, failedOver func() bool) (reply rueidis.RedisMessage, err error) {
-	if reply, err = ls.sendOnce(caller, id, words, failedOver); errors.Is(err, errRedial) {
-		return ls.sendOnce(caller, id, words, failedOver)
+func (ls *links) send(caller context.Context, id linkID, words []string, w watcher) (reply rueidis.RedisMessage, err error) {
+	if reply, err = ls.sendOnce(caller, id, words, w); errors.Is(err, errRedial) {
+		return ls.sendOnce(caller, id, words, w)
 	}
 	return reply, err
 }
 
-func (ls *links) sendOnce(caller context.Context, id linkID, words []string, failedOver func() bool) (reply rueidis.RedisMessage, err error) {
+func (ls *links) sendOnce(caller context.Context, id linkID, words []string, w watcher) (reply rueidis.RedisMessage, err error) {
 	l := ls.get(id)
 	if l == nil {
 		return reply, ErrClosed
 	}
-	ctx, cancel := l.untilSilent(caller, ls.timeout, failedOver)
+	ctx, cancel := l.untilSilent(caller, ls.timeout, w.failedOver)
 	defer cancel()
+	select {
+	case l.places <- struct{}{}:
+	case <-ctx.Done():
+		return reply, unsentError{cmp.Or(caller.Err(), errSilent)}
+	}
+	reply, err = ls.exchange(caller, ctx, id, l, words)
+	if _, answered := errors.AsType[*rueidis.RedisError](err); err == nil || answered || caller.Err() == nil {
+		<-l.places
+	} else if l.abandoned.Add(1) == 1 {
+		go ls.outwait(id, l, w)
+	}
+	return reply, err
+}
 
+// outwait stands in for callers that have left before their replies came. Otherwise, with short deadlines, nobody would
+// stay long enough to find a link silent. Replies keep their order, so that to a PING frees the places of all before it.
+func (ls *links) outwait(id linkID, l *link, w watcher) {
+	for left := l.abandoned.Load(); left > 0; left = l.abandoned.Add(-left) {
+		ctx, cancel := l.untilSilent(context.Background(), ls.timeout, w.failedOver)
+		_, err := ls.exchange(context.Background(), ctx, id, l, []string{"PING"})
+		cancel()
+		if _, answered := errors.AsType[*rueidis.RedisError](err); err != nil && !answered {
+			w.fail()
+		}
+		for range left {
+			<-l.places
+		}
+	}
+}
+
+// exchange sends a request and waits for its reply, until ctx ends. It drops a link that fails while the caller is still there.
+func (ls *links) exchange(caller, ctx context.Context, id linkID, l *link, words []string) (reply rueidis.RedisMessage, err error) {
 	select {
 	case <-l.dialed:
 	case <-ctx.Done():
-		if caller.Err() != nil {
-			return reply, unsentError{caller.Err()}
-		}
-		return reply, unsentError{errStillConnecting}
+		return reply, unsentError{cmp.Or(caller.Err(), errStillConnecting)}
 	}
 	if l.err != nil {
 		return reply, unsentError{l.err}
@@ -180,7 +226,7 @@ func (ls *links) get(id linkID) *link {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if l = ls.open[id]; l == nil && ls.open != nil {
-		l = &link{dialed: make(chan struct{})}
+		l = &link{dialed: make(chan struct{}), places: make(chan struct{}, maxUnanswered)}
 		ls.open[id] = l
 		go ls.dial(id, l)
 	}

@@ -25,6 +25,7 @@ type scriptedNode struct {
 	// helloTakes stands for the check of a password.
 	helloTakes  time.Duration
 	answerTakes time.Duration
+	deaf        atomic.Bool
 	cluster     atomic.Pointer[string] // nil for a release that does not say
 
 	mu       sync.Mutex
@@ -87,6 +88,9 @@ func (n *scriptedNode) serve(conn net.Conn) {
 }
 
 func (n *scriptedNode) answer(words []string) (answer string) {
+	if n.deaf.Load() {
+		return silence
+	}
 	switch words[0] {
 	case "HELLO":
 		time.Sleep(n.helloTakes)
@@ -258,5 +262,55 @@ func TestDialRefusesNodesOfTwoClusters(t *testing.T) {
 	heir, ours := new(scriptedNode).of("theirs").start(t), new(scriptedNode).of("ours").start(t)
 	if _, err := Dial(t.Context(), []string{heir.Addr().String(), ours.Addr().String()}, Options{}); !errors.Is(err, errOtherCluster) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// silentHead returns a client whose writes go to a head that never answers, beside a member that would forward them.
+func silentHead(t *testing.T) *Client {
+	head := (&scriptedNode{}).start(t)
+	next := (&scriptedNode{giveUp: func() {}, script: slices.Repeat([]string{"*1\r\n:1"}, 10_000)}).start(t)
+	for _, n := range []*scriptedNode{head, next} {
+		n.mu.Lock()
+		n.members = []*scriptedNode{head, next}
+		n.mu.Unlock()
+	}
+	c := next.dial(t)
+	head.deaf.Store(true)
+	return c
+}
+
+func commitWithin(t *testing.T, c *Client, deadline time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), deadline)
+	defer cancel()
+	_, err := c.Commit(ctx, NewTxn().IncrBy("k", 1))
+	return err
+}
+
+func TestImpatientCallersLeaveASilentHead(t *testing.T) {
+	c := silentHead(t)
+	for began := time.Now(); commitWithin(t, c, attemptTimeout/4) != nil; {
+		if time.Since(began) > 10*attemptTimeout {
+			t.Fatal("no write has gone by way of the other member")
+		}
+	}
+}
+
+func TestCallsHeedTheirContextsHoweverManyAreUnanswered(t *testing.T) {
+	c := (&scriptedNode{giveUp: func() {}, script: []string{"*1\r\n:1", silence}}).dial(t)
+	c.links.timeout = time.Hour
+	if _, err := c.Commit(t.Context(), NewTxn().IncrBy("k", 1)); err != nil {
+		t.Fatal(err)
+	}
+	const calls = 3 * maxUnanswered
+	returned := make(chan error, calls)
+	for range calls {
+		go func() { returned <- commitWithin(t, c, time.Second) }()
+	}
+	for i, limit := 0, time.After(20*time.Second); i < calls; i++ {
+		select {
+		case <-returned:
+		case <-limit:
+			t.Fatalf("%d calls have outlived their contexts", calls-i)
+		}
 	}
 }

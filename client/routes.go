@@ -49,13 +49,20 @@ func (c *Client) pick(kind kind, slot view.Slot, tried, movedTo string) (n *node
 func (c *Client) probe(ctx context.Context, n *node) (took time.Duration, err error) {
 	for i := 0; i < 2 && err == nil; i++ {
 		began := time.Now()
-		_, err = c.links.send(ctx, linkID{n.Addr, quickRead}, []string{"PING"}, never)
+		_, err = c.links.send(ctx, linkID{n.Addr, quickRead}, []string{"PING"}, unwatched{})
 		took = time.Since(began)
 	}
 	return took, err
 }
 
-func never() bool { return false }
+// routed is the watcher of a node that requests are routed to.
+type routed struct {
+	router *near.Router[*node]
+	node   *node
+}
+
+func (r routed) failedOver() bool { return r.router.FailedOver(r.node) }
+func (r routed) fail()            { r.router.Fail(r.node) }
 
 // firstLayout returns the layout of the first of the nodes that has any.
 func (c *Client) firstLayout(ctx context.Context, addrs []string) ([]near.Range, error) {
@@ -83,7 +90,7 @@ func (c *Client) checkSeeds(ctx context.Context, addrs []string, ranges []near.R
 	failures := make(chan error, len(unlisted))
 	for _, addr := range unlisted {
 		go func() {
-			if _, err := c.links.send(ctx, linkID{addr, read}, []string{"PING"}, never); errors.Is(err, errOtherCluster) {
+			if _, err := c.links.send(ctx, linkID{addr, read}, []string{"PING"}, unwatched{}); errors.Is(err, errOtherCluster) {
 				failures <- fmt.Errorf("picket: the given nodes are not all of one cluster: %s: %w", addr, err)
 			} else {
 				failures <- nil
@@ -99,7 +106,7 @@ func (c *Client) checkSeeds(ctx context.Context, addrs []string, ranges []near.R
 }
 
 func (c *Client) layout(ctx context.Context, addr string) (ranges []near.Range, err error) {
-	reply, err := c.links.send(ctx, linkID{addr, read}, []string{"CLUSTER", "SLOTS"}, never)
+	reply, err := c.links.send(ctx, linkID{addr, read}, []string{"CLUSTER", "SLOTS"}, unwatched{})
 	if err != nil {
 		return nil, err
 	}
