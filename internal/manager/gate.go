@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/go-hclog"
@@ -21,7 +22,10 @@ const (
 	raftRedial   = 50 * time.Millisecond
 )
 
-var errBelowFloor = errors.New("the candidate knows less than this manager once did (M3)")
+var (
+	errBelowFloor = errors.New("the candidate knows less than this manager once did (M3)")
+	errDiskHangs  = errors.New("this manager's disk does not answer")
+)
 
 // gate is Raft's transport, with rule M3 in it: nothing leaves before a quorum
 // holds this manager's note, and no candidate below its floor gets a hearing.
@@ -31,10 +35,15 @@ type gate struct {
 	manager  *manager
 	floor    notes.Note
 	incoming chan raft.RPC
+	// snapshotEnd is the last entry of the snapshot that this manager has started from, or been sent since.
+	snapshotEnd atomic.Pointer[notes.LogPosition]
 }
 
 func newGate(ctx context.Context, m *manager, listener net.Listener, floor notes.Note, logger hclog.Logger) *gate {
 	g := &gate{ctx: ctx, manager: m, floor: floor, incoming: make(chan raft.RPC)}
+	if taken, _ := m.folder.snapshots.List(); len(taken) > 0 { // Raft meets any error again as it starts.
+		g.snapshotEnd.Store(&notes.LogPosition{Term: taken[0].Term, Index: taken[0].Index})
+	}
 	g.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream:  &streams{Listener: listener, ctx: ctx, roster: m.roster, identity: m.noteReplicator, network: m.Network},
 		MaxPool: raftPoolSize,
@@ -84,11 +93,23 @@ func (g *gate) receive() {
 				continue
 			}
 			select {
-			case g.incoming <- g.holdReply(rpc):
+			case g.incoming <- g.pastSnapshot(g.holdReply(rpc)):
 			case <-g.ctx.Done():
 			}
 		}
 	}
+}
+
+// pastSnapshot spares the library a check that it gets wrong. It looks for the entry before an append in the log, unless that is
+// its last. So it would refuse, for ever, a repeat of the first append after a snapshot, whose last entry the log does not have.
+func (g *gate) pastSnapshot(rpc raft.RPC) raft.RPC {
+	request, isAppend := rpc.Command.(*raft.AppendEntriesRequest)
+	if end := g.snapshotEnd.Load(); isAppend && end != nil && *end == (notes.LogPosition{Term: request.PrevLogTerm, Index: request.PrevLogEntry}) {
+		matched := *request
+		matched.PrevLogEntry, matched.PrevLogTerm = 0, 0
+		rpc.Command = &matched
+	}
+	return rpc
 }
 
 func (g *gate) SetHeartbeatHandler(handle func(raft.RPC)) {
@@ -107,7 +128,9 @@ func (g *gate) holdReply(rpc raft.RPC) raft.RPC {
 		}
 		if r, ok := reply.Response.(*raft.InstallSnapshotResponse); ok && r.Success {
 			request := rpc.Command.(*raft.InstallSnapshotRequest)
-			g.manager.noteReplicator.stored(notes.Note{Log: notes.LogPosition{Term: request.LastLogTerm, Index: request.LastLogIndex}})
+			end := notes.LogPosition{Term: request.LastLogTerm, Index: request.LastLogIndex}
+			g.snapshotEnd.Store(&end)
+			g.manager.noteReplicator.stored(notes.Note{Log: end})
 		}
 		if err := g.vouch(rpc.Command); err != nil {
 			reply = raft.RPCResponse{Error: err}
@@ -154,6 +177,10 @@ func (g *gate) attempt(request any, call func() error) (err error) {
 
 func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
 	return g.insist(request.Term, request, func() error {
+		// Heartbeats need no disk, and would keep a leader in place that can commit nothing.
+		if g.manager.writes.hung() {
+			return errDiskHangs
+		}
 		ticket := g.manager.majority.ticket()
 		err := g.NetworkTransport.AppendEntries(id, to, request, reply)
 		if err == nil && reply.Term == request.Term {

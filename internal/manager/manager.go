@@ -41,6 +41,8 @@ type Options struct {
 	Peers   map[string]string
 	Network transport.Network
 	Logger  *slog.Logger
+
+	beforeWrite func() // lets tests hang the disk
 }
 
 // manager ties the parts together. Only Run makes one.
@@ -58,6 +60,8 @@ type manager struct {
 	reported       wait.Signal // the planner has news
 	committed      wait.Signal // the state has changed
 	failed         chan error  // the manager cannot go on
+
+	writes writesUnderWay
 
 	// raft is nil until the floor is known.
 	raft atomic.Pointer[raft.Raft]
@@ -89,6 +93,7 @@ func Run(ctx context.Context, options Options) error {
 
 	m := &manager{Options: options, roster: roster, folder: folder, reported: wait.NewSignal(), committed: wait.NewSignal(),
 		failed: make(chan error, 1)}
+	m.writes.before = options.beforeWrite
 	m.arbiter = control.NewArbiter(view.Arbiter{Name: options.Name, Manager: true})
 	m.client = control.NewClient(nil, options.Network)
 	defer m.client.Close()
@@ -142,6 +147,12 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 		return err
 	}
 	m.applied(m.machine.state())
+	parts.Go(func() {
+		// What takes the log to its floor may change no state: a snapshot that is applied already, or an empty entry.
+		if m.noteReplicator.awaitFloor(alive) == nil {
+			m.publish(m.machine.state())
+		}
+	})
 	parts.Go(func() { m.majority.run(alive, func() { r.VerifyLeader() }) })
 	parts.Go(func() { m.followLeadership(alive, r) })
 	parts.Go(func() { m.awaitBriefing(alive) })
@@ -175,7 +186,7 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor no
 	config.SnapshotThreshold = 256
 	config.TrailingLogs = 256
 
-	store := notedStore{m.folder.log, m.noteReplicator, new(timers)}
+	store := notedStore{m.folder.log, m.noteReplicator, new(timers), &m.writes}
 	gate := newGate(ctx, m, listener, floor, config.Logger)
 	// Every manager writes the same first entry, so an empty disk can do no harm by it.
 	err := raft.BootstrapCluster(config, store, store, m.folder.snapshots, gate, m.roster.configuration())
@@ -200,6 +211,7 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor no
 
 // applied passes a newly committed state on to the parts that follow it.
 func (m *manager) applied(s *state) {
+	defer m.writes.begin()()
 	if err := m.folder.requireFormat(s.Plan.Settings.RequiredFormat); err != nil {
 		select {
 		case m.failed <- err:
@@ -215,6 +227,11 @@ func (m *manager) applied(s *state) {
 	m.folder.markApplied(s.Applied)
 	m.committed.Wake()
 	m.noteReplicator.appoint(s.Group, s.Witnesses)
+	m.publish(s)
+}
+
+// publish hands out the map, unless this manager may once have known a later one (M3).
+func (m *manager) publish(s *state) {
 	if m.noteReplicator.atFloor() && s.Plan.Initialized() {
 		m.hub.Publish(s.Plan.Map())
 	}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +18,8 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/notes"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // forget sets up M3's hard case. Only m1 and m2 store the views that empty n4.
@@ -182,10 +187,88 @@ func TestEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 	if !hasSnapshot("m3") {
 		t.Fatal("m3 caught up from the log, so no snapshot was tested")
 	}
+	c.expectMapFrom("m3")
+	c.repeatAppendAfterSnapshot("m3")
 
 	c.stop("m1", "m2", "m3")
 	c.start("m2", "m3")
 	c.await("m2 and m3 carry on", func(s *control.Status) bool { return s.Leader != "" && s.Version >= version })
+}
+
+// expectMapFrom asks one manager alone. In a quiet cluster no later change would make it hand the map out.
+func (c *cluster) expectMapFrom(name string) {
+	node := &fakeNode{info: view.NodeInfo{Name: "probe"}}
+	session := control.NewSession(control.SessionOptions{Managers: []string{c.peers[name]}, Network: transport.TCP{},
+		Logger: c.logger("probe"), Report: node.report, OnMap: node.onMap})
+	defer inBackground(c.ctx(), func(ctx context.Context) { session.Run(ctx) })()
+	c.eventually(name+" hands out the map", func() bool { return node.version() > 0 })
+}
+
+// repeatAppendAfterSnapshot does as a leader that has not had the reply to its first append after the snapshot.
+func (c *cluster) repeatAppendAfterSnapshot(name string) {
+	c.check(c.admin.Configure(c.ctx(), control.SettingsRequest{NodeWait: new(time.Hour)}))
+	var status *control.Status
+	c.eventually(name+" has entries after the snapshot", func() bool {
+		status, _ = c.statusOf(name)
+		return status.Settings.NodeWait == time.Hour
+	})
+	snapshots, err := raft.NewFileSnapshotStore(c.folder(name), 2, io.Discard)
+	c.check(err)
+	taken, err := snapshots.List()
+	c.check(err)
+	leader := c.managers(name)[0]
+	link := raft.NewNetworkTransport(&impostor{c, control.Caller{Manager: leader, Managers: c.managers(), Group: status.Settings.Cluster,
+		Sender: control.Sender{Addr: c.peers[leader]}}}, 1, patience, io.Discard)
+	defer link.Close()
+	request := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(leader), Addr: []byte(leader)},
+		PrevLogEntry: taken[0].Index, PrevLogTerm: taken[0].Term}
+	reply := &raft.AppendEntriesResponse{Term: taken[0].Term}
+	for reply.Term > request.Term {
+		request.Term = reply.Term
+		c.check(link.AppendEntries(raft.ServerID(name), raft.ServerAddress(name), request, reply))
+	}
+	if !reply.Success {
+		c.Error("an append that follows the snapshot was refused")
+	}
+}
+
+// impostor is a raft.StreamLayer that only dials.
+type impostor struct {
+	*cluster
+	as control.Caller
+}
+
+func (i *impostor) Accept() (net.Conn, error) { <-i.Context().Done(); return nil, net.ErrClosed }
+func (i *impostor) Close() error              { return nil }
+func (i *impostor) Addr() net.Addr            { return managerName(i.as.Manager) }
+
+func (i *impostor) Dial(name raft.ServerAddress, _ time.Duration) (net.Conn, error) {
+	conn, err := net.Dial("tcp", view.RaftPort.At(i.peers[string(name)]))
+	if err == nil {
+		err = greet(conn, i.as)
+	}
+	return conn, err
+}
+
+func TestALeaderWhoseDiskHangsIsDeposed(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	var hung atomic.Value
+	thaw := make(chan struct{})
+	defer close(thaw)
+	for _, name := range c.managers() {
+		c.stop(name)
+		options := c.options(name)
+		options.beforeWrite = func() {
+			if hung.Load() == name {
+				<-thaw
+			}
+		}
+		c.spawn(name, func(ctx context.Context) error { return Run(ctx, options) })
+	}
+	c.init()
+	hung.Store(c.leader())
+	c.check(c.admin.Drain(c.ctx(), "n4"))
+	c.await("n4 is empty", func(s *control.Status) bool { return s.Nodes[3].Replicas == 0 && s.Whole() })
 }
 
 func TestWitnessesAreReplaced(t *testing.T) {

@@ -119,7 +119,14 @@ func (n *noteReplicator) awaitRefusal(ctx context.Context) (reason error) {
 }
 
 // stored is told of each term and entry, once it is on this manager's disk.
-func (n *noteReplicator) stored(note notes.Note) { n.update(func() { n.keeper.Stored(note) }) }
+func (n *noteReplicator) stored(note notes.Note) {
+	n.update(func() {
+		below := !n.keeper.AtFloor()
+		if n.keeper.Stored(note); below {
+			n.announce()
+		}
+	})
+}
 
 // appoint names the witnesses to move to.
 func (n *noteReplicator) appoint(group string, witnesses []string) {
@@ -166,6 +173,9 @@ func (n *noteReplicator) atFloor() bool {
 	defer n.mu.Unlock()
 	return n.keeper.AtFloor()
 }
+
+// awaitFloor returns once atFloor is true, which it then is for good.
+func (n *noteReplicator) awaitFloor(ctx context.Context) error { return n.await(ctx, n.keeper.AtFloor) }
 
 // sync returns once a quorum holds the term, and the log position if asked, as they are now.
 func (n *noteReplicator) sync(ctx context.Context, log bool) error {

@@ -3,6 +3,7 @@ package manager
 import (
 	"bytes"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -20,9 +21,11 @@ type notedStore struct {
 	*raftboltdb.BoltStore
 	noteReplicator *noteReplicator
 	timers         *timers
+	writes         *writesUnderWay
 }
 
 func (s notedStore) SetUint64(key []byte, value uint64) error {
+	defer s.writes.begin()()
 	began := time.Now()
 	err := s.BoltStore.SetUint64(key, value)
 	s.timers.wrote(began, time.Now())
@@ -35,6 +38,7 @@ func (s notedStore) SetUint64(key []byte, value uint64) error {
 func (s notedStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
 func (s notedStore) StoreLogs(entries []*raft.Log) error {
+	defer s.writes.begin()()
 	began := time.Now()
 	err := s.BoltStore.StoreLogs(entries)
 	s.timers.wrote(began, time.Now())
@@ -43,6 +47,33 @@ func (s notedStore) StoreLogs(entries []*raft.Log) error {
 		s.noteReplicator.stored(notes.Note{Log: notes.LogPosition{Term: last.Term, Index: last.Index}})
 	}
 	return err
+}
+
+// hungAfter is how long a write may take before the leader gives way. A disk that is so slow could not see an election through.
+const hungAfter = 3 * time.Second
+
+// writesUnderWay tells a disk that has stopped answering.
+type writesUnderWay struct {
+	began  sync.Map
+	before func()
+}
+
+func (w *writesUnderWay) begin() (end func()) {
+	now := new(time.Now())
+	w.began.Store(now, nil)
+	if w.before != nil {
+		w.before()
+	}
+	return func() { w.began.Delete(now) }
+}
+
+func (w *writesUnderWay) hung() bool {
+	for began := range w.began.Range {
+		if time.Since(*began.(*time.Time)) > hungAfter {
+			return true
+		}
+	}
+	return false
 }
 
 // storedTerm returns 0 for a new disk.
