@@ -35,7 +35,7 @@ func load[T any](dir, file string) (*T, error) {
 		return nil, err
 	}
 	kept := new(T)
-	if json.Unmarshal(data, kept) != nil {
+	if durable.CheckSeal(data) != nil || json.Unmarshal(data, kept) != nil {
 		return nil, nil
 	}
 	return kept, nil
@@ -66,7 +66,7 @@ func (s *Session) keepHistory(ctx context.Context) error {
 		history := s.history
 		s.mu.Unlock()
 		if s.options.Dir != "" {
-			if err := durable.ReplaceFile(filepath.Join(s.options.Dir, historyFile), encodeLine(history)); err != nil {
+			if err := durable.ReplaceFile(filepath.Join(s.options.Dir, historyFile), durable.Seal(encodeLine(history))); err != nil {
 				return fmt.Errorf("storing the map's history: %w", err)
 			}
 		}

@@ -34,7 +34,7 @@ func (s *Session) saveMapSummary(m *view.Map) error {
 		return nil
 	}
 	next := &view.MapSummary{Settings: m.Settings, Nodes: nodes, Version: m.Version, Gaps: gaps}
-	if err := durable.ReplaceFile(filepath.Join(s.options.Dir, mapSummaryFile), encodeLine(next)); err != nil {
+	if err := durable.ReplaceFile(filepath.Join(s.options.Dir, mapSummaryFile), durable.Seal(encodeLine(next))); err != nil {
 		return fmt.Errorf("storing the cluster's settings: %w", err)
 	}
 	s.mu.Lock()

@@ -2,11 +2,14 @@ package control
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -232,5 +235,38 @@ func TestWitnessKeepsEachMaximum(t *testing.T) {
 	}
 	if got := hold("rebuilt", notes.Note{}); got.Term != 0 {
 		t.Errorf("a new group of managers inherited %+v", got)
+	}
+}
+
+func TestNoFlippedBitChangesWhatAProcessRemembers(t *testing.T) {
+	dir, note := t.TempDir(), notes.Note{Term: 23}
+	s := NewSession(SessionOptions{Dir: dir})
+	s.follow(view.History{Cluster: "c", Version: 57})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go s.keepHistory(ctx)
+	eventually(t, "the history is on disk", func() bool { kept, _ := load[view.History](dir, historyFile); return kept != nil })
+	witness, _ := OpenWitness(dir)
+	if _, err := witness.Hold(NoteRequest{Manager: "m1", Note: note}); errors.Join(err, s.saveMapSummary(newMap("c"))) != nil {
+		t.Fatal("cannot write the files")
+	}
+	for file, read := range map[string]func() any{
+		historyFile:    func() any { kept, _ := load[view.History](dir, historyFile); return kept },
+		mapSummaryFile: func() any { kept, _ := load[view.MapSummary](dir, mapSummaryFile); return kept },
+		"notes.json":   func() any { w, _ := OpenWitness(dir); return w },
+	} {
+		path, want := filepath.Join(dir, file), read()
+		data, _ := os.ReadFile(path)
+		if !json.Valid(data) {
+			t.Errorf("an earlier release could not read %s", file)
+		}
+		for bit := range 8 * len(data) {
+			data[bit/8] ^= 1 << (bit % 8)
+			os.WriteFile(path, data, 0o600)
+			if got := read(); !reflect.ValueOf(got).IsNil() && !reflect.DeepEqual(got, want) {
+				t.Fatalf("%s was read as %+v", file, got)
+			}
+			data[bit/8] ^= 1 << (bit % 8)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -76,7 +77,7 @@ func OpenWitness(dir string) (*Witness, error) {
 		return w, nil
 	}
 	if err == nil {
-		err = json.Unmarshal(data, &w.notes)
+		err = cmp.Or(durable.CheckSeal(data), json.Unmarshal(data, &w.notes))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w; it is safe to delete while every manager runs, since they send their notes again", w.path, err)
@@ -94,7 +95,7 @@ func (w *Witness) Hold(request NoteRequest) (notes.Note, error) {
 	}
 	next := maps.Clone(w.notes)
 	next[key] = next[key].Merge(request.Note)
-	if err := durable.ReplaceFile(w.path, encodeLine(next)); err != nil {
+	if err := durable.ReplaceFile(w.path, durable.Seal(encodeLine(next))); err != nil {
 		return notes.Note{}, err
 	}
 	w.notes = next

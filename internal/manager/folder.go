@@ -14,7 +14,6 @@ import (
 	"syscall"
 
 	"github.com/hashicorp/raft"
-	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/durable"
@@ -26,7 +25,7 @@ import (
 type folder struct {
 	dir       string
 	applied   *os.File // see markApplied; it also bears the lock
-	log       *raftboltdb.BoltStore
+	log       summedLog
 	snapshots raft.SnapshotStore
 	notes     *control.Witness
 
@@ -66,7 +65,7 @@ func openFolder(dir string, roster *roster, logger *slog.Logger) (_ *folder, err
 	if f.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 2, raftLogger(logger)); err != nil {
 		return nil, err
 	}
-	if f.log, err = raftboltdb.NewBoltStore(filepath.Join(dir, "raft.db")); err != nil {
+	if f.log, err = openSummedLog(filepath.Join(dir, "raft.db")); err != nil {
 		return nil, f.damaged(err)
 	}
 	return f, nil

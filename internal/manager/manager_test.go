@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/transport"
@@ -196,4 +198,18 @@ func TestReplace(t *testing.T) {
 	c.await("the nodes report to the replacement", func(s *control.Status) bool { return s.Leader == "" && s.Whole() })
 	c.start("m2")
 	c.leader()
+}
+
+// The entry still parses, and this manager would have led the cluster down to one replica.
+func TestAFlippedBitInTheLogStopsAManager(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.init()
+	c.stop("m1")
+	path := filepath.Join(c.folder("m1"), "raft.db")
+	data, err := os.ReadFile(path)
+	c.check(err)
+	c.check(os.WriteFile(path, bytes.ReplaceAll(data, []byte(`"replicas":3`), []byte(`"replicas":1`)), 0o600))
+	ctx, cancel := context.WithTimeout(c.ctx(), 5*time.Second)
+	defer cancel()
+	wantError(t, Run(ctx, c.options("m1")), "is damaged")
 }

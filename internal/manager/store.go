@@ -18,7 +18,7 @@ var termKey = []byte("CurrentTerm")
 // notedStore tells the note replicator of each term and entry that Raft has stored (M3),
 // and timers of how long that took.
 type notedStore struct {
-	*raftboltdb.BoltStore
+	summedLog
 	noteReplicator *noteReplicator
 	timers         *timers
 	writes         *writesUnderWay
@@ -27,7 +27,7 @@ type notedStore struct {
 func (s notedStore) SetUint64(key []byte, value uint64) error {
 	defer s.writes.begin()()
 	began := time.Now()
-	err := s.BoltStore.SetUint64(key, value)
+	err := s.summedLog.SetUint64(key, value)
 	s.timers.wrote(began, time.Now())
 	if err == nil && bytes.Equal(key, termKey) {
 		s.noteReplicator.stored(notes.Note{Term: value})
@@ -40,7 +40,7 @@ func (s notedStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft
 func (s notedStore) StoreLogs(entries []*raft.Log) error {
 	defer s.writes.begin()()
 	began := time.Now()
-	err := s.BoltStore.StoreLogs(entries)
+	err := s.summedLog.StoreLogs(entries)
 	s.timers.wrote(began, time.Now())
 	if err == nil && len(entries) > 0 {
 		last := entries[len(entries)-1]
@@ -77,7 +77,7 @@ func (w *writesUnderWay) hung() bool {
 }
 
 // storedTerm returns 0 for a new disk.
-func storedTerm(log *raftboltdb.BoltStore) (uint64, error) {
+func storedTerm(log summedLog) (uint64, error) {
 	term, err := log.GetUint64(termKey)
 	if errors.Is(err, raftboltdb.ErrKeyNotFound) {
 		return 0, nil
@@ -87,7 +87,7 @@ func storedTerm(log *raftboltdb.BoltStore) (uint64, error) {
 
 // resume raises the stored term to the floor's, and notes what the disk holds.
 func (s notedStore) resume(floor notes.Note, snapshots raft.SnapshotStore) error {
-	term, err := storedTerm(s.BoltStore)
+	term, err := storedTerm(s.summedLog)
 	if err != nil {
 		return err
 	}
