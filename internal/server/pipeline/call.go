@@ -159,11 +159,20 @@ func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	c.fence.Store(true)
 	c.err = errOutgrown
 	if c.write {
-		c.room = len(reply)
+		c.room = nextRoom(c.room, len(reply))
 	} else {
 		c.step = readLarge
 	}
 	return nil
+}
+
+// nextRoom at least doubles a write's room, or one whose reply grows a little between any two tries would never fit.
+func nextRoom(room, needed int) int {
+	most := command.MaxWriteReply
+	if needed <= resp.Small { // It need not become large yet.
+		most = resp.Small
+	}
+	return max(needed, min(2*room, most))
 }
 
 // Request lets the node see that a write is a TRANSFER, which it has to finish.

@@ -104,7 +104,7 @@ func (p *Pipeline) takeTurn(c *call) bool {
 	}
 	cost := c.requestSize()
 	light := p.writing == 0 && cost <= lightWrite
-	if !light && !p.coverWrites(p.writing+cost) {
+	if !light && !p.coverWrites(p.writing+cost, c == p.front) {
 		p.wantsTurn = true
 		p.block(c.lane)
 		return false
@@ -118,7 +118,8 @@ func (p *Pipeline) takeTurn(c *call) bool {
 }
 
 // coverWrites reports whether the client may have so many bytes under way. If not, it has joined the window's queue.
-func (p *Pipeline) coverWrites(bytes int) bool {
+// A write that is first in the reply queue cannot count on its client's others to end, since those may be waiting to be first.
+func (p *Pipeline) coverWrites(bytes int, first bool) bool {
 	w := p.shared.Window
 	share, held := w.share(), p.window.Held()
 	if bytes <= max(share, held) {
@@ -128,7 +129,7 @@ func (p *Pipeline) coverWrites(bytes int) bool {
 		w.movedAt.Store(int64(p.now))
 		return true
 	}
-	if p.writing > 0 {
+	if p.writing > 0 && !first {
 		return false
 	}
 	stuckAt := time.Duration(w.movedAt.Load()) + windowStuck
