@@ -141,9 +141,7 @@ func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
 		out = AppendBulk(AppendBulk(AppendArray(out, 2), r.id), r.outcome)
 	}
 	changes := changeList{out: out}
-	for op := range e.Effects.Ops() {
-		changes.add(op)
-	}
+	inReplayOrder(e.Effects, changes.add)
 	if out = changes.finish(len(out)); f.raw {
 		out = AppendBulk(out, []byte(e.Effects))
 	}

@@ -224,3 +224,26 @@ func (d *db) contents() string {
 	}
 	return text
 }
+
+func TestTheFeedKeepsAKeyAliveWhileItsMembersAreReplaced(t *testing.T) {
+	for _, story := range [][]string{
+		{"HSET {t}k trial 1", "TXN {t} id 4 HINCRBY {t}k rides 10 3 HDEL {t}k trial 4 HINCRBY {t}k rides 5"},
+		{"SADD {t}k old", "TXN {t} id 3 SADD {t}k passing 3 SREM {t}k old 3 SADD {t}k new 3 SREM {t}k passing"},
+		{"SADD {t}k old", "TXN {t} id 3 SREM {t}k old 4 HSET {t}k f v 3 EXPIRE {t}k 9 4 HSET {t}k g v 3 HDEL {t}k f"},
+	} {
+		source, mirror := newDB(t), newDB(t)
+		mirror.now = source.now
+		for _, line := range []string{story[0], "EXPIRE {t}k 100", story[1]} {
+			source.say(line)
+			var h entries
+			h.add(1, source.effects)
+			page, _ := h.page(t, "0 OLDEST RAW")
+			for _, change := range page.items[1].items[0].items[3].items {
+				mirror.replay(wordsIn(change))
+			}
+		}
+		if got, want := mirror.exported(), source.exported(); !slices.Equal(got, want) {
+			t.Errorf("after %s the feed gave %q, want %q", story[1], got, want)
+		}
+	}
+}
