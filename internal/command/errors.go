@@ -24,6 +24,9 @@ const (
 	maxGathered = 4 << 20
 )
 
+// MaxWriteReply is about the largest reply that a write can have.
+const MaxWriteReply = maxEffects
+
 // An error's text goes to the client as it is. These are Redis's.
 var (
 	errWrongType      = errors.New("WRONGTYPE Operation against a key holding the wrong kind of value")

@@ -13,6 +13,33 @@ import (
 
 var errInEscrow = errors.New("TRYAGAIN the goods are held by transfers that may yet be refunded")
 
+// heldBack is the error of a leg that lacks only such goods. As a refusal it does not say that there are none.
+type heldBack struct{ leg *leg }
+
+func (h heldBack) Error() string {
+	return h.leg.refusal("finds the goods held by transfers that may yet be refunded").Error()
+}
+
+func isHeldBack(err error) bool { return errors.As(err, new(heldBack)) }
+
+// waitIfHeld has a half that is held back tried again, if it may wait.
+func waitIfHeld(err error, mayWait bool) error {
+	if mayWait && isHeldBack(err) {
+		return errInEscrow
+	}
+	return err
+}
+
+// awayPatience, in milliseconds, outlasts a healthy transfer, and leaves time to answer a caller who waits.
+const awayPatience = 500
+
+// mayWaitAway is true only for a while (T3). A delivery holds goods itself, for which the others may be waiting,
+// and those may also need a chain that is down. It goes by two chains' clocks, so it trusts no wide gap in either direction.
+func (x *execution) mayWaitAway(t *transfer) bool {
+	age := x.now() - t.number.Taken()
+	return -awayPatience < age && age < awayPatience
+}
+
 func (l *leg) escrowField() []byte { return packWords(nil, [][]byte{l.key, l.goods.item}) }
 
 // inEscrow wraps around beyond 2^64, which adding and subtracting both survive.

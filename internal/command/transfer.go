@@ -47,7 +47,7 @@ func (x *execution) take(t *transfer) result {
 	}
 	stored, known := x.state.Get(t.receiptKey, nil)
 	if !known {
-		outcome := x.runHalf(func() error { return x.takeAtHome(t) }, outcomePending)
+		outcome := x.runHalf(func() error { return waitIfHeld(x.takeAtHome(t), true) }, outcomePending)
 		if outcome.is(failure(errInEscrow)) { // That passes, so it must not spend the ID.
 			return outcome
 		} else if outcome.is(outcomePending) {
@@ -108,7 +108,7 @@ func (x *execution) takeAtHome(t *transfer) error {
 		} else if !l.leaving {
 			continue
 		}
-		if err := x.runLeg(l); err == errInEscrow || x.err != nil {
+		if err := x.runLeg(l); isHeldBack(err) || x.err != nil {
 			return err
 		} else if err != nil {
 			return l.refusal("cannot take at home what the transfer has yet to bring; make the other tag its home")
@@ -141,9 +141,8 @@ func (x *execution) runLeg(l *leg) error {
 	var refusal string
 	switch {
 	case l.leaving && g.held(x, l.key, g.item) < g.amount:
-		// Away it cannot wait, since it holds goods itself, for which the others may be waiting.
-		if refusal = "has too little to take"; l.atHome && x.mayGetEnough(l) {
-			return errInEscrow
+		if refusal = "has too little to take"; x.mayGetEnough(l) {
+			return heldBack{l}
 		}
 	case l.leaving && g.runsOut(x, l.key):
 		refusal = "cannot take what has a deadline"
@@ -172,7 +171,10 @@ func (x *execution) deliver(t *transfer) result {
 		return failure(errForgotten)
 	}
 	if !decided {
-		first := x.runHalf(func() error { return x.runLegs(t.away.legs) }, outcomeDone)
+		first := x.runHalf(func() error { return waitIfHeld(x.runLegs(t.away.legs), x.mayWaitAway(t)) }, outcomeDone)
+		if first.is(failure(errInEscrow)) { // The courier will try again.
+			return first
+		}
 		inbox, copyKey := inboxKey(t.origin), t.copyKey()
 		outcome = first.pack(nil)
 		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: t.deliveryID(), Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.

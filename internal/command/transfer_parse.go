@@ -70,9 +70,9 @@ type leg struct {
 	number int
 	step   step
 
-	goods           *goods
-	leaving, atHome bool
-	name, key       []byte // as the user and as kv have it
+	goods     *goods
+	leaving   bool
+	name, key []byte // as the user and as kv have it
 }
 
 // parseTransfer parses what follows the name in: TRANSFER key request-id [NOWAIT] steps...
@@ -182,7 +182,7 @@ func (t *transfer) parseGive(number int, kind *goodsKind, args [][]byte) error {
 		if err := h.addKey(name); err != nil {
 			return err
 		}
-		h.legs = append(h.legs, leg{number: number, goods: g, leaving: i == 0, atHome: h == &t.home, name: name, key: h.keys[len(h.keys)-1]})
+		h.legs = append(h.legs, leg{number: number, goods: g, leaving: i == 0, name: name, key: h.keys[len(h.keys)-1]})
 	}
 	return nil
 }

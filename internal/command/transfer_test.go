@@ -151,3 +151,30 @@ func TestAMalformedParcelOrOutcomeIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestSoldOutIsNotSaidOfAUnitThatMayComeBack(t *testing.T) {
+	d := newDB(t)
+	claim := func(home, player, id string) Serial {
+		d.want(fmt.Sprintf("TRANSFER %s %s NOWAIT 4 GIVE %sc {drop}c 5 5 HGIVE {drop}stock %sitems hat 1", home, id, player, player), "+PENDING")
+		return LastSerial(d.state)
+	}
+	d.want("SET {rich}c 100", "+OK", "HSET {drop}stock hat 1", ":1")
+	poor, rich := claim("{drop}", "{poor}", "poor"), claim("{rich}", "{rich}", "rich")
+	parcel, _ := ParcelIn(d.state, rich)
+	if _, err := parcel.Settlement(d.append(nil, parcel.Delivery(0, 0))); err == nil || len(d.effects) > 0 {
+		t.Fatal("the claim is decided while the unit is held")
+	}
+	d.finish(poor)
+	d.finish(rich)
+	d.want("OUTCOME {rich} rich", "+DONE", "HSET {drop}stock hat 1", ":0")
+
+	// The holder may never end, so the wait does. The refusal then says why. So it does if the two chains' clocks are far apart.
+	claim("{drop}", "{poor}", "stuck")
+	for _, later := range []kv.Timestamp{500, -3600_000} {
+		id := fmt.Sprint("late", later)
+		number := claim("{rich}", "{rich}", id)
+		d.now += later
+		d.finish(number)
+		d.want("OUTCOME {rich} "+id, "-REFUSED step 2: HGIVE finds the goods held by transfers that may yet be refunded")
+	}
+}

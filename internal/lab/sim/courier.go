@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/transfer"
@@ -54,7 +56,7 @@ func (c *courier) carry(d transfer.Delivery) {
 	deliver := func() {
 		c.reachIf(d.Number.Taken().Time().Before(away.horizon) && c.carries(d), DeliveredPastHorizon)
 		away.send(request, func(reply []byte) {
-			c.reachIf(reply[0] == '-', DeliveryForgotten)
+			c.reachIf(bytes.HasPrefix(reply, []byte("-ERR")), DeliveryForgotten)
 			c.settle(d, reply)
 		})
 	}
