@@ -253,6 +253,13 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 			best.Managers[i] = self
 		}
 	}
+	// Only the manager that waits knows what for, and that may be all that stands in the way of a majority.
+	for _, answer := range answers {
+		if refusal, ok := errors.AsType[*Error](answer.err); ok && refusal.Code == Waiting && best.Leader == "" {
+			what, fix, _ := strings.Cut(refusal.Message, ". ")
+			best.Problems = append(best.Problems, Problem{What: strings.TrimSuffix(what, ".") + ".", Fix: cmp.Or(fix, "Wait for it.")})
+		}
+	}
 	return best, nil
 }
 

@@ -24,6 +24,7 @@ type link struct {
 	intro   intro
 	learned bool // the address came from a manager, not from the flags
 	foreign bool // the last stream ended because the manager runs another cluster
+	vouches bool // on this stream it has sent a map with no alarm, which is the node's own or follows from it
 }
 
 var (
@@ -61,8 +62,11 @@ func (l *link) meet(intro intro) error {
 	}
 	l.intro = intro
 	// A node that knows better than the managers takes no map from them, and so halts its own (M4).
-	if intro.Alarm && s.latest != nil && !s.latest.Alarm {
-		s.latest = s.latest.Alarmed()
+	if intro.Alarm && s.latest != nil && !s.halted {
+		s.halted = true
+		for _, o := range s.links {
+			o.vouches = false
+		}
 		s.mapped.Wake()
 	}
 	for _, addr := range intro.Moved {
@@ -82,6 +86,7 @@ func (l *link) run(ctx context.Context) error {
 	for complained := false; ; complained = true {
 		greeted, err := l.converse(ctx)
 		s.mu.Lock()
+		l.vouches = false
 		s.setTerm(l, 0)
 		code := CodeOf(err)
 		l.foreign = code == WrongCluster
@@ -211,7 +216,7 @@ func (l *link) compose(told *told, overdue bool) (messages []fromNode) {
 		return messages
 	}
 	message := fromNode{Term: l.term, Watch: l.watched(), CPUSeconds: CPUSeconds()}
-	if s.latest != nil {
+	if s.latest != nil && !s.halted { // A halted node needs to see each manager's map, even if it is no newer.
 		message.Have = s.latest.Version
 	}
 	if message.Watch && (turned || !bytes.Equal(told.report, s.report)) {

@@ -37,7 +37,7 @@ type SessionOptions struct {
 	Logger   *slog.Logger
 	// Report is called for each report that is sent. It may overlap with OnMap.
 	Report func() view.NodeReport
-	// OnMap is called with one map at a time. Versions only grow. An error ends Run.
+	// OnMap is called with one map at a time. Versions never fall. An error ends Run.
 	OnMap func(*view.Map) error
 	// Dir, if set, is where the node's view.MapSummary and view.History are kept.
 	Dir string
@@ -57,6 +57,7 @@ type Session struct {
 	links      []*link
 	leader     *link // the link that claims the highest term, or nil
 	latest     *view.Map
+	halted     bool // a manager has raised M4's alarm, which latest may not have
 	hello      hello
 	report     []byte // the newest view.NodeReport, encoded
 	beats      uint64 // counts the reports taken, changed or not
@@ -201,6 +202,7 @@ func (s *Session) takeReport() {
 // deliverMaps runs apart from the links, so that a slow OnMap delays no heartbeat.
 func (s *Session) deliverMaps(ctx context.Context) error {
 	var delivered *view.Map
+	var deliveredHalted bool
 	for {
 		select {
 		case <-ctx.Done():
@@ -208,10 +210,14 @@ func (s *Session) deliverMaps(ctx context.Context) error {
 		case <-s.mapped:
 		}
 		s.mu.Lock()
-		latest := s.latest
+		latest, halted := s.latest, s.halted
 		s.mu.Unlock()
-		if latest == delivered {
+		if latest == delivered && halted == deliveredHalted {
 			continue
+		}
+		delivered, deliveredHalted = latest, halted
+		if halted {
+			latest = latest.Alarmed()
 		}
 		if err := format.Known.Check("the cluster", latest.Settings.RequiredFormat); err != nil {
 			return err
@@ -222,7 +228,6 @@ func (s *Session) deliverMaps(ctx context.Context) error {
 		if err := s.options.OnMap(latest); err != nil {
 			return err
 		}
-		delivered = latest
 		s.Changed()
 	}
 }
@@ -251,11 +256,18 @@ func (s *Session) receive(from *link, message fromManager) error {
 			s.latest = u.apply(s.latest)
 			s.mapped.Wake()
 		}
+		sent := u.Map.History()
+		from.vouches = s.history != nil && !u.Map.Alarm && !s.history.Forked(sent) && !s.history.Ahead(sent)
 	}
 	if !from.stranger() {
 		s.answer(message.Confirmed, message.Denied)
 	}
 	s.setTerm(from, message.Term)
+	// The managers that raised the alarm are gone, and those that lead now know all that this node does.
+	if s.halted && s.leader != nil && s.leader.vouches && !s.leader.intro.Alarm {
+		s.halted = false
+		s.mapped.Wake()
+	}
 	return nil
 }
 

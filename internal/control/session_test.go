@@ -270,3 +270,47 @@ func TestNoFlippedBitChangesWhatAProcessRemembers(t *testing.T) {
 		}
 	}
 }
+
+func TestAHaltEndsOnlyUnderALeaderThatKnowsTheNodesMap(t *testing.T) {
+	var serving atomic.Pointer[Hub]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serving.Load().ServeHTTP(w, r) }))
+	t.Cleanup(server.Close)
+	var halted atomic.Bool
+	restartOn := func(version uint64, alarm bool) {
+		hub, m := NewHub(HubOptions{OnReport: func() {}}), newMap("c")
+		m.Version, m.Alarm = version, alarm
+		hub.Publish(m)
+		hub.Lead(1)
+		if old := serving.Swap(hub); old != nil {
+			old.mu.Lock()
+			old.subscribers["n1"].stream.Close()
+			old.mu.Unlock()
+		} else {
+			go NewSession(SessionOptions{Managers: []string{server.Listener.Addr().String()}, Network: transport.TCP{}, Logger: slog.New(slog.DiscardHandler),
+				Report: func() view.NodeReport { return nodeAt("a:1") }, OnMap: func(m *view.Map) error { halted.Store(m.Chains[0].Halted); return nil }}).Run(t.Context())
+		}
+		eventually(t, "the leader hears the node", heardFrom(hub, "a:1", 1))
+		time.Sleep(100 * time.Millisecond)
+	}
+	restartOn(9, false)
+	restartOn(3, true)
+	eventually(t, "the node halts", halted.Load)
+	if restartOn(4, false); !halted.Load() {
+		t.Fatal("managers that have forgotten too ended the halt")
+	}
+	restartOn(9, false)
+	eventually(t, "the halt ends", func() bool { return !halted.Load() })
+}
+
+func TestStatusSaysWhatAManagerWaitsFor(t *testing.T) {
+	var addrs []string
+	for _, err := range []error{nil, Errorf(Waiting, "Manager m1 waits for witnesses. Run `picket node lost n1`.")} {
+		server := httptest.NewServer(Handle(func(context.Context, StatusRequest) (Status, error) { return Status{}, err }))
+		defer server.Close()
+		addrs = append(addrs, server.Listener.Addr().String())
+	}
+	status, err := NewClient(addrs, transport.TCP{}).Status(t.Context())
+	if err != nil || !slices.Contains(status.Problems, Problem{"Manager m1 waits for witnesses.", "Run `picket node lost n1`."}) {
+		t.Errorf("got %+v, %v", status, err)
+	}
+}

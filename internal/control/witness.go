@@ -56,6 +56,8 @@ type NoteReply struct {
 	notes.Note
 	// Process is the acceptor's, if it is a manager of a release that has rule I2.
 	Process uint64 `json:"process,omitempty"`
+	// Astray says that the acceptor is a manager which follows no leader, or is still below its floor.
+	Astray bool `json:"astray,omitempty"`
 	// Nodes counts the nodes that have a stream open to the acceptor, if it is a manager that could lead (M7).
 	Nodes int `json:"nodes,omitempty"`
 	// Formats are the levels at which the acceptor could work, if it is a manager (U2).

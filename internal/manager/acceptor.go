@@ -37,6 +37,7 @@ type acceptor struct {
 	// process is the one that answered, if it is a manager. See also noteReplicator.ungreeting.
 	process    uint64
 	ungreeting bool
+	astray     bool // see control.NoteReply
 }
 
 type holdFunc func(context.Context, control.NoteRequest) (control.NoteReply, error)
@@ -129,6 +130,7 @@ func (n *noteReplicator) record(from notes.Acceptor, a *acceptor, asked time.Tim
 	n.update(func() {
 		newFailure = err != nil && (a.err == nil || control.CodeOf(a.err) != control.CodeOf(err))
 		a.asked, a.err, a.nodes, a.formats = asked, err, reply.Nodes, reply.Formats
+		a.astray = reply.Astray
 		// A call that merely failed says nothing of the release.
 		if a.process = reply.Process; err == nil || control.CodeOf(err) != control.Unavailable {
 			a.ungreeting = err == nil && reply.Process == 0

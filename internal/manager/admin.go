@@ -46,6 +46,10 @@ func (m *manager) holdNote(_ context.Context, request control.NoteRequest) (repl
 	if m.noteReplicator.atFloor() {
 		reply.Nodes = m.hub.Connected()
 	}
+	if reply.Astray = m.ready() != nil; !reply.Astray {
+		_, leader := m.raft.Load().LeaderWithID()
+		reply.Astray = leader == ""
+	}
 	reply.Note, err = m.noteReplicator.hold(request)
 	return reply, err
 }

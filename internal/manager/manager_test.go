@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/fault"
 	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func wantError(t *testing.T, err error, text string) {
@@ -212,4 +214,18 @@ func TestAFlippedBitInTheLogStopsAManager(t *testing.T) {
 	ctx, cancel := context.WithTimeout(c.ctx(), 5*time.Second)
 	defer cancel()
 	wantError(t, Run(ctx, c.options("m1")), "is damaged")
+}
+
+func TestAManagerThatCannotVoteIsAProblem(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.init()
+	deaf := c.managers(c.leader())[0]
+	c.board.Change(c.managers(deaf), func(_ string, faults *fault.Faults) {
+		faults.Links = map[string]fault.Link{view.RaftPort.At(c.peers[deaf]): {Out: fault.Lane{Cut: true}, In: fault.Lane{Cut: true}}}
+	})
+	c.await("status names it", func(s *control.Status) bool {
+		return slices.ContainsFunc(s.Problems, func(p control.Problem) bool {
+			return strings.Contains(p.What, "following the leader: 1 manager ("+deaf)
+		})
+	})
 }

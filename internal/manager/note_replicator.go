@@ -232,6 +232,13 @@ func (n *noteReplicator) answering(manager string) bool {
 	return n.keeper.Up(notes.Acceptor{Name: manager, Manager: true})
 }
 
+// astray lists the other managers that answer, but take no part in Raft.
+func (n *noteReplicator) astray() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.DeleteFunc(n.roster.others(), func(name string) bool { return !n.managers[name].astray })
+}
+
 // witnessesUp returns how many witnesses answer, and how many there are.
 func (n *noteReplicator) witnessesUp() (up, all int) {
 	n.mu.Lock()

@@ -15,6 +15,7 @@ import (
 type findings struct {
 	alarm                  string
 	awaited                *control.Problem // if it lacks a quorum for its note (M3)
+	astray                 []string         // managers
 	diagnoses              []plan.Diagnosis
 	witnessesUp, witnesses int
 	nodesHoldData          bool
@@ -87,6 +88,10 @@ func problems(s *control.Status, f findings) []control.Problem {
 	if len(managersDown) > 0 && s.Leader != "" {
 		add(fmt.Sprintf("Not answering: %s (%s).", counted(len(managersDown), "manager"), abridge(managersDown)),
 			"Start each with `picket manager`; an empty folder will do. If its machine is gone, run `picket manager replace`.")
+	}
+	if len(f.astray) > 0 && s.Leader != "" {
+		add(fmt.Sprintf("Running, but not yet following the leader: %s (%s).", counted(len(f.astray), "manager"), abridge(f.astray)),
+			"Stop no other manager meanwhile. If this lasts, check that the leader can reach each one's second port, and read their logs.")
 	}
 	if f.awaited == nil && f.witnesses > 0 && f.witnessesUp <= f.witnesses/2 {
 		add(fmt.Sprintf("Only %d of the managers' %d witnesses answer, so the managers cannot spare one of their own.", f.witnessesUp, f.witnesses),

@@ -52,6 +52,7 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 	if problem, waits := m.noteReplicator.awaited(); waits {
 		f.awaited = &problem
 	}
+	f.astray = m.noteReplicator.astray()
 	f.witnessesUp, f.witnesses = m.noteReplicator.witnessesUp()
 	m.observer.look(func(current *state, v sight) {
 		s := current.Plan

@@ -2,9 +2,15 @@ package node
 
 import (
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -19,5 +25,33 @@ func TestANodeJoinsWithTheViewsOfItsFirstMap(t *testing.T) {
 	n.join(&view.Map{Settings: view.Settings{Chains: 1}, Chains: []view.Assignment{{View: view.View{Number: 7, Members: []view.Member{{Node: "n1"}}}}}})
 	if v := n.View(0); v.Number != 7 {
 		t.Errorf("it serves with view %+v", v)
+	}
+}
+
+func TestAScrubAsksTheManagersThatReplacedOthers(t *testing.T) {
+	var asked atomic.Bool
+	replacement := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked.CompareAndSwap(false, r.URL.Path == control.StatusPath)
+		http.NotFound(w, r)
+	}))
+	defer replacement.Close()
+	hub := control.NewHub(control.HubOptions{OnReport: func() {}})
+	hub.Introduce([]string{replacement.Listener.Addr().String()})
+	first := httptest.NewServer(hub)
+	t.Cleanup(first.Close)
+
+	n := &node{Options: Options{Managers: []string{first.Listener.Addr().String()}, Network: transport.TCP{}, Logger: slog.New(slog.DiscardHandler)},
+		scrubs: scrubs{failed: map[view.ChainID]backup.Comparison{}}}
+	n.session = control.NewSession(control.SessionOptions{Managers: n.Managers, Network: n.Network, Logger: n.Logger,
+		Report: func() view.NodeReport { return view.NodeReport{} }})
+	go n.session.Run(t.Context())
+	for len(n.session.Managers()) < 2 {
+		time.Sleep(time.Millisecond)
+	}
+	c := new(cluster)
+	c.latest.Store(new(view.Map))
+	n.cluster.Store(c)
+	if n.scrub(t.Context(), 0); !asked.Load() {
+		t.Error("it asked only those in its flags")
 	}
 }
