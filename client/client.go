@@ -22,6 +22,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -99,11 +100,18 @@ const (
 	write
 	// quickRead is a read's first try, on a connection on which the node turns away what would wait (PICKET NOWAIT).
 	quickRead
+	// troubledRead is of a chain that has just failed a read, and may well keep the next one waiting too.
+	troubledRead
 )
 
 // do sends a request until it gets a final answer. That is safe only because
 // every request is a read or carries a request ID.
 func (c *Client) do(ctx context.Context, kind kind, key string, words ...string) (rueidis.RedisMessage, error) {
+	return c.doUpTo(ctx, math.MaxInt, kind, key, words)
+}
+
+// doUpTo gives up after so many failed attempts. A first one that is merely told where to go does not count.
+func (c *Client) doUpTo(ctx context.Context, failures int, kind kind, key string, words []string) (rueidis.RedisMessage, error) {
 	var (
 		last    error  // why the latest attempt failed
 		inDoubt bool   // some attempt may have been applied
@@ -111,7 +119,7 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 		movedTo string // and where it was told to go
 	)
 	slot := view.SlotOf([]byte(key))
-	for attempt := 0; pause(ctx, attempt); attempt++ {
+	for attempt := 0; failures > 0 && pause(ctx, attempt); attempt++ {
 		n, via := c.pick(kind, slot, tried, movedTo)
 		reply, err := c.attempt(ctx, n, via, words)
 		if err == nil {
@@ -129,13 +137,18 @@ func (c *Client) do(ctx context.Context, kind kind, key string, words ...string)
 			last = fmt.Errorf("%s: %v", n.Addr, err)
 		}
 		tried, movedTo = n.Addr, failure.movedTo
+		if movedTo == "" || attempt > 0 {
+			failures--
+		}
 		c.router.Refresh()
 	}
 	verdict := ErrUnavailable
 	if inDoubt {
 		verdict = ErrInDoubt
 	}
-	if last == nil {
+	if ctx.Err() == nil {
+		return rueidis.RedisMessage{}, fmt.Errorf("%w: %v", verdict, last)
+	} else if last == nil {
 		return rueidis.RedisMessage{}, fmt.Errorf("%w: %w", verdict, ctx.Err())
 	}
 	return rueidis.RedisMessage{}, fmt.Errorf("%w: %w; last try: %v", verdict, ctx.Err(), last)

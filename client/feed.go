@@ -67,7 +67,8 @@ func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
 	group.SetLimit(maxOpenPages)
 	for chain, key := range keysByChain(len(cursors)) {
 		group.Go(func() error {
-			page, err := c.readPage(ctx, chain, key, from, "COUNT", "0")
+			reply, err := c.do(ctx, read, key, append(feedRequest(chain, from), "COUNT", "0")...)
+			page, err := parsePage(chain, reply, err)
 			cursors[chain] = page.Cursor
 			return err
 		})
@@ -76,7 +77,7 @@ func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
 }
 
 const (
-	// maxOpenPages bounds the memory that a Follow takes, and the requests that it has in flight.
+	// maxOpenPages bounds the memory that a Follow takes, and the requests that it has in flight. Chains in trouble have as many again.
 	maxOpenPages = 32
 	// A chain that has been read to its end is asked again after minPoll, and ever more seldom while it stays quiet.
 	minPoll, maxPoll = 20 * time.Millisecond, 250 * time.Millisecond
@@ -96,7 +97,7 @@ func (c *Client) Follow(ctx context.Context, cursors []Cursor, handle func(Page)
 		return fmt.Errorf("%w: there are %d cursors for %d chains", ErrBadCursor, len(cursors), chains)
 	}
 	ctx, stop := context.WithCancelCause(ctx)
-	f := &follower{Client: c, open: make(chan struct{}, maxOpenPages), pages: make(chan Page)}
+	f := &follower{Client: c, open: make(chan struct{}, maxOpenPages), troubled: make(chan struct{}, maxOpenPages), pages: make(chan Page)}
 	var readers errgroup.Group
 	for chain, key := range keysByChain(len(cursors)) {
 		readers.Go(func() error { stop(f.follow(ctx, chain, key, cursors[chain])); return nil })
@@ -117,29 +118,29 @@ func (c *Client) Follow(ctx context.Context, cursors []Cursor, handle func(Page)
 
 type follower struct {
 	*Client
-	open  chan struct{} // a semaphore
-	pages chan Page
+	// These are semaphores. Chains whose last read failed take turns among themselves, so that they hold up no others.
+	open, troubled chan struct{}
+	pages          chan Page
 }
 
 func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cursor) error {
-	first := true
+	first, turns, via := true, f.open, read
 	for rest := time.Duration(0); rest == 0 && ctx.Err() == nil || wait.Sleep(ctx, rest); {
-		f.open <- struct{}{}
-		// A chain that is down gives up its turn now and then, so that it does not hold up the others.
-		attempt, cancel := context.WithTimeout(ctx, 2*attemptTimeout)
-		page, err := f.readPage(attempt, chain, key, cursor)
-		cancel()
+		turns <- struct{}{}
+		// A page has no deadline. On a slow link it would still be sent, only to be thrown away.
+		reply, err := f.doUpTo(ctx, 1, via, key, feedRequest(chain, cursor))
+		page, err := parsePage(chain, reply, err)
 		if err == nil && (first || page.Cursor != cursor) {
 			select {
 			case f.pages <- page:
 			case <-ctx.Done():
 			}
 		}
-		<-f.open
+		<-turns
 
 		switch {
 		case errors.Is(err, ErrUnavailable):
-			rest = maxPoll
+			rest, turns, via = min(max(2*rest, minPoll), maxPoll), f.troubled, troubledRead
 			continue
 		case err != nil:
 			return err
@@ -150,7 +151,7 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 		default:
 			rest = min(max(2*rest, minPoll), maxPoll)
 		}
-		cursor, first = page.Cursor, false
+		cursor, first, turns, via = page.Cursor, false, f.open, read
 	}
 	return ctx.Err()
 }
@@ -168,8 +169,11 @@ func keysByChain(chains int) []string {
 	return keys
 }
 
-func (c *Client) readPage(ctx context.Context, chain int, key string, cursor Cursor, options ...string) (Page, error) {
-	reply, err := c.do(ctx, read, key, append([]string{"PICKET", "FEED", strconv.Itoa(chain), string(cursor)}, options...)...)
+func feedRequest(chain int, cursor Cursor) []string {
+	return []string{"PICKET", "FEED", strconv.Itoa(chain), string(cursor)}
+}
+
+func parsePage(chain int, reply rueidis.RedisMessage, err error) (Page, error) {
 	if err != nil {
 		return Page{}, fmt.Errorf("chain %d: %w", chain, err)
 	}

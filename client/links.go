@@ -26,6 +26,9 @@ const (
 	connectTimeout = 15 * time.Second
 	// maxUnanswered keeps a link's requests within rueidis's queue of 1,024, in which a request waits for room whatever its context says.
 	maxUnanswered = 1000
+	// A node cannot answer what it has not yet been sent, so large requests add the time that slowestUplink, in bytes a second, takes for them.
+	largeRequest, slowestUplink = 32 << 10, 64 << 10
+	longestUpload               = time.Minute
 )
 
 var (
@@ -63,6 +66,8 @@ type link struct {
 	// places has an element for each request that has no reply yet. Those whose callers have left are counted in abandoned too.
 	places    chan struct{}
 	abandoned atomic.Int32
+	// uploading is the size of the large requests that have no reply yet.
+	uploading atomic.Int64
 	// hasSocket is set by the first and only dial.
 	hasSocket atomic.Bool
 	// heardAt is when the node last sent anything, as the time since started.
@@ -79,7 +84,8 @@ func (l *link) untilSilent(caller context.Context, timeout time.Duration, failed
 	var check func()
 	check = func() {
 		silence := time.Since(started) - max(began, time.Duration(l.heardAt.Load()))
-		if ctx.Err() != nil || silence >= timeout || silence >= near.Overdue && failedOver() {
+		upload := min(time.Duration(l.uploading.Load())*time.Second/slowestUplink, longestUpload)
+		if ctx.Err() != nil || silence >= timeout+upload || silence >= near.Overdue && failedOver() {
 			cancel()
 		} else {
 			time.AfterFunc(max(near.Overdue-silence, near.RecheckEvery), check)
@@ -200,6 +206,10 @@ func (ls *links) exchange(caller, ctx context.Context, id linkID, l *link, words
 	if l.err != nil {
 		return reply, unsentError{l.err}
 	}
+	if size := sizeOf(words); size >= largeRequest {
+		l.uploading.Add(size)
+		defer l.uploading.Add(-size)
+	}
 	result := l.conn.Do(ctx, l.conn.B().Arbitrary(words...).Build())
 	if result.NonRedisError() != nil && caller.Err() == nil {
 		if ls.drop(id, l); ctx.Err() != nil {
@@ -214,6 +224,13 @@ func (ls *links) exchange(caller, ctx context.Context, id linkID, l *link, words
 		return reply, unsentError{err}
 	}
 	return reply, err
+}
+
+func sizeOf(words []string) (size int64) {
+	for _, word := range words {
+		size += int64(len(word))
+	}
+	return size
 }
 
 func (ls *links) get(id linkID) *link {

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +28,7 @@ type scriptedNode struct {
 	// helloTakes stands for the check of a password.
 	helloTakes  time.Duration
 	answerTakes time.Duration
+	feed        func(words []string) string
 	deaf        atomic.Bool
 	cluster     atomic.Pointer[string] // nil for a release that does not say
 
@@ -96,6 +100,9 @@ func (n *scriptedNode) answer(words []string) (answer string) {
 		time.Sleep(n.helloTakes)
 		return "%1\r\n+proto\r\n:3"
 	case "PICKET":
+		if words[1] == "CHAINS" || words[1] == "FEED" {
+			return n.feed(words)
+		}
 		if cluster := n.cluster.Load(); cluster != nil {
 			return "+" + *cluster
 		}
@@ -313,4 +320,64 @@ func TestCallsHeedTheirContextsHoweverManyAreUnanswered(t *testing.T) {
 			t.Fatalf("%d calls have outlived their contexts", calls-i)
 		}
 	}
+}
+
+func TestALargeRequestHasTimeToBeSent(t *testing.T) {
+	node := &scriptedNode{giveUp: func() {}, script: []string{"*1\r\n+OK"}, answerTakes: time.Second}
+	c := node.dial(t)
+	c.links.timeout = node.answerTakes / 2
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if _, err := c.Commit(ctx, NewTxn().Do("SET", "k", strings.Repeat("x", 1<<20))); err != nil {
+		t.Error(err)
+	}
+}
+
+// followUntil follows so many chains, whose pages come from page, until it has had a number of them.
+func followUntil(t *testing.T, chains, pages int, within time.Duration, page func(chain int) string) {
+	c := (&scriptedNode{feed: func(words []string) string {
+		if words[1] == "CHAINS" {
+			return fmt.Sprint(":", chains)
+		}
+		chain, _ := strconv.Atoi(words[2])
+		return page(chain)
+	}}).dial(t)
+	ctx, cancel := context.WithTimeout(t.Context(), within)
+	defer cancel()
+	err := c.Follow(ctx, slices.Repeat([]Cursor{Oldest}, chains), func(Page) error {
+		if pages--; pages == 0 {
+			return io.EOF
+		}
+		return nil
+	})
+	if err != io.EOF {
+		t.Errorf("%d pages are missing: %v", pages, err)
+	}
+}
+
+func anotherPage() string { return fmt.Sprintf("*3\r\n+%d\r\n*0\r\n:1", rand.Int()) }
+
+// Each page waits for about five seconds behind the others.
+func TestFollowThrowsNoPageAwayOnASlowLink(t *testing.T) {
+	t.Parallel()
+	var sent atomic.Int32
+	const pages = maxOpenPages + 8
+	followUntil(t, maxOpenPages, pages, time.Minute/2, func(int) string {
+		time.Sleep(150 * time.Millisecond)
+		sent.Add(1)
+		return anotherPage()
+	})
+	if sent.Load() > pages+3 {
+		t.Errorf("%d pages were sent for %d", sent.Load(), pages)
+	}
+}
+
+func TestChainsThatAreDownHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	followUntil(t, 400, 100, time.Minute/2, func(chain int) string {
+		if chain > 0 {
+			return "-TRYAGAIN down"
+		}
+		return anotherPage()
+	})
 }

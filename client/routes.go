@@ -37,12 +37,12 @@ func (c *Client) pick(kind kind, slot view.Slot, tried, movedTo string) (n *node
 		return near.Any(c.router.Nodes(), tried), kind
 	case kind == write:
 		return members[max(slices.IndexFunc(members, func(n *node) bool { return !n.Down() }), 0)], write
-	case tried == "":
+	case tried == "" && kind == read:
 		if n, ok := c.reader.Pick(slot); ok {
 			return n, quickRead
 		}
 	}
-	return near.Any(members, tried), read
+	return near.Any(members, tried), kind
 }
 
 // probe pings a node twice, since the first may have to connect and log in.

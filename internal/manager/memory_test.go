@@ -187,12 +187,41 @@ func TestEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 	if !hasSnapshot("m3") {
 		t.Fatal("m3 caught up from the log, so no snapshot was tested")
 	}
-	c.expectMapFrom("m3")
 	c.repeatAppendAfterSnapshot("m3")
 
 	c.stop("m1", "m2", "m3")
 	c.start("m2", "m3")
 	c.await("m2 and m3 carry on", func(s *control.Status) bool { return s.Leader != "" && s.Version >= version })
+}
+
+// Like a snapshot that is applied before it counts, the entry that takes this manager to its floor changes no state.
+func TestAManagerHandsOutTheMapOnceItIsAtItsFloor(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.init()
+	leader := c.leader()
+	name, witness := c.managers(leader)[0], c.managers(leader)[1]
+	note := func() notes.LogPosition {
+		held, err := control.OpenWitness(c.folder(witness))
+		c.check(err)
+		note, _ := held.Hold(control.NoteRequest{Manager: name})
+		return note.Log
+	}
+	c.eventually("it has every change", func() bool {
+		ours, _ := c.statusOf(name)
+		theirs, _ := c.statusOf(leader)
+		return ours.Version == theirs.Version
+	})
+	c.stop(name)
+	restore, saved := c.saveDisk(name), note()
+	c.start(name)
+	c.eventually("it has held an empty entry", func() bool {
+		c.check(c.admin.Init(c.ctx(), control.InitRequest{Nodes: 3, Settings: testSettings}, nil))
+		return note().Index > saved.Index+2
+	})
+	c.stop(name)
+	restore()
+	c.start(name)
+	c.expectMapFrom(name)
 }
 
 // expectMapFrom asks one manager alone. In a quiet cluster no later change would make it hand the map out.

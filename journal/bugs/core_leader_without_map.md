@@ -6,5 +6,5 @@ Scripts: `core_leader_without_map`. **Fixed.**
 - **How it showed.** In a quiet cluster, restarted nodes never got one.
 - **Cause.** The map was published only when a change was applied at or above the floor, and a snapshot is applied just before it counts.
 - **Fix.** It is also published when the floor is reached.
-- **Test.** `TestEmptyDiskCatchesUpFromASnapshot` in `internal/manager`.
+- **Test.** `TestAManagerHandsOutTheMapOnceItIsAtItsFloor` in `internal/manager`.
 - **Cost.** None.
