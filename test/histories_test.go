@@ -46,7 +46,7 @@ func (f *forgetful) expect(node *cluster.Process, want string) {
 	}
 }
 
-// expectHalted waits until a head refuses writes because its chain has two histories.
+// expectHalted waits until a head refuses writes and reads because its chain has two histories.
 func (f *forgetful) expectHalted(head *cluster.Process) {
 	f.Helper()
 	f.expectRefused(head, "two histories")
@@ -60,6 +60,9 @@ func (f *forgetful) expectRefused(head *cluster.Process, saying string) {
 		// If it is taken, it changes nothing that the test reads.
 		if err := conn.Set(ctx, "{"+forgottenKey+"}:probe", "x", 0).Err(); err == nil || !regexp.MustCompile(saying).MatchString(err.Error()) {
 			return fmt.Errorf("a write to %s gives %v", head.Name, err)
+		}
+		if err := conn.Get(ctx, forgottenKey).Err(); err == nil || !regexp.MustCompile(saying).MatchString(err.Error()) {
+			return fmt.Errorf("a read at %s gives %v", head.Name, err)
 		}
 		return nil
 	})
@@ -129,7 +132,13 @@ func TestACopyWithWritesThatItsChainLacksIsKept(t *testing.T) {
 	startEach(t, f.Nodes()...)
 	expectRefusal(t, "Alarm", "manager", "rebuild", "--managers", managers(f.Cluster))
 	f.expectHalted(f.head(await(t, f.Cluster, "the chain is halted again", halted)))
+
+	// Without those copies the chain has what it had.
+	kill(f.others...)
+	picket(t, f.Cluster, "node", "lost", "n3", "n4", "n5")
 	f.expect(f.first[0], "other")
+	startEach(t, f.others...)
+	f.expectHalted(f.head(await(t, f.Cluster, "they halt it again", halted)))
 
 	// The operator goes back to the first history.
 	kill(f.first...)
@@ -141,6 +150,9 @@ func TestACopyWithWritesThatItsChainLacksIsKept(t *testing.T) {
 	// Now the other is the one that is kept aside.
 	startEach(t, f.first...)
 	awaitAdvice(t, f.Cluster, "entries that are on n1, n2")
+	f.expectHalted(f.head(await(t, f.Cluster, "there is an alarm", func(s *control.Status) bool { return s.Alarm })))
+	kill(f.first...)
+	picket(t, f.Cluster, "node", "lost", "n1", "n2")
 	f.expect(f.others[0], "new")
 }
 

@@ -22,6 +22,7 @@ type world struct {
 	clockJump    time.Duration
 	nodes        []*node
 	newest       view.View
+	gaps         []view.Gap
 	noMajority   bool
 	arbiters     view.Arbiters
 	incarnations view.Incarnation
@@ -97,6 +98,7 @@ type node struct {
 	skew   time.Duration // of its time of day
 
 	log     []kv.Entry // what is synced; the first entry has Seq floor+1
+	saved   []kv.Entry // an earlier log
 	floor   view.Seq
 	applied view.Position
 	state   *kv.Memory
@@ -112,6 +114,13 @@ func (n *node) start() {
 		Applied: n.applied, Unapplied: n.log[n.applied.Seq-n.floor:],
 		Duties: func() []chain.Duty { return duty.All(n.Settings, new(duty.Pacer), duty.InMemory) },
 	}, n)
+}
+
+// startFrom restarts the node with a whole log, and nothing applied.
+func (n *node) startFrom(log []kv.Entry) {
+	n.wipe()
+	n.log = log
+	n.start()
 }
 
 func (n *node) later(what string, do func()) {
@@ -197,6 +206,12 @@ func (n *node) Drop() {
 		n.wipe()
 		n.Replaced(n.now)
 	})
+}
+
+func (n *node) SetAside(entries []kv.Entry) {
+	for _, e := range entries {
+		n.printf("%s sets %v aside", n.name, e.Position)
+	}
 }
 
 func (n *node) AskArbiters(v *view.View, asked chain.Time) {

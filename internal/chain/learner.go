@@ -44,7 +44,7 @@ type learner struct {
 
 func (r *Replica) assignLearner(learners []view.Learner) {
 	i := slices.IndexFunc(learners, func(l view.Learner) bool { return l.Node == r.node })
-	if i < 0 || r.diverged {
+	if i < 0 || r.diverged() {
 		r.learning, r.level = false, false
 		return
 	}
@@ -114,7 +114,7 @@ func (r *Replica) onFetch(from string, m *Message) {
 }
 
 func (r *Replica) onFeed(from string, m *Message) {
-	if !r.isLearner() || r.isBusy() { // C1: a member ignores feeds.
+	if !r.isLearner() || r.isBusy() || !r.mayOverwrite(m.Last) { // C1: a member ignores feeds.
 		return
 	}
 	r.fetching = false
@@ -173,23 +173,15 @@ func (r *Replica) Copied(progress view.Progress) bool {
 // may be what a recovery is counting on.
 func (r *Replica) Install(now Time, p view.Position) bool {
 	r.observe(now)
-	if r.isMember() || r.replacing || p.Compare(r.log.last()) <= 0 {
+	if r.isMember() || r.replacing || p.Compare(r.log.last()) <= 0 || !r.mayOverwrite(p) {
 		return false
 	}
 	r.replace(p)
 	return true
 }
 
-// dropCopy is C4. A log that reaches into this view belongs to a node that has
-// been, or is about to be, in a later one, of which the manager has yet to tell.
-func (r *Replica) dropCopy() {
-	if last := r.log.last(); last.Seq > 0 && last.View < r.view.Number && !r.isBusy() {
-		r.replace(view.Position{})
-		r.host.Drop()
-	}
-}
-
 func (r *Replica) replace(p view.Position) {
+	r.setAside(r.log.entries)
 	r.replacing = true
 	r.log.reset(p)
 }

@@ -170,6 +170,7 @@ func (r *Replica) accept(entries []kv.Entry) bool {
 	}
 	if len(entries) > 0 {
 		if keep := entries[0].Seq - 1; keep < r.log.last().Seq {
+			r.setAside(r.log.between(keep, r.log.last().Seq))
 			r.log.cut(keep)
 			r.undoRepliesAfter(keep)
 		}

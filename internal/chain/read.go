@@ -78,6 +78,8 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 	switch {
 	case !r.isMember():
 		w.Ready(0, ErrElsewhere)
+	case r.halted:
+		w.Ready(0, ErrHalted)
 	case r.sealed:
 		w.Ready(0, r.whySealed())
 	case r.Proven() && r.isCurrentFor(w) && r.hasLease(): // R1

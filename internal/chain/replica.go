@@ -67,6 +67,9 @@ type Host interface {
 	FetchSnapshot(source string)
 	// Drop deletes the log and the state, and then calls Replaced.
 	Drop()
+	// SetAside keeps entries for an operator, and returns only once they are on disk.
+	// That takes a sync, but it happens only after a chain has gone on without a disk (C7).
+	SetAside(entries []kv.Entry)
 
 	// AskArbiters asks each of the view's arbiters for a promise, and calls
 	// ArbiterPromised for each that gives one (L5). It is called only from Tick.
@@ -205,6 +208,7 @@ func (r *Replica) beat() {
 	r.writtenOff = r.lastQuestion
 	r.repeatMajorityQuestion()
 	r.repeatFetch()
+	r.askWhoHolds()
 	r.reviewWarmMate()
 	if r.sealUnknown {
 		r.reviewSeal()
@@ -236,6 +240,8 @@ func (r *Replica) dispatch(from string, m *Message) {
 	// A promise names no view, so leases need not lapse while news of one spreads.
 	case forUs && m.Kind == Ask:
 		r.onAsk(from, sender, m)
+	case forUs && m.Kind == Grant && sender != nil && m.Lease == 0:
+		r.onHolder(sender, m)
 	case forUs && m.Kind == Grant && sender != nil:
 		r.onGrant(sender, m)
 	case m.View < r.view.Number:

@@ -23,7 +23,7 @@ func (r *Replica) summarize() summary {
 		s.writable = r.isHead() && !r.sealed && r.blockage() == "" && r.now < r.majorityDeadline()
 	} else {
 		// A learner's log grows all the time, and only a recovery waits for word of it.
-		s.level, s.logKnown = r.mayJoin(), !r.learning && r.logIsOnDisk()
+		s.level, s.logKnown = r.mayJoin(), !r.learning && r.mayOfferLog()
 		if !r.learning {
 			return s
 		}
@@ -41,7 +41,10 @@ func (r *Replica) summarize() summary {
 	return s
 }
 
-func (r *Replica) logIsOnDisk() bool { return !r.replacing && r.log.synced == r.log.last().Seq }
+// mayOfferLog waits for the gaps too, since C3 may make a member of this replica, and its log would then be cut (C7).
+func (r *Replica) mayOfferLog() bool {
+	return !r.replacing && r.log.synced == r.log.last().Seq && r.knowsGaps()
+}
 
 func (r *Replica) reportChanges() {
 	if s := r.summarize(); s != r.reported {
@@ -56,9 +59,9 @@ func (r *Replica) Report(now Time) view.Report {
 	s := r.summarize()
 	report := view.Report{
 		Chain: r.chain, Incarnation: r.incarnation, View: r.view.Number, Opened: r.opened,
-		Writable: s.writable, Restoring: s.restoring, Level: s.level, Copy: r.copying, Diverged: r.diverged && !r.isMember(),
+		Writable: s.writable, Restoring: s.restoring, Level: s.level, Copy: r.copying, Diverged: r.diverged(),
 	}
-	if !r.isMember() && r.logIsOnDisk() {
+	if !r.isMember() && r.mayOfferLog() {
 		report.Log = new(r.log.last())
 	}
 	if r.isLearner() {

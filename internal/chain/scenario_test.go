@@ -25,6 +25,10 @@ import (
 //	view a c / a       ... or only those after the slash; a+ joins anew; "provisional" may come first
 //	learn d a          the manager has d copy the chain from a
 //	fence a, whole a   the manager tells a of a recovery, or that the chain is whole
+//	halt a             ... or that it has two histories
+//	gap a              the next view goes on from a's log (C3), and later maps say so
+//	save a, revert a   a's disk is copied, or a restarts on that copy
+//	undo a             a restarts, and has forgotten what it had applied
 //	hold a>b [kind]    holds back messages; either end may be left out, and a may be an arbiter
 //	hold a disk        holds back a's syncs, or its snapshot
 //	hold a long        holds back a's long write
@@ -98,7 +102,7 @@ func (w *world) issue(words []string) {
 	w.newest = next
 	for _, n := range w.nodes {
 		if !n.paused && (told == nil || slices.Contains(told, n.name)) {
-			n.Assign(w.now, &view.Assignment{View: next})
+			n.Assign(w.now, &view.Assignment{View: next, Gaps: w.gaps})
 		}
 	}
 }
@@ -143,9 +147,17 @@ func (w *world) do(line string) error {
 func (n *node) do(verb string, args []string) error {
 	switch verb {
 	case "learn":
-		n.Assign(n.now, &view.Assignment{View: n.newest, Learners: []view.Learner{{Node: n.name, Source: args[0]}}})
-	case "fence", "whole":
-		n.Assign(n.now, &view.Assignment{View: n.newest, Recovering: verb == "fence", Whole: verb == "whole"})
+		n.Assign(n.now, &view.Assignment{View: n.newest, Learners: []view.Learner{{Node: n.name, Source: args[0]}}, Gaps: n.gaps})
+	case "fence", "whole", "halt":
+		n.Assign(n.now, &view.Assignment{View: n.newest, Recovering: verb == "fence", Whole: verb == "whole", Halted: verb == "halt", Gaps: n.gaps})
+	case "gap":
+		n.gaps = append(n.gaps, view.Gap{After: n.log[len(n.log)-1].Position, Until: n.newest.Number + 1})
+	case "save":
+		n.saved = slices.Clone(n.log)
+	case "revert":
+		n.startFrom(n.saved)
+	case "undo":
+		n.startFrom(n.log)
 	case "pause", "resume":
 		n.paused = verb == "pause"
 	case "cold", "warm":
@@ -170,6 +182,9 @@ func (n *node) do(verb string, args []string) error {
 	case "report":
 		r := n.Report(n.now)
 		n.printf("%s reports: view %d opened=%d silent=%v slow=%v log=%v level=%t", n.name, r.View, r.Opened, r.Silent, r.Slow, r.Log, r.Level)
+		if r.Diverged {
+			n.printf("%s has another history", n.name)
+		}
 		if r.Stranded != "" {
 			n.printf("%s cannot bring %s level", n.name, r.Stranded)
 		}

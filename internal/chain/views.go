@@ -17,15 +17,18 @@ type membership struct {
 	marker view.Seq
 	// opened is the newest view that this incarnation has seen open.
 	opened view.Number
-	// halted says that the chain has two histories, and diverged that this copy holds
-	// the one that it went on without. Such a copy is neither replaced nor dropped (C5).
-	halted, diverged bool
+	// halted says that the chain has two histories, or may have, and so serves no client (C5).
+	halted  bool
+	mapWord mapWord
 }
 
 // mate is another member of the view.
 type mate struct {
 	view.Member
 	knowsView view.Number
+	// It has said that it holds every committed write of view holdsIn, when asked at holdsAsOf (C7).
+	holdsIn   view.Number
+	holdsAsOf Time
 	contact
 }
 
@@ -70,18 +73,27 @@ func (r *Replica) mate(node string, incarnation view.Incarnation) *mate {
 func (r *Replica) Assign(now Time, a *view.Assignment) {
 	r.observe(now)
 	r.adopt(new(a.View)) // A copy, or it would keep the whole map alive.
-	r.halted = a.Halted
-	r.diverged = !r.isMember() && slices.ContainsFunc(a.Gaps, func(g view.Gap) bool { return g.Holds(r.log.surelyCommitted()) })
+	wasSurplus := r.isSurplus()
+	r.mapWord = mapWord{a.View.Number, a.Whole, slices.Clone(a.Gaps)}
+	r.setHalted(a.Halted)
 	r.assignLearner(a.Learners)
-	if a.View.Number == r.view.Number {
-		switch {
-		case a.Recovering && r.isMember(): // C3
-			r.enter(r.view, -1)
-		case a.Whole && !r.isMember() && !r.learning && !r.diverged:
-			r.dropCopy()
-		}
+	if a.View.Number == r.view.Number && a.Recovering && r.isMember() { // C3
+		r.enter(r.view, -1)
+	}
+	if !wasSurplus {
+		r.askWhoHolds()
 	}
 	r.advance()
+}
+
+// setHalted voids the tickets too, since what a halted chain would read may lack an acknowledged write.
+func (r *Replica) setHalted(halted bool) {
+	if r.halted = halted; halted {
+		r.gate.generation.Store(0)
+		r.readsMayMove = true
+	} else {
+		r.openGate()
+	}
 }
 
 // Hear takes a view that a node outside the chain has passed on (V3).
@@ -199,7 +211,7 @@ func (r *Replica) learnCommit(point view.Seq) {
 }
 
 func (r *Replica) openGate() {
-	if r.Proven() && !r.sealed {
+	if r.Proven() && !r.sealed && !r.halted {
 		r.gate.open()
 		r.readsMayMove = true
 	}

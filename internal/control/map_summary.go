@@ -23,17 +23,22 @@ func (s *Session) loadSaved() (err error) {
 // saveMapSummary brings the stored summary up to date, before the node acts on the map.
 func (s *Session) saveMapSummary(m *view.Map) error {
 	gaps := map[view.ChainID][]view.Gap{}
+	var recovering []view.ChainID
 	for _, a := range m.Chains {
+		if a.Recovering {
+			recovering = append(recovering, a.View.Chain)
+		}
 		if len(a.Gaps) > 0 {
 			gaps[a.View.Chain] = a.Gaps
 		}
 	}
 	nodes := slices.Sorted(maps.Keys(m.Nodes))
 	if kept := s.mapSummary; s.options.Dir == "" || kept != nil && kept.Settings == m.Settings &&
-		slices.Equal(kept.Nodes, nodes) && m.Version < kept.Version+view.MapSummaryLag && maps.EqualFunc(gaps, kept.Gaps, slices.Equal) {
+		slices.Equal(kept.Nodes, nodes) && m.Version < kept.Version+view.MapSummaryLag && maps.EqualFunc(gaps, kept.Gaps, slices.Equal) &&
+		slices.Equal(recovering, kept.Recovering) {
 		return nil
 	}
-	next := &view.MapSummary{Settings: m.Settings, Nodes: nodes, Version: m.Version, Gaps: gaps}
+	next := &view.MapSummary{Settings: m.Settings, Nodes: nodes, Version: m.Version, Gaps: gaps, Recovering: recovering}
 	if err := durable.ReplaceFile(filepath.Join(s.options.Dir, mapSummaryFile), durable.Seal(encodeLine(next))); err != nil {
 		return fmt.Errorf("storing the cluster's settings: %w", err)
 	}

@@ -69,6 +69,7 @@ type NodeStatus struct {
 	Disk        Disk           `json:"disk,omitzero"`
 	NearlyFull  bool           `json:"disk_nearly_full,omitempty"`
 	Damaged     []view.ChainID `json:"damaged,omitempty"` // see Traffic.Damaged
+	Aside       []string       `json:"aside,omitempty"`   // see Traffic.Aside
 	Differences []string       `json:"differences,omitempty"`
 	Quarantine  *Quarantine    `json:"quarantine,omitempty"`
 }

@@ -76,6 +76,10 @@ func problems(s *control.Status, f findings) []control.Problem {
 			what, fix, _ := strings.Cut(difference, ". ")
 			add(fmt.Sprintf("A scrub by %s found replicas that differ in %s.", n.Name, what), fix+".")
 		}
+		if len(n.Aside) > 0 {
+			add(fmt.Sprintf("Node %s has set aside writes that their chains went on without, and that may have been acknowledged (%s).", n.Name, abridge(n.Aside)),
+				"If any disk was put back from an older copy, compare them with your own records. Otherwise no client was told of them. Then move those files away.")
+		}
 		if len(n.Damaged) > 0 {
 			add(fmt.Sprintf("Node %s has damaged data in %s (%s), and is asking the other nodes for it.", n.Name, counted(len(n.Damaged), "chain"), abridge(n.Damaged)),
 				"If this lasts, start every node that holds those chains, and read this one's log. Delete no data folder: each may have the only good copy of something.")

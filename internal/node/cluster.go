@@ -25,6 +25,8 @@ type cluster struct {
 	// A replica, once made, stays until the process ends, even without data:
 	// it must remember its promises (L3).
 	replicas []atomic.Pointer[replica]
+	// found lists the chains that were on the disk when it joined.
+	found []view.ChainID
 	// assigning is held while replicas are started, or told of a map.
 	assigning sync.Mutex
 }
@@ -79,6 +81,11 @@ func (n *node) startReplica(c *cluster, id view.ChainID, settings view.Settings)
 	}
 }
 
+// unstarted lists the chains on the disk that have no replica yet (D4).
+func (c *cluster) unstarted() []view.ChainID {
+	return slices.DeleteFunc(slices.Clone(c.found), func(id view.ChainID) bool { return c.replica(id) != nil })
+}
+
 func (n *node) flush() {
 	if c := n.cluster.Load(); c != nil {
 		c.mesh.Flush()
@@ -117,7 +124,8 @@ func (n *node) join(m *view.Map) *cluster {
 		c.views[id].Store(&view.View{Chain: view.ChainID(id)})
 		c.noteView(new(m.Chains[id].View))
 	}
-	for _, id := range n.store.Chains() {
+	c.found = n.store.Chains()
+	for _, id := range c.found {
 		n.startReplica(c, id, m.Settings)
 	}
 	n.cluster.Store(c)

@@ -44,7 +44,11 @@ func (h holders) Holders(id view.ChainID) []string {
 	return others
 }
 
-func (h holders) Gaps(id view.ChainID) []view.Gap { return h.Map().Chains[id].Gaps }
+// Gaps adds one for what the map cannot know: a peer's log from a later view may have gone on without this one (C7).
+func (h holders) Gaps(id view.ChainID) []view.Gap {
+	a := &h.Map().Chains[id]
+	return append(slices.Clip(a.Gaps), view.Gap{Until: max(a.View.Number, h.store.Chain(id).Tip().View) + 1})
+}
 
 func (h holders) Ask(ctx context.Context, node string, need store.Need) (supply store.Supply, err error) {
 	conn, err := h.cluster.mesh.Dial(ctx, node, transport.Supply)

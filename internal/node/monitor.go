@@ -147,6 +147,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 			Keys:         n.keys.Load(),
 			NearlyFull:   n.store.NearlyFull(),
 			Damaged:      n.store.Damage().Chains,
+			Aside:        n.store.Aside(),
 			Differences:  n.scrubs.differences(),
 			Reads:        float64(stats.Reads-before.Reads) / seconds,
 			DiskReads:    float64(stats.FromDisk-before.FromDisk) / seconds,

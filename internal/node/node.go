@@ -205,9 +205,10 @@ func (n *node) report() view.NodeReport {
 	report.Cluster, _ = n.store.Identity()
 	report.Formats = format.Known.From(n.store.Format())
 	if n.cluster.Load() == nil {
-		report.Stored = n.store.Chains()
+		n.reportStored(&report, n.store.Chains())
 		return report
 	}
+	n.reportStored(&report, n.cluster.Load().unstarted())
 	at := now()
 	report.Lossy = n.lossyLinks(at)
 	for r := range n.replicas() {
@@ -215,4 +216,15 @@ func (n *node) report() view.NodeReport {
 	}
 	report.CopyTime = n.copyTime()
 	return report
+}
+
+// reportStored tells of the logs that no replica speaks for.
+func (n *node) reportStored(report *view.NodeReport, chains []view.ChainID) {
+	report.Stored, report.Tips = chains, map[view.ChainID]view.Position{}
+	for _, id := range chains {
+		disk := n.store.Chain(id)
+		if report.Tips[id] = disk.Tip(); disk.Lacking() {
+			report.Damaged = append(report.Damaged, id)
+		}
+	}
 }

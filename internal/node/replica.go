@@ -189,6 +189,8 @@ func (h host) Drop() {
 	})
 }
 
+func (h host) SetAside(entries []kv.Entry) { h.node.check(h.disk.SetAside(entries)) }
+
 func (h host) replace(work func()) {
 	h.node.background(func() {
 		work()

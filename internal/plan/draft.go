@@ -18,7 +18,8 @@ type draft struct {
 	members   []member // of View
 	changedAt time.Time
 	changed   bool
-	issued    bool // View is new in this batch
+	issued    bool     // View is new in this batch
+	suspects  []string // see noteSuspects
 }
 
 // member is a member of the newest view, with the evidence on it.

@@ -17,6 +17,7 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 	}
 	p := survey(s, seen, now)
 	p.judge()
+	p.noteSuspects()
 	for _, c := range p.chains {
 		c.reviewRivals()
 		c.mend()
@@ -34,6 +35,7 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 	}
 	for _, c := range p.chains {
 		if c.changed {
+			c.forgetGap() // It is not worth a change of its own.
 			record := c.Chain
 			record.Revision++
 			changes = append(changes, Change{Chain: &record})

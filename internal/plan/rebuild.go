@@ -56,7 +56,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 			return nil, fmt.Errorf("%s cannot be lost: it is not one of the cluster's nodes, or it is still reporting", name)
 		}
 	}
-	var missing, wiped []string
+	var missing, wiped, idle []string
 	holders := make([][]string, next.Settings.Chains)
 	for _, name := range slices.Sorted(maps.Keys(expected)) {
 		_, registered := s.Nodes[name]
@@ -67,6 +67,8 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 			missing = append(missing, name)
 		case seen.histories[name].Version == 0 && len(seen.nodes[name].chains()) == 0 && slices.Contains(newest.Nodes, name):
 			wiped = append(wiped, name)
+		case len(seen.nodes[name].chains()) == 0:
+			idle = append(idle, name) // It may be a spare, or have had a map since it lost its data.
 		default:
 			for _, id := range seen.nodes[name].chains() {
 				if int(id) < len(holders) {
@@ -79,7 +81,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		return nil, fmt.Errorf("%w; %d missing: %s", ErrNodesMissing, len(missing), strings.Join(missing[:min(len(missing), 20)], ","))
 	}
 	absent := slices.Concat(lost, wiped)
-	if err := checkConsent(next.Settings, seen, holders, absent, acceptLoss); err != nil {
+	if err := checkConsent(newest, seen, holders, absent, idle, acceptLoss); err != nil {
 		return nil, err
 	}
 	for id, nodes := range holders {
@@ -94,7 +96,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 //
 // With the views gone, nothing says that a node which is absent had not carried a chain on alone.
 // Only a head that takes writes at this moment shows that its chain has every write.
-func checkConsent(settings view.Settings, seen *Observations, holders [][]string, absent []string, accepted view.Chains) error {
+func checkConsent(last *view.MapSummary, seen *Observations, holders [][]string, absent, idle []string, accepted view.Chains) error {
 	var newest view.History
 	for _, name := range slices.Sorted(maps.Keys(seen.histories)) {
 		if h := seen.histories[name]; h.Version > newest.Version {
@@ -122,7 +124,9 @@ func checkConsent(settings view.Settings, seen *Observations, holders [][]string
 			continue
 		case len(absent) > 0:
 			reasons["the newest writes may be only on the disks of "+strings.Join(absent, ", ")+", which are lost or empty"] = true
-		case copies < settings.Replicas:
+		case slices.Contains(last.Recovering, id):
+			reasons["the last managers were still waiting for a disk with the newest writes"] = true
+		case copies < last.Settings.Replicas, len(idle) > 0 && newestCopies(seen, nodes, id) < last.Settings.Replicas:
 			reasons["some copies are missing, and those that are left may be old ones"] = true
 		default:
 			continue
@@ -135,6 +139,32 @@ func checkConsent(settings view.Settings, seen *Observations, holders [][]string
 	return fmt.Errorf("%d of %d chains may lose acknowledged writes (%v): %s; nothing was changed; "+
 		"if you can, bring back those disks, or the managers' own folders; to go on without them, add --accept-loss=%[3]v",
 		len(atRisk), len(holders), atRisk, strings.Join(slices.Sorted(maps.Keys(reasons)), "; "))
+}
+
+// newestCopies counts the logs that reach into the latest view that any does. Former members' copies do not make up for a member's.
+func newestCopies(seen *Observations, holders []string, id view.ChainID) (count int) {
+	newest := view.Number(1)
+	for _, name := range holders {
+		switch reached := seen.nodes[name].logView(id); {
+		case reached > newest:
+			newest, count = reached, 1
+		case reached == newest:
+			count++
+		}
+	}
+	return count
+}
+
+// logView returns the latest view that the node's log is known to reach into.
+func (h *heard) logView(id view.ChainID) view.Number {
+	switch t := h.replica(id); {
+	case t == nil:
+		return h.report.Tips[id].View
+	case t.Log != nil:
+		return t.Log.View
+	default:
+		return t.Opened
+	}
 }
 
 // chains lists the chains that a node holds data of or runs a replica of.

@@ -49,10 +49,11 @@ func (c *draft) recover() {
 			members = append(members, view.Member{Node: o.node.Name, Incarnation: o.incarnation})
 		}
 	}
+	rebuilt := slices.ContainsFunc(c.members, func(m member) bool { return m.Incarnation == 0 }) // Nobody knows which disks to ask for (M5).
 	c.Recovering, c.Learners, c.Heir = false, nil, ""
 	c.issue(0, members, fmt.Sprintf("recovered from the log of %s, which ends at %v", best.node.Name, best.log))
 	c.Chosen = c.View.Members[0]
-	c.noteGap(best, incomplete)
+	c.noteGap(best, incomplete || rebuilt)
 }
 
 // absentFollowers returns the absent members that are back and nearly level with the best log, and whether others may yet be.

@@ -60,7 +60,7 @@ type Chain struct {
 	Chosen view.Member `json:"chosen,omitzero"`
 	// Recovering says that C3 has asked the members of View for their logs.
 	Recovering bool `json:"recovering,omitempty"`
-	// Gaps are the latest times that C3 did without a disk, and Rivals the nodes whose copies have entries from one (C5).
+	// Gaps are the times that C3 has started the chain again, and Rivals the nodes whose copies have entries from one (C5).
 	Gaps   []view.Gap `json:"gaps,omitempty"`
 	Rivals []string   `json:"rivals,omitempty"`
 

@@ -19,6 +19,7 @@ const (
 	lockFile     = "lock"
 	identityFile = "identity.json"
 	damagedDir   = "damaged" // holds each dataDir that Quarantine set aside
+	asideDir     = "aside"   // holds the entries that SetAside kept
 	dataDir      = "data"    // holds the following, so that one rename takes them all
 	labelFile    = "cluster.json"
 	stateDir     = "state"

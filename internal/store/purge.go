@@ -52,6 +52,9 @@ func (s *Store) Purge(ctx context.Context) error {
 	if aside, _ := s.opts.FS.List(s.opts.path(damagedDir)); len(aside) > 0 {
 		return fmt.Errorf("%s has data that was set aside; delete it once every chain is whole", s.opts.path(damagedDir))
 	}
+	if len(s.Aside()) > 0 {
+		return fmt.Errorf("%s has writes that were set aside; delete it once you have dealt with them", s.opts.path(asideDir))
+	}
 	return ctx.Err()
 }
 

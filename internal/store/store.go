@@ -128,6 +128,8 @@ type Store struct {
 	purging sync.Mutex
 	pins    sync.Map // has a channel for each pinned state and each Snapshot, which is closed with it
 
+	noneAside atomic.Bool // see Aside
+
 	mu       sync.Mutex
 	identity identity
 	chains   map[view.ChainID]*Chain

@@ -1,11 +1,20 @@
 package view
 
-// Gap records that a chain was started again without a disk that may have held more (C5).
+import "slices"
+
+// Gap records that a chain was started again from its disks, any of which may have been an old one (C5).
 // Of the entries from views before Until, the chain has none that ranks above After.
 type Gap struct {
 	After Position `json:"after"` // the end of the log that it went on from
 	Until Number   `json:"until"` // the view in which it did
+	// Routine says that every disk which it asked for was there, and had a log.
+	Routine bool `json:"routine,omitempty"`
 }
 
 // Holds reports whether the entry at p falls into the gap, so that the chain lacks it.
 func (g Gap) Holds(p Position) bool { return p.Compare(g.After) > 0 && p.View < g.Until }
+
+// InGap reports whether any of the gaps holds the entry at p.
+func InGap(gaps []Gap, p Position) bool {
+	return slices.ContainsFunc(gaps, func(g Gap) bool { return g.Holds(p) })
+}

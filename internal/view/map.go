@@ -39,11 +39,11 @@ type Assignment struct {
 	// a new incarnation and report its log (C3).
 	Recovering bool `json:"recovering,omitempty"`
 	// Whole says that View is open and at full strength, so that a node which is
-	// neither a member nor a learner may drop its copy (C4).
+	// neither a member nor a learner may drop its copy, once the members say so too (C4, C7).
 	Whole bool `json:"whole,omitempty"`
 	// Gaps tell a node whether its copy has entries that the chain lacks (C5).
 	Gaps []Gap `json:"gaps,omitempty"`
-	// Halted says that the chain has two histories, or may have, and so takes no writes (C5, M4).
+	// Halted says that the chain has two histories, or may have, and so serves no client (C5, M4).
 	Halted bool `json:"halted,omitempty"`
 }
 

@@ -31,8 +31,11 @@ type NodeReport struct {
 	// Replicas has one report for each chain that the node holds data of, is
 	// named in, or is to learn.
 	Replicas []Report `json:"replicas"`
-	// Stored lists the chains on the node's disk, while it has no map and so no replicas.
-	Stored []ChainID `json:"stored,omitempty"`
+	// Stored lists the chains on the node's disk that have no replica, since it has no map or their logs are damaged (D4).
+	// Damaged lists the latter, and Tips says where all those logs end.
+	Stored  []ChainID            `json:"stored,omitempty"`
+	Damaged []ChainID            `json:"damaged,omitempty"`
+	Tips    map[ChainID]Position `json:"tips,omitempty"`
 }
 
 // MapSummary is what a node keeps of the map on its disk, for the day when
@@ -44,6 +47,8 @@ type MapSummary struct {
 	Version uint64 `json:"version"`
 	// Gaps are those of that version, which is never behind a change to them, the settings or the nodes.
 	Gaps map[ChainID][]Gap `json:"gaps,omitempty"`
+	// Recovering lists the chains that were waiting for logs (C3). Nor is the version behind a change to these.
+	Recovering []ChainID `json:"recovering,omitempty"`
 }
 
 // MapSummaryLag spares a node a disk write for each new map.

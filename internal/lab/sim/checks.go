@@ -8,6 +8,7 @@ type Check string
 const (
 	TailCommits  Check = "a write is acknowledged only after the tail commits it"
 	NothingLost  Check = "no committed write is lost while a replica of the current view survives"
+	LastCopyKept Check = "no node destroys the last copy of an acknowledged write"
 	Linearizable Check = "each key is linearizable"
 	NewestView   Check = "no replica acts on a view older than the newest it has seen"
 	LeaseFences  Check = "a replica that the current view leaves out answers no read"
@@ -34,6 +35,7 @@ const (
 	MarkerHeld    Check = "a member sends its successor none of its log until it holds its view's marker"
 	MarkerFirst   Check = "no mark is passed on that falls short of its view's marker"
 	ProvenKeeps   Check = "a proven member never cuts its log"
+	ShortKeeps    Check = "no copy is dropped while its chain lacks a member"
 	OnEveryDisk   Check = "an entry commits only once every member has synced it"
 	EnoughDisks   Check = "no write is taken by fewer than min-replicas members"
 	TryAgain      Check = "a write that may have happened fails only with INDOUBT"

@@ -33,6 +33,8 @@ const (
 	RecoveredAcrossViews
 	RecoveredWithoutLost
 	LostReturned
+	ChainHalted
+	EntriesSetAside
 	NodeForgotten
 	LeaseChanged
 	ChainGrew
@@ -106,6 +108,8 @@ var stateNames = [states]string{
 	RecoveredAcrossViews:     "... and waited for members of more than one view",
 	RecoveredWithoutLost:     "... without a node that was declared lost",
 	LostReturned:             "a lost node came back with its disk",
+	ChainHalted:              "a chain that went on from old disks was halted by a true one (C5)",
+	EntriesSetAside:          "entries that may have been acknowledged were set aside (C7)",
 	NodeForgotten:            "a lost node was forgotten",
 	LeaseChanged:             "the lease was changed",
 	ChainGrew:                "a chain grew to a raised number of replicas",

@@ -14,6 +14,7 @@ type manager struct {
 	*world
 	state   *plan.State
 	current *view.Map
+	past    []*plan.State // every one that nodes may have been told
 	leading bool
 	term    int
 	lastLed time.Duration // when it last had a majority, if it has none now
@@ -181,7 +182,7 @@ func (m *manager) adopt(next *plan.State) {
 			}
 		}
 	}
-	m.current = m.state.Map()
+	m.current, m.past = m.state.Map(), append(m.past, m.state)
 	if len(issued) > 0 {
 		m.springTrap(issued)
 	}

@@ -28,6 +28,7 @@ type oracle struct {
 	synced  map[*node]view.Position // the best log that each has ever had on disk
 	lostIn  map[*node]view.Number   // the view that was current when each last came back without all of history
 	pledges map[*node]*pledge
+	aside   map[view.Position]bool // the entries that any node has set aside
 
 	follower       *follower // nil in most stories
 	awaitsOperator bool      // see checkFailoverAmidChanges
@@ -41,7 +42,8 @@ type oracle struct {
 
 func newOracle(w *world, id int) *oracle {
 	return &oracle{world: w, id: view.ChainID(id), current: &view.View{}, writing: &view.View{},
-		state: kv.NewMemory(), synced: map[*node]view.Position{}, lostIn: map[*node]view.Number{}, pledges: map[*node]*pledge{}}
+		state: kv.NewMemory(), synced: map[*node]view.Position{}, lostIn: map[*node]view.Number{}, pledges: map[*node]*pledge{},
+		aside: map[view.Position]bool{}}
 }
 
 func (o *oracle) committed(p view.Position) bool { return positionAt(o.history, p.Seq) == p }
@@ -56,6 +58,10 @@ func (o *oracle) noteSynced(n *node, p view.Position) {
 
 // inspect follows every event of a replica.
 func (r *replica) inspect() {
+	if r.relapsed { // The history stays as it was acknowledged.
+		r.logic.CheckInvariants()
+		return
+	}
 	if committed := view.Seq(r.logic.Status(r.time()).Committed); !r.logic.View().Provisional {
 		if p := positionAt(r.log, committed); p != r.checked {
 			r.checked = p

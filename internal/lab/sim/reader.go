@@ -22,7 +22,7 @@ type read struct {
 }
 
 func (n *node) readSomething() {
-	if len(n.replicas) > 0 {
+	if len(n.replicas) > 0 && !n.relapsed {
 		r := oneOf(n.world, n.replicas...)
 		r.read(oneOf(n.world, r.oracle.accounts...))
 	}

@@ -105,6 +105,7 @@ func (r *replica) Append(entries []kv.Entry, ticket uint64) {
 		delete(r.executed, &e.Effects[0])
 	}
 	r.oracle.checkAppend(r, entries)
+	r.oracle.checkDestroyed(r, r.log[:entries[0].Seq-1])
 	r.log = spliced(r.log, entries)
 	r.disk.append(job{r, slices.Clone(entries), ticket})
 }
@@ -171,12 +172,16 @@ func (r *replica) install(snapshot []kv.Entry) {
 }
 
 func (r *replica) Drop() {
+	if v := r.logic.View(); len(v.Members) < r.latest.Settings.Replicas {
+		r.fail(ShortKeeps, "%v drops its copy in %v", r, v)
+	}
 	r.reach(CopyDropped)
 	r.replace(nil)
 }
 
 func (r *replica) replace(snapshot []kv.Entry) {
 	r.tracef("%v replaces its data by %d entries", r, len(snapshot))
+	r.oracle.checkDestroyed(r, snapshot)
 	r.log = snapshot
 	r.after(r.about(20*ms), func() {
 		r.disk.replace(r.oracle.id, snapshot)

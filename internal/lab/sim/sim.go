@@ -44,7 +44,7 @@ func (f *Failure) Error() string {
 
 // Run plays one seed: a time of faults, and then a calm in which all must mend.
 // Odd seeds go on to a second story, in a new world whose managers forget,
-// and one in four of the others to one whose managers have their majority while nodes are gone for good.
+// and one in four of the others to one whose managers have their majority while nodes are gone for good, and then to one of old disks.
 // Half of the others go on to the story of the feed and of erasing, and the rest to two of an operator.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
@@ -78,7 +78,13 @@ func Run(seed uint64, options Options) Result {
 	w.result = first
 	if seed%2 == 0 {
 		w.tracef("the second story begins, in which nodes are gone for good")
-		return w.play(w.resuming)
+		if first = w.play(w.resuming); first.Failure != nil {
+			return first
+		}
+		w = newWorld(seed, 7, options)
+		w.tracef("the story of old disks begins")
+		w.result = first
+		return w.play(w.relapsing)
 	}
 	w.tracef("the second story begins, in which managers forget")
 	return w.play(w.forgetting)
@@ -93,6 +99,7 @@ func (w *world) play(story func()) Result {
 			}
 		}()
 		story()
+		w.relapsed = false // What clients were told before that must still be right.
 		w.checkLedgers()
 		w.checkLinearizable()
 	}()

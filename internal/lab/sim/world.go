@@ -25,6 +25,8 @@ type world struct {
 	clients clients
 	market  market
 	nemesis nemesis
+	// relapsed says that promise 1 no longer holds; see relapsing.
+	relapsed bool
 }
 
 // newWorld gives each story of a seed its own stream of random draws.
@@ -96,6 +98,9 @@ func (w *world) tracef(format string, args ...any) {
 
 // fail ends the run.
 func (w *world) fail(check Check, format string, args ...any) {
+	if w.relapsed && check != LastCopyKept {
+		return
+	}
 	w.result.Failure = &Failure{check, w.now, fmt.Sprintf(format, args...)}
 	panic(w.result.Failure)
 }

@@ -1,0 +1,100 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func (c *cluster) cutPower() {
+	c.do("restart", c.state.Chains[0].View.Nodes())
+	c.run(time.Second)
+}
+
+func TestC5EveryRestartLeavesAGap(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
+	c.cutPower()
+	if !view.InGap(c.state.Chains[0].Gaps, lost) {
+		t.Fatalf("%v is in none of %v", lost, c.state.Chains[0].Gaps)
+	}
+	for range 10 {
+		c.cutPower()
+	}
+	if gaps := c.state.Chains[0].Gaps; len(gaps) != keptRoutineGaps {
+		t.Errorf("no node needs them, and the gaps are %v", gaps)
+	}
+}
+
+func TestC5AGapStaysWhileADiskMayHaveSomethingInIt(t *testing.T) {
+	for name, fault := range map[string]func(*cluster){
+		"a node that is away": func(c *cluster) {
+			c.do("add", []string{"f"})
+			c.run(step)
+			c.do("kill", []string{"f"})
+			c.run(time.Second)
+		},
+		"a disk that was empty": func(c *cluster) { c.do("wipe", []string{"a"}) },
+	} {
+		c := settled(t, 1, 5, 0)
+		lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
+		fault(c)
+		for range 10 {
+			c.cutPower()
+		}
+		if !view.InGap(c.state.Chains[0].Gaps, lost) {
+			t.Errorf("%s: %v is in none of %v", name, lost, c.state.Chains[0].Gaps)
+		}
+	}
+}
+
+func TestC5ADamagedLogThatEndsInAGapHaltsItsChain(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	number := c.state.Chains[0].View.Number
+	c.do("kill", []string{"e"})
+	c.do("restart", []string{"a", "b", "c", "d"})
+	c.run(2 * time.Second)
+	c.do("lost", []string{"e"})
+	c.run(time.Second)
+	for _, seq := range []view.Seq{100, 101} {
+		only := []view.ChainID{0}
+		c.seen.Hear(&view.NodeReport{Node: c.byName["e"].info, Stored: only, Damaged: only, Tips: map[view.ChainID]view.Position{0: {View: number, Seq: seq}}}, c.now)
+		c.run(2 * step)
+		if halted := c.state.Map().Chains[0].Halted; halted != (seq > 100) {
+			t.Errorf("the chain went on from entry 100, and a damaged log ends at %d: halted is %t", seq, halted)
+		}
+	}
+}
+
+func TestM5ConsentIsAskedUnlessTheNewestViewHasAllItsCopies(t *testing.T) {
+	for _, test := range []struct {
+		name       string
+		views      []view.Number // in which each node's log ends; 0 for a node with no data
+		recovering []view.ChainID
+		refusal    string
+	}{
+		{"all members", []view.Number{7, 7, 7, 7, 7, 3, 0}, nil, ""},
+		{"a former member, and an empty node that has had a map", []view.Number{7, 7, 7, 7, 3, 0}, nil, "some copies are missing"},
+		{"a chain that was down", []view.Number{7, 7, 7, 7, 7, 0}, []view.ChainID{0}, "still waiting"},
+	} {
+		now, s := time.Now(), &State{Nodes: map[string]Node{}}
+		seen, summary := NewObservations(now), &view.MapSummary{Settings: view.DefaultSettings(), Version: 20, Recovering: test.recovering}
+		summary.Settings.Chains = 1
+		for i, number := range test.views {
+			report := &view.NodeReport{Node: view.NodeInfo{Name: string(rune('a' + i))}}
+			if number > 0 {
+				report.Stored, report.Tips = []view.ChainID{0}, map[view.ChainID]view.Position{0: {View: number, Seq: 100}}
+			}
+			s.Nodes[report.Node.Name], summary.Nodes = Node{NodeInfo: report.Node}, append(summary.Nodes, report.Node.Name)
+			seen.HearHistory(report.Node.Name, view.History{Version: 20})
+			seen.Hear(report, now)
+		}
+		_, err := Rebuild(s, seen, slices.Repeat([]*view.MapSummary{summary}, len(test.views)), nil, nil, now)
+		if (err == nil) != (test.refusal == "") || err != nil && !strings.Contains(err.Error(), test.refusal) {
+			t.Errorf("%s: %v", test.name, err)
+		}
+	}
+}

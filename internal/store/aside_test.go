@@ -1,0 +1,37 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func TestEntriesThatAreSetAsideStayUntilAnOperatorRemovesThem(t *testing.T) { // C7
+	fs := vfs.NewMem()
+	s := open(t, testOptions(fs))
+	if aside := s.Aside(); len(aside) > 0 {
+		t.Fatalf("a new store has %v", aside)
+	}
+	entry := kv.Entry{Position: view.Position{View: 2, Seq: 7}}
+	entry.Effects.Add(kv.Op{Kind: kv.Put, Key: []byte("wallet"), Value: []byte("paid")})
+	must(t, s.Chain(1).SetAside([]kv.Entry{entry}))
+	if len(s.Aside()) != 1 || s.Purge(t.Context()) == nil {
+		t.Fatalf("it lists %v, or a purge passes over them", s.Aside())
+	}
+	must(t, s.Close())
+
+	s = open(t, testOptions(fs))
+	defer s.Close()
+	text, err := disk.ReadFile(fs, s.Aside()[0])
+	if must(t, err); !strings.Contains(string(text), `put "wallet" "" "paid"`) {
+		t.Errorf("the file has %s", text)
+	}
+	if must(t, fs.Remove(s.Aside()[0])); len(s.Aside()) > 0 {
+		t.Errorf("it still lists %v", s.Aside())
+	}
+}
