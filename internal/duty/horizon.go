@@ -33,7 +33,12 @@ func (h *horizon) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 
 	current, retention := command.Horizon(state), h.settings().RequestRetention
 	if current.IsZero() {
-		return command.RaiseHorizon(h.settings().Created.Add(-retention))
+		// One manager's clock gave the time of creation. Were that ahead, every fresh ID would be refused.
+		start := h.settings().Created
+		if now := turn.Time.Time(); now.Before(start) {
+			start = now
+		}
+		return command.RaiseHorizon(start.Add(-retention))
 	}
 	if step := min(turn.Time.Time().Add(-retention).Sub(current), 2*elapsed); step > 0 {
 		return command.RaiseHorizon(current.Add(step))
