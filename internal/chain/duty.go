@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -73,6 +74,9 @@ func (r *Replica) turn() kv.Turn {
 
 // clientsTurn also says whether a duty has work left, and whether a disk is nearly full.
 func (r *Replica) clientsTurn() kv.Turn {
+	if r.settings.Format >= format.WatchViews {
+		r.watches.UseViews()
+	}
 	turn := r.turn()
 	turn.Overdue, turn.FullMember, turn.Watches = r.isBehind(turn), r.fullMember(), r.watches
 	return turn

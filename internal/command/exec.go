@@ -3,7 +3,7 @@ package command
 import (
 	"fmt"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/kv"
 )
 
 // A connection's session keeps its MULTI and its WATCHes. It makes one of these requests
@@ -26,7 +26,7 @@ var replySpec = spec{list: func(_ *execution, c call, _ Protocol, out []byte) []
 var watchSpec = spec{name: "watch", args: "k", more: "k", write: true, single: watch}
 
 func watch(x *execution, c call) result {
-	last := x.turn.Position.Seq - 1
+	last := x.turn.Watches.VersionOf(x.turn.Position) - 1
 	for _, key := range c.keys {
 		x.turn.Watches.Add(key, last)
 	}
@@ -38,7 +38,7 @@ func watch(x *execution, c call) result {
 
 // transaction is a parsed PICKET.EXEC.
 type transaction struct {
-	versions []view.Seq // of the Request's first keys
+	versions []kv.Version // of the Request's first keys
 	queued   []queued
 	txns     int
 	write    bool
@@ -73,7 +73,7 @@ func (r *Request) parseExec(words [][]byte) error {
 		if err := r.addKey(words[0]); err != nil {
 			return err
 		}
-		r.exec.versions, words = append(r.exec.versions, view.Seq(version)), words[2:]
+		r.exec.versions, words = append(r.exec.versions, kv.Version(version)), words[2:]
 	}
 	for len(words) > 0 {
 		command, rest, err := cutStep(words)
@@ -124,6 +124,9 @@ func MayQueue(name []byte) bool {
 // But the limits on a request bind them all together, and beyond one of those nothing is applied.
 func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
 	for i, version := range r.exec.versions {
+		if version >= x.turn.Watches.VersionOf(x.turn.Position) { // It is not of this log.
+			return AppendNullArray(out, p)
+		}
 		// All that the draft can hold so far is the removal of what has just been found expired.
 		if !x.turn.Watches.Unchanged(r.keys[i], version) || x.draft.overlay.Touches(r.keys[i]) {
 			return AppendNullArray(out, p)

@@ -154,3 +154,30 @@ func TestExpiryTripsAWatch(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatchDoesNotOutliveItsChainsLog(t *testing.T) {
+	at := func(watches *kv.Watches, number view.Number, seq view.Seq, words ...string) string {
+		var r Request
+		r.Parse(toArgs(words...))
+		turn := kv.Turn{Position: view.Position{View: number, Seq: seq}, Watches: watches}
+		effects, reply := r.Execute(kv.NewMemory(), turn, RESP2, nil)
+		watches.Note(kv.Entry{Position: turn.Position, Effects: effects})
+		return strings.Trim(string(reply), ":\r\n")
+	}
+	var lost kv.Watches
+	lost.UseViews()
+	exec := execOf([]string{"{t}a", at(&lost, 3, 200, WatchName, "{t}a")}, []string{"SET", "{t}a", "900"})
+	for _, knowsFormat := range []bool{true, false} {
+		var restored kv.Watches
+		if knowsFormat {
+			restored.UseViews()
+		}
+		at(&restored, 5, 10, WatchName, "{t}a")
+		at(&restored, 5, 10, "SET", "{t}a", "400")
+		for _, seq := range []view.Seq{11, 300} {
+			if got := at(&restored, 5, seq, exec...); got != "*-1" {
+				t.Errorf("at entry %d of the restored chain, the EXEC gets %q", seq, got)
+			}
+		}
+	}
+}

@@ -19,10 +19,13 @@ type Range struct {
 }
 
 // Known is what this release reads and writes. Lower numbers were those of the releases that had no levels.
-var Known = Range{Oldest: 5, Newest: 6}
+var Known = Range{Oldest: 5, Newest: 7}
 
 // ViewSizes is the level from which a view may carry its own replicas and min-replicas (L8).
 const ViewSizes Level = 6
+
+// WatchViews is the level from which the version that a WATCH gets has the head's view in it (W9).
+const WatchViews Level = 7
 
 func (r Range) String() string {
 	if r.Oldest == r.Newest {

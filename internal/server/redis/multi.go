@@ -192,7 +192,7 @@ func (s *Session) submitWatch(t *transaction, keys [][]byte) error {
 	return ErrSubmitted
 }
 
-const longestVersion = "281474976710655"
+const longestVersion = "9223372036854775807"
 
 // watching reports whether the next EXEC rests on a WATCH.
 func (s *Session) watching() bool { return s.txn != nil && len(s.txn.watched) > 0 }
