@@ -234,4 +234,7 @@ func (c *draft) moveTail() bool {
 func (c *draft) moveToEnd(i int, why string) {
 	m := c.members[i].Member
 	c.issue(c.everyone()&^(1<<i), []view.Member{m}, m.Node+" moved to the end "+why)
+	if c.issued {
+		c.Moved = c.View.Members[len(c.members)-1]
+	}
 }

@@ -102,6 +102,7 @@ func (c *draft) noteOpened() {
 	c.Opened, c.changed = opened, true
 	if c.open() {
 		c.Outgoing, c.OutgoingSizes = view.Arbiters{}, view.Sizes{}
+		c.Equals, c.Moved = nil, view.Member{}
 	}
 	// A view of fewer than min-replicas must not become the only place to look for the data.
 	if len(c.members) >= c.binding().MinReplicas {
@@ -163,7 +164,9 @@ func (c *draft) alive() group {
 // proven returns the members that hold every committed write. A view opens only
 // once all of its members have synced its marker, so one's word proves them all.
 func (c *draft) proven() group {
-	return c.those(func(m *member) bool { return !m.gone && (m.Since <= c.Opened || m.Member == c.Chosen) })
+	return c.those(func(m *member) bool {
+		return !m.gone && (m.Since <= c.Opened || m.Member == c.Chosen || slices.Contains(c.Equals, m.Member))
+	})
 }
 
 // mayKeep is V2: it reports whether a view of these members can carry the chain on.
@@ -174,9 +177,15 @@ func (c *draft) mayKeep(keep group) bool {
 	return c.keepsEnoughProven(keep)
 }
 
+// moved returns the member that has been moved to the end. It was proven, and nothing has committed without it since.
+// All those before it are proven, so it heads a view only if none of them stays.
+func (c *draft) moved() group {
+	return c.those(func(m *member) bool { return !m.gone && m.Member == c.Moved })
+}
+
 // keepsEnoughProven allows for a view from C3 that has fewer than min-replicas members.
 func (c *draft) keepsEnoughProven(keep group) bool {
-	return (keep & c.proven()).size() >= min(c.binding().MinReplicas, len(c.members))
+	return (keep & (c.proven() | c.moved())).size() >= min(c.binding().MinReplicas, len(c.members))
 }
 
 // issue makes the next view: the members kept, in their order, and then the newcomers (V2).
@@ -201,6 +210,9 @@ func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
 		if !next.Names(m.Node) {
 			c.Former = append(c.Former, Former{Node: m.Node, Until: c.View.Number})
 		}
+	}
+	if !next.Names(c.Replaced) || len(next.Members) <= c.settings.Replicas {
+		c.Replaced = ""
 	}
 	c.noteAbsences(next.Nodes())
 	c.Learners = without(c.Learners, func(l Learner) bool { return next.Names(l.Node) })

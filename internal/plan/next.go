@@ -56,6 +56,7 @@ func (c *draft) mend() {
 	case c.removeStranded():
 	case c.removeLeaving():
 	case !c.open() || c.disputed():
+	case c.removeReplaced():
 	case c.admitLearners():
 	case c.bootstrapping():
 		c.issue(c.everyone(), nil, "opened for clients") // V6

@@ -30,6 +30,9 @@ func (p *planner) tally() {
 			c.byName[cmp.Or(c.Heir, c.members[0].Node)].heads++
 			c.members[len(c.members)-1].node.tails++
 		}
+		if c.Replaced != "" {
+			p.byName[c.Replaced].addReplicas(-1)
+		}
 		for _, l := range c.Learners {
 			p.count(l, 1)
 		}

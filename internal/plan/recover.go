@@ -39,6 +39,7 @@ func (c *draft) recover() {
 		offers = append(offers, followers...)
 	}
 	var members []view.Member
+	equal := 0 // how many, from the head on, have the best log
 	for _, o := range offers {
 		if o.diverged && !best.diverged {
 			continue // As a member it would have its log cut (C5).
@@ -46,13 +47,16 @@ func (c *draft) recover() {
 		// With min-replicas above 1, V2 could not drop a follower that turned out to
 		// be too far behind, so those that lack anything come back as learners.
 		if len(members) < c.settings.Replicas && (c.binding().MinReplicas == 1 || o.log == best.log) {
+			if o.log == best.log && equal == len(members) {
+				equal++
+			}
 			members = append(members, view.Member{Node: o.node.Name, Incarnation: o.incarnation})
 		}
 	}
 	rebuilt := slices.ContainsFunc(c.members, func(m member) bool { return m.Incarnation == 0 }) // Nobody knows which disks to ask for (M5).
 	c.Recovering, c.Learners, c.Heir = false, nil, ""
 	c.issue(0, members, fmt.Sprintf("recovered from the log of %s, which ends at %v", best.node.Name, best.log))
-	c.Chosen = c.View.Members[0]
+	c.Chosen, c.Equals = c.View.Members[0], c.View.Members[1:equal]
 	c.noteGap(best, incomplete || rebuilt)
 }
 

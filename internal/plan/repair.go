@@ -10,7 +10,7 @@ import (
 
 // admitLearners adds the learners that are level to the end of the chain (C1).
 func (c *draft) admitLearners() bool {
-	keep := c.everyone()
+	var replaces string
 	var newcomers []view.Member
 	var reasons []string
 	for _, l := range c.Learners {
@@ -23,18 +23,15 @@ func (c *draft) admitLearners() bool {
 			continue // It has this chain's keys, but loading the others' takes the CPU that clients would need.
 		}
 		reason := l.Node + " joined"
-		if keep.size()+len(newcomers) >= c.settings.Replicas {
+		if len(c.members)+len(newcomers) >= c.settings.Replicas {
 			replaced := c.named([]string{l.Replaces})
-			if replaced == 0 || len(c.members) > c.settings.Replicas {
+			if replaced == 0 || len(c.members)+len(newcomers) > c.settings.Replicas {
 				continue
 			}
 			if c.stepDown(replaced, "before it is replaced") {
 				return true
 			}
-			if c.mayKeep(keep &^ replaced) { // Otherwise the chain is one too long for a view.
-				keep &^= replaced
-				reason += " in place of " + l.Replaces
-			}
+			replaces, reason = l.Replaces, reason+" in place of "+l.Replaces
 		}
 		newcomers = append(newcomers, view.Member{Node: l.Node, Incarnation: t.Incarnation})
 		reasons = append(reasons, reason)
@@ -42,7 +39,20 @@ func (c *draft) admitLearners() bool {
 	if len(newcomers) == 0 {
 		return false
 	}
-	c.issue(keep, newcomers, strings.Join(reasons, "; "))
+	if c.issue(c.everyone(), newcomers, strings.Join(reasons, "; ")); c.issued {
+		c.Replaced = replaces
+	}
+	return true
+}
+
+// removeReplaced ends a replacement, for which the chain was one too long. Had the member left as
+// the learner joined, and the others died just then, neither of the two could carry the chain on (V2).
+func (c *draft) removeReplaced() bool {
+	keep := c.everyone() &^ c.named([]string{c.Replaced})
+	if keep == c.everyone() || keep.size() < c.settings.Replicas || !c.mayKeep(keep) {
+		return false
+	}
+	c.issue(keep, nil, c.Replaced+" was replaced")
 	return true
 }
 

@@ -58,6 +58,12 @@ type Chain struct {
 	OutgoingSizes view.Sizes `json:"outgoing_sizes,omitzero"`
 	// Chosen is the member whose log C3 last chose. It counts as proven.
 	Chosen view.Member `json:"chosen,omitzero"`
+	// Equals are those right behind it whose logs were the same. So do they.
+	Equals []view.Member `json:"equals,omitempty"`
+	// Moved is the member that was last moved to the end. It is not proven until that view opens, but lacks no committed write (V2).
+	Moved view.Member `json:"moved,omitzero"`
+	// Replaced names the member that leaves once the learner which has joined in its place is proven.
+	Replaced string `json:"replaced,omitempty"`
 	// Recovering says that C3 has asked the members of View for their logs.
 	Recovering bool `json:"recovering,omitempty"`
 	// Gaps are the times that C3 has started the chain again, and Rivals the nodes whose copies have entries from one (C5).
@@ -84,7 +90,7 @@ type Former struct {
 // Learner is a node that is to copy a chain and then join it (C1).
 type Learner struct {
 	view.Learner
-	// Replaces names the member that leaves in the view in which the learner joins.
+	// Replaces names the member that leaves once the learner has joined.
 	Replaces string `json:"replaces,omitempty"`
 	// Returning says that the node holds a recent copy, and should need no snapshot.
 	Returning bool      `json:"returning,omitempty"`

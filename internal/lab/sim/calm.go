@@ -161,14 +161,14 @@ func (w *world) checkSettling() {
 }
 
 // checkFailover kills as many nodes as the chains can spare, for good and with no operator to help.
-// The cluster must be at rest: a move that happens to take out the only survivor needs an operator.
+// The cluster must be at rest: a removal that happens to take out the only survivor needs an operator.
 func (w *world) checkFailover() {
 	w.killSpares()
 	w.checkResumption()
 }
 
 // checkFailoverAmidChanges does not wait for rest. It excuses only a chain in which
-// the planner chose just then to move or drop a live member, and so kept too few live ones for V2.
+// the planner chose just then to drop a live member, and so kept too few live ones for V2.
 func (w *world) checkFailoverAmidChanges() {
 	if slices.ContainsFunc(w.chains, func(o *oracle) bool { return !o.isWhole() }) {
 		return
@@ -192,7 +192,7 @@ func (w *world) checkFailoverAmidChanges() {
 }
 
 // byChoice matches the planner's reasons for taking out a member that still answers.
-var byChoice = regexp.MustCompile(`moved to the end|in place of|was replaced|stopping|slow`)
+var byChoice = regexp.MustCompile(`was replaced|stopping|slow`)
 
 func (w *world) killSpares() {
 	if spare := w.shape.settings.Replicas - w.shape.settings.MinReplicas; spare > 0 {

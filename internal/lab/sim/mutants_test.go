@@ -5,7 +5,7 @@ package sim
 type edit struct{ rule, file, from, to string }
 
 var edits = []edit{
-	{"V2 keep a proven member", "plan/draft.go", "return (keep & c.proven()).size() >=", "return keep.size() >="},
+	{"V2 keep a proven member", "plan/draft.go", "return (keep & (c.proven() | c.moved())).size() >=", "return keep.size() >="},
 	{"V2 keep min-replicas of them", "plan/draft.go", "min(c.binding().MinReplicas, len(c.members))", "1"},
 	{"V2 newcomers go at the end", "plan/draft.go", "m.Since = next.Number\n\t\tnext.Members = append(next.Members, m)", "m.Since = next.Number\n\t\tnext.Members = slices.Insert(next.Members, 0, m)"},
 	{"V2 a moved member joins anew", "plan/draft.go", "m.Since = next.Number", "m.Since = map[bool]view.Number{true: next.Number}[m.Since == 0] + m.Since"},
@@ -137,6 +137,7 @@ var edits = []edit{
 	{"C3 wait for every member", "plan/recover.go", "if len(missing) > 0 || len(offers) == 0 {", "if len(missing) > 1 || len(offers) == 0 {"},
 	{"C3 wait for former members", "plan/recover.go", "asked = append(asked, f.Node)", "_ = f"},
 	{"C3 choose the best log", "plan/recover.go", "b.log.Compare(a.log)", "int(b.log.Seq) - int(a.log.Seq)"},
+	{"C3 only an equal log counts as proven", "plan/recover.go", "o.log == best.log && equal == len(members)", "true"},
 	{"C3 fence running members", "chain/views.go", "a.Recovering && r.isMember()", "false"},
 	{"C3 no write on too few disks", "chain/replica.go", " || len(r.view.Members) < r.sizes().MinReplicas", ""},
 	{"C4 keep the copy until the chain is whole", "chain/copy.go", "r.mapWord.whole && ", ""},
