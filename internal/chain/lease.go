@@ -90,7 +90,9 @@ func (r *Replica) renewLease() {
 
 // noteSilence follows whatever may have made a mate silent, or heard again.
 func (r *Replica) noteSilence() {
-	r.anySilent = slices.ContainsFunc(r.mates, r.isSilent)
+	if r.anySilent = slices.ContainsFunc(r.mates, r.isSilent); !r.anySilent {
+		r.dirty = dirtyKeys{}
+	}
 	if lost := r.place > 0 && r.isSilent(r.mates[0]); !lost {
 		r.gate.headLostAt.Store(0)
 	} else {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -13,6 +15,7 @@ const maxQuestions = 64
 // reads is a member's side of the R rules. The tail's is in answer.go.
 type reads struct {
 	waiting []waitingRead
+	dirty   dirtyKeys // kept only while a mate is silent
 	// readsMayMove is set by whatever may release a waiting read.
 	readsMayMove bool
 
@@ -27,6 +30,12 @@ type reads struct {
 		until  Time
 		commit view.Seq
 	}
+}
+
+// dirtyKeys has, by the hash of a key, the newest entry that touches it, of those that are not applied and no later than upTo.
+type dirtyKeys struct {
+	keys map[uint64]view.Seq
+	upTo view.Seq
 }
 
 type waitingRead struct {
@@ -84,12 +93,19 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 		w.Ready(0, r.whySealed())
 	case r.Proven() && r.isCurrentFor(w) && r.hasLease(): // R1
 		w.Ready(Ticket(r.gate.generation.Load()), nil)
+	case r.waitsInVain():
+		w.Ready(0, ErrElsewhere)
 	case r.now >= w.deadline && !r.moving():
 		w.Ready(0, cmp.Or(r.blockage(), ErrStalled))
 	default:
 		return false
 	}
 	return true
+}
+
+// waitsInVain reports whether this is a newcomer whose view cannot open, while an earlier member may well be serving (L5).
+func (r *Replica) waitsInVain() bool {
+	return r.anySilent && !r.Proven() && slices.ContainsFunc(r.mates, func(m mate) bool { return m.Since < r.since() && !r.isSilent(m) })
 }
 
 // isCurrentFor reports whether the applied state has every write to the read's
@@ -107,10 +123,32 @@ func (r *Replica) isCurrentFor(w *waitingRead) bool {
 	if r.lastAnswer >= w.question || w.arrived < r.answered.until {
 		w.needs = min(w.needs, r.log.committed)
 	}
+	if r.anySilent && w.needs > r.log.committed && w.Keys() != nil {
+		w.needs = min(w.needs, r.newestExactly(w.Keys()))
+	}
 	if w.needs > r.log.committed && r.shouldAsk(w) {
 		r.askTail()
 	}
 	return w.needs <= r.log.applied.Seq
+}
+
+// newestExactly is Gate.newest without its false matches. Those cost a moment as a rule, but
+// with a member silent the entries may stay in doubt for as long as the manager has no majority.
+func (r *Replica) newestExactly(keys [][]byte) (newest view.Seq) {
+	passed := r.gate.newest(nil)
+	if r.dirty.keys == nil || r.dirty.upTo <= r.log.applied.Seq {
+		r.dirty = dirtyKeys{keys: map[uint64]view.Seq{}, upTo: r.log.applied.Seq}
+	}
+	for ; r.dirty.upTo < passed; r.dirty.upTo++ {
+		e := r.log.between(r.dirty.upTo, passed)[0]
+		for op := range e.Effects.Ops() {
+			r.dirty.keys[xxhash.Sum64(op.Key)] = e.Seq
+		}
+	}
+	for _, key := range keys {
+		newest = max(newest, r.dirty.keys[xxhash.Sum64(key)])
+	}
+	return newest
 }
 
 // shouldAsk gives a read a question of its own if none in flight will do, so that it waits for one
@@ -152,7 +190,7 @@ func (r *Replica) forgetAnswers() {
 // restartReads treats the waiting reads as if they had just arrived, since what
 // they were waiting for may be cut from the log (R5).
 func (r *Replica) restartReads() {
-	r.askedAt = 0
+	r.askedAt, r.dirty = 0, dirtyKeys{}
 	for i := range r.waiting {
 		r.waiting[i].question = 0
 	}

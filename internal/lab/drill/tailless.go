@@ -79,7 +79,6 @@ func (o *outage) expectOnlyDirtyKeysRefused(served map[view.ChainID]bool) {
 			unexplained = append(unexplained, id)
 		}
 	}
-	// In about one run of a hundred, a probe's key shares its place in the gate with a dirty one of the workload's.
 	o.claim(history.Frozen, "those chains serve their reads, unless a write was under way as the tail died").
-		Case(len(serving) > 0 && len(unexplained) <= 1, "%v served, and %v did not although no write was in doubt", serving, unexplained)
+		Case(len(serving) > 0 && len(unexplained) == 0, "%v served, and %v did not although no write was in doubt", serving, unexplained)
 }
