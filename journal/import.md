@@ -13,7 +13,7 @@
 ## What needed care
 
 - **A second run must not undo a purchase.** So a key that Picket has is left alone, unless `--replace` is given.
-- **Then a half-copied collection would pass for a whole one.** A key that takes several TXNs is noted in the checkpoint, after it is known to be the import's own and before its first part. The next run deletes it. A test kills the command at that point.
+- **Then a half-copied collection would pass for a whole one.** A key that takes several TXNs is noted in the checkpoint, after it is known to be the import's own and before its first part. The next run adds what it lacks, unless [a client has changed it](bugs/known_import_resume_deletes.md). A test kills the command at that point.
 - **A cursor belongs to one process.** The checkpoint holds each master's run ID and slots, and they are compared again at the end.
 - **Ctrl-C finishes its page,** or the next run would list up to a thousand of its own keys as present.
 

@@ -47,6 +47,7 @@ func startRedisCluster(t *testing.T, c *cluster.Cluster) *redis.ClusterClient {
 	for i, slots := range [][2]int{{0, 5000}, {5001, 11000}, {11001, 16383}} {
 		m := startRedis(t, c, 6380+i, "--cluster-enabled", "yes")
 		must(t, m.Do(t.Context(), "CLUSTER", "ADDSLOTSRANGE", slots[0], slots[1]).Err())
+		must(t, m.Do(t.Context(), "CLUSTER", "SET-CONFIG-EPOCH", i+1).Err()) // as `redis-cli --cluster create` does
 		for _, other := range masters {
 			host, port, _ := net.SplitHostPort(other.Options().Addr)
 			must(t, m.ClusterMeet(t.Context(), host, port).Err())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"strings"
 
 	"github.com/redis/go-redis/v9"
 
@@ -38,10 +39,16 @@ type Item struct {
 }
 
 // The {hash tag} puts all of a player's keys on one chain, so one Txn can change them all.
-func tag(player string) string       { return "{p:" + player + "}" }
+func tag(player string) string       { return braced("p", player) }
 func wallet(player string) string    { return tag(player) + ":wallet" }
 func inventory(player string) string { return tag(player) + ":inventory" }
 func ledger(player string) string    { return tag(player) + ":ledger" }
+
+// braced makes a hash tag of a name. A tag ends at its first brace, so
+// if names went in as they are, the player "archer}x" would have archer's.
+func braced(kind, name string) string { return "{" + kind + ":" + escaper.Replace(name) + "}" }
+
+var escaper = strings.NewReplacer("%", "%25", "}", "%7D")
 
 // line is what the ledger says of a change to a wallet. It is written in the
 // same request as that change, so the two cannot disagree.

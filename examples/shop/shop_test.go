@@ -176,6 +176,17 @@ func TestShop(t *testing.T) {
 		}
 	})
 
+	t.Run("a name with a brace is another player", func(t *testing.T) {
+		must(t, shop.Credit(ctx, "fletcher", "fletcher", 1000))
+		must(t, shop.Credit(ctx, "fletcher}x", "fletcher%7Dx", 5))
+		if records, err := shop.Export(ctx, "fletcher}x"); len(records) > 0 || err != nil {
+			t.Errorf("it is given %v, %v", records, err)
+		}
+		must(t, shop.Forget(ctx, "fletcher}x"))
+		expectPlayer(t, "fletcher", Item{}, 1000, 0)
+		expectPlayer(t, "fletcher%7Dx", Item{}, 5, 0)
+	})
+
 	t.Run("two drops in one slot both open", func(t *testing.T) {
 		first, second := Item{"relic", 1}, Item{"relic0", 1}
 		for n := 1; view.SlotOf([]byte(stock(second))) != view.SlotOf([]byte(stock(first))); n++ {

@@ -32,7 +32,7 @@ func (s Shop) WatchGifts(ctx context.Context, cursors []client.Cursor, least int
 	return s.Store.Follow(ctx, slices.Clone(cursors), func(page client.Page) error {
 		for _, entry := range page.Entries {
 			for _, change := range entry.Changes {
-				if coins := giftIn(change); coins >= least && len(entry.Requests) > 0 {
+				if coins := giftIn(change); coins > 0 && coins >= least && len(entry.Requests) > 0 {
 					report(strings.TrimPrefix(entry.Requests[0].ID, "order:"), coins)
 				}
 			}

@@ -16,7 +16,7 @@ import (
 // A request ID is unique only within its slot, so as a mere ID a receipt that was passed around would
 // pay each player once. So the coins are made under the receipt's own tag, where the key then stays, as 0.
 func (s Shop) Credit(ctx context.Context, receipt, player string, coins int64) error {
-	purse := "{receipt:" + receipt + "}"
+	purse := braced("receipt", receipt)
 	err := s.Store.Transfer(ctx, client.NewTransferWithID(tag(player), "receipt:"+receipt).
 		Require(client.Missing(purse)).
 		Do("SET", purse, strconv.FormatInt(coins, 10)).
@@ -48,8 +48,8 @@ func (s Shop) Trade(ctx context.Context, order, buyer, seller string, item Item)
 }
 
 // A drop is an item of which only so many exist. Its stock is an inventory of its own.
-func stock(drop Item) string   { return "{drop:" + drop.Name + "}:stock" }
-func takings(drop Item) string { return "{drop:" + drop.Name + "}:takings" }
+func stock(drop Item) string   { return braced("drop", drop.Name) + ":stock" }
+func takings(drop Item) string { return braced("drop", drop.Name) + ":takings" }
 
 // OpenDrop puts so many of an item on sale, once.
 func (s Shop) OpenDrop(ctx context.Context, drop Item, units int64) error {

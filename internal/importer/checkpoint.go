@@ -24,20 +24,41 @@ type checkpoint struct {
 	progress
 }
 
+// job is all that two runs must have in common for the second to carry on from the first.
+type job struct {
+	Target  string `json:"target"`
+	Cluster string `json:"cluster"` // the one that is there
+	Layout  string `json:"source"`
+	Replace bool   `json:"replace"`
+	// Writes is the source's, with Replace: the keys that have been copied must still be current.
+	Writes string `json:"writes,omitempty"`
+}
+
 // progress is the checkpoint's file.
 type progress struct {
-	Target string `json:"target"`
-	Layout string `json:"source"`
+	job
 	// Cursors has each master whose scan has begun. It has ended if its cursor is 0 again.
 	Cursors map[string]uint64 `json:"cursors"`
-	// Unfinished are large keys of which the target may have a part. As bytes, since a key need not be text.
+	Partial []partial         `json:"partial,omitempty"`
+	// Unfinished is Partial as earlier releases wrote it.
 	Unfinished [][]byte `json:"unfinished,omitempty"`
 	ListBytes  int64    `json:"list_bytes"`
 	Counts
 }
 
-// openCheckpoint starts the scans over if the source has another layout than it had.
-func openCheckpoint(dir, target, layout string) (c *checkpoint, resumed bool, err error) {
+// partial is a large key of which the target may have a part.
+type partial struct {
+	Key []byte `json:"key"` // which need not be text
+	// Before and After are how many of the source's members it has, without and with the latest TXN.
+	Before int `json:"before"`
+	After  int `json:"after"`
+}
+
+// mixed is a partial key in which the import's members cannot be told from others.
+func mixed(key []byte) partial { return partial{key, -1, -1} }
+
+// openCheckpoint starts the scans over unless the folder has this very job.
+func openCheckpoint(dir string, j job) (c *checkpoint, resumed bool, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, false, err
 	}
@@ -45,14 +66,14 @@ func openCheckpoint(dir, target, layout string) (c *checkpoint, resumed bool, er
 	if c.list, err = os.OpenFile(filepath.Join(dir, "left-out.txt"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
 		return nil, false, err
 	}
-	if resumed, err = c.load(target, layout); err != nil {
+	if resumed, err = c.load(j); err != nil {
 		c.close()
 		return nil, false, err
 	}
 	return c, resumed, nil
 }
 
-func (c *checkpoint) load(target, layout string) (resumed bool, err error) {
+func (c *checkpoint) load(j job) (resumed bool, err error) {
 	if unix.Flock(int(c.list.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
 		return false, fmt.Errorf("another import is using %s", filepath.Dir(c.path))
 	}
@@ -64,13 +85,28 @@ func (c *checkpoint) load(target, layout string) (resumed bool, err error) {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return false, fmt.Errorf("reading %s: %w", c.path, err)
-	case c.Target != target:
+	case c.Target != j.Target && c.Cluster != j.Cluster:
 		return false, fmt.Errorf("%s is of an unfinished import into %s; give that as --addr, or use another --dir", c.path, c.Target)
+	case c.Cluster != "" && c.Cluster != j.Cluster:
+		c.Partial = nil
 	}
-	if resumed = c.Layout == layout; !resumed {
-		c.progress = progress{Target: target, Layout: layout, Cursors: map[string]uint64{}, Unfinished: c.Unfinished}
+	for _, key := range c.Unfinished {
+		c.Partial = append(c.Partial, mixed(key))
+	}
+	c.Target = j.Target
+	if resumed = c.job == j && len(c.Cursors)+len(c.Partial) > 0; !resumed {
+		c.progress = progress{job: j, Cursors: map[string]uint64{}, Partial: c.Partial}
 	}
 	return resumed, c.list.Truncate(c.ListBytes)
+}
+
+// startOver has the next run read everything again. The list stays until then.
+func (c *checkpoint) startOver() error {
+	if len(c.Partial) == 0 {
+		return os.Remove(c.path)
+	}
+	c.progress = progress{job: job{Target: c.Target, Cluster: c.Cluster}, Partial: c.Partial}
+	return c.save()
 }
 
 func (c *checkpoint) save() error {
@@ -90,50 +126,67 @@ func (c *checkpoint) cursor(addr string) (cursor uint64, done bool) {
 
 // advance notes that a page is done, and returns what it came to.
 func (c *checkpoint) advance(addr string, cursor uint64, outcomes []outcome) (page Counts, err error) {
-	var lines []byte
-	for _, o := range outcomes {
-		if page.add(o.Counts); o.reason != "" {
-			lines = fmt.Appendf(lines, "%q %s\n", o.key, o.reason)
-		}
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(lines) > 0 {
-		_, err = c.list.Write(lines)
-		if err = errors.Join(err, c.list.Sync()); err != nil {
-			return page, err
-		}
+	if page, err = c.count(outcomes); err != nil {
+		return page, err
 	}
-	c.Cursors[addr], c.ListBytes = cursor, c.ListBytes+int64(len(lines))
-	c.Counts.add(page)
+	c.Cursors[addr] = cursor
 	return page, c.save()
 }
 
+// count adds outcomes to the totals, and lists the keys that were left out.
+func (c *checkpoint) count(outcomes []outcome) (sum Counts, err error) {
+	var lines []byte
+	for _, o := range outcomes {
+		if sum.add(o.Counts); o.reason != "" {
+			lines = fmt.Appendf(lines, "%q %s\n", o.key, o.reason)
+		}
+	}
+	if len(lines) > 0 {
+		_, err = c.list.Write(lines)
+		if err = errors.Join(err, c.list.Sync()); err != nil {
+			return sum, err
+		}
+	}
+	c.ListBytes += int64(len(lines))
+	c.Counts.add(sum)
+	return sum, nil
+}
+
 func (c *checkpoint) indexOf(key string) int {
-	return slices.IndexFunc(c.Unfinished, func(k []byte) bool { return string(k) == key })
+	return slices.IndexFunc(c.Partial, func(p partial) bool { return string(p.Key) == key })
 }
 
-func (c *checkpoint) isUnfinished(key string) bool {
+func (c *checkpoint) partial(key string) (p partial, found bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.indexOf(key) >= 0
+	if i := c.indexOf(key); i >= 0 {
+		return c.Partial[i], true
+	}
+	return partial{}, false
 }
 
-func (c *checkpoint) setUnfinished(key string, unfinished bool) error {
+func (c *checkpoint) notePartial(p partial) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch i := c.indexOf(key); {
-	case unfinished == (i >= 0):
-		return nil
-	case unfinished:
-		c.Unfinished = append(c.Unfinished, []byte(key))
-	default:
-		c.Unfinished = slices.Delete(c.Unfinished, i, i+1)
+	if i := c.indexOf(string(p.Key)); i >= 0 {
+		c.Partial[i] = p
+	} else {
+		c.Partial = append(c.Partial, p)
 	}
 	return c.save()
 }
 
-// finish lets the next import start afresh. The list stays until then.
-func (c *checkpoint) finish() error { return os.Remove(c.path) }
+func (c *checkpoint) forgetPartial(key string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := c.indexOf(key)
+	if i < 0 {
+		return nil
+	}
+	c.Partial = slices.Delete(c.Partial, i, i+1)
+	return c.save()
+}
 
 func (c *checkpoint) close() { c.list.Close() }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/redis/rueidis"
 	"golang.org/x/sync/errgroup"
@@ -19,7 +21,7 @@ type Options struct {
 	// Source reaches the Redis, or any node of the Redis Cluster.
 	Source rueidis.ClientOption
 	Target *client.Client
-	// TargetName tells one target from another, so that no import carries on where another's left off.
+	// TargetName is how the user named the target.
 	TargetName string
 	// Dir keeps how far the import has got, and the list of what it has left out.
 	Dir string
@@ -57,8 +59,6 @@ type Result struct {
 // scanCount is about how many keys lie between two checkpoints.
 const scanCount = "1000"
 
-var errSourceChanged = errors.New("a server of the source restarted, or slots moved, so keys may have been missed")
-
 // Run copies every key. After an error, or if ctx ends, another Run with the same options carries on.
 func Run(ctx context.Context, o Options) (*Result, error) {
 	source, err := openSource(ctx, o.Source)
@@ -66,18 +66,20 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		return nil, fmt.Errorf("reaching the source: %w", err)
 	}
 	defer source.close()
-	saved, resumed, err := openCheckpoint(o.Dir, o.TargetName, source.layout)
+	j := job{Target: o.TargetName, Layout: source.layout, Replace: o.Replace}
+	if o.Replace {
+		j.Writes = source.writes
+	}
+	if j.Cluster, err = clusterOf(ctx, o.Target); err != nil {
+		return nil, fmt.Errorf("reaching Picket: %w", err)
+	}
+	saved, resumed, err := openCheckpoint(o.Dir, j)
 	if err != nil {
 		return nil, err
 	}
 	defer saved.close()
 
 	r := &run{Options: o, checkpoint: saved, total: source.keys, turns: make(chan struct{}, o.Parallel)}
-	for _, key := range slices.Clone(saved.Unfinished) {
-		if err := r.discard(ctx, string(key)); err != nil {
-			return nil, err
-		}
-	}
 	r.report(saved.Counts)
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, s := range source.shards {
@@ -87,15 +89,47 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		return nil, err
 	}
 
-	after, err := openSource(ctx, o.Source)
-	if err != nil {
+	if err := source.checkUnchanged(ctx, o.Source); errors.Is(err, errSourceChanged) || errors.Is(err, errOpenSlot) {
+		return nil, errors.Join(err, saved.startOver())
+	} else if err != nil {
 		return nil, fmt.Errorf("reaching the source: %w", err)
 	}
-	if after.close(); after.layout != source.layout {
-		return nil, errSourceChanged
+	if err := r.listPartial(ctx); err != nil {
+		return nil, err
 	}
 	result := &Result{Counts: saved.Counts, Resumed: resumed, List: saved.list.Name(), OtherDatabases: source.otherDatabases}
-	return result, saved.finish()
+	return result, saved.startOver()
+}
+
+// clusterOf returns what tells the cluster from any other: the stamp that ends a cursor of its feed.
+func clusterOf(ctx context.Context, target *client.Client) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	cursors, err := target.Cursors(ctx, client.Newest)
+	if err != nil {
+		return "", err
+	}
+	return string(cursors[0][strings.LastIndexByte(string(cursors[0]), '-')+1:]), nil
+}
+
+// listPartial counts the keys that could not be finished as unfit. Every later run does so too, until they are dealt with.
+func (r *run) listPartial(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var outcomes []outcome
+	for _, p := range slices.Clone(r.checkpoint.Partial) {
+		key := string(p.Key)
+		if exists, err := r.Target.Exists(ctx, key); err != nil {
+			return err
+		} else if exists {
+			outcomes = append(outcomes, outcome{Counts{Unfit: 1}, key,
+				"was copied only in part, and has changed since on one side; delete it in Picket and import again"})
+		} else if err := r.checkpoint.forgetPartial(key); err != nil {
+			return err
+		}
+	}
+	_, err := r.checkpoint.count(outcomes)
+	return err
 }
 
 type run struct {
@@ -103,6 +137,7 @@ type run struct {
 	checkpoint *checkpoint
 	total      int64
 	turns      chan struct{} // a semaphore for Parallel
+	huge       sync.Mutex    // held by the one key of over hugeBytes that is in memory
 }
 
 func (r *run) report(c Counts) {
@@ -114,7 +149,7 @@ func (r *run) copyShard(ctx context.Context, s *shard) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		page, err := s.do(ctx, "SCAN", fmt.Sprint(cursor), "COUNT", scanCount).AsScanEntry()
+		page, _, err := s.scan(ctx, []string{"SCAN", fmt.Sprint(cursor), "COUNT", scanCount})
 		if err != nil {
 			return fmt.Errorf("scanning %s: %w", s.addr, err)
 		}

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
-	"strconv"
-	"strings"
-
-	"github.com/redis/rueidis"
 
 	"github.com/tallow-arcade/picket/client"
-	"github.com/tallow-arcade/picket/internal/command"
 )
 
 // outcome is what became of one key.
@@ -20,235 +17,237 @@ type outcome struct {
 	key, reason string // if it was left out
 }
 
-// unfit is why a key cannot be imported.
-type unfit string
-
-func (u unfit) Error() string { return string(u) }
-
-var errVanished = errors.New("the key has gone")
-
 const (
-	// A TXN ends once its members, each with the key that the store repeats for it, come to partBytes.
-	// With the largest value on top, that is well within a request's limits.
-	partBytes      = 256 << 10
-	memberOverhead = 256 // which also keeps a TXN to about a thousand members
+	// A TXN ends once its members come to partBytes. With the largest value on top, that is well within a request's limits.
+	partBytes = 256 << 10
+	// Only one key of over hugeBytes is in memory at a time.
+	hugeBytes = 4 << 20
 )
 
-// copier copies one key. A key that fits in one TXN appears all at once. A larger one
-// takes several, and the checkpoint knows of it until the last, so that no run leaves it half done.
-type copier struct {
-	*run
-	shard *shard
-	key   string
-	// interrupted ends only the copy of a large key. Requests go by ctx.
-	interrupted, ctx context.Context
+var (
+	errPresent = errors.New("is in Picket already")
+	errTouched = errors.New("the part that was copied has changed")
+)
 
-	deadline int64
-	txn      *client.Txn
-	bytes    int
-	begun    bool // some of it is in the target
-}
-
-func (r *run) copyKey(ctx context.Context, s *shard, key string) (outcome, error) {
-	c := &copier{run: r, shard: s, key: key, interrupted: ctx, ctx: context.WithoutCancel(ctx)}
-	err := c.copy()
-	var o outcome
+// copyKey reads a key whole, and then writes it. The end of interrupted stops only a key that takes several TXNs.
+func (r *run) copyKey(interrupted context.Context, s *shard, key string) (outcome, error) {
+	ctx, huge := context.WithoutCancel(interrupted), false
+	c, err := s.read(ctx, key, func(bytes int) error {
+		if bytes > hugeBytes && !huge {
+			r.huge.Lock()
+			huge = true
+		}
+		if bytes > partBytes {
+			return interrupted.Err()
+		}
+		return nil
+	})
+	if huge {
+		defer r.huge.Unlock()
+	}
+	if err == nil {
+		w := writer{run: r, contents: c, ctx: ctx, interrupted: interrupted}
+		err = w.write()
+	}
 	switch reason, isUnfit := errors.AsType[unfit](err); {
 	case err == nil:
-		return outcome{Counts: Counts{Copied: 1}}, r.checkpoint.setUnfinished(key, false)
-	case errors.Is(err, client.ErrRefused):
-		o = outcome{Counts{Present: 1}, key, "is in Picket already"}
+		return outcome{Counts: Counts{Copied: 1}}, r.checkpoint.forgetPartial(key)
+	case err == errPresent:
+		return outcome{Counts{Present: 1}, key, err.Error()}, r.checkpoint.forgetPartial(key)
+	case err == errTouched: // It stays partial, and is listed at the end.
+		return outcome{}, nil
+	case err == errVanished:
+		return outcome{Counts: Counts{Vanished: 1}}, nil
 	case isUnfit:
-		o = outcome{Counts{Unfit: 1}, key, string(reason)}
-	case errors.Is(err, errVanished):
-		o.Vanished = 1
-	default:
-		return o, err
+		return outcome{Counts{Unfit: 1}, key, string(reason)}, nil
 	}
-	return o, r.discard(c.ctx, key)
+	return outcome{}, err
 }
 
-// discard deletes a key if only a part of it has been copied.
-func (r *run) discard(ctx context.Context, key string) error {
-	if !r.checkpoint.isUnfinished(key) {
-		return nil
+// writer puts one key into the target. One that fits in a TXN appears all at once. A larger one
+// takes several, and the checkpoint has it as partial until the last, so that no run takes it for whole.
+type writer struct {
+	*run
+	*contents
+	ctx, interrupted context.Context
+}
+
+func (w *writer) write() error {
+	left, isPartial := w.checkpoint.partial(w.key)
+	switch small := w.bytes <= partBytes; {
+	case w.Replace && small:
+		return w.writeWhole(client.NewTxn().Del(w.key))
+	case w.Replace:
+		return w.overwrite()
+	case isPartial && w.kind != "string":
+		return w.carryOn(left)
+	case isPartial:
+		return errTouched
+	case small:
+		return w.writeWhole(client.NewTxn().Require(client.Missing(w.key)))
 	}
-	if err := r.commit(ctx, client.NewTxn().Del(key)); err != nil {
+	if err := w.commitIfMissing(client.NewTxn().Require(client.Missing(w.key))); err != nil {
 		return err
 	}
-	return r.checkpoint.setUnfinished(key, false)
+	return w.fill(nil)
 }
 
-func (r *run) commit(ctx context.Context, txn *client.Txn) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	_, err := r.Target.Commit(ctx, txn)
+func (w *writer) writeWhole(txn *client.Txn) error {
+	if w.kind == "string" {
+		txn.Set(w.key, w.value)
+	}
+	return w.commitIfMissing(w.put(txn, slices.Collect(maps.Keys(w.members))))
+}
+
+// commitIfMissing commits a TXN whose only condition, if it has one, is that the key is missing.
+func (w *writer) commitIfMissing(txn *client.Txn) error {
+	err := w.commit(txn)
+	if errors.Is(err, client.ErrRefused) {
+		return errPresent
+	}
 	return err
 }
 
-func (c *copier) copy() error {
-	if len(c.key) > command.MaxKey {
-		return unfit("has a name of over 1 KiB")
-	}
-	kind, err := c.shard.do(c.ctx, "TYPE", c.key).ToString()
-	if err != nil {
-		return err
-	}
-	c.txn = c.opening()
-	switch kind {
-	case "none":
-		return errVanished
-	case "string":
-		err = c.readString()
-	case "hash":
-		err = c.readMembers("HSCAN", c.addFields)
-	case "set":
-		err = c.readMembers("SSCAN", c.addMembers)
-	default:
-		return unfit("is of type " + kind)
-	}
-	if reply, ok := rueidis.IsRedisErr(err); ok && strings.HasPrefix(reply.Error(), "WRONGTYPE") {
-		return unfit("changed its type while it was read")
+// carryOn finishes a key that an earlier run left partial. It keeps the members that clients have
+// added since. If they have changed or removed any of the source's, it leaves the key as it is.
+func (w *writer) carryOn(left partial) error {
+	held, err := w.held()
+	if errors.Is(err, client.ErrWrongType) {
+		return errTouched
 	} else if err != nil {
 		return err
 	}
-	return c.send()
+	copied := 0
+	for name, value := range held {
+		if m, found := w.members[name]; found && m.value != value {
+			return errTouched
+		} else if found {
+			copied++
+		}
+	}
+	if len(held) > 0 && copied != left.Before && copied != left.After {
+		return errTouched
+	}
+	return w.fill(held)
 }
 
-// opening starts the key's first TXN.
-func (c *copier) opening() *client.Txn {
-	if c.Replace {
-		return client.NewTxn().Del(c.key)
+// fill adds the members that the target lacks. It overwrites none, and stops if a client adds one meanwhile.
+func (w *writer) fill(held map[string]string) error {
+	lacking := slices.DeleteFunc(slices.Collect(maps.Keys(w.members)), func(name string) bool { _, found := held[name]; return found })
+	count, size := client.MemberCount(w.key), len(held)
+	if w.kind == "hash" {
+		count = client.FieldCount(w.key)
 	}
-	return client.NewTxn().Require(client.Missing(c.key))
-}
-
-// read also notes the key's deadline.
-func (c *copier) read(request ...string) (reply rueidis.RedisResult, err error) {
-	if reply, c.deadline, err = c.shard.read(c.ctx, c.key, request...); err == nil && c.deadline == noSuchKey {
-		err = errVanished
-	}
-	return reply, err
-}
-
-func (c *copier) readString() error {
-	// A byte more than fits shows that it is too long, without reading up to 512 MB.
-	reply, err := c.read("GETRANGE", c.key, "0", strconv.Itoa(command.MaxValue))
-	if err != nil {
-		return err
-	}
-	value, err := reply.ToString()
-	if len(value) > command.MaxValue {
-		return unfit("has a value of over 1 MiB")
-	}
-	c.txn.Set(c.key, value)
-	return err
-}
-
-func (c *copier) readMembers(scan string, add func(items []string) error) error {
-	for cursor := uint64(0); ; {
-		reply, err := c.read(scan, c.key, fmt.Sprint(cursor), "COUNT", "256")
-		if err != nil {
+	copied := len(w.members) - len(lacking)
+	for names := range w.parts(lacking) {
+		if err := w.checkpoint.notePartial(partial{[]byte(w.key), copied, copied + len(names)}); err != nil {
 			return err
 		}
-		page, err := reply.AsScanEntry()
-		if err == nil {
-			err = add(page.Elements)
-		}
-		if cursor = page.Cursor; err != nil || cursor == 0 {
+		err := w.commitPart(w.put(client.NewTxn().Require(count.AtMost(int64(size))), names))
+		if errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrWrongType) {
+			return errors.New("a client has written to it in Picket, before it was whole")
+		} else if err != nil {
 			return err
 		}
-	}
-}
-
-func (c *copier) addMembers(members []string) error {
-	for _, member := range members {
-		if len(member) > command.MaxKey {
-			return unfit("has a member of over 1 KiB")
-		}
-		if err := c.makeRoom(len(member)); err != nil {
-			return err
-		}
-		c.txn.SAdd(c.key, member)
+		copied, size = copied+len(names), size+len(names)
 	}
 	return nil
 }
 
-func (c *copier) addFields(pairs []string) error {
-	deadlines, err := c.fieldDeadlines(pairs)
-	if err != nil {
+// overwrite writes every member over the target's key, and only then removes those that the source lacks.
+func (w *writer) overwrite() error {
+	held, err := w.held()
+	otherType := errors.Is(err, client.ErrWrongType)
+	if err != nil && !otherType {
 		return err
 	}
-	for i, deadline := range deadlines {
-		field, value := pairs[2*i], pairs[2*i+1]
+	if err := w.checkpoint.notePartial(mixed([]byte(w.key))); err != nil {
+		return err
+	}
+	for names := range w.parts(slices.Collect(maps.Keys(w.members))) {
+		txn := client.NewTxn()
+		if otherType { // A key cannot have both types.
+			txn, otherType = txn.Del(w.key), false
+		}
+		if err := w.commitPart(w.put(txn.Do("PERSIST", w.key), names)); err != nil {
+			return err
+		}
+	}
+	remove := "SREM"
+	if w.kind == "hash" {
+		remove = "HDEL"
+	}
+	surplus := slices.DeleteFunc(slices.Collect(maps.Keys(held)), func(name string) bool { _, found := w.members[name]; return found })
+	for names := range w.parts(surplus) {
+		if err := w.commitPart(client.NewTxn().Do(remove, w.key, names...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// held returns the members that the target's key has, with their values.
+func (w *writer) held() (map[string]string, error) {
+	ctx, cancel := context.WithTimeout(w.ctx, 10*patience)
+	defer cancel()
+	if w.kind == "hash" {
+		return w.Target.HGetAll(ctx, w.key)
+	}
+	names, err := w.Target.SMembers(ctx, w.key)
+	held := make(map[string]string, len(names))
+	for _, name := range names {
+		held[name] = ""
+	}
+	return held, err
+}
+
+// parts splits names into those of each TXN.
+func (w *writer) parts(names []string) iter.Seq[[]string] {
+	return func(yield func([]string) bool) {
+		start, bytes := 0, 0
+		for i, name := range names {
+			if bytes += w.size(name, w.members[name].value); bytes >= partBytes || i == len(names)-1 {
+				if !yield(names[start : i+1]) {
+					return
+				}
+				start, bytes = i+1, 0
+			}
+		}
+	}
+}
+
+// put adds members to a TXN. Every part has the key's deadline, in case the key runs out between two of them.
+func (w *writer) put(txn *client.Txn, names []string) *client.Txn {
+	for _, name := range names {
+		m := w.members[name]
 		switch {
-		case deadline == noSuchKey: // It has just expired.
-			continue
-		case len(field) > command.MaxKey:
-			return unfit("has a field whose name is over 1 KiB")
-		case len(value) > command.MaxValue:
-			return unfit(fmt.Sprintf("has a value of over 1 MiB in the field %.100q", field))
+		case w.kind == "set":
+			txn.SAdd(w.key, name)
+		case w.Replace:
+			txn.HSet(w.key, name, m.value)
+		default:
+			txn.Do("HSETNX", w.key, name, m.value)
 		}
-		if err := c.makeRoom(len(field) + len(value)); err != nil {
-			return err
-		}
-		if c.txn.HSet(c.key, field, value); deadline != noDeadline {
-			c.txn.Do("HPEXPIREAT", c.key, fmt.Sprint(deadline), "FIELDS", "1", field)
+		if m.deadline != noDeadline {
+			txn.Do("HPEXPIREAT", w.key, fmt.Sprint(m.deadline), "FIELDS", "1", name)
 		}
 	}
-	return nil
+	if w.deadline != noDeadline {
+		txn.Do("PEXPIREAT", w.key, fmt.Sprint(w.deadline))
+	}
+	return txn
 }
 
-func (c *copier) fieldDeadlines(pairs []string) ([]int64, error) {
-	count := len(pairs) / 2
-	if !c.shard.hasFieldDeadlines || count == 0 {
-		return slices.Repeat([]int64{noDeadline}, count), nil
-	}
-	request := []string{"HPEXPIRETIME", c.key, "FIELDS", strconv.Itoa(count)}
-	for pair := range slices.Chunk(pairs, 2) {
-		request = append(request, pair[0])
-	}
-	return c.shard.do(c.ctx, request...).AsIntSlice()
-}
-
-// makeRoom counts a member that is about to be added, and first sends the TXN if it is full.
-func (c *copier) makeRoom(size int) error {
-	if c.bytes >= partBytes {
-		if err := c.sendPart(); err != nil {
-			return err
-		}
-	}
-	c.bytes += len(c.key) + size + memberOverhead
-	return nil
-}
-
-func (c *copier) sendPart() error {
-	if err := c.interrupted.Err(); err != nil {
+func (w *writer) commitPart(txn *client.Txn) error {
+	if err := w.interrupted.Err(); err != nil {
 		return err
 	}
-	if !c.begun {
-		// A later run deletes an unfinished key, so it must be this import's own before it is noted as one.
-		if err := c.commit(c.ctx, c.opening()); err != nil {
-			return err
-		}
-		if err := c.checkpoint.setUnfinished(c.key, true); err != nil {
-			return err
-		}
-	}
-	err := c.send()
-	if errors.Is(err, client.ErrRefused) { // Someone else has made the key meanwhile.
-		return errors.Join(err, c.checkpoint.setUnfinished(c.key, false))
-	}
-	c.txn, c.bytes, c.begun = client.NewTxn(), 0, true
-	return err
+	return w.commit(txn)
 }
 
-// send gives every part the key's deadline, in case the key runs out between two of them.
-func (c *copier) send() error {
-	if c.deadline != noDeadline {
-		c.txn.Do("PEXPIREAT", c.key, fmt.Sprint(c.deadline))
-	} else if c.begun {
-		c.txn.Do("PERSIST", c.key)
-	}
-	return c.commit(c.ctx, c.txn)
+func (w *writer) commit(txn *client.Txn) error {
+	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	defer cancel()
+	_, err := w.Target.Commit(ctx, txn)
+	return err
 }

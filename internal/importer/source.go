@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -16,19 +17,26 @@ import (
 // patience bounds each request, to either side.
 const patience = time.Minute
 
+var (
+	errSourceChanged = errors.New("a server of the source restarted, or slots moved, so keys may have been missed")
+	errOpenSlot      = errors.New("a slot is being moved, so its keys could be missed; let that end, or see `redis-cli --cluster fix`")
+)
+
 // source is a Redis, or the masters of a Redis Cluster.
 type source struct {
 	shards []*shard
 	// layout names each master's process and slots. A cursor is good only for as long as those stay the same.
-	layout         string
+	layout string
+	// writes changes whenever a master is written to, and sometimes when none is.
+	writes         string
 	keys           int64
 	otherDatabases []string
 }
 
 // shard is one master.
 type shard struct {
-	addr string
-	conn rueidis.Client
+	addr, runID string
+	conn        rueidis.Client
 	// Redis tells a key's deadline from 7.0 on, and before that only the time left. Fields have deadlines from 7.4 on.
 	tellsDeadlines, hasFieldDeadlines bool
 }
@@ -64,7 +72,15 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		return err
 	}
 	slices.Sort(slots)
-	src.layout += fmt.Sprintln(addr, info["run_id"], slots)
+	epoch := ""
+	if slots != nil && info["server_name"] != "picket" { // Picket moves no slots, and its epoch grows with every view.
+		if epoch, err = s.epoch(ctx); err != nil {
+			return err
+		}
+	}
+	s.runID = info["run_id"]
+	src.layout += fmt.Sprintln(addr, s.runID, epoch, slots)
+	src.writes += fmt.Sprintln(info["rdb_last_save_time"], info["rdb_changes_since_last_save"])
 	for _, name := range slices.Sorted(maps.Keys(info)) {
 		if strings.HasPrefix(info[name], "keys=") && name != fmt.Sprint("db", options.SelectDB) {
 			src.otherDatabases = append(src.otherDatabases, name)
@@ -73,6 +89,18 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	keys, err := s.do(ctx, "DBSIZE").AsInt64()
 	src.keys += keys
 	return err
+}
+
+// checkUnchanged fails if the masters or their slots are no longer those that were scanned.
+func (src *source) checkUnchanged(ctx context.Context, options rueidis.ClientOption) error {
+	now, err := openSource(ctx, options)
+	if err != nil {
+		return err
+	}
+	if now.close(); now.layout != src.layout {
+		return errSourceChanged
+	}
+	return nil
 }
 
 func (src *source) close() {
@@ -117,7 +145,11 @@ func (s *shard) knows(ctx context.Context, command string) (bool, error) {
 }
 
 func (s *shard) info(ctx context.Context) (map[string]string, error) {
-	text, err := s.do(ctx, "INFO").ToString()
+	return parseInfo(s.do(ctx, "INFO"))
+}
+
+func parseInfo(reply rueidis.RedisResult) (map[string]string, error) {
+	text, err := reply.ToString()
 	info := map[string]string{}
 	for line := range strings.Lines(text) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
@@ -163,28 +195,31 @@ func (s *shard) masters(ctx context.Context) (map[string][]string, error) {
 	return masters, nil
 }
 
-// Deadlines are in milliseconds since 1970, or else one of these, as in Redis.
-const (
-	noDeadline = -1
-	noSuchKey  = -2
-)
+// epoch returns a master's config epoch, which grows whenever it gains a slot. It fails if a slot is on
+// its way to or from that master: CLUSTER SLOTS does not show that, and the slot's keys may be at either end.
+func (s *shard) epoch(ctx context.Context) (string, error) {
+	nodes, err := s.do(ctx, "CLUSTER", "NODES").ToString()
+	for line := range strings.Lines(nodes) {
+		if fields := strings.Fields(line); len(fields) >= 8 && strings.Contains(fields[2], "myself") {
+			if slices.ContainsFunc(fields[8:], func(slots string) bool { return slots[0] == '[' }) {
+				return "", errOpenSlot
+			}
+			return fields[6], nil
+		}
+	}
+	return "", err
+}
 
-// read sends a request, and asks for the key's deadline right behind it.
-func (s *shard) read(ctx context.Context, key string, request ...string) (reply rueidis.RedisResult, deadline int64, err error) {
-	if s.tellsDeadlines {
-		replies := s.pipeline(ctx, request, []string{"PEXPIRETIME", key})
-		deadline, err = replies[1].AsInt64()
-		return replies[0], deadline, err
+// scan returns a page, and the replies to the requests behind it. A cursor means nothing to another
+// process, and a connection may be made anew at any time, so each page must show whose it is.
+func (s *shard) scan(ctx context.Context, request []string, behind ...[]string) (page rueidis.ScanEntry, _ []rueidis.RedisResult, err error) {
+	replies := s.pipeline(ctx, append([][]string{{"INFO", "server"}, request}, behind...)...)
+	info, err := parseInfo(replies[0])
+	if err == nil && info["run_id"] != s.runID {
+		err = errSourceChanged
 	}
-	// The time comes second, so that the sum errs late.
-	replies := s.pipeline(ctx, request, []string{"PTTL", key}, []string{"TIME"})
-	left, err := replies[1].AsInt64()
-	if err != nil || left < 0 {
-		return replies[0], left, err
+	if err == nil {
+		page, err = replies[1].AsScanEntry()
 	}
-	now, err := replies[2].AsIntSlice()
-	if err != nil {
-		return replies[0], 0, err
-	}
-	return replies[0], now[0]*1000 + now[1]/1000 + left, nil
+	return page, replies[2:], err
 }

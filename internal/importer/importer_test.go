@@ -1,0 +1,284 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+var must = clustertest.Must
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// sides is a real Redis and a Picket of one node, with the options of an import from one to the other.
+type sides struct {
+	*testing.T
+	Options
+	host          string
+	redis, picket *redis.Client
+}
+
+func newSides(t *testing.T, redisFlags ...string) *sides {
+	t.Parallel()
+	s := &sides{T: t, Options: Options{TargetName: "picket", Dir: t.TempDir(), Parallel: 64, Progress: func(_, _ int64) {}}}
+	s.startPicket()
+	s.redis = s.startRedis("6380", redisFlags...)
+	s.Source = rueidis.ClientOption{InitAddress: []string{s.redis.Options().Addr}}
+	return s
+}
+
+func (s *sides) startPicket() {
+	addrs := clustertest.Start(s, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 1}}).NodeAddrs()
+	s.host, _, _ = net.SplitHostPort(addrs[0])
+	target, err := client.Dial(clustertest.Context(s), addrs, client.Options{})
+	must(s, err)
+	s.Cleanup(target.Close)
+	s.Target, s.picket = target, s.connect(addrs[0])
+}
+
+func (s *sides) connect(addr string) *redis.Client {
+	r := redis.NewClient(&redis.Options{Addr: addr, ReadTimeout: clustertest.Patience})
+	s.Cleanup(func() { r.Close() })
+	return r
+}
+
+func (s *sides) startRedis(port string, flags ...string) *redis.Client {
+	server := exec.CommandContext(s.Context(), "redis-server", append([]string{"--bind", s.host, "--bind-source-addr", s.host,
+		"--protected-mode", "no", "--port", port, "--dir", s.TempDir(), "--save", ""}, flags...)...)
+	must(s, server.Start())
+	s.Cleanup(func() { server.Wait() })
+	addr := net.JoinHostPort(s.host, port)
+	s.await(func() bool {
+		conn, err := net.Dial("tcp", addr)
+		return err == nil && conn.Close() == nil
+	})
+	return s.connect(addr)
+}
+
+func (s *sides) await(done func() bool) {
+	for ctx := clustertest.Context(s); !done(); time.Sleep(time.Millisecond) {
+		must(s, ctx.Err())
+	}
+}
+
+// repeat runs a call of Redis for each i from 1 to count.
+func (s *sides) repeat(r *redis.Client, count int, call string) {
+	must(s, r.Eval(s.Context(), fmt.Sprintf("for i = 1, %d do redis.call(%s) end return 0", count, call), nil).Err())
+}
+
+func (s *sides) finish() *Result {
+	s.Helper()
+	result, err := Run(s.Context(), s.Options)
+	must(s, err)
+	return result
+}
+
+// interruptAfterAPage stops an import at its first checkpoint.
+func (s *sides) interruptAfterAPage() {
+	ctx, cancel := context.WithCancel(s.Context())
+	defer cancel()
+	o := s.Options
+	o.Progress = func(more, _ int64) {
+		if more > 0 {
+			cancel()
+		}
+	}
+	if _, err := Run(ctx, o); !errors.Is(err, context.Canceled) {
+		s.Fatalf("the first run ended with %v", err)
+	}
+}
+
+// interruptOnce stops an import as soon as it can after something has come to hold.
+func (s *sides) interruptOnce(holds func() bool) {
+	ctx, cancel := context.WithCancel(s.Context())
+	ended := make(chan struct{})
+	go func() { defer close(ended); Run(ctx, s.Options) }()
+	defer func() { cancel(); <-ended }()
+	s.await(holds)
+}
+
+const wallets = 1500 // more than a page
+
+func (s *sides) expectWallets(want string) {
+	s.Helper()
+	for i := 1; i <= wallets; i++ {
+		if got, err := s.Target.Get(s.Context(), fmt.Sprint("wallet", i)); got != want {
+			s.Fatalf("wallet %d is %q (%v), want %s", i, got, err, want)
+		}
+	}
+}
+
+func TestReplaceDoesNotCarryOnFromOlderValues(t *testing.T) {
+	for _, replace := range []bool{false, true} {
+		t.Run(fmt.Sprint("after a run with replace ", replace), func(t *testing.T) {
+			s := newSides(t)
+			s.repeat(s.redis, wallets, "'SET', 'wallet' .. i, 100")
+			s.Replace = replace
+			s.interruptAfterAPage()
+			s.repeat(s.redis, wallets, "'SET', 'wallet' .. i, 500")
+			s.Replace = true
+			s.finish()
+			s.expectWallets("500")
+		})
+	}
+}
+
+func TestAnotherClusterAtTheSameAddressGetsEveryKey(t *testing.T) {
+	s := newSides(t)
+	s.repeat(s.redis, wallets, "'SET', 'wallet' .. i, 100")
+	s.interruptAfterAPage()
+	s.startPicket()
+	s.finish()
+	s.expectWallets("100")
+}
+
+func TestAnOpenSlotFailsTheImport(t *testing.T) {
+	s := newSides(t, "--cluster-enabled", "yes")
+	ctx, receiver := t.Context(), s.startRedis("6381", "--cluster-enabled", "yes")
+	id := receiver.Do(ctx, "CLUSTER", "MYID").Val()
+	must(t, s.redis.ClusterAddSlotsRange(ctx, 0, 16383).Err())
+	must(t, s.redis.ClusterMeet(ctx, s.host, "6381").Err())
+	s.await(func() bool { return s.redis.Do(ctx, "CLUSTER", "SETSLOT", 7, "MIGRATING", id).Err() == nil })
+	if _, err := Run(ctx, s.Options); err == nil || !strings.Contains(err.Error(), "a slot is being moved") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// failingOver dials through a proxy, which turns from one server to another after ten pages of a set.
+func failingOver(from, to string) func(context.Context, string, *net.Dialer, *tls.Config) (net.Conn, error) {
+	var pages atomic.Int64
+	return func(context.Context, string, *net.Dialer, *tls.Config) (net.Conn, error) {
+		server, err := net.Dial("tcp", from)
+		next, nextErr := net.Dial("tcp", to)
+		if err = errors.Join(err, nextErr); err != nil {
+			return nil, err
+		}
+		near, far := net.Pipe()
+		go io.Copy(far, server)
+		go io.Copy(far, next)
+		go func() {
+			defer server.Close()
+			defer next.Close()
+			for buffer := make([]byte, 64<<10); ; {
+				n, err := far.Read(buffer)
+				if err != nil {
+					return
+				} else if pages.Add(int64(bytes.Count(buffer[:n], []byte("SSCAN")))) > 10 {
+					server = next
+				}
+				server.Write(buffer[:n])
+			}
+		}()
+		return near, nil
+	}
+}
+
+func TestAFailoverOfRedisLeavesNoKeyCutShort(t *testing.T) {
+	const members = 10000
+	s := newSides(t)
+	replica := s.startRedis("6381")
+	s.repeat(s.redis, members, "'SADD', 'owners', 'p' .. i")
+	s.repeat(replica, members, "'SADD', 'owners', 'p' .. i")
+	s.Source.DialCtxFn = failingOver(s.redis.Options().Addr, replica.Options().Addr)
+	if _, err := Run(t.Context(), s.Options); !errors.Is(err, errSourceChanged) {
+		t.Fatalf("got %v", err)
+	}
+	s.finish()
+	if got := s.picket.SCard(t.Context(), "owners").Val(); got != members {
+		t.Errorf("Picket has %d of %d members", got, members)
+	}
+}
+
+func TestReplaceDeletesNothingBeforeItsReplacementIsWhole(t *testing.T) {
+	const fields = 5000
+	s := newSides(t)
+	ctx := t.Context()
+	s.repeat(s.redis, fields, "'HSET', 'saves', 'slot' .. i, 'old'")
+	s.finish()
+	s.Replace = true
+
+	last := ""
+	for scan := s.redis.HScan(ctx, "saves", 0, "", 256).Iterator(); scan.Next(ctx); scan.Next(ctx) {
+		last = scan.Val()
+	}
+	must(t, s.redis.HSet(ctx, "saves", last, strings.Repeat("x", 1<<20+1)).Err())
+	if result, held := s.finish(), s.picket.HLen(ctx, "saves").Val(); result.Unfit != 1 || held != fields {
+		t.Fatalf("%d keys are unfit, and Picket has %d of %d fields", result.Unfit, held, fields)
+	}
+
+	s.repeat(s.redis, fields, "'HSET', 'saves', 'slot' .. i, 'new'")
+	must(t, errors.Join(s.picket.HSet(ctx, "saves", "surplus", 1).Err(), s.picket.Expire(ctx, "saves", time.Hour).Err(),
+		s.picket.HExpire(ctx, "saves", time.Hour, "slot1").Err()))
+	cursors, err := s.Target.Cursors(ctx, client.Newest)
+	must(t, err)
+	s.finish()
+	var changes []string
+	errEnd := errors.New("the end")
+	err = s.Target.Follow(ctx, cursors, func(page client.Page) error {
+		for _, entry := range page.Entries {
+			for _, change := range entry.Changes {
+				changes = append(changes, change.Command)
+			}
+		}
+		if page.Behind == 0 {
+			return errEnd
+		}
+		return nil
+	})
+	if all := strings.Join(changes, " ") + " "; err != errEnd || strings.Index(all, "DEL ") < strings.LastIndex(all, "HSET") {
+		t.Errorf("something was deleted before the last field was written (%v)", err)
+	}
+	got := s.picket.HGetAll(ctx, "saves").Val()
+	if ttl, fieldTTL := s.picket.TTL(ctx, "saves").Val(), s.picket.HTTL(ctx, "saves", "slot1").Val(); len(got) != fields || got[last] != "new" || ttl != -1 || fieldTTL[0] != -1 {
+		t.Errorf("Picket has %d fields, such as %q, with %v and %v left", len(got), got[last], ttl, fieldTTL)
+	}
+
+	must(t, s.picket.Set(ctx, "saves", "another type", 0).Err())
+	if s.finish(); s.picket.HLen(ctx, "saves").Val() != fields {
+		t.Error("a key of another type was not replaced")
+	}
+}
+
+func TestCarryingOnUndoesNoWriteToAPartialKey(t *testing.T) {
+	const fields = 20000
+	for name, request := range map[string][]any{"added": {"HSET", "bought", 1}, "changed": {"HINCRBY", nil, 5}, "removed": {"HDEL", nil}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSides(t)
+			ctx := t.Context()
+			s.repeat(s.redis, fields, "'HSET', 'bank', 'item' .. i, 1")
+			s.interruptOnce(func() bool { return s.picket.Exists(ctx, "bank").Val() == 1 })
+			if request[1] == nil {
+				request[1] = s.picket.HRandField(ctx, "bank", 1).Val()[0]
+			}
+			must(t, s.picket.Do(ctx, append([]any{request[0], "bank"}, request[1:]...)...).Err())
+			field := request[1].(string)
+			want := s.picket.HGet(ctx, "bank", field).Val()
+			for range 2 {
+				result := s.finish()
+				if got := s.picket.HGet(ctx, "bank", field).Val(); got != want {
+					t.Fatalf("the client left %q, which is now %q", want, got)
+				}
+				if held := s.picket.HLen(ctx, "bank").Val(); name == "added" && held != fields+1 || held < fields-1 && result.Unfit != 1 {
+					t.Fatalf("Picket has %d fields, and the import came to %+v", held, result.Counts)
+				}
+			}
+		})
+	}
+}
