@@ -1,8 +1,10 @@
 package test
 
 import (
+	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,11 +14,11 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// The examples in Python and TypeScript buy while their chain can commit nothing, for longer than their libraries retry.
-func TestExamplesRetryRightly(t *testing.T) {
-	t.Parallel()
+// buildExamples returns the command of each language's example.
+func buildExamples(t *testing.T) map[string][]string {
 	built := t.TempDir()
 	modules, err := filepath.Abs("clients/node_modules")
 	must(t, err)
@@ -27,8 +29,13 @@ func TestExamplesRetryRightly(t *testing.T) {
 	}
 	must(t, os.Symlink(modules, filepath.Join(built, "node_modules")))
 	run(t, filepath.Join(modules, ".bin/tsc"), "--project", built)
-	examples := map[string][]string{"python": {"/usr/bin/python3", "../examples/python/buy.py"}, "typescript": {"node", built + "/buy.js"}}
+	return map[string][]string{"python": {"/usr/bin/python3", "../examples/python/buy.py"}, "typescript": {"node", built + "/buy.js"}}
+}
 
+// The examples in Python and TypeScript buy while their chain can commit nothing, for longer than their libraries retry.
+func TestExamplesRetryRightly(t *testing.T) {
+	t.Parallel()
+	examples := buildExamples(t)
 	c := clustertest.Start(t, cluster.Config{})
 	ctx, tag := clustertest.Context(t), player(42)
 	members, err := c.Members(ctx, tag)
@@ -65,4 +72,41 @@ func TestExamplesRetryRightly(t *testing.T) {
 	buyers.Wait()
 	awaitWhole(t, c)
 	expectOnEveryReplica(t, c, tag+":wallet", "400")
+}
+
+func TestExamplesEndWhenNodesDie(t *testing.T) {
+	t.Parallel()
+	examples := buildExamples(t)
+	c := clustertest.Start(t, cluster.Config{Settings: view.Settings{Chains: 1}})
+	ctx, tag := clustertest.Context(t), player(42)
+	members, err := c.Members(ctx, tag)
+	must(t, err)
+	head := direct(c, members[0])
+	defer head.Close()
+	must(t, head.Set(ctx, tag+":wallet", 1000, 0).Err())
+	host, port, _ := net.SplitHostPort(members[1].Addr)
+
+	// The head dies between two purchases of one client.
+	const story = `import sys; sys.path.append("../examples/python"); from buy import *
+store = Store(sys.argv[1], int(sys.argv[2]))
+print(buy(store, "42", "first", "sword", 300), flush=True)
+sys.stdin.read()
+print(buy(store, "42", "second", "sword", 300))`
+	python := exec.CommandContext(ctx, "/usr/bin/python3", "-B", "-c", story, host, port)
+	in, _ := python.StdinPipe()
+	out, _ := python.StdoutPipe()
+	must(t, python.Start())
+	var first, second int
+	fmt.Fscan(out, &first)
+	members[0].Kill()
+	in.Close()
+	if fmt.Fscan(out, &second); python.Wait() != nil || first != 700 || second != 400 {
+		t.Errorf("Python had %d coins left, and then %d", first, second)
+	}
+
+	c.KillAll()
+	argv := slices.Concat(examples["typescript"], []string{host, port, "42", "third", "sword", "300", "3"})
+	if said, _ := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); !strings.Contains(string(said), "InDoubt") {
+		t.Errorf("with no node left, TypeScript said %q", said)
+	}
 }

@@ -19,7 +19,7 @@ import (
 
 type feedCommand struct {
 	clientFlags
-	From    string `enum:"oldest,newest" default:"oldest" help:"Where to start: at the oldest change that is kept, or after the newest."`
+	From    string `env:"PICKET_FEED_FROM" enum:"oldest,newest" default:"oldest" help:"Where to start: at the oldest change that is kept, or after the newest."`
 	Cursors string `type:"path" placeholder:"FILE" help:"Keep each chain's place in this file, and go on from there if it exists."`
 	Once    bool   `help:"Stop once every chain has been read to its end."`
 }
@@ -69,14 +69,14 @@ func (c *feedCommand) Run(ctx context.Context) error {
 			return nil
 		}
 		saved = time.Now()
-		return c.save(cursors)
+		return c.save(cursors, os.Stdout)
 	})
 	if err == errCaughtUp || ctx.Err() != nil {
 		err = nil
 	} else if errors.Is(err, client.ErrFellOff) && c.Cursors != "" {
 		err = fmt.Errorf("%w (put that word in the chain's place in %s)", err, c.Cursors)
 	}
-	return errors.Join(err, c.save(cursors))
+	return errors.Join(err, c.save(cursors, os.Stdout))
 }
 
 func (c *feedCommand) start(ctx context.Context, store *client.Client) (cursors []client.Cursor, err error) {
@@ -92,9 +92,20 @@ func (c *feedCommand) start(ctx context.Context, store *client.Client) (cursors 
 	return cursors, nil
 }
 
-func (c *feedCommand) save(cursors []client.Cursor) error {
+type syncable interface {
+	Stat() (fs.FileInfo, error)
+	Sync() error
+}
+
+// save syncs the output first, or a power cut could keep the cursors and lose the lines before them.
+func (c *feedCommand) save(cursors []client.Cursor, output syncable) error {
 	if c.Cursors == "" {
 		return nil
+	}
+	if info, err := output.Stat(); err == nil && info.Mode().IsRegular() {
+		if err := output.Sync(); err != nil {
+			return err
+		}
 	}
 	text, _ := json.MarshalIndent(cursors, "", " ")
 	return durable.ReplaceFile(c.Cursors, append(text, '\n'))

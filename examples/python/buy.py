@@ -7,7 +7,7 @@ import random
 import sys
 import time
 
-from redis.cluster import RedisCluster
+from redis.cluster import ClusterNode, RedisCluster
 from redis.exceptions import ClusterDownError, MovedError, RedisClusterException, RedisError, ResponseError, TryAgainError
 
 
@@ -17,6 +17,24 @@ class Refused(Exception):
 
 class InDoubt(Exception):
     """The TXN may or may not have been applied. Commit it again later, with the same ID."""
+
+
+class Store:
+    """A RedisCluster that is made anew after it has failed to read the cluster's map. redis-py 4.3 may never manage that again."""
+
+    def __init__(self, host, port):
+        self.addresses, self.cluster = [(host, port)], None
+
+    def execute_command(self, *words):
+        if not self.cluster:
+            nodes = [ClusterNode(*address) for address in self.addresses]
+            self.cluster = RedisCluster(startup_nodes=nodes, socket_timeout=2, decode_responses=True)
+            self.addresses = self.addresses[:1] + [(node.host, node.port) for node in self.cluster.get_primaries()]
+        try:
+            return self.cluster.execute_command(*words)
+        except RedisClusterException:
+            self.cluster = None
+            raise
 
 
 def commit(store, key, request_id, steps, patience=30):
@@ -48,7 +66,7 @@ def commit(store, key, request_id, steps, patience=30):
 
 def buy(store, player, order, item, price):
     """Returns the coins that are left. The order's number is the ID, so another process can retry it too."""
-    tag = f"{{p:{player}}}"
+    tag = "{p:" + player.replace("%", "%25").replace("}", "%7D") + "}"  # A tag ends at its first brace.
     replies = commit(store, tag, f"order:{order}", [
         ("REQUIRE", "GE", price, "GET", f"{tag}:wallet"),
         ("DECRBY", f"{tag}:wallet", price),
@@ -60,7 +78,7 @@ def buy(store, player, order, item, price):
 
 if __name__ == "__main__":
     host, port, player, order, item, price = sys.argv[1:]
-    store = RedisCluster(host=host, port=int(port), socket_timeout=2, decode_responses=True)
+    store = Store(host, int(port))
     try:
         print(f"bought; {buy(store, player, order, item, int(price))} coins left")
     except Refused:

@@ -1,6 +1,6 @@
 // Buys an item exactly once, with ioredis.
 //
-//     npm install && npx tsc && node buy.js HOST PORT PLAYER ORDER ITEM PRICE
+//     npm install && npx tsc && node buy.js HOST PORT PLAYER ORDER ITEM PRICE [SECONDS]
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "ioredis";
 
@@ -12,14 +12,22 @@ class Refused extends Error {}
 /** The TXN may or may not have been applied. Commit it again later, with the same ID. */
 class InDoubt extends Error {}
 
+/** While no node can be reached, ioredis keeps a command queued, and its commandTimeout does not run. */
+function within<T>(deadline: number, reply: Promise<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(() => reject(new Error("no reply")), deadline - performance.now());
+    reply.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
+}
+
 /** Applies the steps together and at most once, and returns their replies. */
-async function commit(store: Cluster, key: string, id: string, steps: Step[], patienceMs = 30_000): Promise<unknown[]> {
+async function commit(store: Cluster, key: string, id: string, steps: Step[], patienceMs: number): Promise<unknown[]> {
   const words = steps.flatMap((step) => [step.length, ...step]);
   const deadline = performance.now() + patienceMs;
   for (;;) {
     try {
       // Every attempt has the same ID and the same steps. That alone makes a retry safe.
-      return (await store.call("TXN", key, id, ...words)) as unknown[];
+      return (await within(deadline, store.call("TXN", key, id, ...words))) as unknown[];
     } catch (error) {
       const { name, message } = error as Error;
       // Any other kind of error is the library's own, such as a broken connection.
@@ -36,22 +44,22 @@ async function commit(store: Cluster, key: string, id: string, steps: Step[], pa
 }
 
 /** Returns the coins that are left. The order's number is the ID, so another process can retry it too. */
-async function buy(store: Cluster, player: string, order: string, item: string, price: number): Promise<number> {
-  const tag = `{p:${player}}`;
+async function buy(store: Cluster, player: string, order: string, item: string, price: number, patienceMs: number): Promise<number> {
+  const tag = `{p:${player.replaceAll("%", "%25").replaceAll("}", "%7D")}}`; // A tag ends at its first brace.
   const replies = await commit(store, tag, `order:${order}`, [
     ["REQUIRE", "GE", price, "GET", `${tag}:wallet`],
     ["DECRBY", `${tag}:wallet`, price],
     ["HINCRBY", `${tag}:inventory`, item, 1],
     ["XADD", `${tag}:ledger`, "*", "order", order, "item", item, "coins", -price],
-  ]);
+  ], patienceMs);
   return replies[1] as number;
 }
 
-const [host, port, player, order, item, price] = process.argv.slice(2);
+const [host, port, player, order, item, price, patience = "30"] = process.argv.slice(2);
 const store = new Cluster([{ host, port: Number(port) }], { redisOptions: { commandTimeout: 2000 } });
 store.on("error", () => {}); // Each command reports its own.
 try {
-  console.log(`bought; ${await buy(store, player, order, item, Number(price))} coins left`);
+  console.log(`bought; ${await buy(store, player, order, item, Number(price), Number(patience) * 1000)} coins left`);
 } catch (error) {
   if (!(error instanceof Refused)) throw error;
   console.log("not enough coins");

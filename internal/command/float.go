@@ -49,8 +49,11 @@ func parseFloat(word []byte) (f *big.Float, ok bool) {
 // float parses an argument or a stored value, or else fails with err.
 func (x *execution) float(text []byte, err error) *big.Float {
 	if x.err == nil {
-		if f, ok := parseFloat(text); ok {
-			x.compute(1 + abs(f.MantExp(nil))/64) // A number of thousands of digits takes as long as hundreds of lookups.
+		f, ok := parseFloat(text)
+		if f != nil { // A number of thousands of digits takes as long as hundreds of lookups, even if it is out of range.
+			x.compute(1 + abs(f.MantExp(nil))/64)
+		}
+		if ok {
 			return f
 		}
 	}

@@ -2,26 +2,29 @@ package command
 
 // globMatch matches as Redis does: bytewise, with *, ?, [a-z], [^a] and \x.
 // It goes back only to the latest star, so no pattern takes exponential time.
-func globMatch(pattern, name []byte) bool {
+// But one may take its length times the name's, so it also returns its steps.
+func globMatch(pattern, name []byte) (matched bool, steps int) {
 	var afterStar, retry []byte
 	starred := false
 	for len(name) > 0 {
+		rest, ok := matchByte(pattern, name[0])
+		steps += len(pattern) - len(rest)
 		if len(pattern) > 0 && pattern[0] == '*' {
 			pattern = pattern[1:]
 			afterStar, retry, starred = pattern, name, true
-		} else if rest, ok := matchByte(pattern, name[0]); ok {
+		} else if ok {
 			pattern, name = rest, name[1:]
 		} else if starred {
 			retry = retry[1:]
 			pattern, name = afterStar, retry
 		} else {
-			return false
+			return false, steps
 		}
 	}
 	for len(pattern) > 0 && pattern[0] == '*' {
 		pattern = pattern[1:]
 	}
-	return len(pattern) == 0
+	return len(pattern) == 0, steps
 }
 
 // matchByte matches c against the pattern's first element, and returns the others.

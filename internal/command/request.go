@@ -122,6 +122,10 @@ func (r *Request) addKey(name []byte) error {
 	if len(r.keys) > 0 && slot != r.slot {
 		return errCrossSlot
 	}
+	if size := keyPrefixLen + len(name); cap(r.arena)-len(r.arena) < size {
+		// The earlier keys point into the old arena, so growing it would keep every outgrown copy alive.
+		r.arena = make([]byte, 0, max(size, min(2*cap(r.arena), 2*maxKeptArena)))
+	}
 	start := len(r.arena)
 	r.slot, r.arena = slot, appendKey(r.arena, slot, name)
 	r.keys = append(r.keys, r.arena[start:])

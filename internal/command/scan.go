@@ -96,7 +96,7 @@ func (s Scan) Page(state kv.Reader) (names [][]byte, next uint64) {
 		if !pager.admit(keyPlace(key)) {
 			return false
 		}
-		if s.matches(key[keyPrefixLen:]) {
+		if matched, _ := s.match(key[keyPrefixLen:], &pager); matched {
 			keys = append(keys, bytes.Clone(key))
 		}
 		return true
@@ -112,7 +112,15 @@ func (s Scan) Page(state kv.Reader) (names [][]byte, next uint64) {
 	return names, pager.next
 }
 
-func (s Scan) matches(name []byte) bool { return s.pattern == nil || globMatch(s.pattern, name) }
+// match charges the page for a match, each of whose steps counts as a byte. It returns that work for execution.compute too.
+func (s Scan) match(name []byte, page *pager) (matched bool, work int) {
+	if s.pattern == nil {
+		return true, 0
+	}
+	matched, steps := globMatch(s.pattern, name)
+	page.fill(steps)
+	return matched, steps / 128
+}
 
 // AppendScan appends SCAN's reply.
 func AppendScan(out []byte, next uint64, names [][]byte) []byte {
@@ -153,13 +161,13 @@ func (c collection) scan(out, cursor []byte, options [][]byte, show parts) []byt
 		if !pager.admit(memberPlace(field)) {
 			return false
 		}
-		if s.matches(field[memberPrefixLen:]) {
+		matched, work := s.match(field[memberPrefixLen:], &pager)
+		if c.x.compute(work); matched {
 			out = show.append(out, field, value)
 			items++
 		}
-		if c.x.countRead(len(field) + len(value)); c.x.bytesRead > maxPageSize {
-			pager.left = 0
-		}
+		c.x.countRead(len(field) + len(value))
+		pager.fill(len(field) + len(value))
 		return c.x.err == nil
 	})
 	if show == namesAndValues {
@@ -171,8 +179,16 @@ func (c collection) scan(out, cursor []byte, options [][]byte, show parts) []byt
 // pager decides where a page ends.
 type pager struct {
 	left int    // names that the page still has room for
+	size int    // its bytes so far
 	last uint64 // the place of the latest one
 	next uint64 // the next page's cursor, or 0 if there is none
+}
+
+// fill counts bytes toward the page's size.
+func (p *pager) fill(bytes int) {
+	if p.size += bytes; p.size > maxPageSize {
+		p.left = 0
+	}
 }
 
 func (p *pager) admit(place uint64) bool {

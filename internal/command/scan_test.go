@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -79,5 +80,48 @@ func TestCursorNamesItsSlot(t *testing.T) {
 		if names, next := scan.Page(d.state); err != nil || scan.Slot() != from || len(names) != want || next != 0 {
 			t.Errorf("from slot %d: slot %d, %q, next %d, %v", from, scan.Slot(), names, next, err)
 		}
+	}
+}
+
+func TestASlowPatternEndsItsPageAndSpendsTheBudget(t *testing.T) {
+	d, pattern := newDB(t), "*["+strings.Repeat("b", 1000)+"]"
+	for i := range 200 {
+		name := fmt.Sprintf("{t}%01000d", i)
+		d.do("SADD", "s", name)
+		d.do("SET", name, "1")
+	}
+	for _, scan := range [][]string{{"SSCAN", "s"}, {"TAGSCAN", "{t}"}, {"SCAN"}} {
+		if page := d.do(append(scan, "0", "MATCH", pattern, "COUNT", "1000")...); page.failed() || page.items[0].text == "0" {
+			t.Errorf("%s tried every name in one page: %v", scan[0], page)
+		}
+	}
+	budget := kv.Budget(1000)
+	d.request.Parse(toArgs("SSCAN", "s", "0", "MATCH", pattern, "COUNT", "1"))
+	if d.request.Execute(d.state, kv.Turn{Budget: &budget}, RESP2, nil); !budget.Spent() {
+		t.Error("a million steps passed for a short write")
+	}
+}
+
+// sizer is a Sink that counts bytes.
+type sizer int
+
+func (s *sizer) Spill(piece []byte) bool { *s += sizer(len(piece)); return true }
+func (s *sizer) MayTakeLong() bool       { return true }
+
+// In an EXEC, what was read before a scan must neither lift the limit on its page nor use it up.
+func TestAPageGoesByItsOwnSize(t *testing.T) {
+	d, value := newDB(t), strings.Repeat("v", MaxValue)
+	for i := range 8 {
+		d.do("HSET", "{t}saves", strconv.Itoa(i), value)
+		d.do("HSET", "{t}items", strconv.Itoa(i), "1")
+	}
+	d.request.Parse(toArgs(ExecName, "0", "3", "HGET", "{t}saves", "0", "3", "HSCAN", "{t}saves", "0"))
+	size := sizer(0)
+	d.request.SpillTo(&size)
+	if _, rest := d.request.Execute(d.state, kv.Turn{}, RESP2, nil); int(size)+len(rest) > 7*MaxValue {
+		t.Errorf("the reply has %d MiB", (int(size)+len(rest))>>20)
+	}
+	if page := d.do(ExecName, "0", "2", "HVALS", "{t}saves", "3", "HSCAN", "{t}items", "0").items[1]; page.items[0].text != "0" {
+		t.Errorf("a small hash came as %v", page)
 	}
 }

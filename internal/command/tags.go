@@ -65,10 +65,11 @@ func tagScan(x *execution, c call, _ Protocol, out []byte) []byte {
 		if !pager.admit(keyPlace(key)) {
 			return false
 		}
-		if name := key[keyPrefixLen:]; s.matches(name) {
-			names = append(names, bytes.Clone(name))
+		matched, work := s.match(key[keyPrefixLen:], &pager)
+		if x.compute(work); matched {
+			names = append(names, bytes.Clone(key[keyPrefixLen:]))
 		}
-		return true
+		return x.err == nil
 	})
 	return AppendScan(out, pager.next, names)
 }

@@ -21,6 +21,7 @@ import (
 // its client likes, so each has a part of its own, in which it holds as little as it can.
 type Budget struct {
 	Requests     *wait.Semaphore // large requests, as they arrive
+	Words        *wait.Semaphore // requests of many words, from when they are whole until their connection has room for the next
 	Transactions *wait.Semaphore // large transactions, from MULTI to EXEC
 	Overdraft    *wait.Semaphore // lets one of those go on, to at most 10 MiB, while they have used up their part
 	Replies      *wait.Semaphore // large replies and pieces, from when they are made until there is room for them in Unread
@@ -37,10 +38,11 @@ type Budget struct {
 // Small is the most that a request or a reply can take without a claim.
 const Small = 64 << 10
 
-// NewBudget returns a budget of 464 MiB.
+// NewBudget returns a budget of 496 MiB.
 func NewBudget(logger *slog.Logger) *Budget {
 	return &Budget{
-		Requests: wait.NewSemaphore(96 << 20), Transactions: wait.NewSemaphore(38 << 20), Overdraft: wait.NewSemaphore(1),
+		Requests: wait.NewSemaphore(96 << 20), Words: wait.NewSemaphore(32 << 20),
+		Transactions: wait.NewSemaphore(38 << 20), Overdraft: wait.NewSemaphore(1),
 		Replies: wait.NewSemaphore(48 << 20), Relays: wait.NewSemaphore(48 << 20), Streams: wait.NewSemaphore(32 << 20),
 		Queued: Pool{size: 64 << 20}, Unread: Pool{size: 128 << 20}, logger: logger,
 	}
@@ -57,8 +59,8 @@ func (p *Pool) Free() int64 { return p.size - p.Used.Load() }
 
 // short reports whether some clients are waiting for memory that others hold.
 func (b *Budget) short() bool {
-	return b.Requests.Contended() || b.Transactions.Contended() || b.Replies.Contended() || b.Relays.Contended() || b.Streams.Contended() ||
-		b.Queued.Free() < b.Queued.size/4 || b.Unread.Free() < b.Unread.size/4
+	return b.Requests.Contended() || b.Words.Contended() || b.Transactions.Contended() || b.Replies.Contended() ||
+		b.Relays.Contended() || b.Streams.Contended() || b.Queued.Free() < b.Queued.size/4 || b.Unread.Free() < b.Unread.size/4
 }
 
 const (

@@ -17,12 +17,16 @@ type buffer struct {
 	data       []byte
 	start      int // data[start:] is unconsumed
 	smallReads int
+	lastRead   int
 }
 
 func (b *buffer) unread() []byte { return b.data[b.start:] }
 
 // Buffered returns the number of bytes that are read but not consumed.
 func (b *buffer) Buffered() int { return len(b.data) - b.start }
+
+// LastRead returns the number of bytes that the latest Fill has brought.
+func (b *buffer) LastRead() int { return b.lastRead }
 
 // Fill reads from the source once. It invalidates what was returned before.
 func (b *buffer) Fill() error { return b.fill(b.nextSize(), math.MaxInt32) }
@@ -36,7 +40,7 @@ func (b *buffer) fill(size, most int) error {
 	}
 	b.start = 0
 	n, err := b.src.Read(b.data[len(b.data):min(size, len(b.data)+most)])
-	b.data = b.data[:len(b.data)+n]
+	b.data, b.lastRead = b.data[:len(b.data)+n], n
 	if n > 0 {
 		return nil // An error that came with data comes again.
 	}

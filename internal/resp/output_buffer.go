@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -26,6 +27,7 @@ type OutputBuffer struct {
 	drained sync.Cond
 	chunks  [][]byte
 	held    int64 // in chunks or being written; the goroutine runs while it is above 0
+	limit   int64 // see Limit
 	awaited bool  // Full has said yes
 	err     error
 }
@@ -35,6 +37,15 @@ func NewOutputBuffer(conn net.Conn, budget *Budget, wake func()) *OutputBuffer {
 	b := &OutputBuffer{Conn: conn, pool: &budget.Unread, stall: budget.newStallTimer(conn, "reading its replies"), wake: wake}
 	b.drained.L = &b.mu
 	return b
+}
+
+var errUnread = errors.New("the client has left too many replies unread")
+
+// Limit closes the connection rather than hold more than so many bytes for it. 0 lifts the limit.
+func (b *OutputBuffer) Limit(bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.limit = bytes
 }
 
 func (b *OutputBuffer) Write(p []byte) (int, error) {
@@ -47,6 +58,11 @@ func (b *OutputBuffer) Write(p []byte) (int, error) {
 	if socket, ok := b.Conn.(transport.TryWriter); ok && b.held == 0 {
 		n, _ := socket.TryWrite(p) // The goroutine meets any error again, and deals with it.
 		rest = p[n:]
+	}
+	if b.limit > 0 && b.held+int64(len(rest)) > b.limit {
+		b.err = errUnread
+		b.Conn.Close()
+		return 0, b.err
 	}
 	if len(rest) > 0 && b.held == 0 {
 		go b.catchUp()

@@ -1,9 +1,11 @@
 package resp
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -30,6 +32,7 @@ type RequestReader struct {
 	// These are for a large request, if the reader has joined a Budget.
 	budget                          *Budget
 	request, transaction, overdraft *wait.Claim
+	parsed                          *wait.Claim
 	stall                           *stallTimer
 	most                            int       // the bytes that the present request may come to
 	movedAt                         time.Time // when it last grew by Small bytes
@@ -42,6 +45,7 @@ type RequestReader struct {
 	// An oversized request is dropped as it arrives: skip bytes, and then the missing words.
 	skipping bool
 	skip     int
+	skipped  []byte
 }
 
 // NewRequestReader returns a reader of src.
@@ -53,6 +57,7 @@ func NewRequestReader(src io.Reader, limit int) *RequestReader {
 func (r *RequestReader) Join(budget *Budget, conn net.Conn, wake func()) {
 	r.budget, r.stall = budget, budget.newStallTimer(conn, "sending its request")
 	r.request, r.transaction, r.overdraft = budget.Requests.NewClaim(wake), budget.Transactions.NewClaim(wake), budget.Overdraft.NewClaim(wake)
+	r.parsed = budget.Words.NewClaim(wake)
 }
 
 // Close gives back what the reader holds of a budget.
@@ -60,7 +65,16 @@ func (r *RequestReader) Close() {
 	if r.budget != nil {
 		r.stall.Stop()
 		r.request.Release()
+		r.parsed.Release()
 		r.endTransaction()
+	}
+}
+
+// Pause says that the caller reads no more for now, so the client is not to blame for a request that stays unfinished.
+func (r *RequestReader) Pause() {
+	if !r.movedAt.IsZero() {
+		r.stall.Stop()
+		r.movedAt = time.Time{}
 	}
 }
 
@@ -83,8 +97,7 @@ func (r *RequestReader) Fill() error {
 		return r.fill(size, Small)
 	}
 	if !r.claimMemory() {
-		r.stall.Stop()
-		r.movedAt = time.Time{} // The wait is not the client's doing.
+		r.Pause()
 		return ErrNoRoom
 	}
 	err := r.fill(size, Small-1) // So less than Small bytes of the next request are left over.
@@ -128,10 +141,11 @@ func (r *RequestReader) endTransaction() {
 }
 
 // Next returns the words of the next request, or nil if Fill must come first.
-// They are valid until the next call of either.
+// They are valid until the next call of either. After ErrNoRoom it must be called again, once the reader is woken.
 func (r *RequestReader) Next() ([][]byte, error) {
-	if cap(r.words) > 1024 {
+	if cap(r.words) > manyWords {
 		r.words = nil
+		r.parsed.Release()
 	}
 	for {
 		if r.skipping {
@@ -157,19 +171,39 @@ func (r *RequestReader) Next() ([][]byte, error) {
 	}
 }
 
+const (
+	// A request of more than manyWords claims wordCost for each, which is about what the parsers keep of a key besides its bytes.
+	manyWords = 1024
+	wordCost  = 128
+)
+
 // array consumes a request in its usual form, an array of bulk strings.
 func (r *RequestReader) array() (whole bool, err error) {
-	in := r.unread()
-	at, missing := r.scanned, r.missing
-	resumed := missing > 0
-	if !resumed {
-		var ok bool
-		if missing, at, ok = header(in); !ok || missing > maxWords {
-			return false, ProtocolError("invalid multibulk length")
-		} else if at == 0 {
-			return false, nil
-		}
+	count, first, ok := header(r.unread())
+	switch {
+	case !ok || count > maxWords:
+		return false, ProtocolError("invalid multibulk length")
+	case first == 0:
+		return false, nil
+	case r.missing == 0 && count <= manyWords:
+		return r.walk(first, count, true)
+	case r.missing == 0:
+		r.scanned, r.missing = first, count
 	}
+	// One that has arrived in parts, or has many words, is split only once it is whole.
+	if whole, err := r.walk(r.scanned, r.missing, false); !whole {
+		return false, err
+	}
+	if count > manyWords && r.budget != nil && !r.parsed.Cover(count*wordCost) {
+		return false, ErrNoRoom
+	}
+	r.words = slices.Grow(r.words, count)
+	return r.walk(first, count, true)
+}
+
+// walk goes over the request's missing words, from the given offset. If it is to split them off, it consumes a whole request.
+func (r *RequestReader) walk(at, missing int, split bool) (whole bool, err error) {
+	in := r.unread()
 	for ; missing > 0; missing-- {
 		n, size, err := bulkHeader(in[at:])
 		if err != nil {
@@ -177,6 +211,7 @@ func (r *RequestReader) array() (whole bool, err error) {
 		}
 		end := at + size + n
 		if size > 0 && end+2 > r.Limit {
+			r.skipped = firstWord(in[:at])
 			r.start += at
 			r.scanned, r.missing, r.skipping = 0, missing, true
 			return false, ErrTooLarge
@@ -191,18 +226,27 @@ func (r *RequestReader) array() (whole bool, err error) {
 		if !endsLine(in[end:]) {
 			return false, ProtocolError("a bulk string is longer than its length says")
 		}
-		if !resumed {
+		if split {
 			r.words = append(r.words, in[at+size:end:end])
 		}
 		at = end + 2
 	}
-	r.scanned, r.missing = 0, 0
-	if resumed {
-		return r.array()
+	if r.scanned, r.missing = 0, 0; split {
+		r.start += at
 	}
-	r.start += at
 	return true, nil
 }
+
+// firstWord copies the name of the command from the well-formed start of a request, if it has got that far.
+func firstWord(in []byte) []byte {
+	const longest = 32
+	_, at, _ := header(in)
+	n, size, _ := bulkHeader(in[at:])
+	return bytes.Clone(in[at+size:][:min(n, longest)])
+}
+
+// Skipped returns the name of the latest command that was too large.
+func (r *RequestReader) Skipped() []byte { return r.skipped }
 
 func (r *RequestReader) skipRequest() error {
 	for {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 	"github.com/tallow-arcade/picket/internal/server/redis"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
+	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -24,6 +25,7 @@ const (
 	// maxRequest is on the wire, so it leaves room for the framing.
 	maxRequest            = command.MaxRequest + command.MaxRequest/4
 	maxRequestBeforeLogin = 4 << 10
+	maxUnreadBeforeLogin  = 8 << 10
 	// loginTimeout is how long a connection may take over TLS and AUTH.
 	loginTimeout = 30 * time.Second
 
@@ -41,6 +43,7 @@ type conn struct {
 	task     *eventloop.Task
 	out      *resp.OutputBuffer // the socket, with what the client has yet to read
 	secure   *tls.Conn          // over the output buffer, or nil
+	appetite transport.Appetite
 	requests *resp.RequestReader
 	session  *redis.Session
 	pipeline *pipeline.Pipeline
@@ -69,10 +72,13 @@ func newConn(s *Server, id int64, socket net.Conn, port view.Port) *conn {
 		Revoked: c.stopReading, Submit: c.submit,
 	})
 	c.out = resp.NewOutputBuffer(socket, s.shared.Budget, c.task.Wake)
+	if !c.session.LoggedIn() {
+		c.out.Limit(maxUnreadBeforeLogin)
+	}
 	var stream net.Conn = stoppable{c.out, c}
 	if s.TLS != nil && !c.fromNode {
-		c.secure = tls.Server(stream, s.TLS)
-		stream = records{c.secure}
+		c.secure = tls.Server(underTLS{stream, &c.appetite}, s.TLS)
+		stream = records{c.secure, &c.appetite}
 	}
 	c.requests = resp.NewRequestReader(stream, maxRequestBeforeLogin)
 	if !c.fromNode { // Another node has claimed memory of its own for each request.
@@ -92,6 +98,7 @@ func (c *conn) start() {
 		c.blocking = true // A handshake cannot be left half done and taken up again.
 		err := c.secure.Handshake()
 		c.blocking = false
+		c.appetite.Reset()
 		if err != nil {
 			c.server.Logger.Debug("a client failed the TLS handshake", "client", c.out.RemoteAddr(), "error", err)
 			c.close(io.EOF)
@@ -115,6 +122,7 @@ func (c *conn) loggedIn() {
 	c.loginTimer.Stop()
 	c.server.unlistUnauthenticated(c)
 	c.requests.Limit = maxRequest
+	c.out.Limit(0)
 }
 
 // serve does what it can without waiting. It finishes the requests that a replica, the disk or another
@@ -135,7 +143,11 @@ func (c *conn) serve() error {
 			if err = c.readBatch(); err == eventloop.ErrWouldBlock || err == resp.ErrNoRoom && c.stopping.Err() == nil {
 				return nil
 			}
+		case err == resp.ErrNoRoom:
+			c.pipeline.Flush()
+			return nil
 		case errors.Is(err, resp.ErrTooLarge) && c.session.LoggedIn():
+			c.session.NotParsed(c.requests.Skipped())
 			c.refuse(errTooLarge)
 			err = nil
 		case errors.Is(err, resp.ErrTooLarge):
@@ -147,6 +159,9 @@ func (c *conn) serve() error {
 			return err
 		}
 	}
+	if c.pipeline.Full() {
+		c.requests.Pause()
+	}
 	c.pipeline.Flush()
 	return nil
 }
@@ -157,7 +172,7 @@ func (c *conn) readBatch() error {
 	if err := c.requests.Fill(); err != nil {
 		return err
 	}
-	c.pipeline.BeginBatch()
+	c.pipeline.BeginBatch(c.requests.LastRead())
 	c.inBatch = 0
 	return nil
 }
@@ -175,6 +190,8 @@ func (c *conn) dispatch(words [][]byte) error {
 		err = c.serveData(words, request)
 	} else if own := redis.Find(words[0]); own != nil && errors.Is(err, command.ErrUnknown) {
 		return c.runSessionCommand(own, words)
+	} else {
+		c.session.NotParsed(words[0])
 	}
 	if err != nil {
 		c.refuse(err)
@@ -316,12 +333,25 @@ func (s stoppable) Read(p []byte) (int, error) {
 	return 0, errStopping
 }
 
+// underTLS is what TLS reads from.
+type underTLS struct {
+	net.Conn
+	appetite *transport.Appetite
+}
+
+func (u underTLS) Read(p []byte) (int, error) { return u.appetite.Read(u.Conn.Read, p) }
+
 // records reads all the TLS records that have arrived and fit, where a tls.Conn would return one.
-type records struct{ *tls.Conn }
+type records struct {
+	*tls.Conn
+	appetite *transport.Appetite
+}
 
 func (r records) Read(p []byte) (read int, err error) {
 	for n := 0; read < len(p) && err == nil; read += n {
-		n, err = r.Conn.Read(p[read:])
+		if n, err = r.Conn.Read(p[read:]); n > 0 {
+			r.appetite.Reset()
+		}
 	}
 	return read, err
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -78,6 +79,18 @@ func TestWatch(t *testing.T) {
 		c.chains[0].locked(func() { c.chains[0].refusal = nil })
 		exec("*-1")
 		exec("*1 :5")
+	})
+}
+
+func TestAWatchThatIsTooLargeAbortsItsExec(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("a")
+		for _, keys := range []int{4100, 6000} { // for the parser of commands, and for the reader of the socket
+			client.send(wire(append([]string{"WATCH"}, slices.Repeat([]string{strings.Repeat("k", 1024)}, keys)...)...)).want("-ERR request exceeds...")
+			client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", "*-1")
+			client.send(wire("SET", "b", strings.Repeat("v", keys<<10))).want("-ERR request exceeds...")
+			client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", "*1 +OK")
+		}
 	})
 }
 

@@ -13,6 +13,8 @@ type trackedConn struct {
 	owner *Credentials
 	// replacement, once it is set, carries the bytes in place of Conn. A Close may come at any moment, even then.
 	replacement atomic.Pointer[net.Conn]
+	// stranger bounds a caller's input until its handshake has shown who it is. Only TLS's reader uses it.
+	stranger *Appetite
 }
 
 // ReplaceSocket has replace take over a connection's socket, from under its TLS if it has any. It returns the connection to use.
@@ -35,7 +37,13 @@ func (t *trackedConn) socket() net.Conn {
 	return t.Conn
 }
 
-func (t *trackedConn) Read(p []byte) (int, error)  { return t.socket().Read(p) }
+func (t *trackedConn) Read(p []byte) (int, error) {
+	if t.stranger != nil {
+		return t.stranger.Read(t.socket().Read, p)
+	}
+	return t.socket().Read(p)
+}
+
 func (t *trackedConn) Write(p []byte) (int, error) { return t.socket().Write(p) }
 
 func (c *Credentials) track(socket net.Conn) *trackedConn {

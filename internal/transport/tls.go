@@ -141,7 +141,14 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	tracked := l.credentials.track(socket)
-	conn := tls.Server(tracked, l.access.config(l.credentials.current.Load()))
+	tracked.stranger = new(Appetite)
+	config := l.access.config(l.credentials.current.Load())
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		tracked.stranger = nil
+		return verify(state)
+	}
+	conn := tls.Server(tracked, config)
 	go handshake(context.Background(), conn, tracked)
 	return conn, nil
 }

@@ -99,6 +99,18 @@ func TestWhoGetsIn(t *testing.T) {
 }
 
 // The middle step of replacing a CA: both are trusted, and both have servers.
+func TestAStrangersHandshakeIsShort(t *testing.T) {
+	ours := issue(t, must(certs.NewAuthority(t.TempDir())), transport.Server, time.Hour, "127.0.0.1")
+	network := transport.TLS{Inner: transport.TCP{}, Credentials: must(transport.LoadCredentials(ours, transport.Server))}
+	addr, config := echoOnce(t, must(network.Listen("127.0.0.1:0"))), impostor(ours)
+	for range 250 {
+		config.NextProtos = append(config.NextProtos, strings.Repeat("p", 250))
+	}
+	if heard(tls.Dial("tcp", addr, config)) {
+		t.Error("a hello of 60 KiB was read whole")
+	}
+}
+
 func TestTwoAuthoritiesAtOnce(t *testing.T) {
 	var dirs []string
 	var both []byte

@@ -91,7 +91,7 @@ func (c *call) parse(words [][]byte) error {
 	for _, word := range words {
 		size += len(word)
 	}
-	c.words, c.arena = c.words[:0], slices.Grow(c.arena[:0], size)
+	c.words, c.arena = slices.Grow(c.words[:0], len(words)), slices.Grow(c.arena[:0], size)
 	for _, word := range words {
 		start := len(c.arena)
 		c.arena = append(c.arena, word...)

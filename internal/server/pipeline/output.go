@@ -103,6 +103,9 @@ func (p *Pipeline) sendFinished(c *call) {
 		c, p.front = p.front, p.front.next
 		p.sendCall(c)
 	}
+	if p.front == nil {
+		p.back = nil
+	}
 }
 
 func (p *Pipeline) sendCall(c *call) {

@@ -109,8 +109,9 @@ func (s *Shared) New(conn Conn) *Pipeline {
 	return p
 }
 
-// BeginBatch must follow each read of the socket.
-func (p *Pipeline) BeginBatch() {
+// BeginBatch must follow each read of the socket. Its bytes count as work, since they may hold no request at all.
+func (p *Pipeline) BeginBatch(bytes int) {
+	p.work += 1 + bytes>>7
 	p.now = p.node.Uptime()
 	p.arrived, p.readsArrived = p.now, chain.JustNow
 }
@@ -229,6 +230,7 @@ func (p *Pipeline) Advance() {
 		l.blocked = false
 		p.markDue(l)
 	}
+	clear(p.blocked)
 	p.blocked = p.blocked[:0]
 	if p.alarmAt != 0 && p.now >= p.alarmAt {
 		p.alarmAt = 0
@@ -240,6 +242,7 @@ func (p *Pipeline) Advance() {
 		l.due = false
 		p.advanceLane(l)
 	}
+	clear(p.due) // An idle connection must not keep its last call alive.
 	p.due = p.due[:0]
 	// A call that was blocked may have come to the front.
 	for before := (*call)(nil); p.front != nil && p.front != before; {

@@ -35,11 +35,9 @@ func (s *Session) picketFeed(args [][]byte) (any, error) {
 		slot, _ := feed.Chain.Slots(s.node.Chains())
 		return nil, s.node.Redirect(slot, s.fromNode())
 	}
-	// This node is the cheapest to ask, and then the one to which it has a connection already.
-	for _, first := range []string{s.scanLink.node, s.node.Name} {
-		if i := slices.Index(nodes, first); i > 0 {
-			nodes = slices.Insert(slices.Delete(nodes, i, i+1), 0, first)
-		}
+	nodes = s.node.pageLinks.silentLast(nodes)
+	if i := slices.Index(nodes, s.node.Name); i > 0 { // This node is the cheapest to ask.
+		nodes = slices.Insert(slices.Delete(nodes, i, i+1), 0, s.node.Name)
 	}
 	if feed.FromOldest {
 		return s.feedFromOldest(nodes, args)

@@ -3,7 +3,6 @@ package redis
 import (
 	"cmp"
 	"context"
-	"net"
 	"slices"
 	"strconv"
 
@@ -104,54 +103,16 @@ func (s *Session) startOf(id view.ChainID) uint64 {
 // pageFromMember returns the page of the first member that gives one.
 // It starts at the tail, which never has to ask what is committed.
 func (s *Session) pageFromMember(v *view.View, args [][]byte) (next uint64, names [][]byte, err error) {
-	for _, member := range slices.Backward(v.Members) {
-		if reply, err := s.ask(member.Node, "scan", args); err == nil && reply[0] != '-' {
+	nodes := v.Nodes()
+	slices.Reverse(nodes)
+	for _, node := range s.node.pageLinks.silentLast(nodes) {
+		if reply, err := s.ask(node, "scan", args); err == nil && reply[0] != '-' {
 			page := resp.Strings(reply) // the cursor, and then the names
 			next, err = strconv.ParseUint(string(page[0]), 10, 64)
 			return next, page[1:], err
 		}
 	}
 	return 0, nil, backend.ErrNotPlaced
-}
-
-// scanLink is a client's own connection to the node that serves its scan or feed, kept from page to page.
-// A page holds up the connection that it runs on, so it must stay off the links that clients share.
-type scanLink struct {
-	node    string
-	socket  net.Conn
-	replies *resp.ReplyReader
-}
-
-// ask sends a subcommand of PICKET to another node. The reply is valid until the next call.
-func (s *Session) ask(node, subcommand string, args [][]byte) (reply []byte, err error) {
-	l, deadline := &s.scanLink, s.node.Started.Add(s.deadline)
-	if l.node != node {
-		l.close()
-		ctx, cancel := context.WithDeadline(context.Background(), deadline)
-		defer cancel()
-		socket, err := s.node.DialForward(ctx, node)
-		if err != nil {
-			return nil, err
-		}
-		*l = scanLink{node, socket, resp.NewReplyReader(socket)}
-	}
-	l.socket.SetDeadline(deadline)
-	_, err = l.socket.Write(resp.AppendRequest(nil, append([][]byte{[]byte("picket"), []byte(subcommand)}, args...)))
-	// A node puts the request's number before a reply. With one request at a time, it can be skipped.
-	for err == nil && (reply == nil || reply[0] == ':') {
-		reply, err = l.replies.Await()
-	}
-	if err != nil {
-		l.close()
-	}
-	return reply, err
-}
-
-func (l *scanLink) close() {
-	if l.socket != nil {
-		l.socket.Close()
-	}
-	*l = scanLink{}
 }
 
 // readChain runs a read that may touch any key, perhaps more than once.

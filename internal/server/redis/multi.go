@@ -80,6 +80,13 @@ func (s *Session) Refused() {
 	}
 }
 
+// NotParsed must precede the refusal of a request that never reaches its command, such as one that is too large.
+func (s *Session) NotParsed(name []byte) {
+	if command.Is(name, "watch") && !s.InMulti() {
+		s.transaction().unvouched = true
+	}
+}
+
 // Queue adds a data command to the transaction, and appends its reply for now.
 func (s *Session) Queue(words [][]byte, out []byte) ([]byte, error) {
 	if !command.MayQueue(words[0]) {

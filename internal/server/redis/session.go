@@ -50,7 +50,8 @@ type Node struct {
 	// Draining says that the node has left its chains, and is about to close its connections.
 	Draining atomic.Bool
 
-	topology atomic.Pointer[topology]
+	topology  atomic.Pointer[topology]
+	pageLinks pageLinks
 }
 
 // Conn is the connection that a session is on.
@@ -77,14 +78,13 @@ type Session struct {
 	// a stock client does not know WOULDWAIT. It is for one that pipelines, and sends such reads again on a second connection.
 	NoWait bool
 
-	node     *Node
-	conn     Conn
-	user     string
-	access   auth.Access  // empty until it has authenticated
-	caching  bool         // the next read is meant for a client-side cache
-	txn      *transaction // or nil
-	hints    hints
-	scanLink scanLink
+	node    *Node
+	conn    Conn
+	user    string
+	access  auth.Access  // empty until it has authenticated
+	caching bool         // the next read is meant for a client-side cache
+	txn     *transaction // or nil
+	hints   hints
 
 	stopAwaitingRevocation func() bool // calls off Conn.Revoked
 
@@ -104,10 +104,7 @@ func (n *Node) NewSession(conn Conn) *Session {
 }
 
 // Close ends the session.
-func (s *Session) Close() {
-	s.stopAwaitingRevocation()
-	s.scanLink.close()
-}
+func (s *Session) Close() { s.stopAwaitingRevocation() }
 
 func (s *Session) fromNode() bool { return s.conn.Port == view.PeerPort }
 
