@@ -1,6 +1,8 @@
 package duty
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -13,13 +15,19 @@ type horizon struct {
 	settings func() view.Settings
 	started  bool          // this head has made sure that the chain has a horizon
 	raisedAt time.Duration // on the steady clock; or when it started
+	// hurry, unless it is 0, is the wait for the next raise. It doubles until it is the usual one. A head gets credit
+	// only for its own time, so a chain whose heads never last for the usual wait would forget nothing.
+	hurry time.Duration
+}
+
+func (h *horizon) usualWait() time.Duration {
+	settings := h.settings()
+	return max(min(settings.RequestRetention/16, 5*time.Minute), settings.Lease/8)
 }
 
 // Due is rarely true, since each raise is an entry and a range deletion.
 func (h *horizon) Due(turn kv.Turn) bool {
-	settings := h.settings()
-	every := max(min(settings.RequestRetention/16, 5*time.Minute), settings.Lease/8)
-	return !h.started || turn.Steady-h.raisedAt >= every
+	return !h.started || turn.Steady-h.raisedAt >= min(cmp.Or(h.hurry, math.MaxInt64), h.usualWait())
 }
 
 // Execute follows the chain's time, but at no more than twice the speed of the steady clock. Even
@@ -40,7 +48,11 @@ func (h *horizon) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 		}
 		return command.RaiseHorizon(start.Add(-retention))
 	}
-	if step := min(turn.Time.Time().Add(-retention).Sub(current), 2*elapsed); step > 0 {
+	lag := turn.Time.Time().Add(-retention).Sub(current)
+	if h.hurry = 0; lag > 2*h.usualWait() {
+		h.hurry = max(elapsed+elapsed, h.settings().Lease/4)
+	}
+	if step := min(lag, 2*elapsed); step > 0 {
 		return command.RaiseHorizon(current.Add(step))
 	}
 	return nil

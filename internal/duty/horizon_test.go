@@ -19,3 +19,20 @@ func TestOneWrongClockDoesNotStartTheHorizonInTheFuture(t *testing.T) {
 		t.Errorf("at %v the horizon is %v", now, got)
 	}
 }
+
+func TestTheHorizonKeepsUpWhileHeadsKeepChanging(t *testing.T) {
+	created, state := time.UnixMilli(1_800_000_000_000), kv.NewMemory()
+	settings := view.Settings{Created: created, RequestRetention: 24 * time.Hour, Lease: time.Second}
+	var h *horizon
+	for steady := time.Duration(0); steady < 3*time.Hour; steady += 250 * time.Millisecond {
+		if steady%(3*time.Minute) == 0 {
+			h = &horizon{settings: func() view.Settings { return settings }}
+		}
+		if turn := (kv.Turn{Time: kv.Timestamp(created.Add(steady).UnixMilli()), Steady: steady}); h.Due(turn) {
+			state.Apply(h.Execute(state, turn))
+		}
+		if lag := created.Add(steady - settings.RequestRetention).Sub(command.Horizon(state)); lag > 20*time.Minute {
+			t.Fatalf("after %v it lags by %v", steady, lag)
+		}
+	}
+}
