@@ -27,20 +27,32 @@ var errSinkClosed = errors.New("ERR the reply is no longer wanted")
 
 // spill follows each item of a reply that may be long, and returns what to append the next to.
 func (x *execution) spill(out []byte) []byte {
-	if len(out) <= pieceSize || x.sink == nil {
+	if len(out) <= pieceSize && !x.pieceIsLate() || x.sink == nil {
 		return out
 	}
 	return x.spillPiece(out)
+}
+
+// A reply that is never whole in memory needs no limit on what it reads. So bytesRead then counts from unlimited, afresh for each piece.
+const unlimited = math.MinInt
+
+// pieceIsLate has a stream that reads much for little make a short piece. Only between pieces can it be stopped, or let others have a turn.
+func (x *execution) pieceIsLate() bool {
+	const mostPerPiece = 16 << 20
+	return unlimited+mostPerPiece < x.bytesRead && x.bytesRead < 0
 }
 
 func (x *execution) spillPiece(out []byte) []byte {
 	if x.err != nil {
 		return out
 	}
-	x.bytesRead = math.MinInt // A reply that is never whole in memory needs no limit.
-	if x.spilled == 0 && len(out) < MaxValue && x.sink.MayTakeLong() {
+	if x.bytesRead >= 0 {
+		x.bytesRead = unlimited
+	}
+	if x.spilled == 0 && len(out) < MaxValue && !x.pieceIsLate() && x.sink.MayTakeLong() {
 		return out
 	}
+	x.bytesRead = unlimited
 	// The sink may wait long for its client, and no large buffer should stay alive meanwhile.
 	if cap(out) > 4*pieceSize {
 		x.handToSink(out)
