@@ -143,6 +143,9 @@ func (r *Request) IsWrite() bool {
 	return r.isTxn() || r.call.write
 }
 
+// HasID reports whether the request is a TXN or a TRANSFER, which may be sent any number of times.
+func (r *Request) HasID() bool { return r.isTxn() }
+
 func (r *Request) isTxn() bool { return r.call.spec == nil && r.exec == nil }
 
 // Keys returns the kv keys of the data that the request reads, a TXN's receipt

@@ -86,6 +86,7 @@ func newConn(s *Server, id int64, socket net.Conn, port view.Port) *conn {
 	}
 	c.pipeline = s.shared.New(pipeline.Conn{
 		ID: id, FromNode: c.fromNode, Task: c.task, OutputBuffer: c.out, Stream: stream, Counters: &c.counters,
+		RepeatsPipelines: c.session.RepeatsPipelines, HasInput: func() bool { return c.requests.Buffered() > 0 },
 	})
 	c.loginTimer = time.AfterFunc(loginTimeout, c.stopReading)
 	return c

@@ -1,10 +1,13 @@
 package server
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
 )
 
 // The last write takes the whole window, and then has to be first in the queue for its large reply.
@@ -36,5 +39,31 @@ func TestAWriteWhoseReplyKeepsGrowingGetsItsRoom(t *testing.T) {
 		f.locked(func() { f.backlogged = false })
 		f.runBacklog(10)
 		drainer.want("$1000...")
+	})
+}
+
+func TestACleanReadThatNeedsTheDiskDoesNotGiveWay(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("b").send("SET b 1").want("+OK")
+		c.chains[0].failingOver.Store(true)
+		c.chains[0].diskDelay.Store(int64(100 * time.Millisecond))
+		client.send("GET b").send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 1<<10)}, 64)...).want("$1 1")
+	})
+}
+
+// go-redis sends a whole pipeline again if its first reply is TRYAGAIN.
+func TestGoRedisIsNotToldToRepeatWritesThatWereApplied(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("b").send("SET b 1").want("+OK")
+		c.chains[0].locked(func() { c.chains[0].refusal = chain.ErrNoMajority })
+		c.connect("a").send("INCR b", "INCR a").want("-TRYAGAIN...", ":1")
+		client := c.connect("a").send("CLIENT SETINFO LIB-NAME go-redis(,go1.26)").want("+OK")
+		client.send("INCR b", "INCR a").want("-INDOUBT...", ":2")
+		client.send("INCR b").want("-TRYAGAIN...")
+		client.send("INCR b", "GET a", "TXN a id 2 INCR a").want("-TRYAGAIN...", "$1 2", "*1 :3")
+
+		c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute))) // It is now refused before the next request is read.
+		client.send("INCR b", "INCR a").want("-INDOUBT...", ":4")
+		client.send("INCR b").want("-TRYAGAIN...")
 	})
 }

@@ -242,8 +242,9 @@ func isTrouble(reply []byte) bool {
 // holdsUpOthers reports whether a read waits with many replies queued behind it.
 // A key that was being written when its tail died cannot be read for up to a lease.
 // Such a read is worth holding on its own, but not at the price of all the others.
+// One that is at a disk reader or a piece maker has been admitted, and waits for no other member.
 func (p *Pipeline) holdsUpOthers(c *call) bool {
-	return c == p.front && c.reading && c.replica != nil && c.stage == inFlight && p.queued.Load() >= minQueue
+	return c == p.front && c.reading && c.replica != nil && c.stage == inFlight && !c.atDisk && p.queued.Load()-int64(c.size) >= minQueue
 }
 
 // mayRestart reports whether a failed call had no effect, and could do better on another try.

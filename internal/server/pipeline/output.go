@@ -60,6 +60,7 @@ func (p *Pipeline) label(out []byte, number uint64) []byte {
 
 // Reply answers the present request.
 func (p *Pipeline) Reply(reply []byte) {
+	reply = p.withoutRepeat(reply, p.number)
 	p.number++
 	p.count(reply, false)
 	if p.front == nil {
@@ -73,6 +74,16 @@ func (p *Pipeline) Reply(reply []byte) {
 
 // Fail answers the present request with an error.
 func (p *Pipeline) Fail(err error) { p.Reply(command.AppendError(p.Buffer(), err.Error())) }
+
+// withoutRepeat keeps TRYAGAIN from a client that would then send its whole pipeline again, if that could
+// apply a write twice: one that came after the numbered request, or may be in what has yet to be parsed.
+func (p *Pipeline) withoutRepeat(reply []byte, number uint64) []byte {
+	why, found := bytes.CutPrefix(reply, []byte("-TRYAGAIN "))
+	if !found || p.conn.FromNode || !p.conn.RepeatsPipelines() || p.lastUnrepeatable <= number && !p.conn.HasInput() {
+		return reply
+	}
+	return append([]byte("-INDOUBT this command was not applied, but the rest of its pipeline may be: "), why...)
+}
 
 // count is for each whole reply. Another node has counted its own clients' requests.
 func (p *Pipeline) count(reply []byte, write bool) {
@@ -144,6 +155,9 @@ func (p *Pipeline) sendReply(c *call) int {
 	}
 	if c.edit != nil {
 		reply = c.edit(reply)
+	}
+	if !c.begun {
+		reply = p.withoutRepeat(reply, c.number)
 	}
 	if p.conn.FromNode {
 		p.send(p.label(p.ready.get().AvailableBuffer(), c.number))

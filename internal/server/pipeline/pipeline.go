@@ -63,6 +63,10 @@ type Conn struct {
 	OutputBuffer *resp.OutputBuffer
 	Stream       io.Writer // the output buffer, or TLS over it
 	Counters     *traffic.Counters
+	// RepeatsPipelines reports whether the client sends a whole pipeline again if the first reply is TRYAGAIN.
+	RepeatsPipelines func() bool
+	// HasInput reports whether any bytes have been read and not yet parsed.
+	HasInput func() bool
 }
 
 // Pipeline holds one connection's unanswered requests. Its methods are for that connection's task.
@@ -71,8 +75,9 @@ type Pipeline struct {
 	node   *backend.Node
 	conn   Conn
 
-	spare  *call  // for Parse, which uses it again until a request has to be queued
-	number uint64 // the present request's place among all the connection's, from 0
+	spare            *call  // for Parse, which uses it again until a request has to be queued
+	number           uint64 // the present request's place among all the connection's, from 0
+	lastUnrepeatable uint64 // that of the latest write with no request ID
 	output
 	limits
 	writer
@@ -158,6 +163,9 @@ func (p *Pipeline) Submit(request Request, options Options) {
 	c.protocol, c.direct, c.edit = options.Protocol, options.Direct, options.Edit
 	c.write, c.step = c.request.IsWrite(), readMemory
 	c.request.SpillTo(c)
+	if c.write && !c.request.HasID() {
+		p.lastUnrepeatable = c.number
+	}
 
 	slot, chains := c.request.Slot(), p.node.Chains()
 	key := laneKey(p.note.ID, slot)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -254,6 +255,9 @@ func (s *Session) clientSetInfo(args [][]byte) (any, error) {
 	}
 	return nil, fmt.Errorf("ERR Unrecognized option '%.128s'", args[0])
 }
+
+// RepeatsPipelines reports whether the client has said that it is go-redis, which sends a whole pipeline again if the first reply is TRYAGAIN.
+func (s *Session) RepeatsPipelines() bool { return strings.HasPrefix(s.library, "go-redis") }
 
 func setLabel(label *string, value []byte) error {
 	if len(value) > command.MaxKey || bytes.ContainsFunc(value, func(r rune) bool { return r < '!' || r > '~' }) {
