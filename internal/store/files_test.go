@@ -144,3 +144,74 @@ func TestFilesThatAreGoneAlreadyNeedNoRemoving(t *testing.T) {
 		must(t, s.Close())
 	}
 }
+
+// Each store loses a block that lies across all the wallets, and has none of them.
+func TestABadBlockCostsOnlyItsOwnKeys(t *testing.T) {
+	var wallets, rows []kv.Op
+	for i := range 500 {
+		wallets = append(wallets, put(fmt.Sprintf("d%03d", i), "", noise(i, 20)), put(fmt.Sprintf("r%03d", i), "", noise(i, 20)))
+	}
+	for _, key := range []string{"d000 rows", "d250 rows", "d300 cleared", "d499 rows"} {
+		rows = append(rows, asRows(key)...)
+	}
+	across := func(seed int) (ops []kv.Op) {
+		for i, key := range []string{"d000 seen", "d499 seen", "r000 seen", "r499 seen"} {
+			ops = append(ops, put(fmt.Sprint(key, seed), "", noise(seed+i/2, 32)))
+		}
+		return ops
+	}
+	log := []kv.Entry{entry(1, slices.Concat(wallets, rows)...),
+		entry(2, append(across(1000), put("d000 rows", "f", noise(1002, 32)), put("d499 rows", "f", nil), put("d100", "", []byte("newer")),
+			kv.Op{Kind: kv.Clear, Key: []byte("d300 cleared")}, kv.Op{Kind: kv.Clear, Key: []byte("d200")})...),
+		entry(3, across(2000)...)}
+	var stores group
+	for _, marks := range [][]int{{1000, 1001, 1002}, {2000, 2001}} {
+		files := vfs.NewMem()
+		s := open(t, testOptions(files))
+		for _, e := range log {
+			s.commit(1, e)
+			must(t, s.flush())
+		}
+		must(t, s.Close())
+		for _, mark := range marks {
+			for _, table := range filesWith(t, files, "node/data/state", string(noise(mark, 32))) {
+				flipIn(files, table, noise(mark, 32))
+			}
+		}
+		s = open(t, testOptions(files))
+		defer s.Close()
+		s.tryMend(group{})
+		if lost := s.expectTruth(1, log); lost == 0 || lost > 10 {
+			t.Errorf("%d keys are lost", lost)
+		}
+		stores = append(stores, s)
+	}
+	mend(t, stores[0], stores[1])
+	mend(t, stores[1], stores[0])
+	log = append(log, entry(4, slices.Concat(bulk("d300 cleared", 1000), []kv.Op{put("d300 cleared", "large", nil)})...))
+	for _, s := range stores {
+		s.commit(1, log[3])
+		s.expectWhole(1, log)
+	}
+}
+
+func TestAKeyWithNoGoodCopyDoesNotCostThoseBehindIt(t *testing.T) {
+	log := []kv.Entry{entry(1, put("da", "", noise(1, 32)), put("db", "", noise(2, 5000)), put("dc", "", noise(3, 32)))}
+	var stores group
+	for _, kind := range []string{stateDir, blobDir} {
+		files := vfs.NewMem()
+		s := open(t, testOptions(files))
+		s.commit(1, log...)
+		must(t, s.Close())
+		for _, file := range filesUnder(t, files, "node/data/"+kind) {
+			if !flipIn(files, file, noise(2, 32)) && flipIn(files, file, noise(1, 32)) {
+				must(t, files.Remove(file))
+			}
+		}
+		stores = append(stores, open(t, testOptions(files)))
+		defer stores[len(stores)-1].Close()
+	}
+	if stores[0].tryMend(stores[1:]) == nil || stores[0].expectTruth(1, log) != 1 {
+		t.Errorf("it is left with the holes %q", stores[0].engine.Holes(1))
+	}
+}

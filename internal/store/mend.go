@@ -98,9 +98,12 @@ func (m *mending) mend() error {
 	}
 	holes, filled := m.store.engine.Holes(m.id), false
 	for _, hole := range holes {
-		left := m.mendHole(hole)
-		if filled = filled || !bytes.Equal(left.From, hole.From); !left.IsEmpty() {
-			failure = fmt.Errorf("chain %d: %w", m.id, engine.Hole{Span: left})
+		for !hole.IsEmpty() {
+			left, next := m.mendHole(hole)
+			if filled = filled || !bytes.Equal(left.From, hole.From); !left.IsEmpty() {
+				failure = fmt.Errorf("chain %d: %w", m.id, engine.Hole{Span: left.Before(next)})
+			}
+			hole.From = next // What nobody has must not cost the keys behind it.
 		}
 	}
 	if filled {
@@ -155,20 +158,24 @@ func (c *Chain) refersTo(v badValue) bool {
 }
 
 // mendHole fills a hole from the front, and returns what is left of it. Each holder supplies
-// as far as its own damage allows, so no single one need have it all.
-func (m *mending) mendHole(hole engine.Span) (left engine.Span) {
+// as far as its own damage allows, so no single one need have it all. next is where one of them may be able to go on.
+func (m *mending) mendHole(hole engine.Span) (left engine.Span, next []byte) {
+	next = hole.To
 	for !hole.IsEmpty() && m.askAround(Need{Keys: hole}, func(supply Supply) bool {
 		if !m.withSupply(supply, func(state *kv.Memory) { m.fillHole(supply.Keys, state) }) {
+			if (engine.Span{From: engine.SpanOf(hole.From).To, To: next}).Has(supply.DamageEnds) {
+				next = supply.DamageEnds
+			}
 			return false
 		}
-		hole.From = supply.Keys.To
+		hole.From, next = supply.Keys.To, hole.To
 		return true
 	}) {
 	}
 	if hole.IsEmpty() {
 		m.mended("a span of keys")
 	}
-	return hole
+	return hole, next
 }
 
 // withSupply brings a peer's keys up to this chain's checkpoint, with the entries between, and calls

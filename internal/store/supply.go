@@ -34,6 +34,8 @@ type Supply struct {
 	Keys engine.Span
 	Puts kv.Batch
 	At   view.Position
+	// DamageEnds is where the peer's own damage ends, if that is what has ended Keys.
+	DamageEnds []byte
 
 	from string // the peer, as the asker notes it
 }
@@ -93,9 +95,11 @@ func (c *Chain) supplyKeys(need Need) Supply {
 	})
 	switch hole, isHole := errors.AsType[engine.Hole](err); {
 	case isHole:
-		supply.Keys = need.Keys.Before(hole.From)
+		supply.Keys, supply.DamageEnds = need.Keys.Before(hole.From), hole.To
 	case err != nil || bad != nil:
-		supply.Keys, supply.Puts = need.Keys.Before(key), supply.Puts[:keyStart]
+		if supply.Keys, supply.Puts = need.Keys.Before(key), supply.Puts[:keyStart]; bad != nil {
+			supply.DamageEnds = engine.SpanOf(key).To
+		}
 	case next.Key != nil && !need.OneField:
 		supply.Keys = need.Keys.Before(next.Key)
 	}

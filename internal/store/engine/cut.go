@@ -131,7 +131,8 @@ func wholeKeys(first, last []byte) Span {
 func (e *Engine) cutOut(span Span) (lost holes) {
 	e.Flush() // so that the new tables are not ahead of the checkpoints
 	span = e.withDamagedNeighbours(span)
-	s := salvage{engine: e, out: e.NewReplacement(0), blockEnds: map[string][][]byte{}, lost: holes{}}
+	s := salvage{engine: e, out: e.NewReplacement(0), blockEnds: map[string][][]byte{}, lost: holes{},
+		lists: map[string]keyList{}, doubted: map[string]bool{}}
 	e.check(s.replace(span))
 	return s.lost
 }
@@ -161,7 +162,14 @@ type salvage struct {
 	tables    tables
 	blockEnds map[string][][]byte // by path
 	lost      holes
+
+	lists   map[string]keyList // by path
+	without without            // the damaged tables that it is reading past
+	doubted map[string]bool    // the keys that those may have had, whose rows in other tables may be out of date
 }
+
+// maxDoubted bounds the holes of one key each that a cut makes. Every miss looks through them, and each is fetched alone.
+const maxDoubted = 4096
 
 func (s *salvage) replace(span Span) error {
 	e := s.engine
@@ -206,24 +214,55 @@ func (s *salvage) copy(span Span) {
 			if rest := span.Before(s.blockEnd(info, span.From)); !rest.IsEmpty() {
 				bad = rest
 			}
+			if s.copyPast(info.Path, bad) {
+				span.From = bad.To
+				continue
+			}
 		}
 		s.lose(bad)
 		span.From = bad.To
 	}
 }
 
+// copyPast loses only the keys that a damaged table has in a span, and copies the rest from the other tables. It reports whether it could.
+func (s *salvage) copyPast(path string, bad Span) bool {
+	if len(s.doubted) >= maxDoubted {
+		return false
+	}
+	list, known := s.lists[path]
+	if !known {
+		list = s.engine.readKeyList(path)
+		s.lists[path] = list
+	}
+	keys, ok := list.within(bad, maxDoubted-len(s.doubted))
+	if !ok || slices.Contains(s.without, list.mark) { // Its deletions of ranges are bad too.
+		return false
+	}
+	for _, key := range keys {
+		s.doubted[string(key.From)] = true
+		s.lose(key.within(bad))
+	}
+	s.without = append(s.without, list.mark)
+	s.copy(bad)
+	s.without = s.without[:len(s.without)-1]
+	return true
+}
+
 // copyUntilDamage returns how far it got.
 func (s *salvage) copyUntilDamage(span Span) (reached []byte, err error) {
-	it, err := s.engine.db.NewIter(&pebble.IterOptions{LowerBound: span.From, UpperBound: span.To})
+	it, err := s.engine.db.NewIter(&pebble.IterOptions{LowerBound: span.From, UpperBound: span.To,
+		PointKeyFilters: []pebble.BlockPropertyFilter{s.without}})
 	s.engine.check(err)
 	reached = bytes.Clone(span.From)
 	for it.First(); it.Valid(); it.Next() {
-		value, err := it.ValueAndErr()
-		if err != nil {
-			it.Close()
-			return reached, err
+		if !s.doubted[string(it.Key()[:comparer.Split(it.Key())])] {
+			value, err := it.ValueAndErr()
+			if err != nil {
+				it.Close()
+				return reached, err
+			}
+			s.keep(it.Key(), value)
 		}
-		s.keep(it.Key(), value)
 		reached = append(append(reached[:0], it.Key()...), 0)
 	}
 	return reached, cmp.Or(it.Error(), it.Close())

@@ -148,11 +148,12 @@ const (
 // pebbleOptions favour writing, since the store's cache spares Pebble most reads.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
-		FS:                 watchedFS{bufferedFS{mirroringFS{e.opts.FS}, e}, e},
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Comparer:           comparer,
-		Merger:             &pebble.Merger{Name: "picket.records", Merge: newMerger},
-		DisableWAL:         true,
+		FS:                      watchedFS{bufferedFS{mirroringFS{e.opts.FS}, e}, e},
+		FormatMajorVersion:      pebble.FormatTableFormatV6,
+		Comparer:                comparer,
+		Merger:                  &pebble.Merger{Name: "picket.records", Merge: newMerger},
+		DisableWAL:              true,
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector { return marker{} }},
 		// A table that is missing or cut short is cut out like any other that is damaged.
 		DisableConsistencyCheck: true,
 		// Pebble takes its memtables out of the cache's budget.

@@ -84,11 +84,17 @@ func (e *Engine) prepareFolder() error {
 		return err
 	}
 	names, err := files.List(dir)
+	tables := map[string]bool{}
+	for _, name := range names {
+		tables[name] = strings.HasSuffix(name, tableSuffix)
+	}
 	for _, name := range names {
 		switch path := files.PathJoin(dir, name); {
 		case isManifest(files, path):
 			// The last process may not have finished syncing a flush or an Install, which Pebble would take for durable.
 			err = errors.Join(err, syncFile(files, path))
+		case strings.HasSuffix(name, listSuffix) && !tables[strings.TrimSuffix(name, listSuffix)+tableSuffix]:
+			err = errors.Join(err, files.Remove(path))
 		case strings.HasPrefix(name, "OPTIONS-"): // Pebble writes it anew, and would refuse to open if it were damaged.
 			err = errors.Join(err, files.Remove(path))
 		case strings.HasSuffix(name, ".log"):

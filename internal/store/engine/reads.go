@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
 // failedReads keeps a compaction from finishing once a read that may have been its own has failed.
@@ -56,7 +58,7 @@ func (f *failedReads) verdict() error {
 	return nil
 }
 
-// watchedFS lets no failed read of a table pass unnoticed.
+// watchedFS lets no failed read of a table pass unnoticed, and keeps the tables' lists of keys.
 type watchedFS struct {
 	vfs.FS
 	engine *Engine
@@ -66,7 +68,7 @@ func (fs watchedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := fs.FS.Open(name, opts...)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
+	if err != nil || !strings.HasSuffix(name, tableSuffix) {
 		return f, err
 	}
 	return tableInput{f, fs.engine}, nil
@@ -74,10 +76,28 @@ func (fs watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) 
 
 func (fs watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") || category == "pebble-memtable-flush" { // A flush reads no table.
+	if err != nil || !strings.HasSuffix(name, tableSuffix) {
 		return f, err
 	}
-	return compactionOutput{f, &fs.engine.failedReads}, nil
+	return tableOutput{File: f, engine: fs.engine, path: name, flushed: category == "pebble-memtable-flush"}, nil
+}
+
+// Link is how Pebble takes a table that it is to ingest.
+func (fs watchedFS) Link(oldName, newName string) error {
+	if err := fs.FS.Link(oldName, newName); err != nil || !strings.HasSuffix(newName, tableSuffix) {
+		return err
+	}
+	fs.engine.check(fs.engine.writeKeyList(newName))
+	return nil
+}
+
+func (fs watchedFS) Remove(name string) error {
+	if strings.HasSuffix(name, tableSuffix) {
+		if err := disk.Remove(fs.FS, listPath(name)); err != nil {
+			return err
+		}
+	}
+	return fs.FS.Remove(name)
 }
 
 type tableInput struct {
@@ -96,14 +116,20 @@ func (f tableInput) ReadAt(p []byte, offset int64) (int, error) {
 	return n, fmt.Errorf("%w: the file ends before offset %d", pebble.ErrCorruption, offset+int64(len(p)))
 }
 
-type compactionOutput struct {
+type tableOutput struct {
 	vfs.File
-	reads *failedReads
+	engine  *Engine
+	path    string
+	flushed bool // from memory, so no table has been read for it
 }
 
-func (f compactionOutput) Close() error {
-	if err := f.File.Close(); err != nil {
+func (f tableOutput) Close() error {
+	err := f.File.Close()
+	if err == nil && !f.flushed {
+		err = f.engine.failedReads.verdict()
+	}
+	if err != nil {
 		return err
 	}
-	return f.reads.verdict()
+	return f.engine.writeKeyList(f.path)
 }

@@ -1,0 +1,157 @@
+package engine
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/store/disk"
+)
+
+// A block may hold twenty keys and lie across thousands that other tables hold. If it goes bad and nothing says which
+// it had, all of those are in doubt, and a few bad blocks on different nodes put a key in doubt on every one.
+// So each table has a file beside it that lists its keys, and a mark by which a cut can read the other tables without it.
+//
+//	list: the table's mark (8), keys, checksum (4)
+//	key:  how much it shares with the one before, and the size of the rest (uvarints), the rest
+//
+// All the rows of a key count as one. A list that is missing or bad only makes the holes wider.
+const (
+	tableSuffix, listSuffix = ".sst", ".keys"
+
+	markName = "picket.mark"
+	markLen  = 8
+)
+
+func listPath(table string) string { return strings.TrimSuffix(table, tableSuffix) + listSuffix }
+
+// marker gives a table a random mark, as a property. Its blocks get none.
+type marker struct{}
+
+func (marker) Name() string                                           { return markName }
+func (marker) AddPointKey(pebble.InternalKey, []byte) error           { return nil }
+func (marker) AddRangeKeys(sstable.Span) error                        { return nil }
+func (marker) AddCollectedWithSuffixReplacement(_, _, _ []byte) error { return errors.ErrUnsupported }
+func (marker) SupportsSuffixReplacement() bool                        { return false }
+func (marker) FinishDataBlock(out []byte) ([]byte, error)             { return out, nil }
+func (marker) AddPrevDataBlockToIndexBlock()                          {}
+func (marker) FinishIndexBlock(out []byte) ([]byte, error)            { return out, nil }
+
+func (marker) FinishTable(out []byte) ([]byte, error) {
+	var mark [markLen]byte
+	rand.Read(mark[:])
+	return append(out, mark[:]...), nil
+}
+
+// markOf returns nothing for a table of an earlier release.
+func markOf(table *sstable.Reader) string {
+	property := table.UserProperties[markName]
+	return property[min(1, len(property)):] // Pebble puts a number of its own first.
+}
+
+// without has an iterator pass over the keys of the tables with these marks. Their deletions of ranges still count.
+type without []string
+
+func (without) Name() string { return markName }
+
+func (w without) Intersects(mark []byte) (bool, error) { return !slices.Contains(w, string(mark)), nil }
+
+func (w without) SyntheticSuffixIntersects(mark, _ []byte) (bool, error) { return w.Intersects(mark) }
+
+// writeKeyList reads a table that has just been written. It makes no good list of one that was left unfinished.
+func (e *Engine) writeKeyList(path string) error {
+	err := e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error {
+		file, err := e.opts.FS.Create(listPath(path), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		out := newSteadyFile(file)
+		if err := listKeys(table, out); err != nil {
+			out.Abort()
+			return err
+		}
+		return out.Finish()
+	})
+	if err != nil && errors.Is(asDamage(err), disk.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+func listKeys(table *sstable.Reader, out *steadyFile) error {
+	it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	defer it.Close()
+	var sum uint32
+	var last []byte
+	piece := []byte(markOf(table))
+	for row := it.First(); row != nil; row = it.Next() {
+		key := row.K.UserKey[:comparer.Split(row.K.UserKey)]
+		if bytes.Equal(key, last) {
+			continue
+		}
+		shared := 0
+		for shared < min(len(key), len(last)) && key[shared] == last[shared] {
+			shared++
+		}
+		piece = binary.AppendUvarint(binary.AppendUvarint(piece, uint64(shared)), uint64(len(key)-shared))
+		piece, last = append(piece, key[shared:]...), append(last[:0], key...)
+		if len(piece) >= 64<<10 {
+			if err := out.Write(piece); err != nil {
+				return err
+			}
+			sum, piece = crc32.Update(sum, crc32.IEEETable, piece), piece[:0]
+		}
+	}
+	if err := it.Error(); err != nil {
+		return err
+	}
+	return out.Write(binary.BigEndian.AppendUint32(piece, crc32.Update(sum, crc32.IEEETable, piece)))
+}
+
+// keyList is a table's list. It has no mark if there is no good one.
+type keyList struct {
+	mark string
+	keys []byte
+}
+
+func (e *Engine) readKeyList(path string) (list keyList) {
+	data, err := disk.ReadFile(e.opts.FS, listPath(path))
+	end := len(data) - 4
+	if err != nil || end < markLen || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return list
+	}
+	e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error {
+		if mark := markOf(table); mark == string(data[:markLen]) {
+			list = keyList{mark, data[markLen:end]}
+		}
+		return nil
+	})
+	return list
+}
+
+// within returns a span of Pebble's keys for each key that may have anything in this one, unless there are too many.
+func (l keyList) within(span Span, most int) (keys []Span, ok bool) {
+	var key []byte
+	for rest := l.keys; len(rest) > 0 && len(keys) <= most; {
+		shared, n := binary.Uvarint(rest)
+		size, m := binary.Uvarint(rest[n:])
+		key, rest = append(key[:shared], rest[n+m:][:size]...), rest[n+m:][size:]
+		if bytes.Compare(key, span.To) >= 0 {
+			break
+		} else if bytes.Compare(key, span.From) >= 0 || key[0] != sectionRecords && bytes.HasPrefix(span.From, key) {
+			keys = append(keys, wholeKeys(bytes.Clone(key), key))
+		}
+	}
+	return keys, l.mark != "" && len(keys) <= most
+}
