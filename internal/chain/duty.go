@@ -78,7 +78,8 @@ func (r *Replica) clientsTurn() kv.Turn {
 		r.watches.UseViews()
 	}
 	turn := r.turn()
-	turn.Overdue, turn.FullMember, turn.Watches = r.isBehind(turn), r.fullMember(), r.watches
+	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
+	turn.FullMember, turn.Exhausted = r.fullMember()
 	return turn
 }
 

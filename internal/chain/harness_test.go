@@ -91,11 +91,12 @@ func (w *world) printf(format string, args ...any) { fmt.Fprintf(&w.out, format+
 type node struct {
 	*chain.Replica
 	*world
-	name   string
-	paused bool
-	cold   bool
-	full   bool
-	skew   time.Duration // of its time of day
+	name      string
+	paused    bool
+	cold      bool
+	full      bool
+	exhausted bool
+	skew      time.Duration // of its time of day
 
 	log     []kv.Entry // what is synced; the first entry has Seq floor+1
 	saved   []kv.Entry // an earlier log
@@ -173,6 +174,7 @@ func (reading) Close()     {}
 func (n *node) State() kv.Reading { return reading{n.state} }
 func (n *node) Overloaded() bool  { return false }
 func (n *node) NearlyFull() bool  { return n.full }
+func (n *node) Exhausted() bool   { return n.exhausted }
 func (n *node) Warm() bool        { return !n.cold }
 func (n *node) SlowDisk() bool    { return false }
 func (n *node) Changed()          {}

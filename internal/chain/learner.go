@@ -77,7 +77,7 @@ func (r *Replica) fetch() {
 		return
 	}
 	committed, share := r.log.between(r.log.applied.Seq, r.log.committed), r.learners.share()
-	if kv.SizeOf(committed) > fetchesWaiting*share || r.host.Overloaded() {
+	if kv.SizeOf(committed) > fetchesWaiting*share || r.host.Overloaded() || r.host.Exhausted() {
 		return
 	}
 	r.fetchDue, r.fetching = false, true

@@ -53,6 +53,7 @@ type contact struct {
 	heard         bool
 	slowDisk      bool
 	nearlyFull    bool
+	exhausted     bool
 	cold          bool
 	clock         clockReading
 	refused       bool // its node has refused a connection since it last answered
@@ -113,7 +114,8 @@ func (r *Replica) askForPromises() {
 
 // onAsk promises only to a member of the newest view (L1), and for as long as that one asks (L7).
 func (r *Replica) onAsk(from string, sender *mate, m *Message) {
-	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, Lease: m.Lease, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), TimeOfDay: r.now + r.host.ClockOffset()}
+	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, Lease: m.Lease, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), Exhausted: r.host.Exhausted(),
+		TimeOfDay: r.now + r.host.ClockOffset()}
 	grant.Cold = !r.host.Warm()
 	if sender != nil {
 		grant.Promised = true
@@ -149,7 +151,7 @@ func lessDrift(promised Time) Time { return promised - promised/marginDivisor }
 
 func (r *Replica) onGrant(sender *mate, m *Message) {
 	sender.answered, sender.heard, sender.slowDisk = max(sender.answered, m.ID), true, m.SlowDisk
-	sender.refused, sender.nearlyFull = false, m.NearlyFull
+	sender.refused, sender.nearlyFull, sender.exhausted = false, m.NearlyFull, m.Exhausted
 	sender.cold = m.Cold
 	if r.anySilent {
 		r.noteSilence()

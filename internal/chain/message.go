@@ -13,9 +13,9 @@ type Kind uint8
 
 // The kinds of message, with the fields that each uses.
 const (
-	News        Kind = iota + 1 // the view (V3), and NearlyFull (W8)
+	News        Kind = iota + 1 // the view (V3), NearlyFull and Exhausted (W8)
 	Ask                         // for a promise (L1): ID, Asked, Lease; with no Lease, only for the Commit (C7)
-	Grant                       // ID, Asked, Lease, Promised, SlowDisk, NearlyFull, Cold, Commit, TimeOfDay
+	Grant                       // ID, Asked, Lease, Promised, SlowDisk, NearlyFull, Exhausted, Cold, Commit, TimeOfDay
 	HandBack                    // the sender's incarnation is over (L3)
 	Append                      // to the successor (W2, W3): Entries, Last, Mark
 	Want                        // to the predecessor, for what the sender lacks (V4): Last, Matched
@@ -56,8 +56,10 @@ type Message struct {
 	Promised   bool // unset for a learner, which only checks that it is heard
 	SlowDisk   bool
 	NearlyFull bool
-	Cold       bool // the sender has yet to load the chain's keys
-	TooFar     bool // the logs do not meet, so the learner needs a snapshot
+	// Exhausted adds that half of its reserve is gone too.
+	Exhausted bool
+	Cold      bool // the sender has yet to load the chain's keys
+	TooFar    bool // the logs do not meet, so the learner needs a snapshot
 
 	// Opening says that the sender's view has yet to open, which reads may be waiting for. It is for the sender's own link, and is not sent.
 	Opening bool

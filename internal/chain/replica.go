@@ -58,6 +58,8 @@ type Host interface {
 	SlowDisk() bool
 	// NearlyFull reports whether the disk is down to its reserve (W8).
 	NearlyFull() bool
+	// Exhausted reports whether half of that is gone too.
+	Exhausted() bool
 
 	// Warm reports whether the state is in memory, as far as it will be.
 	Warm() bool
@@ -260,7 +262,7 @@ func (r *Replica) dispatch(from string, m *Message) {
 func (r *Replica) fromMate(sender *mate, m *Message) {
 	switch m.Kind {
 	case News:
-		sender.nearlyFull = sender.nearlyFull || m.NearlyFull
+		sender.nearlyFull, sender.exhausted = sender.nearlyFull || m.NearlyFull, sender.exhausted || m.Exhausted
 	case Append:
 		r.onAppend(m)
 	case Want:

@@ -27,6 +27,9 @@ const ViewSizes Level = 6
 // WatchViews is the level from which the version that a WATCH gets has the head's view in it (W9).
 const WatchViews Level = 7
 
+// HashedValues is the level from which a reference to a large value has a hash of it, in place of a CRC (D3).
+const HashedValues Level = 7
+
 func (r Range) String() string {
 	if r.Oldest == r.Newest {
 		return fmt.Sprint("format ", r.Oldest)

@@ -30,8 +30,10 @@ type Turn struct {
 	Overdue bool
 	// FullMember names a member whose disk is nearly full, if there is one. The write must then add no data (W8).
 	FullMember string
-	Budget     *Budget
-	Watches    *Watches
+	// Exhausted says that half of its reserve is gone too. The write may then only delete.
+	Exhausted bool
+	Budget    *Budget
+	Watches   *Watches
 }
 
 // Budget is how much work writes may still do. Each argument, and each field that is read

@@ -168,7 +168,9 @@ func (h host) RunAside(w *chain.LongWrite) {
 func (h host) Overloaded() bool { return h.node.store.Backlog() > maxDiskBacklog }
 func (h host) Warm() bool       { return h.disk.Warm() }
 func (h host) NearlyFull() bool { return h.node.store.NearlyFull() }
-func (h host) SlowDisk() bool   { return h.node.slowDisk.Load() }
+
+func (h host) Exhausted() bool { return h.node.store.Exhausted() }
+func (h host) SlowDisk() bool  { return h.node.slowDisk.Load() }
 
 func (h host) FetchSnapshot(source string) {
 	h.replace(func() {

@@ -196,8 +196,8 @@ var spoilings = map[string]func(disk *vfs.MemFS, path string, data []byte){
 	},
 }
 
-// TestSpoiledFiles spoils each file in each way. All must be mended in place, but for the list of holes and Pebble's
-// empty marker files: those may leave the disk of an earlier day, or have Open give ErrDamaged. No other error will do, since it would come again on every start.
+// TestSpoiledFiles spoils each file in each way. All must be mended in place, but for the list of holes:
+// that may leave the disk of an earlier day, or have Open give ErrDamaged. No other error will do, since it would come again on every start.
 func TestSpoiledFiles(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewCrashableMem()
@@ -210,7 +210,7 @@ func TestSpoiledFiles(t *testing.T) {
 			clone := disk.CrashClone(vfs.CrashCloneCfg{})
 			data, _ := clone.UnsafeGetFileDataBuffer(file)
 			spoil(clone, file, data)
-			inPlace := !strings.HasSuffix(file, ".holes") && !strings.Contains(file, "marker.")
+			inPlace := !strings.HasSuffix(file, ".holes")
 			s, err := tryOpen(t, testOptions(clone))
 			if errors.Is(err, ErrDamaged) && !inPlace {
 				continue
@@ -420,7 +420,8 @@ func randomEntry(random *rand.Rand, seq view.Seq) kv.Entry {
 }
 
 // TestRandomDamageOnEveryReplica flips bits all over the blobs, tables, manifests and logs of five stores, and goes on
-// writing while they mend each other. No answer may be wrong, and only what has no good copy may stay lost.
+// writing while they mend each other. No answer may be wrong, no store may give up a key whose bytes it has not had damaged,
+// and only what has no good copy may stay lost.
 func TestRandomDamageOnEveryReplica(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*damageRuns) {
@@ -475,6 +476,7 @@ func damageEveryReplica(t *testing.T, random *rand.Rand) {
 	}()
 	write(50)
 
+	spoilt := make([]spoiltRows, len(stores))
 	for i, s := range stores {
 		disks[i] = disks[i].CrashClone(vfs.CrashCloneCfg{})
 		must(t, s.Close())
@@ -487,8 +489,12 @@ func damageEveryReplica(t *testing.T, random *rand.Rand) {
 				continue
 			}
 			const bytesPerFlip = 48 << 10
+			sound := bytes.Clone(data)
 			for range (len(data) + random.IntN(bytesPerFlip)) / bytesPerFlip {
 				data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+			}
+			if path.Ext(file) == ".sst" {
+				spoilt[i].add(sound, data)
 			}
 		}
 		start(i)
@@ -503,6 +509,7 @@ func damageEveryReplica(t *testing.T, random *rand.Rand) {
 			if round > 0 || i%2 == 0 {
 				s.tryMend(slices.Delete(slices.Clone(stores), i, i+1))
 			}
+			spoilt[i].expectNoOtherLoss(s, logs)
 			if write(1); round == 1 { // A crash must lose neither a hole nor its fill.
 				disks[i] = disks[i].CrashClone(vfs.CrashCloneCfg{})
 				must(t, s.Close())
@@ -518,7 +525,7 @@ func damageEveryReplica(t *testing.T, random *rand.Rand) {
 			} else if s.expectTruth(id, logs[id]); stores.haveAGoodCopy(s.Chain(id)) {
 				t.Fatalf("chain %d is not mended, though it could be: %v", id, s.tryMend(stores))
 			} else {
-				t.Logf("chain %d has something with no good copy", id)
+				t.Logf("chain %d has a key whose own bytes were damaged on every store: %q", id, s.engine.Holes(id))
 			}
 		}
 	}

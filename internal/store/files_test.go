@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"path"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -214,4 +216,74 @@ func TestAKeyWithNoGoodCopyDoesNotCostThoseBehindIt(t *testing.T) {
 	if stores[0].tryMend(stores[1:]) == nil || stores[0].expectTruth(1, log) != 1 {
 		t.Errorf("it is left with the holes %q", stores[0].engine.Holes(1))
 	}
+}
+
+// The process is killed before any later frame says that the last one was synced.
+func TestABadLastFrameIsNotTakenForATornOne(t *testing.T) {
+	log := []kv.Entry{entry(1, put("dwallet", "", noise(1, 32))), entry(2, put("dwallet", "", noise(2, 32)))}
+	for name, spoil := range map[string]func(frame []byte){
+		"a record":   func(frame []byte) { flip(frame, bytes.Index(frame, noise(2, 32))) },
+		"its header": func(frame []byte) { flip(frame, 5) },
+	} {
+		files := vfs.NewCrashableMem()
+		s := open(t, testOptions(files))
+		s.commit(1, log[0])
+		s.commit(1, log[1])
+		files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		must(t, s.Close())
+		data, _ := files.UnsafeGetFileDataBuffer(filesWith(t, files, "node/data/log", string(noise(2, 32)))[0])
+		spoil(data[bytes.Index(data, noise(2, 32))&^4095:])
+		for start := range 2 {
+			s = open(t, testOptions(files))
+			if !s.Chain(1).Lacking() || s.Chain(1).log.Tip() != log[1].Position || s.Damage().Found[Log] == 0 {
+				t.Errorf("with damage to %s, start %d took the log to end at %v: %+v", name, start, s.Chain(1).log.Tip(), s.Damage())
+			}
+			if start == 1 {
+				mend(t, s, storeWith(t, log))
+				s.expectWhole(1, log)
+			}
+			must(t, s.Close())
+		}
+	}
+}
+
+func TestAPeerThatIsFarBehindSuppliesAValueThatHasNotChanged(t *testing.T) {
+	files := vfs.NewMem()
+	opts := testOptions(files)
+	opts.LogBytes = 64 << 10
+	s := open(t, opts)
+	defer s.Close()
+	must(t, s.RequireFormat(format.HashedValues))
+	log := []kv.Entry{entry(1, put("dsave", "", checkedSave(1))), entry(2, put("dsave", "", checkedSave(2)))}
+	s.commit(1, log...)
+	log = append(log, s.fill(1, 3, 300, 900)...)
+	must(t, s.flush())
+	if len(s.Chain(1).Entries(3, 1)) > 0 {
+		t.Fatal("the log still reaches back")
+	}
+	flipIn(files, filesWith(t, files, "node/data/blobs", string(noise(2, 32)))[0], noise(2, 32))
+	if s.tryMend(group{storeWith(t, log[:1])}) == nil || s.expectTruth(1, log) != 1 {
+		t.Fatal("an earlier version has mended it")
+	}
+	mend(t, s, storeWith(t, log[:2]))
+	s.expectWhole(1, log)
+}
+
+func TestTheFeedBringsAPeersKeysUpToDate(t *testing.T) {
+	files := vfs.NewMem()
+	s := open(t, feedOptions(files, 64<<20))
+	log := []kv.Entry{entry(1, put("dwallet", "", noise(1000, 32)))}
+	s.commit(1, log...)
+	log = s.commitMore(1, log, 300, 0)
+	must(t, s.Close())
+	for _, table := range filesWith(t, files, "node/data/state", string(noise(1000, 32))) {
+		flipIn(files, table, noise(1000, 32))
+	}
+	s = open(t, feedOptions(files, 64<<20))
+	defer s.Close()
+	if len(s.Chain(1).Entries(2, 1)) > 0 {
+		t.Fatal("the log still reaches back")
+	}
+	mend(t, s, storeWith(t, log[:1]))
+	s.expectWhole(1, log)
 }

@@ -131,6 +131,7 @@ func (s *Store) RequireFormat(level format.Level) error {
 		return s.explain(err)
 	}
 	s.identity = marked
+	s.blobs.SetFormat(level)
 	return nil
 }
 

@@ -80,6 +80,7 @@ type mending struct {
 	peers   Peers
 	holders []string // those that have not failed to answer
 	absent  int      // how many have
+	stalled bool     // the chain has failed to catch up with one of them, so it is not waited for at every hole
 }
 
 func (m *mending) mend() error {
@@ -135,7 +136,13 @@ func (m *mending) askAround(need Need, use func(Supply) bool) bool {
 func (m *mending) mendValue(v badValue) bool {
 	done := !m.refersTo(v) || m.askAround(Need{Keys: engine.SpanOf(v.key), OneField: true, Field: v.field}, func(supply Supply) bool {
 		var value []byte
-		m.withSupply(supply, func(state *kv.Memory) { value, _ = state.Get(v.key, v.field) })
+		take := func(state *kv.Memory) { value, _ = state.Get(v.key, v.field) }
+		if v.ref.Identifies() { // So the peer may be any distance behind.
+			take(supply.state())
+		}
+		if value == nil || !v.ref.Matches(value) {
+			m.withSupply(supply, take)
+		}
 		// A field only ever moves on from a reference. So if it has the bad one still, it had it when the value was true.
 		if value == nil || !v.ref.Matches(value) || !m.replaceValue(v.key, v.field, v.ref, value) {
 			return !m.refersTo(v)
@@ -179,24 +186,23 @@ func (m *mending) mendHole(hole engine.Span) (left engine.Span, next []byte) {
 }
 
 // withSupply brings a peer's keys up to this chain's checkpoint, with the entries between, and calls
-// use while the tables stand there (D3). It reports false if the log does not lead from the one to the other.
+// use while the tables stand there (D3). It reports false if no entries lead from the one to the other.
 func (m *mending) withSupply(supply Supply, use func(*kv.Memory)) bool {
 	if supply.Keys.IsEmpty() {
 		return false
 	}
 	for giveUp := time.Now().Add(catchUpWait); m.Applied() < supply.At.Seq; {
-		if time.Now().After(giveUp) || !wait.Sleep(m.ctx, time.Millisecond) {
+		if m.stalled = m.stalled || time.Now().After(giveUp); m.stalled || !wait.Sleep(m.ctx, time.Millisecond) {
 			return false
 		}
 	}
-	state := kv.NewMemory()
-	state.Apply(supply.Puts)
+	state := supply.state()
 	m.writing.Lock()
 	defer m.writing.Unlock()
 	m.writeBackLocked()
 	for at := supply.At; at != m.checkpoint.Position; {
-		entries, err := m.log.After(at, m.checkpoint.Seq, maxSupplyBytes)
-		if err != nil || len(entries) == 0 {
+		entries := m.appliedAfter(at, m.checkpoint.Seq)
+		if len(entries) == 0 {
 			return false
 		}
 		var effects kv.Batch
@@ -212,6 +218,18 @@ func (m *mending) withSupply(supply Supply, use func(*kv.Memory)) bool {
 	}
 	use(state)
 	return true
+}
+
+// appliedAfter returns some of the entries that lead from a position up to another, from the log or else from the feed.
+func (c *Chain) appliedAfter(at view.Position, upTo view.Seq) []kv.Entry {
+	entries, err := c.log.After(at, upTo, maxSupplyBytes)
+	if err != nil || len(entries) > 0 || at.Seq >= upTo {
+		return entries
+	}
+	if entries = c.feed.Entries(at.Seq + 1); len(entries) == 0 || entries[0].Prev() != at {
+		return nil
+	}
+	return entries[:min(len(entries), int(upTo-at.Seq))]
 }
 
 // fillHole gives the tables these keys in place of all that they have in the span. The caller holds writing.

@@ -55,6 +55,7 @@ const (
 // space is the store's latest knowledge of its room.
 type space struct {
 	nearlyFull atomic.Bool
+	exhausted  atomic.Bool
 	logged     atomic.Int64 // bytes, since the last look
 
 	mu   sync.Mutex
@@ -63,6 +64,9 @@ type space struct {
 
 // NearlyFull reports whether the disk is down to its reserve.
 func (s *Store) NearlyFull() bool { return s.space.nearlyFull.Load() }
+
+// Exhausted reports whether half of the reserve is gone too. The rest is for deletes alone, and for freeing what they delete.
+func (s *Store) Exhausted() bool { return s.space.exhausted.Load() }
 
 // Space returns the room on the disk, as of at most a second ago.
 func (s *Store) Space() Space {
@@ -89,6 +93,7 @@ func (s *Store) lookAtSpace() Space {
 	unflushed += s.writeBacks.bytes.Load()
 	now.Reserve += unflushed + max(min(tables+unflushed, maxCompactionBytes)-s.engine.Compacted(), 0)
 	s.space.last = now
+	s.space.exhausted.Store(now.Free < now.Reserve/2)
 	switch full := s.NearlyFull(); {
 	case !full && now.Free < now.Reserve:
 		s.space.nearlyFull.Store(true)

@@ -253,3 +253,28 @@ func TestACompactionDoesNotCountAgainstTheReserveTwice(t *testing.T) {
 	close(resume)
 	compaction.Wait()
 }
+
+func TestASweepKeepsTheReserveWhileItsFilesArePinned(t *testing.T) {
+	t.Parallel()
+	disk := newToldFS(vfs.NewMem(), toldSize)
+	opts := testOptions(disk)
+	opts.LogBytes = 32 * 10 * saveBytes
+	s := open(t, opts)
+	defer s.Close()
+	s.stopUpkeep()
+	s.fill(1, 1, 100, saveBytes)
+	for i := range 50 {
+		s.commit(1, entry(view.Seq(101+i), kv.Op{Kind: kv.Clear, Key: fmt.Append(nil, "d", 2*i+1)}))
+	}
+	disk.free.Store(s.lookAtSpace().Reserve * 2 / 3)
+	s.lookAtSpace()
+	must(t, s.flush())
+	backup, before := s.Chain(1).pin(), s.bytesUnder(blobDir)
+	if s.Store.sweep(t.Context(), s.planSweep(0)); s.bytesUnder(blobDir) > before {
+		t.Errorf("the files have grown from %d to %d bytes", before, s.bytesUnder(blobDir))
+	}
+	backup.close()
+	if s.Store.sweep(t.Context(), s.planSweep(0)); s.bytesUnder(blobDir) > before*2/3 {
+		t.Errorf("once the backup has ended, %d of %d bytes are left", s.bytesUnder(blobDir), before)
+	}
+}

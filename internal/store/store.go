@@ -178,6 +178,7 @@ func (s *Store) open() (err error) {
 	if s.blobs, err = blob.Open(blob.Options{Dir: o.path(dataDir, blobDir), FS: o.FS, MinFileBytes: o.LogBytes / 32, Check: s.check}); err != nil {
 		return err
 	}
+	s.blobs.SetFormat(s.identity.Format)
 	if err := s.blobs.Missing(); err != nil {
 		s.noteDamage(Blobs)(err) // The scrub finds out which values were in them.
 	}

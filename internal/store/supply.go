@@ -40,6 +40,12 @@ type Supply struct {
 	from string // the peer, as the asker notes it
 }
 
+func (s Supply) state() *kv.Memory {
+	state := kv.NewMemory()
+	state.Apply(s.Puts)
+	return state
+}
+
 const maxSupplyBytes = 1 << 20
 
 // Supply answers a peer's Need. Any replica may, in a view or not, and however damaged

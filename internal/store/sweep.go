@@ -88,6 +88,9 @@ func (s *Store) planSweep(arrivalRate float64) sweepPlan {
 			return func() float64 { return max(minMoveRate, headroom*float64(total)*arrivalRate/growth) * urgency() }
 		},
 	}
+	if space := s.Space(); s.blobs.Pinned() { // Its moves free nothing for now, so they may not eat far into the reserve.
+		plan.maxMove = min(plan.maxMove, max(space.Free-space.Reserve/4*3, 0))
+	}
 	if s.NearlyFull() {
 		plan.garbage = maxGarbageWhenFull
 		s.blobs.Finish()

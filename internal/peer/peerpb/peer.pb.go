@@ -51,6 +51,7 @@ type Message struct {
 	Reads         uint32                 `protobuf:"varint,20,opt,name=reads,proto3" json:"reads,omitempty"`
 	Still         int64                  `protobuf:"varint,21,opt,name=still,proto3" json:"still,omitempty"`
 	NearlyFull    bool                   `protobuf:"varint,22,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	Exhausted     bool                   `protobuf:"varint,35,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
 	MaxBytes      uint32                 `protobuf:"varint,23,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	Lease         int64                  `protobuf:"varint,24,opt,name=lease,proto3" json:"lease,omitempty"`
 	Cold          bool                   `protobuf:"varint,25,opt,name=cold,proto3" json:"cold,omitempty"`
@@ -238,6 +239,13 @@ func (x *Message) GetStill() int64 {
 func (x *Message) GetNearlyFull() bool {
 	if x != nil {
 		return x.NearlyFull
+	}
+	return false
+}
+
+func (x *Message) GetExhausted() bool {
+	if x != nil {
+		return x.Exhausted
 	}
 	return false
 }
@@ -496,7 +504,7 @@ var File_internal_peer_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\x9b\x05\n" +
+	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\xb9\x05\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -522,7 +530,8 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\x05reads\x18\x14 \x01(\rR\x05reads\x12\x14\n" +
 	"\x05still\x18\x15 \x01(\x03R\x05still\x12\x1f\n" +
 	"\vnearly_full\x18\x16 \x01(\bR\n" +
-	"nearlyFull\x12\x1b\n" +
+	"nearlyFull\x12\x1c\n" +
+	"\texhausted\x18# \x01(\bR\texhausted\x12\x1b\n" +
 	"\tmax_bytes\x18\x17 \x01(\rR\bmaxBytes\x12\x14\n" +
 	"\x05lease\x18\x18 \x01(\x03R\x05lease\x12\x12\n" +
 	"\x04cold\x18\x19 \x01(\bR\x04cold\"x\n" +

@@ -16,6 +16,7 @@ import (
 	"maps"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
@@ -30,8 +31,11 @@ const MaxInline = 1<<10 + 8
 // FileID numbers the files, in the order in which they were started.
 type FileID uint32
 
-// Ref is a marker (2 bytes), a value's file, offset, size and CRC-32C (4 each), and its first byte. It is part of the disk format.
+// Ref is a marker (2 bytes), a value's file, offset, size and checksum (4 each), and its first byte. It is part of the disk format.
 type Ref []byte
+
+// hashedBit in the size says that the checksum is from xxHash, and not a CRC-32C.
+const hashedBit = 1 << 31
 
 const refMarker, refBytes = "\xff\xb1", 19
 
@@ -53,14 +57,25 @@ var be, castagnoli = binary.BigEndian, crc32.MakeTable(crc32.Castagnoli)
 func (r Ref) File() FileID { return FileID(be.Uint32(r[2:])) }
 
 // Size returns the value's length.
-func (r Ref) Size() int { return int(be.Uint32(r[10:])) }
+func (r Ref) Size() int { return int(be.Uint32(r[10:]) &^ hashedBit) }
+
+// Identifies reports whether Matches tells this value from the field's other versions too. A CRC
+// does not: a saved game that ends in its own has the same one in every version.
+func (r Ref) Identifies() bool { return be.Uint32(r[10:])&hashedBit != 0 }
+
+func checksumOf(value []byte, hashed bool) uint32 {
+	if hashed {
+		return uint32(xxhash.Sum64(value))
+	}
+	return crc32.Checksum(value, castagnoli)
+}
 
 // FirstByte spares a read of the value to a caller that wants only its type.
 func (r Ref) FirstByte() byte { return r[18] }
 
 // Matches reports whether a value has the size and checksum of this one.
 func (r Ref) Matches(value []byte) bool {
-	return len(value) == r.Size() && crc32.Checksum(value, castagnoli) == r.checksum()
+	return len(value) == r.Size() && checksumOf(value, r.Identifies()) == r.checksum()
 }
 
 func (r Ref) offset() int64    { return int64(be.Uint32(r[6:])) }

@@ -71,6 +71,18 @@ func (s *Store) PinPresent() (release func()) {
 	})
 }
 
+// Pinned reports whether a reader would keep a file that is retired now, for longer than a moment.
+func (s *Store) Pinned() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.allFiles() {
+		if f.pins > 0 || f.retired {
+			return true
+		}
+	}
+	return false
+}
+
 // Retire gives up finished files. Nothing may refer to them, in memory or after a crash, but what is pinned.
 func (s *Store) Retire(ids map[FileID]bool) {
 	s.mu.Lock()

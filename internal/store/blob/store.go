@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
@@ -45,6 +45,7 @@ type Store struct {
 	era   atomic.Pointer[era]
 
 	missing error
+	hashed  atomic.Bool
 
 	// writing is held during I/O, and comes before mu.
 	writing          sync.Mutex
@@ -200,10 +201,17 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
+// SetFormat gives the level that the folder is marked with. A Ref never leaves the folder, so that is the one that counts.
+func (s *Store) SetFormat(level format.Level) { s.hashed.Store(level >= format.HashedValues) }
+
 // Put stores a value, which must not be empty, nor change until the next Flush has returned.
 // It does no I/O, and the value can be read at once.
 func (s *Store) Put(value []byte) Ref {
-	checksum := crc32.Checksum(value, castagnoli)
+	hashed, sizeField := s.hashed.Load(), uint32(len(value))
+	checksum := checksumOf(value, hashed)
+	if hashed {
+		sizeField |= hashedBit
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.current == nil || s.current.size >= min(max(s.opts.MinFileBytes, s.bytes/usualFiles), maxFileBytes) {
@@ -214,7 +222,7 @@ func (s *Store) Put(value []byte) Ref {
 	f, size := s.current, int64(len(value))
 	ref := append(make(Ref, 0, refBytes), refMarker...)
 	ref = be.AppendUint32(be.AppendUint32(ref, uint32(f.id)), uint32(f.size))
-	ref = append(be.AppendUint32(be.AppendUint32(ref, uint32(size)), checksum), value[0])
+	ref = append(be.AppendUint32(be.AppendUint32(ref, sizeField), checksum), value[0])
 
 	f.unwritten[f.size], s.queue = value, append(s.queue, queued{f, value})
 	f.size, s.bytes, s.put = f.size+size, s.bytes+size, s.put+size

@@ -211,7 +211,14 @@ func (s *salvage) copy(span Span) {
 				span.From = before.To
 				continue
 			}
-			if rest := span.Before(s.blockEnd(info, span.From)); !rest.IsEmpty() {
+			// It also reads on into the next block, for as long as it meets only deleted keys. So this one may be good.
+			end := s.blockEnd(info, span.From)
+			if block := span.Before(end); !block.IsEmpty() && !block.equal(span) {
+				s.copy(block)
+				span.From = block.To
+				continue
+			}
+			if rest := span.Before(after(end)); !rest.IsEmpty() {
 				bad = rest
 			}
 			if s.copyPast(info.Path, bad) {
@@ -268,7 +275,7 @@ func (s *salvage) copyUntilDamage(span Span) (reached []byte, err error) {
 	return reached, cmp.Or(it.Error(), it.Close())
 }
 
-// blockEnd returns the end of the damaged table's block that has the key, or if its index cannot tell, of the table.
+// blockEnd returns the highest possible key of the damaged table's block that has this one, or if its index cannot tell, of the table.
 func (s *salvage) blockEnd(table *pebble.DataCorruptionInfo, key []byte) []byte {
 	ends, known := s.blockEnds[table.Path]
 	if !known {
@@ -279,7 +286,7 @@ func (s *salvage) blockEnd(table *pebble.DataCorruptionInfo, key []byte) []byte 
 	if i, _ := slices.BinarySearchFunc(ends, key, bytes.Compare); i < len(ends) && bytes.Compare(ends[i], end) < 0 {
 		end = ends[i]
 	}
-	return after(end)
+	return end
 }
 
 // lose notes the holes for a span of Pebble's keys.

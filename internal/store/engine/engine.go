@@ -139,6 +139,7 @@ func (e *Engine) check(err error) {
 }
 
 const (
+	pebbleFormat  = pebble.FormatTableFormatV6
 	memTableBytes = 64 << 20
 	mostMemTables = 4
 	// Pebble starts to compact at half so many sublevels in L0.
@@ -149,7 +150,7 @@ const (
 func (e *Engine) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
 		FS:                      watchedFS{bufferedFS{mirroringFS{e.opts.FS}, e}, e},
-		FormatMajorVersion:      pebble.FormatTableFormatV6,
+		FormatMajorVersion:      pebbleFormat,
 		Comparer:                comparer,
 		Merger:                  &pebble.Merger{Name: "picket.records", Merge: newMerger},
 		DisableWAL:              true,

@@ -2,13 +2,17 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
@@ -103,7 +107,43 @@ func (e *Engine) prepareFolder() error {
 			err = errors.Join(err, files.Remove(path))
 		}
 	}
-	return err
+	if err != nil || !slices.Contains(slices.Collect(maps.Values(tables)), true) {
+		return err
+	}
+	return e.restoreMarkers(names)
+}
+
+// restoreMarkers makes anew the empty files by whose names Pebble knows its format and its manifest. A copy may have passed them over.
+func (e *Engine) restoreMarkers(names []string) error {
+	files, dir := e.opts.FS, e.opts.Dir
+	restore := func(name string, find func() (string, error)) error {
+		marker, value, err := atomicfs.LocateMarker(files, dir, name)
+		if err != nil {
+			return asDamage(err)
+		}
+		if value == "" {
+			if value, err = find(); value != "" {
+				e.opts.Logger.Warn("a marker file of the tables is missing, and has been made anew", "dir", dir, "marker", name)
+				err = marker.Move(value)
+			}
+		}
+		return errors.Join(err, marker.Close())
+	}
+	// A manifest starts with a record of all tables. One without that was being started at a crash.
+	newestManifest := func() (string, error) {
+		slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(b, a)) })
+		for _, name := range names {
+			if !isManifest(files, name) {
+				continue
+			} else if _, records, err := readManifest(files, files.PathJoin(dir, name)); err != nil {
+				return "", err
+			} else if records > 0 {
+				return name, nil
+			}
+		}
+		return "", nil
+	}
+	return errors.Join(restore("manifest", newestManifest), restore("format-version", func() (string, error) { return pebbleFormat.String(), nil }))
 }
 
 // restoreManifest puts a manifest's mirror in its place, if that has more good records.

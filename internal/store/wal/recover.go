@@ -27,6 +27,8 @@ type recovery struct {
 	// It was torn by a crash, unless a frame with a higher number follows.
 	suspect       place
 	suspectNumber uint64
+	// syncedFrame is set if the log ended later than its last whole frame.
+	syncedFrame uint64
 }
 
 func (l *Log) recover() error {
@@ -42,7 +44,9 @@ func (l *Log) recover() error {
 		return err
 	}
 	var data []byte
+	var last segmentID
 	for _, s := range segments {
+		last = s.segmentID
 		data = slices.Grow(data[:0], s.size)[:s.size]
 		if err := readFile(o.FS, o.segmentPath(s.segmentID), data, 0); err != nil {
 			return err
@@ -50,6 +54,9 @@ func (l *Log) recover() error {
 		if err := r.scanSegment(data, s.segmentID); err != nil {
 			return err
 		}
+	}
+	if err := r.heedSynced(last); err != nil {
+		return err
 	}
 	if r.suspectNumber != 0 {
 		o.Logger.Warn("the log has a write that a crash cut short; it is ignored", "segment", r.suspect.segment.String(), "frame", r.suspectNumber)
@@ -72,11 +79,11 @@ func (r *recovery) startWriter(segments []segment) (err error) {
 	// The suspect's segment stays too: that frame may be all that shows that the one before it was synced.
 	last := max(r.lastPlace.segment.number, r.suspect.segment.number)
 	used := slices.IndexFunc(segments, func(s segment) bool { return s.number == last }) + 1
-	w.full, w.frame.number = segments[:used:used], r.lastFrame
+	w.full, w.frame.number = segments[:used:used], max(r.lastFrame, r.syncedFrame)
 	if w.current, err = prepareSegment(o, number, o.segmentSizeAfter(0), segments[used:], true); err != nil {
 		return err
 	}
-	if used > 0 {
+	if used > 0 || r.syncedFrame > 0 {
 		w.addTips(r.allChains())
 		if err := w.commit(); err != nil {
 			return errors.Join(err, w.current.file.Close())

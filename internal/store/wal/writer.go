@@ -11,7 +11,7 @@ import (
 )
 
 // sealDelay is how soon an empty frame follows the last one of a burst. Until
-// then, damage to that one would pass for a write that a crash cut short.
+// then, damage to that one could pass for a write that a power cut tore: see synced.go.
 const sealDelay = time.Second
 
 // job is an entry to log; or with none, the end of an Append; or with no chain either, a call to seal or to rotate.
@@ -44,6 +44,7 @@ type writer struct {
 	tipped  []*Chain // whose tips the next frame has
 	buffer  []byte
 	tickets map[*Chain]uint64
+	synced  syncedNote
 
 	unsealed, sealDue bool
 }
@@ -83,6 +84,7 @@ func (w *writer) write(jobs []job) {
 	}
 	w.timer.stop()
 	if entries > 0 {
+		l.opts.Check(w.noteSynced())
 		l.opts.Wrote(int(size), w.timer.lag())
 	}
 
@@ -153,5 +155,5 @@ func (w *writer) close() (err error) {
 		w.addTips(w.log.allChains())
 		err = w.commit()
 	}
-	return errors.Join(err, w.current.file.Close(), (<-w.spare).file.Close())
+	return errors.Join(err, w.synced.close(), w.current.file.Close(), (<-w.spare).file.Close())
 }

@@ -1,0 +1,69 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/store/disk"
+)
+
+// Nothing in the log says that its last frame was synced, so damage to that one would pass for a torn write.
+// A file beside the log says so, before any replica is told: it has the empty frame that would come next, with its tips.
+// It is never synced, which would double the cost of a write. So it outlasts the process, and perhaps not a power cut.
+// Whatever it has was true once, and only the log's end needs it.
+
+func (o Options) syncedPath() string { return o.Dir + ".synced" }
+
+// syncedNote is that file.
+type syncedNote struct {
+	file   vfs.File
+	frame  frame
+	buffer []byte
+}
+
+// noteSynced follows the commit of a frame that has records.
+func (w *writer) noteSynced() (err error) {
+	n, o := &w.synced, w.log.opts
+	if n.file == nil {
+		if n.file, err = o.FS.OpenReadWrite(o.syncedPath(), vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+	}
+	n.frame.number, n.frame.tips = w.frame.number+1, n.frame.tips[:0]
+	for _, c := range w.tipped {
+		n.frame.tips = append(n.frame.tips, c.tip())
+	}
+	n.buffer = append(n.buffer[:0], make([]byte, n.frame.size())...)
+	n.frame.encode(n.buffer, segmentID{}, 0)
+	_, err = n.file.WriteAt(n.buffer, 0)
+	return err
+}
+
+func (n *syncedNote) close() error {
+	if n.file == nil {
+		return nil
+	}
+	return n.file.Close()
+}
+
+// heedSynced follows the last segment. It takes the log's end for damaged, if more was synced than is whole.
+func (r *recovery) heedSynced(last segmentID) error {
+	data, err := disk.ReadFile(r.opts.FS, r.opts.syncedPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var next frame
+	number, size, ok := parseFrameHeader(data, segmentID{}, 0)
+	if !ok || size > len(data) || !next.parse(data[:size], place{}) || number <= r.lastFrame+1 {
+		return nil
+	}
+	if err := r.settleWhatCameBefore(number, place{segment: last}); err != nil {
+		return err
+	}
+	r.syncedFrame, r.frame = number-1, next
+	return r.indexFrame(last)
+}
