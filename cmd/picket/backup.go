@@ -78,7 +78,8 @@ type archiveCommand struct {
 }
 
 func (c *archiveCommand) Help() string {
-	return "It takes a backup if the location has none, and then adds every change to it until it is stopped. Started again, it goes on from its last cut."
+	return "It takes a backup if the location has none, and then adds every change to it until it is stopped. Started again, it goes on from its last cut. " +
+		"On SIGHUP it reloads --certs."
 }
 
 func (c *archiveCommand) Run(ctx context.Context) error {

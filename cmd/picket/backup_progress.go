@@ -10,11 +10,12 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/cli"
+	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 // withBars runs a backup, a restore or a verification, and shows its progress on standard error.
 func withBars[Result any](f adminFlags, parallel int, rate cli.ByteSize, run func(backup.Options) (Result, error)) (none Result, _ error) {
-	network, err := adminNetwork(f.Certs)
+	network, err := cli.ReloadOnHangup(func() (transport.Network, error) { return adminNetwork(f.Certs) })
 	if err != nil {
 		return none, err
 	}

@@ -21,6 +21,16 @@ func catchHangups() hangups {
 	return h
 }
 
+// ReloadOnHangup is for an operator's command that may run for longer than its credentials last.
+func ReloadOnHangup(load func() (transport.Network, error)) (transport.Network, error) {
+	h := catchHangups()
+	network, err := load()
+	if err == nil {
+		go h.reload(network, nil, slog.Default())
+	}
+	return network, err
+}
+
 // reload reads the credentials and the users, where the process has them, at each hangup. It never returns.
 func (h hangups) reload(network transport.Network, users *auth.Users, logger *slog.Logger) {
 	for range h {
