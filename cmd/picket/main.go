@@ -19,7 +19,7 @@ type commands struct {
 	Settings settingsCommand `cmd:"" help:"Print the cluster's settings, or change them."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Start to use a new release's formats, once every process runs it."`
 	Backup   backupCommand   `cmd:"" help:"Copy the cluster as of one instant to a folder or S3, while it serves."`
-	Archive  archiveCommand  `cmd:"" help:"Keep adding every change to a backup, so that any time can be restored."`
+	Archive  archiveCommand  `cmd:"" help:"Keep adding every change to a backup, so that any of its cuts can be restored."`
 	Restore  restoreCommand  `cmd:"" help:"Fill a new cluster from a backup, or put back one chain or one player."`
 	Import   importCommand   `cmd:"" help:"Copy the keys of a running Redis or Redis Cluster."`
 	Verify   verifyCommand   `cmd:"" help:"Compare each chain's replicas, while they serve."`

@@ -53,16 +53,21 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if restored.Overtaken {
+		fmt.Println("This is the cut that an earlier run had begun. The archive has newer ones by now.")
+	}
 	if restored.Earlier > 0 {
 		fmt.Printf("An earlier run had finished %d of the chains. They were left alone, with whatever clients have written to them since.\n", restored.Earlier)
 	}
 	for _, tag := range restored.Revived {
 		fmt.Printf("%q was erased after this cut, and is back; erase it again with `picket tag erase`\n", tag)
 	}
+	err = describeBackup("restored", restored.Manifest)
 	if restored.Unlisted != nil {
 		fmt.Printf("Other erased players may be back too, since the later cuts could not be read: %v\n", restored.Unlisted)
+		return exitPartial
 	}
-	return describeBackup("restored", restored.Manifest)
+	return err
 }
 
 func withBackup[Result any](c *restoreCommand, run func(backup.Options) (Result, error)) (Result, error) {

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"gocloud.dev/blob"
+	"gocloud.dev/gcerrors"
 
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -40,35 +40,45 @@ func (c Cut) Stored() (total int64) {
 	return total
 }
 
-const cutsFolder = "cuts/"
+const (
+	cutsFolder = "cuts/"
+	// countFolder shows if the newest cuts are missing. Its file is written after the cut that it counts.
+	countFolder = "count/"
+)
 
 // cutName counts from 1, and the backup's own cut is in its manifest.
-func cutName(number int) string { return fmt.Sprintf("%s%010d.json", cutsFolder, number) }
+func cutName(number int64) string { return fmt.Sprintf("%s%010d.json", cutsFolder, number) }
+
+func countName(cuts int64) string { return fmt.Sprintf("%s%010d", countFolder, cuts) }
+
+// countCuts returns how many the archive should have.
+func (s *storage) countCuts(ctx context.Context) (int64, error) {
+	counts, err := s.numbered(ctx, countFolder, "")
+	if err != nil {
+		return 0, err
+	}
+	cuts, err := s.numbered(ctx, cutsFolder, ".json")
+	return slices.Max(slices.Concat(counts, cuts, []int64{0})), err
+}
 
 // eachCut passes use the archive's cuts in order, until it returns false.
 func (s *storage) eachCut(ctx context.Context, use func(Cut) (more bool, err error)) error {
-	listing := s.List(&blob.ListOptions{Prefix: cutsFolder})
-	for number := 1; ; {
-		object, err := listing.Next(ctx)
-		switch {
-		case err == io.EOF:
-			return nil
-		case err != nil:
-			return err
-		case len(object.Key) != len(cutName(number)): // A crash has left half a file.
-			continue
-		case object.Key != cutName(number):
-			return fmt.Errorf("the archive is damaged: it lacks %s", cutName(number))
-		}
+	cuts, err := s.countCuts(ctx)
+	if err != nil {
+		return err
+	}
+	for number := int64(1); number <= cuts; number++ {
 		var cut Cut
-		if err := s.getJSON(ctx, object.Key, &cut); err != nil {
+		if err := s.getJSON(ctx, cutName(number), &cut); gcerrors.Code(err) == gcerrors.NotFound {
+			return fmt.Errorf("the archive is damaged: it lacks %s", cutName(number))
+		} else if err != nil {
 			return err
 		}
 		if more, err := use(cut); err != nil || !more {
 			return err
 		}
-		number++
 	}
+	return nil
 }
 
 // extend makes the manifest that of a backup at the next cut.
@@ -107,7 +117,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 		return err
 	}
 	defer s.Close()
-	empty, err := s.isEmpty(ctx)
+	empty, err := s.isEmpty(ctx, "")
 	if err == nil && empty {
 		_, err = Take(ctx, options, location)
 	}
@@ -130,8 +140,10 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 		return errors.New("that backup is of another cluster; choose a new folder")
 	case m.Encrypted != (len(c.Recipients) > 0):
 		return errors.New("give --encrypt-to if that backup was encrypted, and only then")
+	case slices.ContainsFunc(m.Keys, func(key string) bool { return !slices.Contains(keyNames(c.Recipients), key) }):
+		return errors.New("--encrypt-to lacks a key to which that backup is encrypted, and which could then no longer restore it; to change keys, choose a new folder")
 	}
-	cuts := 0
+	cuts := int64(0)
 	if err := s.eachCut(ctx, func(cut Cut) (bool, error) { cuts++; return true, m.extend(cut) }); err != nil {
 		return err
 	}
@@ -153,18 +165,25 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	}
 	for next := time.Now(); wait.Sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(a.Every)
-		switch err := r.addCut(ctx); {
-		case ctx.Err() != nil:
-		case err == nil:
+		err := r.addCut(ctx)
+		if err != nil && ctx.Err() == nil && !endsArchive(err) {
+			a.Missed(err)
+			if r.unwritten == nil {
+				err = r.advance(ctx, nil) // The chains that work must not fall off their feeds.
+			}
+		} else if err == nil {
 			r.tailer.forget(ctx, r.ends(), r.covered)
 			r.announce(ctx)
-		case errors.Is(err, errFellOff), errors.Is(err, errOtherPast), errors.Is(err, errRival):
+		}
+		if ctx.Err() == nil && endsArchive(err) {
 			return fmt.Errorf("%w; this archive can be restored up to its last cut, but cannot go on: start another in a new folder", err)
-		default:
-			a.Missed(err)
 		}
 	}
 	return nil
+}
+
+func endsArchive(err error) bool {
+	return errors.Is(err, errFellOff) || errors.Is(err, errOtherPast) || errors.Is(err, errRival)
 }
 
 var errRival = errors.New("another command has added to this archive")
@@ -172,7 +191,7 @@ var errRival = errors.New("another command has added to this archive")
 type archiver struct {
 	Archiving
 	follower
-	cuts int
+	cuts int64
 	// unwritten is a cut whose changes are stored, while it may or may not be.
 	unwritten *Cut
 
@@ -217,7 +236,7 @@ func (r *archiver) addCut(ctx context.Context) error {
 		return err
 	})
 	if err != nil {
-		return errors.Join(err, r.advance(ctx, nil)) // The chains that work must not fall off their feeds.
+		return err
 	}
 	for id, files := range r.chains {
 		if len(files.Changes) > 0 {
@@ -240,6 +259,10 @@ func (r *archiver) write(ctx context.Context) error {
 			return errRival
 		}
 	}
+	if err := r.storage.put(ctx, countName(r.cuts+1), func(io.Writer) error { return nil }); err != nil && !errors.Is(err, errExists) {
+		return err
+	}
+	r.storage.Delete(ctx, countName(r.cuts)) // One that stays is still true.
 	r.cuts, r.unwritten = r.cuts+1, nil
 	r.Added(cut)
 	return nil

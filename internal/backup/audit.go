@@ -14,6 +14,7 @@ var audited = map[action]string{
 	actSeed:       "restore-chain",
 	actRestoreTag: "restore-tag",
 	actSealTag:    "restore-tag",
+	actUnseal:     "unseal",
 	actErase:      "erase",
 	actSeal:       "restore",
 	actDigest:     "verify",
@@ -22,7 +23,11 @@ var audited = map[action]string{
 
 // audit logs who asked. A scrub is the cluster's own doing.
 func audit(logger *slog.Logger, conn net.Conn, r request) {
-	if name := audited[r.Action]; name != "" && !r.Scrub {
+	name := audited[r.Action]
+	if r.Action == actStageTag && r.Last {
+		name = audited[actSealTag]
+	}
+	if name != "" && !r.Scrub {
 		logger.Info("admin action", "action", name, "by", transport.CallerOf(conn), "chain", r.Chain)
 	}
 }

@@ -140,7 +140,7 @@ func refusesBadBackups(t *testing.T, s *shop, good string) {
 		{"manifest.json", "never finished", nil},
 		{"manifest.json", "damaged", func(b []byte) []byte { return b[:len(b)/2] }},
 		{"manifest.json", "data of format 99", func(b []byte) []byte {
-			return regexp.MustCompile(`"required_format":\d+`).ReplaceAll(b, []byte(`"required_format":99`))
+			return backup.Resum(regexp.MustCompile(`"required_format":\d+`).ReplaceAll(b, []byte(`"required_format":99`)))
 		}},
 		{"manifest.json", "version 4", func(b []byte) []byte { return bytes.Replace(b, []byte(`"version":3`), []byte(`"version":4`), 1) }},
 	} {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,37 +26,57 @@ var (
 )
 
 // readChanges passes use the chain's entries after from, up to a position, or with none up to the newest.
-// It does not call use if there are none, and calls it again if a node fails on the way.
+// It does not call use if there are none. It calls it again with the same start if a node fails on the way, and then
+// takes them in pieces, since each member's feed may lack some that the others have.
 func (c *cluster) readChanges(ctx context.Context, id view.ChainID, from, to view.Position, use func(*snapshot.Reader) error) error {
-	if from == to {
-		return nil
-	}
-	return c.retry(ctx, id, func(members []string, attempt int) error {
-		err := c.talk(ctx, members[(int(id)+attempt)%len(members)], func(l link) error { return l.changes(id, from, to, use) })
-		if errors.Is(err, errFellOff) && attempt+1 >= len(members) {
+	r := request{Chain: id, From: from, To: to}
+	for more := true; more; {
+		lacking := map[string]bool{}
+		err := c.retry(ctx, id, func(members []string, attempt int) error {
+			member := members[(int(id)+attempt)%len(members)]
+			err := c.talk(ctx, member, func(l link) (err error) {
+				more, err = l.changes(r, func(entries *snapshot.Reader) error {
+					err := use(entries)
+					if err == nil {
+						r.From = entries.Position
+					}
+					return err
+				})
+				return err
+			})
+			r.Piece = r.Piece || err != nil && !errors.Is(err, errNotYet)
+			if lacking[member] = errors.Is(err, errFellOff); !lacking[member] {
+				return err
+			} else if slices.ContainsFunc(members, func(other string) bool { return !lacking[other] }) {
+				return errors.New(err.Error()) // It has fallen off only once every member says so.
+			}
 			return fmt.Errorf("%w; %w", err, errGaveUp)
+		})
+		if err != nil {
+			return err
 		}
-		return err
-	})
+	}
+	return nil
 }
 
 // changes makes one request for them.
-func (l link) changes(id view.ChainID, from, to view.Position, use func(*snapshot.Reader) error) error {
-	answer, err := l.call(request{Action: actChanges, Chain: id, From: from, To: to}, nil)
-	if err != nil || answer.Seq == from.Seq {
-		return err
+func (l link) changes(r request, use func(*snapshot.Reader) error) (more bool, _ error) {
+	r.Action = actChanges
+	answer, err := l.call(r, nil)
+	if err != nil || answer.Seq == r.From.Seq {
+		return false, err
 	}
-	entries, err := snapshot.NewReader(bufio.NewReader(l.stream()), id)
+	entries, err := snapshot.NewReader(bufio.NewReader(l.stream()), r.Chain)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return use(entries)
+	return answer.More, use(entries)
 }
 
 // sendChanges answers actChanges.
 func sendChanges(ctx context.Context, conn net.Conn, pace *pacer.Stream, replica Replica, r request) error {
-	to, err := endOfChanges(ctx, replica, r)
-	if failed := respond(conn, reply{Seq: to.Seq}, err); failed != nil || err != nil || to == r.From {
+	to, more, err := endOfChanges(ctx, replica, r)
+	if failed := respond(conn, reply{Seq: to.Seq, More: more}, err); failed != nil || err != nil || to == r.From {
 		return failed
 	}
 	buffered := bufio.NewWriterSize(pace.Writer(ctx, impatient{conn, commandSilence}), snapshot.ChunkBytes)
@@ -83,37 +104,58 @@ func sendChanges(ctx context.Context, conn net.Conn, pace *pacer.Stream, replica
 }
 
 // endOfChanges checks that both ends of the request are in the chain's history.
-func endOfChanges(ctx context.Context, replica Replica, r request) (view.Position, error) {
+func endOfChanges(ctx context.Context, replica Replica, r request) (to view.Position, more bool, _ error) {
 	ticket, err := chain.AwaitAnyKey(ctx, replica)
 	if err != nil {
-		return view.Position{}, err
+		return to, false, err
 	}
 	newest, to := replica.Disk().History().Newest(), r.To
 	if !replica.Confirm(ticket) {
-		return to, errNotYet
+		return to, false, errNotYet
 	} else if to == (view.Position{}) {
 		to = newest
 	}
 	switch {
 	case to == r.From:
-		return to, nil
+		return to, false, nil
 	case to.Seq <= r.From.Seq:
-		return to, errOtherPast
+		return to, false, errOtherPast
 	case to.Seq > newest.Seq && to.View < newest.View:
-		return to, errCutUndone
+		return to, false, errCutUndone
 	case to.Seq > newest.Seq:
-		return to, errNotYet
+		return to, false, errNotYet
 	}
-	first, last := appliedEntries(replica, r.From.Seq+1), appliedEntries(replica, to.Seq)
-	switch {
-	case len(first) == 0 || len(last) == 0:
-		return to, errFellOff
-	case first[0].Prev() != r.From:
-		return to, errOtherPast
-	case last[0].Position != to:
-		return to, errCutUndone
+	if first := appliedEntries(replica, r.From.Seq+1); len(first) == 0 {
+		return to, false, errFellOff
+	} else if first[0].Prev() != r.From {
+		return to, false, errOtherPast
 	}
-	return to, nil
+	if r.Piece {
+		if end := endOfPiece(replica, r.From, to.Seq); end == r.From {
+			return to, false, errFellOff
+		} else if end.Seq < to.Seq {
+			return end, true, nil
+		}
+	}
+	if last := appliedEntries(replica, to.Seq); len(last) == 0 {
+		return to, false, errors.New("this member's feed lacks the last entry")
+	} else if last[0].Position != to {
+		return to, false, errCutUndone
+	}
+	return to, false, nil
+}
+
+// endOfPiece returns how far the entries go on with no hole. It looks for only so long, since the command is waiting.
+func endOfPiece(replica Replica, end view.Position, to view.Seq) view.Position {
+	for began := time.Now(); ; {
+		entries := appliedEntries(replica, end.Seq+1)
+		if len(entries) == 0 {
+			return end
+		}
+		if end = entries[len(entries)-1].Position; end.Seq >= to || time.Since(began) > workingEvery {
+			return end
+		}
+	}
 }
 
 // appliedEntries also tries the log, which is enough for a short backup of nodes that keep no feed.
@@ -168,13 +210,23 @@ func (f *follower) advance(ctx context.Context, cut []view.Position) error {
 }
 
 func (f *follower) advanceChain(ctx context.Context, id view.ChainID, files *ChainFiles, to view.Position) error {
+	if files.end() == to {
+		return nil
+	}
+	taken := map[string]bool{}
 	return f.readChanges(ctx, id, files.end(), to, func(entries *snapshot.Reader) (err error) {
 		file := File{From: files.end(), Position: entries.Position}
+		for taken[changesName(id, file)] {
+			file.Try++
+		}
 		file.Content, err = f.storage.putStream(ctx, changesName(id, file), f.Recipients, func(w io.Writer) error {
 			return f.copyStream(ctx, w, entries, func(effects kv.Batch) kv.Batch { return effects })
 		})
 		if err == nil {
 			files.Changes = append(files.Changes, file)
+		} else if errors.Is(err, errExists) {
+			taken[changesName(id, file)] = true
+			return errors.New(err.Error()) // The next attempt uses another name.
 		}
 		return err
 	})

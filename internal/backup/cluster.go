@@ -214,14 +214,50 @@ func (c *cluster) ask(ctx context.Context, node string, r request) (answer reply
 }
 
 // askHead asks until the chain's head answers.
-func (c *cluster) askHead(ctx context.Context, r request, rows []byte) (answer reply, err error) {
-	err = c.retry(ctx, r.Chain, func(members []string, _ int) error {
-		return c.talk(ctx, members[0], func(l link) error {
-			answer, err = l.call(r, rows)
-			return err
-		})
+func (c *cluster) askHead(ctx context.Context, r request, rows []byte) (reply, error) {
+	head := headLink{cluster: c}
+	defer head.close()
+	return head.ask(ctx, r, rows)
+}
+
+// headLink is for many requests to one chain's head, with any time between them. It dials again whenever it must.
+type headLink struct {
+	cluster *cluster
+	conn    net.Conn
+	used    time.Time
+}
+
+func (h *headLink) ask(ctx context.Context, r request, rows []byte) (answer reply, err error) {
+	err = h.cluster.retry(ctx, r.Chain, func(members []string, _ int) (err error) {
+		if answer, err = h.try(ctx, members[0], r, rows); err != nil {
+			h.close()
+			return fmt.Errorf("on %s: %w", members[0], err)
+		}
+		return nil
 	})
 	return answer, err
+}
+
+func (h *headLink) try(ctx context.Context, node string, r request, rows []byte) (_ reply, err error) {
+	if time.Since(h.used) > nodeSilence/2 { // A node soon hangs up on an idle command.
+		h.close()
+	}
+	if h.conn == nil {
+		if h.conn, err = h.cluster.mesh.Dial(ctx, node, transport.Operator); err != nil {
+			return reply{}, err
+		}
+	}
+	conn := h.conn
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	defer func() { h.used = time.Now() }()
+	return link{conn}.call(r, rows)
+}
+
+func (h *headLink) close() {
+	if h.conn != nil {
+		h.conn.Close()
+		h.conn = nil
+	}
 }
 
 func (l link) call(r request, rows []byte) (reply, error) {

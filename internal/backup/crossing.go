@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -50,11 +52,10 @@ var errOtherCluster = errors.New("the backup is of another cluster")
 
 // replay passes use each entry that a chain has committed after a position, once, and returns how far it got.
 func (c *cluster) replay(ctx context.Context, id view.ChainID, from view.Position, use func(effects kv.Batch) error) (view.Position, error) {
-	reached, used := from, 0
+	reached, used, before := from, 0, 0
 	err := c.readChanges(ctx, id, from, view.Position{}, func(entries *snapshot.Reader) error {
-		reached = entries.Position
-		seen := 0 // A new attempt starts from the same position.
-		return entries.Chunks(func(effects kv.Batch) error {
+		seen := before // A new attempt starts where the last whole piece ended.
+		err := entries.Chunks(func(effects kv.Batch) error {
 			if seen++; seen <= used {
 				return nil
 			}
@@ -64,6 +65,29 @@ func (c *cluster) replay(ctx context.Context, id view.ChainID, from view.Positio
 			}
 			return nil
 		})
+		if err == nil {
+			reached, before = entries.Position, seen
+		}
+		return err
 	})
 	return reached, err
+}
+
+// replayAll is replay from the oldest entry that any member has.
+func (c *cluster) replayAll(ctx context.Context, id view.ChainID, use func(effects kv.Batch) error) error {
+	var oldest []view.Position
+	err := c.retry(ctx, id, func(members []string, _ int) (failure error) {
+		for _, member := range members {
+			answer, err := c.ask(ctx, member, request{Action: actOldest, Chain: id})
+			oldest, failure = append(oldest, answer.Positions...), errors.Join(failure, err)
+		}
+		if len(oldest) == 0 {
+			return cmp.Or(failure, error(errMalformed))
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = c.replay(ctx, id, slices.MinFunc(oldest, view.Position.Compare), use)
+	}
+	return err
 }

@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"regexp"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -32,4 +35,19 @@ func RecentUntil(ctx context.Context, location string, id view.ChainID) (time.Ti
 	}
 	defer s.close()
 	return s.addRecent(ctx, id)
+}
+
+// Resum gives a JSON file that has been edited its checksum again.
+func Resum(encoded []byte) []byte {
+	return withSum(encoded[:bytes.LastIndex(encoded, []byte(sumField))])
+}
+
+// Needs reports whether a restore may read a file, which it does not if a killed command has left it.
+func Needs(m *Manifest, name string) bool {
+	for id, chain := range m.Chains {
+		if slices.ContainsFunc(chain.Changes, func(f File) bool { return changesName(view.ChainID(id), f) == name }) {
+			return true
+		}
+	}
+	return regexp.MustCompile(`^(manifest\.json|chain-\d+\.snapshot|cuts/\d+\.json|recent/\d+)$`).MatchString(name)
 }

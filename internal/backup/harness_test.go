@@ -62,9 +62,13 @@ func (s *shop) options() backup.Options {
 
 // picket runs an admin command.
 func (s *shop) picket(args ...string) (string, error) {
-	args = append(args, "--managers", strings.Join(s.ManagerAddrs(), ","), "--certs", s.Access().AdminCerts)
-	out, err := exec.CommandContext(clustertest.Context(s.t), clustertest.Binary(s.t), args...).CombinedOutput()
+	out, err := s.command(args...).CombinedOutput()
 	return string(out), err
+}
+
+func (s *shop) command(args ...string) *exec.Cmd {
+	args = append(args, "--managers", strings.Join(s.ManagerAddrs(), ","), "--certs", s.Access().AdminCerts)
+	return exec.CommandContext(clustertest.Context(s.t), clustertest.Binary(s.t), args...)
 }
 
 // direct asks one node, which answers from its own replica or not at all.

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -32,10 +34,11 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 		return nil, unchanged(fmt.Errorf("the chains are numbered from 0 to %d", len(s.Chains)-1))
 	case s.Settings.Cluster != c.settings.Cluster:
 		return nil, unchanged(errOtherCluster)
-	case !c.isLost(id) && !c.isRestoring(id):
+	case !c.isLost(id) && !c.isSealed(ctx, id):
 		return nil, unchanged(fmt.Errorf("chain %d is not lost: `picket status` must say that its members' disks are all empty, or declared lost", id))
 	}
-	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, outcomes: map[command.Serial][]byte{}, listed: map[transferName]bool{}}
+	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, outcomes: map[command.Serial][]byte{},
+		listed: map[transferName]bool{}, spent: map[command.Serial]bool{}}
 	for _, key := range erase {
 		if tag := view.TagOf([]byte(key)); tag == nil {
 			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
@@ -51,13 +54,13 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 
 	err = c.retry(ctx, id, func(members []string, attempt int) error {
 		if c.isLost(id) {
-			_, err := c.ask(ctx, members[attempt%len(members)], request{Action: actSeed, Chain: id, Backup: s.ID()})
+			_, err := c.ask(ctx, members[attempt%len(members)], request{Action: actSeed, Chain: id, Backup: s.nameOfLost()})
 			return errors.Join(err, fmt.Errorf("it has not started again; one of %v must be running, on an empty disk if need be", members))
 		}
 		return nil
 	})
 	if err == nil {
-		err = c.fill(ctx, s, request{Chain: id, AfterLoss: true}, l.finish, s.size(id))
+		err = c.fill(ctx, s, request{Chain: id, Backup: s.nameOfLost(), AfterLoss: true}, l.finish, s.size(id))
 	}
 	if err != nil {
 		return nil, unfinished(err, "")
@@ -67,8 +70,13 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 
 func (c *cluster) isLost(id view.ChainID) bool { return c.status.Load().Chains[id].Lost }
 
-func (c *cluster) isRestoring(id view.ChainID) bool {
-	return c.status.Load().Chains[id].Health == string(plan.Restoring)
+// isSealed asks the chain too, since the status lags behind a restore that has just been interrupted.
+func (c *cluster) isSealed(ctx context.Context, id view.ChainID) bool {
+	if c.status.Load().Chains[id].Health == string(plan.Restoring) {
+		return true
+	}
+	at, _ := c.restorationOf(ctx, id)
+	return at.UnderWay()
 }
 
 // seed gives a node's empty replica a state that is sealed, and has nothing else. The manager then recovers
@@ -95,7 +103,14 @@ type loss struct {
 	mu sync.Mutex
 	Mended
 	listed   map[transferName]bool
-	receipts kv.Batch // of the transfers that began there later
+	receipts kv.Batch                // of the transfers that began there later
+	spent    map[command.Serial]bool // those transfers
+	// archived is how far the archive has each chain.
+	archived []view.Position
+	// idle marks the other chains that have only that.
+	idle []bool
+	// inner are the transfers in its outbox that are for the chain itself.
+	inner []command.Serial
 	// outcomes are those of the transfers in its outbox that have been delivered. An empty one is known to nobody.
 	outcomes map[command.Serial][]byte
 }
@@ -108,7 +123,7 @@ type transferName struct {
 func (l *loss) investigate(ctx context.Context) (err error) {
 	s, c := l.source, l.cluster
 	if l.AsOf, err = s.addRecent(ctx, l.chain); err != nil {
-		return fmt.Errorf("%w; to go on without that file, and the later ones, delete it", err)
+		return fmt.Errorf("%w; to go on without that file, delete it and the later ones in its folder", err)
 	}
 	if l.excerpt, err = s.excerpt(ctx, c.Options, l.chain, nil); err != nil {
 		return err
@@ -130,8 +145,21 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 		if err := l.tolerate(l.findOutcome(ctx, number), c.Options); err != nil {
 			return err
 		}
+		l.endIfErased(number)
 	}
 	return nil
+}
+
+// endIfErased is for a transfer in the restored outbox. One that could only be delivered once the chain is open would
+// keep its home from being erased before that. So it is ended, and listed.
+func (l *loss) endIfErased(number command.Serial) {
+	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
+	_, ends := l.outcomes[number]
+	erased := slices.ContainsFunc(l.Erased, func(key string) bool { return bytes.Equal(view.TagOf([]byte(key)), parcel.HomeTag()) })
+	if erased && !ends && !slices.Contains(l.inner, number) {
+		l.outcomes[number] = nil
+		l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "outcome", Steps: parcel.Steps()})
+	}
 }
 
 // survey reads what the other chains have done since the cut: first in the archive, which outlasts their feeds, and then in those.
@@ -155,18 +183,71 @@ func (l *loss) survey(ctx context.Context) error {
 	if err := l.tolerate(err, l.cluster.Options); err != nil {
 		return err
 	}
+	l.archived, l.idle = at, make([]bool, len(at))
 	return l.cluster.stage(ctx, "listing transfers", func(ctx context.Context, other view.ChainID) error {
-		if other == l.chain || l.cluster.isLost(other) { // Another lost chain will have only what the archive has.
+		if other == l.chain {
 			return nil
 		}
-		_, err := l.cluster.replay(ctx, other, at[other], func(effects kv.Batch) error { return l.note(ctx, other, effects, since[other]) })
-		if errors.Is(err, errOtherPast) { // So has one that was restored before this one.
-			return nil
-		}
+		err := l.readFeed(ctx, other, func(effects kv.Batch) error { return l.note(ctx, other, effects, since[other]) })
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		return l.tolerate(err, l.cluster.Options)
 	})
+}
+
+// readFeed passes use all that another chain has done and the archive lacks, or else says why it cannot.
+func (l *loss) readFeed(ctx context.Context, other view.ChainID, use func(effects kv.Batch) error) error {
+	if why := l.Chains[other].Missing; why != "" {
+		if l.cluster.Partial && !l.cluster.isLost(other) {
+			l.cluster.replayAll(ctx, other, use) // The list is incomplete whatever this finds.
+		}
+		return fmt.Errorf("this backup is PARTIAL, and lacks chain %d: %s", other, why)
+	}
+	if l.idle[other] = l.hasOnlyTheArchive(ctx, other); l.idle[other] {
+		return nil
+	}
+	_, err := l.cluster.replay(ctx, other, l.archived[other], use)
+	if errors.Is(err, errOtherPast) {
+		return l.readRestored(ctx, other, use)
+	}
+	if l.idle[other] = errors.Is(err, errGaveUp) && l.hasOnlyTheArchive(ctx, other); l.idle[other] { // It may have been starting.
+		return nil
+	}
+	return err
+}
+
+// hasOnlyTheArchive reports whether another chain is known to be lost too, and to have served nobody since.
+func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
+	chain := l.cluster.status.Load().Chains[other]
+	if chain.Lost || chain.Writable || len(chain.Members) == 0 {
+		return chain.Lost
+	}
+	answer, _ := l.cluster.ask(ctx, chain.Members[0], request{Action: actInspect, Chain: other, Backup: l.source.ID()})
+	return answer.Restoration.UnderWay() && l.isFromThisArchive(other, answer.Restoration)
+}
+
+func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
+	same := func(name string) bool {
+		return at.Backup == name || at.Backup == strings.Replace(name, chunking, "", 1)
+	}
+	return same(l.source.ID()) || same(l.source.nameAfterLoss(l.archived[other]))
+}
+
+// readRestored is for a chain that was lost and restored before this one. It began again with what the archive has, and has served since.
+func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(effects kv.Batch) error) error {
+	began := false
+	err := l.cluster.replayAll(ctx, other, func(effects kv.Batch) error {
+		if at, isStep := kv.RestorationIn(effects); isStep {
+			began = began || l.isFromThisArchive(other, at) && (!at.Done || at.Chunks == 1)
+		} else if began {
+			return use(effects)
+		}
+		return nil
+	})
+	if err == nil && !began {
+		return fmt.Errorf("%w, and its feed does not reach back to a restore from this archive", errOtherPast)
+	}
+	return err
 }
 
 // note takes another chain's next entry, which it may have had before.
@@ -207,7 +288,11 @@ func (l *loss) noteDelivery(d command.Delivered) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if d.Number > command.LastSerial(l.excerpt.State()) {
-		if d.SpendID(&l.receipts, len(l.Chains)); !d.Refused {
+		if !l.spent[d.Number] {
+			l.spent[d.Number] = true
+			d.SpendID(&l.receipts, len(l.Chains))
+		}
+		if !d.Refused {
 			l.list(transferName{l.chain, d.Number}, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
 		}
 	} else if _, pending := command.ParcelIn(l.excerpt.State(), d.Number); pending {
@@ -224,11 +309,12 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
 	away := parcel.Away().Chain(len(l.Chains))
 	if away == l.chain {
+		l.inner = append(l.inner, number)
 		return nil // Both of its halves go back to one instant, so it goes on from there.
 	}
 	var answer reply
 	var unasked error
-	awayLost := l.cluster.isLost(away)
+	awayLost := l.idle[away] || l.cluster.isLost(away)
 	if !awayLost {
 		answer, unasked = l.cluster.askHead(ctx, request{Action: actRecall, Chain: away, Origin: l.chain, Transfer: number}, parcel.Pack())
 	}
@@ -271,20 +357,38 @@ func (l *loss) searchBack(ctx context.Context, id view.ChainID, found func(*comm
 	return nil
 }
 
-// finish does what no client may come before, once the chain has all its rows. It returns the effects for the entry that opens it.
-func (l *loss) finish(head link) (kv.Batch, error) {
-	for number, outcome := range l.outcomes {
-		if _, err := head.call(request{Action: actSettle, Chain: l.chain, Backup: l.source.ID(), Transfer: number}, outcome); err != nil {
-			return nil, err
+// finish does what no client may come before, once the chain has all its rows. It does no harm to do any of it twice.
+func (l *loss) finish(ctx context.Context, f *filler) error {
+	chunks, err := inChunks(l.receipts)
+	if err != nil {
+		return err
+	}
+	for _, receipts := range chunks {
+		if err := f.add(ctx, receipts, false); err != nil {
+			return err
+		}
+	}
+	if len(l.Erased) > 0 { // A transfer from an erased player would hold up the erasure, and one to them would undo it.
+		for _, number := range l.inner {
+			answer, err := f.step(ctx, request{Action: actDeliver, Transfer: number}, nil)
+			if err != nil {
+				return err
+			}
+			l.outcomes[number] = answer.Outcome
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(l.outcomes)) {
+		if _, err := f.step(ctx, request{Action: actSettle, Transfer: number}, l.outcomes[number]); err != nil {
+			return err
 		}
 	}
 	for _, key := range l.Erased {
 		for more := true; more; {
-			answer, err := head.call(request{Action: actErase, Chain: l.chain, Backup: l.source.ID(), Tag: view.TagOf([]byte(key))}, nil)
+			answer, err := f.step(ctx, request{Action: actErase, Tag: view.TagOf([]byte(key))}, nil)
 			if more = answer.More; err != nil {
-				return nil, fmt.Errorf("erasing %s: %w", key, err)
+				return fmt.Errorf("erasing %s: %w", key, err)
 			}
 		}
 	}
-	return l.receipts, nil
+	return nil
 }

@@ -47,16 +47,18 @@ func (s *shop) wipe(nodes []*cluster.Process) {
 }
 
 // loseChain wipes all disks of one of the two chains. It needs six nodes.
-func (s *shop) loseChain() {
+func (s *shop) loseChain() { s.lose(lost) }
+
+func (s *shop) lose(id view.ChainID) {
 	ctx := clustertest.Context(s.t)
 	status, err := s.Await(ctx, (*control.Status).Whole)
 	must(s.t, err)
 	var doomed []*cluster.Process
-	for _, name := range status.Chains[lost].Members {
+	for _, name := range status.Chains[id].Members {
 		doomed = append(doomed, s.Process(name))
 	}
 	s.wipe(doomed)
-	_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[lost].Lost && s.Chains[other].Writable })
+	_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[id].Lost && s.Chains[1-id].Writable })
 	must(s.t, err)
 }
 
@@ -117,18 +119,24 @@ func TestALostChainKeepsWhatCameAfterItsLastCut(t *testing.T) {
 	}
 }
 
-// feedless is a Network over which no node will tell its changes.
-type feedless struct{ transport.Network }
-
-func (f feedless) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := f.Network.Dial(ctx, addr)
-	return feedlessConn{conn}, err
+// ignorant is a Network over which no node knows one action.
+type ignorant struct {
+	transport.Network
+	action string
 }
 
-type feedlessConn struct{ net.Conn }
+func (i ignorant) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := i.Network.Dial(ctx, addr)
+	return ignorantConn{conn, i.action}, err
+}
 
-func (c feedlessConn) Write(b []byte) (int, error) {
-	return c.Conn.Write(bytes.Replace(b, []byte(`"changes"`), []byte(`"unknown"`), 1))
+type ignorantConn struct {
+	net.Conn
+	action string
+}
+
+func (c ignorantConn) Write(b []byte) (int, error) {
+	return c.Conn.Write(bytes.Replace(b, []byte(`"`+c.action+`"`), []byte(`"`+strings.ToUpper(c.action)+`"`), 1))
 }
 
 // The other chain has forgotten how the transfers ended that were pending at the cut. Each swaps a coin for a gem.
@@ -168,7 +176,7 @@ func TestALateRestoreEndsEveryTransfer(t *testing.T) {
 
 			options := s.options()
 			if !feed {
-				options.Network, options.Partial = feedless{options.Network}, true
+				options.Network, options.Partial = ignorant{options.Network, "changes"}, true
 			}
 			mended, err := backup.RestoreChain(ctx, options, dir, lost, nil)
 			must(t, err)
@@ -216,8 +224,10 @@ func TestRestoreAPlayerTooLargeForOneEntry(t *testing.T) {
 	s.commit(bad)
 	must(t, s.store.Transfer(ctx, gift("sent", ann+"coins", bob+"coins", 10)))
 
+	// A head that cannot hold the rows leaves the steps to the command, which may then stop halfway.
 	interrupted, interrupt := context.WithCancel(ctx)
 	options := s.options()
+	options.Network = ignorant{options.Network, "stage-tag"}
 	options.Progress = func(p backup.Progress) {
 		if p.Stage == "restoring" {
 			interrupt()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"filippo.io/age"
 	"gocloud.dev/gcerrors"
 
 	"github.com/tallow-arcade/picket/internal/view"
@@ -19,7 +20,9 @@ import (
 //	chain-00007.snapshot           a chain's state at some position
 //	changes/00007/FROM-TO          the entries that lead on from there
 //	cuts/0000000001.json           a Cut that the archive has added
+//	count/0000000001               empty, and says that there are at least so many cuts
 //	recent/000000000001            all chains' changes in a second or so, until a cut has them
+//	backup-under-way               the claim of the command that is yet to write the manifest
 //
 // The second and third are both streams of package snapshot. In a file of changes, each chunk is one entry's effects.
 
@@ -38,16 +41,29 @@ type Manifest struct {
 	Began    time.Time `json:"began"`
 	Finished time.Time `json:"finished"`
 	// CutAt is just after the instant at which all chains are. It is zero if there is no such instant.
-	CutAt     time.Time     `json:"cut_at,omitzero"`
-	Encrypted bool          `json:"encrypted,omitempty"`
-	Settings  view.Settings `json:"settings"`
-	Chains    []ChainFiles  `json:"chains"` // indexed by ChainID
+	CutAt     time.Time `json:"cut_at,omitzero"`
+	Encrypted bool      `json:"encrypted,omitempty"`
+	// Keys name those to which it is encrypted. Earlier releases do not say.
+	Keys     []string      `json:"keys,omitempty"`
+	Settings view.Settings `json:"settings"`
+	Chains   []ChainFiles  `json:"chains"` // indexed by ChainID
+}
+
+// keyNames hashes the keys, which are long.
+func keyNames(recipients []age.Recipient) (names []string) {
+	for _, key := range recipients {
+		sum := sha256.Sum256(fmt.Append(nil, key))
+		names = append(names, hex.EncodeToString(sum[:8]))
+	}
+	return names
 }
 
 // File describes a snapshot, or some changes. Position is where it leaves the chain.
 type File struct {
 	From     view.Position `json:"from,omitzero"`
 	Position view.Position `json:"position"`
+	// Try counts the files with the same ends that were there before it, such as a killed archive leaves.
+	Try int `json:"try,omitempty"`
 	Content
 }
 
@@ -62,7 +78,11 @@ type ChainFiles struct {
 func snapshotName(id view.ChainID) string { return fmt.Sprintf("chain-%05d.snapshot", id) }
 
 func changesName(id view.ChainID, f File) string {
-	return fmt.Sprintf("changes/%05d/%d-%d", id, f.From.Seq, f.Position.Seq)
+	name := fmt.Sprintf("changes/%05d/%d-%d", id, f.From.Seq, f.Position.Seq)
+	if f.Try > 0 {
+		return fmt.Sprint(name, ".", f.Try)
+	}
+	return name
 }
 
 // files returns the snapshot, and then the changes.
@@ -139,7 +159,7 @@ func (s *storage) manifest(ctx context.Context) (*Manifest, error) {
 	switch err := s.getJSON(ctx, manifestName, m); {
 	case gcerrors.Code(err) == gcerrors.NotFound:
 		return nil, fmt.Errorf("%s has no %s, so it is not a backup, or one that never finished", s.location, manifestName)
-	case err != nil:
+	case err != nil && m.Version <= FormatVersion: // A later format may have another kind of checksum.
 		return nil, err
 	case m.Version < oldestFormat || m.Version > FormatVersion:
 		return nil, fmt.Errorf("%s has version %d and this release reads %d to %d; use the release that wrote it", manifestName, m.Version, oldestFormat, FormatVersion)

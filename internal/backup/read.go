@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"filippo.io/age"
@@ -21,15 +23,22 @@ type source struct {
 	*Manifest
 	storage    *storage
 	identities []age.Identity
+	// cuts is how many of the archive's have been added to the manifest.
+	cuts int64
 	// recent leads one lost chain on from the cut.
 	recent span
+
+	named sync.Once
+	id    string
 }
 
 // addRecent takes a chain as far as the archive goes, and returns a time before which it then lacks no acknowledged write.
 func (s *source) addRecent(ctx context.Context, id view.ChainID) (time.Time, error) {
 	s.recent = span{Chain: id, To: s.Chains[id].end(), Asked: s.Began}
 	err := s.eachSpan(ctx, func(next *span) error {
-		if next.Chain != id || !next.continues(s.recent.To) {
+		if next.Chain == id && next.From.Compare(s.recent.To) > 0 {
+			return errRoundMissing(id)
+		} else if next.Chain != id || !next.continues(s.recent.To) {
 			return nil
 		}
 		if next.To != s.recent.To {
@@ -50,14 +59,24 @@ func (s *source) recentOf(id view.ChainID) []kv.Batch {
 	return s.recent.Entries
 }
 
-// ID names all that scan passes on.
-func (s *source) ID() string {
-	// A restore carries on by the count of its chunks, so not from those of a release that divided them otherwise.
-	const chunking = "/2"
+// nameAfterLoss is that under which a lost chain is sealed, if its recent changes lead to a position.
+func (s *source) nameAfterLoss(to view.Position) string { return fmt.Sprint(s.ID(), "+", to) }
+
+// nameOfLost names all that scan passes on after addRecent.
+func (s *source) nameOfLost() string {
 	if len(s.recent.Entries) == 0 {
-		return s.Manifest.ID() + chunking
+		return s.ID()
 	}
-	return fmt.Sprint(s.Manifest.ID(), chunking, "+", s.recent.To)
+	return s.nameAfterLoss(s.recent.To)
+}
+
+// A restore carries on by the count of its chunks, so not from those of a release that divided them otherwise.
+const chunking = "/2"
+
+// ID names the files that scan passes on. It takes long to work out for a large archive.
+func (s *source) ID() string {
+	s.named.Do(func() { s.id = s.Manifest.ID() + chunking })
+	return s.id
 }
 
 func (s *source) size(id view.ChainID) int64 {
@@ -69,7 +88,12 @@ func (s *source) size(id view.ChainID) int64 {
 }
 
 // openSource chooses the last cut before [Options.To], or else the newest.
-func openSource(ctx context.Context, options Options, location string) (_ *source, err error) {
+func openSource(ctx context.Context, options Options, location string) (*source, error) {
+	return openSourceWithin(ctx, options, location, math.MaxInt64)
+}
+
+// openSourceWithin takes no notice of the cuts after the first so many.
+func openSourceWithin(ctx context.Context, options Options, location string, cuts int64) (_ *source, err error) {
 	s := new(source)
 	if s.storage, err = openStorage(ctx, location, false); err != nil {
 		return nil, err
@@ -93,12 +117,25 @@ func openSource(ctx context.Context, options Options, location string) (_ *sourc
 	case s.Encrypted:
 		s.identities = options.Identities
 	}
-	return s, s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
+	// The cut after the one that is wanted is not read if that can be helped, since it may be damaged.
+	wantsMore := func() bool { return s.cuts < cuts && (to.IsZero() || to.After(s.CutAt)) }
+	if !wantsMore() {
+		return s, nil
+	}
+	sound := s.CutAt
+	err = s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
 		if !to.IsZero() && cut.At.After(to) {
 			return false, nil
+		} else if err := s.extend(cut); err != nil {
+			return false, err
 		}
-		return true, s.extend(cut)
+		s.cuts, sound = s.cuts+1, cut.At
+		return wantsMore(), nil
 	})
+	if err != nil {
+		return nil, fmt.Errorf("%w; the cuts before that can be had with --to %s", err, formatTime(sound))
+	}
+	return s, nil
 }
 
 func (s *source) close() { s.storage.Close() }
@@ -178,7 +215,10 @@ func Check(ctx context.Context, options Options, location string) (*Manifest, er
 		return nil, err
 	}
 	defer s.close()
-	return s.Manifest, s.check(ctx, options)
+	if err = s.check(ctx, options); err == nil && options.To.IsZero() {
+		err = s.checkRecent(ctx)
+	}
+	return s.Manifest, err
 }
 
 func (s *source) check(ctx context.Context, options Options) error {

@@ -8,12 +8,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"gocloud.dev/blob"
 	"gocloud.dev/gcerrors"
 	"golang.org/x/sync/errgroup"
 
@@ -45,30 +43,16 @@ func (s *span) continues(at view.Position) bool {
 	return s.From.Compare(at) <= 0 && at.Compare(s.To) <= 0
 }
 
-type round struct {
-	number, size int64
-}
-
-func (s *storage) rounds(ctx context.Context) (rounds []round, _ error) {
-	for listing := s.List(&blob.ListOptions{Prefix: recentFolder}); ; {
-		object, err := listing.Next(ctx)
-		if err == io.EOF {
-			return rounds, nil
-		} else if err != nil {
-			return nil, err
-		}
-		if number, err := strconv.ParseInt(object.Key[len(recentFolder):], 10, 64); err == nil { // A crash may have left half a file.
-			rounds = append(rounds, round{number, object.Size})
-		}
-	}
+func (s *storage) rounds(ctx context.Context) ([]int64, error) {
+	return s.numbered(ctx, recentFolder, "")
 }
 
 // eachSpan passes use the recent changes, oldest first.
 func (s *source) eachSpan(ctx context.Context, use func(*span) error) error {
 	rounds, err := s.storage.rounds(ctx)
-	for _, r := range rounds {
-		name := roundName(r.number)
-		err := s.storage.getStream(ctx, name, Content{Stored: r.size, unlisted: true}, s.identities, func(stream io.Reader) error {
+	for _, number := range rounds {
+		name := roundName(number)
+		err := s.storage.getStream(ctx, name, Content{unlisted: true}, s.identities, func(stream io.Reader) error {
 			for decoder := gob.NewDecoder(stream); ; {
 				var next span
 				if err := decoder.Decode(&next); err == io.EOF {
@@ -89,6 +73,34 @@ func (s *source) eachSpan(ctx context.Context, use func(*span) error) error {
 	return err
 }
 
+func errRoundMissing(id view.ChainID) error {
+	return fmt.Errorf("the archive is damaged: %s lacks a file with changes of chain %d", recentFolder, id)
+}
+
+// checkRecent reads the rounds, which must lead on from the newest cut.
+func (s *source) checkRecent(ctx context.Context) error {
+	at := make([]view.Position, len(s.Chains))
+	for id, files := range s.Chains {
+		at[id] = files.end()
+	}
+	var gap error
+	err := s.eachSpan(ctx, func(next *span) error {
+		if next.continues(at[next.Chain]) {
+			at[next.Chain] = next.To
+		} else if next.From.Compare(at[next.Chain]) > 0 {
+			gap = errRoundMissing(next.Chain)
+		}
+		return nil
+	})
+	if err != nil || gap == nil {
+		return err
+	}
+	if cuts, err := s.storage.countCuts(ctx); err != nil || cuts > s.cuts { // A new cut has made the missing ones needless.
+		return err
+	}
+	return gap
+}
+
 // tailer writes the rounds.
 type tailer struct {
 	*cluster
@@ -107,7 +119,7 @@ func newTailer(ctx context.Context, c *cluster, s *storage, cut []view.Position)
 	t.lastCut.Store(&cut)
 	earlier, err := s.rounds(ctx)
 	if len(earlier) > 0 {
-		t.written.Store(earlier[len(earlier)-1].number)
+		t.written.Store(earlier[len(earlier)-1])
 	}
 	return t, err
 }
@@ -151,6 +163,8 @@ func (t *tailer) addRound(ctx context.Context) error {
 	switch {
 	case err == nil:
 		t.at = reached
+		t.written.Add(1)
+	case errors.Is(err, errExists): // It is a rival's, or one of ours that was in doubt. The next round has these changes again.
 		t.written.Add(1)
 	case !errors.Is(err, errNothingNew):
 		return err
@@ -198,22 +212,23 @@ func (t *tailer) fetchAll(ctx context.Context, keep func(*span) error) error {
 
 func (l link) span(id view.ChainID, from view.Position) (*span, error) {
 	s := &span{Chain: id, From: from, To: from, Asked: time.Now()}
-	return s, l.changes(id, from, view.Position{}, func(entries *snapshot.Reader) error {
+	_, err := l.changes(request{Chain: id, From: from}, func(entries *snapshot.Reader) error {
 		s.To = entries.Position
 		return entries.Chunks(func(effects kv.Batch) error {
 			s.Entries = append(s.Entries, bytes.Clone(effects))
 			return nil
 		})
 	})
+	return s, err
 }
 
 // forget deletes the rounds up to one that was stored before a cut began. Any that stays only takes room, and goes after the next cut.
 func (t *tailer) forget(ctx context.Context, cut []view.Position, through int64) {
 	t.lastCut.Store(&cut)
 	rounds, _ := t.storage.rounds(ctx)
-	for _, r := range rounds {
-		if r.number <= through {
-			t.storage.Delete(ctx, roundName(r.number))
+	for _, number := range rounds {
+		if number <= through {
+			t.storage.Delete(ctx, roundName(number))
 		}
 	}
 }

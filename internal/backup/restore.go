@@ -1,12 +1,17 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
+	"strconv"
+	"strings"
 
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/snapshot"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -15,6 +20,8 @@ type Restored struct {
 	*Manifest
 	// Earlier counts the chains that an earlier call had finished. Clients may have changed them since.
 	Earlier int
+	// Overtaken says that the archive has newer cuts than the one which an earlier call had begun, and this one finished.
+	Overtaken bool
 	// Revived are the tags that were erased after the cut. Unlisted says why there may be more.
 	Revived  []string
 	Unlisted error
@@ -31,32 +38,123 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	if missing := s.Missing(); len(missing) > 0 && !options.Partial {
 		return nil, unchanged(fmt.Errorf("this backup is partial, and lacks chains %v; give --partial to restore the rest and leave those empty", missing))
 	}
-	earlier, err := c.tellHeads(ctx, "checking the cluster", actInspect, s.ID())
-	if err == nil && earlier == len(s.Chains) {
-		err = errors.New("this backup has been restored here already, and clients may have changed the data since")
+	held, err := c.restorations(ctx)
+	if err != nil {
+		return nil, unchanged(err)
+	}
+	restored := new(Restored)
+	name := fmt.Sprint(s.ID(), atCut, s.cuts)
+	if begun, began := begunIn(held); began {
+		id, cuts := parseName(begun)
+		if id != s.ID() && cuts >= 0 {
+			older, err := openSourceWithin(ctx, options, location, cuts)
+			if err != nil {
+				return nil, unchanged(err)
+			}
+			defer older.close()
+			if id == older.ID() && !options.To.IsZero() {
+				return nil, unchanged(fmt.Errorf("this cluster has been given another cut; carry on with --to %s, or use a new, empty cluster", formatTime(older.CutAt)))
+			} else if id == older.ID() {
+				s, restored.Overtaken = older, true
+			}
+		}
+		if id == s.ID() {
+			name = begun
+		}
+	}
+	for _, at := range held {
+		if at.Backup == name && at.Done {
+			restored.Earlier++
+		}
+	}
+
+	if err = c.tellHeads(ctx, "checking the cluster", actInspect, name); err == nil && restored.Earlier == len(s.Chains) {
+		err = final(errors.New("this backup has been restored here already, and clients may have changed the data since"))
 	}
 	if err != nil {
-		return nil, unchanged(fmt.Errorf("%w; a restore needs a new, empty cluster", err))
+		return nil, c.refuse(ctx, name, err)
 	}
-	if err := s.check(ctx, options); err != nil {
+	if err := s.check(ctx, options); err != nil && slices.ContainsFunc(held, kv.Restoration.UnderWay) {
+		return nil, unfinished(err, "")
+	} else if err != nil {
 		return nil, unchanged(err)
 	}
 
 	// Every chain is sealed before any is filled, or a client could take one that is still empty for restored.
-	if _, err = c.tellHeads(ctx, "sealing", actSeal, s.ID()); err == nil {
+	if err = c.tellHeads(ctx, "sealing", actSeal, name); isFinal(err) { // A client has written since the first look.
+		return nil, c.refuse(ctx, name, err)
+	} else if err == nil {
 		total, _ := s.Bytes()
 		err = eachChain(ctx, len(s.Chains), c.Parallel, func(ctx context.Context, id view.ChainID) error {
-			return c.fill(ctx, s, request{Chain: id}, nil, total)
+			return c.fill(ctx, s, request{Chain: id, Backup: name}, nil, total)
 		})
 	}
-	if err != nil && s.CutAt.IsZero() {
+	if err != nil {
 		return nil, unfinished(err, "")
-	} else if err != nil { // The archive may have grown by then.
-		return nil, unfinished(err, " with --to "+formatTime(s.CutAt))
 	}
-	restored := &Restored{Manifest: s.Manifest, Earlier: earlier}
+	restored.Manifest = s.Manifest
 	restored.Revived, restored.Unlisted = s.erasedLater(ctx, options) // Damage to the later cuts is no reason to refuse this one.
 	return restored, nil
+}
+
+// A whole cluster is sealed under the backup's ID and the number of its cut, so that a later call finds that cut in an archive that has grown.
+const atCut = " at cut "
+
+// parseName returns -1 cuts for any other name.
+func parseName(name string) (id string, cuts int64) {
+	id, number, _ := strings.Cut(name, atCut)
+	cuts, err := strconv.ParseInt(number, 10, 64)
+	if err != nil {
+		return name, -1
+	}
+	return id, cuts
+}
+
+// begunIn returns the name of a restore that some chain has had, and if it can, of an unfinished one.
+func begunIn(held []kv.Restoration) (name string, found bool) {
+	for _, at := range held {
+		if at.UnderWay() {
+			return at.Backup, true
+		} else if at.Backup != "" {
+			name, found = at.Backup, true
+		}
+	}
+	return name, found
+}
+
+// restorations returns what each chain holds.
+func (c *cluster) restorations(ctx context.Context) ([]kv.Restoration, error) {
+	held := make([]kv.Restoration, c.settings.Chains)
+	return held, eachChain(ctx, len(held), c.Parallel, func(ctx context.Context, id view.ChainID) (err error) {
+		held[id], err = c.restorationOf(ctx, id)
+		return err
+	})
+}
+
+func (c *cluster) restorationOf(ctx context.Context, id view.ChainID) (kv.Restoration, error) {
+	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: id, Backup: "none"}, nil)
+	if isFinal(err) {
+		err = nil
+	}
+	return answer.Restoration, err
+}
+
+// refuse ends a restore that the cluster will not take, and opens the chains that it has sealed. It leaves
+// them once any chain has had rows, since they would then pass for restored; and so too a lost chain that has the same ID.
+func (c *cluster) refuse(ctx context.Context, name string, why error) error {
+	if !isFinal(why) {
+		return unchanged(why)
+	}
+	why = fmt.Errorf("%w; a restore needs a new, empty cluster", why)
+	held, err := c.restorations(ctx)
+	filled := slices.ContainsFunc(held, func(at kv.Restoration) bool { return at.Chunks > 0 })
+	if err == nil && !filled && strings.Contains(name, atCut) && slices.Contains(held, kv.Restoration{Backup: name}) {
+		err = c.tellHeads(ctx, "unsealing", actUnseal, name)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; some chains may still be sealed (%w), and running this again opens them", why, err)
+	}
+	return unchanged(why)
 }
 
 // openBoth opens a backup, and a cluster that can take it.
@@ -95,58 +193,104 @@ func unfinished(err error, how string) error {
 	return fmt.Errorf("%w; the restore is unfinished, and the chains that it has begun refuse clients; run it again%s to carry on", err, how)
 }
 
-// tellHeads sends every head the same request, and returns how many chains hold all of the backup.
-func (c *cluster) tellHeads(ctx context.Context, stage string, act action, backup string) (int, error) {
-	var finished atomic.Int64
-	err := c.stage(ctx, stage, func(ctx context.Context, id view.ChainID) error {
-		answer, err := c.askHead(ctx, request{Action: act, Chain: id, Backup: backup}, nil)
-		if err == nil && answer.Restoration.Done {
-			finished.Add(1)
-		}
+// tellHeads sends every head the same request.
+func (c *cluster) tellHeads(ctx context.Context, stage string, act action, name string) error {
+	return c.stage(ctx, stage, func(ctx context.Context, id view.ChainID) error {
+		_, err := c.askHead(ctx, request{Action: act, Chain: id, Backup: name}, nil)
 		return err
 	})
-	return int(finished.Load()), err
 }
 
-// fill sends a sealed chain the chunks that it lacks. If finish is set, it comes last, and returns effects for the entry that opens the chain.
-func (c *cluster) fill(ctx context.Context, s *source, r request, finish func(link) (kv.Batch, error), total int64) error {
-	id, shown := r.Chain, int64(0)
-	r.Backup = s.ID()
+// filler sends one sealed chain its chunks.
+type filler struct {
+	head headLink
+	r    request
+	at   kv.Restoration // as the head last said
+}
+
+// step sends a request that is no chunk.
+func (f *filler) step(ctx context.Context, r request, rows []byte) (reply, error) {
+	r.Chain, r.Backup = f.r.Chain, f.r.Backup
+	return f.head.ask(ctx, r, rows)
+}
+
+// add sends the next chunk that the chain lacks.
+func (f *filler) add(ctx context.Context, effects kv.Batch, last bool) error {
+	if err := f.head.cluster.rate.WaitN(ctx, len(effects)); err != nil {
+		return err
+	}
+	f.r.Action, f.r.Chunk, f.r.Last = actFill, f.at.Chunks, last
+	answer, err := f.head.ask(ctx, f.r, effects)
+	if err == nil {
+		f.at = answer.Restoration
+	}
+	return err
+}
+
+// fill sends a sealed chain the chunks that it lacks, and opens it. If finish is set, it comes just before that.
+func (c *cluster) fill(ctx context.Context, s *source, r request, finish func(context.Context, *filler) error, total int64) error {
+	f, shown := &filler{head: headLink{cluster: c}, r: r}, int64(0)
+	defer f.head.close()
 	progress := func(reached int64) { // A new attempt reads the files from their start.
 		c.report(Progress{Stage: "restoring", Done: max(reached-shown, 0), Total: total, InBytes: true})
 		shown = max(shown, reached)
 	}
-	return c.retry(ctx, id, func(members []string, _ int) error {
-		r.Action, r.Chunk = actInspect, 0
-		answer, err := c.ask(ctx, members[0], r)
-		if err != nil {
-			return err
-		} else if answer.Restoration.Done {
-			progress(s.size(id))
-			return nil
-		}
-		return c.talk(ctx, members[0], func(l link) error {
-			r.Action = actFill
-			reached := int64(0)
-			return s.scan(ctx, id, func(effects kv.Batch, fileBytes int64) (err error) {
-				if r.Last = len(effects) == 0; r.Last && finish != nil {
-					if effects, err = finish(l); err != nil {
-						return err
-					}
+	answer, err := f.step(ctx, request{Action: actInspect}, nil)
+	if err != nil {
+		return err
+	}
+	f.at = answer.Restoration
+	send := func(int) error {
+		chunk, reached := uint64(0), int64(0)
+		return s.scan(ctx, r.Chain, func(effects kv.Batch, fileBytes int64) error {
+			if len(effects) == 0 {
+				return nil
+			} else if chunk == f.at.Chunks && !f.at.Done {
+				if err := f.add(ctx, effects, false); err != nil {
+					return err
 				}
-				if r.Chunk >= answer.Restoration.Chunks {
-					if err := c.rate.WaitN(ctx, len(effects)); err != nil {
-						return err
-					}
-					if _, err := l.call(r, effects); err != nil {
-						return err
-					}
-				}
-				r.Chunk++
-				reached += fileBytes
-				progress(reached)
-				return ctx.Err()
-			})
+			}
+			chunk, reached = chunk+1, reached+fileBytes
+			progress(reached)
+			return ctx.Err()
 		})
-	})
+	}
+	for !f.at.Done {
+		before := f.at.Chunks
+		err := c.persist(ctx, send) // This is for the storage's failures. Each chunk has attempts of its own.
+		if err == nil {
+			break
+		} else if !errors.Is(err, errGaveUp) || f.at.Chunks == before {
+			return err
+		}
+	}
+	f.r.Extra = true
+	if finish != nil && !f.at.Done {
+		if err := finish(ctx, f); err != nil {
+			return err
+		}
+	}
+	for !f.at.Done {
+		if err := f.add(ctx, nil, true); err != nil {
+			return err
+		}
+	}
+	progress(s.size(r.Chain))
+	return nil
+}
+
+// inChunks splits rows into at least one chunk.
+func inChunks(rows kv.Batch) (chunks []kv.Batch, _ error) {
+	chunker := command.RowChunker{Size: snapshot.ChunkBytes, Full: func(chunk kv.Batch) error {
+		chunks = append(chunks, bytes.Clone(chunk))
+		return nil
+	}}
+	if err := chunker.Add(rows); err != nil {
+		return nil, err
+	}
+	rest, err := chunker.Rest()
+	if len(rest) > 0 || len(chunks) == 0 {
+		chunks = append(chunks, rest)
+	}
+	return chunks, err
 }

@@ -22,7 +22,7 @@ func TestOnlyOneProcessWritesEachCut(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for number := range cuts {
+		for number := range int64(cuts) {
 			if s.putJSON(t.Context(), cutName(number), Cut{}) == nil {
 				fmt.Println("written")
 			}

@@ -40,6 +40,8 @@ type Replica interface {
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
 // Snapshots go out at the given pace.
 func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.Stream, logger *slog.Logger, replicaOf func(view.ChainID) Replica) error {
+	var staged stagedTag
+	defer staged.drop()
 	for {
 		var r request
 		if err := peer.ReadJSON(conn, &r); err != nil {
@@ -75,6 +77,12 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 				return err
 			}
 			continue
+		case r.Action == actOldest:
+			answer.Positions = []view.Position{replica.Disk().History().Oldest()}
+		case r.Action == actStageTag && !r.Last:
+			err = staged.add(r, rows)
+		case r.Action == actStageTag:
+			answer, err = staged.restore(ctx, conn, replica, r, rows)
 		case r.Action == actArchived:
 			replica.NoteArchived()
 		case r.Action == actSeed:

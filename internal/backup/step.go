@@ -22,7 +22,7 @@ type step struct {
 	done    chan error
 }
 
-var steps = []action{actInspect, actSeal, actFill, actRestoreTag, actSealTag, actFillTag, actRecall, actSettle, actErase}
+var steps = []action{actInspect, actSeal, actUnseal, actFill, actRestoreTag, actSealTag, actFillTag, actRecall, actDeliver, actSettle, actErase}
 
 // addingSteps are refused while a disk is nearly full. The first of a large tag's is among them, so that it seals no chain in vain.
 var addingSteps = []action{actFill, actRestoreTag, actSealTag, actFillTag}
@@ -50,7 +50,7 @@ func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (reply
 		case s.refused == nil || s.Action != actErase && errors.Is(s.refused, command.ErrTagBusy):
 			return s.answer, s.refused
 		}
-		return reply{}, final(s.refused)
+		return s.answer, final(s.refused)
 	case <-ctx.Done():
 		return reply{}, ctx.Err()
 	}
@@ -90,6 +90,11 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 		return command.RestoreTag(state, turn, s.Tag, s.RequestID, s.rows)
 	case s.Action == actSealTag:
 		return s.sealTag(state, turn)
+	case s.Action == actUnseal && *at == kv.Restoration{Backup: s.Backup}:
+		*at = kv.Restoration{}
+		return kv.RestoreStep(*at, nil), nil
+	case s.Action == actUnseal:
+		return nil, nil
 	case at.Backup == "" && !command.IsEmpty(state):
 		return nil, errors.New("it is not empty")
 	case at.Backup == "" && s.Action == actSeal:
@@ -103,6 +108,9 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 		return nil, nil
 	case s.Action == actFill, s.Action == actFillTag:
 		return s.fill(state, turn)
+	case s.Action == actDeliver:
+		effects, s.answer.Outcome, err = command.DeliverRestored(state, turn, s.Chain, s.Transfer)
+		return effects, err
 	case s.Action == actSettle:
 		return command.SettleRestored(state, turn, s.Transfer, s.rows)
 	case s.Action == actErase:
@@ -115,7 +123,7 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	at, rows := &s.answer.Restoration, s.rows
 	switch {
-	case s.Chunk < at.Chunks:
+	case s.Chunk < at.Chunks && !s.Extra:
 		return nil, nil
 	case s.Chunk > at.Chunks:
 		return nil, fmt.Errorf("it was sent chunk %d but needs %d", s.Chunk, at.Chunks)

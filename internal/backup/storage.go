@@ -2,26 +2,33 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"net/url"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
 	_ "gocloud.dev/blob/s3blob" // for s3:// locations
+	"gocloud.dev/gcerrors"
 
 	"github.com/tallow-arcade/picket/internal/durable"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
@@ -53,18 +60,119 @@ func openStorage(ctx context.Context, location string, create bool) (*storage, e
 	return &storage{bucket, location, false}, err
 }
 
-func (s *storage) isEmpty(ctx context.Context) (bool, error) {
-	page, _, err := s.ListPage(ctx, blob.FirstPageToken, 1, nil)
-	return len(page) == 0, err
+// list returns what is directly in a folder, whose name is empty or ends in a slash. The names are without that.
+// It does not use fileblob's listing, which passes over links and whatever it cannot read.
+func (s *storage) list(ctx context.Context, folder string) (objects []blob.ListObject, _ error) {
+	if s.folder {
+		return listFolder(filepath.Join(s.location, folder))
+	}
+	for listing := s.List(&blob.ListOptions{Prefix: folder, Delimiter: "/"}); ; {
+		object, err := listing.Next(ctx)
+		if err == io.EOF {
+			return objects, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if object.Key = strings.Trim(strings.TrimPrefix(object.Key, folder), "/"); object.Key != "" {
+			objects = append(objects, *object)
+		}
+	}
 }
 
-// put makes an object appear whole or not at all, and returns once it would outlast a power cut.
+func listFolder(dir string) (objects []blob.ListObject, _ error) {
+	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) { // A link that leads nowhere is an error.
+		return nil, nil
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		objects = append(objects, blob.ListObject{Key: entry.Name(), IsDir: entry.IsDir()})
+	}
+	return objects, err
+}
+
+// numbered returns, in order, the numbers of a folder's files that are named by a number and a suffix. A crash may have left half a file besides.
+func (s *storage) numbered(ctx context.Context, folder, suffix string) (numbers []int64, _ error) {
+	objects, err := s.list(ctx, folder)
+	if err != nil {
+		return nil, fmt.Errorf("listing %s: %w", folder, err)
+	}
+	for _, object := range objects {
+		if number, err := strconv.ParseInt(strings.TrimSuffix(object.Key, suffix), 10, 64); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, nil
+}
+
+// isEmpty reports whether a folder has no file, apart from claims. A disk of its own has a lost+found.
+func (s *storage) isEmpty(ctx context.Context, folder string) (bool, error) {
+	objects, err := s.list(ctx, folder)
+	if err != nil {
+		return false, err
+	}
+	for _, object := range objects {
+		switch {
+		case object.Key == "lost+found", object.Key == claimName, strings.HasPrefix(object.Key, claimName+"."):
+		case !object.IsDir:
+			return false, nil
+		default:
+			if empty, err := s.isEmpty(ctx, folder+object.Key+"/"); !empty {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+const claimName = "backup-under-way"
+
+// claim keeps an empty location from every other backup, until release is called.
+func (s *storage) claim(ctx context.Context) (release func(), _ error) {
+	expectEmpty := func() error {
+		empty, err := s.isEmpty(ctx, "")
+		if err == nil && !empty {
+			err = fmt.Errorf("%s is not empty, and a backup never overwrites; choose a new folder", s.location)
+		}
+		return err
+	}
+	if err := expectEmpty(); err != nil {
+		return nil, err
+	}
+	token := rand.Text()
+	err := s.put(ctx, claimName, func(w io.Writer) error {
+		_, err := io.WriteString(w, token)
+		return err
+	})
+	if err != nil && !errors.Is(err, errExists) {
+		return nil, err
+	}
+	if holder, err := s.ReadAll(ctx, claimName); err != nil { // S3's client may have sent ours twice.
+		return nil, err
+	} else if string(holder) != token {
+		return nil, fmt.Errorf("another backup is being written to %s, or was killed there, and a backup never overwrites; choose a new folder", s.location)
+	}
+	release = func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+		defer cancel()
+		s.Delete(ctx, claimName) // One that stays does a finished backup no harm.
+	}
+	if err := expectEmpty(); err != nil { // Another may have come and gone since the first look.
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
+var errExists = &refusal{Why: "it exists, and no file of a backup is ever overwritten", Final: true}
+
+// put makes a new object appear whole or not at all, and returns once it would outlast a power cut.
 // Errors of the storage itself are final, since another node would not help.
-func (s *storage) put(ctx context.Context, name string, onlyIfNew bool, fill func(io.Writer) error) error {
+func (s *storage) put(ctx context.Context, name string, fill func(io.Writer) error) error {
 	ctx, discard := context.WithCancel(ctx)
 	defer discard()
 	var file *os.File // fileblob neither syncs its files nor keeps them private.
-	w, err := s.NewWriter(ctx, name, &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: onlyIfNew,
+	w, err := s.NewWriter(ctx, name, &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: true,
 		BeforeWrite: func(as func(any) bool) error {
 			if as(&file) {
 				return file.Chmod(0o600)
@@ -87,13 +195,15 @@ func (s *storage) put(ctx context.Context, name string, onlyIfNew bool, fill fun
 		return err
 	}
 	publish := w.Close
-	if onlyIfNew && file != nil {
+	if file != nil {
 		// fileblob looks and then renames, so two processes may both succeed. A link is one step, if the file system has them.
 		if linked := os.Link(file.Name(), filepath.Join(s.location, name)); linked == nil || errors.Is(linked, fs.ErrExist) {
 			publish = func() error { discard(); w.Close(); return linked }
 		}
 	}
-	if err := errors.Join(publish(), s.syncFolders(name)); err != nil {
+	if err = publish(); errors.Is(err, fs.ErrExist) || gcerrors.Code(err) == gcerrors.FailedPrecondition {
+		return errors.Join(fmt.Errorf("%s: %w", name, errExists), s.syncFolders(name))
+	} else if err := errors.Join(err, s.syncFolders(name)); err != nil {
 		return final(err)
 	}
 	return nil
@@ -105,7 +215,7 @@ func (s *storage) syncFolders(name string) (err error) {
 		err = durable.SyncDir(filepath.Join(s.location, name))
 	}
 	if s.folder && err == nil {
-		err = durable.SyncDir(filepath.Join(s.location, ".."))
+		err = durable.SyncDir(s.location + "/..") // Join would give the parent of a link.
 	}
 	return err
 }
@@ -120,17 +230,46 @@ func (f finalErrors) Write(b []byte) (int, error) {
 	return n, err
 }
 
-// putJSON never overwrites, so two commands cannot both add to one archive.
-func (s *storage) putJSON(ctx context.Context, name string, value any) error {
-	return s.put(ctx, name, true, func(w io.Writer) error { return json.NewEncoder(w).Encode(value) })
+// A JSON file's last field is the SHA-256 of the text before it.
+const sumField = `,"checksum":"`
+
+func withSum(text []byte) []byte {
+	return fmt.Appendf(slices.Clip(text), "%s%x\"}\n", sumField, sha256.Sum256(text))
 }
 
-func (s *storage) getJSON(ctx context.Context, name string, value any) error {
+func (s *storage) putJSON(ctx context.Context, name string, object any) error {
+	encoded, err := json.Marshal(object)
+	if err != nil {
+		return err
+	}
+	return s.put(ctx, name, func(w io.Writer) error {
+		_, err := w.Write(withSum(bytes.TrimSuffix(encoded, []byte("}"))))
+		return err
+	})
+}
+
+func (s *storage) getJSON(ctx context.Context, name string, object any) error {
 	encoded, err := s.ReadAll(ctx, name)
 	if err != nil {
 		return err
-	} else if err := json.Unmarshal(encoded, value); err != nil {
+	}
+	if err = json.Unmarshal(encoded, object); err == nil {
+		err = checkJSON(encoded, object)
+	}
+	if err != nil {
 		return fmt.Errorf("%s is damaged: %w", name, err)
+	}
+	return nil
+}
+
+func checkJSON(encoded []byte, object any) error {
+	end := bytes.LastIndex(encoded, []byte(sumField))
+	if end < 0 { // An earlier release wrote it, or else the damage is in that field's name.
+		strict := json.NewDecoder(bytes.NewReader(encoded))
+		strict.DisallowUnknownFields()
+		return strict.Decode(object)
+	} else if !bytes.Equal(encoded, withSum(encoded[:end])) {
+		return errors.New("checksum mismatch")
 	}
 	return nil
 }
@@ -142,14 +281,16 @@ type Content struct {
 	SHA256 string `json:"sha256"`
 	// Stored is its size after zstd, and age if that was asked for. It is 0 in formats 1 and 2, which have neither.
 	Stored int64 `json:"stored,omitempty"`
-	// unlisted says that only Stored is known, so zstd's own checksum must do.
+	// StoredCRC is of those bytes, some of which can change and leave the stream as it was. Earlier releases have none.
+	StoredCRC string `json:"stored_crc,omitempty"`
+	// unlisted says that nothing is known of it, so zstd's own checksum must do.
 	unlisted bool
 }
 
 // putStream compresses what fill writes, and encrypts it if there are recipients.
 func (s *storage) putStream(ctx context.Context, name string, recipients []age.Recipient, fill func(io.Writer) error) (Content, error) {
-	plain, stored := tally{sum: sha256.New()}, tally{}
-	err := s.put(ctx, name, false, func(w io.Writer) (err error) {
+	plain, stored := tally{sum: sha256.New()}, tally{sum: crc32.NewIEEE()}
+	err := s.put(ctx, name, func(w io.Writer) (err error) {
 		w, seal := io.MultiWriter(w, &stored), func() error { return nil }
 		if len(recipients) > 0 {
 			encrypter, err := age.Encrypt(w, recipients...)
@@ -167,7 +308,7 @@ func (s *storage) putStream(ctx context.Context, name string, recipients []age.R
 		}
 		return errors.Join(compressor.Close(), seal())
 	})
-	return Content{Bytes: plain.bytes, SHA256: plain.sha256(), Stored: stored.bytes}, err
+	return Content{Bytes: plain.bytes, SHA256: plain.hex(), Stored: stored.bytes, StoredCRC: stored.hex()}, err
 }
 
 // getStream gives use the stream, and then proves that it was the one described. With no identities it must not be encrypted.
@@ -178,20 +319,21 @@ func (s *storage) getStream(ctx context.Context, name string, want Content, iden
 	}
 	defer object.Close()
 	notTheFile := final(fmt.Errorf("%s is not the file that the backup describes", name))
-	if want.Stored > 0 && object.Size() < want.Stored {
+	if object.Size() < max(want.Stored, 1) {
 		return final(fmt.Errorf("%s is damaged: it is cut short", name))
 	} else if want.Stored > 0 && object.Size() > want.Stored {
 		return notTheFile
 	}
 
-	source := &watched{Reader: object}
+	stored := tally{sum: crc32.NewIEEE()}
+	source := &watched{Reader: io.TeeReader(object, &stored)}
 	stream := io.Reader(bufio.NewReaderSize(source, snapshot.ChunkBytes))
 	if len(identities) > 0 {
 		if stream, err = age.Decrypt(stream, identities...); err != nil {
 			return final(fmt.Errorf("%s cannot be decrypted: %w", name, err))
 		}
 	}
-	if want.Stored > 0 {
+	if want.Stored > 0 || want.unlisted {
 		decompressor, err := zstd.NewReader(stream, zstd.WithDecoderConcurrency(1))
 		if err != nil {
 			return err
@@ -209,8 +351,10 @@ func (s *storage) getStream(ctx context.Context, name string, want Content, iden
 		return fmt.Errorf("reading %s: %w", name, source.err)
 	case decoded.err != nil || errors.Is(err, snapshot.ErrBad):
 		return final(fmt.Errorf("%s is damaged: checksum mismatch (%w)", name, err))
-	case err == nil && !want.unlisted && (plain.bytes != want.Bytes || plain.sha256() != want.SHA256):
+	case err == nil && !want.unlisted && (plain.bytes != want.Bytes || plain.hex() != want.SHA256):
 		return notTheFile
+	case err == nil && want.StoredCRC != "" && stored.hex() != want.StoredCRC:
+		return final(fmt.Errorf("%s is damaged: checksum mismatch", name))
 	}
 	return err
 }
@@ -232,14 +376,12 @@ func (w *watched) Read(b []byte) (int, error) {
 // tally measures bytes as they pass.
 type tally struct {
 	bytes int64
-	sum   hash.Hash // may be nil
+	sum   hash.Hash
 }
 
 func (t *tally) Write(b []byte) (int, error) {
-	if t.bytes += int64(len(b)); t.sum != nil {
-		t.sum.Write(b)
-	}
-	return len(b), nil
+	t.bytes += int64(len(b))
+	return t.sum.Write(b)
 }
 
-func (t *tally) sha256() string { return hex.EncodeToString(t.sum.Sum(nil)) }
+func (t *tally) hex() string { return hex.EncodeToString(t.sum.Sum(nil)) }

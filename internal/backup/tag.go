@@ -40,11 +40,11 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	h := &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf(), Keys: keys}, chain: id, tag: tag, excerpt: excerpt,
 		lastBefore: command.LastSerial(excerpt.State()), requestID: uuid.Must(uuid.NewV7()).String()}
 
-	sealed := c.isRestoring(id) // An earlier run was interrupted. The chain's feed can be read only once this one has finished.
+	sealed := !options.DryRun && c.isSealed(ctx, id) // An earlier run was interrupted. The chain's feed can be read only once this one has finished.
 	at, err := h.readArchive(ctx, s)
 	if err == nil && s.Settings.Cluster != c.settings.Cluster {
 		err = errOtherCluster
-	} else if err == nil && (!sealed || options.DryRun) {
+	} else if err == nil && !sealed {
 		at, err = c.replay(ctx, id, at, h.note)
 	}
 	if err := h.tolerate(err, options); err != nil {
@@ -58,11 +58,9 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		_, err = c.askHead(ctx, r, append(rows, tombstone...))
 	}
 	if errors.Is(err, errTagTooLarge) {
-		r.Action, r.Backup = actSealTag, restoreOf(tag)+h.requestID
-		if _, err = c.askHead(ctx, r, tombstone); err == nil {
-			if err := c.fillTag(ctx, r, rows, tombstone); err != nil {
-				return nil, unfinished(err, " with --to "+formatTime(h.AsOf))
-			}
+		r.Backup = restoreOf(tag) + h.requestID
+		if err = c.replaceTag(ctx, r, rows, tombstone); errors.Is(err, errHalfDone) {
+			return nil, unfinished(err, " with --to "+formatTime(h.AsOf))
 		}
 	}
 	if isFinal(err) {
@@ -82,37 +80,6 @@ var errTagTooLarge = final(command.ErrTagTooLarge)
 func restoreOf(tag []byte) string { return fmt.Sprintf("tag %x ", xxhash.Sum64(tag)) }
 
 func isRestoreOf(tag []byte, name string) bool { return strings.HasPrefix(name, restoreOf(tag)) }
-
-// fillTag follows the first actSealTag. It does not heed the rate, since the chain refuses its clients until the last chunk.
-func (c *cluster) fillTag(ctx context.Context, r request, rows, tombstone kv.Batch) error {
-	for more := true; more; {
-		answer, err := c.askHead(ctx, r, tombstone)
-		if more = answer.More; err != nil {
-			return err
-		}
-	}
-	var chunks []kv.Batch
-	chunker := command.RowChunker{Size: snapshot.ChunkBytes, Full: func(chunk kv.Batch) error {
-		chunks = append(chunks, bytes.Clone(chunk))
-		return nil
-	}}
-	if err := chunker.Add(rows); err != nil {
-		return err
-	}
-	rest, err := chunker.Rest()
-	if err != nil {
-		return err
-	}
-	chunks = append(chunks, rest)
-	for i, chunk := range chunks {
-		r.Action, r.Chunk, r.Last = actFillTag, uint64(i), i == len(chunks)-1
-		if _, err := c.askHead(ctx, r, chunk); err != nil {
-			return err
-		}
-		c.report(Progress{Stage: "restoring", Done: int64(len(chunk)), Total: int64(len(rows)), InBytes: true})
-	}
-	return nil
-}
 
 // tagHistory finds a tag's transfers in its chain's entries, from the cut up to the restore.
 type tagHistory struct {

@@ -34,13 +34,14 @@ func Take(ctx context.Context, options Options, location string) (*Manifest, err
 		return nil, err
 	}
 	defer s.Close()
-	if empty, err := s.isEmpty(ctx); err != nil {
+	release, err := s.claim(ctx)
+	if err != nil {
 		return nil, err
-	} else if !empty {
-		return nil, fmt.Errorf("%s is not empty, and a backup never overwrites; choose a new folder", location)
 	}
+	defer release()
 
-	m := &Manifest{Version: FormatVersion, Began: began, Encrypted: len(c.Recipients) > 0, Settings: c.settings, Chains: make([]ChainFiles, c.settings.Chains)}
+	m := &Manifest{Version: FormatVersion, Began: began, Encrypted: len(c.Recipients) > 0, Keys: keyNames(c.Recipients),
+		Settings: c.settings, Chains: make([]ChainFiles, c.settings.Chains)}
 	f := &follower{cluster: c, storage: s, chains: map[view.ChainID]*ChainFiles{}}
 	err = f.copyChains(ctx, m)
 	if err == nil && len(m.Missing()) == len(m.Chains) {

@@ -26,6 +26,9 @@ const (
 	// actChanges is answered with the Seq at which they end, and then the entries after From follow, if there are any.
 	actChanges action = "changes"
 
+	// actOldest asks for the position before the oldest entry of the node's feed.
+	actOldest action = "oldest"
+
 	// actHeads asks whether the node heads all the Chains. actHold has them hold their logs
 	// until actRelease follows on the same connection, or for Hold. All three get the logs' ends.
 	actHeads   action = "heads"
@@ -37,10 +40,12 @@ const (
 
 	// actPurge has the node rewrite its files without deleted data. It names no chain.
 	actPurge action = "purge"
-	// actInspect asks the head whether actSeal would succeed.
+	// actInspect asks the head whether actSeal would succeed. A refusal too says what the chain holds.
 	actInspect action = "inspect"
 	// actSeal begins a restore, which closes the chain to clients.
 	actSeal action = "seal"
+	// actUnseal takes that back, unless the chain has had a chunk.
+	actUnseal action = "unseal"
 	// actSeed is actSeal for a chain that has lost all its disks, and so has no head.
 	actSeed action = "seed"
 	// actFill is followed by Size bytes of effects. The Last one ends the restore.
@@ -51,9 +56,14 @@ const (
 	// It seals the chain, and is repeated while there are More keys to remove. Then actFillTag brings the rows, as actFill does.
 	actSealTag action = "seal-tag"
 	actFillTag action = "fill-tag"
+	// actStageTag hands the head those chunks beforehand, on one connection. The Last is followed by the
+	// tombstone, and then the head takes all those steps by itself, whatever becomes of the command.
+	actStageTag action = "stage-tag"
 
 	// actRecall asks a Transfer's away chain for its Outcome, and is followed by the parcel.
 	actRecall action = "recall"
+	// actDeliver runs the away half of a Transfer from a sealed chain to itself, and gets its Outcome.
+	actDeliver action = "deliver"
 	// actSettle ends a Transfer in a sealed chain's outbox, and is followed by its outcome, if that is known.
 	actSettle action = "settle"
 	// actErase erases a Tag in a sealed chain, and is repeated while there is More.
@@ -69,12 +79,16 @@ type request struct {
 	Chunk  uint64       `json:"chunk,omitempty"`
 	Size   uint32       `json:"size,omitempty"`
 	Last   bool         `json:"last,omitempty"`
+	// Extra marks rows that are from no file, and may differ between runs. They are added even if that Chunk is there.
+	Extra bool `json:"extra,omitempty"`
 	// AfterLoss says that the chain had taken writes which the backup lacks, from clients that are still there.
 	AfterLoss bool `json:"after_loss,omitempty"`
 
-	From      view.Position  `json:"from,omitzero"`
-	To        view.Position  `json:"to,omitzero"`
-	Chains    []view.ChainID `json:"chains,omitempty"`
+	From   view.Position  `json:"from,omitzero"`
+	To     view.Position  `json:"to,omitzero"`
+	Chains []view.ChainID `json:"chains,omitempty"`
+	// Piece lets the changes end before To, where the node's feed has a hole. The reply then says that there are More.
+	Piece     bool           `json:"piece,omitempty"`
 	Hold      time.Duration  `json:"hold,omitempty"`
 	Tag       []byte         `json:"tag,omitempty"`
 	RequestID string         `json:"request_id,omitempty"`
@@ -95,6 +109,8 @@ type reply struct {
 	More        bool            `json:"more,omitempty"`
 	Outcome     []byte          `json:"outcome,omitempty"`
 	Forgotten   bool            `json:"forgotten,omitempty"`
+	// Unfinished says why a staged tag has left its chain sealed.
+	Unfinished string `json:"unfinished,omitempty"`
 }
 
 // refusal is an error that crosses the wire.

@@ -216,6 +216,27 @@ func Recall(state kv.Reader, origin view.ChainID, number Serial, parcel []byte) 
 	return outcome, forgotten, nil
 }
 
+// DeliverRestored delivers a transfer whose halves are both in this chain, if it is still in the outbox, and returns its outcome.
+func DeliverRestored(state kv.Reader, turn kv.Turn, chain view.ChainID, number Serial) (effects kv.Batch, outcome []byte, _ error) {
+	parcel, pending := ParcelIn(state, number)
+	if !pending {
+		return nil, nil, nil
+	}
+	r := new(Request)
+	if err := r.parseDeliver(parcel.Delivery(chain, 0)[1:]); err != nil {
+		return nil, nil, err
+	}
+	effects, reply := r.Execute(state, turn, RESP2, nil)
+	if turn.Budget.Spent() {
+		return nil, nil, nil
+	}
+	settlement, err := parcel.Settlement(reply)
+	if err != nil {
+		return nil, nil, err
+	}
+	return effects, settlement.transfer.outcome.pack(nil), nil
+}
+
 // SettleRestored settles a transfer, if it is still in the outbox. With no outcome it
 // pays nothing out and refunds nothing, since either could make goods exist twice.
 func SettleRestored(state kv.Reader, turn kv.Turn, number Serial, outcome []byte) (kv.Batch, error) {

@@ -24,6 +24,21 @@ func RestorationOf(state Reader) Restoration {
 	if !found {
 		return Restoration{}
 	}
+	return parseRestoration(stored)
+}
+
+// RestorationIn returns where the effects leave a chain, if they come from RestoreStep.
+func RestorationIn(effects Batch) (_ Restoration, found bool) {
+	for first := range effects.Ops() {
+		if !bytes.Equal(first.Key, restorationKey) {
+			break
+		}
+		return parseRestoration(first.Value), true
+	}
+	return Restoration{}, false
+}
+
+func parseRestoration(stored []byte) Restoration {
 	return Restoration{Done: stored[0] == 1, Chunks: binary.BigEndian.Uint64(stored[1:]), Backup: string(stored[9:])}
 }
 
