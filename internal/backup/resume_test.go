@@ -376,8 +376,7 @@ func TestKillsAndDamage(t *testing.T) {
 			a = old.startArchiveEvery(time.Hour, old.options(), location)
 			a.await(1)
 			eventually(t, "there are some rounds", func() bool {
-				rounds, _ := os.ReadDir(dir + "/recent")
-				return len(rounds) > 5
+				return len(roundsIn(dir)) > 5
 			})
 			a.stop()
 			traffic.stop()
@@ -426,6 +425,12 @@ func (s *shop) finishDespiteKills(random *rand.Rand, finished string, args ...st
 	}
 }
 
+// roundsIn leaves out the half files of a killed archive.
+func roundsIn(dir string) []string {
+	paths, _ := filepath.Glob(dir + "/recent/" + strings.Repeat("[0-9]", 12))
+	return paths
+}
+
 func damageEachFile(t *testing.T, random *rand.Rand, location, dir string) {
 	m, err := backup.Check(t.Context(), backup.Options{}, location)
 	must(t, err)
@@ -467,10 +472,9 @@ func damageEachFile(t *testing.T, random *rand.Rand, location, dir string) {
 	}
 	must(t, check(t, location))
 
-	for _, name := range names[:len(names)-1] {
-		if strings.HasPrefix(name, "recent/") {
-			must(t, os.Remove(filepath.Join(dir, name)))
-		}
+	rounds := roundsIn(dir)
+	for _, path := range rounds[:len(rounds)-1] {
+		must(t, os.Remove(path))
 	}
 	expectError(t, check(t, location), "recent/ lacks")
 }
