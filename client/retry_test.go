@@ -272,9 +272,9 @@ func TestDialRefusesNodesOfTwoClusters(t *testing.T) {
 	}
 }
 
-// silentHead returns a client whose writes go to a head that never answers, beside a member that would forward them.
+// silentHead returns a client whose writes go to a head that has stopped answering, beside a member that would forward them.
 func silentHead(t *testing.T) *Client {
-	head := (&scriptedNode{}).start(t)
+	head := (&scriptedNode{script: []string{"*1\r\n:1"}}).start(t)
 	next := (&scriptedNode{giveUp: func() {}, script: slices.Repeat([]string{"*1\r\n:1"}, 10_000)}).start(t)
 	for _, n := range []*scriptedNode{head, next} {
 		n.mu.Lock()
@@ -282,6 +282,9 @@ func silentHead(t *testing.T) *Client {
 		n.mu.Unlock()
 	}
 	c := next.dial(t)
+	if err := commitWithin(t, c, time.Minute); err != nil {
+		t.Fatal(err)
+	}
 	head.deaf.Store(true)
 	return c
 }
