@@ -129,7 +129,7 @@ func (c *Client) doUpTo(ctx context.Context, failures int, kind kind, key string
 		inDoubt = inDoubt || kind == write && failure.mayHaveApplied
 		if !failure.retry {
 			if inDoubt && !failure.outcome {
-				return reply, fmt.Errorf("%w: %w", ErrInDoubt, failure.err)
+				return reply, fmt.Errorf("%w: %v", ErrInDoubt, failure.err) // That error would say that this call applied nothing.
 			}
 			return reply, failure.err
 		}

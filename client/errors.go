@@ -105,7 +105,7 @@ func judge(err error) failure {
 	case "IDREUSED":
 		return failure{err: explained(ErrIDReused), outcome: true}
 	case "IDERASED":
-		return failure{err: explained(ErrIDErased), outcome: true}
+		return failure{err: explained(ErrIDErased), outcome: strings.HasPrefix(text, "refused")} // If applied, then maybe by this call.
 	case "FELLOFF":
 		return failure{err: explained(ErrFellOff)}
 	case "BADCURSOR":

@@ -142,17 +142,19 @@ func TestWhatARetryConcludes(t *testing.T) {
 		want    error
 		inDoubt bool
 	}{
-		"through every passing failure": {script: []string{"-TRYAGAIN a", hangUp, "-INDOUBT b", "-MOVED 1 127.0.0.1:1", applied}},
-		"a refusal ends the doubt":      {script: []string{"-INDOUBT a", "-REFUSED step 1: b"}, want: ErrRefused},
-		"so does an error in a step":    {script: []string{hangUp, "-ERR overflow (TXN step 1)"}, want: ErrInvalid},
-		"but no other error does":       {script: []string{hangUp, "-ERR max number of clients reached"}, want: ErrInvalid, inDoubt: true},
-		"nor does a full disk":          {script: []string{"-INDOUBT a", "-NOSPACE b"}, want: ErrNoSpace, inDoubt: true},
-		"an expired ID does not":        {script: []string{"-INDOUBT a", "-IDEXPIRED b"}, want: ErrIDExpired, inDoubt: true},
-		"nor does a denial":             {script: []string{hangUp, "-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied, inDoubt: true},
-		"TRYAGAIN raises no doubt":      {script: []string{"-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied},
-		"nor does a failed dial":        {script: []string{"-MOVED 1 127.0.0.1:1", "-NOPERM b"}, want: ErrDenied},
-		"giving up on a write":          {script: []string{"-TRYAGAIN a"}, want: context.Canceled, inDoubt: true},
-		"giving up on a read":           {script: []string{hangUp}, read: true, want: ErrUnavailable},
+		"through every passing failure":        {script: []string{"-TRYAGAIN a", hangUp, "-INDOUBT b", "-MOVED 1 127.0.0.1:1", applied}},
+		"a refusal ends the doubt":             {script: []string{"-INDOUBT a", "-REFUSED step 1: b"}, want: ErrRefused},
+		"so does an error in a step":           {script: []string{hangUp, "-ERR overflow (TXN step 1)"}, want: ErrInvalid},
+		"but no other error does":              {script: []string{hangUp, "-ERR max number of clients reached"}, want: ErrInvalid, inDoubt: true},
+		"and an erased refusal":                {script: []string{hangUp, "-IDERASED refused, and a"}, want: ErrIDErased},
+		"an erased success may be this call's": {script: []string{hangUp, "-IDERASED applied, and a"}, want: ErrIDErased, inDoubt: true},
+		"nor does a full disk":                 {script: []string{"-INDOUBT a", "-NOSPACE b"}, want: ErrNoSpace, inDoubt: true},
+		"an expired ID does not":               {script: []string{"-INDOUBT a", "-IDEXPIRED b"}, want: ErrIDExpired, inDoubt: true},
+		"nor does a denial":                    {script: []string{hangUp, "-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied, inDoubt: true},
+		"TRYAGAIN raises no doubt":             {script: []string{"-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied},
+		"nor does a failed dial":               {script: []string{"-MOVED 1 127.0.0.1:1", "-NOPERM b"}, want: ErrDenied},
+		"giving up on a write":                 {script: []string{"-TRYAGAIN a"}, want: context.Canceled, inDoubt: true},
+		"giving up on a read":                  {script: []string{hangUp}, read: true, want: ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
@@ -166,7 +168,12 @@ func TestWhatARetryConcludes(t *testing.T) {
 			} else {
 				_, err = c.Commit(ctx, NewTxn().IncrBy("k", 1))
 			}
-			if !errors.Is(err, test.want) || errors.Is(err, ErrInDoubt) != test.inDoubt {
+			// An error that says "this call applied nothing" must not match while that is in doubt, though its text is shown.
+			matches := errors.Is(err, test.want)
+			if test.inDoubt && test.want != context.Canceled {
+				matches = !matches && strings.Contains(fmt.Sprint(err), test.want.Error())
+			}
+			if !matches || errors.Is(err, ErrInDoubt) != test.inDoubt {
 				t.Errorf("got %v, want %v with doubt = %v", err, test.want, test.inDoubt)
 			}
 			node.mu.Lock()
