@@ -279,7 +279,7 @@ func (c *Client) survey(ctx context.Context) (answers []answer[Status], cluster 
 		} else if a.cluster != "" {
 			cluster, runs[a.cluster] = a.cluster, append(runs[a.cluster], a.addr)
 		}
-		if !hurried && (a.err == nil || CodeOf(a.err) == Waiting) {
+		if !hurried && a.err == nil {
 			hurried = true
 			defer time.AfterFunc(stragglerWait, cancel).Stop()
 		}
