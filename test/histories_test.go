@@ -130,7 +130,8 @@ func TestACopyWithWritesThatItsChainLacksIsKept(t *testing.T) {
 	f.KillAll()
 	f.emptyManagers()
 	startEach(t, f.Nodes()...)
-	expectRefusal(t, "Alarm", "manager", "rebuild", "--managers", managers(f.Cluster))
+	expectRefusal(t, "some copies are missing", "manager", "rebuild", "--managers", managers(f.Cluster)) // Only two are of the newest view.
+	expectRefusal(t, "Alarm", "manager", "rebuild", "--accept-loss", "0-1", "--managers", managers(f.Cluster))
 	f.expectHalted(f.head(await(t, f.Cluster, "the chain is halted again", halted)))
 
 	// Without those copies the chain has what it had.

@@ -13,9 +13,9 @@ import (
 
 // mapWord is what the newest map says of the chain's past. The replica may know later views than that map does.
 type mapWord struct {
-	view  view.Number
-	whole bool
-	gaps  []view.Gap
+	view            view.Number
+	whole, fallback bool
+	gaps            []view.Gap
 }
 
 // knowsGaps reports whether the map has every gap up to the newest view. All members

@@ -24,6 +24,7 @@ type world struct {
 	newest       view.View
 	gaps         []view.Gap
 	noMajority   bool
+	unstored     bool
 	arbiters     view.Arbiters
 	incarnations view.Incarnation
 	learners     chain.Learners // as if all were on one node

@@ -8,6 +8,9 @@ type majority struct {
 	lastMajorityQuestion uint64
 	lastMajorityAnswer   uint64
 	majorityInFlight     bool
+	// No answer to a question before firstMajorityQuestion counts, and answerWithheld says that one was ignored. See mayFallBack.
+	firstMajorityQuestion uint64
+	answerWithheld        bool
 	// unconfirmedSince is when the oldest unanswered question was asked, or never.
 	unconfirmedSince Time
 	// relaying is set while the head seems unable to reach the manager by itself.
@@ -25,9 +28,18 @@ func (r *Replica) needsMajority() bool {
 	return len(r.view.Members) < r.sizes().Replicas && !r.settings.ShortChainWrites
 }
 
+// isSmall reports whether the view has fewer than three members of five, or just one.
+func (r *Replica) isSmall() bool { return len(r.view.Members) < max(r.sizes().Quorum(), 2) }
+
+// mayFallBack reports whether the managers would restart the chain from former members, if this view's few disks went.
+// Those would lack what it acknowledges, so the manager's yes counts only once it has stored that the view opened.
+func (r *Replica) mayFallBack() bool {
+	return r.isSmall() && (r.mapWord.view != r.view.Number || r.mapWord.fallback)
+}
+
 // awaitsMajority reports whether W5 holds a write up, and if so asks the manager.
 func (r *Replica) awaitsMajority(w heldWrite) bool {
-	waits := r.needsMajority() && r.lastMajorityAnswer < w.question
+	waits := r.needsMajority() && r.lastMajorityAnswer < max(w.question, r.firstMajorityQuestion)
 	if waits {
 		r.askMajority()
 	}
@@ -75,7 +87,9 @@ func (r *Replica) repeatMajorityQuestion() {
 // MajorityConfirmed brings the answer to Host.ConfirmMajority.
 func (r *Replica) MajorityConfirmed(now Time, q MajorityQuestion) {
 	r.observe(now)
-	if asker := r.mate(q.Node, q.Incarnation); asker != nil {
+	if r.mayFallBack() {
+		r.answerWithheld = true
+	} else if asker := r.mate(q.Node, q.Incarnation); asker != nil {
 		r.send(asker, Message{Kind: Majority, ID: q.ID})
 	} else if q.Node == r.node && q.Incarnation == r.incarnation {
 		r.relaying = false

@@ -25,6 +25,7 @@ import (
 //	view a c / a       ... or only those after the slash; a+ joins anew; "provisional" may come first
 //	learn d a          the manager has d copy the chain from a
 //	fence a, whole a   the manager tells a of a recovery, or that the chain is whole
+//	unstored on|off    the maps of new views say that the manager does not know them to be open, or it now does
 //	halt a             ... or that it has two histories
 //	gap a              the next view goes on from a's log (C3), and later maps say so
 //	save a, revert a   a's disk is copied, or a restarts on that copy
@@ -102,7 +103,7 @@ func (w *world) issue(words []string) {
 	w.newest = next
 	for _, n := range w.nodes {
 		if !n.paused && (told == nil || slices.Contains(told, n.name)) {
-			n.Assign(w.now, &view.Assignment{View: next, Gaps: w.gaps})
+			n.Assign(w.now, &view.Assignment{View: next, Gaps: w.gaps, Fallback: w.unstored})
 		}
 	}
 }
@@ -123,6 +124,12 @@ func (w *world) do(line string) error {
 		fallthrough
 	case "release":
 		w.holds = nil
+	case "unstored":
+		if w.unstored = args[0] == "on"; !w.unstored {
+			for _, n := range w.nodes {
+				n.Assign(w.now, &view.Assignment{View: w.newest})
+			}
+		}
 	case "majority":
 		w.noMajority = args[0] == "off"
 	case "wait", "jump":

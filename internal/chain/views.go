@@ -74,11 +74,15 @@ func (r *Replica) Assign(now Time, a *view.Assignment) {
 	r.observe(now)
 	r.adopt(new(a.View)) // A copy, or it would keep the whole map alive.
 	wasSurplus := r.isSurplus()
-	r.mapWord = mapWord{a.View.Number, a.Whole, slices.Clone(a.Gaps)}
+	r.mapWord = mapWord{a.View.Number, a.Whole, a.Fallback, slices.Clone(a.Gaps)}
 	r.setHalted(a.Halted)
 	r.assignLearner(a.Learners)
 	if a.View.Number == r.view.Number && a.Recovering && r.isMember() { // C3
 		r.enter(r.view, -1)
+	}
+	if r.answerWithheld && !r.mayFallBack() {
+		r.answerWithheld, r.majorityInFlight = false, false
+		r.repeatMajorityQuestion()
 	}
 	if !wasSurplus {
 		r.askWhoHolds()
@@ -136,6 +140,9 @@ func (r *Replica) enter(v *view.View, place int) {
 	r.replication = replication{matched: r.log.committed}
 	r.answers, r.level = answers{}, false
 	r.forgetAnswers()
+	if r.isSmall() {
+		r.firstMajorityQuestion = r.lastMajorityQuestion + 1
+	}
 	if r.since() != since {
 		r.blockedSince = never // A new view alone does not end the trouble, or renew anyone's patience.
 	}

@@ -56,7 +56,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 			return nil, fmt.Errorf("%s cannot be lost: it is not one of the cluster's nodes, or it is still reporting", name)
 		}
 	}
-	var missing, wiped, idle []string
+	var missing, wiped []string
 	holders := make([][]string, next.Settings.Chains)
 	for _, name := range slices.Sorted(maps.Keys(expected)) {
 		_, registered := s.Nodes[name]
@@ -67,8 +67,6 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 			missing = append(missing, name)
 		case seen.histories[name].Version == 0 && len(seen.nodes[name].chains()) == 0 && slices.Contains(newest.Nodes, name):
 			wiped = append(wiped, name)
-		case len(seen.nodes[name].chains()) == 0:
-			idle = append(idle, name) // It may be a spare, or have had a map since it lost its data.
 		default:
 			for _, id := range seen.nodes[name].chains() {
 				if int(id) < len(holders) {
@@ -81,7 +79,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		return nil, fmt.Errorf("%w; %d missing: %s", ErrNodesMissing, len(missing), strings.Join(missing[:min(len(missing), 20)], ","))
 	}
 	absent := slices.Concat(lost, wiped)
-	if err := checkConsent(newest, seen, holders, absent, idle, acceptLoss); err != nil {
+	if err := checkConsent(newest, seen, holders, absent, acceptLoss); err != nil {
 		return nil, err
 	}
 	for id, nodes := range holders {
@@ -96,7 +94,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 //
 // With the views gone, nothing says that a node which is absent had not carried a chain on alone.
 // Only a head that takes writes at this moment shows that its chain has every write.
-func checkConsent(last *view.MapSummary, seen *Observations, holders [][]string, absent, idle []string, accepted view.Chains) error {
+func checkConsent(last *view.MapSummary, seen *Observations, holders [][]string, absent []string, accepted view.Chains) error {
 	var newest view.History
 	for _, name := range slices.Sorted(maps.Keys(seen.histories)) {
 		if h := seen.histories[name]; h.Version > newest.Version {
@@ -106,13 +104,10 @@ func checkConsent(last *view.MapSummary, seen *Observations, holders [][]string,
 	var atRisk view.Chains
 	reasons := map[string]bool{}
 	for i, nodes := range holders {
-		id, copies, forked, writable := view.ChainID(i), 0, 0, false
+		id, forked, writable := view.ChainID(i), 0, false
 		for _, name := range nodes {
 			t := seen.nodes[name].replica(id)
 			writable = writable || t != nil && t.Writable
-			if t == nil || t.Log == nil || t.Log.Seq > 0 {
-				copies++
-			}
 			if seen.histories[name].Forked(newest) {
 				forked++
 			}
@@ -126,7 +121,7 @@ func checkConsent(last *view.MapSummary, seen *Observations, holders [][]string,
 			reasons["the newest writes may be only on the disks of "+strings.Join(absent, ", ")+", which are lost or empty"] = true
 		case slices.Contains(last.Recovering, id):
 			reasons["the last managers were still waiting for a disk with the newest writes"] = true
-		case copies < last.Settings.Replicas, len(idle) > 0 && newestCopies(seen, nodes, id) < last.Settings.Replicas:
+		case newestCopies(seen, nodes, id) < last.Settings.Replicas:
 			reasons["some copies are missing, and those that are left may be old ones"] = true
 		default:
 			continue

@@ -78,6 +78,7 @@ func TestM5ConsentIsAskedUnlessTheNewestViewHasAllItsCopies(t *testing.T) {
 	}{
 		{"all members", []view.Number{7, 7, 7, 7, 7, 3, 0}, nil, ""},
 		{"a former member, and an empty node that has had a map", []view.Number{7, 7, 7, 7, 3, 0}, nil, "some copies are missing"},
+		{"an old disk of a member that went on alone", []view.Number{3, 3, 3, 3, 7}, nil, "some copies are missing"},
 		{"a chain that was down", []view.Number{7, 7, 7, 7, 7, 0}, []view.ChainID{0}, "still waiting"},
 	} {
 		now, s := time.Now(), &State{Nodes: map[string]Node{}}

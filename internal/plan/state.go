@@ -126,7 +126,7 @@ func (s *State) Map() *view.Map {
 		m.Nodes[name] = n.NodeInfo
 	}
 	for id, c := range s.Chains {
-		a := view.Assignment{View: c.View, Recovering: c.Recovering, Gaps: c.Gaps, Halted: len(c.Rivals) > 0}
+		a := view.Assignment{View: c.View, Recovering: c.Recovering, Fallback: len(c.Former) > 0, Gaps: c.Gaps, Halted: len(c.Rivals) > 0}
 		a.Whole = c.open() && !c.View.Provisional && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
 		for _, l := range c.Learners {
 			a.Learners = append(a.Learners, l.Learner)

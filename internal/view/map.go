@@ -41,6 +41,8 @@ type Assignment struct {
 	// Whole says that View is open and at full strength, so that a node which is
 	// neither a member nor a learner may drop its copy, once the members say so too (C4, C7).
 	Whole bool `json:"whole,omitempty"`
+	// Fallback says that C3 would still take the logs of members that View leaves out, since View is not known to have opened (W5).
+	Fallback bool `json:"fallback,omitempty"`
 	// Gaps tell a node whether its copy has entries that the chain lacks (C5).
 	Gaps []Gap `json:"gaps,omitempty"`
 	// Halted says that the chain has two histories, or may have, and so serves no client (C5, M4).
