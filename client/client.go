@@ -102,6 +102,8 @@ const (
 	quickRead
 	// troubledRead is of a chain that has just failed a read, and may well keep the next one waiting too.
 	troubledRead
+	// export is a TAGEXPORT, whose node goes through the whole tag before it says anything.
+	export
 )
 
 // do sends a request until it gets a final answer. That is safe only because

@@ -15,6 +15,7 @@ import (
 	"github.com/redis/rueidis"
 
 	"github.com/tallow-arcade/picket/internal/near"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -166,6 +167,9 @@ func (ls *links) sendOnce(caller context.Context, id linkID, words []string, w w
 	}
 	ctx, cancel := l.untilSilent(caller, ls.timeout, w.failedOver)
 	defer cancel()
+	if id.kind == export {
+		go ls.vouch(ctx, id.addr, l)
+	}
 	select {
 	case l.places <- struct{}{}:
 	case <-ctx.Done():
@@ -178,6 +182,16 @@ func (ls *links) sendOnce(caller context.Context, id linkID, words []string, w w
 		go ls.outwait(id, l, w)
 	}
 	return reply, err
+}
+
+// vouch keeps a link from counting as silent, for as long as its node answers on another.
+// rueidis still closes it after 150 s without a byte.
+func (ls *links) vouch(ctx context.Context, addr string, l *link) {
+	for wait.Sleep(ctx, ls.timeout/4) {
+		if _, err := ls.send(ctx, linkID{addr, quickRead}, []string{"PING"}, unwatched{}); err == nil {
+			l.heardAt.Store(int64(time.Since(started)))
+		}
+	}
 }
 
 // outwait stands in for callers that have left before their replies came. Otherwise, with short deadlines, nobody would

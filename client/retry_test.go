@@ -119,7 +119,7 @@ func (n *scriptedNode) answer(words []string) (answer string) {
 			answer += fmt.Sprintf("\r\n*2\r\n+127.0.0.1\r\n:%d", m.Addr().(*net.TCPAddr).Port+min(i, 1))
 		}
 		return answer
-	case "TXN", "GET":
+	case "TXN", "GET", "TAGEXPORT":
 		time.Sleep(n.answerTakes)
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -216,6 +216,16 @@ func TestASilentConnectionIsGivenUp(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*attemptTimeout)
 	defer cancel()
 	if _, err := node.dial(t).Commit(ctx, NewTxn().IncrBy("k", 1)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnExportMayBeSilentWhileItsNodeAnswers(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	node := &scriptedNode{giveUp: cancel, answerTakes: attemptTimeout + time.Second, script: []string{"*0"}}
+	if _, err := node.dial(t).ExportTag(ctx, "{t}"); err != nil {
 		t.Error(err)
 	}
 }

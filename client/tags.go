@@ -25,7 +25,7 @@ func (c *Client) TagKeys(ctx context.Context, tag string) (keys []string, err er
 
 // ExportTag returns all that the keys with a hash tag hold at one instant, as the commands that would make them anew.
 func (c *Client) ExportTag(ctx context.Context, tag string) ([]Change, error) {
-	reply, err := c.do(ctx, read, tag, "TAGEXPORT", tag)
+	reply, err := c.do(ctx, export, tag, "TAGEXPORT", tag)
 	if err != nil {
 		return nil, err
 	}

@@ -49,7 +49,11 @@ func (c *tagListCommand) Run(ctx context.Context) error {
 }
 
 func (c *tagExportCommand) Run(ctx context.Context) error {
-	return c.with(ctx, func(ctx context.Context, store *client.Client) error {
+	return c.with(ctx, func(limited context.Context, store *client.Client) error {
+		// An export may take any time, so only a short read first shows that the chain is there.
+		if _, err := store.TagKeys(limited, c.Tag); err != nil {
+			return err
+		}
 		changes, err := store.ExportTag(ctx, c.Tag)
 		for i := 0; i < len(changes) && err == nil; i++ {
 			err = json.NewEncoder(os.Stdout).Encode(wordsOf(changes[i]))
