@@ -30,6 +30,9 @@ const WatchViews Level = 7
 // HashedValues is the level from which a reference to a large value has a hash of it, in place of a CRC (D3).
 const HashedValues Level = 7
 
+// RowGaps is the level from which a folder's list of holes may name some fields of a large key, and not only whole keys.
+const RowGaps Level = 7
+
 func (r Range) String() string {
 	if r.Oldest == r.Newest {
 		return fmt.Sprint("format ", r.Oldest)

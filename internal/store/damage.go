@@ -18,7 +18,7 @@ import (
 // Damage costs only what is damaged. It leaves a chain short of one of three things, and mend.go fetches that from a peer:
 //
 //   - a value, whose bytes in a blob file are bad;
-//   - a span of keys, which was in a bad block of a table (engine.Hole);
+//   - a span of keys or of one key's fields, which was in a bad block of a table (engine.Hole, engine.Gap);
 //   - entries that the log had synced, and whose effects the tables lack (wal.Chain.Lacking).
 //
 // A chain that is short of values or keys goes on, and only the readings that need those fail.
@@ -63,7 +63,7 @@ func (s *Store) Damage() Damage {
 	sum := Damage{Found: maps.Clone(s.damage.found), Mended: s.damage.mended.Load()}
 	s.damage.mu.Unlock()
 	for _, c := range s.allChains() {
-		if c.Lacking() || len(s.engine.Holes(c.id)) > 0 || len(c.badValues()) > 0 {
+		if c.Lacking() || len(s.engine.Holes(c.id)) > 0 || len(s.engine.Gaps(c.id)) > 0 || len(c.badValues()) > 0 {
 			sum.Chains = append(sum.Chains, c.id)
 		}
 	}
@@ -129,7 +129,9 @@ func (c *Chain) badValues() []badValue {
 // goOnAfter says where a walk through the tables goes on, if it is to pass over holes.
 // Its last step began at from, and ended before next or with err.
 func (c *Chain) goOnAfter(err error, from, next kv.Op) kv.Op {
-	if hole, isHole := errors.AsType[engine.Hole](err); isHole {
+	if hole, isHole := errors.AsType[engine.Hole](err); isHole && hole.Gap != nil && len(hole.Gap.To) > 0 {
+		return kv.Op{Key: hole.Gap.Key, Field: hole.Gap.To}
+	} else if isHole {
 		return kv.Op{Key: hole.To}
 	} else if err != nil {
 		c.store.engine.CutOutDamage()

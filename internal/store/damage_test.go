@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
@@ -437,7 +438,8 @@ func damageEveryReplica(t *testing.T, random *rand.Rand) {
 	start := func(i int) {
 		opts := testOptions(disks[i])
 		opts.CacheBytes, opts.LogBytes = []int64{64 << 10, 16 << 20}[i%2], 8<<20
-		if stores[i] = open(t, opts); i%3 > 0 {
+		stores[i] = open(t, opts)
+		if must(t, stores[i].RequireFormat(format.Known.Newest)); i%3 > 0 {
 			must(t, stores[i].try(func() { stores[i].Warm(context.Background()) }))
 		}
 	}
@@ -525,7 +527,7 @@ func damageEveryReplica(t *testing.T, random *rand.Rand) {
 			} else if s.expectTruth(id, logs[id]); stores.haveAGoodCopy(s.Chain(id)) {
 				t.Fatalf("chain %d is not mended, though it could be: %v", id, s.tryMend(stores))
 			} else {
-				t.Logf("chain %d has a key whose own bytes were damaged on every store: %q", id, s.engine.Holes(id))
+				t.Logf("chain %d has something whose own bytes were damaged on every store: %q %q", id, s.engine.Holes(id), s.engine.Gaps(id))
 			}
 		}
 	}
@@ -538,11 +540,20 @@ func (g group) haveAGoodCopy(c *Chain) bool {
 		if c.Lacking() {
 			return !other.Lacking()
 		}
+		inHole := func(key []byte) bool {
+			return slices.ContainsFunc(s.engine.Holes(c.id), func(hole engine.Span) bool { return hole.Has(key) })
+		}
+		unreadableField := func(key, field []byte) bool {
+			return inHole(key) ||
+				slices.ContainsFunc(s.engine.Gaps(c.id), func(gap engine.Gap) bool { return bytes.Equal(gap.Key, key) && gap.Has(field) }) ||
+				slices.ContainsFunc(other.badValues(), func(v badValue) bool { return bytes.Equal(v.key, key) && bytes.Equal(v.field, field) })
+		}
 		unreadable := func(key []byte) bool {
-			return slices.ContainsFunc(s.engine.Holes(c.id), func(hole engine.Span) bool { return hole.Has(key) }) ||
+			return inHole(key) || slices.ContainsFunc(s.engine.Gaps(c.id), func(gap engine.Gap) bool { return bytes.Equal(gap.Key, key) }) ||
 				slices.ContainsFunc(other.badValues(), func(v badValue) bool { return bytes.Equal(v.key, key) })
 		}
 		return slices.ContainsFunc(c.store.engine.Holes(c.id), func(hole engine.Span) bool { return !unreadable(hole.From) }) ||
-			slices.ContainsFunc(c.badValues(), func(v badValue) bool { return !unreadable(v.key) })
+			slices.ContainsFunc(c.badValues(), func(v badValue) bool { return !unreadableField(v.key, v.field) }) ||
+			slices.ContainsFunc(c.store.engine.Gaps(c.id), func(gap engine.Gap) bool { return !unreadableField(gap.Key, gap.From) })
 	})
 }

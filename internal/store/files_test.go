@@ -287,3 +287,69 @@ func TestTheFeedBringsAPeersKeysUpToDate(t *testing.T) {
 	mend(t, s, storeWith(t, log[:1]))
 	s.expectWhole(1, log)
 }
+
+// Each store has a bad block in another part of one large key, which goes on changing.
+func TestALargeKeyIsMendedFromSeveralDamagedCopies(t *testing.T) {
+	name := func(i int) string { return fmt.Sprintf("%03d", i) }
+	var fields []kv.Op
+	for i := range 300 {
+		fields = append(fields, put("dlarge", name(i), noise(i, 500+i%2*2000)))
+	}
+	remove := func(i int) kv.Op { return kv.Op{Kind: kv.Delete, Key: []byte("dlarge"), Field: []byte(name(i))} }
+	log := []kv.Entry{entry(1, fields...),
+		entry(2, put("dlarge", name(0), []byte("new")), put("dlarge", name(150)+"a", noise(1, 3000)), remove(2), remove(152), remove(298))}
+	var stores group
+	for _, bad := range []int{0, 150, 298} {
+		files := vfs.NewMem()
+		opts := testOptions(files)
+		opts.LogBytes = 1 << 20
+		s := open(t, opts)
+		must(t, s.RequireFormat(format.RowGaps))
+		s.commit(1, log[0])
+		must(t, s.Close())
+		flipIn(files, filesWith(t, files, "node/data/state", string(noise(bad, 32)))[0], noise(bad, 32))
+		s = open(t, opts)
+		s.tryMend(group{})
+		s.commit(1, log[1])
+		must(t, s.sweep())
+		must(t, s.Close())
+		s = open(t, opts)
+		defer s.Close()
+		if s.expectTruth(1, log) != 1 || s.get(1, "dlarge", name(75)) != string(noise(75, 2500)) {
+			t.Errorf("with field %d bad, all of the key is readable, or a field far from that is not", bad)
+		}
+		stores = append(stores, s)
+	}
+	for _, s := range stores {
+		mend(t, s, stores...)
+		s.expectWhole(1, log)
+	}
+}
+
+func TestAKeyWithAGapCanBeEmptied(t *testing.T) {
+	fields := asRows("dlarge")
+	fields[0].Value = noise(1, 1000)
+	var deletes []kv.Op
+	for _, op := range fields {
+		deletes = append(deletes, kv.Op{Kind: kv.Delete, Key: op.Key, Field: op.Field})
+	}
+	for _, ops := range [][]kv.Op{deletes, {{Kind: kv.Clear, Key: []byte("dlarge")}}} {
+		log := []kv.Entry{entry(1, fields...), entry(2, ops...)}
+		files := vfs.NewMem()
+		s := open(t, testOptions(files))
+		must(t, s.RequireFormat(format.RowGaps))
+		s.commit(1, log[0])
+		must(t, s.Close())
+		flipIn(files, filesWith(t, files, "node/data/state", string(noise(1, 32)))[0], noise(1, 32))
+		s = open(t, testOptions(files))
+		s.tryMend(group{})
+		s.commit(1, log[1])
+		must(t, s.flush())
+		s.expectTruth(1, log)
+		mend(t, s, storeWith(t, log))
+		if s.expectWhole(1, log); len(s.Damage().Chains) > 0 {
+			t.Errorf("it is left with %+v", s.Damage())
+		}
+		must(t, s.Close())
+	}
+}

@@ -107,6 +107,12 @@ func (m *mending) mend() error {
 			hole.From = next // What nobody has must not cost the keys behind it.
 		}
 	}
+	for _, gap := range m.store.engine.Gaps(m.id) {
+		some, all := m.mendGap(gap)
+		if filled = filled || some; !all {
+			failure = fmt.Errorf("chain %d lacks some fields of the key %q", m.id, gap.Key)
+		}
+	}
 	if filled {
 		m.store.engine.SaveFills()
 	}
@@ -183,6 +189,53 @@ func (m *mending) mendHole(hole engine.Span) (left engine.Span, next []byte) {
 		m.mended("a span of keys")
 	}
 	return hole, next
+}
+
+// mendGap is mendHole for some fields of a key. It reports whether it has filled any, and all.
+func (m *mending) mendGap(gap engine.Gap) (some, all bool) {
+	if m.dropIfStale(gap) {
+		return true, true
+	}
+	for !all && m.askAround(Need{Gap: gap}, func(supply Supply) (filled bool) {
+		if m.withSupply(supply, func(state *kv.Memory) { filled = m.fillGap(supply.Gap, state) }); filled {
+			some, all, gap.From = true, bytes.Equal(supply.Gap.To, gap.To), supply.Gap.To
+		}
+		return filled
+	}) {
+	}
+	if all {
+		m.mended("some fields of a key")
+	}
+	return some, all
+}
+
+// dropIfStale ends the gap of a key that has since been deleted or replaced, and so needs no peer.
+func (c *Chain) dropIfStale(gap engine.Gap) bool {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.writeBackLocked()
+	tables := c.store.engine.Read(c.id)
+	stale := !tables.Record(gap.Key).IsStub() && tables.Err() == nil
+	tables.Close()
+	return stale && c.fillGap(gap, kv.NewMemory())
+}
+
+// fillGap is fillHole for a gap, and reports whether it could.
+func (c *Chain) fillGap(gap engine.Gap, state *kv.Memory) bool {
+	fields := record.NewDelta()
+	for op := range state.Dump().Ops() {
+		if !gap.Has(op.Field) {
+			continue
+		} else if blob.Wanted(op) {
+			op.Value = c.putValue(op)
+		}
+		fields = fields.Add(op.Field, op.Value)
+	}
+	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}
+	ok := w.batch.FillGap(gap, fields)
+	w.commit(c.checkpoint)
+	c.store.large.deleteChain(c.id)
+	return ok
 }
 
 // withSupply brings a peer's keys up to this chain's checkpoint, with the entries between, and calls

@@ -93,7 +93,7 @@ func (s spoiltRows) expectNoOtherLoss(store *testStore, logs [][]kv.Entry) {
 			key := append([]byte{0, byte(id)}, op.Key...)
 			lost := slices.ContainsFunc(holes, func(hole engine.Span) bool { return hole.Has(op.Key) })
 			if lost && !slices.ContainsFunc(s, func(hit engine.Span) bool { return hit.Has(key) }) {
-				store.t.Fatalf("chain %d has given up %q, though none of its bytes was damaged; its holes are %q", id, op.Key, holes)
+				store.t.Fatalf("chain %d has given up %q, though none of its bytes was damaged", id, op.Key)
 			}
 		}
 	}

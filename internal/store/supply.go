@@ -10,7 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// Need is what a damaged store asks of a peer: a run of entries if Last is set, and otherwise a span of keys.
+// Need is what a damaged store asks of a peer: a run of entries if Last is set, and otherwise a Gap or a span of keys.
 type Need struct {
 	Chain view.ChainID
 	// Last is the last entry that is needed, and After the one before the first.
@@ -21,6 +21,8 @@ type Need struct {
 	// OneField narrows Keys, which is then one key, to its Field.
 	OneField bool
 	Field    []byte
+
+	Gap engine.Gap
 }
 
 // Supply is as much of a Need as the peer can read, within about maxSupplyBytes.
@@ -36,6 +38,8 @@ type Supply struct {
 	At   view.Position
 	// DamageEnds is where the peer's own damage ends, if that is what has ended Keys.
 	DamageEnds []byte
+	// Gap narrows Keys, which is then one key, to the first part of the Need's.
+	Gap engine.Gap
 
 	from string // the peer, as the asker notes it
 }
@@ -55,6 +59,8 @@ func (s *Store) Supply(need Need) Supply {
 	switch {
 	case need.Last.Seq > 0:
 		return c.supplyEntries(need)
+	case len(need.Gap.Key) > 0:
+		return c.supplyGap(need.Gap)
 	case len(need.Keys.From) > 0:
 		return c.supplyKeys(need)
 	}
@@ -100,8 +106,11 @@ func (c *Chain) supplyKeys(need Need) Supply {
 		return bad == nil
 	})
 	switch hole, isHole := errors.AsType[engine.Hole](err); {
+	case isHole && need.OneField && hole.Gap != nil && !hole.Gap.Has(need.Field):
 	case isHole:
-		supply.Keys, supply.DamageEnds = need.Keys.Before(hole.From), hole.To
+		if supply.Keys, supply.DamageEnds = need.Keys.Before(hole.From), hole.To; hole.Has(key) {
+			supply.Puts = supply.Puts[:keyStart] // the fields before its Gap
+		}
 	case err != nil || bad != nil:
 		if supply.Keys, supply.Puts = need.Keys.Before(key), supply.Puts[:keyStart]; bad != nil {
 			supply.DamageEnds = engine.SpanOf(key).To
@@ -109,5 +118,41 @@ func (c *Chain) supplyKeys(need Need) Supply {
 	case next.Key != nil && !need.OneField:
 		supply.Keys = need.Keys.Before(next.Key)
 	}
+	return supply
+}
+
+func (c *Chain) supplyGap(gap engine.Gap) Supply {
+	state := c.pin()
+	defer state.close()
+	if state.uneven {
+		return Supply{}
+	}
+	supply := Supply{Keys: engine.SpanOf(gap.Key), Gap: gap, At: state.at}
+	wanted := func(op kv.Op) bool { return bytes.Equal(op.Key, gap.Key) && gap.Has(op.Field) }
+	next, err := state.tables.Fields(kv.Op{Key: gap.Key, Field: gap.From}, func(op kv.Op) bool {
+		if !wanted(op) || len(supply.Puts) >= maxSupplyBytes {
+			return false
+		}
+		if ref := blob.Ref(op.Value); blob.IsRef(ref) {
+			if op.Value = make([]byte, ref.Size()); c.readValue(op.Value, op.Key, op.Field, ref) != nil {
+				return false
+			}
+		}
+		supply.Puts.Add(op)
+		return true
+	})
+	switch hole, isHole := errors.AsType[engine.Hole](err); {
+	case isHole && !hole.Has(gap.Key):
+	case isHole && hole.Gap != nil && bytes.Compare(hole.Gap.From, gap.From) > 0:
+		next = kv.Op{Key: gap.Key, Field: hole.Gap.From}
+	case err != nil:
+		return Supply{}
+	}
+	if !wanted(next) {
+		return supply
+	} else if bytes.Equal(next.Field, gap.From) {
+		return Supply{}
+	}
+	supply.Gap.To = next.Field
 	return supply
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/record"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -82,7 +84,7 @@ func (e *Engine) CutOutDamage() {
 		for bounds, live := e.boundsOf(path); live; bounds, live = e.boundsOf(path) {
 			lost := e.cutOut(bounds)
 			e.unnamed.Store(false) // It was most likely this table. If not, Pebble will meet it again.
-			e.opts.Damaged(disk.Damaged("table %s is bad, and has been cut out; %d chains have lost keys with it", path, len(lost)))
+			e.opts.Damaged(disk.Damaged("table %s is bad, and has been cut out; %d chains have lost keys with it", path, lost.chains()))
 		}
 	}
 }
@@ -132,7 +134,7 @@ func (e *Engine) cutOut(span Span) (lost holes) {
 	e.Flush() // so that the new tables are not ahead of the checkpoints
 	span = e.withDamagedNeighbours(span)
 	s := salvage{engine: e, out: e.NewReplacement(0), blockEnds: map[string][][]byte{}, lost: holes{},
-		lists: map[string]keyList{}, doubted: map[string]bool{}}
+		lists: map[string]keyList{}, doubted: map[string]int{}}
 	e.check(s.replace(span))
 	return s.lost
 }
@@ -165,7 +167,8 @@ type salvage struct {
 
 	lists   map[string]keyList // by path
 	without without            // the damaged tables that it is reading past
-	doubted map[string]bool    // the keys that those may have had, whose rows in other tables may be out of date
+	doubted map[string]int     // how many of those have each key, whose rows in other tables may then be out of date
+	spent   int                // of maxDoubted
 }
 
 // maxDoubted bounds the holes of one key each that a cut makes. Every miss looks through them, and each is fetched alone.
@@ -233,7 +236,7 @@ func (s *salvage) copy(span Span) {
 
 // copyPast loses only the keys that a damaged table has in a span, and copies the rest from the other tables. It reports whether it could.
 func (s *salvage) copyPast(path string, bad Span) bool {
-	if len(s.doubted) >= maxDoubted {
+	if s.spent >= maxDoubted {
 		return false
 	}
 	list, known := s.lists[path]
@@ -241,18 +244,44 @@ func (s *salvage) copyPast(path string, bad Span) bool {
 		list = s.engine.readKeyList(path)
 		s.lists[path] = list
 	}
-	keys, ok := list.within(bad, maxDoubted-len(s.doubted))
+	keys, ok := list.within(bad, maxDoubted-s.spent)
 	if !ok || slices.Contains(s.without, list.mark) { // Its deletions of ranges are bad too.
 		return false
 	}
+	var stubs []Span
 	for _, key := range keys {
-		s.doubted[string(key.From)] = true
-		s.lose(key.within(bad))
+		if s.doubted[string(key.From)]++; s.hasRows(key.From) {
+			stubs = append(stubs, key)
+		} else {
+			s.lose(key.within(bad))
+		}
 	}
-	s.without = append(s.without, list.mark)
+	s.without, s.spent = append(s.without, list.mark), s.spent+len(keys)
+	for _, stub := range stubs {
+		s.copy(bad.Before(stub.From))
+		s.keep(stub.From, record.Stub)
+		bad.From = stub.To
+	}
 	s.copy(bad)
 	s.without = s.without[:len(s.without)-1]
+	for _, key := range keys {
+		s.doubted[string(key.From)]--
+	}
 	return true
+}
+
+// hasRows reports whether one of Pebble's keys is the record of a key that is known to have rows. That can only be a stub.
+func (s *salvage) hasRows(recordKey []byte) (has bool) {
+	if recordKey[0] != sectionRecords {
+		return false
+	}
+	r := s.engine.Read(view.ChainID(binary.BigEndian.Uint16(recordKey[1:])))
+	defer r.Close()
+	r.Rows(recordKey[prefixLen:], nil, func(_, _ []byte) bool {
+		has = true
+		return false
+	})
+	return has && r.Err() == nil
 }
 
 // copyUntilDamage returns how far it got.
@@ -262,7 +291,7 @@ func (s *salvage) copyUntilDamage(span Span) (reached []byte, err error) {
 	s.engine.check(err)
 	reached = bytes.Clone(span.From)
 	for it.First(); it.Valid(); it.Next() {
-		if !s.doubted[string(it.Key()[:comparer.Split(it.Key())])] {
+		if s.doubted[string(it.Key()[:comparer.Split(it.Key())])] == 0 {
 			value, err := it.ValueAndErr()
 			if err != nil {
 				it.Close()
@@ -304,7 +333,7 @@ func (s *salvage) lose(bad Span) {
 			if keys.IsEmpty() {
 				continue
 			} else if section == sectionRows {
-				s.loseStubs(chain, keys)
+				s.loseStubs(chain, keys, part)
 			} else {
 				s.lost[chain] = append(s.lost[chain], keys)
 			}
@@ -312,11 +341,15 @@ func (s *salvage) lose(bad Span) {
 	}
 }
 
-// loseStubs spares the keys that have no rows.
-func (s *salvage) loseStubs(chain view.ChainID, keys Span) {
-	r := s.engine.Read(chain)
+// loseStubs loses what the keys have in these rows. It spares those that have none.
+func (s *salvage) loseStubs(chain view.ChainID, keys, rows Span) {
+	r, gaps := s.engine.Read(chain), s.engine.opts.Format() >= format.RowGaps
 	r.records(keys, func(key []byte, stored record.Record) bool {
-		if stored.IsStub() {
+		switch lost := (Gap{Key: key}).rows(chain).within(rows); {
+		case !stored.IsStub() || lost.IsEmpty():
+		case gaps:
+			s.lost[gapsID(chain)] = append(s.lost[gapsID(chain)], Span{bytes.Clone(lost.From), bytes.Clone(lost.To)})
+		default:
 			s.lost[chain] = append(s.lost[chain], SpanOf(bytes.Clone(key)))
 		}
 		return true
@@ -324,10 +357,10 @@ func (s *salvage) loseStubs(chain view.ChainID, keys Span) {
 	err := r.Err()
 	r.Close()
 	if hole, isHole := err.(Hole); isHole {
-		s.loseStubs(chain, Span{hole.To, keys.To})
+		s.loseStubs(chain, Span{hole.To, keys.To}, rows)
 	} else if table := pebble.ExtractDataCorruptionInfo(err); table != nil {
 		s.engine.cutOut(wholeKeys(table.Bounds.Start, table.Bounds.End.Key))
-		s.loseStubs(chain, keys)
+		s.loseStubs(chain, keys, rows)
 	} else if err != nil {
 		s.lost[chain] = append(s.lost[chain], keys)
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/footprint"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/record"
@@ -42,6 +43,8 @@ type Options struct {
 	BeforeTable func()
 	// NextBlob returns a number above that of every blob file so far. See Engine.NextBlob.
 	NextBlob func() uint32
+	// Format returns the level that the folder is marked with.
+	Format func() format.Level
 	// Damaged is told of each damaged table, once it has been cut out.
 	Damaged func(error)
 	// Fail is given any error of the disk that no method returns. It must not return.

@@ -8,12 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 )
 
 func TestOpenDoesNotWaitForACompaction(t *testing.T) {
 	opts := Options{Dir: "state", IncomingDir: "incoming", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer),
-		BeforeTable: func() {}, NextBlob: func() uint32 { return 0 }, Damaged: func(err error) { t.Error(err) }, Fail: func(err error) { panic(err) }}
+		BeforeTable: func() {}, NextBlob: func() uint32 { return 0 }, Format: func() format.Level { return format.Known.Newest },
+		Damaged: func(err error) { t.Error(err) }, Fail: func(err error) { panic(err) }}
 	e, err := Open(opts)
 	must(t, err)
 	must(t, e.Close())

@@ -51,7 +51,11 @@ var (
 
 // Hole is a span of a chain whose keys were lost with a damaged block of a table. Whatever the tables have there means
 // nothing, and to read it is an error, until a Batch fills it with the keys of another replica (D3). It is that error too.
-type Hole struct{ Span }
+type Hole struct {
+	Span
+	// Gap is set if the span is one key, of which only those fields are lost.
+	Gap *Gap
+}
 
 func (h Hole) Error() string { return fmt.Sprintf("the keys from %q to %q are lost", h.From, h.To) }
 func (h Hole) Unwrap() error { return disk.ErrDamaged }
@@ -59,13 +63,22 @@ func (h Hole) Unwrap() error { return disk.ErrDamaged }
 // holes has each chain's holes in order, with none touching the next. It is never altered.
 type holes map[view.ChainID][]Span
 
+// chains counts those that have a hole or a Gap.
+func (h holes) chains() int {
+	all := map[view.ChainID]bool{}
+	for chain := range h {
+		all[gapsID(chain)] = true
+	}
+	return len(all)
+}
+
 // firstIn returns the first hole that has any of the span.
 func firstIn(holes []Span, span Span) (Hole, bool) {
 	i := slices.IndexFunc(holes, func(h Span) bool { return !h.within(span).IsEmpty() })
 	if i < 0 {
 		return Hole{}, false
 	}
-	return Hole{holes[i]}, true
+	return Hole{Span: holes[i]}, true
 }
 
 // with returns the holes of both.
@@ -104,15 +117,15 @@ func (h holes) without(chain view.ChainID, filled Span) holes {
 // Holes returns a chain's holes, in order.
 func (e *Engine) Holes(chain view.ChainID) []Span { return (*e.holes.Load())[chain] }
 
-// withHoles calls open, and returns the chain's holes as of that moment. A hole is
+// withHoles calls open, and returns the holes as of that moment. A hole is
 // noted before its keys go and after they are back, so there is never one too few.
-func (e *Engine) withHoles(chain view.ChainID, open func()) []Span {
+func (e *Engine) withHoles(open func()) holes {
 	before := e.holes.Load()
 	open()
 	if now := e.holes.Load(); now != before {
-		return before.with(*now)[chain]
+		return before.with(*now)
 	}
-	return (*before)[chain]
+	return *before
 }
 
 func (e *Engine) holesPath() string { return e.opts.Dir + ".holes" }
@@ -124,8 +137,13 @@ func (e *Engine) addHoles(more holes) {
 	e.holes.Store(new(e.holes.Load().with(more)))
 }
 
-// removeHoles follows a change that has filled a span. The caller holds cutting, at least to read.
-func (e *Engine) removeHoles(chain view.ChainID, filled Span) {
+// removeHoles follows a change that has filled a span of keys. The caller holds cutting, at least to read.
+func (e *Engine) removeHoles(chain view.ChainID, keys Span) {
+	e.removeSpan(gapsID(chain), Span{rowIn(sectionRows, chain, keys.From), rowIn(sectionRows, chain, keys.To)})
+	e.removeSpan(chain, keys)
+}
+
+func (e *Engine) removeSpan(chain view.ChainID, filled Span) {
 	for old := e.holes.Load(); !e.holes.CompareAndSwap(old, new(old.without(chain, filled))); {
 		old = e.holes.Load()
 	}
@@ -134,7 +152,7 @@ func (e *Engine) removeHoles(chain view.ChainID, filled Span) {
 func (e *Engine) hasSavedHoles(chain view.ChainID) bool {
 	e.cutting.RLock()
 	defer e.cutting.RUnlock()
-	return len(e.savedHoles[chain]) > 0
+	return len(e.savedHoles[chain]) > 0 || len(e.savedHoles[gapsID(chain)]) > 0
 }
 
 // SaveFills keeps a crash from bringing back the holes that have been filled.

@@ -23,7 +23,7 @@ type Reader struct {
 	chain        view.ChainID
 	it           *pebble.Iterator
 	lower, upper []byte
-	holes        []Span
+	holes, gaps  []Span
 	err          error
 }
 
@@ -32,8 +32,8 @@ var readers = sync.Pool{New: func() any { return new(Reader) }}
 // Read opens a Reader. It does no I/O.
 func (e *Engine) Read(chain view.ChainID) (r *Reader) {
 	cuts := e.cuts.Load()
-	holes := e.withHoles(chain, func() { r = e.readFrom(e.db, chain, nil) })
-	r.holes, r.err = holes, e.cutSince(cuts)
+	holes := e.withHoles(func() { r = e.readFrom(e.db, chain, nil) })
+	r.holes, r.gaps, r.err = holes[chain], holes[gapsID(chain)], e.cutSince(cuts)
 	return r
 }
 
@@ -47,11 +47,11 @@ func (e *Engine) cutSince(cuts uint64) error {
 	return nil
 }
 
-func (e *Engine) readFrom(source pebble.Reader, chain view.ChainID, holes []Span) *Reader {
+func (e *Engine) readFrom(source pebble.Reader, chain view.ChainID, holes holes) *Reader {
 	it, err := source.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	e.check(err)
 	r := readers.Get().(*Reader)
-	r.engine, r.chain, r.it, r.holes, r.err = e, chain, it, holes, nil
+	r.engine, r.chain, r.it, r.holes, r.gaps, r.err = e, chain, it, holes[chain], holes[gapsID(chain)], nil
 	return r
 }
 
@@ -83,7 +83,7 @@ func (r *Reader) meet(hole Hole) {
 func (r *Reader) inHole(key []byte) bool {
 	i := slices.IndexFunc(r.holes, func(hole Span) bool { return hole.Has(key) })
 	if i >= 0 {
-		r.meet(Hole{r.holes[i]})
+		r.meet(Hole{Span: r.holes[i]})
 	}
 	return i >= 0
 }
@@ -115,6 +115,10 @@ func (r *Reader) get(key []byte) ([]byte, bool) {
 		return nil, false
 	}
 	r.upper = append(append(r.upper[:0], r.lower...), 0)
+	if gap, found := firstIn(r.gaps, Span{r.lower, r.upper}); found {
+		r.meet(gapHole(gap.Span))
+		return nil, false
+	}
 	if r.it.SetBounds(r.lower, r.upper); !r.it.SeekPrefixGE(r.lower) {
 		r.ok(r.it.Error())
 		return nil, false
@@ -144,9 +148,19 @@ func (r *Reader) Rows(key, from []byte, yield func(field, value []byte) bool) {
 		return
 	}
 	r.lower, r.upper = appendRow(r.lower[:0], r.chain, key, from), appendRowsEnd(r.upper[:0], r.chain, key)
-	r.it.SetBounds(r.lower, r.upper)
-	r.it.SeekPrefixGE(r.lower)
-	r.each(func(value []byte) bool { return yield(r.it.Key()[len(r.upper):], value) })
+	rows, stopped := Span{r.lower, r.upper}, false
+	gap, found := firstIn(r.gaps, rows)
+	if found {
+		rows.To = gap.From
+	}
+	if !rows.IsEmpty() {
+		r.it.SetBounds(rows.From, rows.To)
+		r.it.SeekPrefixGE(rows.From)
+		stopped = r.each(func(value []byte) bool { return yield(r.it.Key()[len(r.upper):], value) })
+	}
+	if found && !stopped {
+		r.meet(gapHole(gap.Span))
+	}
 }
 
 // Records yields the keys that have a record and are at least from, with their records.
@@ -201,14 +215,14 @@ type Snapshot struct {
 	engine *Engine
 	chain  view.ChainID
 	pebble *pebble.Snapshot
-	holes  []Span
+	holes  holes
 	cuts   uint64
 }
 
 // Snapshot does no I/O.
 func (e *Engine) Snapshot(chain view.ChainID) *Snapshot {
 	s := &Snapshot{engine: e, chain: chain, cuts: e.cuts.Load()}
-	s.holes = e.withHoles(chain, func() { s.pebble = e.db.NewSnapshot() })
+	s.holes = e.withHoles(func() { s.pebble = e.db.NewSnapshot() })
 	return s
 }
 
@@ -218,7 +232,7 @@ func (s *Snapshot) Close() { s.engine.check(s.pebble.Close()) }
 // Fields yields a Put for each field from this one on, in order, whether its key is a record or rows.
 // It returns the field that yield refused, from which to go on, or none. To start, give a key of one zero byte.
 //
-// It stops at damage, with the error of Reader.Err. It has then left out no field before the last that it yielded, or before a Hole.
+// It stops at damage, with the error of Reader.Err. It has then left out no field before the last that it yielded, or before a Hole or its Gap.
 func (s *Snapshot) Fields(from kv.Op, yield func(kv.Op) bool) (next kv.Op, err error) {
 	return s.FieldsExcept(func([]byte, record.Record) bool { return false }, from, yield)
 }
@@ -262,7 +276,14 @@ func (s *Snapshot) fields(records, rows *Reader, keys Span, firstField []byte, s
 		records.records(keys.within(RecordKeys), func(key []byte, stored record.Record) bool {
 			if stored.IsStub() {
 				rows.upper = appendRowsEnd(rows.upper[:0], s.chain, key)
-				yieldRows(rows.upper)
+				if len(rows.gaps) == 0 {
+					yieldRows(rows.upper)
+				} else if gap, found := firstIn(rows.gaps, Span{appendRow(nil, s.chain, key, nil), rows.upper}.within(Span{start, rows.upper})); !found {
+					yieldRows(rows.upper)
+				} else if yieldRows(gap.From); !stopped {
+					rows.meet(gapHole(gap.Span))
+					stopped = true
+				}
 			} else if skip(key, stored) {
 				return true
 			}

@@ -26,7 +26,8 @@ type Batch struct {
 	pebble *pebble.Batch
 	reader *Reader // nil until it is needed
 	key    []byte  // scratch
-	fills  *Span
+	// What it fills: keys, and the rows of a Gap.
+	fills, filledRows *Span
 }
 
 // NewBatch starts a Batch, which must be committed.
@@ -54,6 +55,9 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 	e.check(b.pebble.Close())
 	if b.fills != nil {
 		e.removeHoles(b.chain, *b.fills)
+	}
+	if b.filledRows != nil {
+		e.removeSpan(gapsID(b.chain), *b.filledRows)
 	}
 }
 
@@ -118,8 +122,11 @@ func (b *Batch) lookUp(key []byte, delta record.Record, stub bool) (stored recor
 		if b.reader == nil || b.reader.Err() == nil {
 			return stored, keepsRows
 		}
-		_, inHole := b.reader.Err().(Hole)
+		hole, inHole := b.reader.Err().(Hole)
 		b.reader.Close()
+		if hole.Gap != nil { // It hides whether the key has any field left.
+			b.engine.loseKey(b.chain, key)
+		}
 		if b.reader = nil; inHole {
 			return nil, false
 		}
