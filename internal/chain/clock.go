@@ -50,6 +50,7 @@ func (r *Replica) setClock() {
 		slices.Sort(highs)
 		r.clock.agreed = true
 		r.gate.clockOffset.Store(int64(min(max(own, lows[(n-1)/2]), highs[n/2])))
+		r.gate.clockAgreed.Store(true)
 	case !r.clock.agreed:
 		r.gate.clockOffset.Store(int64(own))
 	}
@@ -59,3 +60,6 @@ func (r *Replica) setClock() {
 func (g *Gate) ChainTime(now Time) kv.Timestamp {
 	return kv.Timestamp((now + offset(g.clockOffset.Load())).Milliseconds())
 }
+
+// ClockAgreed reports whether ChainTime rests on enough clocks to outvote a wrong one.
+func (g *Gate) ClockAgreed() bool { return g.clockAgreed.Load() }

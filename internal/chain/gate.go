@@ -32,6 +32,7 @@ type Gate struct {
 	currentAsOf atomic.Int64
 
 	clockOffset atomic.Int64 // see ChainTime
+	clockAgreed atomic.Bool
 	// dirtyReads counts those since the last question, for the tail to decide on a standstill.
 	dirtyReads      atomic.Uint32
 	tailStandsStill atomic.Bool

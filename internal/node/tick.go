@@ -34,6 +34,7 @@ func (n *node) tick(ctx context.Context) {
 		}
 		n.flush()
 		n.askArbiters()
+		n.setFeedTime()
 		threads.Adjust(at, !n.loaded.Load())
 		if m := n.Map(); m != nil {
 			lease := m.Settings.Lease
@@ -47,6 +48,16 @@ func (n *node) tick(ctx context.Context) {
 			}
 		}
 		timer.Reset(next - now())
+	}
+}
+
+// setFeedTime keeps a wrong clock here from ending the feed's entries too soon or too late.
+func (n *node) setFeedTime() {
+	for r := range n.replicas() {
+		if r.gate.ClockAgreed() {
+			n.store.SetFeedTime(r.gate.ChainTime(now()))
+			return
+		}
 	}
 }
 

@@ -44,6 +44,9 @@ func (h applied) Entries(from view.Seq) []kv.Entry {
 	return entries
 }
 
+// SetFeedTime gives the chains' time (E1), by which the feed's entries age.
+func (s *Store) SetFeedTime(now kv.Timestamp) { s.feed.SetTime(now) }
+
 // FeedSize is what the feeds of all chains take on disk.
 func (s *Store) FeedSize() int64 { return s.feed.Size() }
 

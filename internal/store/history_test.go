@@ -212,3 +212,37 @@ func TestTheOldestEntryLeadsToTheNewest(t *testing.T) {
 	}
 	learner.expectFeed(0, log[len(log)-len(kept):])
 }
+
+func TestAMarkersTimeDoesNotAgeTheFeed(t *testing.T) {
+	for _, wrongBy := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+		disk := vfs.NewMem()
+		s := open(t, feedOptions(disk, 64<<20))
+		log := append(s.commitMore(0, nil, 5, 0), entry(6))
+		log[5].Time = kv.Timestamp(time.Now().Add(wrongBy).UnixMilli())
+		s.commit(0, log[5])
+		log = s.commitMore(0, log, 5, 0)
+		must(t, s.flush())
+		if s.expectFeed(0, log); len(s.Chain(0).History().Entries(6)) == 0 {
+			t.Errorf("a reader falls off at a marker that is wrong by %v", wrongBy)
+		}
+
+		// This node's own clock is behind the chain's.
+		s.SetFeedTime(kv.Timestamp(time.Now().Add(2 * time.Hour).UnixMilli()))
+		s.expectFeed(0, nil)
+		s.feed.Trim()
+		if _, _, size := feedFiles(t, disk); size > 0 {
+			t.Errorf("%d bytes outlast the retention, behind a marker that is wrong by %v", size, wrongBy)
+		}
+		must(t, s.Close())
+	}
+}
+
+func TestACopyLeavesExpiredEntriesBehind(t *testing.T) {
+	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
+	defer s.Close()
+	s.commit(0, entry(1, put("dkey", "", []byte("long ago"))), entry(2), entry(3, kv.Op{Kind: kv.Clear, Key: []byte("dkey")}), entry(4))
+	var stream bytes.Buffer
+	if must(t, s.Chain(0).WriteCopy(&stream)); bytes.Contains(stream.Bytes(), []byte("long ago")) {
+		t.Error("it has one")
+	}
+}

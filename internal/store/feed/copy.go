@@ -23,16 +23,27 @@ var errBadCopy = errors.New("the copy of the change feed is malformed")
 func (c *Chain) Send(w io.Writer, upTo view.Seq) error {
 	var out []byte
 	for next := view.Seq(0); next <= upTo; {
-		entries := c.blockFrom(next, c.store.oldestShown())
+		since := c.store.oldestShown()
+		entries := c.blockFrom(next, since)
 		if len(entries) == 0 {
 			break
+		}
+		next = entries[len(entries)-1].Seq + 1
+		// A marker makes its block young again in each copy, which must not keep expired data alive.
+		for i, e := range slices.Backward(entries) {
+			if hasData(e) && e.Time < since {
+				entries = entries[i+1:]
+				break
+			}
+		}
+		if len(entries) == 0 {
+			continue
 		}
 		out = appendBlock(be.AppendUint32(out[:0], 0), entries, nil)
 		be.PutUint32(out, uint32(len(out)-4))
 		if _, err := w.Write(out); err != nil {
 			return err
 		}
-		next = entries[len(entries)-1].Seq + 1
 	}
 	_, err := w.Write(make([]byte, 4))
 	return err
@@ -78,7 +89,7 @@ func (c *Chain) receive(r io.Reader, upTo view.Seq) (blocks []*block, err error)
 		}
 		b := &block{chain: c.id, generation: generation}
 		for _, e := range entries {
-			b.add(e)
+			c.store.addTo(b, e)
 		}
 		blocks = append(blocks, b)
 		if c.store.enqueue(b); c.store.backlog.Load() >= disk.SyncBytes {

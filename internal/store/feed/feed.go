@@ -70,6 +70,7 @@ type Store struct {
 	copies atomic.Int64
 	// replaced says that the oldest files may have nothing that any chain still has.
 	replaced atomic.Bool
+	agreed   atomic.Pointer[agreedTime]
 
 	// writing is held during I/O on the files. It comes before mu.
 	writing sync.Mutex
@@ -164,6 +165,9 @@ func (s *Store) Trim() {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.writeQueue()
+	if s.agreed.Load() != nil {
+		s.files.bringBackTo(s.now())
+	}
 	firstKept, removed, err := s.files.trim(s.oldestShown(), s.firstFileInUse())
 	if s.opts.Check(err); !removed {
 		return
@@ -197,9 +201,29 @@ func (s *Store) allChains() []*Chain {
 	return slices.Collect(maps.Values(s.chains))
 }
 
-func (s *Store) oldestShown() kv.Timestamp {
-	return kv.Timestamp(time.Now().Add(-s.opts.Retention).UnixMilli())
+// agreedTime is what SetTime was told, and when.
+type agreedTime struct {
+	time kv.Timestamp
+	at   time.Time
 }
+
+// SetTime gives the chains' time (E1), by which entries age from then on. This node's own clock may be wrong.
+func (s *Store) SetTime(now kv.Timestamp) { s.agreed.Store(&agreedTime{now, time.Now()}) }
+
+func (s *Store) now() kv.Timestamp {
+	if agreed := s.agreed.Load(); agreed != nil {
+		return agreed.time + kv.Timestamp(time.Since(agreed.at).Milliseconds())
+	}
+	return kv.Timestamp(time.Now().UnixMilli())
+}
+
+func (s *Store) oldestShown() kv.Timestamp {
+	return s.now() - kv.Timestamp(s.opts.Retention.Milliseconds())
+}
+
+// hasData is false for a view's marker. Its time is not to be trusted, since a head makes it before it has compared
+// clocks. It shows nothing, so it may be served at any age, and is kept as if it had been made when it arrived.
+func hasData(e kv.Entry) bool { return len(e.Effects) > 0 }
 
 func (s *Store) enqueue(b *block) {
 	s.mu.Lock()
@@ -247,12 +271,16 @@ type block struct {
 	place   place       // from then on
 }
 
-func (b *block) add(e kv.Entry) {
+func (s *Store) addTo(b *block, e kv.Entry) {
 	if len(b.entries) == 0 {
 		b.prev = e.Prev()
 	}
 	b.entries, b.bytes = append(b.entries, e), b.bytes+e.Size()
-	b.last, b.newest = e.Seq, max(b.newest, e.Time)
+	if b.last = e.Seq; hasData(e) {
+		b.newest = max(b.newest, e.Time)
+	} else {
+		b.newest = max(b.newest, s.now())
+	}
 }
 
 // search returns the index of the first block that ends at seq or later.
@@ -290,7 +318,7 @@ func (c *Chain) Add(e kv.Entry, refs []blob.Ref) {
 	for _, ref := range refs {
 		c.open.refs = append(c.open.refs, reference{e.Seq, ref})
 	}
-	if c.open.add(e); c.open.bytes >= blockBytes {
+	if c.store.addTo(c.open, e); c.open.bytes >= blockBytes {
 		c.seal()
 	}
 }
@@ -316,7 +344,8 @@ func (c *Chain) Entries(from view.Seq) []kv.Entry {
 	if len(entries) == 0 || entries[0].Seq > from {
 		return nil
 	}
-	if entries = entries[from-entries[0].Seq:]; entries[0].Time < c.store.oldestShown() {
+	entries = entries[from-entries[0].Seq:]
+	if i := slices.IndexFunc(entries, hasData); i >= 0 && entries[i].Time < c.store.oldestShown() {
 		return nil
 	}
 	return entries
@@ -324,14 +353,22 @@ func (c *Chain) Entries(from view.Seq) []kv.Entry {
 
 // Oldest returns the position before the oldest entry from which the feed leads to the newest, if there is any.
 // A reader that started before a gap which every member has would fall off there, and start over, for good.
-func (c *Chain) Oldest(newest view.Seq) (_ view.Position, ok bool) {
+func (c *Chain) Oldest(newest view.Seq) (oldest view.Position, ok bool) {
 	since := c.store.oldestShown()
-	for _, e := range c.blockFrom(c.afterLastGap(newest), since) {
-		if e.Time >= since {
-			return e.Prev(), true
+	for next := c.afterLastGap(newest); ; {
+		entries := c.blockFrom(next, since)
+		if len(entries) == 0 {
+			return oldest, ok && next > newest
+		}
+		for _, e := range entries {
+			if !ok || e.Seq != next {
+				oldest = e.Prev()
+			}
+			if next, ok = e.Seq+1, !hasData(e) || e.Time >= since; ok && hasData(e) {
+				return oldest, true
+			}
 		}
 	}
-	return view.Position{}, false
 }
 
 func (c *Chain) afterLastGap(newest view.Seq) view.Seq {

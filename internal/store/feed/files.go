@@ -325,6 +325,13 @@ func (f *files) trim(since kv.Timestamp, firstInUse uint32) (firstKept uint32, r
 	return f.next, removed, err
 }
 
+// bringBackTo keeps a time that a wrong clock has put in the future from holding up the trimming of every later file.
+func (f *files) bringBackTo(now kv.Timestamp) {
+	for i := range f.all {
+		f.all[i].newest = min(f.all[i].newest, now)
+	}
+}
+
 // trimFrom removes the newest files, from this one on. None may be open.
 func (f *files) trimFrom(number uint32) (err error) {
 	for len(f.all) > 0 && f.all[len(f.all)-1].number >= number {
