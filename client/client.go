@@ -104,7 +104,16 @@ const (
 	troubledRead
 	// export is a TAGEXPORT, whose node goes through the whole tag before it says anything.
 	export
+	// awaitedWrite is a Transfer's, whose reply may wait a second for another chain.
+	awaitedWrite
 )
+
+func (k kind) writes() bool { return k == write || k == awaitedWrite }
+
+// underWay begins the reply to a TRANSFER that has waited for its outcome in vain.
+const underWay = "INDOUBT the transfer is under way"
+
+const pollStep, longestPoll = 100 * time.Millisecond, time.Second
 
 // do sends a request until it gets a final answer. That is safe only because
 // every request is a read or carries a request ID.
@@ -117,6 +126,7 @@ func (c *Client) doUpTo(ctx context.Context, failures int, kind kind, key string
 	var (
 		last    error  // why the latest attempt failed
 		inDoubt bool   // some attempt may have been applied
+		polling bool   // a Transfer is known to be under way
 		tried   string // where the latest attempt went
 		movedTo string // and where it was told to go
 	)
@@ -124,11 +134,20 @@ func (c *Client) doUpTo(ctx context.Context, failures int, kind kind, key string
 	for attempt := 0; failures > 0 && pause(ctx, attempt); attempt++ {
 		n, via := c.pick(kind, slot, tried, movedTo)
 		reply, err := c.attempt(ctx, n, via, words)
-		if err == nil {
+		if err == nil && !(polling && (Reply{reply}).String() == "PENDING") {
 			return reply, nil
 		}
+		// A transfer that is held up would keep the node's attention for a second each time. From now on, only look in on it.
+		if err == nil || kind == awaitedWrite && strings.HasPrefix(err.Error(), underWay) {
+			if !polling {
+				kind, words = write, slices.Insert(slices.Clone(words), 3, "NOWAIT")
+			}
+			polling, inDoubt, last, movedTo = true, true, errors.New(underWay), ""
+			wait.Sleep(ctx, min(time.Duration(attempt)*pollStep, longestPoll))
+			continue
+		}
 		failure := judge(err)
-		inDoubt = inDoubt || kind == write && failure.mayHaveApplied
+		inDoubt = inDoubt || kind.writes() && failure.mayHaveApplied
 		if !failure.retry {
 			if inDoubt && !failure.outcome {
 				return reply, fmt.Errorf("%w: %v", ErrInDoubt, failure.err) // That error would say that this call applied nothing.

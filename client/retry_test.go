@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/command"
 )
 
 // In a script, hangUp drops the connection instead of answering, and silence leaves it open with no more answers.
@@ -119,7 +121,7 @@ func (n *scriptedNode) answer(words []string) (answer string) {
 			answer += fmt.Sprintf("\r\n*2\r\n+127.0.0.1\r\n:%d", m.Addr().(*net.TCPAddr).Port+min(i, 1))
 		}
 		return answer
-	case "TXN", "GET", "TAGEXPORT":
+	case "TXN", "GET", "TAGEXPORT", "TRANSFER":
 		time.Sleep(n.answerTakes)
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -400,4 +402,28 @@ func TestChainsThatAreDownHoldUpNoOther(t *testing.T) {
 		}
 		return anotherPage()
 	})
+}
+
+func TestATransferThatIsHeldUpHoldsUpNoPurchase(t *testing.T) {
+	node := &scriptedNode{giveUp: func() {}, script: []string{silence, "*1\r\n:1", "-" + command.ErrStillPending.Error(), "+PENDING", "+DONE"}}
+	c := node.dial(t)
+	c.links.timeout = time.Hour
+	requests := func() [][]string {
+		node.mu.Lock()
+		defer node.mu.Unlock()
+		return node.requests
+	}
+	done := make(chan error)
+	go func() { done <- c.Transfer(t.Context(), NewTransfer("a").Give("a", "b", 1)) }()
+	for len(requests()) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if err := commitWithin(t, c, 10*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	id := linkID{node.Addr().String(), awaitedWrite}
+	c.links.drop(id, c.links.get(id))
+	if err := <-done; err != nil || len(requests()) != 5 || requests()[4][3] != "NOWAIT" {
+		t.Errorf("got %v after %q", err, requests())
+	}
 }

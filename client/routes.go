@@ -35,8 +35,8 @@ func (c *Client) pick(kind kind, slot view.Slot, tried, movedTo string) (n *node
 		return newNode(near.Member{Addr: movedTo}), kind
 	case len(members) == 0:
 		return near.Any(c.router.Nodes(), tried), kind
-	case kind == write:
-		return members[max(slices.IndexFunc(members, func(n *node) bool { return !n.Down() }), 0)], write
+	case kind.writes():
+		return members[max(slices.IndexFunc(members, func(n *node) bool { return !n.Down() }), 0)], kind
 	case tried == "" && kind == read:
 		if n, ok := c.reader.Pick(slot); ok {
 			return n, quickRead

@@ -60,7 +60,7 @@ func (t *Transfer) Do(command, key string, args ...string) *Transfer {
 // Transfer returns nil once both sides have their goods. After [ErrRefused], or another error of a step's,
 // both have what they had before. After [ErrInDoubt], call it again or ask for the [Client.Outcome].
 func (c *Client) Transfer(ctx context.Context, t *Transfer) error {
-	_, err := c.do(ctx, write, t.home, append([]string{"TRANSFER", t.home, t.ID()}, t.steps.words...)...)
+	_, err := c.do(ctx, awaitedWrite, t.home, append([]string{"TRANSFER", t.home, t.ID()}, t.steps.words...)...)
 	return err
 }
 

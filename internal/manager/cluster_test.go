@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/fault"
+	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -265,7 +266,13 @@ func (c *cluster) startNode(n *fakeNode) {
 		serving.Go(func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				context.AfterFunc(ctx, func() { conn.Close() })
-				serving.Go(func() { transport.ReadGreeting(conn); n.witness.Serve(conn, name, n.session.TakesNote) })
+				serving.Go(func() {
+					if purpose, _ := transport.ReadGreeting(conn); purpose != transport.Views {
+						n.witness.Serve(conn, name, n.session.TakesNote)
+					} else if peer.ReadJSON(conn, new(any)) == nil {
+						peer.ServeViews(conn, testSettings.Chains, n.view)
+					}
+				})
 			}
 		})
 		return n.session.Run(ctx)
@@ -279,6 +286,15 @@ func (n *fakeNode) onMap(m *view.Map) error {
 		n.latest = m
 	}
 	return nil
+}
+
+func (n *fakeNode) view(id view.ChainID) *view.View {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.latest == nil {
+		return new(view.View)
+	}
+	return &n.latest.Chains[id].View
 }
 
 func (n *fakeNode) version() uint64 {

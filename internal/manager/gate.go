@@ -45,7 +45,7 @@ func newGate(ctx context.Context, m *manager, listener net.Listener, floor notes
 		g.snapshotEnd.Store(&notes.LogPosition{Term: taken[0].Term, Index: taken[0].Index})
 	}
 	g.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream:  &streams{Listener: listener, ctx: ctx, roster: m.roster, identity: m.noteReplicator, network: m.Network},
+		Stream:  newStreams(ctx, m, listener),
 		MaxPool: raftPoolSize,
 		Timeout: raftTimeout,
 		Logger:  logger,

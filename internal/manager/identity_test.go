@@ -1,8 +1,10 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"net"
 	"os"
 	"testing"
 	"time"
@@ -74,5 +76,31 @@ func TestBothOfAManagersPortsCheckTheCaller(t *testing.T) {
 	conn.Write([]byte{0}) // begins the library's AppendEntries
 	if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("a caller with no greeting was let in")
+	}
+}
+
+// The library would give each a buffer of 256 KiB, and keep it for as long as the stranger liked.
+func TestSilentStrangersNeverReachRaft(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newStreams(t.Context(), new(manager), listener)
+	var first net.Conn
+	for range maxUngreeted + 1 {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		first = cmp.Or(first, conn)
+	}
+	first.SetDeadline(time.Now().Add(raftTimeout / 2))
+	if _, err := first.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the oldest did not give way")
+	}
+	s.Close()
+	if _, err := s.Accept(); err == nil {
+		t.Error("Raft was given a stranger")
 	}
 }

@@ -169,6 +169,9 @@ func TestFollowerBehindTheNodesRaisesNoAlarm(t *testing.T) {
 	if status.Alarm {
 		t.Errorf("a false alarm: %+v", status.Problems)
 	}
+	c.await("status shows the nodes' views", func(s *control.Status) bool {
+		return !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return slices.Contains(c.Members, "n4") })
+	})
 }
 
 func TestReplace(t *testing.T) {

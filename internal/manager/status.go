@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // relayTimeout is how long a follower waits for its leader's status before it gives its own.
@@ -24,7 +26,9 @@ func (m *manager) status(ctx context.Context, request control.StatusRequest) (*c
 	if leader == "" || string(leader) == m.Name || request.Relayed || m.askLeader(ctx, string(leader), status) != nil ||
 		status.Settings.Cluster != m.cluster() { // Another cluster's manager may have the leader's address by now.
 		m.noteReplicator.recheck(ctx)
-		status = m.ownStatus(m.majority.confirm(ctx) == nil)
+		if status = m.ownStatus(m.majority.confirm(ctx) == nil); status.Leader == "" {
+			m.showNodesViews(ctx, status)
+		}
 	}
 	status.From = m.Name
 	for i := range status.Managers {
@@ -39,6 +43,38 @@ func (m *manager) askLeader(ctx context.Context, leader string, status *control.
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	return m.client.Call(ctx, m.roster.addr(leader), control.StatusPath, control.StatusRequest{Relayed: true}, status)
+}
+
+// showNodesViews fetches the views that this manager has missed from nodes that report them. They are only shown: it learns views from a leader alone.
+func (m *manager) showNodesViews(ctx context.Context, status *control.Status) {
+	known := make([]view.Number, len(status.Chains))
+	for id, chain := range status.Chains {
+		known[id] = chain.View
+	}
+	newest, holders := slices.Clone(known), map[view.ChainID]string{}
+	for _, heard := range m.hub.Heard() {
+		for _, report := range heard.Report.Replicas {
+			if heard.Connected && int(report.Chain) < len(newest) && report.View > newest[report.Chain] {
+				newest[report.Chain], holders[report.Chain] = report.View, heard.Report.Node.Name
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	mesh := peer.NewMesh(ctx, peer.Options{Network: m.Network, Cluster: status.Settings.Cluster, Lookup: m.locate})
+	nodes := slices.Compact(slices.Sorted(maps.Values(holders)))
+	answers := make(chan []*view.View)
+	for _, node := range nodes {
+		go func() { answers <- mesh.NewerViews(ctx, node, known) }()
+	}
+	for range nodes {
+		for _, v := range <-answers {
+			if chain := &status.Chains[v.Chain]; v.Number > chain.View {
+				chain.View, chain.Members = v.Number, v.Nodes()
+				chain.Learners = slices.DeleteFunc(chain.Learners, v.Names)
+			}
+		}
+	}
 }
 
 func (m *manager) ownStatus(leading bool) *control.Status {

@@ -1,19 +1,23 @@
 package manager
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // streams gives Raft its connections, through the Network and by managers' names.
@@ -24,16 +28,62 @@ type streams struct {
 	roster   *roster
 	network  transport.Network
 	identity *noteReplicator
+	admitted chan net.Conn
+	closed   chan struct{}
+}
+
+// maxUngreeted bounds what strangers can hold of the Raft port.
+const maxUngreeted = 1024
+
+func newStreams(ctx context.Context, m *manager, listener net.Listener) *streams {
+	s := &streams{Listener: listener, ctx: ctx, roster: m.roster, network: m.Network, identity: m.noteReplicator,
+		admitted: make(chan net.Conn), closed: make(chan struct{})}
+	go s.listen()
+	return s
 }
 
 func (s *streams) Addr() net.Addr { return managerName(s.roster.self) }
 
+// Accept returns only callers that have been admitted, since the library gives each a large buffer.
 func (s *streams) Accept() (net.Conn, error) {
-	conn, err := s.own(s.Listener.Accept())
-	if err != nil {
-		return nil, err
+	select {
+	case conn := <-s.admitted:
+		return conn, nil
+	case <-s.closed:
+		return nil, net.ErrClosed
 	}
-	return &greetedConn{Conn: conn, identity: s.identity}, nil
+}
+
+// listen runs until the listener is closed.
+func (s *streams) listen() {
+	defer close(s.closed)
+	// Each new connection takes the place of the oldest, and closes it if that has not greeted yet.
+	ungreeted := make([]atomic.Pointer[net.Conn], min(maxUngreeted, footprint.OpenFiles().Strangers))
+	for i := 0; ; i++ {
+		conn, err := s.own(s.Listener.Accept())
+		if errors.Is(err, net.ErrClosed) || s.ctx.Err() != nil {
+			return
+		} else if err != nil { // Most likely out of file descriptors, which passes.
+			wait.Sleep(s.ctx, raftRedial)
+			continue
+		}
+		place := &ungreeted[i%len(ungreeted)]
+		if oldest := place.Swap(&conn); oldest != nil {
+			(*oldest).Close()
+		}
+		go func() {
+			admitted, ok := s.takeGreeting(conn)
+			if !place.CompareAndSwap(&conn, nil) || !ok {
+				conn.Close()
+				return
+			}
+			select {
+			case s.admitted <- admitted:
+			case <-s.closed:
+				conn.Close()
+			}
+		}()
+	}
 }
 
 func (s *streams) Dial(name raft.ServerAddress, _ time.Duration) (net.Conn, error) {
@@ -67,43 +117,35 @@ func greet(conn net.Conn, self control.Caller) error {
 	return errors.New(refusal)
 }
 
-// greetedConn takes the greeting at its first Read, so that a slow caller holds up no other.
-type greetedConn struct {
-	net.Conn
-	identity *noteReplicator
-	admitted bool
-}
-
-func (c *greetedConn) Read(p []byte) (int, error) {
-	if c.admitted || len(p) == 0 {
-		return c.Conn.Read(p)
+// takeGreeting is the other side of greet. It is for the caller to log a refusal.
+func (s *streams) takeGreeting(conn net.Conn) (_ net.Conn, ok bool) {
+	first := make([]byte, 1)
+	conn.SetReadDeadline(time.Now().Add(raftTimeout))
+	if _, err := io.ReadFull(conn, first); err != nil {
+		return nil, false
 	}
-	c.SetReadDeadline(time.Now().Add(raftTimeout))
-	_, err := io.ReadFull(c.Conn, p[:1])
-	c.SetReadDeadline(time.Time{})
-	if err != nil {
-		return 0, err
-	}
-	if p[0] != greetingMark {
-		if c.admitted = c.identity.ungreeting(""); !c.admitted {
-			return 0, errors.New("the caller does not say who it is")
-		}
-		return 1, nil
+	conn.SetReadDeadline(time.Time{})
+	if first[0] != greetingMark {
+		return rewoundConn{conn, io.MultiReader(bytes.NewReader(first), conn)}, s.identity.ungreeting("")
 	}
 	var caller control.Caller
-	if err := peer.ReadJSON(c.Conn, &caller); err != nil {
-		return 0, err
+	if peer.ReadJSON(conn, &caller) != nil {
+		return nil, false
 	}
-	if err := c.identity.admit(caller, false); err != nil {
-		peer.WriteJSON(c.Conn, err.Error())
-		return 0, io.EOF // The caller logs why.
+	if err := s.identity.admit(caller, false); err != nil {
+		peer.WriteJSON(conn, err.Error())
+		return nil, false
 	}
-	if err := peer.WriteJSON(c.Conn, ""); err != nil {
-		return 0, err
-	}
-	c.admitted = true
-	return c.Conn.Read(p)
+	return conn, peer.WriteJSON(conn, "") == nil
 }
+
+// rewoundConn gives its first byte again.
+type rewoundConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c rewoundConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
 // own closes the connection when the manager stops, which the library does not.
 func (s *streams) own(conn net.Conn, err error) (net.Conn, error) {

@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-	"encoding/json"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -11,17 +9,12 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-const (
-	gossipEvery   = 250 * time.Millisecond
-	gossipTimeout = time.Second
-	// maxGossipBytes is far above the views of 16,384 chains.
-	maxGossipBytes = 32 << 20
-)
+const gossipEvery = 250 * time.Millisecond
 
 // gossip is V3 between nodes that share no chain. A leader that loses its majority may have told
 // a new view only to nodes outside it. So while there is no leader, each node asks the others in turn
@@ -47,22 +40,12 @@ func (n *node) gossip(ctx context.Context) {
 
 // fetchViews gives up without a word, since many nodes may be down.
 func (n *node) fetchViews(ctx context.Context, c *cluster, from string) {
-	conn, err := c.mesh.Dial(ctx, from, transport.Views)
-	if err != nil {
-		return
-	}
-	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(gossipTimeout))
 	known := make([]view.Number, len(c.views))
 	for id := range known {
 		known[id] = c.views[id].Load().Number
 	}
-	var newer []*view.View
-	if json.NewEncoder(conn).Encode(known) != nil || json.NewDecoder(io.LimitReader(conn, maxGossipBytes)).Decode(&newer) != nil {
-		return
-	}
-	for _, v := range newer {
-		if v == nil || int(v.Chain) >= len(c.views) || n.Deaf != nil && n.Deaf(from, v.Chain) {
+	for _, v := range c.mesh.NewerViews(ctx, from, known) {
+		if n.Deaf != nil && n.Deaf(from, v.Chain) {
 			continue
 		}
 		if r := c.replica(v.Chain); r != nil {
@@ -76,16 +59,5 @@ func (n *node) fetchViews(ctx context.Context, c *cluster, from string) {
 
 // serveViews is the other side of fetchViews.
 func (c *cluster) serveViews(conn net.Conn) error {
-	conn.SetDeadline(time.Now().Add(gossipTimeout))
-	var known []view.Number
-	if err := json.NewDecoder(io.LimitReader(conn, maxGossipBytes)).Decode(&known); err != nil {
-		return err
-	}
-	var newer []*view.View
-	for id := range min(len(known), len(c.views)) {
-		if v := c.views[id].Load(); v.Number > known[id] {
-			newer = append(newer, v)
-		}
-	}
-	return json.NewEncoder(conn).Encode(newer)
+	return peer.ServeViews(conn, len(c.views), func(id view.ChainID) *view.View { return c.views[id].Load() })
 }
