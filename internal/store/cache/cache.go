@@ -80,7 +80,7 @@ func (c *Cache) Get(buffer *[]byte, chain view.ChainID, key []byte) ([]byte, Res
 	case at >= 0:
 		s.slot(at).noteUse()
 		return value, Found
-	case s.evictions > 0:
+	case s.evictions > 0 || s.spoiled.Load():
 		return nil, MaybeEvicted
 	}
 	return nil, Absent

@@ -112,3 +112,24 @@ func TestBatchesFillATableThatGrows(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlippedBitIsNeverServed(t *testing.T) {
+	key, value := []byte("wallet"), []byte("7310947712")
+	for bit := range 8 * (headerBytes + len(key) + len(value)) {
+		c, err := New(1 << 20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Put(1, key, value)
+		s, name := c.locate(1, key)
+		s.inFirstPage(s.slot(s.locate(name)))[bit/8] ^= 1 << (bit % 8)
+		if got, result := c.Get(new([]byte), 1, key); result != MaybeEvicted && string(got) != string(value) {
+			t.Errorf("with bit %d flipped, it has %q (%d)", bit, got, result)
+		}
+		c.Put(1, key, []byte("5"))
+		if got, _ := c.Get(new([]byte), 1, key); string(got) != "5" {
+			t.Errorf("with bit %d flipped, a new value comes back as %q", bit, got)
+		}
+		c.Close()
+	}
+}

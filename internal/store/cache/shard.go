@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"math/bits"
 	"math/rand/v2"
 	"sync"
@@ -21,6 +22,7 @@ type shard struct {
 	keys  int
 
 	evictions uint64
+	spoiled   atomic.Bool // an item has failed its checksum, and is as good as evicted
 	classes   [classCount]class
 	scratch   []byte
 }
@@ -32,8 +34,11 @@ type name struct {
 	hash  uint32
 }
 
-// An item is the lengths of its key and value (2 bytes each), its hash (4), the key, and the value.
-const headerBytes = 8
+// An item is the lengths of its key and value (2 bytes each), its hash (4), a checksum of its key and value (4), the key, and the value.
+// The cache is most of a node's memory, and no scrub looks at it, so a bit that flips there must show when it is read.
+const headerBytes = 12
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 var le = binary.LittleEndian
 
@@ -124,7 +129,9 @@ func (s *shard) find(buffer *[]byte, n name) (at int, value []byte) {
 		}
 		item := (*buffer)[start:]
 		keyEnd := headerBytes + int(le.Uint16(item))
-		if end := keyEnd + int(le.Uint16(item[2:])); bytes.Equal(item[headerBytes:keyEnd], n.key) {
+		if end := keyEnd + int(le.Uint16(item[2:])); end > size || crc32.Checksum(item[headerBytes:end], castagnoli) != le.Uint32(item[8:]) {
+			s.spoiled.Store(true)
+		} else if bytes.Equal(item[headerBytes:keyEnd], n.key) {
 			return at, item[keyEnd:end:end]
 		}
 	}
@@ -165,6 +172,7 @@ func (s *shard) put(n name, value []byte) {
 	le.PutUint16(header[:], uint16(len(n.key)))
 	le.PutUint16(header[2:], uint16(len(value)))
 	le.PutUint32(header[4:], n.hash)
+	le.PutUint32(header[8:], crc32.Update(crc32.Checksum(n.key, castagnoli), castagnoli, value))
 	if item := s.inFirstPage(s.slot(at)); len(item) == sizeOf(class) {
 		copy(item, header[:])
 		copy(item[headerBytes:], n.key)
