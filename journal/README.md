@@ -2,6 +2,7 @@
 
 One entry for each design decision: the problem, what was tried, the numbers, and what went wrong.
 Each keeps what was measured apart from what was only reasoned.
+[bugs](bugs) has a file for each bug: how it showed, its cause, its fix and its test. Each is named after the script that first showed it; those of open bugs are in [test/known](../test/known).
 
 ## The protocol
 
