@@ -124,6 +124,22 @@ func notices(s *control.Status) []control.Problem {
 	}}
 }
 
+// keptCopies names the nodes that may not drop a copy yet (C7).
+func keptCopies(diagnoses []plan.Diagnosis) []control.Problem {
+	var nodes []string
+	for _, d := range diagnoses {
+		nodes = append(nodes, d.Keepers...)
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	slices.SortFunc(nodes, compareNames)
+	return []control.Problem{{
+		What: fmt.Sprintf("Copies of chains that have moved on are still kept on %s.", abridge(slices.Compact(nodes))),
+		Fix:  "A node drops such a copy once every member of that chain answers it. If this lasts, check its links to the other nodes.",
+	}}
+}
+
 // missed reports whether a node is away that should not be.
 func missed(n control.NodeStatus) bool { return !n.Up && !n.Lost && !(n.Draining && n.Replicas == 0) }
 

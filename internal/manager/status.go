@@ -113,7 +113,7 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 		status.Traffic = control.SumTraffic(traffic)
 	})
 	status.Alarm = f.alarm != "" || slices.ContainsFunc(f.diagnoses, func(d plan.Diagnosis) bool { return d.Health == plan.Halted })
-	status.Problems, status.Notices = problems(status, f), append(notices(status), upgradeNotices(status)...)
+	status.Problems, status.Notices = problems(status, f), slices.Concat(notices(status), keptCopies(f.diagnoses), upgradeNotices(status))
 	return status
 }
 

@@ -40,7 +40,7 @@ func Alarm(s *State, seen *Observations) error {
 		return nil
 	}
 	name := slices.Min(slices.Collect(maps.Keys(evidence)))
-	return fmt.Errorf("node %s knows %s, which the managers have forgotten; they issue no more views, and no chain takes writes", name, evidence[name])
+	return fmt.Errorf("node %s knows %s, which the managers have forgotten; they issue no more views, and no chain takes writes or serves reads", name, evidence[name])
 }
 
 // knowsMore names something that the node knows and the managers do not, if there is any.

@@ -39,6 +39,8 @@ type Diagnosis struct {
 	// Mending says that a repair is under way or due, and has all the nodes that it needs.
 	Mending bool
 	Copies  []Copy
+	// Keepers lists the nodes that still have a copy of this whole chain, since its members do not all answer them (C7).
+	Keepers []string
 	// Lost says that only a backup, or a disk that was given up, can bring the chain back.
 	Lost bool
 }
@@ -53,8 +55,13 @@ type Copy struct {
 // Diagnose returns the diagnosis of each chain.
 func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 	all := make([]Diagnosis, len(s.Chains))
-	for id, c := range survey(s, seen, now).chains {
+	p := survey(s, seen, now)
+	keepers := p.keepers()
+	for id, c := range p.chains {
 		d := c.diagnose()
+		if d.Health == Whole {
+			d.Keepers = keepers[c.View.Chain]
+		}
 		d.Writable = len(c.members) > 0 && c.members[0].says != nil && c.members[0].says.Writable
 		for _, l := range c.Learners {
 			if l.Source == "" {
@@ -69,6 +76,25 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 		all[id] = d
 	}
 	return all
+}
+
+// keepers finds the copies from earlier views that have had time to be dropped.
+func (p *planner) keepers() map[view.ChainID][]string {
+	keepers := map[view.ChainID][]string{}
+	for _, n := range p.nodes {
+		if !n.reached || !p.passed(n.heard.startedAt, quietFor) {
+			continue
+		}
+		for _, t := range n.heard.replicas {
+			if t.Log == nil || t.Log.Seq == 0 || int(t.Chain) >= len(p.chains) {
+				continue
+			}
+			if c := p.chains[t.Chain]; t.Log.View < c.View.Number && !c.hasLearner(n) && c.passed(c.changedAt, quietFor) {
+				keepers[t.Chain] = append(keepers[t.Chain], n.Name)
+			}
+		}
+	}
+	return keepers
 }
 
 func startOrDeclareLost(nodes []string) string {
@@ -145,7 +171,8 @@ func (c *draft) diagnoseLoss() Diagnosis {
 	}
 	if len(holders) > 0 {
 		d.Problem += "; an older copy is on " + strings.Join(holders, ", ")
-		d.Remedy += "; keep the older copy, which is not used because it may lack acknowledged writes"
+		d.Remedy += "; keep the older copy, which is not used because it may lack acknowledged writes; " +
+			"to use it all the same, see \"Start a chain from an older copy\" in the runbook"
 	}
 	return d
 }

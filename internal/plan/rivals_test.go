@@ -99,3 +99,14 @@ func TestM5ConsentIsAskedUnlessTheNewestViewHasAllItsCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestC7ACopyThatIsKeptIsNamed(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	c.do("add", []string{"f"})
+	c.run(3 * time.Second)
+	kept := view.Report{Incarnation: 999, View: c.state.Chains[0].View.Number, Log: &view.Position{View: 1, Seq: 1}}
+	c.seen.Hear(&view.NodeReport{Node: c.byName["f"].info, Replicas: []view.Report{kept}}, c.now)
+	if d := Diagnose(c.state, c.seen, c.now)[0]; d.Health != Whole || !slices.Equal(d.Keepers, []string{"f"}) {
+		t.Errorf("%+v", d)
+	}
+}
