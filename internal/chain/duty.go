@@ -78,11 +78,11 @@ func (r *Replica) clientsTurn() kv.Turn {
 		r.watches.UseViews()
 	}
 	turn := r.turn()
-	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
+	turn.Overdue, turn.LoneClock, turn.Watches = r.isBehind(turn), !r.clock.agreed, r.watches
 	turn.FullMember, turn.Exhausted = r.fullMember()
 	return turn
 }
 
 func (r *Replica) isBehind(turn kv.Turn) bool {
-	return r.mayDoDuties() && slices.ContainsFunc(r.duties, func(d duty) bool { return d.Due(turn) })
+	return !r.sealed && slices.ContainsFunc(r.duties, func(d duty) bool { return d.Due(turn) })
 }

@@ -1,8 +1,10 @@
 package command
 
 import (
+	"bytes"
 	"errors"
 	"iter"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 )
@@ -15,6 +17,33 @@ const maxOverdueEffects = 1 << 20
 
 // errStillExpiring answers a write that could see more than that. Its entry has only the deletions, so each try gets further.
 var errStillExpiring = errors.New("TRYAGAIN very many of this request's fields or keys have just run out, and are being deleted")
+
+// errMayBeDue answers a write that could see what is due by a clock which may be wrong. It may take it neither for gone nor for there.
+var errMayBeDue = errors.New("TRYAGAIN a deadline of this key seems to have passed, and the chain has too few members to check its clock")
+
+// runByLoneClock is runWrite for a head that may not expire anything (E1).
+func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
+	// A WATCH shows nothing, and a settlement pays into nothing that has a deadline.
+	if r.call.spec == &watchSpec || r.transfer != nil && r.transfer.settles() {
+		return x.runWrite(r, p, out)
+	}
+	// Moving an alarm that rang early changes no user's data.
+	due := !x.expireOverdue(r) || slices.ContainsFunc(x.draft.ops, removesData)
+	if x.rollBack(savepoint{}); due {
+		return AppendError(out, errMayBeDue.Error())
+	}
+	x.bytesRead = 0
+	return x.runWrite(r, p, out)
+}
+
+func removesData(ops kv.Batch) bool {
+	for op := range ops.Ops() {
+		if op.Kind == kv.Clear || op.Kind == kv.Delete && op.Key[0] == kv.SpaceData && !bytes.Equal(op.Field, alarmField) {
+			return true
+		}
+	}
+	return false
+}
 
 // runWhenOverdue is runWrite for a head that is behind.
 func (x *execution) runWhenOverdue(r *Request, p Protocol, out []byte) []byte {
