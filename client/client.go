@@ -106,9 +106,11 @@ const (
 	export
 	// awaitedWrite is a Transfer's, whose reply may wait a second for another chain.
 	awaitedWrite
+	// longWrite is a write that has met silence before. It may simply take its head that long, and must not be cut off each time.
+	longWrite
 )
 
-func (k kind) writes() bool { return k == write || k == awaitedWrite }
+func (k kind) writes() bool { return k == write || k == awaitedWrite || k == longWrite }
 
 // underWay begins the reply to a TRANSFER that has waited for its outcome in vain.
 const underWay = "INDOUBT the transfer is under way"
@@ -156,6 +158,9 @@ func (c *Client) doUpTo(ctx context.Context, failures int, kind kind, key string
 		}
 		if ctx.Err() == nil || last == nil {
 			last = fmt.Errorf("%s: %v", n.Addr, err)
+		}
+		if kind == write && errors.Is(err, errSilent) {
+			kind = longWrite
 		}
 		tried, movedTo = n.Addr, failure.movedTo
 		if movedTo == "" || attempt > 0 {

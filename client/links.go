@@ -167,7 +167,7 @@ func (ls *links) sendOnce(caller context.Context, id linkID, words []string, w w
 	}
 	ctx, cancel := l.untilSilent(caller, ls.timeout, w.failedOver)
 	defer cancel()
-	if id.kind == export {
+	if id.kind == export || id.kind == longWrite {
 		go ls.vouch(ctx, id.addr, l)
 	}
 	select {

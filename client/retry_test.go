@@ -427,3 +427,12 @@ func TestATransferThatIsHeldUpHoldsUpNoPurchase(t *testing.T) {
 		t.Errorf("got %v after %q", err, requests())
 	}
 }
+
+func TestAWriteThatRunsForLongIsWaitedForAtItsNextTry(t *testing.T) {
+	node := &scriptedNode{giveUp: func() {}, script: slices.Repeat([]string{"*1\r\n:1"}, 100), answerTakes: 2 * time.Second}
+	c := node.dial(t)
+	c.links.timeout = node.answerTakes / 2
+	if err := commitWithin(t, c, 15*time.Second); err != nil {
+		t.Error(err)
+	}
+}
