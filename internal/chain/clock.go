@@ -28,8 +28,9 @@ type clockReading struct {
 
 // noteClock takes the time of day from a Grant. One that took longer than a lease says too little.
 // A mate's first counts at once: the three before it may have had two wrong clocks, and the view may open before the next beat.
-func (r *Replica) noteClock(sender *mate, m *Message) {
-	first := !sender.clock.valid
+// So does its first after a silence.
+func (r *Replica) noteClock(sender *mate, m *Message, wasSilent bool) {
+	first := !sender.clock.valid || wasSilent
 	sender.clock = clockReading{low: m.TimeOfDay - r.now, high: m.TimeOfDay - m.Asked, valid: r.now-m.Asked <= r.settings.Lease}
 	if first || !r.clock.agreed {
 		r.setClock()

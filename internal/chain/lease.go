@@ -150,13 +150,14 @@ func (r *Replica) startupEnds() Time {
 func lessDrift(promised Time) Time { return promised - promised/marginDivisor }
 
 func (r *Replica) onGrant(sender *mate, m *Message) {
+	wasSilent := r.isSilent(*sender)
 	sender.answered, sender.heard, sender.slowDisk = max(sender.answered, m.ID), true, m.SlowDisk
 	sender.refused, sender.nearlyFull, sender.exhausted = false, m.NearlyFull, m.Exhausted
 	sender.cold = m.Cold
 	if r.anySilent {
 		r.noteSilence()
 	}
-	r.noteClock(sender, m)
+	r.noteClock(sender, m, wasSilent)
 	if m.Promised {
 		sender.promisedUntil = max(sender.promisedUntil, promiseEnds(m.Asked, m.Lease))
 		r.publishLease()

@@ -24,9 +24,8 @@ type MajorityQuestion struct {
 	ID          uint64
 }
 
-func (r *Replica) needsMajority() bool {
-	return len(r.view.Members) < r.sizes().Replicas && !r.settings.ShortChainWrites
-}
+func (r *Replica) isShort() bool       { return len(r.view.Members) < r.sizes().Replicas }
+func (r *Replica) needsMajority() bool { return r.isShort() && !r.settings.ShortChainWrites }
 
 // isSmall reports whether the view has fewer than three members of five, or just one.
 func (r *Replica) isSmall() bool { return len(r.view.Members) < max(r.sizes().Quorum(), 2) }
@@ -39,6 +38,9 @@ func (r *Replica) mayFallBack() bool {
 
 // awaitsMajority reports whether W5 holds a write up, and if so asks the manager.
 func (r *Replica) awaitsMajority(w heldWrite) bool {
+	if r.settings.ShortChainWrites { // Managers that have a majority need far less than a lease.
+		return r.isShort() && r.mayFallBack() && r.now < r.openedAt+r.settings.Lease
+	}
 	waits := r.needsMajority() && r.lastMajorityAnswer < max(w.question, r.firstMajorityQuestion)
 	if waits {
 		r.askMajority()

@@ -15,8 +15,9 @@ type membership struct {
 	mates       []mate // the view's members on other nodes, in order
 	// marker is the Seq of this view's marker, or 0 until this member holds it.
 	marker view.Seq
-	// opened is the newest view that this incarnation has seen open.
-	opened view.Number
+	// opened is the newest view that this incarnation has seen open, and openedAt when.
+	opened   view.Number
+	openedAt Time
 	// halted says that the chain has two histories, or may have, and so serves no client (C5).
 	halted  bool
 	mapWord mapWord
@@ -211,7 +212,7 @@ func (r *Replica) learnCommit(point view.Seq) {
 	}
 	r.log.committed = min(point, r.log.last().Seq)
 	if r.opened < r.view.Number {
-		r.opened = r.view.Number
+		r.opened, r.openedAt = r.view.Number, r.now
 		r.openGate()
 		r.host.Changed()
 	}

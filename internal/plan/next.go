@@ -35,7 +35,6 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 	}
 	for _, c := range p.chains {
 		if c.changed {
-			c.forgetGap() // It is not worth a change of its own.
 			record := c.Chain
 			record.Revision++
 			changes = append(changes, Change{Chain: &record})

@@ -11,57 +11,30 @@ import (
 // what another disk has. If that one returns, the chain has two histories, and only an
 // operator can say which to give up. Until then the copy is kept, and the chain serves no client.
 
-const (
-	// keptRoutineGaps stay even when no node needs them, since a node may have reported from an old disk.
-	keptRoutineGaps = 2
-	// maxGaps bounds what the map says of one chain.
-	maxGaps = 64
-)
+// maxGaps bounds what the map says of one chain. No report can show that a gap is needless, since it may come from an old disk.
+const maxGaps = 32
 
 // noteGap follows C3's choice of a log for the view that has just been issued.
 func (c *draft) noteGap(chosen offer, incomplete bool) {
-	gap := view.Gap{After: chosen.log, Until: c.View.Number, Routine: !incomplete}
-	// A gap that this log never got past is part of the new one, or belongs to a history that has now been given up.
-	var gaps []view.Gap
-	for _, g := range c.Gaps {
-		if g.Until <= chosen.log.View {
-			gaps = append(gaps, g)
-		} else if !g.Routine {
-			gap.Routine = false
+	gaps, gap := slices.Clone(c.Gaps), view.Gap{After: chosen.log, Until: c.View.Number, Routine: !incomplete}
+	// The chosen log comes of the last restart before its own view, which went on from a log that comes of an earlier one, and so on.
+	// The other restarts are of histories that are now given up. A later choice may go back to one of those.
+	from := chosen.log
+	for i := len(gaps) - 1; i >= 0; i-- {
+		g := &gaps[i]
+		if g.Until <= from.View {
+			from, g.GivenUp = g.After, false
+		} else if !g.GivenUp {
+			g.GivenUp, gap.Routine = true, gap.Routine && g.Routine
 		}
 	}
 	if len(gaps) >= maxGaps {
-		oldest := max(slices.IndexFunc(gaps, isRoutine), 0)
+		oldest := max(slices.IndexFunc(gaps, func(g view.Gap) bool { return g.Routine }), 0)
 		gaps = slices.Delete(gaps, oldest, oldest+1)
 	}
 	if c.Gaps = append(gaps, gap); chosen.diverged {
 		c.Rivals = nil
 	}
-}
-
-func isRoutine(g view.Gap) bool { return g.Routine }
-
-// forgetGap drops the oldest routine gap, once every node has shown that it has nothing in it.
-func (c *draft) forgetGap() {
-	if len(c.Gaps)-len(without(c.Gaps, isRoutine)) <= keptRoutineGaps {
-		return
-	}
-	oldest := c.Gaps[slices.IndexFunc(c.Gaps, isRoutine)]
-	if !slices.ContainsFunc(c.nodes, func(n *node) bool { return c.mayHold(n, oldest) }) {
-		c.Gaps = without(c.Gaps, func(g view.Gap) bool { return g == oldest })
-	}
-}
-
-// mayHold reports whether the node may have an entry that falls into the gap.
-func (c *draft) mayHold(n *node, g view.Gap) bool {
-	if !n.reached {
-		return !n.Lost
-	}
-	t := c.lastWordOf(n)
-	if t == nil {
-		return slices.Contains(n.heard.report.Stored, c.View.Chain)
-	}
-	return t.Opened < g.Until && (t.Log == nil || g.Holds(*t.Log))
 }
 
 // noteSuspects gives each chain the nodes that speak of a copy which may be another history.

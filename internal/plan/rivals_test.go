@@ -18,35 +18,39 @@ func TestC5EveryRestartLeavesAGap(t *testing.T) {
 	c := settled(t, 1, 5, 0)
 	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
 	c.cutPower()
-	if !view.InGap(c.state.Chains[0].Gaps, lost) {
-		t.Fatalf("%v is in none of %v", lost, c.state.Chains[0].Gaps)
-	}
-	for range 10 {
+	for range maxGaps {
+		if !view.InGap(c.state.Chains[0].Gaps, lost) {
+			t.Fatalf("%v is in none of %v", lost, c.state.Chains[0].Gaps)
+		}
 		c.cutPower()
-	}
-	if gaps := c.state.Chains[0].Gaps; len(gaps) != keptRoutineGaps {
-		t.Errorf("no node needs them, and the gaps are %v", gaps)
 	}
 }
 
-func TestC5AGapStaysWhileADiskMayHaveSomethingInIt(t *testing.T) {
-	for name, fault := range map[string]func(*cluster){
-		"a node that is away": func(c *cluster) {
-			c.do("add", []string{"f"})
-			c.run(step)
-			c.do("kill", []string{"f"})
-			c.run(time.Second)
-		},
-		"a disk that was empty": func(c *cluster) { c.do("wipe", []string{"a"}) },
-	} {
-		c := settled(t, 1, 5, 0)
-		lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
-		fault(c)
-		for range 10 {
-			c.cutPower()
+func TestC5AGapForAMissingDiskOutlastsRoutineOnes(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
+	c.do("wipe", []string{"a"})
+	for range 2 * maxGaps {
+		c.cutPower()
+	}
+	if gaps := c.state.Chains[0].Gaps; !view.InGap(gaps, lost) || len(gaps) > maxGaps {
+		t.Errorf("%v is in none of these, or they are too many: %v", lost, gaps)
+	}
+}
+
+func TestC5TheGapsFollowTheHistoryThatIsChosen(t *testing.T) {
+	old, a, b := view.Position{View: 2, Seq: 100}, view.Position{View: 3, Seq: 120}, view.Position{View: 4, Seq: 110} // b goes on from old
+	for _, choices := range [][]view.Position{{old, old, b}, {old, a, b}, {old, b, a}} {
+		c := &draft{}
+		for i, log := range choices {
+			c.View.Number = view.Number(4 + i)
+			c.noteGap(offer{log: log}, false)
 		}
-		if !view.InGap(c.state.Chains[0].Gaps, lost) {
-			t.Errorf("%s: %v is in none of %v", name, lost, c.state.Chains[0].Gaps)
+		chosen := choices[len(choices)-1]
+		for _, log := range []view.Position{old, a, b} {
+			if lacks := view.InGap(c.Gaps, log); lacks != (log != old && log != chosen) {
+				t.Errorf("after restarts from %v, the chain lacks %v: %t", choices, log, lacks)
+			}
 		}
 	}
 }

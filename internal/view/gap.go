@@ -9,10 +9,12 @@ type Gap struct {
 	Until Number   `json:"until"` // the view in which it did
 	// Routine says that every disk which it asked for was there, and had a log.
 	Routine bool `json:"routine,omitempty"`
+	// GivenUp says that the chain has since gone back to a log from before this restart. The gap then holds nothing.
+	GivenUp bool `json:"given_up,omitempty"`
 }
 
 // Holds reports whether the entry at p falls into the gap, so that the chain lacks it.
-func (g Gap) Holds(p Position) bool { return p.Compare(g.After) > 0 && p.View < g.Until }
+func (g Gap) Holds(p Position) bool { return !g.GivenUp && p.Compare(g.After) > 0 && p.View < g.Until }
 
 // InGap reports whether any of the gaps holds the entry at p.
 func InGap(gaps []Gap, p Position) bool {

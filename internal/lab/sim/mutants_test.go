@@ -142,7 +142,7 @@ var edits = []edit{
 	{"C3 no write on too few disks", "chain/replica.go", " || len(r.view.Members) < r.sizes().MinReplicas", ""},
 	{"C4 keep the copy until the chain is whole", "chain/copy.go", "r.mapWord.whole && ", ""},
 	{"C5 an entry that may not have committed is no other history", "chain/copy.go", "r.log.surelyCommitted()", "r.log.last()"},
-	{"C5 every restart leaves a gap", "plan/rivals.go", "\tgap := view.Gap{", "if !incomplete {\nreturn\n}\ngap := view.Gap{"},
+	{"C5 every restart leaves a gap", "plan/rivals.go", "from := chosen.log", "if !incomplete {\nreturn\n}\nfrom := chosen.log"},
 	{"C7 drop a copy only on the members' word", "chain/copy.go", "\tfor i := range r.mates {", "r.replace(view.Position{})\nr.host.Drop()\nfor i := range r.mates {"},
 	{"C7 overwrite nothing on an old map", "chain/copy.go", " && r.knowsGaps()", ""},
 	{"C7 set aside what may have been acknowledged", "chain/copy.go", "len(kept) > 0", "false"},
