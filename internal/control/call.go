@@ -85,7 +85,7 @@ func writeError(w http.ResponseWriter, err error) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	json.NewEncoder(w).Encode(Error{Code: CodeOf(err), Message: err.Error()})
+	json.NewEncoder(w).Encode(Error{Code: CodeOf(err), Message: err.Error(), Process: ProcessOf(err)})
 }
 
 func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.Request, error) {

@@ -266,11 +266,11 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 // survey asks every manager for its status, and returns the cluster that they run, or "" if none that answered
 // has one. The first that is found is the client's for good, and an answer from any other is then a failure.
 func (c *Client) survey(ctx context.Context) (answers []answer[Status], cluster string, err error) {
-	ctx, cancel := context.WithCancel(ctx)
+	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	meant, hurried := c.meant(), false
 	runs := map[string][]string{} // addresses by cluster
-	arriving := askAll[Status](ctx, c, c.managers, "", StatusPath, StatusRequest{})
+	arriving := askAll[Status](asking, c, c.managers, "", StatusPath, StatusRequest{})
 	for range c.managers {
 		a := <-arriving
 		a.cluster = cmp.Or(a.reply.Settings.Cluster, a.cluster)
@@ -300,7 +300,8 @@ func (c *Client) survey(ctx context.Context) (answers []answer[Status], cluster 
 		for _, manager := range a.reply.Managers {
 			group = append(group, manager.Addr)
 		}
-		if a.cluster == cluster && len(runs[cluster]) <= len(c.managers)/2 && strayAddress(a.addr, c.managers, group) {
+		if a.cluster == cluster && len(runs[cluster]) <= len(c.managers)/2 && strayAddress(a.addr, c.managers, group) &&
+			strayAddress(a.addr, c.managers, respelled(ctx, group, c.managers)) {
 			return nil, "", Errorf(WrongCluster, "%s is one of the managers %s of cluster %s, and most of --managers are not, so another cluster "+
 				"may be meant; nothing was changed; correct --managers", a.addr, strings.Join(group, ","), cluster)
 		}

@@ -21,6 +21,8 @@ const (
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// Process is that of a manager which refuses a note. Two that each wait to be reached by the other thus find each other (I2).
+	Process uint64 `json:"process,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -36,6 +38,14 @@ func CodeOf(err error) Code {
 		return refusal.Code
 	}
 	return Unavailable
+}
+
+// ProcessOf returns the Process of a refusal, or 0.
+func ProcessOf(err error) uint64 {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Process
+	}
+	return 0
 }
 
 // passes reports whether a call that failed so is worth repeating.

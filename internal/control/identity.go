@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"slices"
@@ -36,6 +37,39 @@ func ForCluster(ours func() string, next http.Handler) http.Handler {
 func strayAddress(addr string, list, group []string) bool {
 	foreign := slices.DeleteFunc(slices.Clone(list), func(a string) bool { return slices.Contains(group, a) })
 	return slices.Contains(group, addr) && len(foreign) > len(list)/2
+}
+
+// respelled adds to a group's addresses those of the list that lead to the same hosts and ports.
+func respelled(ctx context.Context, group, list []string) []string {
+	resolve := func(addr string) (addrs []string) {
+		host, port, _ := net.SplitHostPort(addr)
+		hosts, _ := net.DefaultResolver.LookupHost(ctx, host)
+		for _, host := range hosts {
+			addrs = append(addrs, net.JoinHostPort(host, port))
+		}
+		return addrs
+	}
+	var resolved []string
+	for _, addr := range group {
+		resolved = append(resolved, resolve(addr)...)
+	}
+	for _, addr := range list {
+		if slices.ContainsFunc(resolve(addr), func(a string) bool { return slices.Contains(resolved, a) }) {
+			group = append(group, addr)
+		}
+	}
+	return group
+}
+
+// mostRun reports whether most of the managers in the flags have named this cluster. The caller holds the lock.
+func (s *Session) mostRun(cluster string) bool {
+	agreeing := 0
+	for _, l := range s.links {
+		if !l.learned && l.runs == cluster {
+			agreeing++
+		}
+	}
+	return agreeing > len(s.options.Managers)/2
 }
 
 // cluster returns the node's, or "" if it has none yet. The caller holds the lock.

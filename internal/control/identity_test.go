@@ -152,3 +152,23 @@ func TestCommandsReachOneClusterOnly(t *testing.T) {
 		t.Error("the other cluster was given a command")
 	}
 }
+
+func TestAddressesMayBeSpelledOtherwise(t *testing.T) {
+	s := NewSession(SessionOptions{Managers: []string{"a:1", "b:1", "c:1"}})
+	s.links = []*link{{session: s, addr: "a:1"}, {session: s, addr: "b:1"}}
+	s.links[0].meet(intro{Cluster: "ours", Peers: []string{"a:1", "10.0.0.2:1", "10.0.0.3:1"}})
+	if err := s.links[1].meet(intro{Cluster: "ours", Peers: []string{"10.0.0.1:1", "b:1", "10.0.0.3:1"}}); err != nil {
+		t.Errorf("a new node does not join, though most of its managers agree: %v", err)
+	}
+
+	var addr string
+	survivor := httptest.NewUnstartedServer(Handle(func(context.Context, StatusRequest) (Status, error) {
+		return Status{Settings: view.Settings{Cluster: "ours"}, Managers: []ManagerStatus{{Addr: addr}, {Addr: "127.0.0.1:1"}, {Addr: "127.0.0.1:2"}}}, nil
+	}))
+	addr = survivor.Listener.Addr().String()
+	survivor.Start()
+	defer survivor.Close()
+	if _, err := NewClient([]string{addr, "localhost:1", "localhost:2"}, transport.TCP{}).Status(t.Context()); err != nil {
+		t.Error(err)
+	}
+}

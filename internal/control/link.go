@@ -22,9 +22,10 @@ type link struct {
 	due     wait.Signal // there may be something to send
 	term    uint64      // the term in which the manager says it leads, or 0
 	intro   intro
-	learned bool // the address came from a manager, not from the flags
-	foreign bool // the last stream ended because the manager runs another cluster
-	vouches bool // on this stream it has sent a map with no alarm, which is the node's own or follows from it
+	learned bool   // the address came from a manager, not from the flags
+	foreign bool   // the last stream ended because the manager runs another cluster
+	runs    string // the cluster that it last named, even if the node would not join it
+	vouches bool   // on this stream it has sent a map with no alarm, which is the node's own or follows from it
 }
 
 var (
@@ -57,7 +58,8 @@ func (l *link) meet(intro intro) error {
 	if err := s.checkCluster(intro.Cluster); err != nil {
 		return err
 	}
-	if s.cluster() == "" && !l.learned && strayAddress(l.addr, s.options.Managers, slices.Concat(intro.Peers, intro.Moved)) {
+	l.runs = intro.Cluster
+	if s.cluster() == "" && l.runs != "" && !l.learned && !s.mostRun(l.runs) && strayAddress(l.addr, s.options.Managers, slices.Concat(intro.Peers, intro.Moved)) {
 		return fmt.Errorf("it is one of the managers %v, and most of --managers are not, so this new node does not join it", intro.Peers)
 	}
 	l.intro = intro

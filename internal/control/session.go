@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -279,8 +278,8 @@ func checkCluster(node, nodes, managers string) error {
 	if nodes == "" || managers == "" || nodes == managers {
 		return nil
 	}
-	return &Error{WrongCluster, fmt.Sprintf("node %s holds data of cluster %s, but the manager runs cluster %s; "+
-		"nothing was changed; correct --managers, or use an empty --dir to join as a new node", node, nodes, managers)}
+	return Errorf(WrongCluster, "node %s holds data of cluster %s, but the manager runs cluster %s; "+
+		"nothing was changed; correct --managers, or use an empty --dir to join as a new node", node, nodes, managers)
 }
 
 func (s *Session) answer(confirmed, denied uint64) {

@@ -52,7 +52,7 @@ func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	if err := h.admit(ctx, sub); err != nil {
-		sub.stream.send(fromManager{Refusal: &Error{CodeOf(err), err.Error()}})
+		sub.stream.send(fromManager{Refusal: Errorf(CodeOf(err), "%v", err)})
 		return
 	}
 	defer h.remove(sub)

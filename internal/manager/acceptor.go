@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -34,8 +35,9 @@ type acceptor struct {
 	nodes int
 	// formats are the levels at which it could work, likewise (U2).
 	formats format.Range
-	// process is the one that answered, if it is a manager. See also noteReplicator.ungreeting.
-	process    uint64
+	// process is the one that took the note, if it is a manager, and reached the one that took it or could not tell who we are.
+	process, reached uint64
+	// See noteReplicator.ungreeting.
 	ungreeting bool
 	astray     bool // see control.NoteReply
 }
@@ -130,7 +132,7 @@ func (n *noteReplicator) record(from notes.Acceptor, a *acceptor, asked time.Tim
 	n.update(func() {
 		newFailure = err != nil && (a.err == nil || control.CodeOf(a.err) != control.CodeOf(err))
 		a.asked, a.err, a.nodes, a.formats = asked, err, reply.Nodes, reply.Formats
-		a.astray = reply.Astray
+		a.astray, a.reached = reply.Astray, cmp.Or(reply.Process, control.ProcessOf(err))
 		// A call that merely failed says nothing of the release.
 		if a.process = reply.Process; err == nil || control.CodeOf(err) != control.Unavailable {
 			a.ungreeting = err == nil && reply.Process == 0

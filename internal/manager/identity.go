@@ -31,8 +31,8 @@ func (n *noteReplicator) admit(c control.Caller, onlyReads bool) error {
 		return control.Errorf(control.WrongCluster, "%s knows the managers %s, and no other named %s among %s",
 			self, strings.Join(n.roster.names, ","), c.Manager, cmp.Or(strings.Join(c.Managers, ","), "them"))
 	}
-	reached := known.process == c.Process && c.Process != 0
-	if known.err != nil || known.process != c.Process {
+	reached := known.reached == c.Process && c.Process != 0
+	if known.err != nil || known.reached != c.Process {
 		known.due.Wake() // It seems to be back.
 	}
 	elsewhere := c.Process != 0 && !reached && c.Addr != n.roster.addr(c.Manager)
@@ -46,7 +46,9 @@ func (n *noteReplicator) admit(c control.Caller, onlyReads bool) error {
 		return control.Errorf(control.Unavailable, "%s is at this address, not %s", self, c.To)
 	// Without two groups to compare, only the address says that the caller is of ours. With them, it may be a copy.
 	case elsewhere && (group == "" || c.Group == "" || known.process != 0 && !onlyReads):
-		return control.Errorf(control.Unavailable, "%s looks for %s at %s, and this process is at %s", self, c.Manager, n.roster.addr(c.Manager), c.Addr)
+		refusal := control.Errorf(control.Unavailable, "%s looks for %s at %s, and this process is at %s", self, c.Manager, n.roster.addr(c.Manager), c.Addr)
+		refusal.Process = n.hub.Process()
+		return refusal
 	}
 	return nil
 }

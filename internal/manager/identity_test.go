@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"os"
 	"testing"
@@ -103,4 +104,26 @@ func TestSilentStrangersNeverReachRaft(t *testing.T) {
 	if _, err := s.Accept(); err == nil {
 		t.Error("Raft was given a stranger")
 	}
+}
+
+// --advertise respells a manager's own address alone, so none can be known by the address that it gives.
+func TestManagersThatSpellTheirAddressesOtherwiseLetEachOtherIn(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	c.stop(c.managers()...)
+	c.wipe(c.managers()...)
+	start := func(name string) {
+		options := c.options(name)
+		options.Peers = maps.Clone(c.peers)
+		options.Peers[name] = name + ".example:6900"
+		c.spawn(name, func(ctx context.Context) error { return Run(ctx, options) })
+	}
+	for _, name := range c.managers() {
+		start(name)
+		c.addNode()
+	}
+	c.init()
+	c.stop("m3")
+	c.wipe("m3")
+	start("m3")
+	c.eventually("m3 is back", func() bool { s, err := c.statusOf("m3"); return err == nil && s.Version > 0 })
 }
