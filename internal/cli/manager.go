@@ -32,7 +32,7 @@ func (c *ManagerCommand) RunOn(ctx context.Context, plain transport.Network) (er
 			return err
 		}
 	}
-	network, err := c.secure(c.Listen, plain)
+	network, err := c.secure(c.Listen, c.Peers[c.Name], plain)
 	if err != nil {
 		return err
 	}

@@ -84,7 +84,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	if err != nil {
 		return err
 	}
-	network, err := c.secure(c.Listen, env.Network)
+	network, err := c.secure(c.Listen, addr, env.Network)
 	if err != nil {
 		return err
 	}

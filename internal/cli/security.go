@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/auth"
@@ -21,8 +22,8 @@ type serverSecurity struct {
 // renewalWarning is how long before its certificate expires a starting process says so.
 const renewalWarning = 30 * 24 * time.Hour
 
-// secure returns the network of a process that is to listen on an address.
-func (f serverSecurity) secure(listen listenAddr, plain transport.Network) (transport.Network, error) {
+// secure returns the network of a process that is to listen on an address, and is known by another.
+func (f serverSecurity) secure(listen listenAddr, advertised string, plain transport.Network) (transport.Network, error) {
 	if f.Certs == "" {
 		return plain, f.allowOpen(listen, "--certs", "forge views and entries")
 	}
@@ -30,6 +31,8 @@ func (f serverSecurity) secure(listen listenAddr, plain transport.Network) (tran
 	if err != nil {
 		return nil, err
 	}
+	host, _, _ := net.SplitHostPort(advertised)
+	credentials.Serves(host)
 	if expiry := credentials.Certificate().NotAfter; time.Until(expiry) < renewalWarning {
 		slog.Warn("the certificate expires soon; issue a new one and send SIGHUP", "expires", expiry)
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -44,6 +45,7 @@ func hasRole(certificate *x509.Certificate, roles ...Role) bool {
 type Credentials struct {
 	dir   string
 	roles []Role
+	host  string // see Serves
 
 	mu      sync.Mutex // is held to change current, and guards open
 	current atomic.Pointer[identity]
@@ -90,11 +92,31 @@ func (c *Credentials) Reload() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if old := c.current.Load(); c.host != "" && old.serves(c.host) == nil {
+		if err := fresh.serves(c.host); err != nil {
+			return fmt.Errorf("the credentials in %s would let nobody connect: %w; make them with `picket certs server`", c.dir, err)
+		}
+	}
 	c.current.Store(fresh)
 	for conn, authority := range c.open {
 		fresh.closeUnlessTrusted(conn, authority)
 	}
 	return nil
+}
+
+// Serves says where others reach this process. Reload then gives up no certificate that is good for that host for one that is not.
+func (c *Credentials) Serves(host string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.host = host
+}
+
+func (c *identity) serves(host string) error {
+	leaf := c.certificate.Leaf
+	if len(leaf.ExtKeyUsage) > 0 && !slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth) && !slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageAny) {
+		return errors.New("the certificate lacks the serverAuth usage")
+	}
+	return leaf.VerifyHostname(host)
 }
 
 func loadIdentity(dir string, roles []Role) (c *identity, err error) {

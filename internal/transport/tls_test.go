@@ -189,6 +189,28 @@ func TestUselessCredentialsAreRefusedAtOnce(t *testing.T) {
 	}
 }
 
+func TestAReloadKeepsACertificateThatWorks(t *testing.T) {
+	ca := must(certs.NewAuthority(t.TempDir()))
+	dir := filepath.Join(t.TempDir(), "current")
+	install := func(host string) {
+		os.Remove(dir)
+		if err := os.Symlink(issue(t, ca, transport.Server, time.Hour, host), dir); err != nil {
+			t.Fatal(err)
+		}
+	}
+	install("db-1")
+	credentials := must(transport.LoadCredentials(dir, transport.Server))
+	credentials.Serves("db-1")
+	install("db-2")
+	if err := credentials.Reload(); err == nil || credentials.Certificate().VerifyHostname("db-1") != nil {
+		t.Errorf("reloading another machine's certificate: %v", err)
+	}
+	install("db-1")
+	if err := credentials.Reload(); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestIsLoopback(t *testing.T) {
 	for addr, want := range map[string]bool{
 		"127.0.0.1:1": true, "127.9.9.9:1": true, "[::1]:1": true, "localhost:1": true,
