@@ -63,6 +63,8 @@ func TestDev(t *testing.T) {
 		}
 		if len(flags) > 0 {
 			awaitLine("writes/s")
+		} else { // The next session must still open the folder.
+			run(t, clustertest.Binary(t), "settings", "--node-wait=0s", "--managers", manifest.Managers)
 		}
 
 		must(t, dev.Process.Signal(stop))

@@ -28,6 +28,9 @@ func startExplaining(ctx context.Context, config cluster.Config) (*cluster.Clust
 	if err := local.Open(ctx); err != nil {
 		return nil, err
 	}
+	if status, err := local.Status(ctx); err == nil && status.Settings.Flags() != local.Config().Settings.Flags() {
+		fmt.Fprintf(os.Stderr, "The cluster keeps the settings that it has, which `picket settings` changes: %s\n", status.Settings.Flags())
+	}
 	return local, nil
 }
 

@@ -12,10 +12,16 @@ import (
 // Admin returns a client of the managers.
 func (c *Cluster) Admin() *control.Client { return c.admin }
 
-// Init creates the cluster, unless it exists with the same settings.
+// Init creates the cluster, unless it exists with as many chains. Its other settings may have been changed since.
 func (c *Cluster) Init(ctx context.Context) error {
 	return c.unlessCrashed(ctx, func(ctx context.Context) error {
-		return c.admin.Init(ctx, control.InitRequest{Nodes: c.config.Nodes, Settings: c.config.Settings}, nil)
+		err := c.admin.Init(ctx, control.InitRequest{Nodes: c.config.Nodes, Settings: c.config.Settings}, nil)
+		if control.CodeOf(err) == control.Invalid {
+			if status, failed := c.admin.Status(ctx); failed == nil && status.Settings.Chains == c.config.Settings.Chains {
+				return nil
+			}
+		}
+		return err
 	})
 }
 
