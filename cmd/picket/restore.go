@@ -59,20 +59,25 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if restored.Earlier > 0 {
 		fmt.Printf("An earlier run had finished %d of the chains. They were left alone, with whatever clients have written to them since.\n", restored.Earlier)
 	}
-	for _, tag := range restored.Revived {
-		fmt.Printf("%q was erased after this cut, and is back; erase it again with `picket tag erase`\n", tag)
+	if err := describeBackup("restored", restored.Manifest); err != nil || restored.Unlisted == nil {
+		return err
 	}
-	err = describeBackup("restored", restored.Manifest)
-	if restored.Unlisted != nil {
-		fmt.Printf("Other erased players may be back too, since the later cuts could not be read: %v\n", restored.Unlisted)
-		return exitPartial
+	return exitPartial
+}
+
+func printRevived(tags []string, unlisted error) {
+	for _, tag := range tags {
+		fmt.Printf("%q was erased after this cut, and comes back with it; erase it again with `picket tag erase`\n", tag)
 	}
-	return err
+	if unlisted != nil {
+		fmt.Printf("Other erased players may come back too, since the later cuts could not be read: %v\n", unlisted)
+	}
 }
 
 func withBackup[Result any](c *restoreCommand, run func(backup.Options) (Result, error)) (Result, error) {
 	return withBars(adminFlags{Managers: c.Managers, Certs: c.Certs}, c.Parallel, c.Rate, func(o backup.Options) (none Result, err error) {
 		o.Partial, o.To, o.DryRun = c.Partial, c.To, c.Check
+		o.Revived, o.Listed = printRevived, printCrossings
 		if o.Identities, err = readKeys(c.Identity, age.ParseIdentities); err != nil {
 			return none, fmt.Errorf("--identity: %w", err)
 		}
@@ -105,11 +110,21 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 		fmt.Printf(lostChain, did, *c.Chain, instant(m.AsOf), len(m.Erased))
 	} else {
 		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
+		printCrossings(m)
 	}
+	if m.Unlisted != nil || len(m.AlsoLost) > 0 {
+		return exitPartial
+	}
+	return nil
+}
+
+func printCrossings(m *backup.Mended) {
 	fmt.Printf("%d transfers cross the cut. Of each, one half is undone and the other stands (docs/backup.md)\n", len(m.Crossings))
 	for _, t := range m.Crossings {
 		if t.Undone == "outcome" {
 			fmt.Printf("  %q: its outcome is lost, so its home has given and is neither paid nor refunded; its steps are %s\n", t.ID, t.Steps)
+		} else if t.Undone == "unasked" {
+			fmt.Printf("  %q: it stays pending, for good if the other chain has forgotten its outcome; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "payout" || t.Undone == "refund" {
 			fmt.Printf("  %q: only its %s is undone, as it was pending; its steps are %s\n", t.ID, t.Undone, t.Steps)
 		} else if t.Steps != "" {
@@ -120,7 +135,9 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 	}
 	if m.Unlisted != nil {
 		fmt.Printf("That list is INCOMPLETE: %v\n", m.Unlisted)
-		return exitPartial
 	}
-	return nil
+	if len(m.AlsoLost) > 0 {
+		fmt.Printf("That list is INCOMPLETE unless chains %v, which are lost too, are restored from this same archive. If their disks can come back, "+
+			"bring those back first: they may know of more transfers, whose IDs would otherwise move goods again.\n", m.AlsoLost)
+	}
 }

@@ -27,7 +27,8 @@ func audit(logger *slog.Logger, conn net.Conn, r request) {
 	if r.Action == actStageTag && r.Last {
 		name = audited[actSealTag]
 	}
-	if name != "" && !r.Scrub {
+	scrub := r.Action == actDigest && r.Scrub && transport.Holds(transport.Server, conn)
+	if name != "" && !scrub {
 		logger.Info("admin action", "action", name, "by", transport.CallerOf(conn), "chain", r.Chain)
 	}
 }

@@ -351,6 +351,15 @@ type noEvents struct{}
 func (noEvents) Synced(view.ChainID, uint64) {}
 func (noEvents) Failed(err error)            { panic(err) }
 
+func TestAFindingStandsWhileTheOddOneIsAway(t *testing.T) {
+	earlier := backup.Comparison{Groups: [][]string{{"n1", "n2"}, {"n3"}}}
+	for agree, want := range map[string]bool{"n1 n2": true, "n1 n2 n3": false, "n1 n2 n4": false} {
+		if got := (backup.Comparison{Groups: [][]string{strings.Fields(agree)}}).Lacks(earlier, 3); got != want {
+			t.Errorf("if %s agree, it stands: %t", agree, got)
+		}
+	}
+}
+
 func TestNoMajorityMeansNoWipe(t *testing.T) {
 	problem := backup.Comparison{Groups: [][]string{{"n1", "n2"}, {"n3", "n4"}, {"n5"}}}.Problem()
 	if !strings.Contains(problem, "Wipe nothing") {

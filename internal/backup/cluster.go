@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,10 @@ type Options struct {
 	To time.Time
 	// DryRun has the restore of one chain or tag change nothing.
 	DryRun bool
+	// Revived and Listed, if set, are told what a restore will undo before it begins, since a command that is killed
+	// at its very end cannot be asked again. The first is for a whole cluster, or Check, and the second for a lost chain.
+	Revived func(tags []string, unlisted error)
+	Listed  func(*Mended)
 	// Progress, if set, is called from many goroutines.
 	Progress func(Progress)
 }
@@ -75,7 +80,7 @@ var errGaveUp = errors.New("gave up")
 type cluster struct {
 	Options
 	settings  view.Settings
-	admin     *control.Client
+	admin     atomic.Pointer[control.Client]
 	mesh      *peer.Mesh
 	status    atomic.Pointer[control.Status]
 	rate      *rate.Limiter
@@ -83,9 +88,9 @@ type cluster struct {
 }
 
 func connect(ctx context.Context, options Options) (*cluster, error) {
-	c := &cluster{Options: options, admin: control.NewClient(options.Managers, options.Network)}
-	c.admin.Mean(options.Cluster)
-	status, err := c.admin.Status(ctx)
+	c := &cluster{Options: options}
+	c.useManagers(options.Managers, options.Cluster)
+	status, err := c.admin.Load().Status(ctx)
 	if err == nil && len(status.Chains) == 0 {
 		err = errors.New("the cluster has no chains yet; run `picket init` first")
 	}
@@ -95,6 +100,7 @@ func connect(ctx context.Context, options Options) (*cluster, error) {
 	}
 	c.status.Store(status)
 	c.settings = status.Settings
+	c.followManagers(status)
 	c.mesh = peer.NewMesh(ctx, peer.Options{Network: options.Network, Cluster: c.settings.Cluster, Lookup: c.addressOf})
 	c.rate = rate.NewLimiter(rate.Inf, 0)
 	if options.BytesPerSecond > 0 {
@@ -104,7 +110,15 @@ func connect(ctx context.Context, options Options) (*cluster, error) {
 	return c, nil
 }
 
-func (c *cluster) close() { c.admin.Close() }
+func (c *cluster) close() { c.admin.Load().Close() }
+
+func (c *cluster) useManagers(addrs []string, cluster string) {
+	admin := control.NewClient(addrs, c.Network)
+	admin.Mean(cluster)
+	if old := c.admin.Swap(admin); old != nil {
+		old.Close()
+	}
+}
 
 func (c *cluster) addressOf(name string) string {
 	for _, node := range c.status.Load().Nodes {
@@ -176,9 +190,27 @@ func (c *cluster) persist(ctx context.Context, try func(attempt int) error) erro
 
 // refresh asks for the chains' members. Without the managers, those that were last known are the best guess.
 func (c *cluster) refresh(ctx context.Context) {
-	if status, err := c.admin.Status(ctx); err == nil && status.Settings.Cluster == c.settings.Cluster {
-		c.status.Store(status)
+	status, err := c.admin.Load().Status(ctx)
+	if err != nil || status.Settings.Cluster != c.settings.Cluster {
+		return
 	}
+	if !slices.Equal(managersIn(status), managersIn(c.status.Swap(status))) {
+		c.followManagers(status)
+	}
+}
+
+// followManagers is for an archive, which may outlast every manager that it was given.
+func (c *cluster) followManagers(status *control.Status) {
+	addrs := slices.Concat(managersIn(status), c.Managers)
+	slices.Sort(addrs)
+	c.useManagers(slices.Compact(addrs), c.settings.Cluster)
+}
+
+func managersIn(status *control.Status) (addrs []string) {
+	for _, manager := range status.Managers {
+		addrs = append(addrs, manager.Addr)
+	}
+	return addrs
 }
 
 // requiredFormat covers all that has been copied so far.

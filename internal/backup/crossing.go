@@ -18,6 +18,7 @@ type Crossing struct {
 	ID string
 	// Undone is the "home" or the "away" half. Of a transfer that was pending at the cut, it is only the home's "payout" or "refund".
 	// It is the "outcome" if nobody knows that any more. The home has then given, and been neither paid nor refunded.
+	// It is "unasked" if the other chain could not be asked for that. It then stays pending, for good if that chain has forgotten it.
 	Undone string
 	// Steps are the transfer's, if its home is still known. Otherwise Keys are those that its away half changed.
 	Steps string
@@ -34,6 +35,9 @@ type Mended struct {
 	Crossings []Crossing
 	// Unlisted says why there may be more of those. It is nil unless [Options.Partial] is set.
 	Unlisted error
+	// AlsoLost are other chains that are lost, and not yet being restored. The list is whole only if
+	// they too are restored from this archive: should their disks come back, they may have had more.
+	AlsoLost []view.ChainID
 }
 
 // tolerate lets a restore go on with an incomplete list, if that was asked for.

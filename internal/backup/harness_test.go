@@ -40,7 +40,7 @@ type shop struct {
 }
 
 func start(t *testing.T, config cluster.Config) *shop {
-	config.Managers, config.Settings.Replicas = 1, 3
+	config.Managers, config.Settings.Replicas = max(config.Managers, 1), 3
 	if config.Settings.Chains == 0 {
 		config.Settings.Chains = chains
 	}

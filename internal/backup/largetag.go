@@ -107,7 +107,7 @@ type stagedTag struct {
 
 func (s *stagedTag) add(r request, rows kv.Batch) error {
 	switch {
-	case r.Chunk != uint64(len(s.chunks)) || !rows.Valid() || len(rows) == 0 && r.Chunk > 0:
+	case r.Chunk != uint64(len(s.chunks)) || !command.ValidRows(rows) || len(rows) == 0 && r.Chunk > 0:
 		return errMalformed
 	case s.bytes+len(rows) > maxStaged:
 		return errNotStaged

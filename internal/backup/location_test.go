@@ -213,6 +213,18 @@ func TestAnArchiveGetsPastDamagedFeeds(t *testing.T) {
 	}
 }
 
+func TestAnArchiveOutlastsTheManagerThatItWasGiven(t *testing.T) {
+	s := start(t, cluster.Config{Managers: 3})
+	options, given := s.options(), s.Managers()[0]
+	options.Managers = []string{given.Addr}
+	a := s.startArchive(options, t.TempDir())
+	a.await(1)
+	head := s.headOf(0)
+	given.Kill()
+	head.Kill()
+	a.await(1)
+}
+
 func TestAnArchiveReloadsItsCredentials(t *testing.T) {
 	dir, s := t.TempDir(), start(t, cluster.Config{TLS: true})
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))

@@ -48,16 +48,28 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 	}
 	if err := l.investigate(ctx); err != nil {
 		return nil, unchanged(err)
-	} else if options.DryRun {
+	}
+	if options.Listed != nil {
+		options.Listed(&l.Mended)
+	}
+	if options.DryRun {
 		return &l.Mended, nil
 	}
 
-	err = c.retry(ctx, id, func(members []string, attempt int) error {
-		if c.isLost(id) {
-			_, err := c.ask(ctx, members[attempt%len(members)], request{Action: actSeed, Chain: id, Backup: s.nameOfLost()})
-			return errors.Join(err, fmt.Errorf("it has not started again; one of %v must be running, on an empty disk if need be", members))
+	err = c.persist(ctx, func(attempt int) error {
+		chain := c.status.Load().Chains[id]
+		if !chain.Lost {
+			return nil
 		}
-		return nil
+		nodes := chain.Members
+		if len(nodes) == 0 { // So it is after a rebuild that found no copy.
+			nodes = chain.Learners
+		}
+		if len(nodes) == 0 {
+			return errors.New("it has no node; start one, on an empty disk if need be")
+		}
+		_, err := c.ask(ctx, nodes[attempt%len(nodes)], request{Action: actSeed, Chain: id, Backup: s.nameOfLost()})
+		return errors.Join(err, fmt.Errorf("it has not started again; one of %v must be running, on an empty disk if need be", nodes))
 	})
 	if err == nil {
 		err = c.fill(ctx, s, request{Chain: id, Backup: s.nameOfLost(), AfterLoss: true}, l.finish, s.size(id))
@@ -123,7 +135,7 @@ type transferName struct {
 func (l *loss) investigate(ctx context.Context) (err error) {
 	s, c := l.source, l.cluster
 	if l.AsOf, err = s.addRecent(ctx, l.chain); err != nil {
-		return fmt.Errorf("%w; to go on without that file, delete it and the later ones in its folder", err)
+		return fmt.Errorf("%w; if the fault is in that file, and not in the key or the storage, you can go on without it by moving it and the later ones out of its folder", err)
 	}
 	if l.excerpt, err = s.excerpt(ctx, c.Options, l.chain, nil); err != nil {
 		return err
@@ -155,11 +167,14 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 func (l *loss) endIfErased(number command.Serial) {
 	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
 	_, ends := l.outcomes[number]
-	erased := slices.ContainsFunc(l.Erased, func(key string) bool { return bytes.Equal(view.TagOf([]byte(key)), parcel.HomeTag()) })
-	if erased && !ends && !slices.Contains(l.inner, number) {
+	if l.isErased(parcel) && !ends && !slices.Contains(l.inner, number) {
 		l.outcomes[number] = nil
 		l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "outcome", Steps: parcel.Steps()})
 	}
+}
+
+func (l *loss) isErased(parcel command.Parcel) bool {
+	return slices.ContainsFunc(l.Erased, func(key string) bool { return bytes.Equal(view.TagOf([]byte(key)), parcel.HomeTag()) })
 }
 
 // survey reads what the other chains have done since the cut: first in the archive, which outlasts their feeds, and then in those.
@@ -191,6 +206,10 @@ func (l *loss) survey(ctx context.Context) error {
 		err := l.readFeed(ctx, other, func(effects kv.Batch) error { return l.note(ctx, other, effects, since[other]) })
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		if l.idle[other] && l.cluster.isLost(other) {
+			l.AlsoLost = append(l.AlsoLost, other)
+			slices.Sort(l.AlsoLost)
+		}
 		return l.tolerate(err, l.cluster.Options)
 	})
 }
@@ -324,6 +343,9 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 			return answer.Outcome != nil
 		})
 		if err = errors.Join(unasked, err); answer.Outcome == nil && err != nil {
+			if !l.isErased(parcel) {
+				l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "unasked", Steps: parcel.Steps()})
+			}
 			return err
 		}
 	}

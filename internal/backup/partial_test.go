@@ -20,6 +20,8 @@ func TestPartialBackup(t *testing.T) {
 	ctx, dir := clustertest.Context(t), filepath.Join(t.TempDir(), "backup")
 	old := start(t, cluster.Config{Nodes: 6})
 	written := old.fill()
+	spent := client.NewTxn().IncrBy(old.on(0, 0, "coins"), 1)
+	old.commit(spent)
 	expect := func(s *shop, code int, saying string, args ...string) {
 		t.Helper()
 		out, err := s.picket(args...)
@@ -57,6 +59,9 @@ func TestPartialBackup(t *testing.T) {
 	fresh := start(t, cluster.Config{})
 	expect(fresh, 1, "nothing was changed", "restore", dir)
 	expect(fresh, 3, warning, "restore", dir, "--partial")
+	if _, err := fresh.store.Commit(ctx, spent); !errors.Is(err, client.ErrIDExpired) {
+		t.Errorf("a UUIDv7 that the missing chain had spent gives %v", err)
+	}
 	for name, want := range written {
 		got, err := fresh.store.Get(ctx, name)
 		if fresh.ChainOf(name) == lost && !errors.Is(err, client.ErrNotFound) || fresh.ChainOf(name) != lost && got != want {

@@ -217,6 +217,8 @@ func Check(ctx context.Context, options Options, location string) (*Manifest, er
 	defer s.close()
 	if err = s.check(ctx, options); err == nil && options.To.IsZero() {
 		err = s.checkRecent(ctx)
+	} else if err == nil && options.Revived != nil {
+		options.Revived(s.erasedLater(ctx, options))
 	}
 	return s.Manifest, err
 }

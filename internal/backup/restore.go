@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -79,6 +80,11 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	} else if err != nil {
 		return nil, unchanged(err)
 	}
+	restored.Manifest = s.Manifest
+	restored.Revived, restored.Unlisted = s.erasedLater(ctx, options) // Damage to the later cuts is no reason to refuse this one.
+	if options.Revived != nil {
+		options.Revived(restored.Revived, restored.Unlisted)
+	}
 
 	// Every chain is sealed before any is filled, or a client could take one that is still empty for restored.
 	if err = c.tellHeads(ctx, "sealing", actSeal, name); isFinal(err) { // A client has written since the first look.
@@ -86,14 +92,12 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	} else if err == nil {
 		total, _ := s.Bytes()
 		err = eachChain(ctx, len(s.Chains), c.Parallel, func(ctx context.Context, id view.ChainID) error {
-			return c.fill(ctx, s, request{Chain: id, Backup: name}, nil, total)
+			return c.fill(ctx, s, request{Chain: id, Backup: name, AfterLoss: s.Chains[id].Missing != ""}, nil, total)
 		})
 	}
 	if err != nil {
 		return nil, unfinished(err, "")
 	}
-	restored.Manifest = s.Manifest
-	restored.Revived, restored.Unlisted = s.erasedLater(ctx, options) // Damage to the later cuts is no reason to refuse this one.
 	return restored, nil
 }
 
@@ -271,6 +275,10 @@ func (c *cluster) fill(ctx context.Context, s *source, r request, finish func(co
 		}
 	}
 	for !f.at.Done {
+		if r.AfterLoss {
+			c.refresh(ctx)
+			f.r.Clocks = []time.Time{time.Now(), c.status.Load().Time}
+		}
 		if err := f.add(ctx, nil, true); err != nil {
 			return err
 		}

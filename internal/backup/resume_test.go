@@ -114,6 +114,44 @@ func TestARestoreCarriesOnWithItsOwnCut(t *testing.T) {
 	s.expectNumber(coins, 1)
 }
 
+func TestErasedPlayersAreListedBeforeTheyAreBack(t *testing.T) {
+	ctx, dir, old, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{}), start(t, cluster.Config{})
+	old.commit(client.NewTxn().Set("{ann}:name", "Ann"))
+	m, err := backup.Take(ctx, old.options(), dir)
+	must(t, err)
+	_, err = old.store.EraseTag(ctx, "{ann}")
+	must(t, errors.Join(err, addCut(t, old.options(), dir)))
+	const listed = `"{ann}" was erased after this cut`
+	to := "--to=" + m.CutAt.Format(time.RFC3339Nano)
+	s.expectOutput([]string{listed}, "restore", dir, to, "--check")
+	said, err := s.picket("restore", dir, to)
+	if before, _, _ := strings.Cut(said, "sealing"); err != nil || !strings.Contains(before, listed) {
+		t.Errorf("%v:\n%s", err, said)
+	}
+}
+
+func TestALostChainIsRestoredAfterARebuild(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	written := s.fill()
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	status, err := s.Await(ctx, (*control.Status).Whole)
+	must(t, err)
+	doomed := s.Managers()
+	for _, name := range status.Chains[lost].Members {
+		doomed = append(doomed, s.Process(name))
+	}
+	s.wipe(doomed)
+	must(t, s.Admin().Rebuild(ctx, control.RebuildRequest{AcceptLoss: view.Chains{lost, other}}, nil))
+	_, err = s.Await(ctx, func(s *control.Status) bool {
+		return len(s.Chains) > 0 && s.Chains[lost].Lost && s.Chains[other].Writable
+	})
+	must(t, err)
+	_, err = backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+	must(t, err)
+	s.expectSaves(written)
+}
+
 func TestARefusedRestoreLeavesNoChainSealed(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
 	_, err := backup.Take(ctx, s.options(), dir)
@@ -183,6 +221,9 @@ func TestTwoInterruptedChainsBothCarryOn(t *testing.T) {
 	_, err := backup.Take(ctx, s.options(), dir)
 	must(t, err)
 	s.loseAll()
+	if said, code := s.runFor(time.Minute, "restore", dir, "--chain=0", "--check"); code != 3 || !strings.Contains(said, "INCOMPLETE unless chains [1]") {
+		t.Errorf("while the other chain's disks may yet come back, it exits with %d:\n%s", code, said)
+	}
 	for _, id := range []view.ChainID{lost, other} {
 		interrupted, interrupt := context.WithCancel(ctx)
 		_, err = backup.RestoreChain(interrupted, s.atStage("restoring", interrupt), dir, id, nil)
@@ -417,7 +458,7 @@ func (s *shop) finishDespiteKills(random *rand.Rand, finished string, args ...st
 	s.t.Helper()
 	for longest := 300 * time.Millisecond; ; longest += longest / 4 {
 		said, code := s.runFor(time.Duration(random.Int64N(int64(longest))), args...)
-		if code == 0 || code == 1 && strings.Contains(said, finished) {
+		if code == 0 || code == 3 && strings.Contains(said, "which are lost too") || code == 1 && strings.Contains(said, finished) {
 			return
 		} else if code > 0 {
 			s.t.Fatalf("%v: %s", args, said)

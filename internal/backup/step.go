@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -135,11 +136,25 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	}
 	at.Chunks, at.Done = at.Chunks+1, s.Last
 	effects := kv.RestoreStep(*at, rows)
-	if now := turn.Time.Time(); s.Last && s.AfterLoss && now.After(command.Horizon(state)) {
+	if now := outvoted(turn.Time.Time(), s.Clocks); s.Last && s.AfterLoss && now.After(command.Horizon(state)) {
 		// Nobody knows which UUIDv7s were spent in the chain's last moments, so all earlier ones are refused (W6).
 		effects = append(effects, command.RaiseHorizon(now)...)
 	}
 	return effects, nil
+}
+
+// outvoted returns the head's time, unless both other clocks say that it is well ahead, or behind. The horizon can never be taken back.
+func outvoted(own time.Time, others []time.Time) time.Time {
+	const margin = time.Minute // A request may be retried for half of that.
+	if len(others) < 2 || slices.ContainsFunc(others, time.Time.IsZero) {
+		return own
+	}
+	if earliest := slices.MinFunc(others, time.Time.Compare); own.Before(earliest) {
+		return earliest
+	} else if latest := slices.MaxFunc(others, time.Time.Compare); own.After(latest.Add(margin)) {
+		return latest
+	}
+	return own
 }
 
 // sealTag takes over from an earlier restore of the same tag, which was interrupted.

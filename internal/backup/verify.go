@@ -41,6 +41,12 @@ func (c Comparison) Problem() string {
 		c.Chain, c.Seq, strings.Join(odd, " and "), strings.Join(most, ", "))
 }
 
+// Lacks reports whether a node of an earlier comparison is missing from this one, and has not been replaced.
+func (c Comparison) Lacks(earlier Comparison, replicas int) bool {
+	compared := slices.Concat(c.Groups...)
+	return len(compared) < replicas && slices.ContainsFunc(slices.Concat(earlier.Groups...), func(node string) bool { return !slices.Contains(compared, node) })
+}
+
 // Verify compares each chain's replicas at one commit point, while they serve.
 // A chain that cannot be compared does not keep it from the others.
 func Verify(ctx context.Context, options Options) ([]Comparison, error) {

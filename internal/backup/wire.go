@@ -83,6 +83,8 @@ type request struct {
 	Extra bool `json:"extra,omitempty"`
 	// AfterLoss says that the chain had taken writes which the backup lacks, from clients that are still there.
 	AfterLoss bool `json:"after_loss,omitempty"`
+	// Clocks are the time of day by the command and by a manager, which can outvote that of a head with no mates.
+	Clocks []time.Time `json:"clocks,omitempty"`
 
 	From   view.Position  `json:"from,omitzero"`
 	To     view.Position  `json:"to,omitzero"`

@@ -57,6 +57,7 @@ func (n *node) scrub(ctx context.Context, id view.ChainID) {
 		s.compared.Add(1)
 	}
 	switch earlier, failed := s.failed[id]; {
+	case found.Problem() == "" && found.Lacks(earlier, n.Map().Settings.Replicas): // The odd one may come back with the same copy.
 	case found.Problem() == "":
 		delete(s.failed, id)
 	case !failed || found.Err == nil || earlier.Err != nil: // That replicas differ stands until they are seen to agree.

@@ -1,6 +1,6 @@
 # An archive went on under another key
 
-No script. **Fixed.**
+Scripts: `backup_archive_changes_key`. **Fixed.**
 
 - **Found by** independent testing of `283f004`, in its part on backup.
 - **How it showed.** It was started again with another `--encrypt-to`, and then neither key alone restored it.
