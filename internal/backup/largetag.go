@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"sync"
 	"time"
 
@@ -25,11 +24,11 @@ const maxStaged = 256 << 20
 var errHalfDone = &refusal{Why: "only a part of its keys is in", Final: true}
 
 // takeTagSteps seals the chain, removes the tag's keys, and adds the chunks. To do it again under the same name carries on.
-func takeTagSteps(r request, chunks []kv.Batch, tombstone kv.Batch, take func(request, kv.Batch) (reply, error)) error {
+func takeTagSteps(r request, chunks []kv.Batch, tombstone kv.Batch, take func(request, kv.Batch) (reply, error)) (began bool, _ error) {
 	r.Action, r.Chunk, r.Last = actSealTag, 0, false
 	answer, err := take(r, tombstone)
 	if err != nil {
-		return err
+		return false, err
 	}
 	for err == nil && answer.More {
 		answer, err = take(r, tombstone)
@@ -38,10 +37,7 @@ func takeTagSteps(r request, chunks []kv.Batch, tombstone kv.Batch, take func(re
 		r.Action, r.Chunk, r.Last = actFillTag, uint64(i), i == len(chunks)-1
 		_, err = take(r, chunks[i])
 	}
-	if isFinal(err) || errors.Is(err, errGaveUp) || errors.Is(err, context.Canceled) {
-		return fmt.Errorf("%w: %w", errHalfDone, err)
-	}
-	return err
+	return true, err
 }
 
 // replaceTag is the command's side. It does not heed the rate, since an earlier run may have left the chain sealed.
@@ -65,13 +61,17 @@ func (c *cluster) replaceTag(ctx context.Context, r request, rows, tombstone kv.
 	if !errors.Is(err, errNotStaged) {
 		return err
 	}
-	return takeTagSteps(r, chunks, tombstone, func(r request, rows kv.Batch) (reply, error) {
+	began, err := takeTagSteps(r, chunks, tombstone, func(r request, rows kv.Batch) (reply, error) {
 		answer, err := c.askHead(ctx, r, rows)
 		if err == nil && r.Action == actFillTag {
 			show(r.Chunk)
 		}
 		return answer, err
 	})
+	if began && err != nil {
+		return fmt.Errorf("%w: %w", errHalfDone, err)
+	}
+	return err
 }
 
 // errNotStaged is for a tag that is too large, or a node of an earlier release.
@@ -131,28 +131,37 @@ func (s *stagedTag) restore(ctx context.Context, conn net.Conn, head Replica, r 
 	if r.Chunk == 0 || r.Chunk != uint64(len(s.chunks)) {
 		return reply{}, errMalformed
 	}
+	var answer reply
 	done := make(chan error, 1)
 	go func() {
-		done <- takeTagSteps(r, s.chunks, tombstone, func(r request, rows kv.Batch) (reply, error) { return insist(ctx, head, r, rows) })
+		attempts := maxAttempts
+		began, err := takeTagSteps(r, s.chunks, tombstone, func(r request, rows kv.Batch) (reply, error) {
+			defer func() { attempts = attemptsWhileSealed }()
+			return insist(ctx, head, r, rows, attempts)
+		})
+		if began && isFinal(err) { // After any other failure, the command goes on with the next head.
+			answer.Unfinished, err = err.Error(), nil
+		}
+		done <- err
 	}()
 	for {
 		select {
 		case err := <-done:
-			if errors.Is(err, errHalfDone) {
-				return reply{Unfinished: strings.TrimPrefix(err.Error(), errHalfDone.Why+": ")}, nil
-			}
-			return reply{}, err
+			return answer, err
 		case <-time.After(workingEvery):
 			respond(conn, reply{Working: true}, nil)
 		}
 	}
 }
 
+// attemptsWhileSealed take about ten minutes.
+const attemptsWhileSealed = 600
+
 // insist takes a step, and waits out the failure of any other member.
-func insist(ctx context.Context, head Replica, r request, rows kv.Batch) (reply, error) {
+func insist(ctx context.Context, head Replica, r request, rows kv.Batch, attempts int) (reply, error) {
 	for attempt, pause := 0, firstPause; ; attempt, pause = attempt+1, min(2*pause, maxPause) {
 		answer, err := runStep(ctx, head, r, rows)
-		if err == nil || isFinal(err) || errors.Is(err, chain.ErrElsewhere) || errors.Is(err, command.ErrTagBusy) || attempt == maxAttempts || !wait.Sleep(ctx, pause) {
+		if err == nil || isFinal(err) || errors.Is(err, chain.ErrElsewhere) || errors.Is(err, command.ErrTagBusy) || attempt == attempts || !wait.Sleep(ctx, pause) {
 			return answer, err
 		}
 	}

@@ -88,6 +88,12 @@ func TestALocationIsKeptSafe(t *testing.T) {
 		must(t, errors.Join(err, check(t, dir)))
 	})
 
+	t.Run("but not by a backup that died long ago", func(t *testing.T) {
+		claim, then := filepath.Join(t.TempDir(), "backup-under-way"), time.Now().Add(-time.Hour)
+		must(t, errors.Join(os.WriteFile(claim, []byte("another's"), 0o600), os.Chtimes(claim, then, then)))
+		must(t, addCut(t, s.options(), filepath.Dir(claim)))
+	})
+
 	t.Run("from an archive that finds its file's name taken", func(t *testing.T) {
 		dir := archived(t)
 		s.commit(client.NewTxn().IncrBy(s.on(0, 0, "coins"), 1))

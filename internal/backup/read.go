@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,10 +36,9 @@ type source struct {
 // addRecent takes a chain as far as the archive goes, and returns a time before which it then lacks no acknowledged write.
 func (s *source) addRecent(ctx context.Context, id view.ChainID) (time.Time, error) {
 	s.recent = span{Chain: id, To: s.Chains[id].end(), Asked: s.Began}
+	trail := trail{at: s.recent.To}
 	err := s.eachSpan(ctx, func(next *span) error {
-		if next.Chain == id && next.From.Compare(s.recent.To) > 0 {
-			return errRoundMissing(id)
-		} else if next.Chain != id || !next.continues(s.recent.To) {
+		if next.Chain != id || !trail.follow(next) {
 			return nil
 		}
 		if next.To != s.recent.To {
@@ -49,7 +49,7 @@ func (s *source) addRecent(ctx context.Context, id view.ChainID) (time.Time, err
 		}
 		return nil
 	})
-	return s.recent.Asked, err
+	return s.recent.Asked, cmp.Or(err, trail.gap(id))
 }
 
 func (s *source) recentOf(id view.ChainID) []kv.Batch {
@@ -215,12 +215,17 @@ func Check(ctx context.Context, options Options, location string) (*Manifest, er
 		return nil, err
 	}
 	defer s.close()
-	if err = s.check(ctx, options); err == nil && options.To.IsZero() {
-		err = s.checkRecent(ctx)
-	} else if err == nil && options.Revived != nil {
+	if err := s.check(ctx, options); err != nil {
+		return nil, err
+	}
+	if options.To.IsZero() {
+		if err := s.checkRecent(ctx); err != nil {
+			return nil, fmt.Errorf("%w; every cut is sound, and only --chain needs the changes after the newest", err)
+		}
+	} else if options.Revived != nil {
 		options.Revived(s.erasedLater(ctx, options))
 	}
-	return s.Manifest, err
+	return s.Manifest, nil
 }
 
 func (s *source) check(ctx context.Context, options Options) error {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -73,25 +74,46 @@ func (s *source) eachSpan(ctx context.Context, use func(*span) error) error {
 	return err
 }
 
-func errRoundMissing(id view.ChainID) error {
+// trail follows one chain through the rounds.
+type trail struct {
+	at view.Position
+	// skipped is the latest start of a span that did not lead on from there. While two archives run, their rounds are in no order.
+	skipped view.Position
+}
+
+// follow reports whether the span leads on.
+func (t *trail) follow(next *span) bool {
+	if next.continues(t.at) {
+		t.at = next.To
+		return true
+	}
+	if next.From.Compare(t.skipped) > 0 {
+		t.skipped = next.From
+	}
+	return false
+}
+
+func (t *trail) gap(id view.ChainID) error {
+	if t.skipped.Compare(t.at) <= 0 {
+		return nil
+	}
 	return fmt.Errorf("the archive is damaged: %s lacks a file with changes of chain %d", recentFolder, id)
 }
 
 // checkRecent reads the rounds, which must lead on from the newest cut.
 func (s *source) checkRecent(ctx context.Context) error {
-	at := make([]view.Position, len(s.Chains))
+	trails := make([]trail, len(s.Chains))
 	for id, files := range s.Chains {
-		at[id] = files.end()
+		trails[id].at = files.end()
 	}
-	var gap error
 	err := s.eachSpan(ctx, func(next *span) error {
-		if next.continues(at[next.Chain]) {
-			at[next.Chain] = next.To
-		} else if next.From.Compare(at[next.Chain]) > 0 {
-			gap = errRoundMissing(next.Chain)
-		}
+		trails[next.Chain].follow(next)
 		return nil
 	})
+	var gap error
+	for id := range trails {
+		gap = cmp.Or(gap, trails[id].gap(view.ChainID(id)))
+	}
 	if err != nil || gap == nil {
 		return err
 	}

@@ -149,8 +149,8 @@ func (s *storage) claim(ctx context.Context) (release func(), _ error) {
 	}
 	if holder, err := s.ReadAll(ctx, claimName); err != nil { // S3's client may have sent ours twice.
 		return nil, err
-	} else if string(holder) != token {
-		return nil, fmt.Errorf("another backup is being written to %s, or was killed there, and a backup never overwrites; choose a new folder", s.location)
+	} else if string(holder) != token && !s.claimIsOld(ctx) {
+		return nil, fmt.Errorf("another backup is being written to %s, or was killed there a moment ago, and a backup never overwrites; choose a new folder", s.location)
 	}
 	release = func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
@@ -162,6 +162,13 @@ func (s *storage) claim(ctx context.Context) (release func(), _ error) {
 		return nil, err
 	}
 	return release, nil
+}
+
+// claimIsOld lets a service start again that was killed before it had stored anything. If its holder is only slow,
+// one of the two will find a name taken, and fail.
+func (s *storage) claimIsOld(ctx context.Context) bool {
+	claim, err := s.Attributes(ctx, claimName)
+	return err == nil && time.Since(claim.ModTime) > time.Minute
 }
 
 var errExists = &refusal{Why: "it exists, and no file of a backup is ever overwritten", Final: true}
