@@ -179,6 +179,7 @@ func TestALocationIsKeptSafe(t *testing.T) {
 
 // Each member has a bad block in its feed, and each a different one.
 func TestAnArchiveGetsPastDamagedFeeds(t *testing.T) {
+	t.Parallel()
 	const writes = 800
 	dir, s := t.TempDir(), start(t, cluster.Config{Nodes: 3})
 	must(t, addCut(t, s.options(), dir))

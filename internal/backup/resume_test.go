@@ -257,6 +257,7 @@ func (s *shop) expectListedOnce(options backup.Options, dir, ann, bob string) *b
 }
 
 func TestASecondLostChainListsItsTransfers(t *testing.T) {
+	t.Parallel()
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
 	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
 	s.commit(client.NewTxn().Set(ann, "100"))
@@ -271,6 +272,7 @@ func TestASecondLostChainListsItsTransfers(t *testing.T) {
 }
 
 func TestAPartialBackupHidesNoTransfer(t *testing.T) {
+	t.Parallel()
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
 	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
 	s.commit(client.NewTxn().Set(ann, "100"))
@@ -307,6 +309,7 @@ func (c narrowConn) Write(b []byte) (int, error) {
 }
 
 func TestALostChainsLaterTransfersTakeManyChunks(t *testing.T) {
+	t.Parallel()
 	const senders, each = 100, 20
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
 	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
