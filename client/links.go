@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/redis/rueidis"
 
 	"github.com/tallow-arcade/picket/internal/near"
@@ -48,6 +49,8 @@ type links struct {
 	timeout time.Duration // attemptTimeout, except in tests
 	// cluster is that of the first node that named one. No connection to a node of another is ever used.
 	cluster atomic.Pointer[string]
+	// stamp stands in for it if the client was dialled to an earlier release, which names none. It ends the cursors of chain 0.
+	stamp atomic.Pointer[string]
 
 	mu   sync.RWMutex
 	open map[linkID]*link // nil once closed
@@ -305,6 +308,9 @@ func (ls *links) greet(id linkID, conn rueidis.Client) error {
 		return nil // An earlier release, which must stay usable while it is being replaced.
 	} else if err != nil {
 		return err
+	}
+	if stamp := ls.stamp.Load(); stamp != nil && *stamp != fmt.Sprintf("%08x", uint32(xxhash.Sum64String(theirs+"\x00\x00"))) {
+		return fmt.Errorf("%w: %s", errOtherCluster, theirs)
 	}
 	if ls.cluster.CompareAndSwap(nil, &theirs); theirs != *ls.cluster.Load() {
 		return fmt.Errorf("%w: %s, not %s", errOtherCluster, theirs, *ls.cluster.Load())

@@ -1,12 +1,16 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // clusterHeader names, in a call, the cluster that is meant, and in an answer the manager's own (I3).
@@ -61,15 +65,32 @@ func respelled(ctx context.Context, group, list []string) []string {
 	return group
 }
 
-// mostRun reports whether most of the managers in the flags have named this cluster. The caller holds the lock.
-func (s *Session) mostRun(cluster string) bool {
-	agreeing := 0
-	for _, l := range s.links {
-		if !l.learned && l.runs == cluster {
+// joinPatience is how long a new node gives all its managers to name their cluster, before it goes by those that have.
+const joinPatience = 1500 * time.Millisecond
+
+var errUndecided = errors.New("the other managers have yet to say which cluster they run")
+
+// mayJoin says why a node with no cluster does not take this manager's, which would be for good (I1). The caller holds the lock.
+func (l *link) mayJoin(intro intro) error {
+	s := l.session
+	agreeing, other := 0, ""
+	for _, o := range s.links {
+		if !o.learned && o.runs == intro.Cluster {
 			agreeing++
+		} else if !o.learned {
+			other = cmp.Or(other, o.runs)
 		}
 	}
-	return agreeing > len(s.options.Managers)/2
+	switch {
+	case agreeing > len(s.options.Managers)/2:
+	case other != "":
+		return fmt.Errorf("it runs cluster %s, and another of --managers runs %s, so this new node does not join it", intro.Cluster, other)
+	case strayAddress(l.addr, s.options.Managers, slices.Concat(intro.Peers, intro.Moved)):
+		return fmt.Errorf("it is one of the managers %v, and most of --managers are not, so this new node does not join it", intro.Peers)
+	case time.Since(s.began) < joinPatience && !l.intro.Blank: // One that was blank a moment ago has had `picket init`.
+		return errUndecided
+	}
+	return nil
 }
 
 // cluster returns the node's, or "" if it has none yet. The caller holds the lock.

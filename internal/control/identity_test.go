@@ -70,6 +70,16 @@ func TestOneInheritedAddressStopsNoStartingNode(t *testing.T) {
 
 func TestANewNodeDoesNotJoinByALeftoverAddress(t *testing.T) {
 	s := NewSession(SessionOptions{Managers: []string{"a1:1", "a2:1", "old:1"}})
+	heir := &link{session: s, addr: "old:1"}
+	s.links = []*link{heir, {session: s, addr: "a1:1"}}
+	spelledOtherwise := intro{Cluster: "theirs", Peers: []string{"b1:1", "b2:1", "b3:1"}}
+	if s.began = time.Now(); heir.meet(spelledOtherwise) == nil {
+		t.Error("it would join the first that answers")
+	}
+	if s.began, s.links[1].runs = (time.Time{}), "ours"; heir.meet(spelledOtherwise) == nil {
+		t.Error("it would join one that another contradicts")
+	}
+	s.links = nil
 	if (&link{session: s, addr: "old:1"}).meet(intro{Cluster: "theirs", Peers: []string{"b1:1", "b2:1", "old:1"}}) == nil {
 		t.Error("it would join the heir of one address")
 	}

@@ -23,7 +23,7 @@ type link struct {
 	term    uint64      // the term in which the manager says it leads, or 0
 	intro   intro
 	learned bool   // the address came from a manager, not from the flags
-	foreign bool   // the last stream ended because the manager runs another cluster
+	foreign bool   // the last stream ended because the manager runs another cluster, or may
 	runs    string // the cluster that it last named, even if the node would not join it
 	vouches bool   // on this stream it has sent a map with no alarm, which is the node's own or follows from it
 }
@@ -58,9 +58,10 @@ func (l *link) meet(intro intro) error {
 	if err := s.checkCluster(intro.Cluster); err != nil {
 		return err
 	}
-	l.runs = intro.Cluster
-	if s.cluster() == "" && l.runs != "" && !l.learned && !s.mostRun(l.runs) && strayAddress(l.addr, s.options.Managers, slices.Concat(intro.Peers, intro.Moved)) {
-		return fmt.Errorf("it is one of the managers %v, and most of --managers are not, so this new node does not join it", intro.Peers)
+	if l.runs = intro.Cluster; s.cluster() == "" && l.runs != "" && !l.learned {
+		if err := l.mayJoin(intro); err != nil {
+			return err
+		}
 	}
 	l.intro = intro
 	// A node that knows better than the managers takes no map from them, and so halts its own (M4).
@@ -85,15 +86,15 @@ func (l *link) watched() bool { return l.session.leader == l || l.session.leader
 
 func (l *link) run(ctx context.Context) error {
 	s := l.session
-	for complained := false; ; complained = true {
+	for complained := false; ; {
 		greeted, err := l.converse(ctx)
 		s.mu.Lock()
 		l.vouches = false
 		s.setTerm(l, 0)
 		code := CodeOf(err)
-		l.foreign = code == WrongCluster
+		l.foreign = code == WrongCluster || code == NameTaken && s.cluster() == ""
 		// A manager that was started wrongly must not stop nodes that serve.
-		fatal := code == NameTaken || code != Unavailable && s.latest == nil && (!l.foreign || s.misdirected())
+		fatal := code == NameTaken && !l.foreign || code != Unavailable && s.latest == nil && (!l.foreign || s.misdirected())
 		s.mu.Unlock()
 		if ctx.Err() != nil || errors.Is(err, errDuplicate) {
 			return nil
@@ -101,7 +102,10 @@ func (l *link) run(ctx context.Context) error {
 		if fatal {
 			return fmt.Errorf("manager at %s: %w", l.addr, err)
 		}
-		if greeted || !complained {
+		if errors.Is(err, errUndecided) {
+			complained = false
+		} else if greeted || !complained {
+			complained = true
 			s.options.Logger.Warn("cannot reach a manager; still trying", "manager", l.addr, "error", err)
 		}
 		if !wait.Sleep(ctx, redialDelay) {

@@ -51,6 +51,7 @@ type Session struct {
 	mapped   wait.Signal // latest has not been handed to OnMap
 	followed wait.Signal // history is not on disk yet
 	start    func(*link) // set by Run
+	began    time.Time   // likewise
 
 	mu         sync.Mutex
 	links      []*link
@@ -85,6 +86,7 @@ func (s *Session) Run(parent context.Context) error {
 	if err := s.loadSaved(); err != nil {
 		return err
 	}
+	s.began = time.Now()
 	s.takeReport()
 	var running sync.WaitGroup
 	s.start = func(l *link) {

@@ -53,14 +53,15 @@ func (m *Mesh) follow(h hello) error {
 	if h.From.Addr == "" { // an operator's command
 		return nil
 	}
+	if ours := m.marks(); len(ours) > 0 && len(h.Marks) > 0 && !slices.ContainsFunc(h.Marks, func(mark string) bool { return slices.Contains(ours, mark) }) {
+		return fmt.Errorf("the caller says that it is %s, but it has other managers; it may run on a copy of that node's folder", h.From.Name)
+	}
 	mapped := m.Lookup(h.From.Name)
 	if h.From.Addr == mapped {
 		m.heardAt.Delete(h.From.Name)
 		return nil
 	}
-	ours := m.marks()
-	shared := len(ours) == 0 || len(h.Marks) == 0 || slices.ContainsFunc(h.Marks, func(mark string) bool { return slices.Contains(ours, mark) })
-	if m.led() || !shared {
+	if m.led() {
 		return fmt.Errorf("the caller says that it is %s at %s, but the map has that node at %q; "+
 			"it has just moved or joined, or else runs on a copy of that node's folder", h.From.Name, h.From.Addr, mapped)
 	}

@@ -72,7 +72,10 @@ func TestACopyOfANodeCannotTakeItsName(t *testing.T) {
 	if d.calledFrom("copy:0") == nil {
 		t.Error("under a leader, a node was let in from an address that the map does not have")
 	}
-	if err := d.calledFrom("a:0", "moved:1"); err != nil {
+	if d.calledFrom("a:0", "copy:1") == nil {
+		t.Error("a node of other managers was let in, since it gave the original's address")
+	}
+	if err := d.calledFrom("a:0", "m1:1"); err != nil {
 		t.Errorf("at its own address, the node got %v", err)
 	}
 }
