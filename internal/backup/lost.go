@@ -37,6 +37,10 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 	case !c.isLost(id) && !c.isSealed(ctx, id):
 		return nil, unchanged(fmt.Errorf("chain %d is not lost: `picket status` must say that its members' disks are all empty, or declared lost", id))
 	}
+	if chain := c.status.Load().Chains[id]; chain.Lost && len(chain.Keepers) > 0 { // C5 would halt it while it is sealed.
+		return nil, unchanged(fmt.Errorf("an older copy of chain %d is on %s, and the restored chain would have two histories; "+
+			"stop those nodes, and either move their folders aside and start them again, or run `picket node lost`", id, strings.Join(chain.Keepers, ", ")))
+	}
 	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, outcomes: map[command.Serial][]byte{},
 		listed: map[transferName]bool{}, spent: map[command.Serial]bool{}}
 	for _, key := range erase {

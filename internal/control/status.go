@@ -102,6 +102,8 @@ type ChainStatus struct {
 	Recovering bool `json:"recovering,omitempty"`
 	// Lost says that all its members' disks are empty, or declared lost.
 	Lost bool `json:"lost,omitempty"`
+	// Keepers lists the nodes outside it that still have an older copy (C7).
+	Keepers []string `json:"keepers,omitempty"`
 	// Silent lists the members that their chain-mates do not hear.
 	Silent []string `json:"silent,omitempty"`
 	Copies []Copy   `json:"copies,omitempty"`

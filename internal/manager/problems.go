@@ -128,7 +128,9 @@ func notices(s *control.Status) []control.Problem {
 func keptCopies(diagnoses []plan.Diagnosis) []control.Problem {
 	var nodes []string
 	for _, d := range diagnoses {
-		nodes = append(nodes, d.Keepers...)
+		if d.Health == plan.Whole {
+			nodes = append(nodes, d.Keepers...)
+		}
 	}
 	if len(nodes) == 0 {
 		return nil

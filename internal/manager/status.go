@@ -175,7 +175,7 @@ func chainStatuses(s *plan.State, v sight, diagnoses []plan.Diagnosis, leading b
 		// A short chain's head cannot know that its question would go unanswered (W5).
 		permitted := leading || s.Settings.ShortChainWrites || len(c.View.Members) >= s.Settings.SizesOf(&c.View).Replicas
 		chain := control.ChainStatus{ID: c.View.Chain, View: c.View.Number, Members: c.View.Nodes(), Learners: []string{},
-			Writable: d.Writable && permitted, Health: string(d.Health), Problem: d.Problem, Lost: d.Lost,
+			Writable: d.Writable && permitted, Health: string(d.Health), Problem: d.Problem, Lost: d.Lost, Keepers: d.Keepers,
 			Open: c.View.Number > 0 && c.Opened == c.View.Number, Recovering: c.Recovering}
 		if !d.Until.IsZero() {
 			chain.Awaited, chain.AwaitedUntil = d.WaitingFor, d.Until

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 	"net"
 	"time"
 
@@ -48,12 +47,9 @@ func (n *node) newCopyStream() *pacer.Stream {
 	return n.store.Pacer().Stream(pacer.Fixed(float64(n.CopyBytesPerSecond)))
 }
 
-// copyTime is how long an average replica of this node takes to copy, at best. It is rounded down to
-// three bits, since a report is sent again whenever anything in it changes.
+// copyTime is how long an average replica of this node takes to copy, at best.
 func (n *node) copyTime() time.Duration {
-	ms := uint64(1000 * n.store.ChainBytes() / max(n.CopyBytesPerSecond, 1))
-	noise := max(bits.Len64(ms)-3, 0)
-	return time.Duration(ms>>noise<<noise) * time.Millisecond
+	return time.Duration(roughly(1000*n.store.ChainBytes()/max(n.CopyBytesPerSecond, 1))) * time.Millisecond
 }
 
 // copyFrom is the learner's side of C1.

@@ -93,6 +93,7 @@ type node struct {
 	expiryPacer             duty.Pacer
 	operators               atomic.Int32
 	slowDisk, leaving, busy atomic.Bool
+	probedAt                atomic.Int64 // when the probe of the disk began, while it is under way
 	loaded                  atomic.Bool  // its small keys
 	busyUntil               atomic.Int64 // a chain.Time
 	clockOffset             atomic.Int64 // see chain.Host
@@ -174,6 +175,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(n.asks.client.Wait)
 	n.background(func() { n.gossip(n.ctx) })
 	n.background(func() { n.courier.Run(n.ctx) })
+	n.background(func() { n.probeDisk(n.ctx) })
 	n.background(n.warm)
 	n.background(n.countKeys)
 	n.background(func() {
@@ -214,7 +216,8 @@ func (n *node) report() view.NodeReport {
 	for r := range n.replicas() {
 		r.step(func(logic *chain.Replica) { report.Replicas = append(report.Replicas, logic.Report(at)) })
 	}
-	report.CopyTime = n.copyTime()
+	report.CopyTime, report.DiskStall = n.copyTime(), n.diskStall()
+	report.Room, report.ReplicaBytes = n.room(), roughly(n.store.ChainBytes())
 	return report
 }
 

@@ -115,7 +115,9 @@ func (c *draft) betterThan(from *node, members []*node, r room) *node {
 		return nil
 	}
 	others, source := without(members, func(n *node) bool { return n == from }), c.idlestSource()
-	to := c.bestNode(others, func(n *node) bool { return n != from && !c.suspect(n) && n.mayCopyFrom(source, maxMoveWindow) })
+	to := c.bestNode(others, func(n *node) bool {
+		return n != from && !c.suspect(n) && (from.Drained || !c.cramped(n)) && n.mayCopyFrom(source, maxMoveWindow)
+	})
 	if to == nil {
 		return nil
 	}

@@ -39,7 +39,7 @@ type Diagnosis struct {
 	// Mending says that a repair is under way or due, and has all the nodes that it needs.
 	Mending bool
 	Copies  []Copy
-	// Keepers lists the nodes that still have a copy of this whole chain, since its members do not all answer them (C7).
+	// Keepers lists the nodes that still have an older copy: of a lost chain, or of a whole one whose members do not all answer them (C7).
 	Keepers []string
 	// Lost says that only a backup, or a disk that was given up, can bring the chain back.
 	Lost bool
@@ -170,9 +170,10 @@ func (c *draft) diagnoseLoss() Diagnosis {
 		}
 	}
 	if len(holders) > 0 {
+		d.Keepers = holders
 		d.Problem += "; an older copy is on " + strings.Join(holders, ", ")
 		d.Remedy += "; keep the older copy, which is not used because it may lack acknowledged writes; " +
-			"to use it all the same, see \"Start a chain from an older copy\" in the runbook"
+			"before a restore, stop its node and move that folder aside; to use it all the same, see \"Start a chain from an older copy\" in the runbook"
 	}
 	return d
 }

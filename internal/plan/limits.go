@@ -39,6 +39,8 @@ const (
 	slowForBusy  leases = 60
 	// And a lossy link for this long. If every link has begun to lose packets, the others have shown by then.
 	lossyFor leases = 2
+	// A disk hangs once it has not answered for this long, or for slowForLarge in a large cluster, and for no less than minHang.
+	hungAfter leases = 5
 	// A silence counts against a node for this long after it began, and any complaint against its maker's word.
 	recallFor leases = 10
 	// A complaint that few peers share must stand for this long. With the half lease that it
@@ -80,6 +82,9 @@ const (
 	// maxReplicas bounds a chain's length, so that M2 can try every group of its members.
 	maxReplicas   = 9
 	historyLength = 8
+
+	// minHang does not follow the lease, since disks do not.
+	minHang = 5 * time.Second
 
 	// maxStrikes makes the longest term 192 leases.
 	maxStrikes = 7

@@ -52,6 +52,7 @@ func (c *draft) mend() {
 		c.recover()
 	case c.removeQuarantined():
 	case c.removeFailed():
+	case c.removeHung():
 	case c.removeStranded():
 	case c.removeLeaving():
 	case !c.open() || c.disputed():

@@ -71,6 +71,10 @@ func Drain(s *State, name string, drained bool) ([]Change, error) {
 		return nil, fmt.Errorf("draining %s would leave %d nodes for chains of %d replicas; start another node first",
 			name, others, s.Settings.Replicas)
 	}
+	if left := s.machinesBut(name); drained && left < s.Settings.Replicas && s.machinesBut("") >= s.Settings.Replicas {
+		return nil, fmt.Errorf("draining %s would leave %d machines for chains of %d replicas, so that one machine would hold two of each; start a node on another machine first",
+			name, left, s.Settings.Replicas)
+	}
 	return changeNode(s, name, func(n *Node) { n.Drained = drained })
 }
 
@@ -82,6 +86,17 @@ func (s *State) hostsBut(name string) (count int) {
 		}
 	}
 	return count
+}
+
+// machinesBut counts the machines of those nodes.
+func (s *State) machinesBut(name string) int {
+	machines := map[string]bool{}
+	for _, n := range s.Nodes {
+		if n.Name != name && !n.Drained && !n.Lost {
+			machines[cmp.Or(n.Machine, n.Name)] = true
+		}
+	}
+	return len(machines)
 }
 
 func changeNode(s *State, name string, edit func(*Node)) ([]Change, error) {

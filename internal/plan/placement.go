@@ -102,6 +102,9 @@ func (c *draft) bestNode(others []*node, ready func(*node) bool) (best *node) {
 }
 
 func (c *draft) emptier(a, b *node) bool {
+	if cramped := c.cramped(b); cramped != c.cramped(a) {
+		return cramped
+	}
 	if suspect := c.suspect(b); suspect != c.suspect(a) {
 		return suspect
 	}
@@ -113,6 +116,19 @@ func (c *draft) emptier(a, b *node) bool {
 		return x < y
 	}
 	return c.lot(a) < c.lot(b)
+}
+
+// cramped reports whether this chain, on top of the copies that the node has been given, would take its disk into the reserve.
+// All of that node's chains would then refuse writes (W8).
+func (c *draft) cramped(n *node) bool {
+	var size int64
+	for _, m := range c.members {
+		if m.node.heard != nil {
+			size = max(size, m.node.heard.report.ReplicaBytes)
+		}
+	}
+	room := n.heard.report.Room
+	return room > 0 && room <= int64(n.copiesIn+1)*(size+size/4) // The size is rounded down.
 }
 
 // lot breaks ties differently in each chain, so that a node shares its chains with many others.

@@ -46,7 +46,7 @@ func (p *planner) strikes(n *node) int {
 // network or an overloaded cluster no node ever is, and one after another would be lost. So
 // after a long stay it is tried again in any case, unless something is wrong at this moment.
 func (p *planner) review(n *node) {
-	if !n.present || n.blamed || !p.passed(p.lastLoss(n), 1) {
+	if !n.present || n.blamed || n.hung || !p.passed(p.lastLoss(n), 1) {
 		return
 	}
 	switch steady, term := p.steadyFor(n), p.term(n); {
@@ -142,6 +142,30 @@ func (c *draft) removeQuarantined() bool {
 		}
 	}
 	c.issue(keep, nil, strings.Join(reasons, "; "))
+	return true
+}
+
+// noteHungDisks tells a disk that is gone from one that is slow.
+func (p *planner) noteHungDisks() {
+	limit := hungAfter
+	if p.large {
+		limit = slowForLarge
+	}
+	for _, n := range p.nodes {
+		n.hung = n.reached && n.heard.report.DiskStall >= max(limit.of(p.settings.Lease), minHang)
+	}
+}
+
+// removeHung takes out the members whose disks hang, however few are left, since nothing commits without them.
+// While others' disks have stalled too they may all return together, and it waits.
+func (c *draft) removeHung() bool {
+	hung := c.those(func(m *member) bool { return m.node.hung })
+	keep := c.running() &^ hung
+	sound := c.alive() & c.those(func(m *member) bool { return m.node.reached && m.node.heard.report.DiskStall == 0 })
+	if hung == 0 || keep == 0 || keep&^sound != 0 || !c.mayKeep(keep) {
+		return false
+	}
+	c.issue(keep, nil, c.list(hung)+" had a disk that hung")
 	return true
 }
 

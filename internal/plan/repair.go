@@ -108,7 +108,7 @@ func (c *draft) reviewLearners() {
 		}
 		// A quarantined node follows its old chains even once they are full, to show when it is steady.
 		needed := l.Replaces != "" || len(c.members) < c.settings.Replicas || l.Returning && n.Quarantined
-		if n.away || n.leaving || n.Drained || c.View.Names(l.Node) || !needed {
+		if n.away || n.leaving || n.Drained || n.hung || c.View.Names(l.Node) || !needed {
 			continue
 		}
 		if l.Replaces != "" && c.stuck(l) {

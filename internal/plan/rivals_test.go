@@ -114,3 +114,15 @@ func TestC7ACopyThatIsKeptIsNamed(t *testing.T) {
 		t.Errorf("%+v", d)
 	}
 }
+
+func TestALostChainNamesItsOlderCopies(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	c.do("kill", []string{"a"})
+	c.run(time.Second)
+	c.do("wipe", []string{"b", "c", "d", "e"})
+	c.do("restart", []string{"a"})
+	c.run(time.Second)
+	if d := Diagnose(c.state, c.seen, c.now)[0]; !d.Lost || !slices.Equal(d.Keepers, []string{"a"}) {
+		t.Errorf("%+v", d)
+	}
+}

@@ -26,6 +26,8 @@ import (
 //	slow|stop|add NODE...        stop asks to leave
 //	freeze|wake NODE...          it stands still, or goes on
 //	stutter NODE DURATION        it is frozen for 1.5 s in every 4
+//	hang NODE...                 its disk stops answering
+//	cramp NODE...                its disk has no room for a replica
 //	busy NODE...                 it is short of CPU
 //	behind NODE...               if it joins, it cannot be brought level
 //	deaf NODE...                 it hears nobody, though all hear it
@@ -216,6 +218,10 @@ func (c *cluster) doTo(verb, name string) {
 		n.loading = verb == "load"
 	case "mapless", "mapped":
 		n.mapless = verb == "mapless"
+	case "hang":
+		n.hungAt = c.now
+	case "cramp":
+		n.room = 50
 	case "warm":
 		n.warm = true
 	case "busy":

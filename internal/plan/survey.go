@@ -40,6 +40,7 @@ type node struct {
 	// The degrees of being in touch. A node that is neither reached nor away may be either.
 	present, reporting, reached, away bool
 	leaving                           bool
+	hung                              bool // it runs, but its disk does not answer
 	// connected is more patient than reached, since a busy node's reports are late too.
 	connected bool
 	// copyTime is about how long it would take to copy all of its replicas.
@@ -80,6 +81,7 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 		p.chains = append(p.chains, p.newDraft(c))
 	}
 	p.weighAbsences()
+	p.noteHungDisks()
 	p.gatherComplaints()
 	return p
 }
@@ -95,7 +97,7 @@ func enter(domains map[string]*domain, name string) *domain {
 }
 
 // usable reports whether the node may be given a replica.
-func (n *node) usable() bool { return n.reached && !n.leaving && !n.Drained }
+func (n *node) usable() bool { return n.reached && !n.leaving && !n.Drained && !n.hung }
 
 func (n *node) loading() bool { return n.reached && n.heard.report.Loading }
 

@@ -316,6 +316,9 @@ func (s *Store) Backlog() int64 {
 // SyncLag is the longer of the last log sync and the one in progress.
 func (s *Store) SyncLag() time.Duration { return s.log.SyncLag() }
 
+// SyncAge is how long the log sync in progress has taken so far, if there is one.
+func (s *Store) SyncAge() time.Duration { return s.log.SyncAge() }
+
 // Memory says how much of their room the small keys take. Once it is full, some are read from the disk.
 func (s *Store) Memory() cache.Usage { return s.small.Usage() }
 

@@ -26,6 +26,11 @@ type NodeReport struct {
 	Loading bool `json:"loading,omitempty"`
 	// CopyTime is about how long one of its replicas takes to copy (C6).
 	CopyTime time.Duration `json:"copy_time,omitempty"`
+	// ReplicaBytes is about the size of one, and Room what its disk has free beyond the reserve, or 0 if that is unknown.
+	ReplicaBytes int64 `json:"replica_bytes,omitempty"`
+	Room         int64 `json:"room,omitempty"`
+	// DiskStall is how long a write has been waiting for its disk.
+	DiskStall time.Duration `json:"disk_stall,omitempty"`
 	// Lossy lists the nodes to which its packets are being lost (M6).
 	Lossy []string `json:"lossy,omitempty"`
 	// Replicas has one report for each chain that the node holds data of, is

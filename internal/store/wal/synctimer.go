@@ -20,10 +20,11 @@ func (t *syncTimer) stop() {
 	t.began.Store(0)
 }
 
-func (t *syncTimer) lag() time.Duration {
-	var age time.Duration
+func (t *syncTimer) lag() time.Duration { return max(t.age(), time.Duration(t.took.Load())) }
+
+func (t *syncTimer) age() time.Duration {
 	if began := t.began.Load(); began != 0 {
-		age = time.Since(processStart) - time.Duration(began)
+		return time.Since(processStart) - time.Duration(began)
 	}
-	return max(age, time.Duration(t.took.Load()))
+	return 0
 }

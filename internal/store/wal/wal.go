@@ -94,6 +94,9 @@ func (l *Log) Backlog() int64 { return l.backlog.Load() }
 // SyncLag is the longer of the last sync and the one in progress.
 func (l *Log) SyncLag() time.Duration { return l.writer.timer.lag() }
 
+// SyncAge is how long the sync in progress has taken so far, if there is one.
+func (l *Log) SyncAge() time.Duration { return l.writer.timer.age() }
+
 // Chain returns the chain's part of the log, which is empty at first.
 func (l *Log) Chain(id view.ChainID) *Chain {
 	l.mu.Lock()

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"math/bits"
+	"path/filepath"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/durable"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// probeFile is written only to see that the disk answers.
+const probeFile = "probe"
+
+// probeDisk runs until ctx ends. A member's log shows when its disk hangs, but a copy logs
+// nothing, and one that waits for its own disk looks just like one that waits for its source.
+func (n *node) probeDisk(ctx context.Context) {
+	for wait.Sleep(ctx, time.Second) {
+		if len(n.copiesIn.semaphore) > 0 {
+			n.probedAt.Store(int64(now()))
+			_ = durable.ReplaceFile(filepath.Join(n.Dir, probeFile), []byte("\n")) // An error is an answer too, and the store meets its own.
+			n.probedAt.Store(0)
+		}
+	}
+}
+
+// diskStall is for how many whole seconds a write has been waiting for the disk.
+func (n *node) diskStall() time.Duration {
+	stall := n.store.SyncAge()
+	if began := n.probedAt.Load(); began != 0 {
+		stall = max(stall, now()-time.Duration(began))
+	}
+	return stall.Truncate(time.Second)
+}
+
+// room is what the disk has free beyond its reserve. It is at least 1, since 0 stands for unknown.
+func (n *node) room() int64 {
+	space := n.store.Space()
+	return roughly(max(space.Free-space.Reserve, 1))
+}
+
+// roughly rounds down to three bits, since a report is sent again whenever anything in it changes.
+func roughly(x int64) int64 {
+	noise := max(bits.Len64(uint64(x))-3, 0)
+	return x >> noise << noise
+}
