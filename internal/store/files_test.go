@@ -353,3 +353,32 @@ func TestAKeyWithAGapCanBeEmptied(t *testing.T) {
 		must(t, s.Close())
 	}
 }
+
+// The peer has the bad entry only in its tables, and lacks the last, which was still in flight.
+func TestAWriteInFlightDoesNotKeepALogFromBeingMended(t *testing.T) {
+	opts := testOptions(vfs.NewMem())
+	opts.LogBytes = 64 << 10
+	peer := open(t, opts)
+	defer peer.Close()
+	log := peer.fill(1, 1, 300, 900)
+	if len(peer.Chain(1).Entries(2, 1)) > 0 {
+		t.Fatal("the peer's log still reaches back")
+	}
+	for _, known := range []bool{false, true} {
+		files := vfs.NewCrashableMem()
+		s := open(t, testOptions(files))
+		s.commit(1, log...)
+		if known { // The next entry says that this one had committed, so the peer is on an old disk.
+			s.commit(1, entry(301))
+		}
+		must(t, s.append(1, entry(s.Chain(1).Applied()+1)))
+		files = files.CrashClone(vfs.CrashCloneCfg{})
+		must(t, s.Close())
+		flipIn(files, filesWith(t, files, "node/data/log", string(noise(2, 32)))[0], noise(2, 32))
+		s = open(t, testOptions(files))
+		if err := s.tryMend(group{peer}); (err != nil) != known || s.Chain(1).Lacking() != known {
+			t.Errorf("with the last entries known to have committed: %v, it ended with %v", known, err)
+		}
+		must(t, s.Close())
+	}
+}

@@ -382,13 +382,20 @@ func (m *mending) mendLog() error {
 
 // doWithout cuts the log back to before its damage, if that can lose no write. others are the answers of the holders that lack the entry.
 func (m *mending) doWithout(entry view.Position, checkpoint disk.Checkpoint, others []Supply) error {
-	outdone := slices.ContainsFunc(others, func(s Supply) bool { return m.outdoneBy(s, checkpoint) })
-	// An entry commits only once every member of its view has it.
+	// An entry commits only once every member of its view has it. This is for one that none of the others has.
 	newest := m.peers.View(m.id)
-	uncommitted := entry.Seq > m.log.Committed() && entry.View == newest.Number && m.absent == 0 &&
-		!slices.ContainsFunc(others, func(s Supply) bool { return s.Lacking }) &&
-		slices.ContainsFunc(others, func(s Supply) bool { return s.Tip.Seq > 0 && newest.Names(s.from) })
-	if !outdone && !uncommitted {
+	uncommitted := func(entry view.Position) bool {
+		return entry.Seq > m.log.Committed() && entry.View == newest.Number && m.absent == 0 &&
+			!slices.ContainsFunc(others, func(s Supply) bool { return s.Lacking }) &&
+			slices.ContainsFunc(others, func(s Supply) bool { return s.Tip.Seq > 0 && newest.Names(s.from) })
+	}
+	outdone := slices.ContainsFunc(others, func(s Supply) bool { return m.outdoneBy(s, checkpoint) })
+	if !outdone && len(others) > 0 { // This log may end higher than all the others only by writes that were still in flight.
+		highest := slices.MaxFunc(others, func(a, b Supply) int { return a.Tip.Compare(b.Tip) }).Tip
+		outdone = highest.View == m.log.Tip().View && highest.Seq >= max(entry.Seq, checkpoint.Committed) &&
+			uncommitted(view.Position{View: highest.View, Seq: highest.Seq + 1})
+	}
+	if !outdone && !uncommitted(entry) {
 		return fmt.Errorf("the log lacks entry %v", entry)
 	}
 	kept, err := m.log.After(checkpoint.Position, entry.Seq-1, int(m.store.opts.LogBytes))
