@@ -107,6 +107,8 @@ func (r *Request) parseQueued(words [][]byte) (q queued, err error) {
 	q.txn = new(Request)
 	if err := q.txn.Parse(words); err != nil {
 		return q, err
+	} else if q.txn.Erases() {
+		return q, ErrNotInMulti
 	} else if len(r.keys) > 0 && q.txn.slot != r.slot {
 		return q, errCrossSlot
 	}
@@ -119,6 +121,9 @@ func MayQueue(name []byte) bool {
 	s := lookup(name)
 	return s != nil && !s.wholeTag || Is(name, "txn") || Is(name, "fcall")
 }
+
+// Erases reports whether the request is a TXN of TAGERASE. That may not be part of an EXEC either, whose other TXNs it would hide from the feed.
+func (r *Request) Erases() bool { return len(r.txn.steps) == 1 && r.txn.steps[0].wholeTag }
 
 // runExec appends the reply to an EXEC. As in Redis, a command that fails does not stop the others.
 // But the limits on a request bind them all together, and beyond one of those nothing is applied.

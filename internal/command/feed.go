@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -151,6 +152,14 @@ func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
 // request is a request ID, and what an entry made of it: OK, an error, or the state of a transfer.
 type request struct{ id, outcome []byte }
 
+// noteSpelling follows a receipt, whose key has only the bytes of a UUIDv7. If that was sent with capitals,
+// it puts its text in the entry for the feed, as the removal of something that was never there.
+func (x *execution) noteSpelling(receiptKey, id []byte) {
+	if receiptKey[0] == kv.SpaceTimed && bytes.ContainsAny(id, "ABCDEF") {
+		x.draft.add(kv.Op{Kind: kv.Delete, Key: spellingKey, Field: id})
+	}
+}
+
 // requestsIn finds the requests by the receipts that they left. Only an EXEC can have several.
 func requestsIn(effects kv.Batch) (requests []request) {
 	if kv.IsRestoreStep(effects) { // Its receipts are of requests that another cluster ran.
@@ -158,6 +167,8 @@ func requestsIn(effects kv.Batch) (requests []request) {
 	}
 	for op := range effects.Ops() {
 		switch stored := receipt(op.Value); {
+		case bytes.Equal(op.Key, spellingKey) && len(requests) > 0:
+			requests[len(requests)-1].id = op.Field
 		case op.Kind != kv.Put:
 		case isInbox(op.Key) && len(op.Field) > 0:
 			return []request{deliveryIn(op.Value)} // A delivery's receipt is under no client's ID.

@@ -247,3 +247,25 @@ func TestTheFeedKeepsAKeyAliveWhileItsMembersAreReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFeedShowsAnIDAsItWasSent(t *testing.T) {
+	d, h := newDB(t), new(entries)
+	const txn, transfer = "00000000-03E8-7ABC-8DEF-000000000001", "00000000-03e8-7Abc-8def-000000000002"
+	d.say("TXN {t} " + txn + " 3 SET {t}w 5")
+	h.add(1, d.effects)
+	d.say("TRANSFER {t} " + transfer + " NOWAIT 4 GIVE {t}w {u}w 2")
+	h.add(1, d.effects)
+	parcel, _ := ParcelIn(d.state, LastSerial(d.state))
+	settlement, _ := parcel.Settlement(d.append(nil, parcel.Delivery(0, 0)))
+	h.add(1, d.effects)
+	effects, _ := settlement.Execute(d.state, kv.Turn{}, RESP2, nil)
+	h.add(1, effects)
+	page, _ := h.page(t, "0 OLDEST")
+	var got []string
+	for _, entry := range page.items[1].items {
+		got = append(got, joined(entry.items[2])...)
+	}
+	if want := []string{txn + " OK", transfer + " PENDING", transfer + " DELIVERED", transfer + " DONE"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -34,6 +34,7 @@ import (
 //	'c' 'o'                       (empty)               the serial of the newest transfer
 //	                              serial(8)             an unsettled one: the other slot(2), and its words
 //	'c' 'n'                       (empty)               count of users' keys
+//	'c' 's'                       a UUIDv7's text       never stored: see noteSpelling
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
 //
 // The hashes give every key and member a place that fits in a number, which is
@@ -58,6 +59,7 @@ var (
 	escrowKey     = []byte{kv.SpaceChain, 'e'}
 	outboxKey     = []byte{kv.SpaceChain, 'o'}
 	sizeKey       = []byte{kv.SpaceChain, 'n'}
+	spellingKey   = []byte{kv.SpaceChain, 's'}
 	scheduleKey   = []byte{kv.SpaceExpiry}
 	alarmField    = []byte{'a'}
 	erasuresField = []byte{'e'} // of horizonKey, which most TXNs read anyway

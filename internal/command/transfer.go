@@ -71,6 +71,7 @@ func (x *execution) take(t *transfer) result {
 func (x *execution) putOutcome(t *transfer, outcome result) receipt {
 	stored := outcome.pack(bytes.Clone(t.digest[:]))
 	x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: stored})
+	x.noteSpelling(t.receiptKey, t.args[1])
 	return stored
 }
 

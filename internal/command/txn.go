@@ -9,6 +9,7 @@ import (
 
 // txn is a parsed TXN.
 type txn struct {
+	id         []byte
 	receiptKey []byte
 	digest     digest
 	steps      []step
@@ -49,7 +50,7 @@ func (r *Request) parseTxn(args [][]byte) error {
 	// The key only chooses the slot, and is never read. In its place the TXN reads its receipt:
 	// the outcome that is stored under the request ID, from which a retry gets the same reply.
 	r.arena = appendReceiptKey(r.arena[:0], r.slot, id)
-	r.keys[0], r.txn.receiptKey = r.arena, r.arena
+	r.keys[0], r.txn.receiptKey, r.txn.id = r.arena, r.arena, id
 
 	for len(words) > 0 {
 		number := len(r.txn.steps) + 1
@@ -117,6 +118,7 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 			return AppendError(out, x.err.Error())
 		}
 		x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: stored})
+		x.noteSpelling(t.receiptKey, t.id)
 		x.listReceipt(t)
 	} else if err := receipt(stored).erased(x.state); err != nil {
 		return AppendError(out, err.Error())

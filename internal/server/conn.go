@@ -220,6 +220,9 @@ func (c *conn) serveData(words [][]byte, request pipeline.Request) error {
 		return err
 	}
 	if c.session.InMulti() {
+		if request.Erases() {
+			return command.ErrNotInMulti
+		}
 		reply, err := c.session.Queue(words, c.pipeline.Buffer())
 		if err == nil {
 			c.pipeline.Reply(reply)
