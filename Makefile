@@ -31,7 +31,7 @@ LONG := AClientThatDoesNotReadIsHeldBack ACopyWithWritesThatItsChainLacksIsKept 
 	RestoreOnePlayer RestoreTwoLostChains Security SettingsChangeAndANodeIsForgotten SpareReplacesALostNode \
 	StockClientsUseMultiWatchAndStreams StreamsBeyondTheLimitWaitTheirTurn TwoEmptyManagersAndOneThatWasAwayLoseNoWrite UpgradeAndRollBack VerifyNamesTheOddOneOut
 LONG += ExamplesEndWhenNodesDie
-LONG += KillsAndDamage ASecondLostChainListsItsTransfers APartialBackupHidesNoTransfer AnArchiveGetsPastDamagedFeeds ALostChainsLaterTransfersTakeManyChunks
+LONG += KillsAndDamage S3sClientMaySendAFileTwice ASecondLostChainListsItsTransfers APartialBackupHidesNoTransfer AnArchiveGetsPastDamagedFeeds ALostChainsLaterTransfersTakeManyChunks
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
 # Everything is built and vetted with these, so that it is compiled once: from an empty cache, each further way costs two cores two minutes.

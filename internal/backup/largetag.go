@@ -61,6 +61,10 @@ func (c *cluster) replaceTag(ctx context.Context, r request, rows, tombstone kv.
 	if !errors.Is(err, errNotStaged) {
 		return err
 	}
+	// A head of format 5 would take the seal, and then no rows. Any other refuses this for its name.
+	if _, err := c.askHead(ctx, request{Action: actFillTag, Chain: r.Chain, Backup: noBackup}, nil); errors.Is(err, errUnknown(actFillTag)) {
+		return err
+	}
 	began, err := takeTagSteps(r, chunks, tombstone, func(r request, rows kv.Batch) (reply, error) {
 		answer, err := c.askHead(ctx, r, rows)
 		if err == nil && r.Action == actFillTag {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -139,7 +140,10 @@ type transferName struct {
 func (l *loss) investigate(ctx context.Context) (err error) {
 	s, c := l.source, l.cluster
 	if l.AsOf, err = s.addRecent(ctx, l.chain); err != nil {
-		return fmt.Errorf("%w; if the fault is in that file, and not in the key or the storage, you can go on without it by moving it and the later ones out of its folder", err)
+		if unread := s.scan(ctx, l.chain, func(kv.Batch, int64) error { return errFound }); !errors.Is(unread, errFound) {
+			return cmp.Or(unread, err) // The fault is in the key or the storage.
+		}
+		return fmt.Errorf("%w; if that lasts, you can go on without that file by moving it and the later ones out of its folder", err)
 	}
 	if l.excerpt, err = s.excerpt(ctx, c.Options, l.chain, nil); err != nil {
 		return err

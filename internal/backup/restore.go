@@ -135,8 +135,11 @@ func (c *cluster) restorations(ctx context.Context) ([]kv.Restoration, error) {
 	})
 }
 
+// noBackup is a name under which no chain is sealed.
+const noBackup = "none"
+
 func (c *cluster) restorationOf(ctx context.Context, id view.ChainID) (kv.Restoration, error) {
-	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: id, Backup: "none"}, nil)
+	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: id, Backup: noBackup}, nil)
 	if isFinal(err) {
 		err = nil
 	}

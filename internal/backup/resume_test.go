@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
@@ -150,6 +151,28 @@ func TestALostChainIsRestoredAfterARebuild(t *testing.T) {
 	_, err = backup.RestoreChain(ctx, s.options(), dir, lost, nil)
 	must(t, err)
 	s.expectSaves(written)
+}
+
+func TestAWrongKeyCastsNoDoubtOnRecentChanges(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+	right, err := age.GenerateHybridIdentity()
+	must(t, err)
+	wrong, err := age.GenerateHybridIdentity()
+	must(t, err)
+	options := s.options()
+	options.Recipients, options.Identities = []age.Recipient{right.Recipient()}, []age.Identity{wrong}
+	a := s.startArchiveEvery(time.Hour, options, dir)
+	a.await(1)
+	eventually(t, "there are some rounds", func() bool {
+		s.commit(client.NewTxn().IncrBy("coins", 1))
+		return len(roundsIn(dir)) > 1
+	})
+	a.stop()
+	s.loseAll()
+	_, err = backup.RestoreChain(ctx, options, dir, lost, nil)
+	if expectError(t, err, "cannot be decrypted"); strings.Contains(err.Error(), "without that file") {
+		t.Error(err)
+	}
 }
 
 func TestARefusedRestoreLeavesNoChainSealed(t *testing.T) {

@@ -5,16 +5,22 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 )
@@ -41,6 +47,30 @@ func startS3(t *testing.T) (location, dir string) {
 		return err == nil && conn.Close() == nil
 	})
 	return fmt.Sprintf("s3://bucket/monday?region=us-east-1&use_path_style=true&endpoint=http://%s", addr), filepath.Join(root, "bucket", "monday")
+}
+
+// The server stores each object, but its first answer is lost.
+func TestS3sClientMaySendAFileTwice(t *testing.T) {
+	location, _ := startS3(t)
+	location, endpoint, _ := strings.Cut(location, "endpoint=")
+	server, err := url.Parse(endpoint)
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(server)
+	var sent sync.Map
+	proxy.ModifyResponse = func(answer *http.Response) error {
+		if r := answer.Request; r.Method == http.MethodPut && !strings.Contains(r.URL.Path, "changes/") {
+			if _, before := sent.LoadOrStore(r.URL.Path, true); !before {
+				answer.StatusCode = http.StatusInternalServerError
+			}
+		}
+		return nil
+	}
+	front := httptest.NewServer(proxy)
+	defer front.Close()
+	location += "endpoint=" + front.URL
+	_, err = backup.Take(clustertest.Context(t), start(t, cluster.Config{}).options(), location)
+	must(t, err)
+	must(t, check(t, location))
 }
 
 func TestBackupToS3(t *testing.T) {

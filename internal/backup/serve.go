@@ -90,7 +90,7 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 		case slices.Contains(steps, r.Action):
 			answer, err = runStep(ctx, replica, r, rows)
 		default:
-			err = final(fmt.Errorf("the node does not know %q; run the same release on both sides", r.Action))
+			err = errUnknown(r.Action)
 		}
 		if err := respond(conn, answer, err); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
@@ -34,5 +35,34 @@ func TestACallerCannotPassAnActionOffAsAScrub(t *testing.T) {
 		if audit(slog.New(slog.NewTextHandler(&log, nil)), conn, request{Action: act, Scrub: true}); (log.Len() == 0) != (act == actDigest) {
 			t.Errorf("%s is logged as %q", act, &log)
 		}
+	}
+}
+
+// memoryHead runs each write at once.
+type memoryHead struct {
+	Replica
+	state *kv.Memory
+}
+
+func (h memoryHead) Write(w chain.Write) {
+	h.state.Apply(w.Execute(h.state, kv.Turn{}))
+	w.Done(nil)
+}
+
+func TestAnOldCommandsFillOfATagIsCounted(t *testing.T) {
+	set, source := new(command.Request), kv.NewMemory()
+	if err := set.Parse(bytes.Fields([]byte("SET {ann}:coins 1"))); err != nil {
+		t.Fatal(err)
+	}
+	effects, _ := set.Execute(source, kv.Turn{}, command.RESP2, nil)
+	excerpt := command.NewExcerpt([]byte("ann"))
+	excerpt.Apply(effects)
+	rows, _, _ := excerpt.Tag()
+
+	head := memoryHead{state: kv.NewMemory()}
+	head.state.Apply(kv.RestoreStep(kv.Restoration{Backup: "b"}, nil))
+	_, err := runStep(t.Context(), head, request{Action: actFill, Backup: "b", Tag: []byte("ann"), RequestID: "id", Last: true}, rows)
+	if size := command.Size(head.state); err != nil || size != 1 {
+		t.Errorf("the chain counts %d keys: %v", size, err)
 	}
 }

@@ -147,9 +147,8 @@ func (s *storage) claim(ctx context.Context) (release func(), _ error) {
 	if err != nil && !errors.Is(err, errExists) {
 		return nil, err
 	}
-	if holder, err := s.ReadAll(ctx, claimName); err != nil { // S3's client may have sent ours twice.
-		return nil, err
-	} else if string(holder) != token && !s.claimIsOld(ctx) {
+	holder, unread := s.ReadAll(ctx, claimName) // Not every storage refuses to overwrite, and not every writer may read.
+	if taken := err != nil || unread == nil && string(holder) != token; taken && !s.claimIsOld(ctx) {
 		return nil, fmt.Errorf("another backup is being written to %s, or was killed there a moment ago, and a backup never overwrites; choose a new folder", s.location)
 	}
 	release = func() {
@@ -189,7 +188,8 @@ func (s *storage) put(ctx context.Context, name string, fill func(io.Writer) err
 	if err != nil {
 		return final(err)
 	}
-	buffered := bufio.NewWriterSize(finalErrors{w}, snapshot.ChunkBytes)
+	sent := tally{sum: sha256.New()}
+	buffered := bufio.NewWriterSize(io.MultiWriter(finalErrors{w}, &sent), snapshot.ChunkBytes)
 	if err = fill(buffered); err == nil {
 		err = buffered.Flush()
 	}
@@ -208,12 +208,20 @@ func (s *storage) put(ctx context.Context, name string, fill func(io.Writer) err
 			publish = func() error { discard(); w.Close(); return linked }
 		}
 	}
-	if err = publish(); errors.Is(err, fs.ErrExist) || gcerrors.Code(err) == gcerrors.FailedPrecondition {
+	if err = publish(); err != nil && !s.folder && s.holds(ctx, name, sent) { // S3's client sends it again if the answer is lost.
+		return nil
+	} else if errors.Is(err, fs.ErrExist) || gcerrors.Code(err) == gcerrors.FailedPrecondition {
 		return errors.Join(fmt.Errorf("%s: %w", name, errExists), s.syncFolders(name))
 	} else if err := errors.Join(err, s.syncFolders(name)); err != nil {
 		return final(err)
 	}
 	return nil
+}
+
+// holds reports whether an object is known to have just the bytes that were sent.
+func (s *storage) holds(ctx context.Context, name string, sent tally) bool {
+	stored := tally{sum: sha256.New()}
+	return s.Download(ctx, name, &stored, nil) == nil && stored.hex() == sent.hex()
 }
 
 func (s *storage) syncFolders(name string) (err error) {

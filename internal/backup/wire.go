@@ -4,6 +4,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -130,6 +131,10 @@ func (r *refusal) Is(target error) bool {
 }
 
 func final(err error) error { return &refusal{Why: err.Error(), Final: true} }
+
+func errUnknown(act action) error {
+	return final(fmt.Errorf("the node does not know %q; run the same release on both sides", act))
+}
 
 func isFinal(err error) bool {
 	refused, ok := errors.AsType[*refusal](err)
