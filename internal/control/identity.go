@@ -112,13 +112,19 @@ func (s *Session) Marks() (marks []string) {
 		}
 		marks = append(marks, strconv.FormatUint(l.intro.Process, 36))
 		for _, addr := range l.intro.Peers {
-			if host, _, _ := net.SplitHostPort(addr); host != "" && !net.ParseIP(host).IsUnspecified() {
+			if Particular(addr) {
 				marks = append(marks, addr)
 			}
 		}
 	}
 	slices.Sort(marks)
 	return slices.Compact(marks)
+}
+
+// Particular reports whether an address names a host. One such as 0.0.0.0:6900 is the same in every cluster.
+func Particular(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	return host != "" && !net.ParseIP(host).IsUnspecified()
 }
 
 // Sender says which manager process has sent a note or a bar. It is zero from a release that does not say.

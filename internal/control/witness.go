@@ -28,6 +28,8 @@ type Caller struct {
 	// Managers has the names of all, sorted, and To is the one that is meant. A release before rule I2 gives neither.
 	Managers []string `json:"managers,omitempty"`
 	To       string   `json:"to,omitempty"`
+	// Peers has the addresses in its --peers.
+	Peers []string `json:"peers,omitempty"`
 }
 
 // NoteRequest gives an acceptor a note, and is answered with a NoteReply. The zero Note only reads.
@@ -39,6 +41,7 @@ type NoteRequest struct {
 	Sender
 	Managers []string `json:"managers,omitempty"`
 	To       string   `json:"to,omitempty"`
+	Peers    []string `json:"peers,omitempty"`
 	// Knows is the manager's format.Known, so that one which is too old can be refused (U3).
 	Knows format.Range `json:"knows,omitzero"`
 	// Witness is the node that is meant. Another may have inherited its address, and must not count twice.
@@ -46,7 +49,9 @@ type NoteRequest struct {
 }
 
 // Caller returns who has sent the request.
-func (r NoteRequest) Caller() Caller { return Caller{r.Manager, r.Sender, r.Group, r.Managers, r.To} }
+func (r NoteRequest) Caller() Caller {
+	return Caller{r.Manager, r.Sender, r.Group, r.Managers, r.To, r.Peers}
+}
 
 // OnlyReads reports whether the request would change nothing anywhere.
 func (r NoteRequest) OnlyReads() bool { return notes.Note{}.Covers(r.Note) }

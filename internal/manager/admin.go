@@ -23,7 +23,7 @@ func (m *manager) controlAPI() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(control.SessionPath, transport.Only(transport.Server, m.hub))
 	mux.Handle(control.NotesPath, transport.Only(transport.Server, control.Handle(m.holdNote)))
-	mux.Handle(control.ArbiterPath, transport.Only(transport.Server, control.Handle(m.arbiter.Answer)))
+	mux.Handle(control.ArbiterPath, transport.Only(transport.Server, control.Handle(m.answerAsArbiter)))
 	mux.Handle(control.BriefingPath, transport.Only(transport.Server, control.Handle(m.brief)))
 	mux.Handle(control.StatusPath, control.Handle(m.status))
 	mux.Handle(control.InitPath, command(m, m.initialize))

@@ -2,6 +2,8 @@ package manager
 
 import (
 	"cmp"
+	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -18,7 +20,7 @@ func (n *noteReplicator) introduce(to string) control.Caller {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return control.Caller{Manager: n.roster.self, Managers: n.roster.names, To: to, Group: n.keeper.Note().Panel.Group,
-		Sender: control.Sender{Process: n.hub.Process(), Addr: n.roster.given[n.roster.self]}}
+		Sender: control.Sender{Process: n.hub.Process(), Addr: n.roster.given[n.roster.self]}, Peers: slices.Collect(maps.Values(n.roster.given))}
 }
 
 // admit says why a caller, on either port, is not one of this manager's own (I2). A refusal that is
@@ -44,13 +46,33 @@ func (n *noteReplicator) admit(c control.Caller, onlyReads bool) error {
 			c.Manager, n.roster.addr(c.Manager), c.Addr)
 	case c.To != "" && c.To != self:
 		return control.Errorf(control.Unavailable, "%s is at this address, not %s", self, c.To)
-	// Without two groups to compare, only the address says that the caller is of ours. With them, it may be a copy.
-	case elsewhere && (group == "" || c.Group == "" || known.process != 0 && !onlyReads):
+	// Without two groups to compare, only the address says that the caller is of ours. With them, it may be
+	// a replacement that we have not heard of, or a copy. That has none of our peers, or runs beside the original.
+	case elsewhere && (group == "" || c.Group == "" || !n.roster.hasAny(c.Peers) || known.process != 0 && !onlyReads):
 		refusal := control.Errorf(control.Unavailable, "%s looks for %s at %s, and this process is at %s", self, c.Manager, n.roster.addr(c.Manager), c.Addr)
 		refusal.Process = n.hub.Process()
 		return refusal
 	}
 	return nil
+}
+
+// answerAsArbiter takes no bars from a copy of a manager (I5).
+func (m *manager) answerAsArbiter(ctx context.Context, request control.ArbiterRequest) (control.ArbiterReply, error) {
+	if request.Bar && !m.noteReplicator.heeds(request.From) {
+		return control.ArbiterReply{}, control.Errorf(control.Unavailable, "%s knows no manager at %s", m.Name, request.From.Addr)
+	}
+	return m.arbiter.Answer(ctx, request)
+}
+
+func (n *noteReplicator) heeds(sender control.Sender) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, a := range n.managers {
+		if a.reached == sender.Process {
+			return true
+		}
+	}
+	return sender.Process == 0 || sender.Process == n.hub.Process() || n.roster.hasAny([]string{sender.Addr})
 }
 
 // ungreeting reports whether that manager, or with "" any, is of a release that has no greeting on its Raft port.

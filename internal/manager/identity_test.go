@@ -48,7 +48,7 @@ func TestBothOfAManagersPortsCheckTheCaller(t *testing.T) {
 		conn, err := transport.TCP{}.Dial(c.ctx(), view.RaftPort.At(c.peers["m2"]))
 		c.check(err)
 		defer conn.Close()
-		request := control.NoteRequest{Manager: caller.Manager, Managers: caller.Managers, To: caller.To, Group: caller.Group, Sender: caller.Sender, Knows: format.Known}
+		request := control.NoteRequest{Manager: caller.Manager, Managers: caller.Managers, To: caller.To, Group: caller.Group, Peers: caller.Peers, Sender: caller.Sender, Knows: format.Known}
 		request.Note.Term = 1
 		return greet(conn, caller), c.admin.Call(c.ctx(), c.peers["m2"], control.NotesPath, request, new(control.NoteReply))
 	}
@@ -66,9 +66,21 @@ func TestBothOfAManagersPortsCheckTheCaller(t *testing.T) {
 		}
 	}
 	c.eventually("a copy of a manager that runs is refused", func() bool {
-		raftPort, notes := call(func(c *control.Caller) { c.Addr = "copy:1" })
+		raftPort, notes := call(func(caller *control.Caller) { caller.Addr, caller.Peers = "copy:1", c.addrs() })
 		return raftPort != nil && notes != nil
 	})
+
+	// m2 may have missed a `picket manager replace`. The newcomer has some of its peers, and a copy has none.
+	c.stop("m1")
+	c.eventually("a replacement is let in", func() bool {
+		raftPort, notes := call(func(caller *control.Caller) { caller.Addr, caller.Peers = "new:1", []string{"new:1", c.peers["m2"]} })
+		return raftPort == nil && notes == nil
+	})
+	if raftPort, notes := call(func(c *control.Caller) { c.Addr, c.Peers = "copy:1", []string{"copy:1", "copy:2"} }); raftPort == nil || notes == nil {
+		t.Errorf("a copy of a manager that is down got %v and %v", raftPort, notes)
+	}
+	bar := control.ArbiterRequest{Bar: true, From: control.Sender{Process: 1, Addr: "copy:1"}}
+	wantError(t, c.admin.Call(c.ctx(), c.peers["m2"], control.ArbiterPath, bar, new(control.ArbiterReply)), "knows no manager at")
 
 	conn, err := transport.TCP{}.Dial(c.ctx(), view.RaftPort.At(c.peers["m2"]))
 	c.check(err)

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/tallow-arcade/picket/internal/control"
 )
 
 // roster says who the managers are and where. Raft knows them by name alone, and
@@ -48,6 +50,15 @@ func (r *roster) addr(name string) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return cmp.Or(r.moved[name], r.given[name])
+}
+
+// hasAny reports whether any of these is, or was, a manager's address.
+func (r *roster) hasAny(addrs []string) bool {
+	return slices.ContainsFunc(r.names, func(name string) bool {
+		return slices.ContainsFunc(addrs, func(addr string) bool {
+			return control.Particular(addr) && (addr == r.given[name] || addr == r.addr(name))
+		})
+	})
 }
 
 // replaced reports whether the manager of that name has been moved away from addr.
