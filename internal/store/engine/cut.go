@@ -134,7 +134,7 @@ func (e *Engine) cutOut(span Span) (lost holes) {
 	e.Flush() // so that the new tables are not ahead of the checkpoints
 	span = e.withDamagedNeighbours(span)
 	s := salvage{engine: e, out: e.NewReplacement(0), blockEnds: map[string][][]byte{}, lost: holes{},
-		lists: map[string]keyList{}, doubted: map[string]int{}}
+		lists: map[string]keyList{}}
 	e.check(s.replace(span))
 	return s.lost
 }
@@ -167,7 +167,6 @@ type salvage struct {
 
 	lists   map[string]keyList // by path
 	without without            // the damaged tables that it is reading past
-	doubted map[string]int     // how many of those have each key, whose rows in other tables may then be out of date
 	spent   int                // of maxDoubted
 }
 
@@ -214,7 +213,7 @@ func (s *salvage) copy(span Span) {
 				span.From = before.To
 				continue
 			}
-			// It also reads on into the next block, for as long as it meets only deleted keys. So this one may be good.
+			// It also reads on into the next block, so this one may be good.
 			end := s.blockEnd(info, span.From)
 			if block := span.Before(end); !block.IsEmpty() && !block.equal(span) {
 				s.copy(block)
@@ -248,25 +247,32 @@ func (s *salvage) copyPast(path string, bad Span) bool {
 	if !ok || slices.Contains(s.without, list.mark) { // Its deletions of ranges are bad too.
 		return false
 	}
-	var stubs []Span
+	s.spent += len(keys)
+	copyBefore := func(key []byte) { // The table has nothing there.
+		s.without = append(s.without, list.mark)
+		s.copy(bad.Before(key))
+		s.without = s.without[:len(s.without)-1]
+	}
+	// The bad block may be the next, which Pebble reads for as long as it meets only deleted keys. So the keys are tried one by one.
+	mayBeGood := true
 	for _, key := range keys {
-		if s.doubted[string(key.From)]++; s.hasRows(key.From) {
-			stubs = append(stubs, key)
-		} else {
-			s.lose(key.within(bad))
+		rest := key.within(bad)
+		copyBefore(rest.From)
+		if bad.From = rest.To; mayBeGood {
+			var err error
+			if rest.From, err = s.copyUntilDamage(rest); !s.engine.isDamage(err) {
+				continue
+			}
+			info := pebble.ExtractDataCorruptionInfo(err)
+			mayBeGood = info != nil && info.Path != path // Each read that fails takes milliseconds.
+		}
+		if !rest.IsEmpty() && s.hasRows(key.From) {
+			s.keep(key.From, record.Stub)
+		} else if !rest.IsEmpty() {
+			s.lose(rest)
 		}
 	}
-	s.without, s.spent = append(s.without, list.mark), s.spent+len(keys)
-	for _, stub := range stubs {
-		s.copy(bad.Before(stub.From))
-		s.keep(stub.From, record.Stub)
-		bad.From = stub.To
-	}
-	s.copy(bad)
-	s.without = s.without[:len(s.without)-1]
-	for _, key := range keys {
-		s.doubted[string(key.From)]--
-	}
+	copyBefore(bad.To)
 	return true
 }
 
@@ -291,14 +297,12 @@ func (s *salvage) copyUntilDamage(span Span) (reached []byte, err error) {
 	s.engine.check(err)
 	reached = bytes.Clone(span.From)
 	for it.First(); it.Valid(); it.Next() {
-		if s.doubted[string(it.Key()[:comparer.Split(it.Key())])] == 0 {
-			value, err := it.ValueAndErr()
-			if err != nil {
-				it.Close()
-				return reached, err
-			}
-			s.keep(it.Key(), value)
+		value, err := it.ValueAndErr()
+		if err != nil {
+			it.Close()
+			return reached, err
 		}
+		s.keep(it.Key(), value)
 		reached = append(append(reached[:0], it.Key()...), 0)
 	}
 	return reached, cmp.Or(it.Error(), it.Close())
