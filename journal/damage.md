@@ -46,7 +46,7 @@ At full size a turn is 25 minutes, of which a member reads for about 160 s. Its 
 ## What remains
 
 - The simulator does not model damage. The store's random test and the `rot` drill stand in for it, and neither replays exactly.
-- A bad block in a shallow table spans more keys than it holds, and all of those count as damaged. At the test's density, with tables of a few dozen blocks, some seeds lose a key on all five.
+- A table that cannot be opened costs every key within its bounds. A bad block once did the same, and [now costs only its own keys](bugs/known_holes_overlap.md).
 - A key is fetched whole and from one peer, so a hole in a key of gigabytes takes that much memory.
 - What only the node knows is kept twice: the manifest, the checkpoints and the holes. Damage to both copies still costs the node, and there is no tool that reads a folder that was set aside.
 - After a compaction has met damage, Pebble leaves those bounds alone for five minutes, even once they have been cut out.
