@@ -13,7 +13,7 @@ import (
 
 // mapWord is what the newest map says of the chain's past. The replica may know later views than that map does.
 type mapWord struct {
-	view            view.Number
+	view, forked    view.Number
 	whole, fallback bool
 	gaps            []view.Gap
 }

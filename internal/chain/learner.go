@@ -118,6 +118,11 @@ func (r *Replica) onFeed(from string, m *Message) {
 		return
 	}
 	r.fetching = false
+	if last := r.log.last(); last.Seq > 0 && last.View < r.mapWord.forked { // M5: the logs may only seem to meet.
+		r.level, r.copying = false, new(view.Progress)
+		r.host.FetchSnapshot(from)
+		return
+	}
 	if m.TooFar {
 		r.level = false
 		r.onTooFar(from, m.Last)

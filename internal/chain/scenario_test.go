@@ -26,6 +26,7 @@ import (
 //	learn d a          the manager has d copy the chain from a
 //	fence a, whole a   the manager tells a of a recovery, or that the chain is whole
 //	unstored on|off    the maps of new views say that the manager does not know them to be open, or it now does
+//	forked             learners are told that the views before the newest may have been issued twice
 //	halt a             ... or that it has two histories
 //	gap a              the next view goes on from a's log (C3), and later maps say so
 //	save a, revert a   a's disk is copied, or a restarts on that copy
@@ -130,6 +131,8 @@ func (w *world) do(line string) error {
 				n.Assign(w.now, &view.Assignment{View: w.newest})
 			}
 		}
+	case "forked":
+		w.forked = w.newest.Number
 	case "majority":
 		w.noMajority = args[0] == "off"
 	case "wait", "jump":
@@ -154,7 +157,7 @@ func (w *world) do(line string) error {
 func (n *node) do(verb string, args []string) error {
 	switch verb {
 	case "learn":
-		n.Assign(n.now, &view.Assignment{View: n.newest, Learners: []view.Learner{{Node: n.name, Source: args[0]}}, Gaps: n.gaps})
+		n.Assign(n.now, &view.Assignment{View: n.newest, Learners: []view.Learner{{Node: n.name, Source: args[0]}}, Gaps: n.gaps, Forked: n.forked})
 	case "fence", "whole", "halt":
 		n.Assign(n.now, &view.Assignment{View: n.newest, Recovering: verb == "fence", Whole: verb == "whole", Halted: verb == "halt", Gaps: n.gaps})
 	case "gap":

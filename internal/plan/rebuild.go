@@ -82,9 +82,13 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 	if err := checkConsent(newest, seen, holders, absent, acceptLoss); err != nil {
 		return nil, err
 	}
+	line := seen.newestHistory()
 	for id, nodes := range holders {
 		c := fenced(next, view.ChainID(id), nodes, absent, now)
 		c.Gaps = newest.Gaps[c.View.Chain]
+		if slices.ContainsFunc(nodes, func(name string) bool { return seen.histories[name].Forked(line) }) {
+			c.Forked = c.View.Number
+		}
 		next.Chains = append(next.Chains, c)
 	}
 	return []Change{{Rebuild: next}}, nil
@@ -95,12 +99,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 // With the views gone, nothing says that a node which is absent had not carried a chain on alone.
 // Only a head that takes writes at this moment shows that its chain has every write.
 func checkConsent(last *view.MapSummary, seen *Observations, holders [][]string, absent []string, accepted view.Chains) error {
-	var newest view.History
-	for _, name := range slices.Sorted(maps.Keys(seen.histories)) {
-		if h := seen.histories[name]; h.Version > newest.Version {
-			newest = h
-		}
-	}
+	newest := seen.newestHistory()
 	var atRisk view.Chains
 	reasons := map[string]bool{}
 	for i, nodes := range holders {
@@ -134,6 +133,15 @@ func checkConsent(last *view.MapSummary, seen *Observations, holders [][]string,
 	return fmt.Errorf("%d of %d chains may lose acknowledged writes (%v): %s; nothing was changed; "+
 		"if you can, bring back those disks, or the managers' own folders; to go on without them, add --accept-loss=%[3]v",
 		len(atRisk), len(holders), atRisk, strings.Join(slices.Sorted(maps.Keys(reasons)), "; "))
+}
+
+func (o *Observations) newestHistory() (newest view.History) {
+	for _, name := range slices.Sorted(maps.Keys(o.histories)) {
+		if h := o.histories[name]; h.Version > newest.Version {
+			newest = h
+		}
+	}
+	return newest
 }
 
 // newestCopies counts the logs that reach into the latest view that any does. Former members' copies do not make up for a member's.

@@ -44,6 +44,9 @@ func (c *draft) recover() {
 		if o.diverged && !best.diverged {
 			continue // As a member it would have its log cut (C5).
 		}
+		if o != best && o.log.View < c.Forked {
+			continue // Its log might pass for a part of the best one.
+		}
 		// With min-replicas above 1, V2 could not drop a follower that turned out to
 		// be too far behind, so those that lack anything come back as learners.
 		if len(members) < c.settings.Replicas && (c.binding().MinReplicas == 1 || o.log == best.log) {

@@ -126,3 +126,18 @@ func TestALostChainNamesItsOlderCopies(t *testing.T) {
 		t.Errorf("%+v", d)
 	}
 }
+
+func TestM5NoLogFollowsAnotherAfterAFork(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	summary := &view.MapSummary{Settings: c.state.Settings, Version: 20}
+	c.state, c.seen = &State{Nodes: c.state.Nodes}, NewObservations(c.now)
+	for i, n := range c.nodes {
+		c.seen.HearHistory(n.info.Name, view.History{Version: 20, Timelines: []view.Timeline{{From: 10, ID: uint32(1 + i/4)}}})
+		c.seen.Hear(&view.NodeReport{Node: n.info, Stored: []view.ChainID{0}}, c.now)
+	}
+	c.command(Rebuild(c.state, c.seen, []*view.MapSummary{summary}, nil, view.Chains{0}, c.now))
+	c.run(step)
+	if a := c.state.Map().Chains[0]; a.Recovering || len(a.View.Members) != 1 || a.Forked == 0 {
+		t.Errorf("%+v", a)
+	}
+}

@@ -70,6 +70,9 @@ type Chain struct {
 	Gaps   []view.Gap `json:"gaps,omitempty"`
 	Rivals []string   `json:"rivals,omitempty"`
 
+	// Forked is the view of a rebuild that found two lines of managers. Both may have used the numbers below it (M5).
+	Forked view.Number `json:"forked,omitempty"`
+
 	// Vacated is when the chain last fell below full strength, and Restored when it last regained that.
 	Vacated  time.Time `json:"vacated,omitzero"`
 	Restored time.Time `json:"restored,omitzero"`
@@ -126,7 +129,7 @@ func (s *State) Map() *view.Map {
 		m.Nodes[name] = n.NodeInfo
 	}
 	for id, c := range s.Chains {
-		a := view.Assignment{View: c.View, Recovering: c.Recovering, Fallback: len(c.Former) > 0, Gaps: c.Gaps, Halted: len(c.Rivals) > 0}
+		a := view.Assignment{View: c.View, Recovering: c.Recovering, Fallback: len(c.Former) > 0, Gaps: c.Gaps, Forked: c.Forked, Halted: len(c.Rivals) > 0}
 		a.Whole = c.open() && !c.View.Provisional && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
 		for _, l := range c.Learners {
 			a.Learners = append(a.Learners, l.Learner)

@@ -45,6 +45,8 @@ type Assignment struct {
 	Fallback bool `json:"fallback,omitempty"`
 	// Gaps tell a node whether its copy has entries that the chain lacks (C5).
 	Gaps []Gap `json:"gaps,omitempty"`
+	// Forked says that a position in a view before this one may name two different entries, so such a log cannot be continued (M5).
+	Forked Number `json:"forked,omitempty"`
 	// Halted says that the chain has two histories, or may have, and so serves no client (C5, M4).
 	Halted bool `json:"halted,omitempty"`
 }
