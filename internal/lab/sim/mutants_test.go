@@ -84,7 +84,7 @@ var edits = []edit{
 	{"W5 ask the manager", "chain/write.go", "r.awaitsMajority(w) {", "false {"},
 	{"W5 ask before replying too", "chain/write.go", " && !r.awaitsMajority(w.heldWrite)", ""},
 	{"W5 ask after the write arrived", "chain/write.go", "r.lastMajorityQuestion + 1", "max(r.lastMajorityQuestion, 1)"},
-	{"W5 a whole chain does not ask", "chain/majority.go", "len(r.view.Members) < r.sizes().Replicas &&", "len(r.view.Members) <= r.sizes().Replicas &&"},
+	{"W5 a whole chain does not ask", "chain/majority.go", "len(r.view.Members) < r.sizes().Replicas }", "len(r.view.Members) <= r.sizes().Replicas }"},
 	{"W6 refuse forgotten IDs", "command/txn.go", "if expired(x.state, t.receiptKey) {", "if false {"},
 	{"W6 limit the horizon's speed", "duty/horizon.go", "2*elapsed", "1e6*elapsed"},
 	{"W6 the horizon never falls", "duty/horizon.go", "step > 0", "step != 0"},
