@@ -101,7 +101,8 @@ func connect(ctx context.Context, options Options) (*cluster, error) {
 	c.status.Store(status)
 	c.settings = status.Settings
 	c.followManagers(status)
-	c.mesh = peer.NewMesh(ctx, peer.Options{Network: options.Network, Cluster: c.settings.Cluster, Lookup: c.addressOf})
+	c.mesh = peer.NewMesh(ctx, peer.Options{Network: options.Network, Cluster: c.settings.Cluster, Lookup: c.addressOf,
+		Marks: func() []string { return c.status.Load().Marks }})
 	c.rate = rate.NewLimiter(rate.Inf, 0)
 	if options.BytesPerSecond > 0 {
 		c.rate = rate.NewLimiter(rate.Limit(options.BytesPerSecond), snapshot.MaxChunkBytes)

@@ -107,18 +107,30 @@ func (s *Session) Marks() (marks []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, l := range s.links {
-		if len(l.intro.Peers) == 0 || l.intro.Cluster != s.cluster() {
-			continue
-		}
-		marks = append(marks, strconv.FormatUint(l.intro.Process, 36))
-		for _, addr := range l.intro.Peers {
-			if Particular(addr) {
-				marks = append(marks, addr)
-			}
+		if len(l.intro.Peers) > 0 && l.intro.Cluster == s.cluster() {
+			marks = append(marks, l.intro.marks()...)
 		}
 	}
 	slices.Sort(marks)
 	return slices.Compact(marks)
+}
+
+// Marks returns this manager's share of Session.Marks.
+func (h *Hub) Marks() []string { return h.intro.marks() }
+
+func (i *intro) marks() []string {
+	return append(slices.DeleteFunc(slices.Clone(i.Peers), func(addr string) bool { return !Particular(addr) }), strconv.FormatUint(i.Process, 36))
+}
+
+// copied reports whether a manager has nothing in common with the node's flags or its leader but the address at which it
+// answers, while that leader does agree with the flags (I5). The caller holds the lock.
+func (l *link) copied(intro intro) bool {
+	s := l.session
+	overlap := func(peers, addrs []string, but string) bool {
+		return slices.ContainsFunc(peers, func(addr string) bool { return addr != but && slices.Contains(addrs, addr) })
+	}
+	return s.leader != nil && s.leader != l && len(intro.Peers) > 0 && overlap(s.leader.intro.Peers, s.options.Managers, s.leader.addr) &&
+		!overlap(intro.Peers, slices.Concat(s.options.Managers, s.leader.intro.Peers, s.leader.intro.Moved), l.addr)
 }
 
 // Particular reports whether an address names a host. One such as 0.0.0.0:6900 is the same in every cluster.

@@ -182,3 +182,27 @@ func TestAddressesMayBeSpelledOtherwise(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The copy has the cluster's ID, and an address that the node still dials.
+func TestACopyOfAManagerNeitherStopsNorLeadsANode(t *testing.T) {
+	ours, ourAddr := newTestHub(t, nil)
+	copied, freed := newTestHub(t, nil)
+	ours.intro.Peers, copied.intro.Peers = []string{ourAddr, "127.0.0.1:1", freed}, []string{"copy:1", "copy:2", freed}
+	ours.Publish(newMap("c"))
+	copied.Publish(newMap("c"))
+	ours.Lead(1)
+	run(t, nodeOf("c", "copy:7"), freed)
+	eventually(t, "the namesake reports", heardFrom(copied, "copy:7", 0))
+	session, ended := run(t, nodeOf("c", "a:1"), ourAddr, "127.0.0.1:1", freed)
+	eventually(t, "the copy has refused the node", func() bool {
+		session.mu.Lock()
+		defer session.mu.Unlock()
+		return len(ended) > 0 || len(session.links) == 3 && session.links[2].foreign && session.leader != nil
+	})
+	if len(ended) > 0 {
+		t.Fatal(<-ended)
+	}
+	if session.receive(session.links[2], fromManager{Term: 9, Intro: &copied.intro}) == nil {
+		t.Error("the node took the copy for its leader")
+	}
+}

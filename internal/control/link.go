@@ -38,7 +38,7 @@ func (l *link) stranger() bool {
 	return l.intro.Blank && l.intro.Cluster == "" && l.session.cluster() != ""
 }
 
-// misdirected reports whether most of the managers in the flags run another cluster. Fewer may have merely inherited addresses.
+// misdirected reports whether most of the managers in the flags run another cluster, or have another node of this name. Fewer may have merely inherited addresses.
 func (s *Session) misdirected() bool {
 	foreign := 0
 	for _, l := range s.links {
@@ -62,6 +62,9 @@ func (l *link) meet(intro intro) error {
 		if err := l.mayJoin(intro); err != nil {
 			return err
 		}
+	}
+	if l.copied(intro) {
+		return fmt.Errorf("it is one of the managers %v, which are not this node's", intro.Peers)
 	}
 	l.intro = intro
 	// A node that knows better than the managers takes no map from them, and so halts its own (M4).
@@ -92,9 +95,9 @@ func (l *link) run(ctx context.Context) error {
 		l.vouches = false
 		s.setTerm(l, 0)
 		code := CodeOf(err)
-		l.foreign = code == WrongCluster || code == NameTaken && s.cluster() == ""
+		l.foreign = code == WrongCluster || code == NameTaken && !l.learned
 		// A manager that was started wrongly must not stop nodes that serve.
-		fatal := code == NameTaken && !l.foreign || code != Unavailable && s.latest == nil && (!l.foreign || s.misdirected())
+		fatal := code == NameTaken && (l.learned || s.misdirected()) || code != Unavailable && s.latest == nil && (!l.foreign || s.misdirected())
 		s.mu.Unlock()
 		if ctx.Err() != nil || errors.Is(err, errDuplicate) {
 			return nil

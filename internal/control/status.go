@@ -23,6 +23,8 @@ type Status struct {
 	// none it is empty, and the rest is what From, which answered, last knew.
 	Leader string `json:"leader"`
 	From   string `json:"from"`
+	// Marks let nodes tell a command that has asked their managers from one that has asked copies of them (I5).
+	Marks []string `json:"marks,omitempty"`
 	// Time is the time of day by the manager that answered.
 	Time time.Time `json:"time,omitzero"`
 	// Version is the map's. It and Settings are zero before `picket init`.

@@ -30,6 +30,7 @@ func (m *manager) status(ctx context.Context, request control.StatusRequest) (*c
 			m.showNodesViews(ctx, status)
 		}
 	}
+	status.Marks = m.hub.Marks()
 	status.From, status.Time = m.Name, time.Now()
 	for i := range status.Managers {
 		if manager := &status.Managers[i]; manager.Name == m.Name {

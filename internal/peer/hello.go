@@ -50,11 +50,11 @@ func (m *Mesh) locate(node string) string {
 
 // follow notes where a caller is, or refuses one that may be a copy of the node whose name it gives (I4, I5).
 func (m *Mesh) follow(h hello) error {
+	if ours := m.marks(); len(ours) > 0 && len(h.Marks) > 0 && !slices.ContainsFunc(h.Marks, func(mark string) bool { return slices.Contains(ours, mark) }) {
+		return fmt.Errorf("the caller %q has other managers; it may belong to a copy of this cluster", h.From.Name)
+	}
 	if h.From.Addr == "" { // an operator's command
 		return nil
-	}
-	if ours := m.marks(); len(ours) > 0 && len(h.Marks) > 0 && !slices.ContainsFunc(h.Marks, func(mark string) bool { return slices.Contains(ours, mark) }) {
-		return fmt.Errorf("the caller says that it is %s, but it has other managers; it may run on a copy of that node's folder", h.From.Name)
 	}
 	mapped := m.Lookup(h.From.Name)
 	if h.From.Addr == mapped {

@@ -79,3 +79,10 @@ func TestACopyOfANodeCannotTakeItsName(t *testing.T) {
 		t.Errorf("at its own address, the node got %v", err)
 	}
 }
+
+func TestACommandThatMeansACopyIsRefused(t *testing.T) {
+	d := newDirectory(t)
+	if copied, ours := d.calledFrom("", "copy:1"), d.calledFrom("", "m1:1"); copied == nil || ours != nil {
+		t.Errorf("got %v and %v", copied, ours)
+	}
+}
