@@ -214,9 +214,13 @@ func TestReplaceDeletesNothingBeforeItsReplacementIsWhole(t *testing.T) {
 	s.finish()
 	s.Replace = true
 
-	last := ""
-	for scan := s.redis.HScan(ctx, "saves", 0, "", 256).Iterator(); scan.Next(ctx); scan.Next(ctx) {
-		last = scan.Val()
+	var last string // the field that a scan meets last
+	for cursor := uint64(0); last == "" || cursor != 0; {
+		pairs, next, err := s.redis.HScan(ctx, "saves", cursor, "", 256).Result()
+		must(t, err)
+		if cursor = next; len(pairs) > 0 {
+			last = pairs[len(pairs)-2]
+		}
 	}
 	must(t, s.redis.HSet(ctx, "saves", last, strings.Repeat("x", 1<<20+1)).Err())
 	if result, held := s.finish(), s.picket.HLen(ctx, "saves").Val(); result.Unfit != 1 || held != fields {
