@@ -55,7 +55,9 @@ func (s *Session) feedFromAny(nodes []string, args [][]byte) (encoded, error) {
 			return page, err
 		case command.ErrFellOff:
 		default:
-			verdict = err
+			if verdict = err; s.Direct && node == s.node.Name { // Such a client hears from the others only of entries that this node lacks.
+				return nil, err
+			}
 		}
 	}
 	return nil, verdict
