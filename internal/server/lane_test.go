@@ -306,6 +306,7 @@ func TestAForwardedWriteThatWasSentIsInDoubt(t *testing.T) { // W4
 func TestADirectFeedNeedsItsOwnReplica(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.nodes["a"].replicas[0] = nil
+		c.nodes["a"].Map().Settings.Chains = len(c.chains)
 		c.connect("a").send("PICKET DIRECT", "PICKET FEED 0 NEWEST").want("+OK", "-TRYAGAIN...")
 		if c.nodes["a"].openLinks() > 0 {
 			t.Error("it has asked another member")
