@@ -15,6 +15,9 @@ const (
 	// more only while less than fetchesWaiting times its share waits to be applied.
 	fetchBytes     = 8 << 20
 	fetchesWaiting = 4
+	// A learner whose disk is exhausted (W8) takes in no more new data than this part of its share, in all.
+	// That lets it rejoin after a restart, and get the deletes that make room.
+	exhaustedShare = 8
 )
 
 // Learners counts those of one node. A node that returns is a learner of all its chains at once, and takes in
@@ -31,15 +34,16 @@ type learner struct {
 	learning bool
 	source   string // the manager's choice
 	// skipped counts the members that were tried instead and did not help.
-	skipped   int
-	tooFarFor int // members in a row that no longer keep what this log lacks
-	unfedFor  int // beats
-	fetchDue  bool
-	fetching  bool
-	level     bool           // the last Feed held all that the source had committed
-	behind    view.Seq       // or how much it left out
-	copying   *view.Progress // set while the Host fetches a snapshot
-	replacing bool           // set while the Host replaces or drops the data
+	skipped            int
+	tooFarFor          int // members in a row that no longer keep what this log lacks
+	unfedFor           int // beats
+	fetchDue           bool
+	addedWhenExhausted int // bytes that were put, since it was last a member or had room
+	fetching           bool
+	level              bool           // the last Feed held all that the source had committed
+	behind             view.Seq       // or how much it left out
+	copying            *view.Progress // set while the Host fetches a snapshot
+	replacing          bool           // set while the Host replaces or drops the data
 }
 
 func (r *Replica) assignLearner(learners []view.Learner) {
@@ -65,7 +69,7 @@ func (r *Replica) countAsLearner() {
 		r.counted = true
 		r.learners.count.Add(1)
 	} else if !is && r.counted {
-		r.counted = false
+		r.counted, r.addedWhenExhausted = false, 0
 		r.learners.count.Add(-1)
 	}
 }
@@ -77,7 +81,12 @@ func (r *Replica) fetch() {
 		return
 	}
 	committed, share := r.log.between(r.log.applied.Seq, r.log.committed), r.learners.share()
-	if kv.SizeOf(committed) > fetchesWaiting*share || r.host.Overloaded() || r.host.Exhausted() {
+	if kv.SizeOf(committed) > fetchesWaiting*share || r.host.Overloaded() {
+		return
+	}
+	if !r.host.Exhausted() {
+		r.addedWhenExhausted = 0
+	} else if share /= exhaustedShare; r.addedWhenExhausted >= share {
 		return
 	}
 	r.fetchDue, r.fetching = false, true
@@ -132,6 +141,9 @@ func (r *Replica) onFeed(from string, m *Message) {
 	agreed := m.Matched
 	if r.accept(m.Entries) {
 		agreed = m.Entries[len(m.Entries)-1].Position
+		if r.host.Exhausted() {
+			r.addedWhenExhausted += bytesPut(m.Entries)
+		}
 	}
 	if r.log.holds(agreed) {
 		r.log.committed = max(r.log.committed, min(agreed.Seq, m.Commit))
@@ -139,6 +151,17 @@ func (r *Replica) onFeed(from string, m *Message) {
 		r.level = r.behind == 0
 		r.fetchDue, r.unfedFor = !r.level, 0
 	}
+}
+
+func bytesPut(entries []kv.Entry) (bytes int) {
+	for _, e := range entries {
+		for op := range e.Effects.Ops() {
+			if op.Kind == kv.Put {
+				bytes += len(op.Key) + len(op.Field) + len(op.Value)
+			}
+		}
+	}
+	return bytes
 }
 
 // onTooFar asks every other member before it settles for a snapshot: one that
