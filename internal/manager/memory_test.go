@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -178,7 +179,25 @@ func TestEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 		found, _ := filepath.Glob(filepath.Join(c.folder(name), "snapshots", "*[0-9]", "meta.json"))
 		return len(found) > 0
 	}
-	c.eventually("the logs are cut", func() bool { return hasSnapshot("m1") && hasSnapshot("m2") })
+	// A log keeps 256 entries, so a snapshot that comes too early cuts nothing, and another is needed.
+	for _, name := range []string{"m1", "m2"} {
+		c.eventually(name+" has a snapshot that cuts its log", func() bool {
+			var newest raft.SnapshotMeta
+			found, _ := filepath.Glob(filepath.Join(c.folder(name), "snapshots", "*[0-9]", "meta.json"))
+			for _, path := range found {
+				if data, _ := os.ReadFile(path); json.Unmarshal(data, &newest) == nil && newest.Index > 258 {
+					return true
+				}
+			}
+			if len(found) > 0 {
+				c.check(c.admin.Undrain(c.ctx(), "n1"))
+			}
+			return false
+		})
+	}
+	// The cut follows the snapshot, and a manager that stops waits for it.
+	c.stop("m1", "m2")
+	c.start("m1", "m2")
 	version := c.await("a leader answers", func(s *control.Status) bool { return s.Leader != "" }).Version
 	c.stop("m3")
 	c.wipe("m3")
