@@ -382,3 +382,27 @@ func TestAWriteInFlightDoesNotKeepALogFromBeingMended(t *testing.T) {
 		must(t, s.Close())
 	}
 }
+
+// A release that does not know that file has run in between, and has numbered its frames from the start.
+func TestAStaleNoteOfWhatWasSyncedCutsNoLog(t *testing.T) {
+	earlier := vfs.NewMem()
+	s := open(t, testOptions(earlier))
+	var log []kv.Entry
+	for seq := range view.Seq(30) {
+		if log = append(log, entry(seq+1)); seq < 20 {
+			s.commit(1, log[seq])
+		}
+	}
+	must(t, s.Close())
+	note, err := disk.ReadFile(earlier, "node/data/log.synced")
+	must(t, err)
+
+	files := vfs.NewMem()
+	s = open(t, testOptions(files))
+	must(t, s.append(1, log...))
+	must(t, s.Close())
+	must(t, disk.ReplaceFile(files, "node/data/log.synced", note))
+	s = open(t, testOptions(files))
+	defer s.Close()
+	s.expectWhole(1, log)
+}

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,6 +65,8 @@ func (r *recovery) heedSynced(last segmentID) error {
 	if err := r.settleWhatCameBefore(number, place{segment: last}); err != nil {
 		return err
 	}
+	// An earlier release leaves the file as it is, and numbers the frames afresh once its log is empty. So it never shortens a log.
+	next.tips = slices.DeleteFunc(next.tips, func(t tip) bool { return t.Compare(r.Chain(t.chain).Tip()) <= 0 })
 	r.syncedFrame, r.frame = number-1, next
 	return r.indexFrame(last)
 }
