@@ -33,6 +33,10 @@ const HashedValues Level = 7
 // RowGaps is the level from which a folder's list of holes may name some fields of a large key, and not only whole keys.
 const RowGaps Level = 7
 
+// Backups is the newest level that changed what an operator's command and a node send each other. A command
+// that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).
+const Backups Level = 6
+
 func (r Range) String() string {
 	if r.Oldest == r.Newest {
 		return fmt.Sprint("format ", r.Oldest)

@@ -63,7 +63,11 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 	if c == nil {
 		return errNotJoined
 	}
-	from, err := c.mesh.ReadHello(conn)
+	readHello := c.mesh.ReadHello
+	if purpose == transport.Operator {
+		readHello = c.mesh.ReadOperatorsHello
+	}
+	from, err := readHello(conn)
 	if err != nil {
 		return err
 	}

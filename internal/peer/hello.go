@@ -102,7 +102,12 @@ func (m *Mesh) Dial(ctx context.Context, node string, purpose transport.Purpose)
 }
 
 // ReadHello returns the name of the node that dialled.
-func (m *Mesh) ReadHello(conn net.Conn) (string, error) {
+func (m *Mesh) ReadHello(conn net.Conn) (string, error) { return m.readHello(conn, false) }
+
+// ReadOperatorsHello is ReadHello for a command, which need not know the levels after format.Backups.
+func (m *Mesh) ReadOperatorsHello(conn net.Conn) (string, error) { return m.readHello(conn, true) }
+
+func (m *Mesh) readHello(conn net.Conn, operator bool) (string, error) {
 	var h hello
 	if err := ReadJSON(conn, &h); err != nil {
 		return "", err
@@ -114,7 +119,11 @@ func (m *Mesh) ReadHello(conn net.Conn) (string, error) {
 	if err := format.Known.Check("node "+h.From.Name, h.Requires); err != nil {
 		return "", err
 	}
-	if err := h.Knows.Check("the cluster", m.requiredFormat()); err != nil {
+	required := m.requiredFormat()
+	if operator && h.Knows.Newest >= format.Backups {
+		required = min(required, h.Knows.Newest)
+	}
+	if err := h.Knows.Check("the cluster", required); err != nil {
 		return "", fmt.Errorf("refusing %s: %w", h.From.Name, err)
 	}
 	return h.From.Name, m.follow(h)
