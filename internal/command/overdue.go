@@ -15,11 +15,14 @@ import (
 // maxOverdueEffects is that allowance. It clears about 8,000 small fields.
 const maxOverdueEffects = 1 << 20
 
-// errStillExpiring answers a write that could see more than that. Its entry has only the deletions, so each try gets further.
-var errStillExpiring = errors.New("TRYAGAIN very many of this request's fields or keys have just run out, and are being deleted")
+// ErrStillExpiring answers a write that could see more than that. Its entry has only the deletions, so each try gets further.
+var ErrStillExpiring = errors.New("TRYAGAIN very many of this request's fields or keys have just run out, and are being deleted")
 
-// errMayBeDue answers a write that could see what is due by a clock which may be wrong. It may take it neither for gone nor for there.
-var errMayBeDue = errors.New("TRYAGAIN a deadline of this key seems to have passed, and the chain has too few members to check its clock")
+// ErrMayBeDue answers a write that could see what is due by a clock which may be wrong. It may take it neither for gone nor for there.
+var ErrMayBeDue = errors.New("TRYAGAIN a deadline of this key seems to have passed, and the chain has too few members to check its clock")
+
+// PutOff returns whichever of those two the last Execute replied with, or nil. The client's later writes must then not pass this one.
+func (r *Request) PutOff() error { return r.putOff }
 
 // runByLoneClock is runWrite for a head that may not expire anything (E1).
 func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
@@ -30,7 +33,8 @@ func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
 	// Moving an alarm that rang early changes no user's data.
 	due := !x.expireOverdue(r) || slices.ContainsFunc(x.draft.ops, removesData)
 	if x.rollBack(savepoint{}); due {
-		return AppendError(out, errMayBeDue.Error())
+		r.putOff = ErrMayBeDue
+		return AppendError(out, ErrMayBeDue.Error())
 	}
 	x.bytesRead = 0
 	return x.runWrite(r, p, out)
@@ -63,7 +67,8 @@ func (x *execution) runWhenOverdue(r *Request, p Protocol, out []byte) []byte {
 	if x.rollBack(expiry); r.transfer != nil {
 		r.ForgetOutcome()
 	}
-	return AppendError(out[:start], errStillExpiring.Error())
+	r.putOff = ErrStillExpiring
+	return AppendError(out[:start], ErrStillExpiring.Error())
 }
 
 // expireOverdue reports whether all that the request could see of what is due has gone.

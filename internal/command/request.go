@@ -27,6 +27,8 @@ type Request struct {
 	// transfer is set if this is a stage of one, and overrules the others.
 	transfer *transfer
 
+	putOff error
+
 	hasher    hash.Hash
 	execution *execution
 	sink      Sink
@@ -182,6 +184,7 @@ func (r *Request) read(state kv.Reader, turn kv.Turn, clock kv.Clock, p Protocol
 // caller's to keep; there are none if the request changed nothing.
 // If it spends the budget, it gives up early, with no effects and no reply.
 func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
+	r.putOff = nil
 	if !turn.Budget.Take(r.words) {
 		return nil, out
 	}
@@ -191,6 +194,7 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 		reply = r.read(state, turn, nil, p, out)
 	}
 	if turn.Budget.Spent() {
+		r.putOff = nil
 		return nil, out
 	}
 	return effects, reply

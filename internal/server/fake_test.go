@@ -190,19 +190,20 @@ type fakeChain struct {
 	stateMu   sync.RWMutex
 	committed *kv.Memory
 
-	mu         sync.RWMutex
-	newest     *kv.Memory
-	next       view.Position
-	watches    kv.Watches
-	held       bool
-	commits    int
-	refusal    error // for every write
-	backlogged bool  // writes wait in backlog, and have not run
-	backlog    []chain.Write
-	dirty      map[string]bool
-	effects    kv.Batch
-	writes     []chain.Write
-	reads      []chain.Read
+	mu                 sync.RWMutex
+	newest             *kv.Memory
+	next               view.Position
+	watches            kv.Watches
+	held               bool
+	commits            int
+	overdue, loneClock bool  // for each kv.Turn
+	refusal            error // for every write
+	backlogged         bool  // writes wait in backlog, and have not run
+	backlog            []chain.Write
+	dirty              map[string]bool
+	effects            kv.Batch
+	writes             []chain.Write
+	reads              []chain.Read
 	// The state is current for reads that arrived before currentAsOf, which is when the last commit's last Await was made.
 	askedAt, currentAsOf chain.Time
 }
@@ -310,7 +311,7 @@ func (f *fakeChain) runBacklog(writes int) {
 
 // run reports whether the write had any effect.
 func (r *fakeReplica) run(write chain.Write) bool {
-	effects := write.Execute(r.newest, kv.Turn{Position: r.next, Time: r.ChainTime(), Watches: &r.watches})
+	effects := write.Execute(r.newest, kv.Turn{Position: r.next, Time: r.ChainTime(), Watches: &r.watches, Overdue: r.overdue, LoneClock: r.loneClock})
 	r.newest.Apply(effects)
 	r.watches.Note(kv.Entry{Position: r.next, Effects: effects})
 	r.next.Seq++

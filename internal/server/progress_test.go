@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -72,5 +73,22 @@ func TestAnErasureIsNotQueuedAsATxnsStep(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.connect("a").send("MULTI", "TXN {b} id 2 TAGERASE {b}", "EXEC").want("+OK", "-ERR Command not allowed inside a transaction", "-EXECABORT...")
 		c.connect("a").send("PICKET.EXEC 0 6 TXN {b} id 2 TAGERASE {b}").want("-ERR Command not allowed inside a transaction")
+	})
+}
+
+func TestNoWritePassesOneThatExpiryPutsOff(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		f, client := c.chains[0], c.connect(node)
+		for i := range 1000 { // One write cannot clear them all.
+			field := fmt.Sprintf("%01000d", i)
+			client.send("HSET b "+field+" 1", "HPEXPIRE b 1000 FIELDS 1 "+field).want(":1", "*1 :1")
+		}
+		time.Sleep(time.Second)
+
+		f.locked(func() { f.overdue, f.loneClock = true, true })
+		client.send("DEL b", "SET {b}after 1").want("-TRYAGAIN a deadline...", "-TRYAGAIN...").send("INCR {b}after").want(":1")
+
+		f.locked(func() { f.loneClock = false })
+		client.send("DEL b", "HSET b champion archer", "HLEN b").want(":0", ":1", ":1")
 	})
 }

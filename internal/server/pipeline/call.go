@@ -150,6 +150,10 @@ func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	}
 	c.outgrown = false
 	effects, reply := c.request.Execute(state, turn, c.protocol, c.reply[:0])
+	if c.err = c.request.PutOff(); c.err != nil { // Its effects only delete what has expired.
+		c.fence.Store(true)
+		return effects
+	}
 	if repeat || !c.outgrown && len(reply) <= c.room {
 		// A run that spends the budget has no reply. It does not undo the one before it.
 		c.reply, c.ran, c.ranAt = reply, repeat || len(reply) > 0, c.pipeline.node.Uptime()
@@ -179,7 +183,8 @@ func nextRoom(room, needed int) int {
 func (c *call) Request() *command.Request { return &c.request }
 
 func (c *call) Done(err error) {
-	if c.err != errOutgrown {
+	putOff := c.err == command.ErrStillExpiring || c.err == command.ErrMayBeDue
+	if c.err != errOutgrown && (err != nil || !putOff) {
 		c.err = err
 	}
 	c.pipeline.report(c)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
@@ -27,6 +28,7 @@ import (
 //   - A write is held while such reads have yet to run.
 //   - A call for the local head waits until its keys are in memory, and so do those behind it (disk.go).
 //   - A call whose reply outgrows its room at the head has no effect, and nor have those behind it. They all start again.
+//     So they do behind one that first has more to expire than an entry takes. If expiry has to wait, they are all refused.
 //   - A call that is turned away starts again, with all that are behind it,
 //     unless one of those is a write that may have taken effect.
 //
@@ -181,7 +183,9 @@ func (p *Pipeline) settleReported(c *call) bool {
 		return p.runRead(c)
 	case c.err == errPaused:
 		return p.relay(c)
-	case c.err == errOutgrown && l.applied == 0:
+	case c.err == command.ErrMayBeDue && l.applied == 0:
+		return p.refuseAll(l, c.err)
+	case (c.err == errOutgrown || c.err == command.ErrStillExpiring) && l.applied == 0:
 		l.troubledSince = never
 		p.noteRoom(c)
 		return p.restart(l)
@@ -193,6 +197,17 @@ func (p *Pipeline) settleReported(c *call) bool {
 		p.finish(c, backend.ErrNotPlaced)
 	default:
 		p.finish(c, c.err)
+	}
+	return true
+}
+
+// refuseAll ends every call of a fenced lane, once all have reported.
+func (p *Pipeline) refuseAll(l *lane, err error) bool {
+	if l.inFlight > 0 {
+		return false
+	}
+	for l.first != nil {
+		p.finish(l.first, err)
 	}
 	return true
 }
