@@ -8,5 +8,5 @@ Script: `known_false_sold_out`. **Partly fixed.**
 - **Fix.** The away half now waits too, until the transfer is half a second old, which is enough on a healthy cluster. After that it is refused with "finds the goods held by transfers that may yet be refunded". It never says "too little" of goods that may come back.
 
   It cannot wait for good. Let the holder's other chain be down. In one history that chain has accepted the holder, and the unit is sold; in the other it has refused it, and the unit will come back. The two chains of the waiting claim see the same in both, and the claim is promised an end once those two take writes. Two swaps that each hold what the other asks for would also wait for each other. A REQUIRE and a TXN still go by what is there, which is true at their instant.
-- **Test.** `TestSoldOutIsNotSaidOfAUnitThatMayComeBack` in `internal/command`.
+- **Test.** `TestSoldOutIsNotSaidOfAUnitThatMayComeBack` in `internal/command`. `test/known/known_false_sold_out.py` shows what is left.
 - **Cost.** A delivery that meets held goods takes up to about 0.6 s longer.
