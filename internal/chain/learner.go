@@ -38,7 +38,7 @@ type learner struct {
 	tooFarFor          int // members in a row that no longer keep what this log lacks
 	unfedFor           int // beats
 	fetchDue           bool
-	addedWhenExhausted int // bytes that were put, since it was last a member or had room
+	addedWhenExhausted int // bytes, since it was last a member or had room
 	fetching           bool
 	level              bool           // the last Feed held all that the source had committed
 	behind             view.Seq       // or how much it left out
@@ -142,7 +142,7 @@ func (r *Replica) onFeed(from string, m *Message) {
 	if r.accept(m.Entries) {
 		agreed = m.Entries[len(m.Entries)-1].Position
 		if r.host.Exhausted() {
-			r.addedWhenExhausted += bytesPut(m.Entries)
+			r.addedWhenExhausted += bytesAdded(m.Entries)
 		}
 	}
 	if r.log.holds(agreed) {
@@ -153,13 +153,25 @@ func (r *Replica) onFeed(from string, m *Message) {
 	}
 }
 
-func bytesPut(entries []kv.Entry) (bytes int) {
+// bytesAdded is about how much new data the entries bring. What a delete writes beside, such as a count or a small receipt, is none.
+func bytesAdded(entries []kv.Entry) (bytes int) {
+	const besideEachRemoval, besideAll = 64, 1 << 10
 	for _, e := range entries {
+		var data, other, removals int
 		for op := range e.Effects.Ops() {
-			if op.Kind == kv.Put {
-				bytes += len(op.Key) + len(op.Field) + len(op.Value)
+			switch size := len(op.Key) + len(op.Field) + len(op.Value); {
+			case op.Kind != kv.Put:
+				data, removals = data-size-besideEachRemoval, removals+1
+			case op.Key[0] == kv.SpaceData:
+				data += size
+			default:
+				other += size
 			}
 		}
+		if removals > 0 {
+			other -= besideAll + removals*besideEachRemoval
+		}
+		bytes += max(data, 0) + max(other, 0)
 	}
 	return bytes
 }

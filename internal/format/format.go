@@ -33,6 +33,9 @@ const HashedValues Level = 7
 // RowGaps is the level from which a folder's list of holes may name some fields of a large key, and not only whole keys.
 const RowGaps Level = 7
 
+// KeyLists is the level from which each table has a file that lists its keys.
+const KeyLists Level = 7
+
 // Backups is the newest level that changed what an operator's command and a node send each other. A command
 // that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).
 const Backups Level = 6

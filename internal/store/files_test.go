@@ -170,6 +170,7 @@ func TestABadBlockCostsOnlyItsOwnKeys(t *testing.T) {
 	for _, marks := range [][]int{{1000, 1001, 1002}, {2000, 2001}} {
 		files := vfs.NewMem()
 		s := open(t, testOptions(files))
+		must(t, s.RequireFormat(format.KeyLists))
 		for _, e := range log {
 			s.commit(1, e)
 			must(t, s.flush())
@@ -405,4 +406,31 @@ func TestAStaleNoteOfWhatWasSyncedCutsNoLog(t *testing.T) {
 	s = open(t, testOptions(files))
 	defer s.Close()
 	s.expectWhole(1, log)
+}
+
+func TestTablesHaveListsOfKeysOnlyOnceNoEarlierReleaseCanRun(t *testing.T) {
+	files := vfs.NewMem()
+	s := open(t, testOptions(files))
+	defer s.Close()
+	withName := func() (count int) {
+		for _, name := range filesWith(t, files, "node/data/state", "a player's name") {
+			if path.Ext(name) == ".keys" {
+				count++
+			}
+		}
+		return count
+	}
+	s.commit(1, entry(1, put("d:a player's name", "", []byte("1"))))
+	if must(t, s.flush()); withName() > 0 {
+		t.Error("a folder that may be rolled back has a list")
+	}
+	must(t, s.RequireFormat(format.KeyLists))
+	s.commit(1, entry(2, put("d:a player's name", "", []byte("2"))))
+	if must(t, s.flush()); withName() == 0 {
+		t.Error("a marked folder has none")
+	}
+	s.commit(1, entry(3, kv.Op{Kind: kv.Clear, Key: []byte("d:a player's name")}))
+	if must(t, s.Purge(t.Context())); withName() > 0 {
+		t.Error("a list has outlasted a purge")
+	}
 }

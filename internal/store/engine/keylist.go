@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
@@ -68,6 +69,9 @@ func (w without) SyntheticSuffixIntersects(mark, _ []byte) (bool, error) { retur
 
 // writeKeyList reads a table that has just been written. It makes no good list of one that was left unfinished.
 func (e *Engine) writeKeyList(path string) error {
+	if e.opts.Format() < format.KeyLists { // An earlier release would leave it behind, even in a purge.
+		return nil
+	}
 	err := e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error {
 		file, err := e.opts.FS.Create(listPath(path), vfs.WriteCategoryUnspecified)
 		if err != nil {
