@@ -110,6 +110,9 @@ const (
 	longWrite
 )
 
+// vouched reports whether such a request may meet silence for as long as its node answers elsewhere.
+func (k kind) vouched() bool { return k == export || k == longWrite }
+
 func (k kind) writes() bool { return k == write || k == awaitedWrite || k == longWrite }
 
 // underWay begins the reply to a TRANSFER that has waited for its outcome in vain.

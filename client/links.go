@@ -165,12 +165,17 @@ func (ls *links) send(caller context.Context, id linkID, words []string, w watch
 
 func (ls *links) sendOnce(caller context.Context, id linkID, words []string, w watcher) (reply rueidis.RedisMessage, err error) {
 	l := ls.get(id)
+	// A link that died while idle would be vouched for all the same, so such requests start on a new one.
+	if l != nil && id.kind.vouched() && len(l.places) == 0 && time.Since(started)-time.Duration(l.heardAt.Load()) > ls.timeout/4 {
+		ls.drop(id, l)
+		l = ls.get(id)
+	}
 	if l == nil {
 		return reply, ErrClosed
 	}
 	ctx, cancel := l.untilSilent(caller, ls.timeout, w.failedOver)
 	defer cancel()
-	if id.kind == export || id.kind == longWrite {
+	if id.kind.vouched() {
 		go ls.vouch(ctx, id.addr, l)
 	}
 	select {
@@ -261,6 +266,7 @@ func (ls *links) get(id linkID) *link {
 	defer ls.mu.Unlock()
 	if l = ls.open[id]; l == nil && ls.open != nil {
 		l = &link{dialed: make(chan struct{}), places: make(chan struct{}, maxUnanswered)}
+		l.heardAt.Store(int64(time.Since(started)))
 		ls.open[id] = l
 		go ls.dial(id, l)
 	}

@@ -458,3 +458,20 @@ func TestAClientOfAnEarlierReleaseKnowsItsClusterOnceThatIsUpgraded(t *testing.T
 		}
 	}
 }
+
+// Its node would vouch for it on another connection, however dead it was.
+func TestAnIdleLinkForLongRequestsIsNotTrusted(t *testing.T) {
+	node := new(scriptedNode)
+	c := node.dial(t)
+	c.links.timeout = time.Second
+	for _, kind := range []kind{export, longWrite} {
+		id, idle := linkID{node.Addr().String(), kind}, (*link)(nil)
+		for range 2 {
+			if _, err := c.links.send(t.Context(), id, []string{"PING"}, unwatched{}); err != nil || c.links.get(id) == idle {
+				t.Fatalf("kind %d: the idle link was used again, or %v", kind, err)
+			}
+			idle = c.links.get(id)
+			time.Sleep(c.links.timeout / 2)
+		}
+	}
+}
