@@ -89,6 +89,9 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		if slices.ContainsFunc(nodes, func(name string) bool { return seen.histories[name].Forked(line) }) {
 			c.Forked = c.View.Number
 		}
+		if len(absent) > 0 {
+			c.Unchecked = c.View.Number
+		}
 		next.Chains = append(next.Chains, c)
 	}
 	return []Change{{Rebuild: next}}, nil

@@ -11,8 +11,12 @@ import (
 // what another disk has. If that one returns, the chain has two histories, and only an
 // operator can say which to give up. Until then the copy is kept, and the chain serves no client.
 
-// maxGaps bounds what the map says of one chain. No report can show that a gap is needless, since it may come from an old disk.
-const maxGaps = 32
+// These bound what the map says of one chain. No report can show that a gap is needless, since it may come from an old disk.
+// Every power cut leaves a routine one in every chain, and each makes the next restart slower.
+const (
+	maxGaps        = 32
+	maxRoutineGaps = 8
+)
 
 // noteGap follows C3's choice of a log for the view that has just been issued.
 func (c *draft) noteGap(chosen offer, incomplete bool) {
@@ -28,8 +32,9 @@ func (c *draft) noteGap(chosen offer, incomplete bool) {
 			g.GivenUp, gap.Routine = true, gap.Routine && g.Routine
 		}
 	}
-	if len(gaps) >= maxGaps {
-		oldest := max(slices.IndexFunc(gaps, func(g view.Gap) bool { return g.Routine }), 0)
+	isRoutine := func(g view.Gap) bool { return g.Routine }
+	for len(gaps) >= maxGaps || len(gaps)-len(without(gaps, isRoutine)) >= maxRoutineGaps {
+		oldest := max(slices.IndexFunc(gaps, isRoutine), 0)
 		gaps = slices.Delete(gaps, oldest, oldest+1)
 	}
 	if c.Gaps = append(gaps, gap); chosen.diverged {

@@ -18,7 +18,7 @@ func TestC5EveryRestartLeavesAGap(t *testing.T) {
 	c := settled(t, 1, 5, 0)
 	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
 	c.cutPower()
-	for range maxGaps {
+	for range maxRoutineGaps {
 		if !view.InGap(c.state.Chains[0].Gaps, lost) {
 			t.Fatalf("%v is in none of %v", lost, c.state.Chains[0].Gaps)
 		}
@@ -33,7 +33,7 @@ func TestC5AGapForAMissingDiskOutlastsRoutineOnes(t *testing.T) {
 	for range 2 * maxGaps {
 		c.cutPower()
 	}
-	if gaps := c.state.Chains[0].Gaps; !view.InGap(gaps, lost) || len(gaps) > maxGaps {
+	if gaps := c.state.Chains[0].Gaps; !view.InGap(gaps, lost) || len(gaps) > 1+maxRoutineGaps {
 		t.Errorf("%v is in none of these, or they are too many: %v", lost, gaps)
 	}
 }
@@ -138,6 +138,19 @@ func TestM5NoLogFollowsAnotherAfterAFork(t *testing.T) {
 	c.command(Rebuild(c.state, c.seen, []*view.MapSummary{summary}, nil, view.Chains{0}, c.now))
 	c.run(step)
 	if a := c.state.Map().Chains[0]; a.Recovering || len(a.View.Members) != 1 || a.Forked == 0 {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestM5ADiskThatARebuildDidWithoutIsNotContinued(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	summary := &view.MapSummary{Settings: c.state.Settings, Version: 20}
+	c.state, c.seen = &State{Nodes: c.state.Nodes}, NewObservations(c.now)
+	for _, n := range c.nodes[1:] {
+		c.seen.Hear(&view.NodeReport{Node: n.info, Stored: []view.ChainID{0}}, c.now)
+	}
+	c.command(Rebuild(c.state, c.seen, []*view.MapSummary{summary}, []string{"a"}, view.Chains{0}, c.now))
+	if a := c.state.Map().Chains[0]; a.Forked != a.View.Number {
 		t.Errorf("%+v", a)
 	}
 }

@@ -72,6 +72,8 @@ type Chain struct {
 
 	// Forked is the view of a rebuild that found two lines of managers. Both may have used the numbers below it (M5).
 	Forked view.Number `json:"forked,omitempty"`
+	// Unchecked is that of one which did without some disks. Those may be of another line.
+	Unchecked view.Number `json:"unchecked,omitempty"`
 
 	// Vacated is when the chain last fell below full strength, and Restored when it last regained that.
 	Vacated  time.Time `json:"vacated,omitzero"`
@@ -129,7 +131,7 @@ func (s *State) Map() *view.Map {
 		m.Nodes[name] = n.NodeInfo
 	}
 	for id, c := range s.Chains {
-		a := view.Assignment{View: c.View, Recovering: c.Recovering, Fallback: len(c.Former) > 0, Gaps: c.Gaps, Forked: c.Forked, Halted: len(c.Rivals) > 0}
+		a := view.Assignment{View: c.View, Recovering: c.Recovering, Fallback: len(c.Former) > 0, Gaps: c.Gaps, Forked: max(c.Forked, c.Unchecked), Halted: len(c.Rivals) > 0}
 		a.Whole = c.open() && !c.View.Provisional && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
 		for _, l := range c.Learners {
 			a.Learners = append(a.Learners, l.Learner)
