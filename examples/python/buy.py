@@ -66,7 +66,7 @@ def commit(store, key, request_id, steps, patience=30):
 
 def buy(store, player, order, item, price):
     """Returns the coins that are left. The order's number is the ID, so another process can retry it too."""
-    tag = "{p:" + player.replace("%", "%25").replace("}", "%7D") + "}"  # A tag ends at its first brace.
+    tag = f"{{p#{player.encode().hex()}}}" if "}" in player else f"{{p:{player}}}"  # A tag ends at its first brace.
     replies = commit(store, tag, f"order:{order}", [
         ("REQUIRE", "GE", price, "GET", f"{tag}:wallet"),
         ("DECRBY", f"{tag}:wallet", price),

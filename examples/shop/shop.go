@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -46,9 +47,12 @@ func ledger(player string) string    { return tag(player) + ":ledger" }
 
 // braced makes a hash tag of a name. A tag ends at its first brace, so
 // if names went in as they are, the player "archer}x" would have archer's.
-func braced(kind, name string) string { return "{" + kind + ":" + escaper.Replace(name) + "}" }
-
-var escaper = strings.NewReplacer("%", "%25", "}", "%7D")
+func braced(kind, name string) string {
+	if strings.Contains(name, "}") {
+		return fmt.Sprintf("{%s#%x}", kind, name)
+	}
+	return "{" + kind + ":" + name + "}"
+}
 
 // line is what the ledger says of a change to a wallet. It is written in the
 // same request as that change, so the two cannot disagree.

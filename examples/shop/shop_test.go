@@ -184,7 +184,9 @@ func TestShop(t *testing.T) {
 		}
 		must(t, shop.Forget(ctx, "fletcher}x"))
 		expectPlayer(t, "fletcher", Item{}, 1000, 0)
-		expectPlayer(t, "fletcher%7Dx", Item{}, 5, 0)
+		if coins, err := shop.Store.GetInt(ctx, "{p:fletcher%7Dx}:wallet"); coins != 5 {
+			t.Errorf("a name with no brace has not kept its keys: %d, %v", coins, err)
+		}
 	})
 
 	t.Run("two drops in one slot both open", func(t *testing.T) {

@@ -45,7 +45,7 @@ async function commit(store: Cluster, key: string, id: string, steps: Step[], pa
 
 /** Returns the coins that are left. The order's number is the ID, so another process can retry it too. */
 async function buy(store: Cluster, player: string, order: string, item: string, price: number, patienceMs: number): Promise<number> {
-  const tag = `{p:${player.replaceAll("%", "%25").replaceAll("}", "%7D")}}`; // A tag ends at its first brace.
+  const tag = player.includes("}") ? `{p#${Buffer.from(player).toString("hex")}}` : `{p:${player}}`; // A tag ends at its first brace.
   const replies = await commit(store, tag, `order:${order}`, [
     ["REQUIRE", "GE", price, "GET", `${tag}:wallet`],
     ["DECRBY", `${tag}:wallet`, price],

@@ -52,10 +52,12 @@ type partial struct {
 	// Before and After are how many of the source's members it has, without and with the latest TXN.
 	Before int `json:"before"`
 	After  int `json:"after"`
+	// Deadline is the one that the import has given it.
+	Deadline int64 `json:"deadline"`
 }
 
 // mixed is a partial key in which the import's members cannot be told from others.
-func mixed(key []byte) partial { return partial{key, -1, -1} }
+func mixed(key []byte) partial { return partial{key, -1, -1, noDeadline} }
 
 // openCheckpoint starts the scans over unless the folder has this very job.
 func openCheckpoint(dir string, j job) (c *checkpoint, resumed bool, err error) {

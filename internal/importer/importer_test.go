@@ -286,3 +286,23 @@ func TestCarryingOnUndoesNoWriteToAPartialKey(t *testing.T) {
 		})
 	}
 }
+
+func TestCarryingOnBringsNoDeadlineBack(t *testing.T) {
+	for _, inPicket := range []bool{false, true} {
+		t.Run(fmt.Sprint("lifted in Picket ", inPicket), func(t *testing.T) {
+			s := newSides(t)
+			ctx, side := t.Context(), s.redis
+			s.repeat(s.redis, 20000, "'SADD', 'owners', 'p' .. i")
+			must(t, s.redis.Expire(ctx, "owners", time.Hour).Err())
+			s.interruptOnce(func() bool { return s.picket.Exists(ctx, "owners").Val() == 1 })
+			if inPicket {
+				side = s.picket
+			}
+			must(t, side.Persist(ctx, "owners").Err())
+			// Should the first run have finished the key after all, it is rightly left as it is.
+			if result, left := s.finish(), s.picket.TTL(ctx, "owners").Val(); left != -1 && result.Present == 0 {
+				t.Errorf("the set has %v left, and the import came to %+v", left, result.Counts)
+			}
+		})
+	}
+}

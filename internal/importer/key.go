@@ -109,7 +109,7 @@ func (w *writer) commitIfMissing(txn *client.Txn) error {
 }
 
 // carryOn finishes a key that an earlier run left partial. It keeps the members that clients have
-// added since. If they have changed or removed any of the source's, it leaves the key as it is.
+// added since. If they have changed or removed any of the source's, or its deadline, it leaves the key as it is.
 func (w *writer) carryOn(left partial) error {
 	held, err := w.held()
 	if errors.Is(err, client.ErrWrongType) {
@@ -125,8 +125,17 @@ func (w *writer) carryOn(left partial) error {
 			copied++
 		}
 	}
-	if len(held) > 0 && copied != left.Before && copied != left.After {
+	if len(held) == 0 {
+		return w.fill(nil)
+	} else if copied != left.Before && copied != left.After {
 		return errTouched
+	}
+	// The deadline must be the import's own too. It then gives way to the source's present one.
+	txn := client.NewTxn().Require(client.Exists(w.key)).Do("REQUIRE", "EQ", fmt.Sprint(left.Deadline), "PEXPIRETIME", w.key)
+	if err := w.commit(w.put(txn.Do("PERSIST", w.key), nil)); errors.Is(err, client.ErrRefused) {
+		return errTouched
+	} else if err != nil {
+		return err
 	}
 	return w.fill(held)
 }
@@ -140,7 +149,7 @@ func (w *writer) fill(held map[string]string) error {
 	}
 	copied := len(w.members) - len(lacking)
 	for names := range w.parts(lacking) {
-		if err := w.checkpoint.notePartial(partial{[]byte(w.key), copied, copied + len(names)}); err != nil {
+		if err := w.checkpoint.notePartial(partial{[]byte(w.key), copied, copied + len(names), w.deadline}); err != nil {
 			return err
 		}
 		err := w.commitPart(w.put(client.NewTxn().Require(count.AtMost(int64(size))), names))

@@ -143,7 +143,7 @@ func (r *RequestReader) endTransaction() {
 // Next returns the words of the next request, or nil if Fill must come first.
 // They are valid until the next call of either. After ErrNoRoom it must be called again, once the reader is woken.
 func (r *RequestReader) Next() ([][]byte, error) {
-	if cap(r.words) > manyWords {
+	if cap(r.words) > 1024 {
 		r.words = nil
 		r.parsed.Release()
 	}
@@ -173,8 +173,10 @@ func (r *RequestReader) Next() ([][]byte, error) {
 
 const (
 	// A request of more than manyWords claims wordCost for each, which is about what the parsers keep of a key besides its bytes.
-	manyWords = 1024
-	wordCost  = 128
+	// It keeps that until its client has read the reply, so it claims no more than mostForWords, and leaves others their turn.
+	manyWords    = 16 << 10
+	wordCost     = 128
+	mostForWords = 8 << 20
 )
 
 // array consumes a request in its usual form, an array of bulk strings.
@@ -194,7 +196,7 @@ func (r *RequestReader) array() (whole bool, err error) {
 	if whole, err := r.walk(r.scanned, r.missing, false); !whole {
 		return false, err
 	}
-	if count > manyWords && r.budget != nil && !r.parsed.Cover(count*wordCost) {
+	if count > manyWords && r.budget != nil && !r.parsed.Cover(min(count*wordCost, mostForWords)) {
 		return false, ErrNoRoom
 	}
 	r.words = slices.Grow(r.words, count)

@@ -102,9 +102,10 @@ func TestRequestsOfManyWordsTakeTurns(t *testing.T) {
 		}
 		synctest.Wait()
 		var parsed int
-		if head.locked(func() { parsed, head.held = len(head.reads), false }); parsed == 0 || parsed > 2 {
+		if head.locked(func() { parsed, head.held = len(head.reads), false }); parsed < 2 || parsed > connections/2 {
 			t.Errorf("%d requests of %d keys are parsed at once", parsed, keys)
 		}
+		c.connect("a").send(wire(append([]string{"EXISTS"}, slices.Repeat([]string{"a"}, 5000)...)...)).want(":0")
 		head.commit()
 		for _, client := range clients {
 			client.want(fmt.Sprint(":", keys))
