@@ -60,9 +60,12 @@ func (x *execution) runWhenOverdue(r *Request, p Protocol, out []byte) []byte {
 		x.bytesRead = 0
 		x.draft.overlay.Effort()
 		// The request's listings and roll-backs have to go through the deletions too. If that was too much, the next try is rid of them.
-		if out = x.runWrite(r, p, out); expiry.ops == 0 || !x.overworked {
+		// It gets only one such try, since the excess may be its own, and more may run out each time. A settlement needs none.
+		out = x.runWrite(r, p, out)
+		if expiry.ops == 0 || !x.overworked || r.excused || r.transfer != nil && r.transfer.settles() {
 			return out
 		}
+		r.excused = true
 	}
 	if x.rollBack(expiry); r.transfer != nil {
 		r.ForgetOutcome()

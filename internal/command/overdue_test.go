@@ -127,3 +127,21 @@ func TestExpiryOfTheLargestFieldsIsWhole(t *testing.T) {
 	d.expire(FirstAlarm(), maxRead/MaxValue)
 	d.want("HLEN h", ":1", "HKEYS h", `*["kept"]`)
 }
+
+func TestARequestOverItsLimitIsPutOffOnlyOnce(t *testing.T) {
+	d := newDB(t)
+	members := []string{"SADD", "{t}s"}
+	for i := range 20_000 {
+		members = append(members, strconv.Itoa(i))
+	}
+	var r Request
+	r.Parse(toArgs(execOf(nil, append([][]string{{"HLEN", "{t}h"}, members}, slices.Repeat([][]string{{"SPOP", "{t}s"}}, 200)...)...)...))
+	for _, want := range []error{ErrStillExpiring, errVisitsTooMany} {
+		d.rent("{t}h", 1, 1) // Another field runs out before each try.
+		d.fallBehind()
+		effects, reply := r.Execute(d.state, kv.Turn{Time: d.now, Overdue: true}, RESP2, nil)
+		if d.state.Apply(effects); !strings.Contains(string(reply), want.Error()) {
+			t.Fatalf("got %q, want %v", reply, want)
+		}
+	}
+}

@@ -27,7 +27,8 @@ type Request struct {
 	// transfer is set if this is a stage of one, and overrules the others.
 	transfer *transfer
 
-	putOff error
+	putOff  error
+	excused bool // it has been put off for visiting too many members: see runWhenOverdue
 
 	hasher    hash.Hash
 	execution *execution
@@ -56,7 +57,7 @@ func (r *Request) Parse(args [][]byte) (err error) {
 	}
 	r.keys, r.arena, r.call, r.txn.steps = r.keys[:0], r.arena[:0], call{}, r.txn.steps[:0]
 
-	r.words, r.exec, r.transfer, r.sink = len(args), nil, nil, nil
+	r.words, r.exec, r.transfer, r.sink, r.excused = len(args), nil, nil, nil, false
 	size := 0
 	for _, arg := range args {
 		size += len(arg)
