@@ -98,6 +98,7 @@ type node struct {
 	cold      bool
 	full      bool
 	exhausted bool
+	outOfRoom bool
 	skew      time.Duration // of its time of day
 
 	log     []kv.Entry // what is synced; the first entry has Seq floor+1
@@ -177,6 +178,7 @@ func (n *node) State() kv.Reading { return reading{n.state} }
 func (n *node) Overloaded() bool  { return false }
 func (n *node) NearlyFull() bool  { return n.full }
 func (n *node) Exhausted() bool   { return n.exhausted }
+func (n *node) OutOfRoom() bool   { return n.outOfRoom }
 func (n *node) Warm() bool        { return !n.cold }
 func (n *node) SlowDisk() bool    { return false }
 func (n *node) Changed()          {}

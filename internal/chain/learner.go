@@ -139,11 +139,8 @@ func (r *Replica) onFeed(from string, m *Message) {
 	}
 	r.tooFarFor = 0
 	agreed := m.Matched
-	if r.accept(m.Entries) {
-		agreed = m.Entries[len(m.Entries)-1].Position
-		if r.host.Exhausted() {
-			r.addedWhenExhausted += bytesAdded(m.Entries)
-		}
+	if entries := r.withinRoom(m.Entries); r.accept(entries) {
+		agreed = entries[len(entries)-1].Position
 	}
 	if r.log.holds(agreed) {
 		r.log.committed = max(r.log.committed, min(agreed.Seq, m.Commit))
@@ -151,6 +148,22 @@ func (r *Replica) onFeed(from string, m *Message) {
 		r.level = r.behind == 0
 		r.fetchDue, r.unfedFor = !r.level, 0
 	}
+}
+
+// withinRoom returns the first of the entries, as far as the disk may take them (W8). Once it is out
+// of room, deletes count too: bytesAdded only guesses, and even they take room before they free any.
+func (r *Replica) withinRoom(entries []kv.Entry) []kv.Entry {
+	for i := 0; r.host.Exhausted() && i < len(entries); i++ {
+		if r.host.OutOfRoom() {
+			r.addedWhenExhausted += len(entries[i].Effects)
+		} else {
+			r.addedWhenExhausted += bytesAdded(entries[i : i+1])
+		}
+		if r.addedWhenExhausted > r.learners.share()/exhaustedShare {
+			return entries[:i]
+		}
+	}
+	return entries
 }
 
 // bytesAdded is about how much new data the entries bring. What a delete writes beside, such as a count or a small receipt, is none.

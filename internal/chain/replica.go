@@ -60,6 +60,8 @@ type Host interface {
 	NearlyFull() bool
 	// Exhausted reports whether half of that is gone too.
 	Exhausted() bool
+	// OutOfRoom reports whether three quarters are.
+	OutOfRoom() bool
 
 	// Warm reports whether the state is in memory, as far as it will be.
 	Warm() bool

@@ -35,7 +35,7 @@ import (
 //	hold a disk        holds back a's syncs, or its snapshot
 //	hold a long        holds back a's long write
 //	release, lose      lets all that was held happen, or drops the messages
-//	pause a, resume a, restart a, wipe a, trim a, refuse a, cold a, warm a, full a, exhausted a, roomy a
+//	pause a, resume a, restart a, wipe a, trim a, refuse a, cold a, warm a, full a, exhausted a, out-of-room a, roomy a
 //	majority on|off, wait 1s, jump 24h
 //	skew a 24h         only a's time of day is wrong
 //	show, report a, horizon a, answers a
@@ -172,8 +172,9 @@ func (n *node) do(verb string, args []string) error {
 		n.paused = verb == "pause"
 	case "cold", "warm":
 		n.cold = verb == "cold"
-	case "full", "exhausted", "roomy":
-		n.full, n.exhausted = verb != "roomy", verb == "exhausted"
+	case "full", "exhausted", "out-of-room", "roomy":
+		n.full, n.outOfRoom = verb != "roomy", verb == "out-of-room"
+		n.exhausted = verb == "exhausted" || n.outOfRoom
 	case "wipe":
 		n.wipe()
 		n.start()

@@ -170,6 +170,8 @@ func (h host) Warm() bool       { return h.disk.Warm() }
 func (h host) NearlyFull() bool { return h.node.store.NearlyFull() }
 
 func (h host) Exhausted() bool { return h.node.store.Exhausted() }
+
+func (h host) OutOfRoom() bool { return h.node.store.OutOfRoom() }
 func (h host) SlowDisk() bool  { return h.node.slowDisk.Load() }
 
 func (h host) FetchSnapshot(source string) {

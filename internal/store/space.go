@@ -56,6 +56,7 @@ const (
 type space struct {
 	nearlyFull atomic.Bool
 	exhausted  atomic.Bool
+	outOfRoom  atomic.Bool
 	logged     atomic.Int64 // bytes, since the last look
 
 	mu   sync.Mutex
@@ -67,6 +68,9 @@ func (s *Store) NearlyFull() bool { return s.space.nearlyFull.Load() }
 
 // Exhausted reports whether half of the reserve is gone too. The rest is for deletes alone, and for freeing what they delete.
 func (s *Store) Exhausted() bool { return s.space.exhausted.Load() }
+
+// OutOfRoom reports whether at most a quarter of the reserve will be left, once what is in memory has been written.
+func (s *Store) OutOfRoom() bool { return s.space.outOfRoom.Load() }
 
 // Space returns the room on the disk, as of at most a second ago.
 func (s *Store) Space() Space {
@@ -94,6 +98,7 @@ func (s *Store) lookAtSpace() Space {
 	now.Reserve += unflushed + max(min(tables+unflushed, maxCompactionBytes)-s.engine.Compacted(), 0)
 	s.space.last = now
 	s.space.exhausted.Store(now.Free < now.Reserve/2)
+	s.space.outOfRoom.Store(now.Free-unflushed < now.Reserve/4)
 	switch full := s.NearlyFull(); {
 	case !full && now.Free < now.Reserve:
 		s.space.nearlyFull.Store(true)

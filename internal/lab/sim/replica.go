@@ -132,6 +132,7 @@ func (r *replica) Overloaded() bool  { return r.disk.overloaded }
 func (r *replica) Warm() bool        { return true }
 func (r *replica) NearlyFull() bool  { return false }
 func (r *replica) Exhausted() bool   { return false }
+func (r *replica) OutOfRoom() bool   { return false }
 func (r *replica) SlowDisk() bool    { return r.disk.slow }
 
 func (r *replica) RunAside(w *chain.LongWrite) {
