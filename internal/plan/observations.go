@@ -30,6 +30,7 @@ type heard struct {
 	stalledAt    time.Time // when it last restarted, woke from a stall, or got back in touch
 	copyingAt    time.Time // when it last reported a snapshot on its way in, or keys on their way into memory
 	busyAt       time.Time // when it last reported that it was short of CPU
+	diskStallAt  time.Time // when it last reported a write that was waiting for its disk
 	disconnected bool
 	replicas     []testimony // sorted by chain
 	episodes     map[grievance]episode
@@ -77,6 +78,9 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 	h.reports++
 	if report.Loading {
 		h.copyingAt = now
+	}
+	if report.DiskStall > 0 {
+		h.diskStallAt = now
 	}
 	if report.Busy {
 		h.busyAt = now

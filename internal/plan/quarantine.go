@@ -157,11 +157,11 @@ func (p *planner) noteHungDisks() {
 }
 
 // removeHung takes out the members whose disks hang, however few are left, since nothing commits without them.
-// While others' disks have stalled too they may all return together, and it waits.
+// If others' disks have lately stalled too, they may all be returning one after another, and it waits.
 func (c *draft) removeHung() bool {
 	hung := c.those(func(m *member) bool { return m.node.hung })
 	keep := c.running() &^ hung
-	sound := c.alive() & c.those(func(m *member) bool { return m.node.reached && m.node.heard.report.DiskStall == 0 })
+	sound := c.alive() & c.those(func(m *member) bool { return m.node.reached && c.now.Sub(m.node.heard.diskStallAt) >= minHang })
 	if hung == 0 || keep == 0 || keep&^sound != 0 || !c.mayKeep(keep) {
 		return false
 	}

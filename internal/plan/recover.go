@@ -44,7 +44,7 @@ func (c *draft) recover() {
 		if o.diverged && !best.diverged {
 			continue // As a member it would have its log cut (C5).
 		}
-		if o != best && o.log.View < c.Forked {
+		if o != best && (o.log.View < c.Forked || o.log.View < c.Unchecked && best.log.View >= c.Unchecked) {
 			continue // Its log might pass for a part of the best one.
 		}
 		// With min-replicas above 1, V2 could not drop a follower that turned out to

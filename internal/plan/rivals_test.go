@@ -153,4 +153,16 @@ func TestM5ADiskThatARebuildDidWithoutIsNotContinued(t *testing.T) {
 	if a := c.state.Map().Chains[0]; a.Forked != a.View.Number {
 		t.Errorf("%+v", a)
 	}
+
+	// Nor may it follow the best log in a later restart.
+	c.run(2 * time.Second)
+	if !c.state.Chains[0].View.Names("a") {
+		t.Fatalf("a has not rejoined: %v", c.state.Chains[0].View)
+	}
+	c.do("log", []string{"a", "2", "100"})
+	c.do("restart", []string{"a", "b", "c", "d", "e"})
+	c.run(step)
+	if v := c.state.Chains[0].View; v.Names("a") {
+		t.Errorf("a is in %v", v)
+	}
 }

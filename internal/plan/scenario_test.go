@@ -26,7 +26,7 @@ import (
 //	slow|stop|add NODE...        stop asks to leave
 //	freeze|wake NODE...          it stands still, or goes on
 //	stutter NODE DURATION        it is frozen for 1.5 s in every 4
-//	hang NODE...                 its disk stops answering
+//	hang|thaw NODE...            its disk stops answering, or answers again
 //	cramp NODE...                its disk has no room for a replica
 //	busy NODE...                 it is short of CPU
 //	behind NODE...               if it joins, it cannot be brought level
@@ -220,6 +220,8 @@ func (c *cluster) doTo(verb, name string) {
 		n.mapless = verb == "mapless"
 	case "hang":
 		n.hungAt = c.now
+	case "thaw":
+		n.hungAt = time.Time{}
 	case "cramp":
 		n.room = 50
 	case "warm":
