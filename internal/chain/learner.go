@@ -39,6 +39,7 @@ type learner struct {
 	unfedFor           int // beats
 	fetchDue           bool
 	addedWhenExhausted int // bytes, since it was last a member or had room
+	takenWhenOutOfRoom int
 	fetching           bool
 	level              bool           // the last Feed held all that the source had committed
 	behind             view.Seq       // or how much it left out
@@ -69,7 +70,7 @@ func (r *Replica) countAsLearner() {
 		r.counted = true
 		r.learners.count.Add(1)
 	} else if !is && r.counted {
-		r.counted, r.addedWhenExhausted = false, 0
+		r.counted, r.addedWhenExhausted, r.takenWhenOutOfRoom = false, 0, 0
 		r.learners.count.Add(-1)
 	}
 }
@@ -84,9 +85,12 @@ func (r *Replica) fetch() {
 	if kv.SizeOf(committed) > fetchesWaiting*share || r.host.Overloaded() {
 		return
 	}
+	if !r.host.OutOfRoom() { // The deletes so far may have freed some.
+		r.takenWhenOutOfRoom = 0
+	}
 	if !r.host.Exhausted() {
 		r.addedWhenExhausted = 0
-	} else if share /= exhaustedShare; r.addedWhenExhausted >= share {
+	} else if share /= exhaustedShare; max(r.addedWhenExhausted, r.takenWhenOutOfRoom) >= share {
 		return
 	}
 	r.fetchDue, r.fetching = false, true
@@ -155,11 +159,10 @@ func (r *Replica) onFeed(from string, m *Message) {
 func (r *Replica) withinRoom(entries []kv.Entry) []kv.Entry {
 	for i := 0; r.host.Exhausted() && i < len(entries); i++ {
 		if r.host.OutOfRoom() {
-			r.addedWhenExhausted += len(entries[i].Effects)
-		} else {
-			r.addedWhenExhausted += bytesAdded(entries[i : i+1])
+			r.takenWhenOutOfRoom += len(entries[i].Effects)
 		}
-		if r.addedWhenExhausted > r.learners.share()/exhaustedShare {
+		r.addedWhenExhausted += bytesAdded(entries[i : i+1])
+		if max(r.addedWhenExhausted, r.takenWhenOutOfRoom) > r.learners.share()/exhaustedShare {
 			return entries[:i]
 		}
 	}

@@ -60,7 +60,7 @@ type Host interface {
 	NearlyFull() bool
 	// Exhausted reports whether half of that is gone too.
 	Exhausted() bool
-	// OutOfRoom reports whether three quarters are.
+	// OutOfRoom reports whether nearly all of it is.
 	OutOfRoom() bool
 
 	// Warm reports whether the state is in memory, as far as it will be.

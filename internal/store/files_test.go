@@ -13,8 +13,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -432,5 +434,25 @@ func TestTablesHaveListsOfKeysOnlyOnceNoEarlierReleaseCanRun(t *testing.T) {
 	s.commit(1, entry(3, kv.Op{Kind: kv.Clear, Key: []byte("d:a player's name")}))
 	if must(t, s.Purge(t.Context())); withName() > 0 {
 		t.Error("a list has outlasted a purge")
+	}
+}
+
+// A node that does not say that its disk hangs is never replaced.
+func TestEveryWriteOfTheLogCountsTowardItsLag(t *testing.T) {
+	hung, resume := make(chan struct{}), make(chan struct{})
+	s := open(t, testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if path.Ext(op.Path) == ".synced" && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+			close(hung)
+			<-resume
+		}
+		return nil
+	}))))
+	defer s.Close()
+	defer close(resume)
+	s.Chain(1).Append([]kv.Entry{entry(1)}, 1)
+	<-hung
+	before := s.SyncLag()
+	if time.Sleep(50 * time.Millisecond); s.SyncLag() <= before {
+		t.Errorf("the lag stays at %v", before)
 	}
 }

@@ -48,6 +48,8 @@ func usualLogBytes(diskBytes int64) int64 { return min(1<<30, diskBytes/16) }
 const (
 	// maxArrivingBytes is ample for what heads have taken by the time they hear that a disk is nearly full.
 	maxArrivingBytes = 512 << 20
+	// minRoomBytes covers what the log, the feed and a flush write between two looks at a tiny disk.
+	minRoomBytes = 16 << 20
 	// maxCompactionBytes is about the most that compactions write before they remove anything.
 	maxCompactionBytes = 1 << 30
 )
@@ -69,7 +71,7 @@ func (s *Store) NearlyFull() bool { return s.space.nearlyFull.Load() }
 // Exhausted reports whether half of the reserve is gone too. The rest is for deletes alone, and for freeing what they delete.
 func (s *Store) Exhausted() bool { return s.space.exhausted.Load() }
 
-// OutOfRoom reports whether at most a quarter of the reserve will be left, once what is in memory has been written.
+// OutOfRoom reports whether at most an eighth of the reserve will be left (a quarter of a tiny one), once what is in memory has been written.
 func (s *Store) OutOfRoom() bool { return s.space.outOfRoom.Load() }
 
 // Space returns the room on the disk, as of at most a second ago.
@@ -98,7 +100,7 @@ func (s *Store) lookAtSpace() Space {
 	now.Reserve += unflushed + max(min(tables+unflushed, maxCompactionBytes)-s.engine.Compacted(), 0)
 	s.space.last = now
 	s.space.exhausted.Store(now.Free < now.Reserve/2)
-	s.space.outOfRoom.Store(now.Free-unflushed < now.Reserve/4)
+	s.space.outOfRoom.Store(now.Free-unflushed < max(now.Reserve/8, min(now.Reserve/4, minRoomBytes)))
 	switch full := s.NearlyFull(); {
 	case !full && now.Free < now.Reserve:
 		s.space.nearlyFull.Store(true)

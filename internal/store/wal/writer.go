@@ -82,9 +82,11 @@ func (w *writer) write(jobs []job) {
 	if entries > 0 || seal {
 		l.opts.Check(w.commit())
 	}
-	w.timer.stop()
 	if entries > 0 {
 		l.opts.Check(w.noteSynced())
+	}
+	w.timer.stop() // after every write, since a disk that hangs may do so in any
+	if entries > 0 {
 		l.opts.Wrote(int(size), w.timer.lag())
 	}
 
