@@ -306,3 +306,26 @@ func TestCarryingOnBringsNoDeadlineBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeyOfWhichNothingWasWrittenIsNotPartial(t *testing.T) {
+	s := newSides(t)
+	ctx := t.Context()
+	s.Options.Parallel = 1
+	s.repeat(s.redis, 8, "'HSET', 'save' .. i, 'world', string.rep('x', 300000), 'map', string.rep('x', 300000)")
+	s.interruptOnce(func() bool { return s.picket.DBSize(ctx).Val() > 0 })
+	var own []string
+	for i := 1; i <= 8; i++ {
+		if key := fmt.Sprint("save", i); s.picket.Exists(ctx, key).Val() == 0 {
+			must(t, s.picket.HSet(ctx, key, []string{"world", "name"}[i%2], "the game's own").Err())
+			own = append(own, key)
+		}
+	}
+	if result := s.finish(); result.Unfit > 0 {
+		t.Errorf("the import came to %+v", result.Counts)
+	}
+	for _, key := range own {
+		if fields := s.picket.HLen(ctx, key).Val(); fields != 1 {
+			t.Errorf("%s has %d fields", key, fields)
+		}
+	}
+}

@@ -127,6 +127,8 @@ func (w *writer) carryOn(left partial) error {
 	}
 	if len(held) == 0 {
 		return w.fill(nil)
+	} else if copied == 0 && left.Before == 0 { // The first part never came, so this is a client's key.
+		return errPresent
 	} else if copied != left.Before && copied != left.After {
 		return errTouched
 	}
@@ -149,11 +151,13 @@ func (w *writer) fill(held map[string]string) error {
 	}
 	copied := len(w.members) - len(lacking)
 	for names := range w.parts(lacking) {
-		if err := w.checkpoint.notePartial(partial{[]byte(w.key), copied, copied + len(names), w.deadline}); err != nil {
+		if err := w.announce(partial{[]byte(w.key), copied, copied + len(names), w.deadline}); err != nil {
 			return err
 		}
-		err := w.commitPart(w.put(client.NewTxn().Require(count.AtMost(int64(size))), names))
-		if errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrWrongType) {
+		err := w.commit(w.put(client.NewTxn().Require(count.AtMost(int64(size))), names))
+		if refused := errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrWrongType); refused && size == 0 {
+			return errPresent
+		} else if refused {
 			return errors.New("a client has written to it in Picket, before it was whole")
 		} else if err != nil {
 			return err
@@ -170,15 +174,15 @@ func (w *writer) overwrite() error {
 	if err != nil && !otherType {
 		return err
 	}
-	if err := w.checkpoint.notePartial(mixed([]byte(w.key))); err != nil {
-		return err
-	}
 	for names := range w.parts(slices.Collect(maps.Keys(w.members))) {
+		if err := w.announce(mixed([]byte(w.key))); err != nil {
+			return err
+		}
 		txn := client.NewTxn()
 		if otherType { // A key cannot have both types.
 			txn, otherType = txn.Del(w.key), false
 		}
-		if err := w.commitPart(w.put(txn.Do("PERSIST", w.key), names)); err != nil {
+		if err := w.commit(w.put(txn.Do("PERSIST", w.key), names)); err != nil {
 			return err
 		}
 	}
@@ -188,7 +192,7 @@ func (w *writer) overwrite() error {
 	}
 	surplus := slices.DeleteFunc(slices.Collect(maps.Keys(held)), func(name string) bool { _, found := w.members[name]; return found })
 	for names := range w.parts(surplus) {
-		if err := w.commitPart(client.NewTxn().Do(remove, w.key, names...)); err != nil {
+		if err := w.commit(client.NewTxn().Do(remove, w.key, names...)); err != nil {
 			return err
 		}
 	}
@@ -247,11 +251,12 @@ func (w *writer) put(txn *client.Txn, names []string) *client.Txn {
 	return txn
 }
 
-func (w *writer) commitPart(txn *client.Txn) error {
+// announce comes before each part. An interruption stops the key here, so that the checkpoint names no part that is never sent.
+func (w *writer) announce(p partial) error {
 	if err := w.interrupted.Err(); err != nil {
 		return err
 	}
-	return w.commit(txn)
+	return w.checkpoint.notePartial(p)
 }
 
 func (w *writer) commit(txn *client.Txn) error {

@@ -1,0 +1,10 @@
+# An interrupted import took keys that it had never written for half copied
+
+Script: `client_import_blames_untouched_key`. **Fixed.**
+
+- **Found by** independent testing of that fix, before it was released.
+- **How it showed.** After Ctrl-C, the game made some of the missing keys. The next run added Redis's fields to half of them, and advised deleting the rest.
+- **Cause.** The first fix of `known_import_resume_deletes` noted a part in the checkpoint, and only then saw the interruption.
+- **Fix.** It looks first. A key whose first part was refused, or never came, counts as in Picket already.
+- **Test.** `TestAKeyOfWhichNothingWasWrittenIsNotPartial` in `internal/importer`.
+- **Cost.** After a kill, a key that a client has since made with one of Redis's field names may still be listed as half copied.
