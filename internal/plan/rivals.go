@@ -13,6 +13,7 @@ import (
 
 // These bound what the map says of one chain. No report can show that a gap is needless, since it may come from an old disk.
 // Every power cut leaves a routine one in every chain, and each makes the next restart slower.
+// So fewer of those are kept, unless a node is away.
 const (
 	maxGaps        = 32
 	maxRoutineGaps = 8
@@ -33,13 +34,17 @@ func (c *draft) noteGap(chosen offer, incomplete bool) {
 		}
 	}
 	isRoutine := func(g view.Gap) bool { return g.Routine }
-	for len(gaps) >= maxGaps || len(gaps)-len(without(gaps, isRoutine)) >= maxRoutineGaps {
+	for len(gaps) >= maxGaps || len(gaps)-len(without(gaps, isRoutine)) >= maxRoutineGaps && c.reachesAll() {
 		oldest := max(slices.IndexFunc(gaps, isRoutine), 0)
 		gaps = slices.Delete(gaps, oldest, oldest+1)
 	}
 	if c.Gaps = append(gaps, gap); chosen.diverged {
 		c.Rivals = nil
 	}
+}
+
+func (p *planner) reachesAll() bool {
+	return !slices.ContainsFunc(p.nodes, func(n *node) bool { return !n.reached && !n.Lost })
 }
 
 // noteSuspects gives each chain the nodes that speak of a copy which may be another history.

@@ -26,6 +26,21 @@ func TestC5EveryRestartLeavesAGap(t *testing.T) {
 	}
 }
 
+func TestC5ARoutineGapStaysLongerWhileANodeIsAway(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
+	c.do("add", []string{"f"})
+	c.run(step)
+	c.do("kill", []string{"f"})
+	c.run(time.Second)
+	for range maxGaps {
+		c.cutPower()
+	}
+	if gaps := c.state.Chains[0].Gaps; !view.InGap(gaps, lost) {
+		t.Errorf("%v is in none of %v", lost, gaps)
+	}
+}
+
 func TestC5AGapForAMissingDiskOutlastsRoutineOnes(t *testing.T) {
 	c := settled(t, 1, 5, 0)
 	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
