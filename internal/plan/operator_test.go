@@ -40,3 +40,13 @@ func TestAFormatIsUsedOnlyOnceEveryFolderIsMarked(t *testing.T) {
 		t.Errorf("got %v, %v", changes, err)
 	}
 }
+
+func TestMinReplicasRisesNoSoonerThanReplicas(t *testing.T) { // L8, simulator seed 40916
+	c := settled(t, 1, 5, 0)
+	c.state.Chains[0].View.Sizes = view.Sizes{Replicas: 2, MinReplicas: 1}
+	c.state.Settings.Replicas, c.state.Settings.MinReplicas = 6, 3
+	c.run(time.Second)
+	if sizes := c.state.Chains[0].View.Sizes; sizes.MinReplicas > sizes.Replicas {
+		t.Errorf("the view has %+v", sizes)
+	}
+}
