@@ -307,6 +307,20 @@ func TestCarryingOnBringsNoDeadlineBack(t *testing.T) {
 	}
 }
 
+// The first part may have come, though the checkpoint does not know that, and a client may have replaced all that it brought.
+func TestAKeyThatMayHaveHadAPartIsListed(t *testing.T) {
+	s := newSides(t)
+	s.repeat(s.redis, 5000, "'SADD', 'owners', 'p' .. i")
+	must(t, s.picket.SAdd(t.Context(), "owners", "a client's").Err())
+	saved, _, err := openCheckpoint(s.Dir, job{Target: s.TargetName})
+	must(t, err)
+	must(t, saved.notePartial(partial{[]byte("owners"), 0, 1000, noDeadline}))
+	saved.close()
+	if result, held := s.finish(), s.picket.SCard(t.Context(), "owners").Val(); result.Unfit != 1 || held != 1 {
+		t.Errorf("Picket has %d members, and the import came to %+v", held, result.Counts)
+	}
+}
+
 func TestAKeyOfWhichNothingWasWrittenIsNotPartial(t *testing.T) {
 	s := newSides(t)
 	ctx := t.Context()

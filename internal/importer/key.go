@@ -127,9 +127,7 @@ func (w *writer) carryOn(left partial) error {
 	}
 	if len(held) == 0 {
 		return w.fill(nil)
-	} else if copied == 0 && left.Before == 0 { // The first part never came, so this is a client's key.
-		return errPresent
-	} else if copied != left.Before && copied != left.After {
+	} else if copied == 0 || copied != left.Before && copied != left.After {
 		return errTouched
 	}
 	// The deadline must be the import's own too. It then gives way to the source's present one.

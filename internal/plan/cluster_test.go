@@ -163,7 +163,7 @@ func (c *cluster) report() {
 			a := &m.Chains[id]
 			if a.View.Index(n.info.Name, r.incarnation) >= 0 && !a.Recovering {
 				report.Replicas = append(report.Replicas, c.asMember(n, r, a))
-			} else if a.Whole && !learns(n, a) && !a.View.Names(n.info.Name) {
+			} else if a.Whole && !learns(n, a) && !a.View.Names(n.info.Name) && !view.InGap(a.Gaps, r.log) {
 				delete(n.replicas, id) // C4
 			} else {
 				report.Replicas = append(report.Replicas, c.asOutsider(n, r, a))

@@ -13,7 +13,7 @@ import (
 
 // These bound what the map says of one chain. No report can show that a gap is needless, since it may come from an old disk.
 // Every power cut leaves a routine one in every chain, and each makes the next restart slower.
-// So fewer of those are kept, unless a node is away.
+// So fewer of those are kept, unless a node may still need them.
 const (
 	maxGaps        = 32
 	maxRoutineGaps = 8
@@ -34,8 +34,11 @@ func (c *draft) noteGap(chosen offer, incomplete bool) {
 		}
 	}
 	isRoutine := func(g view.Gap) bool { return g.Routine }
-	for len(gaps) >= maxGaps || len(gaps)-len(without(gaps, isRoutine)) >= maxRoutineGaps && c.reachesAll() {
+	for len(gaps) >= maxGaps || len(gaps)-len(without(gaps, isRoutine)) >= maxRoutineGaps {
 		oldest := max(slices.IndexFunc(gaps, isRoutine), 0)
+		if len(gaps) < maxGaps && slices.ContainsFunc(c.nodes, func(n *node) bool { return c.mayHold(n, gaps[oldest]) }) {
+			break
+		}
 		gaps = slices.Delete(gaps, oldest, oldest+1)
 	}
 	if c.Gaps = append(gaps, gap); chosen.diverged {
@@ -43,8 +46,16 @@ func (c *draft) noteGap(chosen offer, incomplete bool) {
 	}
 }
 
-func (p *planner) reachesAll() bool {
-	return !slices.ContainsFunc(p.nodes, func(n *node) bool { return !n.reached && !n.Lost })
+// mayHold reports whether the node is away, or has yet to show that its log does not end in the gap.
+func (c *draft) mayHold(n *node, g view.Gap) bool {
+	switch t := c.lastWordOf(n); {
+	case !n.reached:
+		return !n.Lost
+	case t == nil:
+		return slices.Contains(n.heard.report.Stored, c.View.Chain)
+	default:
+		return t.Opened < g.Until && (t.Log == nil || g.Holds(*t.Log))
+	}
 }
 
 // noteSuspects gives each chain the nodes that speak of a copy which may be another history.

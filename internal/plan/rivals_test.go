@@ -41,6 +41,23 @@ func TestC5ARoutineGapStaysLongerWhileANodeIsAway(t *testing.T) {
 	}
 }
 
+func TestC5TheGapOfANodeThatHasReturnedStays(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
+	c.do("add", []string{"f"})
+	c.run(step)
+	c.do("kill", []string{"f"})
+	c.run(time.Second)
+	for range maxRoutineGaps + 2 {
+		c.cutPower()
+	}
+	c.byName["f"].replicas[0] = &fakeReplica{log: lost}
+	c.do("restart", []string{"f"})
+	if c.cutPower(); !view.InGap(c.state.Chains[0].Gaps, lost) {
+		t.Errorf("%v is in none of %v", lost, c.state.Chains[0].Gaps)
+	}
+}
+
 func TestC5AGapForAMissingDiskOutlastsRoutineOnes(t *testing.T) {
 	c := settled(t, 1, 5, 0)
 	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
