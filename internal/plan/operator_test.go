@@ -41,12 +41,12 @@ func TestAFormatIsUsedOnlyOnceEveryFolderIsMarked(t *testing.T) {
 	}
 }
 
-func TestMinReplicasRisesNoSoonerThanReplicas(t *testing.T) { // L8, simulator seed 40916
+func TestMinReplicasTakesReplicasUpWithIt(t *testing.T) { // L8, simulator seed 40916
 	c := settled(t, 1, 5, 0)
 	c.state.Chains[0].View.Sizes = view.Sizes{Replicas: 2, MinReplicas: 1}
 	c.state.Settings.Replicas, c.state.Settings.MinReplicas = 6, 3
 	c.run(time.Second)
-	if sizes := c.state.Chains[0].View.Sizes; sizes.MinReplicas > sizes.Replicas {
+	if sizes := c.state.Chains[0].View.Sizes; sizes.MinReplicas > sizes.Replicas || sizes.MinReplicas != 3 {
 		t.Errorf("the view has %+v", sizes)
 	}
 }

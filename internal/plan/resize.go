@@ -32,7 +32,7 @@ func (c *draft) resize() bool {
 		return wanted
 	}
 	next := view.Sizes{Replicas: reachable(was.Replicas, wanted.Replicas), MinReplicas: reachable(was.MinReplicas, wanted.MinReplicas)}
-	next.MinReplicas = min(next.MinReplicas, next.Replicas) // Or the chain could be whole, and yet take no writes.
+	next.Replicas = max(next.Replicas, next.MinReplicas) // Or the chain could be whole, and yet take no writes.
 	if next == was {
 		return false
 	}
