@@ -13,7 +13,8 @@ import (
 //	PICKET.EXEC <w> (<key> <version>){w} [<n> <word>{n}]...        replies as EXEC does
 //
 // A version is the end of the head's log, and kv.Watches knows whether a key has changed since (W9).
-// A command that the session has answered by itself, such as a PING, is queued as PICKET.REPLY <its reply>.
+// Some earlier releases queue a command that the session has answered by itself, such as a PING, as PICKET.REPLY <its reply>.
+// Others do not know that, so it is understood here but never sent.
 const (
 	WatchName = "picket.watch"
 	ExecName  = "picket.exec"

@@ -27,6 +27,7 @@ type Budget struct {
 	Replies      *wait.Semaphore // large replies and pieces, from when they are made until there is room for them in Unread
 	Relays       *wait.Semaphore // likewise, those that come from another node
 	Streams      *wait.Semaphore // what streamed reads keep between their pieces
+	BriefStreams *wait.Semaphore // likewise, for those of a few pieces, while longer ones have used up that part
 	Queued       Pool            // requests under way, and replies that wait for earlier ones
 	Unread       Pool            // replies that the client has yet to read
 
@@ -38,12 +39,13 @@ type Budget struct {
 // Small is the most that a request or a reply can take without a claim.
 const Small = 64 << 10
 
-// NewBudget returns a budget of 496 MiB.
+// NewBudget returns a budget of 504 MiB.
 func NewBudget(logger *slog.Logger) *Budget {
 	return &Budget{
 		Requests: wait.NewSemaphore(96 << 20), Words: wait.NewSemaphore(32 << 20),
 		Transactions: wait.NewSemaphore(38 << 20), Overdraft: wait.NewSemaphore(1),
-		Replies: wait.NewSemaphore(48 << 20), Relays: wait.NewSemaphore(48 << 20), Streams: wait.NewSemaphore(32 << 20),
+		Replies: wait.NewSemaphore(48 << 20), Relays: wait.NewSemaphore(48 << 20),
+		Streams: wait.NewSemaphore(32 << 20), BriefStreams: wait.NewSemaphore(8 << 20),
 		Queued: Pool{size: 64 << 20}, Unread: Pool{size: 128 << 20}, logger: logger,
 	}
 }
@@ -60,7 +62,8 @@ func (p *Pool) Free() int64 { return p.size - p.Used.Load() }
 // short reports whether some clients are waiting for memory that others hold.
 func (b *Budget) short() bool {
 	return b.Requests.Contended() || b.Words.Contended() || b.Transactions.Contended() || b.Replies.Contended() ||
-		b.Relays.Contended() || b.Streams.Contended() || b.Queued.Free() < b.Queued.size/4 || b.Unread.Free() < b.Unread.size/4
+		b.Relays.Contended() || b.Streams.Contended() || b.BriefStreams.Contended() ||
+		b.Queued.Free() < b.Queued.size/4 || b.Unread.Free() < b.Unread.size/4
 }
 
 const (

@@ -85,3 +85,40 @@ func Strings(reply []byte) (all [][]byte) {
 	}
 	return all
 }
+
+// Splicer adds items to an array that passes through it, whole or in pieces that each end with a value.
+type Splicer struct {
+	items   [][]byte // those still to go out: nil stands for the array's next
+	missing int      // the values that the array's present item still lacks
+	begun   bool
+}
+
+// NewSplicer takes the items of the result, with nil for each of the array's own.
+func NewSplicer(items [][]byte) *Splicer { return &Splicer{items: items} }
+
+// Splice returns the next piece of the result. A reply that is no array, such as an error, passes as it is.
+func (s *Splicer) Splice(piece []byte) (out []byte) {
+	if !s.begun {
+		if piece[0] != '*' || piece[1] == '-' {
+			return piece
+		}
+		_, piece, _ = bytes.Cut(piece, []byte("\r\n"))
+		s.begun, out = true, fmt.Appendf(make([]byte, 0, len(piece)+64), "*%d\r\n", len(s.items))
+	}
+	for s.missing > 0 || len(s.items) > 0 {
+		if s.missing == 0 {
+			if out = append(out, s.items[0]...); s.items[0] == nil {
+				s.missing = 1
+			}
+			s.items = s.items[1:]
+			continue
+		}
+		size, children, _ := frameValue(piece)
+		if size == 0 {
+			break
+		}
+		out, piece = append(out, piece[:size]...), piece[size:]
+		s.missing += children - 1
+	}
+	return append(out, piece...)
+}

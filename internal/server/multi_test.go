@@ -176,3 +176,27 @@ func TestKeysRandomKeyAndWait(t *testing.T) {
 		client.send("ZADD z 1 a").want("-ERR unknown command 'ZADD': Picket has no sorted sets")
 	})
 }
+
+// A head of an earlier release may know nothing of them, so they stay with the session, however long the rest is.
+func TestASessionsOwnRepliesAreNotSentToTheHead(t *testing.T) {
+	onEachKindOfNode(t, func(t *testing.T, c *cluster, client *client) {
+		const queued = "+QUEUED"
+		c.chains[0].hold()
+		client.send("MULTI", "PING", "INCR {b}n", "ECHO hi", "EXEC").want("+OK", queued, queued, queued)
+		synctest.Wait()
+		c.chains[0].locked(func() {
+			if words := c.chains[0].writes[0].(interface{ Words() [][]byte }).Words(); len(words) != 5 {
+				t.Errorf("the head was sent %q", words)
+			}
+		})
+		c.chains[0].commit()
+		client.want("*3 +PONG :1 $2 hi")
+		c.chains[0].locked(func() { c.chains[0].held = false })
+
+		client.pour(encode("SET", "b", mib)).want("+OK")
+		value := " $1048576 " + mib
+		client.send("MULTI", "PING", "MGET b {b}none b", "ECHO hi", "GET b", "GET b", "PING", "EXEC").want("+OK", queued, queued, queued, queued, queued, queued).
+			want("*6 +PONG *3" + value + " $-1" + value + " $2 hi" + value + value + " +PONG")
+		client.send("WATCH b", "MULTI", "PING", "EXEC").want("+OK", "+OK", queued, "*1 +PONG")
+	})
+}

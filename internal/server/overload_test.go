@@ -95,7 +95,7 @@ func (c *cluster) wantNothingHeld() {
 
 func free(b *resp.Budget) []int {
 	parts := []int{int(b.Queued.Free()), int(b.Unread.Free())}
-	for _, memory := range []*wait.Semaphore{b.Requests, b.Transactions, b.Overdraft, b.Replies, b.Relays, b.Streams} {
+	for _, memory := range []*wait.Semaphore{b.Requests, b.Transactions, b.Overdraft, b.Replies, b.Relays, b.Streams, b.BriefStreams} {
 		parts = append(parts, memory.Free())
 	}
 	return parts
@@ -635,15 +635,35 @@ func TestAHeadWithNoMemoryToSpareLeavesALinkUnreadAndAlive(t *testing.T) {
 func TestStreamsBeyondTheLimitWaitTheirTurn(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
-		streams := c.nodes["a"].server.shared.Budget.Streams
-		others := streams.NewClaim(nil)
-		others.Take(streams.Free() - 1) // So one at a time is open.
-		defer others.Release()
+		budget := c.nodes["a"].server.shared.Budget
+		for _, streams := range []*wait.Semaphore{budget.Streams, budget.BriefStreams} {
+			others := streams.NewClaim(nil)
+			others.Take(streams.Free() - 1) // So one at a time is open.
+			defer others.Release()
+		}
 		var clients sync.WaitGroup
 		for range 40 {
 			client := c.connect(node)
 			clients.Go(func() { client.send("MGET b b b").want("*3" + strings.Repeat(" $1048576 "+mib, 3)) })
 		}
 		clients.Wait()
+	})
+}
+
+func TestABriefStreamDoesNotWaitForLongOnesToEnd(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
+		streams := c.nodes["a"].server.shared.Budget.Streams
+		others := streams.NewClaim(nil)
+		others.Take(streams.Free())
+		defer others.Release()
+		waiting := c.connect(node).send("MGET" + strings.Repeat(" b", 12))
+		synctest.Wait()
+		c.connect(node).send("MGET b b b").want("*3" + strings.Repeat(" $1048576 "+mib, 3))
+		if !streams.Contended() {
+			t.Error("the long one has not waited its turn")
+		}
+		others.Release()
+		waiting.want("*12" + strings.Repeat(" $1048576 "+mib, 12))
 	})
 }

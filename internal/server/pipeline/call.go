@@ -50,6 +50,7 @@ type progress struct {
 	credit        int         // the room that its own node has for the reply, if that is another
 	claim         *wait.Claim // for a large reply, or its next piece
 	open          *wait.Claim // for a stream
+	length        length      // of its stream
 	begun         bool        // a piece of its reply has been sent
 
 	stage     stage

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
 )
 
@@ -32,6 +33,32 @@ type stream struct {
 	next  func() (step, bool)
 	stop  func()
 	spill func(piece []byte) bool // set while the read runs
+}
+
+// length is what is known of a stream's. It is measured only if the stream would have to wait for others to end,
+// which for a long one and a slow client may take hours. A brief one then waits only for other brief ones.
+type length uint8
+
+const (
+	unmeasured length = iota
+	toBeMeasured
+	brief // of up to maxBrief
+	long
+
+	maxBrief = 8 << 20
+)
+
+// measure makes the reply and throws it away, until it has turned out to be long.
+func (c *call) measure(state kv.Reader, scratch []byte) length {
+	size, result := 0, brief
+	c.stream.spill = func(piece []byte) bool {
+		if size += len(piece); size > maxBrief || len(piece) < resp.Small { // A short piece has taken much reading.
+			result = long
+		}
+		return result == brief
+	}
+	c.request.Read(state, c.replica, c.protocol, scratch)
+	return result
 }
 
 // A firstPiece has room for most large replies. Growing a buffer for each, and collecting it, took a fifth of their time.
@@ -77,6 +104,10 @@ func (c *call) readPiece() {
 func (c *call) pieces(yield func(step) bool) {
 	state := c.replica.State(c.Keys()...)
 	defer state.Close()
+	first := firstPieces.Get().(*firstPiece)[:0]
+	if c.length == toBeMeasured {
+		c.length = c.measure(state, first)
+	}
 	// The state's instant is fixed by the time of the first piece, so the lease matters only until then (R1).
 	confirmed, begun := false, false
 	trusted := func() bool {
@@ -88,7 +119,7 @@ func (c *call) pieces(yield func(step) bool) {
 		begun, c.reply = begun || ok, piece
 		return ok && yield(sendPiece)
 	}
-	c.reply = c.request.Read(state, c.replica, c.protocol, firstPieces.Get().(*firstPiece)[:0])
+	c.reply = c.request.Read(state, c.replica, c.protocol, first)
 	switch {
 	case trusted() && !c.request.Torn():
 		c.step = answered
@@ -104,8 +135,17 @@ func (c *call) pieces(yield func(step) bool) {
 // keepOpen gets a read whose reply has turned out to need more pieces the memory that it keeps between them.
 // It must not hold its piece while it waits for other streams to end, so then it starts again when they have.
 func (p *Pipeline) keepOpen(c *call) bool {
-	if p.claim(c, &c.open, p.shared.Budget.Streams, c.streamSize()) {
+	memory := p.shared.Budget.Streams
+	if c.length == brief {
+		memory = p.shared.Budget.BriefStreams
+	}
+	if p.claim(c, &c.open, memory, c.streamSize()) {
 		return true
+	}
+	if c.length == unmeasured {
+		c.open.Release()
+		c.open, c.length = nil, toBeMeasured
+		p.conn.Task.Wake()
 	}
 	c.endLarge()
 	c.claim.Release()
@@ -124,6 +164,8 @@ func (p *Pipeline) sendPiece(c *call) {
 	if p.conn.FromNode {
 		p.pause(c)
 		p.sendBulk(c.reply)
+	} else if c.edit != nil {
+		p.send(c.edit(c.reply))
 	} else {
 		p.send(c.reply)
 	}

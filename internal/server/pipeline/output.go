@@ -153,7 +153,7 @@ func (p *Pipeline) sendReply(c *call) int {
 	} else { // The call may still be in flight, and then its reply is not ours to look at.
 		reply = command.AppendError(nil, c.failure.Error())
 	}
-	if c.edit != nil {
+	if c.edit != nil && (c.failure == nil || !c.begun) {
 		reply = c.edit(reply)
 	}
 	if !c.begun {

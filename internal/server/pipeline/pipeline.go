@@ -150,7 +150,7 @@ type Options struct {
 	Direct   bool // it is never forwarded: see PICKET DIRECT
 	// NoWait has a read turned away unless it can be answered at once, since one that waited would hold up all the replies behind it.
 	NoWait bool
-	// Edit, if set, gets a write's reply or error just before it is sent, in the connection's task. It needs the node to have a map.
+	// Edit, if set, gets the reply or error, or each piece of the reply, just before it is sent, in the connection's task. It needs the node to have a map.
 	Edit func(reply []byte) []byte
 }
 
@@ -170,7 +170,7 @@ func (p *Pipeline) Submit(request Request, options Options) {
 	slot, chains := c.request.Slot(), p.node.Chains()
 	key := laneKey(p.note.ID, slot)
 	l := p.lanes[key] // If there is one, the request must not pass the calls in it.
-	if l == nil && chains > 0 && !c.write && p.readAtOnce(c, slot.Chain(chains)) {
+	if l == nil && chains > 0 && !c.write && c.edit == nil && p.readAtOnce(c, slot.Chain(chains)) {
 		return
 	}
 	switch {

@@ -9,6 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 )
 
@@ -35,9 +36,10 @@ type transaction struct {
 
 	open   bool // MULTI has been sent
 	failed bool // and a command has been refused since
-	// words has the queued commands, each after its word count.
-	words   [][]byte
-	hasData bool // not all of them are the session's own
+	// words has the queued data commands, each after its word count.
+	words [][]byte
+	// replies has an item for each queued command: nil for one of those, or else the session's own reply.
+	replies [][]byte
 
 	size int
 }
@@ -92,22 +94,15 @@ func (s *Session) Queue(words [][]byte, out []byte) ([]byte, error) {
 	if !command.MayQueue(words[0]) {
 		return nil, command.ErrNotInMulti
 	}
-	s.txn.hasData = true
-	if err := s.queue(words...); err != nil {
-		return nil, err
-	}
-	return command.AppendSimple(out, "QUEUED"), nil
-}
-
-func (s *Session) queue(words ...[]byte) error {
 	words = append([][]byte{number(len(words))}, words...)
 	if err := s.grow(words...); err != nil {
-		return err
+		return nil, err
 	}
 	for _, word := range words {
 		s.txn.words = append(s.txn.words, bytes.Clone(word))
 	}
-	return nil
+	s.txn.replies = append(s.txn.replies, nil)
+	return command.AppendSimple(out, "QUEUED"), nil
 }
 
 // queueOwn runs one of the session's commands at once, and keeps its reply for EXEC.
@@ -120,7 +115,12 @@ func (s *Session) queueOwn(c *Command, words [][]byte) (any, error) {
 	if err != nil {
 		reply = err
 	}
-	return status("QUEUED"), s.queue([]byte(command.ReplyName), encode(nil, s.Protocol, reply))
+	own := encode(nil, s.Protocol, reply)
+	if err := s.grow(own); err != nil {
+		return nil, err
+	}
+	s.txn.replies = append(s.txn.replies, own)
+	return status("QUEUED"), nil
 }
 
 func number[N int | uint64](n N) []byte { return strconv.AppendUint(nil, uint64(n), 10) }
@@ -218,8 +218,8 @@ func (s *Session) exec([][]byte) (any, error) {
 		return nil, errExecAbort
 	case t.unvouched:
 		return encoded(command.AppendNullArray(nil, s.Protocol)), nil
-	case !t.hasData && len(t.watched) == 0: // It has no slot to go to. Each step is a count, a name and a reply.
-		return arrayOf(slices.Collect(slices.Chunk(t.words, 3)), func(step [][]byte) any { return encoded(step[2]) }), nil
+	case len(t.words) == 0 && len(t.watched) == 0: // It has no slot to go to.
+		return arrayOf(t.replies, func(own []byte) any { return encoded(own) }), nil
 	case s.node.Chains() == 0:
 		return nil, backend.ErrNoMap
 	}
@@ -227,18 +227,28 @@ func (s *Session) exec([][]byte) (any, error) {
 	for key, version := range t.watched {
 		words = append(words, []byte(key), version)
 	}
-	var edit func([]byte) []byte
-	if aborted := command.AppendNullArray(nil, s.Protocol); len(t.watched) > 0 {
-		edit = func(reply []byte) []byte {
-			// On these errors ioredis sends MULTI to EXEC again by itself, but not the WATCH, which has ended by then.
-			if bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || bytes.HasPrefix(reply, []byte("-MOVED")) {
-				return aborted
-			}
-			return reply
-		}
-	}
-	if err := s.conn.Submit(append(words, t.words...), edit); err != nil {
+	if err := s.conn.Submit(append(words, t.words...), t.editor(s.Protocol)); err != nil {
 		return nil, err
 	}
 	return nil, ErrSubmitted
+}
+
+// editor returns what makes the client's reply of the chain's, or nil if they are the same.
+func (t *transaction) editor(p command.Protocol) func([]byte) []byte {
+	var addOwn func([]byte) []byte
+	if slices.ContainsFunc(t.replies, func(own []byte) bool { return own != nil }) {
+		addOwn = resp.NewSplicer(t.replies).Splice
+	}
+	if len(t.watched) == 0 {
+		return addOwn
+	}
+	return func(reply []byte) []byte { // With a WATCH it is a write, whose reply is whole.
+		// On these errors ioredis sends MULTI to EXEC again by itself, but not the WATCH, which has ended by then.
+		if bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || bytes.HasPrefix(reply, []byte("-MOVED")) {
+			return command.AppendNullArray(nil, p)
+		} else if addOwn != nil {
+			return addOwn(reply)
+		}
+		return reply
+	}
 }
