@@ -26,8 +26,8 @@ var (
 	errErasedApplied = errors.New("IDERASED applied, and its reply has since been erased")
 	errErasedRefused = errors.New("IDERASED refused, and its reply has since been erased")
 	errEraseNotAlone = errors.New("ERR TAGERASE must be the only step of its TXN")
-	// A refund would bring the tag's keys back.
-	errTransferPending = errors.New("TRYAGAIN a transfer from this hash tag is still under way")
+	// ErrTransferPending puts an erasure off, since a refund would bring the tag's keys back.
+	ErrTransferPending = errors.New("TRYAGAIN a transfer from this hash tag is still under way")
 )
 
 // tagErase replies with the number of keys that it removed, and 1 if more of the tag's data is left for another call.
@@ -44,7 +44,7 @@ func tagErase(x *execution, c call) result {
 
 func (x *execution) erase(t tag) (removed int, more bool) {
 	if x.hasTransfersFrom(t.name) {
-		x.fail(errTransferPending)
+		x.fail(ErrTransferPending)
 	}
 	var keys, ids [][]byte
 	collect := func(list *[][]byte, name []byte) bool {

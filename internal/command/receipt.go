@@ -15,7 +15,7 @@ import (
 // from the receipt too, so a repeat cannot differ from it. It has one of these forms:
 //
 //	digest, tagged, erasures before it, count of tags, hash(8) of each, outcome
-//	digest, outcome           if the TXN named no tag, or ran before receipts had tags
+//	digest, outcome           for a transfer, and a TXN that named no tag and was applied, or ran in an older release
 //	zeros, emptied, applied   once it has been erased
 //
 // The outcome is each step's packed result, or else one error.

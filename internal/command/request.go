@@ -211,6 +211,9 @@ func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (
 	default:
 		out = x.runWhenOverdue(r, p, out)
 	}
+	if x.err == ErrTransferPending && r.putOff == nil {
+		r.putOff = x.err
+	}
 	return x.finishWrite(), out
 }
 

@@ -178,3 +178,16 @@ func TestSoldOutIsNotSaidOfAUnitThatMayComeBack(t *testing.T) {
 		d.want("OUTCOME {rich} "+id, "-REFUSED step 2: HGIVE finds the goods held by transfers that may yet be refunded")
 	}
 }
+
+func TestOutcomeDoesNotTakeATxnsRefusalForATransfers(t *testing.T) {
+	d := newDB(t)
+	txn := []string{"TXN", "t", "id", "5", "REQUIRE", "GE", "1", "GET", "t"} // It has no hash tag, but the slot of {t}.
+	refusal := d.do(txn...)
+	if got := d.do("OUTCOME", "{t}", "id"); got.text != errNotATransfer.Error() {
+		t.Errorf("OUTCOME is %v", got)
+	}
+	if again := d.do(txn...); !refusal.failed() || again.text != refusal.text {
+		t.Errorf("the TXN got %v, and then %v", refusal, again)
+	}
+	d.checkCounts()
+}

@@ -114,7 +114,7 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 	if !seen {
 		stored = x.runSteps(t)
 		// A transfer passes, so it must not spend the ID. And with too many tags, not even a refusal can be listed.
-		if x.err == errTransferPending || stored == nil {
+		if x.err == ErrTransferPending || stored == nil {
 			return AppendError(out, x.err.Error())
 		}
 		x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: stored})
@@ -142,7 +142,10 @@ func (x *execution) runSteps(t *txn) receipt {
 	for i := range t.steps {
 		if err := x.runStep(i+1, &t.steps[i]); err != nil {
 			x.rollBack(before)
-			x.outcome = result{kind: resultError, text: []byte(err.Error())}.pack(x.outcome[:start])
+			if x.outcome = x.outcome[:start]; len(t.tags) == 0 { // Otherwise it would look like a transfer's.
+				x.outcome = append(x.outcome, receiptTagged, 0, 0)
+			}
+			x.outcome = result{kind: resultError, text: []byte(err.Error())}.pack(x.outcome)
 			break
 		}
 	}

@@ -198,6 +198,7 @@ type fakeChain struct {
 	commits            int
 	overdue, loneClock bool  // for each kv.Turn
 	refusal            error // for every write
+	damagedWrites      int   // so many will meet damage
 	backlogged         bool  // writes wait in backlog, and have not run
 	backlog            []chain.Write
 	dirty              map[string]bool
@@ -312,6 +313,11 @@ func (f *fakeChain) runBacklog(writes int) {
 // run reports whether the write had any effect.
 func (r *fakeReplica) run(write chain.Write) bool {
 	effects := write.Execute(r.newest, kv.Turn{Position: r.next, Time: r.ChainTime(), Watches: &r.watches, Overdue: r.overdue, LoneClock: r.loneClock})
+	if r.damagedWrites > 0 {
+		r.damagedWrites--
+		write.Done(chain.ErrDamaged)
+		return false
+	}
 	r.newest.Apply(effects)
 	r.watches.Note(kv.Entry{Position: r.next, Effects: effects})
 	r.next.Seq++

@@ -52,20 +52,50 @@ func TestACleanReadThatNeedsTheDiskDoesNotGiveWay(t *testing.T) {
 	})
 }
 
-// go-redis sends a whole pipeline again if its first reply is TRYAGAIN.
+// go-redis sends a whole pipeline again if its first reply starts with TRYAGAIN and a space.
 func TestGoRedisIsNotToldToRepeatWritesThatWereApplied(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.connect("b").send("SET b 1").want("+OK")
-		c.chains[0].locked(func() { c.chains[0].refusal = chain.ErrNoMajority })
-		c.connect("a").send("INCR b", "INCR a").want("-TRYAGAIN...", ":1")
-		client := c.connect("a").send("CLIENT SETINFO LIB-NAME go-redis(,go1.26)").want("+OK")
-		client.send("INCR b", "INCR a").want("-INDOUBT...", ":2")
-		client.send("INCR b").want("-TRYAGAIN...")
-		client.send("INCR b", "GET a", "TXN a id 2 INCR a").want("-TRYAGAIN...", "$1 2", "*1 :3")
+	const repeated, bare = "-TRYAGAIN ...", "-TRYAGAIN"
+	for _, greeting := range []string{"CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "hello 2"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.connect("b").send("SET b 1").want("+OK")
+			c.chains[0].locked(func() { c.chains[0].refusal = chain.ErrNoMajority })
+			c.connect("a").send("INCR b", "INCR a").want(repeated, ":1")
+			client := c.connect("a").send(greeting).want("...")
+			client.send("INCR b", "INCR a").want(bare, ":2")
+			client.send("INCR b").want(repeated)
+			client.send("INCR b", "GET a", "TXN a id 2 INCR a").want(repeated, "$1 2", "*1 :3")
 
-		c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute))) // It is now refused before the next request is read.
-		client.send("INCR b", "INCR a").want("-INDOUBT...", ":4")
-		client.send("INCR b").want("-TRYAGAIN...")
+			// This may be the first part of a pipeline, which has filled a buffer or a packet.
+			long := strings.Repeat("x", 600)
+			client.send("INCR b", "GET {a}"+long).want(bare, "$-1")
+			client.send("INCR b").want(repeated)
+
+			// Here the rest has had time to come.
+			c.chains[0].locked(func() { c.chains[0].refusal = nil })
+			c.chains[0].hold()
+			c.connect("a").send("SET b 2").want("-INDOUBT...")
+			client.send("GET b", "GET {a}"+long).want(repeated, "$-1")
+
+			c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute))) // It is now refused before the next request is read.
+			client.send("INCR b", "INCR a").want(bare, ":4")
+			client.send("INCR b").want(repeated)
+		})
+	}
+}
+
+// A stock client sends a refused write again, which would then undo those that had passed it.
+func TestNoWritePassesOneThatMeetsDamageOrAPendingTransfer(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		f, client := c.chains[0], c.connect(node)
+		client.send("SET {b}wallet 5", "TRANSFER {b} gift NOWAIT 4 GIVE {b}wallet {a}wallet 5").want("+OK", "+PENDING")
+		for i, first := range []string{"TAGERASE {b}", "TXN {b} id 2 TAGERASE {b}", "INCR {b}bad"} {
+			f.locked(func() { f.backlogged, f.damagedWrites = true, i/2 })
+			client.send(first, "SET {b}after 1")
+			synctest.Wait()
+			f.locked(func() { f.backlogged = false })
+			f.runBacklog(2)
+			client.want("-TRYAGAIN...", "-TRYAGAIN...").send("GETDEL {b}after").want("$-1")
+		}
 	})
 }
 

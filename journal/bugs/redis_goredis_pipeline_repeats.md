@@ -4,7 +4,11 @@ Script: `redis_goredis_pipeline_repeats`. **Partly fixed.**
 
 - **Found by** independent testing of `283f004`, in its part on redis.
 - **How it showed.** A pipeline's first command was for a chain that said TRYAGAIN, and its second for a whole chain. No connection broke.
-- **Cause.** go-redis sends the whole pipeline again if the first reply is TRYAGAIN, and Picket applies each chain's part by itself.
-- **Fix.** A client that has named itself go-redis gets INDOUBT in place of a TRYAGAIN with a plain write, or input that is not yet parsed, behind it. Two cases are left. One is a client that does not name itself. The other is a pipeline that arrives in parts, of which the first ends with a whole request, has no plain write, and is answered before the next comes.
-- **Test.** `TestGoRedisIsNotToldToRepeatWritesThatWereApplied` in `internal/server`. `test/known/redis_goredis_pipeline_repeats.py` shows the first case that is left.
-- **Cost.** go-redis no longer retries such a pipeline by itself.
+- **Cause.** go-redis sends the whole pipeline again if the first reply starts with `TRYAGAIN` and a space, and Picket applies each chain's part by itself.
+- **Fix.** The reply is a bare `TRYAGAIN` if a plain write is behind it, or input that is not yet parsed, or if 512 bytes or more have come, the last within half a second, and so may be the first part of more.
+  That is still true, and other clients read it as before. It goes to whoever may be go-redis, which always sends `HELLO`, and with `DisableIdentity` gives no name. A first fix said INDOUBT, and went by the name alone.
+
+  What is left is a first part that ends with a whole request, has no plain write, and is either shorter than a packet or half a second ahead of the rest.
+  The node sees the same bytes at the same times if the client has sent one command, had its TRYAGAIN, and then sent a new write. Only a bare reply to everything would cover both, and go-redis would then ride out no failover.
+- **Test.** `TestGoRedisIsNotToldToRepeatWritesThatWereApplied` in `internal/server`. `test/known/redis_goredis_pipeline_repeats.py` shows what is left, through a proxy.
+- **Cost.** go-redis does not retry such a pipeline, or a large request that is refused at once, by itself. Those replies do not say why.

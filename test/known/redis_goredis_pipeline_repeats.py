@@ -1,16 +1,23 @@
-"""go-redis sends a whole pipeline again if the first reply is TRYAGAIN. Picket spares it that reply only if it has named itself.
-With DisableIdentity it has not, so a write to a whole chain, behind one to a chain that refuses writes, is applied four times.
-The control puts the refused write second."""
+"""go-redis sends a whole pipeline again if the first reply is TRYAGAIN with a reason. Picket leaves the reason out if a plain write may be behind it.
+Here a proxy holds the pipeline up just after its first command, so Picket cannot know, and the write behind it is applied more than once.
+In the control the proxy holds nothing up."""
 from lib import *
 
 PROGRAM = '''package main
-import ("context"; "fmt"; "os"; "github.com/redis/go-redis/v9")
-func main() {
-	var r redis.Cmdable = redis.NewClient(&redis.Options{Addr: os.Args[2], DisableIdentity: true})
-	if os.Args[1] == "cluster" {
-		r = redis.NewClusterClient(&redis.ClusterOptions{Addrs: os.Args[2:3], DisableIdentity: true})
+import ("bytes"; "context"; "fmt"; "net"; "os"; "time"; "github.com/redis/go-redis/v9")
+type proxy struct{ net.Conn }
+func (p proxy) Write(b []byte) (int, error) {
+	if i := bytes.LastIndex(b, []byte("*3\\r\\n$6\\r\\nincrby")); i > 0 && os.Args[1] == "part" {
+		p.Conn.Write(b[:i])
+		time.Sleep(2 * time.Second)
+		n, err := p.Conn.Write(b[i:])
+		return i + n, err
 	}
-	pipe := r.Pipeline()
+	return p.Conn.Write(b)
+}
+func main() {
+	dial := func(_ context.Context, network, addr string) (net.Conn, error) { c, err := net.Dial(network, addr); return proxy{c}, err }
+	pipe := redis.NewClient(&redis.Options{Addr: os.Args[2], Dialer: dial, DisableIdentity: true}).Pipeline()
 	for _, key := range os.Args[3:] {
 		pipe.IncrBy(context.Background(), key, 100)
 	}
@@ -31,15 +38,10 @@ def story():
         time.sleep(3)
         c.stop(victim)
         time.sleep(3)
-        broken = []
-        for mode in "plain", "cluster":
-            keys = [f"{{{c.keys[chain]}}}:{mode}" for chain in (short, whole)]
-            said = subprocess.check_output([c.path("program"), mode, f"127.0.0.1:{c.ports[head]}", *(keys[::-1] if CONTROL else keys)], text=True, timeout=60)
-            wallet = c.ask(head, "GET", keys[1])
-            say(mode, said, "-> the wallet has", wallet)
-            if wallet != "100":
-                broken.append(f"{mode} client: one INCRBY of 100 on a whole chain left {wallet}")
-        return "; ".join(broken)
+        keys = [f"{{{c.keys[chain]}}}:wallet" for chain in (short, whole)]
+        say(subprocess.check_output([c.path("program"), "whole" if CONTROL else "part", f"127.0.0.1:{c.ports[head]}", *keys], text=True, timeout=60))
+        if (wallet := c.ask(head, "GET", keys[1])) != "100":
+            return f"one INCRBY of 100 on a whole chain left {wallet}"
 
 
 run(story)

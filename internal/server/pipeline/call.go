@@ -151,7 +151,7 @@ func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	}
 	c.outgrown = false
 	effects, reply := c.request.Execute(state, turn, c.protocol, c.reply[:0])
-	if c.err = c.request.PutOff(); c.err != nil { // Its effects only delete what has expired.
+	if c.err = c.request.PutOff(); c.err != nil { // Its effects, if any, only delete what has expired.
 		c.fence.Store(true)
 		return effects
 	}
@@ -184,7 +184,10 @@ func nextRoom(room, needed int) int {
 func (c *call) Request() *command.Request { return &c.request }
 
 func (c *call) Done(err error) {
-	putOff := c.err == command.ErrStillExpiring || c.err == command.ErrMayBeDue
+	if c.write && err == chain.ErrDamaged { // The head has yet to run the next.
+		c.fence.Store(true)
+	}
+	putOff := c.err == command.ErrStillExpiring || c.err == command.ErrMayBeDue || c.err == command.ErrTransferPending
 	if c.err != errOutgrown && (err != nil || !putOff) {
 		c.err = err
 	}

@@ -28,7 +28,8 @@ import (
 //   - A write is held while such reads have yet to run.
 //   - A call for the local head waits until its keys are in memory, and so do those behind it (disk.go).
 //   - A call whose reply outgrows its room at the head has no effect, and nor have those behind it. They all start again.
-//     So they do behind one that first has more to expire than an entry takes. If expiry has to wait, they are all refused.
+//     So they do behind one that first has more to expire than an entry takes.
+//     If it has to wait for expiry, a transfer or the mending of damage, they are all refused.
 //   - A call that is turned away starts again, with all that are behind it,
 //     unless one of those is a write that may have taken effect.
 //
@@ -183,7 +184,7 @@ func (p *Pipeline) settleReported(c *call) bool {
 		return p.runRead(c)
 	case c.err == errPaused:
 		return p.relay(c)
-	case c.err == command.ErrMayBeDue && l.applied == 0:
+	case c.refusesLane() && l.applied == 0:
 		return p.refuseAll(l, c.err)
 	case (c.err == errOutgrown || c.err == command.ErrStillExpiring) && l.applied == 0:
 		l.troubledSince = never
@@ -199,6 +200,11 @@ func (p *Pipeline) settleReported(c *call) bool {
 		p.finish(c, c.err)
 	}
 	return true
+}
+
+// refusesLane reports whether the head has refused this write for now, and fenced those behind it.
+func (c *call) refusesLane() bool {
+	return c.err == command.ErrMayBeDue || c.write && (c.err == command.ErrTransferPending || c.err == chain.ErrDamaged)
 }
 
 // refuseAll ends every call of a fenced lane, once all have reported.

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"bytes"
 	"sync"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
@@ -75,14 +76,26 @@ func (p *Pipeline) Reply(reply []byte) {
 // Fail answers the present request with an error.
 func (p *Pipeline) Fail(err error) { p.Reply(command.AppendError(p.Buffer(), err.Error())) }
 
-// withoutRepeat keeps TRYAGAIN from a client that would then send its whole pipeline again, if that could
-// apply a write twice: one that came after the numbered request, or may be in what has yet to be parsed.
+// withoutRepeat keeps a client from sending its whole pipeline again, if that could apply a write twice: one that
+// came after the numbered request, or is yet to be parsed. go-redis does so only for a TRYAGAIN that has a reason.
 func (p *Pipeline) withoutRepeat(reply []byte, number uint64) []byte {
-	why, found := bytes.CutPrefix(reply, []byte("-TRYAGAIN "))
-	if !found || p.conn.FromNode || !p.conn.RepeatsPipelines() || p.lastUnrepeatable <= number && !p.conn.HasInput() {
+	if !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) || p.conn.FromNode || !p.conn.RepeatsPipelines() ||
+		p.lastUnrepeatable <= number && !p.mayHaveMore() {
 		return reply
 	}
-	return append([]byte("-INDOUBT this command was not applied, but the rest of its pipeline may be: "), why...)
+	return []byte("-TRYAGAIN\r\n")
+}
+
+const (
+	// smallestPart is less than a client's buffer or a packet holds, so a pipeline that is shorter arrives whole.
+	smallestPart = 512
+	// partsWithin outlasts the resending of a lost packet.
+	partsWithin = 500 * time.Millisecond
+)
+
+// mayHaveMore reports whether the client may have sent more than has been parsed.
+func (p *Pipeline) mayHaveMore() bool {
+	return p.conn.HasInput() || p.sinceIdle >= smallestPart && p.now-p.arrived < partsWithin
 }
 
 // count is for each whole reply. Another node has counted its own clients' requests.
@@ -200,6 +213,9 @@ func (p *Pipeline) send(replies []byte) {
 func (p *Pipeline) Flush() {
 	if p.front != nil && p.holdsUpOthers(p.front) { // Only now is it known how much has queued behind it.
 		p.wakeBy(p.now + ReadHoldUp)
+	}
+	if p.front == nil && !p.conn.HasInput() {
+		p.sinceIdle = 0
 	}
 	if !p.wantsTurn {
 		p.window.Withdraw()

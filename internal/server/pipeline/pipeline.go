@@ -78,6 +78,7 @@ type Pipeline struct {
 	spare            *call  // for Parse, which uses it again until a request has to be queued
 	number           uint64 // the present request's place among all the connection's, from 0
 	lastUnrepeatable uint64 // that of the latest write with no request ID
+	sinceIdle        int    // the bytes that have arrived since all before them were answered
 	output
 	limits
 	writer
@@ -117,6 +118,7 @@ func (s *Shared) New(conn Conn) *Pipeline {
 // BeginBatch must follow each read of the socket. Its bytes count as work, since they may hold no request at all.
 func (p *Pipeline) BeginBatch(bytes int) {
 	p.work += 1 + bytes>>7
+	p.sinceIdle += bytes
 	p.now = p.node.Uptime()
 	p.arrived, p.readsArrived = p.now, chain.JustNow
 }

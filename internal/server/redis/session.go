@@ -90,6 +90,7 @@ type Session struct {
 	stopAwaitingRevocation func() bool // calls off Conn.Revoked
 
 	name, library, libraryVersion string
+	saidHello                     bool
 
 	deadline time.Duration // of the command that is running
 }
@@ -192,7 +193,7 @@ func (s *Session) hello(args [][]byte) (any, error) {
 	if err := setLabel(&s.name, name); err != nil {
 		return nil, err
 	}
-	s.Protocol = protocol
+	s.Protocol, s.saidHello = protocol, true
 	role := "master"
 	if s.conn.Port == view.ReplicaPort {
 		role = "replica"
@@ -256,8 +257,11 @@ func (s *Session) clientSetInfo(args [][]byte) (any, error) {
 	return nil, fmt.Errorf("ERR Unrecognized option '%.128s'", args[0])
 }
 
-// RepeatsPipelines reports whether the client has said that it is go-redis, which sends a whole pipeline again if the first reply is TRYAGAIN.
-func (s *Session) RepeatsPipelines() bool { return strings.HasPrefix(s.library, "go-redis") }
+// RepeatsPipelines reports whether the client may be go-redis, which sends a whole pipeline again if the first reply is TRYAGAIN.
+// That need not give its name, but always starts with HELLO.
+func (s *Session) RepeatsPipelines() bool {
+	return strings.HasPrefix(s.library, "go-redis") || s.library == "" && s.saidHello
+}
 
 func setLabel(label *string, value []byte) error {
 	if len(value) > command.MaxKey || bytes.ContainsFunc(value, func(r rune) bool { return r < '!' || r > '~' }) {

@@ -75,7 +75,7 @@ type Counters struct {
 
 // AddError counts an error reply.
 func (c *Counters) AddError(reply []byte) {
-	prefix, _, _ := bytes.Cut(reply[1:], []byte(" "))
+	prefix, _, _ := bytes.Cut(bytes.TrimSpace(reply[1:]), []byte(" "))
 	c.errors[max(0, slices.Index(errorPrefixes[:], string(prefix)))].Add(1)
 }
 
