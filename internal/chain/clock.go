@@ -18,7 +18,41 @@ type offset = time.Duration
 // to the median of the members'. Where all are right, that is exactly its own.
 type clock struct {
 	agreed bool // enough clocks have been compared since the process started
+
+	trusted offset // the last agreed one that was not in doubt
+	since   Time   // when that began, or last jumped
+	// doubted is set while the agreed time lies far ahead of the trusted one, which it has since jumpedAt.
+	doubted  bool
+	jumpedAt Time
 }
+
+const (
+	// smallestJump is more than clocks that work are ever set by.
+	smallestJump = 10 * time.Second
+	// longestDoubt gives people time to mend a time server. It is also how late expiry can be if the jump was right.
+	longestDoubt = time.Hour
+)
+
+// agree takes the offset that most clocks bear out. If they jump ahead together, either time may be the wrong one, and
+// only deleting cannot be undone. So the new time is doubted for as long as the old one had lasted, or as the jump was long.
+func (c *clock) agree(now Time, to offset) {
+	jump := to - c.trusted
+	if c.agreed && jump > smallestJump {
+		if !c.doubted {
+			c.jumpedAt = now
+		}
+		if c.doubted = now-c.jumpedAt < min(c.jumpedAt-c.since, jump, longestDoubt); c.doubted {
+			return
+		}
+	}
+	if !c.agreed || jump.Abs() > smallestJump {
+		c.since = now
+	}
+	c.agreed, c.trusted, c.doubted = true, to, false
+}
+
+// reliable reports whether anything may be deleted by the chain's time.
+func (c *clock) reliable() bool { return c.agreed && !c.doubted }
 
 // clockReading is where a mate's clock lies. It was read some time between an ask and its answer.
 type clockReading struct {
@@ -51,8 +85,10 @@ func (r *Replica) setClock() {
 	case n >= min(clocksNeeded, r.sizes().Replicas):
 		slices.Sort(lows)
 		slices.Sort(highs)
-		r.clock.agreed = true
-		r.gate.clockOffset.Store(int64(min(max(own, lows[(n-1)/2]), highs[n/2])))
+		agreed := min(max(own, lows[(n-1)/2]), highs[n/2])
+		r.clock.agree(r.now, agreed)
+		r.gate.clockDoubted.Store(r.clock.doubted)
+		r.gate.clockOffset.Store(int64(agreed))
 		r.gate.clockAgreed.Store(true)
 	case !r.clock.agreed:
 		r.gate.clockOffset.Store(int64(own))
@@ -66,3 +102,6 @@ func (g *Gate) ChainTime(now Time) kv.Timestamp {
 
 // ClockAgreed reports whether ChainTime rests on enough clocks to outvote a wrong one.
 func (g *Gate) ClockAgreed() bool { return g.clockAgreed.Load() }
+
+// ClockDoubted reports whether those clocks have lately jumped ahead together.
+func (g *Gate) ClockDoubted() bool { return g.clockDoubted.Load() }

@@ -69,7 +69,7 @@ func (r *Replica) doDuties() {
 // turn describes the entry that the head would make now.
 func (r *Replica) turn() kv.Turn {
 	next := view.Position{View: r.view.Number, Seq: r.log.last().Seq + 1}
-	return kv.Turn{Position: next, Time: r.gate.ChainTime(r.now), Steady: r.now, Budget: &r.budget}
+	return kv.Turn{Position: next, Time: r.gate.ChainTime(r.now), Steady: r.now, LoneClock: !r.clock.reliable(), Budget: &r.budget}
 }
 
 // clientsTurn also says whether a duty has work left, and whether a disk is nearly full.
@@ -78,7 +78,7 @@ func (r *Replica) clientsTurn() kv.Turn {
 		r.watches.UseViews()
 	}
 	turn := r.turn()
-	turn.Overdue, turn.LoneClock, turn.Watches = r.isBehind(turn), !r.clock.agreed, r.watches
+	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
 	turn.FullMember, turn.Exhausted = r.fullMember()
 	return turn
 }

@@ -80,7 +80,7 @@ func (e *Excerpt) Tag() (rows, tombstone kv.Batch, keys int) {
 
 var (
 	// ErrTagBusy says that RestoreTag or ClearTag may work a moment later.
-	ErrTagBusy = errTransferPending
+	ErrTagBusy = ErrTransferPending
 	// ErrTagTooLarge says that RestoreTag never will, and ClearTag and FillTag must do it.
 	ErrTagTooLarge = fmt.Errorf("its keys take more than the %d MiB that one entry may", maxEffects>>20)
 

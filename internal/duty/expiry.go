@@ -54,6 +54,9 @@ func (e *expiry) Due(turn kv.Turn) bool { return e.passed != nil || e.nextIsDue(
 func (e *expiry) nextIsDue(turn kv.Turn) bool { return e.next != nil && e.next.Time() <= turn.Time }
 
 func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
+	if turn.LoneClock {
+		return nil
+	}
 	if !e.nextIsDue(turn) {
 		if turn.Steady < e.retryAt || e.passed == nil {
 			return nil

@@ -28,7 +28,7 @@ type Turn struct {
 	Steady time.Duration
 	// Overdue says that the head is behind with its own duties, so the state may hold things whose time is up.
 	Overdue bool
-	// LoneClock says that too few other clocks have vouched for Time, so nothing may be deleted by it (E1).
+	// LoneClock says that too few other clocks have vouched for Time, or that it has just jumped, so nothing may be deleted by it (E1).
 	LoneClock bool
 	// FullMember names a member whose disk is nearly full, if there is one. The write must then add no data (W8).
 	FullMember string

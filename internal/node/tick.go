@@ -14,6 +14,7 @@ func (n *node) tick(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var disk diskWatch
+	var doubted bool
 	threads := footprint.NewThreads(now())
 	next := now()
 	for {
@@ -34,7 +35,9 @@ func (n *node) tick(ctx context.Context) {
 		}
 		n.flush()
 		n.askArbiters()
-		n.setFeedTime()
+		if doubted = n.watchClocks(doubted); !doubted {
+			n.setFeedTime()
+		}
 		threads.Adjust(at, !n.loaded.Load())
 		if m := n.Map(); m != nil {
 			lease := m.Settings.Lease
@@ -49,6 +52,17 @@ func (n *node) tick(ctx context.Context) {
 		}
 		timer.Reset(next - now())
 	}
+}
+
+// watchClocks reports whether any chain doubts its time (E1), and tells the operator when that begins.
+func (n *node) watchClocks(before bool) (doubted bool) {
+	for r := range n.replicas() {
+		doubted = doubted || r.gate.ClockDoubted()
+	}
+	if doubted && !before {
+		n.Logger.Error("most clocks of a chain have jumped ahead together, so nothing expires for up to an hour; if they are wrong, set them right by then")
+	}
+	return doubted
 }
 
 // setFeedTime keeps a wrong clock here from ending the feed's entries too soon or too late.

@@ -1,0 +1,15 @@
+# Clocks that jumped together deleted rentals for good
+
+No script: it takes setting the machines' clocks. **Partly fixed.**
+
+- **Found by** the project's own documents.
+- **How it showed.** All members' clocks were stepped two days ahead for a few seconds. Every deadline of those two days was gone.
+- **Cause.** A chain believed the median of its clocks at once.
+- **Fix.** Each member compares that median with its steady clock. After a jump ahead of over 10 s it deletes nothing by the new time, ends none of the feed, and logs an error.
+  If the clocks come back, it goes on at once. The chain's time does follow the jump: were it held back, and the jump a correction, what is rented meanwhile would be cut short.
+
+  The doubt has to end. Clocks that were right and are now a day ahead look the same as clocks that were a day behind and are now right, and in the second case
+  rentals would never end. It lasts for the shortest of the jump, the time for which the old clock had held, and an hour, so setting the clocks just after a boot costs little.
+  Clocks that are wrong from the start show no jump at all. An `EXPIREAT` that has passed by the new time still deletes at once.
+- **Test.** The last stories of `internal/chain/testdata/expiry`. The very last shows what is left.
+- **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile.
