@@ -557,3 +557,22 @@ func (g group) haveAGoodCopy(c *Chain) bool {
 			slices.ContainsFunc(c.store.engine.Gaps(c.id), func(gap engine.Gap) bool { return !unreadableField(gap.Key, gap.From) })
 	})
 }
+
+// The others may lack an entry because their disks are old. Those that follow it were then acknowledged too.
+func TestEntriesThatAreCutWithADamagedOneAreSetAside(t *testing.T) {
+	log := []kv.Entry{entry(1), entry(2, put("db", "", noise(2, 100))), entry(3, put("dc", "", []byte("a purchase")))}
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	for _, e := range log {
+		must(t, s.append(1, e))
+	}
+	must(t, s.Close())
+	flipIn(disk, filesUnder(t, disk, "node/data/log")[0], noise(2, 32))
+	s = open(t, testOptions(disk))
+	defer s.Close()
+	mend(t, s, storeWith(t, log[:1]))
+	s.expectWhole(1, log[:1])
+	if aside := s.Aside(); len(aside) != 1 || !flipIn(disk, aside[0], []byte("a purchase")) {
+		t.Fatalf("the last entry is not in %q", aside)
+	}
+}

@@ -22,6 +22,7 @@ const (
 	asideDir     = "aside"   // holds the entries that SetAside kept
 	dataDir      = "data"    // holds the following, so that one rename takes them all
 	labelFile    = "cluster.json"
+	ballastFile  = "ballast"
 	stateDir     = "state"
 	blobDir      = "blobs"
 	feedDir      = "feed"

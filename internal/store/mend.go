@@ -404,16 +404,37 @@ func (m *mending) doWithout(entry view.Position, checkpoint disk.Checkpoint, oth
 	} else {
 		m.store.check(err)
 	}
-	if checkpoint.Seq+view.Seq(len(kept)) >= checkpoint.Committed {
+	end := checkpoint.Seq + view.Seq(len(kept))
+	if end < checkpoint.Committed && !outdone {
+		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
+	}
+	if err := m.setAsideAfter(end, others); err != nil {
+		return err
+	}
+	if end >= checkpoint.Committed {
 		m.continueWith(checkpoint, kept)
 		return nil
-	} else if !outdone {
-		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
 	}
 	// The tables have some of the lost entries' effects, and so are no state at all without them.
 	m.store.check(m.Drop())
 	m.log.SetMended()
 	return nil
+}
+
+// setAsideAfter keeps what can be read of the log's later entries, as far as no other log reaches them (C7).
+// They were never acknowledged, unless those nodes are on old disks, and nothing here can tell that.
+func (m *mending) setAsideAfter(end view.Seq, others []Supply) error {
+	var entries []kv.Entry
+	for seq := end + 1; seq <= m.log.Tip().Seq; seq++ {
+		e, found := m.log.Find(seq)
+		if found && len(e.Effects) > 0 && !slices.ContainsFunc(others, func(s Supply) bool { return s.Tip.Compare(e.Position) >= 0 }) {
+			entries = append(entries, e)
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	return m.SetAside(entries)
 }
 
 // outdoneBy reports whether the peer's log has every committed entry of this one. A whole log that

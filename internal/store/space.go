@@ -3,13 +3,17 @@ package store
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -50,8 +54,8 @@ const (
 	maxArrivingBytes = 512 << 20
 	// minRoomBytes covers what the log, the feed and a flush write between two looks at a tiny disk.
 	minRoomBytes = 16 << 20
-	// maxCompactionBytes is about the most that compactions write before they remove anything.
-	maxCompactionBytes = 1 << 30
+	// ballastBytes is ample for the small files, and the first segments of the log, that a start writes.
+	ballastBytes = 4 << 20
 )
 
 // space is the store's latest knowledge of its room.
@@ -93,11 +97,9 @@ func (s *Store) lookAtSpace() Space {
 	defer s.space.mu.Unlock()
 	s.space.logged.Store(0)
 	now := s.opts.measureSpace()
-	// What is still in memory has to be written, and then all of it may be compacted at once.
-	// What compactions have written so far has come out of their share.
-	tables, unflushed := s.engine.Usage()
+	_, unflushed := s.engine.Usage()
 	unflushed += s.writeBacks.bytes.Load()
-	now.Reserve += unflushed + max(min(tables+unflushed, maxCompactionBytes)-s.engine.Compacted(), 0)
+	now.Reserve += s.engine.Needs(s.writeBacks.bytes.Load())
 	s.space.last = now
 	s.space.exhausted.Store(now.Free < now.Reserve/2)
 	s.space.outOfRoom.Store(now.Free-unflushed < max(now.Reserve/8, min(now.Reserve/4, minRoomBytes)))
@@ -114,6 +116,33 @@ func (s *Store) lookAtSpace() Space {
 	return now
 }
 
+// spareBytes leaves half of the reserve to the log, the feed and the sweeps.
+func (s *Store) spareBytes() int64 {
+	space := s.opts.measureSpace()
+	return space.Free - space.Reserve/2 - s.writeBacks.bytes.Load()
+}
+
+// Even a start that is going to free gigabytes has to write a little first. So a file holds some room back for that.
+
+// dropBallast comes first in a start.
+func (o Options) dropBallast() error {
+	if o.measureSpace().Free >= ballastBytes {
+		return nil
+	}
+	return disk.Remove(o.FS, o.path(dataDir, ballastFile))
+}
+
+// keepBallast makes the file, if it is missing and the disk has room. The store does without it otherwise.
+func (o Options) keepBallast() {
+	path, space := o.path(dataDir, ballastFile), o.measureSpace()
+	if _, err := o.FS.Stat(path); err == nil || space == unknownSpace || space.Free < minRoomBytes+ballastBytes {
+		return
+	}
+	if f, err := o.FS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		_ = errors.Join(f.Preallocate(0, ballastBytes), f.Close())
+	}
+}
+
 // roomForCopy lets a copy have half of the reserve, since a chain needs its replicas more than it needs new writes.
 func (s *Store) roomForCopy(bytes int64) error {
 	if space := s.lookAtSpace(); space.Free-bytes < space.Reserve/2 {
@@ -125,6 +154,7 @@ func (s *Store) roomForCopy(bytes int64) error {
 // watchSpace runs until ctx ends. Other programs use the disk too, and an operator may enlarge it.
 func (s *Store) watchSpace(ctx context.Context) {
 	for wait.Sleep(ctx, time.Second) {
+		s.opts.keepBallast()
 		s.engine.Measure()
 		s.fitFeed(s.lookAtSpace())
 	}
@@ -140,7 +170,7 @@ func (s *Store) reclaimWhenDue(ctx context.Context) {
 		s.log.Trim()
 		tables, _ := s.engine.Usage()
 		due := s.replacedBytes.Load() > max(tables/2, worthwhile) || s.NearlyFull() && applied != compacted
-		if due && !s.loading.Load() {
+		if due && !s.loading.Load() && s.roomToFlush() {
 			s.replacedBytes.Store(0)
 			s.writeBackAll()
 			s.engine.Compact(ctx)
@@ -148,6 +178,12 @@ func (s *Store) reclaimWhenDue(ctx context.Context) {
 		}
 		rest = time.Second + time.Since(began)
 	}
+}
+
+// roomToFlush reports whether what is in memory can be written. A flush that fails stops the node.
+func (s *Store) roomToFlush() bool {
+	_, unflushed := s.engine.Usage()
+	return s.lookAtSpace().Free > unflushed+s.writeBacks.bytes.Load()
 }
 
 // entriesApplied changes whenever a chain does.
@@ -165,6 +201,18 @@ func (s *Store) removeUnusedBlobs() {
 	for id := range s.blobs.Finished() {
 		unused[id] = true
 	}
+	if first := blob.FileID(s.engine.UnusedBlobs()); first > 0 && !s.OutOfRoom() {
+		// The older files can wait for a sweep. To find their garbage takes seconds for each gigabyte of tables.
+		maps.DeleteFunc(unused, func(id blob.FileID, _ bool) bool { return id < first })
+	} else if !s.dropReferred(unused) {
+		return
+	}
+	s.blobs.Retire(unused)
+	s.blobs.RemoveRetired()
+}
+
+// dropReferred takes out of the files those to which the tables refer, and reports whether it could tell.
+func (s *Store) dropReferred(unused map[blob.FileID]bool) bool {
 	for id := range s.engine.Flushed() {
 		tables := s.engine.Snapshot(id)
 		_, damage := tables.Fields(kv.Op{Key: []byte{0}}, func(op kv.Op) bool {
@@ -174,9 +222,8 @@ func (s *Store) removeUnusedBlobs() {
 			return true
 		})
 		if tables.Close(); damage != nil {
-			return // It may hide a reference to any of them.
+			return false // It may hide a reference to any of them.
 		}
 	}
-	s.blobs.Retire(unused)
-	s.blobs.RemoveRetired()
+	return true
 }

@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -277,4 +280,64 @@ func TestASweepKeepsTheReserveWhileItsFilesArePinned(t *testing.T) {
 	if s.Store.sweep(t.Context(), s.planSweep(0)); s.bytesUnder(blobDir) > before*2/3 {
 		t.Errorf("once the backup has ended, %d of %d bytes are left", s.bytesUnder(blobDir), before)
 	}
+}
+
+func TestKeyListsLeaveTheRoomForCompactionsAlone(t *testing.T) {
+	t.Parallel()
+	disk := newToldFS(vfs.NewMem(), toldSize)
+	s := open(t, testOptions(disk))
+	defer s.Close()
+	s.stopUpkeep()
+	must(t, s.RequireFormat(format.KeyLists))
+	lists := func() int {
+		return len(slices.DeleteFunc(filesUnder(t, disk.FS.(*vfs.MemFS), "node/data/state"), func(name string) bool { return !strings.HasSuffix(name, ".keys") }))
+	}
+	s.smallKeys(1, 50)
+	must(t, s.flush())
+	before := lists()
+	disk.free.Store(s.lookAtSpace().Reserve / 2)
+	s.smallKeys(2, 50)
+	if must(t, s.flush()); before == 0 || lists() > before {
+		t.Errorf("there were %d lists with room, and are %d without", before, lists())
+	}
+}
+
+func TestAStoreStartsWithNoByteFree(t *testing.T) {
+	t.Parallel()
+	mem := vfs.NewMem()
+	s := open(t, testOptions(newToldFS(mem, toldSize)))
+	log := s.fill(1, 1, 3, 5000)
+	must(t, s.Close())
+	var freed atomic.Bool
+	s = open(t, testOptions(newToldFS(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if _, err := mem.Stat(op.Path); err == nil && op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, "ballast") {
+			freed.Store(true)
+		} else if op.Kind == errorfs.OpFileWrite && !freed.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), 0)))
+	defer s.Close()
+	s.expectWhole(1, log)
+}
+
+func TestANearlyFullStoreStartsWithoutReadingItsTables(t *testing.T) {
+	t.Parallel()
+	mem := vfs.NewMem()
+	s := open(t, testOptions(mem))
+	s.smallKeys(1, 300)
+	log := s.fill(2, 1, 3, 5000)
+	must(t, s.Close())
+	var reads atomic.Int64
+	s = open(t, testOptions(newToldFS(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+			reads.Add(1)
+		}
+		return nil
+	})), toldSize/5)))
+	defer s.Close()
+	if n := reads.Load(); !s.NearlyFull() || n > 100 {
+		t.Errorf("with %+v, the start took %d reads", s.Space(), n)
+	}
+	s.expectWhole(2, log)
 }

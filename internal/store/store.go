@@ -151,6 +151,7 @@ func Open(opts Options) (*Store, error) {
 		s.closeParts()
 		return nil, s.explain(err)
 	}
+	s.opts.keepBallast()
 	ctx, cancel := context.WithCancel(context.Background())
 	var upkeep sync.WaitGroup
 	upkeep.Go(func() { s.sweepWhenDue(ctx) })
@@ -162,6 +163,9 @@ func Open(opts Options) (*Store, error) {
 }
 
 func (s *Store) open() (err error) {
+	if err := s.opts.dropBallast(); err != nil {
+		return err
+	}
 	size := s.opts.measureSpace().Size
 	if s.opts.Feed.Bytes == 0 {
 		s.opts.missedBytes = min(maxMissedBytes, size/8)
@@ -188,11 +192,10 @@ func (s *Store) open() (err error) {
 	}
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),
 		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, BeforeTable: s.syncFiles,
-		Format: s.Format, NextBlob: func() uint32 { return uint32(s.blobs.NextID()) }, Damaged: s.noteDamage(Tables), Fail: s.check}); err != nil {
+		Spare: s.spareBytes, Format: s.Format, NextBlob: func() uint32 { return uint32(s.blobs.NextID()) }, Damaged: s.noteDamage(Tables), Fail: s.check}); err != nil {
 		return err
 	}
 	s.blobs.SkipTo(blob.FileID(s.engine.NextBlob()))
-	s.engine.Measure()
 	if s.lookAtSpace(); s.NearlyFull() && s.blobs.Size() > 0 {
 		s.removeUnusedBlobs()
 	}

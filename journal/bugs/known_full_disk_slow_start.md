@@ -1,10 +1,11 @@
-# A nearly full node walks all its tables before it serves
+# A nearly full node walked all its tables before it served
 
-Script: `known_full_disk_slow_start`. **Open.**
+Script: `known_full_disk_slow_start`. **Fixed.**
 
 - **Found by** the project's own documents, and then shown by independent testing of `283f004`.
 - **How it showed.** With 1.7 GB of tables it served after 5 s, against 1.3 s with room on its disk.
-- **Cause.** It counts the references to its blob files first, to find those that it can remove.
-- **Fix.** None has been tried yet. It could note the orphans as it goes, or count in the background.
-- **Test.** The script, in `test/known`, which is expected to fail.
+- **Cause.** It counted the references to its blob files first, to find those that it could remove.
+- **Fix.** Each checkpoint has the number of the next blob file, so the files that a failed start left are known without a walk. Older garbage waits for a sweep.
+  It still walks if it has under an eighth of its reserve and might not start otherwise, and once after an upgrade from `283f004`.
+- **Test.** `TestANearlyFullStoreStartsWithoutReadingItsTables` in `internal/store`. `TestFailedStartsDoNotEatTheRoomThatIsLeft` shows that the files still go.
 - **Cost.** None.

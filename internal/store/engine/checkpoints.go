@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"reflect"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,6 +32,9 @@ type checkpointNote struct {
 // NextBlob returns a number above that of every blob file to which the tables referred at Open. Each checkpoint
 // has it, so it is as new as the tables are, whatever has become of the blob files and of their list.
 func (e *Engine) NextBlob() uint32 { return e.nextBlob }
+
+// UnusedBlobs returns a number from which on the tables referred to no blob file at Open, or 0 if only a walk through them can tell.
+func (e *Engine) UnusedBlobs() uint32 { return e.unusedBlobs }
 
 func (e *Engine) notePath() string { return e.opts.Dir + ".checkpoints" }
 
@@ -106,19 +110,22 @@ func (note checkpointNote) checkpoints() map[view.ChainID]disk.Checkpoint {
 	return all
 }
 
-func readCheckpoints(db *pebble.DB) (flushed map[view.ChainID]disk.Checkpoint, nextBlob uint32, err error) {
+// readCheckpoints also returns each one's number for NextBlob, which is 0 if an earlier release wrote it.
+func readCheckpoints(db *pebble.DB) (flushed map[view.ChainID]disk.Checkpoint, nextBlobs []uint32, err error) {
 	it, err := db.NewIter(&pebble.IterOptions{UpperBound: []byte{sectionCheckpoints + 1}, OnlyReadGuaranteedDurable: true})
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	flushed = map[view.ChainID]disk.Checkpoint{}
 	for it.First(); it.Valid(); it.Next() {
 		flushed[view.ChainID(binary.BigEndian.Uint16(it.Key()[1:]))] = parseCheckpoint(it.Value())
-		if rest := it.Value()[checkpointBytes:]; len(rest) > 0 { // An earlier release wrote none.
-			nextBlob = max(nextBlob, binary.BigEndian.Uint32(rest))
+		var next uint32
+		if rest := it.Value()[checkpointBytes:]; len(rest) > 0 {
+			next = binary.BigEndian.Uint32(rest)
 		}
+		nextBlobs = append(nextBlobs, next)
 	}
-	return flushed, nextBlob, cmp.Or(it.Error(), it.Close())
+	return flushed, nextBlobs, cmp.Or(it.Error(), it.Close())
 }
 
 // findCheckpoints returns those of the tables or, if they are damaged, those of the note.
@@ -132,8 +139,11 @@ func (e *Engine) findCheckpoints(db *pebble.DB) (flushed map[view.ChainID]disk.C
 		return nil, false, err
 	}
 	listComplete = e.note.Flushed != nil && newest >= e.note.Newest
-	flushed, nextBlob, err := readCheckpoints(db)
-	if e.nextBlob = max(nextBlob, e.note.NextBlob); pebble.IsCorruptionError(err) && listComplete {
+	flushed, nextBlobs, err := readCheckpoints(db)
+	if err == nil && listComplete && len(nextBlobs) > 0 && slices.Min(nextBlobs) > 0 {
+		e.unusedBlobs = slices.Max(nextBlobs)
+	}
+	if e.nextBlob = slices.Max(append(nextBlobs, e.note.NextBlob)); pebble.IsCorruptionError(err) && listComplete {
 		return e.note.checkpoints(), true, nil
 	}
 	return flushed, listComplete, err

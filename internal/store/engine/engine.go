@@ -45,6 +45,8 @@ type Options struct {
 	NextBlob func() uint32
 	// Format returns the level that the folder is marked with.
 	Format func() format.Level
+	// Spare returns how many bytes of the disk may go to flushes, compactions and the lists of keys.
+	Spare func() int64
 	// Damaged is told of each damaged table, once it has been cut out.
 	Damaged func(error)
 	// Fail is given any error of the disk that no method returns. It must not return.
@@ -68,6 +70,8 @@ type Engine struct {
 	note   checkpointNote // as it is on disk
 	// nextBlob is the highest that Open found in the note and the checkpoints.
 	nextBlob uint32
+	// unusedBlobs is the highest in the checkpoints alone, if they all have one.
+	unusedBlobs uint32
 
 	// cutting is held while a table is cut out, and to read by whoever changes the tables.
 	cutting     sync.RWMutex
@@ -103,6 +107,7 @@ func Open(opts Options) (*Engine, error) {
 	if e.db, err = pebble.Open(opts.Dir, e.pebble); err != nil {
 		return nil, markDamage(err)
 	}
+	e.Measure()
 	ctx, cancel := context.WithCancel(context.Background())
 	var cutter sync.WaitGroup
 	cutter.Go(func() { e.cutWhenDue(ctx) })

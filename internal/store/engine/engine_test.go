@@ -14,6 +14,7 @@ import (
 
 func TestOpenDoesNotWaitForACompaction(t *testing.T) {
 	opts := Options{Dir: "state", IncomingDir: "incoming", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer),
+		Spare:       func() int64 { return 1 << 40 },
 		BeforeTable: func() {}, NextBlob: func() uint32 { return 0 }, Format: func() format.Level { return format.Known.Newest },
 		Damaged: func(err error) { t.Error(err) }, Fail: func(err error) { panic(err) }}
 	e, err := Open(opts)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -73,6 +74,10 @@ func (e *Engine) writeKeyList(path string) error {
 		return nil
 	}
 	err := e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error {
+		// A list can be as large as its table. It must not take the room that is kept for compacting that.
+		if properties, err := table.ReadPropertiesBlock(context.Background(), nil); err != nil || e.opts.Spare()-int64(properties.DataSize) < e.Needs(0) {
+			return err
+		}
 		file, err := e.opts.FS.Create(listPath(path), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err

@@ -30,6 +30,7 @@ func must(t *testing.T, err error) {
 
 func openOn(t *testing.T, files vfs.FS) *Engine {
 	e, err := Open(Options{Dir: "state", IncomingDir: "incoming", FS: files, Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer),
+		Spare:       func() int64 { return 1 << 40 },
 		BeforeTable: func() {}, NextBlob: func() uint32 { return 0 }, Format: func() format.Level { return format.Known.Newest },
 		Damaged: func(error) {}, Fail: func(err error) { panic(err) }})
 	must(t, err)

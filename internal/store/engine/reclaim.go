@@ -41,10 +41,18 @@ func (e *Engine) Usage() (tables, unflushed int64) {
 	return e.usage.tables.Load(), e.usage.unflushed.Load()
 }
 
-// Compacted returns how many bytes the compactions under way have written. Usage leaves those out.
-func (e *Engine) Compacted() int64 { return e.usage.compacted.Load() }
+// maxCompactionBytes is about the most that compactions write before they remove anything.
+const maxCompactionBytes = 1 << 30
 
-// Measure brings Usage and Compacted up to date with compactions.
+// Needs returns the room that it takes to flush the tables, and so many bytes more, and then to compact all of that at once.
+// What compactions have written so far has come out of their share.
+func (e *Engine) Needs(more int64) int64 {
+	tables, unflushed := e.Usage()
+	unflushed += more
+	return unflushed + max(min(tables+unflushed, maxCompactionBytes)-e.usage.compacted.Load(), 0)
+}
+
+// Measure brings Usage and Needs up to date with compactions.
 func (e *Engine) Measure() {
 	metrics := e.db.Metrics()
 	e.usage.tables.Store(metrics.Total().TablesSize)
