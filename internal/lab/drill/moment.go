@@ -16,6 +16,8 @@ var moment = Drill{
 	nodes:   8, // A node is then the head of 50 chains, the tail of 50, and not in 150.
 	chains:  400,
 	script: func(r *run) {
+		r.stockShelf()
+		r.settle()
 		duringRemoval(r)
 		for _, act := range []func(*run){duringJoin, withDeposedHeadAlive, beforeRemoval, beforeAnyView, withOutsiderTold} {
 			r.settle()

@@ -62,6 +62,7 @@ func (o *outage) endure() {
 	late := o.census(live)
 	o.expectNoNewView(early, late)
 	frozen := o.frozenViews(late)
+	o.expectShelfServed(live, frozen)
 
 	isFull := func(c control.ChainStatus) bool {
 		return len(c.Members) >= o.settings.Replicas && !o.failed.anyIn(c.Members)

@@ -1,0 +1,116 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// The shelf is two keys on every chain that are written once, and so are clean in every outage.
+// The probes read only small keys, at members. The shelf is read at every node, and in every other way.
+// Nothing reads it between outages, so it is cold on a node that has restarted or copied its chain since.
+
+const (
+	shelfLarge  = resp.Small + 1024               // too large to be read in the event loop
+	shelfStream = command.MaxValue/shelfLarge + 2 // so many of those make a streamed reply
+)
+
+type shelfKey struct{ name, value string }
+
+func (r *run) shelfOf(id view.ChainID) (small, large shelfKey) {
+	tag := "{" + r.keyOn(id) + "}"
+	return shelfKey{tag + "small", tag}, shelfKey{tag + "large", strings.Repeat(tag, shelfLarge/len(tag)+1)}
+}
+
+func (r *run) stockShelf() {
+	l, err := dialLine(r.nodes()[0])
+	r.must(err)
+	defer l.Close()
+	for id := range view.ChainID(r.settings.Chains) {
+		small, large := r.shelfOf(id)
+		reply, err := l.insist(encode("MSET", small.name, small.value, large.name, large.value))
+		if r.must(err); reply != "+OK\r\n" {
+			r.must(fmt.Errorf("stocking the shelf: %s", reply))
+		}
+	}
+}
+
+// shelfRead is a request, and how its reply must start.
+type shelfRead struct {
+	kind, want string
+	words      []string
+}
+
+func (o *outage) shelfReads(c control.ChainStatus) (everywhere []shelfRead, streamed shelfRead) {
+	small, large := o.shelfOf(c.ID)
+	largeReply := string(command.AppendBulk(nil, large.value))
+	everywhere = []shelfRead{
+		{"small keys", string(command.AppendBulk(nil, small.value)), []string{"GET", small.name}},
+		{"large keys", largeReply, []string{"GET", large.name}},
+	}
+	// A page may show any key, so it has to wait for a write that a silent tail has left in doubt (R2).
+	if !o.failed.anyIn(c.Members[len(c.Members)-1:]) {
+		first, _ := c.ID.Slots(o.settings.Chains)
+		everywhere = append(everywhere,
+			shelfRead{"scans", "*2\r\n", []string{"PICKET", "SCAN", strconv.FormatUint(command.CursorAt(first), 10)}},
+			shelfRead{"the feed", "*3\r\n", []string{"PICKET", "FEED", fmt.Sprint(c.ID), "NEWEST"}})
+	}
+	return everywhere, shelfRead{"streamed replies", string(command.AppendArray(nil, shelfStream)) + strings.Repeat(largeReply, shelfStream),
+		append([]string{"MGET"}, slices.Repeat([]string{large.name}, shelfStream)...)}
+}
+
+// expectShelfServed reads every chain's shelf at every live node, member or not.
+func (o *outage) expectShelfServed(live group, frozen *control.Status) {
+	var mu sync.Mutex
+	record := func(read shelfRead, node *cluster.Process, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		o.claim(history.Frozen, "every node serves %s of every chain within %v", read.kind, readsResume).
+			Case(err == nil, "%s answers %.60q with %v", node.Name, strings.Join(read.words, " "), err)
+	}
+	live.each(func(node *cluster.Process) {
+		l, err := dialLine(node)
+		if err != nil {
+			record(shelfRead{kind: "small keys"}, node, err)
+			return
+		}
+		defer l.Close()
+		for i, c := range frozen.Chains {
+			reads, streamed := o.shelfReads(c)
+			if live[i%len(live)] == node {
+				reads = append(reads, streamed)
+			}
+			for _, read := range reads {
+				err := l.expect(read)
+				if record(read, node, err); err != nil { // The rest might take seconds each.
+					return
+				}
+			}
+		}
+	})
+}
+
+// expect repeats a read while it is refused, for as long as the promise allows.
+func (l *line) expect(read shelfRead) error {
+	for began := time.Now(); ; time.Sleep(retryPause) {
+		reply, err := l.ask(encode(read.words...))
+		switch took := time.Since(began); {
+		case err != nil:
+			return err
+		case took > readsResume || !strings.HasPrefix(reply, read.want) && !retryable(reply):
+			return fmt.Errorf("%.80q after %v", reply, took)
+		case !retryable(reply):
+			return nil
+		}
+	}
+}
