@@ -86,7 +86,8 @@ func Dial(ctx context.Context, addrs []string, options Options) (*Client, error)
 	return c, nil
 }
 
-// Close drops every connection. Calls that are under way end with [ErrClosed].
+// Close drops every connection. Calls that are under way end with [ErrClosed],
+// or with [ErrInDoubt] if they are writes that may have been sent.
 func (c *Client) Close() {
 	c.router.Close()
 	c.links.close()

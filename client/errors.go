@@ -48,7 +48,7 @@ var (
 	// ErrInvalid says that the request cannot be run as it is: it is malformed
 	// or too large, or a number overflows or is not one. Nothing was applied.
 	ErrInvalid = errors.New("picket: invalid request")
-	// ErrClosed says that the Client is closed.
+	// ErrClosed says that the Client is closed, and that this call applied nothing.
 	ErrClosed = errors.New("picket: client closed")
 )
 

@@ -475,3 +475,22 @@ func TestAnIdleLinkForLongRequestsIsNotTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestCloseLeavesASentWriteInDoubt(t *testing.T) {
+	node := &scriptedNode{script: []string{silence}}
+	c := node.dial(t)
+	go func() {
+		for sent := false; !sent; time.Sleep(time.Millisecond) {
+			node.mu.Lock()
+			sent = len(node.requests) > 0
+			node.mu.Unlock()
+		}
+		c.Close()
+	}()
+	if _, err := c.Commit(t.Context(), NewTxn().IncrBy("k", 1)); !errors.Is(err, ErrInDoubt) || errors.Is(err, ErrClosed) {
+		t.Errorf("the write under way got %v", err)
+	}
+	if _, err := c.Commit(t.Context(), NewTxn().IncrBy("k", 1)); !errors.Is(err, ErrClosed) {
+		t.Errorf("a later one got %v", err)
+	}
+}

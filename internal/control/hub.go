@@ -30,14 +30,15 @@ type HubOptions struct {
 type Hub struct {
 	options HubOptions
 
-	mu          sync.Mutex
-	term        uint64 // the term in which this manager leads, or 0
-	intro       intro
-	feed        feed
-	updates     map[uint64][]byte // encoded messages, by the version that they follow
-	subscribers map[string]*subscriber
-	heard       map[string]Heard
-	flushDue    bool
+	mu                 sync.Mutex
+	term               uint64 // the term in which this manager leads, or 0
+	intro              intro
+	feed               feed
+	updates            map[uint64][]byte // encoded messages, by the version that they follow
+	subscribers        map[string]*subscriber
+	heard              map[string]Heard
+	flushDue           bool
+	doubting, introDue bool
 }
 
 // Heard is the last word from a node.
@@ -122,6 +123,9 @@ func (h *Hub) Publish(m *view.Map) {
 		return
 	}
 	h.belong(m.Settings.Cluster)
+	if h.doubting && h.feed.latest == nil {
+		h.doubtAll(m)
+	}
 	if h.intro.Blank || h.intro.Alarm != m.Alarm {
 		h.intro.Blank, h.intro.Alarm = false, m.Alarm
 		h.reintroduce()

@@ -57,7 +57,8 @@ type Session struct {
 	links      []*link
 	leader     *link // the link that claims the highest term, or nil
 	latest     *view.Map
-	halted     bool // a manager has raised M4's alarm, which latest may not have
+	halted     bool     // a manager has raised M4's alarm, which latest may not have
+	doubted    []string // addresses that are left out of the maps delivered (I8); replaced, never changed
 	hello      hello
 	report     []byte // the newest view.NodeReport, encoded
 	beats      uint64 // counts the reports taken, changed or not
@@ -204,6 +205,7 @@ func (s *Session) takeReport() {
 func (s *Session) deliverMaps(ctx context.Context) error {
 	var delivered *view.Map
 	var deliveredHalted bool
+	var deliveredDoubts int
 	for {
 		select {
 		case <-ctx.Done():
@@ -211,12 +213,13 @@ func (s *Session) deliverMaps(ctx context.Context) error {
 		case <-s.mapped:
 		}
 		s.mu.Lock()
-		latest, halted := s.latest, s.halted
+		latest, halted, doubted := s.latest, s.halted, s.doubted
 		s.mu.Unlock()
-		if latest == delivered && halted == deliveredHalted {
+		if latest == delivered && halted == deliveredHalted && len(doubted) == deliveredDoubts {
 			continue
 		}
-		delivered, deliveredHalted = latest, halted
+		delivered, deliveredHalted, deliveredDoubts = latest, halted, len(doubted)
+		latest = without(latest, doubted)
 		if halted {
 			latest = latest.Alarmed()
 		}
@@ -254,12 +257,16 @@ func (s *Session) receive(from *link, message fromManager) error {
 			return err
 		}
 		if (s.latest == nil || u.Map.Version > s.latest.Version) && s.follow(u.Map.History()) {
+			if s.latest == nil {
+				s.doubted = from.intro.Doubted
+			}
 			s.latest = u.apply(s.latest)
 			s.mapped.Wake()
 		}
 		sent := u.Map.History()
 		from.vouches = s.history != nil && !u.Map.Alarm && !s.history.Forked(sent) && !s.history.Ahead(sent)
 	}
+	s.reviewDoubts()
 	if !from.stranger() {
 		s.answer(message.Confirmed, message.Denied)
 	}

@@ -25,7 +25,7 @@ type subscriber struct {
 	asking wait.Signal // question has grown
 
 	spoke, answered             time.Time
-	watch, introduced           bool
+	watch, introduced, reported bool
 	version                     uint64 // the newest map that the node has or was sent
 	question, confirmed, denied uint64
 }
@@ -151,6 +151,10 @@ func (h *Hub) receive(sub *subscriber, message fromNode) error {
 		sub.question = message.Question
 		sub.asking.Wake()
 		return nil
+	}
+	if !sub.reported {
+		sub.reported = true
+		h.believe(sub.Node.Addr)
 	}
 	turned := message.Watch != sub.watch
 	sub.spoke, sub.watch, sub.version = time.Now(), message.Watch, max(sub.version, message.Have)

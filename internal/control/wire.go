@@ -101,4 +101,6 @@ type intro struct {
 	// in its --peers. A release before rule I1 gives neither.
 	Cluster string   `json:"cluster,omitempty"`
 	Peers   []string `json:"peers,omitempty"`
+	// Doubted lists, in order, the addresses in its map that may be another cluster's (I8).
+	Doubted []string `json:"doubted,omitempty"`
 }

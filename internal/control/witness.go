@@ -67,6 +67,8 @@ type NoteReply struct {
 	Nodes int `json:"nodes,omitempty"`
 	// Formats are the levels at which the acceptor could work, if it is a manager (U2).
 	Formats format.Range `json:"formats,omitzero"`
+	// Uprooted is the acceptor's, if it is a manager (I8).
+	Uprooted *Uprooting `json:"uprooted,omitempty"`
 }
 
 // Witness holds managers' notes on disk. Every node and every manager has one.

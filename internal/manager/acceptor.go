@@ -39,7 +39,8 @@ type acceptor struct {
 	process, reached uint64
 	// See noteReplicator.ungreeting.
 	ungreeting bool
-	astray     bool // see control.NoteReply
+	astray     bool               // see control.NoteReply
+	uprooted   *control.Uprooting // likewise, as of its last answer
 }
 
 type holdFunc func(context.Context, control.NoteRequest) (control.NoteReply, error)
@@ -136,6 +137,9 @@ func (n *noteReplicator) record(from notes.Acceptor, a *acceptor, asked time.Tim
 		// A call that merely failed says nothing of the release.
 		if a.process = reply.Process; err == nil || control.CodeOf(err) != control.Unavailable {
 			a.ungreeting = err == nil && reply.Process == 0
+		}
+		if err == nil {
+			a.uprooted = reply.Uprooted
 		}
 		n.keeper.Record(from, held)
 		n.announce()

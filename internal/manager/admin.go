@@ -42,7 +42,7 @@ func (m *manager) holdNote(_ context.Context, request control.NoteRequest) (repl
 	if err := control.CheckFormat("manager "+request.Manager, request.Knows, m.machine.state().Plan.Settings.RequiredFormat); err != nil {
 		return reply, err
 	}
-	reply.Formats, reply.Process = m.folder.formats(), m.hub.Process()
+	reply.Formats, reply.Process, reply.Uprooted = m.folder.formats(), m.hub.Process(), m.folder.uprooted.Load()
 	if m.noteReplicator.atFloor() {
 		reply.Nodes = m.hub.Connected()
 	}

@@ -282,7 +282,7 @@ func (c *cluster) startNode(n *fakeNode) {
 func (n *fakeNode) onMap(m *view.Map) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.latest == nil || m.Version > n.latest.Version { // V3
+	if n.latest == nil || m.Version >= n.latest.Version { // V3
 		n.latest = m
 	}
 	return nil

@@ -4,13 +4,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hashicorp/raft"
@@ -29,6 +33,8 @@ type folder struct {
 	snapshots raft.SnapshotStore
 	notes     *control.Witness
 
+	uprooted atomic.Pointer[control.Uprooting] // the label's, for those that must not wait for the disk
+
 	mu    sync.Mutex
 	label label
 }
@@ -38,6 +44,9 @@ type label struct {
 	Format   format.Level `json:"format"`
 	Name     string       `json:"name"`
 	Managers []string     `json:"managers"`
+	// Peers is the --peers of the last start. Uprooted is kept from one with mostly others, until the manager has settled (I8).
+	Peers    map[string]string  `json:"peers,omitempty"`
+	Uprooted *control.Uprooting `json:"uprooted,omitempty"`
 }
 
 func openFolder(dir string, roster *roster, logger *slog.Logger) (_ *folder, err error) {
@@ -56,7 +65,7 @@ func openFolder(dir string, roster *roster, logger *slog.Logger) (_ *folder, err
 	if err := syscall.Flock(int(f.applied.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, fmt.Errorf("%s is in use by another manager (%w); stop that one, or choose another --dir", dir, err)
 	}
-	if err := f.loadLabel(label{format.Known.Oldest, roster.self, roster.names}); err != nil {
+	if err := f.loadLabel(label{Format: format.Known.Oldest, Name: roster.self, Managers: roster.names}); err != nil {
 		return nil, err
 	}
 	if f.notes, err = control.OpenWitness(dir); err != nil {
@@ -75,11 +84,24 @@ const labelFile = "manager.json"
 
 func (f *folder) saveLabel(l label) error {
 	data, _ := json.Marshal(l)
-	if err := durable.ReplaceFile(filepath.Join(f.dir, labelFile), data); err != nil {
+	if err := durable.ReplaceFile(filepath.Join(f.dir, labelFile), durable.Seal(data)); err != nil {
 		return err
 	}
 	f.label = l
+	f.uprooted.Store(l.Uprooted)
 	return nil
+}
+
+// relabel stores what edit makes of the label, if that is another.
+func (f *folder) relabel(edit func(*label)) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next := f.label
+	edit(&next)
+	if reflect.DeepEqual(next, f.label) {
+		return nil
+	}
+	return f.saveLabel(next)
 }
 
 // requireFormat marks the folder, so that no release which does not know the level starts on it (U2).
@@ -92,7 +114,9 @@ func (f *folder) requireFormat(level format.Level) error {
 	if err := format.Known.Check("the cluster", level); err != nil {
 		return err
 	}
-	return f.saveLabel(label{level, f.label.Name, f.label.Managers})
+	next := f.label
+	next.Format = level
+	return f.saveLabel(next)
 }
 
 func (f *folder) formats() format.Range {
@@ -108,17 +132,18 @@ func (f *folder) loadLabel(want label) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return f.saveLabel(want)
 	}
-	var got label
-	if err == nil {
-		err = json.Unmarshal(data, &got)
-	}
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", path, err)
+	}
+	var got label
+	if err := errors.Join(durable.CheckSeal(data), json.Unmarshal(data, &got)); err != nil {
+		return f.damaged(fmt.Errorf("%s: %w", labelFile, err))
 	}
 	if err := format.Known.Check(dir, got.Format); err != nil {
 		return err
 	}
 	f.label = got
+	f.uprooted.Store(got.Uprooted)
 	switch {
 	case got.Name != want.Name:
 		return fmt.Errorf("%s belongs to manager %s, not %s; nothing was changed; correct --name or --dir", dir, got.Name, want.Name)
@@ -139,13 +164,26 @@ func (f *folder) close() {
 	f.applied.Close()
 }
 
-const appliedFormat = "%20d %20d\n"
+// hintLine is as long as an earlier release's, which has no checksum, so that either overwrites the other whole.
+func hintLine(p notes.LogPosition) string {
+	numbers := fmt.Sprint(p.Term, p.Index)
+	return fmt.Sprintf("%-41s\n", fmt.Sprintf("%s %08x", numbers, crc32.ChecksumIEEE([]byte(numbers))))
+}
+
+const unsummedHint = "%20d %20d\n"
+
+// readHint passes over a damaged one, which could name an entry that never committed.
+func (f *folder) readHint() (hint notes.LogPosition, ok bool) {
+	line, _ := io.ReadAll(io.NewSectionReader(f.applied, 0, 64))
+	fmt.Sscan(string(line), &hint.Term, &hint.Index)
+	return hint, string(line) == hintLine(hint) || string(line) == fmt.Sprintf(unsummedHint, hint.Term, hint.Index)
+}
 
 // markApplied notes that the log is committed up to here. Raft itself learns
 // that only from a leader, and a manager that restarts during an outage should
 // still serve the last map. It is only a hint, so it is not synced.
 func (f *folder) markApplied(p notes.LogPosition) {
-	f.applied.WriteAt(fmt.Appendf(nil, appliedFormat, p.Term, p.Index), 0)
+	f.applied.WriteAt([]byte(hintLine(p)), 0)
 }
 
 // replay gives the machine all that this disk knows to be committed.
@@ -166,9 +204,8 @@ func (f *folder) replay(m *machine) error {
 		}
 		next = snapshots[0].Index + 1
 	}
-	var hint notes.LogPosition
-	if _, err := fmt.Fscan(f.applied, &hint.Term, &hint.Index); err != nil ||
-		f.log.GetLog(hint.Index, &entry) != nil || entry.Term != hint.Term {
+	hint, ok := f.readHint()
+	if !ok || f.log.GetLog(hint.Index, &entry) != nil || entry.Term != hint.Term {
 		return nil
 	}
 	for ; next <= hint.Index; next++ {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -79,6 +80,9 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 			d := decision{Changes: plan.Next(s.Plan, v.seen, v.now)}
 			if s.Plan.Initialized() {
 				d.Witnesses = m.chooseWitnesses(s, v)
+			}
+			if moves := m.moves(s); !maps.Equal(moves, s.Moved) {
+				d.Moved = moves
 			}
 			return d, nil
 		})

@@ -20,7 +20,7 @@ type state struct {
 	// Group names this set of managers, and Witnesses are the nodes that remember for them (M3).
 	Group     string   `json:"group,omitempty"`
 	Witnesses []string `json:"witnesses,omitempty"`
-	// Moved has the addresses of the managers that were replaced.
+	// Moved has the addresses of the managers that were replaced, or "" for one that is to be found by --peers again.
 	Moved map[string]string `json:"moved,omitempty"`
 }
 

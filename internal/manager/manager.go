@@ -108,6 +108,8 @@ func Run(ctx context.Context, options Options) error {
 	if err := folder.replay(m.machine); err != nil {
 		return err
 	}
+	m.checkSite()
+	m.followMoves(m.machine.state())
 	m.hub.Belong(m.cluster())
 	return m.run(ctx, listeners[:])
 }
@@ -142,6 +144,13 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 		return nil // ctx has ended.
 	}
 	m.Logger.Info("a quorum has told this manager its floor", "term", floor.Term, "log", floor.Log)
+	if err := m.keepSite(); err != nil {
+		return err
+	}
+	if m.folder.uprooted.Load() != nil {
+		m.hub.Doubt()
+		parts.Go(func() { m.settle(alive) })
+	}
 	r, err := m.startRaft(alive, listeners[view.RaftPort], floor)
 	if err != nil {
 		return err
@@ -219,8 +228,7 @@ func (m *manager) applied(s *state) {
 		}
 		return
 	}
-	m.roster.move(s.Moved)
-	m.hub.Introduce(slices.Sorted(maps.Values(s.Moved)))
+	m.followMoves(s)
 	if m.raft.Load() == nil {
 		return
 	}

@@ -173,3 +173,12 @@ func TestDBSizeSeesEarlierWritesAndWaitsForDirtyChains(t *testing.T) {
 		other.want(":1")
 	})
 }
+
+func TestClientsAreSentToNoNodeWhoseAddressIsLeftOut(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		m := c.nodes["d"].Map()
+		m.Nodes["a"] = view.NodeInfo{Name: "a"}
+		// Chain 0 has no head to list, and chain 1 has two members left.
+		c.connect("d").send("CLUSTER SLOTS", "PICKET DIRECT", "SET b 1").want("*1 *4 :8192...", "+OK", "-TRYAGAIN...")
+	})
+}

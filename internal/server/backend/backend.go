@@ -158,8 +158,8 @@ func (n *Node) Redirect(slot view.Slot, toNode bool) error {
 		}
 		return fmt.Errorf("MOVED %d %s", slot, head)
 	}
-	info, known := n.Map().Nodes[head]
-	if !known || head == n.Name {
+	info := n.Map().Nodes[head]
+	if info.Addr == "" || head == n.Name {
 		return chain.ErrChanging
 	}
 	host, port := Address(info, view.HeadPort)

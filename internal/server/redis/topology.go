@@ -53,12 +53,15 @@ func (n *Node) newTopology(m *view.Map) *topology {
 		v := n.View(view.ChainID(id))
 		t.views = append(t.views, v)
 		nodes := v.Nodes()
-		if slices.ContainsFunc(nodes, func(node string) bool { return m.Nodes[node].Addr == "" }) {
+		if slices.ContainsFunc(nodes, func(node string) bool { return m.Nodes[node].Name == "" }) {
 			nodes = m.Chains[id].View.Nodes() // The newer view names a node whose address has yet to come.
 		}
-		if len(nodes) == 0 {
+		// An address is left out while it may be another cluster's (I8).
+		unplaced := func(node string) bool { return m.Nodes[node].Addr == "" }
+		if len(nodes) == 0 || unplaced(nodes[0]) {
 			continue
 		}
+		nodes = slices.DeleteFunc(nodes, unplaced)
 		first, last := view.ChainID(id).Slots(len(m.Chains))
 		head := nodes[0]
 		t.assigned += int(last-first) + 1
@@ -153,7 +156,7 @@ func (s *Session) clusterNodes([][]byte) (any, error) {
 	}
 	// A node that is in no chain may be dead, and tools would stumble over it.
 	for _, name := range slices.Sorted(maps.Keys(t.of.Nodes)) {
-		self := name == s.node.Name
+		self := name == s.node.Name && t.of.Nodes[name].Addr != ""
 		if t.ranges[name] != nil || self && s.conn.Port == view.HeadPort {
 			line(name, view.HeadPort, "master", "-", t.ranges[name])
 		}

@@ -1,0 +1,96 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Uprooting says that a manager's folder was last used among managers at other addresses. It has been moved, or it is a copy,
+// and then the addresses that it holds are those of the original's processes (I8).
+type Uprooting struct {
+	// Moved has the addresses that `picket manager replace` had given until then.
+	Moved map[string]string `json:"moved,omitempty"`
+}
+
+// doubtGap lets the nodes that report together share one new intro.
+const doubtGap = 100 * time.Millisecond
+
+// Doubt has the hub doubt the addresses in its first map, each until a node reports from it.
+func (h *Hub) Doubt() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.doubting = true
+}
+
+// doubtAll is for the first map. The caller holds the lock.
+func (h *Hub) doubtAll(m *view.Map) {
+	for name, node := range m.Nodes {
+		if sub := h.subscribers[name]; sub == nil || !sub.reported || sub.Node.Addr != node.Addr {
+			h.intro.Doubted = append(h.intro.Doubted, node.Addr)
+		}
+	}
+	slices.Sort(h.intro.Doubted)
+}
+
+// believe takes an address at which a node has accepted this manager as its own. The caller holds the lock.
+func (h *Hub) believe(addr string) {
+	if !has(h.intro.Doubted, addr) {
+		return
+	}
+	h.intro.Doubted = slices.DeleteFunc(h.intro.Doubted, func(a string) bool { return a == addr })
+	if !h.introDue {
+		h.introDue = true
+		time.AfterFunc(doubtGap, func() {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			h.introDue = false
+			h.reintroduce()
+		})
+	}
+}
+
+// Settled reports whether the hub has a map, and doubts the address of no chain's member.
+func (h *Hub) Settled() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	m := h.feed.latest
+	return m != nil && !slices.ContainsFunc(m.Chains, func(a view.Assignment) bool {
+		return slices.ContainsFunc(a.View.Members, func(member view.Member) bool { return has(h.intro.Doubted, m.Nodes[member.Node].Addr) })
+	})
+}
+
+func has(sorted []string, addr string) bool {
+	_, found := slices.BinarySearch(sorted, addr)
+	return found
+}
+
+// reviewDoubts drops those that some manager with a map does not share. A node gets doubts only with its first map,
+// so one that serves never loses an address. The caller holds the lock.
+func (s *Session) reviewDoubts() {
+	for _, l := range s.links {
+		believed := func(addr string) bool { return !has(l.intro.Doubted, addr) }
+		if l.intro.Process != 0 && !l.intro.Blank && slices.ContainsFunc(s.doubted, believed) {
+			s.doubted = slices.DeleteFunc(slices.Clone(s.doubted), believed)
+			s.mapped.Wake()
+		}
+	}
+}
+
+// without returns the map with these addresses left out, so that the node neither dials them nor sends clients there.
+func without(m *view.Map, doubted []string) *view.Map {
+	if len(doubted) == 0 {
+		return m
+	}
+	m = new(*m)
+	m.Nodes = maps.Clone(m.Nodes)
+	for name, node := range m.Nodes {
+		if has(doubted, node.Addr) {
+			node.Addr = ""
+			m.Nodes[name] = node
+		}
+	}
+	return m
+}

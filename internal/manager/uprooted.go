@@ -1,0 +1,83 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// checkSite finds the folder uprooted if most of the managers' addresses are new to it (I8).
+func (m *manager) checkSite() {
+	s, given, before := m.machine.state(), m.roster.given, m.folder.label.Peers
+	fresh := 0
+	for name, addr := range given {
+		if addr != before[name] && addr != s.Moved[name] {
+			fresh++
+		}
+	}
+	switch {
+	case before == nil && s.Plan.Initialized(): // An earlier release kept no addresses, so it may be.
+		m.folder.uprooted.Store(new(control.Uprooting))
+	case before != nil && fresh > len(given)/2:
+		m.Logger.Warn("this folder was last used among managers at other addresses; nodes are listed as they report", "before", before)
+		moved := maps.Clone(s.Moved)
+		maps.DeleteFunc(moved, func(name, addr string) bool { return addr == "" || addr == given[name] })
+		m.folder.uprooted.Store(&control.Uprooting{Moved: moved})
+	}
+}
+
+// keepSite stores that, once a quorum has answered: a start with wrong flags leaves no trace.
+// An empty folder is about to be filled from the others, and is uprooted if they are.
+func (m *manager) keepSite() error {
+	uprooted := m.folder.uprooted.Load()
+	if !m.machine.state().Plan.Initialized() {
+		uprooted = cmp.Or(uprooted, m.noteReplicator.uprooting())
+	}
+	return m.folder.relabel(func(l *label) { l.Peers, l.Uprooted = m.roster.given, uprooted })
+}
+
+func (n *noteReplicator) uprooting() *control.Uprooting {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, a := range n.managers {
+		if a.uprooted != nil {
+			return a.uprooted
+		}
+	}
+	return nil
+}
+
+// moves returns the state's, with those from before an uprooting made void. The leader commits that.
+func (m *manager) moves(s *state) map[string]string {
+	uprooted := m.folder.uprooted.Load()
+	if uprooted == nil {
+		return s.Moved
+	}
+	moves := maps.Clone(s.Moved)
+	for name, addr := range uprooted.Moved {
+		if moves[name] == addr {
+			moves[name] = ""
+		}
+	}
+	return moves
+}
+
+// followMoves tells the roster and the nodes where the replaced managers are.
+func (m *manager) followMoves(s *state) {
+	moves := m.moves(s)
+	m.roster.move(moves)
+	m.hub.Introduce(slices.DeleteFunc(slices.Sorted(maps.Values(moves)), func(addr string) bool { return addr == "" }))
+}
+
+// settle ends an uprooting once the state has no address from before it that is still in use.
+func (m *manager) settle(ctx context.Context) {
+	for m.folder.uprooted.Load() != nil && wait.Sleep(ctx, managerRefresh) {
+		if s := m.machine.state(); m.hub.Settled() && maps.Equal(m.moves(s), s.Moved) {
+			m.folder.relabel(func(l *label) { l.Uprooted = nil }) // If it fails, it is tried again.
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package manager
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/notes"
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+// uproot gives the managers' folders other addresses, with nothing running.
+func (c *cluster) uproot() {
+	c.stop(slices.Collect(maps.Keys(c.running))...)
+	c.peers = map[string]string{"m1": c.addr(6800), "m2": c.addr(6804), "m3": c.addr(6808)}
+	c.admin.Close()
+	c.admin = control.NewClient(c.addrs(), transport.TCP{})
+}
+
+// addrOf returns where the node's map has another, once it has a map.
+func (c *cluster) addrOf(other string, at *fakeNode) string {
+	c.eventually("the node has a map", func() bool { return at.version() > 0 })
+	at.mu.Lock()
+	defer at.mu.Unlock()
+	return at.latest.Nodes[other].Addr
+}
+
+func TestACopyOfAClusterNamesNoneOfTheOriginalsProcesses(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.init()
+	c.stop("m3")
+	c.wipe("m3")
+	replacement := c.addr(6950)
+	c.check(c.admin.Replace(c.ctx(), control.ReplaceRequest{Manager: "m3", Addr: replacement}))
+	c.eventually("both know", func() bool {
+		return !slices.ContainsFunc(c.managers("m3"), func(name string) bool {
+			s, err := c.statusOf(name)
+			return err != nil || s.Managers[2].Addr != replacement
+		})
+	})
+
+	c.uproot() // m3 has no image, and is filled from the others.
+	n1 := c.nodes[0]
+	n1.info.Addr = c.addr(7100)
+	for range 2 {
+		c.start(c.managers()...)
+		c.startNode(n1)
+		c.eventually("n1 is at its new address", func() bool { return c.addrOf("n1", n1) == n1.info.Addr })
+		if slices.Contains(n1.session.Managers(), replacement) {
+			t.Fatal("the copy's node was sent to the original's manager")
+		}
+		c.eventually("m3 has the state", func() bool { s, err := c.statusOf("m3"); return err == nil && s.Version > 0 })
+		if addr := c.addrOf("n2", n1); addr != "" {
+			t.Fatalf("the copy's map has n2 at %s", addr)
+		}
+		c.stop("m1", "m2", "m3", "n1")
+	}
+}
+
+func TestNodesKeepTheirAddressesWhenAllManagersMove(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.init()
+	c.uproot()
+	c.start(c.managers()...)
+	n1 := c.nodes[0]
+	c.startNode(n1)
+	c.addrOf("n2", n1)
+	c.startNode(c.nodes[1])
+	c.startNode(c.nodes[2])
+	c.eventually("n1 is told of n2", func() bool { return c.addrOf("n2", n1) == c.nodes[1].info.Addr })
+	for _, name := range c.managers() {
+		c.eventually(name+" has settled", func() bool {
+			var reply control.NoteReply
+			other := c.managers(name)[0]
+			request := control.NoteRequest{Manager: other, Sender: control.Sender{Addr: c.peers[other]}, Knows: format.Known}
+			return c.admin.Call(c.ctx(), c.peers[name], control.NotesPath, request, &reply) == nil && reply.Uprooted == nil
+		})
+	}
+
+	// From then on a restart is an ordinary one.
+	c.stop("m1", "m2", "m3", "n1", "n2")
+	c.start(c.managers()...)
+	c.startNode(n1)
+	if c.addrOf("n2", n1) == "" {
+		t.Error("a node that is down has no address")
+	}
+}
+
+func TestNoFlippedBitInAManagersSmallFilesIsBelieved(t *testing.T) {
+	dir := t.TempDir()
+	roster, _ := newRoster("m1", map[string]string{"m1": "a:1"})
+	f, err := openFolder(dir, roster, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.close()
+	eachFlip := func(file string, believed func() bool) {
+		path := filepath.Join(dir, file)
+		data, _ := os.ReadFile(path)
+		for bit := range 8 * len(data) {
+			flipped := slices.Clone(data)
+			flipped[bit/8] ^= 1 << (bit % 8)
+			os.WriteFile(path, flipped, 0o600)
+			if believed() {
+				t.Fatalf("%q was believed", flipped)
+			}
+		}
+	}
+	want := f.label
+	eachFlip(labelFile, func() bool { return f.loadLabel(want) == nil && !reflect.DeepEqual(f.label, want) })
+
+	applied := notes.LogPosition{Term: 2, Index: 40}
+	f.applied.WriteAt(fmt.Appendf(nil, unsummedHint, 1, 1), 0)
+	if hint, ok := f.readHint(); !ok || hint.Index != 1 {
+		t.Errorf("an earlier release's hint gave %v, %t", hint, ok)
+	}
+	f.markApplied(applied)
+	if hint, ok := f.readHint(); !ok || hint != applied {
+		t.Errorf("the hint gave %v, %t", hint, ok)
+	}
+	eachFlip("applied", func() bool { hint, ok := f.readHint(); return ok && hint != applied })
+}
