@@ -13,9 +13,9 @@ import (
 
 // mapWord is what the newest map says of the chain's past. The replica may know later views than that map does.
 type mapWord struct {
-	view, forked    view.Number
-	whole, fallback bool
-	gaps            []view.Gap
+	view, forked, forgot view.Number
+	whole, fallback      bool
+	gaps                 []view.Gap
 }
 
 // knowsGaps reports whether the map has every gap up to the newest view. All members
@@ -33,15 +33,19 @@ func (r *Replica) diverged() bool {
 
 // mayOverwrite reports whether the chain's entries, or its snapshot at p, may take the place of what this copy has.
 func (r *Replica) mayOverwrite(p view.Position) bool {
-	return r.log.last().Seq == 0 || p.View <= r.view.Number && r.knowsGaps() && !r.diverged()
+	return r.log.last().Seq == 0 || p.View <= r.view.Number && r.knowsGaps() && !r.diverged() && !r.inDoubt()
 }
 
 // setAside comes before entries are destroyed. One in a gap may have been
 // acknowledged, although nothing in this log shows it, so the Host keeps it for an operator.
 func (r *Replica) setAside(doomed []kv.Entry) {
+	r.setAsideThose(doomed, func(p view.Position) bool { return r.inGap(p) || r.isMember() && p.View < r.mapWord.forgot })
+}
+
+func (r *Replica) setAsideThose(entries []kv.Entry, match func(view.Position) bool) {
 	var kept []kv.Entry
-	for _, e := range doomed {
-		if len(e.Effects) > 0 && r.inGap(e.Position) {
+	for _, e := range entries {
+		if len(e.Effects) > 0 && match(e.Position) {
 			kept = append(kept, e)
 		}
 	}
@@ -63,6 +67,9 @@ func (r *Replica) askWhoHolds() {
 	if !r.isSurplus() {
 		return
 	}
+	if r.inDoubt() {
+		r.askToCompare(&r.mates[0])
+	}
 	for i := range r.mates {
 		r.send(&r.mates[i], Message{Kind: Ask, Asked: r.now})
 	}
@@ -74,7 +81,7 @@ func (r *Replica) onHolder(sender *mate, m *Message) {
 		sender.holdsIn, sender.holdsAsOf = m.View, m.Asked
 	}
 	doubtful := func(m mate) bool { return m.holdsIn != r.view.Number || r.now-m.holdsAsOf > r.settings.Lease }
-	if r.isSurplus() && !slices.ContainsFunc(r.mates, doubtful) {
+	if r.isSurplus() && !r.inDoubt() && !slices.ContainsFunc(r.mates, doubtful) {
 		r.replace(view.Position{})
 		r.host.Drop()
 	}

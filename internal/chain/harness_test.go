@@ -220,6 +220,21 @@ func (n *node) SetAside(entries []kv.Entry) {
 	}
 }
 
+func (n *node) AppliedEntry(seq view.Seq) []kv.Entry {
+	entries := n.Entries(seq, 0)
+	return entries[:min(len(entries), 1)]
+}
+
+func (n *node) SetStateAside() {
+	n.later("disk", func() {
+		if !n.full {
+			n.printf("%s sets its state at %v aside", n.name, n.applied)
+			n.StateSetAside()
+		}
+		n.Replaced(n.now)
+	})
+}
+
 func (n *node) AskArbiters(v *view.View, asked chain.Time) {
 	for _, a := range v.Arbiters.All() {
 		n.pending = append(n.pending, step{hold{a.Name, n.name, "promise"}, n, func() { n.ArbiterPromised(n.now, a, asked, n.settings.Lease) }})

@@ -44,7 +44,7 @@ type learner struct {
 	level              bool           // the last Feed held all that the source had committed
 	behind             view.Seq       // or how much it left out
 	copying            *view.Progress // set while the Host fetches a snapshot
-	replacing          bool           // set while the Host replaces or drops the data
+	replacing          bool           // set while the Host replaces or drops the data, or sets it aside
 }
 
 func (r *Replica) assignLearner(learners []view.Learner) {
@@ -96,6 +96,10 @@ func (r *Replica) fetch() {
 	r.fetchDue, r.fetching = false, true
 	first := max(slices.IndexFunc(r.mates, func(m mate) bool { return m.Node == r.source }), 0)
 	source := &r.mates[(first+r.skipped)%len(r.mates)]
+	if r.inDoubt() {
+		r.askToCompare(source)
+		return
+	}
 	r.send(source, Message{Kind: Fetch, Last: r.log.last(), Matched: r.log.at(r.log.committed), MaxBytes: share})
 }
 
@@ -127,6 +131,10 @@ func (r *Replica) onFetch(from string, m *Message) {
 }
 
 func (r *Replica) onFeed(from string, m *Message) {
+	if r.inDoubt() {
+		r.compare(m)
+		return
+	}
 	if !r.isLearner() || r.isBusy() || !r.mayOverwrite(m.Last) { // C1: a member ignores feeds.
 		return
 	}
@@ -242,7 +250,7 @@ func (r *Replica) replace(p view.Position) {
 	r.log.reset(p)
 }
 
-// Replaced ends a Host.FetchSnapshot, whatever came of it, or a Host.Drop.
+// Replaced ends a Host.FetchSnapshot, whatever came of it, a Host.SetStateAside or a Host.Drop.
 func (r *Replica) Replaced(now Time) {
 	r.observe(now)
 	r.copying, r.replacing = nil, false

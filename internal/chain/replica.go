@@ -48,6 +48,8 @@ type Host interface {
 	Apply(entries []kv.Entry)
 	// Entries returns applied entries from the disk, or nil if from is no longer kept.
 	Entries(from view.Seq, maxBytes int) []kv.Entry
+	// AppliedEntry returns that one entry, from wherever the disk still has it, or none.
+	AppliedEntry(view.Seq) []kv.Entry
 	// State opens the applied state.
 	State() kv.Reading
 	// RunAside runs the write on the applied state, outside the Replica, and then calls Ran.
@@ -74,6 +76,8 @@ type Host interface {
 	// SetAside keeps entries for an operator, and returns only once they are on disk.
 	// That takes a sync, but it happens only after a chain has gone on without a disk (C7).
 	SetAside(entries []kv.Entry)
+	// SetStateAside keeps the applied state for an operator, calls StateSetAside if it could, and in any case ends with Replaced.
+	SetStateAside()
 
 	// AskArbiters asks each of the view's arbiters for a promise, and calls
 	// ArbiterPromised for each that gives one (L5). It is called only from Tick.
@@ -149,6 +153,7 @@ type Replica struct {
 	answers
 	majority
 	learner
+	doubt
 }
 
 // New starts a replica as a new incarnation, which is in no view (C2).

@@ -29,6 +29,7 @@ import (
 //	forked             learners are told that the views before the newest may have been issued twice
 //	halt a             ... or that it has two histories
 //	gap a              the next view goes on from a's log (C3), and later maps say so
+//	forget             later maps say only that gaps before the newest view have been forgotten
 //	save a, revert a   a's disk is copied, or a restarts on that copy
 //	undo a             a restarts, and has forgotten what it had applied
 //	hold a>b [kind]    holds back messages; either end may be left out, and a may be an arbiter
@@ -131,6 +132,8 @@ func (w *world) do(line string) error {
 				n.Assign(w.now, &view.Assignment{View: w.newest})
 			}
 		}
+	case "forget":
+		w.gaps = []view.Gap{{GivenUp: true, Forgot: w.newest.Number}}
 	case "forked":
 		w.forked = w.newest.Number
 	case "majority":

@@ -75,7 +75,7 @@ func (r *Replica) Assign(now Time, a *view.Assignment) {
 	r.observe(now)
 	r.adopt(new(a.View)) // A copy, or it would keep the whole map alive.
 	wasSurplus := r.isSurplus()
-	r.mapWord = mapWord{a.View.Number, a.Forked, a.Whole, a.Fallback, slices.Clone(a.Gaps)}
+	r.mapWord = mapWord{a.View.Number, a.Forked, view.ForgottenBefore(a.Gaps), a.Whole, a.Fallback, slices.Clone(a.Gaps)}
 	r.setHalted(a.Halted)
 	r.assignLearner(a.Learners)
 	if a.View.Number == r.view.Number && a.Recovering && r.isMember() { // C3

@@ -102,6 +102,23 @@ func (r *replica) copyFrom(source string) error {
 	return nil
 }
 
+// setStateAside takes its turn among the copies (C7).
+func (r *replica) setStateAside() error {
+	n := r.node
+	select {
+	case n.copiesIn.semaphore <- struct{}{}:
+		defer func() { <-n.copiesIn.semaphore }()
+	case <-n.ctx.Done():
+		return nil
+	}
+	r.applier.Wait()
+	err := r.disk.SetStateAside(n.ctx)
+	if err == nil {
+		r.with((*chain.Replica).StateSetAside)
+	}
+	return err
+}
+
 func awaitStart(stream io.ByteReader) error {
 	for {
 		switch signal, err := stream.ReadByte(); {

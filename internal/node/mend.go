@@ -45,9 +45,10 @@ func (h holders) Holders(id view.ChainID) []string {
 }
 
 // Gaps adds one for what the map cannot know: a peer's log from a later view may have gone on without this one (C7).
+// Another stands for those that the map has forgotten.
 func (h holders) Gaps(id view.ChainID) []view.Gap {
 	a := &h.Map().Chains[id]
-	return append(slices.Clip(a.Gaps), view.Gap{Until: max(a.View.Number, h.store.Chain(id).Tip().View) + 1})
+	return append(slices.Clip(a.Gaps), view.Gap{Until: max(a.View.Number, h.store.Chain(id).Tip().View) + 1}, view.Gap{Until: view.ForgottenBefore(a.Gaps)})
 }
 
 func (h holders) Ask(ctx context.Context, node string, need store.Need) (supply store.Supply, err error) {

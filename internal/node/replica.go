@@ -195,6 +195,18 @@ func (h host) Drop() {
 
 func (h host) SetAside(entries []kv.Entry) { h.node.check(h.disk.SetAside(entries)) }
 
+func (h host) AppliedEntry(seq view.Seq) []kv.Entry { return h.disk.AppliedEntry(seq) }
+
+func (h host) SetStateAside() {
+	h.replace(func() {
+		if err := h.setStateAside(); err != nil {
+			h.node.Logger.Warn("a copy that may have writes which its chain lacks could not be set aside, so it is not replaced; "+
+				"make room, or stop this node and move its folder aside", "chain", h.id, "error", err)
+			wait.Sleep(h.node.ctx, awaitRoom)
+		}
+	})
+}
+
 func (h host) replace(work func()) {
 	h.node.background(func() {
 		work()

@@ -13,7 +13,7 @@ import (
 
 // These bound what the map says of one chain. No report can show that a gap is needless, since it may come from an old disk.
 // Every power cut leaves a routine one in every chain, and each makes the next restart slower.
-// So fewer of those are kept, unless a node may still need them.
+// So fewer of those are kept, unless a node may still need them. A copy from before one that is forgotten is in doubt (C7).
 const (
 	maxGaps        = 32
 	maxRoutineGaps = 8
@@ -33,17 +33,31 @@ func (c *draft) noteGap(chosen offer, incomplete bool) {
 			g.GivenUp, gap.Routine = true, gap.Routine && g.Routine
 		}
 	}
-	isRoutine := func(g view.Gap) bool { return g.Routine }
-	for len(gaps) >= maxGaps || len(gaps)-len(without(gaps, isRoutine)) >= maxRoutineGaps {
-		oldest := max(slices.IndexFunc(gaps, isRoutine), 0)
-		if len(gaps) < maxGaps && slices.ContainsFunc(c.nodes, func(n *node) bool { return c.mayHold(n, gaps[oldest]) }) {
-			break
-		}
-		gaps = slices.Delete(gaps, oldest, oldest+1)
+	gap.Forgot = view.ForgottenBefore(gaps)
+	for i := c.spareGap(gaps); i >= 0; i = c.spareGap(gaps) {
+		gap.Forgot = max(gap.Forgot, gaps[i].Until)
+		gaps = slices.Delete(gaps, i, i+1)
 	}
 	if c.Gaps = append(gaps, gap); chosen.diverged {
 		c.Rivals = nil
 	}
+}
+
+// spareGap returns the gap to forget before another is added, or -1. One that has halted the chain stays, or the halt would end.
+func (c *draft) spareGap(gaps []view.Gap) int {
+	isRoutine := func(g view.Gap) bool { return g.Routine && !g.Contested }
+	oldest := slices.IndexFunc(gaps, isRoutine)
+	switch {
+	case len(gaps) >= maxGaps && oldest < 0:
+		return slices.IndexFunc(gaps, func(g view.Gap) bool { return !g.Contested })
+	case len(gaps) >= maxGaps:
+		return oldest
+	case len(gaps)-len(without(gaps, isRoutine)) < maxRoutineGaps:
+		return -1
+	case slices.ContainsFunc(c.nodes, func(n *node) bool { return c.mayHold(n, gaps[oldest]) }):
+		return -1
+	}
+	return oldest
 }
 
 // mayHold reports whether the node is away, or has yet to show that its log does not end in the gap.
@@ -88,6 +102,23 @@ func (c *draft) reviewRivals() {
 	if !slices.Equal(rivals, c.Rivals) {
 		c.Rivals, c.changed = rivals, true
 	}
+	for i, g := range c.Gaps {
+		endsIn := func(name string) bool { return g.Holds(c.logEnd(c.byName[name])) }
+		if contested := len(rivals) > 0 && (g.Contested || slices.ContainsFunc(rivals, endsIn)); contested != g.Contested {
+			c.Gaps, c.changed = slices.Clone(c.Gaps), true
+			c.Gaps[i].Contested = contested
+		}
+	}
+}
+
+// logEnd returns where the node last said that its log ends, if it has.
+func (c *draft) logEnd(n *node) (end view.Position) {
+	if t := c.lastWordOf(n); t != nil && t.Log != nil {
+		return *t.Log
+	} else if n.heard != nil {
+		return n.heard.report.Tips[c.View.Chain]
+	}
+	return end
 }
 
 // isRival goes by what is stored, unless the node is lost or has spoken of its copy since.

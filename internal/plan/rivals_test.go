@@ -58,6 +58,39 @@ func TestC5TheGapOfANodeThatHasReturnedStays(t *testing.T) {
 	}
 }
 
+func TestC5AHaltOutlastsAnyNumberOfRestarts(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
+	c.do("add", []string{"f"})
+	c.run(step)
+	c.do("kill", []string{"f"})
+	c.cutPower()
+	rival := view.Report{Incarnation: 999, View: c.state.Chains[0].View.Number, Log: &lost, Diverged: true}
+	c.seen.Hear(&view.NodeReport{Node: c.byName["f"].info, Replicas: []view.Report{rival}}, c.now)
+	c.run(step)
+	c.seen = NewObservations(c.now) // A new leader, which never hears from f.
+	for range 2 * maxGaps {
+		c.cutPower()
+	}
+	if a := c.state.Map().Chains[0]; !a.Halted || !view.InGap(a.Gaps, lost) || len(a.Gaps) > maxGaps {
+		t.Errorf("halted is %t, and %v is in none of these, or they are too many: %v", a.Halted, lost, a.Gaps)
+	}
+}
+
+func TestC7AGapThatIsForgottenLeavesADoubt(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	var lost []view.Position
+	for range maxGaps {
+		lost = append(lost, view.Position{View: c.state.Chains[0].View.Number, Seq: 101})
+		c.cutPower()
+		for _, p := range lost {
+			if gaps := c.state.Chains[0].Gaps; view.InGap(gaps, p) == (p.View < view.ForgottenBefore(gaps)) {
+				t.Fatalf("%v should be either in a gap or in doubt: %v", p, gaps)
+			}
+		}
+	}
+}
+
 func TestC5AGapForAMissingDiskOutlastsRoutineOnes(t *testing.T) {
 	c := settled(t, 1, 5, 0)
 	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}

@@ -1,11 +1,19 @@
 package store
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -39,7 +47,89 @@ func (c *Chain) SetAside(entries []kv.Entry) error {
 	return nil
 }
 
-// Aside lists the files that SetAside has written, in any run, and that nobody has removed.
+// AppliedEntry returns that one entry, from the feed or the log, or none.
+func (c *Chain) AppliedEntry(seq view.Seq) []kv.Entry {
+	entries := c.fedEntries(seq, 1)
+	if len(entries) == 0 {
+		entries = c.Entries(seq, 1)
+	}
+	return entries[:min(len(entries), 1)]
+}
+
+// SetStateAside is SetAside for all that the chain has applied. Call it while the chain is at rest.
+// It fails, and leaves no file, if the state is damaged or the disk would become nearly full.
+func (c *Chain) SetStateAside(ctx context.Context) error {
+	o := c.store.opts
+	// Two histories may end at one position, so the name has the time too.
+	path := o.path(asideDir, fmt.Sprintf("chain-%d-state-at-%d-%s.txt", c.id, c.Applied(), time.Now().UTC().Format("20060102T150405.000")))
+	if err := disk.MakeDir(o.FS, o.path(asideDir)); err != nil {
+		return err
+	}
+	unfinished := o.path(asideDir, fmt.Sprintf("chain-%d-state.new", c.id))
+	f, err := o.FS.Create(unfinished, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriterSize(asideWriter{ctx, c.store, f}, 1<<20)
+	if err = errors.Join(c.writeState(w), f.Sync(), f.Close()); err == nil {
+		err = o.FS.Rename(unfinished, path)
+	}
+	if err != nil {
+		return errors.Join(err, disk.Remove(o.FS, unfinished))
+	}
+	c.store.noneAside.Store(false)
+	o.Logger.Warn("set aside a copy that may have acknowledged writes which its chain lacks", "chain", c.id, "path", path)
+	return disk.SyncDir(o.FS, o.path(asideDir))
+}
+
+func (c *Chain) writeState(w *bufio.Writer) (err error) {
+	for space := 0; space <= math.MaxUint8 && err == nil; space++ {
+		for from := []byte{byte(space)}; from != nil && err == nil; {
+			from, err = c.writeKeys(w, from)
+		}
+	}
+	return cmp.Or(err, w.Flush())
+}
+
+// writeKeys writes some keys of from's space, and returns where to go on, or nil.
+func (c *Chain) writeKeys(w io.Writer, from []byte) (next []byte, err error) {
+	const keysAtOnce = 64 // A Reading keeps all that it has shown.
+	state := c.Read()
+	defer state.Close()
+	var keys [][]byte
+	state.Keys(from, func(key []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return len(keys) <= keysAtOnce
+	})
+	if len(keys) > keysAtOnce {
+		keys, next = keys[:keysAtOnce], keys[keysAtOnce]
+	}
+	for _, key := range keys {
+		state.Fields(key, nil, func(field, value []byte) bool {
+			_, err = fmt.Fprintf(w, "put %q %q %q\n", key, field, value)
+			return err == nil
+		})
+	}
+	return next, cmp.Or(err, state.Err())
+}
+
+// asideWriter stops well short of the reserve, so that the node's other chains go on taking writes.
+type asideWriter struct {
+	ctx   context.Context
+	store *Store
+	file  io.Writer
+}
+
+func (w asideWriter) Write(b []byte) (int, error) {
+	if space := w.store.lookAtSpace(); space.Free-int64(len(b)) < space.Reserve+space.Reserve/4 {
+		return 0, ErrNoRoom
+	} else if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return w.file.Write(b)
+}
+
+// Aside lists the files that SetAside and SetStateAside have written, in any run, and that nobody has removed.
 // Once it has found none it does no I/O, until there is another.
 func (s *Store) Aside() (paths []string) {
 	if s.noneAside.Swap(true) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -33,5 +34,30 @@ func TestEntriesThatAreSetAsideStayUntilAnOperatorRemovesThem(t *testing.T) { //
 	}
 	if must(t, fs.Remove(s.Aside()[0])); len(s.Aside()) > 0 {
 		t.Errorf("it still lists %v", s.Aside())
+	}
+}
+
+func TestAWholeStateIsSetAsideOnlyIfItFits(t *testing.T) { // C7
+	for free, fits := range map[int64]bool{toldSize: true, toldSize / 10: false} {
+		fs := newToldFS(vfs.NewMem(), free)
+		s := open(t, testOptions(fs))
+		entry := kv.Entry{Position: view.Position{View: 2, Seq: 1}}
+		for i := range 200 {
+			entry.Effects.Add(kv.Op{Kind: kv.Put, Key: fmt.Appendf(nil, "dwallet%d", i), Field: []byte("gold"), Value: []byte("paid")})
+		}
+		s.commit(1, entry)
+		if last := s.Chain(1).AppliedEntry(1); len(last) != 1 || !sameEntry(last[0], entry) {
+			t.Errorf("the last applied entry is %v", last)
+		}
+		if err := s.Chain(1).SetStateAside(t.Context()); (err == nil) != fits || (len(s.Aside()) == 1) != fits {
+			t.Fatalf("with %d bytes free: %v, and it lists %v", free, err, s.Aside())
+		}
+		if fits {
+			text, err := disk.ReadFile(fs, s.Aside()[0])
+			if must(t, err); strings.Count(string(text), `"gold" "paid"`) != 200 {
+				t.Errorf("the file has %s", text)
+			}
+		}
+		must(t, s.Close())
 	}
 }

@@ -11,6 +11,10 @@ type Gap struct {
 	Routine bool `json:"routine,omitempty"`
 	// GivenUp says that the chain has since gone back to a log from before this restart. The gap then holds nothing.
 	GivenUp bool `json:"given_up,omitempty"`
+	// Contested says that a log which ends in it has halted the chain.
+	Contested bool `json:"contested,omitempty"`
+	// Forgot is the latest Until of the gaps that were forgotten to make room for this one, or for those before it.
+	Forgot Number `json:"forgot,omitempty"`
 }
 
 // Holds reports whether the entry at p falls into the gap, so that the chain lacks it.
@@ -19,4 +23,12 @@ func (g Gap) Holds(p Position) bool { return !g.GivenUp && p.Compare(g.After) > 
 // InGap reports whether any of the gaps holds the entry at p.
 func InGap(gaps []Gap, p Position) bool {
 	return slices.ContainsFunc(gaps, func(g Gap) bool { return g.Holds(p) })
+}
+
+// ForgottenBefore returns the view before which an entry may fall into a gap that is no longer listed.
+func ForgottenBefore(gaps []Gap) (number Number) {
+	for _, g := range gaps {
+		number = max(number, g.Forgot)
+	}
+	return number
 }

@@ -106,6 +106,19 @@ func (r *replica) SetAside(entries []kv.Entry) {
 	}
 }
 
+func (r *replica) AppliedEntry(seq view.Seq) []kv.Entry {
+	entries := r.Entries(seq, 0)
+	return entries[:min(len(entries), 1)]
+}
+
+func (r *replica) SetStateAside() {
+	r.after(r.about(r.shape.copyTime), func() {
+		r.SetAside(r.stored().entries[:r.stored().applied])
+		r.logic.StateSetAside()
+		r.replaced()
+	})
+}
+
 // checkDestroyed is C7. The replica is about to keep only this log in place of its own.
 // A disk that has one entry of the history has all before it, so the last that goes will do for all.
 func (o *oracle) checkDestroyed(r *replica, kept []kv.Entry) {

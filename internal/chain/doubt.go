@@ -1,0 +1,82 @@
+package chain
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// This file is C7 for a copy of which the gaps cannot tell: one from before a gap that has been forgotten, or before a rebuild
+// in which a position may name two entries (M5). It compares its last entries with a member's, and sets aside what that does not have.
+
+// doubt is how far that has got.
+type doubt struct {
+	// clearedBefore is the doubtsBefore for which nothing is left to set aside.
+	clearedBefore view.Number
+	// lastApplied is that entry, once it has been read, if the disk still has it.
+	lastApplied []kv.Entry
+}
+
+func (w *mapWord) doubtsBefore() view.Number { return max(w.forked, w.forgot) }
+
+func (r *Replica) inDoubt() bool {
+	last, before := r.log.last(), r.mapWord.doubtsBefore()
+	return last.Seq > 0 && last.View < before && r.clearedBefore < before
+}
+
+// comparable returns the entries to compare. The last applied one stands for the whole state. Without it there are none.
+func (r *Replica) comparable() []kv.Entry {
+	if r.log.applied.Seq == 0 {
+		return r.log.entries
+	}
+	if len(r.lastApplied) == 0 || r.lastApplied[0].Position != r.log.applied {
+		r.lastApplied = r.host.AppliedEntry(r.log.applied.Seq)
+	}
+	if len(r.lastApplied) == 0 {
+		return nil
+	}
+	return slices.Concat(r.lastApplied, r.log.entries)
+}
+
+// comparedFrom is the position that those follow.
+func (r *Replica) comparedFrom() view.Position {
+	if own := r.comparable(); len(own) > 0 {
+		return own[0].Prev()
+	}
+	return r.log.applied
+}
+
+func (r *Replica) askToCompare(source *mate) {
+	from := r.comparedFrom()
+	r.send(source, Message{Kind: Fetch, Last: from, Matched: from, MaxBytes: r.learners.share()})
+}
+
+// compare takes a member's answer. Two heads may have used one position, but not for the same effects at the same time.
+func (r *Replica) compare(m *Message) {
+	if r.isMember() || r.isBusy() || !r.learning && !r.isSurplus() || !m.TooFar && m.Matched != r.comparedFrom() {
+		return
+	}
+	own, agreed := r.comparable(), view.Seq(0)
+	for i, theirs := range m.Entries[:min(len(own), len(m.Entries))] {
+		if e := own[i]; e.Position != theirs.Position || e.Time != theirs.Time || !bytes.Equal(e.Effects, theirs.Effects) {
+			break
+		}
+		agreed = theirs.Seq
+	}
+	if r.fetching = false; agreed >= r.log.applied.Seq {
+		r.clearDoubt(agreed)
+		return
+	}
+	r.level, r.replacing = false, true
+	r.host.SetStateAside()
+}
+
+// StateSetAside says that Host.SetStateAside has succeeded.
+func (r *Replica) StateSetAside() { r.clearDoubt(0) }
+
+func (r *Replica) clearDoubt(agreed view.Seq) {
+	r.setAsideThose(r.log.entries, func(p view.Position) bool { return p.Seq > agreed })
+	r.doubt = doubt{clearedBefore: r.mapWord.doubtsBefore()}
+}
