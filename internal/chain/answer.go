@@ -7,7 +7,7 @@ import "time"
 // A hot key is always dirty, so each of its reads would wait for a round trip to the tail. While the
 // tail stands still, one answer also serves the reads that come after it. They wait only around the
 // commit between two standstills, and the chain's writes wait half a period more, on average.
-// Safety rests on neither number. The zero Standstill never promises anything.
+// Safety rests on neither number. The zero Standstill never promises anything, and relies on no such promise.
 type Standstill struct {
 	Period Time
 	// ReadsPerWrite is how many dirty reads it takes to be worth one write's wait.

@@ -171,6 +171,9 @@ func (r *Replica) onAnswer(m *Message) {
 	r.learnCommit(m.Commit)
 	r.log.committed = max(r.log.committed, m.Commit) // Even below the view's marker, since both members are proven.
 	r.lastAnswer = max(r.lastAnswer, m.ID)
+	if r.standstill.Period == 0 { // Its clock may be too coarse to time one.
+		m.Still = 0
+	}
 	if until := m.Asked + lessDrift(m.Still); until > r.answered.until { // R3, R6
 		r.answered.until, r.answered.commit = until, m.Commit
 	}

@@ -31,6 +31,7 @@ import (
 //	gap a              the next view goes on from a's log (C3), and later maps say so
 //	forget             later maps say only that gaps before the newest view have been forgotten
 //	save a, revert a   a's disk is copied, or a restarts on that copy
+//	coarse a           a restarts with a clock that cannot time a standstill
 //	undo a             a restarts, and has forgotten what it had applied
 //	hold a>b [kind]    holds back messages; either end may be left out, and a may be an arbiter
 //	hold a disk        holds back a's syncs, or its snapshot
@@ -173,6 +174,11 @@ func (n *node) do(verb string, args []string) error {
 		n.startFrom(n.log)
 	case "pause", "resume":
 		n.paused = verb == "pause"
+	case "coarse":
+		shared := n.standstill
+		n.standstill = chain.Standstill{}
+		n.start()
+		n.standstill = shared
 	case "cold", "warm":
 		n.cold = verb == "cold"
 	case "full", "exhausted", "out-of-room", "roomy":

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/arbiter"
+	"github.com/tallow-arcade/picket/internal/leaseclock"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -50,7 +51,7 @@ type BriefingRequest struct {
 // Arbiter puts an arbiter.Arbiter on the network. Every node and every manager has one.
 type Arbiter struct {
 	self    view.Arbiter
-	started time.Time
+	started time.Duration
 
 	mu      sync.Mutex
 	cluster string
@@ -58,7 +59,7 @@ type Arbiter struct {
 }
 
 // NewArbiter must be called only once the last process of this name is certain to have ended.
-func NewArbiter(self view.Arbiter) *Arbiter { return &Arbiter{self: self, started: time.Now()} }
+func NewArbiter(self view.Arbiter) *Arbiter { return &Arbiter{self: self, started: leaseclock.Now()} }
 
 // AwaitBriefing returns once a leader has briefed the arbiter, or ctx has ended. Before each
 // try it asks whereabouts who may be leading, and for the newest map that this process knows.
@@ -96,7 +97,7 @@ func (a *Arbiter) Answer(_ context.Context, request ArbiterRequest) (reply Arbit
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	anyManager := a.self.Manager && !request.Bar && request.To == view.Arbiter{Manager: true}
-	switch now := time.Since(a.started); {
+	switch now := leaseclock.Now() - a.started; {
 	case a.logic == nil || request.Cluster != a.cluster || request.To != a.self && !anyManager:
 	case request.Bar:
 		reply.Views = a.logic.Bar(now, request.Views)

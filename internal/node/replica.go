@@ -11,6 +11,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/duty"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/leaseclock"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -28,9 +29,10 @@ type replica struct {
 	mailbox mailbox
 	applier sync.WaitGroup // applyAside, which must end before the data is replaced
 
-	mu    sync.Mutex
-	logic *chain.Replica
-	alarm *time.Timer // for TickAfter
+	mu      sync.Mutex
+	logic   *chain.Replica
+	alarm   *time.Timer // for TickAfter
+	alarmAt chain.Time
 	// justApplied is for the logic to hear of once the present event has returned.
 	justApplied view.Seq
 	toApply     []kv.Entry // by applyAside, which is running if there are any
@@ -39,7 +41,7 @@ type replica struct {
 
 func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
-	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: chain.DefaultStandstill, Started: n.started, Learners: &n.learners}
+	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: standstill(), Started: n.started, Learners: &n.learners}
 	config.Applied, config.Unapplied = r.disk.Recover()
 	config.Duties = func() []chain.Duty { return duty.All(r.logic.Settings, &n.expiryPacer, r.fetch) }
 	r.logic = chain.New(config, host{r})
@@ -77,7 +79,7 @@ func (r *replica) Admit(keys [][]byte, arrived chain.Time) (chain.Ticket, bool) 
 }
 
 func (r *replica) Confirm(ticket chain.Ticket) bool {
-	return r.gate.Confirm(noEarlierThanNow(), ticket)
+	return r.gate.Confirm(leaseclock.NoEarlierThanNow(), ticket)
 }
 func (r *replica) ChainTime() kv.Timestamp              { return r.gate.ChainTime(now()) }
 func (r *replica) TailStandsStill() bool                { return r.gate.TailStandsStill() }
@@ -234,11 +236,21 @@ func (h host) urgency() store.Urgency {
 }
 
 func (h host) TickAfter(d time.Duration) {
-	if h.alarm != nil {
+	if h.alarmAt = now() + d; h.alarm != nil {
 		h.alarm.Reset(d)
 		return
 	}
-	h.alarm = time.AfterFunc(d, h.tickNow)
+	h.alarm = time.AfterFunc(d, h.onAlarm)
+}
+
+// onAlarm may come early, since Go's timers are slewed.
+func (r *replica) onAlarm() {
+	r.step(func(*chain.Replica) {
+		if early := r.alarmAt - now(); early > 0 {
+			r.alarm.Reset(early)
+		}
+	})
+	r.tickNow()
 }
 
 func (r *replica) tickNow() {

@@ -1,4 +1,4 @@
-package node
+package leaseclock
 
 import (
 	"testing"
@@ -6,8 +6,8 @@ import (
 )
 
 func TestQuickClockIsNeverEarly(t *testing.T) {
-	for start := now(); now() < start+3*anchorLife; {
-		if before, quick := now(), noEarlierThanNow(); quick < before {
+	for start := Now(); Now() < start+3*anchorLife; {
+		if before, quick := Now(), NoEarlierThanNow(); quick < before {
 			t.Fatalf("it is %v early", before-quick)
 		}
 	}
@@ -27,6 +27,22 @@ func TestAnchorIsNotTrustedAcrossASuspend(t *testing.T) {
 	} {
 		if _, trusted := a.project(a.monotonic+c.monotonic, a.wall+c.wall); trusted != c.trusted {
 			t.Errorf("%s: trusted is %v", name, trusted)
+		}
+	}
+}
+
+func TestQuickClockAllowsForASlew(t *testing.T) {
+	const passed, slewed = 10 * time.Millisecond, 9 * time.Millisecond
+	if lease, _ := new(anchor).project(slewed, slewed); lease < passed {
+		t.Errorf("%v count as %v", passed, lease)
+	}
+}
+
+func TestACoarseClockIsNoticed(t *testing.T) {
+	for step, coarse := range map[time.Duration]bool{time.Nanosecond: false, time.Microsecond: false, time.Millisecond: true} {
+		var now time.Duration
+		if isCoarse(func() time.Duration { now += 100; return now.Truncate(step) }) != coarse {
+			t.Errorf("steps of %v: coarse is %t", step, !coarse)
 		}
 	}
 }
