@@ -51,7 +51,7 @@ func (r *Replica) ArbiterPromised(now Time, by view.Arbiter, asked, lease Time) 
 }
 
 // arbitersPromiseUntil returns until when most of the view's witnesses have
-// promised, and one of its managers too if it names any.
+// promised, and one of its managers too if it names any; or else so many witnesses as need no manager.
 func (r *Replica) arbitersPromiseUntil() Time {
 	arbiters := r.view.Arbiters
 	if len(r.witnessedUntil) == 0 || len(arbiters.Witnesses) == 0 {
@@ -65,6 +65,9 @@ func (r *Replica) arbitersPromiseUntil() Time {
 	until := allBut((len(ends)-1)/2, ends)
 	if len(arbiters.Managers) > 0 {
 		until = min(until, r.managedUntil)
+	}
+	if arbiters.Alone > 0 {
+		until = max(until, allBut(len(ends)-arbiters.Alone, ends))
 	}
 	return until
 }

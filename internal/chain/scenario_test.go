@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -70,6 +71,7 @@ func start(t *testing.T, d *datadriven.TestData) *world {
 	d.MaybeScanArgs(t, "reads-per-write", &w.standstill.ReadsPerWrite)
 	d.MaybeScanArgs(t, "witnesses", &w.arbiters.Witnesses)
 	d.MaybeScanArgs(t, "managers", &w.arbiters.Managers)
+	d.MaybeScanArgs(t, "alone", &w.arbiters.Alone)
 	var members []string
 	for _, arg := range d.CmdArgs {
 		if len(arg.Vals) == 0 {

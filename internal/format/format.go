@@ -19,7 +19,7 @@ type Range struct {
 }
 
 // Known is what this release reads and writes. Lower numbers were those of the releases that had no levels.
-var Known = Range{Oldest: 5, Newest: 7}
+var Known = Range{Oldest: 5, Newest: 8}
 
 // ViewSizes is the level from which a view may carry its own replicas and min-replicas (L8).
 const ViewSizes Level = 6
@@ -35,6 +35,9 @@ const RowGaps Level = 7
 
 // KeyLists is the level from which each table has a file that lists its keys.
 const KeyLists Level = 7
+
+// ManagersArbitrate is the level from which the managers are arbiters in a large cluster too (L5, V7).
+const ManagersArbitrate Level = 8
 
 // Backups is the newest level that changed what an operator's command and a node send each other. A command
 // that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).

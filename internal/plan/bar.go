@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/arbiter"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -78,15 +79,21 @@ func (s *State) Brief(who view.Arbiter, knows view.History) (arbiter.Briefing, e
 // barred reports whether the newest view is itself barred.
 func (c *Chain) barred() bool { return c.Bar > 0 && c.Bar == c.View.Number }
 
-// chooseArbiters adds the managers if the members that a lone survivor outlives could be half of the witnesses.
+// chooseArbiters adds the managers, so that a takeover need not wait for half of the witnesses. If those are so many that they
+// outlast the members that a lone survivor outlives, all of them but a chain's silent members can do without a manager.
 func (p *planner) chooseArbiters() (a view.Arbiters) {
 	for _, name := range p.arbitration.witnesses {
 		if n := p.byName[name]; n != nil && !n.Lost {
 			a.Witnesses = append(a.Witnesses, name)
 		}
 	}
-	if len(a.Witnesses) > 0 && len(a.Witnesses) <= 2*(p.settings.Replicas-1) {
-		a.Managers = p.arbitration.managers
+	large := len(a.Witnesses) > 2*(p.settings.Replicas-1)
+	if len(a.Witnesses) == 0 || large && p.settings.Format < format.ManagersArbitrate {
+		return a
+	}
+	a.Managers = p.arbitration.managers
+	if large {
+		a.Alone = len(a.Witnesses) - (p.settings.Sizes().Quorum() - 1)
 	}
 	return a
 }
@@ -141,7 +148,7 @@ func (c *draft) leavesOutRunning(next *view.View) bool {
 // leaseRuledOut reports whether these arbiters can give no lease by L5 in any view so far.
 func (c *draft) leaseRuledOut(a view.Arbiters) bool {
 	witnesses, managers := c.bound(a)
-	return 2*len(witnesses) <= len(a.Witnesses) || len(a.Managers) > 0 && len(managers) == 0
+	return 2*len(witnesses) <= len(a.Witnesses) || len(a.Managers) > 0 && len(managers) == 0 && (a.Alone == 0 || len(witnesses) < a.Alone)
 }
 
 // bound returns the arbiters that may still be bound by a promise, or may yet make one.
@@ -164,14 +171,19 @@ func (c *draft) longLost(name string) bool {
 
 // diagnoseBar is for a chain whose takeover waits for its arbiters.
 func (c *draft) diagnoseBar() Diagnosis {
-	witnesses, _ := c.bound(c.View.Arbiters)
-	if c.leaseRuledOut(c.View.Arbiters) {
-		witnesses, _ = c.bound(c.Outgoing)
+	arbiters := c.View.Arbiters
+	if c.leaseRuledOut(arbiters) {
+		arbiters = c.Outgoing
 	}
+	witnesses, managers := c.bound(arbiters)
 	away := without(witnesses, func(name string) bool { return !c.byName[name].away })
 	if len(away) == 0 || !c.passed(c.changedAt, awayAfter) {
 		return Diagnosis{Health: Changing, Problem: "most of its members have failed, and the rest are about to take over"}
 	}
-	return Diagnosis{Health: Down, Problem: "most of its members have failed, and the rest cannot take over until more witnesses or every manager answers",
+	awaited := "more witnesses answer"
+	if len(managers) > 0 && (arbiters.Alone == 0 || len(witnesses) < arbiters.Alone) {
+		awaited = "more witnesses or every manager answers"
+	}
+	return Diagnosis{Health: Down, Problem: "most of its members have failed, and the rest cannot take over until " + awaited,
 		WaitingFor: away, Remedy: startOrDeclareLost(away)}
 }

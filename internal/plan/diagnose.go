@@ -120,6 +120,9 @@ func (c *draft) diagnose() Diagnosis {
 		return c.diagnoseRecovery()
 	case len(c.Rivals) > 0:
 		return c.diagnoseRivals()
+	case unheard == c.everyone() && len(c.Former) > 0: // It was left to members that had just died, and can fall back on the others.
+		return Diagnosis{Health: Unheard, Problem: "no member reports to the leader", WaitingFor: c.names(unheard),
+			Remedy: "mend the network to the managers, or " + startOrDeclareLost(c.names(unheard))}
 	case unheard == c.everyone():
 		return Diagnosis{Health: Unheard, Problem: "no member reports to the leader", WaitingFor: c.names(unheard),
 			Remedy: "start those nodes, or mend the network between them and the managers"}

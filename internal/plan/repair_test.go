@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -76,5 +77,30 @@ func TestAChainYieldsToAShorterOneOnlyForAWhile(t *testing.T) {
 	c.run(2 * step)
 	if begun, _ := c.copying(4); begun == 0 {
 		t.Error("the chains that lack one member still yield")
+	}
+}
+
+func TestAChainThatWaitsForNodesNamesTheCommandThatEndsIt(t *testing.T) {
+	for name, faults := range map[string][]string{
+		"for a disk (C3)":     {"kill e", "elect", "restart a b c d"},
+		"for its last member": {"kill e", "restart a b c d"},
+		"for witnesses (V7)":  {"kill a b c d f"},
+	} {
+		c := settled(t, 1, 5, 0)
+		c.do("add", strings.Fields("f g h i"))
+		c.witnesses = strings.Fields("a b c d e f g h i")
+		c.run(2 * time.Second)
+		for _, fault := range faults {
+			c.do(strings.Fields(fault)[0], strings.Fields(fault)[1:])
+		}
+		c.run(5 * time.Second)
+		d := Diagnose(c.state, c.seen, c.now)[0]
+		if d.Writable || !strings.Contains(d.Remedy, "`picket node lost ") {
+			t.Fatalf("waiting %s: %+v", name, d)
+		}
+		c.command(MarkLost(c.state, c.seen, d.WaitingFor, c.now))
+		if c.run(3 * time.Second); !Diagnose(c.state, c.seen, c.now)[0].Writable {
+			t.Errorf("waiting %s: the command did not end it", name)
+		}
 	}
 }

@@ -7,8 +7,10 @@ import "slices"
 type Arbiters struct {
 	// Witnesses are nodes. A lease needs most of them.
 	Witnesses []string `json:"witnesses,omitempty"`
-	// Managers are named only where witnesses are few. A lease then needs any one of them too.
+	// A lease needs any one of the Managers too, if there are any. Before format 8 there are only where witnesses are few.
 	Managers []string `json:"managers,omitempty"`
+	// Alone is how many witnesses can give a lease with no manager, or 0 if not even all can.
+	Alone int `json:"alone,omitempty"`
 }
 
 // Arbiter names one of them. A node and a manager may have the same name.
@@ -30,7 +32,7 @@ func (a Arbiters) All() (all []Arbiter) {
 
 // Equal reports whether both name the same processes, in the same order.
 func (a Arbiters) Equal(o Arbiters) bool {
-	return slices.Equal(a.Witnesses, o.Witnesses) && slices.Equal(a.Managers, o.Managers)
+	return slices.Equal(a.Witnesses, o.Witnesses) && slices.Equal(a.Managers, o.Managers) && a.Alone == o.Alone
 }
 
 // Ref names one view of one chain.

@@ -84,11 +84,11 @@ func (o *oracle) checkTakeover(before *plan.State, next *view.View) {
 			continue
 		}
 		witnesses, managers := o.willing(before, v.Arbiters.Witnesses, v), o.willing(before, v.Arbiters.Managers, v)
-		if 2*witnesses > len(v.Arbiters.Witnesses) && (managers > 0 || len(v.Arbiters.Managers) == 0) {
+		if 2*witnesses > len(v.Arbiters.Witnesses) && (managers > 0 || len(v.Arbiters.Managers) == 0) || v.Arbiters.Alone > 0 && witnesses >= v.Arbiters.Alone {
 			o.fail(TakeoverWaits, "%v could still get a lease in view %d as %v is issued", r, v.Number, next)
 		}
 		o.reach(TakeoverBarred)
-		o.reachIf(len(v.Arbiters.Managers) == 0, TakeoverInLargeCluster)
+		o.reachIf(len(v.Arbiters.Managers) == 0 || v.Arbiters.Alone > 0, TakeoverInLargeCluster)
 		o.reachIf(!v.Arbiters.Equal(next.Arbiters), TakeoverAmidNewWitnesses)
 	}
 }

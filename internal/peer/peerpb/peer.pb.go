@@ -349,16 +349,17 @@ func (x *Entry) GetTime() int64 {
 
 // A View takes its chain and its number from the Message.
 type View struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	Provisional   bool                   `protobuf:"varint,2,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	Witnesses     []string               `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	Managers      []string               `protobuf:"bytes,4,rep,name=managers,proto3" json:"managers,omitempty"`
-	LongestLease  int64                  `protobuf:"varint,5,opt,name=longest_lease,json=longestLease,proto3" json:"longest_lease,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,6,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	MinReplicas   uint32                 `protobuf:"varint,7,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Members        []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	Provisional    bool                   `protobuf:"varint,2,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Witnesses      []string               `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Managers       []string               `protobuf:"bytes,4,rep,name=managers,proto3" json:"managers,omitempty"`
+	LongestLease   int64                  `protobuf:"varint,5,opt,name=longest_lease,json=longestLease,proto3" json:"longest_lease,omitempty"`
+	Replicas       uint32                 `protobuf:"varint,6,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	MinReplicas    uint32                 `protobuf:"varint,7,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
+	WitnessesAlone uint32                 `protobuf:"varint,8,opt,name=witnesses_alone,json=witnessesAlone,proto3" json:"witnesses_alone,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -436,6 +437,13 @@ func (x *View) GetReplicas() uint32 {
 func (x *View) GetMinReplicas() uint32 {
 	if x != nil {
 		return x.MinReplicas
+	}
+	return 0
+}
+
+func (x *View) GetWitnessesAlone() uint32 {
+	if x != nil {
+		return x.WitnessesAlone
 	}
 	return 0
 }
@@ -540,7 +548,7 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tprev_view\x18\x03 \x01(\x04R\bprevView\x12\x18\n" +
 	"\aeffects\x18\x04 \x01(\fR\aeffects\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\xf5\x01\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\x9e\x02\n" +
 	"\x04View\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.picket.peer.MemberR\amembers\x12 \n" +
 	"\vprovisional\x18\x02 \x01(\bR\vprovisional\x12\x1c\n" +
@@ -548,7 +556,8 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\bmanagers\x18\x04 \x03(\tR\bmanagers\x12#\n" +
 	"\rlongest_lease\x18\x05 \x01(\x03R\flongestLease\x12\x1a\n" +
 	"\breplicas\x18\x06 \x01(\rR\breplicas\x12!\n" +
-	"\fmin_replicas\x18\a \x01(\rR\vminReplicas\"T\n" +
+	"\fmin_replicas\x18\a \x01(\rR\vminReplicas\x12'\n" +
+	"\x0fwitnesses_alone\x18\b \x01(\rR\x0ewitnessesAlone\"T\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +

@@ -340,6 +340,11 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessesAlone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessesAlone))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MinReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReplicas))
 		i--
@@ -650,6 +655,9 @@ func (m *View) SizeVT() (n int) {
 	}
 	if m.MinReplicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinReplicas))
+	}
+	if m.WitnessesAlone != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessesAlone))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1599,6 +1607,25 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessesAlone", wireType)
+			}
+			m.WitnessesAlone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessesAlone |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
