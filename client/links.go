@@ -26,6 +26,9 @@ const (
 	// connectTimeout is longer, because a node checks a password with a slow hash, one
 	// at a time. A request does not wait that long, but tries another node meanwhile.
 	connectTimeout = 15 * time.Second
+	// A long request may meet silence for firstVouching times attemptTimeout. After maxDoublings, rueidis's own limit of 150 s comes first.
+	firstVouching, maxDoublings = 4, 5
+	doublingsLast               = 10 * time.Minute
 	// maxUnanswered keeps a link's requests within rueidis's queue of 1,024, in which a request waits for room whatever its context says.
 	maxUnanswered = 1000
 	// A node cannot answer what it has not yet been sent, so large requests add the time that slowestUplink, in bytes a second, takes for them.
@@ -47,6 +50,9 @@ var (
 type links struct {
 	options Options
 	timeout time.Duration // attemptTimeout, except in tests
+	// doublings counts the times that a vouched link stayed silent for longer than it was given, the last at doubledAt.
+	doublings atomic.Int32
+	doubledAt atomic.Int64
 	// cluster is that of the first node that named one. No connection to a node of another is ever used.
 	cluster atomic.Pointer[string]
 	// stamp stands in for it if the client was dialled to an earlier release, which names none. It ends the cursors of chain 0.
@@ -76,6 +82,9 @@ type link struct {
 	hasSocket atomic.Bool
 	// heardAt is when the node last sent anything, as the time since started.
 	heardAt atomic.Int64
+	// vouchedAt is when its node last answered on another link, likewise. That no longer counts once the link is forsaken.
+	vouchedAt atomic.Int64
+	forsaken  atomic.Bool
 }
 
 var started = time.Now()
@@ -87,7 +96,7 @@ func (l *link) untilSilent(caller context.Context, timeout time.Duration, failed
 	began := time.Since(started)
 	var check func()
 	check = func() {
-		silence := time.Since(started) - max(began, time.Duration(l.heardAt.Load()))
+		silence := time.Since(started) - max(began, time.Duration(l.heardAt.Load()), time.Duration(l.vouchedAt.Load()))
 		upload := min(time.Duration(l.uploading.Load())*time.Second/slowestUplink, longestUpload)
 		if ctx.Err() != nil || silence >= timeout+upload || silence >= near.Overdue && failedOver() {
 			cancel()
@@ -108,6 +117,7 @@ type heardConn struct {
 func (c heardConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.link.heardAt.Store(int64(time.Since(started)))
+	c.link.forsaken.Store(false)
 	return n, err
 }
 
@@ -192,13 +202,26 @@ func (ls *links) sendOnce(caller context.Context, id linkID, words []string, w w
 	return reply, err
 }
 
-// vouch keeps a link from counting as silent, for as long as its node answers on another.
-// rueidis still closes it after 150 s without a byte.
+// vouch keeps a link from counting as silent, while its node answers on another. A link that has died looks
+// just the same, so that has a limit. It doubles each time it is reached, and a request that is merely long gets through in the end.
 func (ls *links) vouch(ctx context.Context, addr string, l *link) {
+	began := time.Since(started)
+	if began-time.Duration(ls.doubledAt.Load()) > doublingsLast {
+		ls.doublings.Store(0)
+	}
+	doublings := ls.doublings.Load()
 	for wait.Sleep(ctx, ls.timeout/4) {
-		if _, err := ls.send(ctx, linkID{addr, quickRead}, []string{"PING"}, unwatched{}); err == nil {
-			l.heardAt.Store(int64(time.Since(started)))
+		if _, err := ls.send(ctx, linkID{addr, quickRead}, []string{"PING"}, unwatched{}); err != nil || l.forsaken.Load() {
+			continue
 		}
+		now := time.Since(started)
+		if now-max(began, time.Duration(l.heardAt.Load())) < firstVouching*ls.timeout<<doublings {
+			l.vouchedAt.Store(int64(now))
+			continue
+		}
+		l.forsaken.Store(true)
+		ls.doubledAt.Store(int64(now))
+		ls.doublings.CompareAndSwap(doublings, min(doublings+1, maxDoublings))
 	}
 }
 

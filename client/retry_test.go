@@ -494,3 +494,21 @@ func TestCloseLeavesASentWriteInDoubt(t *testing.T) {
 		t.Errorf("a later one got %v", err)
 	}
 }
+
+func TestALinkThatDiesAmidALongRequestIsGivenUp(t *testing.T) {
+	t.Parallel()
+	const timeout = 400 * time.Millisecond
+	for name, node := range map[string]*scriptedNode{
+		"dead":        {script: []string{silence, "*0"}},
+		"merely slow": {script: slices.Repeat([]string{"*0"}, 20), answerTakes: (firstVouching + 3) * timeout},
+	} {
+		node.giveUp = func() {}
+		c := node.dial(t)
+		c.links.timeout = timeout
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := c.ExportTag(ctx, "{t}"); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

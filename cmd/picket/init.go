@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -58,10 +60,17 @@ func (c *initCommand) Run(ctx context.Context) error {
 
 func printWaiting(reason string) { fmt.Println("waiting:", reason) }
 
+// opened reports whether every chain takes writes, but for those that only a restore can bring back.
+func opened(s *control.Status) bool {
+	return len(s.Chains) > 0 && !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool {
+		return !c.Writable && (s.Leader == "" || !c.Lost && c.Health != string(plan.Restoring))
+	})
+}
+
 func awaitChains(ctx context.Context, client *control.Client) error {
 	printWaiting("the chains are opening")
-	status, err := client.Await(ctx, func(s *control.Status) bool { return s.Writable() || s.Alarm })
-	if err == nil && status.Alarm {
+	status, err := client.Await(ctx, func(s *control.Status) bool { return opened(s) || s.Alarm })
+	if err == nil && (status.Alarm || !status.Writable()) {
 		err = errors.New(status.Problems[0].What)
 	}
 	if err != nil {

@@ -101,7 +101,10 @@ func (c *statusCommand) print(out io.Writer, s *control.Status) {
 func printVerdict(out io.Writer, s *control.Status) {
 	if len(s.Problems) == 0 {
 		holders := count(s.Nodes, func(n control.NodeStatus) bool { return n.Replicas > 0 })
-		fmt.Fprintf(out, "All is well: %d chains of %d on %d nodes take reads and writes.\n", len(s.Chains), s.Settings.Replicas, holders)
+		if len(s.Crowded()) == 0 {
+			fmt.Fprint(out, "All is well: ")
+		}
+		fmt.Fprintf(out, "%d chains of %d on %d nodes take reads and writes.\n", len(s.Chains), s.Settings.Replicas, holders)
 		return
 	}
 	if len(s.Chains) == 0 {

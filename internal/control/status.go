@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
@@ -119,6 +120,24 @@ type Copy struct {
 	Node   string `json:"node"`
 	Source string `json:"source"`
 	view.Progress
+}
+
+// Crowded lists the chains that would lose more than one of their replicas with some machine.
+func (s *Status) Crowded() (chains []view.ChainID) {
+	machines := map[string]string{}
+	for _, n := range s.Nodes {
+		machines[n.Name] = n.Machine
+	}
+	for _, chain := range s.Chains {
+		used := map[string]bool{}
+		for _, name := range chain.Members {
+			used[cmp.Or(machines[name], name)] = true
+		}
+		if len(used) < min(len(chain.Members), s.Settings.Replicas) { // It is one too long while a member is replaced.
+			chains = append(chains, chain.ID)
+		}
+	}
+	return chains
 }
 
 // outranks reports whether s is the better of two managers' answers.

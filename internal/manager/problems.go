@@ -69,7 +69,7 @@ func problems(s *control.Status, f findings) []control.Problem {
 	}
 	if full := nodesThat(s, func(n control.NodeStatus) bool { return n.NearlyFull }); len(full) > 0 {
 		add(fmt.Sprintf("The disk is nearly full on %s (%s), whose chains refuse writes that add data.", counted(len(full), "node"), abridge(full)),
-			"Enlarge the disks, add nodes, or delete data. Reads and deletes still work, and writes resume by themselves.")
+			"Enlarge the disks, add nodes, or delete data. Replicas move to nodes that have room. Reads and deletes still work, and writes resume by themselves.")
 	}
 	for _, n := range s.Nodes {
 		for _, difference := range n.Differences {
@@ -84,6 +84,9 @@ func problems(s *control.Status, f findings) []control.Problem {
 			add(fmt.Sprintf("Node %s has damaged data in %s (%s), and is asking the other nodes for it.", n.Name, counted(len(n.Damaged), "chain"), abridge(n.Damaged)),
 				"If this lasts, start every node that holds those chains, and read this one's log. Delete no data folder: each may have the only good copy of something.")
 		}
+	}
+	if hasHadMachines(s) {
+		found = append(found, crowding(s)...)
 	}
 	if len(nodesDown) > 0 {
 		add(fmt.Sprintf("Not reporting: %s (%s).", counted(len(nodesDown), "node"), abridge(nodesDown)),
@@ -113,14 +116,37 @@ func nodesThat(s *control.Status, match func(control.NodeStatus) bool) (names []
 	return names
 }
 
-func notices(s *control.Status) []control.Problem {
-	full := nodesThat(s, func(n control.NodeStatus) bool { return n.Memory.Full })
-	if len(full) == 0 {
+func notices(s *control.Status) (found []control.Problem) {
+	if !hasHadMachines(s) {
+		found = crowding(s)
+	}
+	if full := nodesThat(s, func(n control.NodeStatus) bool { return n.Memory.Full }); len(full) > 0 {
+		found = append(found, control.Problem{
+			What: fmt.Sprintf("The small keys no longer fit in the memory of %s (%s), so some reads wait for the disk.", counted(len(full), "node"), abridge(full)),
+			Fix:  "If reads are too slow, restart each with a larger --cache, or add nodes.",
+		})
+	}
+	return found
+}
+
+// hasHadMachines reports whether the nodes on record, lost ones too, have a machine for each replica.
+// If not, the cluster was laid out so, and a rolling restart must not wait for that to pass.
+func hasHadMachines(s *control.Status) bool {
+	machines := map[string]bool{}
+	for _, n := range s.Nodes {
+		machines[cmp.Or(n.Machine, n.Name)] = true
+	}
+	return len(machines) >= s.Settings.Replicas
+}
+
+func crowding(s *control.Status) []control.Problem {
+	chains := s.Crowded()
+	if len(chains) == 0 {
 		return nil
 	}
 	return []control.Problem{{
-		What: fmt.Sprintf("The small keys no longer fit in the memory of %s (%s), so some reads wait for the disk.", counted(len(full), "node"), abridge(full)),
-		Fix:  "If reads are too slow, restart each with a larger --cache, or add nodes.",
+		What: fmt.Sprintf("Replicas share a machine in %s (%s), so one failure would take several.", counted(len(chains), "chain"), abridge(chains)),
+		Fix:  fmt.Sprintf("Have nodes with room on %d machines, and replicas move apart by themselves. Or lower `picket settings --replicas`.", s.Settings.Replicas),
 	}}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // During an alarm the managers repair nothing, and their idea of who holds a chain is out of date (M4).
@@ -18,4 +19,26 @@ func TestAnAlarmOverridesEveryChainsFix(t *testing.T) {
 	if len(found) != 2 || !strings.Contains(found[0].Fix, "alarm") || !strings.Contains(found[1].Fix, "alarm") {
 		t.Errorf("%+v", found)
 	}
+}
+
+func TestReplicasThatShareAMachineAreNamed(t *testing.T) {
+	status := &control.Status{Leader: "m1", Settings: view.Settings{Replicas: 3},
+		Chains: []control.ChainStatus{{Members: []string{"a1", "a2", "b1"}}}}
+	add := func(name string, lost bool) {
+		status.Nodes = append(status.Nodes, control.NodeStatus{NodeInfo: view.NodeInfo{Name: name, Machine: name[:1]}, Up: !lost, Lost: lost})
+	}
+	expect := func(when string, wantProblems, wantNotices int) {
+		if p, n := problems(status, findings{}), notices(status); len(p) != wantProblems || len(n) != wantNotices {
+			t.Errorf("%s: got the problems %v, and the notices %v", when, p, n)
+		}
+	}
+	for _, name := range status.Chains[0].Members {
+		add(name, false)
+	}
+	expect("laid out on two machines", 0, 1)
+	add("c1", true)
+	expect("having lost the third", 1, 0)
+	add("d1", false)
+	status.Chains[0].Members = append(status.Chains[0].Members, "d1")
+	expect("while one is replaced", 0, 0)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/durable"
+	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -34,10 +35,13 @@ func (n *node) diskStall() time.Duration {
 	return stall.Truncate(time.Second)
 }
 
-// room is what the disk has free beyond its reserve. It is at least 1, since 0 stands for unknown.
+// room is what the disk has free beyond its reserve. It is at least view.NoRoom, since 0 stands for unknown.
 func (n *node) room() int64 {
+	if n.store.NearlyFull() {
+		return view.NoRoom
+	}
 	space := n.store.Space()
-	return roughly(max(space.Free-space.Reserve, 1))
+	return roughly(max(space.Free-space.Reserve, view.NoRoom))
 }
 
 // roughly rounds down to three bits, since a report is sent again whenever anything in it changes.

@@ -8,7 +8,7 @@ import (
 )
 
 // Balancing cannot oscillate. Every move lowers, in this order of precedence:
-// the replicas on drained nodes, the chains' colocation, and the sums of the squares
+// the replicas on drained nodes, the chains' colocation, the replicas on full nodes, and the sums of the squares
 // of the nodes' replicas, heads and tails. A move may upset only what comes later.
 
 // healthy reports whether the chain is whole, and every member has just said so.
@@ -41,11 +41,14 @@ func (p *planner) moveReplicas() {
 			continue
 		}
 		for _, from := range members {
-			if !steady && !from.Drained {
-				break // The drained come first.
+			if !steady && !from.Drained && !from.full() {
+				continue
 			}
 			if to := c.betterThan(from, members, room); to != nil {
 				c.addLearner(to, Learner{Replaces: from.Name})
+				if from.full() {
+					from.Overdue = c.now // The room that this frees must not draw the next replica at once.
+				}
 				break
 			}
 		}
@@ -53,19 +56,25 @@ func (p *planner) moveReplicas() {
 }
 
 func compareMisplaced(a, b *node, members []*node) int {
-	if a.Drained != b.Drained {
-		if a.Drained {
-			return 1
-		}
-		return -1
+	return cmp.Or(compareFlags(a.Drained, b.Drained), cmp.Compare(a.colocation(members), b.colocation(members)),
+		compareFlags(a.full(), b.full()), cmp.Compare(a.replicas, b.replicas))
+}
+
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
 	}
-	return cmp.Or(cmp.Compare(a.colocation(members), b.colocation(members)), cmp.Compare(a.replicas, b.replicas))
+	return -1
 }
 
 // room sums up where replicas could go, so that a settled cluster of thousands
 // of nodes is not searched once for every replica.
 type room struct {
 	fewestReplicas int
+	free           bool // some node is not full
 	machines       map[*domain]bool
 	zones          map[*domain]bool
 }
@@ -75,6 +84,7 @@ func (p *planner) room() room {
 	for _, n := range p.nodes {
 		if n.usable() && !p.suspect(n) && n.copiesIn < min(minWindow+n.copiesDone, maxMoveWindow) {
 			r.fewestReplicas = min(r.fewestReplicas, n.replicas)
+			r.free = r.free || !n.full()
 			r.machines[n.machine], r.zones[n.zone] = true, true
 		}
 	}
@@ -104,7 +114,7 @@ func (r room) mayImprove(from *node, members []*node) bool {
 		}
 		return false
 	}
-	return from.Drained || from.replicas > r.fewestReplicas+1 ||
+	return from.Drained || from.full() && r.free || from.replicas > r.fewestReplicas+1 ||
 		emptier(r.machines, func(n *node) *domain { return n.machine }) ||
 		emptier(r.zones, func(n *node) *domain { return n.zone })
 }
@@ -122,7 +132,7 @@ func (c *draft) betterThan(from *node, members []*node, r room) *node {
 		return nil
 	}
 	was, will := from.colocation(others), to.colocation(others)
-	if from.Drained || will < was || will == was && from.replicas > to.replicas+1 {
+	if from.Drained || will < was || will == was && (from.full() || from.replicas > to.replicas+1) {
 		return to
 	}
 	return nil

@@ -128,7 +128,7 @@ func (c *draft) cramped(n *node) bool {
 		}
 	}
 	room := n.heard.report.Room
-	return room > 0 && room <= int64(n.copiesIn+1)*(size+size/4) // The size is rounded down.
+	return n.full() || room > 0 && room <= int64(n.copiesIn+1)*(size+size/4) // The size is rounded down.
 }
 
 // lot breaks ties differently in each chain, so that a node shares its chains with many others.

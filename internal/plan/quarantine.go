@@ -22,7 +22,7 @@ type Standing struct {
 	Fault    Fault  `json:"fault,omitempty"`
 	Evidence string `json:"evidence,omitempty"`
 	Process  uint64 `json:"process,omitempty"`
-	// Overdue is when a chain last gave up on it as a learner.
+	// Overdue is when a chain last gave up on it as a learner, or began to leave it for lack of room.
 	Overdue time.Time `json:"overdue,omitzero"`
 }
 

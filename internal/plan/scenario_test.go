@@ -29,6 +29,7 @@ import (
 //	stutter NODE DURATION        it is frozen for 1.5 s in every 4
 //	hang|thaw NODE...            its disk stops answering, or answers again
 //	cramp NODE...                its disk has no room for a replica
+//	fill|empty NODE...           its disk is down to its reserve, or has plenty of room
 //	busy NODE...                 it is short of CPU
 //	behind NODE...               if it joins, it cannot be brought level
 //	deaf NODE...                 it hears nobody, though all hear it
@@ -228,6 +229,10 @@ func (c *cluster) doTo(verb, name string) {
 		n.hungAt = time.Time{}
 	case "cramp":
 		n.room = 50
+	case "fill":
+		n.room = view.NoRoom
+	case "empty":
+		n.room = 1e6
 	case "warm":
 		n.warm = true
 	case "busy":

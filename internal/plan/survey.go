@@ -99,6 +99,8 @@ func enter(domains map[string]*domain, name string) *domain {
 // usable reports whether the node may be given a replica.
 func (n *node) usable() bool { return n.reached && !n.leaving && !n.Drained && !n.hung }
 
+func (n *node) full() bool { return n.reached && n.heard.report.Room == view.NoRoom }
+
 func (n *node) loading() bool { return n.reached && n.heard.report.Loading }
 
 func (p *planner) exceeds(d time.Duration, limit leases) bool { return d >= limit.of(p.settings.Lease) }

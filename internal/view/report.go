@@ -102,3 +102,6 @@ type Progress struct {
 	Done  int64 `json:"done"`
 	Total int64 `json:"total"`
 }
+
+// NoRoom is the Room of a node whose chains refuse writes that add data (W8).
+const NoRoom = 1

@@ -35,8 +35,9 @@ function drawVerdict(tone, headline, problems) {
   $("problems").replaceChildren(...problems.map(p => el("li", {}, p.what, " ", span("faint", ...withCode(p.fix)))));
 }
 
-function drawSummary({problems, leader, from, managers, settings, nodes, chains}) {
+function drawSummary({problems, notices = [], leader, from, managers, settings, nodes, chains}) {
   const writable = chains.filter(c => c.writable).length;
+  if (problems.length === 0) problems = notices.filter(n => n.what.startsWith("Replicas share a machine"));
   if (problems.length === 0) drawVerdict("good", `All is well: ${chains.length} chains take reads and writes`, []);
   else drawVerdict(leader && writable === chains.length ? "warn" : "bad", `${writable} of ${chains.length} chains take writes`, problems);
 
