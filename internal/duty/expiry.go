@@ -114,18 +114,13 @@ func (e *expiry) startFetch(now kv.Timestamp) {
 	e.fetched.Store(false)
 	e.fetch(func(applied kv.Reader) {
 		beyond := command.PlaceAfter(applied, from)
-		if !isDamaged(applied) { // There is no way round damage in the schedule itself.
-			if command.Expire(applied, now, from, batch); isDamaged(applied) {
+		if !kv.IsDamaged(applied) { // There is no way round damage in the schedule itself.
+			if command.Expire(applied, now, from, batch); kv.IsDamaged(applied) {
 				e.beyond = beyond
 			}
 		}
 		e.fetched.Store(true)
 	})
-}
-
-func isDamaged(state kv.Reader) bool {
-	reading, ok := state.(kv.Reading)
-	return ok && reading.Err() != nil
 }
 
 func (e *expiry) Logged(entry kv.Entry) {

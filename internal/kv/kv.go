@@ -54,3 +54,9 @@ type Reading interface {
 	Err() error
 	Close()
 }
+
+// IsDamaged reports whether the state is a Reading that has met damage.
+func IsDamaged(state Reader) bool {
+	reading, ok := state.(Reading)
+	return ok && reading.Err() != nil
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,8 @@ const (
 	longestPause = 500 * time.Millisecond
 	// complainAfter outlasts a failover.
 	complainAfter = 10 * time.Second
+	// relistAfter is how long a transfer that has been mended may wait because another has not.
+	relistAfter = time.Minute
 )
 
 // Courier delivers and settles the transfers of the chains that its node heads.
@@ -53,6 +56,8 @@ type outbox struct {
 	ticket  chain.Ticket
 	ctx     context.Context
 	stop    context.CancelFunc
+	// These are for Run: when it first met damage in the outbox, if ever, and when it last looked whether that is mended.
+	damagedAt, checkedAt time.Time
 
 	mu    sync.Mutex
 	queue *Queue
@@ -109,12 +114,20 @@ func (c *Courier) look(ctx context.Context, id view.ChainID) {
 	state := o.replica.State()
 	o.mu.Lock()
 	deliveries := o.queue.Start(state)
-	o.mu.Unlock()
 	damage := state.Err()
 	state.Close()
-	if damage != nil || !o.replica.Confirm(o.ticket) { // The state may have been replaced meanwhile.
+	passed := damage != nil && o.queue.PassDamage(func() kv.Reading { return o.replica.State() })
+	o.mu.Unlock()
+	if !o.replica.Confirm(o.ticket) { // The state may have been replaced meanwhile.
 		c.drop(id)
 		return
+	}
+	if damage != nil && o.damagedAt.IsZero() {
+		o.damagedAt = time.Now()
+		c.logger.Warn("a transfer cannot be read, and waits to be mended; the chain's others go on", "from", id, "error", damage)
+	}
+	if passed {
+		c.lookSoon(id)
 	}
 	for _, d := range deliveries {
 		c.running.Go(func() { c.carry(id, o, d) })
@@ -131,7 +144,7 @@ func (c *Courier) outbox(ctx context.Context, id view.ChainID) *outbox {
 	}
 	// Any committed state will do, so this is a read that names no key.
 	ticket, serving := replica.Admit([][]byte{}, chain.JustNow)
-	if o := c.outboxes[id]; o != nil && o.replica == replica && o.ticket == ticket {
+	if o := c.outboxes[id]; o != nil && o.replica == replica && o.ticket == ticket && !o.shouldStartAfresh() {
 		return o
 	}
 	if c.drop(id); !serving {
@@ -143,6 +156,15 @@ func (c *Courier) outbox(ctx context.Context, id view.ChainID) *outbox {
 	defer c.mu.Unlock()
 	c.outboxes[id] = o
 	return o
+}
+
+// shouldStartAfresh reports whether a new queue may find what damage has hidden from this one.
+func (o *outbox) shouldStartAfresh() bool {
+	if o.damagedAt.IsZero() || time.Since(o.checkedAt) < lookEvery/2 {
+		return false
+	}
+	o.checkedAt = time.Now()
+	return time.Since(o.damagedAt) > relistAfter || isReadable(o.replica.State(), 0, math.MaxInt)
 }
 
 func (c *Courier) drop(id view.ChainID) {

@@ -3,7 +3,9 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -24,6 +26,7 @@ type home struct {
 	backend.Backend
 	mu    sync.Mutex
 	state *kv.Memory
+	bad   map[command.Serial]bool
 	dials atomic.Int64
 }
 
@@ -47,7 +50,7 @@ func (homeReplica) Confirm(chain.Ticket) bool                       { return tru
 
 func (r homeReplica) State(...[]byte) kv.Reading {
 	r.home.mu.Lock()
-	return reading{r.home.state, r.home.mu.Unlock}
+	return &holed{reading: reading{r.home.state, r.home.mu.Unlock}, bad: r.home.bad}
 }
 
 type reading struct {
@@ -103,5 +106,72 @@ func TestASettledTransferIsNotSentAgain(t *testing.T) {
 		if time.Sleep(5 * time.Second); courier.Stats().Pending != 0 || h.dials.Load() != dials {
 			t.Errorf("%d are pending, and there were %d more tries", courier.Stats().Pending, h.dials.Load()-dials)
 		}
+	})
+}
+
+// A parcel with no good copy ends a listing of the outbox, as a bad value does.
+type holed struct {
+	reading
+	bad map[command.Serial]bool
+	err error
+}
+
+func (h *holed) Err() error { return h.err }
+
+func (h *holed) meets(field []byte) bool {
+	bad := len(field) == 8 && h.bad[command.Serial(binary.BigEndian.Uint64(field))]
+	if bad {
+		h.err = chain.ErrDamaged
+	}
+	return bad
+}
+
+func (h *holed) Get(key, field []byte) ([]byte, bool) {
+	if h.meets(field) {
+		return nil, false
+	}
+	return h.Reader.Get(key, field)
+}
+
+func (h *holed) Fields(key, from []byte, yield func(field, value []byte) bool) {
+	h.Reader.Fields(key, from, func(field, value []byte) bool { return !h.meets(field) && yield(field, value) })
+}
+
+func TestADamagedParcelHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &home{state: kv.NewMemory(), bad: map[command.Serial]bool{2: true, 5: true}}
+		apply(h.state, parse(t, fields("SET {a}coins 100")))
+		send := func(id int) {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			apply(h.state, parse(t, fields(fmt.Sprintf("TRANSFER {a} %d NOWAIT 4 GIVE {a}coins {b}coins 1", id))))
+		}
+		for id := range 6 {
+			send(id)
+		}
+		courier := NewCourier("n1", h, slog.New(slog.DiscardHandler))
+		go courier.Run(t.Context())
+		want := func(underWay int, floor command.Serial) {
+			t.Helper()
+			time.Sleep(2 * time.Second)
+			if got := courier.Stats().Pending; got != underWay {
+				t.Fatalf("%d transfers are under way, want %d", got, underWay)
+			}
+			courier.mu.Lock()
+			defer courier.mu.Unlock()
+			o := courier.outboxes[0]
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			if got := command.Serial(binary.BigEndian.Uint64(o.queue.Request(Delivery{})[2])); got != floor {
+				t.Fatalf("the floor is %d, want %d", got, floor)
+			}
+		}
+		want(4, 0) // The other chain must not take the damaged ones for settled.
+		send(6)
+		want(5, 0)
+		h.mu.Lock()
+		clear(h.bad)
+		h.mu.Unlock()
+		want(7, 1)
 	})
 }

@@ -23,6 +23,8 @@ type Queue struct {
 	chains int
 	seen   command.Serial // the newest transfer that it has heard of
 	lanes  []*lane        // one for each destination that has unsettled transfers
+	// partial is set once damage may have hidden a transfer from it. The others go on, but none may raise a floor (T6).
+	partial bool
 }
 
 // lane has the unsettled transfers to one chain. Both lists ascend, and started is all below waiting.
@@ -46,12 +48,15 @@ func NewQueue(id view.ChainID, chains int) *Queue { return &Queue{chain: id, cha
 func (q *Queue) Start(state kv.Reader) (deliveries []Delivery) {
 	last := command.LastSerial(state)
 	if last > q.seen {
+		listed := q.seen
 		command.ScanOutbox(state, q.seen, func(number command.Serial, to view.Slot) bool {
 			l := q.lane(to.Chain(q.chains))
-			l.waiting, last = append(l.waiting, number), max(last, number)
+			l.waiting, listed = append(l.waiting, number), number
 			return true
 		})
-		q.seen = last
+		if q.seen = listed; !kv.IsDamaged(state) {
+			q.seen = max(last, listed)
+		}
 	}
 	for _, l := range q.lanes {
 		for ; len(l.waiting) > 0 && len(l.started) < window; l.waiting = l.waiting[1:] {
@@ -62,7 +67,36 @@ func (q *Queue) Start(state kv.Reader) (deliveries []Delivery) {
 		}
 	}
 	q.lanes = slices.DeleteFunc(q.lanes, func(l *lane) bool { return len(l.started) == 0 })
+	q.partial = q.partial || kv.IsDamaged(state)
 	return deliveries
+}
+
+// PassDamage moves the queue past what has ended its listing of the outbox, and reports whether there was any.
+// A damaged transfer does not show its number, so that takes a binary search for a place after which the listing goes on.
+func (q *Queue) PassDamage(open func() kv.Reading) bool {
+	state := open()
+	bad, good := q.seen, command.LastSerial(state)
+	err := state.Err()
+	if state.Close(); err != nil || good <= bad || isReadable(open(), bad, 1) {
+		return false
+	}
+	for step := command.Serial(1); good-bad > 1; step = min(2*step, good-bad) { // Near places come first, so as to pass few good ones.
+		if after := bad + min(step, (good-bad)/2); isReadable(open(), after, 1) {
+			good = after
+		} else {
+			bad = after
+		}
+	}
+	q.seen, q.partial = good, true
+	return true
+}
+
+// isReadable reports whether Start could list so many of the transfers after a number, and closes the state.
+func isReadable(state kv.Reading, after command.Serial, most int) bool {
+	defer state.Close()
+	command.LastSerial(state)
+	command.ScanOutbox(state, after, func(command.Serial, view.Slot) bool { most--; return most > 0 })
+	return state.Err() == nil
 }
 
 func (q *Queue) lane(to view.ChainID) *lane {
@@ -76,6 +110,9 @@ func (q *Queue) lane(to view.ChainID) *lane {
 // Request returns what to send for a delivery that is not settled yet.
 func (q *Queue) Request(d Delivery) [][]byte {
 	floor := q.lane(d.To).started[0] // T6
+	if q.partial {
+		floor = 0
+	}
 	return d.Parcel.Delivery(q.chain, floor)
 }
 
