@@ -22,6 +22,9 @@ const (
 	// These two bind the commands that go through gather.go.
 	maxVisits   = 1_000_000
 	maxGathered = 4 << 20
+	// maxWork, in the units of kv.Budget, binds all that a request does at the head, where the chain's other writes wait for it.
+	// Only one that undoes much, or reads the same again and again, reaches it before another limit.
+	maxWork = 4 << 20
 )
 
 // MaxWriteReply is about the largest reply that a write can have.
@@ -92,6 +95,7 @@ var (
 	errIDExpired       = errors.New("IDEXPIRED this request ID is older than the request retention, so it may have been applied")
 
 	errVisitsTooMany  = errors.New("ERR request would visit more than a million members; split it up")
+	errTooMuchWork    = errors.New("ERR request would hold up its chain for too long; split it up")
 	errGathersTooMuch = errors.New("ERR command would hold more than 4 MiB of members; ask for fewer")
 	errEntryTooLong   = errors.New("ERR stream entry exceeds maximum allowed size (1 MiB)")
 	errTooManyTxns    = errors.New("ERR a MULTI can have at most 4096 TXNs")

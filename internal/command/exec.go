@@ -175,7 +175,7 @@ func (x *execution) readAmongWrites(c call, p Protocol, out []byte) []byte {
 
 func isLimit(err error) bool {
 	switch err {
-	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errSinkClosed:
+	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed:
 		return true
 	}
 	return false

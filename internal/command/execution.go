@@ -2,6 +2,7 @@ package command
 
 import (
 	"encoding/binary"
+	"math"
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -13,18 +14,19 @@ import (
 // dropped, and in the end the error replaces the reply and all effects. So a
 // command is written as if nothing could fail, in the order of Redis's checks.
 type execution struct {
-	state      kv.Reader // with the draft laid over it, in a write
-	err        error
-	bytesRead  int
-	spilled    int  // the bytes of the reply that the sink has had
-	torn       bool // see Request.Torn
-	sink       Sink
-	readLimit  int
-	writeLimit int      // on the draft's size
-	visits     int      // see gather.go
-	overworked bool     // visits has passed its limit, even if the execution then recovered
-	turn       kv.Turn  // of a write, or of a read that has followed one to the head
-	clock      kv.Clock // of any other read
+	state           kv.Reader // with the draft laid over it, in a write
+	err             error
+	bytesRead       int
+	spilled         int  // the bytes of the reply that the sink has had
+	torn            bool // see Request.Torn
+	sink            Sink
+	readLimit       int
+	writeLimit      int      // on the draft's size
+	work, workLimit int      // see doWork
+	visits          int      // see gather.go
+	overworked      bool     // visits has passed its limit, even if the execution then recovered
+	turn            kv.Turn  // of a write, or of a read that has followed one to the head
+	clock           kv.Clock // of any other read
 
 	draft     draft
 	keysAdded int64 // less those removed
@@ -42,6 +44,7 @@ func newExecution() *execution {
 func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
 	x.readLimit, x.writeLimit, x.visits, x.overworked = maxRead, maxEffects, 0, false
+	x.work, x.workLimit = 0, math.MaxInt
 }
 
 // now returns the chain's time, which is the same throughout a request.

@@ -23,9 +23,8 @@ func (x *execution) visit(members int) {
 
 // compute counts work that takes about as long as looking at so many members.
 func (x *execution) compute(members int) {
-	if x.visit(members); !x.turn.Budget.Take(members) {
-		x.fail(errOverBudget)
-	}
+	x.visit(members)
+	x.doWork(members)
 }
 
 // gathered is the memory that some members take.

@@ -176,6 +176,9 @@ func (r *Request) read(state kv.Reader, turn kv.Turn, clock kv.Clock, p Protocol
 	x := r.execution
 	x.begin(state, turn, clock)
 	x.sink, x.spilled, x.torn = r.sink, 0, false
+	if clock == nil { // It has followed a write to the head.
+		x.workLimit = maxWork
+	}
 	out = x.run(r, p, out)
 	x.begin(nil, kv.Turn{}, nil)
 	return out
@@ -218,6 +221,7 @@ func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (
 }
 
 func (x *execution) runWrite(r *Request, p Protocol, out []byte) []byte {
+	x.work, x.workLimit = 0, maxWork
 	if x.turn.FullMember != "" {
 		return x.runWhenFull(r, x.turn.FullMember, p, out)
 	}

@@ -37,7 +37,10 @@ func (x *execution) tagKeys(t tag, from uint64, yield func(key []byte) bool) {
 		return
 	}
 	// Only the disk has the keys in order, and a head must not wait for that inside its replica.
-	if x.spendOnField(math.MaxInt32); x.err != nil {
+	if !x.turn.Budget.Take(math.MaxInt32 >> 10) {
+		x.fail(errOverBudget)
+	}
+	if x.err != nil {
 		return
 	}
 	first, last := tagPlaces(t.slot, t.name)

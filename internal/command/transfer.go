@@ -90,7 +90,7 @@ func (x *execution) runHalf(run func() error, success result) result {
 // unless it has to stop for lack of budget.
 func (x *execution) recover() {
 	if x.err != errOverBudget {
-		x.err, x.bytesRead, x.visits = nil, 0, 0
+		x.err, x.bytesRead, x.visits, x.work = nil, 0, 0, 0
 	}
 }
 
