@@ -24,6 +24,8 @@ type clock struct {
 	// doubted is set while the agreed time lies far ahead of the trusted one, which it has since jumpedAt.
 	doubted  bool
 	jumpedAt Time
+	// split is set while half of the clocks are far from the other half, so that no time has a majority.
+	split bool
 }
 
 const (
@@ -52,7 +54,7 @@ func (c *clock) agree(now Time, to offset) {
 }
 
 // reliable reports whether anything may be deleted by the chain's time.
-func (c *clock) reliable() bool { return c.agreed && !c.doubted }
+func (c *clock) reliable() bool { return c.agreed && !c.doubted && !c.split }
 
 // clockReading is where a mate's clock lies. It was read some time between an ask and its answer.
 type clockReading struct {
@@ -71,8 +73,8 @@ func (r *Replica) noteClock(sender *mate, m *Message, wasSilent bool) {
 	}
 }
 
-// setClock works the chain's time out afresh. With too few clocks to compare, a
-// replica that has had enough goes on from there by its steady clock.
+// setClock works the chain's time out afresh. With too few clocks to compare, or no majority
+// among them, a replica that has had enough goes on from there by its steady clock.
 func (r *Replica) setClock() {
 	own := r.host.ClockOffset()
 	lows, highs := append(make([]offset, 0, 8), own), append(make([]offset, 0, 8), own)
@@ -81,10 +83,15 @@ func (r *Replica) setClock() {
 			lows, highs = append(lows, m.clock.low), append(highs, m.clock.high)
 		}
 	}
-	switch n := len(lows); {
-	case n >= min(clocksNeeded, r.sizes().Replicas):
-		slices.Sort(lows)
-		slices.Sort(highs)
+	slices.Sort(lows)
+	slices.Sort(highs)
+	n := len(lows)
+	enough := n >= min(clocksNeeded, r.sizes().Replicas)
+	if enough {
+		r.clock.split = lows[n/2]-highs[(n-1)/2] > r.settings.Lease
+	}
+	switch {
+	case enough && !r.clock.split:
 		agreed := min(max(own, lows[(n-1)/2]), highs[n/2])
 		r.clock.agree(r.now, agreed)
 		r.gate.clockDoubted.Store(r.clock.doubted)

@@ -1,6 +1,6 @@
 # Clocks that jumped together deleted rentals for good
 
-No script: it takes setting the machines' clocks. **Partly fixed.**
+Script: `clocks_wrong_together`. **Partly fixed.**
 
 - **Found by** the project's own documents.
 - **How it showed.** All members' clocks were stepped two days ahead for a few seconds. Every deadline of those two days was gone.
@@ -11,5 +11,5 @@ No script: it takes setting the machines' clocks. **Partly fixed.**
   The doubt has to end. Clocks that were right and are now a day ahead look the same as clocks that were a day behind and are now right, and in the second case
   rentals would never end. It lasts for the shortest of the jump, the time for which the old clock had held, and an hour, so setting the clocks just after a boot costs little.
   Clocks that are wrong from the start show no jump at all. An `EXPIREAT` that has passed by the new time still deletes at once.
-- **Test.** The last stories of `internal/chain/testdata/expiry`. The very last shows what is left.
+- **Test.** The stories with `jump` in `internal/chain/testdata/expiry`. `test/known/clocks_wrong_together.py` shows what is left.
 - **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile.

@@ -1,8 +1,8 @@
 # Pipelined writes passed one that was refused for damage or a pending transfer
 
-No script. **Fixed.**
+Script: `redis_erase_reorders_pipeline`. **Fixed.**
 
-- **Found by** reading the code.
+- **Found by** reading the code, and by independent testing of `24e875b`.
 - **How it showed.** `TAGERASE` got TRYAGAIN, and the `SET` behind it was applied. A client that retries by itself then erases what it had written after the erasure.
 - **Cause.** Only a write that expiry put off fenced its lane.
 - **Fix.** These two refusals fence it too, and the commands on that slot that are under way get the same TRYAGAIN. One that arrives after the refusal is a new request, as after any error.
