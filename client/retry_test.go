@@ -447,6 +447,7 @@ func TestAWriteThatRunsForLongIsWaitedForAtItsNextTry(t *testing.T) {
 type emptyHistory struct{ kv.History }
 
 func (emptyHistory) Newest() view.Position { return view.Position{} }
+func (emptyHistory) GiveUp(view.Seq)       {}
 func (emptyHistory) Oldest() view.Position { return view.Position{} }
 
 func TestAClientOfAnEarlierReleaseKnowsItsClusterOnceThatIsUpgraded(t *testing.T) {

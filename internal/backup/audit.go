@@ -18,6 +18,7 @@ var audited = map[action]string{
 	actErase:      "erase",
 	actSeal:       "restore",
 	actDigest:     "verify",
+	actDisown:     "disown",
 	actPurge:      "purge",
 }
 

@@ -286,7 +286,7 @@ func adminIsNoPeer(t *testing.T, s *shop) {
 // TestVerifyNamesTheOddOneOut changes a value behind every checksum's back, and then follows the advice.
 func TestVerifyNamesTheOddOneOut(t *testing.T) {
 	ctx := clustertest.Context(t)
-	s := start(t, cluster.Config{Prepare: scrubOften})
+	s := start(t, cluster.Config{})
 	_, err := s.store.Commit(ctx, client.NewTxn().Set(key(0, "sword"), "wooden"))
 	must(t, err)
 	s.expectEqualReplicas()
@@ -306,15 +306,37 @@ func TestVerifyNamesTheOddOneOut(t *testing.T) {
 	if err == nil || strings.Count(out, "n2 differs from") != 1 || !strings.Contains(out, "Stop n2") {
 		t.Fatalf("verify: %v\n%s", err, out)
 	}
-	scrubSaysSo := func(s *control.Status) bool {
-		return slices.ContainsFunc(s.Problems, func(p control.Problem) bool { return strings.Contains(p.What, "n2 differs from") })
-	}
-	_, err = s.Await(ctx, scrubSaysSo)
-	must(t, err)
 	rejoin(func() { must(t, odd.Wipe()) })
 	s.expectEqualReplicas()
-	_, err = s.Await(ctx, func(s *control.Status) bool { return !scrubSaysSo(s) })
+}
+
+func TestAScrubHasTheOddOneOutFetchItsChainAnew(t *testing.T) {
+	ctx := clustertest.Context(t)
+	s := start(t, cluster.Config{Prepare: scrubOften})
+	_, err := s.store.Commit(ctx, client.NewTxn().Set(key(0, "sword"), "wooden"))
 	must(t, err)
+	s.expectEqualReplicas()
+	odd := s.Process("n2")
+	must(t, odd.Stop())
+	tamper(t, odd, s.ChainOf(key(0, "sword")), "wooden", "golden")
+	must(t, odd.Start())
+	s.startTraffic()
+	awaitProblem := func(want bool) {
+		_, err := s.Await(ctx, func(s *control.Status) bool {
+			return s.Whole() && want == slices.ContainsFunc(s.Problems, func(p control.Problem) bool { return strings.Contains(p.What, "n2 found replicas that differ") })
+		})
+		must(t, err)
+	}
+	awaitProblem(true)
+	s.expectEqualReplicas()
+
+	must(t, odd.Stop())
+	_, err = s.Await(ctx, func(s *control.Status) bool { return !s.Whole() })
+	must(t, err)
+	must(t, odd.Start())
+	awaitProblem(true)
+	must(t, os.RemoveAll(filepath.Join(odd.Dir, "aside")))
+	awaitProblem(false)
 }
 
 func scrubOften(p *cluster.Process) {

@@ -30,8 +30,8 @@ func (c Comparison) Problem() string {
 	case len(c.Groups) == 1:
 		return ""
 	}
-	most, odd := c.Groups[0], slices.Concat(c.Groups[1:]...)
-	if len(most) <= len(odd) {
+	most, odd := c.Groups[0], c.outvoted()
+	if len(odd) == 0 {
 		return fmt.Sprintf("chain %d: at entry %d its replicas fall into groups %v, and none is a majority. "+
 			"Wipe nothing: copy each node's data folder aside, and read from each replica to see which is right (docs/backup.md)",
 			c.Chain, c.Seq, c.Groups)
@@ -39,6 +39,16 @@ func (c Comparison) Problem() string {
 	return fmt.Sprintf("chain %d: at entry %d, %s differs from %s, and may be giving wrong answers. "+
 		"Stop %[3]s, move its data folder aside and start it again: it then copies its chains afresh. Then verify again",
 		c.Chain, c.Seq, strings.Join(odd, " and "), strings.Join(most, ", "))
+}
+
+// outvoted returns the members that differ from a majority.
+func (c Comparison) outvoted() []string {
+	if c.Err != nil {
+		return nil
+	} else if odd := slices.Concat(c.Groups[1:]...); len(odd) < len(c.Groups[0]) {
+		return odd
+	}
+	return nil
 }
 
 // Lacks reports whether a node of an earlier comparison is missing from this one, and has not been replaced.
@@ -63,6 +73,7 @@ func Verify(ctx context.Context, options Options) ([]Comparison, error) {
 }
 
 // Scrub is Verify for one chain, at a pace that its clients should not notice.
+// Members that differ from a majority give up their copies (D7), and the chain is then compared once more.
 func Scrub(ctx context.Context, options Options, id view.ChainID) Comparison {
 	c, err := connect(ctx, options)
 	if err != nil {
@@ -70,7 +81,15 @@ func Scrub(ctx context.Context, options Options, id view.ChainID) Comparison {
 	}
 	defer c.close()
 	c.scrubbing = true
-	return c.verify(ctx, id)
+	found := c.verify(ctx, id)
+	if odd := found.outvoted(); len(odd) > 0 {
+		if _, err := c.askAll(ctx, odd, request{Action: actDisown, Chain: id}); err == nil {
+			if again := c.verify(ctx, id); again.Err == nil {
+				return again
+			}
+		}
+	}
+	return found
 }
 
 func (c *cluster) verify(ctx context.Context, id view.ChainID) (found Comparison) {

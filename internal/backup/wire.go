@@ -23,6 +23,8 @@ const (
 	actPosition action = "position"
 	// actDigest asks for a hash of the state at Seq.
 	actDigest action = "digest"
+	// actDisown tells a node that its copy differs from most others.
+	actDisown action = "disown"
 
 	// actChanges is answered with the Seq at which they end, and then the entries after From follow, if there are any.
 	actChanges action = "changes"

@@ -99,6 +99,7 @@ type node struct {
 	full      bool
 	exhausted bool
 	outOfRoom bool
+	damaged   bool
 	skew      time.Duration // of its time of day
 
 	log     []kv.Entry // what is synced; the first entry has Seq floor+1
@@ -174,14 +175,15 @@ type reading struct{ *kv.Memory }
 func (reading) Err() error { return nil }
 func (reading) Close()     {}
 
-func (n *node) State() kv.Reading { return reading{n.state} }
-func (n *node) Overloaded() bool  { return false }
-func (n *node) NearlyFull() bool  { return n.full }
-func (n *node) Exhausted() bool   { return n.exhausted }
-func (n *node) OutOfRoom() bool   { return n.outOfRoom }
-func (n *node) Warm() bool        { return !n.cold }
-func (n *node) SlowDisk() bool    { return false }
-func (n *node) Changed()          {}
+func (n *node) State() kv.Reading   { return reading{n.state} }
+func (n *node) Overloaded() bool    { return false }
+func (n *node) NearlyFull() bool    { return n.full }
+func (n *node) Exhausted() bool     { return n.exhausted }
+func (n *node) MayNeed(string) bool { return n.damaged }
+func (n *node) OutOfRoom() bool     { return n.outOfRoom }
+func (n *node) Warm() bool          { return !n.cold }
+func (n *node) SlowDisk() bool      { return false }
+func (n *node) Changed()            {}
 
 func (n *node) TickAfter(time.Duration) {} // It gets one every TickEvery.
 

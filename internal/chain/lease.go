@@ -121,7 +121,7 @@ func (r *Replica) onAsk(from string, sender *mate, m *Message) {
 		grant.Promised = true
 		r.promise(from, m.From, r.now+m.Lease)
 	}
-	if r.isOpen() {
+	if asksToDrop := m.Lease == 0; r.isOpen() && (!asksToDrop || !r.host.MayNeed(from)) {
 		grant.Commit = r.log.committed // in case the tail's own word was lost
 	}
 	r.reply(from, m, grant)

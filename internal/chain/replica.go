@@ -64,6 +64,8 @@ type Host interface {
 	Exhausted() bool
 	// OutOfRoom reports whether nearly all of it is.
 	OutOfRoom() bool
+	// MayNeed is told of a node that would drop its copy. It reports whether this one is damaged, so that the other may have what it lacks (D6).
+	MayNeed(node string) bool
 
 	// Warm reports whether the state is in memory, as far as it will be.
 	Warm() bool

@@ -39,6 +39,7 @@ import (
 //	hold a long        holds back a's long write
 //	release, lose      lets all that was held happen, or drops the messages
 //	pause a, resume a, restart a, wipe a, trim a, refuse a, cold a, warm a, full a, exhausted a, out-of-room a, roomy a
+//	damaged a, mended a
 //	majority on|off, wait 1s, jump 24h
 //	skew a 24h         only a's time of day is wrong
 //	show, report a, horizon a, answers a
@@ -183,6 +184,8 @@ func (n *node) do(verb string, args []string) error {
 		n.standstill = shared
 	case "cold", "warm":
 		n.cold = verb == "cold"
+	case "damaged", "mended":
+		n.damaged = verb == "damaged"
 	case "full", "exhausted", "out-of-room", "roomy":
 		n.full, n.outOfRoom = verb != "roomy", verb == "out-of-room"
 		n.exhausted = verb == "exhausted" || n.outOfRoom

@@ -36,6 +36,8 @@ func (h *entries) at(seq view.Seq) view.Position {
 }
 
 func (h *entries) Newest() view.Position { return h.at(view.Seq(len(h.all))) }
+func (h *entries) GiveUp(view.Seq)       {}
+
 func (h *entries) Oldest() view.Position { return h.at(h.trimmed) }
 
 func (h *entries) Entries(from view.Seq) []kv.Entry {

@@ -10,4 +10,6 @@ type History interface {
 	Oldest() view.Position
 	// Entries returns some entries in a row, starting at from, or none if that one is not kept.
 	Entries(from view.Seq) []Entry
+	// GiveUp says that no member has the entry. If damage has taken it here, Oldest is after it from then on.
+	GiveUp(view.Seq)
 }

@@ -33,6 +33,8 @@ const (
 
 type copyRequest struct {
 	Chain view.ChainID `json:"chain"`
+	// WithLost is left out by a release that cannot take a copy which lacks some values.
+	WithLost bool `json:"with_lost,omitempty"`
 }
 
 // copies holds a node's limits on snapshots in one direction.
@@ -77,7 +79,7 @@ func (r *replica) copyFrom(source string) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if err := peer.WriteJSON(conn, copyRequest{r.id}); err != nil {
+	if err := peer.WriteJSON(conn, copyRequest{Chain: r.id, WithLost: true}); err != nil {
 		return err
 	}
 	stream := bufio.NewReaderSize(paced{ctx, conn, n.copiesIn.rate}, copyChunk)
@@ -160,7 +162,7 @@ func (n *node) serveCopy(conn net.Conn) error {
 	if _, err := stream.Write([]byte{copyBegins}); err != nil {
 		return err
 	}
-	return r.disk.WriteCopy(stream)
+	return r.disk.WriteCopy(stream, request.WithLost)
 }
 
 // paced holds a connection to the pacer's rate, and gives up on it when it falls silent.

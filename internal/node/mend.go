@@ -35,6 +35,13 @@ func (h holders) Holders(id view.ChainID) []string {
 	for _, l := range h.Map().Chains[id].Learners {
 		nodes = append(nodes, l.Node)
 	}
+	if r := h.cluster.replica(id); r != nil {
+		for node, asked := range r.surplus.Range {
+			if now()-asked.(time.Duration) < supplySilence+h.Map().Settings.Lease {
+				nodes = append(nodes, node.(string))
+			}
+		}
+	}
 	var others []string
 	for _, node := range nodes {
 		if node != h.Info.Name && !slices.Contains(others, node) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
+	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
@@ -46,7 +48,7 @@ func (n *node) measure(m monitor.Metrics) {
 	}
 	m.Counter("damage_mended_total", "Values, spans of keys and logs that it has fetched from other nodes.", damage.Mended)
 	m.Gauge("chains_damaged", "Chains of which damage has taken something that is not back yet.", float64(len(damage.Chains)))
-	n.scrubs.measure(m)
+	n.measureScrubs(m)
 
 	m.Gauge("archive_cut_timestamp_seconds", "When an archive last told this process of a cut that it had stored, or 0. Only chain 0's members are told.", float64(n.archivedAt.Load()))
 	m.Gauge("feed_bytes", "What the change feed takes on disk.", float64(n.store.FeedSize()))
@@ -147,8 +149,8 @@ func (n *node) trafficMeter() func() control.Traffic {
 			Keys:         n.keys.Load(),
 			NearlyFull:   n.store.NearlyFull(),
 			Damaged:      n.store.Damage().Chains,
-			Aside:        n.store.Aside(),
-			Differences:  n.scrubs.differences(),
+			Aside:        slices.DeleteFunc(n.store.Aside(), store.IsDisowned),
+			Differences:  n.differences(),
 			Reads:        float64(stats.Reads-before.Reads) / seconds,
 			DiskReads:    float64(stats.FromDisk-before.FromDisk) / seconds,
 			Writes:       float64(stats.Written-before.Written) / seconds,

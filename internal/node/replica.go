@@ -29,6 +29,9 @@ type replica struct {
 	mailbox mailbox
 	applier sync.WaitGroup // applyAside, which must end before the data is replaced
 
+	// surplus has when each node last asked whether it may drop its copy, while this one was damaged.
+	surplus sync.Map
+
 	mu      sync.Mutex
 	logic   *chain.Replica
 	alarm   *time.Timer // for TickAfter
@@ -175,6 +178,14 @@ func (h host) Exhausted() bool { return h.node.store.Exhausted() }
 
 func (h host) OutOfRoom() bool { return h.node.store.OutOfRoom() }
 func (h host) SlowDisk() bool  { return h.node.slowDisk.Load() }
+
+func (h host) MayNeed(node string) bool {
+	if !h.disk.Damaged() {
+		return false
+	}
+	h.surplus.Store(node, now())
+	return true
+}
 
 func (h host) FetchSnapshot(source string) {
 	h.replace(func() {

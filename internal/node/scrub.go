@@ -2,22 +2,31 @@ package node
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/monitor"
+	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // The chains take turns to be scrubbed, and a chain's head has its members compared when its turn begins.
 // The turns go by the time of day, so they need no record, and go on through restarts and changes of head.
-// Each member reads all its data for that, and mends whatever fails a checksum. Replicas that
-// differ although their checksums pass cannot prove which is right, and are left to an operator.
+// Each member reads all its data for that, and mends whatever fails a checksum. If replicas differ although
+// their checksums pass, a minority sets its copy aside and fetches the others'. With no majority they are left to an operator.
 type scrubs struct {
 	compared atomic.Uint64
 
@@ -28,6 +37,7 @@ type scrubs struct {
 
 // scrubInTurn runs until ctx ends.
 func (n *node) scrubInTurn(ctx context.Context, chains int) {
+	n.loadDifferences(chains)
 	length := max(n.ScrubEvery/time.Duration(chains), time.Millisecond)
 	for turn := time.Now().UnixNano()/int64(length) + 1; ; turn++ {
 		// A turn that has been missed is made up for, unless a whole round has.
@@ -53,6 +63,8 @@ func (n *node) scrub(ctx context.Context, id view.ChainID) {
 	s := &n.scrubs
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	before := s.groups()
+	defer func() { n.saveDifferences(before, s.groups()) }()
 	if found.Err == nil {
 		s.compared.Add(1)
 	}
@@ -66,6 +78,39 @@ func (n *node) scrub(ctx context.Context, id view.ChainID) {
 	}
 }
 
+// differencesFile keeps the alert for replicas that differ through a restart.
+const differencesFile = "differences.json"
+
+// groups returns the comparisons that found replicas to differ. The caller holds mu.
+func (s *scrubs) groups() map[view.ChainID]backup.Comparison {
+	differ := maps.Clone(s.failed)
+	maps.DeleteFunc(differ, func(_ view.ChainID, c backup.Comparison) bool { return c.Err != nil })
+	return differ
+}
+
+func (n *node) saveDifferences(before, after map[view.ChainID]backup.Comparison) {
+	if reflect.DeepEqual(before, after) {
+		return
+	}
+	if err := disk.WriteJSON(vfs.Default, filepath.Join(n.Dir, differencesFile), after); err != nil {
+		n.Logger.Warn("cannot store what the scrub has found, so a restart would forget it", "error", err)
+	}
+}
+
+func (n *node) loadDifferences(chains int) {
+	var stored map[view.ChainID]backup.Comparison
+	if text, err := os.ReadFile(filepath.Join(n.Dir, differencesFile)); err != nil || json.Unmarshal(text, &stored) != nil {
+		return
+	}
+	n.scrubs.mu.Lock()
+	defer n.scrubs.mu.Unlock()
+	for id, c := range stored {
+		if int(id) < chains && c.Chain == id && len(c.Groups) > 1 {
+			n.scrubs.failed[id] = c
+		}
+	}
+}
+
 func (s *scrubs) failures() (all []backup.Comparison) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -76,8 +121,14 @@ func (s *scrubs) failures() (all []backup.Comparison) {
 }
 
 // differences says which replicas differ, and what to do.
-func (s *scrubs) differences() (problems []string) {
-	for _, c := range s.failures() {
+func (n *node) differences() (problems []string) {
+	for _, path := range n.store.Aside() {
+		if store.IsDisowned(path) {
+			problems = append(problems, fmt.Sprintf("a chain of which its own copy was the odd one; it may have given wrong answers, and that copy is now in %s. "+
+				"The node fetches the others' copy by itself. Test its machine's memory, and then move that file away", path))
+		}
+	}
+	for _, c := range n.scrubs.failures() {
 		if c.Err == nil {
 			problems = append(problems, c.Problem())
 		}
@@ -85,10 +136,11 @@ func (s *scrubs) differences() (problems []string) {
 	return problems
 }
 
-func (s *scrubs) measure(m monitor.Metrics) {
+func (n *node) measureScrubs(m monitor.Metrics) {
 	const help = "Chains whose last scrub by this node did not pass."
-	differ := len(s.differences())
+	s := &n.scrubs
+	unfinished := slices.DeleteFunc(s.failures(), func(c backup.Comparison) bool { return c.Err == nil })
 	m.Counter("scrubs_total", "Chains whose replicas this node has compared.", s.compared.Load())
-	m.Gauge("scrubs_failing", help, float64(differ), "reason", "differ")
-	m.Gauge("scrubs_failing", help, float64(max(len(s.failures())-differ, 0)), "reason", "unfinished")
+	m.Gauge("scrubs_failing", help, float64(len(n.differences())), "reason", "differ")
+	m.Gauge("scrubs_failing", help, float64(len(unfinished)), "reason", "unfinished")
 }

@@ -2,14 +2,11 @@ package store
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"math"
 	"slices"
 	"time"
 
@@ -58,10 +55,12 @@ func (c *Chain) AppliedEntry(seq view.Seq) []kv.Entry {
 
 // SetStateAside is SetAside for all that the chain has applied. Call it while the chain is at rest.
 // It fails, and leaves no file, if the state is damaged or the disk would become nearly full.
-func (c *Chain) SetStateAside(ctx context.Context) error {
+func (c *Chain) SetStateAside(ctx context.Context) error { return c.setStateAside(ctx, ".txt") }
+
+func (c *Chain) setStateAside(ctx context.Context, suffix string) error {
 	o := c.store.opts
 	// Two histories may end at one position, so the name has the time too.
-	path := o.path(asideDir, fmt.Sprintf("chain-%d-state-at-%d-%s.txt", c.id, c.Applied(), time.Now().UTC().Format("20060102T150405.000")))
+	path := o.path(asideDir, fmt.Sprintf("chain-%d-state-at-%d-%s", c.id, c.Applied(), time.Now().UTC().Format("20060102T150405.000"))+suffix)
 	if err := disk.MakeDir(o.FS, o.path(asideDir)); err != nil {
 		return err
 	}
@@ -82,42 +81,25 @@ func (c *Chain) SetStateAside(ctx context.Context) error {
 	return disk.SyncDir(o.FS, o.path(asideDir))
 }
 
-func (c *Chain) writeState(w *bufio.Writer) (err error) {
-	for space := 0; space <= math.MaxUint8 && err == nil; space++ {
-		for from := []byte{byte(space)}; from != nil && err == nil; {
-			from, err = c.writeKeys(w, from)
+func (c *Chain) writeState(w *bufio.Writer) error {
+	state := c.pin()
+	defer state.close()
+	err := state.chunks(func(puts kv.Batch) error {
+		for op := range puts.Ops() {
+			if _, err := fmt.Fprintf(w, "put %q %q %q\n", op.Key, op.Field, op.Value); err != nil {
+				return err
+			}
 		}
-	}
-	return cmp.Or(err, w.Flush())
-}
-
-// writeKeys writes some keys of from's space, and returns where to go on, or nil.
-func (c *Chain) writeKeys(w io.Writer, from []byte) (next []byte, err error) {
-	const keysAtOnce = 64 // A Reading keeps all that it has shown.
-	state := c.Read()
-	defer state.Close()
-	var keys [][]byte
-	state.Keys(from, func(key []byte) bool {
-		keys = append(keys, bytes.Clone(key))
-		return len(keys) <= keysAtOnce
+		return nil
 	})
-	if len(keys) > keysAtOnce {
-		keys, next = keys[:keysAtOnce], keys[keysAtOnce]
-	}
-	for _, key := range keys {
-		state.Fields(key, nil, func(field, value []byte) bool {
-			_, err = fmt.Fprintf(w, "put %q %q %q\n", key, field, value)
-			return err == nil
-		})
-	}
-	return next, cmp.Or(err, state.Err())
+	return cmp.Or(err, w.Flush())
 }
 
 // asideWriter stops well short of the reserve, so that the node's other chains go on taking writes.
 type asideWriter struct {
 	ctx   context.Context
 	store *Store
-	file  io.Writer
+	file  vfs.File
 }
 
 func (w asideWriter) Write(b []byte) (int, error) {
@@ -126,10 +108,11 @@ func (w asideWriter) Write(b []byte) (int, error) {
 	} else if err := w.ctx.Err(); err != nil {
 		return 0, err
 	}
-	return w.file.Write(b)
+	n, err := w.file.Write(b)
+	return n, cmp.Or(err, w.file.SyncData()) // More dirty pages would keep the log's syncs waiting.
 }
 
-// Aside lists the files that SetAside and SetStateAside have written, in any run, and that nobody has removed.
+// Aside lists the files that SetAside, SetStateAside and Disown have written, in any run, and that nobody has removed.
 // Once it has found none it does no I/O, until there is another.
 func (s *Store) Aside() (paths []string) {
 	if s.noneAside.Swap(true) {

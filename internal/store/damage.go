@@ -47,6 +47,11 @@ type damage struct {
 type badValue struct {
 	key, field []byte
 	ref        blob.Ref
+	sought     bool // every holder has been asked for it, in vain
+}
+
+func newBadValue(key, field []byte, ref blob.Ref) badValue {
+	return badValue{key: bytes.Clone(key), field: bytes.Clone(field), ref: bytes.Clone(ref)}
 }
 
 // Damage sums up what a store has met.
@@ -63,12 +68,17 @@ func (s *Store) Damage() Damage {
 	sum := Damage{Found: maps.Clone(s.damage.found), Mended: s.damage.mended.Load()}
 	s.damage.mu.Unlock()
 	for _, c := range s.allChains() {
-		if c.Lacking() || len(s.engine.Holes(c.id)) > 0 || len(s.engine.Gaps(c.id)) > 0 || len(c.badValues()) > 0 {
+		if c.Damaged() {
 			sum.Chains = append(sum.Chains, c.id)
 		}
 	}
 	slices.Sort(sum.Chains)
 	return sum
+}
+
+// Damaged reports whether the chain is short of anything. It does no I/O.
+func (c *Chain) Damaged() bool {
+	return c.Lacking() || len(c.store.engine.Holes(c.id)) > 0 || len(c.store.engine.Gaps(c.id)) > 0 || len(c.badValues()) > 0
 }
 
 // Lacking reports whether damage has taken entries that the chain needs. No replica may
@@ -94,7 +104,7 @@ func (c *Chain) readValue(dst, key, field []byte, ref blob.Ref) error {
 		c.store.check(err)
 		return nil
 	}
-	if c.addBadValue(badValue{bytes.Clone(key), bytes.Clone(field), bytes.Clone(ref)}) {
+	if c.addBadValue(newBadValue(key, field, ref)) {
 		c.store.noteDamage(Blobs)(err)
 	}
 	return err
@@ -107,9 +117,18 @@ func (c *Chain) addBadValue(v badValue) (isNew bool) {
 	if d.values[c.id] == nil {
 		d.values[c.id] = map[string]badValue{}
 	}
-	_, known := d.values[c.id][string(v.ref)]
+	earlier, known := d.values[c.id][string(v.ref)]
+	v.sought = v.sought || earlier.sought
 	d.values[c.id][string(v.ref)] = v
 	return !known
+}
+
+// isLost reports whether a value is bad, and no holder has supplied it.
+func (c *Chain) isLost(ref blob.Ref) bool {
+	d := &c.store.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.values[c.id][string(ref)].sought
 }
 
 func (c *Chain) forgetBadValue(v badValue) {

@@ -576,3 +576,95 @@ func TestEntriesThatAreCutWithADamagedOneAreSetAside(t *testing.T) {
 		t.Fatalf("the last entry is not in %q", aside)
 	}
 }
+
+func TestACopyGoesOnPastAValueThatNobodyHas(t *testing.T) {
+	t.Parallel()
+	log := []kv.Entry{entry(1, put("dsave", "", noise(1, 5000)), put("dwallet", "", []byte("100"))), entry(2, put("dother", "", noise(2, 5000)))}
+	disk := vfs.NewMem()
+	source := open(t, testOptions(disk))
+	defer source.Close()
+	source.commit(1, log...)
+	must(t, source.flush())
+	flipIn(disk, filesUnder(t, disk, "node/data/blobs")[0], noise(1, 32))
+	if source.tryMend(group{}) == nil || source.Chain(1).WriteCopy(io.Discard, false) == nil {
+		t.Fatal("the damage went unnoticed")
+	}
+	var stream bytes.Buffer
+	must(t, source.Chain(1).WriteCopy(&stream, true))
+
+	away := storeWith(t, log[:1])
+	if _, err := away.Chain(1).ReceiveCopy(bytes.NewReader(stream.Bytes()), nil); err == nil {
+		t.Error("the copy would take the place of the only good value")
+	}
+	opts := testOptions(vfs.NewMem())
+	spare := open(t, opts)
+	copied, err := spare.Chain(1).ReceiveCopy(&stream, nil)
+	must(t, err)
+	must(t, spare.Chain(1).Install(copied))
+	if !spare.Chain(1).Damaged() || spare.expectTruth(1, log) != 1 {
+		t.Fatal("the copy is not short of just that value")
+	}
+	must(t, spare.Close())
+	spare = open(t, opts)
+	defer spare.Close()
+	if spare.Damage().Found[Blobs] == 0 {
+		t.Error("a restart has forgotten that")
+	}
+	mend(t, spare, storeWith(t, log))
+	spare.expectWhole(1, log)
+}
+
+// watched is a group that shows each supply to a function.
+type watched struct {
+	group
+	see func(Supply)
+}
+
+func (w watched) Ask(ctx context.Context, node string, need Need) (Supply, error) {
+	supply, err := w.group.Ask(ctx, node, need)
+	w.see(supply)
+	return supply, err
+}
+
+func TestALargeKeyInAHoleIsFetchedInPieces(t *testing.T) {
+	t.Parallel()
+	log := []kv.Entry{entry(1, put("da", "", nil), put("dz", "", nil)), entry(2, bulk("drows", 3*maxSupplyBytes)...), entry(3)}
+	for i := range 30 { // These make a small record, of references.
+		log[2].Effects.Add(put("dsaves", fmt.Sprint(i), noise(i, maxSupplyBytes/10)))
+	}
+	s, peer := storeWith(t, log), storeWith(t, log)
+	must(t, s.RequireFormat(format.RowGaps))
+	must(t, s.Chain(1).Disown(t.Context()))
+	must(t, s.tryMend(watched{group{peer}, func(supply Supply) {
+		if len(supply.Puts) > 3*maxSupplyBytes/2 {
+			t.Errorf("the peer has gathered %d bytes at once", len(supply.Puts))
+		}
+		// The keys change while they are on their way.
+		n := len(log)
+		log = append(log, entry(view.Seq(n+1), put("drows", fmt.Sprint("a", n), nil), put("drows", fmt.Sprint("z", n), nil), put("dsaves", fmt.Sprint(n), nil)))
+		s.commit(1, log[n])
+		peer.commit(1, log[n])
+		s.expectTruth(1, log)
+	}}))
+	s.expectWhole(1, log)
+}
+
+func TestADisownedCopyIsSetAsideAndNeverServed(t *testing.T) {
+	t.Parallel()
+	log := []kv.Entry{entry(1, put("dsword", "kind", []byte("wooden")), put("t1", "", []byte("id"))), entry(2, put("dsword", "owner", []byte("ann")))}
+	opts := testOptions(vfs.NewMem())
+	s := open(t, opts)
+	s.commit(1, entry(1, put("dsword", "kind", []byte("golden")), put("dextra", "", nil)))
+	must(t, s.Chain(1).Disown(t.Context()))
+	if s.commit(1, log[1]); s.expectTruth(1, log) != 2 {
+		t.Error("it goes on serving")
+	}
+	must(t, s.Close())
+	s = open(t, opts)
+	defer s.Close()
+	if aside := s.Aside(); s.expectTruth(1, log) != 2 || len(aside) != 1 || !IsDisowned(aside[0]) || !flipIn(opts.FS.(*vfs.MemFS), aside[0], []byte("golden")) {
+		t.Errorf("after a restart, it has set aside %q", aside)
+	}
+	mend(t, s, storeWith(t, log))
+	s.expectWhole(1, log)
+}

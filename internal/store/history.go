@@ -44,6 +44,8 @@ func (h applied) Entries(from view.Seq) []kv.Entry {
 	return entries
 }
 
+func (h applied) GiveUp(seq view.Seq) { h.feed.GiveUp(seq) }
+
 // SetFeedTime gives the chains' time (E1), by which the feed's entries age.
 func (s *Store) SetFeedTime(now kv.Timestamp) { s.feed.SetTime(now) }
 
@@ -55,9 +57,10 @@ func (s *Store) FeedSize() int64 { return s.feed.Size() }
 func (s *Store) FeedStays() time.Duration { return s.opts.Feed.Retention * 17 / 8 }
 
 // WriteCopy streams all that a new replica needs: a snapshot, and then the feed that leads up to it.
-func (c *Chain) WriteCopy(w io.Writer) error {
+// withLost lets it go on past the values that no replica has. The copy is then short of them too (D6).
+func (c *Chain) WriteCopy(w io.Writer, withLost bool) error {
 	defer c.log.Hold(c.Applied())()
-	if err := c.WriteSnapshot(w); err != nil {
+	if err := c.writeSnapshot(w, withLost); err != nil {
 		return err
 	}
 	return c.feed.Send(w, c.Applied())

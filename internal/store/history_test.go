@@ -85,7 +85,7 @@ func TestFeedTravelsWithACopy(t *testing.T) {
 	log := source.commitMore(0, nil, 100, 0)
 
 	var stream bytes.Buffer
-	must(t, source.Chain(0).WriteCopy(&stream))
+	must(t, source.Chain(0).WriteCopy(&stream, true))
 	if _, err := learner.Chain(0).ReceiveCopy(bytes.NewReader(stream.Bytes()[:stream.Len()-5000]), nil); err == nil {
 		t.Fatal("a copy that was cut short was taken")
 	}
@@ -202,7 +202,7 @@ func TestTheOldestEntryLeadsToTheNewest(t *testing.T) {
 		source.commitMore(1, nil, 300, 0)
 		source.feed.Trim()
 	}}
-	must(t, source.Chain(0).WriteCopy(stream))
+	must(t, source.Chain(0).WriteCopy(stream, true))
 	snapshot, err := learner.Chain(0).ReceiveCopy(stream, nil)
 	must(t, err)
 	must(t, learner.Chain(0).Install(snapshot))
@@ -242,7 +242,7 @@ func TestACopyLeavesExpiredEntriesBehind(t *testing.T) {
 	defer s.Close()
 	s.commit(0, entry(1, put("dkey", "", []byte("long ago"))), entry(2), entry(3, kv.Op{Kind: kv.Clear, Key: []byte("dkey")}), entry(4))
 	var stream bytes.Buffer
-	if must(t, s.Chain(0).WriteCopy(&stream)); bytes.Contains(stream.Bytes(), []byte("long ago")) {
+	if must(t, s.Chain(0).WriteCopy(&stream, true)); bytes.Contains(stream.Bytes(), []byte("long ago")) {
 		t.Error("it has one")
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -23,7 +24,7 @@ import (
 type Peers interface {
 	// View returns the chain's newest view.
 	View(view.ChainID) *view.View
-	// Holders lists the other nodes that this view names, or that are copying the chain.
+	// Holders lists the other nodes that this view names, that are copying the chain, or that still have a copy of it.
 	Holders(view.ChainID) []string
 	// Gaps returns the spans of entries that the chain has gone on without (C5).
 	Gaps(view.ChainID) []view.Gap
@@ -158,6 +159,9 @@ func (m *mending) mendValue(v badValue) bool {
 	})
 	if done {
 		m.forgetBadValue(v)
+	} else {
+		v.sought = true
+		m.addBadValue(v)
 	}
 	return done
 }
@@ -174,8 +178,9 @@ func (c *Chain) refersTo(v badValue) bool {
 // as far as its own damage allows, so no single one need have it all. next is where one of them may be able to go on.
 func (m *mending) mendHole(hole engine.Span) (left engine.Span, next []byte) {
 	next = hole.To
-	for !hole.IsEmpty() && m.askAround(Need{Keys: hole}, func(supply Supply) bool {
-		if !m.withSupply(supply, func(state *kv.Memory) { m.fillHole(supply.Keys, state) }) {
+	split := m.store.Format() >= format.RowGaps
+	for !hole.IsEmpty() && m.askAround(Need{Keys: hole, Split: split}, func(supply Supply) (filled bool) {
+		if m.withSupply(supply, func(state *kv.Memory) { filled = m.fillHole(supply.Keys, supply.Rest, state) }); !filled {
 			if (engine.Span{From: engine.SpanOf(hole.From).To, To: next}).Has(supply.DamageEnds) {
 				next = supply.DamageEnds
 			}
@@ -285,9 +290,15 @@ func (c *Chain) appliedAfter(at view.Position, upTo view.Seq) []kv.Entry {
 	return entries[:min(len(entries), int(upTo-at.Seq))]
 }
 
-// fillHole gives the tables these keys in place of all that they have in the span. The caller holds writing.
-func (c *Chain) fillHole(span engine.Span, state *kv.Memory) {
+// fillHole gives the tables these keys in place of all that they have in the span. If there is a rest, that becomes a gap.
+// It reports whether it could. The caller holds writing.
+func (c *Chain) fillHole(span engine.Span, rest *engine.Gap, state *kv.Memory) bool {
 	ops := slices.Collect(state.Dump().Ops())
+	isSplit := func(key []byte) bool { return rest != nil && bytes.Equal(key, rest.Key) }
+	ops = slices.DeleteFunc(ops, func(op kv.Op) bool { return isSplit(op.Key) && rest.Has(op.Field) })
+	if rest != nil && !slices.ContainsFunc(ops, func(op kv.Op) bool { return isSplit(op.Key) }) {
+		return false // They have been deleted since, so nothing says whether the key exists.
+	}
 	for i, op := range ops {
 		if blob.Wanted(op) {
 			ops[i].Value = c.putValue(op)
@@ -302,7 +313,10 @@ func (c *Chain) fillHole(span engine.Span, state *kv.Memory) {
 			w.written = append(w.written, written{key: key})
 			continue
 		}
-		if w.batch.ChangeRecord(key, whole); !whole.IsSmall() {
+		if isSplit(key) {
+			w.batch.FillAllBut(*rest, whole)
+			whole = record.Stub
+		} else if w.batch.ChangeRecord(key, whole); !whole.IsSmall() {
 			whole = record.Stub
 		}
 		w.written = append(w.written, written{key, whole})
@@ -311,6 +325,7 @@ func (c *Chain) fillHole(span engine.Span, state *kv.Memory) {
 	w.commit(c.checkpoint)
 	c.store.large.deleteChain(c.id)
 	c.afterFill()
+	return true
 }
 
 // forgetLayout drops what memory knows of how the tables hold these keys. A key that was rows may come back as a record.

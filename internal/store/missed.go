@@ -32,6 +32,10 @@ func (s *Store) fitFeed(space Space) {
 // That has the newest entries in memory and the others in blocks, while each entry of the log takes a read of the disk.
 // It returns nil if it has no entry that follows that very position.
 func (c *Chain) EntriesAfter(at view.Position, maxBytes int) []kv.Entry {
+	// The feed outlasts a purge. A new replica must not get from it, into its log and tables, what that has removed.
+	if at.Seq == 0 && len(c.Entries(1, 0)) == 0 {
+		return nil
+	}
 	entries := c.fedEntries(at.Seq+1, maxBytes)
 	if len(entries) == 0 {
 		entries = c.Entries(at.Seq+1, maxBytes)

@@ -52,3 +52,16 @@ func TestTheFeedKeepsWhatAnAbsentNodeMisses(t *testing.T) {
 		t.Errorf("the feed still takes %d bytes once nobody is away", s.FeedSize())
 	}
 }
+
+func TestANewReplicaReplaysNothingThatAPurgeHasRemoved(t *testing.T) {
+	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
+	defer s.Close()
+	s.commitMore(0, nil, 3, 0)
+	if len(s.Chain(0).EntriesAfter(view.Position{}, 1<<20)) != 3 {
+		t.Fatal("a short log is not replayed")
+	}
+	must(t, s.Purge(t.Context()))
+	if entries := s.Chain(0).EntriesAfter(view.Position{}, 1<<20); len(entries) > 0 {
+		t.Errorf("it gets %d entries", len(entries))
+	}
+}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -42,7 +41,7 @@ func (c *Chain) checkValues(ctx context.Context, pace *pacer.Stream) {
 	c.writeBack()
 	var step []badValue // that may be
 	c.walkSpan(ctx, engine.AllKeys, pace, func(op kv.Op, ref blob.Ref) {
-		step = append(step, badValue{bytes.Clone(op.Key), bytes.Clone(op.Field), bytes.Clone(ref)})
+		step = append(step, newBadValue(op.Key, op.Field, ref))
 	}, func() {
 		for _, v := range step {
 			if pace.Wait(ctx, v.ref.Size()) == nil && !c.isReadable(v.ref) {

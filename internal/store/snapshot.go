@@ -27,6 +27,8 @@ type pinned struct {
 	at     view.Position
 	// uneven says that the tables have some effects of later entries, which the log is Lacking.
 	uneven bool
+	// withLost has chunks give a value that nobody can read as a Delete, with its Ref.Lost for a Value.
+	withLost bool
 }
 
 // pin returns the applied state.
@@ -64,6 +66,10 @@ func (p *pinned) chunks(use func(kv.Batch) error) error {
 				chunk.Add(op)
 				return true
 			}
+			if p.withLost && p.chain.isLost(ref) {
+				chunk.Add(kv.Op{Kind: kv.Delete, Key: op.Key, Field: op.Field, Value: ref.Lost()})
+				return true
+			}
 			value = slices.Grow(value[:0], ref.Size())[:ref.Size()]
 			atHand := p.chain.store.blobs.TryRead(value, ref)
 			if chunk.Add(kv.Op{Kind: kv.Put, Key: op.Key, Field: op.Field, Value: value}); !atHand {
@@ -89,10 +95,13 @@ func (p *pinned) chunks(use func(kv.Batch) error) error {
 
 // WriteSnapshot streams the applied state at one position. The entries after
 // that position stay in the log until a while after it returns.
-func (c *Chain) WriteSnapshot(w io.Writer) error {
+func (c *Chain) WriteSnapshot(w io.Writer) error { return c.writeSnapshot(w, false) }
+
+func (c *Chain) writeSnapshot(w io.Writer, withLost bool) error {
 	defer c.log.Hold(c.Applied())()
 	state := c.pin()
 	defer state.close()
+	state.withLost = withLost
 	out, err := snapshot.NewWriter(w, snapshot.Header{Chain: c.id, Position: state.at, Estimate: c.estimateSize()})
 	if err != nil {
 		return err
@@ -124,6 +133,7 @@ type Snapshot struct {
 	releaseBlobs func()
 	closed       func()
 	feed         feed.Copy
+	lost         []badValue
 }
 
 func (c *Chain) emptySnapshot() *Snapshot {
@@ -158,7 +168,12 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 		blobs := s.chain.store.blobs
 		defer blobs.Flush() // before the next chunk takes this one's place
 		for op := range puts.Ops() {
-			if blob.Wanted(op) {
+			if op.Kind == kv.Delete && blob.IsRef(op.Value) {
+				if op.Kind = kv.Put; s.chain.mayHave(op.Key, op.Field, op.Value) {
+					return fmt.Errorf("this node may have the last good copy of a value of the key %q", op.Key)
+				}
+				s.lost = append(s.lost, newBadValue(op.Key, op.Field, op.Value))
+			} else if blob.Wanted(op) {
 				op.Value = blobs.Put(op.Value)
 			}
 			if err := s.tables.Add(op); err != nil {
@@ -167,6 +182,14 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 		}
 		return nil
 	})
+}
+
+// mayHave reports whether the field's value here could be that of another store's reference.
+func (c *Chain) mayHave(key, field []byte, ref blob.Ref) bool {
+	r := c.Read()
+	defer r.Close()
+	value, found := r.Get(key, field)
+	return r.Err() == nil && found && ref.Matches(value)
 }
 
 // Discard deletes the snapshot's files. It does nothing after Install.
@@ -191,6 +214,11 @@ func (c *Chain) Install(s *Snapshot) error {
 	c.store.log.Drain()
 	if err := c.replace(s); err != nil {
 		return c.store.explain(fmt.Errorf("replacing chain %d: %w", c.id, err))
+	}
+	for _, v := range s.lost {
+		c.store.blobs.NoteLost()
+		c.addBadValue(v)
+		c.store.damage.mender.Wake()
 	}
 	c.load(context.Background(), runtime.Gosched)
 	return nil

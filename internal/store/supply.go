@@ -21,6 +21,8 @@ type Need struct {
 	// OneField narrows Keys, which is then one key, to its Field.
 	OneField bool
 	Field    []byte
+	// Split lets the peer stop amid a large key. See Supply.Rest.
+	Split bool
 
 	Gap engine.Gap
 }
@@ -40,6 +42,8 @@ type Supply struct {
 	DamageEnds []byte
 	// Gap narrows Keys, which is then one key, to the first part of the Need's.
 	Gap engine.Gap
+	// Rest, if set, is what Puts leave out of the last key of Keys.
+	Rest *engine.Gap
 
 	from string // the peer, as the asker notes it
 }
@@ -97,6 +101,9 @@ func (c *Chain) supplyKeys(need Need) Supply {
 				return false
 			}
 			key, keyStart = bytes.Clone(op.Key), len(supply.Puts)
+		} else if need.Split && len(supply.Puts)-keyStart >= maxSupplyBytes && engine.HasRecord(key) {
+			supply.Rest = &engine.Gap{Key: key, From: bytes.Clone(op.Field)}
+			return false
 		}
 		if ref := blob.Ref(op.Value); blob.IsRef(ref) {
 			op.Value = make([]byte, ref.Size())
@@ -106,6 +113,10 @@ func (c *Chain) supplyKeys(need Need) Supply {
 		return bad == nil
 	})
 	switch hole, isHole := errors.AsType[engine.Hole](err); {
+	case supply.Rest != nil && err == nil:
+		supply.Keys = need.Keys.Before(engine.SpanOf(key).To)
+	case supply.Rest != nil:
+		return Supply{}
 	case isHole && need.OneField && hole.Gap != nil && !hole.Gap.Has(need.Field):
 	case isHole:
 		if supply.Keys, supply.DamageEnds = need.Keys.Before(hole.From), hole.To; hole.Has(key) {

@@ -75,6 +75,8 @@ func (rd *anyKeyRead) Ready(ticket chain.Ticket, err error) {
 type history struct{ *replica }
 
 func (h history) Newest() view.Position { return positionAt(h.stored().entries, h.stored().applied) }
+func (h history) GiveUp(view.Seq)       {}
+
 func (h history) Oldest() view.Position { return view.Position{} }
 
 func (h history) Entries(from view.Seq) []kv.Entry {

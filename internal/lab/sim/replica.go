@@ -127,13 +127,14 @@ type reading struct{ *kv.Memory }
 func (reading) Err() error { return nil }
 func (reading) Close()     {}
 
-func (r *replica) State() kv.Reading { return reading{r.stored().open()} }
-func (r *replica) Overloaded() bool  { return r.disk.overloaded }
-func (r *replica) Warm() bool        { return true }
-func (r *replica) NearlyFull() bool  { return false }
-func (r *replica) Exhausted() bool   { return false }
-func (r *replica) OutOfRoom() bool   { return false }
-func (r *replica) SlowDisk() bool    { return r.disk.slow }
+func (r *replica) State() kv.Reading   { return reading{r.stored().open()} }
+func (r *replica) Overloaded() bool    { return r.disk.overloaded }
+func (r *replica) Warm() bool          { return true }
+func (r *replica) NearlyFull() bool    { return false }
+func (r *replica) Exhausted() bool     { return false }
+func (r *replica) MayNeed(string) bool { return false }
+func (r *replica) OutOfRoom() bool     { return false }
+func (r *replica) SlowDisk() bool      { return r.disk.slow }
 
 func (r *replica) RunAside(w *chain.LongWrite) {
 	number := r.logic.View().Number

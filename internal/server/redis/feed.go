@@ -19,9 +19,16 @@ func (s *Session) picketChains([][]byte) (any, error) { return s.node.Chains(), 
 // picketFeed replies with a page of one chain's change feed. That is a read of every key (R1, R2),
 // so an empty page means that the reader has had every write that was acknowledged before it asked.
 func (s *Session) picketFeed(args [][]byte) (any, error) {
+	lost := s.fromNode() && len(args) == 3 && command.Is(args[2], "lost")
+	if lost {
+		args = args[:2]
+	}
 	feed, err := command.ParseFeed(args, s.node.Map().Settings)
 	if err != nil {
 		return nil, err
+	} else if lost {
+		s.giveUpFeed(s.node.Name, args)
+		return nil, command.ErrFellOff
 	}
 	v := s.node.View(feed.Chain)
 	nodes := v.Nodes()
@@ -60,7 +67,23 @@ func (s *Session) feedFromAny(nodes []string, args [][]byte) (encoded, error) {
 			}
 		}
 	}
+	for i := 0; verdict == command.ErrFellOff && i < len(nodes); i++ {
+		s.giveUpFeed(nodes[i], args)
+	}
 	return nil, verdict
+}
+
+// giveUpFeed tells a member that none has the entry after the cursor. If damage has taken it,
+// the reader would otherwise start from OLDEST, and fall off there again.
+func (s *Session) giveUpFeed(node string, args [][]byte) {
+	if node != s.node.Name {
+		_, _ = s.ask(node, "feed", [][]byte{args[0], args[1], []byte("lost")}) // The next reader to fall off tells it again.
+		return
+	}
+	feed, _ := command.ParseFeed(args, s.node.Map().Settings)
+	if replica := s.node.Replica(feed.Chain); replica != nil {
+		replica.History().GiveUp(command.CursorPosition(args[1]).Seq + 1)
+	}
 }
 
 // feedFromOldest returns the first page of the member whose feed reaches back the furthest.

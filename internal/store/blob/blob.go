@@ -14,6 +14,8 @@ import (
 	"hash/crc32"
 	"io"
 	"maps"
+	"math"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -68,6 +70,18 @@ func checksumOf(value []byte, hashed bool) uint32 {
 		return uint32(xxhash.Sum64(value))
 	}
 	return crc32.Checksum(value, castagnoli)
+}
+
+// lostFile is one that never exists.
+const lostFile FileID = math.MaxUint32
+
+// Lost returns what another store keeps for this value, if no replica can read it. To read that is
+// damage like any other, and a good copy that turns up mends it. The offset only tells such Refs apart.
+func (r Ref) Lost() Ref {
+	lost := Ref(bytes.Clone(r))
+	be.PutUint32(lost[2:], uint32(lostFile))
+	be.PutUint32(lost[6:], rand.Uint32())
+	return lost
 }
 
 // FirstByte spares a read of the value to a caller that wants only its type.

@@ -144,6 +144,16 @@ func (s *Store) checkList() error {
 	return nil
 }
 
+// NoteLost says that the tables have a Ref.Lost, so that every Open reports it as Missing.
+func (s *Store) NoteLost() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if !slices.Contains(s.lost, lostFile) {
+		s.lost = append(s.lost, lostFile)
+		s.opts.Check(s.writeList())
+	}
+}
+
 // ForgetLost takes the missing files off the list, but for those that a whole count has found to be referred to.
 func (s *Store) ForgetLost(live map[FileID]int64) {
 	s.writing.Lock()

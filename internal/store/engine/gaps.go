@@ -69,9 +69,9 @@ func (b *Batch) FillGap(gap Gap, fields record.Record) (ok bool) {
 	return true
 }
 
-// loseKey makes a hole of a key that has a gap.
-func (e *Engine) loseKey(chain view.ChainID, key []byte) {
-	e.cutting.Lock()
-	defer e.cutting.Unlock()
-	e.addHoles(holes{chain: {SpanOf(bytes.Clone(key))}})
+// FillAllBut follows Fill. It makes a stub with these fields of the gap's key, and leaves the gap to be filled later.
+func (b *Batch) FillAllBut(gap Gap, fields record.Record) {
+	b.engine.check(b.pebble.Set(appendRecordKey(nil, b.chain, gap.Key), record.Stub, nil))
+	b.putRows(gap.Key, fields)
+	b.leaves = holes{gapsID(b.chain): {gap.rows(b.chain)}}
 }

@@ -137,14 +137,21 @@ func (e *Engine) addHoles(more holes) {
 	e.holes.Store(new(e.holes.Load().with(more)))
 }
 
-// removeHoles follows a change that has filled a span of keys. The caller holds cutting, at least to read.
-func (e *Engine) removeHoles(chain view.ChainID, keys Span) {
-	e.removeSpan(gapsID(chain), Span{rowIn(sectionRows, chain, keys.From), rowIn(sectionRows, chain, keys.To)})
-	e.removeSpan(chain, keys)
+// Lose makes a hole of some keys.
+func (e *Engine) Lose(chain view.ChainID, keys Span) {
+	e.cutting.Lock()
+	defer e.cutting.Unlock()
+	e.addHoles(holes{chain: {keys}})
 }
 
-func (e *Engine) removeSpan(chain view.ChainID, filled Span) {
-	for old := e.holes.Load(); !e.holes.CompareAndSwap(old, new(old.without(chain, filled))); {
+// removeHoles follows a change that has filled a span of keys, but for what it leaves. The caller holds cutting, at least to read.
+func (e *Engine) removeHoles(chain view.ChainID, keys Span, leaves holes) {
+	rows := Span{rowIn(sectionRows, chain, keys.From), rowIn(sectionRows, chain, keys.To)}
+	e.changeHoles(func(h holes) holes { return h.without(gapsID(chain), rows).without(chain, keys).with(leaves) })
+}
+
+func (e *Engine) changeHoles(change func(holes) holes) {
+	for old := e.holes.Load(); !e.holes.CompareAndSwap(old, new(change(*old))); {
 		old = e.holes.Load()
 	}
 }

@@ -168,7 +168,7 @@ func (r *Replacement) ingest(at disk.Checkpoint) error {
 	if err == nil {
 		r.paths = nil
 		e.setLatest(r.chain, at)
-		e.removeHoles(r.chain, AllKeys)
+		e.removeHoles(r.chain, AllKeys, nil)
 	}
 	return err
 }

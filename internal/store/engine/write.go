@@ -28,6 +28,7 @@ type Batch struct {
 	key    []byte  // scratch
 	// What it fills: keys, and the rows of a Gap.
 	fills, filledRows *Span
+	leaves            holes // within fills
 }
 
 // NewBatch starts a Batch, which must be committed.
@@ -54,10 +55,10 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 	e.check(b.pebble.Commit(pebble.NoSync))
 	e.check(b.pebble.Close())
 	if b.fills != nil {
-		e.removeHoles(b.chain, *b.fills)
+		e.removeHoles(b.chain, *b.fills, b.leaves)
 	}
 	if b.filledRows != nil {
-		e.removeSpan(gapsID(b.chain), *b.filledRows)
+		e.changeHoles(func(h holes) holes { return h.without(gapsID(b.chain), *b.filledRows) })
 	}
 }
 
@@ -125,7 +126,7 @@ func (b *Batch) lookUp(key []byte, delta record.Record, stub bool) (stored recor
 		hole, inHole := b.reader.Err().(Hole)
 		b.reader.Close()
 		if hole.Gap != nil { // It hides whether the key has any field left.
-			b.engine.loseKey(b.chain, key)
+			b.engine.Lose(b.chain, SpanOf(bytes.Clone(key)))
 		}
 		if b.reader = nil; inHole {
 			return nil, false

@@ -15,6 +15,8 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -368,6 +370,19 @@ func (c *Chain) Oldest(newest view.Seq) (oldest view.Position, ok bool) {
 				return oldest, true
 			}
 		}
+	}
+}
+
+// GiveUp makes a gap of the entry's block, if that is damaged. Until then Oldest passes over it, since another member may have it.
+func (c *Chain) GiveUp(seq view.Seq) {
+	b, found := c.find(seq, 0)
+	if !found || b.entries != nil || b.prev.Seq >= seq {
+		return
+	}
+	if _, err := c.store.files.tryRead(&b); errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.blocks = slices.DeleteFunc(c.blocks, func(other *block) bool { return other.place == b.place })
 	}
 }
 

@@ -214,7 +214,7 @@ func (f *files) tryRead(b *block) ([]kv.Entry, error) {
 	}
 	entries := parseBlock(data)
 	if len(entries) == 0 || entries[0].Prev() != b.prev || entries[len(entries)-1].Seq != b.last {
-		return nil, errors.New("its checksum or its label is wrong")
+		return nil, disk.Damaged("its checksum or its label is wrong")
 	}
 	for i := 0; hasRefs(data) && i < len(entries); i++ {
 		if entries[i].Effects, err = f.withValues(b.place.file, entries[i].Effects); err != nil {
