@@ -201,3 +201,30 @@ func TestFeed(t *testing.T) {
 		})
 	})
 }
+
+func TestOldestLeadsPastABlockThatIsBadOnEveryMember(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 2, Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 2}})
+	ctx, node := clustertest.Context(t), redis.NewClient(&redis.Options{Addr: c.NodeAddrs()[0]})
+	defer node.Close()
+	awaitWhole(t, c)
+	for i := range 5 { // Each is a block of the feed.
+		setAll(t, c, map[string]string{fmt.Sprint("save", i): noise(i, 400_000)})
+	}
+	for _, member := range c.Nodes() {
+		spoil(t, member, ".blob", noise(2, 400_000))
+	}
+	eventually(t, func(context.Context) error {
+		for cursor, behind := "OLDEST", int64(1); behind > 0; {
+			page, err := node.Do(ctx, "PICKET", "FEED", 0, cursor).Slice()
+			if err != nil {
+				return err
+			}
+			cursor, behind = page[0].(string), page[2].(int64)
+			if behind == 0 && len(page[1].([]any)) == 0 {
+				t.Error("the entries behind the damage were given up too")
+			}
+		}
+		return nil
+	})
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -53,5 +54,18 @@ func TestAScrubAsksTheManagersThatReplacedOthers(t *testing.T) {
 	n.cluster.Store(c)
 	if n.scrub(t.Context(), 0); !asked.Load() {
 		t.Error("it asked only those in its flags")
+	}
+}
+
+func TestADifferenceOutlastsARestart(t *testing.T) {
+	options := Options{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), ScrubEvery: time.Hour}
+	found := backup.Comparison{Chain: 1, Seq: 7, Groups: [][]string{{"n1"}, {"n2"}}}
+	(&node{Options: options}).saveDifferences(nil, map[view.ChainID]backup.Comparison{1: found})
+	restarted := &node{Options: options, scrubs: scrubs{failed: map[view.ChainID]backup.Comparison{}}}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	restarted.scrubInTurn(ended, 2)
+	if kept := restarted.scrubs.failures(); len(kept) != 1 || kept[0].Problem() != found.Problem() {
+		t.Errorf("it knows of %v", kept)
 	}
 }
