@@ -279,7 +279,8 @@ func (c *Client) survey(ctx context.Context) (answers []answer[Status], cluster 
 		} else if a.cluster != "" {
 			cluster, runs[a.cluster] = a.cluster, append(runs[a.cluster], a.addr)
 		}
-		if !hurried && a.err == nil {
+		// An answer that might be refused below has to wait for the others.
+		if !hurried && a.err == nil && (meant != "" || len(runs[a.cluster]) > len(c.managers)/2 || !a.reply.ledByOthers(c.managers)) {
 			hurried = true
 			defer time.AfterFunc(stragglerWait, cancel).Stop()
 		}
@@ -296,12 +297,9 @@ func (c *Client) survey(ctx context.Context) (answers []answer[Status], cluster 
 		return nil, "", Errorf(WrongCluster, "these managers run different clusters: %s; nothing was changed; correct --managers", strings.Join(list, ", and "))
 	}
 	for _, a := range answers {
-		var group []string
-		for _, manager := range a.reply.Managers {
-			group = append(group, manager.Addr)
-		}
-		if a.cluster == cluster && len(runs[cluster]) <= len(c.managers)/2 && strayAddress(a.addr, c.managers, group) &&
-			strayAddress(a.addr, c.managers, respelled(ctx, group, c.managers)) {
+		group := a.reply.managerAddrs()
+		if a.cluster == cluster && len(runs[cluster]) <= len(c.managers)/2 && (strayAddress(a.addr, c.managers, group) ||
+			a.reply.ledByOthers(c.managers) && 2*len(runs[cluster]) < len(c.managers)) && mostlyForeign(c.managers, respelled(ctx, group, c.managers)) {
 			return nil, "", Errorf(WrongCluster, "%s is one of the managers %s of cluster %s, and most of --managers are not, so another cluster "+
 				"may be meant; nothing was changed; correct --managers", a.addr, strings.Join(group, ","), cluster)
 		}

@@ -39,8 +39,12 @@ func ForCluster(ours func() string, next http.Handler) http.Handler {
 // strayAddress reports whether addr, at which a manager has answered, looks left over in a list that means other managers:
 // that manager has it among the addresses of its group, spelled alike, and yet most of the list is not of that group.
 func strayAddress(addr string, list, group []string) bool {
+	return slices.Contains(group, addr) && mostlyForeign(list, group)
+}
+
+func mostlyForeign(list, group []string) bool {
 	foreign := slices.DeleteFunc(slices.Clone(list), func(a string) bool { return slices.Contains(group, a) })
-	return slices.Contains(group, addr) && len(foreign) > len(list)/2
+	return len(foreign) > len(list)/2
 }
 
 // respelled adds to a group's addresses those of the list that lead to the same hosts and ports.
@@ -87,10 +91,25 @@ func (l *link) mayJoin(intro intro) error {
 		return fmt.Errorf("it runs cluster %s, and another of --managers runs %s, so this new node does not join it", intro.Cluster, other)
 	case strayAddress(l.addr, s.options.Managers, slices.Concat(intro.Peers, intro.Moved)):
 		return fmt.Errorf("it is one of the managers %v, and most of --managers are not, so this new node does not join it", intro.Peers)
-	case time.Since(s.began) < joinPatience && !l.intro.Blank: // One that was blank a moment ago has had `picket init`.
+	case time.Since(s.began) < joinPatience && (!l.intro.Blank || intro.foreign): // One that was blank a moment ago has had `picket init`.
 		return errUndecided
+	case intro.foreign:
+		return fmt.Errorf("it is one of the managers %v, which cannot be told to be those of --managers, so this new node waits for most of them", intro.Peers)
 	}
 	return nil
+}
+
+// compare looks names up, so it runs without the lock. Only a node with no cluster needs it.
+func (l *link) compare(ctx context.Context, intro *intro) {
+	s := l.session
+	s.mu.Lock()
+	needed := s.cluster() == "" && intro.Cluster != "" && len(intro.Peers) > 0
+	s.mu.Unlock()
+	if list, group := s.options.Managers, slices.Concat(intro.Peers, intro.Moved); needed && mostlyForeign(list, group) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		intro.foreign = mostlyForeign(list, respelled(ctx, group, list))
+	}
 }
 
 // cluster returns the node's, or "" if it has none yet. The caller holds the lock.
@@ -161,4 +180,17 @@ func (s *Session) TakesNote(request NoteRequest) bool {
 	err := checkCluster("", s.cluster(), ClusterOf(request.Group))
 	s.mu.Unlock()
 	return err == nil && (request.OnlyReads() || s.Heeds(request.Sender))
+}
+
+func (s *Status) managerAddrs() (addrs []string) {
+	for _, manager := range s.Managers {
+		addrs = append(addrs, manager.Addr)
+	}
+	return addrs
+}
+
+// ledByOthers reports whether these managers have a majority, and are not spelled as most of the list.
+// If they are those of the list all the same, most of it will answer.
+func (s *Status) ledByOthers(list []string) bool {
+	return s.Leader != "" && mostlyForeign(list, s.managerAddrs())
 }

@@ -206,3 +206,40 @@ func TestACopyOfAManagerNeitherStopsNorLeadsANode(t *testing.T) {
 		t.Error("the node took the copy for its leader")
 	}
 }
+
+func TestALoneStrangerIsNotTakenHoweverItIsSpelled(t *testing.T) {
+	peers := []string{"192.0.2.1:1", "192.0.2.2:1", "192.0.2.3:1"}
+	manager := func(leader string, takes time.Duration) string {
+		server := httptest.NewServer(Handle(func(context.Context, StatusRequest) (Status, error) {
+			time.Sleep(takes)
+			return Status{Leader: leader, Settings: view.Settings{Cluster: "c"},
+				Managers: []ManagerStatus{{Addr: peers[0]}, {Addr: peers[1]}, {Addr: peers[2]}}}, nil
+		}))
+		t.Cleanup(server.Close)
+		return server.Listener.Addr().String()
+	}
+	const dead, gone = "127.0.0.1:1", "127.0.0.1:2"
+	for name, test := range map[string]struct {
+		addrs   []string
+		refused bool
+	}{
+		"it has a majority, and ours are silent":   {[]string{dead, gone, manager("m1", 0)}, true},
+		"it is our last one, behind a proxy":       {[]string{dead, gone, manager("", 0)}, false},
+		"a slow second one makes most of the list": {[]string{dead, manager("m1", stragglerWait+200*time.Millisecond), manager("m1", 0)}, false},
+		"it is the only one given":                 {[]string{manager("m1", 0)}, false},
+	} {
+		if _, err := NewClient(test.addrs, transport.TCP{}).Status(t.Context()); (err != nil) != test.refused {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+
+	// A new node would join for good.
+	s := NewSession(SessionOptions{Managers: []string{"localhost:1", "localhost:2", "localhost:3"}})
+	for _, peers := range [][]string{peers, {dead, gone, "127.0.0.1:3"}} {
+		l, intro := &link{session: s, addr: "localhost:3"}, intro{Cluster: "c", Peers: peers}
+		l.compare(t.Context(), &intro)
+		if err := l.meet(intro); (err == nil) != (peers[0] == dead) {
+			t.Errorf("beside %v, the node got %v", peers, err)
+		}
+	}
+}

@@ -131,6 +131,9 @@ func (l *link) converse(ctx context.Context) (greeted bool, err error) {
 		if err := stream.receive(&message, patience); err != nil {
 			return greeted, err
 		}
+		if message.Intro != nil {
+			l.compare(ctx, message.Intro)
+		}
 		if err := l.session.receive(l, message); err != nil {
 			return greeted, err
 		}

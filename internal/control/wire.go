@@ -103,4 +103,6 @@ type intro struct {
 	Peers   []string `json:"peers,omitempty"`
 	// Doubted lists, in order, the addresses in its map that may be another cluster's (I8).
 	Doubted []string `json:"doubted,omitempty"`
+
+	foreign bool // most of the node's --managers are not among Peers, however they are spelled
 }

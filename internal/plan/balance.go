@@ -142,7 +142,13 @@ func (c *draft) betterThan(from *node, members []*node, r room) *node {
 // end, so a member becomes head when all those before it have moved in turn.
 func (p *planner) rearrange() {
 	if p.settings.Replicas <= p.settings.MinReplicas {
-		return // V2 needs every member to stay in place.
+		// V2 needs every member to stay in place. An heir from before would keep its node from being forgotten (M8).
+		for _, c := range p.chains {
+			if c.Heir != "" {
+				c.Heir, c.changed = "", true
+			}
+		}
+		return
 	}
 	busy, heirs := 0, 0
 	for _, c := range p.chains {

@@ -50,3 +50,20 @@ func TestMinReplicasTakesReplicasUpWithIt(t *testing.T) { // L8, simulator seed 
 		t.Errorf("the view has %+v", sizes)
 	}
 }
+
+func TestAnHeirIsGivenUpOnceNoMemberMayMove(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	chain := c.state.Chains[0]
+	chain.Heir, c.state.Settings.MinReplicas = chain.View.Members[2].Node, 5
+	if c.run(5 * time.Second); c.state.Chains[0].Heir != "" {
+		t.Error("the chain still names it, so it could never be forgotten")
+	}
+}
+
+func TestARebuildWaitsThoughNoNodeIsOnRecordYet(t *testing.T) {
+	summary := &view.MapSummary{Settings: view.Settings{Chains: 1}, Nodes: []string{"a", "b"}}
+	_, err := Rebuild(new(State), NewObservations(time.Time{}), []*view.MapSummary{summary}, []string{"b"}, nil, time.Time{})
+	if !errors.Is(err, ErrNodesMissing) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -30,7 +30,8 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		return nil, fmt.Errorf("%w; none that remembers a cluster has yet", ErrNodesMissing)
 	}
 	newest := slices.MaxFunc(summaries, func(a, b *view.MapSummary) int { return cmp.Compare(a.Version, b.Version) })
-	next := &State{Settings: newest.Settings, Nodes: maps.Clone(s.Nodes)}
+	next := &State{Settings: newest.Settings, Nodes: map[string]Node{}}
+	maps.Copy(next.Nodes, s.Nodes)
 	expected := map[string]bool{}
 	for name := range s.Nodes {
 		expected[name] = true
