@@ -20,8 +20,10 @@ import (
 // A turn is fair only if it ends. An open transaction or a stream lasts for as long as
 // its client likes, so each has a part of its own, in which it holds as little as it can.
 type Budget struct {
+	Openings     *wait.Semaphore // the first Small bytes of each request or transaction that is over its connection's allowance
 	Requests     *wait.Semaphore // large requests, as they arrive
 	Words        *wait.Semaphore // requests of many words, from when they are whole until their connection has room for the next
+	SomeWords    *wait.Semaphore // likewise, those of hundreds or thousands
 	Transactions *wait.Semaphore // large transactions, from MULTI to EXEC
 	Overdraft    *wait.Semaphore // lets one of those go on, to at most 10 MiB, while they have used up their part
 	Replies      *wait.Semaphore // large replies and pieces, from when they are made until there is room for them in Unread
@@ -33,21 +35,33 @@ type Budget struct {
 
 	// Stalled counts the clients that have been cut off.
 	Stalled atomic.Uint64
+	readers atomic.Int64 // that have joined
 	logger  *slog.Logger
 }
 
 // Small is the most that a request or a reply can take without a claim.
 const Small = 64 << 10
 
-// NewBudget returns a budget of 504 MiB.
+// NewBudget returns a budget of 600 MiB.
 func NewBudget(logger *slog.Logger) *Budget {
 	return &Budget{
-		Requests: wait.NewSemaphore(96 << 20), Words: wait.NewSemaphore(32 << 20),
+		Openings: wait.NewSemaphore(64 << 20), Requests: wait.NewSemaphore(96 << 20),
+		Words: wait.NewSemaphore(32 << 20), SomeWords: wait.NewSemaphore(32 << 20),
 		Transactions: wait.NewSemaphore(38 << 20), Overdraft: wait.NewSemaphore(1),
 		Replies: wait.NewSemaphore(48 << 20), Relays: wait.NewSemaphore(48 << 20),
 		Streams: wait.NewSemaphore(32 << 20), BriefStreams: wait.NewSemaphore(8 << 20),
 		Queued: Pool{size: 64 << 20}, Unread: Pool{size: 128 << 20}, logger: logger,
 	}
+}
+
+// allowance is how much of its requests a connection may hold without a claim. That is Small, unless there are thousands of them.
+func (b *Budget) allowance() int {
+	const forAll, least = 64 << 20, 8 << 10
+	allowance := Small
+	for readers := int(b.readers.Load()); allowance*readers > forAll && allowance > least; {
+		allowance /= 2
+	}
+	return allowance
 }
 
 // Pool is memory that many queues draw on.
@@ -61,7 +75,8 @@ func (p *Pool) Free() int64 { return p.size - p.Used.Load() }
 
 // short reports whether some clients are waiting for memory that others hold.
 func (b *Budget) short() bool {
-	return b.Requests.Contended() || b.Words.Contended() || b.Transactions.Contended() || b.Replies.Contended() ||
+	return b.Openings.Contended() || b.Requests.Contended() || b.Words.Contended() || b.SomeWords.Contended() ||
+		b.Transactions.Contended() || b.Replies.Contended() ||
 		b.Relays.Contended() || b.Streams.Contended() || b.BriefStreams.Contended() ||
 		b.Queued.Free() < b.Queued.size/4 || b.Unread.Free() < b.Unread.size/4
 }

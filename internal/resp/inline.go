@@ -20,6 +20,9 @@ func (r *RequestReader) inline() (whole bool, err error) {
 		return false, nil
 	}
 	line := in[:r.scanned+end]
+	if !r.claimWords(len(line) / 2) {
+		return false, ErrNoRoom
+	}
 	r.start += len(line) + 1
 	r.scanned = 0
 	for {

@@ -32,7 +32,8 @@ type RequestReader struct {
 	// These are for a large request, if the reader has joined a Budget.
 	budget                          *Budget
 	request, transaction, overdraft *wait.Claim
-	parsed                          *wait.Claim
+	opening, someWords, manyWords   *wait.Claim
+	parsed                          *wait.Claim // one of those two, if the latest request holds it
 	stall                           *stallTimer
 	most                            int       // the bytes that the present request may come to
 	movedAt                         time.Time // when it last grew by Small bytes
@@ -57,7 +58,8 @@ func NewRequestReader(src io.Reader, limit int) *RequestReader {
 func (r *RequestReader) Join(budget *Budget, conn net.Conn, wake func()) {
 	r.budget, r.stall = budget, budget.newStallTimer(conn, "sending its request")
 	r.request, r.transaction, r.overdraft = budget.Requests.NewClaim(wake), budget.Transactions.NewClaim(wake), budget.Overdraft.NewClaim(wake)
-	r.parsed = budget.Words.NewClaim(wake)
+	r.opening, r.someWords, r.manyWords = budget.Openings.NewClaim(wake), budget.SomeWords.NewClaim(wake), budget.Words.NewClaim(wake)
+	budget.readers.Add(1)
 }
 
 // Close gives back what the reader holds of a budget.
@@ -65,8 +67,11 @@ func (r *RequestReader) Close() {
 	if r.budget != nil {
 		r.stall.Stop()
 		r.request.Release()
-		r.parsed.Release()
+		r.opening.Release()
+		r.someWords.Release()
+		r.manyWords.Release()
 		r.endTransaction()
+		r.budget.readers.Add(-1)
 	}
 }
 
@@ -84,7 +89,7 @@ func (r *RequestReader) Fill() error {
 	if r.budget == nil {
 		return r.buffer.Fill()
 	}
-	size, before := r.nextSize(), r.Retained+r.Buffered()
+	size, before, free := r.nextSize(), r.Retained+r.Buffered(), r.budget.allowance()
 	if r.Buffered() < Small {
 		size = min(size, Small)
 	} else {
@@ -93,10 +98,13 @@ func (r *RequestReader) Fill() error {
 	if before < Small {
 		r.request.Release() // An earlier request's claim ends only now, when its connection has room for the next.
 		r.endTransaction()
-		r.movedAt = time.Time{}
-		return r.fill(size, Small)
 	}
-	if !r.claimMemory() {
+	if before < free {
+		r.opening.Release()
+		r.movedAt = time.Time{}
+		return r.fill(min(size, free), free)
+	}
+	if !r.opening.Cover(Small) || before >= Small && !r.claimMemory() {
 		r.Pause()
 		return ErrNoRoom
 	}
@@ -143,11 +151,12 @@ func (r *RequestReader) endTransaction() {
 // Next returns the words of the next request, or nil if Fill must come first.
 // They are valid until the next call of either. After ErrNoRoom it must be called again, once the reader is woken.
 func (r *RequestReader) Next() ([][]byte, error) {
-	if cap(r.words) > 1024 {
+	if cap(r.words) > 2*FewWords {
 		r.words = nil
-		r.parsed.Release()
 	}
 	for {
+		r.parsed.Release()
+		r.parsed = nil
 		if r.skipping {
 			if err := r.skipRequest(); err != nil || r.skipping {
 				return nil, err
@@ -172,12 +181,30 @@ func (r *RequestReader) Next() ([][]byte, error) {
 }
 
 const (
-	// A request of more than manyWords claims wordCost for each, which is about what the parsers keep of a key besides its bytes.
+	// A request of more than FewWords claims WordCost for each, which is about what the parsers keep of a key besides its bytes.
 	// It keeps that until its client has read the reply, so it claims no more than mostForWords, and leaves others their turn.
+	// For the same reason, those of more than manyWords have a part of their own.
+	FewWords     = 256
+	WordCost     = 128
 	manyWords    = 16 << 10
-	wordCost     = 128
 	mostForWords = 8 << 20
 )
+
+// claimWords reports whether a request of so many words may be split.
+func (r *RequestReader) claimWords(count int) bool {
+	if count <= FewWords || r.budget == nil {
+		return true
+	}
+	claim := r.someWords
+	if count > manyWords {
+		claim = r.manyWords
+	}
+	covered := claim.Cover(min(count*WordCost, mostForWords))
+	if covered {
+		r.parsed = claim
+	}
+	return covered
+}
 
 // array consumes a request in its usual form, an array of bulk strings.
 func (r *RequestReader) array() (whole bool, err error) {
@@ -187,7 +214,7 @@ func (r *RequestReader) array() (whole bool, err error) {
 		return false, ProtocolError("invalid multibulk length")
 	case first == 0:
 		return false, nil
-	case r.missing == 0 && count <= manyWords:
+	case r.missing == 0 && count <= FewWords:
 		return r.walk(first, count, true)
 	case r.missing == 0:
 		r.scanned, r.missing = first, count
@@ -196,7 +223,7 @@ func (r *RequestReader) array() (whole bool, err error) {
 	if whole, err := r.walk(r.scanned, r.missing, false); !whole {
 		return false, err
 	}
-	if count > manyWords && r.budget != nil && !r.parsed.Cover(min(count*wordCost, mostForWords)) {
+	if !r.claimWords(count) {
 		return false, ErrNoRoom
 	}
 	r.words = slices.Grow(r.words, count)

@@ -34,6 +34,9 @@ const (
 
 var errTooLarge = fmt.Errorf("ERR request exceeds maximum allowed size (%d MiB)", command.MaxRequest>>20)
 
+// errHTTP ends a connection before the body of a web page's request is taken for commands.
+var errHTTP = errors.New("the client speaks HTTP")
+
 var errOnlyNodes = errors.New("NOPERM only the cluster's own nodes may send this command")
 
 // conn is one connection, from a client or from another node. It is a task of the event loop.
@@ -191,6 +194,8 @@ func (c *conn) dispatch(words [][]byte) error {
 		err = c.serveData(words, request)
 	} else if own := redis.Find(words[0]); own != nil && errors.Is(err, command.ErrUnknown) {
 		return c.runSessionCommand(own, words)
+	} else if command.Is(words[0], "post") || command.Is(words[0], "host:") {
+		return errHTTP
 	} else {
 		c.session.NotParsed(words[0])
 	}

@@ -113,6 +113,46 @@ func TestRequestsOfManyWordsTakeTurns(t *testing.T) {
 	})
 }
 
+func TestRequestsOfSomeWordsTakeTurns(t *testing.T) {
+	const connections, keys = 100, 9000
+	words := append([]string{"EXISTS"}, slices.Repeat([]string{"b"}, keys)...)
+	for _, request := range []string{wire(words...), strings.Join(words, " ") + "\r\n"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			queues := &c.nodes["a"].server.shared.Budget.Queued
+			queues.Used.Add(queues.Free()) // as by thousands of others
+			head := c.chains[0]
+			head.hold()
+			c.connect("a").send("SET b 1") // The reads wait for this.
+			head.wantWaiting(t, 1, 0)
+			var clients []*client
+			for range connections {
+				clients = append(clients, c.connect("a").pour([]byte(request)))
+			}
+			var parsed int
+			if head.locked(func() { parsed, head.held = len(head.reads), false }); parsed < 2 || parsed > connections/3 {
+				t.Errorf("%d requests of %d keys are parsed at once", parsed, keys)
+			}
+			c.connect("a").send("EXISTS a a").want(":0")
+			head.commit()
+			for _, client := range clients {
+				client.want(fmt.Sprint(":", keys))
+			}
+		})
+	}
+}
+
+// A web page can have a browser send these to a node on loopback, which needs no password.
+func TestAnHTTPRequestRunsNoCommand(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		for _, start := range []string{"POST / HTTP/1.1\r\n", "PUT / HTTP/1.1\r\nHost: localhost\r\n"} {
+			client := c.connect("a").pour([]byte(start + "\r\nSET b 1\r\n"))
+			go io.Copy(io.Discard, client.socket)
+			synctest.Wait()
+			c.connect("a").send("GET b").want("$-1")
+		}
+	})
+}
+
 func TestAClientIsNotCutOffWhileItsNodeReadsNothing(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		budget := c.nodes["a"].server.shared.Budget

@@ -109,6 +109,9 @@ func (c *call) large() bool { return c.room > resp.Small }
 // resize counts the call as queued, with so many bytes for its reply.
 func (c *call) resize(reply int) {
 	size := c.requestSize() + reply
+	if len(c.words) > resp.FewWords { // Its connection keeps a claim for them only while this leaves no room for the next request.
+		size += (resp.WordCost - wordOverhead) * len(c.words)
+	}
 	c.pipeline.addQueued(size - c.size)
 	c.size = size
 }

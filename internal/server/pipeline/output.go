@@ -11,7 +11,7 @@ import (
 )
 
 // flushAt is the size beyond which a batch's replies take more than one write.
-const flushAt = 128 << 10
+const flushAt, flushAtWhenShort = 128 << 10, 8 << 10
 
 // output puts replies in order. Another node's connection needs no order, and has no reply
 // queue: each of its replies is sent as soon as it is known, after the number of its request.
@@ -204,7 +204,8 @@ func (p *Pipeline) send(replies []byte) {
 		return
 	}
 	p.ready.get().Write(replies)
-	if p.ready.get().Len() >= flushAt {
+	// Only a write shows that the client is not reading, and what is left of it then has to be kept.
+	if ready := p.ready.get().Len(); ready >= flushAt || ready >= flushAtWhenShort && p.shared.Budget.Unread.Free() < flushAt {
 		p.write(nil)
 	}
 }
