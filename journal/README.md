@@ -78,6 +78,7 @@ Each keeps what was measured apart from what was only reasoned.
 
 - [simulator](simulator.md): the shipped protocol under seeded faults, and what its mutants taught
 - [drills](drills.md): breaking real processes, and checking what their clients saw
+- [design-limits](design-limits.md): the limits that no fix removes, and why
 - [independent-check](independent-check.md): a verdict on each promise, and on each test that was changed after it failed
 - [reading](reading.md): where a newcomer stopped in tracing a purchase and a dirty read, and the names that changed
 - [scaling](scaling.md): what 10 to 300 separate machines and all 40 million players showed, and what is still open

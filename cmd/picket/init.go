@@ -25,7 +25,7 @@ type settingsFlags struct {
 	Replicas int `default:"5" help:"Replicas of each chain."`
 	// With a MinReplicas of 2, no write ever rests on one disk, and it sends no extra message (journal/outage-settings.md). It is 1 since
 	// a chain is promised to outlive all but one replica. Choose 2 if you would rather have an operator restart a lone survivor.
-	MinReplicas int `default:"1" help:"Fewest replicas that may carry a chain on. With 2, a chain with a silent member serves reads through a manager outage, but losing all but one replica needs an operator."`
+	MinReplicas int `default:"1" help:"Fewest replicas that may carry a chain on. With 2, no write rests on one disk, and a chain with one silent member serves reads even with no manager or witness, but losing all but one replica needs an operator."`
 	// With "always", all 400 chains wrote through a manager outage that cut a repair short, against 150 (journal/outage-settings.md). It is
 	// off since such chains are promised to refuse writes. Turn it on if taking purchases matters more than their fifth copy.
 	ShortChainWrites string `enum:"majority,always" default:"majority" help:"When a chain that lacks a member takes writes: while the managers have a 'majority', or 'always'."`
