@@ -318,6 +318,8 @@ It passed 400 histories, and `TestAgainstModel` passed 2,000. The default is now
 - `complete` left set during an install. Only a reading that overlaps the install can tell, and its caller discards it (R1).
 - The log retires segments that the tables lack. It then logs their entries again, and flushes before it deletes a file.
 
+The last two have since got tests, in `warm_test.go`. The first changes nothing that a test could see: a key is frozen from then until the commit that starts the next epoch.
+
 Two faults in `firstTimed` are caught only by `TestConcurrentUse`, which does not replay exactly.
 **Still unbounded (reasoned):** a replay reads all of a chain's unflushed log into memory, and an `Apply` that a digest waits for does a write-back under its replica's lock.
 

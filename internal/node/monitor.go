@@ -44,7 +44,7 @@ func (n *node) measure(m monitor.Metrics) {
 
 	damage := n.store.Damage()
 	for part, count := range damage.Found {
-		m.Counter("damage_found_total", "Bad values, tables and stretches of the log that this process has met.", count, "in", string(part))
+		m.Counter("damage_found_total", "Bad values, tables, stretches of the log and blocks of the feed that this process has met.", count, "in", string(part))
 	}
 	m.Counter("damage_mended_total", "Values, spans of keys and logs that it has fetched from other nodes.", damage.Mended)
 	m.Gauge("chains_damaged", "Chains of which damage has taken something that is not back yet.", float64(len(damage.Chains)))

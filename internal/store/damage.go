@@ -31,6 +31,7 @@ const (
 	Blobs  Part = "blobs"
 	Tables Part = "tables"
 	Log    Part = "log"
+	Feed   Part = "feed"
 )
 
 // damage is what a store has met since Open.
@@ -56,7 +57,7 @@ func newBadValue(key, field []byte, ref blob.Ref) badValue {
 
 // Damage sums up what a store has met.
 type Damage struct {
-	Found  map[Part]uint64 // bad values, tables and stretches of the log, since Open
+	Found  map[Part]uint64 // bad values, tables, stretches of the log and blocks of the feed, since Open
 	Mended uint64          // values, spans of keys and logs that have been fetched since Open
 	// Chains are those that are still short of something, in order.
 	Chains []view.ChainID

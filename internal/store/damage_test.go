@@ -16,6 +16,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -667,4 +668,80 @@ func TestADisownedCopyIsSetAsideAndNeverServed(t *testing.T) {
 	}
 	mend(t, s, storeWith(t, log))
 	s.expectWhole(1, log)
+}
+
+func TestATableThatCannotBeOpenedCostsOnlyItsOwnKeys(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	must(t, s.RequireFormat(format.KeyLists))
+	log := []kv.Entry{entry(1), entry(2, put("d000", "", noise(1000, 100)), kv.Op{Kind: kv.Clear, Key: []byte("d050")}, put("d099", "more", nil))}
+	for i := range 100 {
+		log[0].Effects.Add(put(fmt.Sprintf("d%03d", i), "", noise(i, 100)))
+	}
+	for _, e := range log {
+		s.commit(1, e)
+		must(t, s.flush())
+	}
+	must(t, s.Close())
+	for _, how := range []string{"missing", "bad footer", "cut short"} {
+		clone := disk.CrashClone(vfs.CrashCloneCfg{})
+		for _, file := range filesUnder(t, clone, "node/data/state") {
+			if data, _ := clone.UnsafeGetFileDataBuffer(file); bytes.Contains(data, noise(1000, 100)) {
+				spoilings[how](clone, file, data)
+			}
+		}
+		for range 2 {
+			s := open(t, testOptions(clone))
+			s.engine.CutOutDamage()
+			if s.tryMend(group{}); s.expectTruth(1, log) != 3 {
+				t.Errorf("%s: the holes are %q", how, s.engine.Holes(1))
+			}
+			must(t, s.Close())
+		}
+		s := open(t, testOptions(clone))
+		mend(t, s, storeWith(t, log))
+		s.expectWhole(1, log)
+		must(t, s.Close())
+	}
+}
+
+func TestASweepDoesNotForgetThatTheTablesAreAheadOfTheLog(t *testing.T) {
+	s := storeWith(t, []kv.Entry{entry(1, put("dsave", "", noise(1, 5000)))})
+	s.stopUpkeep()
+	c := s.Chain(1)
+	c.writeBack()
+	c.checkpoint.Committed = 5 // as after half a write-back, with a log that lacks those entries
+	r := c.Read()
+	ref, _ := r.stored([]byte("dsave"), nil)
+	ref = bytes.Clone(ref)
+	r.Close()
+	c.moveValue([]byte("dsave"), nil, ref)
+	if must(t, s.flush()); s.engine.Flushed()[1].Committed != 5 {
+		t.Errorf("the checkpoint is %+v", s.engine.Flushed()[1])
+	}
+}
+
+func TestDamageToTheFeedOrTheManifestIsCounted(t *testing.T) {
+	disk := vfs.NewMem()
+	s := open(t, feedOptions(disk, 64<<20))
+	e := entry(1, put("dk", "", noise(1, 100)))
+	e.Time = kv.Timestamp(time.Now().UnixMilli())
+	s.commit(1, e)
+	must(t, s.Close())
+	for _, file := range filesUnder(t, disk, "node/data") {
+		if data, _ := disk.UnsafeGetFileDataBuffer(file); strings.Contains(file, "state/MANIFEST") {
+			flip(data, 10)
+		} else if path.Ext(file) == ".blocks" {
+			flipIn(disk, file, noise(1, 100))
+		}
+	}
+	s = open(t, feedOptions(disk, 64<<20))
+	defer s.Close()
+	for range 2 {
+		s.Chain(1).History().Entries(1)
+	}
+	if found := s.Damage().Found; found[Feed] != 1 || found[Tables] == 0 {
+		t.Errorf("it has found %v", found)
+	}
 }

@@ -41,7 +41,7 @@ func keyOfRow(row []byte) []byte {
 }
 
 // add notes the keys of a table that cannot be read, or lie next to one that cannot: a read looks a row ahead.
-// If the table cannot be opened, or its deletions of ranges are bad, anything within its bounds may have been changed there.
+// If the table cannot be opened, that is all its keys. If it deletes ranges or has the rows of large keys, it is then all within its bounds.
 func (s *spoiltRows) add(sound, damaged []byte) {
 	before, err := openTable(sound)
 	if err != nil {
@@ -64,7 +64,7 @@ func (s *spoiltRows) add(sound, damaged []byte) {
 		}
 	}
 	if err != nil {
-		*s = append(*s, engine.Span{From: []byte{0}, To: []byte{0xff}})
+		s.addAll(before, rows)
 		return
 	}
 	_, badIndex := after.Layout() // The ends of the blocks are then unknown.
@@ -74,6 +74,23 @@ func (s *spoiltRows) add(sound, damaged []byte) {
 				*s = append(*s, engine.SpanOf(keyOfRow(near)))
 			}
 		}
+	}
+}
+
+func (s *spoiltRows) addAll(table *sstable.Reader, rows [][]byte) {
+	deletions, _ := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if deletions != nil {
+		defer deletions.Close()
+		for span, _ := deletions.First(); span != nil; span, _ = deletions.Next() {
+			rows = append(rows, bytes.Clone(span.Start), bytes.Clone(span.End))
+		}
+	}
+	slices.SortFunc(rows, bytes.Compare)
+	if deletions != nil || rows[0][0] == 'r' {
+		*s = append(*s, engine.Span{From: keyOfRow(rows[0]), To: engine.SpanOf(keyOfRow(rows[len(rows)-1])).To})
+	}
+	for _, row := range rows {
+		*s = append(*s, engine.SpanOf(keyOfRow(row)))
 	}
 }
 

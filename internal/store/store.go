@@ -142,7 +142,7 @@ func Open(opts Options) (*Store, error) {
 	s.digests, s.scrubs = s.pacer.Stream(pacer.Fixed(digestRate)), s.pacer.Stream(pacer.Fixed(scrubRate))
 	s.feedReads, s.readingFeed = s.pacer.Stream(pacer.Fixed(feedRate)), make(chan struct{}, maxFeedReads)
 	s.damage = damage{mender: wait.NewSignal(), scrubber: wait.NewSignal(),
-		found: map[Part]uint64{Blobs: 0, Tables: 0, Log: 0}, values: map[view.ChainID]map[string]badValue{}}
+		found: map[Part]uint64{Blobs: 0, Tables: 0, Log: 0, Feed: 0}, values: map[view.ChainID]map[string]badValue{}}
 	var err error
 	if s.lock, err = lockFolder(s.opts); err != nil {
 		return nil, err
@@ -187,7 +187,7 @@ func (s *Store) open() (err error) {
 		s.noteDamage(Blobs)(err) // The scrub finds out which values were in them.
 	}
 	if s.feed, err = feed.Open(feed.Options{Limits: o.Feed, Dir: o.path(dataDir, feedDir), FS: o.FS,
-		Blobs: s.blobs, Logger: o.Logger, Check: s.check}); err != nil {
+		Blobs: s.blobs, Logger: o.Logger, Damaged: s.noteDamage(Feed), Check: s.check}); err != nil {
 		return err
 	}
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),

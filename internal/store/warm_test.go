@@ -1,11 +1,15 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -116,5 +120,38 @@ func TestLoadingKeepsAChangeToAKeyThatWasAlreadyCached(t *testing.T) {
 	s.commit(1, entry(2, put("dk", "f", []byte("new"))))
 	if s.Chain(1).load(t.Context(), func() {}); s.get(1, "dk", "f") != "new" {
 		t.Error("the cache has gone back to what the tables have")
+	}
+}
+
+func TestAChainThatIsBeingInstalledTakesNoKeyForAbsent(t *testing.T) {
+	log := []kv.Entry{entry(1, put("dk", "", []byte("v")))}
+	c := storeWith(t, log).Chain(1)
+	var stream bytes.Buffer
+	must(t, c.WriteSnapshot(&stream))
+	snapshot, err := c.ReceiveSnapshot(&stream, nil)
+	must(t, err)
+	defer snapshot.Discard()
+	must(t, c.replace(snapshot)) // Install would go on to load the cache.
+	r := c.Read()
+	defer r.Close()
+	if _, found := r.Get([]byte("dk"), nil); !found {
+		t.Error("its key is gone")
+	}
+}
+
+func TestTheLogDoesNotWriteAppliedEntriesAgainWhileTheTablesLackThem(t *testing.T) {
+	var reads atomic.Int64
+	opts := testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".log") {
+			reads.Add(1)
+		}
+		return nil
+	})))
+	opts.LogBytes = 256 << 10
+	s := open(t, opts)
+	defer s.Close()
+	s.loading.Store(true) // so that the tables are not flushed
+	if s.fill(1, 1, 200, 3000); reads.Load() > 10 {
+		t.Errorf("it has read %d entries, to carry them forward", reads.Load())
 	}
 }

@@ -111,17 +111,22 @@ func (c *Chain) writeBackLocked() {
 	if !needed {
 		return
 	}
+	// A sweep may write back a chain that has yet to apply again some entries whose effects the tables have.
+	committed := c.checkpoint.Committed
+	if committed <= upTo.Seq {
+		committed = 0
+	}
 	// Only this goroutine changes c.frozen, so it may look without the lock.
 	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}
 	w.forget(c.frozen.forgotten)
 	for _, key := range slices.Sorted(maps.Keys(c.frozen.keys)) {
 		if w.write([]byte(key), c.frozen.keys[key]); w.batch.Full() || w.reads >= maxBatchReads {
 			// One entry can rewrite gigabytes, which no single batch could hold.
-			w.commit(disk.Checkpoint{Position: c.checkpoint.Position, Committed: upTo.Seq, Generation: c.checkpoint.Generation})
+			w.commit(disk.Checkpoint{Position: c.checkpoint.Position, Committed: max(upTo.Seq, committed), Generation: c.checkpoint.Generation})
 			w.batch = c.store.engine.NewBatch(c.id)
 		}
 	}
-	c.checkpoint = disk.Checkpoint{Position: upTo, Generation: c.checkpoint.Generation}
+	c.checkpoint = disk.Checkpoint{Position: upTo, Committed: committed, Generation: c.checkpoint.Generation}
 	w.commit(c.checkpoint)
 }
 

@@ -6,6 +6,9 @@ Scripts: `known_holes_overlap`. **Partly fixed.**
 - **How it showed.** Five bits in small recent tables cost 5,000 wallets, none of whose bytes was damaged.
 - **Cause.** Nothing said which keys a bad block had, so every key between its ends was given up, in all tables. A large key was given up whole for one block. And a hole was filled only as far as the first key that nobody had.
 - **Fix.** From format 7 on, each table has a file that lists its keys, and a mark by which a cut reads the other tables without it. A bad block or index now costs its own keys, and at most one on either side. Of a large key it costs only those fields, and each peer supplies the fields that it has. Filling goes on past what nobody has.
-  **What is left.** The whole span is still given up if the table is missing, if its footer, properties or range deletions are bad, if its list is bad too, if it was written before format 7, or beyond 4,096 keys in one cut. A table that cannot be opened cannot be read past. A large key whose stub and first rows are both bad on a node is fetched whole, from one peer.
-- **Test.** `TestABadBlockCostsOnlyItsOwnKeys`, `TestALargeKeyIsMendedFromSeveralDamagedCopies`, `TestAKeyWithAGapCanBeEmptied` and `TestAKeyWithNoGoodCopyDoesNotCostThoseBehindIt` in `internal/store`. `TestRandomDamageOnEveryReplica` now reads the damaged tables itself, and fails if a store gives up a key whose bytes are good. It still excuses a store with a table that cannot be opened. `test/known/known_holes_overlap.py` shows what is left.
-- **Cost.** Each new table is read once more, and its list written and synced. That has not been measured. Format 7.
+  A table that is missing at a start, or cannot be opened then, costs only its own keys too: they become holes, and an empty table stands in for it until it is cut out. Its list must be sealed, which says that the table deletes no range.
+  **What is left.** The whole span is given up if the list is lost too, or was never written, as before format 7. No fix is possible there: the table that had a newer value of a key, and the table that did not, leave the same disk.
+  It is also given up for a lost table that deletes ranges, or whose list `24e875b` wrote, and beyond 4,096 keys in one cut, since every miss looks through the holes.
+  And for a table that goes bad as a whole under a running node. A stand-in is unsafe there, because Pebble's caches would take its blocks for the old ones.
+- **Test.** `TestABadBlockCostsOnlyItsOwnKeys`, `TestATableThatCannotBeOpenedCostsOnlyItsOwnKeys`, `TestALargeKeyIsMendedFromSeveralDamagedCopies`, `TestAKeyWithAGapCanBeEmptied` and `TestAKeyWithNoGoodCopyDoesNotCostThoseBehindIt` in `internal/store`. `TestRandomDamageOnEveryReplica` now reads the damaged tables itself, and fails if a store gives up a key whose bytes are good. Of a table that cannot be opened it excuses only the keys, or the bounds if it deletes ranges or holds the rows of large keys. `test/known/known_holes_overlap.py` shows what is left.
+- **Cost.** Each new table is read once more, and its list written and synced. That has not been measured. A start opens each table of records and IDs once more. Format 7.

@@ -1,4 +1,4 @@
-"""Each node loses one of two small recent tables, so that both still have good copies. A table that cannot be opened costs all keys
+"""Each node loses one of two small recent tables, and its list of keys, so that both still have good copies. That costs all keys
 between its first and last, and wallets whose own bytes are sound on all five nodes are lost for good. The control damages nothing."""
 from lib import *
 from known_common import *
@@ -23,6 +23,7 @@ def story():
             table, = files_with(c.path(node + "/data/state"), mark)
             assert table not in files_with(c.path(node + "/data/state"), "coins of"), "the tables have been merged"
             os.remove(table)
+            os.remove(table.removesuffix(".sst") + ".keys")
         c.start(*NODES)
         insist(c, "n1", "SET", "up", 1)
 

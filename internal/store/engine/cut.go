@@ -83,6 +83,7 @@ func (e *Engine) CutOutDamage() {
 	for path := range suspects {
 		for bounds, live := e.boundsOf(path); live; bounds, live = e.boundsOf(path) {
 			lost := e.cutOut(bounds)
+			e.unexplained = 0
 			e.unnamed.Store(false) // It was most likely this table. If not, Pebble will meet it again.
 			e.opts.Damaged(disk.Damaged("table %s is bad, and has been cut out; %d chains have lost keys with it", path, lost.chains()))
 		}
@@ -422,11 +423,8 @@ func (e *Engine) withTable(path string, use func(*sstable.Reader, sstable.Readab
 // It fails unless all is good that every read of the table needs.
 func (e *Engine) readSeparators(path string) (separators [][]byte, err error) {
 	err = e.withTable(path, func(table *sstable.Reader, file sstable.ReadableFile) error {
-		deletions, err := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
-		if err != nil {
+		if _, err := deletesRanges(table); err != nil {
 			return err
-		} else if deletions != nil {
-			deletions.Close()
 		}
 		layout, err := table.Layout() // which checks the index's blocks
 		if err != nil {

@@ -20,40 +20,44 @@ import (
 // the checkpoints and the holes, or finds damage that no cut can mend, such as that to the list of tables.
 func (e *Engine) inspect() error {
 	e.latest, e.savedHoles = map[view.ChainID]disk.Checkpoint{}, holes{}
-	err := e.load()
+	tables, err := e.load()
 	for e.standInForMissing(err) {
-		err = e.load()
+		tables, err = e.load()
 	}
 	if err != nil {
+		return err
+	}
+	if err := errors.Join(e.standInForUnopenable(tables), e.removeStrayLists()); err != nil {
 		return err
 	}
 	e.holes.Store(new(e.savedHoles))
 	return disk.WriteTwice(e.opts.FS, e.holesPath(), e.savedHoles)
 }
 
-func (e *Engine) load() error {
+func (e *Engine) load() ([]pebble.SSTableInfo, error) {
 	options := e.pebbleOptions()
 	options.ReadOnly = true
 	db, err := pebble.Open(e.opts.Dir, options)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return checkNoTables(e.opts.FS, e.opts.Dir)
+		return nil, checkNoTables(e.opts.FS, e.opts.Dir)
 	} else if err != nil {
-		return asDamage(err)
+		return nil, asDamage(err)
 	}
 	latest, listComplete, err := e.findCheckpoints(db)
-	if err := errors.Join(err, db.Close()); err != nil {
-		return asDamage(err)
+	levels, unlisted := db.SSTables()
+	if err := errors.Join(err, unlisted, db.Close()); err != nil {
+		return nil, asDamage(err)
 	}
 	if e.latest = latest; !listComplete {
 		// Tables that seem to be missing may then have been compacted into others, which Pebble would delete.
 		options.DisableConsistencyCheck = false
 		if db, err = pebble.Open(e.opts.Dir, options); err != nil {
-			return asDamage(err)
+			return nil, asDamage(err)
 		} else if err := db.Close(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return disk.ReadEither(e.opts.FS, e.holesPath(), &e.savedHoles)
+	return slices.Concat(levels...), disk.ReadEither(e.opts.FS, e.holesPath(), &e.savedHoles)
 }
 
 var missingTable = regexp.MustCompile(`file (\d+) \(type sstable\) unknown`)

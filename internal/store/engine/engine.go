@@ -47,7 +47,7 @@ type Options struct {
 	Format func() format.Level
 	// Spare returns how many bytes of the disk may go to flushes, compactions and the lists of keys.
 	Spare func() int64
-	// Damaged is told of each damaged table, once it has been cut out.
+	// Damaged is told of each damaged table, once it has been cut out, and of a damaged list of tables.
 	Damaged func(error)
 	// Fail is given any error of the disk that no method returns. It must not return.
 	Fail func(error)
@@ -99,11 +99,11 @@ func Open(opts Options) (*Engine, error) {
 	if err := errors.Join(disk.MakeDir(opts.FS, opts.IncomingDir), e.prepareFolder()); err != nil {
 		return nil, err
 	}
-	if err := e.inspect(); err != nil {
+	e.pebble = e.pebbleOptions()
+	err := e.inspect()
+	if err != nil {
 		return nil, err
 	}
-	var err error
-	e.pebble = e.pebbleOptions()
 	if e.db, err = pebble.Open(opts.Dir, e.pebble); err != nil {
 		return nil, markDamage(err)
 	}

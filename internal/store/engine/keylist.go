@@ -22,8 +22,9 @@ import (
 // it had, all of those are in doubt, and a few bad blocks on different nodes put a key in doubt on every one.
 // So each table has a file beside it that lists its keys, and a mark by which a cut can read the other tables without it.
 //
-//	list: the table's mark (8), keys, checksum (4)
+//	list: the table's mark (8), keys, seal, checksum (4)
 //	key:  how much it shares with the one before, and the size of the rest (uvarints), the rest
+//	seal: a last key of 0xff and the table's size (8), if the table deletes no range, so that the keys are all that it changes
 //
 // All the rows of a key count as one. A list that is missing or bad only makes the holes wider.
 const (
@@ -73,17 +74,24 @@ func (e *Engine) writeKeyList(path string) error {
 	if e.opts.Format() < format.KeyLists { // An earlier release would leave it behind, even in a purge.
 		return nil
 	}
-	err := e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error {
+	err := e.withTable(path, func(table *sstable.Reader, in sstable.ReadableFile) error {
 		// A list can be as large as its table. It must not take the room that is kept for compacting that.
-		if properties, err := table.ReadPropertiesBlock(context.Background(), nil); err != nil || e.opts.Spare()-int64(properties.DataSize) < e.Needs(0) {
+		info, err := in.Stat()
+		if err != nil || e.opts.Spare()-info.Size() < e.Needs(0) {
 			return err
+		}
+		var seal []byte
+		if deletes, err := deletesRanges(table); err != nil {
+			return err
+		} else if !deletes {
+			seal = sealFor(uint64(info.Size()))
 		}
 		file, err := e.opts.FS.Create(listPath(path), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
 		out := newSteadyFile(file)
-		if err := listKeys(table, out); err != nil {
+		if err := listKeys(table, seal, out); err != nil {
 			out.Abort()
 			return err
 		}
@@ -95,7 +103,19 @@ func (e *Engine) writeKeyList(path string) error {
 	return err
 }
 
-func listKeys(table *sstable.Reader, out *steadyFile) error {
+func sealFor(tableBytes uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{0, 9, 0xff}, tableBytes)
+}
+
+func deletesRanges(table *sstable.Reader) (bool, error) {
+	deletions, err := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if deletions != nil {
+		deletions.Close()
+	}
+	return deletions != nil, err
+}
+
+func listKeys(table *sstable.Reader, seal []byte, out *steadyFile) error {
 	it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
 		return err
@@ -125,6 +145,7 @@ func listKeys(table *sstable.Reader, out *steadyFile) error {
 	if err := it.Error(); err != nil {
 		return err
 	}
+	piece = append(piece, seal...)
 	return out.Write(binary.BigEndian.AppendUint32(piece, crc32.Update(sum, crc32.IEEETable, piece)))
 }
 
@@ -135,18 +156,24 @@ type keyList struct {
 }
 
 func (e *Engine) readKeyList(path string) (list keyList) {
+	found := e.readBareList(path)
+	e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error {
+		if markOf(table) == found.mark {
+			list = found
+		}
+		return nil
+	})
+	return list
+}
+
+// readBareList does not check that the list is this very table's.
+func (e *Engine) readBareList(path string) (list keyList) {
 	data, err := disk.ReadFile(e.opts.FS, listPath(path))
 	end := len(data) - 4
 	if err != nil || end < markLen || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
 		return list
 	}
-	e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error {
-		if mark := markOf(table); mark == string(data[:markLen]) {
-			list = keyList{mark, data[markLen:end]}
-		}
-		return nil
-	})
-	return list
+	return keyList{string(data[:markLen]), data[markLen:end]}
 }
 
 // within returns a span of Pebble's keys for each key that may have anything in this one, unless there are too many.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"maps"
 	"slices"
 	"strings"
 
@@ -88,17 +87,11 @@ func (e *Engine) prepareFolder() error {
 		return err
 	}
 	names, err := files.List(dir)
-	tables := map[string]bool{}
-	for _, name := range names {
-		tables[name] = strings.HasSuffix(name, tableSuffix)
-	}
 	for _, name := range names {
 		switch path := files.PathJoin(dir, name); {
 		case isManifest(files, path):
 			// The last process may not have finished syncing a flush or an Install, which Pebble would take for durable.
 			err = errors.Join(err, syncFile(files, path))
-		case strings.HasSuffix(name, listSuffix) && !tables[strings.TrimSuffix(name, listSuffix)+tableSuffix]:
-			err = errors.Join(err, files.Remove(path))
 		case strings.HasPrefix(name, "OPTIONS-"): // Pebble writes it anew, and would refuse to open if it were damaged.
 			err = errors.Join(err, files.Remove(path))
 		case strings.HasSuffix(name, ".log"):
@@ -107,7 +100,7 @@ func (e *Engine) prepareFolder() error {
 			err = errors.Join(err, files.Remove(path))
 		}
 	}
-	if err != nil || !slices.Contains(slices.Collect(maps.Values(tables)), true) {
+	if err != nil || !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) }) {
 		return err
 	}
 	return e.restoreMarkers(names)
@@ -157,7 +150,9 @@ func (e *Engine) restoreManifest(path string) error {
 	if err != nil || mirrored <= records {
 		return err
 	}
-	// A crash can leave the mirror one record ahead too, so this need not be damage.
+	if mirrored > max(records+1, 2) { // A crash can leave the mirror one record ahead too, or two in a new manifest.
+		e.opts.Damaged(disk.Damaged("%s is bad after %d of its %d records", path, records, mirrored))
+	}
 	e.opts.Logger.Warn("the list of tables is incomplete, and has been restored from its mirror", "path", path, "records", records, "of", mirrored)
 	return disk.ReplaceFile(files, path, mirror)
 }

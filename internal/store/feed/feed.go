@@ -47,6 +47,8 @@ type Options struct {
 	FS     vfs.FS
 	Blobs  *blob.Store
 	Logger *slog.Logger
+	// Damaged is told once of each block that is found to be bad.
+	Damaged func(error)
 	// Check is given the outcome of writes. It must not return if that is an error.
 	Check func(error)
 }

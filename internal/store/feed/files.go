@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -123,6 +124,7 @@ type file struct {
 // files is the folder. But for read and bytes, it belongs to whoever holds Store.writing.
 type files struct {
 	stretched atomic.Int64 // see Store.Stretch
+	bad       sync.Map     // has the place of each block that Damaged was told of
 
 	opts  Options
 	all   []file // oldest first
@@ -195,7 +197,11 @@ func (f *files) readIndex(number uint32) []byte {
 // read returns a block's entries, or none if they are gone or damaged.
 func (f *files) read(b *block) []kv.Entry {
 	entries, err := f.tryRead(b)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) { // Otherwise it has just been trimmed.
+	if errors.Is(err, disk.ErrDamaged) {
+		if _, known := f.bad.LoadOrStore(b.place, true); !known {
+			f.opts.Damaged(fmt.Errorf("the block at offset %d of %s, whose readers will get it from other members: %w", b.place.offset, f.path(blocksFormat, b.place.file), err))
+		}
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // Otherwise it has just been trimmed.
 		f.opts.Logger.Warn("a block of the change feed is unreadable; its readers will get it from other members",
 			"chain", b.chain, "file", f.path(blocksFormat, b.place.file), "offset", b.place.offset, "error", err)
 	}

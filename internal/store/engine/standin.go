@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallow-arcade/picket/internal/store/disk"
+)
+
+// Pebble cannot read past a table that it cannot open, so a cut would lose all that the other tables have within its bounds.
+// If its list says all that it changed, those keys become holes, and an empty table takes its place until the cut.
+// That is safe only before Pebble is opened, since its caches know a table's blocks by their offsets.
+
+// maxOpening is how many tables are opened side by side, so that a start waits little for them.
+const maxOpening = 16
+
+func (e *Engine) standInForUnopenable(tables []pebble.SSTableInfo) error {
+	unopenable := make([]bool, len(tables))
+	var checks errgroup.Group
+	checks.SetLimit(maxOpening)
+	for i, t := range tables {
+		// The rows of large keys are left to the cut, which loses only those fields.
+		if section := t.Smallest.UserKey[0]; !t.Virtual && (section == sectionRecords || section == sectionIDs) {
+			checks.Go(func() error {
+				unopenable[i] = e.isUnopenable(t)
+				return nil
+			})
+		}
+	}
+	checks.Wait()
+	for i, t := range tables {
+		if !unopenable[i] {
+			continue
+		} else if err := e.standInFor(t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isUnopenable also has a stand-in cut out that a crash has left.
+func (e *Engine) isUnopenable(t pebble.SSTableInfo) bool {
+	err := e.withTable(e.tablePath(t), func(_ *sstable.Reader, file sstable.ReadableFile) error {
+		if info, err := file.Stat(); err == nil && uint64(info.Size()) != t.Size {
+			e.suspect(e.tablePath(t))
+		}
+		return nil
+	})
+	return err != nil && errors.Is(asDamage(err), disk.ErrDamaged)
+}
+
+func (e *Engine) standInFor(t pebble.SSTableInfo) error {
+	path := e.tablePath(t)
+	list := e.readBareList(path)
+	keys, ok := list.within(wholeKeys(t.Smallest.UserKey, t.Largest.UserKey), maxDoubted)
+	if !ok || !bytes.HasSuffix(list.keys, sealFor(t.Size)) {
+		return nil
+	}
+	s := salvage{engine: e, lost: holes{}}
+	for _, key := range keys {
+		s.lose(key)
+	}
+	e.savedHoles = e.savedHoles.with(s.lost)
+	if err := disk.WriteTwice(e.opts.FS, e.holesPath(), e.savedHoles); err != nil {
+		return err
+	}
+	var empty objstorage.MemObj
+	if err := sstable.NewWriter(&empty, e.pebble.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())).Close(); err != nil {
+		return err
+	}
+	e.suspect(path)
+	return disk.ReplaceFile(e.opts.FS, path, empty.Data())
+}
+
+// removeStrayLists comes once every table that is in use has a file.
+func (e *Engine) removeStrayLists() error {
+	files := e.opts.FS
+	names, err := files.List(e.opts.Dir)
+	has := map[string]bool{}
+	for _, name := range names {
+		has[name] = true
+	}
+	for _, name := range names {
+		if table, isList := strings.CutSuffix(name, listSuffix); isList && !has[table+tableSuffix] {
+			err = errors.Join(err, files.Remove(files.PathJoin(e.opts.Dir, name)))
+		}
+	}
+	return err
+}
