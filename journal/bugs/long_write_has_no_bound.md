@@ -3,8 +3,8 @@
 No script. **Fixed.**
 
 - **Found by** reading the code.
-- **How it showed.** 4,096 TXNs in a MULTI, each of which wrote 7 MiB and was then refused, or looked up a receipt of 4 MiB. That is tens of GiB of work, and the head runs no other write meanwhile.
+- **How it showed.** A MULTI of 500 TXNs, each of which trimmed 100,000 entries of a stream and was then refused, took 33 s. The head runs no other write meanwhile. Looking up one large receipt again and again does the same.
 - **Cause.** A long write has no budget. The limits on a request count what it keeps, and not what it undoes, or the receipts that it reads.
-- **Fix.** All the work that a budget counts also counts toward one limit, of about a second or two. It is renewed for each leg of a settlement, which must not fail.
+- **Fix.** All the work that a budget counts also counts toward one limit, of two or three seconds. It is renewed for each leg of a settlement, which must not fail.
 - **Test.** `TestAWritesWorkIsBounded` in `internal/command`. `FuzzRequests` beside it runs every command over damaged state and at each limit. It found nothing more in some minutes, and finds the old panic of TAGERASE at once if that is put back.
 - **Cost.** Such a request gets an error, and changes nothing.
