@@ -31,9 +31,6 @@ const (
 	doublingsLast               = 10 * time.Minute
 	// maxUnanswered keeps a link's requests within rueidis's queue of 1,024, in which a request waits for room whatever its context says.
 	maxUnanswered = 1000
-	// A node cannot answer what it has not yet been sent, so large requests add the time that slowestUplink, in bytes a second, takes for them.
-	largeRequest, slowestUplink = 32 << 10, 64 << 10
-	longestUpload               = time.Minute
 )
 
 var (
@@ -76,8 +73,7 @@ type link struct {
 	// places has an element for each request that has no reply yet. Those whose callers have left are counted in abandoned too.
 	places    chan struct{}
 	abandoned atomic.Int32
-	// uploading is the size of the large requests that have no reply yet.
-	uploading atomic.Int64
+	uploads   uploads
 	// hasSocket is set by the first and only dial.
 	hasSocket atomic.Bool
 	// heardAt is when the node last sent anything, as the time since started.
@@ -97,8 +93,7 @@ func (l *link) untilSilent(caller context.Context, timeout time.Duration, failed
 	var check func()
 	check = func() {
 		silence := time.Since(started) - max(began, time.Duration(l.heardAt.Load()), time.Duration(l.vouchedAt.Load()))
-		upload := min(time.Duration(l.uploading.Load())*time.Second/slowestUplink, longestUpload)
-		if ctx.Err() != nil || silence >= timeout+upload || silence >= near.Overdue && failedOver() {
+		if ctx.Err() != nil || silence >= timeout && silence >= timeout+l.uploads.mayTake(timeout) || silence >= near.Overdue && failedOver() {
 			cancel()
 		} else {
 			time.AfterFunc(max(near.Overdue-silence, near.RecheckEvery), check)
@@ -135,6 +130,7 @@ func (l *link) dialSocket(ctx context.Context, addr string, dialer *net.Dialer, 
 		return nil, err
 	}
 	near.ResetOnClose(conn)
+	l.uploads.watch(conn)
 	return heardConn{conn, l}, nil
 }
 
@@ -252,8 +248,7 @@ func (ls *links) exchange(caller, ctx context.Context, id linkID, l *link, words
 		return reply, unsentError{l.err}
 	}
 	if size := sizeOf(words); size >= largeRequest {
-		l.uploading.Add(size)
-		defer l.uploading.Add(-size)
+		defer l.uploads.begin(size)()
 	}
 	result := l.conn.Do(ctx, l.conn.B().Arbitrary(words...).Build())
 	if result.NonRedisError() != nil && caller.Err() == nil {

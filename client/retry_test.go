@@ -513,3 +513,21 @@ func TestALinkThatDiesAmidALongRequestIsGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestSavesThatQueueUpDoNotKeepASilentLink(t *testing.T) {
+	t.Parallel()
+	const saves = 200 // Together they would be given the longest upload.
+	node := &scriptedNode{giveUp: func() {}, script: append([]string{silence}, slices.Repeat([]string{"*1\r\n+OK"}, 10*saves)...)}
+	c := node.dial(t)
+	ctx, cancel := context.WithTimeout(t.Context(), longestUpload/2)
+	defer cancel()
+	var callers sync.WaitGroup
+	for range saves {
+		callers.Go(func() {
+			if _, err := c.Commit(ctx, NewTxn().Set("k", strings.Repeat("x", largeRequest))); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	callers.Wait()
+}
