@@ -727,7 +727,10 @@ func TestDamageToTheFeedOrTheManifestIsCounted(t *testing.T) {
 	s := open(t, feedOptions(disk, 64<<20))
 	e := entry(1, put("dk", "", noise(1, 100)))
 	e.Time = kv.Timestamp(time.Now().UnixMilli())
-	s.commit(1, e)
+	for _, e := range []kv.Entry{e, entry(2), entry(3)} {
+		s.commit(1, e)
+		must(t, s.flush())
+	}
 	must(t, s.Close())
 	for _, file := range filesUnder(t, disk, "node/data") {
 		if data, _ := disk.UnsafeGetFileDataBuffer(file); strings.Contains(file, "state/MANIFEST") {
