@@ -29,12 +29,16 @@ import (
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	'c' 'h'                       (empty)               the horizon (W6)
 //	                              'e'                   count of erasures
-//	'c' 'i' chain(2)              (empty)               the floor of the inbox for that chain's transfers (T6)
+//	'c' 'i' chain(2)              (empty)               the floor(8) of the inbox for that chain's transfers (T6), and see inboxHeader
 //	                              serial(8) hash(8)     a delivery's outcome, and its request ID
+//	'c' 'f' chain(2)              serial(8)             the first serial of a run of refusals that ends before this one (T7)
+//	'c' 'l'                       (empty)               two serials: see lossOf
 //	'c' 'o'                       (empty)               the serial of the newest transfer
 //	                              serial(8)             an unsettled one: the other slot(2), and its words
 //	'c' 'n'                       (empty)               count of users' keys
 //	'c' 's'                       a UUIDv7's text       never stored: see noteSpelling
+//	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
+//	'c' 'w'                       (empty)               the lost chains for which a restored one stays sealed (B4)
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
 //
 // The hashes give every key and member a place that fits in a number, which is
@@ -57,6 +61,8 @@ const (
 var (
 	horizonKey    = []byte{kv.SpaceChain, 'h'}
 	escrowKey     = []byte{kv.SpaceChain, 'e'}
+	lossKey       = []byte{kv.SpaceChain, 'l'}
+	refundKey     = []byte{kv.SpaceChain, 'u'}
 	outboxKey     = []byte{kv.SpaceChain, 'o'}
 	sizeKey       = []byte{kv.SpaceChain, 'n'}
 	spellingKey   = []byte{kv.SpaceChain, 's'}

@@ -14,7 +14,10 @@ import (
 // time where that allows, so a chain that is restored from a backup does not count from an old number.
 type Serial uint64
 
-const serialCounterBits = 16
+const (
+	serialSize        = 8
+	serialCounterBits = 16
+)
 
 // Taken returns about when the transfer began.
 func (s Serial) Taken() kv.Timestamp { return kv.Timestamp(s >> serialCounterBits) }
@@ -86,7 +89,6 @@ func (p Parcel) Delivery(origin view.ChainID, floor Serial) [][]byte {
 
 // parseDeliver parses what follows the name in a Delivery.
 func (r *Request) parseDeliver(args [][]byte) error {
-	const serialSize = 8
 	if len(args) < 3 || len(args[1]) != serialSize || len(args[2]) != serialSize {
 		return errSyntax
 	}
@@ -101,17 +103,21 @@ func (r *Request) parseDeliver(args [][]byte) error {
 }
 
 // Settlement returns the write that ends the transfer, given the RESP reply to its Delivery.
-// Only an outcome that the other chain has committed comes as a string. Any other reply says nothing, and is an error (T4).
+// Only an outcome that the other chain has committed comes as a string. Any other reply says nothing, and is an error (T4),
+// unless it tells how a transfer was settled before (T7).
 func (p Parcel) Settlement(reply []byte) (*Request, error) {
 	header, outcome, _ := bytes.Cut(bytes.TrimSuffix(reply, []byte("\r\n")), []byte("\r\n"))
-	if header[0] != '$' {
+	earlier, again := outcomeSaid(string(header[1:]))
+	if again {
+		outcome = earlier.pack(nil)
+	} else if header[0] != '$' {
 		return nil, errors.New(string(header[1:]))
 	}
 	t, err := newTransfer(p.args)
 	if err != nil {
 		return nil, err
 	}
-	t.number, t.internal = p.number, true
+	t.number, t.internal, t.again = p.number, true, again
 	if t.outcome, err = unpackOutcome(outcome); err != nil {
 		return nil, err
 	}
@@ -147,27 +153,34 @@ func inboxFloor(state kv.Reader, inbox []byte) Serial {
 }
 
 // raiseFloor forgets a few outcomes at a time. Each delivery adds just one, so it keeps up.
-func (x *execution) raiseFloor(inbox []byte, to Serial) {
+func (x *execution) raiseFloor(origin view.ChainID, to Serial) {
 	const few = 32
-	from := inboxFloor(x.state, inbox)
-	if to <= from {
+	inbox, h := inboxKey(origin), inboxHeaderOf(x.state, origin)
+	if to <= h.floor {
 		return
 	}
-	var settled [][]byte
-	x.state.Fields(inbox, from.field(), func(id, _ []byte) bool {
+	type delivery struct {
+		id   []byte
+		done bool
+	}
+	var settled []delivery
+	x.state.Fields(inbox, h.floor.field(), func(id, stored []byte) bool {
 		if len(settled) == few {
 			to = min(to, serialIn(id))
 		}
 		if serialIn(id) >= to {
 			return false
 		}
-		settled = append(settled, bytes.Clone(id))
+		outcome, _ := unpack(stored)
+		settled = append(settled, delivery{bytes.Clone(id), outcome.is(outcomeDone)})
 		return true
 	})
-	for _, id := range settled {
-		x.draft.add(kv.Op{Kind: kv.Delete, Key: inbox, Field: id})
+	for _, d := range settled {
+		x.draft.add(kv.Op{Kind: kv.Delete, Key: inbox, Field: d.id})
+		x.noteForgotten(&h, origin, serialIn(d.id), d.done)
 	}
-	x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Value: to.field()})
+	h.floor = to
+	x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Value: h.pack()})
 }
 
 // IsTransfer reports whether the request is a client's TRANSFER.

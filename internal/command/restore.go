@@ -212,7 +212,11 @@ func Recall(state kv.Reader, origin view.ChainID, number Serial, parcel []byte) 
 		return nil, false, err
 	}
 	t.origin, t.number = origin, number
-	outcome, _, forgotten = (&execution{state: state}).recall(t)
+	if outcome, _, forgotten = (&execution{state: state}).recall(t); forgotten {
+		if earlier, known := outcomeSaid(settledAs(state, origin, number).Error()); known {
+			return earlier.pack(nil), false, nil
+		}
+	}
 	return outcome, forgotten, nil
 }
 
@@ -334,11 +338,22 @@ func SettlementIn(effects kv.Batch) (s Settled, found bool) {
 			s.Number, found = serialIn(op.Field), true
 		case op.Key[0] == kv.SpaceData:
 			s.Paid = true
+		case bytes.Equal(op.Key, refundKey):
+			s.Refunded = true
 		case found && op.Kind == kv.Put && (op.Key[0] == kv.SpaceReceipt || op.Key[0] == kv.SpaceTimed):
 			s.Refunded = !receipt(op.Value).applied()
 		}
 	}
 	return s, found
+}
+
+// Remember adds the effect that has the away chain's inbox know the transfer again, so that a delivery which is still on its way moves nothing.
+func (s Settled) Remember(effects *kv.Batch, origin view.ChainID, p Parcel) {
+	t, outcome := transfer{number: s.Number, receiptKey: appendReceiptKey(nil, view.SlotOf(p.args[0]), p.args[1])}, outcomeDone
+	if s.Refunded {
+		outcome = outcomeWasRefused
+	}
+	effects.Add(kv.Op{Kind: kv.Put, Key: inboxKey(origin), Field: t.deliveryID(), Value: append(outcome.pack(nil), p.args[1]...)})
 }
 
 // Delivered is the middle stage of a transfer, as its away chain's entry shows it.

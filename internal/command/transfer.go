@@ -14,7 +14,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
-// A transfer is three writes (rules T1 to T6 of docs/protocol.md):
+// A transfer is three writes (rules T1 to T7 of docs/protocol.md):
 //
 //	take      at home   takes the goods, and puts the request in the chain's outbox
 //	deliver   away      runs the other half once, and remembers its outcome in an inbox
@@ -169,7 +169,7 @@ func (x *execution) runLeg(l *leg) error {
 func (x *execution) deliver(t *transfer) result {
 	outcome, decided, forgotten := x.recall(t)
 	if forgotten {
-		return failure(errForgotten)
+		return failure(settledAs(x.state, t.origin, t.number))
 	}
 	if !decided {
 		first := x.runHalf(func() error { return waitIfHeld(x.runLegs(t.away.legs), x.mayWaitAway(t)) }, outcomeDone)
@@ -182,7 +182,7 @@ func (x *execution) deliver(t *transfer) result {
 		if !expired(x.state, copyKey) {
 			x.draft.add(kv.Op{Kind: kv.Put, Key: copyKey, Value: first.pack(bytes.Clone(t.digest[:]))})
 		}
-		x.raiseFloor(inbox, t.floor)
+		x.raiseFloor(t.origin, t.floor)
 	}
 	return result{kind: resultBulk, text: outcome}
 }
@@ -220,6 +220,11 @@ func (x *execution) settle(t *transfer) result {
 	if _, waiting := x.state.Get(outboxKey, t.number.field()); !waiting {
 		return null
 	}
+	if t.again {
+		if restored, _ := lossOf(x.state); t.number > restored { // A wrong clock has put a new transfer below the floor, so it never ran.
+			return failure(errForgotten)
+		}
+	}
 	succeeded, beside := t.outcome.is(outcomeDone), 0
 	for i := range t.home.legs {
 		if l := &t.home.legs[i]; l.goods != nil && l.leaving != succeeded && !x.payOut(t, l) {
@@ -241,6 +246,8 @@ func (x *execution) end(t *transfer) {
 	x.draft.add(kv.Op{Kind: kv.Delete, Key: outboxKey, Field: t.number.field()})
 	if !expired(x.state, t.receiptKey) {
 		x.putOutcome(t, t.outcome)
+	} else if !t.outcome.is(outcomeDone) { // With no receipt, nothing else in the entry would show that.
+		x.draft.add(kv.Op{Kind: kv.Delete, Key: refundKey})
 	}
 }
 

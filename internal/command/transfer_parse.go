@@ -48,6 +48,8 @@ type transfer struct {
 	number, floor Serial
 	origin        view.ChainID
 	outcome       result
+	// again says that the outcome is that of an earlier settlement, which a restore has undone.
+	again bool
 }
 
 // finding is what a run of take has learned of its transfer.

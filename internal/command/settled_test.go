@@ -1,0 +1,142 @@
+package command
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/google/uuid"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// pair is two chains. Each of their transfers swaps a coin for a gem.
+type pair struct{ home, away *db }
+
+func newPair(t *testing.T) pair {
+	p := pair{newDB(t), newDB(t)}
+	p.home.want("SET {a}coins 100", "+OK")
+	return p
+}
+
+func (p pair) begin(id string) Serial {
+	p.home.want("TRANSFER {a} "+id+" NOWAIT 4 GIVE {a}coins {b}coins 1 4 GIVE {b}gems {a}gems 1", "+PENDING")
+	return LastSerial(p.home.state)
+}
+
+// carry does as the courier does, and returns the settlement's effects.
+func (p pair) carry(number Serial) kv.Batch {
+	parcel, _ := ParcelIn(p.home.state, number)
+	request, err := parcel.Settlement(p.away.append(nil, parcel.Delivery(0, number)))
+	if err != nil {
+		return nil
+	}
+	effects, _ := request.Execute(p.home.state, kv.Turn{}, RESP2, nil)
+	p.home.state.Apply(effects)
+	return effects
+}
+
+// swap is done or refused, and returns a backup of the home in which it is pending.
+func (p pair) swap(id string, done bool) (backup kv.Batch) {
+	p.away.say(fmt.Sprint("SET {b}gems ", boolean(done).number))
+	number := p.begin(id)
+	backup = p.home.state.Dump()
+	p.carry(number)
+	return backup
+}
+
+func (d *db) restore(backup kv.Batch) {
+	d.state = kv.NewMemory()
+	d.state.Apply(backup)
+	d.state.Apply(NoteLoss(d.state, d.now.Time()))
+}
+
+func (p pair) expire() { p.away.state.Apply(RaiseHorizon((p.home.now + 1000).Time())) }
+
+// ending restores the home, and returns the first word of its pending transfer's outcome.
+func (p pair) ending(backup kv.Batch, id string) string {
+	p.home.t.Helper()
+	p.home.restore(backup)
+	number := LastSerial(p.home.state)
+	parcel, _ := ParcelIn(p.home.state, number)
+	recalled, forgotten, _ := Recall(p.away.state, 0, number, parcel.Pack())
+	if p.carry(number); len(p.away.effects) > 0 {
+		p.home.t.Fatalf("%s ran again", id)
+	}
+	word := strings.Fields(p.home.say("OUTCOME {a} " + id))[0][1:]
+	if forgotten != (word == "PENDING") || !forgotten && !strings.Contains(string(recalled), word) {
+		p.home.t.Fatalf("%s is %s, and is recalled as %q", id, word, recalled)
+	}
+	return word
+}
+
+// T7
+func TestAnOutcomeOutlastsTheFloorAndTheHorizon(t *testing.T) {
+	p, story := newPair(t), "DRRRDDRDRRR"
+	var backups []kv.Batch
+	for i, letter := range story {
+		backups = append(backups, p.swap(fmt.Sprint(i), letter == 'D'))
+	}
+	p.expire()
+	for i, backup := range backups {
+		if got := p.ending(backup, fmt.Sprint(i)); got[0] != story[i] {
+			t.Errorf("transfer %d of %s is now %s", i, story, got)
+		}
+	}
+	runs := 0
+	p.away.state.Fields(runsKey(0), nil, func(_, _ []byte) bool { runs++; return true })
+	if runs != 2 {
+		t.Errorf("%d runs are stored", runs)
+	}
+}
+
+func TestNoOutcomeIsGuessed(t *testing.T) {
+	for name, forget := range map[string]func(p pair, before kv.Batch){
+		"an earlier release raises the floor": func(p pair, _ kv.Batch) {
+			var effects kv.Batch
+			effects.Add(kv.Op{Kind: kv.Clear, Key: inboxKey(0)})
+			effects.Add(kv.Op{Kind: kv.Put, Key: inboxKey(0), Value: (LastSerial(p.home.state) + 1).field()})
+			p.away.state.Apply(effects)
+		},
+		"the other chain loses the delivery": func(p pair, before kv.Batch) { p.away.restore(before) },
+		"the run is too old": func(p pair, _ kv.Batch) {
+			p.swap("end", true)
+			p.home.now += kv.Timestamp(2 * keepRuns.Milliseconds())
+			p.swap("new", false)
+		},
+	} {
+		p := newPair(t)
+		p.swap("first", true)
+		before := p.away.state.Dump()
+		backup := p.swap("refused", false)
+		forget(p, before)
+		p.swap("later", true)
+		p.swap("last", true)
+		p.expire()
+		if got := p.ending(backup, "refused"); got != "PENDING" {
+			t.Errorf("%s, and the transfer is %s", name, got)
+		}
+	}
+
+	p := newPair(t)
+	backup := p.home.state.Dump()
+	p.home.now += 5000
+	p.swap("early", true)
+	p.expire()
+	p.home.now -= 4000
+	p.home.restore(backup)
+	p.carry(p.begin("below"))
+	p.home.want("OUTCOME {a} below", "+PENDING")
+}
+
+func TestARefundShowsWithoutItsReceipt(t *testing.T) {
+	for _, done := range []bool{false, true} {
+		p := newPair(t)
+		p.away.say(fmt.Sprint("SET {b}gems ", boolean(done).number))
+		number := p.begin(uuid.Must(uuid.NewV7()).String())
+		p.home.state.Apply(RaiseHorizon((p.home.now + 3600_000).Time()))
+		if s, found := SettlementIn(p.carry(number)); !found || s.Refunded == done {
+			t.Errorf("done: %t, and its entry says %+v", done, s)
+		}
+	}
+}
