@@ -116,6 +116,6 @@ func describeBackup(lead string, m *backup.Manifest) error {
 		first, last := id.Slots(len(m.Chains))
 		fmt.Printf("  It lacks chain %d (slots %d-%d): %s\n", id, first, last, m.Chains[id].Missing)
 	}
-	fmt.Println("A restore leaves those slots empty: their keys are gone, and their request IDs other than UUIDv7s can be applied again.")
+	fmt.Println("A restore leaves those chains sealed, but for those that --empty names: their keys are then gone, and their request IDs other than UUIDv7s can be applied again.")
 	return exitPartial
 }

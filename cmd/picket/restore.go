@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"filippo.io/age"
@@ -14,18 +15,19 @@ import (
 )
 
 type restoreCommand struct {
-	Location string        `arg:"" help:"The backup's folder, or s3://bucket/prefix."`
-	Managers []string      `dev:"managers" placeholder:"HOST:PORT" help:"The cluster's managers, separated by commas."`
-	To       time.Time     `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
-	Tag      string        `xor:"part" placeholder:"{TAG}" help:"Put back only this hash tag's keys, in a running cluster."`
-	Chain    *view.ChainID `xor:"part" placeholder:"N" help:"Bring back only this chain, which has lost all its disks, in a running cluster."`
-	Erase    []string      `sep:"none" placeholder:"{TAG}" help:"With --chain, erase this hash tag before the chain opens, if it belongs there. Give it once for each tag."`
-	Check    bool          `help:"Only check that the backup is whole and sound, which needs no cluster. With --tag or --chain, only list the transfers that cross the cut."`
-	Identity string        `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted backup."`
-	Certs    string        `dev:"certs" placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
-	Rate     cli.ByteSize  `default:"200MiB" help:"The most to send in a second. Every replica writes it."`
-	Parallel int           `default:"4" help:"Chains to fill at a time."`
-	Partial  bool          `help:"Accept a partial backup, and leave the chains that it lacks empty. With --tag or --chain, accept an incomplete list of transfers. The exit code is then 3."`
+	Location string         `arg:"" help:"The backup's folder, or s3://bucket/prefix."`
+	Managers []string       `dev:"managers" placeholder:"HOST:PORT" help:"The cluster's managers, separated by commas."`
+	To       time.Time      `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
+	Tag      string         `xor:"part" placeholder:"{TAG}" help:"Put back only this hash tag's keys, in a running cluster."`
+	Chain    *view.ChainID  `xor:"part" placeholder:"N" help:"Bring back only this chain, which has lost all its disks, in a running cluster."`
+	Erase    []string       `sep:"none" placeholder:"{TAG}" help:"With --chain, erase this hash tag before the chain opens, if it belongs there. Give it once for each tag."`
+	Check    bool           `help:"Only check that the backup is whole and sound, which needs no cluster. With --tag or --chain, only list the transfers that cross the cut."`
+	Identity string         `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted backup."`
+	Certs    string         `dev:"certs" placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
+	Rate     cli.ByteSize   `default:"200MiB" help:"The most to send in a second. Every replica writes it."`
+	Parallel int            `default:"4" help:"Chains to fill at a time."`
+	Partial  bool           `help:"Accept a partial backup, and leave the chains that it lacks sealed. With --tag or --chain, accept an incomplete list of transfers, and open the chain though others are lost. The exit code is then 3."`
+	Empty    []view.ChainID `xor:"part" placeholder:"N" help:"With --partial, have these chains, which the backup lacks, serve as empty ones. Their request IDs can then be applied again."`
 }
 
 func (c *restoreCommand) Help() string {
@@ -59,10 +61,21 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if restored.Earlier > 0 {
 		fmt.Printf("An earlier run had finished %d of the chains. They were left alone, with whatever clients have written to them since.\n", restored.Earlier)
 	}
-	if err := describeBackup("restored", restored.Manifest); err != nil || restored.Unlisted == nil {
-		return err
+	err = describeBackup("restored", restored.Manifest)
+	if len(restored.Sealed) > 0 {
+		fmt.Printf("Chains %v stay SEALED, and refuse clients. To have them serve as empty ones, run this again with --empty %s\n",
+			restored.Sealed, strings.ReplaceAll(strings.Trim(fmt.Sprint(restored.Sealed), "[]"), " ", ","))
 	}
-	return exitPartial
+	if printDoubt(restored.Doubt); restored.Unlisted != nil || restored.Doubt != nil {
+		return exitPartial
+	}
+	return err
+}
+
+func printDoubt(doubt error) {
+	if doubt != nil {
+		fmt.Printf("The archive may once have gone FURTHER than that: %v\n", doubt)
+	}
 }
 
 func printRevived(tags []string, unlisted error) {
@@ -76,7 +89,7 @@ func printRevived(tags []string, unlisted error) {
 
 func withBackup[Result any](c *restoreCommand, run func(backup.Options) (Result, error)) (Result, error) {
 	return withBars(adminFlags{Managers: c.Managers, Certs: c.Certs}, c.Parallel, c.Rate, func(o backup.Options) (none Result, err error) {
-		o.Partial, o.To, o.DryRun = c.Partial, c.To, c.Check
+		o.Partial, o.Empty, o.To, o.DryRun = c.Partial, c.Empty, c.To, c.Check
 		o.Revived, o.Listed = printRevived, printCrossings
 		if o.Identities, err = readKeys(c.Identity, age.ParseIdentities); err != nil {
 			return none, fmt.Errorf("--identity: %w", err)
@@ -112,10 +125,24 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
 		printCrossings(m)
 	}
-	if m.Unlisted != nil || len(m.AlsoLost) > 0 {
+	printSeals(m)
+	if printDoubt(m.Doubt); m.Unlisted != nil || m.Doubt != nil || len(m.AlsoLost) > 0 {
 		return exitPartial
 	}
 	return nil
+}
+
+func printSeals(m *backup.Mended) {
+	if m.Waits {
+		fmt.Printf("The chain stays SEALED, and refuses clients, because of chains %v, which are lost too. Restore those from this same archive: "+
+			"the last of those restores opens it. If their disks come back instead, run this again, which then lists their transfers too.\n", m.AlsoLost)
+	}
+	if len(m.Opened) > 0 {
+		fmt.Printf("Chains %v had waited for this one, and serve again.\n", m.Opened)
+	}
+	if len(m.StillSealed) > 0 {
+		fmt.Printf("Chains %v are still sealed. Run their restores again, unless those are still running.\n", m.StillSealed)
+	}
 }
 
 func printCrossings(m *backup.Mended) {
@@ -137,7 +164,7 @@ func printCrossings(m *backup.Mended) {
 		fmt.Printf("That list is INCOMPLETE: %v\n", m.Unlisted)
 	}
 	if len(m.AlsoLost) > 0 {
-		fmt.Printf("That list is INCOMPLETE unless chains %v, which are lost too, are restored from this same archive. If their disks can come back, "+
-			"bring those back first: they may know of more transfers, whose IDs would otherwise move goods again.\n", m.AlsoLost)
+		fmt.Printf("That list is INCOMPLETE unless chains %v, which are lost too, are restored from this same archive. Should their disks come back, "+
+			"they may know of more transfers, whose IDs would move goods again. So this chain does not open before them, unless --partial is given.\n", m.AlsoLost)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -28,6 +27,8 @@ type Cut struct {
 	Changes map[view.ChainID][]File `json:"changes"`
 	// RequiredFormat is the cluster's, which may have been upgraded since the backup.
 	RequiredFormat format.Level `json:"required_format"`
+	// NextRound is the first of the recent changes that the cut may lack. Earlier releases do not say, and count no rounds.
+	NextRound int64 `json:"next_round,omitempty"`
 }
 
 // Stored is the size of the changes.
@@ -40,26 +41,10 @@ func (c Cut) Stored() (total int64) {
 	return total
 }
 
-const (
-	cutsFolder = "cuts/"
-	// countFolder shows if the newest cuts are missing. Its file is written after the cut that it counts.
-	countFolder = "count/"
-)
+const cutsFolder = "cuts/"
 
 // cutName counts from 1, and the backup's own cut is in its manifest.
 func cutName(number int64) string { return fmt.Sprintf("%s%010d.json", cutsFolder, number) }
-
-func countName(cuts int64) string { return fmt.Sprintf("%s%010d", countFolder, cuts) }
-
-// countCuts returns how many the archive should have.
-func (s *storage) countCuts(ctx context.Context) (int64, error) {
-	counts, err := s.numbered(ctx, countFolder, "")
-	if err != nil {
-		return 0, err
-	}
-	cuts, err := s.numbered(ctx, cutsFolder, ".json")
-	return slices.Max(slices.Concat(counts, cuts, []int64{0})), err
-}
 
 // eachCut passes use the archive's cuts in order, until it returns false.
 func (s *storage) eachCut(ctx context.Context, use func(Cut) (more bool, err error)) error {
@@ -143,8 +128,12 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	case slices.ContainsFunc(m.Keys, func(key string) bool { return !slices.Contains(keyNames(c.Recipients), key) }):
 		return errors.New("--encrypt-to lacks a key to which that backup is encrypted, and which could then no longer restore it; to change keys, choose a new folder")
 	}
-	cuts := int64(0)
-	if err := s.eachCut(ctx, func(cut Cut) (bool, error) { cuts++; return true, m.extend(cut) }); err != nil {
+	var cuts, nextRound int64
+	err = s.eachCut(ctx, func(cut Cut) (bool, error) {
+		cuts, nextRound = cuts+1, cut.NextRound
+		return true, m.extend(cut)
+	})
+	if err != nil {
 		return err
 	}
 	a.Began(m)
@@ -153,7 +142,10 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	for id, files := range m.Chains {
 		r.add(view.ChainID(id), &ChainFiles{File: File{Position: files.end()}})
 	}
-	if r.tailer, err = newTailer(ctx, c, s, r.ends()); err != nil {
+	if r.tailer, err = newTailer(ctx, c, s, r.ends(), nextRound); err != nil {
+		return err
+	}
+	if err := s.count(ctx, "", cuts, cuts); err != nil {
 		return err
 	}
 	if a.RecentEvery > 0 {
@@ -227,7 +219,7 @@ func (r *archiver) addCut(ctx context.Context) error {
 		return r.write(ctx)
 	}
 	r.covered = r.tailer.written.Load()
-	cut := Cut{Changes: map[view.ChainID][]File{}}
+	cut := Cut{Changes: map[view.ChainID][]File{}, NextRound: r.covered + 1}
 	err := r.persist(ctx, func(attempt int) (err error) {
 		cut.Began = time.Now().UTC()
 		if cut.At, err = r.advanceToCut(ctx); err != nil && attempt+1 == attemptsPerCut {
@@ -259,10 +251,9 @@ func (r *archiver) write(ctx context.Context) error {
 			return errRival
 		}
 	}
-	if err := r.storage.put(ctx, countName(r.cuts+1), func(io.Writer) error { return nil }); err != nil && !errors.Is(err, errExists) {
+	if err := r.storage.count(ctx, "", r.cuts, r.cuts+1); err != nil {
 		return err
 	}
-	r.storage.Delete(ctx, countName(r.cuts)) // One that stays is still true.
 	r.cuts, r.unwritten = r.cuts+1, nil
 	r.Added(cut)
 	return nil

@@ -12,6 +12,7 @@ var audited = map[action]string{
 	actSnapshot:   "backup",
 	actHold:       "cut",
 	actSeed:       "restore-chain",
+	actStartOver:  "restore-chain",
 	actRestoreTag: "restore-tag",
 	actSealTag:    "restore-tag",
 	actUnseal:     "unseal",

@@ -38,6 +38,12 @@ type Mended struct {
 	// AlsoLost are other chains that are lost, and not yet being restored. The list is whole only if
 	// they too are restored from this archive: should their disks come back, they may have had more.
 	AlsoLost []view.ChainID
+	// Waits says that the chain has all its rows, and stays sealed because of those.
+	Waits bool
+	// Opened are the chains that had waited for this one. StillSealed are others whose restore is unfinished.
+	Opened, StillSealed []view.ChainID
+	// Doubt says why the archive may once have gone further.
+	Doubt error
 }
 
 // tolerate lets a restore go on with an incomplete list, if that was asked for.

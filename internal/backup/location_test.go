@@ -132,7 +132,7 @@ func TestALocationIsKeptSafe(t *testing.T) {
 	})
 
 	t.Run("as an earlier release wrote it", func(t *testing.T) {
-		dir, added := archived(t), regexp.MustCompile(`,"(checksum|stored_crc)":"\w+"`)
+		dir, added := archived(t), regexp.MustCompile(`,"(checksum|stored_crc|next_round)":"?\w+"?`)
 		must(t, os.RemoveAll(dir+"/count"))
 		for name, content := range filesIn(t, dir) {
 			if strings.HasSuffix(name, ".json") {
@@ -149,6 +149,24 @@ func TestALocationIsKeptSafe(t *testing.T) {
 		dir := archived(t)
 		must(t, errors.Join(os.RemoveAll(dir+"/count"), os.RemoveAll(dir+"/cuts"), os.Symlink("unmounted", dir+"/cuts")))
 		expectError(t, check(t, dir), "listing cuts/")
+	})
+
+	t.Run("from the loss of its newest files, and of their count", func(t *testing.T) {
+		dir := t.TempDir()
+		a := s.startArchiveEvery(time.Hour, s.options(), dir)
+		a.await(1)
+		s.awaitRounds(dir, 2)
+		a.stop()
+		must(t, check(t, dir))
+		for _, path := range roundsIn(dir) {
+			must(t, os.Remove(path))
+		}
+		expectError(t, check(t, dir), "lacks recent/")
+		must(t, errors.Join(addCut(t, s.options(), dir), check(t, dir), os.RemoveAll(dir+"/count")))
+		expectError(t, check(t, dir), "count/ lacks")
+		if said, code := s.runFor(time.Minute, "restore", dir, "--tag={ann}", "--check"); code != 3 || !strings.Contains(said, "FURTHER") {
+			t.Errorf("it exits with %d:\n%s", code, said)
+		}
 	})
 
 	t.Run("up to a damaged cut", func(t *testing.T) {

@@ -43,7 +43,7 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 			"stop those nodes, and either move their folders aside and start them again, or run `picket node lost`", id, strings.Join(chain.Keepers, ", ")))
 	}
 	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, outcomes: map[command.Serial][]byte{},
-		listed: map[transferName]bool{}, spent: map[command.Serial]bool{}}
+		listed: map[transferName]bool{}, spent: map[transferName]bool{}}
 	for _, key := range erase {
 		if tag := view.TagOf([]byte(key)); tag == nil {
 			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
@@ -77,9 +77,12 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 		return errors.Join(err, fmt.Errorf("it has not started again; one of %v must be running, on an empty disk if need be", nodes))
 	})
 	if err == nil {
+		err = c.startOver(ctx, s, id)
+	}
+	if err == nil {
 		err = c.fill(ctx, s, request{Chain: id, Backup: s.nameOfLost(), AfterLoss: true}, l.finish, s.size(id))
 	}
-	if err != nil {
+	if l.Waits = errors.Is(err, errWaits); err != nil && !l.Waits {
 		return nil, unfinished(err, "")
 	}
 	return &l.Mended, nil
@@ -119,13 +122,16 @@ type loss struct {
 
 	mu sync.Mutex
 	Mended
-	listed   map[transferName]bool
-	receipts kv.Batch                // of the transfers that began there later
-	spent    map[command.Serial]bool // those transfers
+	listed map[transferName]bool
+	// receipts are of the transfers that began there later, and the outcomes of those that it had from others.
+	receipts kv.Batch
+	spent    map[transferName]bool // those transfers
 	// archived is how far the archive has each chain.
 	archived []view.Position
-	// idle marks the other chains that have only that.
-	idle []bool
+	// since has each chain's outbox from the cut on.
+	since []*command.Excerpt
+	// idle marks the other chains that have only that, and begun those of them that are being restored from it.
+	idle, begun []bool
 	// inner are the transfers in its outbox that are for the chain itself.
 	inner []command.Serial
 	// outcomes are those of the transfers in its outbox that have been delivered. An empty one is known to nobody.
@@ -145,6 +151,7 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 		}
 		return fmt.Errorf("%w; if that lasts, you can go on without that file by moving it and the later ones out of its folder", err)
 	}
+	l.Doubt = s.doubt(ctx, true)
 	if l.excerpt, err = s.excerpt(ctx, c.Options, l.chain, nil); err != nil {
 		return err
 	}
@@ -206,27 +213,29 @@ func (l *loss) survey(ctx context.Context) error {
 	if err := l.tolerate(err, l.cluster.Options); err != nil {
 		return err
 	}
-	l.archived, l.idle = at, make([]bool, len(at))
-	return l.cluster.stage(ctx, "listing transfers", func(ctx context.Context, other view.ChainID) error {
-		if other == l.chain {
-			return nil
-		}
-		err := l.readFeed(ctx, other, func(effects kv.Batch) error { return l.note(ctx, other, effects, since[other]) })
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if l.idle[other] && l.cluster.isLost(other) {
-			l.AlsoLost = append(l.AlsoLost, other)
-			slices.Sort(l.AlsoLost)
-		}
-		return l.tolerate(err, l.cluster.Options)
-	})
+	l.archived, l.since, l.idle, l.begun = at, since, make([]bool, len(at)), make([]bool, len(at))
+	return l.cluster.stage(ctx, "listing transfers", l.surveyFeed)
+}
+
+func (l *loss) surveyFeed(ctx context.Context, other view.ChainID) error {
+	if other == l.chain {
+		return nil
+	}
+	err := l.readFeed(ctx, other, func(effects kv.Batch) error { return l.note(ctx, other, effects, l.since[other]) })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.idle[other] && !l.begun[other] {
+		l.AlsoLost = append(l.AlsoLost, other)
+		slices.Sort(l.AlsoLost)
+	}
+	return l.tolerate(err, l.cluster.Options)
 }
 
 // readFeed passes use all that another chain has done and the archive lacks, or else says why it cannot.
 func (l *loss) readFeed(ctx context.Context, other view.ChainID, use func(effects kv.Batch) error) error {
 	if why := l.Chains[other].Missing; why != "" {
 		if l.cluster.Partial && !l.cluster.isLost(other) {
-			l.cluster.replayAll(ctx, other, use) // The list is incomplete whatever this finds.
+			l.readRest(ctx, other, use)
 		}
 		return fmt.Errorf("this backup is PARTIAL, and lacks chain %d: %s", other, why)
 	}
@@ -236,11 +245,21 @@ func (l *loss) readFeed(ctx context.Context, other view.ChainID, use func(effect
 	_, err := l.cluster.replay(ctx, other, l.archived[other], use)
 	if errors.Is(err, errOtherPast) {
 		return l.readRestored(ctx, other, use)
+	} else if errors.Is(err, errFellOff) && l.cluster.Partial {
+		l.readRest(ctx, other, use)
 	}
 	if l.idle[other] = errors.Is(err, errGaveUp) && l.hasOnlyTheArchive(ctx, other); l.idle[other] { // It may have been starting.
 		return nil
 	}
 	return err
+}
+
+// readRest takes what a feed still has. The list is incomplete whatever this finds.
+func (l *loss) readRest(ctx context.Context, other view.ChainID, use func(effects kv.Batch) error) {
+	l.cluster.replayAll(ctx, other, func(effects kv.Batch) error {
+		use(effects) // It fails for a transfer that began before the feed does.
+		return ctx.Err()
+	})
 }
 
 // hasOnlyTheArchive reports whether another chain is known to be lost too, and to have served nobody since.
@@ -250,7 +269,8 @@ func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
 		return chain.Lost
 	}
 	answer, _ := l.cluster.ask(ctx, chain.Members[0], request{Action: actInspect, Chain: other, Backup: l.source.ID()})
-	return answer.Restoration.UnderWay() && l.isFromThisArchive(other, answer.Restoration)
+	l.begun[other] = answer.Restoration.UnderWay() && l.isFromThisArchive(other, answer.Restoration)
+	return l.begun[other]
 }
 
 func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
@@ -284,7 +304,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 		l.noteDelivery(d)
 	}
 	s, found := command.SettlementIn(effects)
-	if !found || s.Refunded || l.excerpt.HasDelivered(other, s.Number) {
+	if !found || l.excerpt.HasDelivered(other, s.Number) {
 		return nil
 	}
 	parcel, found := command.ParcelIn(since.State(), s.Number)
@@ -293,14 +313,23 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 			parcel, found = command.ParcelIn(before.State(), s.Number)
 			return found
 		})
-		if !found {
+		if !found && s.Refunded { // It has no place in the list.
+			return nil
+		} else if !found {
 			return errors.Join(errors.New("the backup lacks a transfer that was pending at its cut"), err)
 		}
 	}
 	if parcel.Away().Chain(len(l.Chains)) == l.chain {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.list(transferName{other, s.Number}, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
+		name := transferName{other, s.Number}
+		if !l.spent[name] {
+			l.spent[name] = true
+			s.Remember(&l.receipts, other, parcel)
+		}
+		if !s.Refunded {
+			l.list(name, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
+		}
 	}
 	return nil
 }
@@ -315,8 +344,8 @@ func (l *loss) noteDelivery(d command.Delivered) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if d.Number > command.LastSerial(l.excerpt.State()) {
-		if !l.spent[d.Number] {
-			l.spent[d.Number] = true
+		if name := (transferName{l.chain, d.Number}); !l.spent[name] {
+			l.spent[name] = true
 			d.SpendID(&l.receipts, len(l.Chains))
 		}
 		if !d.Refused {
@@ -387,9 +416,9 @@ func (l *loss) searchBack(ctx context.Context, id view.ChainID, found func(*comm
 	return nil
 }
 
-// finish does what no client may come before, once the chain has all its rows. It does no harm to do any of it twice.
-func (l *loss) finish(ctx context.Context, f *filler) error {
-	chunks, err := inChunks(l.receipts)
+// complete does what no client may come before, once the chain has all its rows. It does no harm to do any of it twice.
+func (l *loss) complete(ctx context.Context, f *filler) error {
+	chunks, err := inChunks(append(awaiting(nil), l.receipts...)) // No other restore may open it meanwhile.
 	if err != nil {
 		return err
 	}

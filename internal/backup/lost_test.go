@@ -139,7 +139,7 @@ func (c ignorantConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(bytes.Replace(b, []byte(`"`+c.action+`"`), []byte(`"`+strings.ToUpper(c.action)+`"`), 1))
 }
 
-// The other chain has forgotten how the transfers ended that were pending at the cut. Each swaps a coin for a gem.
+// The other chain's floor and horizon have passed the transfers that were pending at the cut. Each swaps a coin for a gem.
 func TestALateRestoreEndsEveryTransfer(t *testing.T) {
 	for _, feed := range []bool{true, false} {
 		t.Run(fmt.Sprint("feed=", feed), func(t *testing.T) {
@@ -180,23 +180,20 @@ func TestALateRestoreEndsEveryTransfer(t *testing.T) {
 			}
 			mended, err := backup.RestoreChain(ctx, options, dir, lost, nil)
 			must(t, err)
-			unknown := map[string]bool{}
-			for _, c := range mended.Crossings {
-				if c.Undone == "outcome" {
-					unknown[c.ID] = true
-				}
+			if i := slices.IndexFunc(mended.Crossings, func(c backup.Crossing) bool { return c.Undone == "outcome" }); i >= 0 {
+				t.Errorf("the outcome of %s is lost", mended.Crossings[i].ID)
 			}
 			for id, delivered := range pending {
 				brief, cancel := context.WithTimeout(ctx, 20*time.Second)
 				err := s.store.Transfer(brief, swap(id))
-				if cancel(); unknown[id] != (!feed && !delivered) || unknown[id] != errors.Is(err, client.ErrIDExpired) || !unknown[id] && err != nil {
-					t.Fatalf("%s, delivered at the cut: %t, listed as unknown: %t, now gives %v", id, delivered, unknown[id], err)
+				if cancel(); err != nil {
+					t.Fatalf("%s, delivered at the cut: %t, now gives %v", id, delivered, err)
 				}
 			}
-			for player, want := range map[string]int64{ann: each - int64(len(unknown)), bob: each} {
+			for _, player := range []string{ann, bob} {
 				coins, err := s.store.GetInt(ctx, player+"coins")
 				must(t, err)
-				s.expectNumber(player+"gems", want-coins)
+				s.expectNumber(player+"gems", each-coins)
 			}
 			_, err = s.store.EraseTag(ctx, ann) // This waits for any transfer that is still pending.
 			must(t, err)

@@ -21,6 +21,7 @@ import (
 //	changes/00007/FROM-TO          the entries that lead on from there
 //	cuts/0000000001.json           a Cut that the archive has added
 //	count/0000000001               empty, and says that there are at least so many cuts
+//	count/0000000001-recent        the same for the next
 //	recent/000000000001            all chains' changes in a second or so, until a cut has them
 //	backup-under-way               the claim of the command that is yet to write the manifest
 //

@@ -58,7 +58,18 @@ func TestPartialBackup(t *testing.T) {
 
 	fresh := start(t, cluster.Config{})
 	expect(fresh, 1, "nothing was changed", "restore", dir)
-	expect(fresh, 3, warning, "restore", dir, "--partial")
+	expect(fresh, 1, "only for the chains that the backup lacks", "restore", dir, "--partial", "--empty=1")
+	for range 2 {
+		expect(fresh, 3, warning, "restore", dir, "--partial")
+		for _, node := range fresh.Nodes() {
+			if reply, err := direct(t, node, "EXISTS", old.on(0, 0, "coins")); err == nil {
+				t.Fatalf("%s answers %v for the missing chain", node.Name, reply)
+			}
+		}
+	}
+	expect(fresh, 3, "with --empty 0", "restore", dir, "--partial")
+	fresh.commit(client.NewTxn().IncrBy(fresh.on(1, 0, "coins"), 1))
+	expect(fresh, 3, warning, "restore", dir, "--partial", "--empty=0")
 	if _, err := fresh.store.Commit(ctx, spent); !errors.Is(err, client.ErrIDExpired) {
 		t.Errorf("a UUIDv7 that the missing chain had spent gives %v", err)
 	}

@@ -26,6 +26,8 @@ type source struct {
 	identities []age.Identity
 	// cuts is how many of the archive's have been added to the manifest.
 	cuts int64
+	// nextRound is the last of those cuts'.
+	nextRound int64
 	// recent leads one lost chain on from the cut.
 	recent span
 
@@ -129,7 +131,7 @@ func openSourceWithin(ctx context.Context, options Options, location string, cut
 		} else if err := s.extend(cut); err != nil {
 			return false, err
 		}
-		s.cuts, sound = s.cuts+1, cut.At
+		s.cuts, s.nextRound, sound = s.cuts+1, cut.NextRound, cut.At
 		return wantsMore(), nil
 	})
 	if err != nil {
@@ -161,7 +163,7 @@ func (s *source) scanFile(ctx context.Context, id view.ChainID, file File, use f
 // of the files that it accounts for. Only if all files prove to be the right ones does an empty chunk follow.
 func (s *source) scan(ctx context.Context, id view.ChainID, use func(effects kv.Batch, fileBytes int64) error) error {
 	var chunk kv.Batch
-	left := s.size(id) // A chain that the backup lacks is restored as an empty one.
+	left := s.size(id) // A chain that the backup lacks has no chunk.
 	pass := func() error {
 		full := chunk
 		chunk, left = chunk[:0], left-int64(len(full))
@@ -219,7 +221,9 @@ func Check(ctx context.Context, options Options, location string) (*Manifest, er
 		return nil, err
 	}
 	if options.To.IsZero() {
-		if err := s.checkRecent(ctx); err != nil {
+		if err := s.doubt(ctx, false); err != nil {
+			return nil, fmt.Errorf("%w; the cuts up to that at %s are sound", err, formatTime(s.CutAt))
+		} else if err := cmp.Or(s.checkRecent(ctx), s.doubt(ctx, true)); err != nil {
 			return nil, fmt.Errorf("%w; every cut is sound, and only --chain needs the changes after the newest", err)
 		}
 	} else if options.Revived != nil {

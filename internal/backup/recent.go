@@ -129,6 +129,8 @@ type tailer struct {
 	storage *storage
 	// written is the newest round that is stored.
 	written atomic.Int64
+	// counted is the newest that has been counted.
+	counted int64
 	// lastCut has where each chain was at the archive's newest cut.
 	lastCut atomic.Pointer[[]view.Position]
 
@@ -136,14 +138,27 @@ type tailer struct {
 	failures []int // which picks each chain's member
 }
 
-func newTailer(ctx context.Context, c *cluster, s *storage, cut []view.Position) (*tailer, error) {
+func newTailer(ctx context.Context, c *cluster, s *storage, cut []view.Position, nextRound int64) (*tailer, error) {
 	t := &tailer{cluster: c, storage: s, at: slices.Clone(cut), failures: make([]int, len(cut))}
 	t.lastCut.Store(&cut)
 	earlier, err := s.rounds(ctx)
-	if len(earlier) > 0 {
-		t.written.Store(earlier[len(earlier)-1])
+	if err == nil {
+		t.counted, err = s.counted(ctx, roundsCount)
 	}
-	return t, err
+	if err != nil {
+		return nil, err
+	}
+	t.written.Store(slices.Max(append(earlier, t.counted, nextRound-1, 0)))
+	return t, t.count(ctx)
+}
+
+func (t *tailer) count(ctx context.Context) (err error) {
+	if written := t.written.Load(); written > t.counted {
+		if err = t.storage.count(ctx, roundsCount, t.counted, written); err == nil {
+			t.counted = written
+		}
+	}
+	return err
 }
 
 // run reports no failure, since the next cut meets the same trouble and does.
@@ -191,7 +206,7 @@ func (t *tailer) addRound(ctx context.Context) error {
 	case !errors.Is(err, errNothingNew):
 		return err
 	}
-	return nil
+	return t.count(ctx)
 }
 
 // tailedNodes is how many nodes a round asks at a time.

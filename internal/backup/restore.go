@@ -26,6 +26,10 @@ type Restored struct {
 	// Revived are the tags that were erased after the cut. Unlisted says why there may be more.
 	Revived  []string
 	Unlisted error
+	// Doubt says why the archive may have had newer cuts.
+	Doubt error
+	// Sealed are the chains that the backup lacks, and that do not serve.
+	Sealed []view.ChainID
 }
 
 // Restore fills an empty cluster from a backup, or carries on where an earlier call stopped.
@@ -37,7 +41,9 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	defer s.close()
 	defer c.close()
 	if missing := s.Missing(); len(missing) > 0 && !options.Partial {
-		return nil, unchanged(fmt.Errorf("this backup is partial, and lacks chains %v; give --partial to restore the rest and leave those empty", missing))
+		return nil, unchanged(fmt.Errorf("this backup is partial, and lacks chains %v; give --partial to restore the rest and leave those sealed", missing))
+	} else if slices.ContainsFunc(options.Empty, func(id view.ChainID) bool { return !slices.Contains(missing, id) }) {
+		return nil, unchanged(fmt.Errorf("--empty is only for the chains that the backup lacks, which are %v", missing))
 	}
 	held, err := c.restorations(ctx)
 	if err != nil {
@@ -63,9 +69,14 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 			name = begun
 		}
 	}
-	for _, at := range held {
+	if options.To.IsZero() && !restored.Overtaken {
+		restored.Doubt = s.doubt(ctx, false)
+	}
+	for id, at := range held {
 		if at.Backup == name && at.Done {
 			restored.Earlier++
+		} else if s.Chains[id].Missing != "" && !slices.Contains(options.Empty, view.ChainID(id)) {
+			restored.Sealed = append(restored.Sealed, view.ChainID(id))
 		}
 	}
 
@@ -92,6 +103,9 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	} else if err == nil {
 		total, _ := s.Bytes()
 		err = eachChain(ctx, len(s.Chains), c.Parallel, func(ctx context.Context, id view.ChainID) error {
+			if slices.Contains(restored.Sealed, id) { // Its wallets would read as nil, and its request IDs apply again.
+				return nil
+			}
 			return c.fill(ctx, s, request{Chain: id, Backup: name, AfterLoss: s.Chains[id].Missing != ""}, nil, total)
 		})
 	}
@@ -277,16 +291,26 @@ func (c *cluster) fill(ctx context.Context, s *source, r request, finish func(co
 			return err
 		}
 	}
-	for !f.at.Done {
-		if r.AfterLoss {
+	if err := f.open(ctx); err != nil {
+		return err
+	}
+	progress(s.size(r.Chain))
+	return nil
+}
+
+// open ends the restore.
+func (f *filler) open(ctx context.Context) error {
+	f.r.Extra = true
+	for c := f.head.cluster; !f.at.Done; {
+		var last kv.Batch
+		if f.r.AfterLoss {
 			c.refresh(ctx)
-			f.r.Clocks = []time.Time{time.Now(), c.status.Load().Time}
+			f.r.Clocks, last = []time.Time{time.Now(), c.status.Load().Time}, awaiting(nil)
 		}
-		if err := f.add(ctx, nil, true); err != nil {
+		if err := f.add(ctx, last, true); err != nil {
 			return err
 		}
 	}
-	progress(s.size(r.Chain))
 	return nil
 }
 

@@ -393,6 +393,8 @@ func TestALostChainErasesAPlayerWithTransfersPending(t *testing.T) {
 	if !slices.ContainsFunc(mended.Crossings, func(c backup.Crossing) bool { return c.ID == undelivered['2'] && c.Undone == "outcome" }) {
 		t.Errorf("%s is not among %v", undelivered['2'], mended.Crossings)
 	}
+	_, err = backup.RestoreChain(ctx, s.options(), dir, other, nil)
+	must(t, err)
 	must(t, s.store.Transfer(ctx, gift(undelivered['0'], ann, neighbour, 1)))
 	must(t, s.store.Transfer(ctx, gift(undelivered['1'], neighbour, ann, 1)))
 	if found, err := s.store.Exists(ctx, ann); found || err != nil {
@@ -514,8 +516,7 @@ func damageEachFile(t *testing.T, random *rand.Rand, location, dir string) {
 		flipped := bytes.Clone(sound)
 		flipped[random.IntN(len(sound))] ^= 1 << random.IntN(8)
 		damages := map[string][]byte{"flipped": flipped, "cut short": sound[:random.IntN(len(sound))], "empty": {}, "longer": append(bytes.Clone(sound), 0), "gone": nil}
-		if round { // Nothing lists these. A later one may have the same changes, and a few bits say nothing.
-			delete(damages, "gone")
+		if round { // A few of their bits say nothing.
 			want, _ := decompressor.DecodeAll(sound, nil)
 			if got, err := decompressor.DecodeAll(flipped, nil); err == nil && bytes.Equal(got, want) {
 				delete(damages, "flipped")
@@ -540,7 +541,21 @@ func damageEachFile(t *testing.T, random *rand.Rand, location, dir string) {
 	}
 	must(t, check(t, location))
 
+	for _, pattern := range []string{"count/*[0-9]", "count/*-recent"} { // A killed archive may have left older ones, which say less.
+		counts, _ := filepath.Glob(filepath.Join(dir, pattern))
+		for _, path := range counts {
+			must(t, os.Remove(path))
+		}
+		expectError(t, check(t, location), "count/ lacks")
+		must(t, os.WriteFile(counts[len(counts)-1], nil, 0o600))
+	}
+	must(t, check(t, location))
+
 	rounds := roundsIn(dir)
+	newest := rounds[len(rounds)-1]
+	must(t, os.Rename(newest, newest+".aside"))
+	expectError(t, check(t, location), "lacks recent/")
+	must(t, os.Rename(newest+".aside", newest))
 	for _, path := range rounds[:len(rounds)-1] {
 		must(t, os.Remove(path))
 	}

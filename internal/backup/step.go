@@ -23,10 +23,19 @@ type step struct {
 	done    chan error
 }
 
-var steps = []action{actInspect, actSeal, actUnseal, actFill, actRestoreTag, actSealTag, actFillTag, actRecall, actDeliver, actSettle, actErase}
+var steps = []action{actInspect, actSeal, actUnseal, actStartOver, actFill, actRestoreTag, actSealTag, actFillTag, actRecall, actDeliver, actSettle, actErase}
 
-// addingSteps are refused while a disk is nearly full. The first of a large tag's is among them, so that it seals no chain in vain.
-var addingSteps = []action{actFill, actRestoreTag, actSealTag, actFillTag}
+// lacksRoom reports whether a nearly full disk refuses the step. A large tag seals no chain in vain. But once
+// it has, no client can delete anything to make room, so it may use half of the reserve.
+func (s *step) lacksRoom(sealed bool, turn kv.Turn) bool {
+	switch s.Action {
+	case actFill, actRestoreTag:
+		return turn.FullMember != ""
+	case actSealTag:
+		return turn.FullMember != "" && !sealed
+	}
+	return s.Action == actFillTag && turn.FullMember != "" && turn.Exhausted
+}
 
 // sealedStep is one that a sealed chain takes.
 type sealedStep struct{ *step }
@@ -76,10 +85,14 @@ func (s *step) Done(err error) { s.done <- err }
 
 func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
 	s.answer = reply{Restoration: kv.RestorationOf(state)}
+	sealed := s.answer.Restoration.UnderWay()
+	if s.Action == actInspect {
+		s.answer.Awaits = awaitedBy(state)
+	}
 	if effects, s.refused = s.run(state, turn); turn.Budget.Spent() {
 		return nil
 	}
-	if len(effects) > 0 && turn.FullMember != "" && slices.Contains(addingSteps, s.Action) {
+	if len(effects) > 0 && s.lacksRoom(sealed, turn) {
 		effects, s.refused = nil, fmt.Errorf("the disk of node %s is nearly full", turn.FullMember)
 	}
 	return effects
@@ -94,6 +107,8 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 		return command.RestoreTag(state, turn, s.Tag, s.RequestID, s.rows)
 	case s.Action == actSealTag:
 		return s.sealTag(state, turn)
+	case s.Action == actStartOver:
+		return s.startOver(state)
 	case s.Action == actUnseal && *at == kv.Restoration{Backup: s.Backup}:
 		*at = kv.Restoration{}
 		return kv.RestoreStep(*at, nil), nil
@@ -139,7 +154,11 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	}
 	at.Chunks, at.Done = at.Chunks+1, s.Last
 	effects := kv.RestoreStep(*at, rows)
-	if now := outvoted(turn.Time.Time(), s.Clocks); s.Last && s.AfterLoss && now.After(command.Horizon(state)) {
+	if !s.Last || !s.AfterLoss {
+		return effects, nil
+	}
+	now := outvoted(turn.Time.Time(), s.Clocks)
+	if effects = append(effects, command.NoteLoss(state, now)...); now.After(command.Horizon(state)) {
 		// Nobody knows which UUIDv7s were spent in the chain's last moments, so all earlier ones are refused (W6).
 		effects = append(effects, command.RaiseHorizon(now)...)
 	}

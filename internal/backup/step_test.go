@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"net"
 	"testing"
@@ -64,5 +65,25 @@ func TestAnOldCommandsFillOfATagIsCounted(t *testing.T) {
 	_, err := runStep(t.Context(), head, request{Action: actFill, Backup: "b", Tag: []byte("ann"), RequestID: "id", Last: true}, rows)
 	if size := command.Size(head.state); err != nil || size != 1 {
 		t.Errorf("the chain counts %d keys: %v", size, err)
+	}
+}
+
+// No client can make room in a sealed chain.
+func TestALargeTagThatHasSealedItsChainMayUseTheReserve(t *testing.T) {
+	state, full := kv.NewMemory(), kv.Turn{FullMember: "n1"}
+	take := func(act action, last bool, turn kv.Turn) error {
+		s := &step{request: request{Action: act, Backup: restoreOf([]byte("ann")), Tag: []byte("ann"), RequestID: "id", Last: last}}
+		state.Apply(s.Execute(state, turn))
+		return s.refused
+	}
+	if take(actSealTag, false, full) == nil || kv.RestorationOf(state).UnderWay() {
+		t.Fatal("a nearly full chain is sealed")
+	}
+	err := errors.Join(take(actSealTag, false, kv.Turn{}), take(actSealTag, false, full))
+	if take(actFillTag, true, kv.Turn{FullMember: "n1", Exhausted: true}) == nil {
+		t.Error("it takes the half of the reserve that is for deletes")
+	}
+	if err = errors.Join(err, take(actFillTag, true, full)); err != nil || !kv.RestorationOf(state).Done {
+		t.Errorf("the chain stays sealed: %v", err)
 	}
 }

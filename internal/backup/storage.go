@@ -97,7 +97,8 @@ func (s *storage) numbered(ctx context.Context, folder, suffix string) (numbers 
 		return nil, fmt.Errorf("listing %s: %w", folder, err)
 	}
 	for _, object := range objects {
-		if number, err := strconv.ParseInt(strings.TrimSuffix(object.Key, suffix), 10, 64); err == nil {
+		digits, found := strings.CutSuffix(object.Key, suffix)
+		if number, err := strconv.ParseInt(digits, 10, 64); found && err == nil {
 			numbers = append(numbers, number)
 		}
 	}

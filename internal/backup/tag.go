@@ -40,6 +40,9 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	h := &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf(), Keys: keys}, chain: id, tag: tag, excerpt: excerpt,
 		lastBefore: command.LastSerial(excerpt.State()), requestID: uuid.Must(uuid.NewV7()).String()}
 
+	if options.To.IsZero() {
+		h.Doubt = s.doubt(ctx, false)
+	}
 	sealed := !options.DryRun && c.isSealed(ctx, id) // An earlier run was interrupted. The chain's feed can be read only once this one has finished.
 	at, err := h.readArchive(ctx, s)
 	if err == nil && s.Settings.Cluster != c.settings.Cluster {

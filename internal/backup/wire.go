@@ -51,6 +51,8 @@ const (
 	actUnseal action = "unseal"
 	// actSeed is actSeal for a chain that has lost all its disks, and so has no head.
 	actSeed action = "seed"
+	// actStartOver empties a chain that was being restored from the same Cut under another name. It is repeated while there is a Next key.
+	actStartOver action = "start-over"
 	// actFill is followed by Size bytes of effects. The Last one ends the restore.
 	actFill action = "fill"
 	// actRestoreTag is followed by Size bytes of rows, which are to replace the Tag's.
@@ -99,6 +101,8 @@ type request struct {
 	RequestID string         `json:"request_id,omitempty"`
 	Origin    view.ChainID   `json:"origin,omitempty"`
 	Transfer  command.Serial `json:"transfer,omitempty"`
+	Cut       string         `json:"cut,omitempty"`
+	Next      []byte         `json:"next,omitempty"`
 }
 
 type reply struct {
@@ -114,6 +118,9 @@ type reply struct {
 	More        bool            `json:"more,omitempty"`
 	Outcome     []byte          `json:"outcome,omitempty"`
 	Forgotten   bool            `json:"forgotten,omitempty"`
+	Next        []byte          `json:"next,omitempty"`
+	// Awaits are the lost chains for which a restored one stays sealed.
+	Awaits []view.ChainID `json:"awaits,omitempty"`
 	// Unfinished says why a staged tag has left its chain sealed.
 	Unfinished string `json:"unfinished,omitempty"`
 }

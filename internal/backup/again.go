@@ -1,0 +1,97 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A restore of a lost chain can carry on only with the very files that it began with. If some of the
+// recent changes have gone since, the chain may hold what they had, so it is emptied and filled anew.
+
+// emptying ends the name of a chain that no restore can carry on with.
+const emptying = "+emptying"
+
+// isLossOf reports whether a name is that of a lost chain's restore from this cut.
+func isLossOf(cut, name string) bool {
+	return cut != "" && strings.HasPrefix(name, cut) && !strings.Contains(name, atCut)
+}
+
+// startOver does nothing unless an earlier run has begun with other recent changes.
+func (c *cluster) startOver(ctx context.Context, s *source, id view.ChainID) error {
+	r := request{Action: actStartOver, Chain: id, Backup: s.nameOfLost(), Cut: s.Manifest.ID()}
+	at, err := c.restorationOf(ctx, id)
+	if err != nil || at.Done || at.Backup == r.Backup || !isLossOf(r.Cut, at.Backup) {
+		return err
+	}
+	head := headLink{cluster: c}
+	defer head.close()
+	for {
+		answer, err := head.ask(ctx, r, nil)
+		if r.Next = answer.Next; err != nil || r.Next == nil {
+			return err
+		}
+	}
+}
+
+func (s *step) startOver(state kv.Reader) (kv.Batch, error) {
+	at, from := &s.answer.Restoration, s.Next
+	switch {
+	case at.Backup == s.Backup:
+		return nil, nil
+	case at.Done || !isLossOf(s.Cut, at.Backup):
+		return nil, errors.New("it is not being restored from that cut")
+	case at.Backup != s.Cut+emptying:
+		from = nil
+	}
+	removals, next := removeFrom(state, from)
+	if *at, s.answer.Next = (kv.Restoration{Backup: s.Backup}), next; next != nil {
+		at.Backup = s.Cut + emptying
+	}
+	return kv.RestoreStep(*at, removals), nil
+}
+
+var allSpaces = []byte{kv.SpaceChain, kv.SpaceData, kv.SpaceExpiry, kv.SpaceTombstone, kv.SpaceIDList, kv.SpaceReceipt, kv.SpaceTimed}
+
+// removeFrom returns the effects that remove the next few keys, and the key to go on from, if there may be more.
+func removeFrom(state kv.Reader, from []byte) (removals kv.Batch, next []byte) {
+	const few = 500
+	var keys [][]byte
+	for _, space := range allSpaces {
+		start := []byte{space}
+		if bytes.HasPrefix(from, start) {
+			start = from
+		}
+		if bytes.Compare(start, from) >= 0 && len(keys) <= few {
+			state.Keys(start, func(key []byte) bool {
+				keys = append(keys, bytes.Clone(key))
+				return len(keys) <= few
+			})
+		}
+	}
+	left := few
+	for _, key := range keys {
+		if left == 0 {
+			return removals, key
+		}
+		switch key[0] {
+		case kv.SpaceChain, kv.SpaceData, kv.SpaceExpiry:
+			removals.Add(kv.Op{Kind: kv.Clear, Key: key})
+			left--
+		default: // The feed would show a Clear of a tag's list as an erasure.
+			state.Fields(key, nil, func(field, _ []byte) bool {
+				removals.Add(kv.Op{Kind: kv.Delete, Key: key, Field: field})
+				left--
+				return left > 0
+			})
+			if left == 0 {
+				return removals, key
+			}
+		}
+	}
+	return removals, nil
+}

@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// No file can list the newest ones. So empty files in a folder of their own count the cuts and the
+// rounds. Each is written after what it counts, and before the one that it replaces is deleted.
+
+const (
+	countFolder = "count/"
+	roundsCount = "-recent"
+)
+
+func countName(number int64, suffix string) string {
+	return fmt.Sprintf("%s%010d%s", countFolder, number, suffix)
+}
+
+// count says that there are so many, where before there were fewer.
+func (s *storage) count(ctx context.Context, suffix string, before, now int64) error {
+	if err := s.put(ctx, countName(now, suffix), func(io.Writer) error { return nil }); err != nil && !errors.Is(err, errExists) {
+		return err
+	}
+	if before < now {
+		s.Delete(ctx, countName(before, suffix)) // One that stays is still true.
+	}
+	return nil
+}
+
+// counted returns -1 if there is no count.
+func (s *storage) counted(ctx context.Context, suffix string) (int64, error) {
+	counts, err := s.numbered(ctx, countFolder, suffix)
+	return slices.Max(append(counts, -1)), err
+}
+
+// countCuts returns how many the archive should have.
+func (s *storage) countCuts(ctx context.Context) (int64, error) {
+	counted, err := s.counted(ctx, "")
+	if err != nil {
+		return 0, err
+	}
+	cuts, err := s.numbered(ctx, cutsFolder, ".json")
+	return slices.Max(append(cuts, counted, 0)), err
+}
+
+// doubt says why the archive may have gone further than it now does: in cuts, or with recent in rounds too.
+// Of one whose newest cut is an earlier release's, there is no telling.
+func (s *source) doubt(ctx context.Context, recent bool) error {
+	if s.nextRound == 0 {
+		return nil
+	}
+	cuts, err := s.storage.counted(ctx, "")
+	if err == nil && cuts < 0 {
+		err = fmt.Errorf("the archive is damaged: %s lacks its count of cuts, so the newest may be missing", countFolder)
+	}
+	if err != nil || !recent {
+		return err
+	}
+	last, err := s.storage.counted(ctx, roundsCount)
+	if err != nil {
+		return err
+	} else if last < 0 {
+		return fmt.Errorf("the archive is damaged: %s lacks its count of %s, so the newest changes may be missing", countFolder, recentFolder)
+	}
+	rounds, err := s.storage.rounds(ctx)
+	for number := s.nextRound; number <= last && err == nil; number++ {
+		if _, found := slices.BinarySearch(rounds, number); found {
+			continue
+		}
+		if cuts, err := s.storage.countCuts(ctx); err != nil || cuts > s.cuts { // A new cut has made it needless.
+			return err
+		}
+		return fmt.Errorf("the archive is damaged: it lacks %s", roundName(number))
+	}
+	return err
+}

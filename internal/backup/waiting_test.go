@@ -1,0 +1,158 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+)
+
+// The other chain's disks are only unmounted.
+func TestARestoredChainWaitsForOneThatMayComeBack(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(ann, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, errors.Join(err, s.store.Transfer(ctx, gift("sent", ann, bob, 10)), s.store.Transfer(ctx, gift("got", bob, ann, 3))))
+	status, err := s.Await(ctx, (*control.Status).Whole)
+	must(t, err)
+	unmounted := status.Chains[other].Members
+	for _, node := range s.Nodes() {
+		node.Pause()
+	}
+	for _, node := range s.Nodes() {
+		if node.Kill(); slices.Contains(unmounted, node.Name) {
+			must(t, os.Rename(node.Dir, node.Dir+".disk"))
+		}
+	}
+	s.loseAll()
+
+	mended, err := backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+	if must(t, err); !mended.Waits {
+		t.Error("it does not say that it waits")
+	}
+	for _, node := range s.Nodes() {
+		if reply, err := direct(t, node, "GET", ann); err == nil {
+			t.Fatalf("%s answers %v", node.Name, reply)
+		}
+	}
+	for _, name := range unmounted {
+		node := s.Process(name)
+		node.Kill()
+		must(t, errors.Join(node.Wipe(), os.RemoveAll(node.Dir), os.Rename(node.Dir+".disk", node.Dir), node.Start()))
+	}
+	_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[other].Writable })
+	must(t, err)
+	s.expectListedOnce(s.options(), dir, ann, bob)
+}
+
+// A sender that was paused may yet deliver a transfer that has long been settled.
+func TestARestoredChainKnowsWhatOthersHaveSettled(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(bob, "100"))
+	s.commit(client.NewTxn().Set(ann, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	s.commit(client.NewTxn().Set(ann, "0"))
+	expectError(t, s.store.Transfer(ctx, gift("refused", bob, ann, 1).Give(ann, bob, 50)), "refused")
+	refused := command.LastSerial(s.states()[other])
+	must(t, s.store.Transfer(ctx, gift("done", bob, ann, 1)))
+	done := command.LastSerial(s.states()[other])
+	s.loseChain()
+	_, err = backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+	must(t, err)
+
+	restored := s.states()[lost]
+	for id, number := range map[string]command.Serial{"refused": refused, "done": done} {
+		words := [][]byte{[]byte(bob), []byte(id), []byte("4"), []byte("GIVE"), []byte(bob), []byte(ann), []byte("1")}
+		var parcel []byte
+		for _, word := range words {
+			parcel = append(append(parcel, byte(len(word))), word...)
+		}
+		if outcome, _, err := command.Recall(restored, other, number, parcel); outcome == nil || (id == "done") != (string(outcome[2:]) == "DONE") {
+			t.Errorf("a late delivery of %q finds %q (%v)", id, outcome, err)
+		}
+	}
+}
+
+// states returns each chain's, by way of a backup.
+func (s *shop) states() []*kv.Memory {
+	ctx, dir := clustertest.Context(s.t), s.t.TempDir()
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(s.t, err)
+	states, err := backup.States(ctx, s.options(), dir)
+	must(s.t, err)
+	return states
+}
+
+func (s *shop) awaitRounds(dir string, count int) {
+	eventually(s.t, "there are some rounds", func() bool {
+		s.commit(client.NewTxn().IncrBy(s.on(0, 0, "ticks"), 1))
+		return len(roundsIn(dir)) >= count
+	})
+}
+
+func TestAnInterruptedChainStartsOverWithoutItsRecentChanges(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	written, ann := s.fill(), s.on(lost, players, "")
+	timed := client.NewTxn().Do("SET", ann+"rented", "1", "EX", "3600")
+	s.commit(timed)
+	a := s.startArchiveEvery(time.Hour, s.options(), dir)
+	a.await(1)
+	later := client.NewTxnWithID("later").IncrBy(ann+"coins", 1)
+	for i := range 1200 { // More than one entry removes.
+		later.Set(fmt.Sprint(ann, i), "1")
+	}
+	s.commit(later)
+	by := time.Now()
+	s.awaitRounds(dir, 1)
+	eventually(t, "the archive has that", func() bool {
+		s.commit(client.NewTxn().IncrBy(s.on(0, 0, "ticks"), 1))
+		until, err := backup.RecentUntil(ctx, dir, lost)
+		return err == nil && until.After(by)
+	})
+	a.stop()
+	s.loseChain()
+
+	interrupted, interrupt := context.WithCancel(ctx)
+	options := s.options()
+	options.Network = watchful{options.Network, `"extra":true`, interrupt} // The chain has all its rows by then.
+	_, err := backup.RestoreChain(interrupted, options, dir, lost, nil)
+	expectError(t, err, "run it again")
+	must(t, os.RemoveAll(dir+"/recent"))
+	mended, err := backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+	must(t, err)
+	expectError(t, mended.Doubt, "lacks recent/")
+
+	s.expectSaves(written)
+	want, err := backup.States(ctx, s.options(), dir)
+	must(t, err)
+	if got := s.states()[lost]; usersRows(got) != usersRows(want[lost]) || command.Size(got) != command.Size(want[lost]) {
+		t.Errorf("the chain has %d keys, and the cut %d", command.Size(got), command.Size(want[lost]))
+	}
+	s.commit(later)
+	s.expectNumber(ann+"coins", 1)
+	s.expectEqualReplicas()
+}
+
+func usersRows(state *kv.Memory) string {
+	var rows kv.Batch
+	for op := range state.Dump().Ops() {
+		if op.Key[0] != kv.SpaceChain && op.Key[0] != kv.SpaceTimed {
+			rows.Add(op)
+		}
+	}
+	return string(rows)
+}
