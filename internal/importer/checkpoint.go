@@ -54,10 +54,12 @@ type partial struct {
 	After  int `json:"after"`
 	// Deadline is the one that the import has given it.
 	Deadline int64 `json:"deadline"`
+	// First is the request ID of the latest TXN, if no part has come before that.
+	First string `json:"first,omitempty"`
 }
 
 // mixed is a partial key in which the import's members cannot be told from others.
-func mixed(key []byte) partial { return partial{key, -1, -1, noDeadline} }
+func mixed(key []byte) partial { return partial{Key: key, Before: -1, After: -1, Deadline: noDeadline} }
 
 // openCheckpoint starts the scans over unless the folder has this very job.
 func openCheckpoint(dir string, j job) (c *checkpoint, resumed bool, err error) {

@@ -80,6 +80,9 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	defer saved.close()
 
 	r := &run{Options: o, checkpoint: saved, total: source.keys, turns: make(chan struct{}, o.Parallel)}
+	if err := r.forgetUnsent(ctx); err != nil {
+		return nil, fmt.Errorf("reaching Picket: %w", err)
+	}
 	r.report(saved.Counts)
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, s := range source.shards {
@@ -112,6 +115,26 @@ func clusterOf(ctx context.Context, target *client.Client) (string, error) {
 	return string(cursors[0][strings.LastIndexByte(string(cursors[0]), '-')+1:]), nil
 }
 
+// forgetUnsent is for a run that was killed between noting a key's first part and sending it. Whatever that key holds is a client's.
+// Another TXN with the same request ID runs only if the part has not, and then the part never will.
+func (r *run) forgetUnsent(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, p := range slices.Clone(r.checkpoint.Partial) {
+		if p.First == "" {
+			continue
+		}
+		_, err := r.Target.Commit(ctx, client.NewTxnWithID(p.First).Require(client.Exists(string(p.Key))))
+		if err == nil || errors.Is(err, client.ErrRefused) {
+			err = r.checkpoint.forgetPartial(string(p.Key))
+		}
+		if err != nil && !errors.Is(err, client.ErrIDReused) && !errors.Is(err, client.ErrIDExpired) {
+			return err
+		}
+	}
+	return nil
+}
+
 // listPartial counts the keys that could not be finished as unfit. Every later run does so too, until they are dealt with.
 func (r *run) listPartial(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -123,7 +146,7 @@ func (r *run) listPartial(ctx context.Context) error {
 			return err
 		} else if exists {
 			outcomes = append(outcomes, outcome{Counts{Unfit: 1}, key,
-				"was copied only in part, and has changed since on one side; delete it in Picket and import again"})
+				"may have been copied only in part, and has changed since on one side; keep what clients have written to it, then delete it in Picket and import again"})
 		} else if err := r.checkpoint.forgetPartial(key); err != nil {
 			return err
 		}

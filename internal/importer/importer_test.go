@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"os/exec"
 	"strings"
 	"sync/atomic"
@@ -314,10 +315,99 @@ func TestAKeyThatMayHaveHadAPartIsListed(t *testing.T) {
 	must(t, s.picket.SAdd(t.Context(), "owners", "a client's").Err())
 	saved, _, err := openCheckpoint(s.Dir, job{Target: s.TargetName})
 	must(t, err)
-	must(t, saved.notePartial(partial{[]byte("owners"), 0, 1000, noDeadline}))
+	must(t, saved.notePartial(partial{Key: []byte("owners"), After: 1000, Deadline: noDeadline}))
 	saved.close()
 	if result, held := s.finish(), s.picket.SCard(t.Context(), "owners").Val(); result.Unfit != 1 || held != 1 {
 		t.Errorf("Picket has %d members, and the import came to %+v", held, result.Counts)
+	}
+}
+
+func TestAFirstPartIsKnownByItsRequestID(t *testing.T) {
+	s := newSides(t)
+	saved, _, err := openCheckpoint(s.Dir, job{Target: s.TargetName})
+	must(t, err)
+	for _, key := range []string{"sent", "unsent"} {
+		s.repeat(s.redis, 5000, "'SADD', '"+key+"', 'p' .. i")
+		first := client.NewTxn().SAdd(key, "p1")
+		must(t, saved.notePartial(partial{Key: []byte(key), After: 1, Deadline: noDeadline, First: first.ID()}))
+		if key == "sent" {
+			_, err := s.Target.Commit(t.Context(), first)
+			must(t, errors.Join(err, s.picket.Del(t.Context(), key).Err()))
+		}
+		must(t, s.picket.SAdd(t.Context(), key, "a client's").Err())
+	}
+	saved.close()
+	result := s.finish()
+	if list, _ := os.ReadFile(result.List); result.Counts != (Counts{Present: 1, Unfit: 1}) || !strings.Contains(string(list), `"unsent" is in Picket already`) {
+		t.Errorf("the import came to %+v:\n%s", result.Counts, list)
+	}
+}
+
+func TestReplaceFromAnotherPicketDoesNotCarryOnFromOlderValues(t *testing.T) {
+	s := newSides(t)
+	source := s.picket
+	s.Source.InitAddress, s.Replace = []string{source.Options().Addr}, true
+	s.startPicket()
+	setAll := func(value int) {
+		pipeline := source.Pipeline()
+		for i := 1; i <= wallets; i++ {
+			pipeline.Set(t.Context(), fmt.Sprint("wallet", i), value, 0)
+		}
+		_, err := pipeline.Exec(t.Context())
+		must(t, err)
+	}
+	setAll(100)
+	s.interruptAfterAPage()
+	setAll(500)
+	s.finish()
+	s.expectWallets("500")
+}
+
+// The keys are at another master while the first run scans, and no slot is open as either run begins.
+func TestASlotsMoveThatWasTakenBackHidesNoKey(t *testing.T) {
+	s := newSides(t, "--cluster-enabled", "yes")
+	ctx, receiver := t.Context(), s.startRedis("6381", "--cluster-enabled", "yes")
+	must(t, errors.Join(s.redis.ClusterAddSlotsRange(ctx, 0, 16383).Err(), s.redis.ClusterMeet(ctx, s.host, "6381").Err()))
+	epoch := func(r *redis.Client) string {
+		info, _ := r.ClusterInfo(ctx).Result()
+		_, own, _ := strings.Cut(info, "cluster_my_epoch:")
+		if !strings.Contains(info, "cluster_state:ok") || !strings.Contains(info, "cluster_known_nodes:2") {
+			return ""
+		}
+		return strings.Fields(own)[0]
+	}
+	s.await(func() bool { a, b := epoch(s.redis), epoch(receiver); return a != "" && b != "" && a != b })
+	var moved []any
+	pipeline := s.redis.Pipeline()
+	for i := range wallets {
+		if pipeline.Set(ctx, fmt.Sprint("wallet", i), 1, 0); i < 100 {
+			moved = append(moved, fmt.Sprint("{ann}", i))
+			pipeline.Set(ctx, moved[i].(string), 1, 0)
+		}
+	}
+	_, err := pipeline.Exec(ctx)
+	must(t, err)
+	slot := s.redis.ClusterKeySlot(ctx, "{ann}").Val()
+	move := func(from *redis.Client, port string) error {
+		return from.Do(ctx, append([]any{"MIGRATE", s.host, port, "", 0, 5000, "KEYS"}, moved...)...).Err()
+	}
+
+	interrupted, interrupt := context.WithCancel(ctx)
+	first := s.Options
+	first.Progress = func(more, _ int64) {
+		if more > 0 {
+			interrupt()
+			return
+		}
+		must(t, receiver.Do(ctx, "CLUSTER", "SETSLOT", slot, "IMPORTING", s.redis.Do(ctx, "CLUSTER", "MYID").Val()).Err())
+		must(t, move(s.redis, "6381"))
+	}
+	if _, err := Run(interrupted, first); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the first run ended with %v", err)
+	}
+	must(t, errors.Join(move(receiver, "6380"), receiver.Do(ctx, "CLUSTER", "SETSLOT", slot, "STABLE").Err()))
+	if s.finish(); s.picket.DBSize(ctx).Val() != int64(wallets+len(moved)) {
+		t.Errorf("Picket has %d keys", s.picket.DBSize(ctx).Val())
 	}
 }
 

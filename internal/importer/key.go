@@ -149,10 +149,15 @@ func (w *writer) fill(held map[string]string) error {
 	}
 	copied := len(w.members) - len(lacking)
 	for names := range w.parts(lacking) {
-		if err := w.announce(partial{[]byte(w.key), copied, copied + len(names), w.deadline}); err != nil {
+		txn := w.put(client.NewTxn().Require(count.AtMost(int64(size))), names)
+		part := partial{Key: []byte(w.key), Before: copied, After: copied + len(names), Deadline: w.deadline}
+		if size == 0 {
+			part.First = txn.ID()
+		}
+		if err := w.announce(part); err != nil {
 			return err
 		}
-		err := w.commit(w.put(client.NewTxn().Require(count.AtMost(int64(size))), names))
+		err := w.commit(txn)
 		if refused := errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrWrongType); refused && size == 0 {
 			return errPresent
 		} else if refused {

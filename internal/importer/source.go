@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -77,10 +78,17 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		if epoch, err = s.epoch(ctx); err != nil {
 			return err
 		}
+		moves, err := s.moves(ctx)
+		if epoch += moves; err != nil {
+			return err
+		}
 	}
 	s.runID = info["run_id"]
 	src.layout += fmt.Sprintln(addr, s.runID, epoch, slots)
 	src.writes += fmt.Sprintln(info["rdb_last_save_time"], info["rdb_changes_since_last_save"])
+	if info["rdb_changes_since_last_save"] == "" { // Picket does not say, so it may have been written to.
+		src.writes += rand.Text()
+	}
 	for _, name := range slices.Sorted(maps.Keys(info)) {
 		if strings.HasPrefix(info[name], "keys=") && name != fmt.Sprint("db", options.SelectDB) {
 			src.otherDatabases = append(src.otherDatabases, name)
@@ -208,6 +216,17 @@ func (s *shard) epoch(ctx context.Context) (string, error) {
 		}
 	}
 	return "", err
+}
+
+// moves counts the keys that have left or reached a master. A slot's move that was taken back leaves no other trace.
+func (s *shard) moves(ctx context.Context) (moves string, _ error) {
+	stats, err := parseInfo(s.do(ctx, "INFO", "commandstats"))
+	for _, name := range []string{"cmdstat_migrate", "cmdstat_restore-asking"} {
+		if calls, _, _ := strings.Cut(stats[name], ","); calls != "" {
+			moves += " " + name + ":" + calls
+		}
+	}
+	return moves, err
 }
 
 // scan returns a page, and the replies to the requests behind it. A cursor means nothing to another
