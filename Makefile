@@ -33,6 +33,7 @@ LONG := AClientThatDoesNotReadIsHeldBack ACopyWithWritesThatItsChainLacksIsKept 
 LONG += ExamplesEndWhenNodesDie
 LONG += KillsAndDamage S3sClientMaySendAFileTwice ASecondLostChainListsItsTransfers APartialBackupHidesNoTransfer AnArchiveGetsPastDamagedFeeds ALostChainsLaterTransfersTakeManyChunks
 LONG += AScrubHasTheOddOneOutFetchItsChainAnew
+LONG += VerifyOwnsUpToAReplicaThatIsAway
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
 # Everything is built and vetted with these, so that it is compiled once: from an empty cache, each further way costs two cores two minutes.

@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
+	"os/signal"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 	"unicode/utf8"
 
@@ -26,7 +29,8 @@ type feedCommand struct {
 
 func (c *feedCommand) Help() string {
 	return "Each line is what one chain committed at one instant, and a chain's lines come in order. With --cursors, a run that follows " +
-		"Ctrl-C or SIGTERM goes on with the very next line. After a crash it repeats about the last second's lines, which have the same chain and cursor."
+		"Ctrl-C or SIGTERM goes on with the very next line. After a crash it repeats about the last second's lines, which have the same chain and cursor. " +
+		"On SIGHUP it reloads --tls-ca."
 }
 
 // feedLine is one line of the output.
@@ -46,17 +50,19 @@ type feedRequest struct {
 var errCaughtUp = errors.New("every chain has been read to its end")
 
 func (c *feedCommand) Run(ctx context.Context) error {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
 	store, err := c.dial(ctx)
 	if err != nil {
 		return err
 	}
-	defer store.Close()
+	defer func() { store.Close() }()
 	cursors, err := c.start(ctx, store)
 	if err != nil {
 		return err
 	}
 	out, caughtUp, saved := bufio.NewWriter(os.Stdout), map[int]bool{}, time.Time{}
-	err = store.Follow(ctx, slices.Clone(cursors), func(page client.Page) error {
+	handle := func(page client.Page) error {
 		if err := printPage(out, page); err != nil {
 			return err
 		}
@@ -70,13 +76,52 @@ func (c *feedCommand) Run(ctx context.Context) error {
 		}
 		saved = time.Now()
 		return c.save(cursors, os.Stdout)
-	})
+	}
+	for {
+		following, stop := context.WithCancel(ctx)
+		reloaded := make(chan *client.Client)
+		go func() {
+			fresh := c.redial(following, hangups)
+			stop()
+			reloaded <- fresh
+		}()
+		err = store.Follow(following, slices.Clone(cursors), handle)
+		stop()
+		fresh := <-reloaded
+		if fresh != nil {
+			store.Close()
+			store = fresh
+		}
+		if fresh == nil || !errors.Is(err, context.Canceled) {
+			break
+		}
+	}
 	if err == errCaughtUp || ctx.Err() != nil {
 		err = nil
 	} else if errors.Is(err, client.ErrFellOff) && c.Cursors != "" {
 		err = fmt.Errorf("%w (put that word in the chain's place in %s)", err, c.Cursors)
 	}
 	return errors.Join(err, c.save(cursors, os.Stdout))
+}
+
+// redial returns a client that trusts what --tls-ca has after a SIGHUP, or nil once ctx ends.
+func (c *feedCommand) redial(ctx context.Context, hangups <-chan os.Signal) *client.Client {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-hangups:
+		}
+		if c.TLSCA == "" {
+			continue
+		}
+		store, err := c.dial(ctx)
+		if err == nil {
+			slog.Info("reloaded the credentials")
+			return store
+		}
+		slog.Error("cannot reload the credentials, so the old ones stay in use", "error", err)
+	}
 }
 
 func (c *feedCommand) start(ctx context.Context, store *client.Client) (cursors []client.Cursor, err error) {

@@ -38,7 +38,7 @@ func main() {
 }
 
 const (
-	exitDegraded   cli.ExitCode = 3 // status found a problem, but every chain takes writes
+	exitDegraded   cli.ExitCode = 3 // status found a problem, but every chain takes writes; or verify found a replica away
 	exitUnwritable cli.ExitCode = 4 // status found a chain that takes none
 	exitPartial    cli.ExitCode = 3 // the backup lacks some chains
 	exitLeftOut    cli.ExitCode = 3 // the import could not take some keys

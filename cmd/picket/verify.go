@@ -20,17 +20,23 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	replicas, sound := 0, true
+	replicas, away, sound := 0, 0, true
 	for _, chain := range chains {
 		if problem := chain.Problem(); problem != "" {
 			fmt.Println(problem)
 			sound = false
 		} else {
 			replicas += len(chain.Groups[0])
+			if away += chain.Away; chain.Away > 0 {
+				fmt.Printf("chain %d: %d of its replicas are away, so only %v were compared\n", chain.Chain, chain.Away, chain.Groups[0])
+			}
 		}
 	}
 	if !sound {
 		return errors.New("not every chain's replicas were found equal")
+	} else if away > 0 {
+		fmt.Printf("%d replicas are equal, but %d were NOT compared; verify again once `picket status` says that every chain is whole\n", replicas, away)
+		return exitDegraded
 	}
 	fmt.Printf("every chain's replicas are equal: %d replicas of %d chains\n", replicas, len(chains))
 	return nil

@@ -114,6 +114,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 		return err
 	}
 	defer c.close()
+	c.lasting = true
 	m, err := s.manifest(ctx)
 	if err != nil {
 		return err

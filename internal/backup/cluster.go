@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -87,6 +88,8 @@ type cluster struct {
 	status    atomic.Pointer[control.Status]
 	rate      *rate.Limiter
 	scrubbing bool
+	// lasting is for an archive, all of whose managers may be replaced between two looks at the status.
+	lasting bool
 }
 
 func connect(ctx context.Context, options Options) (*cluster, error) {
@@ -194,6 +197,9 @@ func (c *cluster) persist(ctx context.Context, try func(attempt int) error) erro
 // refresh asks for the chains' members. Without the managers, those that were last known are the best guess.
 func (c *cluster) refresh(ctx context.Context) {
 	status, err := c.admin.Load().Status(ctx)
+	if err != nil && c.lasting && c.askForManagers(ctx) {
+		status, err = c.admin.Load().Status(ctx)
+	}
 	if err != nil || status.Settings.Cluster != c.settings.Cluster {
 		return
 	}
@@ -202,9 +208,26 @@ func (c *cluster) refresh(ctx context.Context) {
 	}
 }
 
+// askForManagers reports whether some node knows of other managers than the last status did.
+func (c *cluster) askForManagers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	status := c.status.Load()
+	if len(status.Nodes) == 0 {
+		return false
+	}
+	answer, _ := c.ask(ctx, status.Nodes[rand.IntN(len(status.Nodes))].Name, request{Action: actManagers})
+	known := managersIn(status)
+	if !slices.ContainsFunc(answer.Managers, func(addr string) bool { return !slices.Contains(known, addr) }) {
+		return false
+	}
+	c.followManagers(status, answer.Managers...)
+	return true
+}
+
 // followManagers is for an archive, which may outlast every manager that it was given.
-func (c *cluster) followManagers(status *control.Status) {
-	addrs := slices.Concat(managersIn(status), c.Managers)
+func (c *cluster) followManagers(status *control.Status, others ...string) {
+	addrs := slices.Concat(managersIn(status), c.Managers, others)
 	slices.Sort(addrs)
 	c.useManagers(slices.Compact(addrs), c.settings.Cluster)
 }

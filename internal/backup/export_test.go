@@ -51,3 +51,19 @@ func Needs(m *Manifest, name string) bool {
 	}
 	return regexp.MustCompile(`^(manifest\.json|chain-\d+\.snapshot|cuts/\d+\.json|recent/\d+)$`).MatchString(name)
 }
+
+// FindsManagers has an archive's handle forget where they are, as if all had been replaced, and then look again.
+func FindsManagers(ctx context.Context, options Options) error {
+	c, err := connect(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	stale := *c.status.Load()
+	stale.Managers, c.Managers, c.lasting = nil, []string{"127.0.0.1:1"}, true
+	c.status.Store(&stale)
+	c.followManagers(&stale)
+	c.refresh(ctx)
+	_, err = c.admin.Load().Status(ctx)
+	return err
+}

@@ -30,7 +30,7 @@ func takeTagSteps(r request, chunks []kv.Batch, tombstone kv.Batch, take func(re
 	if err != nil {
 		return false, err
 	}
-	for err == nil && answer.More {
+	for r.Resume = true; err == nil && answer.More; {
 		answer, err = take(r, tombstone)
 	}
 	for i := 0; err == nil && i < len(chunks); i++ {
@@ -54,6 +54,7 @@ func (c *cluster) replaceTag(ctx context.Context, r request, rows, tombstone kv.
 	}
 	err = errNotStaged
 	if len(rows) <= maxStaged {
+		c.standBy(ctx, r, chunks, tombstone)
 		err = c.retry(ctx, r.Chain, func(members []string, _ int) error {
 			return c.talk(ctx, members[0], func(l link) error { return stageTag(l, r, chunks, tombstone, show) })
 		})
@@ -81,7 +82,7 @@ func (c *cluster) replaceTag(ctx context.Context, r request, rows, tombstone kv.
 // errNotStaged is for a tag that is too large, or a node of an earlier release.
 var errNotStaged = &refusal{Why: "the head cannot hold the tag's rows", Final: true}
 
-func stageTag(l link, r request, chunks []kv.Batch, tombstone kv.Batch, show func(chunk uint64)) error {
+func stageChunks(l link, r request, chunks []kv.Batch, show func(chunk uint64)) error {
 	r.Action = actStageTag
 	for i, chunk := range chunks {
 		r.Chunk = uint64(i)
@@ -92,7 +93,14 @@ func stageTag(l link, r request, chunks []kv.Batch, tombstone kv.Batch, show fun
 		}
 		show(r.Chunk)
 	}
-	r.Chunk, r.Last = uint64(len(chunks)), true
+	return nil
+}
+
+func stageTag(l link, r request, chunks []kv.Batch, tombstone kv.Batch, show func(chunk uint64)) error {
+	if err := stageChunks(l, r, chunks, show); err != nil {
+		return err
+	}
+	r.Action, r.Chunk, r.Last = actStageTag, uint64(len(chunks)), true
 	answer, err := l.call(r, tombstone)
 	if err == nil && answer.Unfinished != "" {
 		return fmt.Errorf("%w: %s", errHalfDone, answer.Unfinished)

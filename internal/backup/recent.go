@@ -16,6 +16,7 @@ import (
 	"gocloud.dev/gcerrors"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -136,6 +137,9 @@ type tailer struct {
 
 	at       []view.Position
 	failures []int // which picks each chain's member
+	// silent has the nodes that have failed a round, and not answered since. A frozen one would hold up every round for all chains.
+	silent  sync.Map
+	probing sync.WaitGroup
 }
 
 func newTailer(ctx context.Context, c *cluster, s *storage, cut []view.Position, nextRound int64) (*tailer, error) {
@@ -163,6 +167,7 @@ func (t *tailer) count(ctx context.Context) (err error) {
 
 // run reports no failure, since the next cut meets the same trouble and does.
 func (t *tailer) run(ctx context.Context, every time.Duration) {
+	defer t.probing.Wait()
 	for next := time.Now(); wait.Sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(every)
 		for id, cut := range *t.lastCut.Load() {
@@ -216,16 +221,19 @@ const tailedNodes = 16
 func (t *tailer) fetchAll(ctx context.Context, keep func(*span) error) error {
 	asked := map[string][]view.ChainID{}
 	for id, chain := range t.status.Load().Chains {
-		if len(chain.Members) > 0 {
-			node := chain.Members[(id+t.failures[id])%len(chain.Members)]
-			asked[node] = append(asked[node], view.ChainID(id))
+		answering := slices.DeleteFunc(slices.Clone(chain.Members), t.isSilent)
+		if len(answering) == 0 {
+			t.failures[id]++
+			continue
 		}
+		node := answering[(id+t.failures[id])%len(answering)]
+		asked[node] = append(asked[node], view.ChainID(id))
 	}
 	var group errgroup.Group
 	group.SetLimit(tailedNodes)
 	for node, left := range asked {
 		group.Go(func() (unkept error) {
-			t.talk(ctx, node, func(l link) error {
+			err := t.talk(ctx, node, func(l link) error {
 				for ; len(left) > 0 && unkept == nil; left = left[1:] {
 					s, err := l.span(left[0], t.at[left[0]])
 					if _, refused := errors.AsType[*refusal](err); refused {
@@ -238,6 +246,10 @@ func (t *tailer) fetchAll(ctx context.Context, keep func(*span) error) error {
 				}
 				return nil
 			})
+			if err != nil {
+				t.silent.Store(node, true)
+				t.probing.Go(func() { t.probe(ctx, node) })
+			}
 			for _, id := range left {
 				t.failures[id]++
 			}
@@ -245,6 +257,23 @@ func (t *tailer) fetchAll(ctx context.Context, keep func(*span) error) error {
 		})
 	}
 	return group.Wait()
+}
+
+func (t *tailer) isSilent(node string) bool {
+	_, silent := t.silent.Load(node)
+	return silent
+}
+
+// probe waits until a silent node answers, or is in no chain any more.
+func (t *tailer) probe(ctx context.Context, node string) {
+	defer t.silent.Delete(node)
+	hasIt := func(chain control.ChainStatus) bool { return slices.Contains(chain.Members, node) }
+	for slices.ContainsFunc(t.status.Load().Chains, hasIt) {
+		_, err := t.ask(ctx, node, request{Action: actOldest})
+		if _, refused := errors.AsType[*refusal](err); err == nil || refused || !wait.Sleep(ctx, 250*time.Millisecond) {
+			return
+		}
+	}
 }
 
 func (l link) span(id view.ChainID, from view.Position) (*span, error) {

@@ -39,7 +39,7 @@ type Replica interface {
 
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
 // Snapshots go out at the given pace.
-func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.Stream, logger *slog.Logger, replicaOf func(view.ChainID) Replica) error {
+func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.Stream, logger *slog.Logger, managers []string, replicaOf func(view.ChainID) Replica) error {
 	var staged stagedTag
 	defer staged.drop()
 	for {
@@ -60,6 +60,8 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 		switch replica := replicaOf(r.Chain); {
 		case r.Action == actPurge:
 			answer.Purge, err = purge(ctx, conn, disk, replicaOf)
+		case r.Action == actManagers:
+			answer.Managers = managers
 		case r.Action == actHeads:
 			answer, err = logEnds(r.Chains, replicaOf, Replica.LogEnd)
 		case r.Action == actHold:
@@ -85,6 +87,12 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 			err = staged.add(r, rows)
 		case r.Action == actStageTag:
 			answer, err = staged.restore(ctx, conn, replica, r, rows)
+		case r.Action == actStandBy && (r.Chunk == 0 || r.Chunk != uint64(len(staged.chunks))):
+			err = errMalformed
+		case r.Action == actStandBy:
+			respond(conn, reply{}, nil)
+			staged.standBy(ctx, r, rows, replicaOf)
+			return nil
 		case r.Action == actArchived:
 			replica.NoteArchived()
 		case r.Action == actSeed:

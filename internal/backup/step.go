@@ -185,6 +185,8 @@ func (s *step) sealTag(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	switch {
 	case at.Backup == s.Backup && at.Chunks > 0:
 		return nil, nil
+	case s.Resume && at.Backup != s.Backup:
+		return nil, errors.New("another restore has taken its place")
 	case at.UnderWay() && !isRestoreOf(s.Tag, at.Backup):
 		return nil, errors.New("another restore of its chain is unfinished")
 	}

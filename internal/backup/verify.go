@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Comparison is what Verify found in one chain.
@@ -18,6 +20,8 @@ type Comparison struct {
 	Seq   view.Seq
 	// Groups has the members that agree with each other, the largest group first.
 	Groups [][]string
+	// Away is how many fewer members the chain had than it should.
+	Away int
 	// Err says why the replicas could not be compared.
 	Err error
 }
@@ -66,11 +70,27 @@ func Verify(ctx context.Context, options Options) ([]Comparison, error) {
 	}
 	defer c.close()
 	found := make([]Comparison, c.settings.Chains)
-	return found, c.stage(ctx, "comparing", func(ctx context.Context, id view.ChainID) error {
+	err = c.stage(ctx, "comparing", func(ctx context.Context, id view.ChainID) error {
 		found[id] = c.verify(ctx, id)
 		return ctx.Err()
 	})
+	// A member that was away for a moment, or has been replaced since, is compared after all.
+	isShort := func(chain Comparison) bool { return chain.Away > 0 && chain.Problem() == "" }
+	for until := time.Now().Add(awayPatience); err == nil && slices.ContainsFunc(found, isShort) && time.Now().Before(until); {
+		wait.Sleep(ctx, maxPause)
+		c.refresh(ctx)
+		err = eachChain(ctx, len(found), c.Parallel, func(ctx context.Context, id view.ChainID) error {
+			if status := c.status.Load(); isShort(found[id]) && len(status.Chains[id].Members) >= status.Settings.Replicas {
+				found[id] = c.verify(ctx, id)
+			}
+			return ctx.Err()
+		})
+	}
+	return found, err
 }
+
+// awayPatience outlasts a node's restart.
+const awayPatience = 15 * time.Second
 
 // Scrub is Verify for one chain, at a pace that its clients should not notice.
 // Members that differ from a majority give up their copies (D7), and the chain is then compared once more.
@@ -106,6 +126,7 @@ func (c *cluster) verify(ctx context.Context, id view.ChainID) (found Comparison
 		return err
 	})
 	found.Chain, found.Err = id, err
+	found.Away = max(c.status.Load().Settings.Replicas-len(slices.Concat(found.Groups...)), 0)
 	return found
 }
 

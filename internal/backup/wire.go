@@ -41,6 +41,9 @@ const (
 	// actArchived says that an archive has stored a cut.
 	actArchived action = "archived"
 
+	// actManagers asks where the node finds them. It names no chain.
+	actManagers action = "managers"
+
 	// actPurge has the node rewrite its files without deleted data. It names no chain.
 	actPurge action = "purge"
 	// actInspect asks the head whether actSeal would succeed. A refusal too says what the chain holds.
@@ -64,6 +67,8 @@ const (
 	// actStageTag hands the head those chunks beforehand, on one connection. The Last is followed by the
 	// tombstone, and then the head takes all those steps by itself, whatever becomes of the command.
 	actStageTag action = "stage-tag"
+	// actStandBy takes the place of that Last one at another member, which takes the steps only if the head has failed amid them.
+	actStandBy action = "stand-by"
 
 	// actRecall asks a Transfer's away chain for its Outcome, and is followed by the parcel.
 	actRecall action = "recall"
@@ -86,6 +91,8 @@ type request struct {
 	Last   bool         `json:"last,omitempty"`
 	// Extra marks rows that are from no file, and may differ between runs. They are added even if that Chunk is there.
 	Extra bool `json:"extra,omitempty"`
+	// Resume has actSealTag go on with a seal of the same name, and never make one.
+	Resume bool `json:"resume,omitempty"`
 	// AfterLoss says that the chain had taken writes which the backup lacks, from clients that are still there.
 	AfterLoss bool `json:"after_loss,omitempty"`
 	// Clocks are the time of day by the command and by a manager, which can outvote that of a head with no mates.
@@ -119,6 +126,7 @@ type reply struct {
 	Outcome     []byte          `json:"outcome,omitempty"`
 	Forgotten   bool            `json:"forgotten,omitempty"`
 	Next        []byte          `json:"next,omitempty"`
+	Managers    []string        `json:"managers,omitempty"`
 	// Awaits are the lost chains for which a restored one stays sealed.
 	Awaits []view.ChainID `json:"awaits,omitempty"`
 	// Unfinished says why a staged tag has left its chain sealed.

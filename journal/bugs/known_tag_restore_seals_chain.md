@@ -5,6 +5,7 @@ Scripts: `known_tag_restore_seals_chain`. **Partly fixed.**
 - **Found by** the project's own documents, and then shown by independent testing of `283f004`.
 - **How it showed.** Other players got `TRYAGAIN` until someone ran the command again.
 - **Cause.** The command took each step between the seal and the opening.
-- **Fix.** The command hands the head all the rows before anything is sealed, and the head takes the steps by itself. The chain still waits for another run if the head fails as well as the command, or if the player has over 256 MiB, which the head will not hold. To mend that too, the rows would have to be staged in the chain's state, where an erasure would have to find them.
-- **Test.** `TestTheHeadFinishesALargePlayerAlone` in `internal/backup`. The script in `test/known` shows what is left.
-- **Cost.** A node holds up to 256 MiB more meanwhile, for one player at a time. A new request, `stage-tag`; with earlier nodes the command takes the steps as before.
+- **Fix.** The command hands the head all the rows before anything is sealed, and the head takes the steps by itself. The next two members are given the rows too, and one that becomes the head of the sealed chain finishes. It only ever goes on with a seal of its own name, so it cannot undo a later restore.
+  The chain still waits for another run if all three fail as well as the command, or if the player has over 256 MiB, which they will not hold. To mend that too, the rows would have to be staged in the chain's state, where an erasure would have to find them.
+- **Test.** `TestTheHeadFinishesALargePlayerAlone` and `TestTheNextHeadFinishesALargePlayer` in `internal/backup`. The script in `test/known` shows what is left.
+- **Cost.** The rows are sent three times. A node holds up to 256 MiB more as a head, and as much again for another head, for up to two minutes if the restore never begins. New requests, `stage-tag` and `stand-by`; with earlier nodes the command takes the steps as before.
