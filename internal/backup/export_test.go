@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"regexp"
 	"slices"
 	"time"
@@ -65,5 +66,19 @@ func FindsManagers(ctx context.Context, options Options) error {
 	c.followManagers(&stale)
 	c.refresh(ctx)
 	_, err = c.admin.Load().Status(ctx)
+	return err
+}
+
+// DeleteRounds goes through the storage, since an S3 server keeps the name of a file that is removed behind its back.
+func DeleteRounds(ctx context.Context, location string) error {
+	s, err := openStorage(ctx, location, false)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	rounds, err := s.rounds(ctx)
+	for _, number := range rounds {
+		err = errors.Join(err, s.Delete(ctx, roundName(number)))
+	}
 	return err
 }

@@ -442,7 +442,7 @@ func TestKillsAndDamage(t *testing.T) {
 			fresh.KillAll()
 
 			a.stop()
-			must(t, os.RemoveAll(dir+"/recent")) // Hundreds of rounds would make the damage take minutes.
+			must(t, backup.DeleteRounds(t.Context(), location)) // Hundreds of rounds would make the damage take minutes.
 			a = old.startArchiveEvery(time.Hour, old.options(), location)
 			a.await(1)
 			eventually(t, "there are some rounds", func() bool {
