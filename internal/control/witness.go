@@ -30,6 +30,8 @@ type Caller struct {
 	To       string   `json:"to,omitempty"`
 	// Peers has the addresses in its --peers.
 	Peers []string `json:"peers,omitempty"`
+	// Placed is the index of its state, if by that `picket manager replace` has moved it to its address.
+	Placed uint64 `json:"placed,omitempty"`
 }
 
 // NoteRequest gives an acceptor a note, and is answered with a NoteReply. The zero Note only reads.
@@ -42,6 +44,7 @@ type NoteRequest struct {
 	Managers []string `json:"managers,omitempty"`
 	To       string   `json:"to,omitempty"`
 	Peers    []string `json:"peers,omitempty"`
+	Placed   uint64   `json:"placed,omitempty"`
 	// Knows is the manager's format.Known, so that one which is too old can be refused (U3).
 	Knows format.Range `json:"knows,omitzero"`
 	// Witness is the node that is meant. Another may have inherited its address, and must not count twice.
@@ -50,7 +53,7 @@ type NoteRequest struct {
 
 // Caller returns who has sent the request.
 func (r NoteRequest) Caller() Caller {
-	return Caller{r.Manager, r.Sender, r.Group, r.Managers, r.To, r.Peers}
+	return Caller{r.Manager, r.Sender, r.Group, r.Managers, r.To, r.Peers, r.Placed}
 }
 
 // OnlyReads reports whether the request would change nothing anywhere.

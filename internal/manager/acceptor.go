@@ -104,7 +104,7 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 		self := n.introduce(to.Name)
 		n.mu.Lock()
 		request := control.NoteRequest{Manager: self.Manager, Sender: self.Sender, Managers: self.Managers, To: self.To, Peers: self.Peers,
-			Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
+			Placed: self.Placed, Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
 		n.mu.Unlock()
 		asked := time.Now()
 		call, cancel := context.WithTimeout(ctx, noteTimeout)

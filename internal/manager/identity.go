@@ -19,7 +19,7 @@ func (m *manager) cluster() string {
 func (n *noteReplicator) introduce(to string) control.Caller {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return control.Caller{Manager: n.roster.self, Managers: n.roster.names, To: to, Group: n.keeper.Note().Panel.Group,
+	return control.Caller{Manager: n.roster.self, Managers: n.roster.names, To: to, Group: n.keeper.Note().Panel.Group, Placed: n.roster.placed(),
 		Sender: control.Sender{Process: n.hub.Process(), Addr: n.roster.given[n.roster.self]}, Peers: slices.Collect(maps.Values(n.roster.given))}
 }
 
@@ -41,7 +41,7 @@ func (n *noteReplicator) admit(c control.Caller, onlyReads bool) error {
 	switch {
 	case group != "" && c.Group != "" && c.Group != group:
 		return control.Errorf(control.WrongCluster, "this folder is of cluster %s, but manager %s runs cluster %s", c.Group, self, group)
-	case n.roster.replaced(c.Manager, c.Addr):
+	case n.roster.replaced(c):
 		return control.Errorf(control.Invalid, "`picket manager replace` has moved %s to %s, and this process is at %s",
 			c.Manager, n.roster.addr(c.Manager), c.Addr)
 	case c.To != "" && c.To != self:

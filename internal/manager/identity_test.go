@@ -139,3 +139,36 @@ func TestManagersThatSpellTheirAddressesOtherwiseLetEachOtherIn(t *testing.T) {
 	start("m3")
 	c.eventually("m3 is back", func() bool { s, err := c.statusOf("m3"); return err == nil && s.Version > 0 })
 }
+
+func TestAManagerThatMissedAMoveTakesTheNewerWord(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	c.init()
+	replace := func(port int) {
+		c.stop("m1")
+		c.wipe("m1")
+		c.check(c.admin.Replace(c.ctx(), control.ReplaceRequest{Manager: "m1", Addr: c.addr(port)}))
+		c.peers = maps.Clone(c.peers)
+		c.peers["m1"] = c.addr(port)
+		c.start("m1")
+	}
+	knows := func(name string) {
+		c.eventually(name+" knows where m1 is", func() bool {
+			s, err := c.statusOf(name)
+			return err == nil && s.Managers[0].Addr == c.peers["m1"] && s.Version > 0
+		})
+	}
+	replace(6950)
+	knows("m4")
+	c.stop("m4")
+	replace(6960)
+	knows("m1")
+	c.check(c.admin.Undrain(c.ctx(), "n1")) // By now m1 has applied its move.
+
+	// Of those that know better, m4 hears only m1.
+	c.stop("m2", "m3", "m5")
+	c.start("m4")
+	c.eventually("m4 takes m1's note", func() bool {
+		s, err := c.statusOf("m1")
+		return err == nil && s.Managers[3].Up
+	})
+}

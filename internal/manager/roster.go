@@ -23,6 +23,7 @@ type roster struct {
 
 	mu    sync.Mutex
 	moved map[string]string // by `picket manager replace`; outranks given
+	asOf  uint64            // the index of the state that moved is from
 }
 
 func newRoster(self string, peers map[string]string) (*roster, error) {
@@ -61,17 +62,28 @@ func (r *roster) hasAny(addrs []string) bool {
 	})
 }
 
-// replaced reports whether the manager of that name has been moved away from addr.
-func (r *roster) replaced(name, addr string) bool {
+// replaced reports whether the caller's name has been moved away from its address.
+// If its own state is the later one, and has it there, it is we who have missed a move.
+func (r *roster) replaced(c control.Caller) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.moved[name] != "" && r.moved[name] != addr
+	return r.moved[c.Manager] != "" && r.moved[c.Manager] != c.Addr && c.Placed <= r.asOf
 }
 
-func (r *roster) move(moved map[string]string) {
+// placed returns this manager's control.Caller.Placed.
+func (r *roster) placed() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.moved = moved
+	if r.moved[r.self] != r.given[r.self] {
+		return 0
+	}
+	return r.asOf
+}
+
+func (r *roster) move(moved map[string]string, asOf uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.moved, r.asOf = moved, asOf
 }
 
 func (r *roster) configuration() (c raft.Configuration) {

@@ -69,7 +69,7 @@ func (m *manager) moves(s *state) map[string]string {
 // followMoves tells the roster and the nodes where the replaced managers are.
 func (m *manager) followMoves(s *state) {
 	moves := m.moves(s)
-	m.roster.move(moves)
+	m.roster.move(moves, s.Applied.Index)
 	m.hub.Introduce(slices.DeleteFunc(slices.Sorted(maps.Values(moves)), func(addr string) bool { return addr == "" }))
 }
 
