@@ -27,19 +27,16 @@ type MajorityQuestion struct {
 func (r *Replica) isShort() bool       { return len(r.view.Members) < r.sizes().Replicas }
 func (r *Replica) needsMajority() bool { return r.isShort() && !r.settings.ShortChainWrites }
 
-// isSmall reports whether the view has fewer than three members of five, or just one.
-func (r *Replica) isSmall() bool { return len(r.view.Members) < max(r.sizes().Quorum(), 2) }
-
-// mayFallBack reports whether the managers would restart the chain from former members, if this view's few disks went.
+// mayFallBack reports whether the managers would restart the chain from former members, if this view's disks went.
 // Those would lack what it acknowledges, so the manager's yes counts only once it has stored that the view opened.
 func (r *Replica) mayFallBack() bool {
-	return r.isSmall() && (r.mapWord.view != r.view.Number || r.mapWord.fallback)
+	return r.isShort() && (r.mapWord.view != r.view.Number || r.mapWord.fallback)
 }
 
 // awaitsMajority reports whether W5 holds a write up, and if so asks the manager.
 func (r *Replica) awaitsMajority(w heldWrite) bool {
 	if r.settings.ShortChainWrites { // Managers that have a majority need far less than a lease.
-		return r.isShort() && r.mayFallBack() && r.now < r.openedAt+r.settings.Lease
+		return r.mayFallBack() && r.now < r.openedAt+r.settings.Lease
 	}
 	waits := r.needsMajority() && r.lastMajorityAnswer < max(w.question, r.firstMajorityQuestion)
 	if waits {
@@ -76,7 +73,7 @@ func (r *Replica) askMajority() {
 // knows at once when the majority is gone, and when it is back.
 func (r *Replica) repeatMajorityQuestion() {
 	switch {
-	case !r.isHead() || !r.needsMajority():
+	case !r.isHead() && len(r.owed) == 0 || !r.needsMajority(): // A former head may still owe replies.
 		r.majorityInFlight, r.unconfirmedSince = false, never
 	case r.now-r.unconfirmedSince >= r.beatEvery():
 		r.majorityInFlight, r.relaying = false, true

@@ -141,7 +141,7 @@ func (r *Replica) enter(v *view.View, place int) {
 	r.replication = replication{matched: r.log.committed}
 	r.answers, r.level = answers{}, false
 	r.forgetAnswers()
-	if r.isSmall() {
+	if r.isShort() {
 		r.firstMajorityQuestion = r.lastMajorityQuestion + 1
 	}
 	if r.since() != since {

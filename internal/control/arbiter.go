@@ -33,6 +33,8 @@ type ArbiterRequest struct {
 	Views []view.Ref   `json:"views"`
 	// From is the manager that bars.
 	From Sender `json:"from,omitzero"`
+	// Knows is the history of the map that has the bars.
+	Knows view.History `json:"knows,omitzero"`
 	// Lease is how long the promises are to last (L7).
 	Lease time.Duration `json:"lease,omitempty"`
 }
@@ -107,15 +109,20 @@ func (a *Arbiter) Answer(_ context.Context, request ArbiterRequest) (reply Arbit
 	return reply, nil
 }
 
-// Serve answers on a connection to a node's peer port, whose greeting has been read. heeds is the node's Session.Heeds.
-func (a *Arbiter) Serve(conn net.Conn, heeds func(Sender) bool) {
+// Serve answers on a connection to a node's peer port, whose greeting has been read.
+func (a *Arbiter) Serve(conn net.Conn, session *Session) {
 	stream := newStream(conn, conn)
 	for {
 		var request ArbiterRequest
-		if stream.receive(&request, 2*arbiterIdle) != nil || request.Bar && !heeds(request.From) {
+		if stream.receive(&request, 2*arbiterIdle) != nil || request.Bar && !session.Heeds(request.From) {
 			return
 		}
-		if reply, _ := a.Answer(context.Background(), request); stream.send(reply) != nil {
+		reply, _ := a.Answer(context.Background(), request)
+		// The next run must take no briefing from managers that have forgotten this bar (L6).
+		if request.Bar && len(reply.Views) > 0 && session.remember(request.Knows) != nil {
+			return
+		}
+		if stream.send(reply) != nil {
 			return
 		}
 	}

@@ -1,6 +1,9 @@
 package control
 
 import (
+	"errors"
+	"log/slog"
+	"net"
 	"testing"
 	"time"
 
@@ -34,5 +37,27 @@ func TestAnArbiterAnswersOnlyForItself(t *testing.T) {
 		if reply, _ := a.Answer(t.Context(), test.request); (len(reply.Views) > 0) != test.answers {
 			t.Errorf("%s: the answer lists %v", test.what, reply.Views)
 		}
+	}
+}
+
+// A witness that released a bar and then lost its power must not be briefed by managers that have forgotten it.
+func TestAWitnessKnowsTheMapOfABarBeforeItReleasesIt(t *testing.T) {
+	n1, dir := view.Arbiter{Name: "n1"}, t.TempDir()
+	session := NewSession(SessionOptions{Dir: dir, Logger: slog.New(slog.DiscardHandler)})
+	session.history = &view.History{Cluster: "ours", Version: 5}
+	a := NewArbiter(n1)
+	a.cluster, a.logic = "ours", arbiter.New(arbiter.Briefing{Settings: view.DefaultSettings(), Bars: []view.Number{0}}, -time.Hour)
+	near, far := net.Pipe()
+	defer near.Close()
+	go a.Serve(far, session)
+
+	var reply ArbiterReply
+	leader := newStream(near, near)
+	request := ArbiterRequest{Cluster: "ours", To: n1, Bar: true, Views: []view.Ref{{Number: 1}}, Knows: view.History{Cluster: "ours", Version: 6}}
+	if err := errors.Join(leader.send(request), leader.receive(&reply, time.Minute)); err != nil || len(reply.Views) == 0 {
+		t.Fatalf("it releases %v: %v", reply.Views, err)
+	}
+	if kept, _ := load[view.History](dir, historyFile); kept == nil || kept.Version != 6 {
+		t.Errorf("its disk has %+v", kept)
 	}
 }

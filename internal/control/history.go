@@ -53,7 +53,7 @@ func (s *Session) follow(sent view.History) bool {
 	return true
 }
 
-// keepHistory writes the history to disk as it grows. No failover waits for that,
+// keepHistory writes the history to disk as it grows. Only a bar waits for that,
 // since a view that has opened meanwhile is on disk already, in its members' logs.
 func (s *Session) keepHistory(ctx context.Context) error {
 	for {
@@ -62,14 +62,39 @@ func (s *Session) keepHistory(ctx context.Context) error {
 			return nil
 		case <-s.followed:
 		}
-		s.mu.Lock()
-		history := s.history
-		s.mu.Unlock()
-		if s.options.Dir != "" {
-			if err := durable.ReplaceFile(filepath.Join(s.options.Dir, historyFile), durable.Seal(encodeLine(history))); err != nil {
-				return fmt.Errorf("storing the map's history: %w", err)
-			}
+		if err := s.saveHistory(); err != nil {
+			return err
 		}
 		wait.Sleep(ctx, historyGap)
 	}
+}
+
+// remember returns once the history on disk has reached this one, though its map may not have come.
+// The zero History is that of an earlier release.
+func (s *Session) remember(sent view.History) error {
+	s.mu.Lock()
+	if s.history != nil && sent.Ahead(*s.history) {
+		s.follow(sent)
+	}
+	s.mu.Unlock()
+	if sent.Version <= s.savedVersion.Load() {
+		return nil
+	}
+	return s.saveHistory()
+}
+
+func (s *Session) saveHistory() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	s.mu.Lock()
+	history := s.history
+	s.mu.Unlock()
+	if s.options.Dir == "" || history == nil || history.Version == s.savedVersion.Load() {
+		return nil
+	}
+	if err := durable.ReplaceFile(filepath.Join(s.options.Dir, historyFile), durable.Seal(encodeLine(history))); err != nil {
+		return fmt.Errorf("storing the map's history: %w", err)
+	}
+	s.savedVersion.Store(history.Version)
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
@@ -52,6 +53,9 @@ type Session struct {
 	followed wait.Signal // history is not on disk yet
 	start    func(*link) // set by Run
 	began    time.Time   // likewise
+
+	saving       sync.Mutex // held while the history is written
+	savedVersion atomic.Uint64
 
 	mu         sync.Mutex
 	links      []*link

@@ -93,10 +93,20 @@ func (n *noteReplicator) followPanel(ctx context.Context, senders *sync.WaitGrou
 		senders.Go(func() {
 			witness := control.NewWitnessClient(n.network, name, n.locate)
 			defer witness.Close()
+			n.awaitAddress(ctx, name)
 			n.replicateTo(ctx, notes.Acceptor{Name: name}, a, witnessRefresh, witness.Hold)
 		})
 	}
 	return panel
+}
+
+// awaitAddress gives a witness time to call a manager that has just started. Without
+// an address its one try would fail at once, though it runs and may know more than the other managers (M3).
+func (n *noteReplicator) awaitAddress(ctx context.Context, witness string) {
+	ctx, cancel := context.WithTimeout(ctx, noteTimeout)
+	defer cancel()
+	for n.locate(witness) == "" && wait.Sleep(ctx, noteRetry/10) {
+	}
 }
 
 func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *acceptor, refresh time.Duration, hold holdFunc) {

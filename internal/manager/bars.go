@@ -25,7 +25,7 @@ func (m *manager) spreadBars(ctx context.Context) {
 				if to.Manager {
 					addr = m.roster.addr(to.Name)
 				}
-				request := control.ArbiterRequest{Cluster: s.Plan.Settings.Cluster, To: to, Bar: true, Views: views,
+				request := control.ArbiterRequest{Cluster: s.Plan.Settings.Cluster, To: to, Bar: true, Views: views, Knows: s.Plan.History(),
 					From: m.noteReplicator.introduce(to.Name).Sender}
 				arbiters.Call(addr, request, func(released []view.Ref) {
 					m.observer.hearReleased(to, released)

@@ -73,7 +73,30 @@ func TestManagerThatForgotCannotMakeAMajority(t *testing.T) {
 	}
 }
 
-// This is the test above with the notes destroyed too. It shows that the notes are
+// A manager that starts knows no node's address, and must give its witnesses time to call.
+func TestWitnessesAreHeardThoughEveryManagerAnswers(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	forget(c, "empty")
+	c.wipe("m1")
+	c.start("m3", "m1", "m2")
+	for _, name := range []string{"m1", "m2"} {
+		c.eventually(name+" knows that it forgot", func() bool {
+			status, err := c.statusOf(name)
+			if err == nil && status.Leader != "" {
+				t.Fatalf("%s leads without the views that the witnesses know of", status.Leader)
+			}
+			return err != nil && strings.Contains(err.Error(), "old or empty disk")
+		})
+	}
+	for range 10 { // Time for several elections.
+		if status, err := c.statusOf("m3"); err == nil && status.Leader != "" {
+			t.Fatalf("%s leads without the views that the witnesses know of", status.Leader)
+		}
+		time.Sleep(raftTimer)
+	}
+}
+
+// This is TestManagerThatForgotCannotMakeAMajority with the notes destroyed too. It shows that the notes are
 // what saves the managers there, and that M4 is the next line of defence.
 func TestLeaderThatForgotRaisesAnAlarm(t *testing.T) {
 	c := newCluster(t, 3, 4)

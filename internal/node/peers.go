@@ -56,7 +56,7 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 		return nil
 	}
 	if purpose == transport.Arbiter {
-		n.arbiter.Serve(conn, n.session.Heeds)
+		n.arbiter.Serve(conn, n.session)
 		return nil
 	}
 	c := n.cluster.Load()
