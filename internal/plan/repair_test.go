@@ -104,3 +104,24 @@ func TestAChainThatWaitsForNodesNamesTheCommandThatEndsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestV7ALostWitnessIsBoundForTheLongestLease(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	c.do("add", strings.Fields("f g h i"))
+	c.witnesses = strings.Fields("a b c d e f g h i")
+	lease := c.state.Settings.Lease
+	for _, next := range []time.Duration{5 * lease, lease} {
+		settings := c.state.Settings
+		settings.Lease = next
+		c.command(Configure(c.state, settings))
+	}
+	c.run(2 * lease)
+	c.do("kill", strings.Fields("a b c d f"))
+	c.run(6 * lease)
+	c.do("lost", []string{"f"})
+	for _, after := range []time.Duration{5 * lease, lease} {
+		if c.run(after); c.state.Chains[0].barred() != (after > lease) {
+			t.Errorf("after another %v, the chain is at %v", after, c.state.Chains[0].View)
+		}
+	}
+}

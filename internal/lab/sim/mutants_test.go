@@ -147,6 +147,7 @@ var edits = []edit{
 	{"C7 drop a copy only on the members' word", "chain/copy.go", "\tfor i := range r.mates {", "r.replace(view.Position{})\nr.host.Drop()\nfor i := range r.mates {"},
 	{"C7 overwrite nothing on an old map", "chain/copy.go", " && r.knowsGaps()", ""},
 	{"C7 set aside what may have been acknowledged", "chain/copy.go", "len(kept) > 0", "false"},
+	{"C7 doubt a copy from before a forgotten gap", "chain/doubt.go", "max(w.forked, w.forgot)", "w.forked"},
 	{"M2 remove the silent", "plan/failover.go", "best != 0 && c.heardEnough(best, accused, accusers)", "false"},
 	{"M3 sync the note before a message leaves", "notes/keeper.go", "return k.synced.Covers(claim)", "return true"},
 	{"M3 a quorum has another manager", "notes/keeper.go", "count(managers, counts) > 0 && ", ""},

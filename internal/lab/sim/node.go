@@ -197,7 +197,7 @@ func (n *node) onMap(m *view.Map, state *plan.State) {
 		}
 		if r != nil {
 			r.logic.Configure(m.Settings)
-			r.logic.Assign(n.time(), a)
+			r.logic.Assign(n.time(), n.withGapsAged(a))
 			r.inspect()
 		}
 	}

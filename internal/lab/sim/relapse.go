@@ -17,7 +17,7 @@ func (w *world) relapsing() {
 		n.disk.backup = copyOf(n.disk.chains)
 	}
 	w.injectFaults(relapseFaults)
-	w.relapsed = true
+	w.relapsed, w.forgetsGaps = true, w.chance(0.25)
 	for range oneOf(w, 1, 1, 2) {
 		w.relapse()
 	}
@@ -71,6 +71,15 @@ func (w *world) relapse() {
 	}
 	w.run(w.leases(8))
 	w.reachIf(slices.ContainsFunc(w.manager.state.Chains, func(c *plan.Chain) bool { return len(c.Rivals) > 0 }), ChainHalted)
+}
+
+func (w *world) withGapsAged(a *view.Assignment) *view.Assignment {
+	if !w.forgetsGaps || len(a.Gaps) == 0 {
+		return a
+	}
+	aged := *a
+	aged.Gaps = []view.Gap{{GivenUp: true, Forgot: a.Gaps[len(a.Gaps)-1].Until}}
+	return &aged
 }
 
 // declareLost is only for a node that some chain waits for.

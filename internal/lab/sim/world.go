@@ -27,6 +27,8 @@ type world struct {
 	nemesis nemesis
 	// relapsed says that promise 1 no longer holds; see relapsing.
 	relapsed bool
+	// forgetsGaps has the nodes told of no gap, as if the chains had restarted many times since.
+	forgetsGaps bool
 }
 
 // newWorld gives each story of a seed its own stream of random draws.
