@@ -17,6 +17,8 @@ type doubt struct {
 	clearedBefore view.Number
 	// lastApplied is that entry, once it has been read, if the disk still has it.
 	lastApplied []kv.Entry
+	// sameUpTo is how far a member has shown the same history.
+	sameUpTo view.Position
 }
 
 func (w *mapWord) doubtsBefore() view.Number { return max(w.forked, w.forgot) }
@@ -28,8 +30,8 @@ func (r *Replica) inDoubt() bool {
 
 // comparable returns the entries to compare. The last applied one stands for the whole state. Without it there are none.
 func (r *Replica) comparable() []kv.Entry {
-	if r.log.applied.Seq == 0 {
-		return r.log.entries
+	if r.log.holds(r.sameUpTo) { // as it does at first, if nothing has been applied
+		return r.log.between(r.sameUpTo.Seq, r.log.last().Seq)
 	}
 	if len(r.lastApplied) == 0 || r.lastApplied[0].Position != r.log.applied {
 		r.lastApplied = r.host.AppliedEntry(r.log.applied.Seq)
@@ -53,30 +55,36 @@ func (r *Replica) askToCompare(source *mate) {
 	r.send(source, Message{Kind: Fetch, Last: from, Matched: from, MaxBytes: r.learners.share()})
 }
 
-// compare takes a member's answer. Two heads may have used one position, but not for the same effects at the same time.
+// compare takes a member's answer.
 func (r *Replica) compare(m *Message) {
 	if r.isMember() || r.isBusy() || !r.learning && !r.isSurplus() || !m.TooFar && m.Matched != r.comparedFrom() {
 		return
 	}
-	own, agreed := r.comparable(), view.Seq(0)
-	for i, theirs := range m.Entries[:min(len(own), len(m.Entries))] {
-		if e := own[i]; e.Position != theirs.Position || e.Time != theirs.Time || !bytes.Equal(e.Effects, theirs.Effects) {
-			break
-		}
-		agreed = theirs.Seq
+	own, same := r.comparable(), 0
+	for same < min(len(own), len(m.Entries)) && sameEntry(own[same], m.Entries[same]) {
+		r.sameUpTo = own[same].Position
+		same++
 	}
-	if r.fetching = false; agreed >= r.log.applied.Seq {
-		r.clearDoubt(agreed)
-		return
+	switch r.fetching = false; {
+	case same > 0 && same == len(m.Entries) && same < len(own):
+		r.fetchDue = true
+	case r.log.holds(r.sameUpTo):
+		r.clearDoubt(r.sameUpTo.Seq)
+	default:
+		r.level, r.replacing = false, true
+		r.host.SetStateAside()
 	}
-	r.level, r.replacing = false, true
-	r.host.SetStateAside()
+}
+
+// sameEntry looks beyond the position, which two lines of managers may both have used.
+func sameEntry(a, b kv.Entry) bool {
+	return a.Position == b.Position && a.Time == b.Time && bytes.Equal(a.Effects, b.Effects)
 }
 
 // StateSetAside says that Host.SetStateAside has succeeded.
 func (r *Replica) StateSetAside() { r.clearDoubt(0) }
 
-func (r *Replica) clearDoubt(agreed view.Seq) {
-	r.setAsideThose(r.log.entries, func(p view.Position) bool { return p.Seq > agreed })
+func (r *Replica) clearDoubt(same view.Seq) {
+	r.setAsideThose(r.log.entries, func(p view.Position) bool { return p.Seq > same })
 	r.doubt = doubt{clearedBefore: r.mapWord.doubtsBefore()}
 }

@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -36,5 +37,19 @@ func TestANodesLearnersShareWhatTheyMayFetch(t *testing.T) { // C1
 	do("release")
 	if w.settle(); fetched() < writes*learners {
 		t.Errorf("in the end they have %d entries", fetched())
+	}
+}
+
+func TestACopyInDoubtComparesMoreThanOneMessageHolds(t *testing.T) { // C7
+	w := startABC(t)
+	script := slices.Repeat([]string{"a: SET k " + strings.Repeat("v", 100_000)}, 10)
+	for _, line := range append(script, "undo c", "view a b", "wait 1s", "forget", "learn c a", "wait 1s", "report c") {
+		if err := w.do(line); err != nil {
+			t.Fatal(err)
+		}
+		w.settle()
+	}
+	if out := w.out.String(); strings.Contains(out, "aside") || !strings.Contains(out, "level=true") {
+		t.Error(out[strings.LastIndex(out, "=>"):])
 	}
 }
