@@ -23,7 +23,7 @@ func isLossOf(cut, name string) bool {
 
 // startOver does nothing unless an earlier run has begun with other recent changes.
 func (c *cluster) startOver(ctx context.Context, s *source, id view.ChainID) error {
-	r := request{Action: actStartOver, Chain: id, Backup: s.nameOfLost(), Cut: s.Manifest.ID()}
+	r := request{Action: actStartOver, Chain: id, Backup: s.nameOfLost(), Cut: s.cut()}
 	at, err := c.restorationOf(ctx, id)
 	if err != nil || at.Done || at.Backup == r.Backup || !isLossOf(r.Cut, at.Backup) {
 		return err

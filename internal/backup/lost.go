@@ -269,8 +269,9 @@ func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
 		return chain.Lost
 	}
 	answer, _ := l.cluster.ask(ctx, chain.Members[0], request{Action: actInspect, Chain: other, Backup: l.source.ID()})
-	l.begun[other] = answer.Restoration.UnderWay() && l.isFromThisArchive(other, answer.Restoration)
-	return l.begun[other]
+	at := answer.Restoration
+	l.begun[other] = at.UnderWay() && l.isFromThisArchive(other, at)
+	return l.begun[other] || at.UnderWay() && isLossOf(l.source.cut(), at.Backup) // Its restore has yet to start over.
 }
 
 func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -59,6 +60,36 @@ func TestTheNextHeadFinishesALargePlayer(t *testing.T) {
 		return err == nil && !found
 	})
 	s.expectSaves(written)
+}
+
+// Bob's restore ends just after Ann's has found the chain sealed.
+func TestAnotherPlayersRestoreExcusesNoGapInTheList(t *testing.T) {
+	t.Parallel()
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+	ann, bob := s.on(0, 0, ""), s.on(0, 1, "")
+	for i := range 18 {
+		s.commit(client.NewTxn().Set(fmt.Sprint(bob, "save", i), strings.Repeat("x", 1<<19)))
+	}
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	s.commit(client.NewTxn().IncrBy(ann+"coins", 1))
+	interrupted, interrupt := context.WithCancel(ctx)
+	options := s.atStage("restoring", interrupt)
+	options.Network = ignorant{options.Network, "stage-tag"}
+	_, err = backup.RestoreTag(interrupted, options, dir, bob)
+	expectError(t, err, "run it again")
+	_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[0].Health == "restoring" })
+	must(t, err)
+
+	finishBob := sync.OnceFunc(func() {
+		_, err := backup.RestoreTag(ctx, s.options(), dir, bob)
+		must(t, err)
+	})
+	options = s.options()
+	options.Network = ignorant{watchful{watchful{options.Network, `"inspect"`, finishBob}, `"stage-tag"`, finishBob}, "changes"}
+	_, err = backup.RestoreTag(ctx, options, dir, ann)
+	expectError(t, err, "--partial", "nothing was changed")
+	s.expectNumber(ann+"coins", 1)
 }
 
 func TestAnArchiveLearnsOfTheManagersFromANode(t *testing.T) {

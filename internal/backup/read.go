@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -80,6 +81,9 @@ func (s *source) ID() string {
 	s.named.Do(func() { s.id = s.Manifest.ID() + chunking })
 	return s.id
 }
+
+// cut starts every name under which a chain is restored from those files, by any release.
+func (s *source) cut() string { return strings.TrimSuffix(s.ID(), chunking) }
 
 func (s *source) size(id view.ChainID) int64 {
 	size := s.Chains[id].Size()

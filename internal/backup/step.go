@@ -188,7 +188,7 @@ func (s *step) sealTag(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	case s.Resume && at.Backup != s.Backup:
 		return nil, errors.New("another restore has taken its place")
 	case at.UnderWay() && !isRestoreOf(s.Tag, at.Backup):
-		return nil, errors.New("another restore of its chain is unfinished")
+		return nil, errOtherRestore
 	}
 	removals, more, err := command.ClearTag(state, turn, s.Tag, s.RequestID, s.rows)
 	if err != nil {

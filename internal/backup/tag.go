@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // RestoreTag puts the keys of one hash tag back as they were at a cut, in a running cluster (B3).
@@ -43,7 +45,12 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	if options.To.IsZero() {
 		h.Doubt = s.doubt(ctx, false)
 	}
-	sealed := !options.DryRun && c.isSealed(ctx, id) // An earlier run was interrupted. The chain's feed can be read only once this one has finished.
+	sealed := false // by an earlier run, which was interrupted. The chain's feed can then be read only once this one has finished.
+	if !options.DryRun {
+		if sealed, err = c.isSealedFor(ctx, id, tag); err != nil {
+			return nil, unchanged(fmt.Errorf("%s was not restored: %w", key, err))
+		}
+	}
 	at, err := h.readArchive(ctx, s)
 	if err == nil && s.Settings.Cluster != c.settings.Cluster {
 		err = errOtherCluster
@@ -76,6 +83,20 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	}
 	return &h.Mended, nil
 }
+
+// isSealedFor gives the restore of another large tag a few seconds to end.
+func (c *cluster) isSealedFor(ctx context.Context, id view.ChainID, tag []byte) (bool, error) {
+	for until := time.Now().Add(5 * time.Second); ; {
+		at, err := c.restorationOf(ctx, id)
+		if err != nil || !at.UnderWay() || isRestoreOf(tag, at.Backup) {
+			return at.UnderWay(), err
+		} else if time.Now().After(until) || !wait.Sleep(ctx, 100*time.Millisecond) {
+			return false, errOtherRestore
+		}
+	}
+}
+
+var errOtherRestore = errors.New("another restore of its chain is unfinished")
 
 var errTagTooLarge = final(command.ErrTagTooLarge)
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // The other chain's disks are only unmounted.
@@ -145,6 +146,37 @@ func TestAnInterruptedChainStartsOverWithoutItsRecentChanges(t *testing.T) {
 	s.commit(later)
 	s.expectNumber(ann+"coins", 1)
 	s.expectEqualReplicas()
+}
+
+func TestTwoInterruptedChainsBothStartOver(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+	written := s.fill()
+	a := s.startArchiveEvery(time.Hour, s.options(), dir)
+	a.await(1)
+	for _, id := range []view.ChainID{lost, other} {
+		s.commit(client.NewTxn().IncrBy(s.on(id, 0, "ticks"), 1))
+	}
+	by := time.Now()
+	for _, id := range []view.ChainID{lost, other} {
+		eventually(t, "the archive has that", func() bool {
+			s.commit(client.NewTxn().IncrBy(s.on(id, 0, "ticks"), 1))
+			until, err := backup.RecentUntil(ctx, dir, id)
+			return err == nil && until.After(by)
+		})
+	}
+	a.stop()
+	s.loseAll()
+	for _, id := range []view.ChainID{lost, other} {
+		interrupted, interrupt := context.WithCancel(ctx)
+		_, err := backup.RestoreChain(interrupted, s.atStage("restoring", interrupt), dir, id, nil)
+		expectError(t, err, "run it again")
+	}
+	must(t, os.RemoveAll(dir+"/recent"))
+	for _, id := range []view.ChainID{lost, other} {
+		_, err := backup.RestoreChain(ctx, s.options(), dir, id, nil)
+		must(t, err)
+	}
+	s.expectSaves(written)
 }
 
 func usersRows(state *kv.Memory) string {

@@ -125,10 +125,13 @@ func (r *run) forgetUnsent(ctx context.Context) error {
 			continue
 		}
 		_, err := r.Target.Commit(ctx, client.NewTxnWithID(p.First).Require(client.Exists(string(p.Key))))
-		if err == nil || errors.Is(err, client.ErrRefused) {
+		switch {
+		case err == nil, errors.Is(err, client.ErrRefused):
 			err = r.checkpoint.forgetPartial(string(p.Key))
+		case errors.Is(err, client.ErrIDReused), errors.Is(err, client.ErrIDExpired), errors.Is(err, client.ErrIDErased):
+			err = nil
 		}
-		if err != nil && !errors.Is(err, client.ErrIDReused) && !errors.Is(err, client.ErrIDExpired) {
+		if err != nil {
 			return err
 		}
 	}
