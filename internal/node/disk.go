@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Beyond maxDiskBacklog, the node takes no more entries until its disk has caught up.
@@ -77,6 +79,21 @@ func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
 }
 
 func (e diskEvents) Failed(err error) { e.node.check(err) }
+
+// deadDiskAfter is far beyond any hiccup, and long after the node has lost its places.
+const deadDiskAfter = 30 * time.Second
+
+// cutAtDeadDisk runs until ctx ends. A large read, a scan and a write's own reads cannot be called back from
+// the disk. So once for each time that it hangs, the node ends its connections, as a crash would have.
+func cutAtDeadDisk(ctx context.Context, stall func() time.Duration, cut func()) {
+	for wasDead := false; wait.Sleep(ctx, time.Second); {
+		dead := stall() >= deadDiskAfter
+		if dead && !wasDead {
+			cut()
+		}
+		wasDead = dead
+	}
+}
 
 // diskWatch tells a slow disk from a hiccup (M2). Its debt grows while syncs
 // are slow, and shrinks at half that speed while they are not. A node that was

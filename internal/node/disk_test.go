@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -29,4 +30,16 @@ func TestOnlyFastSyncsCureASlowDiskSoon(t *testing.T) {
 			t.Errorf("after %s: slow is %t", spell.name, isSlow)
 		}
 	}
+}
+
+func TestConnectionsAreCutOnceForEachTimeThatTheDiskHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, cuts := time.Now(), make(chan time.Duration, 100)
+		stall := func() time.Duration { return time.Since(began) % (2 * deadDiskAfter) }
+		go cutAtDeadDisk(t.Context(), stall, func() { cuts <- stall() })
+		time.Sleep(4 * deadDiskAfter)
+		if len(cuts) != 2 || <-cuts != deadDiskAfter {
+			t.Errorf("there were %d cuts", len(cuts))
+		}
+	})
 }

@@ -176,6 +176,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { n.gossip(n.ctx) })
 	n.background(func() { n.courier.Run(n.ctx) })
 	n.background(func() { n.probeDisk(n.ctx) })
+	n.background(func() { cutAtDeadDisk(n.ctx, n.diskStall, n.server.Cut) })
 	n.background(n.warm)
 	n.background(n.countKeys)
 	n.background(func() {

@@ -16,9 +16,10 @@ const probeFile = "probe"
 
 // probeDisk runs until ctx ends. A member's log shows when its disk hangs, but a copy logs
 // nothing, and one that waits for its own disk looks just like one that waits for its source.
+// Nor does a read log anything, or a head while its write is still reading.
 func (n *node) probeDisk(ctx context.Context) {
 	for wait.Sleep(ctx, time.Second) {
-		if len(n.copiesIn.semaphore) > 0 {
+		if n.store.OnlyRead() || len(n.copiesIn.semaphore) > 0 {
 			n.probedAt.Store(int64(now()))
 			_ = durable.ReplaceFile(filepath.Join(n.Dir, probeFile), []byte("\n")) // An error is an answer too, and the store meets its own.
 			n.probedAt.Store(0)

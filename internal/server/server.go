@@ -228,7 +228,7 @@ func (s *Server) Drain(ctx context.Context) {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
 	s.forEachConn((*conn).stopReading)
-	spare := context.AfterFunc(ctx, func() { s.forEachConn(func(c *conn) { c.out.Close() }) })
+	spare := context.AfterFunc(ctx, s.Cut)
 	s.serving.Wait()
 	s.shared.Close()
 	if !spare() {
@@ -236,6 +236,9 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	}
 	return nil
 }
+
+// Cut closes every connection at once, whatever it waits for. New ones are served as ever.
+func (s *Server) Cut() { s.forEachConn(func(c *conn) { c.out.Close() }) }
 
 func (s *Server) forEachConn(do func(*conn)) {
 	s.mu.Lock()

@@ -129,6 +129,7 @@ type Store struct {
 	pins    sync.Map // has a channel for each pinned state and each Snapshot, which is closed with it
 
 	noneAside atomic.Bool // see Aside
+	logged    atomic.Bool // see OnlyRead
 
 	mu       sync.Mutex
 	identity identity
@@ -224,6 +225,7 @@ func (s *Store) syncFiles() {
 
 func (s *Store) noteLogWrite(bytes int, took time.Duration) {
 	s.pacer.NoteSync(time.Now(), took)
+	s.logged.Store(true)
 	s.noteLogged(bytes)
 }
 
@@ -321,6 +323,11 @@ func (s *Store) SyncLag() time.Duration { return s.log.SyncLag() }
 
 // SyncAge is how long the log sync in progress has taken so far, if there is one.
 func (s *Store) SyncAge() time.Duration { return s.log.SyncAge() }
+
+// OnlyRead reports whether a read is under way, and nothing has been logged since the last call. Only then can the disk hang, and SyncAge not show it.
+func (s *Store) OnlyRead() bool {
+	return !s.logged.Swap(false) && (s.blobs.BeingRead() || len(s.readingFeed) > 0)
+}
 
 // Memory says how much of their room the small keys take. Once it is full, some are read from the disk.
 func (s *Store) Memory() cache.Usage { return s.small.Usage() }

@@ -325,3 +325,14 @@ func TestDataIsNeverTakenForAnotherClusters(t *testing.T) {
 	_, err = tryOpen(t, blue)
 	wantError(t, err, "says of which cluster")
 }
+
+func TestAReadThatNoWriteWouldShowToHangIsNoticed(t *testing.T) {
+	s := storeWith(t, []kv.Entry{entry(1)})
+	s.stopUpkeep()
+	r := s.Chain(1).Read()
+	got := [3]bool{s.OnlyRead(), s.OnlyRead()}
+	r.Close()
+	if got[2] = s.OnlyRead(); got != [3]bool{false, true, false} {
+		t.Errorf("after a write, amid a read and after that, it says %v", got)
+	}
+}

@@ -52,6 +52,13 @@ func (s *Store) Pin(stripe int) Pin {
 // Release must be called once.
 func (p Pin) Release() { p.readers.Add(-1) }
 
+// BeingRead reports whether anyone has a Pin.
+func (s *Store) BeingRead() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.era.Load().hasReaders() || slices.ContainsFunc(s.endedEras, (*era).hasReaders)
+}
+
 // PinPresent lets its caller follow the Refs that are in use now, until it calls release.
 func (s *Store) PinPresent() (release func()) {
 	s.mu.Lock()
