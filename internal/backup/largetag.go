@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -22,6 +25,17 @@ const maxStaged = 256 << 20
 
 // errHalfDone marks a failure that leaves the chain sealed.
 var errHalfDone = &refusal{Why: "only a part of its keys is in", Final: true}
+
+// checkRoom comes before the seal. Of a disk that is not nearly full, the rows may use half of what is free, and they are written twice.
+func checkRoom(status *control.Status, id view.ChainID, bytes int) error {
+	need := 4 * int64(bytes)
+	for _, node := range status.Nodes {
+		if node.Disk.SizeBytes > 0 && node.Disk.FreeBytes < need && slices.Contains(status.Chains[id].Members, node.Name) {
+			return final(fmt.Errorf("node %s has %d MiB free, and needs %d for it", node.Name, node.Disk.FreeBytes>>20, need>>20))
+		}
+	}
+	return nil
+}
 
 // takeTagSteps seals the chain, removes the tag's keys, and adds the chunks. To do it again under the same name carries on.
 func takeTagSteps(r request, chunks []kv.Batch, tombstone kv.Batch, take func(request, kv.Batch) (reply, error)) (began bool, _ error) {

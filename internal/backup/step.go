@@ -25,6 +25,8 @@ type step struct {
 
 var steps = []action{actInspect, actSeal, actUnseal, actStartOver, actFill, actRestoreTag, actSealTag, actFillTag, actRecall, actDeliver, actSettle, actErase}
 
+var errNearlyFull = errors.New("nearly full")
+
 // lacksRoom reports whether a nearly full disk refuses the step. A large tag seals no chain in vain. But once
 // it has, no client can delete anything to make room, so it may use half of the reserve.
 func (s *step) lacksRoom(sealed bool, turn kv.Turn) bool {
@@ -62,6 +64,8 @@ func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (reply
 			return reply{}, err
 		case s.refused == nil || s.Action != actErase && errors.Is(s.refused, command.ErrTagBusy):
 			return s.answer, s.refused
+		case s.Action == actFillTag && errors.Is(s.refused, errNearlyFull): // The keys that it replaces will soon free some room.
+			return s.answer, s.refused
 		}
 		return s.answer, final(s.refused)
 	case <-ctx.Done():
@@ -93,7 +97,7 @@ func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
 		return nil
 	}
 	if len(effects) > 0 && s.lacksRoom(sealed, turn) {
-		effects, s.refused = nil, fmt.Errorf("the disk of node %s is nearly full", turn.FullMember)
+		effects, s.refused = nil, fmt.Errorf("the disk of node %s is %w", turn.FullMember, errNearlyFull)
 	}
 	return effects
 }

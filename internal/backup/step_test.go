@@ -10,7 +10,9 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func TestALoneHeadsClockIsOutvoted(t *testing.T) {
@@ -85,5 +87,13 @@ func TestALargeTagThatHasSealedItsChainMayUseTheReserve(t *testing.T) {
 	}
 	if err = errors.Join(err, take(actFillTag, true, full)); err != nil || !kv.RestorationOf(state).Done {
 		t.Errorf("the chain stays sealed: %v", err)
+	}
+}
+
+func TestALargeTagNeedsRoomOnEachMember(t *testing.T) {
+	status := &control.Status{Chains: []control.ChainStatus{{Members: []string{"n1"}}},
+		Nodes: []control.NodeStatus{{NodeInfo: view.NodeInfo{Name: "n1"}, Disk: control.Disk{FreeBytes: 100 << 20, SizeBytes: 1 << 30}}, {Disk: control.Disk{SizeBytes: 1}}}}
+	if small, large := checkRoom(status, 0, 20<<20), checkRoom(status, 0, 30<<20); small != nil || !isFinal(large) {
+		t.Errorf("20 MiB get %v, and 30 get %v", small, large)
 	}
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +67,9 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	r := request{Action: actRestoreTag, Chain: id, Tag: tag, RequestID: h.requestID}
 	if err = errTagTooLarge; !sealed && len(rows)+len(tombstone) <= snapshot.MaxChunkBytes {
 		_, err = c.askHead(ctx, r, append(rows, tombstone...))
+	}
+	if errors.Is(err, errTagTooLarge) && !sealed {
+		err = cmp.Or(checkRoom(c.status.Load(), id, len(rows)), err)
 	}
 	if errors.Is(err, errTagTooLarge) {
 		r.Backup = restoreOf(tag) + h.requestID

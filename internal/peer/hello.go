@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -136,12 +137,20 @@ func (m *Mesh) requiredFormat() format.Level {
 	return m.RequiredFormat()
 }
 
+// maxJSON has room for a position of each chain. A value of 64 KiB or more has a length of 0, and then one of four bytes.
+const maxJSON = 1 << 20
+
 // WriteJSON sends a small value at the start of a connection.
 func WriteJSON(conn net.Conn, value any) error {
 	encoded, err := json.Marshal(value)
-	if err == nil {
-		_, err = conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...))
+	if err != nil {
+		return err
 	}
+	size := binary.BigEndian.AppendUint16(nil, uint16(len(encoded)))
+	if len(encoded) > math.MaxUint16 {
+		size = binary.BigEndian.AppendUint32([]byte{0, 0}, uint32(len(encoded)))
+	}
+	_, err = conn.Write(append(size, encoded...))
 	return err
 }
 
@@ -149,11 +158,17 @@ func WriteJSON(conn net.Conn, value any) error {
 func ReadJSON(conn net.Conn, value any) error {
 	conn.SetReadDeadline(time.Now().Add(helloTimeout))
 	defer conn.SetReadDeadline(time.Time{})
-	var size [2]byte
-	if _, err := io.ReadFull(conn, size[:]); err != nil {
-		return err
+	size := make([]byte, 4)
+	_, err := io.ReadFull(conn, size[2:])
+	if err == nil && binary.BigEndian.Uint32(size) == 0 {
+		_, err = io.ReadFull(conn, size)
 	}
-	encoded := make([]byte, binary.BigEndian.Uint16(size[:]))
+	if err != nil {
+		return err
+	} else if binary.BigEndian.Uint32(size) > maxJSON {
+		return fmt.Errorf("a message of %d bytes is too long", binary.BigEndian.Uint32(size))
+	}
+	encoded := make([]byte, binary.BigEndian.Uint32(size))
 	if _, err := io.ReadFull(conn, encoded); err != nil {
 		return err
 	}

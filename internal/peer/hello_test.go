@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/format"
@@ -102,5 +103,17 @@ func TestAnArchiveGoesOnThroughAnUpgrade(t *testing.T) {
 	}
 	if admits(m.ReadOperatorsHello, format.Backups-1) || admits(m.ReadHello, format.Known.Newest-1) {
 		t.Error("a process that is too old is let in")
+	}
+}
+
+func TestALongValueArrivesWhole(t *testing.T) {
+	for _, size := range []int{2, 1<<16 - 1, 1 << 16, maxJSON, maxJSON + 1} {
+		near, far := net.Pipe()
+		sent, got := strings.Repeat("x", size-len(`""`)), ""
+		go WriteJSON(near, sent)
+		if err := ReadJSON(far, &got); (err == nil && got == sent) != (size <= maxJSON) {
+			t.Errorf("of %d bytes, %d have arrived: %v", size, len(got), err)
+		}
+		near.Close()
 	}
 }
