@@ -748,3 +748,21 @@ func TestDamageToTheFeedOrTheManifestIsCounted(t *testing.T) {
 		t.Errorf("it has found %v", found)
 	}
 }
+
+func TestALoneMemberKnowsOfItsLastWriteAfterAPowerCut(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	s.Chain(1).SetAlone(true)
+	must(t, s.append(1, entry(1, put("dwallet", "", []byte("old")))))
+	must(t, s.append(1, entry(2, put("dwallet", "", noise(2, 100)))))
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	must(t, s.Close())
+	for _, segment := range filesUnder(t, crashed, "node/data/log") {
+		flipIn(crashed, segment, noise(2, 100))
+	}
+	s = open(t, testOptions(crashed))
+	defer s.Close()
+	if c := s.Chain(1); !c.Lacking() {
+		t.Errorf("its log ends at %v, with no word of damage", c.Tip())
+	}
+}

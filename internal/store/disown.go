@@ -16,11 +16,15 @@ func IsDisowned(path string) bool { return strings.HasSuffix(path, disownedSuffi
 // Disown is for a copy that differs from most others, though its checksums pass (D7). It sets the state aside, since
 // the others may yet be the wrong ones, and then takes all of it for damaged. So none is served, and Mend fetches it anew.
 func (c *Chain) Disown(ctx context.Context) error {
+	generation := c.generation()
 	if err := c.setStateAside(ctx, disownedSuffix); err != nil {
 		return c.store.explain(fmt.Errorf("setting chain %d aside: %w", c.id, err))
 	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	if c.checkpoint.Generation != generation { // That copy has been dropped or replaced meanwhile.
+		return nil
+	}
 	c.store.engine.Lose(c.id, engine.AllKeys)
 	c.completeButForHoles = false
 	c.complete.Store(false)
@@ -30,6 +34,12 @@ func (c *Chain) Disown(ctx context.Context) error {
 	c.store.opts.Logger.Error("this copy of a chain differs from most others; it has been set aside, and will be fetched from them", "chain", c.id)
 	c.store.damage.mender.Wake()
 	return nil
+}
+
+func (c *Chain) generation() uint64 {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.checkpoint.Generation
 }
 
 // forgetCached holds up Apply, which could put back a record that it has made from a cached one.

@@ -1,22 +1,24 @@
-"""A chain is down to one member, which acknowledges a write and then loses its power. Its unsynced note of what the log has synced
-is thus the one before. One bit of that write goes bad too. The node takes it for a torn write, and serves the value before it,
+"""A chain of two acknowledges a write, and both members lose their power. Their unsynced notes of what the log has synced
+are thus the ones before. One bit of that write goes bad on each too. They take it for a torn write, and serve the value before it,
 with no word of damage. The control flips no bit."""
 from lib import *
 from known_common import *
 
+BOTH = ["n1", "n2"]
+
 
 def story():
-    with Cluster(chains=1) as c:
-        settle(c)
-        c.stop(*NODES[1:])
+    with Cluster(nodes=2, chains=1, init=["--replicas=2"]) as c:
         assert insist(c, "n1", "SET", "wallet", "old") == "OK"
-        shutil.copy(note := c.path("n1/data/log.synced"), c.path("note"))
+        for node in BOTH:
+            shutil.copy(c.path(node + "/data/log.synced"), c.path(node + ".note"))
         assert insist(c, "n1", "SET", "wallet", "paid-for") == "OK"
-        c.stop("n1")
-        shutil.copy(c.path("note"), note)
-        if not CONTROL:
-            flip(*files_with(c.path("n1/data/log"), "paid-for"), "paid-for")
-        c.start(*NODES)
+        c.stop(*BOTH)
+        for node in BOTH:
+            shutil.copy(c.path(node + ".note"), c.path(node + "/data/log.synced"))
+            if not CONTROL:
+                flip(*files_with(c.path(node + "/data/log"), "paid-for"), "paid-for")
+        c.start(*BOTH)
         c.picket("status", "--wait=20s")
         wallet, problems = insist(c, "n1", "GET", "wallet", seconds=10), c.problems()
         say("wallet:", wallet, "| status:", problems or "no problem")

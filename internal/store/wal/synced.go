@@ -12,7 +12,7 @@ import (
 
 // Nothing in the log says that its last frame was synced, so damage to that one would pass for a torn write.
 // A file beside the log says so, before any replica is told: it has the empty frame that would come next, with its tips.
-// It is never synced, which would double the cost of a write. So it outlasts the process, and perhaps not a power cut.
+// To sync it doubles the cost of a write, so that is done only for a chain with no other copy. Otherwise it outlasts the process, and perhaps not a power cut.
 // Whatever it has was true once, and only the log's end needs it.
 
 func (o Options) syncedPath() string { return o.Dir + ".synced" }
@@ -22,7 +22,11 @@ type syncedNote struct {
 	file   vfs.File
 	frame  frame
 	buffer []byte
+	listed bool // its folder has been synced
 }
+
+// SetAlone says whether the chain has no other member, who would know of an entry that is lost here.
+func (c *Chain) SetAlone(alone bool) { c.alone.Store(alone) }
 
 // noteSynced follows the commit of a frame that has records.
 func (w *writer) noteSynced() (err error) {
@@ -38,8 +42,13 @@ func (w *writer) noteSynced() (err error) {
 	}
 	n.buffer = append(n.buffer[:0], make([]byte, n.frame.size())...)
 	n.frame.encode(n.buffer, segmentID{}, 0)
-	_, err = n.file.WriteAt(n.buffer, 0)
-	return err
+	if _, err = n.file.WriteAt(n.buffer, 0); err != nil || !slices.ContainsFunc(w.tipped, func(c *Chain) bool { return c.alone.Load() }) {
+		return err
+	}
+	if !n.listed {
+		n.listed, err = true, disk.SyncDir(o.FS, o.FS.PathDir(o.Dir))
+	}
+	return errors.Join(err, n.file.SyncData())
 }
 
 func (n *syncedNote) close() error {
