@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
 )
 
 // The last write takes the whole window, and then has to be first in the queue for its large reply.
@@ -96,6 +98,25 @@ func TestNoWritePassesOneThatMeetsDamageOrAPendingTransfer(t *testing.T) {
 			f.runBacklog(2)
 			client.want("-TRYAGAIN...", "-TRYAGAIN...").send("GETDEL {b}after").want("$-1")
 		}
+	})
+}
+
+// The rest of its pipeline may not have arrived when the head first runs it.
+func TestAnErasureWaitsAMomentForATransfer(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		f, client := c.chains[0], c.connect(node)
+		client.send("SET {b}wallet 5", "TRANSFER {b} gift NOWAIT 4 GIVE {b}wallet {a}wallet 5").want("+OK", "+PENDING")
+		client.send("TAGERASE {b}")
+		time.Sleep(100 * time.Millisecond)
+		client.send("SET {b}after 1")
+		time.Sleep(100 * time.Millisecond)
+		f.locked(func() {
+			settled, err := command.SettleRestored(f.newest, kv.Turn{}, command.LastSerial(f.newest), nil)
+			if f.newest.Apply(settled); err != nil {
+				t.Error(err)
+			}
+		})
+		client.want("*2 :1 :0", "+OK").send("GET {b}after").want("$1 1")
 	})
 }
 

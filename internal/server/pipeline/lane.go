@@ -62,6 +62,9 @@ type lane struct {
 
 const never = time.Duration(math.MaxInt64 / 2)
 
+// erasureWaits outlasts a healthy transfer. A refusal could be passed by the part of a pipeline that has yet to arrive.
+const erasureWaits = 500 * time.Millisecond
+
 const errGaveWay chain.TryAgain = "the key was being written when its chain lost a member"
 
 func (l *lane) noteTrouble(since time.Duration) { l.troubledSince = min(l.troubledSince, since) }
@@ -184,6 +187,9 @@ func (p *Pipeline) settleReported(c *call) bool {
 		return p.runRead(c)
 	case c.err == errPaused:
 		return p.relay(c)
+	case c.err == command.ErrTransferPending && c.write && l.applied == 0 && p.now < c.arrived+erasureWaits:
+		l.pauseUntil = p.now + retryPause
+		return p.restart(l)
 	case c.refusesLane() && l.applied == 0:
 		return p.refuseAll(l, c.err)
 	case (c.err == errOutgrown || c.err == command.ErrStillExpiring) && l.applied == 0:
