@@ -98,6 +98,9 @@ func TestNoWritePassesOneThatMeetsDamageOrAPendingTransfer(t *testing.T) {
 			f.runBacklog(2)
 			client.want("-TRYAGAIN...", "-TRYAGAIN...").send("GETDEL {b}after").want("$-1")
 		}
+		// The large write takes the whole window, so the last is still at the client's node when the head refuses.
+		client.pour(slices.Concat([]byte("TAGERASE {b}\r\n"), encode("SET", "{b}save", strings.Repeat("s", 900_000)), []byte("SET {b}after 1\r\n")))
+		client.want("-TRYAGAIN...", "-TRYAGAIN...", "-TRYAGAIN...").send("EXISTS {b}save {b}after").want(":0")
 	})
 }
 

@@ -65,6 +65,7 @@ type progress struct {
 
 	edit    func(reply []byte) []byte // see Options.Edit
 	failure error                     // is its reply, if it is set
+	refusal error                     // will be its failure, since it is held behind a write that was refused
 	behind  int                       // the bytes of output.waiting that follow its reply
 
 	lane             *lane // nil once it has finished

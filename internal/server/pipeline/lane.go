@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -169,6 +170,8 @@ func (p *Pipeline) settleFirst(l *lane) bool {
 		return p.settleReported(c)
 	case p.holdsUpOthers(c) && p.now >= c.arrived+ReadHoldUp && c.replica.FailingOver():
 		p.finish(c, errGaveWay)
+	case c.refusal != nil:
+		p.finish(c, c.refusal)
 	case p.now < p.deadline(c):
 		return false
 	case c.stage == held:
@@ -187,7 +190,7 @@ func (p *Pipeline) settleReported(c *call) bool {
 		return p.runRead(c)
 	case c.err == errPaused:
 		return p.relay(c)
-	case c.err == command.ErrTransferPending && c.write && l.applied == 0 && p.now < c.arrived+erasureWaits:
+	case c.err == command.ErrTransferPending && l.applied == 0 && p.now < c.arrived+erasureWaits:
 		l.pauseUntil = p.now + retryPause
 		return p.restart(l)
 	case c.refusesLane() && l.applied == 0:
@@ -203,14 +206,31 @@ func (p *Pipeline) settleReported(c *call) bool {
 		}
 		p.finish(c, backend.ErrNotPlaced)
 	default:
+		l.followRefusal(c)
 		p.finish(c, c.err)
 	}
 	return true
 }
 
+var laneRefusals = []error{command.ErrMayBeDue, command.ErrTransferPending, chain.ErrDamaged}
+
 // refusesLane reports whether the head has refused this write for now, and fenced those behind it.
 func (c *call) refusesLane() bool {
-	return c.err == command.ErrMayBeDue || c.write && (c.err == command.ErrTransferPending || c.err == chain.ErrDamaged)
+	return c.write && slices.Contains(laneRefusals, c.err)
+}
+
+// followRefusal does for the calls that are held here what another node has done for those that had reached it.
+func (l *lane) followRefusal(c *call) {
+	if !c.write || c.err != nil || !isTrouble(c.reply) {
+		return
+	}
+	for _, err := range laneRefusals {
+		if string(bytes.TrimSpace(c.reply[1:])) == err.Error() {
+			for behind := l.held; behind != nil && behind.refusal == nil; behind = behind.nextInLane {
+				behind.refusal = err
+			}
+		}
+	}
 }
 
 // refuseAll ends every call of a fenced lane, once all have reported.
@@ -332,6 +352,8 @@ func (p *Pipeline) startHeld(l *lane) bool {
 func (l *lane) mayStart(c *call) bool {
 	switch {
 	case l.first.stage == reported && l.first.err != nil: // The lane may have to start again.
+		return false
+	case c.refusal != nil:
 		return false
 	case c.write:
 		return l.reads == 0
