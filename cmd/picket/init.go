@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -60,6 +61,8 @@ func (c *initCommand) Run(ctx context.Context) error {
 
 func printWaiting(reason string) { fmt.Println("waiting:", reason) }
 
+var errNeedsRestore = errors.New("some need `picket restore`")
+
 // opened reports whether every chain takes writes, but for those that only a restore can bring back.
 func opened(s *control.Status) bool {
 	return len(s.Chains) > 0 && !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool {
@@ -70,8 +73,11 @@ func opened(s *control.Status) bool {
 func awaitChains(ctx context.Context, client *control.Client) error {
 	printWaiting("the chains are opening")
 	status, err := client.Await(ctx, func(s *control.Status) bool { return opened(s) || s.Alarm })
-	if err == nil && (status.Alarm || !status.Writable()) {
+	if err == nil && status.Alarm {
 		err = errors.New(status.Problems[0].What)
+	} else if err == nil && !status.Writable() {
+		printVerdict(os.Stdout, status)
+		err = errNeedsRestore
 	}
 	if err != nil {
 		return fmt.Errorf("the cluster exists, but not every chain takes writes; see `picket status`: %w", err)

@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,7 +23,7 @@ func TestARebuildDoesNotWaitForALostChain(t *testing.T) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if err := awaitChains(ctx, client); err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), "all empty") || asked.Load() < 3 {
+	if err := awaitChains(ctx, client); !errors.Is(err, errNeedsRestore) || asked.Load() < 3 {
 		t.Errorf("after %d looks, got %v", asked.Load(), err)
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -90,6 +91,10 @@ func (c *managerRebuildCommand) Run(ctx context.Context) error {
 		if err := client.Rebuild(ctx, control.RebuildRequest{Lost: c.Lost, AcceptLoss: accepted}, printWaiting); err != nil {
 			return err
 		}
-		return awaitChains(ctx, client)
+		if err := awaitChains(ctx, client); !errors.Is(err, errNeedsRestore) {
+			return err
+		}
+		fmt.Println("The views are rebuilt. The chains that take no writes need `picket restore`, as it says above.")
+		return nil
 	})
 }
