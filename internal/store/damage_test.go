@@ -11,9 +11,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"path"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -765,4 +767,76 @@ func TestALoneMemberKnowsOfItsLastWriteAfterAPowerCut(t *testing.T) {
 	if c := s.Chain(1); !c.Lacking() {
 		t.Errorf("its log ends at %v, with no word of damage", c.Tip())
 	}
+}
+
+// An earlier release leaves the note alone, and may have numbered the frames afresh.
+func TestAStaleNoteOfTheLastFrameIsNoDamage(t *testing.T) {
+	before, after := vfs.NewMem(), vfs.NewMem()
+	s := open(t, testOptions(before))
+	log := s.fill(1, 1, 20, 10)
+	must(t, s.Close())
+	s = open(t, testOptions(after))
+	s.commit(1, append(log, entry(21))...)
+	must(t, s.Close())
+	must(t, vfs.CopyAcrossFS(before, "node/data/log.synced", after, "node/data/log.synced"))
+	s = open(t, testOptions(after))
+	defer s.Close()
+	if found := s.Damage().Found; found[Log] > 0 {
+		t.Errorf("it has found %v", found)
+	}
+}
+
+// Pebble searches a bad block for a flipped bit each time that it reads it, which takes a second for a large one.
+func TestACutReadsBadDeletionsOfRangesOnlyAFewTimes(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	must(t, s.RequireFormat(format.RowGaps))
+	log := []kv.Entry{entry(1), entry(2), entry(3)}
+	for i := range 100 {
+		key := fmt.Sprintf("d%03d", i)
+		log[0] = entry(1, slices.AppendSeq(asRows(key+strings.Repeat("-", 150)), log[0].Effects.Ops())...)
+		if key += strings.Repeat("-", 150); i%10 == 0 {
+			log[1].Effects.Add(kv.Op{Kind: kv.Clear, Key: []byte(key)})
+		} else {
+			log[1].Effects.Add(put(key, "second", nil))
+			log[2].Effects.Add(put(key, "third", noise(i, 10)))
+		}
+	}
+	for _, e := range log {
+		s.commit(1, e)
+		must(t, s.flush())
+	}
+	must(t, s.Close())
+	var bad string
+	var at int64
+	for _, file := range filesUnder(t, disk, "node/data/state") {
+		data, _ := disk.UnsafeGetFileDataBuffer(file)
+		if path.Ext(file) != ".sst" {
+			continue
+		}
+		table, err := openTable(data)
+		must(t, err)
+		layout, err := table.Layout()
+		must(t, errors.Join(err, table.Close()))
+		if layout.RangeDel.Length > 0 {
+			bad, at = file, int64(layout.RangeDel.Offset)
+			flip(data, int(at))
+		} else if bytes.Contains(data, noise(51, 10)) { // The cut goes through this one's keys one by one.
+			flipIn(disk, file, noise(51, 10))
+		}
+	}
+	var reads atomic.Int64
+	s = open(t, testOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		// Pebble's own statistics go on trying it too, in the background, until the cut has ended.
+		if op.Kind == errorfs.OpFileReadAt && op.Path == bad && op.Offset == at && bytes.Contains(debug.Stack(), []byte("salvage")) {
+			reads.Add(1)
+		}
+		return nil
+	}))))
+	defer s.Close()
+	if mend(t, s, storeWith(t, log)); reads.Load() == 0 || reads.Load() > 30 {
+		t.Errorf("it was read %d times", reads.Load())
+	}
+	s.expectWhole(1, log)
 }

@@ -168,7 +168,9 @@ type salvage struct {
 
 	lists   map[string]keyList // by path
 	without without            // the damaged tables that it is reading past
-	spent   int                // of maxDoubted
+	// opaque has the error of each table that fails every read within its bounds. One such read can take a second.
+	opaque []error
+	spent  int // of maxDoubted
 }
 
 // maxDoubted bounds the holes of one key each that a cut makes. Every miss looks through them, and each is fetched alone.
@@ -224,7 +226,7 @@ func (s *salvage) copy(span Span) {
 			if rest := span.Before(after(end)); !rest.IsEmpty() {
 				bad = rest
 			}
-			if s.copyPast(info.Path, bad) {
+			if !s.isOpaque(err) && s.copyPast(info.Path, bad) {
 				span.From = bad.To
 				continue
 			}
@@ -232,6 +234,22 @@ func (s *salvage) copy(span Span) {
 		s.lose(bad)
 		span.From = bad.To
 	}
+}
+
+// isOpaque reports whether the table that has failed cannot be opened, or its deletions of ranges are bad. Nothing can be read past it then.
+func (s *salvage) isOpaque(damage error) bool {
+	path := pebble.ExtractDataCorruptionInfo(damage).Path
+	if slices.ContainsFunc(s.opaque, func(known error) bool { return pebble.ExtractDataCorruptionInfo(known).Path == path }) {
+		return true
+	}
+	err := s.engine.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) error {
+		_, err := deletesRanges(table)
+		return err
+	})
+	if err != nil {
+		s.opaque = append(s.opaque, damage)
+	}
+	return err != nil
 }
 
 // copyPast loses only the keys that a damaged table has in a span, and copies the rest from the other tables. It reports whether it could.
@@ -293,6 +311,11 @@ func (s *salvage) hasRows(recordKey []byte) (has bool) {
 
 // copyUntilDamage returns how far it got.
 func (s *salvage) copyUntilDamage(span Span) (reached []byte, err error) {
+	for _, damage := range s.opaque {
+		if bounds := pebble.ExtractDataCorruptionInfo(damage).Bounds; bounds.ContainsUserKey(bytes.Compare, span.From) {
+			return span.From, damage
+		}
+	}
 	it, err := s.engine.db.NewIter(&pebble.IterOptions{LowerBound: span.From, UpperBound: span.To,
 		PointKeyFilters: []pebble.BlockPropertyFilter{s.without}})
 	s.engine.check(err)

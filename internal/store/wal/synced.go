@@ -71,11 +71,18 @@ func (r *recovery) heedSynced(last segmentID) error {
 	if !ok || size > len(data) || !next.parse(data[:size], place{}) || number <= r.lastFrame+1 {
 		return nil
 	}
+	// An earlier release leaves the file as it is, and numbers the frames afresh once its log is empty.
+	// So it never shortens a log, and counts only if it tells of entries that the log lacks.
+	isOld := func(t tip) bool {
+		return t.generation < r.flushed[t.chain].Generation || t.Compare(r.Chain(t.chain).Tip()) <= 0
+	}
+	if !slices.ContainsFunc(next.tips, func(t tip) bool { return !isOld(t) }) {
+		return nil
+	}
 	if err := r.settleWhatCameBefore(number, place{segment: last}); err != nil {
 		return err
 	}
-	// An earlier release leaves the file as it is, and numbers the frames afresh once its log is empty. So it never shortens a log.
-	next.tips = slices.DeleteFunc(next.tips, func(t tip) bool { return t.Compare(r.Chain(t.chain).Tip()) <= 0 })
+	next.tips = slices.DeleteFunc(next.tips, isOld)
 	r.syncedFrame, r.frame = number-1, next
 	return r.indexFrame(last)
 }
