@@ -27,6 +27,9 @@ type MajorityQuestion struct {
 func (r *Replica) isShort() bool       { return len(r.view.Members) < r.sizes().Replicas }
 func (r *Replica) needsMajority() bool { return r.isShort() && !r.settings.ShortChainWrites }
 
+// isSmall reports whether the view has fewer than three members of five, or just one.
+func (r *Replica) isSmall() bool { return len(r.view.Members) < max(r.sizes().Quorum(), 2) }
+
 // mayFallBack reports whether the managers would restart the chain from former members, if this view's disks went.
 // Those would lack what it acknowledges, so the manager's yes counts only once it has stored that the view opened.
 func (r *Replica) mayFallBack() bool {
@@ -35,8 +38,8 @@ func (r *Replica) mayFallBack() bool {
 
 // awaitsMajority reports whether W5 holds a write up, and if so asks the manager.
 func (r *Replica) awaitsMajority(w heldWrite) bool {
-	if r.settings.ShortChainWrites { // Managers that have a majority need far less than a lease.
-		return r.mayFallBack() && r.now < r.openedAt+r.settings.Lease
+	if r.settings.ShortChainWrites { // A majority needs far less than a lease. With none, that is too long a wait for every failover.
+		return r.isSmall() && r.mayFallBack() && r.now < r.openedAt+r.settings.Lease
 	}
 	waits := r.needsMajority() && r.lastMajorityAnswer < max(w.question, r.firstMajorityQuestion)
 	if waits {
