@@ -36,7 +36,7 @@ const RowGaps Level = 7
 // KeyLists is the level from which each table has a file that lists its keys.
 const KeyLists Level = 7
 
-// ManagersArbitrate is the level from which the managers are arbiters in a large cluster too (L5, V7).
+// ManagersArbitrate is the level from which the managers are arbiters beside eleven or more witnesses too (L5, V7).
 const ManagersArbitrate Level = 8
 
 // Backups is the newest level that changed what an operator's command and a node send each other. A command

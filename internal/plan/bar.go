@@ -79,21 +79,19 @@ func (s *State) Brief(who view.Arbiter, knows view.History) (arbiter.Briefing, e
 // barred reports whether the newest view is itself barred.
 func (c *Chain) barred() bool { return c.Bar > 0 && c.Bar == c.View.Number }
 
-// chooseArbiters adds the managers, so that a takeover need not wait for half of the witnesses. If those are so many that they
-// outlast the members that a lone survivor outlives, all of them but a chain's silent members can do without a manager.
+// chooseArbiters adds the managers if the members that a lone survivor outlives could be half of the witnesses.
+// It also does if half are more than a chain has members, so that a takeover never needs more witnesses than that.
 func (p *planner) chooseArbiters() (a view.Arbiters) {
 	for _, name := range p.arbitration.witnesses {
 		if n := p.byName[name]; n != nil && !n.Lost {
 			a.Witnesses = append(a.Witnesses, name)
 		}
 	}
-	large := len(a.Witnesses) > 2*(p.settings.Replicas-1)
-	if len(a.Witnesses) == 0 || large && p.settings.Format < format.ManagersArbitrate {
-		return a
-	}
-	a.Managers = p.arbitration.managers
-	if large {
-		a.Alone = len(a.Witnesses) - (p.settings.Sizes().Quorum() - 1)
+	switch n, outlived := len(a.Witnesses), p.settings.Replicas-1; {
+	case n > 0 && n <= 2*outlived:
+		a.Managers = p.arbitration.managers
+	case n > 2*p.settings.Replicas && p.settings.Format >= format.ManagersArbitrate:
+		a.Managers, a.Alone = p.arbitration.managers, n-outlived
 	}
 	return a
 }

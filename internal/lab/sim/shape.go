@@ -65,8 +65,5 @@ func (w *world) drawShape(o Options) shape {
 	s.settings.Lease = oneOf(w, 400*ms, 400*ms, time.Second)
 	s.settings.RequestRetention = oneOf(w, 2*time.Second, 24*time.Hour)
 	s.standstill.Period = oneOf(w, 0, 10*ms, 10*ms, 60*ms)
-	if s.nodes >= 9 && w.chance(0.3) { // A large cluster that has not been upgraded.
-		s.settings.Format = format.ManagersArbitrate - 1
-	}
 	return s
 }
