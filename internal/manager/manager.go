@@ -67,6 +67,8 @@ type manager struct {
 	raft atomic.Pointer[raft.Raft]
 	// deciding is held from reading the state to committing a change to it.
 	deciding sync.Mutex
+	// introducing keeps an older list of moves from overtaking a newer one.
+	introducing sync.Mutex
 }
 
 // Run runs a manager until ctx ends, and then returns nil.

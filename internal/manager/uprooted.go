@@ -68,16 +68,41 @@ func (m *manager) moves(s *state) map[string]string {
 
 // followMoves tells the roster and the nodes where the replaced managers are.
 func (m *manager) followMoves(s *state) {
-	moves := m.moves(s)
-	m.roster.move(moves, s.Applied.Index)
-	m.hub.Introduce(slices.DeleteFunc(slices.Sorted(maps.Values(moves)), func(addr string) bool { return addr == "" }))
+	m.roster.move(m.moves(s), s.Applied.Index)
+	m.introduceMoves()
+}
+
+// introduceMoves reports whether it has left none out. An uprooted manager names only those
+// that take its note: it may not know that a move is void, and the original's manager would refuse.
+func (m *manager) introduceMoves() (all bool) {
+	m.introducing.Lock()
+	defer m.introducing.Unlock()
+	var addrs []string
+	all = true
+	for name, addr := range m.moves(m.machine.state()) {
+		switch {
+		case addr == "":
+		case m.folder.uprooted.Load() == nil || addr == m.roster.given[name] || name != m.Name && m.noteReplicator.answering(name):
+			addrs = append(addrs, addr)
+		default:
+			all = false
+		}
+	}
+	slices.Sort(addrs)
+	m.hub.Introduce(addrs)
+	return all
 }
 
 // settle ends an uprooting once the state has no address from before it that is still in use.
 func (m *manager) settle(ctx context.Context) {
-	for m.folder.uprooted.Load() != nil && wait.Sleep(ctx, managerRefresh) {
-		if s := m.machine.state(); m.hub.Settled() && maps.Equal(m.moves(s), s.Moved) {
+	for m.folder.uprooted.Load() != nil {
+		introduced := m.introduceMoves()
+		if s := m.machine.state(); introduced && m.hub.Settled() && maps.Equal(m.moves(s), s.Moved) {
 			m.folder.relabel(func(l *label) { l.Uprooted = nil }) // If it fails, it is tried again.
 		}
+		if !wait.Sleep(ctx, managerRefresh) {
+			return
+		}
 	}
+	m.introduceMoves()
 }

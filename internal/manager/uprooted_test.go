@@ -32,12 +32,13 @@ func (c *cluster) addrOf(other string, at *fakeNode) string {
 	return at.latest.Nodes[other].Addr
 }
 
-func TestACopyOfAClusterNamesNoneOfTheOriginalsProcesses(t *testing.T) {
-	c := newCluster(t, 3, 3)
+// replaced returns a cluster whose m3 has been given a new address, and is not running.
+func replaced(t *testing.T) (c *cluster, replacement string) {
+	c = newCluster(t, 3, 3)
 	c.init()
 	c.stop("m3")
 	c.wipe("m3")
-	replacement := c.addr(6950)
+	replacement = c.addr(6950)
 	c.check(c.admin.Replace(c.ctx(), control.ReplaceRequest{Manager: "m3", Addr: replacement}))
 	c.eventually("both know", func() bool {
 		return !slices.ContainsFunc(c.managers("m3"), func(name string) bool {
@@ -45,7 +46,30 @@ func TestACopyOfAClusterNamesNoneOfTheOriginalsProcesses(t *testing.T) {
 			return err != nil || s.Managers[2].Addr != replacement
 		})
 	})
+	return c, replacement
+}
 
+func TestAnEarlierReleasesFolderNamesAReplacementOnlyOnceThatAnswers(t *testing.T) {
+	c, replacement := replaced(t)
+	c.stop("m1", "m2", "n1")
+	for _, name := range c.managers("m3") {
+		label := fmt.Sprintf(`{"format":%d,"name":%q,"managers":["m1","m2","m3"]}`, format.Known.Newest, name)
+		c.check(os.WriteFile(filepath.Join(c.folder(name), labelFile), []byte(label), 0o600))
+	}
+	n1 := c.nodes[0]
+	c.start("m1", "m2")
+	c.startNode(n1)
+	if c.addrOf("n2", n1); slices.Contains(n1.session.Managers(), replacement) {
+		t.Fatal("the node was sent to what may be the original's manager")
+	}
+	c.peers = maps.Clone(c.peers)
+	c.peers["m3"] = replacement
+	c.start("m3")
+	c.eventually("the node knows of it", func() bool { return slices.Contains(n1.session.Managers(), replacement) })
+}
+
+func TestACopyOfAClusterNamesNoneOfTheOriginalsProcesses(t *testing.T) {
+	c, replacement := replaced(t)
 	c.uproot() // m3 has no image, and is filled from the others.
 	n1 := c.nodes[0]
 	n1.info.Addr = c.addr(7100)
