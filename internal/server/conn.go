@@ -220,6 +220,9 @@ func (c *conn) serveData(words [][]byte, request pipeline.Request) error {
 		return err
 	}
 	c.count(request.IsWrite())
+	if c.server.node.Chains() == 0 && c.session.RepeatsPipelines() {
+		c.awaitMap()
+	}
 	alone := c.inBatch == 1 && c.requests.Buffered() == 0 && c.pipeline.Empty()
 	if err := c.session.Moved(request.Request, alone, c.pipeline.Arrived()); err != nil {
 		return err
@@ -236,6 +239,20 @@ func (c *conn) serveData(words [][]byte, request pipeline.Request) error {
 	}
 	c.pipeline.Submit(request, pipeline.Options{Protocol: c.session.Protocol, Direct: c.session.Direct, NoWait: c.session.NoWait})
 	return nil
+}
+
+// awaitMap gives a node that has just started time to hear from a manager. Such a client may not be told
+// to try again (see Pipeline.withoutRepeat), and a planned restart must fail none of its requests.
+func (c *conn) awaitMap() {
+	const lookEvery = 10 * time.Millisecond
+	node := c.server.node
+	c.task.Detach()
+	for node.Chains() == 0 && node.Uptime() < c.pipeline.Arrived()+backend.StartWithin && c.stopping.Err() == nil {
+		time.Sleep(lookEvery)
+	}
+	if node.Chains() > 0 {
+		c.pipeline.Advance() // It has to know the time.
+	}
 }
 
 func (c *conn) count(write bool) {

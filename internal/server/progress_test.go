@@ -104,6 +104,45 @@ func TestNoWritePassesOneThatMeetsDamageOrAPendingTransfer(t *testing.T) {
 	})
 }
 
+func TestNoWritePassesOneThatAShortChainRefuses(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		f, client := c.chains[0], c.connect("a")
+
+		// The head gives up on the first, and then takes writes again.
+		f.locked(func() { f.backlogged = true })
+		client.send("SET b 1", "SET b 2", "GET b")
+		synctest.Wait()
+		f.locked(func() {
+			f.backlog[0].Done(chain.ErrNoMajority)
+			f.backlog, f.backlogged = f.backlog[1:], false
+		})
+		f.runBacklog(2)
+		client.want("-TRYAGAIN...", "-TRYAGAIN...", "$-1").send("SET b 3").want("+OK")
+
+		// It does so amid a long pipeline. That is over once the client sends the first again, or a second has passed.
+		long := "SET b " + strings.Repeat("x", 600)
+		for _, end := range []func(){func() { client.send(long).want("+OK") }, func() { time.Sleep(time.Second) }} {
+			f.locked(func() { f.refusal = chain.ErrNoMajority })
+			client.send(long).want("-TRYAGAIN...")
+			f.locked(func() { f.refusal = nil })
+			time.Sleep(time.Millisecond)
+			client.send("SET b 4", "SET a 1").want("-TRYAGAIN...", "+OK")
+			end()
+			client.send("SET b 5").want("+OK")
+		}
+	})
+}
+
+func TestGoRedisWaitsForARestartedNodesMap(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["a"].known.Store(nil)
+		client := c.connect("a").send("hello 2").want("...")
+		client.send("GET b").want("-TRYAGAIN this node...")
+		time.AfterFunc(200*time.Millisecond, func() { c.tell("a") })
+		client.send("GET b", "INCR a").want("$-1", ":1")
+	})
+}
+
 // The rest of its pipeline may not have arrived when the head first runs it.
 func TestAnErasureWaitsAMomentForATransfer(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {

@@ -65,7 +65,7 @@ type progress struct {
 
 	edit    func(reply []byte) []byte // see Options.Edit
 	failure error                     // is its reply, if it is set
-	refusal error                     // will be its failure, since it is held behind a write that was refused
+	refusal error                     // will be its failure unless it has run, since it is behind a write that was refused
 	behind  int                       // the bytes of output.waiting that follow its reply
 
 	lane             *lane // nil once it has finished
@@ -188,7 +188,7 @@ func nextRoom(room, needed int) int {
 func (c *call) Request() *command.Request { return &c.request }
 
 func (c *call) Done(err error) {
-	if c.write && err == chain.ErrDamaged { // The head has yet to run the next.
+	if _, refused := err.(chain.TryAgain); refused && c.write { // The head has yet to run the next.
 		c.fence.Store(true)
 	}
 	putOff := c.err == command.ErrStillExpiring || c.err == command.ErrMayBeDue || c.err == command.ErrTransferPending

@@ -31,6 +31,7 @@ import (
 //   - A call whose reply outgrows its room at the head has no effect, and nor have those behind it. They all start again.
 //     So they do behind one that first has more to expire than an entry takes.
 //     If it has to wait for expiry, a transfer or the mending of damage, they are all refused.
+//   - The writes behind one that gets TRYAGAIN get it too (refusal.go).
 //   - A call that is turned away starts again, with all that are behind it,
 //     unless one of those is a write that may have taken effect.
 //
@@ -170,7 +171,7 @@ func (p *Pipeline) settleFirst(l *lane) bool {
 		return p.settleReported(c)
 	case p.holdsUpOthers(c) && p.now >= c.arrived+ReadHoldUp && c.replica.FailingOver():
 		p.finish(c, errGaveWay)
-	case c.refusal != nil:
+	case c.refusal != nil && c.stage == held:
 		p.finish(c, c.refusal)
 	case p.now < p.deadline(c):
 		return false
@@ -206,7 +207,6 @@ func (p *Pipeline) settleReported(c *call) bool {
 		}
 		p.finish(c, backend.ErrNotPlaced)
 	default:
-		l.followRefusal(c)
 		p.finish(c, c.err)
 	}
 	return true
@@ -217,20 +217,6 @@ var laneRefusals = []error{command.ErrMayBeDue, command.ErrTransferPending, chai
 // refusesLane reports whether the head has refused this write for now, and fenced those behind it.
 func (c *call) refusesLane() bool {
 	return c.write && slices.Contains(laneRefusals, c.err)
-}
-
-// followRefusal does for the calls that are held here what another node has done for those that had reached it.
-func (l *lane) followRefusal(c *call) {
-	if !c.write || c.err != nil || !isTrouble(c.reply) {
-		return
-	}
-	for _, err := range laneRefusals {
-		if string(bytes.TrimSpace(c.reply[1:])) == err.Error() {
-			for behind := l.held; behind != nil && behind.refusal == nil; behind = behind.nextInLane {
-				behind.refusal = err
-			}
-		}
-	}
 }
 
 // refuseAll ends every call of a fenced lane, once all have reported.
@@ -267,6 +253,7 @@ func (p *Pipeline) finish(c *call, err error) {
 			c.failure = p.node.Redirect(l.slot, p.conn.FromNode)
 		}
 	}
+	p.refuseBehind(c)
 	if !c.reading { // The reads behind it must see what it did or saw, which may be newer than their arrival.
 		p.readsArrived = chain.JustNow
 	}

@@ -217,6 +217,9 @@ func (p *Pipeline) Flush() {
 	}
 	if p.front == nil && !p.conn.HasInput() {
 		p.sinceIdle = 0
+		if p.now >= p.refusingUntil {
+			p.refusals = nil
+		}
 	}
 	if !p.wantsTurn {
 		p.window.Withdraw()

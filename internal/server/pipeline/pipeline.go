@@ -83,10 +83,12 @@ type Pipeline struct {
 	limits
 	writer
 
-	lanes     map[uint64]*lane // by slot, and on another node's connection by client too
-	mostLanes int              // that the map has held
-	due       []*lane          // to be advanced
-	abandoned bool             // by its client
+	lanes         map[uint64]*lane   // by slot, and on another node's connection by client too
+	mostLanes     int                // that the map has held
+	due           []*lane            // to be advanced
+	refusals      map[uint64]refusal // by lane, which they outlast
+	refusingUntil time.Duration      // the end of the last of those
+	abandoned     bool               // by its client
 
 	// These are for another node's connection.
 	note   forward.Note     // of the present request
@@ -171,6 +173,7 @@ func (p *Pipeline) Submit(request Request, options Options) {
 
 	slot, chains := c.request.Slot(), p.node.Chains()
 	key := laneKey(p.note.ID, slot)
+	c.refusal = p.refusalFor(c, key)
 	l := p.lanes[key] // If there is one, the request must not pass the calls in it.
 	if l == nil && chains > 0 && !c.write && c.edit == nil && p.readAtOnce(c, slot.Chain(chains)) {
 		return

@@ -1,0 +1,13 @@
+# As a chain took writes again, a pipeline's last writes passed its first
+
+Script: `redis_outage_reorders_pipeline`. **Partly fixed.**
+
+- **Found by** independent testing of `24e875b`.
+- **How it showed.** redis-py set one key to versions 1 to 20 as the managers' majority returned. The first few got TRYAGAIN, the rest were applied, and redis-py sent the first again by itself. Every reply was OK, and the key had version 6.
+- **Cause.** Each write was refused or run by itself.
+- **Fix.** A write's TRYAGAIN fences its lane at the head, and goes to every write behind it that has not run. If 512 bytes or more have come, the pipeline may have more parts,
+  so the connection's writes on that slot are refused for a second too, or until the first one is sent again.
+
+  What is left is a write that is between two nodes at the instant when the chain recovers, and a part of a pipeline that comes over a second late. The node cannot tell that from a new request.
+- **Test.** `TestNoWritePassesOneThatAShortChainRefuses` in `internal/server`. `test/known/redis_outage_reorders_pipeline.py` shows the late part.
+- **Cost.** A busy connection may get TRYAGAIN on one slot for up to a second after its chain has recovered.
