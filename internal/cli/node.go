@@ -96,10 +96,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	footprint.LimitHeap(store.HeapLimit(int64(c.Cache)))
 	logger := slog.With("node", c.Name)
 	go hangups.reload(network, users, logger)
-	ctx, stop := signal.NotifyContext(context.WithoutCancel(signalled), os.Interrupt)
-	defer stop()
-	terminated, stop := signal.NotifyContext(context.WithoutCancel(signalled), syscall.SIGTERM)
-	defer stop()
+	ctx, leave := awaitSignals(signalled)
 
 	return node.Run(ctx, node.Options{
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
@@ -107,9 +104,25 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate), ScrubEvery: c.ScrubEvery, WriteWindow: int(c.WriteWindow), Round: c.Round,
 		Feed:    feed.Limits{Retention: max(c.FeedRetention, 0), Bytes: int64(c.FeedSize)},
 		Network: network, FS: env.FS, Deaf: env.Deaf, ClockSkew: env.ClockSkew, ClientTLS: clientTLS, Users: users,
-		Logger: logger, Leave: terminated.Done(),
+		Logger: logger, Leave: leave,
 		Crash: func(err error) { crash(processLog.lastWords().With("node", c.Name), err) },
 	})
+}
+
+// awaitSignals returns a context that ends on SIGINT, and a channel that SIGTERM closes.
+// It goes by the process's first handler, since a new one would miss a signal that has come already.
+func awaitSignals(signalled context.Context) (context.Context, <-chan struct{}) {
+	ctx, stop := context.WithCancel(context.WithoutCancel(signalled))
+	leave, interrupts := make(chan struct{}), make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	context.AfterFunc(signalled, func() {
+		if len(interrupts) == 0 {
+			close(leave)
+		}
+		<-interrupts
+		stop()
+	})
+	return ctx, leave
 }
 
 // crash ends a node whose disk has failed. Damage is something that a new run
