@@ -140,17 +140,17 @@ func (h *tagHistory) note(effects kv.Batch) error {
 	// One that began after the cut and was refunded has moved nothing.
 	if s, found := command.SettlementIn(effects); found && !(s.Refunded && s.Number > h.lastBefore) {
 		if parcel, known := command.ParcelIn(h.excerpt.State(), s.Number); known && bytes.Equal(parcel.HomeTag(), h.tag) {
-			switch {
+			switch gives, gets := parcel.HomeLegs(); {
 			case s.Number > h.lastBefore:
 				h.Crossings = append(h.Crossings, Crossing{ID: parcel.ID(), Undone: "home", Steps: parcel.Steps()})
-			case s.Refunded: // It was pending at the cut, so what it took stays taken.
+			case s.Refunded && gives: // It was pending at the cut, so what it took stays taken.
 				h.Crossings = append(h.Crossings, Crossing{ID: parcel.ID(), Undone: "refund", Steps: parcel.Steps()})
-			case s.Paid:
+			case !s.Refunded && gets:
 				h.Crossings = append(h.Crossings, Crossing{ID: parcel.ID(), Undone: "payout", Steps: parcel.Steps()})
 			}
 		}
 	}
-	if d, found := command.DeliveryIn(effects); found &&
+	if d, found := command.DeliveryIn(effects); found && !d.Refused &&
 		slices.ContainsFunc(d.Keys, func(key string) bool { return bytes.Equal(view.TagOf([]byte(key)), h.tag) }) {
 		h.Crossings = append(h.Crossings, Crossing{ID: d.ID, Undone: "away", Keys: d.Keys})
 	}

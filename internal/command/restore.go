@@ -326,8 +326,6 @@ func RestoresTag(effects kv.Batch, name []byte, requestID string) bool {
 type Settled struct {
 	Number   Serial
 	Refunded bool
-	// Paid says that it changed some key of its home.
-	Paid bool
 }
 
 // SettlementIn finds the settlement in an entry's effects, if it is one.
@@ -336,8 +334,6 @@ func SettlementIn(effects kv.Batch) (s Settled, found bool) {
 		switch {
 		case op.Kind == kv.Delete && bytes.Equal(op.Key, outboxKey):
 			s.Number, found = serialIn(op.Field), true
-		case op.Key[0] == kv.SpaceData:
-			s.Paid = true
 		case bytes.Equal(op.Key, refundKey):
 			s.Refunded = true
 		case found && op.Kind == kv.Put && (op.Key[0] == kv.SpaceReceipt || op.Key[0] == kv.SpaceTimed):
@@ -362,7 +358,7 @@ type Delivered struct {
 	Number  Serial
 	ID      string
 	Refused bool
-	// Keys are the users' keys that it changed.
+	// Keys are the users' keys that it changed. Even a refusal removes what had run out.
 	Keys []string
 
 	receiptHash uint64
@@ -419,6 +415,18 @@ func (p Parcel) Pack() []byte { return packWords(nil, p.args) }
 
 // HomeTag returns the tag of its home, without braces.
 func (p Parcel) HomeTag() []byte { return view.TagOf(p.args[0]) }
+
+// HomeLegs reports whether its home gives anything, which a refund brings back, and whether it gets anything, or a line.
+func (p Parcel) HomeLegs() (gives, gets bool) {
+	t, err := newTransfer(p.args)
+	if err != nil {
+		return true, true
+	}
+	for _, l := range t.home.legs {
+		gives, gets = gives || l.leaving, gets || l.isLine() || l.goods != nil && !l.leaving
+	}
+	return gives, gets
+}
 
 // Away returns the slot of its other half.
 func (p Parcel) Away() view.Slot { return p.away }
