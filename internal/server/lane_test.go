@@ -314,6 +314,26 @@ func TestADirectFeedNeedsItsOwnReplica(t *testing.T) {
 	})
 }
 
+// blocked is a replica whose chain has been waiting for its tail for some time.
+type blocked struct{ backend.Replica }
+
+func (blocked) Admit([][]byte, chain.Time) (chain.Ticket, bool) { return 0, false }
+func (blocked) Await(read chain.Read)                           { read.Ready(0, chain.ErrMemberMissing) }
+func (blocked) FailingOver() bool                               { return true }
+
+// A connection's pages run in turn, so whole chains would wait behind each.
+func TestTheFeedOfABlockedChainIsRefusedAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["a"].Map().Settings.Chains = len(c.chains)
+		c.nodes["a"].replicas[0], c.nodes["b"].replicas[0], c.nodes["c"].paused = blocked{}, blocked{}, true
+		client := c.connect("a").send("PICKET FEED 0 NEWEST").want("-TRYAGAIN...") // This one finds c silent.
+		began := time.Now()
+		if client.send("PICKET FEED 0 NEWEST").want("-TRYAGAIN..."); time.Since(began) > 0 {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
 func TestLinksCloseWhenSilentOrIdle(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		const linkSilence, linkIdle = 2 * time.Second, 30 * time.Second

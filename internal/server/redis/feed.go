@@ -49,14 +49,18 @@ func (s *Session) picketFeed(args [][]byte) (any, error) {
 	if feed.FromOldest {
 		return s.feedFromOldest(nodes, args)
 	}
-	return s.feedFromAny(nodes, args)
+	return s.feedFromAny(feed.Chain, nodes, args)
 }
 
 // feedFromAny returns the page of the first member that has it. Each keeps what its
 // own disk has room for, so a reader has fallen off only if all of them say so (F3).
-func (s *Session) feedFromAny(nodes []string, args [][]byte) (encoded, error) {
+func (s *Session) feedFromAny(id view.ChainID, nodes []string, args [][]byte) (encoded, error) {
 	verdict := command.ErrFellOff
 	for _, node := range nodes {
+		// The others have refused, most likely for this one's silence. To wait for it would hold up the connection's other chains.
+		if replica := s.node.Replica(id); verdict != command.ErrFellOff && replica != nil && replica.FailingOver() && s.node.pageLinks.wasSilent(node) {
+			continue
+		}
 		switch page, err := s.feedFrom(node, args); err {
 		case nil, command.ErrBadCursor:
 			return page, err
