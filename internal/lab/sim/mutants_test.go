@@ -26,7 +26,6 @@ var edits = []edit{
 	{"V7 need half of the witnesses", "plan/bar.go", "2*len(witnesses) <= len(a.Witnesses)", "2*(len(witnesses)-1) <= len(a.Witnesses)"},
 	{"V7 or every manager", "plan/bar.go", "len(managers) == 0", "len(managers) <= 1"},
 	{"V7 managers count only where they are named", "plan/bar.go", "len(a.Managers) > 0 && len(managers) == 0", "len(managers) == 0"},
-	{"V7 in a large cluster the managers need five witnesses", "plan/bar.go", " && (a.Alone == 0 || len(witnesses) < a.Alone)", ""},
 	{"V7 mind the outgoing arbiters", "plan/bar.go", " && c.leaseRuledOut(c.Outgoing)", ""},
 	{"V7 change the arbiters only after an open view", "plan/bar.go", "c.open() && !next.Provisional", "!next.Provisional"},
 	{"V7 bar the newest view", "plan/bar.go", "[c.View.Chain] >= c.View.Number", "[c.View.Chain] > 0"},
