@@ -10,4 +10,4 @@ Script: `redis_outage_reorders_pipeline`. **Partly fixed.**
 
   What is left is a write that is between two nodes at the instant when the chain recovers, and a part of a pipeline that comes over a second late. The node cannot tell that from a new request.
 - **Test.** `TestNoWritePassesOneThatAShortChainRefuses` in `internal/server`. `test/known/redis_outage_reorders_pipeline.py` shows the late part.
-- **Cost.** A busy connection may get TRYAGAIN on one slot for up to a second after its chain has recovered.
+- **Cost.** A busy connection may get TRYAGAIN on one slot for up to a second after its chain has recovered, and for as long as it keeps sending a write there that is refused.
