@@ -59,7 +59,7 @@ func (o *outage) shelfReads(c control.ChainStatus) (everywhere []shelfRead, stre
 		{"large keys", largeReply, []string{"GET", large.name}},
 	}
 	// A page may show any key, so it has to wait for a write that a silent tail has left in doubt (R2).
-	if !o.failed.anyIn(c.Members[len(c.Members)-1:]) {
+	if !o.failed.anyIn(c.Members[max(len(c.Members)-1, 0):]) {
 		first, _ := c.ID.Slots(o.settings.Chains)
 		everywhere = append(everywhere,
 			shelfRead{"scans", "*2\r\n", []string{"PICKET", "SCAN", strconv.FormatUint(command.CursorAt(first), 10)}},
