@@ -27,8 +27,12 @@ func (h *Hub) Doubt() {
 
 // doubtAll is for the first map. The caller holds the lock.
 func (h *Hub) doubtAll(m *view.Map) {
-	for name, node := range m.Nodes {
-		if sub := h.subscribers[name]; sub == nil || !sub.reported || sub.Node.Addr != node.Addr {
+	believed := map[string]bool{} // Nodes may have each other's addresses by now.
+	for _, sub := range h.subscribers {
+		believed[sub.Node.Addr] = believed[sub.Node.Addr] || sub.reported
+	}
+	for _, node := range m.Nodes {
+		if !believed[node.Addr] {
 			h.intro.Doubted = append(h.intro.Doubted, node.Addr)
 		}
 	}
