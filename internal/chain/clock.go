@@ -88,18 +88,21 @@ func (r *Replica) setClock() {
 	n := len(lows)
 	enough := n >= min(clocksNeeded, r.sizes().Replicas)
 	if enough {
-		r.clock.split = lows[n/2]-highs[(n-1)/2] > r.settings.Lease
+		apart := lows[n/2] - highs[(n-1)/2]
+		if r.clock.split = apart > smallestJump; apart > r.settings.Lease && r.clock.agreed {
+			own = offset(r.gate.clockOffset.Load()) // Neither half has a majority, so neither moves the time.
+		}
 	}
 	switch {
 	case enough && !r.clock.split:
 		agreed := min(max(own, lows[(n-1)/2]), highs[n/2])
 		r.clock.agree(r.now, agreed)
-		r.gate.clockDoubted.Store(r.clock.doubted)
 		r.gate.clockOffset.Store(int64(agreed))
 		r.gate.clockAgreed.Store(true)
 	case !r.clock.agreed:
 		r.gate.clockOffset.Store(int64(own))
 	}
+	r.gate.clockDoubted.Store(r.clock.doubted || r.clock.split)
 }
 
 // ChainTime returns the chain's time of day, as this replica tells it (E1). It is safe for concurrent use.
@@ -110,5 +113,5 @@ func (g *Gate) ChainTime(now Time) kv.Timestamp {
 // ClockAgreed reports whether ChainTime rests on enough clocks to outvote a wrong one.
 func (g *Gate) ClockAgreed() bool { return g.clockAgreed.Load() }
 
-// ClockDoubted reports whether those clocks have lately jumped ahead together.
+// ClockDoubted reports whether those clocks have lately jumped ahead together, or are split.
 func (g *Gate) ClockDoubted() bool { return g.clockDoubted.Load() }

@@ -60,7 +60,8 @@ func (n *node) watchClocks(before bool) (doubted bool) {
 		doubted = doubted || r.gate.ClockDoubted()
 	}
 	if doubted && !before {
-		n.Logger.Error("most clocks of a chain have jumped ahead together, so nothing expires for up to an hour; if they are wrong, set them right by then")
+		n.Logger.Error("a chain expires nothing, since half of its clocks are far from the rest, or most have jumped ahead together; " +
+			"set the wrong ones right, and within the hour after such a jump")
 	}
 	return doubted
 }

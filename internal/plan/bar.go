@@ -80,7 +80,8 @@ func (s *State) Brief(who view.Arbiter, knows view.History) (arbiter.Briefing, e
 func (c *Chain) barred() bool { return c.Bar > 0 && c.Bar == c.View.Number }
 
 // chooseArbiters adds the managers if the members that a lone survivor outlives could be half of the witnesses.
-// It also does if half are more than a chain has members, so that a takeover never needs more witnesses than that.
+// It also does if half are more than a chain has members, so that a takeover needs fewer. Reads with no manager must still outlast
+// the loss of those members, or of one zone of three.
 func (p *planner) chooseArbiters() (a view.Arbiters) {
 	for _, name := range p.arbitration.witnesses {
 		if n := p.byName[name]; n != nil && !n.Lost {
@@ -91,7 +92,7 @@ func (p *planner) chooseArbiters() (a view.Arbiters) {
 	case n > 0 && n <= 2*outlived:
 		a.Managers = p.arbitration.managers
 	case n > 2*p.settings.Replicas && p.settings.Format >= format.ManagersArbitrate:
-		a.Managers, a.Alone = p.arbitration.managers, n-outlived
+		a.Managers, a.Alone = p.arbitration.managers, max(n-max(outlived, (n+2)/3), n/2+1)
 	}
 	return a
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/format"
 )
 
 // copying counts the chains of so many members that have a learner, and all those of that size.
@@ -122,6 +124,23 @@ func TestV7ALostWitnessIsBoundForTheLongestLease(t *testing.T) {
 	for _, after := range []time.Duration{5 * lease, lease} {
 		if c.run(after); c.state.Chains[0].barred() != (after > lease) {
 			t.Errorf("after another %v, the chain is at %v", after, c.state.Chains[0].View)
+		}
+	}
+}
+
+func TestL5AZoneOfWitnessesMayGoWithEveryManager(t *testing.T) {
+	for replicas := 1; replicas <= 7; replicas++ {
+		for n := 1; n <= maxWitnesses; n++ {
+			c := settled(t, 1, max(n, 5), 0)
+			for _, node := range c.nodes[:n] {
+				c.witnesses = append(c.witnesses, node.info.Name)
+			}
+			c.spreadBars()
+			s := *c.state
+			s.Settings.Replicas, s.Settings.Format = replicas, format.ManagersArbitrate
+			if alone := survey(&s, c.seen, c.now).arbiters.Alone; alone > 0 && (alone <= n/2 || alone > max(n-(n+2)/3, n/2+1)) {
+				t.Errorf("with %d replicas, a lease needs %d witnesses of %d", replicas, alone, n)
+			}
 		}
 	}
 }

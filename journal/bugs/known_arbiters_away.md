@@ -5,9 +5,10 @@ Script: `known_arbiters_away`. **Partly fixed.**
 - **Found by** the project's own documents, and then shown by independent testing of `283f004`.
 - **How it showed.** Seven nodes of twelve lost power. A chain with all its data served nothing, and status said that it would go on once every manager answered, as they all did.
 - **Cause.** With nine or more witnesses, a takeover must first bar most of them (V7), and the managers are no arbiters.
-- **Fix.** From format 8 on, every manager and five witnesses are enough for a takeover, however many witnesses there are. The managers are then arbiters too, and a lease with no manager needs all but four witnesses.
-  With fewer than five it still waits. In one history the other witnesses and three members are dead. In the other they are cut off, take the managers for dead, and go on serving reads, as they are meant to.
+- **Fix.** From format 8 on, every manager and five witnesses are enough for a takeover, or six of more than twelve. The managers are then arbiters too, and a lease with no manager needs all but four witnesses, or five.
+  With fewer it still waits. In one history the other witnesses and three members are dead. In the other they are cut off, take the managers for dead, and go on serving reads, as they are meant to.
   The managers' side hears the same in both, so each witness that a takeover does without is one that those reads need. We first let three do. `drill takeover` then failed, since six witnesses of ten must keep a chain reading.
+  We then let five do everywhere, and testing (`core_zone_and_managers_stop_reads`) showed that one zone of three, lost with every manager, stopped the reads of fifteen nodes.
   Status names `picket node lost`, and no longer says that it waits for managers that answer.
-- **Test.** The last stories of `internal/plan/testdata/takeover` and of `internal/chain/testdata/arbiters`, and `TestAChainThatWaitsForNodesNamesTheCommandThatEndsIt`. `test/known/known_arbiters_away.py` shows what is left.
-- **Cost.** Format 8. With more than ten witnesses, and no manager at all, a chain with silent members needs all but four witnesses to serve reads, where most were enough. Its nodes also ask the managers while a mate is silent; that load was not measured.
+- **Test.** The last stories of `internal/plan/testdata/takeover` and of `internal/chain/testdata/arbiters`, `TestL5AZoneOfWitnessesMayGoWithEveryManager` and `TestAChainThatWaitsForNodesNamesTheCommandThatEndsIt`. `test/known/known_arbiters_away.py` shows what is left.
+- **Cost.** Format 8. With more than ten witnesses, and no manager at all, a chain with silent members needs 7 of 11, 8 of 12 or 13, 9 of 14 or 10 of 15 witnesses to serve reads, where most were enough. That is outside promise 4, and ends with the outage, where the wait stopped writes too and needed an operator. Its nodes also ask the managers while a mate is silent; that load was not measured.
