@@ -83,7 +83,7 @@ func (s *Session) reviewDoubts() {
 	}
 }
 
-// without returns the map with these addresses left out, so that the node neither dials them nor sends clients there.
+// without returns the map with these addresses left out, so that the node sends no client there.
 func without(m *view.Map, doubted []string) *view.Map {
 	if len(doubted) == 0 {
 		return m
@@ -97,4 +97,25 @@ func without(m *view.Map, doubted []string) *view.Map {
 		}
 	}
 	return m
+}
+
+// Locate returns a node's address even if it is doubted.
+// Unlike a client, a node may dial it: another cluster's node would refuse (I5).
+func (s *Session) Locate(node string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.latest == nil {
+		return ""
+	}
+	return s.latest.Nodes[node].Addr
+}
+
+// Believe takes the address of a node that has called, and has our managers. It may be unable to reach them.
+func (s *Session) Believe(addr string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if has(s.doubted, addr) {
+		s.doubted = slices.DeleteFunc(slices.Clone(s.doubted), func(a string) bool { return a == addr })
+		s.mapped.Wake()
+	}
 }

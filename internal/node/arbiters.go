@@ -50,7 +50,7 @@ func (n *node) askArbiters() {
 	}
 	m := n.Map()
 	for to, refs := range wanted {
-		addrs := []string{m.Nodes[to.Name].Addr}
+		addrs := []string{n.locate(m, to.Name)}
 		if to.Manager {
 			addrs = n.session.Managers()
 		}

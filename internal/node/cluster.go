@@ -114,10 +114,10 @@ func (n *node) join(m *view.Map) *cluster {
 	}
 	c.mesh = peer.NewMesh(n.ctx, peer.Options{
 		Network: n.Network, Logger: n.Logger, Cluster: m.Settings.Cluster, Self: n.Info,
-		Lookup:         func(node string) string { return c.latest.Load().Nodes[node].Addr },
+		Lookup:         func(node string) string { return n.locate(c.latest.Load(), node) },
 		RequiredFormat: func() format.Level { return c.latest.Load().Settings.RequiredFormat },
 		Deliver:        deliver, Refused: n.onRefused, Now: now,
-		Led: n.session.HasLeader, Marks: n.session.Marks,
+		Led: n.session.HasLeader, Marks: n.session.Marks, Believe: n.session.Believe,
 	})
 	// Clients are served from the moment that c is stored, and would take a chain with no view for one that is not ours.
 	for id := range c.views {
@@ -136,6 +136,14 @@ func (n *node) join(m *view.Map) *cluster {
 	n.session.Changed()
 	n.Logger.Info("joined the cluster", "cluster", m.Settings.Cluster, "chains_on_disk", len(n.store.Chains()))
 	return c
+}
+
+// locate is for this node's own calls. The map leaves out the addresses to which no client is sent yet (I8).
+func (n *node) locate(m *view.Map, node string) string {
+	if info, known := m.Nodes[node]; info.Addr != "" || !known {
+		return info.Addr
+	}
+	return n.session.Locate(node)
 }
 
 func (c *cluster) noteView(v *view.View) {

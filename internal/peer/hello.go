@@ -51,11 +51,16 @@ func (m *Mesh) locate(node string) string {
 
 // follow notes where a caller is, or refuses one that may be a copy of the node whose name it gives (I4, I5).
 func (m *Mesh) follow(h hello) error {
-	if ours := m.marks(); len(ours) > 0 && len(h.Marks) > 0 && !slices.ContainsFunc(h.Marks, func(mark string) bool { return slices.Contains(ours, mark) }) {
+	ours := m.marks()
+	shared := slices.ContainsFunc(h.Marks, func(mark string) bool { return slices.Contains(ours, mark) })
+	if len(ours) > 0 && len(h.Marks) > 0 && !shared {
 		return fmt.Errorf("the caller %q has other managers; it may belong to a copy of this cluster", h.From.Name)
 	}
 	if h.From.Addr == "" { // an operator's command
 		return nil
+	}
+	if shared && m.Believe != nil {
+		m.Believe(h.From.Addr)
 	}
 	mapped := m.Lookup(h.From.Name)
 	if h.From.Addr == mapped {

@@ -117,3 +117,15 @@ func TestALongValueArrivesWhole(t *testing.T) {
 		near.Close()
 	}
 }
+
+func TestOnlyACallerWithOurManagersIsBelieved(t *testing.T) {
+	var believed []string
+	m := NewMesh(t.Context(), Options{Lookup: func(string) string { return "" }, Marks: func() []string { return []string{"ours"} },
+		Believe: func(addr string) { believed = append(believed, addr) }})
+	for addr, marks := range map[string][]string{"mate:1": {"ours"}, "original:1": {"theirs"}, "earlier:1": nil} {
+		m.follow(hello{From: view.NodeInfo{Name: "n2", Addr: addr}, Marks: marks})
+	}
+	if len(believed) != 1 || believed[0] != "mate:1" {
+		t.Errorf("it believes %v", believed)
+	}
+}

@@ -32,6 +32,8 @@ type Options struct {
 	Led func() bool
 	// Marks, if set, returns what tells the node's managers from copies of them (I5).
 	Marks func() []string
+	// Believe, if set, is given the address of each node that calls and has those marks (I8).
+	Believe func(addr string)
 	// Deliver takes a message, which it must not keep. The time was read after
 	// the message had arrived.
 	Deliver func(now chain.Time, from string, m *chain.Message)
