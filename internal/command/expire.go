@@ -62,7 +62,9 @@ func (x *execution) resolve(c call, form timeForm, n int64) kv.Timestamp {
 	if n > (math.MaxInt64-base)/form.unit || n < math.MinInt64/form.unit {
 		x.failTime(c)
 	}
-	return kv.Timestamp(base + n*form.unit)
+	at := kv.Timestamp(base + n*form.unit)
+	x.namedPast = x.namedPast || !form.relative && 0 < at && at <= x.now()
+	return at
 }
 
 // resolvePositive is for SET and its kin, which take no time of 0 or less.

@@ -31,13 +31,18 @@ func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
 		return x.runWrite(r, p, out)
 	}
 	// Moving an alarm that rang early changes no user's data.
-	due := !x.expireOverdue(r) || slices.ContainsFunc(x.draft.ops, removesData)
-	if x.rollBack(savepoint{}); due {
-		r.putOff = ErrMayBeDue
-		return AppendError(out, ErrMayBeDue.Error())
+	start, due := len(out), x.turn.Overdue && (!x.expireOverdue(r) || slices.ContainsFunc(x.draft.ops, removesData))
+	if x.rollBack(savepoint{}); !due {
+		x.bytesRead = 0
+		if out = x.runWrite(r, p, out); !x.namedPast { // Such a deadline deletes at once.
+			return out
+		}
 	}
-	x.bytesRead = 0
-	return x.runWrite(r, p, out)
+	if x.rollBack(savepoint{}); r.transfer != nil {
+		r.ForgetOutcome()
+	}
+	r.putOff = ErrMayBeDue
+	return AppendError(out[:start], ErrMayBeDue.Error())
 }
 
 func removesData(ops kv.Batch) bool {

@@ -207,10 +207,10 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
 	x := beginWrite(state, turn)
 	switch {
-	case !turn.Overdue:
-		out = x.runWrite(r, p, out)
 	case turn.LoneClock:
 		out = x.runByLoneClock(r, p, out)
+	case !turn.Overdue:
+		out = x.runWrite(r, p, out)
 	default:
 		out = x.runWhenOverdue(r, p, out)
 	}

@@ -10,6 +10,8 @@ Script: `clocks_wrong_together`. **Partly fixed.**
 
   The doubt has to end. Clocks that were right and are now a day ahead look the same as clocks that were a day behind and are now right, and in the second case
   rentals would never end. It lasts for the shortest of the jump, the time for which the old clock had held, and an hour, so setting the clocks just after a boot costs little.
-  Clocks that are wrong from the start show no jump at all. An `EXPIREAT` that has passed by the new time still deletes at once.
+  Clocks that are wrong from the start show no jump at all.
+
+  Independent testing of this fix (`core_doubted_clock_deletes_by_expireat`) showed that an `EXPIREAT` which had passed by the new time still deleted at once. It now gets TRYAGAIN too. Only the nodes' logs tell of a doubt, and status does not.
 - **Test.** The stories with `jump` in `internal/chain/testdata/expiry`. `test/known/clocks_wrong_together.py` shows what is left.
 - **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile.
