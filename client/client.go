@@ -107,7 +107,7 @@ const (
 	export
 	// awaitedWrite is a Transfer's, whose reply may wait a second for another chain.
 	awaitedWrite
-	// longWrite is a write that has met silence before. It may simply take its head that long, and must not be cut off each time.
+	// longWrite is an erasure, or a write that has met silence before. It may simply take its head that long, and must not be cut off each time.
 	longWrite
 )
 

@@ -435,6 +435,21 @@ func TestATransferThatIsHeldUpHoldsUpNoPurchase(t *testing.T) {
 	}
 }
 
+func TestAnErasureThatIsHeldUpHoldsUpNoPurchase(t *testing.T) {
+	node := &scriptedNode{giveUp: func() {}, script: []string{silence, "*1\r\n:1"}}
+	c := node.dial(t)
+	c.links.timeout = time.Hour
+	go c.EraseTag(t.Context(), "{a}")
+	for sent := false; !sent; time.Sleep(time.Millisecond) {
+		node.mu.Lock()
+		sent = len(node.requests) > 0
+		node.mu.Unlock()
+	}
+	if err := commitWithin(t, c, 10*time.Second); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestAWriteThatRunsForLongIsWaitedForAtItsNextTry(t *testing.T) {
 	node := &scriptedNode{giveUp: func() {}, script: slices.Repeat([]string{"*1\r\n:1"}, 100), answerTakes: 2 * time.Second}
 	c := node.dial(t)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/google/uuid"
 	"github.com/redis/rueidis"
@@ -84,7 +85,11 @@ func (t *Txn) step(key string, words []string) *Txn {
 //
 // With any error but [ErrInDoubt], this call has applied nothing.
 func (c *Client) Commit(ctx context.Context, t *Txn) ([]Reply, error) {
-	reply, err := c.do(ctx, write, t.key, append([]string{"TXN", t.key, t.id}, t.words...)...)
+	kind := write
+	if len(t.words) > 1 && strings.EqualFold(t.words[1], "TAGERASE") { // It may wait for a transfer, and no purchase should wait behind it.
+		kind = longWrite
+	}
+	reply, err := c.do(ctx, kind, t.key, append([]string{"TXN", t.key, t.id}, t.words...)...)
 	if err != nil {
 		return nil, err
 	}

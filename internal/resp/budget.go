@@ -3,6 +3,7 @@ package resp
 import (
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +23,6 @@ import (
 type Budget struct {
 	Openings     *wait.Semaphore // the first Small bytes of each request or transaction that is over its connection's allowance
 	Requests     *wait.Semaphore // large requests, as they arrive
-	Words        *wait.Semaphore // requests of many words, from when they are whole until their connection has room for the next
-	SomeWords    *wait.Semaphore // likewise, those of hundreds or thousands
 	Transactions *wait.Semaphore // large transactions, from MULTI to EXEC
 	Overdraft    *wait.Semaphore // lets one of those go on, to at most 10 MiB, while they have used up their part
 	Replies      *wait.Semaphore // large replies and pieces, from when they are made until there is room for them in Unread
@@ -32,6 +31,9 @@ type Budget struct {
 	BriefStreams *wait.Semaphore // likewise, for those of a few pieces, while longer ones have used up that part
 	Queued       Pool            // requests under way, and replies that wait for earlier ones
 	Unread       Pool            // replies that the client has yet to read
+
+	// Words is for requests of many words, from when they are whole until their connection has room for the next.
+	Words [len(wordClasses)]*wait.Semaphore
 
 	// Stalled counts the clients that have been cut off.
 	Stalled atomic.Uint64
@@ -42,11 +44,11 @@ type Budget struct {
 // Small is the most that a request or a reply can take without a claim.
 const Small = 64 << 10
 
-// NewBudget returns a budget of 600 MiB.
+// NewBudget returns a budget of 632 MiB.
 func NewBudget(logger *slog.Logger) *Budget {
 	return &Budget{
 		Openings: wait.NewSemaphore(64 << 20), Requests: wait.NewSemaphore(96 << 20),
-		Words: wait.NewSemaphore(32 << 20), SomeWords: wait.NewSemaphore(32 << 20),
+		Words:        [...]*wait.Semaphore{wait.NewSemaphore(32 << 20), wait.NewSemaphore(32 << 20), wait.NewSemaphore(32 << 20)},
 		Transactions: wait.NewSemaphore(38 << 20), Overdraft: wait.NewSemaphore(1),
 		Replies: wait.NewSemaphore(48 << 20), Relays: wait.NewSemaphore(48 << 20),
 		Streams: wait.NewSemaphore(32 << 20), BriefStreams: wait.NewSemaphore(8 << 20),
@@ -64,6 +66,12 @@ func (b *Budget) allowance() int {
 	return allowance
 }
 
+// freeWords is how many words a connection's request may have without a claim.
+func (b *Budget) freeWords() int {
+	const forAll, most = 128 << 20 / WordCost, 16 << 10
+	return min(forAll/int(b.readers.Load()), most)
+}
+
 // Pool is memory that many queues draw on.
 type Pool struct {
 	size int64
@@ -75,7 +83,7 @@ func (p *Pool) Free() int64 { return p.size - p.Used.Load() }
 
 // short reports whether some clients are waiting for memory that others hold.
 func (b *Budget) short() bool {
-	return b.Openings.Contended() || b.Requests.Contended() || b.Words.Contended() || b.SomeWords.Contended() ||
+	return b.Openings.Contended() || b.Requests.Contended() || slices.ContainsFunc(b.Words[:], (*wait.Semaphore).Contended) ||
 		b.Transactions.Contended() || b.Replies.Contended() ||
 		b.Relays.Contended() || b.Streams.Contended() || b.BriefStreams.Contended() ||
 		b.Queued.Free() < b.Queued.size/4 || b.Unread.Free() < b.Unread.size/4

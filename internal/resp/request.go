@@ -32,8 +32,9 @@ type RequestReader struct {
 	// These are for a large request, if the reader has joined a Budget.
 	budget                          *Budget
 	request, transaction, overdraft *wait.Claim
-	opening, someWords, manyWords   *wait.Claim
-	parsed                          *wait.Claim // one of those two, if the latest request holds it
+	forWords                        [len(wordClasses)]*wait.Claim
+	opening                         *wait.Claim
+	parsed                          *wait.Claim // one of forWords, if the latest request holds it
 	stall                           *stallTimer
 	most                            int       // the bytes that the present request may come to
 	movedAt                         time.Time // when it last grew by Small bytes
@@ -58,7 +59,10 @@ func NewRequestReader(src io.Reader, limit int) *RequestReader {
 func (r *RequestReader) Join(budget *Budget, conn net.Conn, wake func()) {
 	r.budget, r.stall = budget, budget.newStallTimer(conn, "sending its request")
 	r.request, r.transaction, r.overdraft = budget.Requests.NewClaim(wake), budget.Transactions.NewClaim(wake), budget.Overdraft.NewClaim(wake)
-	r.opening, r.someWords, r.manyWords = budget.Openings.NewClaim(wake), budget.SomeWords.NewClaim(wake), budget.Words.NewClaim(wake)
+	r.opening = budget.Openings.NewClaim(wake)
+	for class, part := range budget.Words {
+		r.forWords[class] = part.NewClaim(wake)
+	}
 	budget.readers.Add(1)
 }
 
@@ -68,8 +72,9 @@ func (r *RequestReader) Close() {
 		r.stall.Stop()
 		r.request.Release()
 		r.opening.Release()
-		r.someWords.Release()
-		r.manyWords.Release()
+		for _, claim := range r.forWords {
+			claim.Release()
+		}
 		r.endTransaction()
 		r.budget.readers.Add(-1)
 	}
@@ -181,23 +186,26 @@ func (r *RequestReader) Next() ([][]byte, error) {
 }
 
 const (
-	// A request of more than FewWords claims WordCost for each, which is about what the parsers keep of a key besides its bytes.
+	// A request of more than FewWords may have to claim WordCost for each, which is about what the parsers keep of a key besides its bytes.
 	// It keeps that until its client has read the reply, so it claims no more than mostForWords, and leaves others their turn.
-	// For the same reason, those of more than manyWords have a part of their own.
 	FewWords     = 256
 	WordCost     = 128
-	manyWords    = 16 << 10
 	mostForWords = 8 << 20
 )
+
+// wordClasses are the longest requests of each part of Budget.Words. So a short one never waits for a few long ones.
+var wordClasses = [...]int{2 << 10, 16 << 10, maxWords}
 
 // claimWords reports whether a request of so many words may be split.
 func (r *RequestReader) claimWords(count int) bool {
 	if count <= FewWords || r.budget == nil {
 		return true
 	}
-	claim := r.someWords
-	if count > manyWords {
-		claim = r.manyWords
+	class, _ := slices.BinarySearch(wordClasses[:], count)
+	claim := r.forWords[class]
+	if count <= r.budget.freeWords() {
+		claim.Withdraw() // It may have asked while there were more connections.
+		return true
 	}
 	covered := claim.Cover(min(count*WordCost, mostForWords))
 	if covered {

@@ -294,10 +294,10 @@ func (c *conn) runSessionCommand(own *redis.Command, words [][]byte) error {
 
 // submit is redis.Conn.Submit. The request needs no permission: a WATCH
 // changes nothing, and an EXEC's commands had theirs when they were queued.
-func (c *conn) submit(words [][]byte, edit func(reply []byte) []byte) error {
+func (c *conn) submit(words [][]byte, edit func(reply []byte) []byte, keeps int) error {
 	request, err := c.pipeline.Parse(words)
 	if err == nil {
-		c.pipeline.Submit(request, pipeline.Options{Protocol: c.session.Protocol, Direct: c.session.Direct, Edit: edit})
+		c.pipeline.Submit(request, pipeline.Options{Protocol: c.session.Protocol, Direct: c.session.Direct, Edit: edit, EditKeeps: keeps})
 	}
 	return err
 }

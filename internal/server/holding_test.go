@@ -120,6 +120,9 @@ func TestRequestsOfSomeWordsTakeTurns(t *testing.T) {
 		simulate(t, func(t *testing.T, c *cluster) {
 			queues := &c.nodes["a"].server.shared.Budget.Queued
 			queues.Used.Add(queues.Free()) // as by thousands of others
+			for range 1000 {
+				c.connect("a")
+			}
 			head := c.chains[0]
 			head.hold()
 			c.connect("a").send("SET b 1") // The reads wait for this.
@@ -132,13 +135,24 @@ func TestRequestsOfSomeWordsTakeTurns(t *testing.T) {
 			if head.locked(func() { parsed, head.held = len(head.reads), false }); parsed < 2 || parsed > connections/3 {
 				t.Errorf("%d requests of %d keys are parsed at once", parsed, keys)
 			}
-			c.connect("a").send("EXISTS a a").want(":0")
+			c.connect("a").send(wire(append([]string{"EXISTS"}, slices.Repeat([]string{"a"}, 2000)...)...)).want(":0") // It does not wait for those.
 			head.commit()
 			for _, client := range clients {
 				client.want(fmt.Sprint(":", keys))
 			}
 		})
 	}
+}
+
+func TestATransactionsOwnRepliesCountAsQueued(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].hold()
+		c.connect("a").pour(encode("SET", "b", "1"), encode("MULTI"), encode("ECHO", mib), encode("GET", "a"), encode("EXEC"))
+		if queued := c.nodes["a"].server.shared.Budget.Queued.Used.Load(); queued < command.MaxValue {
+			t.Errorf("%d bytes count as queued", queued)
+		}
+		c.chains[0].commit()
+	})
 }
 
 // A web page can have a browser send these to a node on loopback, which needs no password.

@@ -63,10 +63,11 @@ type progress struct {
 	asOf      chain.Time    // a dirty read must see all that had committed by then: see Pipeline.readsArrived
 	toldAt    time.Duration // see tellPatience
 
-	edit    func(reply []byte) []byte // see Options.Edit
-	failure error                     // is its reply, if it is set
-	refusal error                     // will be its failure unless it has run, since it is behind a write that was refused
-	behind  int                       // the bytes of output.waiting that follow its reply
+	edit      func(reply []byte) []byte // see Options.Edit
+	editKeeps int
+	failure   error // is its reply, if it is set
+	refusal   error // will be its failure unless it has run, since it is behind a write that was refused
+	behind    int   // the bytes of output.waiting that follow its reply
 
 	lane             *lane // nil once it has finished
 	next, nextInLane *call
@@ -109,7 +110,7 @@ func (c *call) large() bool { return c.room > resp.Small }
 
 // resize counts the call as queued, with so many bytes for its reply.
 func (c *call) resize(reply int) {
-	size := c.requestSize() + reply
+	size := c.requestSize() + c.editKeeps + reply
 	if len(c.words) > resp.FewWords { // Its connection keeps a claim for them only while this leaves no room for the next request.
 		size += (resp.WordCost - wordOverhead) * len(c.words)
 	}

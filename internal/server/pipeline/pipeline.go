@@ -155,7 +155,8 @@ type Options struct {
 	// NoWait has a read turned away unless it can be answered at once, since one that waited would hold up all the replies behind it.
 	NoWait bool
 	// Edit, if set, gets the reply or error, or each piece of the reply, just before it is sent, in the connection's task. It needs the node to have a map.
-	Edit func(reply []byte) []byte
+	Edit      func(reply []byte) []byte
+	EditKeeps int // the bytes that Edit holds until then
 }
 
 var errWouldWait = errors.New("WOULDWAIT send this read on another connection")
@@ -164,7 +165,7 @@ var errWouldWait = errors.New("WOULDWAIT send this read on another connection")
 func (p *Pipeline) Submit(request Request, options Options) {
 	c := request.call
 	c.pipeline, c.number, c.arrived = p, p.number, p.arrived
-	c.protocol, c.direct, c.edit = options.Protocol, options.Direct, options.Edit
+	c.protocol, c.direct, c.edit, c.editKeeps = options.Protocol, options.Direct, options.Edit, options.EditKeeps
 	c.write, c.step = c.request.IsWrite(), readMemory
 	c.request.SpillTo(c)
 	if c.write && !c.request.HasID() {

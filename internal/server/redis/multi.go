@@ -41,7 +41,7 @@ type transaction struct {
 	// replies has an item for each queued command: nil for one of those, or else the session's own reply.
 	replies [][]byte
 
-	size int
+	size, ownSize int // of all that, and of the session's own replies
 }
 
 func (s *Session) transaction() *transaction {
@@ -119,7 +119,7 @@ func (s *Session) queueOwn(c *Command, words [][]byte) (any, error) {
 	if err := s.grow(own); err != nil {
 		return nil, err
 	}
-	s.txn.replies = append(s.txn.replies, own)
+	s.txn.replies, s.txn.ownSize = append(s.txn.replies, own), s.txn.ownSize+len(own)+wordOverhead
 	return status("QUEUED"), nil
 }
 
@@ -191,7 +191,7 @@ func (s *Session) submitWatch(t *transaction, keys [][]byte) error {
 			t.watched[key] = version
 		}
 		return command.AppendSimple(nil, "OK")
-	})
+	}, 0)
 	if err != nil {
 		t.awaiting--
 		return err
@@ -227,7 +227,7 @@ func (s *Session) exec([][]byte) (any, error) {
 	for key, version := range t.watched {
 		words = append(words, []byte(key), version)
 	}
-	if err := s.conn.Submit(append(words, t.words...), t.editor(s.Protocol)); err != nil {
+	if err := s.conn.Submit(append(words, t.words...), t.editor(s.Protocol), t.ownSize); err != nil {
 		return nil, err
 	}
 	return nil, ErrSubmitted

@@ -64,8 +64,8 @@ type Conn struct {
 	LoggedIn      func()          // is called at each login
 	Revoked       func()          // is called, from another goroutine, once the user has been removed or changed
 	// Submit starts a data request in place of the present command. Unless it fails,
-	// the request's reply goes to the client in its turn, through edit if that is not nil.
-	Submit func(words [][]byte, edit func(reply []byte) []byte) error
+	// the request's reply goes to the client in its turn, through edit if that is not nil, which keeps so many bytes until then.
+	Submit func(words [][]byte, edit func(reply []byte) []byte, keeps int) error
 }
 
 // Session is what a client has said about itself and its wishes. It is not safe for concurrent use.
