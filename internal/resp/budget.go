@@ -58,7 +58,7 @@ func NewBudget(logger *slog.Logger) *Budget {
 
 // allowance is how much of its requests a connection may hold without a claim. That is Small, unless there are thousands of them.
 func (b *Budget) allowance() int {
-	const forAll, least = 64 << 20, 8 << 10
+	const forAll, least = 64 << 20, 16 << 10
 	allowance := Small
 	for readers := int(b.readers.Load()); allowance*readers > forAll && allowance > least; {
 		allowance /= 2

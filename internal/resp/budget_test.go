@@ -43,7 +43,7 @@ func TestThousandsOfConnectionsTakeTurnsAtUnfinishedRequests(t *testing.T) {
 		if held > 128<<20 {
 			t.Errorf("they hold %d MiB", held>>20)
 		}
-		if !next(join([]byte("GET b\r\n"))) {
+		if !next(join(AppendRequest(nil, [][]byte{[]byte("ECHO"), make([]byte, 15<<10)}))) {
 			t.Error("a small request has to wait")
 		}
 		for _, r := range readers {
@@ -54,6 +54,14 @@ func TestThousandsOfConnectionsTakeTurnsAtUnfinishedRequests(t *testing.T) {
 		}
 		if len(readers) > 0 {
 			t.Errorf("%d never get their turn", len(readers))
+		}
+
+		upload := AppendRequest(nil, [][]byte{[]byte("ECHO"), make([]byte, 1<<19)})
+		for range connections {
+			next(join(upload[:2*Small]))
+		}
+		if !next(join(request)) {
+			t.Error("a request of middling size waits behind large ones")
 		}
 	})
 }

@@ -36,7 +36,7 @@ type RequestReader struct {
 	opening                         *wait.Claim
 	parsed                          *wait.Claim // one of forWords, if the latest request holds it
 	stall                           *stallTimer
-	most                            int       // the bytes that the present request may come to
+	least, most                     int       // the bytes that the present request may come to
 	movedAt                         time.Time // when it last grew by Small bytes
 
 	words [][]byte
@@ -100,7 +100,10 @@ func (r *RequestReader) Fill() error {
 	} else {
 		size = min(size, r.most)
 	}
-	if before < Small {
+	// One that is known to be large waits its turn without an opening, which shorter ones need.
+	knownLarge := r.Retained == 0 && r.least >= Small
+	large := before >= Small || before >= free && knownLarge
+	if !large {
 		r.request.Release() // An earlier request's claim ends only now, when its connection has room for the next.
 		r.endTransaction()
 	}
@@ -109,7 +112,7 @@ func (r *RequestReader) Fill() error {
 		r.movedAt = time.Time{}
 		return r.fill(min(size, free), free)
 	}
-	if !r.opening.Cover(Small) || before >= Small && !r.claimMemory() {
+	if !knownLarge && !r.opening.Cover(Small) || large && !r.claimMemory() {
 		r.Pause()
 		return ErrNoRoom
 	}
@@ -161,7 +164,7 @@ func (r *RequestReader) Next() ([][]byte, error) {
 	}
 	for {
 		r.parsed.Release()
-		r.parsed = nil
+		r.parsed, r.least = nil, 0
 		if r.skipping {
 			if err := r.skipRequest(); err != nil || r.skipping {
 				return nil, err
@@ -254,7 +257,7 @@ func (r *RequestReader) walk(at, missing int, split bool) (whole bool, err error
 			return false, ErrTooLarge
 		}
 		if size == 0 || end+2 > len(in) {
-			r.scanned, r.missing, r.most = at, missing, r.Limit+maxHeader
+			r.scanned, r.missing, r.least, r.most = at, missing, end, r.Limit+maxHeader
 			if missing == 1 && size > 0 {
 				r.most = end + 2
 			}
