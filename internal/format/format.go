@@ -33,6 +33,9 @@ const HashedValues Level = 7
 // RowGaps is the level from which a folder's list of holes may name some fields of a large key, and not only whole keys.
 const RowGaps Level = 7
 
+// Marks is a level that only releases know which compare a caller's managers with their own (I5).
+const Marks Level = 7
+
 // KeyLists is the level from which each table has a file that lists its keys.
 const KeyLists Level = 7
 

@@ -50,7 +50,7 @@ func (n *node) askArbiters() {
 	}
 	m := n.Map()
 	for to, refs := range wanted {
-		addrs := []string{n.locate(m, to.Name)}
+		addrs := []string{m.Nodes[to.Name].Addr}
 		if to.Manager {
 			addrs = n.session.Managers()
 		}

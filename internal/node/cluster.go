@@ -115,6 +115,7 @@ func (n *node) join(m *view.Map) *cluster {
 	c.mesh = peer.NewMesh(n.ctx, peer.Options{
 		Network: n.Network, Logger: n.Logger, Cluster: m.Settings.Cluster, Self: n.Info,
 		Lookup:         func(node string) string { return n.locate(c.latest.Load(), node) },
+		Doubted:        func(node string) bool { return doubted(c.latest.Load(), node) },
 		RequiredFormat: func() format.Level { return c.latest.Load().Settings.RequiredFormat },
 		Deliver:        deliver, Refused: n.onRefused, Now: now,
 		Led: n.session.HasLeader, Marks: n.session.Marks, Believe: n.session.Believe,
@@ -140,10 +141,15 @@ func (n *node) join(m *view.Map) *cluster {
 
 // locate is for this node's own calls. The map leaves out the addresses to which no client is sent yet (I8).
 func (n *node) locate(m *view.Map, node string) string {
-	if info, known := m.Nodes[node]; info.Addr != "" || !known {
-		return info.Addr
+	if doubted(m, node) {
+		return n.session.Locate(node)
 	}
-	return n.session.Locate(node)
+	return m.Nodes[node].Addr
+}
+
+func doubted(m *view.Map, node string) bool {
+	info, known := m.Nodes[node]
+	return known && info.Addr == ""
 }
 
 func (c *cluster) noteView(v *view.View) {

@@ -33,6 +33,8 @@ type hello struct {
 	Requires format.Level `json:"requires,omitempty"`
 	// Marks are those of the caller's managers.
 	Marks []string `json:"marks,omitempty"`
+	// Doubted says that the address may be another cluster's, so only a node that is sure of the marks may go on (I8).
+	Doubted bool `json:"doubted,omitempty"`
 }
 
 // move is a node's own word that it has left the address in the map. It holds until the managers have a say.
@@ -53,7 +55,7 @@ func (m *Mesh) locate(node string) string {
 func (m *Mesh) follow(h hello) error {
 	ours := m.marks()
 	shared := slices.ContainsFunc(h.Marks, func(mark string) bool { return slices.Contains(ours, mark) })
-	if len(ours) > 0 && len(h.Marks) > 0 && !shared {
+	if !shared && (h.Doubted || len(ours) > 0 && len(h.Marks) > 0) {
 		return fmt.Errorf("the caller %q has other managers; it may belong to a copy of this cluster", h.From.Name)
 	}
 	if h.From.Addr == "" { // an operator's command
@@ -86,6 +88,10 @@ func (m *Mesh) marks() []string {
 
 // Dial connects to a node's peer port. The other side calls ReadHello.
 func (m *Mesh) Dial(ctx context.Context, node string, purpose transport.Purpose) (net.Conn, error) {
+	h := hello{Cluster: m.Cluster, From: m.Self, To: node, Knows: format.Known, Requires: m.requiredFormat(), Marks: m.marks()}
+	if h.Doubted = m.Doubted != nil && m.Doubted(node); h.Doubted {
+		h.Requires = max(h.Requires, format.Marks) // An earlier release would let anyone in, but refuses this.
+	}
 	addr := m.locate(node)
 	if addr == "" {
 		return nil, fmt.Errorf("the address of node %s is not known yet", node)
@@ -98,7 +104,7 @@ func (m *Mesh) Dial(ctx context.Context, node string, purpose transport.Purpose)
 		return nil, err
 	}
 	if err = transport.Greet(conn, purpose); err == nil {
-		err = WriteJSON(conn, hello{Cluster: m.Cluster, From: m.Self, To: node, Knows: format.Known, Requires: m.requiredFormat(), Marks: m.marks()})
+		err = WriteJSON(conn, h)
 	}
 	if err != nil {
 		conn.Close()

@@ -129,3 +129,40 @@ func TestOnlyACallerWithOurManagersIsBelieved(t *testing.T) {
 		t.Errorf("it believes %v", believed)
 	}
 }
+
+// pipeNetwork hands the far end of each connection to a function.
+type pipeNetwork struct {
+	transport.Network
+	serve func(net.Conn)
+}
+
+func (n pipeNetwork) Dial(context.Context, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	go n.serve(far)
+	return near, nil
+}
+
+func TestADoubtedAddressIsDialledSoThatAStrangerRefuses(t *testing.T) {
+	hellos := make(chan hello, 1)
+	lookup, ours := func(string) string { return "a:0" }, func() []string { return []string{"ours"} }
+	caller := NewMesh(t.Context(), Options{Self: view.NodeInfo{Name: "n2", Addr: "a:0"}, Lookup: lookup, Marks: ours,
+		Doubted: func(string) bool { return true }, Network: pipeNetwork{serve: func(conn net.Conn) {
+			var h hello
+			transport.ReadGreeting(conn)
+			ReadJSON(conn, &h)
+			hellos <- h
+		}}})
+	if _, err := caller.Dial(t.Context(), "n1", transport.Forward); err != nil {
+		t.Fatal(err)
+	}
+	h := <-hellos
+	if (format.Range{Oldest: 5, Newest: 6}).Check("the caller", h.Requires) == nil {
+		t.Error("a release that knows no marks would let it in")
+	}
+	if NewMesh(t.Context(), Options{Lookup: lookup}).follow(h) == nil {
+		t.Error("a node whose managers give no marks lets it in")
+	}
+	if err := NewMesh(t.Context(), Options{Lookup: lookup, Marks: ours}).follow(h); err != nil {
+		t.Error(err)
+	}
+}

@@ -32,6 +32,8 @@ type Options struct {
 	Led func() bool
 	// Marks, if set, returns what tells the node's managers from copies of them (I5).
 	Marks func() []string
+	// Doubted, if set, reports whether the address of a node may be another cluster's (I8).
+	Doubted func(node string) bool
 	// Believe, if set, is given the address of each node that calls and has those marks (I8).
 	Believe func(addr string)
 	// Deliver takes a message, which it must not keep. The time was read after
