@@ -7,5 +7,5 @@ Scripts: `core_unreported_node_unreachable`. **Fixed,** unless that node is of `
 - **Cause.** The first one's address was doubted, and a doubted address was not dialled either.
 - **Fix.** Doubts keep only clients away. A node dials all the same, since another cluster's node would refuse it (I5), and believes an address from which a node with its own managers calls.
 - **Left.** A node of `283f004` does not say whose it is, and [may be the original of a copy](identity_clone_dials_older_original.md). It stays out of reach until it reaches a manager.
-- **Test.** `TestANodeThatNoManagerHearsIsDialledAndBelieved` in `internal/control`, and `TestOnlyACallerWithOurManagersIsBelieved` in `internal/peer`.
+- **Test.** The script, in `test/known`, shows what is left. `TestANodeThatNoManagerHearsIsDialledAndBelieved` in `internal/control`, and `TestOnlyACallerWithOurManagersIsBelieved` in `internal/peer`.
 - **Cost.** Until such a node calls, the restarted one forwards for the chains that it heads, but does not list them in `CLUSTER SLOTS`.
