@@ -33,8 +33,8 @@ const HashedValues Level = 7
 // RowGaps is the level from which a folder's list of holes may name some fields of a large key, and not only whole keys.
 const RowGaps Level = 7
 
-// Marks is a level that only releases know which compare a caller's managers with their own (I5).
-const Marks Level = 7
+// Doubts is the first level of the releases which let a caller in at a doubted address only if it has their own managers (I8).
+const Doubts Level = 8
 
 // KeyLists is the level from which each table has a file that lists its keys.
 const KeyLists Level = 7

@@ -90,7 +90,7 @@ func (m *Mesh) marks() []string {
 func (m *Mesh) Dial(ctx context.Context, node string, purpose transport.Purpose) (net.Conn, error) {
 	h := hello{Cluster: m.Cluster, From: m.Self, To: node, Knows: format.Known, Requires: m.requiredFormat(), Marks: m.marks()}
 	if h.Doubted = m.Doubted != nil && m.Doubted(node); h.Doubted {
-		h.Requires = max(h.Requires, format.Marks) // An earlier release would let anyone in, but refuses this.
+		h.Requires = max(h.Requires, format.Doubts) // An earlier release might let anyone in, but refuses this.
 	}
 	addr := m.locate(node)
 	if addr == "" {
