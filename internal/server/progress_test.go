@@ -133,6 +133,16 @@ func TestNoWritePassesOneThatAShortChainRefuses(t *testing.T) {
 	})
 }
 
+// The client would send the read again, and see what it wrote after it.
+func TestNoWritePassesAReadThatIsRefused(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.dirty(t)
+		c.chains[0].failingOver.Store(true)
+		client := c.connect("a").send("GET b", "DEL b").send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 1<<10)}, 64)...)
+		client.want("-TRYAGAIN the key was being written...", "-TRYAGAIN the key was being written...")
+	})
+}
+
 func TestGoRedisWaitsForARestartedNodesMap(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.nodes["a"].known.Store(nil)

@@ -42,7 +42,8 @@ type lane struct {
 	slot        view.Slot
 	chain       view.ChainID
 	first, last *call
-	held        *call // the first that has not started; none after it has
+	lastWrite   uint64 // the number of the last write, unless that has been refused
+	held        *call  // the first that has not started; none after it has
 
 	// These describe the started calls.
 	link      *forward.Link // nil for the local replica
@@ -106,7 +107,9 @@ func (l *lane) push(c *call) {
 	} else {
 		l.last.nextInLane = c
 	}
-	l.last = c
+	if l.last = c; c.write {
+		l.lastWrite = c.number
+	}
 	if l.held == nil {
 		l.held = c
 	}

@@ -12,7 +12,7 @@ import (
 
 // A stock client sends a write that got TRYAGAIN again by itself, after the rest of its pipeline. Had a later write on the
 // slot passed it, the two would take effect in the wrong order. So those are refused too: the ones in its lane, and for a
-// moment the ones that are yet to be read.
+// moment the ones that are yet to be read. A read that is refused does the same to the writes in its lane.
 
 // refusal is what a client's pipeline remembers of a slot's first refused write.
 type refusal struct {
@@ -43,20 +43,22 @@ func (c *call) tryAgain() error {
 
 // refuseBehind follows the end of a lane's first call.
 func (p *Pipeline) refuseBehind(c *call) {
-	if c.refusal != nil || !c.keepsOrder() {
+	l := c.lane
+	if c.refusal != nil || !c.keepsOrder() && (c.write || l.lastWrite <= c.number) {
 		return
 	}
-	l, err := c.lane, c.tryAgain()
+	err := c.tryAgain()
 	if err == nil {
 		return
 	}
+	l.lastWrite = 0
 	for behind := c.nextInLane; behind != nil; behind = behind.nextInLane {
 		if behind.keepsOrder() {
 			behind.refusal = err
 			l.fence.Store(true)
 		}
 	}
-	if p.conn.FromNode {
+	if p.conn.FromNode || !c.write {
 		return
 	}
 	if p.refusals == nil {
