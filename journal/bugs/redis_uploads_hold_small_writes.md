@@ -1,10 +1,11 @@
 # Among thousands of connections, a write of 10 KB waited behind large uploads
 
-Script: `redis_uploads_hold_small_writes`. **Fixed.**
+Scripts: `redis_uploads_hold_small_writes`, `redis_hash_uploads_hold_middling`. **Partly fixed.**
 
 - **Found by** independent testing of the fix, before it landed.
 - **How it showed.** With 4,500 connections, of which 1,500 uploaded saves of 1 MB slowly, a SET of 10 KB took 15 s.
 - **Cause.** The first [fix for many connections](security_many_connections_memory.md) had it claim an opening, and the uploads held them all while they queued.
 - **Fix.** A connection may always hold 16 KiB, and a request that is known to be large takes no opening.
-- **Test.** `TestThousandsOfConnectionsTakeTurnsAtUnfinishedRequests` in `internal/resp`.
+  Uploads of many short words are not known to be large in time. If a thousand of those queue, a request of 16 to 64 KiB waits behind them, as a larger one always has.
+- **Test.** `TestThousandsOfConnectionsTakeTurnsAtUnfinishedRequests` in `internal/resp`. `test/known/redis_hash_uploads_hold_middling.py` shows what is left.
 - **Cost.** None.
