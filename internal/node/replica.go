@@ -180,7 +180,7 @@ func (h host) OutOfRoom() bool { return h.node.store.OutOfRoom() }
 func (h host) SlowDisk() bool  { return h.node.slowDisk.Load() }
 
 func (h host) MayNeed(node string) bool {
-	if !h.disk.Damaged() {
+	if !h.disk.MayNeedACopy() {
 		return false
 	}
 	h.surplus.Store(node, now())

@@ -32,6 +32,8 @@ type Chain struct {
 	// loadUrgency is set by SetUrgency.
 	loadUrgency atomic.Int32
 
+	beingMended atomic.Bool
+
 	log  *wal.Chain
 	feed *feed.Chain
 

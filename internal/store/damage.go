@@ -38,6 +38,8 @@ const (
 type damage struct {
 	mender, scrubber wait.Signal
 	mended           atomic.Uint64
+	// unlocated says that Open has learnt of bad values, and that no scrub has yet found which they are.
+	unlocated atomic.Bool
 
 	mu    sync.Mutex
 	found map[Part]uint64
@@ -80,6 +82,12 @@ func (s *Store) Damage() Damage {
 // Damaged reports whether the chain is short of anything. It does no I/O.
 func (c *Chain) Damaged() bool {
 	return c.Lacking() || len(c.store.engine.Holes(c.id)) > 0 || len(c.store.engine.Gaps(c.id)) > 0 || len(c.badValues()) > 0
+}
+
+// MayNeedACopy is Damaged, but also holds while that is not known yet, or while a crash would undo a mend (D6).
+func (c *Chain) MayNeedACopy() bool {
+	// In this order, since a scrub finds its values before it ends, and a mend begins before it forgets any.
+	return c.store.damage.unlocated.Load() || c.Damaged() || c.beingMended.Load()
 }
 
 // Lacking reports whether damage has taken entries that the chain needs. No replica may

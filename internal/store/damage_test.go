@@ -840,3 +840,29 @@ func TestACutReadsBadDeletionsOfRangesOnlyAFewTimes(t *testing.T) {
 	}
 	s.expectWhole(1, log)
 }
+
+func TestAChainNeedsAnotherCopyUntilItsValueIsBackOnDisk(t *testing.T) {
+	log := []kv.Entry{entry(1, put("dsave", "", noise(1, 5000)))}
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	s.commit(1, log...)
+	must(t, s.flush())
+	flipIn(disk, filesUnder(t, disk, "node/data/blobs")[0], noise(1, 32))
+	s.tryMend(group{})
+	restart := func() { // The flipped bit was never synced, so this is a crash of the process alone.
+		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		must(t, s.Close())
+		s = open(t, testOptions(disk))
+	}
+	defer func() { s.Close() }()
+	if restart(); !s.Chain(1).MayNeedACopy() {
+		t.Error("a restart has forgotten the bad value")
+	}
+	s.stopUpkeep()
+	if mend(t, s, storeWith(t, log)); s.Chain(1).MayNeedACopy() {
+		t.Error("it needs a copy though it is mended")
+	}
+	if restart(); s.expectTruth(1, log) > 0 {
+		t.Error("a crash has undone the mend")
+	}
+}

@@ -54,6 +54,9 @@ func (s *Store) Mend(ctx context.Context, peers Peers) {
 			mends.Go(m.mend)
 		}
 		if err := mends.Wait(); err == nil {
+			if !s.damage.unlocated.Load() && len(s.Damage().Chains) == 0 {
+				s.blobs.NoteLost(false)
+			}
 			pause, complainAt = minMendPause, time.Time{}
 			select {
 			case <-s.damage.mender:
@@ -81,10 +84,13 @@ type mending struct {
 	peers   Peers
 	holders []string // those that have not failed to answer
 	absent  int      // how many have
+	fetched bool     // some value
 	stalled bool     // the chain has failed to catch up with one of them, so it is not waited for at every hole
 }
 
 func (m *mending) mend() error {
+	m.beingMended.Store(true)
+	defer m.beingMended.Store(false)
 	if m.Lacking() {
 		if err := m.mendLog(); err != nil {
 			return fmt.Errorf("chain %d: %w", m.id, err)
@@ -97,6 +103,10 @@ func (m *mending) mend() error {
 		if !m.mendValue(v) {
 			failure = fmt.Errorf("chain %d lacks a value of the key %q", m.id, v.key)
 		}
+	}
+	if m.fetched { // The peer may drop its copy next, and the log does not have these values.
+		m.writeBack()
+		m.store.engine.Flush()
 	}
 	holes, filled := m.store.engine.Holes(m.id), false
 	for _, hole := range holes {
@@ -155,11 +165,13 @@ func (m *mending) mendValue(v badValue) bool {
 			return !m.refersTo(v)
 		}
 		m.mended("a value")
+		m.fetched = true
 		return true
 	})
 	if done {
 		m.forgetBadValue(v)
 	} else {
+		m.store.blobs.NoteLost(true)
 		v.sought = true
 		m.addBadValue(v)
 	}

@@ -33,6 +33,9 @@ func (s *Store) scrub(ctx context.Context, pace *pacer.Stream) {
 		c.checkValues(ctx, pace)
 	}
 	if ctx.Err() == nil {
+		if s.damage.unlocated.Swap(false) {
+			s.damage.mender.Wake()
+		}
 		s.opts.Logger.Info("scrubbed the data", "took", time.Since(began))
 	}
 }

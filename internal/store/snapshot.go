@@ -212,11 +212,13 @@ func (c *Chain) Install(s *Snapshot) error {
 		panic("store: a snapshot is installed in another chain than received it")
 	}
 	c.store.log.Drain()
+	if len(s.lost) > 0 {
+		c.store.blobs.NoteLost(true)
+	}
 	if err := c.replace(s); err != nil {
 		return c.store.explain(fmt.Errorf("replacing chain %d: %w", c.id, err))
 	}
 	for _, v := range s.lost {
-		c.store.blobs.NoteLost()
 		c.addBadValue(v)
 		c.store.damage.mender.Wake()
 	}

@@ -185,6 +185,7 @@ func (s *Store) open() (err error) {
 	}
 	s.blobs.SetFormat(s.identity.Format)
 	if err := s.blobs.Missing(); err != nil {
+		s.damage.unlocated.Store(true)
 		s.noteDamage(Blobs)(err) // The scrub finds out which values were in them.
 	}
 	if s.feed, err = feed.Open(feed.Options{Limits: o.Feed, Dir: o.path(dataDir, feedDir), FS: o.FS,

@@ -138,20 +138,25 @@ func (s *Store) checkList() error {
 	for _, id := range ids {
 		if !s.Has(id) {
 			s.missing, s.nextID = disk.Damaged("%v is missing", id), max(s.nextID, id+1)
-			s.lost = append(s.lost, id)
+			if s.lost = append(s.lost, id); id == lostFile {
+				s.missing = disk.Damaged("a value was still waiting for a good copy when this node stopped")
+			}
 		}
 	}
 	return nil
 }
 
-// NoteLost says that the tables have a Ref.Lost, so that every Open reports it as Missing.
-func (s *Store) NoteLost() {
+// NoteLost says whether the tables refer to a value that no peer has supplied. While they do, every Open reports it as Missing.
+func (s *Store) NoteLost(any bool) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if !slices.Contains(s.lost, lostFile) {
-		s.lost = append(s.lost, lostFile)
-		s.opts.Check(s.writeList())
+	if any == slices.Contains(s.lost, lostFile) {
+		return
 	}
+	if s.lost = slices.DeleteFunc(s.lost, func(id FileID) bool { return id == lostFile }); any {
+		s.lost = append(s.lost, lostFile)
+	}
+	s.opts.Check(s.writeList())
 }
 
 // ForgetLost takes the missing files off the list, but for those that a whole count has found to be referred to.
@@ -159,7 +164,7 @@ func (s *Store) ForgetLost(live map[FileID]int64) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	before := len(s.lost)
-	if s.lost = slices.DeleteFunc(s.lost, func(id FileID) bool { return live[id] == 0 }); len(s.lost) < before {
+	if s.lost = slices.DeleteFunc(s.lost, func(id FileID) bool { return live[id] == 0 && id != lostFile }); len(s.lost) < before {
 		s.opts.Check(s.writeList())
 	}
 }
