@@ -339,6 +339,42 @@ func TestAScrubHasTheOddOneOutFetchItsChainAnew(t *testing.T) {
 	awaitProblem(false)
 }
 
+// The odd one cannot set its state aside, so it keeps its copy (D7), and an operator has to follow the advice.
+func TestStatusNamesAnOddOneOutThatAScrubCannotMend(t *testing.T) {
+	ctx := clustertest.Context(t)
+	s := start(t, cluster.Config{Prepare: scrubOften})
+	_, err := s.store.Commit(ctx, client.NewTxn().Set(key(0, "sword"), "wooden"))
+	must(t, err)
+	s.expectEqualReplicas()
+
+	odd := s.Process("n2")
+	rejoin := func(meanwhile func()) {
+		must(t, odd.Stop())
+		_, err := s.Await(ctx, func(s *control.Status) bool { return !s.Whole() })
+		must(t, err)
+		meanwhile()
+		must(t, odd.Start())
+		must(t, s.WaitWhole(ctx))
+	}
+	rejoin(func() {
+		tamper(t, odd, s.ChainOf(key(0, "sword")), "wooden", "golden")
+		must(t, os.WriteFile(filepath.Join(odd.Dir, "aside"), nil, 0o600)) // in the folder's way
+	})
+	s.startTraffic()
+	scrubSaysSo := func(s *control.Status) bool {
+		return slices.ContainsFunc(s.Problems, func(p control.Problem) bool { return strings.Contains(p.What, "n2 differs from") })
+	}
+	_, err = s.Await(ctx, scrubSaysSo)
+	must(t, err)
+	if out, _ := s.picket("status"); !strings.Contains(out, "n2 differs from") || !strings.Contains(out, "Stop n2") {
+		t.Fatalf("status:\n%s", out)
+	}
+	rejoin(func() { must(t, odd.Wipe()) })
+	s.expectEqualReplicas()
+	_, err = s.Await(ctx, func(s *control.Status) bool { return !scrubSaysSo(s) })
+	must(t, err)
+}
+
 func scrubOften(p *cluster.Process) {
 	if p.Role == cluster.Node {
 		p.Argv = append(p.Argv, "--scrub-every=4s")
