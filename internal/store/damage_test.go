@@ -586,12 +586,17 @@ func TestACopyGoesOnPastAValueThatNobodyHas(t *testing.T) {
 	disk := vfs.NewMem()
 	source := open(t, testOptions(disk))
 	defer source.Close()
+	must(t, source.RequireFormat(format.HashedValues))
 	source.commit(1, log...)
 	must(t, source.flush())
 	flipIn(disk, filesUnder(t, disk, "node/data/blobs")[0], noise(1, 32))
 	if source.tryMend(group{}) == nil || source.Chain(1).WriteCopy(io.Discard, false) == nil {
 		t.Fatal("the damage went unnoticed")
 	}
+	if source.Chain(1).WriteCopy(io.Discard, true) == nil {
+		t.Error("the copy goes on while the release can still be rolled back")
+	}
+	must(t, source.RequireFormat(format.LostValues))
 	var stream bytes.Buffer
 	must(t, source.Chain(1).WriteCopy(&stream, true))
 
@@ -599,6 +604,14 @@ func TestACopyGoesOnPastAValueThatNobodyHas(t *testing.T) {
 	if _, err := away.Chain(1).ReceiveCopy(bytes.NewReader(stream.Bytes()), nil); err == nil {
 		t.Error("the copy would take the place of the only good value")
 	}
+	killed := storeWith(t, nil)
+	must(t, killed.append(1, log...))
+	if _, err := killed.Chain(1).ReceiveCopy(bytes.NewReader(stream.Bytes()), nil); err == nil {
+		t.Error("the copy would take the place of a log that has the only good value")
+	}
+	mend(t, source, killed)
+	source.expectWhole(1, log)
+
 	opts := testOptions(vfs.NewMem())
 	spare := open(t, opts)
 	copied, err := spare.Chain(1).ReceiveCopy(&stream, nil)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -59,6 +60,7 @@ func (s *Store) FeedStays() time.Duration { return s.opts.Feed.Retention * 17 / 
 // WriteCopy streams all that a new replica needs: a snapshot, and then the feed that leads up to it.
 // withLost lets it go on past the values that no replica has. The copy is then short of them too (D6).
 func (c *Chain) WriteCopy(w io.Writer, withLost bool) error {
+	withLost = withLost && c.store.Format() >= format.LostValues // An earlier release would let the last good copy go.
 	defer c.log.Hold(c.Applied())()
 	if err := c.writeSnapshot(w, withLost); err != nil {
 		return err

@@ -151,10 +151,14 @@ func (m *mending) askAround(need Need, use func(Supply) bool) bool {
 
 // mendValue reports whether the field no longer has the bad value.
 func (m *mending) mendValue(v badValue) bool {
-	done := !m.refersTo(v) || m.askAround(Need{Keys: engine.SpanOf(v.key), OneField: true, Field: v.field}, func(supply Supply) bool {
-		var value []byte
+	need := Need{Keys: engine.SpanOf(v.key), OneField: true, Field: v.field}
+	if v.ref.Identifies() {
+		need.Ref = v.ref
+	}
+	done := !m.refersTo(v) || m.askAround(need, func(supply Supply) bool {
+		value := supply.Logged
 		take := func(state *kv.Memory) { value, _ = state.Get(v.key, v.field) }
-		if v.ref.Identifies() { // So the peer may be any distance behind.
+		if value == nil && v.ref.Identifies() { // So the peer may be any distance behind.
 			take(supply.state())
 		}
 		if value == nil || !v.ref.Matches(value) {

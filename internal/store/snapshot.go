@@ -186,6 +186,9 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 
 // mayHave reports whether the field's value here could be that of another store's reference.
 func (c *Chain) mayHave(key, field []byte, ref blob.Ref) bool {
+	if c.logged(key, field, ref) != nil {
+		return true
+	}
 	r := c.Read()
 	defer r.Close()
 	value, found := r.Get(key, field)

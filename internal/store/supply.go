@@ -21,6 +21,8 @@ type Need struct {
 	// OneField narrows Keys, which is then one key, to its Field.
 	OneField bool
 	Field    []byte
+	// Ref, if set, is that of the Field's value, which the peer may then also take from its log.
+	Ref blob.Ref
 	// Split lets the peer stop amid a large key. See Supply.Rest.
 	Split bool
 
@@ -45,6 +47,9 @@ type Supply struct {
 	// Rest, if set, is what Puts leave out of the last key of Keys.
 	Rest *engine.Gap
 
+	// Logged is a value that matches Need.Ref, from an entry that the peer has not applied.
+	Logged []byte
+
 	from string // the peer, as the asker notes it
 }
 
@@ -66,9 +71,29 @@ func (s *Store) Supply(need Need) Supply {
 	case len(need.Gap.Key) > 0:
 		return c.supplyGap(need.Gap)
 	case len(need.Keys.From) > 0:
+		// The log comes first, since its entries may be applied meanwhile.
+		if need.OneField && blob.IsRef(need.Ref) {
+			if value := c.logged(need.Keys.From, need.Field, need.Ref); value != nil {
+				return Supply{Logged: value}
+			}
+		}
 		return c.supplyKeys(need)
 	}
 	return Supply{}
+}
+
+// logged returns a value that matches the reference, from an entry that has not been applied.
+// A node that died just after a write has it only there, and applies nothing while it is no member.
+func (c *Chain) logged(key, field []byte, ref blob.Ref) []byte {
+	for seq, tip := c.Applied()+1, c.log.Tip().Seq; seq <= tip; seq++ {
+		e, _ := c.log.Find(seq)
+		for op := range e.Effects.Ops() {
+			if op.Kind == kv.Put && bytes.Equal(op.Key, key) && bytes.Equal(op.Field, field) && ref.Matches(op.Value) {
+				return op.Value
+			}
+		}
+	}
+	return nil
 }
 
 func (c *Chain) supplyEntries(need Need) Supply {

@@ -1,6 +1,6 @@
 # After a restart, a former member dropped the last good copy of a value
 
-Script: `disk_last_good_copy_dropped`. **Fixed.**
+Scripts: `disk_last_good_copy_dropped`, `disk_mended_value_not_durable`. **Fixed.**
 
 - **Found by** independent testing of the fix for `known_bad_value_blocks_repair`, before it was released.
 - **How it showed.** A chain was repaired without a bad save, and its members were restarted. The node that had been away returned with the good save, and was told that it might drop its copy.
