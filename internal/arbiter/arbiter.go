@@ -57,6 +57,12 @@ func (a *Arbiter) Promise(now, lease time.Duration, views []view.Ref) (promised 
 	return promised
 }
 
+// Removed reports whether a witness knows that the asker has lost its place since that view, and so promises it nothing.
+// The bars see to that too, unless every manager has forgotten a change.
+func Removed(asker string, asked view.Ref, newest *view.View) bool {
+	return newest != nil && newest.Number > asked.Number && !newest.Names(asker)
+}
+
 // Bar raises the chains' bars to these views, and returns those for which every promise has
 // run out. That stays true for good, so it does not matter how late the answer arrives.
 func (a *Arbiter) Bar(now time.Duration, views []view.Ref) (released []view.Ref) {

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ type ArbiterRequest struct {
 	To    view.Arbiter `json:"to"`
 	Bar   bool         `json:"bar,omitempty"`
 	Views []view.Ref   `json:"views"`
+	// Asker is the node that asks for promises. An earlier release leaves it out.
+	Asker string `json:"asker,omitempty"`
 	// From is the manager that bars.
 	From Sender `json:"from,omitzero"`
 	// Knows is the history of the map that has the bars.
@@ -52,6 +55,9 @@ type BriefingRequest struct {
 
 // Arbiter puts an arbiter.Arbiter on the network. Every node and every manager has one.
 type Arbiter struct {
+	// Newest, if set, returns the newest view of a chain that this process knows, or nil. It must not block.
+	Newest func(view.ChainID) *view.View
+
 	self    view.Arbiter
 	started time.Duration
 
@@ -104,7 +110,11 @@ func (a *Arbiter) Answer(_ context.Context, request ArbiterRequest) (reply Arbit
 	case request.Bar:
 		reply.Views = a.logic.Bar(now, request.Views)
 	default:
-		reply.Views = a.logic.Promise(now, request.Lease, request.Views)
+		views := request.Views
+		if a.Newest != nil && request.Asker != "" {
+			views = slices.DeleteFunc(slices.Clone(views), func(v view.Ref) bool { return arbiter.Removed(request.Asker, v, a.Newest(v.Chain)) })
+		}
+		reply.Views = a.logic.Promise(now, request.Lease, views)
 	}
 	return reply, nil
 }

@@ -40,6 +40,23 @@ func TestAnArbiterAnswersOnlyForItself(t *testing.T) {
 	}
 }
 
+func TestAWitnessPromisesNothingToANodeThatItKnowsToBeRemoved(t *testing.T) {
+	n1 := view.Arbiter{Name: "n1"}
+	a := NewArbiter(n1)
+	a.cluster, a.logic = "ours", arbiter.New(arbiter.Briefing{Settings: view.DefaultSettings(), Bars: []view.Number{3}}, -time.Hour)
+	a.Newest = func(view.ChainID) *view.View { return &view.View{Number: 5, Members: []view.Member{{Node: "n5"}}} }
+	for _, test := range []struct {
+		asker    string
+		view     view.Number
+		promised bool
+	}{{"n2", 4, false}, {"n5", 4, true}, {"n2", 6, true}, {"", 4, true}} {
+		reply, _ := a.Answer(t.Context(), ArbiterRequest{Cluster: "ours", To: n1, Asker: test.asker, Views: []view.Ref{{Number: test.view}}})
+		if (len(reply.Views) > 0) != test.promised {
+			t.Errorf("%+v: the answer lists %v", test, reply.Views)
+		}
+	}
+}
+
 // A witness that released a bar and then lost its power must not be briefed by managers that have forgotten it.
 func TestAWitnessKnowsTheMapOfABarBeforeItReleasesIt(t *testing.T) {
 	n1, dir := view.Arbiter{Name: "n1"}, t.TempDir()

@@ -55,7 +55,7 @@ func (n *node) askArbiters() {
 			addrs = n.session.Managers()
 		}
 		for _, addr := range addrs {
-			request := control.ArbiterRequest{Cluster: m.Settings.Cluster, To: to, Views: refs, Lease: m.Settings.Lease}
+			request := control.ArbiterRequest{Cluster: m.Settings.Cluster, To: to, Asker: n.Info.Name, Views: refs, Lease: m.Settings.Lease}
 			n.asks.client.Call(addr, request, func(promised []view.Ref) { n.onPromises(to, asked, request.Lease, promised) })
 		}
 	}
@@ -71,4 +71,12 @@ func (n *node) onPromises(by view.Arbiter, asked, lease chain.Time, promised []v
 		}
 	}
 	n.flush()
+}
+
+// newestView is View for a chain that another process has named, perhaps before this one has joined.
+func (n *node) newestView(id view.ChainID) *view.View {
+	if c := n.cluster.Load(); c != nil && int(id) < len(c.views) {
+		return c.views[id].Load()
+	}
+	return nil
 }

@@ -141,6 +141,7 @@ func Run(ctx context.Context, options Options) error {
 	n.started = now()
 	n.readTimeOfDay()
 	n.arbiter = control.NewArbiter(view.Arbiter{Name: n.Info.Name})
+	n.arbiter.Newest = n.newestView
 	if cluster, _ := n.store.Identity(); cluster != "" {
 		if err := n.store.Claim(cluster, n.Info.Name); err != nil {
 			return err

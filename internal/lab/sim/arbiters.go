@@ -85,7 +85,7 @@ func (r *replica) AskArbiters(v *view.View, asked time.Duration) {
 	for _, who := range v.Arbiters.All() {
 		a := r.byName[who.Name]
 		r.call(a, func() func() {
-			if a.arbiter == nil || a.arbiter.Promise(a.time(), lease, []view.Ref{v.Ref()}) == nil {
+			if a.arbiter == nil || !a.isManager && arbiter.Removed(r.info.Name, v.Ref(), a.newestView(v.Chain)) || a.arbiter.Promise(a.time(), lease, []view.Ref{v.Ref()}) == nil {
 				return nil
 			}
 			r.oracle.checkPromise(a, v.Number, lease)

@@ -88,9 +88,6 @@ func (g *group) propose(changes []plan.Change) bool {
 // commit is called when a follower has stored the leader's last entry.
 func (g *group) commit(v, follower *voter) {
 	m, log := &g.manager, v.disk.log
-	if g.revivesView(log.state) {
-		return
-	}
 	g.committed = log
 	g.watchCommit(log, v, follower)
 	if !g.descends(log.state, m.state) {

@@ -28,7 +28,6 @@ type recall struct {
 
 	madeFrom map[*plan.State]*plan.State
 	issued   map[view.ChainID]view.Number // the highest that was ever committed
-	members  map[view.Ref][]view.Member   // of each view that was
 	heard    map[*node]knowledge          // by this leader
 	forgot   bool                         // some leader has gone on from an earlier state
 }
@@ -42,7 +41,7 @@ type knowledge struct {
 func newRecall() recall {
 	return recall{owed: map[*voter]notes.Note{}, given: map[*voter]map[string]notes.Note{}, sinceStart: map[*voter]map[string][]heldNotes{},
 		terms: map[uint64]bool{}, madeFrom: map[*plan.State]*plan.State{},
-		issued: map[view.ChainID]view.Number{}, members: map[view.Ref][]view.Member{}, heard: map[*node]knowledge{}}
+		issued: map[view.ChainID]view.Number{}, heard: map[*node]knowledge{}}
 }
 
 func (g *group) descends(s, ancestor *plan.State) bool {
@@ -82,7 +81,6 @@ func (g *group) watchCommit(log *entry, majority ...*voter) {
 	g.forgot = g.forgot || !g.descends(log.state, g.manager.state)
 	for _, c := range log.state.Chains {
 		g.issued[c.View.Chain] = max(g.issued[c.View.Chain], c.View.Number)
-		g.members[c.View.Ref()] = c.View.Members
 	}
 }
 
@@ -246,20 +244,6 @@ func (g *group) checkMap(n *node, s *plan.State) {
 func (g *group) reusesView(next *plan.State) bool {
 	for id, was := range g.manager.state.Chains {
 		if is := next.Chains[id].View; is.Number > was.View.Number && is.Number <= g.issued[is.Chain] {
-			g.reach(BeyondM4)
-			g.beyondM4 = true
-			return true
-		}
-	}
-	return false
-}
-
-// revivesView is the same limit by another way. An old disk has a batch that never committed, and its view's number has since gone to another.
-// That takes managers whose acceptors had all forgotten too. Otherwise checkElection has failed the run already.
-func (g *group) revivesView(s *plan.State) bool {
-	for _, c := range s.Chains {
-		if members, used := g.members[c.View.Ref()]; g.beyondM3 && used && !slices.Equal(members, c.View.Members) {
-			g.tracef("an old disk has another %v of chain %d", c.View, c.View.Chain)
 			g.reach(BeyondM4)
 			g.beyondM4 = true
 			return true
