@@ -604,7 +604,8 @@ func TestACopyGoesOnPastAValueThatNobodyHas(t *testing.T) {
 	if _, err := away.Chain(1).ReceiveCopy(bytes.NewReader(stream.Bytes()), nil); err == nil {
 		t.Error("the copy would take the place of the only good value")
 	}
-	killed := storeWith(t, nil)
+	killed := open(t, testOptions(vfs.NewMem()))
+	defer killed.Close()
 	must(t, killed.append(1, log...))
 	if _, err := killed.Chain(1).ReceiveCopy(bytes.NewReader(stream.Bytes()), nil); err == nil {
 		t.Error("the copy would take the place of a log that has the only good value")
