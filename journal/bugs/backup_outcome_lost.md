@@ -1,6 +1,6 @@
 # A late restore of a lost chain could not learn a transfer's outcome
 
-Scripts: `backup_outcome_lost`. **Fixed.**
+Scripts: `backup_outcome_lost`. **Partly fixed.**
 
 - **Found by** independent testing of `283f004`, in its part on backup.
 - **How it showed.** With `--partial`, a swap that was DONE left its buyer unpaid. If the other chain was down as well, it stayed pending for good.
