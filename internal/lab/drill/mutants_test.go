@@ -22,7 +22,11 @@ func TestDrillsCatchBrokenLeases(t *testing.T) {
 	} {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
-			lab := buildMutant(t, m.file, m.from, m.to)
+			var more []clustertest.Edit
+			if m.rule == "L6 briefing" { // Otherwise a witness that knows the later view refuses without the bar.
+				more = append(more, clustertest.Edit{File: "node/node.go", From: "n.arbiter.Newest = n.newestView", To: ""})
+			}
+			lab := buildMutant(t, m.file, m.from, m.to, more...)
 			args := strings.Fields("drill " + m.drill + " --seed=1 --rate=200 --no-aims")
 			args = append(args, "--dir", t.TempDir(), "--report", filepath.Join(t.TempDir(), "report.html"))
 			out, _ := exec.CommandContext(t.Context(), lab, args...).CombinedOutput()
@@ -34,8 +38,8 @@ func TestDrillsCatchBrokenLeases(t *testing.T) {
 }
 
 // buildMutant returns the path of a picket-lab with one replacement in a file under internal/.
-func buildMutant(t *testing.T, file, from, to string) string {
-	overlay, lab := clustertest.Overlay(t, clustertest.Edit{File: file, From: from, To: to}), filepath.Join(t.TempDir(), "picket-lab")
+func buildMutant(t *testing.T, file, from, to string, more ...clustertest.Edit) string {
+	overlay, lab := clustertest.Overlay(t, append(more, clustertest.Edit{File: file, From: from, To: to})...), filepath.Join(t.TempDir(), "picket-lab")
 	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", lab, "github.com/tallow-arcade/picket/cmd/picket-lab")
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
