@@ -32,6 +32,7 @@ LONG := AClientThatDoesNotReadIsHeldBack ACopyWithWritesThatItsChainLacksIsKept 
 	StockClientsUseMultiWatchAndStreams StreamsBeyondTheLimitWaitTheirTurn TwoEmptyManagersAndOneThatWasAwayLoseNoWrite UpgradeAndRollBack VerifyNamesTheOddOneOut
 LONG += ExamplesEndWhenNodesDie
 LONG += KillsAndDamage S3sClientMaySendAFileTwice ASecondLostChainListsItsTransfers APartialBackupHidesNoTransfer AnArchiveGetsPastDamagedFeeds ALostChainsLaterTransfersTakeManyChunks
+LONG += AStoppedArchiveHasCountedItsLastRound
 LONG += AScrubHasTheOddOneOutFetchItsChainAnew StatusNamesAnOddOneOutThatAScrubCannotMend
 LONG += VerifyOwnsUpToAReplicaThatIsAway
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'

@@ -186,9 +186,16 @@ func (t *tailer) run(ctx context.Context, every time.Duration) {
 
 var errNothingNew = errors.New("no chain has changed")
 
+// lastRoundWithin is how long a stop waits for the storage.
+const lastRoundWithin = 5 * time.Second
+
 func (t *tailer) addRound(ctx context.Context) error {
+	// A stop ends the fetching at once. But a round that is on its way to the storage may arrive, and must then be counted.
+	storing, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastRoundWithin, giveUp) })()
 	reached := slices.Clone(t.at)
-	_, err := t.storage.putStream(ctx, roundName(t.written.Load()+1), t.Recipients, func(w io.Writer) error {
+	_, err := t.storage.putStream(storing, roundName(t.written.Load()+1), t.Recipients, func(w io.Writer) error {
 		var mu sync.Mutex
 		encoder := gob.NewEncoder(w)
 		err := t.fetchAll(ctx, func(s *span) error {
@@ -211,7 +218,7 @@ func (t *tailer) addRound(ctx context.Context) error {
 	case !errors.Is(err, errNothingNew):
 		return err
 	}
-	return t.count(ctx)
+	return t.count(storing)
 }
 
 // tailedNodes is how many nodes a round asks at a time.

@@ -461,6 +461,24 @@ func TestKillsAndDamage(t *testing.T) {
 	}
 }
 
+func TestAStoppedArchiveHasCountedItsLastRound(t *testing.T) {
+	location, dir := startS3(t)
+	s := start(t, cluster.Config{})
+	s.startTraffic()
+	for i := range 20 {
+		a := s.startArchiveEvery(time.Hour, s.options(), location)
+		before := slices.Max(append(roundsIn(dir), ""))
+		eventually(t, "there is a new round", func() bool { return slices.Max(append(roundsIn(dir), "")) > before })
+		time.Sleep(time.Duration(i) * time.Millisecond / 2)
+		a.stop()
+		counts, _ := filepath.Glob(dir + "/count/*-recent")
+		counted, newest := filepath.Base(slices.Max(append(counts, ""))), filepath.Base(slices.Max(append(roundsIn(dir), "")))
+		if newest > "00"+counted { // A round's name has two more digits.
+			t.Fatalf("the count is %s, and the newest round %s", counted, newest)
+		}
+	}
+}
+
 // runKilled reports whether a command ended well before it was killed. It must not end in any other way.
 func (s *shop) runKilled(random *rand.Rand, args ...string) (done bool) {
 	s.t.Helper()
