@@ -40,6 +40,8 @@ type damage struct {
 	mended           atomic.Uint64
 	// unlocated says that Open has learnt of bad values, and that no scrub has yet found which they are.
 	unlocated atomic.Bool
+	// marking is held to read while a copy's lost values are marked as wanted, but are not yet among the values below.
+	marking sync.RWMutex
 
 	mu    sync.Mutex
 	found map[Part]uint64
@@ -90,6 +92,17 @@ func (c *Chain) MayNeedACopy() bool {
 	return c.store.damage.unlocated.Load() || c.Damaged() || c.beingMended.Load()
 }
 
+// unmarkIfWhole takes off the mark that has a restart look for wanted values (D6).
+func (s *Store) unmarkIfWhole() {
+	if !s.damage.marking.TryLock() {
+		return
+	}
+	defer s.damage.marking.Unlock()
+	if !s.damage.unlocated.Load() && len(s.Damage().Chains) == 0 {
+		s.blobs.NoteLost(false)
+	}
+}
+
 // Lacking reports whether damage has taken entries that the chain needs. No replica may
 // run on it until Mend says otherwise, since that would report a log which it does not have (D4).
 func (c *Chain) Lacking() bool { return c.log.Lacking() }
@@ -117,6 +130,23 @@ func (c *Chain) readValue(dst, key, field []byte, ref blob.Ref) error {
 		c.store.noteDamage(Blobs)(err)
 	}
 	return err
+}
+
+// readField returns a field's value, or nil if it has none or damage has taken it. A bad
+// table also fails reads of good keys near it, so this waits until that has been cut out.
+func (c *Chain) readField(key, field []byte) []byte {
+	for {
+		r := c.Read()
+		value, _ := r.Get(key, field)
+		value, err, bad := bytes.Clone(value), r.Err(), r.badValue != nil
+		r.Close()
+		if _, inHole := errors.AsType[engine.Hole](err); inHole || bad {
+			return nil
+		} else if err == nil {
+			return value
+		}
+		c.store.engine.CutOutDamage()
+	}
 }
 
 func (c *Chain) addBadValue(v badValue) (isNew bool) {

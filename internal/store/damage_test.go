@@ -68,6 +68,7 @@ func (s *testStore) tryMend(peers Peers) (failure error) {
 			m := &mending{Chain: s.Chain(id), ctx: context.Background(), peers: peers, holders: peers.Holders(id)}
 			failure = errors.Join(failure, m.mend())
 		}
+		s.unmarkIfWhole()
 	}))
 	return failure
 }

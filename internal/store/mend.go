@@ -54,9 +54,7 @@ func (s *Store) Mend(ctx context.Context, peers Peers) {
 			mends.Go(m.mend)
 		}
 		if err := mends.Wait(); err == nil {
-			if !s.damage.unlocated.Load() && len(s.Damage().Chains) == 0 {
-				s.blobs.NoteLost(false)
-			}
+			s.unmarkIfWhole()
 			pause, complainAt = minMendPause, time.Time{}
 			select {
 			case <-s.damage.mender:
@@ -91,6 +89,10 @@ type mending struct {
 func (m *mending) mend() error {
 	m.beingMended.Store(true)
 	defer m.beingMended.Store(false)
+	values := m.badValues()
+	if len(values) > 0 { // First, since a holder may take seconds not to answer.
+		m.store.blobs.NoteLost(true)
+	}
 	if m.Lacking() {
 		if err := m.mendLog(); err != nil {
 			return fmt.Errorf("chain %d: %w", m.id, err)
@@ -99,7 +101,7 @@ func (m *mending) mend() error {
 		m.peers.LogMended(m.id)
 	}
 	var failure error
-	for _, v := range m.badValues() {
+	for _, v := range values {
 		if !m.mendValue(v) {
 			failure = fmt.Errorf("chain %d lacks a value of the key %q", m.id, v.key)
 		}
@@ -175,7 +177,6 @@ func (m *mending) mendValue(v badValue) bool {
 	if done {
 		m.forgetBadValue(v)
 	} else {
-		m.store.blobs.NoteLost(true)
 		v.sought = true
 		m.addBadValue(v)
 	}
@@ -439,6 +440,9 @@ func (m *mending) doWithout(entry view.Position, checkpoint disk.Checkpoint, oth
 	if end < checkpoint.Committed && !outdone {
 		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
 	}
+	if end < checkpoint.Committed && m.hasWhatIsWanted(others) {
+		return errors.New("this copy lacks entries for good, but is kept while another node may need a value from it")
+	}
 	if err := m.setAsideAfter(end, others); err != nil {
 		return err
 	}
@@ -450,6 +454,14 @@ func (m *mending) doWithout(entry view.Position, checkpoint disk.Checkpoint, oth
 	m.store.check(m.Drop())
 	m.log.SetMended()
 	return nil
+}
+
+// hasWhatIsWanted reports whether one of the others may be short of a value that this copy has (D6).
+func (m *mending) hasWhatIsWanted(others []Supply) bool {
+	held := m.heldValues()
+	return slices.ContainsFunc(others, func(s Supply) bool {
+		return s.Searching || slices.ContainsFunc(s.Wanted, func(op kv.Op) bool { return held(op.Key, op.Field, op.Value) != nil })
+	})
 }
 
 // setAsideAfter keeps what can be read of the log's later entries, as far as no other log reaches them (C7).

@@ -48,11 +48,7 @@ func (c *Chain) checkValues(ctx context.Context, pace *pacer.Stream) {
 	}, func() {
 		for _, v := range step {
 			if pace.Wait(ctx, v.ref.Size()) == nil && !c.isReadable(v.ref) {
-				// A sweep may have moved it since. If not, this has it mended.
-				r := c.Read()
-				r.Get(v.key, v.field)
-				r.Err()
-				r.Close()
+				c.readField(v.key, v.field) // A sweep may have moved it since. If not, this has it mended.
 			}
 		}
 		step = step[:0]

@@ -157,7 +157,7 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 		return err
 	}
 	s.Position = in.Position
-	done := int64(0)
+	done, held := int64(0), s.chain.heldValues()
 	return in.Chunks(func(puts kv.Batch) error {
 		if done += int64(len(puts)); progress != nil {
 			progress(view.Progress{Done: done, Total: max(done, in.Estimate)})
@@ -169,7 +169,7 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 		defer blobs.Flush() // before the next chunk takes this one's place
 		for op := range puts.Ops() {
 			if op.Kind == kv.Delete && blob.IsRef(op.Value) {
-				if op.Kind = kv.Put; s.chain.mayHave(op.Key, op.Field, op.Value) {
+				if op.Kind = kv.Put; held(op.Key, op.Field, op.Value) != nil {
 					return fmt.Errorf("this node may have the last good copy of a value of the key %q", op.Key)
 				}
 				s.lost = append(s.lost, newBadValue(op.Key, op.Field, op.Value))
@@ -182,17 +182,6 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 		}
 		return nil
 	})
-}
-
-// mayHave reports whether the field's value here could be that of another store's reference.
-func (c *Chain) mayHave(key, field []byte, ref blob.Ref) bool {
-	if c.logged(key, field, ref) != nil {
-		return true
-	}
-	r := c.Read()
-	defer r.Close()
-	value, found := r.Get(key, field)
-	return r.Err() == nil && found && ref.Matches(value)
 }
 
 // Discard deletes the snapshot's files. It does nothing after Install.
@@ -215,17 +204,27 @@ func (c *Chain) Install(s *Snapshot) error {
 		panic("store: a snapshot is installed in another chain than received it")
 	}
 	c.store.log.Drain()
-	if len(s.lost) > 0 {
+	if err := c.replaceAndMark(s); err != nil {
+		return c.store.explain(fmt.Errorf("replacing chain %d: %w", c.id, err))
+	}
+	c.load(context.Background(), runtime.Gosched)
+	return nil
+}
+
+// replaceAndMark has the snapshot's lost values count as wanted from before they are on disk (D6).
+func (c *Chain) replaceAndMark(s *Snapshot) error {
+	if d := &c.store.damage; len(s.lost) > 0 {
+		defer d.mender.Wake()
+		d.marking.RLock()
+		defer d.marking.RUnlock()
 		c.store.blobs.NoteLost(true)
 	}
 	if err := c.replace(s); err != nil {
-		return c.store.explain(fmt.Errorf("replacing chain %d: %w", c.id, err))
+		return err
 	}
 	for _, v := range s.lost {
 		c.addBadValue(v)
-		c.store.damage.mender.Wake()
 	}
-	c.load(context.Background(), runtime.Gosched)
 	return nil
 }
 

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"sync"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
@@ -35,6 +37,9 @@ type Supply struct {
 	Entries []kv.Entry
 	Tip     view.Position
 	Lacking bool
+	// If there are no Entries, Wanted has the references of the peer's bad values. Searching says that it has yet to find them all.
+	Wanted    []kv.Op
+	Searching bool
 
 	// Puts are all the fields of Keys just after the entry At. Keys starts where those of the Need do, and may be empty.
 	Keys engine.Span
@@ -47,7 +52,7 @@ type Supply struct {
 	// Rest, if set, is what Puts leave out of the last key of Keys.
 	Rest *engine.Gap
 
-	// Logged is a value that matches Need.Ref, from an entry that the peer has not applied.
+	// Logged is a value that matches Need.Ref, from the peer's state or an entry that it has not applied.
 	Logged []byte
 
 	from string // the peer, as the asker notes it
@@ -71,9 +76,8 @@ func (s *Store) Supply(need Need) Supply {
 	case len(need.Gap.Key) > 0:
 		return c.supplyGap(need.Gap)
 	case len(need.Keys.From) > 0:
-		// The log comes first, since its entries may be applied meanwhile.
 		if need.OneField && blob.IsRef(need.Ref) {
-			if value := c.logged(need.Keys.From, need.Field, need.Ref); value != nil {
+			if value := c.heldValues()(need.Keys.From, need.Field, need.Ref); value != nil {
 				return Supply{Logged: value}
 			}
 		}
@@ -82,18 +86,32 @@ func (s *Store) Supply(need Need) Supply {
 	return Supply{}
 }
 
-// logged returns a value that matches the reference, from an entry that has not been applied.
-// A node that died just after a write has it only there, and applies nothing while it is no member.
-func (c *Chain) logged(key, field []byte, ref blob.Ref) []byte {
-	for seq, tip := c.Applied()+1, c.log.Tip().Seq; seq <= tip; seq++ {
-		e, _ := c.log.Find(seq)
-		for op := range e.Effects.Ops() {
-			if op.Kind == kv.Put && bytes.Equal(op.Key, key) && bytes.Equal(op.Field, field) && ref.Matches(op.Value) {
-				return op.Value
+// heldValues returns a function that finds a field's value here, if it matches another store's reference. It reads the entries that have
+// not been applied, once: a node that died just after a write has the value only there, and applies nothing while it is no member.
+func (c *Chain) heldValues() func(key, field []byte, ref blob.Ref) []byte {
+	type place struct{ key, field string }
+	logged := sync.OnceValue(func() map[place][][]byte {
+		values := map[place][][]byte{}
+		for seq, tip := c.Applied()+1, c.log.Tip().Seq; seq <= tip; seq++ {
+			e, _ := c.log.Find(seq)
+			for op := range e.Effects.Ops() {
+				if at := (place{string(op.Key), string(op.Field)}); op.Kind == kv.Put && blob.Wanted(op) {
+					values[at] = append(values[at], op.Value)
+				}
 			}
 		}
+		return values
+	})
+	return func(key, field []byte, ref blob.Ref) []byte {
+		// The log comes first, since its entries may be applied meanwhile.
+		values := logged()[place{string(key), string(field)}]
+		if i := slices.IndexFunc(values, ref.Matches); i >= 0 {
+			return values[i]
+		} else if value := c.readField(key, field); ref.Matches(value) {
+			return value
+		}
+		return nil
 	}
-	return nil
 }
 
 func (c *Chain) supplyEntries(need Need) Supply {
@@ -104,6 +122,12 @@ func (c *Chain) supplyEntries(need Need) Supply {
 			break
 		}
 		supply.Entries, want, size = append(supply.Entries, e), e.Prev(), size+e.Size()
+	}
+	if len(supply.Entries) == 0 {
+		supply.Searching = c.store.damage.unlocated.Load()
+		for _, v := range c.badValues() {
+			supply.Wanted = append(supply.Wanted, kv.Op{Key: v.key, Field: v.field, Value: v.ref})
+		}
 	}
 	return supply
 }

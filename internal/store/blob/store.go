@@ -133,7 +133,9 @@ func (s *Store) checkList() error {
 	}
 	var ids []FileID
 	if err := json.Unmarshal(text, &ids); err != nil {
-		s.missing = disk.Damaged("%s: %v", s.listPath(), err)
+		// The new list must not say that all is well before a scrub has seen that.
+		s.missing, s.lost = disk.Damaged("%s: %v", s.listPath(), err), []FileID{lostFile}
+		return nil
 	}
 	for _, id := range ids {
 		if !s.Has(id) {

@@ -160,13 +160,25 @@ func (b *Batch) keepsRows(key []byte, delta record.Record) (keeps bool) {
 			return true
 		}
 	}
-	deleted := delta.Fields()
-	b.read().Rows(key, nil, func(field, _ []byte) bool {
-		for keeps = true; keeps && deleted.Next(); {
-			keeps = !bytes.Equal(deleted.Name, field)
+	deleted, r := delta.Fields(), b.read()
+	var hidden error
+	for from := []byte(nil); ; {
+		r.Rows(key, from, func(field, _ []byte) bool {
+			for keeps = true; keeps && deleted.Next(); {
+				keeps = !bytes.Equal(deleted.Name, field)
+			}
+			return !keeps
+		})
+		// A row behind a gap will do. To give up the key for the gap would lose that row, which the other nodes may lack.
+		hole, _ := r.err.(Hole)
+		if hole.Gap == nil || len(hole.Gap.To) == 0 {
+			break
 		}
-		return !keeps
-	})
+		hidden, r.err, from = r.err, nil, hole.Gap.To
+	}
+	if !keeps && r.err == nil {
+		r.err = hidden
+	}
 	return keeps
 }
 

@@ -1,0 +1,255 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// These tests are of D6: the last good copy of something must outlast a member's want of it.
+
+// shortOf returns a store with this log, which has asked in vain for the large values that start so.
+func shortOf(t *testing.T, opts Options, log []kv.Entry, starts ...[]byte) *testStore {
+	s := open(t, opts)
+	t.Cleanup(func() { s.Close() })
+	must(t, s.RequireFormat(format.LostValues))
+	for _, e := range log {
+		s.commit(1, e)
+	}
+	must(t, s.flush())
+	for _, start := range starts {
+		flipIn(opts.FS.(*vfs.MemFS), filesWith(t, opts.FS.(*vfs.MemFS), "node/data/blobs", string(start))[0], start)
+	}
+	if s.tryMend(group{}) == nil {
+		t.Fatal("the damage went unnoticed")
+	}
+	return s
+}
+
+func (s *testStore) copyWithLost() *bytes.Buffer {
+	var stream bytes.Buffer
+	must(s.t, s.Chain(1).WriteCopy(&stream, true))
+	return &stream
+}
+
+// killed returns what a crash of the process alone would leave.
+func killed(disk *vfs.MemFS) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
+
+func expectAWantedValue(t *testing.T, disk vfs.FS) {
+	t.Helper()
+	s := open(t, testOptions(disk))
+	defer s.Close()
+	if !s.Chain(1).MayNeedACopy() {
+		t.Error("a restart has forgotten that a value is wanted")
+	}
+}
+
+func TestAValueIsMarkedAsWantedBeforeAnyoneIsAsked(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	defer s.Close()
+	s.commit(1, entry(1, put("dsave", "", noise(1, 5000))))
+	must(t, s.flush())
+	flipIn(disk, filesUnder(t, disk, "node/data/blobs")[0], noise(1, 32))
+	var crashed *vfs.MemFS
+	s.tryMend(watched{group{storeWith(t, []kv.Entry{entry(1)})}, func(Supply) { crashed = killed(disk) }})
+	expectAWantedValue(t, crashed)
+}
+
+func TestTheMenderLeavesTheMarkOfACopyThatIsBeingInstalled(t *testing.T) {
+	source := shortOf(t, testOptions(vfs.NewMem()), []kv.Entry{entry(1, put("dsave", "", noise(1, 5000)))}, noise(1, 32))
+	disk := vfs.NewMem()
+	var spare *testStore
+	var installing atomic.Bool
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	spare = open(t, testOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpLink && path.Ext(op.Path) == ".sst" && installing.Swap(false) {
+			spare.Mend(ended, group{}) // one round
+		}
+		return nil
+	}))))
+	copied, err := spare.Chain(1).ReceiveCopy(source.copyWithLost(), nil)
+	must(t, err)
+	installing.Store(true)
+	if must(t, spare.Chain(1).Install(copied)); installing.Load() {
+		t.Error("the mender has not run")
+	}
+	must(t, spare.Close())
+	expectAWantedValue(t, disk)
+}
+
+func TestABadListOfBlobFilesKeepsTheMark(t *testing.T) {
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	s.fill(1, 1, 1, 5000)
+	must(t, s.Close())
+	spoilings["cut short"](disk, "node/data/blobs.json", []byte("[4294967295]"))
+	for start := range 2 { // No mender runs, so nothing says that all is well.
+		s = open(t, testOptions(disk))
+		if s.Damage().Found[Blobs] == 0 {
+			t.Errorf("start %d does not look for wanted values", start)
+		}
+		must(t, s.Close())
+	}
+}
+
+// A bad block of another table lies across the key, and fails a read of it until that table has been cut out.
+func TestALearnerKeepsAValueThatDamageOnlyHides(t *testing.T) {
+	log := []kv.Entry{entry(1, put("dsave", "", noise(1, 5000))), entry(2, put("da", "", noise(2, 100)), put("dz", "", nil)), entry(3)}
+	source := shortOf(t, testOptions(vfs.NewMem()), log, noise(1, 32))
+	disk := vfs.NewMem()
+	away := open(t, testOptions(disk))
+	must(t, away.RequireFormat(format.LostValues))
+	for _, e := range log[:2] {
+		away.commit(1, e)
+		must(t, away.flush())
+	}
+	must(t, away.Close())
+	away = open(t, testOptions(disk))
+	defer away.Close()
+	file := filesWith(t, disk, "node/data/state", string(noise(2, 100)))[0]
+	data, _ := disk.UnsafeGetFileDataBuffer(file)
+	table, err := openTable(data)
+	must(t, err)
+	layout, err := table.Layout()
+	must(t, err)
+	must(t, table.Close())
+	flip(data, int(layout.Filter[0].Offset))
+
+	if copied, err := away.Chain(1).ReceiveCopy(source.copyWithLost(), nil); err == nil {
+		copied.Discard()
+		t.Error("the copy would take the place of the only good value")
+	}
+	mend(t, source, away)
+	source.expectWhole(1, log)
+}
+
+func TestALearnerReadsItsLogOnceForAllLostValues(t *testing.T) {
+	const n = 20
+	var log []kv.Entry
+	var starts [][]byte
+	for i := 1; i <= 2*n; i++ {
+		if log = append(log, entry(view.Seq(i), put(fmt.Sprint("d", i), "", noise(i, 2000)))); i > n {
+			starts = append(starts, noise(i, 32))
+		}
+	}
+	source := shortOf(t, testOptions(vfs.NewMem()), log, starts...)
+	var reads atomic.Int64
+	learner := open(t, testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && path.Ext(op.Path) == ".log" {
+			reads.Add(1)
+		}
+		return nil
+	}))))
+	defer learner.Close()
+	must(t, learner.append(1, log[:n]...))
+	copied, err := learner.Chain(1).ReceiveCopy(source.copyWithLost(), nil)
+	must(t, err)
+	if copied.Discard(); reads.Load() == 0 || reads.Load() > 2*n {
+		t.Errorf("it has read its log %d times", reads.Load())
+	}
+}
+
+// Tables that are ahead of their log are dropped, if no peer still has the entries between.
+func TestTablesThatAreAheadOfTheirLogFirstSupplyAWantedValue(t *testing.T) {
+	t.Parallel()
+	log := []kv.Entry{entry(1, put("dsave", "", noise(1, 5000)))}
+	for seq := view.Seq(2); seq < 300; seq++ {
+		log = append(log, entry(seq, put("dother", "", noise(int(seq), 900))))
+	}
+	opts := testOptions(vfs.NewMem())
+	opts.LogBytes = 64 << 10
+	member := shortOf(t, opts, log, noise(1, 32))
+	if len(member.Chain(1).Entries(2, 1)) > 0 {
+		t.Fatal("the member's log still reaches back")
+	}
+
+	opts = testOptions(vfs.NewMem())
+	away := open(t, opts)
+	away.commit(1, log[0])
+	away.stopUpkeep()
+	c := away.Chain(1)
+	c.writeBack()
+	c.checkpoint.Committed = 5 // as after half a write-back, with a log that lacks those entries
+	away.engine.NewBatch(1).Commit(c.checkpoint)
+	must(t, away.Close())
+	away = open(t, opts)
+	defer away.Close()
+	if away.tryMend(group{member}) == nil {
+		t.Error("it has given up its copy")
+	}
+	mend(t, member, away)
+	member.expectWhole(1, log)
+	if mend(t, away, member); away.Chain(1).Lacking() || away.Chain(1).Applied() > 0 {
+		t.Error("it keeps its copy for good")
+	}
+}
+
+// Each store has the fields that the other lacks, so neither may give up the whole key.
+func TestDeletingAFieldDoesNotCostThoseBehindAGap(t *testing.T) {
+	t.Parallel()
+	log := []kv.Entry{entry(1), entry(2, kv.Op{Kind: kv.Delete, Key: []byte("dlarge"), Field: []byte("150")})}
+	for i := range 300 {
+		log[0].Effects.Add(put("dlarge", fmt.Sprintf("%03d", i), noise(i, 500)))
+	}
+	var stores group
+	for _, bad := range []int{0, 298} {
+		opts := testOptions(vfs.NewMem())
+		s := open(t, opts)
+		must(t, s.RequireFormat(format.RowGaps))
+		s.commit(1, log[0])
+		must(t, s.Close())
+		disk := opts.FS.(*vfs.MemFS)
+		flipIn(disk, filesWith(t, disk, "node/data/state", string(noise(bad, 32)))[0], noise(bad, 32))
+		s = open(t, opts)
+		defer s.Close()
+		s.tryMend(group{})
+		s.commit(1, log[1])
+		must(t, s.flush())
+		stores = append(stores, s)
+	}
+	for _, s := range stores {
+		mend(t, s, stores...)
+		s.expectWhole(1, log)
+	}
+}
+
+// Its fill shows before it is on disk, and a crash would then bring the hole back.
+func TestAChainNeedsAnotherCopyUntilItsHoleIsFilledOnDisk(t *testing.T) {
+	log := []kv.Entry{entry(1, put("dwallet", "", []byte("100")))}
+	var s *testStore
+	var mending atomic.Bool
+	var looked sync.Once
+	s = open(t, testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if mending.Load() && op.Kind == errorfs.OpCreate && path.Base(op.Path) == "state.holes.new" {
+			looked.Do(func() {
+				if mending.Store(false); s.Chain(1).Damaged() || !s.Chain(1).MayNeedACopy() {
+					t.Error("the hole is not filled, or counts as mended")
+				}
+			})
+		}
+		return nil
+	}))))
+	defer s.Close()
+	s.commit(1, log...)
+	must(t, s.Chain(1).Disown(t.Context()))
+	mending.Store(true)
+	if mend(t, s, storeWith(t, log)); mending.Load() || s.Chain(1).MayNeedACopy() {
+		t.Error("the fill has not been saved")
+	}
+}
