@@ -12,11 +12,45 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 )
 
-func TestOpenDoesNotWaitForACompaction(t *testing.T) {
-	opts := Options{Dir: "state", IncomingDir: "incoming", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer),
+func testOptions(t *testing.T) Options {
+	return Options{Dir: "state", IncomingDir: "incoming", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer),
 		Spare:       func() int64 { return 1 << 40 },
 		BeforeTable: func() {}, NextBlob: func() uint32 { return 0 }, Format: func() format.Level { return format.Known.Newest },
 		Damaged: func(err error) { t.Error(err) }, Fail: func(err error) { panic(err) }}
+}
+
+// Each report that names no table, and that none turns out to explain, counts towards giving up all the data.
+func TestACutExplainsTheReportsOfDamageBeforeIt(t *testing.T) {
+	opts, cuts := testOptions(t), 0
+	opts.Damaged = func(error) { cuts++ }
+	opts.Fail = func(err error) { t.Fatalf("after %d cuts: %v", cuts, err) }
+	e, err := Open(opts)
+	must(t, err)
+	defer e.Close()
+	e.stopCutter()
+	must(t, e.db.Set(appendRow(nil, 1, []byte("key"), nil), nil, pebble.NoSync))
+	e.Flush()
+	for range 2 {
+		for range maxUnexplained {
+			e.isDamage(pebble.ErrCorruption)
+			e.CutOutDamage()
+		}
+		e.suspect(e.tablePath(e.liveTables()[0]))
+		e.CutOutDamage()
+	}
+	var failure error
+	e.opts.Fail = func(err error) { failure = err }
+	for range maxUnexplained + 1 {
+		e.isDamage(pebble.ErrCorruption)
+		e.CutOutDamage()
+	}
+	if cuts != 2 || failure == nil {
+		t.Errorf("after %d cuts, and reports without end: %v", cuts, failure)
+	}
+}
+
+func TestOpenDoesNotWaitForACompaction(t *testing.T) {
+	opts := testOptions(t)
 	e, err := Open(opts)
 	must(t, err)
 	must(t, e.Close())
