@@ -31,7 +31,8 @@ func (d *draft) take() kv.Batch {
 	for i, encoded := range d.ops {
 		seq := view.Seq(i + 1)
 		for op := range encoded.Ops() {
-			if d.overlay.Overwritten(seq, op) {
+			// An addition that is trimmed at once stays: it is all that the feed can show of a stream that never had an entry.
+			if d.overlay.Overwritten(seq, op) && (!addsToStream(op) || d.overlay.ClearedAfter(seq, op.Key)) {
 				d.ops[i] = nil
 			}
 		}

@@ -175,13 +175,8 @@ func (d *db) replay(change []string) {
 	}
 }
 
-// exported is all that a tag holds. It leaves out empty streams, of whose making the feed says nothing.
-func (d *db) exported() []string {
-	return slices.DeleteFunc(joined(d.do("TAGEXPORT", "{t}")), func(change string) bool {
-		words := strings.Fields(change)
-		return slices.Contains([]string{"XADD", "PEXPIREAT"}, words[0]) && d.do("TYPE", words[1]).text == "stream" && d.do("XLEN", words[1]).text == "0"
-	})
-}
+// exported is all that a tag holds.
+func (d *db) exported() []string { return joined(d.do("TAGEXPORT", "{t}")) }
 
 // This fails for a new type, or a new kind of field, until changeList knows it.
 func TestFeedAndExportRebuildTheData(t *testing.T) {
@@ -203,9 +198,6 @@ func TestFeedAndExportRebuildTheData(t *testing.T) {
 			}
 			if got, want := mirror.exported(), source.exported(); !slices.Equal(got, want) {
 				t.Fatalf("after %q the feed gave\n%q, want\n%q", steps, got, want)
-			}
-			if len(source.exported()) != len(source.do("TAGEXPORT", "{t}").items) {
-				break
 			}
 		}
 		imported := newDB(t)
@@ -246,6 +238,26 @@ func TestTheFeedKeepsAKeyAliveWhileItsMembersAreReplaced(t *testing.T) {
 		}
 		if got, want := mirror.exported(), source.exported(); !slices.Equal(got, want) {
 			t.Errorf("after %s the feed gave %q, want %q", story[1], got, want)
+		}
+	}
+}
+
+func TestTheFeedShowsAStreamThatIsEmptyFromTheStart(t *testing.T) {
+	source, mirror := newDB(t), newDB(t)
+	mirror.now = source.now
+	for _, line := range []string{
+		"XADD {t}a MAXLEN 0 5-1 f v", "EXPIRE {t}a 100", "XADD {t}a MAXLEN 0 6-1 f v", "COPY {t}a {t}b", "RENAME {t}b {t}c", "XADD {t}c 7-1 f v",
+		"COPY {t}a {t}c REPLACE", "SET {t}d text", "TXN {t} id 2 DEL {t}d 5 XADD {t}d 1-1 f v 4 XTRIM {t}d MAXLEN 0 2 DEL {t}d",
+	} {
+		source.say(line)
+		var h entries
+		h.add(1, source.effects)
+		page, _ := h.page(t, "0 OLDEST RAW")
+		for _, change := range page.items[1].items[0].items[3].items {
+			mirror.replay(wordsIn(change))
+		}
+		if got, want := mirror.exported(), source.exported(); !slices.Equal(got, want) {
+			t.Fatalf("after %s the feed gave %q, want %q", line, got, want)
 		}
 	}
 }

@@ -55,6 +55,9 @@ func (x *execution) copyKey(from, to []byte, replace bool) bool {
 	if old.exists() {
 		x.remove(to, old)
 	}
+	if source.keyType == typeStream && source.count() == 0 {
+		x.streamOf(from, source).noteEmptyCopy(to)
+	}
 	x.putHeader(to, header{}, header{keyType: source.keyType, body: source.body})
 	var fields kv.Batch // They cannot be written while they are being read.
 	x.state.Fields(from, []byte{fieldDeadline}, func(field, value []byte) bool {

@@ -23,8 +23,10 @@ type stream struct {
 	last   streamID // the highest ID ever added
 }
 
-func (x *execution) stream(c call) *stream {
-	s := &stream{x: x, key: c.key(), stored: x.expect(c.key(), typeStream)}
+func (x *execution) stream(c call) *stream { return x.streamOf(c.key(), x.expect(c.key(), typeStream)) }
+
+func (x *execution) streamOf(key []byte, stored header) *stream {
+	s := &stream{x: x, key: key, stored: stored}
 	if body := s.stored.body; s.stored.exists() {
 		body = body[len(body)-8-streamIDLen:]
 		s.count, s.first, s.last = s.stored.count(), binary.BigEndian.Uint64(body), streamIDOf(body[8:])
@@ -42,6 +44,16 @@ func (s *stream) save() {
 func (s *stream) field(i int) []byte {
 	s.x.field = binary.BigEndian.AppendUint64(append(s.x.field[:0], byte(typeStream)), s.first+uint64(i))
 	return s.x.field
+}
+
+func addsToStream(op kv.Op) bool {
+	return op.Kind == kv.Put && op.Key[0] == kv.SpaceData && len(op.Field) > 0 && keyType(op.Field[0]) == typeStream
+}
+
+// noteEmptyCopy comes before an empty stream is copied to a key. It adds and trims an entry there, by which the feed shows it.
+func (s *stream) noteEmptyCopy(to []byte) {
+	s.x.change(kv.Put, to, s.field(-1), bulk(nil).pack(bulk(nil).pack(s.last.append(nil))))
+	s.x.change(kv.Delete, to, s.field(-1), nil)
 }
 
 // entry returns the i'th oldest. After a failure it returns one that is empty.

@@ -91,6 +91,11 @@ func (o *Overlay) Overwritten(seq view.Seq, op Op) bool {
 	return op.Kind != Forget && key.fields[string(op.Field)].seq != seq
 }
 
+// ClearedAfter reports whether a later entry has cleared a key that this one changes.
+func (o *Overlay) ClearedAfter(seq view.Seq, key []byte) bool {
+	return o.keys[string(key)].cleared > seq
+}
+
 // Touches reports whether any of the entries changes the key.
 func (o *Overlay) Touches(key []byte) bool { return o.keys[string(key)] != nil }
 
