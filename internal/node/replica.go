@@ -131,11 +131,11 @@ func (h host) State() kv.Reading { return h.disk.Read() }
 
 func (h host) Append(entries []kv.Entry, ticket uint64) { h.disk.Append(entries, ticket) }
 
-// maxApplyBytes is how much is applied within an event. More could take longer than a lease round.
+// maxApplyBytes is how much is applied within an event. More could take longer than a lease round, and so could the write-back for a digest.
 const maxApplyBytes = 64 << 10
 
 func (h host) Apply(entries []kv.Entry) {
-	if len(h.toApply) == 0 && kv.SizeOf(entries) <= maxApplyBytes {
+	if len(h.toApply) == 0 && kv.SizeOf(entries) <= maxApplyBytes && !h.disk.DigestWaits(entries[len(entries)-1].Seq) {
 		h.disk.Apply(entries)
 		h.justApplied = entries[len(entries)-1].Seq
 		return

@@ -14,7 +14,7 @@ import (
 )
 
 // Apply makes entries part of what Read shows. They must be committed, synced, and the
-// next in order. It does no I/O, unless a digest waits. Calls for one chain must not overlap.
+// next in order. It does no I/O, unless DigestWaits. Calls for one chain must not overlap.
 func (c *Chain) Apply(entries []kv.Entry) {
 	for _, e := range entries {
 		digestsWait := c.apply(e)

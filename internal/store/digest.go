@@ -67,6 +67,13 @@ func (c *Chain) awaitDigest(ctx context.Context, request *digestRequest, pace *p
 	return request.state.at, [32]byte(hash.Sum(nil)), err
 }
 
+// DigestWaits reports whether an Apply up to this entry would write the chain back for a digest.
+func (c *Chain) DigestWaits(upTo view.Seq) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.digests, func(r *digestRequest) bool { return r.seq <= upTo })
+}
+
 // serveDigests pins the state for the requests whose entry has been applied.
 func (c *Chain) serveDigests() {
 	for _, request := range c.takeDigests(func(r *digestRequest) bool { return r.seq <= c.applied.Seq }) {
