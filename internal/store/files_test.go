@@ -61,6 +61,7 @@ func TestALostBlobFilesNumberIsNotUsedAgain(t *testing.T) {
 		if alsoLost == nil && s.Damage().Found[Blobs] == 0 {
 			t.Error("the second start has forgotten the loss")
 		}
+		s.stopUpkeep() // Its scrub could note the value as bad just after that has been mended.
 		s.commit(1, log[1])
 		s.expectTruth(1, log)
 		mend(t, s, storeWith(t, log))

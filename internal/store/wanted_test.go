@@ -24,6 +24,7 @@ import (
 func shortOf(t *testing.T, opts Options, log []kv.Entry, starts ...[]byte) *testStore {
 	s := open(t, opts)
 	t.Cleanup(func() { s.Close() })
+	s.stopUpkeep() // Its scrub could note a value as bad just after that has been mended.
 	must(t, s.RequireFormat(format.LostValues))
 	for _, e := range log {
 		s.commit(1, e)
@@ -120,8 +121,6 @@ func TestALearnerKeepsAValueThatDamageOnlyHides(t *testing.T) {
 		must(t, away.flush())
 	}
 	must(t, away.Close())
-	away = open(t, testOptions(disk))
-	defer away.Close()
 	file := filesWith(t, disk, "node/data/state", string(noise(2, 100)))[0]
 	data, _ := disk.UnsafeGetFileDataBuffer(file)
 	table, err := openTable(data)
@@ -130,6 +129,8 @@ func TestALearnerKeepsAValueThatDamageOnlyHides(t *testing.T) {
 	must(t, err)
 	must(t, table.Close())
 	flip(data, int(layout.Filter[0].Offset))
+	away = open(t, testOptions(disk))
+	defer away.Close()
 
 	if copied, err := away.Chain(1).ReceiveCopy(source.copyWithLost(), nil); err == nil {
 		copied.Discard()
