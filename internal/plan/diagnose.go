@@ -19,14 +19,14 @@ const (
 	Unheard   Health = "unheard"   // the leader has no word from any member
 	Short     Health = "short"     // open, but lacks a member
 	Changing  Health = "changing"  // its newest view has not opened, or is about to be replaced
-	Down      Health = "down"      // waits for logs (C3), or for more nodes
+	Down      Health = "down"      // waits for logs (C3), for a disk, or for more nodes
 	Halted    Health = "halted"    // has two histories, and waits for an operator to choose (C5)
 )
 
 // Diagnosis says how a chain is doing, for `picket status`.
 type Diagnosis struct {
 	Health Health
-	// Writable says that the head has just reported that it takes writes in the newest view.
+	// Writable says that the head has just reported that it takes writes in the newest view, and that no member's disk hangs.
 	Writable bool
 	// Problem says in a few words what is wrong, the same words for every chain with that problem.
 	Problem string
@@ -62,7 +62,7 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 		if d.Health == Whole {
 			d.Keepers = keepers[c.View.Chain]
 		}
-		d.Writable = len(c.members) > 0 && c.members[0].says != nil && c.members[0].says.Writable
+		d.Writable = len(c.members) > 0 && c.members[0].says != nil && c.members[0].says.Writable && c.hung() == 0
 		for _, l := range c.Learners {
 			if l.Source == "" {
 				continue
@@ -137,6 +137,9 @@ func (c *draft) diagnose() Diagnosis {
 		return c.diagnoseBar()
 	case c.disputed():
 		return Diagnosis{Health: Changing, Problem: "a member has failed, and is about to be removed"}
+	case c.hung() != 0:
+		return Diagnosis{Health: Down, Problem: "a member's disk hangs", WaitingFor: c.names(c.hung()),
+			Remedy: "mend that disk; the chain drops that member by itself only if enough others have disks that answer"}
 	case !c.open():
 		behind := c.those(func(m *member) bool { return m.says == nil || m.node.blamed }) | c.stranded()
 		return Diagnosis{Health: Changing, Problem: "its newest view has not opened yet", WaitingFor: c.names(behind)}

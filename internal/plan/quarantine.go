@@ -156,10 +156,12 @@ func (p *planner) noteHungDisks() {
 	}
 }
 
+func (c *draft) hung() group { return c.those(func(m *member) bool { return m.node.hung }) }
+
 // removeHung takes out the members whose disks hang, however few are left, since nothing commits without them.
 // If others' disks have lately stalled too, they may all be returning one after another, and it waits.
 func (c *draft) removeHung() bool {
-	hung := c.those(func(m *member) bool { return m.node.hung })
+	hung := c.hung()
 	keep := c.running() &^ hung
 	sound := c.alive() & c.those(func(m *member) bool { return m.node.reached && c.now.Sub(m.node.heard.diskStallAt) >= minHang })
 	if hung == 0 || keep == 0 || keep&^sound != 0 || !c.mayKeep(keep) {

@@ -144,3 +144,12 @@ func TestL5AZoneOfWitnessesMayGoWithEveryManager(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainThatWaitsForAHungDiskIsNotWritable(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	c.do("hang", []string{"a", "b", "c", "d", "e"})
+	c.run(8 * time.Second)
+	if d := Diagnose(c.state, c.seen, c.now)[0]; d.Writable || len(d.WaitingFor) != 5 {
+		t.Errorf("the diagnosis is %+v", d)
+	}
+}
