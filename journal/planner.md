@@ -32,6 +32,7 @@ That still serves for deaths and partitions. For a node that is only sick, one c
 - **C3 with `min-replicas` above 1.** The rule wanted at least k members in the recovered view. But a follower with an
   empty or old disk may need a snapshot, members take none, and V2 could not drop it again: the chain would be stuck. So
   only logs equal to the best one follow, and a view of fewer than k takes no writes until learners have filled it.
+  That was [a bug](bugs/core_restart_on_one_disk.md): they all follow now, and V2 can drop them.
 - **C3 lists former members as learners**, since a wiped node reports only on chains that name it.
 - **`node lost` is withdrawn** when the node reports again. It returns as a learner, and the next C3 waits for it.
 

@@ -183,9 +183,16 @@ func (c *draft) moved() group {
 	return c.those(func(m *member) bool { return !m.gone && m.Member == c.Moved })
 }
 
-// keepsEnoughProven allows for a view from C3 that has fewer than min-replicas members.
+// founders returns the members that C3 started the chain with. Proven or not, they are in every view that may be in use.
+func (c *draft) founders() group {
+	return c.those(func(m *member) bool { return !m.gone && m.Since == c.Chosen.Since })
+}
+
+// keepsEnoughProven needs one member for the data. The rest of min-replicas are for the leases (L2), and a founder
+// will do for that. It allows for a view from C3 that has fewer than min-replicas members.
 func (c *draft) keepsEnoughProven(keep group) bool {
-	return (keep & (c.proven() | c.moved())).size() >= min(c.binding().MinReplicas, len(c.members))
+	proven := keep & (c.proven() | c.moved())
+	return proven != 0 && (proven|keep&c.founders()).size() >= min(c.binding().MinReplicas, len(c.members))
 }
 
 // issue makes the next view: the members kept, in their order, and then the newcomers (V2).

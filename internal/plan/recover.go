@@ -47,9 +47,10 @@ func (c *draft) recover() {
 		if o != best && (o.log.View < c.Forked || o.log.View < c.Unchecked && best.log.View >= c.Unchecked) {
 			continue // Its log might pass for a part of the best one.
 		}
-		// With min-replicas above 1, V2 could not drop a follower that turned out to
-		// be too far behind, so those that lack anything come back as learners.
-		if len(members) < c.settings.Replicas && (c.binding().MinReplicas == 1 || o.log == best.log) {
+		if c.binding().MinReplicas > 1 && o.log.View < c.Chosen.Since && best.log.View >= c.Chosen.Since {
+			continue // It missed the last restart, perhaps since it was too far behind and V2 could not drop it. That would repeat.
+		}
+		if len(members) < c.settings.Replicas {
 			if o.log == best.log && equal == len(members) {
 				equal++
 			}

@@ -89,6 +89,7 @@ func (r *replica) AskArbiters(v *view.View, asked time.Duration) {
 				return nil
 			}
 			r.oracle.checkPromise(a, v.Number, lease)
+			r.checkPromisee(a, v.Number)
 			return func() {
 				r.logic.ArbiterPromised(r.time(), who, asked, lease)
 				r.inspect()

@@ -5,8 +5,9 @@ package sim
 type edit struct{ rule, file, from, to string }
 
 var edits = []edit{
-	{"V2 keep a proven member", "plan/draft.go", "return (keep & (c.proven() | c.moved())).size() >=", "return keep.size() >="},
+	{"V2 keep a proven member", "plan/draft.go", "proven := keep & (c.proven() | c.moved())", "proven := keep"},
 	{"V2 keep min-replicas of them", "plan/draft.go", "min(c.binding().MinReplicas, len(c.members))", "1"},
+	{"V2 founders alone will not do", "plan/draft.go", "proven != 0 && ", ""},
 	{"V2 newcomers go at the end", "plan/draft.go", "m.Since = next.Number\n\t\tnext.Members = append(next.Members, m)", "m.Since = next.Number\n\t\tnext.Members = slices.Insert(next.Members, 0, m)"},
 	{"V2 a moved member joins anew", "plan/draft.go", "m.Since = next.Number", "m.Since = map[bool]view.Number{true: next.Number}[m.Since == 0] + m.Since"},
 	{"V3 adopt a newer view", "chain/replica.go", "if m.NewView != nil {", "if false {"},
@@ -38,6 +39,7 @@ var edits = []edit{
 	{"L2 allow for drift", "chain/lease.go", "lessDrift(lease)", "lease"},
 	{"L2 need every promise", "chain/lease.go", "allBut(r.sizes().MinReplicas-1, ends)", "allBut(r.sizes().MinReplicas, ends)"},
 	{"L3 wait for promises", "chain/lease.go", "return r.now < p.until &&", "return false &&"},
+	{"L3 assume promises at the start", "chain/lease.go", "r.now < r.startupEnds() || ", ""},
 	{"L3 a hand-back ends only its own promise", "chain/lease.go", "p.node == from && p.incarnation == m.From", "true"},
 	{"L4 no write without a lease", "chain/write.go", `!r.isHead() || r.blockage() != ""`, "!r.isHead() || !r.isOpen() || r.view.Provisional || len(r.view.Members) < r.sizes().MinReplicas"},
 	{"L4 no entry without a lease", "chain/replicate.go", "r.hasLease() && !r.replacing", "!r.replacing"},
@@ -55,6 +57,7 @@ var edits = []edit{
 	{"L6 the managers keep a bar after its takeover", "plan/bar.go", "if next.Arbiters = c.View.Arbiters;", "c.Bar = 0\nif next.Arbiters = c.View.Arbiters;"},
 	{"L6 no briefing for a lost node", "plan/bar.go", "!who.Manager && s.Nodes[who.Name].Lost", "false"},
 	{"L6 no briefing from managers that have forgotten", "plan/bar.go", " || knows.Ahead(ours) || knows.Forked(ours)", " || false && knows.Ahead(ours)"},
+	{"L6 no promise to a node that is known to be removed", "arbiter/arbiter.go", "return newest != nil &&", "return false &&"},
 	{"L8 a member goes by its view's sizes", "chain/views.go", "r.settings.SizesOf(r.view)", "r.settings.Sizes()"},
 	{"L8 the manager goes by the view's sizes", "plan/resize.go", "newest := c.settings.SizesOf(&c.View)", "newest := c.settings.Sizes()"},
 	{"L8 the old replicas bind until the new view opens", "plan/resize.go", "max(newest.Replicas, c.OutgoingSizes.Replicas)", "newest.Replicas"},
@@ -63,6 +66,7 @@ var edits = []edit{
 	{"L7 promise for as long as is asked", "chain/lease.go", "r.now+m.Lease", "r.now+r.settings.Lease"},
 	{"L7 a short promise does not end a long one", "chain/lease.go", "max(p.until, until)", "until"},
 	{"L7 an arbiter starts from the longest lease", "arbiter/arbiter.go", "Settings.LongestLease()", "Settings.Lease"},
+	{"L7 a lost witness is given the longest lease", "plan/bar.go", "lostPromisesEnd.of(c.settings.LongestLease())", "lostPromisesEnd.of(c.settings.Lease)"},
 	{"W1 write against the newest state", "chain/write.go", "w.Execute(r.overlay.Over(state),", "w.Execute(state,"},
 	{"W1 a long write sees the newest state too", "chain/longwrite.go", "w.Execute(w.overlay.Over(state),", "w.Execute(state,"},
 	{"W1 nothing overtakes a long write", "chain/write.go", "r.long != nil || r.awaitsMajority(w)", "r.awaitsMajority(w)"},
@@ -138,6 +142,7 @@ var edits = []edit{
 	{"C3 wait for former members", "plan/recover.go", "asked = append(asked, f.Node)", "_ = f"},
 	{"C3 choose the best log", "plan/recover.go", "b.log.Compare(a.log)", "int(b.log.Seq) - int(a.log.Seq)"},
 	{"C3 only an equal log counts as proven", "plan/recover.go", "o.log == best.log && equal == len(members)", "true"},
+	{"C3 leave out a log that missed the last restart", "plan/recover.go", "c.binding().MinReplicas > 1 &&", "false &&"},
 	{"C3 fence running members", "chain/views.go", "a.Recovering && r.isMember()", "false"},
 	{"C3 no write on too few disks", "chain/replica.go", " || len(r.view.Members) < r.sizes().MinReplicas", ""},
 	{"C4 keep the copy until the chain is whole", "chain/copy.go", "r.mapWord.whole && ", ""},

@@ -40,13 +40,19 @@ func (w *world) forgetBars() {
 	}
 }
 
-// checkPromise and checkRelease are L6.
+// checkPromise, checkPromisee and checkRelease are L6.
 func (o *oracle) checkPromise(a *node, number view.Number, lease time.Duration) {
 	p := o.pledgeOf(a)
 	if number <= p.released {
 		o.fail(BarHolds, "%v promises for view %d of chain %d, after it released view %d", a, number, o.id, p.released)
 	}
 	p.heldUntil = max(p.heldUntil, o.now+lease*98/100) // L less 1/32, on the slowest clock
+}
+
+func (r *replica) checkPromisee(a *node, number view.Number) {
+	if known := a.newestView(r.oracle.id); !a.isManager && known.Number > number && !slices.Contains(known.Nodes(), r.info.Name) {
+		r.fail(BarHolds, "%v promises for view %d to %v, though it knows %v", a, number, r, known)
+	}
 }
 
 func (o *oracle) checkRelease(a *node, number view.Number) {
