@@ -1,11 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/store"
@@ -22,7 +25,7 @@ const damagedFile = "DAMAGED"
 // openStore sets the data aside if its damage leaves the store nothing to go on from (D5). The node
 // then comes back empty and copies its chains afresh, which the protocol allows of any node at any time (C2).
 func (n *node) openStore() (err error) {
-	options := store.Options{Dir: n.Dir, FS: n.FS, CacheBytes: n.CacheBytes, Feed: n.Feed, Logger: n.Logger,
+	options := store.Options{Dir: n.Dir, FS: watchedFS{cmp.Or(n.FS, vfs.Default), &n.reads}, CacheBytes: n.CacheBytes, Feed: n.Feed, Logger: n.Logger,
 		Events: diskEvents{n}, AfterSync: n.rounds.afterSync}
 	note := filepath.Join(n.Dir, damagedFile)
 	damage, unmarked := os.ReadFile(note)

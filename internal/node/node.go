@@ -84,6 +84,7 @@ type node struct {
 	changed                 wait.Signal // a replica wants a tick soon
 	majorityQuestions       chan majorityQuestion
 	loss                    lossWatch
+	reads                   readWatch
 	asks                    arbiterAsks
 	copiesIn, copiesOut     copies
 	backups                 *pacer.Stream

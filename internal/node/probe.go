@@ -19,6 +19,7 @@ const probeFile = "probe"
 // Nor does a read log anything, or a head while its write is still reading.
 func (n *node) probeDisk(ctx context.Context) {
 	for wait.Sleep(ctx, time.Second) {
+		n.reads.sample()
 		if n.store.OnlyRead() || len(n.copiesIn.semaphore) > 0 {
 			n.probedAt.Store(int64(now()))
 			_ = durable.ReplaceFile(filepath.Join(n.Dir, probeFile), []byte("\n")) // An error is an answer too, and the store meets its own.
@@ -27,9 +28,9 @@ func (n *node) probeDisk(ctx context.Context) {
 	}
 }
 
-// diskStall is for how many whole seconds a write has been waiting for the disk.
+// diskStall is for how many whole seconds a write or a read has been waiting for the disk.
 func (n *node) diskStall() time.Duration {
-	stall := n.store.SyncAge()
+	stall := max(n.store.SyncAge(), n.reads.stall())
 	if began := n.probedAt.Load(); began != 0 {
 		stall = max(stall, now()-time.Duration(began))
 	}

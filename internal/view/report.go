@@ -29,7 +29,7 @@ type NodeReport struct {
 	// ReplicaBytes is about the size of one, and Room what its disk has free beyond the reserve, or 0 if that is unknown.
 	ReplicaBytes int64 `json:"replica_bytes,omitempty"`
 	Room         int64 `json:"room,omitempty"`
-	// DiskStall is how long a write has been waiting for its disk.
+	// DiskStall is how long a write or a read has been waiting for its disk.
 	DiskStall time.Duration `json:"disk_stall,omitempty"`
 	// Lossy lists the nodes to which its packets are being lost (M6).
 	Lossy []string `json:"lossy,omitempty"`
