@@ -26,6 +26,7 @@ import (
 //	'i' tag                       a request ID of 'r'   (empty)
 //	'r' slot(2) request ID        (empty)               a receipt
 //	't' UUIDv7(16) slot(2)        (empty)               a receipt
+//	'c' 'c'                       (empty)               a stamp(8), and the kv key that the recount has got to (E5)
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	'c' 'h'                       (empty)               the horizon (W6)
 //	                              'e'                   count of erasures
@@ -62,6 +63,7 @@ var (
 	horizonKey    = []byte{kv.SpaceChain, 'h'}
 	escrowKey     = []byte{kv.SpaceChain, 'e'}
 	lossKey       = []byte{kv.SpaceChain, 'l'}
+	recountKey    = []byte{kv.SpaceChain, 'c'}
 	refundKey     = []byte{kv.SpaceChain, 'u'}
 	outboxKey     = []byte{kv.SpaceChain, 'o'}
 	sizeKey       = []byte{kv.SpaceChain, 'n'}

@@ -67,10 +67,15 @@ func (x *execution) copyKey(from, to []byte, replace bool) bool {
 		}
 		return x.err == nil
 	})
+	members := 0
 	for op := range fields.Ops() {
 		if op.Field[0] != fieldDeadline {
 			x.change(kv.Put, to, op.Field, op.Value)
+			members++
 		}
+	}
+	if source.keyType == typeHash && members != source.count() {
+		x.recountAgain()
 	}
 	for op := range fields.Ops() {
 		if member := op.Field[1:]; op.Field[0] == fieldDeadline && len(member) == 0 {

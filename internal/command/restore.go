@@ -186,6 +186,7 @@ func (x *execution) clearTag(t tag, most int) (more bool) {
 }
 
 func (x *execution) fillTag(t tag, rows kv.Batch) {
+	x.recountAgain()
 	for op := range rows.Ops() {
 		switch {
 		case !isOfTag(op.Key, t.name):

@@ -33,6 +33,9 @@ const HashedValues Level = 7
 // RowGaps is the level from which a folder's list of holes may name some fields of a large key, and not only whole keys.
 const RowGaps Level = 7
 
+// WholeExpiry is the first level of the releases which never log half of an expiry (E5).
+const WholeExpiry Level = 7
+
 // Doubts is the first level of the releases which let a caller in at a doubted address only if it has their own managers (I8).
 const Doubts Level = 8
 

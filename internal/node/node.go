@@ -92,6 +92,7 @@ type node struct {
 	learners                chain.Learners
 	scrubs                  scrubs
 	expiryPacer             duty.Pacer
+	recountPacer            duty.Pacer
 	operators               atomic.Int32
 	slowDisk, leaving, busy atomic.Bool
 	probedAt                atomic.Int64 // when the probe of the disk began, while it is under way

@@ -46,7 +46,9 @@ func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
 	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: standstill(), Started: n.started, Learners: &n.learners}
 	config.Applied, config.Unapplied = r.disk.Recover()
-	config.Duties = func() []chain.Duty { return duty.All(r.logic.Settings, &n.expiryPacer, r.fetch) }
+	config.Duties = func() []chain.Duty {
+		return append(duty.All(r.logic.Settings, &n.expiryPacer, r.fetch), duty.Recount(r.logic.Settings, &n.recountPacer, r.fetch))
+	}
 	r.logic = chain.New(config, host{r})
 	r.gate = r.logic.Gate()
 	return r

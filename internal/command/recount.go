@@ -1,0 +1,137 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// A release before format 7 could log half of an expiry. That left a hash with too high a count, or with
+// deadlines that are before its alarm, and nothing else to show for it. So each chain counts its hashes once (E5).
+
+// recountPage is how many keys a page has at most, and about how many fields or KiB.
+const recountPage = 1000
+
+// Recount is how far that has got.
+type Recount struct {
+	// Final says that no such release could be the head any more when it began.
+	Final bool
+	// Next is the kv key to go on from. It is empty at the end.
+	Next []byte
+}
+
+// NewRecount returns one that has yet to see any key.
+func NewRecount(state kv.Reader, final bool) Recount {
+	if Size(state) == 0 {
+		return Recount{Final: final}
+	}
+	return Recount{final, []byte{kv.SpaceData}}
+}
+
+// stamp changes with each restore, which may bring such hashes back.
+func (r Recount) stamp(state kv.Reader) []byte {
+	restored := kv.RestorationOf(state)
+	return binary.BigEndian.AppendUint64(nil, xxhash.Sum64(fmt.Append(nil, r.Final, restored.Backup, restored.Chunks)))
+}
+
+// RecountIn returns the chain's, unless a new one has to begin.
+func RecountIn(state kv.Reader, final bool) (r Recount, found bool) {
+	r.Final = final
+	stamp := r.stamp(state)
+	stored, _ := state.Get(recountKey, nil)
+	next, found := bytes.CutPrefix(stored, stamp)
+	r.Next = bytes.Clone(next)
+	return r, found
+}
+
+// Store returns the effect that makes it the chain's.
+func (r Recount) Store(state kv.Reader) (effects kv.Batch) {
+	effects.Add(kv.Op{Kind: kv.Put, Key: recountKey, Value: append(r.stamp(state), r.Next...)})
+	return effects
+}
+
+// recountAgain follows a write that may have put such a hash where the recount has been already.
+func (x *execution) recountAgain() { x.change(kv.Delete, recountKey, nil, nil) }
+
+// EndsRecount reports whether a new one may have to begin after these effects.
+func EndsRecount(effects kv.Batch) bool {
+	for op := range effects.Ops() {
+		if op.Kind == kv.Delete && bytes.Equal(op.Key, recountKey) {
+			return true
+		}
+	}
+	return kv.IsRestoreStep(effects)
+}
+
+// Counted is what a page of a recount has found.
+type Counted struct {
+	// Next is the key after the page, or nil. If Wrong is set, that key is a hash which needs mending.
+	Next   []byte
+	Wrong  bool
+	Work   int // as a kv.Budget counts it
+	excess int // of that hash's count over its fields. No write changes it, short of removing the key.
+}
+
+// Page goes through the next keys. It reads each hash whole, so it is not for the head's own turn.
+func (r Recount) Page(state kv.Reader) (c Counted) {
+	var keys [][]byte
+	state.Keys(r.Next, func(key []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return len(keys) <= recountPage
+	})
+	for _, key := range keys {
+		if c.Work >= recountPage {
+			c.Next = key
+			break
+		}
+		if c.Work++; parseKind(state.FirstByte(key, nil)).keyType != typeHash {
+			continue
+		}
+		c.excess = parseHeader(state.Get(key, nil)).count()
+		state.Fields(key, []byte{byte(typeHash)}, func(_, value []byte) bool {
+			c.excess, c.Work = c.excess-1, c.Work+1+len(value)>>10
+			return true
+		})
+		if c.excess != 0 || passedOver(state, key) != nil {
+			c.Next, c.Wrong = key, true
+			break
+		}
+	}
+	return c
+}
+
+// passedOver returns the first of a hash's queue of deadlines, if its alarm is not set for that.
+func passedOver(state kv.Reader, key []byte) (first []byte) {
+	if !parseKind(state.FirstByte(key, nil)).timed {
+		return nil
+	}
+	alarm, isSet := state.Get(key, alarmField)
+	state.Fields(key, []byte{fieldQueue}, func(field, _ []byte) bool {
+		if field[0] == fieldQueue && (!isSet || parseTime(field[1:]) < parseTime(alarm)) {
+			first = bytes.Clone(field)
+		}
+		return false
+	})
+	return first
+}
+
+// Mend returns the effects that put the wrong hash right. It must not have been removed since the page was read.
+func (c Counted) Mend(state kv.Reader) kv.Batch {
+	x, key := beginWrite(state, kv.Turn{}), c.Next
+	if first := passedOver(x.state, key); first != nil {
+		member := first[1+timeLen:]
+		if _, exists := x.state.FirstByte(key, member); !exists { // The half change may have ended between a field and its deadline.
+			x.dropDeadline(key, member)
+		}
+		x.moveAlarm(key, x.getTime(key, alarmField), parseTime(first[1:]))
+	}
+	collection{x, key, typeHash}.resize(-c.excess)
+	if x.err != nil {
+		x.rollBack(savepoint{})
+	}
+	return x.finishWrite()
+}

@@ -1,0 +1,110 @@
+package duty
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// recountRetryAfter is how long a page that cannot be read is left to be mended.
+const recountRetryAfter = time.Minute
+
+// recount mends the hashes that an earlier release has left wrong (E5).
+//
+// It counts outside the replica, in the applied state, which holds all up to its own last entry. So it first moves
+// up to a wrong hash, and then counts that again, while it watches the log for the one write that would void the result.
+type recount struct {
+	settings func() view.Settings
+	pacer    *Pacer
+	fetch    Fetch
+
+	at       command.Recount
+	known    bool          // at is what the state has
+	watched  bool          // at is this head's own, and the key at.Next has not been removed since
+	startsAt time.Duration // on the steady clock
+	page     *page         // nil unless one is being read, or has been
+}
+
+type page struct {
+	command.Counted
+	damaged bool
+	read    atomic.Bool
+}
+
+// Recount returns the duty that a head needs beside All if its data may be from an earlier release.
+// All the heads of a node share the pacer, which is not that of expiry.
+func Recount(settings func() view.Settings, pacer *Pacer, fetch Fetch) chain.Duty {
+	return &recount{settings: settings, pacer: pacer, fetch: fetch}
+}
+
+func (r *recount) isFinal() bool { return r.settings().Format >= format.WholeExpiry }
+
+func (r *recount) isCurrent() bool { return r.known && (r.at.Final || !r.isFinal()) }
+
+func (r *recount) Due(turn kv.Turn) bool {
+	switch {
+	case !r.isCurrent():
+		return true
+	case r.page != nil:
+		return r.page.read.Load()
+	}
+	return len(r.at.Next) > 0 && turn.Steady >= r.startsAt
+}
+
+func (r *recount) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
+	if !r.isCurrent() {
+		var found bool
+		r.at, found = command.RecountIn(state, r.isFinal())
+		if r.known, r.watched, r.page = true, false, nil; found {
+			return nil
+		}
+		r.at = command.NewRecount(state, r.at.Final)
+		return r.at.Store(state)
+	}
+	if r.page == nil {
+		r.startPage()
+		return nil
+	}
+	p := r.page
+	if r.page = nil; p.damaged {
+		r.startsAt = turn.Steady + recountRetryAfter
+		return nil
+	}
+	r.startsAt = r.pacer.book(turn.Steady, p.Work)
+	var effects kv.Batch
+	if p.Wrong && r.watched && bytes.Equal(p.Next, r.at.Next) {
+		effects, p.Next = p.Mend(state), append(p.Next, 0)
+	}
+	r.at.Next, r.watched = p.Next, true
+	return append(effects, r.at.Store(state)...)
+}
+
+func (r *recount) startPage() {
+	at, p := r.at, new(page)
+	r.page = p
+	r.fetch(func(applied kv.Reader) {
+		p.Counted = at.Page(applied)
+		p.damaged = kv.IsDamaged(applied)
+		p.read.Store(true)
+	})
+}
+
+func (r *recount) Logged(entry kv.Entry) {
+	if command.EndsRecount(entry.Effects) {
+		r.known = false
+	}
+	if !r.watched || len(r.at.Next) == 0 {
+		return
+	}
+	for op := range entry.Effects.Ops() {
+		if op.Kind != kv.Put && len(op.Field) == 0 && bytes.Equal(op.Key, r.at.Next) {
+			r.watched = false
+		}
+	}
+}
