@@ -3,6 +3,7 @@ package command
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 )
@@ -11,7 +12,8 @@ import (
 // transfer that lacks just those is not refused (T1). Otherwise claimants who cannot pay would keep
 // the last units of a drop in the air, and those who can would be told that it is sold out.
 
-var errInEscrow = errors.New("TRYAGAIN the goods are held by transfers that may yet be refunded")
+// ErrInEscrow answers such a transfer, or its delivery.
+var ErrInEscrow = errors.New("TRYAGAIN the goods are held by transfers that may yet be refunded")
 
 // heldBack is the error of a leg that lacks only such goods. As a refusal it does not say that there are none.
 type heldBack struct{ leg *leg }
@@ -25,19 +27,19 @@ func isHeldBack(err error) bool { return errors.As(err, new(heldBack)) }
 // waitIfHeld has a half that is held back tried again, if it may wait.
 func waitIfHeld(err error, mayWait bool) error {
 	if mayWait && isHeldBack(err) {
-		return errInEscrow
+		return ErrInEscrow
 	}
 	return err
 }
 
-// awayPatience, in milliseconds, outlasts a healthy transfer, and leaves time to answer a caller who waits.
-const awayPatience = 500
+// AwayPatience outlasts a healthy transfer, and leaves time to answer a caller who waits.
+const AwayPatience = 500 * time.Millisecond
 
 // mayWaitAway is true only for a while (T3). A delivery holds goods itself, for which the others may be waiting,
-// and those may also need a chain that is down. It goes by two chains' clocks, so it trusts no wide gap in either direction.
+// and those may also need a chain that is down. Only the courier knows how long it has waited. One of an earlier
+// format does not say, and leaves the transfer's age. That goes by two chains' clocks, so no wide gap is trusted in either direction.
 func (x *execution) mayWaitAway(t *transfer) bool {
-	age := x.now() - t.number.Taken()
-	return -awayPatience < age && age < awayPatience
+	return t.patient || x.now().Time().Sub(t.number.Taken().Time()).Abs() < AwayPatience
 }
 
 func (l *leg) escrowField() []byte { return packWords(nil, [][]byte{l.key, l.goods.item}) }

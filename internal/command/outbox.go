@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -87,8 +88,15 @@ func (p Parcel) Delivery(origin view.ChainID, floor Serial) [][]byte {
 	return append([][]byte{[]byte("DELIVER"), strconv.AppendUint(nil, uint64(origin), 10), floor.field(), p.number.field()}, p.args...)
 }
 
+// Patient returns a Delivery that waits for goods which may be refunded, however old its transfer is.
+func Patient(delivery [][]byte) [][]byte { return slices.Insert(delivery, 1, []byte("WAIT")) }
+
 // parseDeliver parses what follows the name in a Delivery.
 func (r *Request) parseDeliver(args [][]byte) error {
+	patient := len(args) > 0 && Is(args[0], "wait")
+	if patient {
+		args = args[1:]
+	}
 	if len(args) < 3 || len(args[1]) != serialSize || len(args[2]) != serialSize {
 		return errSyntax
 	}
@@ -98,6 +106,7 @@ func (r *Request) parseDeliver(args [][]byte) error {
 		return errSyntax
 	}
 	t.origin, t.floor, t.number, t.internal = view.ChainID(origin), serialIn(args[1]), serialIn(args[2]), true
+	t.patient = patient
 	r.stage(t, (*execution).deliver, &t.away)
 	return nil
 }
@@ -110,6 +119,8 @@ func (p Parcel) Settlement(reply []byte) (*Request, error) {
 	earlier, again := outcomeSaid(string(header[1:]))
 	if again {
 		outcome = earlier.pack(nil)
+	} else if string(header[1:]) == ErrInEscrow.Error() {
+		return nil, ErrInEscrow
 	} else if header[0] != '$' {
 		return nil, errors.New(string(header[1:]))
 	}

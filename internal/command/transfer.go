@@ -48,7 +48,7 @@ func (x *execution) take(t *transfer) result {
 	stored, known := x.state.Get(t.receiptKey, nil)
 	if !known {
 		outcome := x.runHalf(func() error { return waitIfHeld(x.takeAtHome(t), true) }, outcomePending)
-		if outcome.is(failure(errInEscrow)) { // That passes, so it must not spend the ID.
+		if outcome.is(failure(ErrInEscrow)) { // That passes, so it must not spend the ID.
 			return outcome
 		} else if outcome.is(outcomePending) {
 			x.post(t)
@@ -173,7 +173,7 @@ func (x *execution) deliver(t *transfer) result {
 	}
 	if !decided {
 		first := x.runHalf(func() error { return waitIfHeld(x.runLegs(t.away.legs), x.mayWaitAway(t)) }, outcomeDone)
-		if first.is(failure(errInEscrow)) { // The courier will try again.
+		if first.is(failure(ErrInEscrow)) { // The courier will try again.
 			return first
 		}
 		inbox, copyKey := inboxKey(t.origin), t.copyKey()

@@ -48,6 +48,7 @@ type transfer struct {
 	number, floor Serial
 	origin        view.ChainID
 	outcome       result
+	patient       bool // see Patient
 	// again says that the outcome is that of an earlier settlement, which a restore has undone.
 	again bool
 }

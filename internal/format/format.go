@@ -48,6 +48,9 @@ const LostValues Level = 8
 // ManagersArbitrate is the level from which the managers are arbiters beside eleven or more witnesses too (L5, V7).
 const ManagersArbitrate Level = 8
 
+// PatientDeliveries is the level from which a courier says whether a delivery may still wait for a refund (T3).
+const PatientDeliveries Level = 8
+
 // Backups is the newest level that changed what an operator's command and a node send each other. A command
 // that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).
 const Backups Level = 6

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
@@ -36,7 +37,8 @@ const (
 // Courier delivers and settles the transfers of the chains that its node heads.
 type Courier struct {
 	node    *backend.Node
-	router  forward.Router
+	links   *forward.Links
+	send    func(context.Context, view.ChainID, [][]byte) (reply []byte, _ error)
 	logger  *slog.Logger
 	callers callers
 	wake    wait.Signal
@@ -66,15 +68,16 @@ type outbox struct {
 // NewCourier returns a courier for the named node. It has links of its own, so that no client's backlog holds it up.
 func NewCourier(name string, node backend.Backend, logger *slog.Logger) *Courier {
 	n := &backend.Node{Backend: node, Name: name, Started: time.Now()}
+	links := forward.NewLinks(n, logger)
 	return &Courier{
-		node: n, router: forward.Router{Links: forward.NewLinks(n, logger), View: n.View}, logger: logger,
+		node: n, links: links, send: forward.Router{Links: links, View: n.View}.Write, logger: logger,
 		wake: wait.NewSignal(), due: map[view.ChainID]bool{}, outboxes: map[view.ChainID]*outbox{},
 	}
 }
 
 // Run returns once ctx has ended and no replica is in use.
 func (c *Courier) Run(ctx context.Context) {
-	defer c.router.Links.Close()
+	defer c.links.Close()
 	defer c.running.Wait()
 	all := time.NewTicker(lookEvery)
 	defer all.Stop()
@@ -179,6 +182,8 @@ func (c *Courier) drop(id view.ChainID) {
 // carry never gives up, since only the other chain may refuse a transfer (T4).
 func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 	began := time.Now()
+	var held time.Duration    // how long it has waited for a refund, which is not while the other chain gives no answer (T3)
+	var queued command.Serial // the newest transfer when that began
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		err := c.try(o, d)
 		if err == nil {
@@ -188,8 +193,21 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 			now-time.Duration(last) > complainAfter && c.complainedAt.CompareAndSwap(last, int64(now)) {
 			c.logger.Warn("a transfer is held up; its goods are safe, and it will be tried until it ends", "from", id, "to", d.To, "error", err)
 		}
+		if err == command.ErrInEscrow && held == 0 {
+			o.mu.Lock()
+			queued = o.queue.Newest()
+			o.mu.Unlock()
+		}
 		if !wait.Sleep(o.ctx, pause) {
 			return
+		}
+		if err == command.ErrInEscrow {
+			held += pause
+		}
+		if held >= command.AwayPatience {
+			o.mu.Lock()
+			o.queue.EndWait(d, queued)
+			o.mu.Unlock()
 		}
 	}
 	o.mu.Lock()
@@ -216,8 +234,11 @@ func (c *Courier) try(o *outbox, d Delivery) error {
 	}
 	o.mu.Lock()
 	words := o.queue.Request(d)
+	if o.queue.IsPatient(d) && c.node.Map().Settings.Format >= format.PatientDeliveries {
+		words = command.Patient(words)
+	}
 	o.mu.Unlock()
-	reply, err := c.router.Write(o.ctx, d.To, words)
+	reply, err := c.send(o.ctx, d.To, words)
 	if err != nil {
 		return err
 	}

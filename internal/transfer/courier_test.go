@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -28,9 +29,12 @@ type home struct {
 	state *kv.Memory
 	bad   map[command.Serial]bool
 	dials atomic.Int64
+	level format.Level
 }
 
-func (h *home) Map() *view.Map                       { return &view.Map{Chains: make([]view.Assignment, 1)} }
+func (h *home) Map() *view.Map {
+	return &view.Map{Chains: make([]view.Assignment, 1), Settings: view.Settings{Format: h.level}}
+}
 func (h *home) View(view.ChainID) *view.View         { return &view.View{Members: []view.Member{{Node: "n1"}}} }
 func (h *home) Replica(view.ChainID) backend.Replica { return homeReplica{home: h} }
 

@@ -31,6 +31,9 @@ type Queue struct {
 type lane struct {
 	to               view.ChainID
 	started, waiting []command.Serial
+	// waitedUpTo is the newest transfer that has had its time to wait for a refund (T3). Those that
+	// are queued together spend it together, or goods that stay held would cost each window that time again.
+	waitedUpTo command.Serial
 }
 
 // Delivery is a transfer that is under way. It must be sent until it is settled.
@@ -114,6 +117,18 @@ func (q *Queue) Request(d Delivery) [][]byte {
 		floor = 0
 	}
 	return d.Parcel.Delivery(q.chain, floor)
+}
+
+// IsPatient reports whether a delivery that finds its goods held should wait for them.
+func (q *Queue) IsPatient(d Delivery) bool { return d.Number > q.lane(d.To).waitedUpTo }
+
+// Newest returns the last transfer that it has heard of.
+func (q *Queue) Newest() command.Serial { return q.seen }
+
+// EndWait ends the patience of a delivery, and of those to the same chain up to a number.
+func (q *Queue) EndWait(d Delivery, upTo command.Serial) {
+	l := q.lane(d.To)
+	l.waitedUpTo = max(l.waitedUpTo, upTo)
 }
 
 // Settled says that the delivery's settlement has committed. That may make room for Start.

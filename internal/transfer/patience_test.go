@@ -1,0 +1,88 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+func (homeReplica) ChainTime() kv.Timestamp { return kv.Timestamp(time.Now().UnixMilli()) }
+
+func (r homeReplica) Write(w chain.Write) {
+	r.home.mu.Lock()
+	defer r.home.mu.Unlock()
+	r.home.state.Apply(w.Execute(r.home.state, kv.Turn{Time: r.ChainTime()}))
+	w.Done(nil)
+}
+
+func (h *home) run(t *testing.T, words [][]byte) []byte {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	effects, reply := parse(t, words).Execute(h.state, kv.Turn{Time: homeReplica{}.ChainTime()}, command.RESP2, nil)
+	h.state.Apply(effects)
+	return reply
+}
+
+// claimHeldUnit has the last unit of a drop held by one who cannot pay, and claimed by others. No delivery of theirs
+// arrives for 3 s, and the holder's takes so much longer. It returns the claims' outcomes, 2 s after the first arrived.
+func claimHeldUnit(t *testing.T, level format.Level, claims int, holderLater time.Duration) (outcomes []string) {
+	h, began := &home{state: kv.NewMemory(), level: level}, time.Now()
+	h.run(t, fields("SET {rich}c 1000"))
+	h.run(t, fields("SET {drop}stock 1"))
+	h.run(t, fields("TRANSFER {drop} holder NOWAIT 4 GIVE {poor}c {drop}c 1 4 GIVE {drop}stock {poor}hats 1"))
+	for id := range claims {
+		h.run(t, fields(fmt.Sprintf("TRANSFER {rich} %d NOWAIT 4 GIVE {rich}c {drop}c 1 4 GIVE {drop}stock {rich}hats 1", id)))
+	}
+	courier := NewCourier("n1", h, slog.New(slog.DiscardHandler))
+	courier.send = func(ctx context.Context, _ view.ChainID, words [][]byte) ([]byte, error) {
+		if time.Since(began) < 3*time.Second {
+			return nil, chain.ErrNoLease
+		}
+		if level < format.PatientDeliveries && command.Is(words[1], "wait") {
+			t.Error("an earlier release cannot parse the delivery")
+		}
+		if slices.ContainsFunc(words, func(word []byte) bool { return command.Is(word, "holder") }) && !wait.Sleep(ctx, holderLater) {
+			return nil, ctx.Err()
+		}
+		return h.run(t, words), nil
+	}
+	go courier.Run(t.Context())
+	time.Sleep(5 * time.Second)
+	for id := range claims {
+		outcomes = append(outcomes, strings.TrimSpace(string(h.run(t, fields(fmt.Sprint("OUTCOME {rich} ", id))))))
+	}
+	return outcomes
+}
+
+func TestAClaimThatAFailoverHasDelayedWaitsForARefund(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outcomes := claimHeldUnit(t, format.PatientDeliveries, 3, 300*time.Millisecond)
+		if slices.Sort(outcomes); outcomes[0] != "+DONE" || !strings.HasPrefix(outcomes[2], "-REFUSED") {
+			t.Errorf("the claims end in %q", outcomes)
+		}
+	})
+}
+
+func TestQueuedClaimsWaitForARefundTogether(t *testing.T) {
+	for _, level := range []format.Level{format.PatientDeliveries - 1, format.PatientDeliveries} {
+		synctest.Test(t, func(t *testing.T) {
+			for _, outcome := range claimHeldUnit(t, level, 10*window, time.Hour) {
+				if !strings.Contains(outcome, "may yet be refunded") {
+					t.Fatalf("a claim is %q", outcome)
+				}
+			}
+		})
+	}
+}
