@@ -26,6 +26,10 @@ type clock struct {
 	jumpedAt Time
 	// split is set while half of the clocks are far from the other half, so that no time has a majority.
 	split bool
+	// borneOut is set if more clocks than two wrong ones have shown the agreed time, since it last jumped.
+	borneOut bool
+	// mateDoubts is set while a mate doubts it. One that has started since the jump has seen none itself.
+	mateDoubts bool
 }
 
 const (
@@ -54,12 +58,18 @@ func (c *clock) agree(now Time, to offset) {
 }
 
 // reliable reports whether anything may be deleted by the chain's time.
-func (c *clock) reliable() bool { return c.agreed && !c.doubted && !c.split }
+func (c *clock) reliable() bool { return c.agreed && !c.isHeldBack() }
+
+func (c *clock) isHeldBack() bool { return c.doubted || c.mateDoubts || c.split }
+
+// unknown reports whether the time is only that of the half which happened to be heard first.
+func (c *clock) unknown() bool { return c.agreed && c.split && !c.borneOut }
 
 // clockReading is where a mate's clock lies. It was read some time between an ask and its answer.
 type clockReading struct {
 	low, high offset
 	valid     bool
+	doubts    bool // the mate's own clock.doubted
 }
 
 // noteClock takes the time of day from a Grant. One that took longer than a lease says too little.
@@ -67,7 +77,7 @@ type clockReading struct {
 // So does its first after a silence.
 func (r *Replica) noteClock(sender *mate, m *Message, wasSilent bool) {
 	first := !sender.clock.valid || wasSilent
-	sender.clock = clockReading{low: m.TimeOfDay - r.now, high: m.TimeOfDay - m.Asked, valid: r.now-m.Asked <= r.settings.Lease}
+	sender.clock = clockReading{low: m.TimeOfDay - r.now, high: m.TimeOfDay - m.Asked, valid: r.now-m.Asked <= r.settings.Lease, doubts: m.DoubtsTime}
 	if first || !r.clock.agreed {
 		r.setClock()
 	}
@@ -78,15 +88,18 @@ func (r *Replica) noteClock(sender *mate, m *Message, wasSilent bool) {
 func (r *Replica) setClock() {
 	own := r.host.ClockOffset()
 	lows, highs := append(make([]offset, 0, 8), own), append(make([]offset, 0, 8), own)
+	r.clock.mateDoubts = false
 	for _, m := range r.mates {
 		if m.clock.valid && !r.isSilent(m) {
 			lows, highs = append(lows, m.clock.low), append(highs, m.clock.high)
+			r.clock.mateDoubts = r.clock.mateDoubts || m.clock.doubts
 		}
 	}
 	slices.Sort(lows)
 	slices.Sort(highs)
 	n := len(lows)
-	enough := n >= min(clocksNeeded, r.sizes().Replicas)
+	needed := min(clocksNeeded, r.sizes().Replicas)
+	enough := n >= needed
 	if enough {
 		apart := lows[n/2] - highs[(n-1)/2]
 		if r.clock.split = apart > smallestJump; apart > r.settings.Lease && r.clock.agreed {
@@ -96,13 +109,24 @@ func (r *Replica) setClock() {
 	switch {
 	case enough && !r.clock.split:
 		agreed := min(max(own, lows[(n-1)/2]), highs[n/2])
+		steady := (agreed - offset(r.gate.clockOffset.Load())).Abs() <= smallestJump
+		r.clock.borneOut = r.clock.borneOut && steady || clocksNear(agreed, lows) >= needed
 		r.clock.agree(r.now, agreed)
 		r.gate.clockOffset.Store(int64(agreed))
 		r.gate.clockAgreed.Store(true)
 	case !r.clock.agreed:
 		r.gate.clockOffset.Store(int64(own))
 	}
-	r.gate.clockDoubted.Store(r.clock.doubted || r.clock.split)
+	r.gate.clockDoubted.Store(r.clock.isHeldBack())
+}
+
+func clocksNear(to offset, clocks []offset) (near int) {
+	for _, c := range clocks {
+		if (c - to).Abs() <= smallestJump {
+			near++
+		}
+	}
+	return near
 }
 
 // ChainTime returns the chain's time of day, as this replica tells it (E1). It is safe for concurrent use.

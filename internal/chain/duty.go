@@ -69,7 +69,8 @@ func (r *Replica) doDuties() {
 // turn describes the entry that the head would make now.
 func (r *Replica) turn() kv.Turn {
 	next := view.Position{View: r.view.Number, Seq: r.log.last().Seq + 1}
-	return kv.Turn{Position: next, Time: r.gate.ChainTime(r.now), Steady: r.now, LoneClock: !r.clock.reliable(), Budget: &r.budget}
+	return kv.Turn{Position: next, Time: r.gate.ChainTime(r.now), Steady: r.now, Budget: &r.budget,
+		LoneClock: !r.clock.reliable(), TimeUnknown: r.clock.unknown()}
 }
 
 // clientsTurn also says whether a duty has work left, and whether a disk is nearly full.

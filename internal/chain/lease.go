@@ -116,7 +116,7 @@ func (r *Replica) askForPromises() {
 func (r *Replica) onAsk(from string, sender *mate, m *Message) {
 	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, Lease: m.Lease, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), Exhausted: r.host.Exhausted(),
 		TimeOfDay: r.now + r.host.ClockOffset()}
-	grant.Cold = !r.host.Warm()
+	grant.Cold, grant.DoubtsTime = !r.host.Warm(), r.clock.doubted
 	if sender != nil {
 		grant.Promised = true
 		r.promise(from, m.From, r.now+m.Lease)

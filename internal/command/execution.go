@@ -24,7 +24,7 @@ type execution struct {
 	writeLimit      int      // on the draft's size
 	work, workLimit int      // see doWork
 	visits          int      // see gather.go
-	namedPast       bool     // it was given a time of day that has passed by the chain's
+	needsClock      bool     // it was given a time of day that has passed by the chain's, or a lifetime while that is unknown
 	overworked      bool     // visits has passed its limit, even if the execution then recovered
 	turn            kv.Turn  // of a write, or of a read that has followed one to the head
 	clock           kv.Clock // of any other read
@@ -45,7 +45,7 @@ func newExecution() *execution {
 func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
 	x.readLimit, x.writeLimit, x.visits, x.overworked = maxRead, maxEffects, 0, false
-	x.work, x.workLimit, x.namedPast = 0, math.MaxInt, false
+	x.work, x.workLimit, x.needsClock = 0, math.MaxInt, false
 }
 
 // now returns the chain's time, which is the same throughout a request.

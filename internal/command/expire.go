@@ -63,7 +63,7 @@ func (x *execution) resolve(c call, form timeForm, n int64) kv.Timestamp {
 		x.failTime(c)
 	}
 	at := kv.Timestamp(base + n*form.unit)
-	x.namedPast = x.namedPast || !form.relative && 0 < at && at <= x.now()
+	x.needsClock = x.needsClock || !form.relative && 0 < at && at <= x.now() || form.relative && n > 0 && x.turn.TimeUnknown
 	return at
 }
 

@@ -34,7 +34,7 @@ func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
 	start, due := len(out), x.turn.Overdue && (!x.expireOverdue(r) || slices.ContainsFunc(x.draft.ops, removesData))
 	if x.rollBack(savepoint{}); !due {
 		x.bytesRead = 0
-		if out = x.runWrite(r, p, out); !x.namedPast { // Such a deadline deletes at once.
+		if out = x.runWrite(r, p, out); !x.needsClock { // Such a deadline deletes at once, or may come far too soon.
 			return out
 		}
 	}

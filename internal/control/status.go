@@ -77,6 +77,8 @@ type NodeStatus struct {
 	Aside       []string       `json:"aside,omitempty"`   // see Traffic.Aside
 	Differences []string       `json:"differences,omitempty"`
 	Quarantine  *Quarantine    `json:"quarantine,omitempty"`
+
+	ClockDoubted bool `json:"clock_doubted,omitempty"` // see Traffic.ClockDoubted
 }
 
 // Quarantine says why a node that runs is kept out of the chains (M6).

@@ -32,6 +32,8 @@ type Traffic struct {
 	NearlyFull bool   `json:"disk_nearly_full,omitempty"`
 	// Damaged lists the chains of which damage to the node's disk has taken something that is not back yet.
 	Damaged []view.ChainID `json:"damaged,omitempty"`
+	// ClockDoubted says that one of the node's chains expires nothing, since it cannot trust its clocks (E1).
+	ClockDoubted bool `json:"clock_doubted,omitempty"`
 	// Aside lists the files of writes that the node has set aside, since their chains went on without them (C7).
 	Aside []string `json:"aside,omitempty"`
 	// Differences are what the node's scrubs have found between replicas, with what to do about each.

@@ -42,3 +42,11 @@ func TestReplicasThatShareAMachineAreNamed(t *testing.T) {
 	status.Chains[0].Members = append(status.Chains[0].Members, "d1")
 	expect("while one is replaced", 0, 0)
 }
+
+func TestADoubtedClockIsAProblem(t *testing.T) {
+	status := &control.Status{Leader: "m1", Chains: make([]control.ChainStatus, 1),
+		Nodes: []control.NodeStatus{{NodeInfo: view.NodeInfo{Name: "n1"}, Up: true, ClockDoubted: true}}}
+	if found := problems(status, findings{}); len(found) != 1 || !strings.Contains(found[0].What, "(n1) expire nothing") {
+		t.Errorf("%+v", found)
+	}
+}

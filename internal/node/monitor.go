@@ -148,6 +148,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 			Disk:         control.Disk{FreeBytes: space.Free, SizeBytes: space.Size},
 			Keys:         n.keys.Load(),
 			NearlyFull:   n.store.NearlyFull(),
+			ClockDoubted: n.clockDoubted(),
 			Damaged:      n.store.Damage().Chains,
 			Aside:        slices.DeleteFunc(n.store.Aside(), store.IsDisowned),
 			Differences:  n.differences(),

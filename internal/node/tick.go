@@ -56,14 +56,20 @@ func (n *node) tick(ctx context.Context) {
 
 // watchClocks reports whether any chain doubts its time (E1), and tells the operator when that begins.
 func (n *node) watchClocks(before bool) (doubted bool) {
-	for r := range n.replicas() {
-		doubted = doubted || r.gate.ClockDoubted()
-	}
-	if doubted && !before {
+	if doubted = n.clockDoubted(); doubted && !before {
 		n.Logger.Error("a chain expires nothing, since half of its clocks are far from the rest, or most have jumped ahead together; " +
 			"set the wrong ones right, and within the hour after such a jump")
 	}
 	return doubted
+}
+
+func (n *node) clockDoubted() bool {
+	for r := range n.replicas() {
+		if r.gate.ClockDoubted() {
+			return true
+		}
+	}
+	return false
 }
 
 // setFeedTime keeps a wrong clock here from ending the feed's entries too soon or too late.
