@@ -172,6 +172,19 @@ func TestAnErasureWaitsAMomentForATransfer(t *testing.T) {
 	})
 }
 
+func TestAWaitingErasureIsTriedOnlyAFewTimes(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		f, client := c.chains[0], c.connect(node)
+		client.send("SET {b}wallet 5", "TRANSFER {b} gift NOWAIT 4 GIVE {b}wallet {a}wallet 5").want("+OK", "+PENDING")
+		client.send("TAGERASE {b}").want("-TRYAGAIN a transfer...")
+		f.locked(func() {
+			if f.next.Seq > 15 {
+				t.Errorf("the head has run %d writes", f.next.Seq)
+			}
+		})
+	})
+}
+
 func TestAnErasureIsNotQueuedAsATxnsStep(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.connect("a").send("MULTI", "TXN {b} id 2 TAGERASE {b}", "EXEC").want("+OK", "-ERR Command not allowed inside a transaction", "-EXECABORT...")

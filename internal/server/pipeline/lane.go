@@ -195,7 +195,8 @@ func (p *Pipeline) settleReported(c *call) bool {
 	case c.err == errPaused:
 		return p.relay(c)
 	case c.err == command.ErrTransferPending && l.applied == 0 && p.now < c.arrived+erasureWaits:
-		l.pauseUntil = p.now + retryPause
+		// Each try goes through the outbox, which is long if a chain is down, so the pauses double.
+		l.pauseUntil = min(p.now+max(retryPause, p.now-c.arrived), c.arrived+erasureWaits)
 		return p.restart(l)
 	case c.refusesLane() && l.applied == 0:
 		return p.refuseAll(l, c.err)
