@@ -10,8 +10,11 @@ Script: `clocks_wrong_together`. **Partly fixed.**
 
   The doubt has to end. Clocks that were right and are now a day ahead look the same as clocks that were a day behind and are now right, and in the second case
   rentals would never end. It lasts for the shortest of the jump, the time for which the old clock had held, and an hour, so setting the clocks just after a boot costs little.
-  Clocks that are wrong from the start show no jump at all.
+  Clocks that are wrong from the start show no jump at all: nodes that start two days ahead see the same disks and clocks as nodes that have been off for two days.
 
-  Independent testing of this fix (`core_doubted_clock_deletes_by_expireat`) showed that an `EXPIREAT` which had passed by the new time still deleted at once. It now gets TRYAGAIN too. Only the nodes' logs tell of a doubt, and status does not.
-- **Test.** The stories with `jump` in `internal/chain/testdata/expiry`. `test/known/clocks_wrong_together.py` shows what is left.
-- **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile.
+  Independent testing of this fix (`core_doubted_clock_deletes_by_expireat`) showed that an `EXPIREAT` which had passed by the new time still deleted at once. It now gets TRYAGAIN too.
+
+  Reading the code showed three more gaps, which are closed. A head that started after the jump deleted at once, though its mates doubted: they now tell it. A head of four that first heard two wrong clocks kept their time,
+  and counted new rentals from it. Going by its own would be wrong just as often, so it refuses those until three clocks agree. And only the nodes' logs told of a doubt: status now does.
+- **Test.** The stories with `jump` or `skew` in `internal/chain/testdata/expiry`, and `TestADoubtedClockIsAProblem` in `internal/manager`. `test/known/clocks_wrong_together.py` shows what is left.
+- **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile. An answer to an ask has one more flag, which earlier releases ignore.
