@@ -32,7 +32,7 @@ func (c *statusCommand) Help() string {
 
 func (c *statusCommand) Run(ctx context.Context) error {
 	return c.withClient(ctx, c.Wait, func(ctx context.Context, client *control.Client) error {
-		status, err := client.Status(ctx)
+		status, err := client.Glance(ctx)
 		if c.Wait > 0 {
 			status, err = client.Await(ctx, func(s *control.Status) bool { return len(s.Problems) == 0 })
 		}

@@ -216,10 +216,43 @@ func (c *Client) Await(ctx context.Context, done func(*Status) bool) (*Status, e
 // Status asks every manager, and returns the leader's answer or else the newest.
 // It fails if none answers, or if it is not clear which cluster is meant (I3).
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	answers, cluster, err := c.survey(ctx)
+	found, err := c.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
+	status, err := found.status()
+	if err == nil && found.doubt != nil {
+		return nil, found.doubt
+	}
+	return status, err
+}
+
+// Glance is Status for a person to read. It also returns that of a lone manager which may be
+// another cluster's, with that as the first problem: it may be all that there is to see in an outage.
+func (c *Client) Glance(ctx context.Context) (*Status, error) {
+	found, err := c.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := found.status()
+	if err == nil && found.doubt != nil {
+		status.Problems = slices.Insert(status.Problems, 0, Problem{
+			What: fmt.Sprintf("This may be the status of another cluster. Most of --managers are silent, and are not the managers of cluster %s, which has answered.", found.cluster),
+			Fix:  "Check the addresses below. If this is the cluster that you mean, give other commands only the address that answers."})
+	}
+	return status, err
+}
+
+// survey is what the managers have said of themselves.
+type survey struct {
+	answers []answer[Status]
+	cluster string // or "" if none that answered has one
+	// doubt says why that cluster may not be the one that is meant. It passes when more managers answer.
+	doubt error
+}
+
+func (s survey) status() (*Status, error) {
+	answers, cluster := s.answers, s.cluster
 	var best *Status
 	var failures []error
 	selves := map[string]ManagerStatus{}
@@ -263,9 +296,11 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return best, nil
 }
 
-// survey asks every manager for its status, and returns the cluster that they run, or "" if none that answered
-// has one. The first that is found is the client's for good, and an answer from any other is then a failure.
-func (c *Client) survey(ctx context.Context) (answers []answer[Status], cluster string, err error) {
+// survey asks every manager for its status. The first cluster that is found
+// beyond doubt is the client's for good, and an answer from any other is then a failure.
+func (c *Client) survey(ctx context.Context) (survey, error) {
+	var answers []answer[Status]
+	var cluster string
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	meant, hurried := c.meant(), false
@@ -280,32 +315,34 @@ func (c *Client) survey(ctx context.Context) (answers []answer[Status], cluster 
 			cluster, runs[a.cluster] = a.cluster, append(runs[a.cluster], a.addr)
 		}
 		// An answer that might be refused below has to wait for the others.
-		if !hurried && a.err == nil && (meant != "" || len(runs[a.cluster]) > len(c.managers)/2 || !a.reply.ledByOthers(c.managers)) {
+		suspect := meant == "" && a.cluster != "" && len(runs[a.cluster]) <= len(c.managers)/2 && mostlyForeign(c.managers, a.reply.managerAddrs())
+		if !hurried && a.err == nil && !suspect {
 			hurried = true
 			defer time.AfterFunc(stragglerWait, cancel).Stop()
 		}
 		answers = append(answers, a)
 	}
 	if meant != "" || cluster == "" {
-		return answers, cluster, nil
+		return survey{answers: answers, cluster: cluster}, nil
 	}
 	if len(runs) > 1 {
 		var list []string
 		for _, id := range slices.Sorted(maps.Keys(runs)) {
 			list = append(list, id+" at "+strings.Join(slices.Sorted(slices.Values(runs[id])), ","))
 		}
-		return nil, "", Errorf(WrongCluster, "these managers run different clusters: %s; nothing was changed; correct --managers", strings.Join(list, ", and "))
+		return survey{}, Errorf(WrongCluster, "these managers run different clusters: %s; nothing was changed; correct --managers", strings.Join(list, ", and "))
 	}
-	for _, a := range answers {
-		group := a.reply.managerAddrs()
-		if a.cluster == cluster && len(runs[cluster]) <= len(c.managers)/2 && (strayAddress(a.addr, c.managers, group) ||
-			a.reply.ledByOthers(c.managers) && 2*len(runs[cluster]) < len(c.managers)) && mostlyForeign(c.managers, respelled(ctx, group, c.managers)) {
-			return nil, "", Errorf(WrongCluster, "%s is one of the managers %s of cluster %s, and most of --managers are not, so another cluster "+
-				"may be meant; nothing was changed; correct --managers", a.addr, strings.Join(group, ","), cluster)
-		}
+	found := survey{answers: answers, cluster: cluster}
+	if len(runs[cluster]) <= len(c.managers)/2 {
+		found.doubt = found.checkMinority(ctx, c.managers, len(runs[cluster]))
 	}
-	c.Mean(cluster)
-	return answers, cluster, nil
+	if CodeOf(found.doubt) == WrongCluster {
+		return survey{}, found.doubt
+	}
+	if found.doubt == nil {
+		c.Mean(cluster)
+	}
+	return found, nil
 }
 
 // Mean binds the client to a cluster, unless it is bound already or that is "".
@@ -325,16 +362,19 @@ type audience struct {
 
 // findAudience leaves out the managers that have shown themselves to be strangers, since those of an earlier release would obey.
 func (c *Client) findAudience(ctx context.Context) (to audience, err error) {
-	answers, cluster, err := c.survey(ctx)
-	for _, a := range answers {
-		_, refused := errors.AsType[*Error](a.err)
+	found, err := c.survey(ctx)
+	if err = cmp.Or(err, found.doubt); err != nil {
+		return to, err
+	}
+	cluster := found.cluster
+	for _, a := range found.answers {
 		// With no cluster to name, a command is safe only with those that have just answered.
-		if answered := a.err == nil || refused; answered && a.cluster == cluster || cluster != "" && a.cluster == "" && a.err != nil {
+		if !a.silent() && a.cluster == cluster || cluster != "" && a.cluster == "" && a.err != nil {
 			to.addrs = append(to.addrs, a.addr)
 		}
 	}
 	to.cluster = cluster
-	return to, err
+	return to, nil
 }
 
 // command repeats an idempotent call until the leader carries it out or refuses it.
@@ -399,6 +439,11 @@ type answer[Reply any] struct {
 	cluster string // that the manager runs, if it said
 	reply   Reply
 	err     error
+}
+
+func (a answer[Reply]) silent() bool {
+	_, refused := errors.AsType[*Error](a.err)
+	return a.err != nil && !refused
 }
 
 func askAll[Reply any](ctx context.Context, c *Client, addrs []string, cluster, path string, request any) <-chan answer[Reply] {

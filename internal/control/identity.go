@@ -47,11 +47,13 @@ func mostlyForeign(list, group []string) bool {
 	return len(foreign) > len(list)/2
 }
 
-// respelled adds to a group's addresses those of the list that lead to the same hosts and ports.
-func respelled(ctx context.Context, group, list []string) []string {
+// respelled adds to a group's addresses those of the list that lead to the same hosts and ports, and reports whether every name led somewhere.
+func respelled(ctx context.Context, group, list []string) (_ []string, all bool) {
+	all = true
 	resolve := func(addr string) (addrs []string) {
 		host, port, _ := net.SplitHostPort(addr)
 		hosts, _ := net.DefaultResolver.LookupHost(ctx, host)
+		all = all && len(hosts) > 0
 		for _, host := range hosts {
 			addrs = append(addrs, net.JoinHostPort(host, port))
 		}
@@ -66,7 +68,7 @@ func respelled(ctx context.Context, group, list []string) []string {
 			group = append(group, addr)
 		}
 	}
-	return group
+	return group, all
 }
 
 // joinPatience is how long a new node gives all its managers to name their cluster, before it goes by those that have.
@@ -108,7 +110,8 @@ func (l *link) compare(ctx context.Context, intro *intro) {
 	if list, group := s.options.Managers, slices.Concat(intro.Peers, intro.Moved); needed && mostlyForeign(list, group) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		intro.foreign = mostlyForeign(list, respelled(ctx, group, list))
+		group, _ = respelled(ctx, group, list)
+		intro.foreign = mostlyForeign(list, group)
 	}
 }
 
@@ -189,8 +192,44 @@ func (s *Status) managerAddrs() (addrs []string) {
 	return addrs
 }
 
-// ledByOthers reports whether these managers have a majority, and are not spelled as most of the list.
-// If they are those of the list all the same, most of it will answer.
-func (s *Status) ledByOthers(list []string) bool {
-	return s.Leader != "" && mostlyForeign(list, s.managerAddrs())
+// checkMinority says why the cluster that no majority of the list has named may not be the one that is meant (I3).
+// The error is a WrongCluster if the list is to blame, and otherwise more answers may settle it.
+func (s survey) checkMinority(ctx context.Context, list []string, agreeing int) error {
+	few := 2*agreeing < len(list)
+	var doubt error
+	vouched := false
+	heard := slices.DeleteFunc(slices.Clone(s.answers), answer[Status].silent)
+	for _, a := range heard {
+		if a.cluster != s.cluster {
+			continue
+		}
+		if a.err != nil { // It has not named its peers. Beside empty managers it may wait for this very command (M3).
+			if 2*len(heard) < len(list) {
+				doubt = cmp.Or(doubt, a.err)
+			}
+			continue
+		}
+		group := a.reply.managerAddrs()
+		if !mostlyForeign(list, group) {
+			vouched = true
+			continue
+		}
+		known, resolved := respelled(ctx, group, list)
+		// Names that do not resolve may be those of its peers, which are down.
+		stray := slices.Contains(group, a.addr) || resolved && slices.Contains(known, a.addr)
+		what := fmt.Sprintf("%s is one of the managers %s of cluster %s, and most of --managers are not, so another cluster may be meant; "+
+			"nothing was changed; correct --managers", a.addr, strings.Join(group, ","), s.cluster)
+		switch {
+		case !mostlyForeign(list, known):
+			vouched = true
+		case stray, few && a.reply.Leader != "": // With a majority of these managers up, most of the list would answer.
+			return Errorf(WrongCluster, "%s", what)
+		default: // It may be the last of ours, behind a proxy.
+			doubt = Errorf(Unavailable, "%s, or give only %s if that cluster is the one", what, a.addr)
+		}
+	}
+	if vouched || !few {
+		return nil
+	}
+	return doubt
 }

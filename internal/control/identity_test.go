@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -224,7 +225,8 @@ func TestALoneStrangerIsNotTakenHoweverItIsSpelled(t *testing.T) {
 		refused bool
 	}{
 		"it has a majority, and ours are silent":   {[]string{dead, gone, manager("m1", 0)}, true},
-		"it is our last one, behind a proxy":       {[]string{dead, gone, manager("", 0)}, false},
+		"it may be our last one, behind a proxy":   {[]string{dead, gone, manager("", 0)}, true},
+		"that one is given alone":                  {[]string{manager("", 0)}, false},
 		"a slow second one makes most of the list": {[]string{dead, manager("m1", stragglerWait+200*time.Millisecond), manager("m1", 0)}, false},
 		"it is the only one given":                 {[]string{manager("m1", 0)}, false},
 	} {
@@ -240,6 +242,52 @@ func TestALoneStrangerIsNotTakenHoweverItIsSpelled(t *testing.T) {
 		l.compare(t.Context(), &intro)
 		if err := l.meet(intro); (err == nil) != (peers[0] == dead) {
 			t.Errorf("beside %v, the node got %v", peers, err)
+		}
+	}
+}
+
+// Two of our managers are down, and another cluster's, which has no majority just now, has the third address.
+func TestALoneManagerWithNoMajorityBindsNoCommand(t *testing.T) {
+	for name, test := range map[string]struct {
+		self  func(addr string) string // how its peers spell it; nil if it does not say yet
+		shown bool
+	}{
+		"it resolves alike":   {self: func(addr string) string { return addr }},
+		"it does not":         {self: func(string) string { return "192.0.2.3:1" }, shown: true},
+		"it is still waiting": {},
+	} {
+		var addr string
+		var asked, obeyed atomic.Int32
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		mux := http.NewServeMux()
+		mux.Handle(StatusPath, Handle(func(context.Context, StatusRequest) (Status, error) {
+			if asked.Add(1) > 5 {
+				cancel() // The command has asked a few times.
+			}
+			if test.self == nil {
+				return Status{}, Errorf(Waiting, "it waits for its witnesses")
+			}
+			return Status{Settings: view.Settings{Cluster: "theirs"},
+				Managers: []ManagerStatus{{Addr: "192.0.2.1:1"}, {Addr: "192.0.2.2:1"}, {Addr: test.self(addr)}}}, nil
+		}))
+		mux.Handle(LostPath, Handle(func(context.Context, LostRequest) (int32, error) { return obeyed.Add(1), nil }))
+		stranger := httptest.NewUnstartedServer(ForCluster(func() string { return "theirs" }, mux))
+		addr = stranger.Listener.Addr().String()
+		stranger.Start()
+		defer stranger.Close()
+
+		c := NewClient([]string{"localhost:1", "localhost:2", strings.Replace(addr, "127.0.0.1", "localhost", 1)}, transport.TCP{})
+		if _, err := c.Status(t.Context()); err == nil {
+			t.Errorf("%s: a backup would take its status", name)
+		}
+		if status, err := c.Glance(t.Context()); (err == nil) != test.shown {
+			t.Errorf("%s: a glance gave %v", name, err)
+		} else if test.shown && (len(status.Problems) == 0 || !strings.Contains(status.Problems[0].What, "another cluster")) {
+			t.Errorf("%s: its status has the problems %v", name, status.Problems)
+		}
+		if err := c.Lost(ctx, "n1"); err == nil || obeyed.Load() > 0 || c.meant() != "" {
+			t.Errorf("%s: a command gave %v, and the client means %q", name, err, c.meant())
 		}
 	}
 }

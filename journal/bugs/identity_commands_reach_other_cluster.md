@@ -7,4 +7,4 @@ Scripts: `identity_commands_reach_other_cluster`. **Fixed.**
 - **Cause.** The client took the status with the highest version, and sent each command to every address. No request named a cluster.
 - **Fix.** Rule I3. The client finds out which cluster is meant, fails if that is unclear, and names it in each command.
 - **Test.** `TestCommandsReachOneClusterOnly` in `internal/control`.
-- **Cost.** A command first asks for the status, which takes 0.4 s if a manager is paused. A list in which most addresses are stale is refused. If only a stranger answers and the list spells addresses otherwise than its `--peers`, nothing shows the mistake.
+- **Cost.** A command first asks for the status, which takes 0.4 s if a manager is paused. A list in which most addresses are stale is refused. See also [a stranger that is spelled otherwise](identity_lone_stranger_spelled_otherwise.md).
