@@ -148,4 +148,4 @@ Designs that would save hundreds of lines [all cost clients something](large-rep
 - About 120 clients that read slowly but steadily, or 8 whose requests name a thousand keys, make other streams wait until one of theirs has ended.
 - What a stream keeps between its pieces is an estimate. One of a hash with values of 1 MiB may keep 2 MiB.
 - A page of the feed is counted as 1 MiB, even if it has one entry that is larger.
-- A link is read whatever the memory while one of its calls is paused.
+- Requests that wait behind a paused call are read whatever the memory. Their own node holds each client to its share.

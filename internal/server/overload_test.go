@@ -631,6 +631,35 @@ func TestAHeadWithNoMemoryToSpareLeavesALinkUnreadAndAlive(t *testing.T) {
 	})
 }
 
+func TestAPausedCallDoesNotOpenItsLinkToAllElse(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const writes = 300
+		f, head := c.chains[0], c.nodes["a"].server
+		c.connect("d").pour(encode("SET", "{b}large", mib)).want("+OK")
+		relays := c.nodes["d"].server.shared.Budget.Relays
+		others := relays.NewClaim(nil)
+		others.Take(relays.Free())
+		paused := c.connect("d").send("GETDEL {b}large") // Its node has no room for the reply.
+		synctest.Wait()
+
+		head.shared.Budget.Queued.Used.Add(1 << 30)
+		f.hold()
+		f.moving.Store(true)
+		client := c.connect("d").pour(bytes.Repeat(encode("SET", "b", mib[:100]), writes))
+		time.Sleep(10 * time.Second)
+		if queued := head.Stats().QueuedBytes; queued > 128<<10 {
+			t.Errorf("the head has queued %d bytes", queued)
+		}
+		others.Release() // The note that says so is behind the writes.
+		f.locked(func() { f.held = false })
+		f.commit()
+		client.want(slices.Repeat([]string{"+OK"}, writes)...)
+		paused.want("$1048576 x...")
+		head.shared.Budget.Queued.Used.Add(-1 << 30)
+		c.wantNothingHeld()
+	})
+}
+
 // Load is never a reason to refuse, and the streams that wait must hold nothing that the open ones need in order to end.
 func TestStreamsBeyondTheLimitWaitTheirTurn(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {

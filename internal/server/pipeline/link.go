@@ -78,14 +78,30 @@ func (p *Pipeline) drop(l *lane) {
 	p.advanceLane(l)
 }
 
-// linkFull is never true while a call is paused, since the note that ends the pause has to be read.
+// linkFull waits only for calls that end by themselves while one is paused, since the note that ends the pause has to be read.
 func (p *Pipeline) linkFull() bool {
-	if p.queued.Load() < minQueue || p.shared.Budget.Queued.Free() > 0 || len(p.paused) > 0 {
+	if p.queued.Load() < minQueue || p.shared.Budget.Queued.Free() > 0 || len(p.paused) > 0 && !p.movesByItself(minQueue) {
 		return false
 	}
 	p.send([]byte(forward.Pong)) // Its pings go unread too, and it must not take this node for dead.
 	p.wakeBy(p.now + forward.PingEvery)
 	return true
+}
+
+// movesByItself reports whether so many bytes are in lanes that wait for a replica or the disk.
+// Any other may wait for a note, or for memory that a paused call holds.
+func (p *Pipeline) movesByItself(bytes int) bool {
+	for _, l := range p.lanes {
+		if l.first == nil || l.first.stage != inFlight {
+			continue
+		}
+		for c := l.first; c != nil; c = c.nextInLane {
+			if bytes -= c.size; bytes <= 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // sendBulk sends a piece of a reply to another node.
