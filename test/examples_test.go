@@ -1,7 +1,9 @@
 package test
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -109,4 +111,77 @@ print(buy(store, "42", "second", "sword", 300))`
 	if said, _ := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); !strings.Contains(string(said), "InDoubt") {
 		t.Errorf("with no node left, TypeScript said %q", said)
 	}
+}
+
+// A node that has too many clients turns a connection away, which says nothing about the purchase.
+func TestExamplesWaitForANodeWithTooManyClients(t *testing.T) {
+	t.Parallel()
+	examples := buildExamples(t)
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 1, Settings: view.Settings{Replicas: 1, Chains: 1}})
+	ctx, node := clustertest.Context(t), c.Nodes()[0]
+	head := direct(c, node)
+	defer head.Close()
+	must(t, head.Set(ctx, player(42)+":wallet", 1000, 0).Err())
+	// ioredis's own commands would swallow the errors: its CLIENT SETINFO, which comes first unless there is a password, and its check that the cluster is ready.
+	script, err := os.ReadFile(examples["typescript"][1])
+	must(t, err)
+	quiet := strings.Replace(string(script), "redisOptions: {", "enableReadyCheck: false, redisOptions: { disableClientInfo: true,", 1)
+	must(t, os.WriteFile(examples["typescript"][1], []byte(quiet), 0o644))
+	for language, command := range examples {
+		host, port, _ := net.SplitHostPort(crowdedDoor(t, node.Addr))
+		argv := slices.Concat(command, []string{host, port, "42", language, "sword", "300"})
+		if said, _ := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); !strings.Contains(string(said), "bought; ") {
+			t.Errorf("%s said %q", language, said)
+		}
+	}
+	expectOnEveryReplica(t, c, player(42)+":wallet", "400")
+}
+
+// crowdedDoor returns a seed that leads to a node. Its map names another way to that
+// node, which turns the first few connections away as a node does that has too many.
+func crowdedDoor(t *testing.T, node string) (seed string) {
+	host, port, _ := net.SplitHostPort(node)
+	var doors [2]net.Listener
+	for i := range doors {
+		door, err := net.Listen("tcp", host+":0")
+		must(t, err)
+		t.Cleanup(func() { door.Close() })
+		doors[i] = door
+	}
+	direct, crowded := ":"+port+"\r\n", fmt.Sprintf(":%d\r\n", doors[1].Addr().(*net.TCPAddr).Port)
+	serve := func(client net.Conn, refuse bool) {
+		defer client.Close()
+		if refuse {
+			io.WriteString(client, "-ERR max number of clients reached\r\n")
+			io.Copy(io.Discard, client) // The client must not notice the connection's end first.
+			return
+		}
+		server, err := net.Dial("tcp", node)
+		if err != nil {
+			return
+		}
+		go func() { io.Copy(server, client); server.Close() }()
+		for replies := bufio.NewReader(server); ; {
+			line, err := replies.ReadString('\n')
+			if err != nil {
+				return
+			}
+			if line == direct {
+				line = crowded
+			}
+			io.WriteString(client, line)
+		}
+	}
+	for i, refusals := range []int{0, 4} {
+		go func() {
+			for ; ; refusals-- {
+				client, err := doors[i].Accept()
+				if err != nil {
+					return
+				}
+				go serve(client, refusals > 0)
+			}
+		}()
+	}
+	return doors[0].Addr().String()
 }

@@ -31,7 +31,7 @@ async function commit(store: Cluster, key: string, id: string, steps: Step[], pa
     } catch (error) {
       const { name, message } = error as Error;
       // Any other kind of error is the library's own, such as a broken connection.
-      if (name === "ReplyError" && !/^(TRYAGAIN|INDOUBT|MOVED|CLUSTERDOWN|NOSPACE) /.test(message)) {
+      if (name === "ReplyError" && !/^(TRYAGAIN|INDOUBT|MOVED|CLUSTERDOWN|NOSPACE|ERR max number of clients) /.test(message)) {
         if (message.startsWith("REFUSED")) throw new Refused(message);
         if (message.startsWith("IDEXPIRED")) throw new InDoubt(message);
         throw error; // The request is wrong, and will stay so.
