@@ -148,6 +148,7 @@ func (c *conn) serve() error {
 				return nil
 			}
 		case err == resp.ErrNoRoom:
+			c.pipeline.LeaveUnread()
 			c.pipeline.Flush()
 			return nil
 		case errors.Is(err, resp.ErrTooLarge) && c.session.LoggedIn():
@@ -165,6 +166,7 @@ func (c *conn) serve() error {
 	}
 	if c.pipeline.Full() {
 		c.requests.Pause()
+		c.pipeline.LeaveUnread()
 	}
 	c.pipeline.Flush()
 	return nil
@@ -173,12 +175,17 @@ func (c *conn) serve() error {
 // readBatch reads the socket once. The requests that this brings are a batch.
 func (c *conn) readBatch() error {
 	c.requests.Retained = c.session.Retained()
-	if err := c.requests.Fill(); err != nil {
-		return err
+	err := c.requests.Fill()
+	switch err {
+	case nil:
+		c.pipeline.BeginBatch(c.requests.LastRead())
+		c.inBatch = 0
+	case eventloop.ErrWouldBlock:
+		c.pipeline.CaughtUp()
+	case resp.ErrNoRoom:
+		c.pipeline.LeaveUnread()
 	}
-	c.pipeline.BeginBatch(c.requests.LastRead())
-	c.inBatch = 0
-	return nil
+	return err
 }
 
 // dispatch answers or starts one request. An error ends the connection.

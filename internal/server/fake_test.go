@@ -88,6 +88,7 @@ type fakeNode struct {
 	heard    [2]atomic.Pointer[view.View] // overrules the map
 	links    atomic.Int64
 	gagged   atomic.Bool // what it sends on its links is lost
+	slow     atomic.Bool // or takes slowBy
 
 	mu      sync.Mutex
 	down    bool
@@ -146,7 +147,7 @@ func (n *fakeNode) DialForward(_ context.Context, name string) (net.Conn, error)
 		go io.Copy(io.Discard, theirs)
 		go io.WriteString(theirs, "+OK\r\n")
 	default:
-		go far.server.ServeForwarded(gaggable{theirs, &far.gagged})
+		go far.server.ServeForwarded(gaggable{theirs, &far.gagged, &far.slow})
 	}
 	n.links.Add(1)
 	return countedLink{ours, sync.OnceFunc(func() { n.links.Add(-1) })}, nil
@@ -154,12 +155,17 @@ func (n *fakeNode) DialForward(_ context.Context, name string) (net.Conn, error)
 
 type gaggable struct {
 	net.Conn
-	gagged *atomic.Bool
+	gagged, slow *atomic.Bool
 }
+
+const slowBy = 50 * time.Millisecond
 
 func (g gaggable) Write(p []byte) (int, error) {
 	if g.gagged.Load() {
 		return len(p), nil
+	}
+	if g.slow.Load() {
+		time.Sleep(slowBy)
 	}
 	return g.Conn.Write(p)
 }

@@ -123,12 +123,20 @@ func TestAReadIsThrownAwayIfTheLeaseIsGone(t *testing.T) { // R1
 	})
 }
 
-func TestAReadBehindARefusedWriteIsServed(t *testing.T) {
-	for _, node := range []string{"a", "d"} {
-		simulate(t, func(t *testing.T, c *cluster) {
-			c.chains[0].refusal = chain.ErrNoMajority
-			c.connect(node).send("SET b 1", "GET b", "SET b 2", "GET b").want("-TRYAGAIN...", "$-1", "-TRYAGAIN...", "$-1")
-		})
+// A stock client sends the write again by itself, and would return its OK beside the value from before it.
+func TestAReadBehindARefusedWriteIsServedUnlessItWouldMissThat(t *testing.T) {
+	for _, node := range []string{"a", "c", "d"} {
+		for _, atOnce := range []bool{false, true} {
+			simulate(t, func(t *testing.T, c *cluster) {
+				c.chains[0].refusal = chain.ErrNoMajority
+				if atOnce {
+					c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute)))
+				}
+				const refused = "-TRYAGAIN..."
+				client := c.connect(node).send("SET b 1", "GET {b}2", "GET b", "SET {b}2 2", "GET {b}3", "MGET {b}3 {b}2")
+				client.want(refused, "$-1", refused, refused, "$-1", refused).send("GET b", "GET {b}2").want("$-1", "$-1")
+			})
+		}
 	}
 }
 
@@ -283,13 +291,44 @@ func (o *overtaken) Write(write chain.Write) {
 	}
 }
 
-func TestAWriteIsNotRetriedOnceALaterOneWentThrough(t *testing.T) {
+func TestNoWritePassesOneThatIsTurnedAway(t *testing.T) {
 	for _, node := range []string{"a", "d"} {
 		simulate(t, func(t *testing.T, c *cluster) {
 			c.nodes["a"].replicas[0] = &overtaken{Replica: c.nodes["a"].replicas[0]}
-			c.connect(node).send("SET b 1", "SET b 2").want("-TRYAGAIN...", "+OK").send("GET b").want("$1 2")
+			c.connect(node).send("APPEND b 1", "APPEND b 2").want(":1", ":2").send("GET b").want("$2 12")
 		})
 	}
+}
+
+func TestNoForwardedWritePassesOneThatIsRefusedWhileItIsOnItsWay(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		f, client, slow := c.chains[0], c.connect("d"), &c.nodes["a"].slow
+		client.send("SET b 0").want("+OK")
+		f.locked(func() { f.refusal = chain.ErrNoMajority })
+		slow.Store(true)
+		client.send("SET b 1")
+		synctest.Wait()
+		f.locked(func() { f.refusal = nil })
+		client.send("SET b 2", "GET {b}other").want("-TRYAGAIN...", "-TRYAGAIN...", "$-1")
+		client.send("GET b").want("$1 0").send("SET b 1", "SET b 2", "GET b").want("+OK", "+OK", "$1 2")
+	})
+}
+
+// Were it refused, a busy connection's writes on the slot would be too, for a second.
+func TestAWriteThatIsTurnedAwayIsRetriedThoughTheNextIsInDoubt(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client, a := c.connect("d").send("SET b 0").want("+OK"), c.nodes["a"]
+		c.chains[0].setMembers("b", "c")
+		c.tell("a", "b", "c")
+		a.slow.Store(true)
+		client.send("APPEND b 1")
+		synctest.Wait()
+		a.gagged.Store(true)
+		client.send("APPEND b 2", "GET b")
+		time.Sleep(2 * slowBy)
+		a.cut(true)
+		client.want(":2", "-INDOUBT...", "$2 01")
+	})
 }
 
 func TestAForwardedWriteThatWasSentIsInDoubt(t *testing.T) { // W4

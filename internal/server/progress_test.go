@@ -110,14 +110,14 @@ func TestNoWritePassesOneThatAShortChainRefuses(t *testing.T) {
 
 		// The head gives up on the first, and then takes writes again.
 		f.locked(func() { f.backlogged = true })
-		client.send("SET b 1", "SET b 2", "GET b")
+		client.send("SET b 1", "SET b 2", "GET {b}other")
 		synctest.Wait()
 		f.locked(func() {
 			f.backlog[0].Done(chain.ErrNoMajority)
 			f.backlog, f.backlogged = f.backlog[1:], false
 		})
 		f.runBacklog(2)
-		client.want("-TRYAGAIN...", "-TRYAGAIN...", "$-1").send("SET b 3").want("+OK")
+		client.want("-TRYAGAIN...", "-TRYAGAIN...", "$-1").send("GET b").want("$-1").send("SET b 3").want("+OK")
 
 		// It does so amid a long pipeline. That is over once the client sends the first again, or a second has passed.
 		long := "SET b " + strings.Repeat("x", 600)
@@ -140,6 +140,41 @@ func TestNoWritePassesAReadThatIsRefused(t *testing.T) {
 		c.chains[0].failingOver.Store(true)
 		client := c.connect("a").send("GET b", "DEL b").send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 1<<10)}, 64)...)
 		client.want("-TRYAGAIN the key was being written...", "-TRYAGAIN the key was being written...")
+	})
+}
+
+func TestNoWriteThatIsLeftUnreadPassesARefusal(t *testing.T) {
+	for _, first := range []string{"GET b", "SET b 2"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.connect("b").pour(encode("SET", "a", mib[:200_000])).want("+OK")
+			c.dirty(t)
+			c.chains[0].locked(func() { c.chains[0].backlogged = true })
+			// The large replies wait for their turn, and then for the client. The node reads nothing meanwhile.
+			client := c.connect("a").send(append([]string{first}, slices.Repeat([]string{"GET a"}, 8)...)...)
+			synctest.Wait()
+			client.send("SET b 3")
+			time.Sleep(time.Second)
+			synctest.Wait()
+			c.chains[0].locked(func() {
+				for _, write := range c.chains[0].backlog {
+					write.Done(chain.ErrNoMajority)
+				}
+				c.chains[0].held, c.chains[0].backlogged = false, false
+			})
+			time.Sleep(2 * time.Second)
+			client.want("-TRYAGAIN...").want(slices.Repeat([]string{"$200000..."}, 8)...).want("-TRYAGAIN...")
+			client.send("SET b 4").want("+OK")
+		})
+	}
+}
+
+func TestGoRedisIsNotToldToRepeatAWriteThatIsLeftUnread(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("b").pour(encode("SET", "a", mib[:200_000])).want("+OK")
+		c.dirty(t)
+		client := c.connect("a").send("hello 2").want("...").send("GET b", "GET {a}"+mib[:600], "GET a")
+		synctest.Wait()
+		client.send("INCR {a}wallet").want("-TRYAGAIN", "$-1", "$200000...", ":1")
 	})
 }
 

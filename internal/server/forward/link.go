@@ -38,6 +38,9 @@ const (
 // ErrUnreachable says that the request had no effect, and that another node may do better.
 const ErrUnreachable chain.TryAgain = "the node that serves this key cannot be reached"
 
+// ErrBehind says that the request had no effect, since one before it had none. No client sees it.
+var ErrBehind = errors.New("BEHIND a request that did not run")
+
 var (
 	errIdle     = errors.New("idle")
 	errReplaced = errors.New("it is silent, and its chains have gone on without it")
@@ -172,8 +175,8 @@ type pending struct {
 	dueAt    time.Time // if the head has said when it would give this write up
 }
 
-// Send does not block. Its callers bound what a link holds.
-func (l *Link) Send(call Call) {
+// Send does not block. Its callers bound what a link holds. They say if the client has an earlier call on the slot under way.
+func (l *Link) Send(call Call, behind bool) {
 	client, credit := call.Credit()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -183,7 +186,7 @@ func (l *Link) Send(call Call) {
 	}
 	l.newest++
 	l.calls[l.newest] = pending{Call: call}
-	l.queue(Note{Kind: Request, ID: client, Credit: credit}, call.Words())
+	l.queue(Note{Kind: Request, ID: client, Credit: credit, Behind: behind && l.Writes}, call.Words())
 }
 
 // Abandon says that a client no longer wants its calls on a slot. They end as usual, but may have no effect.
@@ -429,6 +432,8 @@ func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {
 		call.Done(ErrUnreachable)
 	case bytes.HasPrefix(value, []byte("-MOVED ")):
 		call.Done(Moved(bytes.TrimSpace(value[bytes.LastIndexByte(value, ' '):])))
+	case bytes.HasPrefix(value, []byte("-BEHIND ")):
+		call.Done(ErrBehind)
 	default:
 		call.Deliver(value)
 	}

@@ -36,7 +36,7 @@ func (r Router) Write(ctx context.Context, id view.ChainID, words [][]byte) ([]b
 
 func (r Router) send(ctx context.Context, node string, words [][]byte) ([]byte, error) {
 	call := &ownWrite{words: words, done: make(chan error, 1)}
-	r.Links.Get(Key{Node: node, Protocol: command.RESP2, Writes: true}).Send(call)
+	r.Links.Get(Key{Node: node, Protocol: command.RESP2, Writes: true}).Send(call, false)
 	select {
 	case err := <-call.done:
 		return call.reply, err

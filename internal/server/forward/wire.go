@@ -26,13 +26,20 @@ import (
 //
 // A Request note with no request after it says that the client has gone, and has a slot in place of credit.
 // Those of its requests on that slot that have not run are then refused.
+//
+// A request may be on its way while the one before it is refused or turned away, and must not pass that one.
+// So its note says that it is behind another of its client's on the slot, and it then gets ErrBehind.
 
 // Note is a word that a node puts before a request, or sends by itself.
 type Note struct {
 	Kind   NoteKind
 	ID     uint64 // the client of a Request, or else the number of a paused request
 	Credit int
+	Behind bool
 }
+
+// behindBit is in a note's ID, of which earlier releases use only the lower bits.
+const behindBit = 1 << 63
 
 // NoteKind is a note's first byte, with which no command starts.
 type NoteKind byte
@@ -62,12 +69,16 @@ func ParseNote(word []byte) (Note, bool) {
 	if len(word) != noteSize || NoteKind(word[0]) > Ping {
 		return Note{}, false
 	}
-	return Note{NoteKind(word[0]), binary.BigEndian.Uint64(word[1:]), int(binary.BigEndian.Uint32(word[9:]))}, true
+	id := binary.BigEndian.Uint64(word[1:])
+	return Note{NoteKind(word[0]), id &^ behindBit, int(binary.BigEndian.Uint32(word[9:])), id&behindBit != 0}, true
 }
 
 // append encodes the note, and the words of its request if it has one.
 func (n Note) append(out []byte, words [][]byte) []byte {
 	note := [noteSize]byte{byte(n.Kind)}
+	if n.Behind {
+		n.ID |= behindBit
+	}
 	binary.BigEndian.PutUint64(note[1:], n.ID)
 	binary.BigEndian.PutUint32(note[9:], uint32(n.Credit))
 	out = command.AppendBulk(command.AppendArray(out, 1+len(words)), note[:])

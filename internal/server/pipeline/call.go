@@ -47,6 +47,7 @@ type progress struct {
 	size          int         // what it adds to Pipeline.queued
 	cost          int         // what it adds to Pipeline.writing
 	alone         bool        // it is light, and began with nothing of its client's before it
+	sentBehind    bool        // see forward.Note.Behind
 	credit        int         // the room that its own node has for the reply, if that is another
 	claim         *wait.Claim // for a large reply, or its next piece
 	open          *wait.Claim // for a stream
@@ -189,7 +190,7 @@ func nextRoom(room, needed int) int {
 func (c *call) Request() *command.Request { return &c.request }
 
 func (c *call) Done(err error) {
-	if _, refused := err.(chain.TryAgain); refused && c.write { // The head has yet to run the next.
+	if _, refused := err.(chain.TryAgain); (refused || err == chain.ErrElsewhere) && (c.write || c.following) { // The head has yet to run the next.
 		c.fence.Store(true)
 	}
 	putOff := c.err == command.ErrStillExpiring || c.err == command.ErrMayBeDue || c.err == command.ErrTransferPending

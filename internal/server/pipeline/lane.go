@@ -31,9 +31,9 @@ import (
 //   - A call whose reply outgrows its room at the head has no effect, and nor have those behind it. They all start again.
 //     So they do behind one that first has more to expire than an entry takes.
 //     If it has to wait for expiry, a transfer or the mending of damage, they are all refused.
-//   - The writes behind one that gets TRYAGAIN get it too (refusal.go).
-//   - A call that is turned away starts again, with all that are behind it,
-//     unless one of those is a write that may have taken effect.
+//   - The writes behind one that gets TRYAGAIN get it too, and so do the reads of their keys (refusal.go).
+//   - A call that is turned away starts again, with all that are behind it. The head runs none of those (link.go),
+//     but a broken link may leave them in doubt. They then end so, and a read before them is refused.
 //
 // Lanes are independent, so a chain in trouble delays other chains' replies but
 // does not make their requests fail.
@@ -204,7 +204,13 @@ func (p *Pipeline) settleReported(c *call) bool {
 		l.troubledSince = never
 		p.noteRoom(c)
 		return p.restart(l)
+	case c.err == forward.ErrBehind && l.applied == 0:
+		l.troubledSince = never
+		return p.restart(l)
 	case c.err != nil && p.mayRestart(c):
+		if c.write && l.applied > 0 && l.putDoubtFirst() {
+			return true
+		}
 		l.noteTrouble(c.started)
 		if l.applied == 0 && p.now < p.deadline(c) {
 			return p.restart(l)
@@ -214,6 +220,20 @@ func (p *Pipeline) settleReported(c *call) bool {
 		p.finish(c, c.err)
 	}
 	return true
+}
+
+// putDoubtFirst lets a write that is in doubt, if there is one, end before the calls that are to start again. It keeps no order.
+func (l *lane) putDoubtFirst() bool {
+	for before := l.first; before.nextInLane != l.held; before = before.nextInLane {
+		if c := before.nextInLane; c.stage == reported && c.write && c.err == chain.ErrInDoubt {
+			before.nextInLane, c.nextInLane, l.first = c.nextInLane, l.first, c
+			if l.last == c {
+				l.last = before
+			}
+			return true
+		}
+	}
+	return false
 }
 
 var laneRefusals = []error{command.ErrMayBeDue, command.ErrTransferPending, chain.ErrDamaged}
@@ -258,6 +278,9 @@ func (p *Pipeline) finish(c *call, err error) {
 		}
 	}
 	p.refuseBehind(c)
+	if p.conn.FromNode && (turnedAway(err) || c.tryAgain() != nil) {
+		p.stopBehind(c)
+	}
 	if !c.reading { // The reads behind it must see what it did or saw, which may be newer than their arrival.
 		p.readsArrived = chain.JustNow
 	}
@@ -288,7 +311,7 @@ func (p *Pipeline) holdsUpOthers(c *call) bool {
 // mayRestart reports whether a failed call had no effect, and could do better on another try.
 func (p *Pipeline) mayRestart(c *call) bool {
 	// A replica that refuses a write may still serve the read behind it.
-	return !c.begun && (c.following || c.err == errOutgrown || turnedAway(c.err) && !c.direct)
+	return !c.begun && (c.following || c.err == errOutgrown || c.err == forward.ErrBehind || turnedAway(c.err) && !c.direct)
 }
 
 // restart makes every call of the lane a held one again, once all have reported.
@@ -357,7 +380,7 @@ func (p *Pipeline) handOver(c *call, link *forward.Link) {
 	p.start(c)
 	if link != nil {
 		p.conn.Counters.Forwarded.Add(1)
-		link.Send(c)
+		link.Send(c, c != c.lane.first)
 		return
 	}
 	switch c.replica = p.node.Replica(c.lane.chain); {

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
@@ -37,6 +38,52 @@ func (p *Pipeline) TakeNote(words [][]byte) [][]byte {
 		p.drop(c.lane)
 	}
 	return nil
+}
+
+// stopBehind follows the end of a call that had no effect. Its own node has not heard yet,
+// and whatever that sends behind it until then must have none either.
+func (p *Pipeline) stopBehind(c *call) {
+	l := c.lane
+	if c.refusal == forward.ErrBehind || !c.write && !c.sentBehind {
+		return
+	}
+	p.stopped.add(l.key)
+	for behind := c.nextInLane; behind != nil; behind = behind.nextInLane {
+		if behind.sentBehind {
+			behind.refusal = forward.ErrBehind
+			l.fence.Store(true)
+		}
+	}
+}
+
+// stoppedLanes has the keys of the lanes that run nothing until their own node starts them afresh.
+// It may never do so, and they are forgotten once nothing can be on its way any more.
+type stoppedLanes struct {
+	newer, older map[uint64]bool
+	agedAt       time.Duration
+}
+
+// stopLasts is many times as long as a link may be silent.
+const stopLasts = 10 * time.Second
+
+func (s *stoppedLanes) has(key uint64) bool { return s.newer[key] || s.older[key] }
+
+func (s *stoppedLanes) add(key uint64) {
+	if s.newer == nil {
+		s.newer = map[uint64]bool{}
+	}
+	s.newer[key] = true
+}
+
+func (s *stoppedLanes) remove(key uint64) {
+	delete(s.newer, key)
+	delete(s.older, key)
+}
+
+func (s *stoppedLanes) age(now time.Duration) {
+	if now >= s.agedAt+stopLasts {
+		s.newer, s.older, s.agedAt = nil, s.newer, now
+	}
 }
 
 // tellPatience lets the other node give a waiting write up on time, should this one fall silent.

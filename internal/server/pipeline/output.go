@@ -95,7 +95,7 @@ const (
 
 // mayHaveMore reports whether the client may have sent more than has been parsed.
 func (p *Pipeline) mayHaveMore() bool {
-	return p.conn.HasInput() || p.sinceIdle >= smallestPart && p.now-p.arrived < partsWithin
+	return p.conn.HasInput() || p.sinceIdle >= smallestPart && p.input.now-p.input.arrived < partsWithin
 }
 
 // count is for each whole reply. Another node has counted its own clients' requests.
@@ -215,12 +215,7 @@ func (p *Pipeline) Flush() {
 	if p.front != nil && p.holdsUpOthers(p.front) { // Only now is it known how much has queued behind it.
 		p.wakeBy(p.now + ReadHoldUp)
 	}
-	if p.front == nil && !p.conn.HasInput() {
-		p.sinceIdle = 0
-		if p.now >= p.refusingUntil {
-			p.refusals = nil
-		}
-	}
+	p.noteIdle()
 	if !p.wantsTurn {
 		p.window.Withdraw()
 	}

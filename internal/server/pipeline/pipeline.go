@@ -88,11 +88,13 @@ type Pipeline struct {
 	due           []*lane            // to be advanced
 	refusals      map[uint64]refusal // by lane, which they outlast
 	refusingUntil time.Duration      // the end of the last of those
+	refusedKeys   map[string]error   // those of the writes that have been refused since the present batch arrived
 	abandoned     bool               // by its client
 
 	// These are for another node's connection.
-	note   forward.Note     // of the present request
-	paused map[uint64]*call // by number
+	note    forward.Note     // of the present request
+	paused  map[uint64]*call // by number
+	stopped stoppedLanes
 
 	inboxMu sync.Mutex
 	inbox   []*call
@@ -104,6 +106,7 @@ type Pipeline struct {
 
 	now     time.Duration
 	arrived time.Duration // when the present batch of requests did
+	input   inputClock
 	// readsArrived is the time of arrival that this batch's reads give the replicas (chain.Read.Arrived), so
 	// that they can share one question to the tail. It is chain.JustNow until the first of them is dirty.
 	// It goes back to that when later reads have more to see: at a new batch, and after a write.
@@ -121,8 +124,17 @@ func (s *Shared) New(conn Conn) *Pipeline {
 func (p *Pipeline) BeginBatch(bytes int) {
 	p.work += 1 + bytes>>7
 	p.sinceIdle += bytes
-	p.now = p.node.Uptime()
-	p.arrived, p.readsArrived = p.now, chain.JustNow
+	p.readClock()
+	p.arrived, p.input.arrived, p.readsArrived, p.refusedKeys = p.now, p.input.now, chain.JustNow, nil
+	p.stopped.age(p.now)
+}
+
+func (p *Pipeline) readClock() {
+	now := p.node.Uptime()
+	if !p.input.stopped {
+		p.input.now += now - p.now
+	}
+	p.now = now
 }
 
 // Arrived returns the uptime at which the present batch did.
@@ -174,9 +186,15 @@ func (p *Pipeline) Submit(request Request, options Options) {
 
 	slot, chains := c.request.Slot(), p.node.Chains()
 	key := laneKey(p.note.ID, slot)
+	if c.sentBehind = p.note.Behind; !c.sentBehind {
+		p.stopped.remove(key)
+	} else if p.stopped.has(key) {
+		p.Fail(forward.ErrBehind)
+		return
+	}
 	c.refusal = p.refusalFor(c, key)
 	l := p.lanes[key] // If there is one, the request must not pass the calls in it.
-	if l == nil && chains > 0 && !c.write && c.edit == nil && p.readAtOnce(c, slot.Chain(chains)) {
+	if l == nil && chains > 0 && !c.write && c.edit == nil && c.refusal == nil && p.readAtOnce(c, slot.Chain(chains)) {
 		return
 	}
 	switch {
@@ -224,7 +242,8 @@ func (p *Pipeline) report(c *call) {
 
 // Advance takes in the reports, and does all that they and the clock allow.
 func (p *Pipeline) Advance() {
-	p.now, p.sliceUsed, p.wantsTurn = p.node.Uptime(), false, false
+	p.readClock()
+	p.sliceUsed, p.wantsTurn = false, false
 	p.outputFull = p.outputFull && p.conn.OutputBuffer.Full()
 	if !p.outputFull {
 		p.lastLarge.Release()
@@ -321,6 +340,7 @@ func (p *Pipeline) wakeBy(at time.Duration) {
 // It may use up a wake-up that was meant for the task's other work.
 func (p *Pipeline) waitUntil(done func() bool) {
 	for p.Advance(); !done(); p.Advance() {
+		p.LeaveUnread()
 		p.Flush()
 		p.conn.Task.Wait()
 	}

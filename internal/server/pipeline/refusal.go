@@ -12,17 +12,51 @@ import (
 
 // A stock client sends a write that got TRYAGAIN again by itself, after the rest of its pipeline. Had a later write on the
 // slot passed it, the two would take effect in the wrong order. So those are refused too: the ones in its lane, and for a
-// moment the ones that are yet to be read. A read that is refused does the same to the writes in its lane.
+// moment the ones that are yet to be read. A read that is refused does the same to the writes that have arrived.
+//
+// A read of a refused write's key would miss that write, so it is refused if it had arrived by then. A later one is served,
+// since it may be another caller's on a shared connection, and reads go on while a chain takes no writes.
 
-// refusal is what a client's pipeline remembers of a slot's first refused write.
+// refusal is what a client's pipeline remembers of a slot's first refused call.
 type refusal struct {
-	err       error
-	at, until time.Duration
-	digest    uint64 // of the request, whose repeat shows that the client has heard
+	err    error
+	at     time.Duration
+	until  time.Duration // by the inputClock
+	digest uint64        // of the first refused write, whose repeat shows that the client has heard
 }
 
-// refusalLasts is time enough for the rest of a pipeline to arrive.
-const refusalLasts = time.Second
+const (
+	// refusalLasts is time enough for the rest of a pipeline to arrive.
+	refusalLasts = time.Second
+	// longestRefusal is by the real clock, since the node may never catch up with a busy connection.
+	longestRefusal = 5 * time.Second
+)
+
+// inputClock times a client's silences. It stands still from when the node leaves a connection unread until it has
+// caught up, since what it reads meanwhile may have been sent at once.
+type inputClock struct {
+	now, arrived time.Duration
+	stopped      bool
+}
+
+// LeaveUnread must come before the connection waits for anything but input.
+func (p *Pipeline) LeaveUnread() { p.input.stopped = true }
+
+// CaughtUp must follow a read that has found the socket empty.
+func (p *Pipeline) CaughtUp() {
+	p.input.stopped = false
+	p.noteIdle()
+}
+
+// noteIdle forgets the last pipeline, if all that has been sent is answered.
+func (p *Pipeline) noteIdle() {
+	if p.front == nil && !p.conn.HasInput() && !p.input.stopped {
+		p.sinceIdle, p.refusedKeys = 0, nil
+		if p.input.now >= p.refusingUntil {
+			p.refusals = nil
+		}
+	}
+}
 
 var digestSeed = maphash.MakeSeed()
 
@@ -44,42 +78,81 @@ func (c *call) tryAgain() error {
 // refuseBehind follows the end of a lane's first call.
 func (p *Pipeline) refuseBehind(c *call) {
 	l := c.lane
-	if c.refusal != nil || !c.keepsOrder() && (c.write || l.lastWrite <= c.number) {
+	if c.refusal != nil || c.write && !c.keepsOrder() {
 		return
 	}
 	err := c.tryAgain()
 	if err == nil {
 		return
 	}
-	l.lastWrite = 0
-	for behind := c.nextInLane; behind != nil; behind = behind.nextInLane {
-		if behind.keepsOrder() {
-			behind.refusal = err
-			l.fence.Store(true)
+	p.noteRefused(c, err)
+	if c.write || l.lastWrite > c.number {
+		l.lastWrite = 0
+		for behind := c.nextInLane; behind != nil; behind = behind.nextInLane {
+			if behind.keepsOrder() || p.missesWrite(behind) != nil {
+				behind.refusal = err
+				p.noteRefused(behind, err)
+				l.fence.Store(true)
+			}
 		}
 	}
-	if p.conn.FromNode || !c.write {
+	until := p.input.now // A short pipeline has arrived whole.
+	if c.write && p.sinceIdle >= smallestPart {
+		until += refusalLasts
+	}
+	if p.conn.FromNode || until < p.refusals[l.key].until {
 		return
 	}
 	if p.refusals == nil {
 		p.refusals = map[uint64]refusal{}
 	}
-	until := p.now // A short pipeline has arrived whole.
-	if p.sinceIdle >= smallestPart {
-		until += refusalLasts
+	r := refusal{err: err, at: p.now, until: until}
+	if c.write {
+		r.digest = c.digest()
 	}
-	p.refusals[l.key], p.refusingUntil = refusal{err, p.now, until, c.digest()}, max(p.refusingUntil, until)
+	p.refusals[l.key], p.refusingUntil = r, max(p.refusingUntil, until)
 }
 
 // refusalFor returns the error for a new call that may have been sent along with a refused one, or nil.
 func (p *Pipeline) refusalFor(c *call, lane uint64) error {
 	r, found := p.refusals[lane]
 	if !found || !c.keepsOrder() {
-		return nil
+		return p.missesWrite(c)
 	}
-	if p.arrived > r.until || p.arrived > r.at && c.digest() == r.digest {
+	if p.input.arrived > r.until || p.arrived > r.at+longestRefusal || p.arrived > r.at && c.digest() == r.digest {
 		delete(p.refusals, lane)
 		return nil
 	}
+	if r.digest == 0 {
+		r.at, r.digest = p.now, c.digest()
+		p.refusals[lane] = r
+	}
+	p.noteRefused(c, r.err)
 	return r.err
+}
+
+// noteRefused keeps the keys of a write. Another node does that for its own clients.
+func (p *Pipeline) noteRefused(c *call, err error) {
+	if !c.write || p.conn.FromNode {
+		return
+	}
+	if p.refusedKeys == nil {
+		p.refusedKeys = map[string]error{}
+	}
+	for _, key := range c.Keys() {
+		p.refusedKeys[string(key)] = err
+	}
+}
+
+// missesWrite returns the error of a refused write, if the call is a read of one of its keys.
+func (p *Pipeline) missesWrite(c *call) error {
+	if c.write || p.refusedKeys == nil {
+		return nil
+	}
+	for _, key := range c.Keys() {
+		if err := p.refusedKeys[string(key)]; err != nil {
+			return err
+		}
+	}
+	return nil
 }
