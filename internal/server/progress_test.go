@@ -143,29 +143,17 @@ func TestNoWritePassesAReadThatIsRefused(t *testing.T) {
 	})
 }
 
-func TestNoWriteThatIsLeftUnreadPassesARefusal(t *testing.T) {
-	for _, first := range []string{"GET b", "SET b 2"} {
-		simulate(t, func(t *testing.T, c *cluster) {
-			c.connect("b").pour(encode("SET", "a", mib[:200_000])).want("+OK")
-			c.dirty(t)
-			c.chains[0].locked(func() { c.chains[0].backlogged = true })
-			// The large replies wait for their turn, and then for the client. The node reads nothing meanwhile.
-			client := c.connect("a").send(append([]string{first}, slices.Repeat([]string{"GET a"}, 8)...)...)
-			synctest.Wait()
-			client.send("SET b 3")
-			time.Sleep(time.Second)
-			synctest.Wait()
-			c.chains[0].locked(func() {
-				for _, write := range c.chains[0].backlog {
-					write.Done(chain.ErrNoMajority)
-				}
-				c.chains[0].held, c.chains[0].backlogged = false, false
-			})
-			time.Sleep(2 * time.Second)
-			client.want("-TRYAGAIN...").want(slices.Repeat([]string{"$200000..."}, 8)...).want("-TRYAGAIN...")
-			client.send("SET b 4").want("+OK")
-		})
-	}
+// The large reply waits for its turn, and the node reads nothing meanwhile.
+func TestNoWriteThatIsLeftUnreadPassesAReadThatIsRefused(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("b").pour(encode("SET", "a", mib[:200_000])).want("+OK")
+		c.dirty(t)
+		client := c.connect("a").send("GET b", "GET a", "SET b 2")
+		synctest.Wait()
+		client.send("SET b 3").want("-TRYAGAIN...", "$200000...", "-TRYAGAIN...", "-TRYAGAIN...")
+		c.chains[0].locked(func() { c.chains[0].held = false })
+		client.send("SET b 2").want("+OK")
+	})
 }
 
 func TestGoRedisIsNotToldToRepeatAWriteThatIsLeftUnread(t *testing.T) {

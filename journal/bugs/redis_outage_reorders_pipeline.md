@@ -8,6 +8,9 @@ Script: `redis_outage_reorders_pipeline`. **Partly fixed.**
 - **Fix.** A write's TRYAGAIN fences its lane at the head, and goes to every write behind it that has not run. If 512 bytes or more have come, the pipeline may have more parts,
   so the connection's writes on that slot are refused for a second too, or until the first one is sent again.
 
-  What is left is a write that is between two nodes at the instant when the chain recovers, and a part of a pipeline that comes over a second late. The node cannot tell that from a new request.
-- **Test.** `TestNoWritePassesOneThatAShortChainRefuses` in `internal/server`. `test/known/redis_outage_reorders_pipeline.py` shows the late part.
+  A write could still pass one that was refused or turned away while it was between two nodes. A forwarded request now says that it is behind another, and the head runs none such after a refusal.
+
+  What is left is a part of a pipeline that comes over a second late, or after a first part that is shorter than a packet. The node cannot tell that from a new request.
+- **Test.** `TestNoWritePassesOneThatAShortChainRefuses` and `TestNoForwardedWritePassesOneThatIsRefusedWhileItIsOnItsWay` in `internal/server`. `test/known/redis_outage_reorders_pipeline.py` shows the late part.
 - **Cost.** A busy connection may get TRYAGAIN on one slot for up to a second after its chain has recovered, and for as long as it keeps sending a write there that is refused.
+  A link's notes have a new bit, which earlier releases ignore.

@@ -1,11 +1,13 @@
 # A pipelined read missed the write before it
 
-Script: `redis_read_passes_refused_write`. **Open.**
+Script: `redis_read_passes_refused_write`. **Partly fixed.**
 
 - **Found by** independent testing of `24e875b`.
 - **How it showed.** redis-py pipelined `SET k new; GET k` just before a short chain took writes again, and returned OK and the old value.
 - **Cause.** The SET gets TRYAGAIN, the GET is served, and redis-py sends only the SET again. Each reply is true of its own attempt.
-- **Fix.** None yet, and none has been tried. The reads behind a refused write could be refused too, in `refuseBehind`, if they name one of its keys.
-  But on a connection that many callers share, such a read may be another caller's, and promise 4 says that reads of clean keys go on.
-- **Test.** `test/known/redis_read_passes_refused_write.py`.
-- **Cost.** None.
+- **Fix.** A read that names a key of a refused write is refused too, if it had arrived by then. Reads of other keys are served.
+
+  What is left is a read in a later part of the pipeline, which arrives after the refusal. The node sees the same bytes at the same times if another caller on a shared connection
+  reads that key, or the same caller does after hearing of the refusal. To refuse those would stop a player's reads for as long as a purchase is retried, and reads must go on in an outage.
+- **Test.** `TestAReadBehindARefusedWriteIsServedUnlessItWouldMissThat` in `internal/server`. It replaces a test that asked for the old answer. `test/known/redis_read_passes_refused_write.py` shows what is left.
+- **Cost.** On a shared connection, another caller's read gets TRYAGAIN if it comes together with a refused write of its key.
