@@ -44,6 +44,7 @@ type owedReply struct {
 	heldWrite
 	restsOn view.Seq // the newest entry that the reply depends on, which must commit first
 	logged  bool     // restsOn is the write's own entry
+	ranIn   view.Number
 }
 
 // Write takes a client's request, if this is the head.
@@ -116,7 +117,7 @@ func (r *Replica) logEffects(w heldWrite, effects kv.Batch, at kv.Timestamp) {
 	if len(effects) > 0 {
 		r.append(effects, at)
 	}
-	r.owed = append(r.owed, owedReply{w, r.log.last().Seq, len(effects) > 0})
+	r.owed = append(r.owed, owedReply{w, r.log.last().Seq, len(effects) > 0, r.view.Number})
 }
 
 // append makes the next entry. Only the head does.
@@ -131,8 +132,8 @@ func (r *Replica) append(effects kv.Batch, at kv.Timestamp) {
 }
 
 // releaseReplies answers the writes whose entries have committed (W4). A write that changed nothing
-// is in effect a read, and so needs the lease too (R1). In a chain that is short of a member, the manager
-// must also have confirmed its majority (W5), even if the chain was whole when the write was logged.
+// is in effect a read, and so needs the lease too (R1), or else that a write which ran after it in its view has committed.
+// In a chain that is short of a member, the manager must also have confirmed its majority (W5), even if the chain was whole when the write was logged.
 func (r *Replica) releaseReplies() {
 	if len(r.undone) > 0 && r.isOpen() {
 		for _, w := range r.undone {
@@ -143,8 +144,15 @@ func (r *Replica) releaseReplies() {
 	if len(r.owed) == 0 || r.owed[0].restsOn > r.log.committed {
 		return
 	}
+	var newest owedReply // of those whose own entries have committed
+	for i := 0; i < len(r.owed) && r.owed[i].restsOn <= r.log.committed; i++ {
+		if r.owed[i].logged {
+			newest = r.owed[i]
+		}
+	}
 	r.owed = slices.DeleteFunc(r.owed, func(w owedReply) bool {
-		due := w.restsOn <= r.log.committed && (w.logged || r.hasLease()) && !r.awaitsMajority(w.heldWrite)
+		followed := w.restsOn < newest.restsOn && w.ranIn == newest.ranIn
+		due := w.restsOn <= r.log.committed && (w.logged || followed || r.hasLease()) && !r.awaitsMajority(w.heldWrite)
 		if due {
 			w.Done(nil)
 		}

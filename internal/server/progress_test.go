@@ -143,6 +143,34 @@ func TestNoWritePassesAReadThatIsRefused(t *testing.T) {
 	})
 }
 
+// The client would send the first again, and delete what the second has written, or read it.
+func TestWhatAWriteHasPassedGetsNoTryAgain(t *testing.T) {
+	for _, first := range []string{"DEL b", "GET b"} {
+		for _, second := range []error{nil, chain.ErrInDoubt} {
+			eachRoute(t, func(t *testing.T, c *cluster, node string) {
+				f := c.chains[0]
+				f.hold()
+				client := c.connect(node).send("SET {b}other 1", first, "SET b 1")
+				f.wantWaiting(t, 3, 0)
+				for _, err := range []error{nil, chain.ErrNoLease, second} {
+					f.locked(func() {
+						f.writes[0].Done(err)
+						f.writes = f.writes[1:]
+					})
+					synctest.Wait()
+				}
+				if second == nil {
+					client.want("+OK", "-INDOUBT...", "+OK")
+				} else if first == "DEL b" {
+					client.want("+OK", "-INDOUBT...", "-INDOUBT...")
+				} else {
+					client.want("+OK", "-TRYAGAIN...", "-INDOUBT...")
+				}
+			})
+		}
+	}
+}
+
 // The large reply waits for its turn, and the node reads nothing meanwhile.
 func TestNoWriteThatIsLeftUnreadPassesAReadThatIsRefused(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {

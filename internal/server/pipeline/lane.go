@@ -204,6 +204,11 @@ func (p *Pipeline) settleReported(c *call) bool {
 		l.troubledSince = never
 		p.noteRoom(c)
 		return p.restart(l)
+	case c.ranInVain() && l.inFlight > 0 && p.now < c.started+backend.AnswerWithin:
+		p.wakeBy(c.started + backend.AnswerWithin)
+		return false
+	case c.ranInVain() && l.mayHavePassed(c):
+		p.finish(c, chain.ErrInDoubt)
 	case c.err == forward.ErrBehind && l.applied == 0:
 		l.troubledSince = never
 		return p.restart(l)
@@ -220,6 +225,24 @@ func (p *Pipeline) settleReported(c *call) bool {
 		p.finish(c, c.err)
 	}
 	return true
+}
+
+// ranInVain reports whether the head has run this call, which changed nothing, and could then not vouch for its reply.
+// The fence came too late for those that ran meanwhile.
+func (c *call) ranInVain() bool {
+	_, refused := c.err.(chain.TryAgain)
+	return refused && c.ran && !c.request.IsTransfer()
+}
+
+// mayHavePassed reports whether a write behind the first call may have taken effect, so that the client must not send
+// the call again by itself. A read destroys nothing, and for it only a write counts that the client will get no error for.
+func (l *lane) mayHavePassed(first *call) bool {
+	for c := first.nextInLane; c != l.held; c = c.nextInLane {
+		if c.write && (c.stage == reported && c.err == nil || first.write && (c.stage == inFlight || c.err == chain.ErrInDoubt)) {
+			return true
+		}
+	}
+	return false
 }
 
 // putDoubtFirst lets a write that is in doubt, if there is one, end before the calls that are to start again. It keeps no order.
