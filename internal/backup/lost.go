@@ -373,7 +373,7 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 	var unasked error
 	awayLost := l.idle[away] || l.cluster.isLost(away)
 	if !awayLost {
-		answer, unasked = l.cluster.askHead(ctx, request{Action: actRecall, Chain: away, Origin: l.chain, Transfer: number}, parcel.Pack())
+		answer, unasked = l.cluster.askHead(ctx, request{Action: actRecall, Chain: away, Origin: l.chain, Transfer: number, Label: parcel.Label()}, parcel.Pack())
 	}
 	if answer.Outcome == nil && (awayLost || unasked != nil || answer.Forgotten) {
 		err := l.searchBack(ctx, away, func(before *command.Excerpt) bool {

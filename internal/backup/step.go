@@ -105,7 +105,7 @@ func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
 func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) {
 	switch at := &s.answer.Restoration; {
 	case s.Action == actRecall:
-		s.answer.Outcome, s.answer.Forgotten, err = command.Recall(state, s.Origin, s.Transfer, s.rows)
+		s.answer.Outcome, s.answer.Forgotten, err = command.Recall(state, s.Origin, s.Transfer, s.Label, s.rows)
 		return nil, err
 	case s.Action == actRestoreTag:
 		return command.RestoreTag(state, turn, s.Tag, s.RequestID, s.rows)
@@ -161,8 +161,7 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	if !s.Last || !s.AfterLoss {
 		return effects, nil
 	}
-	now := outvoted(turn.Time.Time(), s.Clocks)
-	if effects = append(effects, command.NoteLoss(state, now)...); now.After(command.Horizon(state)) {
+	if now := outvoted(turn.Time.Time(), s.Clocks); now.After(command.Horizon(state)) {
 		// Nobody knows which UUIDv7s were spent in the chain's last moments, so all earlier ones are refused (W6).
 		effects = append(effects, command.RaiseHorizon(now)...)
 	}

@@ -108,6 +108,7 @@ type request struct {
 	RequestID string         `json:"request_id,omitempty"`
 	Origin    view.ChainID   `json:"origin,omitempty"`
 	Transfer  command.Serial `json:"transfer,omitempty"`
+	Label     []byte         `json:"label,omitempty"`
 	Cut       string         `json:"cut,omitempty"`
 	Next      []byte         `json:"next,omitempty"`
 }

@@ -81,6 +81,9 @@ func (r *Replica) clientsTurn() kv.Turn {
 	turn := r.turn()
 	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
 	turn.FullMember, turn.Exhausted = r.fullMember()
+	if r.settings.Format >= format.Labels {
+		turn.Chains = r.settings.Chains
+	}
 	return turn
 }
 

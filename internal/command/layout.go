@@ -32,8 +32,11 @@ import (
 //	                              'e'                   count of erasures
 //	'c' 'i' chain(2)              (empty)               the floor(8) of the inbox for that chain's transfers (T6), and see inboxHeader
 //	                              serial(8) hash(8)     a delivery's outcome, and its request ID
-//	'c' 'f' chain(2)              serial(8)             the first serial of a run of refusals that ends before this one (T7)
-//	'c' 'l'                       (empty)               two serials: see lossOf
+//	'c' 'f' chain(2)              serial(8)             the rest of a run that ends with this one (T7)
+//	                              (empty)               the end(8) of the newest run that was deleted
+//	'c' 'p' chain(2)              serial(8) hash(8)     the label of a delivery in that inbox
+//	'c' 'm'                       chain(2)              the label of the newest transfer to that chain
+//	                              serial(8)             that of an unsettled one
 //	'c' 'o'                       (empty)               the serial of the newest transfer
 //	                              serial(8)             an unsettled one: the other slot(2), and its words
 //	'c' 'n'                       (empty)               count of users' keys
@@ -62,7 +65,7 @@ const (
 var (
 	horizonKey    = []byte{kv.SpaceChain, 'h'}
 	escrowKey     = []byte{kv.SpaceChain, 'e'}
-	lossKey       = []byte{kv.SpaceChain, 'l'}
+	labelsKey     = []byte{kv.SpaceChain, 'm'}
 	recountKey    = []byte{kv.SpaceChain, 'c'}
 	refundKey     = []byte{kv.SpaceChain, 'u'}
 	outboxKey     = []byte{kv.SpaceChain, 'o'}

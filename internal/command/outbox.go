@@ -39,6 +39,7 @@ func (x *execution) post(t *transfer) {
 	parcel := packWords(binary.BigEndian.AppendUint16(nil, uint16(t.away.slot)), t.args)
 	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Value: number.field()})
 	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Field: number.field(), Value: parcel})
+	x.giveLabel(number, t.away.slot)
 }
 
 // LastSerial returns the number of the chain's newest transfer, settled or not.
@@ -67,6 +68,7 @@ func (x *execution) hasTransfersFrom(tag []byte) (found bool) {
 // Parcel is a transfer in an outbox.
 type Parcel struct {
 	number Serial
+	label  label
 	away   view.Slot
 	args   [][]byte
 }
@@ -77,7 +79,9 @@ func ParcelIn(state kv.Reader, number Serial) (Parcel, bool) {
 	if !found {
 		return Parcel{}, false
 	}
-	return Parcel{number, view.Slot(binary.BigEndian.Uint16(stored)), parcelArgs(bytes.Clone(stored))}, true
+	p := Parcel{number: number, away: view.Slot(binary.BigEndian.Uint16(stored)), args: parcelArgs(bytes.Clone(stored))}
+	p.label = labelIn(state, labelsKey, number.field())
+	return p, true
 }
 
 func parcelArgs(stored []byte) [][]byte { return unpackWords(stored[2:]) }
@@ -85,7 +89,8 @@ func parcelArgs(stored []byte) [][]byte { return unpackWords(stored[2:]) }
 // Delivery returns the request for the other half's chain. Every transfer from
 // origin to that chain with a number below floor must have been settled (T6).
 func (p Parcel) Delivery(origin view.ChainID, floor Serial) [][]byte {
-	return append([][]byte{[]byte("DELIVER"), strconv.AppendUint(nil, uint64(origin), 10), floor.field(), p.number.field()}, p.args...)
+	name := append(p.number.field(), p.label.pack()...)
+	return append([][]byte{[]byte("DELIVER"), strconv.AppendUint(nil, uint64(origin), 10), floor.field(), name}, p.args...)
 }
 
 // Patient returns a Delivery that waits for goods which may be refunded, however old its transfer is.
@@ -97,7 +102,7 @@ func (r *Request) parseDeliver(args [][]byte) error {
 	if patient {
 		args = args[1:]
 	}
-	if len(args) < 3 || len(args[1]) != serialSize || len(args[2]) != serialSize {
+	if len(args) < 3 || len(args[1]) != serialSize || len(args[2]) < serialSize {
 		return errSyntax
 	}
 	t, err := newTransfer(args[3:])
@@ -107,6 +112,7 @@ func (r *Request) parseDeliver(args [][]byte) error {
 	}
 	t.origin, t.floor, t.number, t.internal = view.ChainID(origin), serialIn(args[1]), serialIn(args[2]), true
 	t.patient = patient
+	t.label, _ = cutLabel(args[2][serialSize:])
 	r.stage(t, (*execution).deliver, &t.away)
 	return nil
 }
@@ -116,8 +122,7 @@ func (r *Request) parseDeliver(args [][]byte) error {
 // unless it tells how a transfer was settled before (T7).
 func (p Parcel) Settlement(reply []byte) (*Request, error) {
 	header, outcome, _ := bytes.Cut(bytes.TrimSuffix(reply, []byte("\r\n")), []byte("\r\n"))
-	earlier, again := outcomeSaid(string(header[1:]))
-	if again {
+	if earlier, known := outcomeSaid(string(header[1:])); known {
 		outcome = earlier.pack(nil)
 	} else if string(header[1:]) == ErrInEscrow.Error() {
 		return nil, ErrInEscrow
@@ -128,7 +133,7 @@ func (p Parcel) Settlement(reply []byte) (*Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.number, t.internal, t.again = p.number, true, again
+	t.number, t.internal = p.number, true
 	if t.outcome, err = unpackOutcome(outcome); err != nil {
 		return nil, err
 	}
@@ -188,7 +193,7 @@ func (x *execution) raiseFloor(origin view.ChainID, to Serial) {
 	})
 	for _, d := range settled {
 		x.draft.add(kv.Op{Kind: kv.Delete, Key: inbox, Field: d.id})
-		x.noteForgotten(&h, origin, serialIn(d.id), d.done)
+		x.noteForgotten(&h, origin, d.id, d.done)
 	}
 	h.floor = to
 	x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Value: h.pack()})

@@ -32,7 +32,7 @@ func (e *Excerpt) Apply(effects kv.Batch) {
 	var kept kv.Batch
 	tombstone := tombstoneKey(xxhash.Sum64(e.tag))
 	for op := range effects.Ops() {
-		if bytes.Equal(op.Key, outboxKey) || isInbox(op.Key) || bytes.Equal(op.Key, tombstone) || isOfTag(op.Key, e.tag) {
+		if bytes.Equal(op.Key, outboxKey) || bytes.Equal(op.Key, labelsKey) || isInbox(op.Key) || bytes.Equal(op.Key, tombstone) || isOfTag(op.Key, e.tag) {
 			kept.Add(op)
 		}
 	}
@@ -205,16 +205,17 @@ func (x *execution) spend(t tag, requestID string) {
 	x.change(kv.Put, appendReceiptKey(nil, t.slot, []byte(requestID)), nil, okay.pack(make([]byte, digestLen)))
 }
 
-// Recall returns what the away chain still knows of a transfer from origin, given as Parcel.Pack. It changes nothing.
+// Recall returns what the away chain still knows of a transfer from origin, given as Parcel.Label and Parcel.Pack. It changes nothing.
 // If the outcome is nil, the transfer has either not been delivered, or been settled and forgotten.
-func Recall(state kv.Reader, origin view.ChainID, number Serial, parcel []byte) (outcome []byte, forgotten bool, err error) {
+func Recall(state kv.Reader, origin view.ChainID, number Serial, label, parcel []byte) (outcome []byte, forgotten bool, err error) {
 	t, err := newTransfer(unpackWords(parcel))
 	if err != nil {
 		return nil, false, err
 	}
 	t.origin, t.number = origin, number
+	t.label, _ = cutLabel(label)
 	if outcome, _, forgotten = (&execution{state: state}).recall(t); forgotten {
-		if earlier, known := outcomeSaid(settledAs(state, origin, number).Error()); known {
+		if earlier, known := outcomeSaid(settledAs(state, t).Error()); known {
 			return earlier.pack(nil), false, nil
 		}
 	}
@@ -410,6 +411,9 @@ func (d Delivered) SpendID(effects *kv.Batch, chains int) {
 
 // ID returns the transfer's request ID.
 func (p Parcel) ID() string { return string(p.args[1]) }
+
+// Label returns its label as Recall takes it.
+func (p Parcel) Label() []byte { return p.label.pack() }
 
 // Pack returns it as Recall takes it.
 func (p Parcel) Pack() []byte { return packWords(nil, p.args) }

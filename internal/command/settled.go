@@ -1,6 +1,8 @@
 package command
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -10,7 +12,10 @@ import (
 )
 
 // A home chain that is restored from an old backup asks again about transfers that are long below the floor. So an inbox
-// remembers which of those it refused, as runs of serials, and the rest were done (T7). A sold-out drop makes just one run.
+// remembers how those ended, as runs (T7). A sold-out drop makes just one run.
+//
+// Serials would not do for that. One between two others may be of a transfer that either chain has lost, and that never ran here.
+// Labels have no gaps, so a run stands for just the transfers that it has had.
 
 // keepRuns is far longer than anyone would go back to restore one chain among others.
 const keepRuns = 366 * 24 * time.Hour
@@ -22,74 +27,160 @@ var (
 	outcomeWasRefused = failure(errors.New("REFUSED at its other tag, for a reason that is forgotten"))
 )
 
-// inboxHeader is an inbox's own row.
-type inboxHeader struct {
-	floor Serial
-	// The runs tell of every transfer from since up to the floor. An earlier release stores only the floor, and so starts them anew.
-	since Serial
-	// refusing is the start of the run that reaches the floor, or 0.
-	refusing Serial
-}
+// A label is a transfer's count among those from its home to one chain, and the view of the head that took it. A chain that
+// loses writes counts again from an older number, but in a later view. Before format 8 there are none, which is the zero label.
+type label struct{ view, count uint64 }
 
-func inboxHeaderOf(state kv.Reader, origin view.ChainID) inboxHeader {
-	stored, _ := state.Get(inboxKey(origin), nil)
-	if floor := serialIn(stored); len(stored) <= serialSize {
-		return inboxHeader{floor: floor, since: floor}
+func (l label) pack() []byte {
+	if l == (label{}) {
+		return nil
 	}
-	return inboxHeader{serialIn(stored), serialIn(stored[serialSize:]), serialIn(stored[2*serialSize:])}
+	return binary.AppendUvarint(binary.AppendUvarint(nil, l.view), l.count)
 }
 
-func (h inboxHeader) pack() []byte {
-	return slices.Concat(h.floor.field(), h.since.field(), h.refusing.field())
+// cutLabel returns the zero label unless the bytes start with one.
+func cutLabel(b []byte) (_ label, rest []byte) {
+	view, n := binary.Uvarint(b)
+	if n <= 0 {
+		return label{}, nil
+	}
+	count, m := binary.Uvarint(b[n:])
+	if m <= 0 {
+		return label{}, nil
+	}
+	return label{view, count}, b[n+m:]
+}
+
+func labelIn(state kv.Reader, key, field []byte) label {
+	stored, _ := state.Get(key, field)
+	l, _ := cutLabel(stored)
+	return l
+}
+
+// giveLabel is for a transfer that enters the outbox.
+func (x *execution) giveLabel(number Serial, away view.Slot) {
+	if x.turn.Chains == 0 {
+		return
+	}
+	chain := binary.BigEndian.AppendUint16(nil, uint16(away.Chain(x.turn.Chains)))
+	next := label{uint64(x.turn.Position.View), labelIn(x.state, labelsKey, chain).count + 1}.pack()
+	x.draft.add(kv.Op{Kind: kv.Put, Key: labelsKey, Field: chain, Value: next})
+	x.draft.add(kv.Op{Kind: kv.Put, Key: labelsKey, Field: number.field(), Value: next})
+}
+
+// takeLabel removes one, and returns it.
+func (x *execution) takeLabel(key, field []byte) label {
+	l := labelIn(x.state, key, field)
+	if l != (label{}) {
+		x.draft.add(kv.Op{Kind: kv.Delete, Key: key, Field: field})
+	}
+	return l
+}
+
+// inboxLabelsKey is apart from the inbox, which the restores of earlier releases read too.
+func inboxLabelsKey(origin view.ChainID) []byte {
+	return binary.BigEndian.AppendUint16([]byte{kv.SpaceChain, 'p'}, uint16(origin))
 }
 
 func runsKey(origin view.ChainID) []byte {
-	return append([]byte{kv.SpaceChain, 'f'}, inboxKey(origin)[2:]...)
+	return binary.BigEndian.AppendUint16([]byte{kv.SpaceChain, 'f'}, uint16(origin))
 }
+
+// A run is of transfers with consecutive labels, which all ended alike.
+type run struct {
+	end         Serial // that of the last
+	first, last label
+	done        bool
+}
+
+func (r run) pack() []byte {
+	if r == (run{}) {
+		return nil
+	}
+	return slices.Concat(r.end.field(), r.first.pack(), r.last.pack(), []byte{byte(boolean(r.done).number)})
+}
+
+func unpackRun(b []byte) (r run) {
+	if len(b) <= serialSize {
+		return run{}
+	}
+	r.end = serialIn(b)
+	r.first, b = cutLabel(b[serialSize:])
+	if r.last, b = cutLabel(b); len(b) != 1 {
+		return run{}
+	}
+	r.done = b[0] == 1
+	return r
+}
+
+func (r run) has(number Serial, l label) bool {
+	return number <= r.end && l.view == r.last.view && r.first.count <= l.count && l.count <= r.last.count
+}
+
+// inboxHeader is an inbox's own row.
+type inboxHeader struct {
+	floor Serial
+	// newest is the run that may yet grow.
+	newest run
+}
+
+func inboxHeaderOf(state kv.Reader, origin view.ChainID) inboxHeader {
+	stored, found := state.Get(inboxKey(origin), nil)
+	if !found {
+		return inboxHeader{}
+	}
+	return inboxHeader{serialIn(stored), unpackRun(stored[serialSize:])}
+}
+
+func (h inboxHeader) pack() []byte { return append(h.floor.field(), h.newest.pack()...) }
 
 // noteForgotten takes each outcome that leaves an inbox, in order.
-func (x *execution) noteForgotten(h *inboxHeader, origin view.ChainID, number Serial, done bool) {
+func (x *execution) noteForgotten(h *inboxHeader, origin view.ChainID, id []byte, done bool) {
+	l, r := x.takeLabel(inboxLabelsKey(origin), id), &h.newest
 	switch {
-	case !done && h.refusing == 0:
-		h.refusing = number
-	case done && h.refusing != 0:
-		x.forgetRuns(h, origin, number)
-		x.draft.add(kv.Op{Kind: kv.Put, Key: runsKey(origin), Field: number.field(), Value: h.refusing.field()})
-		h.refusing = 0
+	case l == label{}:
+		return
+	case done == r.done && l == label{r.last.view, r.last.count + 1} && *r != run{}:
+		r.end, r.last = serialIn(id), l
+		return
+	case *r != run{}:
+		x.forgetRuns(origin, r.end)
+		x.draft.add(kv.Op{Kind: kv.Put, Key: runsKey(origin), Field: r.end.field(), Value: r.pack()[serialSize:]})
 	}
+	*r = run{serialIn(id), l, l, done}
 }
 
-// forgetRuns comes before each new one, and takes two, so it keeps up.
-func (x *execution) forgetRuns(h *inboxHeader, origin view.ChainID, newest Serial) {
-	var old []Serial
-	x.state.Fields(runsKey(origin), (h.since + 1).field(), func(end, _ []byte) bool {
+// forgetRuns comes before each new one, and takes two, so it keeps up. The key's own row says where to look, past all that it has deleted.
+func (x *execution) forgetRuns(origin view.ChainID, newest Serial) {
+	var old [][]byte
+	since, _ := x.state.Get(runsKey(origin), nil)
+	x.state.Fields(runsKey(origin), (serialIn(since) + 1).field(), func(end, _ []byte) bool {
 		if int64(newest.Taken()-serialIn(end).Taken()) <= keepRuns.Milliseconds() {
 			return false
 		}
-		old = append(old, serialIn(end))
+		old = append(old, bytes.Clone(end))
 		return len(old) < 2
 	})
 	for _, end := range old {
-		x.draft.add(kv.Op{Kind: kv.Delete, Key: runsKey(origin), Field: end.field()})
-		h.since = end
+		x.draft.add(kv.Op{Kind: kv.Delete, Key: runsKey(origin), Field: end})
+		x.draft.add(kv.Op{Kind: kv.Put, Key: runsKey(origin), Value: end})
 	}
 }
 
 // settledAs says how a transfer below the floor ended, or errForgotten.
-func settledAs(state kv.Reader, origin view.ChainID, number Serial) error {
-	h := inboxHeaderOf(state, origin)
-	if _, unsure := lossOf(state); number < h.since || number <= unsure {
-		return errForgotten
-	}
-	refused := h.refusing != 0 && h.refusing <= number
-	state.Fields(runsKey(origin), (number + 1).field(), func(_, start []byte) bool {
-		refused = refused || serialIn(start) <= number
+func settledAs(state kv.Reader, t *transfer) error {
+	r := inboxHeaderOf(state, t.origin).newest
+	state.Fields(runsKey(t.origin), t.number.field(), func(end, rest []byte) bool {
+		r = unpackRun(slices.Concat(end, rest))
 		return false
 	})
-	if refused {
-		return errWasRefused
+	switch {
+	case t.label == label{} || !r.has(t.number, t.label):
+		return errForgotten
+	case r.done:
+		return errWasDone
 	}
-	return errWasDone
+	return errWasRefused
 }
 
 // outcomeSaid returns the outcome that the text of an error from settledAs stands for.
@@ -101,23 +192,4 @@ func outcomeSaid(text string) (_ result, known bool) {
 		return outcomeWasRefused, true
 	}
 	return null, false
-}
-
-// NoteLoss returns the effects that say that a chain has been restored without its last writes.
-func NoteLoss(state kv.Reader, now time.Time) (effects kv.Batch) {
-	const skew = time.Hour // Serials go by the other chains' clocks.
-	_, unsure := lossOf(state)
-	unsure = max(unsure, Serial(max(now.Add(skew).UnixMilli(), 0))<<serialCounterBits)
-	effects.Add(kv.Op{Kind: kv.Put, Key: lossKey, Value: slices.Concat(LastSerial(state).field(), unsure.field())})
-	return effects
-}
-
-// lossOf returns the chain's newest transfer when it was last restored so, and
-// the serial up to which it may have had deliveries that it knows nothing of.
-func lossOf(state kv.Reader) (restored, unsure Serial) {
-	stored, _ := state.Get(lossKey, nil)
-	if len(stored) < 2*serialSize {
-		return 0, 0
-	}
-	return serialIn(stored), serialIn(stored[serialSize:])
 }

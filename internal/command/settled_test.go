@@ -48,7 +48,7 @@ func (p pair) swap(id string, done bool) (backup kv.Batch) {
 func (d *db) restore(backup kv.Batch) {
 	d.state = kv.NewMemory()
 	d.state.Apply(backup)
-	d.state.Apply(NoteLoss(d.state, d.now.Time()))
+	d.view++
 }
 
 func (p pair) expire() { p.away.state.Apply(RaiseHorizon((p.home.now + 1000).Time())) }
@@ -59,7 +59,7 @@ func (p pair) ending(backup kv.Batch, id string) string {
 	p.home.restore(backup)
 	number := LastSerial(p.home.state)
 	parcel, _ := ParcelIn(p.home.state, number)
-	recalled, forgotten, _ := Recall(p.away.state, 0, number, parcel.Pack())
+	recalled, forgotten, _ := Recall(p.away.state, 0, number, parcel.Label(), parcel.Pack())
 	if p.carry(number); len(p.away.effects) > 0 {
 		p.home.t.Fatalf("%s ran again", id)
 	}
@@ -85,48 +85,90 @@ func TestAnOutcomeOutlastsTheFloorAndTheHorizon(t *testing.T) {
 	}
 	runs := 0
 	p.away.state.Fields(runsKey(0), nil, func(_, _ []byte) bool { runs++; return true })
-	if runs != 2 {
+	if runs != 5 { // The sixth may yet grow.
 		t.Errorf("%d runs are stored", runs)
 	}
 }
 
+// Each of these stories returns a backup with a transfer that was not done, and of which the other chain has no record.
 func TestNoOutcomeIsGuessed(t *testing.T) {
-	for name, forget := range map[string]func(p pair, before kv.Batch){
-		"an earlier release raises the floor": func(p pair, _ kv.Batch) {
+	for name, story := range map[string]func(p pair) (backup kv.Batch){
+		"an earlier release raises the floor": func(p pair) kv.Batch {
+			backup := p.swap("it", false)
 			var effects kv.Batch
 			effects.Add(kv.Op{Kind: kv.Clear, Key: inboxKey(0)})
 			effects.Add(kv.Op{Kind: kv.Put, Key: inboxKey(0), Value: (LastSerial(p.home.state) + 1).field()})
 			p.away.state.Apply(effects)
+			return backup
 		},
-		"the other chain loses the delivery": func(p pair, before kv.Batch) { p.away.restore(before) },
-		"the run is too old": func(p pair, _ kv.Batch) {
+		"it began before the upgrade": func(p pair) kv.Batch {
+			defer func() { p.home.chains = 1 }()
+			p.home.chains = 0
+			return p.swap("it", false)
+		},
+		"the other chain starts from an older copy": func(p pair) kv.Batch {
+			defer p.away.restore(p.away.state.Dump())
+			return p.swap("it", false)
+		},
+		"the home has lost it once before": func(p pair) kv.Batch {
+			defer p.home.restore(p.home.state.Dump())
+			p.begin("it")
+			p.home.now++
+			return p.home.state.Dump()
+		},
+		"a wrong clock puts it below the floor": func(p pair) kv.Batch {
+			before := p.home.state.Dump()
+			p.home.now += 500
+			p.swap("early", true)
+			p.swap("also-early", true)
+			p.home.now -= 400
+			p.home.restore(before)
+			p.carry(p.begin("it"))
+			defer p.home.restore(before)
+			p.home.now += 500
+			return p.home.state.Dump()
+		},
+		"the run is too old": func(p pair) kv.Batch {
+			backup := p.swap("it", false)
 			p.swap("end", true)
 			p.home.now += kv.Timestamp(2 * keepRuns.Milliseconds())
 			p.swap("new", false)
+			p.swap("newer", true)
+			return backup
 		},
 	} {
-		p := newPair(t)
-		p.swap("first", true)
-		before := p.away.state.Dump()
-		backup := p.swap("refused", false)
-		forget(p, before)
-		p.swap("later", true)
-		p.swap("last", true)
-		p.expire()
-		if got := p.ending(backup, "refused"); got != "PENDING" {
-			t.Errorf("%s, and the transfer is %s", name, got)
-		}
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			p.swap("first", true)
+			backup := story(p)
+			p.swap("later", true)
+			p.swap("last", true)
+			p.expire()
+			if got := p.ending(backup, "it"); got != "PENDING" {
+				t.Errorf("the transfer is %s", got)
+			}
+		})
 	}
+}
 
+func TestLabelsLeaveWithTheirTransfers(t *testing.T) {
 	p := newPair(t)
-	backup := p.home.state.Dump()
-	p.home.now += 5000
-	p.swap("early", true)
-	p.expire()
-	p.home.now -= 4000
-	p.home.restore(backup)
-	p.carry(p.begin("below"))
-	p.home.want("OUTCOME {a} below", "+PENDING")
+	p.swap("first", true)
+	rows := func() (n int) {
+		for op := range append(p.home.state.Dump(), p.away.state.Dump()...).Ops() {
+			if op.Key[0] == kv.SpaceChain {
+				n++
+			}
+		}
+		return n
+	}
+	before := rows()
+	for i := range 10 {
+		p.swap(fmt.Sprint(i), true)
+	}
+	if after := rows(); after != before {
+		t.Errorf("the chains had %d rows of their own, and now have %d", before, after)
+	}
 }
 
 func TestARefundShowsWithoutItsReceipt(t *testing.T) {

@@ -169,7 +169,7 @@ func (x *execution) runLeg(l *leg) error {
 func (x *execution) deliver(t *transfer) result {
 	outcome, decided, forgotten := x.recall(t)
 	if forgotten {
-		return failure(settledAs(x.state, t.origin, t.number))
+		return failure(settledAs(x.state, t))
 	}
 	if !decided {
 		first := x.runHalf(func() error { return waitIfHeld(x.runLegs(t.away.legs), x.mayWaitAway(t)) }, outcomeDone)
@@ -179,6 +179,9 @@ func (x *execution) deliver(t *transfer) result {
 		inbox, copyKey := inboxKey(t.origin), t.copyKey()
 		outcome = first.pack(nil)
 		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: t.deliveryID(), Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.
+		if t.label != (label{}) {
+			x.draft.add(kv.Op{Kind: kv.Put, Key: inboxLabelsKey(t.origin), Field: t.deliveryID(), Value: t.label.pack()})
+		}
 		if !expired(x.state, copyKey) {
 			x.draft.add(kv.Op{Kind: kv.Put, Key: copyKey, Value: first.pack(bytes.Clone(t.digest[:]))})
 		}
@@ -220,11 +223,6 @@ func (x *execution) settle(t *transfer) result {
 	if _, waiting := x.state.Get(outboxKey, t.number.field()); !waiting {
 		return null
 	}
-	if t.again {
-		if restored, _ := lossOf(x.state); t.number > restored { // A wrong clock has put a new transfer below the floor, so it never ran.
-			return failure(errForgotten)
-		}
-	}
 	succeeded, beside := t.outcome.is(outcomeDone), 0
 	for i := range t.home.legs {
 		if l := &t.home.legs[i]; l.goods != nil && l.leaving != succeeded && !x.payOut(t, l) {
@@ -244,6 +242,7 @@ func (x *execution) settle(t *transfer) result {
 func (x *execution) end(t *transfer) {
 	x.changeEscrow(t, -1)
 	x.draft.add(kv.Op{Kind: kv.Delete, Key: outboxKey, Field: t.number.field()})
+	x.takeLabel(labelsKey, t.number.field())
 	if !expired(x.state, t.receiptKey) {
 		x.putOutcome(t, t.outcome)
 	} else if !t.outcome.is(outcomeDone) { // With no receipt, nothing else in the entry would show that.

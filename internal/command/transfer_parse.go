@@ -46,11 +46,10 @@ type transfer struct {
 	// These are for deliver and settle, which are internal.
 	internal      bool
 	number, floor Serial
+	label         label
 	origin        view.ChainID
 	outcome       result
 	patient       bool // see Patient
-	// again says that the outcome is that of an earlier settlement, which a restore has undone.
-	again bool
 }
 
 // finding is what a run of take has learned of its transfer.

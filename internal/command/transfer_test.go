@@ -140,7 +140,7 @@ func TestAMalformedParcelOrOutcomeIsAnError(t *testing.T) {
 	number := LastSerial(d.state)
 	parcel, _ := ParcelIn(d.state, number)
 	for _, bad := range []string{"\x05", "\x80", "\x05\x09no", "\x04\x02OK", "\x05\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"} {
-		if _, _, err := Recall(d.state, 0, number, []byte(bad)); err == nil {
+		if _, _, err := Recall(d.state, 0, number, nil, []byte(bad)); err == nil {
 			t.Errorf("%q is taken for a parcel", bad)
 		}
 		if _, err := SettleRestored(d.state, kv.Turn{}, number, []byte(bad)); err == nil {

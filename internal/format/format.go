@@ -51,6 +51,9 @@ const ManagersArbitrate Level = 8
 // PatientDeliveries is the level from which a courier says whether a delivery may still wait for a refund (T3).
 const PatientDeliveries Level = 8
 
+// Labels is the level from which a transfer has a label, by which its outcome can be told long after (T7).
+const Labels Level = 8
+
 // Backups is the newest level that changed what an operator's command and a node send each other. A command
 // that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).
 const Backups Level = 6

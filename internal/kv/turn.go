@@ -36,8 +36,10 @@ type Turn struct {
 	FullMember string
 	// Exhausted says that half of its reserve is gone too. The write may then only delete.
 	Exhausted bool
-	Budget    *Budget
-	Watches   *Watches
+	// Chains is how many the cluster has, if its format gives transfers labels (T7).
+	Chains  int
+	Budget  *Budget
+	Watches *Watches
 }
 
 // Budget is how much work writes may still do. Each argument, and each field that is read
