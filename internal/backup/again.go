@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -21,11 +22,27 @@ func isLossOf(cut, name string) bool {
 	return cut != "" && strings.HasPrefix(name, cut) && !strings.Contains(name, atCut)
 }
 
+// cutOfLoss returns the cut with which such a restore has begun, or "". That may be the one before the
+// newest, if the archive has stored that only since.
+func (s *source) cutOfLoss(name string) string {
+	if isLossOf(s.cut(), name) {
+		return s.cut()
+	}
+	before := Manifest{Chains: slices.Clone(s.Chains)}
+	for id, chain := range s.Chains {
+		before.Chains[id].Changes = chain.Changes[:len(chain.Changes)-len(s.newest[view.ChainID(id)])]
+	}
+	if cut := before.ID(); isLossOf(cut, name) {
+		return cut
+	}
+	return ""
+}
+
 // startOver does nothing unless an earlier run has begun with other recent changes.
 func (c *cluster) startOver(ctx context.Context, s *source, id view.ChainID) error {
-	r := request{Action: actStartOver, Chain: id, Backup: s.nameOfLost(), Cut: s.cut()}
 	at, err := c.restorationOf(ctx, id)
-	if err != nil || at.Done || at.Backup == r.Backup || !isLossOf(r.Cut, at.Backup) {
+	r := request{Action: actStartOver, Chain: id, Backup: s.nameOfLost(), Cut: s.cutOfLoss(at.Backup)}
+	if err != nil || at.Done || at.Backup == r.Backup || r.Cut == "" {
 		return err
 	}
 	head := headLink{cluster: c}

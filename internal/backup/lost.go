@@ -21,6 +21,17 @@ import (
 // RestoreChain brings a chain that has lost every disk back to the last entry that the archive has of it, while the others serve (B4).
 // Those of the keys in erase that belong to it have their tags erased before it opens. With [Options.DryRun] it only says what would be undone.
 func RestoreChain(ctx context.Context, options Options, location string, id view.ChainID, erase []string) (*Mended, error) {
+	for { // There is no new cut of a lost chain, so this ends.
+		if mended, err := restoreChain(ctx, options, location, id, erase); err != errLateCut {
+			return mended, err
+		}
+	}
+}
+
+// errLateCut is for one that was taken just before the loss. As the archive stores it, it deletes the recent changes that are being read.
+var errLateCut = errors.New("the archive has a newer cut")
+
+func restoreChain(ctx context.Context, options Options, location string, id view.ChainID, erase []string) (*Mended, error) {
 	if !options.To.IsZero() {
 		return nil, unchanged(errors.New("a lost chain goes as far as the archive does, since an earlier cut would free request IDs and revive erased players"))
 	}
@@ -51,7 +62,10 @@ func RestoreChain(ctx context.Context, options Options, location string, id view
 			l.Erased = append(l.Erased, key)
 		}
 	}
-	if err := l.investigate(ctx); err != nil {
+	err = l.investigate(ctx)
+	if cuts, uncounted := s.storage.countCuts(ctx); cuts > s.cuts && uncounted == nil {
+		return nil, errLateCut
+	} else if err = cmp.Or(err, uncounted); err != nil {
 		return nil, unchanged(err)
 	}
 	if options.Listed != nil {
@@ -271,7 +285,7 @@ func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
 	answer, _ := l.cluster.ask(ctx, chain.Members[0], request{Action: actInspect, Chain: other, Backup: l.source.ID()})
 	at := answer.Restoration
 	l.begun[other] = at.UnderWay() && l.isFromThisArchive(other, at)
-	return l.begun[other] || at.UnderWay() && isLossOf(l.source.cut(), at.Backup) // Its restore has yet to start over.
+	return l.begun[other] || at.UnderWay() && l.source.cutOfLoss(at.Backup) != "" // Its restore has yet to start over.
 }
 
 func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {

@@ -27,8 +27,9 @@ type source struct {
 	identities []age.Identity
 	// cuts is how many of the archive's have been added to the manifest.
 	cuts int64
-	// nextRound is the last of those cuts'.
+	// These are of the last of those cuts.
 	nextRound int64
+	newest    map[view.ChainID][]File
 	// recent leads one lost chain on from the cut.
 	recent span
 
@@ -135,7 +136,7 @@ func openSourceWithin(ctx context.Context, options Options, location string, cut
 		} else if err := s.extend(cut); err != nil {
 			return false, err
 		}
-		s.cuts, s.nextRound, sound = s.cuts+1, cut.NextRound, cut.At
+		s.cuts, s.nextRound, s.newest, sound = s.cuts+1, cut.NextRound, cut.Changes, cut.At
 		return wantsMore(), nil
 	})
 	if err != nil {

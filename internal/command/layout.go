@@ -41,6 +41,7 @@ import (
 //	                              serial(8)             an unsettled one: the other slot(2), and its words
 //	'c' 'n'                       (empty)               count of users' keys
 //	'c' 's'                       a UUIDv7's text       never stored: see noteSpelling
+//	'c' 'd'                       a digest              never stored: its removal gives that of a delivery which leaves no copy
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
 //	'c' 'w'                       (empty)               the lost chains for which a restored one stays sealed (B4)
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
@@ -67,6 +68,7 @@ var (
 	escrowKey     = []byte{kv.SpaceChain, 'e'}
 	labelsKey     = []byte{kv.SpaceChain, 'm'}
 	recountKey    = []byte{kv.SpaceChain, 'c'}
+	digestKey     = []byte{kv.SpaceChain, 'd'}
 	refundKey     = []byte{kv.SpaceChain, 'u'}
 	outboxKey     = []byte{kv.SpaceChain, 'o'}
 	sizeKey       = []byte{kv.SpaceChain, 'n'}

@@ -382,6 +382,8 @@ func DeliveryIn(effects kv.Batch) (d Delivered, found bool) {
 			}, true
 		case found && op.Kind == kv.Put && op.Key[0] == kv.SpaceTimed: // This copy has the digest too.
 			d.receipt = bytes.Clone(op.Value)
+		case found && bytes.Equal(op.Key, digestKey):
+			copy(d.receipt[:digestLen], op.Field)
 		}
 	}
 	if !found || kv.IsRestoreStep(effects) {

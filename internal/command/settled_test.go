@@ -182,3 +182,17 @@ func TestARefundShowsWithoutItsReceipt(t *testing.T) {
 		}
 	}
 }
+
+// The other chain keeps no copy of an outcome that is behind its horizon, as after a restore of its own.
+func TestARestoredHomeKnowsARepeatOfALateDelivery(t *testing.T) {
+	p := newPair(t)
+	p.away.say("SET {b}gems 1")
+	backup, number := p.home.state.Dump(), p.begin("late")
+	p.expire()
+	p.carry(number)
+	delivered, _ := DeliveryIn(p.away.effects)
+	delivered.SpendID(&backup, 1)
+	p.home.restore(backup)
+	p.home.want("TRANSFER {a} late 4 GIVE {a}coins {b}coins 1 4 GIVE {b}gems {a}gems 1", "+DONE",
+		"TRANSFER {a} late 4 GIVE {a}coins {b}coins 2", "-"+errIDReused.Error())
+}

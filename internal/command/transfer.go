@@ -184,6 +184,8 @@ func (x *execution) deliver(t *transfer) result {
 		}
 		if !expired(x.state, copyKey) {
 			x.draft.add(kv.Op{Kind: kv.Put, Key: copyKey, Value: first.pack(bytes.Clone(t.digest[:]))})
+		} else { // A restore of the home makes its receipt from this entry.
+			x.draft.add(kv.Op{Kind: kv.Delete, Key: digestKey, Field: t.digest[:]})
 		}
 		x.raiseFloor(t.origin, t.floor)
 	}

@@ -1,0 +1,81 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+// loseBeforeACutIsStored leaves an archive with one coin in its recent changes. The function
+// stores a cut with two, which was taken before the chains were lost, and deletes those changes.
+func (s *shop) loseBeforeACutIsStored(dir, coins string) (store func()) {
+	ctx, later := clustertest.Context(s.t), s.t.TempDir()
+	a := s.startArchiveEvery(time.Hour, s.options(), dir)
+	a.await(1)
+	s.commit(client.NewTxn().IncrBy(coins, 1))
+	by := time.Now()
+	eventually(s.t, "the archive has that", func() bool {
+		s.commit(client.NewTxn().IncrBy(s.on(other, 0, "ticks"), 1))
+		until, err := backup.RecentUntil(ctx, dir, lost)
+		return err == nil && until.After(by)
+	})
+	a.stop()
+	s.commit(client.NewTxn().IncrBy(coins, 1))
+	must(s.t, os.CopyFS(later, os.DirFS(dir)))
+	must(s.t, addCut(s.t, s.options(), later))
+	s.loseChain()
+	return sync.OnceFunc(func() {
+		parts, _ := filepath.Glob(dir + "/*")
+		var err error
+		for _, path := range parts {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+		if err = errors.Join(err, os.CopyFS(dir, os.DirFS(later))); err != nil {
+			s.t.Error(err)
+		}
+	})
+}
+
+// preceded is a Network that calls a function before each connection.
+type preceded struct {
+	transport.Network
+	by func()
+}
+
+func (p preceded) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	p.by()
+	return p.Network.Dial(ctx, addr)
+}
+
+func TestACutThatIsStoredAmidARestore(t *testing.T) {
+	for _, interruptedBefore := range []bool{false, true} {
+		t.Run(fmt.Sprint("interrupted=", interruptedBefore), func(t *testing.T) {
+			ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+			coins, options := s.on(lost, 0, "coins"), s.options()
+			store := s.loseBeforeACutIsStored(dir, coins)
+			if interruptedBefore {
+				interrupted, interrupt := context.WithCancel(ctx)
+				_, err := backup.RestoreChain(interrupted, s.atStage("restoring", interrupt), dir, lost, nil)
+				expectError(t, err, "run it again")
+				store()
+			}
+			options.Network = preceded{options.Network, store} // The command has chosen its cut by then.
+			mended, err := backup.RestoreChain(ctx, options, dir, lost, nil)
+			must(t, err)
+			must(t, mended.Doubt)
+			s.expectNumber(coins, 2)
+		})
+	}
+}
