@@ -21,16 +21,11 @@ import (
 // loseBeforeACutIsStored leaves an archive with one coin in its recent changes. The function
 // stores a cut with two, which was taken before the chains were lost, and deletes those changes.
 func (s *shop) loseBeforeACutIsStored(dir, coins string) (store func()) {
-	ctx, later := clustertest.Context(s.t), s.t.TempDir()
+	later := s.t.TempDir()
 	a := s.startArchiveEvery(time.Hour, s.options(), dir)
 	a.await(1)
 	s.commit(client.NewTxn().IncrBy(coins, 1))
-	by := time.Now()
-	eventually(s.t, "the archive has that", func() bool {
-		s.commit(client.NewTxn().IncrBy(s.on(other, 0, "ticks"), 1))
-		until, err := backup.RecentUntil(ctx, dir, lost)
-		return err == nil && until.After(by)
-	})
+	s.awaitArchived(dir, lost)
 	a.stop()
 	s.commit(client.NewTxn().IncrBy(coins, 1))
 	must(s.t, os.CopyFS(later, os.DirFS(dir)))

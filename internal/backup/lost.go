@@ -98,6 +98,9 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	}
 	if l.Waits = errors.Is(err, errWaits); err != nil && !l.Waits {
 		return nil, unfinished(err, "")
+	} else if len(l.Erased) > 0 && !l.hasErased {
+		return nil, fmt.Errorf("chain %d is restored, but another run has opened it, so these may NOT be erased: %s; erase them now with TAGERASE",
+			id, strings.Join(l.Erased, " "))
 	}
 	return &l.Mended, nil
 }
@@ -150,6 +153,8 @@ type loss struct {
 	inner []command.Serial
 	// outcomes are those of the transfers in its outbox that have been delivered. An empty one is known to nobody.
 	outcomes map[command.Serial][]byte
+	// hasErased is set once this run has seen to that, in a chain that was still sealed.
+	hasErased bool
 }
 
 type transferName struct {
@@ -461,8 +466,11 @@ func (l *loss) complete(ctx context.Context, f *filler) error {
 			answer, err := f.step(ctx, request{Action: actErase, Tag: view.TagOf([]byte(key))}, nil)
 			if more = answer.More; err != nil {
 				return fmt.Errorf("erasing %s: %w", key, err)
+			} else if answer.Restoration.Done { // An open chain takes no step.
+				return nil
 			}
 		}
 	}
+	l.hasErased = true
 	return nil
 }

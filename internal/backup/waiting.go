@@ -17,8 +17,11 @@ import (
 
 var awaitsKey = []byte{kv.SpaceChain, 'w'}
 
+// awaited has how far the waiting chain's restore has read each of those in the archive.
+type awaited map[view.ChainID]view.Position
+
 // awaiting returns the effects that note those chains. With none, they remove the note.
-func awaiting(chains []view.ChainID) (effects kv.Batch) {
+func awaiting(chains awaited) (effects kv.Batch) {
 	op := kv.Op{Kind: kv.Delete, Key: awaitsKey}
 	if len(chains) > 0 {
 		op.Kind = kv.Put
@@ -28,10 +31,21 @@ func awaiting(chains []view.ChainID) (effects kv.Batch) {
 	return effects
 }
 
-func awaitedBy(state kv.Reader) (chains []view.ChainID) {
+func awaitedBy(state kv.Reader) (chains awaited) {
 	stored, _ := state.Get(awaitsKey, nil)
 	json.Unmarshal(stored, &chains) // With no note there are none.
 	return chains
+}
+
+// endsWith reports whether the wait is over, now that some chains are being restored so far. One that
+// was back for a moment may have given the archive more, of which the waiting chain knows nothing.
+func (a awaited) endsWith(restoredTo map[view.ChainID]view.Position) bool {
+	for id, read := range a {
+		if to, begun := restoredTo[id]; !begun || to.Compare(read) > 0 {
+			return false
+		}
+	}
+	return len(a) > 0
 }
 
 var errWaits = errors.New("the chain waits for others")
@@ -45,13 +59,17 @@ func (l *loss) finish(ctx context.Context, f *filler) error {
 			return l.openOthers(ctx)
 		}
 		// The note comes before another look, so that of two restores side by side, one sees the other.
-		if err := f.add(ctx, awaiting(l.AlsoLost), false); err != nil {
+		note := awaited{}
+		for _, other := range l.AlsoLost {
+			note[other] = l.archived[other]
+		}
+		if err := f.add(ctx, awaiting(note), false); err != nil || f.at.Done {
 			return err
 		}
-		awaited, listed, unlisted := l.AlsoLost, len(l.Crossings), l.Unlisted
+		others, listed, unlisted := l.AlsoLost, len(l.Crossings), l.Unlisted
 		l.AlsoLost = nil
 		l.cluster.refresh(ctx)
-		for _, other := range awaited {
+		for _, other := range others {
 			if err := l.surveyFeed(ctx, other); err != nil {
 				return err
 			}
@@ -59,7 +77,7 @@ func (l *loss) finish(ctx context.Context, f *filler) error {
 		if l.cluster.Listed != nil && (len(l.Crossings) > listed || l.Unlisted != unlisted) {
 			l.cluster.Listed(&l.Mended)
 		}
-		if len(l.AlsoLost) == len(awaited) {
+		if len(l.AlsoLost) == len(others) {
 			return errWaits
 		}
 	}
@@ -80,10 +98,13 @@ func (l *loss) openOthers(ctx context.Context) error {
 			sealed[other] = answer
 		}
 	}
-	notBegun := func(id view.ChainID) bool { _, begun := sealed[id]; return !begun && id != l.chain }
+	restoredTo := map[view.ChainID]view.Position{l.chain: l.source.recent.To}
+	for other := range sealed {
+		restoredTo[other] = l.archived[other]
+	}
 	for _, other := range slices.Sorted(maps.Keys(sealed)) {
 		answer := sealed[other]
-		if len(answer.Awaits) == 0 || slices.ContainsFunc(answer.Awaits, notBegun) {
+		if !answer.Awaits.endsWith(restoredTo) {
 			l.StillSealed = append(l.StillSealed, other)
 			continue
 		}

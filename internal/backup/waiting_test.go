@@ -58,6 +58,60 @@ func TestARestoredChainWaitsForOneThatMayComeBack(t *testing.T) {
 	s.expectListedOnce(s.options(), dir, ann, bob)
 }
 
+// The archive gets further while the first chain waits, as when the other's disks come back for a moment.
+func TestAWaitingChainIsNotOpenedPastWhatItHasRead(t *testing.T) {
+	ctx, dir, shorter, s := clustertest.Context(t), t.TempDir(), t.TempDir(), start(t, cluster.Config{})
+	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(ann, "100"))
+	a := s.startArchiveEvery(time.Hour, s.options(), dir)
+	a.await(1)
+	must(t, s.store.Transfer(ctx, gift("sent", ann, bob, 10)))
+	s.awaitArchived(dir, lost)
+	s.awaitArchived(dir, other)
+	a.stop()
+	must(t, errors.Join(os.CopyFS(shorter, os.DirFS(dir)), os.RemoveAll(shorter+"/recent")))
+	s.loseAll()
+
+	_, err := backup.RestoreChain(ctx, s.options(), shorter, lost, nil)
+	must(t, err)
+	mended, err := backup.RestoreChain(ctx, s.options(), dir, other, nil)
+	if must(t, err); len(mended.Opened) > 0 || len(mended.StillSealed) != 1 {
+		t.Fatalf("it has opened %v, and left %v sealed", mended.Opened, mended.StillSealed)
+	}
+	_, err = backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+	must(t, errors.Join(err, s.store.Transfer(ctx, gift("sent", ann, bob, 10))))
+	s.expectNumber(ann, 90)
+	s.expectNumber(bob, 10)
+}
+
+// awaitArchived returns once the recent changes have all of a chain's writes so far.
+func (s *shop) awaitArchived(dir string, id view.ChainID) {
+	by := time.Now()
+	eventually(s.t, "the archive has that", func() bool {
+		s.commit(client.NewTxn().IncrBy(s.on(other, 0, "ticks"), 1))
+		until, err := backup.RecentUntil(s.t.Context(), dir, id)
+		return err == nil && until.After(by)
+	})
+}
+
+func TestAChainThatOpensMeanwhileIsNotCalledErased(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+	ann := s.on(lost, 0, "coins")
+	s.commit(client.NewTxn().Set(ann, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	s.loseAll()
+	_, err = backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+	must(t, err)
+	options := s.options()
+	options.Listed = func(*backup.Mended) {
+		_, err := backup.RestoreChain(ctx, s.options(), dir, other, nil)
+		must(t, err)
+	}
+	_, err = backup.RestoreChain(ctx, options, dir, lost, []string{ann})
+	expectError(t, err, "may NOT be erased")
+}
+
 // A sender that was paused may yet deliver a transfer that has long been settled.
 func TestARestoredChainKnowsWhatOthersHaveSettled(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})

@@ -129,7 +129,7 @@ type reply struct {
 	Next        []byte          `json:"next,omitempty"`
 	Managers    []string        `json:"managers,omitempty"`
 	// Awaits are the lost chains for which a restored one stays sealed.
-	Awaits []view.ChainID `json:"awaits,omitempty"`
+	Awaits awaited `json:"awaited,omitempty"`
 	// Unfinished says why a staged tag has left its chain sealed.
 	Unfinished string `json:"unfinished,omitempty"`
 }
