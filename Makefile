@@ -33,6 +33,7 @@ LONG := AClientThatDoesNotReadIsHeldBack ACopyWithWritesThatItsChainLacksIsKept 
 LONG += ExamplesEndWhenNodesDie ExamplesWaitForANodeWithTooManyClients
 LONG += KillsAndDamage S3sClientMaySendAFileTwice ASecondLostChainListsItsTransfers APartialBackupHidesNoTransfer AnArchiveGetsPastDamagedFeeds ALostChainsLaterTransfersTakeManyChunks
 LONG += AStoppedArchiveHasCountedItsLastRound
+LONG += ACutThatIsStoredAmidARestore
 LONG += AScrubHasTheOddOneOutFetchItsChainAnew StatusNamesAnOddOneOutThatAScrubCannotMend
 LONG += VerifyOwnsUpToAReplicaThatIsAway
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
