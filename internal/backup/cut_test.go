@@ -36,10 +36,11 @@ func (s *shop) on(chain view.ChainID, n int, name string) string {
 
 // archive is a running backup.Archive.
 type archive struct {
-	t    *testing.T
-	mu   sync.Mutex
-	cuts []time.Time
-	stop func()
+	t      *testing.T
+	mu     sync.Mutex
+	cuts   []time.Time
+	missed bool
+	stop   func()
 }
 
 func (s *shop) startArchive(options backup.Options, location string) *archive {
@@ -58,13 +59,37 @@ func (s *shop) startArchiveEvery(every time.Duration, options backup.Options, lo
 	}
 	running.Go(func() {
 		err := backup.Archive(ctx, options, location, backup.Archiving{Every: every, RecentEvery: 10 * time.Millisecond,
-			Began:  func(m *backup.Manifest) { add(m.CutAt) },
-			Added:  func(cut backup.Cut) { add(cut.At) },
-			Missed: func(err error) { s.t.Log("no cut:", err) },
+			Began: func(m *backup.Manifest) { add(m.CutAt) },
+			Added: func(cut backup.Cut) { add(cut.At) },
+			Missed: func(err error) {
+				s.t.Log("no cut:", err)
+				a.mu.Lock()
+				defer a.mu.Unlock()
+				a.missed = true
+			},
 		})
 		if err != nil {
 			s.t.Error(err)
 		}
+	})
+	return a
+}
+
+// startRounds returns an archive that has added its one cut, and now stores only recent changes.
+// One that misses the cut, as it may when a head is slow, would not try again for an hour.
+func (s *shop) startRounds(options backup.Options, location string) *archive {
+	a := s.startArchiveEvery(time.Hour, options, location)
+	eventually(s.t, "the archive has added a cut", func() bool {
+		a.mu.Lock()
+		added, missed := len(a.cuts) > 1, a.missed
+		a.mu.Unlock()
+		if s.t.Failed() {
+			s.t.FailNow()
+		} else if missed {
+			a.stop()
+			a = s.startArchiveEvery(time.Hour, options, location)
+		}
+		return added
 	})
 	return a
 }

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/backup"
@@ -22,8 +21,7 @@ import (
 // stores a cut with two, which was taken before the chains were lost, and deletes those changes.
 func (s *shop) loseBeforeACutIsStored(dir, coins string) (store func()) {
 	later := s.t.TempDir()
-	a := s.startArchiveEvery(time.Hour, s.options(), dir)
-	a.await(1)
+	a := s.startRounds(s.options(), dir)
 	s.commit(client.NewTxn().IncrBy(coins, 1))
 	s.awaitArchived(dir, lost)
 	a.stop()

@@ -153,8 +153,7 @@ func TestALocationIsKeptSafe(t *testing.T) {
 
 	t.Run("from the loss of its newest files, and of their count", func(t *testing.T) {
 		dir := t.TempDir()
-		a := s.startArchiveEvery(time.Hour, s.options(), dir)
-		a.await(1)
+		a := s.startRounds(s.options(), dir)
 		s.awaitRounds(dir, 2)
 		a.stop()
 		must(t, check(t, dir))

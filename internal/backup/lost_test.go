@@ -80,8 +80,7 @@ func TestALostChainKeepsWhatCameAfterItsLastCut(t *testing.T) {
 	if text, _ := io.ReadAll(metrics.Body); !regexp.MustCompile(`\npicket_archive_cut_timestamp_seconds [1-9]`).Match(text) {
 		t.Error("no metric tells of the archive's cuts")
 	}
-	a = s.startArchiveEvery(time.Hour, s.options(), dir)
-	a.await(1)
+	a = s.startRounds(s.options(), dir)
 
 	receipt, sent, got := client.NewTxnWithID("receipt").IncrBy(ann, 20), gift("sent", ann, bob, 10), gift("got", bob, ann, 3)
 	s.commit(receipt)
@@ -275,8 +274,7 @@ func TestRestoreTwoLostChains(t *testing.T) {
 	for _, wallet := range wallets {
 		s.commit(client.NewTxn().Set(wallet, fmt.Sprint(each)))
 	}
-	a := s.startArchiveEvery(time.Hour, s.options(), dir)
-	a.await(1)
+	a := s.startRounds(s.options(), dir)
 	trading, stop := context.WithCancel(ctx)
 	var traders sync.WaitGroup
 	var done atomic.Int64

@@ -137,7 +137,7 @@ func TestNoRoundAsksASilentNodeAgain(t *testing.T) {
 	options := s.options()
 	network := muting{options.Network, view.PeerPort.At(s.headOf(1).Addr), new(atomic.Bool), new(atomic.Int64)}
 	options.Network = network
-	s.startArchiveEvery(time.Hour, options, dir).await(1)
+	s.startRounds(options, dir)
 	network.muted.Store(true)
 	s.awaitRounds(dir, len(roundsIn(dir))+10)
 	if asked := network.asked.Load(); asked != 1 {

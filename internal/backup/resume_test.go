@@ -161,8 +161,7 @@ func TestAWrongKeyCastsNoDoubtOnRecentChanges(t *testing.T) {
 	must(t, err)
 	options := s.options()
 	options.Recipients, options.Identities = []age.Recipient{right.Recipient()}, []age.Identity{wrong}
-	a := s.startArchiveEvery(time.Hour, options, dir)
-	a.await(1)
+	a := s.startRounds(options, dir)
 	eventually(t, "there are some rounds", func() bool {
 		s.commit(client.NewTxn().IncrBy("coins", 1))
 		return len(roundsIn(dir)) > 1
@@ -443,10 +442,10 @@ func TestKillsAndDamage(t *testing.T) {
 
 			a.stop()
 			must(t, backup.DeleteRounds(t.Context(), location)) // Hundreds of rounds would make the damage take minutes.
-			a = old.startArchiveEvery(time.Hour, old.options(), location)
-			a.await(1)
-			eventually(t, "there are some rounds", func() bool {
-				return len(roundsIn(dir)) > 5
+			a = old.startRounds(old.options(), location)
+			atCut := slices.Max(append(roundsIn(dir), "")) // The cut may have all that those have, and then nothing shows a gap.
+			eventually(t, "there are some rounds after the cut", func() bool {
+				return len(slices.DeleteFunc(roundsIn(dir), func(path string) bool { return path <= atCut })) > 5
 			})
 			a.stop()
 			traffic.stop()

@@ -63,8 +63,7 @@ func TestAWaitingChainIsNotOpenedPastWhatItHasRead(t *testing.T) {
 	ctx, dir, shorter, s := clustertest.Context(t), t.TempDir(), t.TempDir(), start(t, cluster.Config{})
 	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
 	s.commit(client.NewTxn().Set(ann, "100"))
-	a := s.startArchiveEvery(time.Hour, s.options(), dir)
-	a.await(1)
+	a := s.startRounds(s.options(), dir)
 	must(t, s.store.Transfer(ctx, gift("sent", ann, bob, 10)))
 	s.awaitArchived(dir, lost)
 	s.awaitArchived(dir, other)
@@ -164,8 +163,7 @@ func TestAnInterruptedChainStartsOverWithoutItsRecentChanges(t *testing.T) {
 	written, ann := s.fill(), s.on(lost, players, "")
 	timed := client.NewTxn().Do("SET", ann+"rented", "1", "EX", "3600")
 	s.commit(timed)
-	a := s.startArchiveEvery(time.Hour, s.options(), dir)
-	a.await(1)
+	a := s.startRounds(s.options(), dir)
 	later := client.NewTxnWithID("later").IncrBy(ann+"coins", 1)
 	for i := range 1200 { // More than one entry removes.
 		later.Set(fmt.Sprint(ann, i), "1")
@@ -205,8 +203,7 @@ func TestAnInterruptedChainStartsOverWithoutItsRecentChanges(t *testing.T) {
 func TestTwoInterruptedChainsBothStartOver(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
 	written := s.fill()
-	a := s.startArchiveEvery(time.Hour, s.options(), dir)
-	a.await(1)
+	a := s.startRounds(s.options(), dir)
 	for _, id := range []view.ChainID{lost, other} {
 		s.commit(client.NewTxn().IncrBy(s.on(id, 0, "ticks"), 1))
 	}
