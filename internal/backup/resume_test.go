@@ -405,7 +405,7 @@ func TestALostChainErasesAPlayerWithTransfersPending(t *testing.T) {
 func TestKillsAndDamage(t *testing.T) {
 	for _, kind := range []string{"folder", "S3"} {
 		t.Run(kind, func(t *testing.T) {
-			dir := t.TempDir()
+			dir := filepath.Join(t.TempDir(), "monday")
 			location, random := dir, rand.New(rand.NewPCG(28, 0))
 			if kind == "S3" {
 				location, dir = startS3(t)
@@ -413,7 +413,8 @@ func TestKillsAndDamage(t *testing.T) {
 			old := start(t, cluster.Config{})
 			written, traffic := old.fill(), old.startTraffic()
 			for done := false; !done; {
-				must(t, os.RemoveAll(dir))
+				// Each try has a new place, since an S3 server keeps the names of files that are removed behind its back.
+				location, dir = strings.Replace(location, "/monday", "/monday-", 1), strings.Replace(dir, "/monday", "/monday-", 1)
 				done = old.runKilled(random, "backup", location, "--rate=4MiB")
 				if err := check(t, location); err == nil {
 					break
