@@ -63,5 +63,13 @@ func TestThousandsOfConnectionsTakeTurnsAtUnfinishedRequests(t *testing.T) {
 		if !next(join(request)) {
 			t.Error("a request of middling size waits behind large ones")
 		}
+
+		hash := AppendRequest(nil, slices.Repeat([][]byte{make([]byte, 1000)}, 1000))
+		for range connections {
+			next(join(hash[:2*Small]))
+		}
+		if !next(join(request)) {
+			t.Error("a request of middling size waits behind large ones of many words")
+		}
 	})
 }

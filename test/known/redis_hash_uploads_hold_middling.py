@@ -1,4 +1,4 @@
-"""A node has 3,000 idle connections, and 1,500 more that each upload hashes of 1,000 fields (1 MB) at 250 KB a second. Another client's SET of 20 KB waits.
+"""A node has 3,000 idle connections, and 1,500 more that each upload hashes of 500 short fields and then a long one (1 MB), at 250 KB a second. Another client's SET of 20 KB waits.
 With few connections, only requests of over 64 KiB wait their turn for memory. The control has no idle connections."""
 from lib import *
 import resource, threading
@@ -9,7 +9,7 @@ def story():
     with Cluster(nodes=1, chains=1, init=["--replicas=1"]) as c:
         dial = lambda: socket.create_connection(("127.0.0.1", c.ports["n1"]))
         idle = [dial() for _ in range(0 if CONTROL else 3000)]
-        save = memoryview(encode("HSET", "save", *(w for i in range(1000) for w in (i, "s" * 1000))))
+        save = memoryview(encode("HSET", "save", *(w for i in range(500) for w in (i, "s" * 30)), "last", "s" * 1_000_000))
         sent = {dial(): 0 for _ in range(1500)}
         for s in sent:
             s.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 32768)
