@@ -30,6 +30,10 @@ type clock struct {
 	borneOut bool
 	// mateDoubts is set while a mate doubts it. One that has started since the jump has seen none itself.
 	mateDoubts bool
+
+	// Until the time is agreed: seconded is the last asker's clock that was near this one, and contradicted says that one was not.
+	seconded     clockReading
+	contradicted bool
 }
 
 const (
@@ -64,6 +68,27 @@ func (c *clock) isHeldBack() bool { return c.doubted || c.mateDoubts || c.split 
 
 // unknown reports whether the time is only that of the half which happened to be heard first.
 func (c *clock) unknown() bool { return c.agreed && c.split && !c.borneOut }
+
+// noteAskersClock takes the time of day from an Ask, a learner's too. With no round trip it cannot set the time, but it shows a gross error.
+func (r *Replica) noteAskersClock(m *Message) {
+	if r.clock.agreed || m.TimeOfDay == 0 {
+		return
+	}
+	if theirs := m.TimeOfDay - r.now; (theirs - r.host.ClockOffset()).Abs() <= smallestJump {
+		r.clock.seconded = clockReading{low: theirs, valid: true}
+	} else {
+		r.clock.contradicted = true
+	}
+}
+
+// ownClockSuspect reports whether a head that goes by its own clock has reason not to. The learners get a lease in which to speak up.
+func (r *Replica) ownClockSuspect() bool {
+	c := &r.clock
+	if c.agreed || r.sizes().Replicas < clocksNeeded || c.seconded.valid && (c.seconded.low-offset(r.gate.clockOffset.Load())).Abs() <= smallestJump {
+		return false
+	}
+	return c.contradicted || r.now < r.openedAt+r.settings.Lease
+}
 
 // clockReading is where a mate's clock lies. It was read some time between an ask and its answer.
 type clockReading struct {

@@ -107,13 +107,18 @@ func (r *Replica) askForPromises() {
 	if !r.isMember() && !r.learning {
 		return
 	}
+	ask := Message{Kind: Ask, ID: r.beats, Asked: r.now, Lease: r.settings.Lease}
+	if len(r.view.Members) < clocksNeeded { // E1
+		ask.TimeOfDay = r.now + r.host.ClockOffset()
+	}
 	for i := range r.mates {
-		r.send(&r.mates[i], Message{Kind: Ask, ID: r.beats, Asked: r.now, Lease: r.settings.Lease})
+		r.send(&r.mates[i], ask)
 	}
 }
 
 // onAsk promises only to a member of the newest view (L1), and for as long as that one asks (L7).
 func (r *Replica) onAsk(from string, sender *mate, m *Message) {
+	r.noteAskersClock(m)
 	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, Lease: m.Lease, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), Exhausted: r.host.Exhausted(),
 		TimeOfDay: r.now + r.host.ClockOffset()}
 	grant.Cold, grant.DoubtsTime = !r.host.Warm(), r.clock.doubted

@@ -14,7 +14,7 @@ type Kind uint8
 // The kinds of message, with the fields that each uses.
 const (
 	News        Kind = iota + 1 // the view (V3), NearlyFull and Exhausted (W8)
-	Ask                         // for a promise (L1): ID, Asked, Lease; with no Lease, only for the Commit (C7)
+	Ask                         // for a promise (L1): ID, Asked, Lease, perhaps TimeOfDay; with no Lease, only for the Commit (C7)
 	Grant                       // ID, Asked, Lease, Promised, SlowDisk, NearlyFull, Exhausted, Cold, Commit, TimeOfDay, DoubtsTime
 	HandBack                    // the sender's incarnation is over (L3)
 	Append                      // to the successor (W2, W3): Entries, Last, Mark
