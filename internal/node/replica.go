@@ -233,7 +233,6 @@ func (h host) ConfirmMajority(q chain.MajorityQuestion) { h.node.askMajority(h.r
 
 func (h host) Changed() {
 	h.disk.SetUrgency(h.urgency())
-	h.disk.SetAlone(len(h.logic.View().Members) == 1 && h.logic.View().Names(h.node.Info.Name))
 	h.node.cluster.Load().noteView(h.logic.View())
 	h.node.noteChange()
 }

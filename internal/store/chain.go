@@ -70,9 +70,6 @@ type Chain struct {
 // Append keeps the entries' Effects, and never blocks.
 func (c *Chain) Append(entries []kv.Entry, ticket uint64) { c.log.Append(entries, ticket) }
 
-// SetAlone says whether this is the chain's only member. Its entries then take a second sync, so that damage to the last cannot pass for a torn write.
-func (c *Chain) SetAlone(alone bool) { c.log.SetAlone(alone) }
-
 // Applied returns the last entry that Read shows.
 func (c *Chain) Applied() view.Seq { return c.log.Applied() }
 

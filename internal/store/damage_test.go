@@ -766,10 +766,9 @@ func TestDamageToTheFeedOrTheManifestIsCounted(t *testing.T) {
 	}
 }
 
-func TestALoneMemberKnowsOfItsLastWriteAfterAPowerCut(t *testing.T) {
+func TestAStoreKnowsOfItsLastWriteAfterAPowerCut(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s := open(t, testOptions(disk))
-	s.Chain(1).SetAlone(true)
 	must(t, s.append(1, entry(1, put("dwallet", "", []byte("old")))))
 	must(t, s.append(1, entry(2, put("dwallet", "", noise(2, 100)))))
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
@@ -780,6 +779,28 @@ func TestALoneMemberKnowsOfItsLastWriteAfterAPowerCut(t *testing.T) {
 	s = open(t, testOptions(crashed))
 	defer s.Close()
 	if c := s.Chain(1); !c.Lacking() {
+		t.Errorf("its log ends at %v, with no word of damage", c.Tip())
+	}
+}
+
+// The next frame is all that the log itself says of an entry, until a second has passed.
+func TestAStoreKnowsOfAWriteWhoseNextFrameIsBadToo(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	paid := entry(2, put("dwallet", "", noise(1, 100)))
+	must(t, s.append(1, entry(1, put("dwallet", "", []byte("old")))))
+	must(t, s.append(1, paid))
+	must(t, s.append(2, entry(1, put("dother", "", noise(2, 100)))))
+	must(t, s.append(2, entry(2)))
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	must(t, s.Close())
+	for seed := 1; seed <= 2; seed++ {
+		data, _ := crashed.UnsafeGetFileDataBuffer(filesWith(t, crashed, "node/data/log", string(noise(seed, 100)))[0])
+		clear(data[bytes.Index(data, noise(seed, 100))&^4095:][:4096])
+	}
+	s = open(t, testOptions(crashed))
+	defer s.Close()
+	if c := s.Chain(1); !c.Lacking() || c.Tip() != paid.Position {
 		t.Errorf("its log ends at %v, with no word of damage", c.Tip())
 	}
 }

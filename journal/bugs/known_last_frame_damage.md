@@ -1,12 +1,13 @@
 # A bad last frame of the log passed for a torn write
 
-Scripts: `known_last_frame_damage`. **Partly fixed.**
+Scripts: `known_last_frame_damage`. **Fixed.**
 
 - **Found by** the project's own documents, and then shown by independent testing.
-- **How it showed.** A lone member that was killed served the value before an acknowledged write, with no word of damage.
+- **How it showed.** A lone member that was killed served the value before an acknowledged write, with no word of damage. After a first fix, so did a chain whose members all lost their power.
 - **Cause.** Only a later frame said that one had been synced, and that came up to a second later.
-- **Fix.** After each sync, and before any replica is told, the log writes the next frame's number and tips to `log.synced`. Recovery then knows the frame for damaged, and the chain waits for its entries (D4). That file is not synced, so it outlasts any end of the process, but perhaps not a power cut.
-  A chain's only member does sync it, before it replies.
-  **What is left.** Every member of a chain of two or more loses its power within a second of the write, and that very frame is damaged on each. The disks are then the same in two histories: the frame was synced, acknowledged and spoilt; or it was torn and never acknowledged. Only a second sync before every reply, on every chain, would part them, or taking every torn write for damage, which would have an ordinary power cut wait for an operator.
-- **Test.** `TestABadLastFrameIsNotTakenForATornOne` and `TestALoneMemberKnowsOfItsLastWriteAfterAPowerCut` in `internal/store`. `test/known/known_last_frame_damage.py` shows what is left.
-- **Cost.** One small write to the page cache for each group commit, not measured. A lone member's writes take two syncs. A lone member with such damage keeps its chain down.
+- **Fix.** After each sync, and before any replica is told, the log writes the next frame's number and every chain's tip to `log.synced`, and syncs that. Recovery then knows the frame for damaged, and the chain waits for its entries (D4).
+  The note also stands in for the next frame's tips, if those are bad too. At first it was synced only for a lone member. A script showed that by putting an older note back, which a power cut no longer does, so it has been removed.
+  If the note is spoilt as well, the disk is that of a node which never had the write, and nothing could tell.
+- **Test.** `TestABadLastFrameIsNotTakenForATornOne`, `TestAStoreKnowsOfItsLastWriteAfterAPowerCut` and `TestAStoreKnowsOfAWriteWhoseNextFrameIsBadToo` in `internal/store`.
+- **Cost.** A second sync for each group commit. In three short runs of `BenchmarkPeak` it took the median wait for the log from 3.1 ms (3.1 to 3.6) to 4.0 ms (3.7 to 4.1), while the note had only the last frame's tips.
+  Where a sync is slow whatever its size, that wait doubles. A chain with such damage on every member stays down.

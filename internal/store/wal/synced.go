@@ -11,8 +11,8 @@ import (
 )
 
 // Nothing in the log says that its last frame was synced, so damage to that one would pass for a torn write.
-// A file beside the log says so, before any replica is told: it has the empty frame that would come next, with its tips.
-// To sync it doubles the cost of a write, so that is done only for a chain with no other copy. Otherwise it outlasts the process, and perhaps not a power cut.
+// A file beside the log says so, before any replica is told: it has the empty frame that would come next, with the tips of all chains.
+// That takes a second sync. Within the first, a crash could leave the note without its frame, and a torn write would pass for damage.
 // Whatever it has was true once, and only the log's end needs it.
 
 func (o Options) syncedPath() string { return o.Dir + ".synced" }
@@ -25,9 +25,6 @@ type syncedNote struct {
 	listed bool // its folder has been synced
 }
 
-// SetAlone says whether the chain has no other member, who would know of an entry that is lost here.
-func (c *Chain) SetAlone(alone bool) { c.alone.Store(alone) }
-
 // noteSynced follows the commit of a frame that has records.
 func (w *writer) noteSynced() (err error) {
 	n, o := &w.synced, w.log.opts
@@ -37,12 +34,14 @@ func (w *writer) noteSynced() (err error) {
 		}
 	}
 	n.frame.number, n.frame.tips = w.frame.number+1, n.frame.tips[:0]
-	for _, c := range w.tipped {
-		n.frame.tips = append(n.frame.tips, c.tip())
+	for _, c := range w.log.allChains() {
+		if t := c.tip(); t.Seq > 0 {
+			n.frame.tips = append(n.frame.tips, t)
+		}
 	}
 	n.buffer = append(n.buffer[:0], make([]byte, n.frame.size())...)
 	n.frame.encode(n.buffer, segmentID{}, 0)
-	if _, err = n.file.WriteAt(n.buffer, 0); err != nil || !slices.ContainsFunc(w.tipped, func(c *Chain) bool { return c.alone.Load() }) {
+	if _, err = n.file.WriteAt(n.buffer, 0); err != nil {
 		return err
 	}
 	if !n.listed {
@@ -68,7 +67,7 @@ func (r *recovery) heedSynced(last segmentID) error {
 	}
 	var next frame
 	number, size, ok := parseFrameHeader(data, segmentID{}, 0)
-	if !ok || size > len(data) || !next.parse(data[:size], place{}) || number <= r.lastFrame+1 {
+	if !ok || size > len(data) || !next.parse(data[:size], place{}) || number <= r.lastFrame {
 		return nil
 	}
 	// An earlier release leaves the file as it is, and numbers the frames afresh once its log is empty.
@@ -79,10 +78,13 @@ func (r *recovery) heedSynced(last segmentID) error {
 	if !slices.ContainsFunc(next.tips, func(t tip) bool { return !isOld(t) }) {
 		return nil
 	}
-	if err := r.settleWhatCameBefore(number, place{segment: last}); err != nil {
-		return err
+	if number > r.lastFrame+1 { // Otherwise the last frame is whole, and damage has taken both an earlier entry and its tip.
+		if err := r.settleWhatCameBefore(number, place{segment: last}); err != nil {
+			return err
+		}
+		r.syncedFrame = number - 1
 	}
 	next.tips = slices.DeleteFunc(next.tips, isOld)
-	r.syncedFrame, r.frame = number-1, next
+	r.frame = next
 	return r.indexFrame(last)
 }

@@ -11,12 +11,24 @@ var processStart = time.Now()
 type syncTimer struct {
 	began atomic.Int64 // since processStart; 0 between syncs
 	took  atomic.Int64
+	first int64 // how long it took until lap
 }
 
-func (t *syncTimer) start() { t.began.Store(int64(time.Since(processStart))) }
+func (t *syncTimer) start() {
+	t.first = 0
+	t.began.Store(int64(time.Since(processStart)))
+}
+
+// lap comes between two syncs in a row. The disk is judged by the longer, and not by their sum.
+func (t *syncTimer) lap() {
+	now := int64(time.Since(processStart))
+	t.first = now - t.began.Load()
+	t.took.Store(t.first)
+	t.began.Store(now)
+}
 
 func (t *syncTimer) stop() {
-	t.took.Store(int64(time.Since(processStart)) - t.began.Load())
+	t.took.Store(max(t.first, int64(time.Since(processStart))-t.began.Load()))
 	t.began.Store(0)
 }
 

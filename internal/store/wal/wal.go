@@ -133,7 +133,6 @@ type Chain struct {
 	applied atomic.Uint64
 
 	lacking   atomic.Bool
-	alone     atomic.Bool // see SetAlone
 	committed view.Seq
 	tippedIn  uint64 // the last frame that has its tip; only the writer uses it
 }

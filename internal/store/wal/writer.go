@@ -11,7 +11,7 @@ import (
 )
 
 // sealDelay is how soon an empty frame follows the last one of a burst. Until
-// then, damage to that one could pass for a write that a power cut tore: see synced.go.
+// then, only the note in synced.go tells damage to that one from a write that a power cut tore.
 const sealDelay = time.Second
 
 // job is an entry to log; or with none, the end of an Append; or with no chain either, a call to seal or to rotate.
@@ -83,6 +83,7 @@ func (w *writer) write(jobs []job) {
 		l.opts.Check(w.commit())
 	}
 	if entries > 0 {
+		w.timer.lap()
 		l.opts.Check(w.noteSynced())
 	}
 	w.timer.stop() // after every write, since a disk that hangs may do so in any
