@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/certs"
 	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 func must[T any](value T, err error) T {
@@ -98,7 +99,6 @@ func TestWhoGetsIn(t *testing.T) {
 	}
 }
 
-// The middle step of replacing a CA: both are trusted, and both have servers.
 func TestAStrangersHandshakeIsShort(t *testing.T) {
 	ours := issue(t, must(certs.NewAuthority(t.TempDir())), transport.Server, time.Hour, "127.0.0.1")
 	network := transport.TLS{Inner: transport.TCP{}, Credentials: must(transport.LoadCredentials(ours, transport.Server))}
@@ -111,6 +111,7 @@ func TestAStrangersHandshakeIsShort(t *testing.T) {
 	}
 }
 
+// The middle step of replacing a CA: both are trusted, and both have servers.
 func TestTwoAuthoritiesAtOnce(t *testing.T) {
 	var dirs []string
 	var both []byte
@@ -150,7 +151,7 @@ func TestALinkIsEncryptedAndCanBeRevoked(t *testing.T) {
 	}
 	exchange("the first message")
 
-	replacement := new(closeWatcher)
+	replacement := &closeWatcher{closed: wait.NewSignal()}
 	conn = transport.ReplaceSocket(conn, func(socket net.Conn) net.Conn {
 		replacement.Conn = socket
 		return replacement
@@ -161,18 +162,24 @@ func TestALinkIsEncryptedAndCanBeRevoked(t *testing.T) {
 	for _, file := range []string{transport.AuthorityFile, transport.CertificateFile, transport.KeyFile} {
 		os.WriteFile(filepath.Join(dir, file), must(os.ReadFile(filepath.Join(other, file))), 0o600)
 	}
-	if err := receiver.Credentials.Reload(); err != nil || !replacement.closed {
-		t.Errorf("the socket outlasted its CA: %v", err)
+	if err := receiver.Credentials.Reload(); err != nil {
+		t.Fatal(err)
+	}
+	// If the listener's own goroutine has yet to note the handshake, it is that which closes the socket.
+	select {
+	case <-replacement.closed:
+	case <-time.After(time.Minute):
+		t.Error("the socket outlasted its CA")
 	}
 }
 
 type closeWatcher struct {
 	net.Conn
-	closed bool
+	closed wait.Signal
 }
 
 func (w *closeWatcher) Close() error {
-	w.closed = true
+	w.closed.Wake()
 	return w.Conn.Close()
 }
 
