@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,9 @@ type gate struct {
 	incoming chan raft.RPC
 	// snapshotEnd is the last entry of the snapshot that this manager has started from, or been sent since.
 	snapshotEnd atomic.Pointer[notes.LogPosition]
+
+	closing sync.RWMutex
+	closed  bool
 }
 
 func newGate(ctx context.Context, m *manager, listener net.Listener, floor notes.Note, logger hclog.Logger) *gate {
@@ -113,7 +117,24 @@ func (g *gate) pastSnapshot(rpc raft.RPC) raft.RPC {
 }
 
 func (g *gate) SetHeartbeatHandler(handle func(raft.RPC)) {
-	g.NetworkTransport.SetHeartbeatHandler(func(rpc raft.RPC) { handle(g.holdReply(rpc)) })
+	g.NetworkTransport.SetHeartbeatHandler(func(rpc raft.RPC) { g.whileOpen(func() { handle(g.holdReply(rpc)) }) })
+}
+
+func (g *gate) whileOpen(do func()) {
+	g.closing.RLock()
+	defer g.closing.RUnlock()
+	if !g.closed {
+		do()
+	}
+}
+
+// Close is the last step of the library's shutdown. It waits for heartbeats, which
+// the library does not: one may store a term, and would panic once the folder is closed.
+func (g *gate) Close() error {
+	g.closing.Lock()
+	g.closed = true
+	g.closing.Unlock()
+	return g.NetworkTransport.Close()
 }
 
 // holdReply returns the same call, with a reply that waits for the note.

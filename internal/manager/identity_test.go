@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"net"
 	"os"
 	"testing"
 	"time"
+
+	"github.com/hashicorp/raft"
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/format"
@@ -116,6 +119,27 @@ func TestSilentStrangersNeverReachRaft(t *testing.T) {
 	if _, err := s.Accept(); err == nil {
 		t.Error("Raft was given a stranger")
 	}
+}
+
+// The library runs a heartbeat on its connection's goroutine, does not wait for that, and panics if its store has been closed.
+func TestAManagerStopsOnlyAfterItsLastHeartbeat(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	g := &gate{NetworkTransport: raft.NewNetworkTransport(newStreams(t.Context(), new(manager), listener), 1, patience, io.Discard)}
+	entered, closed := make(chan struct{}), make(chan struct{})
+	go func() { <-entered; g.Close(); close(closed) }()
+	g.whileOpen(func() {
+		close(entered)
+		select {
+		case <-closed:
+			t.Error("the gate closed amid a heartbeat")
+		case <-time.After(200 * time.Millisecond):
+		}
+	})
+	<-closed
+	g.whileOpen(func() { t.Error("a heartbeat ran after that") })
 }
 
 // --advertise respells a manager's own address alone, so none can be known by the address that it gives.
