@@ -13,6 +13,8 @@ import (
 type Uprooting struct {
 	// Moved has the addresses that `picket manager replace` had given until then.
 	Moved map[string]string `json:"moved,omitempty"`
+	// Applied is the index that the folder's state had reached. Earlier states lack some of those addresses.
+	Applied uint64 `json:"applied,omitempty"`
 }
 
 // doubtGap lets the nodes that report together share one new intro.

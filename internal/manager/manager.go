@@ -241,7 +241,11 @@ func (m *manager) applied(s *state) {
 }
 
 // publish hands out the map, unless this manager may once have known a later one (M3).
+// An uprooted one doubts the addresses of its first map, so that must not be one from the start of the log (I8).
 func (m *manager) publish(s *state) {
+	if uprooted := m.folder.uprooted.Load(); uprooted != nil && s.Applied.Index < uprooted.Applied {
+		return
+	}
 	if m.noteReplicator.atFloor() && s.Plan.Initialized() {
 		m.hub.Publish(s.Plan.Map())
 	}

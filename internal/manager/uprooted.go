@@ -21,12 +21,12 @@ func (m *manager) checkSite() {
 	}
 	switch {
 	case before == nil && s.Plan.Initialized(): // An earlier release kept no addresses, so it may be.
-		m.folder.uprooted.Store(new(control.Uprooting))
+		m.folder.uprooted.Store(&control.Uprooting{Applied: s.Applied.Index})
 	case before != nil && fresh > len(given)/2:
 		m.Logger.Warn("this folder was last used among managers at other addresses; nodes are listed as they report", "before", before)
 		moved := maps.Clone(s.Moved)
 		maps.DeleteFunc(moved, func(name, addr string) bool { return addr == "" || addr == given[name] })
-		m.folder.uprooted.Store(&control.Uprooting{Moved: moved})
+		m.folder.uprooted.Store(&control.Uprooting{Moved: moved, Applied: s.Applied.Index})
 	}
 }
 

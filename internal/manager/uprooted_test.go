@@ -88,6 +88,28 @@ func TestACopyOfAClusterNamesNoneOfTheOriginalsProcesses(t *testing.T) {
 	}
 }
 
+// An empty folder goes through the log from its start, and the first maps there lack the later addresses.
+func TestACopysEmptyManagerDoubtsTheLatestAddresses(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.init()
+	c.addNode()
+	c.eventually("n4 is in the map", func() bool { return c.addrOf("n4", c.nodes[0]) != "" })
+	version := c.nodes[0].version()
+	for _, name := range c.managers() {
+		c.eventually(name+" has it", func() bool { s, err := c.statusOf(name); return err == nil && s.Version >= version })
+	}
+	c.uproot()
+	c.wipe("m3")
+	c.start(c.managers()...)
+	c.peers = map[string]string{"m3": c.peers["m3"]} // The node asks no other.
+	n1 := c.nodes[0]
+	c.startNode(n1)
+	c.eventually("n1 has the map", func() bool { return n1.version() >= version })
+	if addr := c.addrOf("n4", n1); addr != "" {
+		t.Errorf("the copy's map has n4 at %s", addr)
+	}
+}
+
 func TestNodesKeepTheirAddressesWhenAllManagersMove(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	c.init()
