@@ -51,7 +51,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	}
 	if chain := c.status.Load().Chains[id]; chain.Lost && len(chain.Keepers) > 0 { // C5 would halt it while it is sealed.
 		return nil, unchanged(fmt.Errorf("an older copy of chain %d is on %s, and the restored chain would have two histories; "+
-			"stop those nodes, and either move their folders aside and start them again, or run `picket node lost`", id, strings.Join(chain.Keepers, ", ")))
+			"take those nodes one at a time, since their folders hold other chains too: stop it, move its folder aside, start it again, and wait until it has rejoined those", id, strings.Join(chain.Keepers, ", ")))
 	}
 	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, outcomes: map[command.Serial][]byte{},
 		listed: map[transferName]bool{}, spent: map[transferName]bool{}}

@@ -179,7 +179,7 @@ func (c *draft) diagnoseLoss() Diagnosis {
 		d.Keepers = holders
 		d.Problem += "; an older copy is on " + strings.Join(holders, ", ")
 		d.Remedy += "; keep the older copy, which is not used because it may lack acknowledged writes; " +
-			"before a restore, stop its node and move that folder aside; to use it all the same, see \"Start a chain from an older copy\" in the runbook"
+			"before a restore, " + c.emptying(holders) + "; to use it all the same, see \"Start a chain from an older copy\" in the runbook"
 	}
 	return d
 }

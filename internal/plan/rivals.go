@@ -141,6 +141,15 @@ func (c *draft) isRival(n *node) bool {
 func (c *draft) diagnoseRivals() Diagnosis {
 	return Diagnosis{Health: Halted,
 		Problem: "has two histories: it went on without entries that are on " + strings.Join(c.Rivals, ", "),
-		Remedy: "both are kept, so wipe nothing; to go on with the one that its members have, stop those nodes, move their folders aside, " +
-			"and start them again; to go back to theirs, see \"Choose between two histories\" in the runbook"}
+		Remedy: "both are kept, so wipe nothing; to go on with the one that its members have, " + c.emptying(c.Rivals) +
+			"; to go back to theirs, see \"Choose between two histories\" in the runbook"}
+}
+
+// emptying says how these nodes give up their copies of one chain. Their folders hold other chains too, and may hold all of one.
+func (p *planner) emptying(nodes []string) string {
+	steps := "take those nodes one at a time: stop it, move its folder aside, start it again, and wait until it has rejoined its other chains"
+	if sole := without(nodes, func(name string) bool { return !p.byName[name].soleMember }); len(sole) > 0 {
+		steps += "; but leave " + strings.Join(sole, ", ") + " alone while another chain has no other member"
+	}
+	return steps
 }

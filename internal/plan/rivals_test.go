@@ -231,3 +231,16 @@ func TestM5ADiskThatARebuildDidWithoutIsNotContinued(t *testing.T) {
 		t.Errorf("a is in %v", v)
 	}
 }
+
+func TestARemedyEmptiesNoOtherChain(t *testing.T) {
+	c := settled(t, 2, 5, 0)
+	halted, other := c.state.Chains[0], c.state.Chains[1]
+	halted.Rivals = []string{"d", "e"}
+	if remedy := Diagnose(c.state, c.seen, c.now)[0].Remedy; !strings.Contains(remedy, "one at a time") || strings.Contains(remedy, "alone") {
+		t.Errorf("the remedy is: %s", remedy)
+	}
+	other.View.Members = without(other.View.Members, func(m view.Member) bool { return m.Node != "e" })
+	if remedy := Diagnose(c.state, c.seen, c.now)[0].Remedy; !strings.Contains(remedy, "leave e alone") {
+		t.Errorf("with a chain that only e has, the remedy is: %s", remedy)
+	}
+}

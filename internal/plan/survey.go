@@ -41,6 +41,7 @@ type node struct {
 	present, reporting, reached, away bool
 	leaving                           bool
 	hung                              bool // it runs, but its disk does not answer
+	soleMember                        bool // of some chain
 	// connected is more patient than reached, since a busy node's reports are late too.
 	connected bool
 	// copyTime is about how long it would take to copy all of its replicas.
@@ -79,6 +80,9 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 	p.arbiters = p.chooseArbiters()
 	for _, c := range s.Chains {
 		p.chains = append(p.chains, p.newDraft(c))
+		if members := c.View.Members; len(members) == 1 {
+			p.byName[members[0].Node].soleMember = true
+		}
 	}
 	p.weighAbsences()
 	p.noteHungDisks()
