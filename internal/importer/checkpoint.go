@@ -52,10 +52,18 @@ type partial struct {
 	// Before and After are how many of the source's members it has, without and with the latest TXN.
 	Before int `json:"before"`
 	After  int `json:"after"`
+	// Sums are those of the hashes of their names, before and after. Earlier releases wrote none.
+	Sums [2]uint64 `json:"sums,omitzero"`
 	// Deadline is the one that the import has given it.
 	Deadline int64 `json:"deadline"`
 	// First is the request ID of the latest TXN, if no part has come before that.
 	First string `json:"first,omitempty"`
+}
+
+// isLeftWith reports whether the import may have left so many of the source's members, with that sum.
+func (p partial) isLeftWith(count int, sum uint64) bool {
+	unsummed := p.Sums == [2]uint64{}
+	return count == p.Before && (unsummed || sum == p.Sums[0]) || count == p.After && (unsummed || sum == p.Sums[1])
 }
 
 // mixed is a partial key in which the import's members cannot be told from others.

@@ -175,7 +175,11 @@ func (r *run) copyShard(ctx context.Context, s *shard) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		page, _, err := s.scan(ctx, []string{"SCAN", fmt.Sprint(cursor), "COUNT", scanCount})
+		request := []string{"SCAN", fmt.Sprint(cursor), "COUNT", scanCount}
+		if s.isPicket {
+			request = slices.Insert(request, 0, "PICKET")
+		}
+		page, _, err := s.scan(ctx, request)
 		if err != nil {
 			return fmt.Errorf("scanning %s: %w", s.addr, err)
 		}

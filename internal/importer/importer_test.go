@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -288,6 +289,41 @@ func TestCarryingOnUndoesNoWriteToAPartialKey(t *testing.T) {
 	}
 }
 
+func TestCarryingOnUndoesNoSwapOfMembers(t *testing.T) {
+	s := newSides(t)
+	ctx := t.Context()
+	s.repeat(s.redis, 5000, "'SADD', 'owned', 'item' .. i")
+	source, err := openSource(ctx, s.Source)
+	must(t, err)
+	defer source.close()
+	saved, _, err := openCheckpoint(s.Dir, job{Target: s.TargetName})
+	must(t, err)
+	_, err = (&run{Options: s.Options, checkpoint: saved}).copyKey(untilAPart{ctx, saved}, source.shards[0], "owned")
+	if saved.close(); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the first run ended with %v", err)
+	}
+	copied := s.picket.SMembers(ctx, "owned").Val()
+	spent, all := copied[0], s.redis.SMembers(ctx, "owned").Val()
+	bought := all[slices.IndexFunc(all, func(name string) bool { return !slices.Contains(copied, name) })]
+	must(t, errors.Join(s.picket.SRem(ctx, "owned", spent).Err(), s.picket.SAdd(ctx, "owned", bought).Err()))
+	if result, back := s.finish(), s.picket.SIsMember(ctx, "owned", spent).Val(); result.Unfit != 1 || back {
+		t.Errorf("the spent member is back: %t; the import came to %+v", back, result.Counts)
+	}
+}
+
+// untilAPart interrupts the copy of a large key after its first part.
+type untilAPart struct {
+	context.Context
+	saved *checkpoint
+}
+
+func (u untilAPart) Err() error {
+	if len(u.saved.Partial) > 0 {
+		return context.Canceled
+	}
+	return nil
+}
+
 func TestCarryingOnBringsNoDeadlineBack(t *testing.T) {
 	for _, inPicket := range []bool{false, true} {
 		t.Run(fmt.Sprint("lifted in Picket ", inPicket), func(t *testing.T) {
@@ -361,6 +397,27 @@ func TestReplaceFromAnotherPicketDoesNotCarryOnFromOlderValues(t *testing.T) {
 	setAll(500)
 	s.finish()
 	s.expectWallets("500")
+}
+
+// One node answers for both masters, as if the other headed the first one's chain for as long as it was scanned.
+func TestAPicketWhoseHeadsMoveIsReadWhole(t *testing.T) {
+	s := newSides(t)
+	addrs := clustertest.Start(s, cluster.Config{Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 2, Replicas: 1}}).NodeAddrs()
+	source, err := client.Dial(t.Context(), addrs, client.Options{})
+	must(t, err)
+	defer source.Close()
+	const keys = 100
+	for i := range keys {
+		_, err := source.Commit(t.Context(), client.NewTxn().Set(fmt.Sprint("wallet", i), "1"))
+		must(t, err)
+	}
+	s.Source.InitAddress = addrs[:1]
+	s.Source.DialCtxFn = func(ctx context.Context, _ string, dialer *net.Dialer, _ *tls.Config) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", addrs[0])
+	}
+	if result := s.finish(); result.Counts != (Counts{Copied: keys}) {
+		t.Errorf("the import came to %+v", result.Counts)
+	}
 }
 
 // The keys are at another master while the first run scans, and no slot is open as either run begins.

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallow-arcade/picket/client"
 )
 
@@ -89,7 +91,7 @@ func (w *writer) write() error {
 	if err := w.commitIfMissing(client.NewTxn().Require(client.Missing(w.key))); err != nil {
 		return err
 	}
-	return w.fill(nil)
+	return w.fill(nil, 0)
 }
 
 func (w *writer) writeWhole(txn *client.Txn) error {
@@ -117,17 +119,17 @@ func (w *writer) carryOn(left partial) error {
 	} else if err != nil {
 		return err
 	}
-	copied := 0
+	copied, sum := 0, uint64(0)
 	for name, value := range held {
 		if m, found := w.members[name]; found && m.value != value {
 			return errTouched
 		} else if found {
-			copied++
+			copied, sum = copied+1, sum+xxhash.Sum64String(name)
 		}
 	}
 	if len(held) == 0 {
-		return w.fill(nil)
-	} else if copied == 0 || copied != left.Before && copied != left.After {
+		return w.fill(nil, 0)
+	} else if copied == 0 || !left.isLeftWith(copied, sum) {
 		return errTouched
 	}
 	// The deadline must be the import's own too. It then gives way to the source's present one.
@@ -137,11 +139,12 @@ func (w *writer) carryOn(left partial) error {
 	} else if err != nil {
 		return err
 	}
-	return w.fill(held)
+	return w.fill(held, sum)
 }
 
 // fill adds the members that the target lacks. It overwrites none, and stops if a client adds one meanwhile.
-func (w *writer) fill(held map[string]string) error {
+// The sum is that of the source's members among those held.
+func (w *writer) fill(held map[string]string, sum uint64) error {
 	lacking := slices.DeleteFunc(slices.Collect(maps.Keys(w.members)), func(name string) bool { _, found := held[name]; return found })
 	count, size := client.MemberCount(w.key), len(held)
 	if w.kind == "hash" {
@@ -151,6 +154,11 @@ func (w *writer) fill(held map[string]string) error {
 	for names := range w.parts(lacking) {
 		txn := w.put(client.NewTxn().Require(count.AtMost(int64(size))), names)
 		part := partial{Key: []byte(w.key), Before: copied, After: copied + len(names), Deadline: w.deadline}
+		part.Sums[0] = sum
+		for _, name := range names {
+			sum += xxhash.Sum64String(name)
+		}
+		part.Sums[1] = sum
 		if size == 0 {
 			part.First = txn.ID()
 		}

@@ -34,10 +34,11 @@ type source struct {
 	otherDatabases []string
 }
 
-// shard is one master.
+// shard is one master, or all of a Picket.
 type shard struct {
 	addr, runID string
 	conn        rueidis.Client
+	isPicket    bool
 	// Redis tells a key's deadline from 7.0 on, and before that only the time left. Fields have deadlines from 7.4 on.
 	tellsDeadlines, hasFieldDeadlines bool
 }
@@ -53,6 +54,10 @@ func openSource(ctx context.Context, options rueidis.ClientOption) (_ *source, e
 		return nil, err
 	}
 	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB)}
+	if seed.isPicket { // A tour of its masters would miss keys if a head moved. Any node can scan and read all.
+		delete(masters, seed.addr)
+		src.keys, masters = countKeys(ctx, options, masters), map[string][]string{seed.addr: nil}
+	}
 	for _, addr := range slices.Sorted(maps.Keys(masters)) {
 		if err := src.add(ctx, options, addr, masters[addr]); err != nil {
 			src.close()
@@ -74,7 +79,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	}
 	slices.Sort(slots)
 	epoch := ""
-	if slots != nil && info["server_name"] != "picket" { // Picket moves no slots, and its epoch grows with every view.
+	if slots != nil {
 		if epoch, err = s.epoch(ctx); err != nil {
 			return err
 		}
@@ -97,6 +102,18 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	keys, err := s.do(ctx, "DBSIZE").AsInt64()
 	src.keys += keys
 	return err
+}
+
+// countKeys is only for the progress bar, so it passes over a master that does not answer.
+func countKeys(ctx context.Context, options rueidis.ClientOption, masters map[string][]string) (total int64) {
+	for addr := range masters {
+		if s, err := dialShard(ctx, options, addr); err == nil {
+			keys, _ := s.do(ctx, "DBSIZE").AsInt64()
+			total += keys
+			s.conn.Close()
+		}
+	}
+	return total
 }
 
 // checkUnchanged fails if the masters or their slots are no longer those that were scanned.
@@ -126,6 +143,11 @@ func dialShard(ctx context.Context, options rueidis.ClientOption, addr string) (
 	}
 	if s.tellsDeadlines, err = s.knows(ctx, "PEXPIRETIME"); err == nil {
 		s.hasFieldDeadlines, err = s.knows(ctx, "HPEXPIRETIME")
+	}
+	if err == nil {
+		var info map[string]string
+		info, err = parseInfo(s.do(ctx, "INFO", "server"))
+		s.isPicket = info["server_name"] == "picket"
 	}
 	if err != nil {
 		s.conn.Close()
