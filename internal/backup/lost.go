@@ -116,11 +116,14 @@ func (c *cluster) isSealed(ctx context.Context, id view.ChainID) bool {
 	return at.UnderWay()
 }
 
+// seeded is where a restored chain's log begins.
+var seeded = view.Position{Seq: 1}
+
 // seed gives a node's empty replica a state that is sealed, and has nothing else. The manager then recovers
 // the chain from that as from any disk (C3). It is older than every real one, so it can never win against one.
 func seed(replica Replica, r request) error {
 	var stream bytes.Buffer
-	out, err := snapshot.NewWriter(&stream, snapshot.Header{Chain: r.Chain, Position: view.Position{Seq: 1}})
+	out, err := snapshot.NewWriter(&stream, snapshot.Header{Chain: r.Chain, Position: seeded})
 	if err == nil {
 		err = errors.Join(out.Chunk(kv.RestoreStep(kv.Restoration{Backup: r.Backup}, nil)), out.Finish())
 	}
@@ -287,10 +290,20 @@ func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
 	if chain.Lost || chain.Writable || len(chain.Members) == 0 {
 		return chain.Lost
 	}
-	answer, _ := l.cluster.ask(ctx, chain.Members[0], request{Action: actInspect, Chain: other, Backup: l.source.ID()})
+	answer, _ := l.inspect(other, func(r request) (reply, error) { return l.cluster.ask(ctx, chain.Members[0], r) })
 	at := answer.Restoration
 	l.begun[other] = at.UnderWay() && l.isFromThisArchive(other, at)
 	return l.begun[other] || at.UnderWay() && l.source.cutOfLoss(at.Backup) != "" // Its restore has yet to start over.
+}
+
+// inspect asks what another chain holds. A head of format 5 tells that only to one who has its name.
+func (l *loss) inspect(other view.ChainID, ask func(request) (reply, error)) (answer reply, err error) {
+	for _, name := range []string{l.source.ID(), l.source.nameAfterLoss(l.archived[other])} {
+		if answer, err = ask(request{Action: actInspect, Chain: other, Backup: name}); !isFinal(err) || answer.Restoration.Backup != "" {
+			break
+		}
+	}
+	return answer, err
 }
 
 func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
@@ -303,14 +316,18 @@ func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
 // readRestored is for a chain that was lost and restored before this one. It began again with what the archive has, and has served since.
 func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(effects kv.Batch) error) error {
 	began := false
-	err := l.cluster.replayAll(ctx, other, func(effects kv.Batch) error {
+	useSince := func(effects kv.Batch) error {
 		if at, isStep := kv.RestorationIn(effects); isStep {
 			began = began || l.isFromThisArchive(other, at) && (!at.Done || at.Chunks == 1)
 		} else if began {
 			return use(effects)
 		}
 		return nil
-	})
+	}
+	err := l.cluster.replayAll(ctx, other, useSince)
+	if errors.Is(err, errUnknown(actOldest)) { // So say the nodes of format 5.
+		_, err = l.cluster.replay(ctx, other, seeded, useSince)
+	}
 	if err == nil && !began {
 		return fmt.Errorf("%w, and its feed does not reach back to a restore from this archive", errOtherPast)
 	}
