@@ -22,18 +22,25 @@ type clock struct {
 	trusted offset // the last agreed one that was not in doubt
 	since   Time   // when that began, or last jumped
 	// doubted is set while the agreed time lies far ahead of the trusted one, which it has since jumpedAt.
-	doubted  bool
-	jumpedAt Time
+	doubted                bool
+	jumpedAt, doubtedUntil Time
 	// split is set while half of the clocks are far from the other half, so that no time has a majority.
 	split bool
 	// borneOut is set if more clocks than two wrong ones have shown the agreed time, since it last jumped.
 	borneOut bool
-	// mateDoubts is set while a mate doubts it. One that has started since the jump has seen none itself.
-	mateDoubts bool
+	// heard is a mate's doubt, for a replica that has come since the jump has seen none itself. It is heeded while it holds of the chain's time.
+	heard  timeDoubt
+	heeded bool
 
 	// Until the time is agreed: seconded is the last asker's clock that was near this one, and contradicted says that one was not.
 	seconded     clockReading
 	contradicted bool
+}
+
+// timeDoubt says that no time far ahead of the trusted one is to be believed yet.
+type timeDoubt struct {
+	trusted offset
+	until   Time
 }
 
 const (
@@ -51,7 +58,8 @@ func (c *clock) agree(now Time, to offset) {
 		if !c.doubted {
 			c.jumpedAt = now
 		}
-		if c.doubted = now-c.jumpedAt < min(c.jumpedAt-c.since, jump, longestDoubt); c.doubted {
+		c.doubtedUntil = c.jumpedAt + min(c.jumpedAt-c.since, jump, longestDoubt)
+		if c.doubted = now < c.doubtedUntil; c.doubted {
 			return
 		}
 	}
@@ -64,7 +72,28 @@ func (c *clock) agree(now Time, to offset) {
 // reliable reports whether anything may be deleted by the chain's time.
 func (c *clock) reliable() bool { return c.agreed && !c.isHeldBack() }
 
-func (c *clock) isHeldBack() bool { return c.doubted || c.mateDoubts || c.split }
+func (c *clock) isHeldBack() bool { return c.doubted || c.heeded || c.split }
+
+// tell puts the longer of its doubts in a Grant, so that it outlasts every member that saw the jump.
+func (c *clock) tell(now Time, grant *Message) {
+	var d timeDoubt
+	if c.doubted {
+		d = timeDoubt{c.trusted, c.doubtedUntil}
+	}
+	if c.heeded && c.heard.until > d.until {
+		d = c.heard
+	}
+	if d.until > now {
+		grant.TrustedTime, grant.DoubtFor = now+d.trusted, d.until-now
+	}
+}
+
+// hear takes a doubt from a Grant. It rounds the end down, or two that tell each other would never reach it.
+func (c *clock) hear(now Time, grant *Message) {
+	if until := grant.Asked + lessDrift(grant.DoubtFor); grant.DoubtFor > 0 && (!c.heeded || until > c.heard.until) {
+		c.heard = timeDoubt{grant.TrustedTime - now, until}
+	}
+}
 
 // unknown reports whether the time is only that of the half which happened to be heard first.
 func (c *clock) unknown() bool { return c.agreed && c.split && !c.borneOut }
@@ -94,7 +123,6 @@ func (r *Replica) ownClockSuspect() bool {
 type clockReading struct {
 	low, high offset
 	valid     bool
-	doubts    bool // the mate's own clock.doubted
 }
 
 // noteClock takes the time of day from a Grant. One that took longer than a lease says too little.
@@ -102,7 +130,8 @@ type clockReading struct {
 // So does its first after a silence.
 func (r *Replica) noteClock(sender *mate, m *Message, wasSilent bool) {
 	first := !sender.clock.valid || wasSilent
-	sender.clock = clockReading{low: m.TimeOfDay - r.now, high: m.TimeOfDay - m.Asked, valid: r.now-m.Asked <= r.settings.Lease, doubts: m.DoubtsTime}
+	sender.clock = clockReading{low: m.TimeOfDay - r.now, high: m.TimeOfDay - m.Asked, valid: r.now-m.Asked <= r.settings.Lease}
+	r.clock.hear(r.now, m)
 	if first || !r.clock.agreed {
 		r.setClock()
 	}
@@ -113,11 +142,9 @@ func (r *Replica) noteClock(sender *mate, m *Message, wasSilent bool) {
 func (r *Replica) setClock() {
 	own := r.host.ClockOffset()
 	lows, highs := append(make([]offset, 0, 8), own), append(make([]offset, 0, 8), own)
-	r.clock.mateDoubts = false
 	for _, m := range r.mates {
 		if m.clock.valid && !r.isSilent(m) {
 			lows, highs = append(lows, m.clock.low), append(highs, m.clock.high)
-			r.clock.mateDoubts = r.clock.mateDoubts || m.clock.doubts
 		}
 	}
 	slices.Sort(lows)
@@ -142,6 +169,7 @@ func (r *Replica) setClock() {
 	case !r.clock.agreed:
 		r.gate.clockOffset.Store(int64(own))
 	}
+	r.clock.heeded = r.now < r.clock.heard.until && offset(r.gate.clockOffset.Load())-r.clock.heard.trusted > smallestJump
 	r.gate.clockDoubted.Store(r.clock.isHeldBack())
 }
 
@@ -158,6 +186,9 @@ func clocksNear(to offset, clocks []offset) (near int) {
 func (g *Gate) ChainTime(now Time) kv.Timestamp {
 	return kv.Timestamp((now + offset(g.clockOffset.Load())).Milliseconds())
 }
+
+// LoneClock reports whether nothing may be taken for due by ChainTime.
+func (g *Gate) LoneClock() bool { return !g.ClockAgreed() || g.ClockDoubted() }
 
 // ClockAgreed reports whether ChainTime rests on enough clocks to outvote a wrong one.
 func (g *Gate) ClockAgreed() bool { return g.clockAgreed.Load() }

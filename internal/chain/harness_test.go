@@ -315,8 +315,11 @@ func (r *request) Ready(ticket chain.Ticket, err error) {
 	})
 }
 
+func (r *request) ChainTime() kv.Timestamp { return r.at.Gate().ChainTime(r.at.now) }
+func (r *request) LoneClock() bool         { return r.at.Gate().LoneClock() }
+
 func (r *request) answer(ticket chain.Ticket) bool {
-	r.reply = r.Read(r.at.state, r.at.Gate().ChainTime(r.at.now), command.RESP2, nil)
+	r.reply = r.Read(r.at.state, r, command.RESP2, nil)
 	ok := r.at.Gate().Confirm(r.at.now, ticket)
 	if ok {
 		r.Done(nil)

@@ -121,7 +121,8 @@ func (r *Replica) onAsk(from string, sender *mate, m *Message) {
 	r.noteAskersClock(m)
 	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, Lease: m.Lease, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), Exhausted: r.host.Exhausted(),
 		TimeOfDay: r.now + r.host.ClockOffset()}
-	grant.Cold, grant.DoubtsTime = !r.host.Warm(), r.clock.doubted
+	grant.Cold = !r.host.Warm()
+	r.clock.tell(r.now, &grant)
 	if sender != nil {
 		grant.Promised = true
 		r.promise(from, m.From, r.now+m.Lease)

@@ -15,7 +15,7 @@ type Kind uint8
 const (
 	News        Kind = iota + 1 // the view (V3), NearlyFull and Exhausted (W8)
 	Ask                         // for a promise (L1): ID, Asked, Lease, perhaps TimeOfDay; with no Lease, only for the Commit (C7)
-	Grant                       // ID, Asked, Lease, Promised, SlowDisk, NearlyFull, Exhausted, Cold, Commit, TimeOfDay, DoubtsTime
+	Grant                       // ID, Asked, Lease, Promised, SlowDisk, NearlyFull, Exhausted, Cold, Commit, TimeOfDay, TrustedTime, DoubtFor
 	HandBack                    // the sender's incarnation is over (L3)
 	Append                      // to the successor (W2, W3): Entries, Last, Mark
 	Want                        // to the predecessor, for what the sender lacks (V4): Last, Matched
@@ -44,8 +44,9 @@ type Message struct {
 	Reads uint32 // the dirty reads that the asker has had since its last question
 	Still Time   // the tail commits nothing more until this long after the question came (R6)
 
-	TimeOfDay  time.Duration // since 1970, on the sender's own clock (E1)
-	DoubtsTime bool          // the sender has seen the chain's time jump ahead, and does not believe it yet
+	TimeOfDay time.Duration // since 1970, on the sender's own clock (E1)
+	// If the chain's time has jumped ahead, these are what it would be otherwise, and for how much longer the jump is doubted.
+	TrustedTime, DoubtFor time.Duration
 
 	Entries  []kv.Entry
 	Last     view.Position // where the sender's log ends; in a Feed, its committed part

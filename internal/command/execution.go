@@ -51,7 +51,7 @@ func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 // now returns the chain's time, which is the same throughout a request.
 func (x *execution) now() kv.Timestamp {
 	if x.clock != nil {
-		x.turn.Time, x.clock = x.clock.ChainTime(), nil
+		x.turn.Time, x.turn.LoneClock, x.clock = x.clock.ChainTime(), x.clock.LoneClock(), nil
 	}
 	return x.turn.Time
 }

@@ -82,7 +82,10 @@ func (x *execution) show(form timeForm, at kv.Timestamp, roundUp int64) result {
 		return integer(-1)
 	}
 	if form.relative {
-		at = max(0, at-x.now())
+		if at = max(0, at-x.now()); at == 0 && x.turn.LoneClock { // Callers take 0 as gone.
+			x.needsClock = true
+			x.fail(ErrMayBeDue)
+		}
 	}
 	return integer(int64((uint64(at) + uint64(roundUp)) / uint64(form.unit)))
 }

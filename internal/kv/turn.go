@@ -13,10 +13,17 @@ type Timestamp int64
 func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t)) }
 
 // Clock tells a read the chain's time. Few reads ask, so the others do not pay for reading a clock.
-type Clock interface{ ChainTime() Timestamp }
+type Clock interface {
+	ChainTime() Timestamp
+	// LoneClock is as in a Turn.
+	LoneClock() bool
+}
 
 // ChainTime makes a Timestamp a Clock that stands still.
 func (t Timestamp) ChainTime() Timestamp { return t }
+
+// LoneClock is false, for that Clock is right.
+func (Timestamp) LoneClock() bool { return false }
 
 // Turn is what the head tells a write that it is about to run.
 type Turn struct {

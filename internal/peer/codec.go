@@ -34,11 +34,12 @@ func (e *encoder) append(b []byte, m *chain.Message) []byte {
 	e.wire = peerpb.Message{
 		Kind: uint32(m.Kind), Chain: uint32(m.Chain), From: uint64(m.From), To: uint64(m.To),
 		View: uint64(m.View), NewView: encodeView(m.NewView),
-		Id: m.ID, Asked: int64(m.Asked), Lease: int64(m.Lease), TimeOfDay: int64(m.TimeOfDay), DoubtsTime: m.DoubtsTime, Reads: m.Reads, Still: int64(m.Still),
+		Id: m.ID, Asked: int64(m.Asked), Lease: int64(m.Lease), TimeOfDay: int64(m.TimeOfDay), Reads: m.Reads, Still: int64(m.Still),
 		Entries:  e.entries[:len(m.Entries)],
 		LastView: uint64(m.Last.View), LastSeq: uint64(m.Last.Seq),
 		MatchedView: uint64(m.Matched.View), MatchedSeq: uint64(m.Matched.Seq),
 		Mark: uint64(m.Mark), Commit: uint64(m.Commit), MaxBytes: uint32(m.MaxBytes),
+		TrustedTime: int64(m.TrustedTime), DoubtFor: int64(m.DoubtFor),
 		Promised: m.Promised, SlowDisk: m.SlowDisk, NearlyFull: m.NearlyFull, Exhausted: m.Exhausted, Cold: m.Cold, TooFar: m.TooFar,
 	}
 	start, size := len(b), e.wire.SizeVT()
@@ -76,10 +77,11 @@ func (d *decoder) decode(b []byte, m *chain.Message) error {
 	*m = chain.Message{
 		Kind: chain.Kind(w.Kind), Chain: view.ChainID(w.Chain), From: view.Incarnation(w.From), To: view.Incarnation(w.To),
 		View: view.Number(w.View),
-		ID:   w.Id, Asked: chain.Time(w.Asked), Lease: chain.Time(w.Lease), TimeOfDay: time.Duration(w.TimeOfDay), DoubtsTime: w.DoubtsTime, Reads: w.Reads, Still: chain.Time(w.Still),
+		ID:   w.Id, Asked: chain.Time(w.Asked), Lease: chain.Time(w.Lease), TimeOfDay: time.Duration(w.TimeOfDay), Reads: w.Reads, Still: chain.Time(w.Still),
 		Entries: m.Entries[:0],
 		Last:    position(w.LastView, w.LastSeq), Matched: position(w.MatchedView, w.MatchedSeq),
 		Mark: view.Seq(w.Mark), Commit: view.Seq(w.Commit), MaxBytes: int(w.MaxBytes),
+		TrustedTime: time.Duration(w.TrustedTime), DoubtFor: time.Duration(w.DoubtFor),
 		Promised: w.Promised, SlowDisk: w.SlowDisk, NearlyFull: w.NearlyFull, Exhausted: w.Exhausted, Cold: w.Cold, TooFar: w.TooFar,
 	}
 	for i, wire := range w.Entries {

@@ -353,6 +353,7 @@ func giveUp[T comparable](f *fakeChain, waiting *[]T, request T, fail func()) {
 }
 
 func (*fakeReplica) ChainTime() kv.Timestamp { return kv.Timestamp(time.Now().UnixMilli()) }
+func (*fakeReplica) LoneClock() bool         { return false }
 
 type fakeReading fakeChain
 

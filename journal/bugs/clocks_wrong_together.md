@@ -14,7 +14,7 @@ Script: `clocks_wrong_together`. **Partly fixed.**
 
   Independent testing of this fix (`core_doubted_clock_deletes_by_expireat`) showed that an `EXPIREAT` which had passed by the new time still deleted at once. It now gets TRYAGAIN too.
 
-  Reading the code showed three more gaps, which are closed. A head that started after the jump deleted at once, though its mates doubted: they now tell it. A head of four that first heard two wrong clocks kept their time,
+  Reading the code showed three more gaps, which are closed. A head that started after the jump deleted at once, though its mates doubted: they now [tell it](core_newcomer_believes_jump.md). A head of four that first heard two wrong clocks kept their time,
   and counted new rentals from it. Going by its own would be wrong just as often, so it refuses those until three clocks agree. And only the nodes' logs told of a doubt: status now does.
 - **Test.** The stories with `jump` or `skew` in `internal/chain/testdata/expiry`, and `TestADoubtedClockIsAProblem` in `internal/manager`. `test/known/clocks_wrong_together.py` shows what is left.
-- **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile. An answer to an ask has one more flag, which earlier releases ignore.
+- **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile. An answer to an ask has two more fields, which earlier releases ignore.

@@ -48,7 +48,8 @@ type Message struct {
 	MatchedSeq    uint64                 `protobuf:"varint,17,opt,name=matched_seq,json=matchedSeq,proto3" json:"matched_seq,omitempty"`
 	NewView       *View                  `protobuf:"bytes,18,opt,name=new_view,json=newView,proto3" json:"new_view,omitempty"`
 	TimeOfDay     int64                  `protobuf:"fixed64,19,opt,name=time_of_day,json=timeOfDay,proto3" json:"time_of_day,omitempty"`
-	DoubtsTime    bool                   `protobuf:"varint,36,opt,name=doubts_time,json=doubtsTime,proto3" json:"doubts_time,omitempty"`
+	TrustedTime   int64                  `protobuf:"fixed64,37,opt,name=trusted_time,json=trustedTime,proto3" json:"trusted_time,omitempty"`
+	DoubtFor      int64                  `protobuf:"varint,38,opt,name=doubt_for,json=doubtFor,proto3" json:"doubt_for,omitempty"`
 	Reads         uint32                 `protobuf:"varint,20,opt,name=reads,proto3" json:"reads,omitempty"`
 	Still         int64                  `protobuf:"varint,21,opt,name=still,proto3" json:"still,omitempty"`
 	NearlyFull    bool                   `protobuf:"varint,22,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
@@ -223,11 +224,18 @@ func (x *Message) GetTimeOfDay() int64 {
 	return 0
 }
 
-func (x *Message) GetDoubtsTime() bool {
+func (x *Message) GetTrustedTime() int64 {
 	if x != nil {
-		return x.DoubtsTime
+		return x.TrustedTime
 	}
-	return false
+	return 0
+}
+
+func (x *Message) GetDoubtFor() int64 {
+	if x != nil {
+		return x.DoubtFor
+	}
+	return 0
 }
 
 func (x *Message) GetReads() uint32 {
@@ -520,7 +528,7 @@ var File_internal_peer_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\xda\x05\n" +
+	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\xf9\x05\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -542,9 +550,9 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\vmatched_seq\x18\x11 \x01(\x04R\n" +
 	"matchedSeq\x12,\n" +
 	"\bnew_view\x18\x12 \x01(\v2\x11.picket.peer.ViewR\anewView\x12\x1e\n" +
-	"\vtime_of_day\x18\x13 \x01(\x10R\ttimeOfDay\x12\x1f\n" +
-	"\vdoubts_time\x18$ \x01(\bR\n" +
-	"doubtsTime\x12\x14\n" +
+	"\vtime_of_day\x18\x13 \x01(\x10R\ttimeOfDay\x12!\n" +
+	"\ftrusted_time\x18% \x01(\x10R\vtrustedTime\x12\x1b\n" +
+	"\tdoubt_for\x18& \x01(\x03R\bdoubtFor\x12\x14\n" +
 	"\x05reads\x18\x14 \x01(\rR\x05reads\x12\x14\n" +
 	"\x05still\x18\x15 \x01(\x03R\x05still\x12\x1f\n" +
 	"\vnearly_full\x18\x16 \x01(\bR\n" +

@@ -50,17 +50,20 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DoubtsTime {
-		i--
-		if m.DoubtsTime {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.DoubtFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtFor))
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0xb0
+	}
+	if m.TrustedTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TrustedTime))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.Exhausted {
 		i--
@@ -602,8 +605,11 @@ func (m *Message) SizeVT() (n int) {
 	if m.Exhausted {
 		n += 3
 	}
-	if m.DoubtsTime {
-		n += 3
+	if m.TrustedTime != 0 {
+		n += 10
+	}
+	if m.DoubtFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1239,11 +1245,21 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Exhausted = bool(v != 0)
-		case 36:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DoubtsTime", wireType)
+		case 37:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustedTime", wireType)
 			}
-			var v int
+			m.TrustedTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrustedTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtFor", wireType)
+			}
+			m.DoubtFor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1253,12 +1269,11 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.DoubtFor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.DoubtsTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
