@@ -319,6 +319,7 @@ func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(ef
 	useSince := func(effects kv.Batch) error {
 		if at, isStep := kv.RestorationIn(effects); isStep {
 			began = began || l.isFromThisArchive(other, at) && (!at.Done || at.Chunks == 1)
+			l.noteListed(effects)
 		} else if began {
 			return use(effects)
 		}
@@ -338,7 +339,7 @@ func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(ef
 func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, since *command.Excerpt) error {
 	defer since.Apply(effects)
 	if d, found := command.DeliveryIn(effects); found && d.Origin == l.chain {
-		l.noteDelivery(d)
+		l.noteDelivery(other, d)
 	}
 	s, found := command.SettlementIn(effects)
 	if !found || l.excerpt.HasDelivered(other, s.Number) {
@@ -365,7 +366,8 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 			s.Remember(&l.receipts, other, parcel)
 		}
 		if !s.Refunded {
-			l.list(name, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
+			t := listedTransfer{Home: other, Away: l.chain, Number: s.Number, Receipt: parcel.DoneReceipt()}
+			l.listHalf(t, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
 		}
 	}
 	return nil
@@ -377,7 +379,7 @@ func (l *loss) list(name transferName, c Crossing) {
 	}
 }
 
-func (l *loss) noteDelivery(d command.Delivered) {
+func (l *loss) noteDelivery(away view.ChainID, d command.Delivered) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if d.Number > command.LastSerial(l.excerpt.State()) {
@@ -386,7 +388,7 @@ func (l *loss) noteDelivery(d command.Delivered) {
 			d.SpendID(&l.receipts, len(l.Chains))
 		}
 		if !d.Refused {
-			l.list(transferName{l.chain, d.Number}, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
+			l.listHalf(listedTransfer{Home: l.chain, Away: away, Number: d.Number}, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
 		}
 	} else if _, pending := command.ParcelIn(l.excerpt.State(), d.Number); pending {
 		l.outcomes[d.Number] = d.Outcome()

@@ -293,6 +293,29 @@ func TestASecondLostChainListsItsTransfers(t *testing.T) {
 	s.expectListedOnce(s.options(), dir, ann, bob)
 }
 
+// The operator has put the first restore's list right, and must learn that the other halves are now undone too.
+func TestASecondLostChainListsWhatTheFirstHasListed(t *testing.T) {
+	t.Parallel()
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(ann, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	sendBoth := func() {
+		must(t, errors.Join(s.store.Transfer(ctx, gift("sent", ann, bob, 10)), s.store.Transfer(ctx, gift("got", bob, ann, 3))))
+	}
+	sendBoth()
+	s.lose(other)
+	_, err = backup.RestoreChain(ctx, s.options(), dir, other, nil)
+	must(t, err)
+	s.commit(client.NewTxn().IncrBy(bob, 10-3))
+	s.loseChain()
+	s.expectOutput([]string{"2 transfers cross", `"sent": both its halves`, `"got": both its halves`}, "restore", dir, "--chain=0")
+	sendBoth()
+	s.expectNumber(ann, 100)
+	s.expectNumber(bob, 10-3)
+}
+
 func TestAPartialBackupHidesNoTransfer(t *testing.T) {
 	t.Parallel()
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})

@@ -420,6 +420,14 @@ func (p Parcel) Label() []byte { return p.label.pack() }
 // Pack returns it as Recall takes it.
 func (p Parcel) Pack() []byte { return packWords(nil, p.args) }
 
+// DoneReceipt returns the effect that has its home answer a repeat with DONE.
+func (p Parcel) DoneReceipt() (effects kv.Batch) {
+	if t, err := newTransfer(p.args); err == nil {
+		effects.Add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: outcomeDone.pack(bytes.Clone(t.digest[:]))})
+	}
+	return effects
+}
+
 // HomeTag returns the tag of its home, without braces.
 func (p Parcel) HomeTag() []byte { return view.TagOf(p.args[0]) }
 
