@@ -8,6 +8,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -38,10 +39,30 @@ func scanAll(t *testing.T, node *redis.Client) (keys []string) {
 	}
 }
 
+// evenedOut reports whether no chain has a member to which the manager would move its head or its tail.
+func evenedOut(s *control.Status) bool {
+	heads, tails := map[string]int{}, map[string]int{}
+	if !s.Whole() {
+		return false
+	}
+	for _, chain := range s.Chains {
+		heads[chain.Members[0]]++
+		tails[chain.Members[len(chain.Members)-1]]++
+	}
+	for _, chain := range s.Chains {
+		head, tail := chain.Members[0], chain.Members[len(chain.Members)-1]
+		if slices.ContainsFunc(chain.Members[1:], func(m string) bool { return heads[head] > heads[m]+1 || tails[tail] > tails[m]+1 }) {
+			return false
+		}
+	}
+	return true
+}
+
 func TestScan(t *testing.T) {
 	t.Parallel()
 	// With chains of three on seven nodes, a replica lacks some of its masters' chains.
 	c := clustertest.Start(t, cluster.Config{Nodes: 7, Settings: view.Settings{Chains: 28, Replicas: 3}})
+	await(t, c, "heads and tails are even", evenedOut) // Or they would move after two leases, amid the scans.
 	ctx := clustertest.Context(t)
 	at := func(addr string) *redis.Client {
 		node := redis.NewClient(&redis.Options{Addr: addr})
