@@ -54,7 +54,7 @@ var (
 
 // RefusedError says which condition of a Txn did not hold. It matches [ErrRefused].
 type RefusedError struct {
-	Step   int    // the index of the step, counting from 0 like the replies
+	Step   int    // the index of the step, counting from 0 like the replies; -1 if a restore has lost which of a Transfer's it was
 	Reason string // the server's words
 }
 

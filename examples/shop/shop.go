@@ -76,8 +76,9 @@ func pay(order, player string, coins int64, what string) *client.Txn {
 }
 
 // explain replaces a refusal by the reason for the step that was refused.
+// If that is not known any more, it stays a client.ErrRefused, which is just as final.
 func explain(err error, byStep ...error) error {
-	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && refusal.Step < len(byStep) {
+	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && refusal.Step >= 0 && refusal.Step < len(byStep) {
 		return byStep[refusal.Step]
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -238,4 +239,11 @@ func TestShop(t *testing.T) {
 		}
 		expectStock(t, gem, units-owners)
 	})
+}
+
+// A chain that was restored late knows that a transfer was refused, but not at which step.
+func TestARefusalWithNoStepStaysARefusal(t *testing.T) {
+	if err := explain(&client.RefusedError{Step: -1}, ErrTooPoor, ErrNotOwned); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("got %v", err)
+	}
 }
