@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"time"
@@ -51,6 +52,20 @@ func (h holders) Holders(id view.ChainID) []string {
 	return others
 }
 
+// Others is every other node while the chain is short. One that is no learner, as after a drain, tells of its copy only once the chain is whole (C7).
+func (h holders) Others(id view.ChainID) []string {
+	m, asked := h.Map(), append(h.Holders(id), h.Info.Name)
+	if m.Chains[id].Whole {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Nodes)), func(node string) bool { return slices.Contains(asked, node) })
+}
+
+// heeds reports whether to take a node's keys. A position from before a fork may name two entries (M5), and only a member's is of this history.
+func (h holders) heeds(node string, id view.ChainID, at view.Position) bool {
+	return at.Seq == 0 || at.View >= h.Map().Chains[id].Forked || h.View(id).Names(node)
+}
+
 // Gaps adds one for what the map cannot know: a peer's log from a later view may have gone on without this one (C7).
 // Another stands for those that the map has forgotten.
 func (h holders) Gaps(id view.ChainID) []view.Gap {
@@ -67,6 +82,9 @@ func (h holders) Ask(ctx context.Context, node string, need store.Need) (supply 
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if err = sendChecked(conn, need); err == nil {
 		err = receiveChecked(conn, &supply)
+	}
+	if err == nil && !h.heeds(node, need.Chain, supply.At) {
+		return store.Supply{}, errors.New("its copy may be of another history")
 	}
 	return supply, err
 }

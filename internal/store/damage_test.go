@@ -55,6 +55,8 @@ func (g group) Ask(_ context.Context, node string, need Need) (Supply, error) {
 	return g[i].Supply(need), nil
 }
 
+func (group) Others(view.ChainID) []string { return nil }
+
 func (group) Gaps(view.ChainID) []view.Gap { return nil }
 
 func (group) LogMended(view.ChainID) {}

@@ -26,6 +26,8 @@ type Peers interface {
 	View(view.ChainID) *view.View
 	// Holders lists the other nodes that this view names, that are copying the chain, or that still have a copy of it.
 	Holders(view.ChainID) []string
+	// Others lists the rest of the nodes that may have a copy, and would not say so. They are asked last.
+	Others(view.ChainID) []string
 	// Gaps returns the spans of entries that the chain has gone on without (C5).
 	Gaps(view.ChainID) []view.Gap
 	// Ask returns what that node's Store.Supply does.
@@ -100,6 +102,8 @@ func (m *mending) mend() error {
 		m.mended("its log")
 		m.peers.LogMended(m.id)
 	}
+	// Only now, since the log may wait for an answer from every holder.
+	m.holders = append(m.holders, m.peers.Others(m.id)...)
 	var failure error
 	for _, v := range values {
 		if !m.mendValue(v) {
@@ -146,6 +150,8 @@ func (m *mending) askAround(need Need, use func(Supply) bool) bool {
 			m.holders, m.absent = slices.DeleteFunc(m.holders, func(n string) bool { return n == node }), m.absent+1
 		} else if use(supply) {
 			return true
+		} else if !supply.Keys.IsEmpty() && supply.At.Seq == 0 && supply.Tip.Seq == 0 { // It has no copy, so to ask it for each further key would only take time.
+			m.holders = slices.DeleteFunc(m.holders, func(n string) bool { return n == node })
 		}
 	}
 	return false

@@ -138,7 +138,7 @@ func (c *Chain) supplyKeys(need Need) Supply {
 	if state.uneven {
 		return Supply{}
 	}
-	supply := Supply{Keys: need.Keys, At: state.at}
+	supply := Supply{Keys: need.Keys, At: state.at, Tip: c.log.Tip()}
 	key, keyStart := need.Keys.From, 0 // the one that is being added, and where its fields start
 	var bad error
 	next, err := state.tables.Fields(kv.Op{Key: key, Field: need.Field}, func(op kv.Op) bool {
@@ -187,7 +187,7 @@ func (c *Chain) supplyGap(gap engine.Gap) Supply {
 	if state.uneven {
 		return Supply{}
 	}
-	supply := Supply{Keys: engine.SpanOf(gap.Key), Gap: gap, At: state.at}
+	supply := Supply{Keys: engine.SpanOf(gap.Key), Gap: gap, At: state.at, Tip: c.log.Tip()}
 	wanted := func(op kv.Op) bool { return bytes.Equal(op.Key, gap.Key) && gap.Has(op.Field) }
 	next, err := state.tables.Fields(kv.Op{Key: gap.Key, Field: gap.From}, func(op kv.Op) bool {
 		if !wanted(op) || len(supply.Puts) >= maxSupplyBytes {

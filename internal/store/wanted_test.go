@@ -254,3 +254,30 @@ func TestAChainNeedsAnotherCopyUntilItsHoleIsFilledOnDisk(t *testing.T) {
 		t.Error("the fill has not been saved")
 	}
 }
+
+// outside is a group whose last store is no holder.
+type outside struct{ group }
+
+func (o outside) Holders(id view.ChainID) []string { return o.group.Holders(id)[:len(o.group)-1] }
+func (o outside) Others(id view.ChainID) []string  { return o.group.Holders(id)[len(o.group)-1:] }
+
+func TestANodeThatIsNoHolderIsAskedLast(t *testing.T) {
+	log := []kv.Entry{entry(1, put("dwallet", "", []byte("100"))), entry(2, put("dwallet", "gems", []byte("5")))}
+	s, mate := storeWith(t, log), storeWith(t, log)
+	must(t, s.Chain(1).Disown(t.Context()))
+	must(t, mate.Chain(1).Disown(t.Context()))
+	must(t, s.tryMend(outside{group{mate, storeWith(t, log[:1])}}))
+	s.expectWhole(1, log)
+}
+
+func TestANodeWithNoCopyIsAskedOnceInARound(t *testing.T) {
+	log := []kv.Entry{entry(1, put("da", "", noise(1, 5000)), put("db", "", noise(2, 5000)))}
+	s, empty := open(t, testOptions(vfs.NewMem())), open(t, testOptions(vfs.NewMem()))
+	defer s.Close()
+	defer empty.Close()
+	s.install(1, shortOf(t, testOptions(vfs.NewMem()), log, noise(1, 32), noise(2, 32)).copyWithLost().Bytes())
+	asked := 0
+	if s.tryMend(watched{group{empty}, func(Supply) { asked++ }}) == nil || asked != 1 {
+		t.Errorf("it was asked %d times", asked)
+	}
+}
