@@ -102,6 +102,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 		return err
 	}
 	defer s.Close()
+	s.giveUpAfter(storageSilence)
 	empty, err := s.isEmpty(ctx, "")
 	if err == nil && empty {
 		_, err = Take(ctx, options, location)

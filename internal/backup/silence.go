@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// storageSilence is for an archive, which nobody watches, and whose files are too small for a server to be busy with one for long.
+const storageSilence = 30 * time.Second
+
+// giveUpAfter breaks any connection to S3 that carries nothing for so long. S3's client would wait for ever, and now tries again.
+func (s *storage) giveUpAfter(silence time.Duration) {
+	var client *s3.Client
+	if !s.As(&client) {
+		return
+	}
+	options := client.Options()
+	base, ok := options.HTTPClient.(*awshttp.BuildableClient)
+	if !ok {
+		return
+	}
+	dialer := base.GetDialer()
+	options.HTTPClient = base.WithTransportOptions(func(t *http.Transport) {
+		t.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := dialer.DialContext(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return lively{conn, silence}, nil
+		}
+	})
+	*client = *s3.New(options) // The bucket keeps the options of its location this way.
+}
+
+// lively counts bytes in either direction, since the answer is awaited while the request is still being sent.
+type lively struct {
+	net.Conn
+	silence time.Duration
+}
+
+func (c lively) Read(b []byte) (int, error) {
+	c.SetDeadline(time.Now().Add(c.silence))
+	return c.Conn.Read(b)
+}
+
+func (c lively) Write(b []byte) (int, error) {
+	c.SetDeadline(time.Now().Add(c.silence))
+	return c.Conn.Write(b)
+}
