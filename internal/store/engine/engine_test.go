@@ -35,17 +35,26 @@ func TestACutExplainsTheReportsOfDamageBeforeIt(t *testing.T) {
 			e.isDamage(pebble.ErrCorruption)
 			e.CutOutDamage()
 		}
-		e.suspect(e.tablePath(e.liveTables()[0]))
-		e.CutOutDamage()
+		for before := cuts; cuts == before; e.CutOutDamage() { // A compaction may take the table first.
+			e.suspect(e.tablePath(e.liveTables()[0]))
+		}
 	}
+}
+
+// It has no table, since one that a compaction removes amid a search would pass for the explanation.
+func TestUnexplainedReportsOfDamageEndInFailure(t *testing.T) {
 	var failure error
-	e.opts.Fail = func(err error) { failure = err }
-	for range maxUnexplained + 1 {
+	opts := testOptions(t)
+	opts.Fail = func(err error) { failure = err }
+	e, err := Open(opts)
+	must(t, err)
+	defer e.Close()
+	e.stopCutter()
+	for reports := 1; reports <= maxUnexplained+1; reports++ {
 		e.isDamage(pebble.ErrCorruption)
-		e.CutOutDamage()
-	}
-	if cuts != 2 || failure == nil {
-		t.Errorf("after %d cuts, and reports without end: %v", cuts, failure)
+		if e.CutOutDamage(); (failure != nil) != (reports > maxUnexplained) {
+			t.Fatalf("after %d reports: %v", reports, failure)
+		}
 	}
 }
 
