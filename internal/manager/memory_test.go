@@ -108,6 +108,17 @@ func TestLeaderThatForgotRaisesAnAlarm(t *testing.T) {
 		c.startNode(n)
 		n.onMap(knows)
 	}
+	// As it stopped, m3 may have taken m2's note of an entry that it never got itself. Then neither could ever lead.
+	var held map[string]notes.Note
+	path := filepath.Join(c.folder("m3"), "notes.json")
+	data, err := os.ReadFile(path)
+	c.check(errors.Join(err, json.Unmarshal(data, &held)))
+	for key, note := range held {
+		note.Log = notes.LogPosition{}
+		held[key] = note
+	}
+	data, _ = json.Marshal(held)
+	c.check(os.WriteFile(path, data, 0o600))
 	c.start("m2", "m3")
 	alarmed := func(s *control.Status) bool {
 		return s.Leader != "" && len(s.Problems) > 0 && strings.Contains(s.Problems[0].What, "forgotten")
