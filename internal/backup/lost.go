@@ -46,8 +46,9 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 		return nil, unchanged(fmt.Errorf("the chains are numbered from 0 to %d", len(s.Chains)-1))
 	case s.Settings.Cluster != c.settings.Cluster:
 		return nil, unchanged(errOtherCluster)
-	case !c.isLost(id) && !c.isSealed(ctx, id):
-		return nil, unchanged(fmt.Errorf("chain %d is not lost: `picket status` must say that its members' disks are all empty, or declared lost", id))
+	}
+	if err := c.expectLost(ctx, s, id); err != nil {
+		return nil, unchanged(err)
 	}
 	if chain := c.status.Load().Chains[id]; chain.Lost && len(chain.Keepers) > 0 { // C5 would halt it while it is sealed.
 		return nil, unchanged(fmt.Errorf("an older copy of chain %d is on %s, and the restored chain would have two histories; "+
@@ -107,13 +108,22 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 
 func (c *cluster) isLost(id view.ChainID) bool { return c.status.Load().Chains[id].Lost }
 
-// isSealed asks the chain too, since the status lags behind a restore that has just been interrupted.
-func (c *cluster) isSealed(ctx context.Context, id view.ChainID) bool {
-	if c.status.Load().Chains[id].Health == string(plan.Restoring) {
-		return true
+// expectLost accepts a sealed chain too. The status shows none as such while it lags or a member joins,
+// so the chain is asked, and under the restore's name, since a head of format 5 tells no one else.
+func (c *cluster) expectLost(ctx context.Context, s *source, id view.ChainID) error {
+	if c.isLost(id) || c.status.Load().Chains[id].Health == string(plan.Restoring) {
+		return nil
 	}
-	at, _ := c.restorationOf(ctx, id)
-	return at.UnderWay()
+	s.addRecent(ctx, id) // They are part of the name. If they cannot be read, that is told later, of a chain that is lost.
+	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: id, Backup: s.nameOfLost()}, nil)
+	if answer.Restoration.UnderWay() {
+		return nil
+	}
+	notLost := fmt.Errorf("chain %d is not lost: `picket status` must say that its members' disks are all empty, or declared lost", id)
+	if err != nil && !isFinal(err) {
+		return fmt.Errorf("%w; nor could it be asked whether it is sealed: %w", notLost, err)
+	}
+	return notLost
 }
 
 // seeded is where a restored chain's log begins.

@@ -134,9 +134,26 @@ func TestTwoLostChainsAreRestoredOnNodesOfFormat5(t *testing.T) {
 	if must(t, err); len(mended.StillSealed) != 1 {
 		t.Errorf("it says that %v are still sealed", mended.StillSealed)
 	}
+	options.Network = amidChange{options.Network}
 	_, err = backup.RestoreChain(ctx, options, dir, lost, nil)
 	must(t, err)
 	s.expectNumber(ann, 100)
+}
+
+// amidChange is a Network over which the status shows a sealed chain as it does while a member joins.
+type amidChange struct{ transport.Network }
+
+func (n amidChange) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, addr)
+	return amidChangeConn{conn}, err
+}
+
+type amidChangeConn struct{ net.Conn }
+
+func (c amidChangeConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	copy(b, bytes.ReplaceAll(b[:n], []byte(`"health":"restoring"`), []byte(`"health": "changing"`)))
+	return n, err
 }
 
 func TestAChainThatOpensMeanwhileIsNotCalledErased(t *testing.T) {
