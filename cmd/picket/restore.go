@@ -154,6 +154,8 @@ func printCrossings(m *backup.Mended) {
 			fmt.Printf("  %q: it stays pending, for good if the other chain has forgotten its outcome; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "both" {
 			fmt.Printf("  %q: both its halves are now undone, and its ID stays spent; the other chain's restore has listed it, so look again at how it was put right\n", t.ID)
+		} else if t.Undone == "remedy" {
+			fmt.Printf("  %q: the other chain's restore has listed it; if you put it right on this chain, look whether that is now undone\n", t.ID)
 		} else if t.Undone == "payout" || t.Undone == "refund" {
 			fmt.Printf("  %q: only its %s is undone, as it was pending; its steps are %s\n", t.ID, t.Undone, t.Steps)
 		} else if t.Steps != "" {

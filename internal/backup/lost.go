@@ -215,8 +215,7 @@ func (l *loss) endIfErased(number command.Serial) {
 	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
 	_, ends := l.outcomes[number]
 	if l.isErased(parcel) && !ends && !slices.Contains(l.inner, number) {
-		l.outcomes[number] = nil
-		l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "outcome", Steps: parcel.Steps()})
+		l.endAndList(number, parcel)
 	}
 }
 
@@ -439,7 +438,7 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 		return nil // It was never delivered, and will be now.
 	}
 	if l.outcomes[number] = answer.Outcome; answer.Outcome == nil {
-		l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "outcome", Steps: parcel.Steps()})
+		l.endAndList(number, parcel)
 	}
 	return nil
 }

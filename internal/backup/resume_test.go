@@ -316,6 +316,32 @@ func TestASecondLostChainListsWhatTheFirstHasListed(t *testing.T) {
 	s.expectNumber(bob, 10-3)
 }
 
+// The archive has the second chain's halves, but not the TXN with which the operator has put them right.
+func TestASecondLostChainListsWhatWasPutRightOnIt(t *testing.T) {
+	t.Parallel()
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(ann, "100"))
+	status, err := s.Await(ctx, (*control.Status).Whole)
+	must(t, err)
+	options, muted := s.options(), new(atomic.Bool)
+	for _, name := range status.Chains[lost].Members {
+		options.Network = muting{options.Network, view.PeerPort.At(s.Process(name).Addr), muted, new(atomic.Int64)}
+	}
+	a := s.startRounds(options, dir)
+	muted.Store(true)
+	s.awaitArchived(dir, other) // No earlier round is under way after that.
+	must(t, errors.Join(s.store.Transfer(ctx, gift("sent", ann, bob, 10)), s.store.Transfer(ctx, gift("got", bob, ann, 3))))
+	s.awaitArchived(dir, other)
+	a.stop()
+	s.loseChain()
+	s.expectListedOnce(s.options(), dir, ann, bob)
+	s.commit(client.NewTxn().IncrBy(bob, 3-10))
+	s.lose(other)
+	s.expectOutput([]string{"2 transfers cross", `"sent": the other chain's restore`, `"got": the other chain's restore`}, "restore", dir, "--chain=1")
+	s.expectNumber(bob, 10-3)
+}
+
 func TestAPartialBackupHidesNoTransfer(t *testing.T) {
 	t.Parallel()
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})

@@ -10,7 +10,8 @@ import (
 )
 
 // Once a restore has listed a transfer, the operator puts its undone half right. If the other chain is then lost too, and goes back
-// to before the transfer, neither has a trace of it but that TXN. So each restore leaves its list in the chain's feed, for the next.
+// to before the transfer, neither has a trace of it but that TXN. If it keeps its half, it may still lose that TXN.
+// So each restore leaves its list in the chain's feed, for the next.
 
 // listedKey is never stored. Each removal of a field has one line of the list.
 var listedKey = []byte{kv.SpaceChain, 'x'}
@@ -22,6 +23,8 @@ type listedTransfer struct {
 	ID     []byte         `json:"id"`
 	// Receipt is the row that spends the ID at home, if it was the away half that was undone.
 	Receipt kv.Batch `json:"receipt,omitempty"`
+	// Ended says that its home has kept its half, and has ended it with no outcome.
+	Ended bool `json:"ended,omitempty"`
 }
 
 // listHalf lists a transfer of which this restore undoes one half.
@@ -35,13 +38,20 @@ func (l *loss) listHalf(t listedTransfer, c Crossing) {
 	l.list(name, c)
 }
 
+// endAndList is for a transfer in the restored outbox that is to be neither paid nor refunded.
+func (l *loss) endAndList(number command.Serial, parcel command.Parcel) {
+	l.outcomes[number] = nil
+	t := listedTransfer{Home: l.chain, Away: parcel.Away().Chain(len(l.Chains)), Number: number, Ended: true}
+	l.listHalf(t, Crossing{ID: parcel.ID(), Undone: "outcome", Steps: parcel.Steps()})
+}
+
 // noteListed takes a step of another chain's restore.
 func (l *loss) noteListed(step kv.Batch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for op := range step.Ops() {
 		var t listedTransfer
-		if !bytes.Equal(op.Key, listedKey) || json.Unmarshal(op.Field, &t) != nil {
+		if !bytes.Equal(op.Key, listedKey) || json.Unmarshal(op.Field, &t) != nil || t.Home != l.chain && t.Away != l.chain {
 			continue
 		}
 		name := transferName{t.Home, t.Number}
@@ -49,8 +59,13 @@ func (l *loss) noteListed(step kv.Batch) {
 		if lacksTake && !l.spent[name] {
 			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}
-		if lacksTake || t.Away == l.chain && !l.excerpt.HasDelivered(t.Home, t.Number) {
+		if _, pending := command.ParcelIn(l.excerpt.State(), t.Number); pending && t.Home == l.chain {
+			l.outcomes[t.Number] = command.DoneOutcome() // The other chain has lost its delivery, and may have forgotten that by now.
+		}
+		if lacksTake || t.Away == l.chain && !t.Ended && !l.excerpt.HasDelivered(t.Home, t.Number) {
 			l.list(name, Crossing{ID: string(t.ID), Undone: "both"})
+		} else {
+			l.list(name, Crossing{ID: string(t.ID), Undone: "remedy"})
 		}
 	}
 }
