@@ -102,7 +102,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 		return err
 	}
 	defer s.Close()
-	s.giveUpAfter(storageSilence)
+	s.giveUpAfter(archivingSilence)
 	empty, err := s.isEmpty(ctx, "")
 	if err == nil && empty {
 		_, err = Take(ctx, options, location)

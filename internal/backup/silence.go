@@ -10,8 +10,15 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
-// storageSilence is for an archive, which nobody watches, and whose files are too small for a server to be busy with one for long.
-const storageSilence = 30 * time.Second
+// These say how long S3 may be silent. They are variables for the tests.
+var (
+	readingSilence = time.Minute
+	// writingSilence lets a server put the parts of a large snapshot together.
+	writingSilence = 5 * time.Minute
+)
+
+// archivingSilence is for an archive's later files, which are too small for a server to be busy with one for long.
+const archivingSilence = 30 * time.Second
 
 // giveUpAfter breaks any connection to S3 that carries nothing for so long. S3's client would wait for ever, and now tries again.
 func (s *storage) giveUpAfter(silence time.Duration) {

@@ -54,10 +54,17 @@ func openStorage(ctx context.Context, location string, create bool) (*storage, e
 	prefix := strings.Trim(u.Path, "/")
 	u.Path = ""
 	bucket, err := blob.OpenBucket(ctx, u.String())
-	if err == nil && prefix != "" {
+	if err != nil {
+		return nil, err
+	} else if prefix != "" {
 		bucket = blob.PrefixedBucket(bucket, prefix+"/")
 	}
-	return &storage{bucket, location, false}, err
+	s, silence := &storage{bucket, location, false}, readingSilence
+	if create {
+		silence = writingSilence
+	}
+	s.giveUpAfter(silence)
+	return s, nil
 }
 
 // list returns what is directly in a folder, whose name is empty or ends in a slash. The names are without that.
