@@ -50,7 +50,13 @@ func (s *storage) countCuts(ctx context.Context) (int64, error) {
 // doubt says why the archive may have gone further than it now does: in cuts, or with recent in rounds too.
 // Of one whose newest cut is an earlier release's, there is no telling.
 func (s *source) doubt(ctx context.Context, recent bool) error {
-	if s.nextRound == 0 {
+	if s.cuts == 0 && recent { // With no count, this is a plain backup.
+		last, err := s.storage.counted(ctx, roundsCount)
+		if err != nil {
+			return err
+		}
+		return s.findRounds(ctx, 1, last)
+	} else if s.nextRound == 0 {
 		return nil
 	}
 	cuts, err := s.storage.counted(ctx, "")
@@ -66,8 +72,13 @@ func (s *source) doubt(ctx context.Context, recent bool) error {
 	} else if last < 0 {
 		return fmt.Errorf("the archive is damaged: %s lacks its count of %s, so the newest changes may be missing", countFolder, recentFolder)
 	}
+	return s.findRounds(ctx, s.nextRound, last)
+}
+
+// findRounds fails if one of them is missing.
+func (s *source) findRounds(ctx context.Context, first, last int64) error {
 	rounds, err := s.storage.rounds(ctx)
-	for number := s.nextRound; number <= last && err == nil; number++ {
+	for number := first; number <= last && err == nil; number++ {
 		if _, found := slices.BinarySearch(rounds, number); found {
 			continue
 		}

@@ -168,6 +168,18 @@ func TestALocationIsKeptSafe(t *testing.T) {
 		}
 	})
 
+	t.Run("from the loss of its newest files, before it has a cut", func(t *testing.T) {
+		dir, options := t.TempDir(), s.options()
+		_, err := backup.Take(ctx, options, dir)
+		must(t, err)
+		options.Network = ignorant{options.Network, "hold"}
+		a := s.startArchiveEvery(time.Hour, options, dir)
+		s.awaitRounds(dir, 2)
+		a.stop()
+		must(t, errors.Join(check(t, dir), os.RemoveAll(dir+"/recent")))
+		expectError(t, check(t, dir), "lacks recent/")
+	})
+
 	t.Run("up to a damaged cut", func(t *testing.T) {
 		dir := archived(t)
 		must(t, os.Remove(dir+"/cuts/0000000002.json"))
