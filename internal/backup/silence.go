@@ -33,6 +33,12 @@ func (s *storage) giveUpAfter(silence time.Duration) {
 	}
 	dialer := base.GetDialer()
 	options.HTTPClient = base.WithTransportOptions(func(t *http.Transport) {
+		// In HTTP/2 requests share a connection, and the others would hide one's silence.
+		t.Protocols, t.TLSNextProto = new(http.Protocols), nil
+		t.Protocols.SetHTTP1(true)
+		if t.TLSClientConfig != nil {
+			t.TLSClientConfig.NextProtos = nil
+		}
 		t.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 			conn, err := dialer.DialContext(ctx, network, addr)
 			if err != nil {

@@ -1,9 +1,13 @@
 package backup
 
 import (
+	"crypto/tls"
+	"encoding/pem"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,6 +35,30 @@ func TestNoCommandWaitsForASilentS3ForEver(t *testing.T) {
 			t.Fatalf("the read ends with %v", err)
 		}
 	}
+}
+
+// Other requests would hide the silence of one that shared their connection.
+func TestNoRequestsToS3ShareAConnection(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor != 1 {
+			t.Errorf("a request comes in %s", r.Proto)
+		}
+	}))
+	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	server.StartTLS()
+	defer server.Close()
+	authority := filepath.Join(t.TempDir(), "ca.crt")
+	clustertest.Must(t, os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	t.Setenv("AWS_CA_BUNDLE", authority)
+	t.Setenv("AWS_ACCESS_KEY_ID", "picket")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "only-for-this-test")
+	ctx := clustertest.Context(t)
+	s, err := openStorage(ctx, "s3://bucket/monday?region=us-east-1&use_path_style=true&endpoint="+server.URL, true)
+	clustertest.Must(t, err)
+	defer s.Close()
+	clustertest.Must(t, s.putJSON(ctx, cutName(1), Cut{}))
+	s.giveUpAfter(archivingSilence)
+	clustertest.Must(t, s.putJSON(ctx, cutName(2), Cut{}))
 }
 
 func TestARequestThatS3NeverAnswersIsGivenUp(t *testing.T) {
