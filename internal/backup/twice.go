@@ -49,6 +49,7 @@ func (l *loss) endAndList(number command.Serial, parcel command.Parcel) {
 func (l *loss) noteListed(step kv.Batch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.noteRemembered(step)
 	for op := range step.Ops() {
 		var t listedTransfer
 		if !bytes.Equal(op.Key, listedKey) || json.Unmarshal(op.Field, &t) != nil || t.Home != l.chain && t.Away != l.chain {
@@ -59,13 +60,22 @@ func (l *loss) noteListed(step kv.Batch) {
 		if lacksTake && !l.spent[name] {
 			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}
-		if _, pending := command.ParcelIn(l.excerpt.State(), t.Number); pending && t.Home == l.chain {
-			l.outcomes[t.Number] = command.DoneOutcome() // The other chain has lost its delivery, and may have forgotten that by now.
-		}
 		if lacksTake || t.Away == l.chain && !t.Ended && !l.excerpt.HasDelivered(t.Home, t.Number) {
 			l.list(name, Crossing{ID: string(t.ID), Undone: "both"})
 		} else {
 			l.list(name, Crossing{ID: string(t.ID), Undone: "remedy"})
 		}
 	}
+}
+
+// noteRemembered takes the outcomes that such a step has put back in the other chain's inbox. That soon forgets them, and has no other record.
+func (l *loss) noteRemembered(step kv.Batch) {
+	rows := command.NewExcerpt(nil)
+	rows.Apply(step)
+	command.ScanOutbox(l.excerpt.State(), 0, func(number command.Serial, _ view.Slot) bool {
+		if outcome := rows.Outcome(l.chain, number); outcome != nil {
+			l.outcomes[number] = outcome
+		}
+		return true
+	})
 }

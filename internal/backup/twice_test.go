@@ -34,27 +34,24 @@ func pendingSwap(t *testing.T) (home, away *loss, number command.Serial, parcel 
 	return home, away, number, parcel
 }
 
-func expectRemedy(t *testing.T, l *loss) {
-	t.Helper()
-	if len(l.Crossings) != 1 || l.Crossings[0].ID != "swap" || l.Crossings[0].Undone != "remedy" {
-		t.Errorf("the second restore lists %v", l.Crossings)
-	}
-}
-
 func TestATransferThatAnErasureEndedIsListedByItsOtherChain(t *testing.T) {
 	home, away, number, _ := pendingSwap(t)
 	home.Erased = []string{"{a}"}
 	home.endIfErased(number)
 	away.noteListed(home.receipts)
-	expectRemedy(t, away)
+	if len(away.Crossings) != 1 || away.Crossings[0].ID != "swap" || away.Crossings[0].Undone != "remedy" {
+		t.Errorf("the second restore lists %v", away.Crossings)
+	}
 }
 
-func TestAPendingTransferWhoseAwayHalfWasListedIsDone(t *testing.T) {
-	home, away, number, parcel := pendingSwap(t)
-	away.listHalf(listedTransfer{Home: home.chain, Away: away.chain, Number: number}, Crossing{ID: parcel.ID(), Undone: "away"})
-	home.noteListed(away.receipts)
-	expectRemedy(t, home)
-	if outcome := home.outcomes[number]; !bytes.HasSuffix(outcome, []byte("DONE")) {
-		t.Errorf("it is settled as %q", outcome)
+func TestASecondLostChainLearnsTheOutcomesThatTheFirstHasPutBack(t *testing.T) {
+	for word, refunded := range map[string]bool{"DONE": false, "REFUSED": true} {
+		home, _, number, parcel := pendingSwap(t)
+		var step kv.Batch
+		command.Settled{Number: number, Refunded: refunded}.Remember(&step, home.chain, parcel)
+		home.noteListed(step)
+		if outcome := home.outcomes[number]; !bytes.Contains(outcome, []byte(word)) {
+			t.Errorf("a transfer that was %s is settled as %q", word, outcome)
+		}
 	}
 }

@@ -428,9 +428,6 @@ func (p Parcel) DoneReceipt() (effects kv.Batch) {
 	return effects
 }
 
-// DoneOutcome returns that of a transfer which has moved its goods, as SettleRestored takes it.
-func DoneOutcome() []byte { return outcomeDone.pack(nil) }
-
 // HomeTag returns the tag of its home, without braces.
 func (p Parcel) HomeTag() []byte { return view.TagOf(p.args[0]) }
 
