@@ -424,3 +424,12 @@ func TestNoMajorityMeansNoWipe(t *testing.T) {
 		t.Error(problem)
 	}
 }
+
+func TestOddOnesAreEmptiedOneAtATime(t *testing.T) {
+	problem := backup.Comparison{Groups: [][]string{{"n1", "n2", "n3"}, {"n4"}, {"n5"}}}.Problem()
+	for _, want := range []string{"n4 and n5 differs", "one node at a time", "every chain is whole", "Stop n4, move"} {
+		if !strings.Contains(problem, want) {
+			t.Errorf("it does not say %q: %s", want, problem)
+		}
+	}
+}

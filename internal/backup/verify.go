@@ -40,9 +40,11 @@ func (c Comparison) Problem() string {
 			"Wipe nothing: copy each node's data folder aside, and read from each replica to see which is right (docs/backup.md)",
 			c.Chain, c.Seq, c.Groups)
 	}
+	// Other chains may name other nodes, and those together may be all that yet another has.
 	return fmt.Sprintf("chain %d: at entry %d, %s differs from %s, and may be giving wrong answers. "+
-		"Stop %[3]s, move its data folder aside and start it again: it then copies its chains afresh. Then verify again",
-		c.Chain, c.Seq, strings.Join(odd, " and "), strings.Join(most, ", "))
+		"A folder holds other chains too, so take one node at a time, and only while `picket status` says that every chain is whole. "+
+		"Stop %s, move its data folder aside and start it again: it then copies its chains afresh. Then verify again",
+		c.Chain, c.Seq, strings.Join(odd, " and "), strings.Join(most, ", "), odd[0])
 }
 
 // outvoted returns the members that differ from a majority.
