@@ -123,14 +123,19 @@ func TestSilentStrangersNeverReachRaft(t *testing.T) {
 
 // The library runs a heartbeat on its connection's goroutine, does not wait for that, and panics if its store has been closed.
 func TestAManagerStopsOnlyAfterItsLastHeartbeat(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	listen := func() *raft.NetworkTransport {
+		port, err := raft.NewTCPTransport("127.0.0.1:0", nil, 1, patience, io.Discard)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return port
 	}
-	g := &gate{NetworkTransport: raft.NewNetworkTransport(newStreams(t.Context(), new(manager), listener), 1, patience, io.Discard)}
-	entered, closed := make(chan struct{}), make(chan struct{})
+	g, leader := &gate{ctx: t.Context(), NetworkTransport: listen()}, listen()
+	defer leader.Close()
+	entered, left, closed := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	go func() { <-entered; g.Close(); close(closed) }()
-	g.whileOpen(func() {
+	g.SetHeartbeatHandler(func(raft.RPC) {
+		defer close(left)
 		close(entered)
 		select {
 		case <-closed:
@@ -138,6 +143,9 @@ func TestAManagerStopsOnlyAfterItsLastHeartbeat(t *testing.T) {
 		case <-time.After(200 * time.Millisecond):
 		}
 	})
+	heartbeat := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{Addr: []byte("m2")}, Term: 1}
+	leader.AppendEntries("m1", g.LocalAddr(), heartbeat, new(raft.AppendEntriesResponse)) // It is never answered.
+	<-left
 	<-closed
 	g.whileOpen(func() { t.Error("a heartbeat ran after that") })
 }
