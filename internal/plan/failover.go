@@ -139,6 +139,7 @@ func (c *draft) removeStranded() bool {
 	case c.mayKeep(keep):
 		c.issue(keep, nil, c.list(stranded)+" too far behind")
 	default: // The view can neither open nor shrink.
+		c.Stranded = true
 		c.recover()
 	}
 	return true

@@ -47,8 +47,8 @@ func (c *draft) recover() {
 		if o != best && (o.log.View < c.Forked || o.log.View < c.Unchecked && best.log.View >= c.Unchecked) {
 			continue // Its log might pass for a part of the best one.
 		}
-		if c.binding().MinReplicas > 1 && o.log.View < c.Chosen.Since && best.log.View >= c.Chosen.Since {
-			continue // It missed the last restart, perhaps since it was too far behind and V2 could not drop it. That would repeat.
+		if c.Stranded && o.log.View < c.Chosen.Since && best.log.View >= c.Chosen.Since {
+			continue // It missed the last restart, since it or one before it was too far behind. That would repeat.
 		}
 		if len(members) < c.settings.Replicas {
 			if o.log == best.log && equal == len(members) {
@@ -58,7 +58,7 @@ func (c *draft) recover() {
 		}
 	}
 	rebuilt := slices.ContainsFunc(c.members, func(m member) bool { return m.Incarnation == 0 }) // Nobody knows which disks to ask for (M5).
-	c.Recovering, c.Learners, c.Heir = false, nil, ""
+	c.Recovering, c.Stranded, c.Learners, c.Heir = false, false, nil, ""
 	c.issue(0, members, fmt.Sprintf("recovered from the log of %s, which ends at %v", best.node.Name, best.log))
 	c.Chosen, c.Equals = c.View.Members[0], c.View.Members[1:equal]
 	c.noteGap(best, incomplete || rebuilt)

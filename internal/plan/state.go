@@ -66,6 +66,8 @@ type Chain struct {
 	Replaced string `json:"replaced,omitempty"`
 	// Recovering says that C3 has asked the members of View for their logs.
 	Recovering bool `json:"recovering,omitempty"`
+	// Stranded says that it has done so since the view could neither open nor drop its followers that were too far behind.
+	Stranded bool `json:"stranded,omitempty"`
 	// Gaps are the times that C3 has started the chain again, and Rivals the nodes whose copies have entries from one (C5).
 	Gaps   []view.Gap `json:"gaps,omitempty"`
 	Rivals []string   `json:"rivals,omitempty"`

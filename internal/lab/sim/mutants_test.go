@@ -142,7 +142,7 @@ var edits = []edit{
 	{"C3 wait for former members", "plan/recover.go", "asked = append(asked, f.Node)", "_ = f"},
 	{"C3 choose the best log", "plan/recover.go", "b.log.Compare(a.log)", "int(b.log.Seq) - int(a.log.Seq)"},
 	{"C3 only an equal log counts as proven", "plan/recover.go", "o.log == best.log && equal == len(members)", "true"},
-	{"C3 leave out a log that missed the last restart", "plan/recover.go", "c.binding().MinReplicas > 1 &&", "false &&"},
+	{"C3 leave out a log that missed the last restart", "plan/recover.go", "c.Stranded &&", "false &&"},
 	{"C3 fence running members", "chain/views.go", "a.Recovering && r.isMember()", "false"},
 	{"C3 no write on too few disks", "chain/replica.go", " || len(r.view.Members) < r.sizes().MinReplicas", ""},
 	{"C4 keep the copy until the chain is whole", "chain/copy.go", "r.mapWord.whole && ", ""},
