@@ -221,6 +221,7 @@ func (n *node) report() view.NodeReport {
 		r.step(func(logic *chain.Replica) { report.Replicas = append(report.Replicas, logic.Report(at)) })
 	}
 	report.CopyTime, report.DiskStall = n.copyTime(), n.diskStall()
+	report.StallsInReads = report.DiskStall > 0 && n.writeStall() == 0
 	report.Room, report.ReplicaBytes = n.room(), roughly(n.store.ChainBytes())
 	return report
 }

@@ -29,8 +29,12 @@ func (n *node) probeDisk(ctx context.Context) {
 }
 
 // diskStall is for how many whole seconds a write or a read has been waiting for the disk.
-func (n *node) diskStall() time.Duration {
-	stall := max(n.store.SyncAge(), n.reads.stall())
+func (n *node) diskStall() time.Duration { return max(n.writeStall(), n.readStall()) }
+
+func (n *node) readStall() time.Duration { return n.reads.stall().Truncate(time.Second) }
+
+func (n *node) writeStall() time.Duration {
+	stall := n.store.SyncAge()
 	if began := n.probedAt.Load(); began != 0 {
 		stall = max(stall, now()-time.Duration(began))
 	}

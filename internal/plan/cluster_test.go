@@ -44,6 +44,7 @@ type fakeNode struct {
 	trails, gains       view.Seq // how far behind it is as a learner, and by how much less at each step
 	frozen, woke        bool
 	hungAt              time.Time // when its disk stopped answering
+	hungInReads         bool
 	room                int64
 	lag                 time.Duration // how much later than the others it notices a silence
 	replicas            map[view.ChainID]*fakeReplica
@@ -156,7 +157,7 @@ func (c *cluster) report() {
 		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Lossy: n.lossy,
 			Loading: n.loading, CopyTime: c.weight}
 		if report.Room, report.ReplicaBytes = n.room, 100; !n.hungAt.IsZero() {
-			report.DiskStall = c.now.Sub(n.hungAt).Truncate(time.Second)
+			report.DiskStall, report.StallsInReads = c.now.Sub(n.hungAt).Truncate(time.Second), n.hungInReads
 		}
 		n.trails -= min(n.gains, n.trails)
 		for id, r := range n.replicas {

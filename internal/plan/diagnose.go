@@ -26,7 +26,7 @@ const (
 // Diagnosis says how a chain is doing, for `picket status`.
 type Diagnosis struct {
 	Health Health
-	// Writable says that the head has just reported that it takes writes in the newest view, and that no member's disk hangs.
+	// Writable says that the head has just reported that it takes writes in the newest view, and that no member's disk hangs in writes.
 	Writable bool
 	// Problem says in a few words what is wrong, the same words for every chain with that problem.
 	Problem string
@@ -62,7 +62,7 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 		if d.Health == Whole {
 			d.Keepers = keepers[c.View.Chain]
 		}
-		d.Writable = len(c.members) > 0 && c.members[0].says != nil && c.members[0].says.Writable && c.hung() == 0
+		d.Writable = len(c.members) > 0 && c.members[0].says != nil && c.members[0].says.Writable && c.hungInWrites() == 0
 		for _, l := range c.Learners {
 			if l.Source == "" {
 				continue
@@ -104,6 +104,8 @@ func startOrDeclareLost(nodes []string) string {
 	return "start those nodes; for any that are powered off or wiped for good, run `picket node lost NAME...`"
 }
 
+const mendHungDisk = "mend that disk; the chain drops that member by itself only if enough others have disks that answer"
+
 func (c *draft) diagnose() Diagnosis {
 	unheard := c.running() & c.those(func(m *member) bool { return !m.node.reached })
 	accused, accusers := c.silences()
@@ -137,9 +139,8 @@ func (c *draft) diagnose() Diagnosis {
 		return c.diagnoseBar()
 	case c.disputed():
 		return Diagnosis{Health: Changing, Problem: "a member has failed, and is about to be removed"}
-	case c.hung() != 0:
-		return Diagnosis{Health: Down, Problem: "a member's disk hangs", WaitingFor: c.names(c.hung()),
-			Remedy: "mend that disk; the chain drops that member by itself only if enough others have disks that answer"}
+	case c.hungInWrites() != 0:
+		return Diagnosis{Health: Down, Problem: "a member's disk hangs", WaitingFor: c.names(c.hungInWrites()), Remedy: mendHungDisk}
 	case !c.open():
 		behind := c.those(func(m *member) bool { return m.says == nil || m.node.blamed }) | c.stranded()
 		return Diagnosis{Health: Changing, Problem: "its newest view has not opened yet", WaitingFor: c.names(behind)}
@@ -148,6 +149,8 @@ func (c *draft) diagnose() Diagnosis {
 			Remedy: "wait for the restore to finish; if it was interrupted, run `picket restore` again"}
 	case len(c.members) < c.settings.Replicas:
 		return c.diagnoseShort()
+	case c.hung() != 0:
+		return Diagnosis{Health: Changing, Problem: "a member's disk hangs in a read", WaitingFor: c.names(c.hung()), Remedy: mendHungDisk}
 	}
 	return Diagnosis{Health: Whole}
 }

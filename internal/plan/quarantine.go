@@ -158,6 +158,10 @@ func (p *planner) noteHungDisks() {
 
 func (c *draft) hung() group { return c.those(func(m *member) bool { return m.node.hung }) }
 
+func (c *draft) hungInWrites() group {
+	return c.those(func(m *member) bool { return m.node.hung && !m.node.heard.report.StallsInReads })
+}
+
 // removeHung takes out the members whose disks hang, however few are left, since nothing commits without them.
 // If others' disks have lately stalled too, they may all be returning one after another, and it waits.
 func (c *draft) removeHung() bool {

@@ -153,3 +153,14 @@ func TestAChainThatWaitsForAHungDiskIsNotWritable(t *testing.T) {
 		t.Errorf("the diagnosis is %+v", d)
 	}
 }
+
+func TestAReadThatHangsLeavesAChainWritable(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	for _, n := range c.nodes {
+		n.hungAt, n.hungInReads = c.now, true
+	}
+	c.run(8 * time.Second)
+	if d := Diagnose(c.state, c.seen, c.now)[0]; !d.Writable || d.Health != Changing || len(d.WaitingFor) != 5 {
+		t.Errorf("the diagnosis is %+v", d)
+	}
+}

@@ -31,6 +31,8 @@ type NodeReport struct {
 	Room         int64 `json:"room,omitempty"`
 	// DiskStall is how long a write or a read has been waiting for its disk.
 	DiskStall time.Duration `json:"disk_stall,omitempty"`
+	// StallsInReads says that no write has, so that its chains may still commit.
+	StallsInReads bool `json:"stalls_in_reads,omitempty"`
 	// Lossy lists the nodes to which its packets are being lost (M6).
 	Lossy []string `json:"lossy,omitempty"`
 	// Replicas has one report for each chain that the node holds data of, is
