@@ -34,8 +34,9 @@ type reads struct {
 
 // dirtyKeys has, by the hash of a key, the newest entry that touches it, of those that are not applied and no later than upTo.
 type dirtyKeys struct {
-	keys map[uint64]view.Seq
-	upTo view.Seq
+	keys   map[uint64]view.Seq
+	anyKey view.Seq // the newest of them all
+	upTo   view.Seq
 }
 
 type waitingRead struct {
@@ -123,7 +124,7 @@ func (r *Replica) isCurrentFor(w *waitingRead) bool {
 	if r.lastAnswer >= w.question || w.arrived < r.answered.until {
 		w.needs = min(w.needs, r.log.committed)
 	}
-	if r.anySilent && w.needs > r.log.committed && w.Keys() != nil {
+	if r.anySilent && w.needs > r.log.committed && seesOnlyKeys(w.Read) {
 		w.needs = min(w.needs, r.newestExactly(w.Keys()))
 	}
 	if w.needs > r.log.committed && r.shouldAsk(w) {
@@ -142,8 +143,11 @@ func (r *Replica) newestExactly(keys [][]byte) (newest view.Seq) {
 	for ; r.dirty.upTo < passed; r.dirty.upTo++ {
 		e := r.log.between(r.dirty.upTo, passed)[0]
 		for op := range e.Effects.Ops() {
-			r.dirty.keys[xxhash.Sum64(op.Key)] = e.Seq
+			r.dirty.keys[xxhash.Sum64(op.Key)], r.dirty.anyKey = e.Seq, e.Seq
 		}
+	}
+	if keys == nil {
+		return r.dirty.anyKey
 	}
 	for _, key := range keys {
 		newest = max(newest, r.dirty.keys[xxhash.Sum64(key)])

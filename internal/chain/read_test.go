@@ -1,11 +1,15 @@
 package chain_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
+
+	"github.com/tallow-arcade/picket/internal/chain"
 )
 
 // The gate takes a wide write to touch many keys that it does not, and a huge one to touch all.
@@ -34,6 +38,35 @@ func TestOnlyTheKeysOfAWriteInDoubtAreRefused(t *testing.T) {
 		}
 		if got := do(fmt.Sprint("a: GET {dirty}", width-1)); !strings.Contains(got, "TRYAGAIN") {
 			t.Errorf("one of the %d keys in doubt gets %q", width, got)
+		}
+	}
+}
+
+// patientReader waits out a read's deadline in the world's time.
+type patientReader struct{ *node }
+
+func (p patientReader) Await(read chain.Read) {
+	p.node.Await(p.now, read)
+	p.wait(2 * p.settings.Lease)
+}
+
+func TestAMarkerInDoubtHoldsUpTheFeedButNoScan(t *testing.T) {
+	for doubt, scans := range map[string]bool{"view a b c": true, "a: SET color red": false} {
+		w := start(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{{Key: "a"}, {Key: "b"}, {Key: "c"}, {Key: "witnesses", Vals: []string{"w"}}}})
+		for _, line := range []string{"a: SET color blue", "pause c", doubt, "view a b c", "wait 3s"} {
+			if err := w.do(line); err != nil {
+				t.Fatal(err)
+			}
+			w.settle()
+		}
+		for _, name := range []string{"a", "b"} {
+			reader := patientReader{w.node(name)}
+			if _, err := chain.AwaitScan(context.Background(), reader); (err == nil) != scans {
+				t.Errorf("after %q, a scan at %s gets %v", doubt, name, err)
+			}
+			if _, err := chain.AwaitAnyKey(context.Background(), reader); !errors.Is(err, chain.ErrMemberMissing) {
+				t.Errorf("after %q, a read of the log at %s gets %v", doubt, name, err)
+			}
 		}
 	}
 }

@@ -115,7 +115,7 @@ const errOldestGone chain.TryAgain = "the feed's oldest entry went while it was 
 func (s *Session) feedFrom(node string, args [][]byte) (page encoded, refusal error) {
 	if node == s.node.Name {
 		feed, _ := command.ParseFeed(args, s.node.Map().Settings)
-		err := s.readChain(feed.Chain, func(kv.Reader) {
+		err := s.readChain(feed.Chain, chain.AwaitAnyKey, func(kv.Reader) {
 			page, refusal = feed.Page(s.node.Replica(feed.Chain).History(), nil)
 		})
 		return page, cmp.Or(err, refusal)

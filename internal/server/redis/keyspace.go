@@ -32,7 +32,7 @@ func (s *Session) dbSize([][]byte) (any, error) {
 		if !s.lists(s.node.View(id)) {
 			continue
 		}
-		if err := s.readChain(id, func(state kv.Reader) { size = command.Size(state) }); err != nil {
+		if err := s.readChain(id, chain.AwaitScan, func(state kv.Reader) { size = command.Size(state) }); err != nil {
 			return nil, err
 		}
 		total += size
@@ -82,7 +82,7 @@ func (s *Session) page(covers func(view.ChainID) bool, args ...[]byte) (next uin
 	}
 	switch v := s.node.View(id); {
 	case v.Names(s.node.Name):
-		err = s.readChain(id, func(state kv.Reader) { names, next = scan.Page(state) })
+		err = s.readChain(id, chain.AwaitScan, func(state kv.Reader) { names, next = scan.Page(state) })
 		return cmp.Or(next, s.startOf(id+1)), names, err
 	case s.Direct:
 		return 0, nil, s.node.Redirect(scan.Slot(), s.fromNode())
@@ -117,7 +117,7 @@ func (s *Session) pageFromMember(v *view.View, args [][]byte) (next uint64, name
 
 // readChain runs a read that may touch any key, perhaps more than once.
 // Unlike a read of one slot it holds up the connection, whose queue is empty.
-func (s *Session) readChain(id view.ChainID, read func(kv.Reader)) error {
+func (s *Session) readChain(id view.ChainID, await func(context.Context, chain.Awaiter) (chain.Ticket, error), read func(kv.Reader)) error {
 	replica := s.node.Replica(id)
 	if replica == nil {
 		return chain.ErrChanging
@@ -137,7 +137,7 @@ func (s *Session) readChain(id view.ChainID, read func(kv.Reader)) error {
 			}
 		}
 		ctx, cancel := context.WithDeadlineCause(context.Background(), s.node.Started.Add(s.deadline), backend.ErrReadLate)
-		next, err := chain.AwaitAnyKey(ctx, replica)
+		next, err := await(ctx, replica)
 		cancel()
 		if err == chain.ErrElsewhere {
 			return chain.ErrChanging
