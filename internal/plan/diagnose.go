@@ -149,6 +149,8 @@ func (c *draft) diagnose() Diagnosis {
 			Remedy: "wait for the restore to finish; if it was interrupted, run `picket restore` again"}
 	case len(c.members) < c.settings.Replicas:
 		return c.diagnoseShort()
+	case !c.resized():
+		return Diagnosis{Health: Changing, Problem: "is about to take up the new replicas and min-replicas"}
 	case c.hung() != 0:
 		return Diagnosis{Health: Changing, Problem: "a member's disk hangs in a read", WaitingFor: c.names(c.hung()), Remedy: mendHungDisk}
 	}

@@ -67,3 +67,15 @@ func TestARebuildWaitsThoughNoNodeIsOnRecordYet(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAChainIsNotWholeUntilItHasTheNewSizes(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	c.state.Chains[0].View.Sizes = view.Sizes{Replicas: 5, MinReplicas: 5}
+	if d := Diagnose(c.state, c.seen, c.now)[0]; d.Health != Changing {
+		t.Errorf("with the old min-replicas, the diagnosis is %+v", d)
+	}
+	c.run(time.Second)
+	if d := Diagnose(c.state, c.seen, c.now)[0]; d.Health != Whole {
+		t.Errorf("a second later it is %+v", d)
+	}
+}
