@@ -42,7 +42,7 @@ const Doubts Level = 8
 // KeyLists is the level from which each table has a file that lists its keys.
 const KeyLists Level = 7
 
-// LostValues is the level from which a copy may go on past a value that no holder has supplied (D6).
+// LostValues is the level from which a copy may go on past values and keys that no holder has supplied (D6).
 const LostValues Level = 8
 
 // ManagersArbitrate is the level from which the managers are arbiters beside eleven or more witnesses too (L5, V7).

@@ -33,7 +33,7 @@ const (
 
 type copyRequest struct {
 	Chain view.ChainID `json:"chain"`
-	// WithLost is left out by a release that cannot take a copy which lacks some values.
+	// WithLost is left out by a release that cannot take a copy which lacks some values or keys.
 	WithLost bool `json:"with_lost,omitempty"`
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/store/wal"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -33,6 +34,8 @@ type Chain struct {
 	loadUrgency atomic.Int32
 
 	beingMended atomic.Bool
+	// sought has the holes and gaps that every holder has been asked for. What is left of them, none could fill.
+	sought atomic.Pointer[[]engine.Hole]
 
 	log  *wal.Chain
 	feed *feed.Chain

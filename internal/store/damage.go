@@ -162,12 +162,33 @@ func (c *Chain) addBadValue(v badValue) (isNew bool) {
 	return !known
 }
 
-// isLost reports whether a value is bad, and no holder has supplied it.
-func (c *Chain) isLost(ref blob.Ref) bool {
+// leeway is the damage that a walk through a chain's state may go on past.
+type leeway int
+
+const (
+	noDamage   leeway = iota
+	lostDamage        // what no holder has supplied (D6)
+)
+
+// passesValue reports whether a value is bad, and within the leeway.
+func (c *Chain) passesValue(past leeway, ref blob.Ref) bool {
+	if past == noDamage {
+		return false
+	}
 	d := &c.store.damage
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.values[c.id][string(ref)].sought
+}
+
+// passesHole reports whether a hole is within the leeway.
+func (c *Chain) passesHole(past leeway, hole engine.Hole) bool {
+	sought := c.sought.Load()
+	return past == lostDamage && sought != nil && covers(*sought, hole)
+}
+
+func covers(holes []engine.Hole, hole engine.Hole) bool {
+	return slices.ContainsFunc(holes, func(h engine.Hole) bool { return h.Covers(hole) })
 }
 
 func (c *Chain) forgetBadValue(v badValue) {

@@ -58,11 +58,14 @@ func (s *Store) FeedSize() int64 { return s.feed.Size() }
 func (s *Store) FeedStays() time.Duration { return s.opts.Feed.Retention * 17 / 8 }
 
 // WriteCopy streams all that a new replica needs: a snapshot, and then the feed that leads up to it.
-// withLost lets it go on past the values that no replica has. The copy is then short of them too (D6).
+// withLost lets it go on past the values and keys that no replica has. The copy is then short of them too (D6).
 func (c *Chain) WriteCopy(w io.Writer, withLost bool) error {
-	withLost = withLost && c.store.Format() >= format.LostValues // An earlier release would let the last good copy go.
+	past := noDamage
+	if withLost && c.store.Format() >= format.LostValues { // An earlier release would let the last good copy go.
+		past = lostDamage
+	}
 	defer c.log.Hold(c.Applied())()
-	if err := c.writeSnapshot(w, withLost); err != nil {
+	if err := c.writeSnapshot(w, past); err != nil {
 		return err
 	}
 	return c.feed.Send(w, c.Applied())

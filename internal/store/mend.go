@@ -114,6 +114,7 @@ func (m *mending) mend() error {
 		m.writeBack()
 		m.store.engine.Flush()
 	}
+	sought := m.store.engine.HolesAndGaps(m.id)
 	holes, filled := m.store.engine.Holes(m.id), false
 	for _, hole := range holes {
 		for !hole.IsEmpty() {
@@ -133,6 +134,10 @@ func (m *mending) mend() error {
 	if filled {
 		m.store.engine.SaveFills()
 	}
+	if failure == nil || m.stalled { // A peer that is ahead will do, once the chain has caught up.
+		sought = nil
+	}
+	m.sought.Store(&sought)
 	return failure
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -63,5 +64,24 @@ func TestANewReplicaReplaysNothingThatAPurgeHasRemoved(t *testing.T) {
 	must(t, s.Purge(t.Context()))
 	if entries := s.Chain(0).EntriesAfter(view.Position{}, 1<<20); len(entries) > 0 {
 		t.Errorf("it gets %d entries", len(entries))
+	}
+}
+
+func TestTheFeedGrowsWhileAChainIsDamaged(t *testing.T) { // D3
+	opts := feedOptions(vfs.NewMem(), 512<<10)
+	opts.missedBytes = 64 << 20
+	s := open(t, opts)
+	defer s.Close()
+	log := s.commitMore(0, nil, 10, 0)
+	left := log[len(log)-1].Position
+	s.engine.Lose(0, engine.SpanOf([]byte("dlost")))
+	for range 7 {
+		s.Store.fitFeed(unknownSpace)
+		log = s.commitMore(0, log, 100, 0)
+		must(t, s.flush())
+		s.Store.feed.Trim()
+	}
+	if len(s.Chain(0).appliedAfter(left, left.Seq+1)) == 0 {
+		t.Error("the keys of a node that left then could no longer be brought up to date")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -27,8 +28,8 @@ type pinned struct {
 	at     view.Position
 	// uneven says that the tables have some effects of later entries, which the log is Lacking.
 	uneven bool
-	// withLost has chunks give a value that nobody can read as a Delete, with its Ref.Lost for a Value.
-	withLost bool
+	// past is the damage that chunks go on past. They give such a value as a Delete, with its Ref.Lost for a Value, and a hole as holeOp does.
+	past leeway
 }
 
 // pin returns the applied state.
@@ -56,8 +57,7 @@ func (p *pinned) chunks(use func(kv.Batch) error) error {
 		// The values that the kernel does not have at hand are read last, by when it has been fetching them all at once.
 		late := map[int]kv.Op{}
 		chunk = chunk[:0]
-		var err error
-		next, err = p.tables.Fields(next, func(op kv.Op) bool {
+		stop, err := p.tables.Fields(next, func(op kv.Op) bool {
 			if len(chunk) >= snapshot.ChunkBytes {
 				return false
 			}
@@ -66,7 +66,7 @@ func (p *pinned) chunks(use func(kv.Batch) error) error {
 				chunk.Add(op)
 				return true
 			}
-			if p.withLost && p.chain.isLost(ref) {
+			if p.chain.passesValue(p.past, ref) {
 				chunk.Add(kv.Op{Kind: kv.Delete, Key: op.Key, Field: op.Field, Value: ref.Lost()})
 				return true
 			}
@@ -77,6 +77,11 @@ func (p *pinned) chunks(use func(kv.Batch) error) error {
 			}
 			return true
 		})
+		if hole, isHole := errors.AsType[engine.Hole](err); isHole && p.chain.passesHole(p.past, hole) {
+			chunk.Add(holeOp(hole))
+			stop, err = p.chain.goOnAfter(hole, next, stop), nil
+		}
+		next = stop
 		for at, op := range late {
 			ref := blob.Ref(op.Value)
 			err = cmp.Or(p.chain.readValue(chunk[at:][:ref.Size()], op.Key, op.Field, ref), err)
@@ -93,15 +98,31 @@ func (p *pinned) chunks(use func(kv.Batch) error) error {
 	return nil
 }
 
+// holeOp is a Forget of the keys from Key up to Value or, for a gap, a Clear of Key's fields from Field up to Value.
+func holeOp(hole engine.Hole) kv.Op {
+	if gap := hole.Gap; gap != nil {
+		return kv.Op{Kind: kv.Clear, Key: gap.Key, Field: gap.From, Value: gap.To}
+	}
+	return kv.Op{Kind: kv.Forget, Key: hole.From, Value: hole.To}
+}
+
+// holeOf undoes holeOp.
+func holeOf(op kv.Op) (hole engine.Hole, isHole bool) {
+	if op.Kind == kv.Clear {
+		return engine.Hole{Span: engine.SpanOf(op.Key), Gap: &engine.Gap{Key: op.Key, From: op.Field, To: op.Value}}, true
+	}
+	return engine.Hole{Span: engine.Span{From: op.Key, To: op.Value}}, op.Kind == kv.Forget
+}
+
 // WriteSnapshot streams the applied state at one position. The entries after
 // that position stay in the log until a while after it returns.
-func (c *Chain) WriteSnapshot(w io.Writer) error { return c.writeSnapshot(w, false) }
+func (c *Chain) WriteSnapshot(w io.Writer) error { return c.writeSnapshot(w, noDamage) }
 
-func (c *Chain) writeSnapshot(w io.Writer, withLost bool) error {
+func (c *Chain) writeSnapshot(w io.Writer, past leeway) error {
 	defer c.log.Hold(c.Applied())()
 	state := c.pin()
 	defer state.close()
-	state.withLost = withLost
+	state.past = past
 	out, err := snapshot.NewWriter(w, snapshot.Header{Chain: c.id, Position: state.at, Estimate: c.estimateSize()})
 	if err != nil {
 		return err
@@ -168,6 +189,12 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 		blobs := s.chain.store.blobs
 		defer blobs.Flush() // before the next chunk takes this one's place
 		for op := range puts.Ops() {
+			if hole, isHole := holeOf(op); isHole {
+				if err := s.lose(hole); err != nil {
+					return err
+				}
+				continue
+			}
 			if op.Kind == kv.Delete && blob.IsRef(op.Value) {
 				if op.Kind = kv.Put; held(op.Key, op.Field, op.Value) != nil {
 					return fmt.Errorf("this node may have the last good copy of a value of the key %q", op.Key)
@@ -182,6 +209,15 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 		}
 		return nil
 	})
+}
+
+// lose takes a hole of the source's, unless this node may have anything there (D6).
+func (s *Snapshot) lose(hole engine.Hole) error {
+	c := s.chain
+	if (c.Applied() > 0 || c.Tip().Seq > 0) && !covers(c.store.engine.HolesAndGaps(c.id), hole) {
+		return fmt.Errorf("this node may have the last good copy of the keys from %q to %q", hole.From, hole.To)
+	}
+	return s.tables.Lose(hole)
 }
 
 // Discard deletes the snapshot's files. It does nothing after Install.
@@ -213,8 +249,9 @@ func (c *Chain) Install(s *Snapshot) error {
 
 // replaceAndMark has the snapshot's lost values count as wanted from before they are on disk (D6).
 func (c *Chain) replaceAndMark(s *Snapshot) error {
-	if d := &c.store.damage; len(s.lost) > 0 {
-		defer d.mender.Wake()
+	d := &c.store.damage
+	defer d.mender.Wake()
+	if len(s.lost) > 0 {
 		d.marking.RLock()
 		defer d.marking.RUnlock()
 		c.store.blobs.NoteLost(true)
@@ -245,6 +282,7 @@ func (c *Chain) replace(s *Snapshot) error {
 	if err := s.tables.Install(at); err != nil {
 		return err
 	}
+	c.sought.Store(nil)
 	c.completeButForHoles = false
 	c.complete.Store(false)
 	c.warm.Store(false)

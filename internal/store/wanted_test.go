@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -279,5 +281,123 @@ func TestANodeWithNoCopyIsAskedOnceInARound(t *testing.T) {
 	asked := 0
 	if s.tryMend(watched{group{empty}, func(Supply) { asked++ }}) == nil || asked != 1 {
 		t.Errorf("it was asked %d times", asked)
+	}
+}
+
+// withBadBlocks returns a store with this log, which has asked in vain for what its tables had beside each of the marks.
+func withBadBlocks(t *testing.T, log []kv.Entry, marks ...[]byte) *testStore {
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	must(t, s.RequireFormat(format.LostValues))
+	s.commit(1, log...)
+	must(t, s.Close())
+	for _, mark := range marks {
+		flipIn(disk, filesWith(t, disk, "node/data/state", string(mark))[0], mark)
+	}
+	s = open(t, testOptions(disk))
+	t.Cleanup(func() { s.Close() })
+	s.stopUpkeep()
+	if s.tryMend(group{}) == nil {
+		t.Fatal("the damage went unnoticed")
+	}
+	return s
+}
+
+// ofEveryKind has small keys, request IDs and a large key, each over several blocks. Their values are noise(i), for i from 0, 100 and 200.
+func ofEveryKind() []kv.Entry {
+	e := entry(1)
+	for i := range 70 {
+		e.Effects.Add(put(fmt.Sprintf("d%02d", i), "", noise(i, 500)))
+		e.Effects.Add(put(fmt.Sprintf("%c%02d", kv.SpaceTimed, i), "", noise(100+i, 500)))
+		e.Effects.Add(put("dlarge", fmt.Sprintf("%02d", i), noise(200+i, 500)))
+	}
+	return []kv.Entry{e}
+}
+
+func TestACopyGoesOnPastKeysThatNobodyHas(t *testing.T) {
+	t.Parallel()
+	log := ofEveryKind()
+	// Too little is left of the large key to be rows, if its size decided that.
+	source := withBadBlocks(t, log, noise(30, 32), noise(130, 32), noise(200, 32), noise(235, 32), noise(269, 32))
+	if len(source.engine.Holes(1)) < 2 || len(source.engine.Gaps(1)) < 2 || source.Chain(1).WriteCopy(io.Discard, false) == nil {
+		t.Fatalf("the source lacks only %v", source.engine.HolesAndGaps(1))
+	}
+	disk := vfs.NewCrashableMem()
+	spare := open(t, testOptions(disk))
+	defer spare.Close()
+	for range 2 { // The second time it has a copy, but nothing that the source lacks.
+		copied, err := spare.Chain(1).ReceiveCopy(source.copyWithLost(), nil)
+		must(t, err)
+		must(t, spare.Chain(1).Install(copied))
+	}
+	restarted := open(t, testOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
+	defer restarted.Close()
+	log = append(log, entry(2, put("d30", "gems", []byte("5")), put("dlarge", "35", nil)))
+	source.commit(1, log[1])
+	for _, s := range []*testStore{spare, restarted} {
+		s.commit(1, log[1])
+		if got, want := s.engine.HolesAndGaps(1), source.engine.HolesAndGaps(1); !reflect.DeepEqual(got, want) {
+			t.Errorf("the copy lacks %v, and its source %v", got, want)
+		}
+		s.expectTruth(1, log)
+		mend(t, s, storeWith(t, log))
+		s.expectWhole(1, log)
+	}
+}
+
+func TestACopyWithAHoleReplacesNoneThatMayHaveThoseKeys(t *testing.T) {
+	t.Parallel()
+	log := ofEveryKind()
+	source := withBadBlocks(t, log, noise(30, 32))
+	killed := open(t, testOptions(vfs.NewMem()))
+	defer killed.Close()
+	must(t, killed.append(1, log...))
+	for name, s := range map[string]*testStore{"tables": storeWith(t, log), "log": killed, "damaged tables": withBadBlocks(t, log, noise(60, 32))} {
+		if copied, err := s.Chain(1).ReceiveCopy(source.copyWithLost(), nil); err == nil {
+			copied.Discard()
+			t.Errorf("the copy would take the place of the only good keys, in a learner's %s", name)
+		}
+	}
+}
+
+func TestACopyStopsAtAHoleThatMayYetBeFilled(t *testing.T) {
+	log := []kv.Entry{entry(1, put("dwallet", "", []byte("100"))), entry(2)}
+	s := storeWith(t, log[:1])
+	must(t, s.RequireFormat(format.LostValues))
+	must(t, s.Chain(1).Disown(t.Context()))
+	if s.Chain(1).WriteCopy(io.Discard, true) == nil {
+		t.Error("it goes on before anyone has been asked")
+	}
+	if s.tryMend(group{storeWith(t, log)}) == nil || s.Chain(1).WriteCopy(io.Discard, true) == nil {
+		t.Error("it goes on though a peer is only ahead")
+	}
+}
+
+func TestACrashAmidAnInstallShowsNoLostKeyAsAbsent(t *testing.T) {
+	t.Parallel()
+	log := ofEveryKind()
+	source := withBadBlocks(t, log, noise(30, 32))
+	disk := vfs.NewCrashableMem()
+	var installing atomic.Bool
+	var mu sync.Mutex
+	var crashes []*vfs.MemFS
+	spare := open(t, testOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if installing.Load() && op.Kind == errorfs.OpRename {
+			mu.Lock()
+			defer mu.Unlock()
+			crashes = append(crashes, killed(disk))
+		}
+		return nil
+	}))))
+	copied, err := spare.Chain(1).ReceiveCopy(source.copyWithLost(), nil)
+	must(t, err)
+	installing.Store(true)
+	must(t, spare.Chain(1).Install(copied))
+	installing.Store(false)
+	must(t, spare.Close())
+	for _, crashed := range crashes {
+		s := open(t, testOptions(crashed))
+		s.expectTruth(1, log)
+		must(t, s.Close())
 	}
 }

@@ -60,6 +60,18 @@ type Hole struct {
 func (h Hole) Error() string { return fmt.Sprintf("the keys from %q to %q are lost", h.From, h.To) }
 func (h Hole) Unwrap() error { return disk.ErrDamaged }
 
+// Covers reports whether all that is lost with the other is lost with this one too.
+func (h Hole) Covers(other Hole) bool {
+	switch {
+	case h.Gap == nil:
+		return other.within(h.Span).equal(other.Span)
+	case other.Gap == nil:
+		return false
+	}
+	rows := other.Gap.rows(0)
+	return rows.within(h.Gap.rows(0)).equal(rows)
+}
+
 // holes has each chain's holes in order, with none touching the next. It is never altered.
 type holes map[view.ChainID][]Span
 
@@ -116,6 +128,18 @@ func (h holes) without(chain view.ChainID, filled Span) holes {
 
 // Holes returns a chain's holes, in order.
 func (e *Engine) Holes(chain view.ChainID) []Span { return (*e.holes.Load())[chain] }
+
+// HolesAndGaps returns all that a chain's tables have lost.
+func (e *Engine) HolesAndGaps(chain view.ChainID) (all []Hole) {
+	now := *e.holes.Load()
+	for _, keys := range now[chain] {
+		all = append(all, Hole{Span: keys})
+	}
+	for _, rows := range now[gapsID(chain)] {
+		all = append(all, gapHole(rows))
+	}
+	return all
+}
 
 // withHoles calls open, and returns the holes as of that moment. A hole is
 // noted before its keys go and after they are back, so there is never one too few.

@@ -25,6 +25,7 @@ type Replacement struct {
 	engine *Engine
 	chain  view.ChainID
 	paths  []string
+	lost   holes // of the new state
 
 	checkpoints, ids, records, rows tables
 
@@ -42,7 +43,7 @@ type tables struct {
 // NewReplacement starts with an empty state. It must be installed or discarded.
 func (e *Engine) NewReplacement(chain view.ChainID) *Replacement {
 	section := func(s byte) tables { return tables{start: prefix(s, chain), end: prefixEnd(s, chain)} }
-	return &Replacement{engine: e, chain: chain,
+	return &Replacement{engine: e, chain: chain, lost: holes{},
 		checkpoints: section(sectionCheckpoints), ids: section(sectionIDs), records: section(sectionRecords), rows: section(sectionRows)}
 }
 
@@ -53,10 +54,9 @@ func (r *Replacement) Add(op kv.Op) error {
 		return fmt.Errorf("%w: rows out of order", snapshot.ErrBad)
 	}
 	if order > 0 {
-		if err := r.finishKey(); err != nil {
+		if err := r.startKey(op.Key); err != nil {
 			return err
 		}
-		r.key, r.pending = append(r.key[:0], op.Key...), record.NewWhole(r.pending)
 	}
 	r.field = append(r.field[:0], op.Field...)
 	switch {
@@ -68,6 +68,39 @@ func (r *Replacement) Add(op kv.Op) error {
 	if r.pending = r.pending.Add(op.Field, op.Value); r.pending.IsSmall() {
 		return nil
 	}
+	return r.makeStub()
+}
+
+// Lose is Add for a stretch that the snapshot lacks. The new state has the same hole.
+func (r *Replacement) Lose(hole Hole) error {
+	order := bytes.Compare(hole.From, r.key)
+	if hole.IsEmpty() || order < 0 || order == 0 && hole.Gap == nil || hole.Gap != nil && !HasRecord(hole.From) {
+		return fmt.Errorf("%w: a hole out of place", snapshot.ErrBad)
+	}
+	if hole.Gap == nil {
+		r.lost[r.chain] = append(r.lost[r.chain], Span{bytes.Clone(hole.From), bytes.Clone(hole.To)})
+		return nil
+	}
+	r.lost[gapsID(r.chain)] = append(r.lost[gapsID(r.chain)], hole.Gap.rows(r.chain))
+	if order > 0 {
+		if err := r.startKey(hole.From); err != nil {
+			return err
+		}
+	}
+	if r.pending.IsStub() {
+		return nil
+	}
+	return r.makeStub() // Only rows can have a gap, however few are left.
+}
+
+func (r *Replacement) startKey(key []byte) error {
+	err := r.finishKey()
+	r.key, r.field, r.pending = append(r.key[:0], key...), r.field[:0], record.NewWhole(r.pending)
+	return err
+}
+
+// makeStub moves the pending fields to rows.
+func (r *Replacement) makeStub() error {
 	for c := r.pending.Fields(); c.Next(); {
 		if err := r.setRow(&r.rows, c.Name, c.Value); err != nil {
 			return err
@@ -146,6 +179,11 @@ func (r *Replacement) Install(at disk.Checkpoint) error {
 	e.noting.Lock()
 	defer e.noting.Unlock()
 	e.voidNote()
+	if len(r.lost) > 0 { // First, or a crash could leave those keys looking absent.
+		e.cutting.Lock()
+		e.addHoles(r.lost)
+		e.cutting.Unlock()
+	}
 	err := r.ingest(at)
 	for ; pebble.IsCorruptionError(err) && e.isDamage(err); err = r.ingest(at) {
 		e.CutOutDamage() // Pebble reads the tables that are there, to place the new ones.
@@ -168,7 +206,7 @@ func (r *Replacement) ingest(at disk.Checkpoint) error {
 	if err == nil {
 		r.paths = nil
 		e.setLatest(r.chain, at)
-		e.removeHoles(r.chain, AllKeys, nil)
+		e.removeHoles(r.chain, AllKeys, r.lost)
 	}
 	return err
 }

@@ -19,7 +19,8 @@ import (
 //
 //	"picket snapshot\n"
 //	chunk: version (2 bytes), chain (2), view (8), seq (8), estimated size (8)
-//	chunk: a kv.Batch of Puts, in the order of keys and fields; in a replica's copy, a Delete stands for a value that is lost
+//	chunk: a kv.Batch of Puts, in the order of keys and fields
+//	       (in a replica's copy, a Delete stands for a value that is lost, a Clear for some fields, and a Forget for some keys)
 //	...
 //	chunk: empty
 //
