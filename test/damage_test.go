@@ -172,6 +172,7 @@ func TestAValueWithNoGoodCopyCostsOnlyItself(t *testing.T) {
 	values := map[string]string{lost: noise(1, 300_000), "{p:1}:save": noise(2, 300_000), "{p:1}:coins": "7"}
 	setAll(t, c, values)
 	for _, node := range c.Nodes() {
+		spoil(t, node, ".log", values[lost])
 		spoil(t, node, ".blob", values[lost])
 	}
 	conn := direct(c, c.Nodes()[0])

@@ -141,6 +141,21 @@ func flipIn(disk *vfs.MemFS, path string, what []byte) (found bool) {
 	return at >= 0
 }
 
+// flipInLog spoils the log's copy of a value, if it still has one. The log may be preparing and retiring segments meanwhile.
+func flipInLog(t *testing.T, files *vfs.MemFS, what []byte) {
+	names, err := files.List("node/data/log")
+	must(t, err)
+	for _, name := range names {
+		segment := path.Join("node/data/log", name)
+		if f, err := files.Open(segment); err == nil {
+			data, _ := io.ReadAll(f)
+			if must(t, f.Close()); bytes.Contains(data, what) {
+				flipIn(files, segment, what)
+			}
+		}
+	}
+}
+
 func flip(data []byte, at int) {
 	if at >= 0 {
 		data[at] ^= 1
@@ -593,6 +608,7 @@ func TestACopyGoesOnPastAValueThatNobodyHas(t *testing.T) {
 	source.commit(1, log...)
 	must(t, source.flush())
 	flipIn(disk, filesUnder(t, disk, "node/data/blobs")[0], noise(1, 32))
+	flipInLog(t, disk, noise(1, 32))
 	if source.tryMend(group{}) == nil || source.Chain(1).WriteCopy(io.Discard, false) == nil {
 		t.Fatal("the damage went unnoticed")
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -105,10 +106,11 @@ func (m *mending) mend() error {
 	// Only now, since the log may wait for an answer from every holder.
 	m.holders = append(m.holders, m.peers.Others(m.id)...)
 	var failure error
-	for _, v := range values {
-		if !m.mendValue(v) {
-			failure = fmt.Errorf("chain %d lacks a value of the key %q", m.id, v.key)
-		}
+	values = slices.DeleteFunc(values, m.mendValue)
+	for _, v := range m.mendFromLog(values) {
+		v.sought = true
+		m.addBadValue(v)
+		failure = fmt.Errorf("chain %d lacks a value of the key %q", m.id, v.key)
 	}
 	if m.fetched { // The peer may drop its copy next, and the log does not have these values.
 		m.writeBack()
@@ -187,11 +189,36 @@ func (m *mending) mendValue(v badValue) bool {
 	})
 	if done {
 		m.forgetBadValue(v)
-	} else {
-		v.sought = true
-		m.addBadValue(v)
 	}
 	return done
+}
+
+// mendFromLog looks in this node's own log for values that no peer has, and returns those that are left.
+// That may read all of the log, so it looks for each only once. Only a hash can tell the right version (D3).
+func (m *mending) mendFromLog(values []badValue) (left []badValue) {
+	wanted := map[place]badValue{}
+	for _, v := range values {
+		at := place{string(v.key), string(v.field)}
+		if _, taken := wanted[at]; taken || v.sought || !v.ref.Identifies() {
+			left = append(left, v)
+		} else {
+			wanted[at] = v
+		}
+	}
+	for seq, base := m.Applied(), m.log.Base(); seq > base && len(wanted) > 0 && m.ctx.Err() == nil; seq-- {
+		e, _ := m.log.Find(seq)
+		for op := range e.Effects.Ops() {
+			at := place{string(op.Key), string(op.Field)}
+			if v, is := wanted[at]; is && v.ref.Matches(op.Value) && m.replaceValue(v.key, v.field, v.ref, op.Value) {
+				m.store.damage.mended.Add(1)
+				m.store.opts.Logger.Info("mended a value from this node's log", "chain", m.id)
+				m.fetched = true
+				m.forgetBadValue(v)
+				delete(wanted, at)
+			}
+		}
+	}
+	return slices.AppendSeq(left, maps.Values(wanted))
 }
 
 // refersTo reports whether the field may still have the bad value.

@@ -86,10 +86,12 @@ func (s *Store) Supply(need Need) Supply {
 	return Supply{}
 }
 
+// place names a field.
+type place struct{ key, field string }
+
 // heldValues returns a function that finds a field's value here, if it matches another store's reference. It reads the entries that have
 // not been applied, once: a node that died just after a write has the value only there, and applies nothing while it is no member.
 func (c *Chain) heldValues() func(key, field []byte, ref blob.Ref) []byte {
-	type place struct{ key, field string }
 	logged := sync.OnceValue(func() map[place][][]byte {
 		values := map[place][][]byte{}
 		for seq, tip := c.Applied()+1, c.log.Tip().Seq; seq <= tip; seq++ {

@@ -34,6 +34,7 @@ func shortOf(t *testing.T, opts Options, log []kv.Entry, starts ...[]byte) *test
 	must(t, s.flush())
 	for _, start := range starts {
 		flipIn(opts.FS.(*vfs.MemFS), filesWith(t, opts.FS.(*vfs.MemFS), "node/data/blobs", string(start))[0], start)
+		flipInLog(t, opts.FS.(*vfs.MemFS), start)
 	}
 	if s.tryMend(group{}) == nil {
 		t.Fatal("the damage went unnoticed")
@@ -398,6 +399,26 @@ func TestACrashAmidAnInstallShowsNoLostKeyAsAbsent(t *testing.T) {
 	for _, crashed := range crashes {
 		s := open(t, testOptions(crashed))
 		s.expectTruth(1, log)
+		must(t, s.Close())
+	}
+}
+
+func TestAValueThatNoPeerHasIsMendedFromTheLog(t *testing.T) {
+	log := []kv.Entry{entry(1, put("dsave", "", checkedSave(1))), entry(2, put("dsave", "", checkedSave(2)), put("dsave", "", checkedSave(3))), entry(3)}
+	for _, inLogToo := range []bool{false, true} {
+		disk := vfs.NewMem()
+		s := open(t, testOptions(disk))
+		s.stopUpkeep()
+		must(t, s.RequireFormat(format.HashedValues))
+		s.commit(1, log...)
+		must(t, s.flush())
+		flipIn(disk, filesWith(t, disk, "node/data/blobs", string(noise(3, 32)))[0], noise(3, 32))
+		if inLogToo { // Only an earlier version is left.
+			flipInLog(t, disk, noise(3, 32))
+		}
+		if err, unreadable := s.tryMend(group{}), s.expectTruth(1, log); (err != nil) != inLogToo || (unreadable > 0) != inLogToo {
+			t.Errorf("bad in the log too: %v; %d keys are unreadable: %v", inLogToo, unreadable, err)
+		}
 		must(t, s.Close())
 	}
 }

@@ -22,6 +22,12 @@ func (c *Chain) tip() tip {
 	return tip{c.id, x.generation.Load(), x.tip}
 }
 
+// Base returns the entry before the first that the log may have.
+func (c *Chain) Base() view.Seq {
+	base, _ := c.index.span()
+	return base
+}
+
 // Find returns what the log has at seq, if that can be read. Unlike Read, it may return an entry that
 // a lost one replaced. So it is for those who know the position that they want.
 func (c *Chain) Find(seq view.Seq) (e kv.Entry, found bool) {
