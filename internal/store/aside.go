@@ -54,7 +54,7 @@ func (c *Chain) AppliedEntry(seq view.Seq) []kv.Entry {
 }
 
 // SetStateAside is SetAside for all that the chain has applied. Call it while the chain is at rest.
-// It fails, and leaves no file, if the state is damaged or the disk would become nearly full.
+// It fails, and leaves no file, if it meets new damage or the disk would become nearly full.
 func (c *Chain) SetStateAside(ctx context.Context) error { return c.setStateAside(ctx, ".txt") }
 
 func (c *Chain) setStateAside(ctx context.Context, suffix string) error {
@@ -84,9 +84,14 @@ func (c *Chain) setStateAside(ctx context.Context, suffix string) error {
 func (c *Chain) writeState(w *bufio.Writer) error {
 	state := c.pin()
 	defer state.close()
+	state.past = knownDamage // No peer can mend a copy of another history.
+	verbs := map[kv.Kind]string{kv.Put: "put", kv.Delete: "lost-value", kv.Clear: "lost-fields", kv.Forget: "lost-keys"}
 	err := state.chunks(func(puts kv.Batch) error {
 		for op := range puts.Ops() {
-			if _, err := fmt.Fprintf(w, "put %q %q %q\n", op.Key, op.Field, op.Value); err != nil {
+			if op.Kind == kv.Delete {
+				op.Value = nil
+			}
+			if _, err := fmt.Fprintf(w, "%s %q %q %q\n", verbs[op.Kind], op.Key, op.Field, op.Value); err != nil {
 				return err
 			}
 		}

@@ -61,3 +61,23 @@ func TestAWholeStateIsSetAsideOnlyIfItFits(t *testing.T) { // C7
 		must(t, s.Close())
 	}
 }
+
+func TestADamagedStateIsSetAsideAsFarAsItCanBeRead(t *testing.T) { // C7
+	t.Parallel()
+	fs := vfs.NewMem()
+	s := withBadBlocks(t, fs, ofEveryKind(), noise(30, 32), noise(235, 32))
+	s.commit(1, entry(2, put("dsave", "", noise(1000, 5000))))
+	must(t, s.flush())
+	flipIn(fs, filesWith(t, fs, "node/data/blobs", string(noise(1000, 32)))[0], noise(1000, 32))
+	if s.Chain(1).SetStateAside(t.Context()) == nil {
+		t.Fatal("the bad value went unnoticed")
+	}
+	must(t, s.Chain(1).SetStateAside(t.Context()))
+	text, err := disk.ReadFile(fs, s.Aside()[0])
+	must(t, err)
+	for _, line := range []string{`put "d00"`, `lost-keys "d`, `put "d69"`, `lost-fields "dlarge"`, `put "dlarge" "69"`, `lost-value "dsave" "" ""`, `put "t69"`} {
+		if !strings.Contains("\n"+string(text), "\n"+line) {
+			t.Errorf("the file has no line %s", line)
+		}
+	}
+}

@@ -166,8 +166,9 @@ func (c *Chain) addBadValue(v badValue) (isNew bool) {
 type leeway int
 
 const (
-	noDamage   leeway = iota
-	lostDamage        // what no holder has supplied (D6)
+	noDamage    leeway = iota
+	lostDamage         // what no holder has supplied (D6)
+	knownDamage        // all that has been met
 )
 
 // passesValue reports whether a value is bad, and within the leeway.
@@ -178,13 +179,14 @@ func (c *Chain) passesValue(past leeway, ref blob.Ref) bool {
 	d := &c.store.damage
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.values[c.id][string(ref)].sought
+	v, known := d.values[c.id][string(ref)]
+	return v.sought || known && past == knownDamage
 }
 
 // passesHole reports whether a hole is within the leeway.
 func (c *Chain) passesHole(past leeway, hole engine.Hole) bool {
 	sought := c.sought.Load()
-	return past == lostDamage && sought != nil && covers(*sought, hole)
+	return past == knownDamage || past == lostDamage && sought != nil && covers(*sought, hole)
 }
 
 func covers(holes []engine.Hole, hole engine.Hole) bool {

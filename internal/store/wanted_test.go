@@ -286,8 +286,7 @@ func TestANodeWithNoCopyIsAskedOnceInARound(t *testing.T) {
 }
 
 // withBadBlocks returns a store with this log, which has asked in vain for what its tables had beside each of the marks.
-func withBadBlocks(t *testing.T, log []kv.Entry, marks ...[]byte) *testStore {
-	disk := vfs.NewMem()
+func withBadBlocks(t *testing.T, disk *vfs.MemFS, log []kv.Entry, marks ...[]byte) *testStore {
 	s := open(t, testOptions(disk))
 	must(t, s.RequireFormat(format.LostValues))
 	s.commit(1, log...)
@@ -319,7 +318,7 @@ func TestACopyGoesOnPastKeysThatNobodyHas(t *testing.T) {
 	t.Parallel()
 	log := ofEveryKind()
 	// Too little is left of the large key to be rows, if its size decided that.
-	source := withBadBlocks(t, log, noise(30, 32), noise(130, 32), noise(200, 32), noise(235, 32), noise(269, 32))
+	source := withBadBlocks(t, vfs.NewMem(), log, noise(30, 32), noise(130, 32), noise(200, 32), noise(235, 32), noise(269, 32))
 	if len(source.engine.Holes(1)) < 2 || len(source.engine.Gaps(1)) < 2 || source.Chain(1).WriteCopy(io.Discard, false) == nil {
 		t.Fatalf("the source lacks only %v", source.engine.HolesAndGaps(1))
 	}
@@ -349,11 +348,11 @@ func TestACopyGoesOnPastKeysThatNobodyHas(t *testing.T) {
 func TestACopyWithAHoleReplacesNoneThatMayHaveThoseKeys(t *testing.T) {
 	t.Parallel()
 	log := ofEveryKind()
-	source := withBadBlocks(t, log, noise(30, 32))
+	source := withBadBlocks(t, vfs.NewMem(), log, noise(30, 32))
 	killed := open(t, testOptions(vfs.NewMem()))
 	defer killed.Close()
 	must(t, killed.append(1, log...))
-	for name, s := range map[string]*testStore{"tables": storeWith(t, log), "log": killed, "damaged tables": withBadBlocks(t, log, noise(60, 32))} {
+	for name, s := range map[string]*testStore{"tables": storeWith(t, log), "log": killed, "damaged tables": withBadBlocks(t, vfs.NewMem(), log, noise(60, 32))} {
 		if copied, err := s.Chain(1).ReceiveCopy(source.copyWithLost(), nil); err == nil {
 			copied.Discard()
 			t.Errorf("the copy would take the place of the only good keys, in a learner's %s", name)
@@ -377,7 +376,7 @@ func TestACopyStopsAtAHoleThatMayYetBeFilled(t *testing.T) {
 func TestACrashAmidAnInstallShowsNoLostKeyAsAbsent(t *testing.T) {
 	t.Parallel()
 	log := ofEveryKind()
-	source := withBadBlocks(t, log, noise(30, 32))
+	source := withBadBlocks(t, vfs.NewMem(), log, noise(30, 32))
 	disk := vfs.NewCrashableMem()
 	var installing atomic.Bool
 	var mu sync.Mutex
