@@ -52,16 +52,13 @@ func (h holders) Holders(id view.ChainID) []string {
 	return others
 }
 
-// Others is every other node while the chain is short. One that is no learner, as after a drain, tells of its copy only once the chain is whole (C7).
+// Others is every other node. One that is no learner tells of its copy only while the chain is whole, and both ends run a replica (C7).
 func (h holders) Others(id view.ChainID) []string {
 	m, asked := h.Map(), append(h.Holders(id), h.Info.Name)
-	if m.Chains[id].Whole {
-		return nil
-	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Nodes)), func(node string) bool { return slices.Contains(asked, node) })
 }
 
-// heeds reports whether to take a node's keys. A position from before a fork may name two entries (M5), and only a member's is of this history.
+// heeds reports whether to take a node's keys or entries. A position from before a fork may name two entries (M5), and only a member's is of this history.
 func (h holders) heeds(node string, id view.ChainID, at view.Position) bool {
 	return at.Seq == 0 || at.View >= h.Map().Chains[id].Forked || h.View(id).Names(node)
 }
@@ -83,7 +80,11 @@ func (h holders) Ask(ctx context.Context, node string, need store.Need) (supply 
 	if err = sendChecked(conn, need); err == nil {
 		err = receiveChecked(conn, &supply)
 	}
-	if err == nil && !h.heeds(node, need.Chain, supply.At) {
+	at := supply.At
+	if len(supply.Entries) > 0 {
+		at = need.Last
+	}
+	if err == nil && !h.heeds(node, need.Chain, at) {
 		return store.Supply{}, errors.New("its copy may be of another history")
 	}
 	return supply, err

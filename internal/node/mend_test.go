@@ -9,7 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-func TestAShortChainAsksEveryNodeButTakesNoKeysFromBeforeAFork(t *testing.T) { // D2
+func TestAChainAsksEveryNodeButTakesNoKeysFromBeforeAFork(t *testing.T) { // D2
 	n := &node{Options: Options{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), session: control.NewSession(control.SessionOptions{})}
 	n.Info.Name = "self"
 	n.rounds = newRounds(0, n.holdLinks, func() bool { return false })
@@ -18,11 +18,11 @@ func TestAShortChainAsksEveryNodeButTakesNoKeysFromBeforeAFork(t *testing.T) { /
 	}
 	t.Cleanup(func() { n.workers.Wait(); n.store.Close() })
 	short := view.Assignment{View: view.View{Number: 7, Members: []view.Member{{Node: "member"}}}, Learners: []view.Learner{{Node: "spare"}}, Forked: 5}
-	whole := view.Assignment{View: short.View, Whole: true}
+	whole := view.Assignment{View: view.View{Chain: 1, Number: 7, Members: short.View.Members}, Whole: true}
 	n.join(&view.Map{Settings: view.Settings{Chains: 2}, Chains: []view.Assignment{short, whole},
 		Nodes: map[string]view.NodeInfo{"self": {}, "member": {}, "spare": {}, "drained": {}}})
 	h := holders{n, n.cluster.Load()}
-	if !slices.Equal(h.Others(0), []string{"drained"}) || len(h.Others(1)) > 0 {
+	if !slices.Equal(h.Others(0), []string{"drained"}) || !slices.Equal(h.Others(1), []string{"drained", "spare"}) {
 		t.Errorf("a short chain also asks %q, and a whole one %q", h.Others(0), h.Others(1))
 	}
 	before, after := view.Position{View: 4, Seq: 9}, view.Position{View: 5, Seq: 9}

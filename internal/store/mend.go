@@ -431,15 +431,20 @@ func (m *mending) mendLog() error {
 	}) {
 		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
 	}
+	// The other nodes may supply entries, but have no say in whether to do without one.
+	outsiders := &mending{Chain: m.Chain, ctx: m.ctx, peers: m.peers, holders: m.peers.Others(m.id)}
 	for want.Seq > checkpoint.Seq {
 		var others []Supply
-		if e, found := m.log.Find(want.Seq); found && e.Position == want {
-			entries = append(entries, e)
-		} else if !m.askAround(Need{Last: want, After: checkpoint.Seq}, func(supply Supply) bool {
+		need, take := Need{Last: want, After: checkpoint.Seq}, func(supply Supply) bool {
 			entries, others = append(entries, supply.Entries...), append(others, supply)
 			return len(supply.Entries) > 0
-		}) {
-			return m.doWithout(want, checkpoint, others)
+		}
+		if e, found := m.log.Find(want.Seq); found && e.Position == want {
+			entries = append(entries, e)
+		} else if !m.askAround(need, take) {
+			if err := m.doWithout(want, checkpoint, others); err == nil || !outsiders.askAround(need, take) {
+				return err
+			}
 		}
 		want = entries[len(entries)-1].Prev()
 	}

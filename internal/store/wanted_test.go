@@ -421,3 +421,25 @@ func TestAValueThatNoPeerHasIsMendedFromTheLog(t *testing.T) {
 		must(t, s.Close())
 	}
 }
+
+func TestANodeThatIsNoHolderSuppliesAnEntryButHasNoSayInACut(t *testing.T) {
+	log := []kv.Entry{entry(1, put("da", "", noise(1, 100))), entry(2, put("db", "", noise(2, 100))), entry(3, put("dc", "", noise(3, 100)))}
+	damaged := func() *testStore {
+		disk := vfs.NewMem()
+		s := open(t, testOptions(disk))
+		for _, e := range log {
+			must(t, s.append(1, e))
+		}
+		must(t, s.Close())
+		flipInLog(t, disk, noise(2, 32))
+		s = open(t, testOptions(disk))
+		t.Cleanup(func() { s.Close() })
+		return s
+	}
+	s := damaged()
+	if s.tryMend(outside{group{storeWith(t, log[:1])}}) == nil {
+		t.Fatal("the log was cut back")
+	}
+	must(t, s.tryMend(outside{group{damaged(), storeWith(t, log[:2])}}))
+	s.expectWhole(1, log)
+}
