@@ -2,12 +2,16 @@ package manager
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"path/filepath"
+	"runtime/debug"
 
 	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
+	"go.etcd.io/bbolt"
 )
 
 // summedLog gives each Raft entry a checksum, which the library and its store do not. With a flipped bit that still
@@ -15,26 +19,87 @@ import (
 // also through managers of a release that has none. Only the entries that those make go unchecked.
 type summedLog struct{ *raftboltdb.BoltStore }
 
-// openSummedLog reads every entry, so that damage stops the manager before it has a say.
-func openSummedLog(path string) (summedLog, error) {
-	store, err := raftboltdb.NewBoltStore(path)
-	if err != nil {
+// openSummedLog checks every entry and page, so that damage stops the manager before it has a say.
+func openSummedLog(path string) (_ summedLog, err error) {
+	// Bolt maps the file into memory and trusts it, so a bad or missing page is a panic or a fault.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s cannot be read: %v", filepath.Base(path), cause)
+		}
+	}()
+	if err := viewFile(path, checkLengths); err != nil {
 		return summedLog{}, err
 	}
+	if err := checkEntries(path); err != nil {
+		return summedLog{}, err
+	}
+	if err := viewFile(path, checkPages); err != nil { // Last, since Bolt does that on a goroutine of its own, where a panic cannot be caught.
+		return summedLog{}, err
+	}
+	store, err := raftboltdb.NewBoltStore(path)
+	return summedLog{store}, err
+}
+
+func checkEntries(path string) error {
+	store, err := raftboltdb.NewBoltStore(path)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
 	log := summedLog{store}
 	first, err := log.FirstIndex()
 	last, lastErr := log.LastIndex()
-	err = errors.Join(err, lastErr)
+	_, termErr := storedTerm(log)
+	err = errors.Join(err, lastErr, termErr)
 	for index := last; err == nil && index >= max(first, 1); index-- {
 		err = log.GetLog(index, new(raft.Log))
 	}
 	if errors.Is(err, raft.ErrLogNotFound) { // A snapshot from the leader leaves a gap, and stands for all before it.
-		err = nil
+		return nil
 	}
+	return err
+}
+
+func viewFile(path string, check func(*bbolt.Tx) error) error {
+	db, err := bbolt.Open(path, 0o600, nil)
 	if err != nil {
-		store.Close()
+		return err
 	}
-	return log, err
+	defer db.Close()
+	return db.View(check)
+}
+
+// checkLengths finds a page or a value that claims to run on past the file's end. Bolt would take memory for all of that.
+func checkLengths(tx *bbolt.Tx) error {
+	for id, end := 2, int(tx.Size())/tx.DB().Info().PageSize; id < end; id++ {
+		page, err := tx.Page(id)
+		if err != nil {
+			return err
+		}
+		if page.Type != "free" {
+			id += page.OverflowCount
+		}
+		if id >= end {
+			return fmt.Errorf("page %d of the Raft log is too long", page.ID)
+		}
+	}
+	return tx.ForEach(func(_ []byte, bucket *bbolt.Bucket) error {
+		return bucket.ForEach(func(key, value []byte) error {
+			if int64(len(key)+len(value)) > tx.Size() {
+				return errors.New("an entry of the Raft log is too long")
+			}
+			return nil
+		})
+	})
+}
+
+// checkPages finds the damage that only a write would meet, such as that to the list of free pages.
+func checkPages(tx *bbolt.Tx) (first error) {
+	for err := range tx.Check() {
+		first = cmp.Or(first, err)
+	}
+	return first
 }
 
 func sumOf(entry *raft.Log) []byte {

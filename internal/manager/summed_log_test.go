@@ -1,0 +1,66 @@
+package manager
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/hashicorp/raft"
+)
+
+func TestABadPageOfTheLogIsAnErrorAndNoPanic(t *testing.T) {
+	const entries, listsFreePages = 20, 0x10
+	check := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	path, data := filepath.Join(t.TempDir(), "raft.db"), bytes.Repeat([]byte("x"), 700)
+	log, err := openSummedLog(path)
+	check(err)
+	for index := range uint64(entries) {
+		check(log.StoreLog(&raft.Log{Index: index + 1, Data: data}))
+	}
+	check(log.Close())
+	good, err := os.ReadFile(path)
+	check(err)
+
+	page := os.Getpagesize()
+	spoilt := map[string][]byte{}
+	for at := 2 * page; at < len(good); at += page { // With one of the first two bad, Bolt goes back by one write, as an old disk does.
+		spoilt[fmt.Sprint("cut at ", at)] = good[:at]
+		zeroed := bytes.Clone(good)
+		clear(zeroed[at:][:page])
+		spoilt[fmt.Sprint("zeros at ", at)] = zeroed
+		long := bytes.Clone(good)
+		binary.NativeEndian.PutUint32(long[at+12:], 1<<20)
+		if binary.NativeEndian.Uint64(good[at:]) == uint64(at/page) { // Otherwise it is the rest of a longer one.
+			spoilt[fmt.Sprint("a page that is too long at ", at)] = long
+		}
+		if binary.NativeEndian.Uint16(good[at+8:]) == listsFreePages {
+			flipped := bytes.Clone(good)
+			flipped[at+20] ^= 1
+			spoilt[fmt.Sprint("a bad free page at ", at)] = flipped
+		}
+	}
+	for name, contents := range spoilt {
+		path := filepath.Join(t.TempDir(), "raft.db")
+		check(os.WriteFile(path, contents, 0o600))
+		log, err := openSummedLog(path)
+		if err != nil {
+			continue
+		}
+		for index := range uint64(2 * entries) { // The page was not in use.
+			if index >= entries {
+				check(log.StoreLog(&raft.Log{Index: index + 1, Data: data}))
+			}
+			if err := log.GetLog(index+1, new(raft.Log)); err != nil {
+				t.Errorf("%s: entry %d: %v", name, index+1, err)
+			}
+		}
+		check(log.Close())
+	}
+}
