@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -483,7 +484,7 @@ func (m *mending) doWithout(entry view.Position, checkpoint disk.Checkpoint, oth
 	if end < checkpoint.Committed && !outdone {
 		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
 	}
-	if end < checkpoint.Committed && m.hasWhatIsWanted(others) {
+	if end < checkpoint.Committed && m.hasWhatIsWanted(others) || m.logHasWhatIsWanted(others) {
 		return errors.New("this copy lacks entries for good, but is kept while another node may need a value from it")
 	}
 	if err := m.setAsideAfter(end, others); err != nil {
@@ -504,6 +505,18 @@ func (m *mending) hasWhatIsWanted(others []Supply) bool {
 	held := m.heldValues()
 	return slices.ContainsFunc(others, func(s Supply) bool {
 		return s.Searching || slices.ContainsFunc(s.Wanted, func(op kv.Op) bool { return held(op.Key, op.Field, op.Value) != nil })
+	})
+}
+
+// logHasWhatIsWanted is hasWhatIsWanted for the log alone. A peer takes a value from there only by its hash (D3).
+func (m *mending) logHasWhatIsWanted(others []Supply) bool {
+	logged := sync.OnceValue(m.unappliedValues)
+	isLogged := func(op kv.Op) bool {
+		ref := blob.Ref(op.Value)
+		return blob.IsRef(ref) && ref.Identifies() && slices.ContainsFunc(logged()[place{string(op.Key), string(op.Field)}], ref.Matches)
+	}
+	return slices.ContainsFunc(others, func(s Supply) bool {
+		return s.Searching && len(logged()) > 0 || slices.ContainsFunc(s.Wanted, isLogged)
 	})
 }
 

@@ -92,18 +92,7 @@ type place struct{ key, field string }
 // heldValues returns a function that finds a field's value here, if it matches another store's reference. It reads the entries that have
 // not been applied, once: a node that died just after a write has the value only there, and applies nothing while it is no member.
 func (c *Chain) heldValues() func(key, field []byte, ref blob.Ref) []byte {
-	logged := sync.OnceValue(func() map[place][][]byte {
-		values := map[place][][]byte{}
-		for seq, tip := c.Applied()+1, c.log.Tip().Seq; seq <= tip; seq++ {
-			e, _ := c.log.Find(seq)
-			for op := range e.Effects.Ops() {
-				if at := (place{string(op.Key), string(op.Field)}); op.Kind == kv.Put && blob.Wanted(op) {
-					values[at] = append(values[at], op.Value)
-				}
-			}
-		}
-		return values
-	})
+	logged := sync.OnceValue(c.unappliedValues)
 	return func(key, field []byte, ref blob.Ref) []byte {
 		// The log comes first, since its entries may be applied meanwhile.
 		values := logged()[place{string(key), string(field)}]
@@ -114,6 +103,20 @@ func (c *Chain) heldValues() func(key, field []byte, ref blob.Ref) []byte {
 		}
 		return nil
 	}
+}
+
+// unappliedValues returns the large values of the entries that have not been applied, as far as those can be read.
+func (c *Chain) unappliedValues() map[place][][]byte {
+	values := map[place][][]byte{}
+	for seq, tip := c.Applied()+1, c.log.Tip().Seq; seq <= tip; seq++ {
+		e, _ := c.log.Find(seq)
+		for op := range e.Effects.Ops() {
+			if at := (place{string(op.Key), string(op.Field)}); op.Kind == kv.Put && blob.Wanted(op) {
+				values[at] = append(values[at], op.Value)
+			}
+		}
+	}
+	return values
 }
 
 func (c *Chain) supplyEntries(need Need) Supply {

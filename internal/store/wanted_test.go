@@ -443,3 +443,35 @@ func TestANodeThatIsNoHolderSuppliesAnEntryButHasNoSayInACut(t *testing.T) {
 	must(t, s.tryMend(outside{group{damaged(), storeWith(t, log[:2])}}))
 	s.expectWhole(1, log)
 }
+
+func TestALogThatIsCutBackFirstSuppliesAWantedValue(t *testing.T) {
+	t.Parallel()
+	log := []kv.Entry{entry(1), entry(2, put("dother", "", noise(2, 100))), entry(3, put("dsave", "", noise(3, 5000)))}
+	for seq := view.Seq(4); seq < 300; seq++ {
+		log = append(log, entry(seq, put("dother", "", noise(int(seq), 900))))
+	}
+	opts := testOptions(vfs.NewMem())
+	opts.LogBytes = 64 << 10
+	member := shortOf(t, opts, log, noise(3, 32))
+	if len(member.Chain(1).Entries(2, 1)) > 0 {
+		t.Fatal("the member's log still reaches back")
+	}
+
+	disk := vfs.NewMem()
+	away := open(t, testOptions(disk))
+	for _, e := range log[:3] {
+		must(t, away.append(1, e))
+	}
+	must(t, away.Close())
+	flipInLog(t, disk, noise(2, 32))
+	away = open(t, testOptions(disk))
+	defer away.Close()
+	if away.tryMend(group{member}) == nil {
+		t.Error("it has cut its log")
+	}
+	mend(t, member, away)
+	member.expectWhole(1, log)
+	if mend(t, away, member); away.Chain(1).Lacking() {
+		t.Error("it keeps its log for good")
+	}
+}
