@@ -87,14 +87,14 @@ func (e diskEvents) Failed(err error) { e.node.check(err) }
 const deadDiskAfter = 30 * time.Second
 
 // cutAtDeadDisk runs until ctx ends. A large read, a scan and a write's own reads cannot be called back from
-// the disk. So once for each time that it hangs, the node ends its connections, as a crash would have.
+// the disk. So the node ends its connections, as a crash would have. It does so again for as long as the disk hangs, since clients come back.
 func cutAtDeadDisk(ctx context.Context, stall func() time.Duration, cut func()) {
-	for wasDead := false; wait.Sleep(ctx, time.Second); {
-		dead := stall() >= deadDiskAfter
-		if dead && !wasDead {
+	for cuts := 0; wait.Sleep(ctx, time.Second); {
+		due := int(stall() / deadDiskAfter)
+		if due > cuts {
 			cut()
 		}
-		wasDead = dead
+		cuts = due
 	}
 }
 

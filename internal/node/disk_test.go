@@ -43,3 +43,14 @@ func TestConnectionsAreCutOnceForEachTimeThatTheDiskHangs(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectionsAreCutAgainWhileTheDiskStillHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, cuts := time.Now(), make(chan bool, 100)
+		go cutAtDeadDisk(t.Context(), func() time.Duration { return time.Since(began) }, func() { cuts <- true })
+		time.Sleep(3*deadDiskAfter + deadDiskAfter/2)
+		if len(cuts) != 3 {
+			t.Errorf("there were %d cuts", len(cuts))
+		}
+	})
+}
