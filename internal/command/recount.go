@@ -2,12 +2,14 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // A release before format 7 could log half of an expiry. That left a hash with too high a count, or with
@@ -69,39 +71,74 @@ func EndsRecount(effects kv.Batch) bool {
 
 // Counted is what a page of a recount has found.
 type Counted struct {
-	// Next is the key after the page, or nil. If Wrong is set, that key is a hash which needs mending.
-	Next   []byte
-	Wrong  bool
+	// Next is the kv key to go on from, or nil. If Wrong is set, that key is a hash which needs mending.
+	Next  []byte
+	Wrong bool
+	// Unread, unless it is nil, is where damage has hidden what lies before Next.
+	Unread []byte
+	// Listed, unless it is 0, is how many keys came before damage in the list itself. It takes a page of no more to count them.
+	Listed int
 	Work   int // as a kv.Budget counts it
 	excess int // of that hash's count over its fields. No write changes it, short of removing the key.
 }
 
-// Page goes through the next keys. It reads each hash whole, so it is not for the head's own turn.
-func (r Recount) Page(state kv.Reader) (c Counted) {
+// Page goes through the next keys: so many at most, unless that is 0. It reads each hash whole, so it is not for the head's own turn.
+func (r Recount) Page(state kv.Reader, most int) (c Counted) {
+	most = cmp.Or(most, recountPage)
 	var keys [][]byte
 	state.Keys(r.Next, func(key []byte) bool {
 		keys = append(keys, bytes.Clone(key))
-		return len(keys) <= recountPage
+		return len(keys) < most
 	})
+	if kv.IsDamaged(state) {
+		if len(keys) > 0 && len(keys) < most {
+			return Counted{Next: r.Next, Listed: len(keys), Work: len(keys)}
+		}
+		return Counted{Next: nextSlotsKey(r.Next), Unread: r.Next, Work: recountPage}
+	}
 	for _, key := range keys {
 		if c.Work >= recountPage {
-			c.Next = key
-			break
+			return c
 		}
-		if c.Work++; parseKind(state.FirstByte(key, nil)).keyType != typeHash {
-			continue
-		}
-		c.excess = parseHeader(state.Get(key, nil)).count()
-		state.Fields(key, []byte{byte(typeHash)}, func(_, value []byte) bool {
-			c.excess, c.Work = c.excess-1, c.Work+1+len(value)>>10
-			return true
-		})
-		if c.excess != 0 || passedOver(state, key) != nil {
+		wrong := c.count(state, key)
+		switch c.Next = append(bytes.Clone(key), 0); {
+		case kv.IsDamaged(state):
+			c.Unread = key
+			return c
+		case wrong:
 			c.Next, c.Wrong = key, true
-			break
+			return c
 		}
 	}
+	if len(keys) < most {
+		c.Next = nil
+	}
 	return c
+}
+
+// count reports whether the key is a hash that needs mending.
+func (c *Counted) count(state kv.Reader, key []byte) (wrong bool) {
+	if c.Work++; parseKind(state.FirstByte(key, nil)).keyType != typeHash {
+		return false
+	}
+	c.excess = parseHeader(state.Get(key, nil)).count()
+	state.Fields(key, []byte{byte(typeHash)}, func(_, value []byte) bool {
+		c.excess, c.Work = c.excess-1, c.Work+1+len(value)>>10
+		return true
+	})
+	return c.excess != 0 || passedOver(state, key) != nil
+}
+
+// nextSlotsKey returns where the slot after that of a kv key begins, or nil.
+func nextSlotsKey(key []byte) []byte {
+	var slot view.Slot
+	if len(key) >= keyPrefixLen {
+		slot = view.Slot(keyPlace(key) >> keyHashBits)
+	}
+	if slot+1 == view.SlotCount {
+		return nil
+	}
+	return appendKeyPlace(nil, CursorAt(slot+1))
 }
 
 // passedOver returns the first of a hash's queue of deadlines, if its alarm is not set for that.

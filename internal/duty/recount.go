@@ -12,8 +12,11 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// recountRetryAfter is how long a page that cannot be read is left to be mended.
-const recountRetryAfter = time.Minute
+// What cannot be read is left to be mended for recountRetryAfter, which doubles up to recountLongestWait.
+const (
+	recountRetryAfter  = time.Minute
+	recountLongestWait = 24 * time.Hour
+)
 
 // recount mends the hashes that an earlier release has left wrong (E5).
 //
@@ -25,16 +28,20 @@ type recount struct {
 	fetch    Fetch
 
 	at       command.Recount
-	known    bool          // at is what the state has
+	known    bool          // at and unread stand for what the state has
 	watched  bool          // at is this head's own, and the key at.Next has not been removed since
 	startsAt time.Duration // on the steady clock
 	page     *page         // nil unless one is being read, or has been
+	most     int           // keys in the next page, unless it is 0
+
+	// unread is the first place that damage has hidden, or nil. The walk goes on, and comes back to it (D1). The state has that place meanwhile.
+	unread []byte
+	waited time.Duration // before it last came back
 }
 
 type page struct {
 	command.Counted
-	damaged bool
-	read    atomic.Bool
+	read atomic.Bool
 }
 
 // Recount returns the duty that a head needs beside All if its data may be from an earlier release.
@@ -61,7 +68,7 @@ func (r *recount) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	if !r.isCurrent() {
 		var found bool
 		r.at, found = command.RecountIn(state, r.isFinal())
-		if r.known, r.watched, r.page = true, false, nil; found {
+		if r.known, r.watched, r.page, r.unread = true, false, nil, nil; found {
 			return nil
 		}
 		r.at = command.NewRecount(state, r.at.Final)
@@ -72,25 +79,32 @@ func (r *recount) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 		return nil
 	}
 	p := r.page
-	if r.page = nil; p.damaged {
-		r.startsAt = turn.Steady + recountRetryAfter
-		return nil
-	}
+	r.page, r.most = nil, p.Listed
 	r.startsAt = r.pacer.book(turn.Steady, p.Work)
 	var effects kv.Batch
 	if p.Wrong && r.watched && bytes.Equal(p.Next, r.at.Next) {
 		effects, p.Next = p.Mend(state), append(p.Next, 0)
 	}
 	r.at.Next, r.watched = p.Next, true
-	return append(effects, r.at.Store(state)...)
+	if r.unread == nil {
+		r.unread = p.Unread
+	}
+	stored := r.at
+	if r.unread != nil {
+		stored.Next = r.unread
+		if len(r.at.Next) == 0 {
+			r.waited = min(max(2*r.waited, recountRetryAfter), recountLongestWait)
+			r.at, r.unread, r.startsAt = stored, nil, turn.Steady+r.waited
+		}
+	}
+	return append(effects, stored.Store(state)...)
 }
 
 func (r *recount) startPage() {
-	at, p := r.at, new(page)
+	at, most, p := r.at, r.most, new(page)
 	r.page = p
 	r.fetch(func(applied kv.Reader) {
-		p.Counted = at.Page(applied)
-		p.damaged = kv.IsDamaged(applied)
+		p.Counted = at.Page(applied, most)
 		p.read.Store(true)
 	})
 }

@@ -160,3 +160,61 @@ func TestARecountBeginsAgainIfSuchAHashMayHaveComeSince(t *testing.T) {
 		})
 	}
 }
+
+// unlisted is a reading whose list of keys ends in damage at the key whose name ends in its suffix.
+type unlisted struct{ holed }
+
+func (u *unlisted) Keys(from []byte, yield func(key []byte) bool) {
+	u.Reader.Keys(from, func(key []byte) bool {
+		if bytes.HasSuffix(key, []byte(u.suffix)) {
+			u.err = chain.ErrDamaged
+			return false
+		}
+		return yield(key)
+	})
+}
+
+func TestARecountPassesOverWhatItCannotRead(t *testing.T) {
+	for name, damage := range map[string]func(holed) kv.Reader{
+		"value": func(h holed) kv.Reader { return &h },
+		"list":  func(h holed) kv.Reader { return &unlisted{h} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, damaged := newCounter(t), "-5"
+			takeOver := func() {
+				c.recount = Recount(func() view.Settings { return view.Settings{Format: c.level} }, new(Pacer), func(dryRun func(kv.Reader)) {
+					dryRun(damage(holed{Reader: c.state, suffix: damaged}))
+					c.pages++
+				})
+			}
+			runToAPause := func() {
+				for pages := -1; pages != c.pages; c.run() {
+					if pages = c.pages; pages > 2*view.SlotCount {
+						t.Fatal("it reads on without a pause")
+					}
+				}
+			}
+			for i := range 10 {
+				c.miscount(fmt.Sprint("h-", i))
+			}
+			takeOver()
+			runToAPause()
+			c.want("HLEN h-5", ":3")
+			for i := range 10 {
+				if i != 5 {
+					c.want(fmt.Sprint("HLEN h-", i), ":1")
+				}
+			}
+
+			takeOver() // The next head knows that something is left.
+			runToAPause()
+			damaged = "mended"
+			c.turn.Time += kv.Timestamp(recountRetryAfter.Milliseconds())
+			c.run()
+			c.want("HLEN h-5", ":1")
+			if c.turn.Steady += recountLongestWait; c.recount.Due(c.turn) {
+				t.Error("the recount does not end")
+			}
+		})
+	}
+}
