@@ -21,7 +21,7 @@ type clock struct {
 
 	trusted offset // the last agreed one that was not in doubt
 	since   Time   // when that began, or last jumped
-	// doubted is set while the agreed time lies far ahead of the trusted one, which it has since jumpedAt.
+	// doubted is set while the agreed time lies far from the trusted one, which it has since jumpedAt.
 	doubted                bool
 	jumpedAt, doubtedUntil Time
 	// split is set while half of the clocks are far from the other half, so that no time has a majority.
@@ -31,13 +31,15 @@ type clock struct {
 	// heard is a mate's doubt, for a replica that has come since the jump has seen none itself. It is heeded while it holds of the chain's time.
 	heard  timeDoubt
 	heeded bool
+	// setBack is set if either doubt is of a jump back.
+	setBack bool
 
 	// Until the time is agreed: seconded is the last asker's clock that was near this one, and contradicted says that one was not.
 	seconded     clockReading
 	contradicted bool
 }
 
-// timeDoubt says that no time far ahead of the trusted one is to be believed yet.
+// timeDoubt says that no time far from the trusted one is to be believed yet.
 type timeDoubt struct {
 	trusted offset
 	until   Time
@@ -50,11 +52,12 @@ const (
 	longestDoubt = time.Hour
 )
 
-// agree takes the offset that most clocks bear out. If they jump ahead together, either time may be the wrong one, and
-// only deleting cannot be undone. So the new time is doubted for as long as the old one had lasted, or as the jump was long.
+// agree takes the offset that most clocks bear out. If they jump together, either time may be the wrong one, and neither deleting nor
+// a deadline that is too soon can be undone. So the new time is doubted for as long as the old one had lasted, or as the jump was long.
 func (c *clock) agree(now Time, to offset) {
-	jump := to - c.trusted
-	if c.agreed && jump > smallestJump {
+	jump := (to - c.trusted).Abs()
+	corrected := c.heeded && (to-c.heard.trusted).Abs() <= smallestJump // back to a time from before this replica came
+	if c.agreed && jump > smallestJump && !corrected {
 		if !c.doubted {
 			c.jumpedAt = now
 		}
@@ -63,7 +66,7 @@ func (c *clock) agree(now Time, to offset) {
 			return
 		}
 	}
-	if !c.agreed || jump.Abs() > smallestJump {
+	if !c.agreed || jump > smallestJump {
 		c.since = now
 	}
 	c.agreed, c.trusted, c.doubted = true, to, false
@@ -95,8 +98,14 @@ func (c *clock) hear(now Time, grant *Message) {
 	}
 }
 
-// unknown reports whether the time is only that of the half which happened to be heard first.
-func (c *clock) unknown() bool { return c.agreed && c.split && !c.borneOut }
+// unknown reports whether the time may be far behind: it has just jumped back, or is only that of the half which happened to be heard first.
+func (c *clock) unknown() bool { return c.setBack || c.agreed && c.split && !c.borneOut }
+
+// review says which doubts hold of the chain's time.
+func (c *clock) review(now Time, current offset) {
+	c.heeded = now < c.heard.until && (current-c.heard.trusted).Abs() > smallestJump
+	c.setBack = c.doubted && current < c.trusted || c.heeded && current < c.heard.trusted
+}
 
 // noteAskersClock takes the time of day from an Ask, a learner's too. With no round trip it cannot set the time, but it shows a gross error.
 func (r *Replica) noteAskersClock(m *Message) {
@@ -169,7 +178,7 @@ func (r *Replica) setClock() {
 	case !r.clock.agreed:
 		r.gate.clockOffset.Store(int64(own))
 	}
-	r.clock.heeded = r.now < r.clock.heard.until && offset(r.gate.clockOffset.Load())-r.clock.heard.trusted > smallestJump
+	r.clock.review(r.now, offset(r.gate.clockOffset.Load()))
 	r.gate.clockDoubted.Store(r.clock.isHeldBack())
 }
 
@@ -193,5 +202,5 @@ func (g *Gate) LoneClock() bool { return !g.ClockAgreed() || g.ClockDoubted() }
 // ClockAgreed reports whether ChainTime rests on enough clocks to outvote a wrong one.
 func (g *Gate) ClockAgreed() bool { return g.clockAgreed.Load() }
 
-// ClockDoubted reports whether those clocks have lately jumped ahead together, or are split.
+// ClockDoubted reports whether those clocks have lately jumped together, or are split.
 func (g *Gate) ClockDoubted() bool { return g.clockDoubted.Load() }

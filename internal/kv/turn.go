@@ -37,7 +37,7 @@ type Turn struct {
 	Overdue bool
 	// LoneClock says that too few other clocks have vouched for Time, or that it has just jumped, so nothing may be deleted by it (E1).
 	LoneClock bool
-	// TimeUnknown adds that wrong clocks may have misled the head from the start, so no deadline may be counted from Time either.
+	// TimeUnknown adds that wrong clocks may have set it back, or misled the head from the start, so no deadline may be counted from Time either.
 	TimeUnknown bool
 	// FullMember names a member whose disk is nearly full, if there is one. The write must then add no data (W8).
 	FullMember string

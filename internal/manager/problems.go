@@ -72,7 +72,7 @@ func problems(s *control.Status, f findings) []control.Problem {
 			"Enlarge the disks, add nodes, or delete data. Replicas move to nodes that have room. Reads and deletes still work, and writes resume by themselves.")
 	}
 	if doubting := nodesThat(s, func(n control.NodeStatus) bool { return n.ClockDoubted }); len(doubting) > 0 {
-		add(fmt.Sprintf("Chains on %s (%s) expire nothing, and refuse writes that depend on the time: half of their clocks are far from the rest, or most have jumped ahead.",
+		add(fmt.Sprintf("Chains on %s (%s) expire nothing, and refuse writes that depend on the time: half of their clocks are far from the rest, or most have jumped.",
 			counted(len(doubting), "node"), abridge(doubting)),
 			"Check the time of day on each, and set the wrong ones right before you restart any. A jump is believed within the hour, and what it makes due is then deleted.")
 	}

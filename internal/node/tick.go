@@ -57,7 +57,7 @@ func (n *node) tick(ctx context.Context) {
 // watchClocks reports whether any chain doubts its time (E1), and tells the operator when that begins.
 func (n *node) watchClocks(before bool) (doubted bool) {
 	if doubted = n.clockDoubted(); doubted && !before {
-		n.Logger.Error("a chain expires nothing, since half of its clocks are far from the rest, or most have jumped ahead together; " +
+		n.Logger.Error("a chain expires nothing, since half of its clocks are far from the rest, or most have jumped together; " +
 			"set the wrong ones right, and within the hour after such a jump")
 	}
 	return doubted
