@@ -34,9 +34,8 @@ type clock struct {
 	// setBack is set if either doubt is of a jump back.
 	setBack bool
 
-	// Until the time is agreed: seconded is the last asker's clock that was near this one, and contradicted says that one was not.
-	seconded     clockReading
-	contradicted bool
+	// seconded is the last asker's clock that bore this one out, until the time is agreed.
+	seconded clockReading
 }
 
 // timeDoubt says that no time far from the trusted one is to be believed yet.
@@ -107,25 +106,28 @@ func (c *clock) review(now Time, current offset) {
 	c.setBack = c.doubted && current < c.trusted || c.heeded && current < c.heard.trusted
 }
 
-// noteAskersClock takes the time of day from an Ask, a learner's too. With no round trip it cannot set the time, but it shows a gross error.
+// noteAskersClock takes the time of day from an Ask, a learner's too. With no round trip it cannot set the time, but it shows an error.
 func (r *Replica) noteAskersClock(m *Message) {
 	if r.clock.agreed || m.TimeOfDay == 0 {
 		return
 	}
-	if theirs := m.TimeOfDay - r.now; (theirs - r.host.ClockOffset()).Abs() <= smallestJump {
+	if theirs := m.TimeOfDay - r.now; r.bearsOut(theirs, r.host.ClockOffset()) {
 		r.clock.seconded = clockReading{low: theirs, valid: true}
-	} else {
-		r.clock.contradicted = true
 	}
 }
 
-// ownClockSuspect reports whether a head that goes by its own clock has reason not to. The learners get a lease in which to speak up.
+// bearsOut is stricter with a clock that is behind, since that one's deadlines come early.
+func (r *Replica) bearsOut(theirs, own offset) bool {
+	return theirs-own <= r.settings.Lease && own-theirs <= smallestJump
+}
+
+// ownClockSuspect reports whether a head goes by its own clock, and no other bears that out.
 func (r *Replica) ownClockSuspect() bool {
 	c := &r.clock
-	if c.agreed || r.sizes().Replicas < clocksNeeded || c.seconded.valid && (c.seconded.low-offset(r.gate.clockOffset.Load())).Abs() <= smallestJump {
+	if c.agreed || r.sizes().Replicas < clocksNeeded {
 		return false
 	}
-	return c.contradicted || r.now < r.openedAt+r.settings.Lease
+	return !c.seconded.valid || !r.bearsOut(c.seconded.low, offset(r.gate.clockOffset.Load()))
 }
 
 // clockReading is where a mate's clock lies. It was read some time between an ask and its answer.
