@@ -16,7 +16,7 @@ Script: `clocks_wrong_together`. **Partly fixed.**
 
   Reading the code showed three more gaps, which are closed. A head that started after the jump deleted at once, though its mates doubted: they now [tell it](core_newcomer_believes_jump.md). A head of four that first heard two wrong clocks kept their time,
   and counted new rentals from it. Going by its own would be wrong just as often, so it refuses those until three clocks agree. And only the nodes' logs told of a doubt: status now does.
-  A jump back is [doubted too](lead_clocks_jump_back.md).
+  A jump back is [doubted too](clocks_step_back_together.md).
 
   Two more ideas were weighed, and not built. The managers' clocks would be further votes, but a time server that misleads most nodes misleads them too. And the time of the log's last entry shows a long gap at a start,
   but so does every outage of that length, after which rentals that have really ended would be served for another hour.

@@ -1,8 +1,8 @@
 # Clocks that jumped back for a moment ended the rentals sold meanwhile
 
-No script is kept. **Fixed.**
+Script: `clocks_step_back_together`. **Fixed.**
 
-- **Found by** reading the fix for [clocks_wrong_together](clocks_wrong_together.md), and then shown on real processes.
+- **Found by** reading the fix for [clocks_wrong_together](clocks_wrong_together.md), and by independent testing, on real processes.
 - **How it showed.** All nodes' clocks were set two days back for two seconds. All 100 rentals of a day that were sold meanwhile were deleted within seconds of the clocks' return. One wrong clock is outvoted, and never did this.
 - **Cause.** Only a jump ahead was doubted. The return was one, but the time before it had held for two seconds, and so the doubt lasted no longer.
 - **Fix.** A jump back is doubted by the same rule, and passed on to new members in the same way. Meanwhile a write with a lifetime gets `TRYAGAIN` (E1). The same run then sold none in those seconds, and lost none.
