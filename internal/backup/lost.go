@@ -69,6 +69,9 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	} else if err = cmp.Or(err, uncounted); err != nil {
 		return nil, unchanged(err)
 	}
+	if err := l.expectClosed(ctx); err != nil {
+		return nil, unchanged(err)
+	}
 	if options.Listed != nil {
 		options.Listed(&l.Mended)
 	}
@@ -124,6 +127,24 @@ func (c *cluster) expectLost(ctx context.Context, s *source, id view.ChainID) er
 		return fmt.Errorf("%w; nor could it be asked whether it is sealed: %w", notLost, err)
 	}
 	return notLost
+}
+
+// expectClosed comes after the other chains have been read. If this one has opened meanwhile, its new transfers have passed for crossings.
+func (l *loss) expectClosed(ctx context.Context) error {
+	c := l.cluster
+	if c.refresh(ctx); c.isLost(l.chain) {
+		return nil
+	}
+	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: l.chain, Backup: l.source.nameOfLost()}, nil)
+	switch at := answer.Restoration; {
+	case err != nil && !isFinal(err):
+		return err
+	case at.UnderWay(), at.Backup == "" && c.status.Load().Chains[l.chain].Health == string(plan.Restoring): // A head of format 5 may not say.
+		return nil
+	case len(l.Erased) > 0:
+		return fmt.Errorf("chain %d is not lost any more, and serves, so these may NOT be erased: %s; erase them now with TAGERASE", l.chain, strings.Join(l.Erased, " "))
+	}
+	return fmt.Errorf("chain %d is not lost any more: either its disks have come back, or another run has opened it and the earlier list of transfers stands", l.chain)
 }
 
 // seeded is where a restored chain's log begins.

@@ -74,6 +74,10 @@ func (l *loss) finish(ctx context.Context, f *filler) error {
 				return err
 			}
 		}
+		if answer, err := f.step(ctx, request{Action: actInspect}, nil); err != nil || answer.Restoration.Done {
+			l.Crossings, l.Unlisted = l.Crossings[:listed], unlisted // Those since the opening are whole.
+			return err
+		}
 		if l.cluster.Listed != nil && (len(l.Crossings) > listed || l.Unlisted != unlisted) {
 			l.cluster.Listed(&l.Mended)
 		}

@@ -174,6 +174,51 @@ func TestAChainThatOpensMeanwhileIsNotCalledErased(t *testing.T) {
 	expectError(t, err, "may NOT be erased")
 }
 
+// The other chain's restore opens this one, just before this run reads the other's feed for the first time, or the second.
+func TestAChainThatOpensMeanwhileListsNoNewTransfer(t *testing.T) {
+	for _, second := range []bool{false, true} {
+		t.Run(fmt.Sprint("second=", second), func(t *testing.T) {
+			ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+			ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
+			s.commit(client.NewTxn().Set(bob, "100"))
+			_, err := backup.Take(ctx, s.options(), dir)
+			must(t, err)
+			s.loseAll()
+			_, err = backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+			must(t, err)
+			openAndTrade := func() {
+				mended, err := backup.RestoreChain(ctx, s.options(), dir, other, nil)
+				if must(t, err); len(mended.Opened) > 0 {
+					must(t, s.store.Transfer(ctx, gift("new", bob, ann, 1)))
+				}
+			}
+			options, extras := s.options(), 0
+			if second {
+				options.Network = watchful{options.Network, `"extra":true`, func() {
+					if extras++; extras == 2 { // That is the note of whom it waits for.
+						openAndTrade()
+					}
+				}}
+			} else {
+				interrupted, interrupt := context.WithCancel(ctx) // The feed of a chain that shows as lost is not read.
+				_, err = backup.RestoreChain(interrupted, s.atStage("restoring", interrupt), dir, other, nil)
+				expectError(t, err, "run it again")
+				options = s.atStage("reading the backup", openAndTrade)
+			}
+			options.Listed = func(m *backup.Mended) {
+				if len(m.Crossings) > 0 {
+					t.Errorf("these are said to cross: %v", m.Crossings)
+				}
+			}
+			if _, err = backup.RestoreChain(ctx, options, dir, lost, nil); second {
+				must(t, err)
+			} else {
+				expectError(t, err, "not lost any more", "nothing was changed")
+			}
+		})
+	}
+}
+
 // A sender that was paused may yet deliver a transfer that has long been settled.
 func TestARestoredChainKnowsWhatOthersHaveSettled(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
