@@ -112,8 +112,10 @@ func clusterOf(ctx context.Context, target *client.Client) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return string(cursors[0][strings.LastIndexByte(string(cursors[0]), '-')+1:]), nil
+	return stampOf(string(cursors[0])), nil
 }
+
+func stampOf(cursor string) string { return cursor[strings.LastIndexByte(cursor, '-')+1:] }
 
 // forgetUnsent is for a run that was killed between noting a key's first part and sending it. Whatever that key holds is a client's.
 // Another TXN with the same request ID runs only if the part has not, and then the part never will.

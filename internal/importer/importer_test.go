@@ -420,6 +420,44 @@ func TestAPicketWhoseHeadsMoveIsReadWhole(t *testing.T) {
 	}
 }
 
+// Each connection to the source's address leads to the next of its nodes.
+func TestAPicketIsReadThroughALoadBalancer(t *testing.T) {
+	s := newSides(t)
+	addrs := clustertest.Start(s, cluster.Config{Managers: 1, Nodes: 3, Settings: view.Settings{Chains: 1, Replicas: 1}}).NodeAddrs()
+	source, err := client.Dial(t.Context(), addrs, client.Options{})
+	must(t, err)
+	defer source.Close()
+	_, err = source.Commit(t.Context(), client.NewTxn().Set("wallet", "1"))
+	must(t, err)
+	const balancer = "127.0.0.1:1"
+	var dials atomic.Int64
+	s.Source.InitAddress = []string{balancer}
+	s.Source.DialCtxFn = func(ctx context.Context, addr string, dialer *net.Dialer, _ *tls.Config) (net.Conn, error) {
+		if addr == balancer {
+			addr = addrs[int(dials.Add(1))%len(addrs)]
+		}
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	if result := s.finish(); result.Counts != (Counts{Copied: 1}) {
+		t.Errorf("the import came to %+v", result.Counts)
+	}
+
+	opened, err := openSource(t.Context(), s.Source)
+	must(t, err)
+	defer opened.close()
+	shard, scan := opened.shards[0], []string{"PICKET", "SCAN", "0"}
+	shard.runID = "that of another node"
+	_, _, err = shard.scan(t.Context(), scan)
+	must(t, err)
+	shard.conn.Close()
+	stranger, err := dialShard(t.Context(), s.Source, s.picket.Options().Addr)
+	must(t, err)
+	shard.conn = stranger.conn
+	if _, _, err = shard.scan(t.Context(), scan); !errors.Is(err, errSourceChanged) {
+		t.Errorf("a page from another cluster gives %v", err)
+	}
+}
+
 // The keys are at another master while the first run scans, and no slot is open as either run begins.
 func TestASlotsMoveThatWasTakenBackHidesNoKey(t *testing.T) {
 	s := newSides(t, "--cluster-enabled", "yes")

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -39,6 +40,8 @@ type shard struct {
 	addr, runID string
 	conn        rueidis.Client
 	isPicket    bool
+	// cluster is a Picket's, if it tells. Its cursors are then good on any of its nodes.
+	cluster string
 	// Redis tells a key's deadline from 7.0 on, and before that only the time left. Fields have deadlines from 7.4 on.
 	tellsDeadlines, hasFieldDeadlines bool
 }
@@ -89,7 +92,10 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		}
 	}
 	s.runID = info["run_id"]
-	src.layout += fmt.Sprintln(addr, s.runID, epoch, slots)
+	if s.cluster, err = s.askCluster(ctx); err != nil {
+		return err
+	}
+	src.layout += fmt.Sprintln(addr, cmp.Or(s.cluster, s.runID), epoch, slots)
 	src.writes += fmt.Sprintln(info["rdb_last_save_time"], info["rdb_changes_since_last_save"])
 	if info["rdb_changes_since_last_save"] == "" { // Picket does not say, so it may have been written to.
 		src.writes += rand.Text()
@@ -101,6 +107,33 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	}
 	keys, err := s.do(ctx, "DBSIZE").AsInt64()
 	src.keys += keys
+	return err
+}
+
+// askCluster returns "" for a Redis, and for a Picket that refuses its feed.
+func (s *shard) askCluster(ctx context.Context) (string, error) {
+	if !s.isPicket {
+		return "", nil
+	}
+	page, err := s.do(ctx, "PICKET", "FEED", "0", "NEWEST", "COUNT", "0").ToArray()
+	if refusal, refused := rueidis.IsRedisErr(err); refused && !refusal.IsTryAgain() {
+		return "", nil
+	} else if err != nil || len(page) == 0 {
+		return "", err
+	}
+	cursor, err := page[0].ToString()
+	return stampOf(cursor), err
+}
+
+// expectCluster is for a connection that has reached another process, as one to a load balancer may.
+func (s *shard) expectCluster(ctx context.Context) error {
+	if s.cluster == "" {
+		return errSourceChanged
+	}
+	cluster, err := s.askCluster(ctx)
+	if err == nil && cluster != s.cluster {
+		return errSourceChanged
+	}
 	return err
 }
 
@@ -251,13 +284,13 @@ func (s *shard) moves(ctx context.Context) (moves string, _ error) {
 	return moves, err
 }
 
-// scan returns a page, and the replies to the requests behind it. A cursor means nothing to another
+// scan returns a page, and the replies to the requests behind it. A Redis's cursor means nothing to another
 // process, and a connection may be made anew at any time, so each page must show whose it is.
 func (s *shard) scan(ctx context.Context, request []string, behind ...[]string) (page rueidis.ScanEntry, _ []rueidis.RedisResult, err error) {
 	replies := s.pipeline(ctx, append([][]string{{"INFO", "server"}, request}, behind...)...)
 	info, err := parseInfo(replies[0])
 	if err == nil && info["run_id"] != s.runID {
-		err = errSourceChanged
+		err = s.expectCluster(ctx)
 	}
 	if err == nil {
 		page, err = replies[1].AsScanEntry()
