@@ -44,6 +44,7 @@ type learner struct {
 	level              bool           // the last Feed held all that the source had committed
 	behind             view.Seq       // or how much it left out
 	copying            *view.Progress // set while the Host fetches a snapshot
+	copyingFrom        string         // which need not be the manager's choice
 	replacing          bool           // set while the Host replaces or drops the data, or sets it aside
 }
 
@@ -140,8 +141,8 @@ func (r *Replica) onFeed(from string, m *Message) {
 	}
 	r.fetching = false
 	if last := r.log.last(); last.Seq > 0 && last.View < r.mapWord.forked { // M5: the logs may only seem to meet.
-		r.level, r.copying = false, new(view.Progress)
-		r.host.FetchSnapshot(from)
+		r.level = false
+		r.fetchSnapshot(from)
 		return
 	}
 	if m.TooFar {
@@ -210,9 +211,14 @@ func (r *Replica) onTooFar(from string, committed view.Position) {
 		r.skipped++
 		r.fetchDue, r.unfedFor = true, 0
 	default:
-		r.tooFarFor, r.copying = 0, new(view.Progress)
-		r.host.FetchSnapshot(from)
+		r.tooFarFor = 0
+		r.fetchSnapshot(from)
 	}
+}
+
+func (r *Replica) fetchSnapshot(from string) {
+	r.copying, r.copyingFrom = new(view.Progress), from
+	r.host.FetchSnapshot(from)
 }
 
 // mayJoin reports whether joining now would cost the chain nothing but a moment.
@@ -253,7 +259,7 @@ func (r *Replica) replace(p view.Position) {
 // Replaced ends a Host.FetchSnapshot, whatever came of it, a Host.SetStateAside or a Host.Drop.
 func (r *Replica) Replaced(now Time) {
 	r.observe(now)
-	r.copying, r.replacing = nil, false
+	r.copying, r.copyingFrom, r.replacing = nil, "", false
 	r.reviewSeal()
 	r.advance()
 }

@@ -53,3 +53,16 @@ func TestACopyInDoubtComparesMoreThanOneMessageHolds(t *testing.T) { // C7
 		t.Error(out[strings.LastIndex(out, "=>"):])
 	}
 }
+
+func TestALearnerReportsWhoseSnapshotItTakes(t *testing.T) {
+	w := startABC(t)
+	for _, line := range []string{"a: SET color red", "view a b", "wait 1s", "trim a", "trim b", "hold a>d", "hold d snapshot", "learn d a", "wait 1s"} {
+		if err := w.do(line); err != nil {
+			t.Fatal(err)
+		}
+		w.settle()
+	}
+	if report := w.node("d").Report(w.now); report.Copy == nil || report.CopyFrom != "b" {
+		t.Errorf("it reports %+v", report)
+	}
+}

@@ -59,7 +59,7 @@ func (r *Replica) Report(now Time) view.Report {
 	s := r.summarize()
 	report := view.Report{
 		Chain: r.chain, Incarnation: r.incarnation, View: r.view.Number, Opened: r.opened,
-		Writable: s.writable, Restoring: s.restoring, Level: s.level, Copy: r.copying, Diverged: r.diverged(),
+		Writable: s.writable, Restoring: s.restoring, Level: s.level, Copy: r.copying, CopyFrom: r.copyingFrom, Diverged: r.diverged(),
 	}
 	if !r.isMember() && r.mayOfferLog() {
 		report.Log = new(r.log.last())

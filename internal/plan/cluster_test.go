@@ -44,6 +44,7 @@ type fakeNode struct {
 	trails, gains       view.Seq // how far behind it is as a learner, and by how much less at each step
 	frozen, woke        bool
 	hungAt              time.Time // when its disk stopped answering
+	copiesFrom          string    // in place of the manager's choice
 	hungInReads         bool
 	room                int64
 	lag                 time.Duration // how much later than the others it notices a silence
@@ -233,7 +234,7 @@ func (c *cluster) asOutsider(n *fakeNode, r *fakeReplica, a *view.Assignment) vi
 		return report
 	}
 	if r.learning += step; r.log.Seq == 0 && r.learning < c.copyTime {
-		report.Copy = &view.Progress{Done: int64(r.learning), Total: int64(c.copyTime)}
+		report.Copy, report.CopyFrom = &view.Progress{Done: int64(r.learning), Total: int64(c.copyTime)}, n.copiesFrom
 		return report
 	}
 	report.Level, report.Behind = (!n.loading || n.warm) && n.trails == 0, n.trails

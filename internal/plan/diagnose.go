@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -69,7 +70,7 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 			}
 			cp := Copy{Node: l.Node, Source: l.Source}
 			if t := c.lastWordOf(c.byName[l.Node]); t != nil {
-				cp.Progress = t.Copy
+				cp.Progress, cp.Source = t.Copy, cmp.Or(t.CopyFrom, l.Source)
 			}
 			d.Copies = append(d.Copies, cp)
 		}

@@ -164,3 +164,16 @@ func TestAReadThatHangsLeavesAChainWritable(t *testing.T) {
 		t.Errorf("the diagnosis is %+v", d)
 	}
 }
+
+func TestACopyIsShownWithItsTrueSource(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	c.copyTime = time.Minute
+	c.do("wipe", []string{"c"})
+	for _, n := range c.nodes {
+		n.copiesFrom = "a"
+	}
+	c.run(10 * time.Second)
+	if copies := Diagnose(c.state, c.seen, c.now)[0].Copies; len(copies) != 1 || copies[0].Source != "a" {
+		t.Errorf("the copies are %+v", copies)
+	}
+}

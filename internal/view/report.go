@@ -97,6 +97,8 @@ type Report struct {
 	Behind Seq `json:"behind,omitempty"`
 	// Copy is the progress of the snapshot that this learner is receiving.
 	Copy *Progress `json:"copy,omitempty"`
+	// CopyFrom is the member that sends it, which is another if the manager's choice did not answer.
+	CopyFrom string `json:"copy_from,omitempty"`
 }
 
 // Progress counts the bytes of a copy. Total is an estimate.
