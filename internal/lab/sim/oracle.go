@@ -132,6 +132,9 @@ func (o *oracle) checkOpening(v *view.View) {
 	o.current = v
 	for _, r := range o.replicas {
 		if !o.leavesOut(r) {
+			if o.now < r.inherited {
+				o.fail(LeaseFences, "view %d opens with %v, whose predecessor's promises hold for another %v", v.Number, r, r.inherited-o.now)
+			}
 			continue
 		}
 		o.reachIf(r.place() >= 0, DeposedUnaware)

@@ -9,10 +9,11 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// pledge is the truth about one arbiter and one chain, over all of the arbiter's lives.
+// pledge is the truth about one node's or manager's promises for one chain, over all of its lives.
 type pledge struct {
 	heldUntil time.Duration // until when a member may count its last promise
 	released  view.Number   // the newest view for which a takeover has counted on it
+	asMember  time.Duration // like heldUntil, for those that it made as a replica and not as an arbiter
 }
 
 func (o *oracle) pledgeOf(a *node) *pledge {

@@ -24,6 +24,7 @@ type replica struct {
 	checked     view.Position // its commit point
 	hasNews     bool
 	executed    map[*byte]*attempt // whose effects, by their first byte, it has yet to log
+	inherited   time.Duration      // until when the promises of the node's earlier processes hold
 	// stale is set while it handles a message from a view older than its own.
 	stale bool
 }
@@ -34,6 +35,7 @@ func (n *node) startReplica(id view.ChainID) *replica {
 	}
 	s := n.disk.chains[id]
 	r := &replica{node: n, oracle: n.chains[id], log: slices.Clone(s.entries), executed: map[*byte]*attempt{}}
+	r.inherited = r.oracle.pledgeOf(n).asMember
 	r.logic = chain.New(chain.Config{
 		Chain: id, Node: n.info.Name, Settings: n.latest.Settings, Standstill: n.shape.standstill, Started: n.started,
 		Applied: positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
@@ -56,6 +58,9 @@ func (r *replica) Send(name string, m *chain.Message) {
 	sent.Entries = slices.Clone(m.Entries)
 	if m.Promised && r.logic.View().Index(name, m.To) < 0 {
 		r.fail(OnlyMembers, "%v promises %s, which is not in %v", r, name, r.logic.View())
+	}
+	if p := r.oracle.pledgeOf(r.node); m.Promised {
+		p.asMember = max(p.asMember, r.now+r.logic.Settings().Lease*98/100) // L less 1/32, on the slowest clock
 	}
 	if last := positionAt(r.log, view.Seq(len(r.log))); m.Kind == chain.Append && last.View < m.View {
 		r.fail(MarkerHeld, "%v sends to %s in view %d, and its log ends at %v", r, name, m.View, last)
