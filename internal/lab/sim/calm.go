@@ -191,8 +191,8 @@ func (w *world) checkFailoverAmidChanges() {
 	})
 }
 
-// byChoice matches the planner's reasons for taking out a member that still answers.
-var byChoice = regexp.MustCompile(`was replaced|stopping|slow`)
+// byChoice matches the planner's reasons for taking out a member that still answers, and leaving the chain short.
+var byChoice = regexp.MustCompile(`stopping|slow`)
 
 func (w *world) killSpares() {
 	if spare := w.shape.settings.Replicas - w.shape.settings.MinReplicas; spare > 0 {
