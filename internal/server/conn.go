@@ -232,7 +232,9 @@ func (c *conn) serveData(words [][]byte, request pipeline.Request) error {
 	}
 	alone := c.inBatch == 1 && c.requests.Buffered() == 0 && c.pipeline.Empty()
 	if err := c.session.Moved(request.Request, alone, c.pipeline.Arrived()); err != nil {
-		return err
+		c.session.Refused()
+		c.pipeline.Refuse(request, err)
+		return nil
 	}
 	if c.session.InMulti() {
 		if request.Erases() {

@@ -186,6 +186,7 @@ type fakeChain struct {
 	unconfirm   atomic.Int32 // so many Confirms will fail
 	standsStill atomic.Bool
 	failingOver atomic.Bool
+	doubtsClock atomic.Bool  // for local reads
 	damaged     *atomic.Bool // shared with the copies that State makes
 	moving      atomic.Bool  // requests may wait for as long as it is held
 	diskDelay   atomic.Int64 // for each read; if it is set, nothing is in memory
@@ -353,7 +354,7 @@ func giveUp[T comparable](f *fakeChain, waiting *[]T, request T, fail func()) {
 }
 
 func (*fakeReplica) ChainTime() kv.Timestamp { return kv.Timestamp(time.Now().UnixMilli()) }
-func (*fakeReplica) LoneClock() bool         { return false }
+func (r *fakeReplica) LoneClock() bool       { return r.doubtsClock.Load() }
 
 type fakeReading fakeChain
 

@@ -144,6 +144,11 @@ func (n *Node) HeadSilent(id view.ChainID) (silent, overdue bool) {
 	return silent, silent && ago >= StartWithin
 }
 
+// Redirection is a slot, and where to send its requests.
+type Redirection string
+
+func (r Redirection) Error() string { return "MOVED " + string(r) }
+
 // Redirect returns the error that sends a request to its chain's head.
 // Another node gets the head's name, and a client its address.
 func (n *Node) Redirect(slot view.Slot, toNode bool) error {
@@ -156,14 +161,14 @@ func (n *Node) Redirect(slot view.Slot, toNode bool) error {
 		if _, overdue := n.HeadSilent(v.Chain); overdue {
 			return chain.ErrMemberMissing
 		}
-		return fmt.Errorf("MOVED %d %s", slot, head)
+		return Redirection(fmt.Sprintf("%d %s", slot, head))
 	}
 	info := n.Map().Nodes[head]
 	if info.Addr == "" || head == n.Name {
 		return chain.ErrChanging
 	}
 	host, port := Address(info, view.HeadPort)
-	return fmt.Errorf("MOVED %d %s:%d", slot, host, port)
+	return Redirection(fmt.Sprintf("%d %s:%d", slot, host, port))
 }
 
 // Address returns one of a node's ports. As in Redis, an IPv6 host has no brackets.

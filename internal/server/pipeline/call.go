@@ -164,6 +164,9 @@ func (c *call) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	if repeat || !c.outgrown && len(reply) <= c.room {
 		// A run that spends the budget has no reply. It does not undo the one before it.
 		c.reply, c.ran, c.ranAt = reply, repeat || len(reply) > 0, c.pipeline.node.Uptime()
+		if !c.write && isTrouble(reply) { // A TTL, say, that the clocks leave in doubt.
+			c.fence.Store(true)
+		}
 		return effects
 	}
 	// The reply has outgrown its room. Dropping the effects undoes the request, which runs again with more.

@@ -31,7 +31,7 @@ import (
 //   - A call whose reply outgrows its room at the head has no effect, and nor have those behind it. They all start again.
 //     So they do behind one that first has more to expire than an entry takes.
 //     If it has to wait for expiry, a transfer or the mending of damage, they are all refused.
-//   - The writes behind one that gets TRYAGAIN get it too, and so do the reads of their keys (refusal.go).
+//   - The writes behind one that gets TRYAGAIN or MOVED get it too. The reads of their keys get the TRYAGAIN (refusal.go).
 //   - A call that is turned away starts again, with all that are behind it. The head runs none of those (link.go),
 //     but a broken link may leave them in doubt. They then end so, and a read before them is refused.
 //
@@ -68,7 +68,10 @@ const never = time.Duration(math.MaxInt64 / 2)
 // erasureWaits outlasts a healthy transfer. A refusal could be passed by the part of a pipeline that has yet to arrive.
 const erasureWaits = 500 * time.Millisecond
 
-const errGaveWay chain.TryAgain = "the key was being written when its chain lost a member"
+const (
+	errGaveWay chain.TryAgain = "the key was being written when its chain lost a member"
+	errPassed  chain.TryAgain = "the read was not answered, and a write behind it may have run"
+)
 
 func (l *lane) noteTrouble(since time.Duration) { l.troubledSince = min(l.troubledSince, since) }
 
@@ -219,8 +222,11 @@ func (p *Pipeline) settleReported(c *call) bool {
 		l.noteTrouble(c.started)
 		if l.applied == 0 && p.now < p.deadline(c) {
 			return p.restart(l)
+		} else if l.applied > 0 && !c.write {
+			p.finish(c, errPassed)
+		} else {
+			p.finish(c, backend.ErrNotPlaced)
 		}
-		p.finish(c, backend.ErrNotPlaced)
 	default:
 		p.finish(c, c.err)
 	}

@@ -149,7 +149,7 @@ type Request struct {
 	call *call
 }
 
-// Parse copies and parses a request, which must then get one of Submit, Reply and Fail.
+// Parse copies and parses a request, which must then get one of Submit, Reply, Refuse and Fail.
 func (p *Pipeline) Parse(words [][]byte) (Request, error) {
 	if p.spare == nil {
 		p.spare = callPool.Get().(*call)
@@ -166,7 +166,7 @@ type Options struct {
 	Direct   bool // it is never forwarded: see PICKET DIRECT
 	// NoWait has a read turned away unless it can be answered at once, since one that waited would hold up all the replies behind it.
 	NoWait bool
-	// Edit, if set, gets the reply or error, or each piece of the reply, just before it is sent, in the connection's task. It needs the node to have a map.
+	// Edit, if set, gets the reply or error, or each piece of the reply, just before it is sent, in the connection's task. It does not get backend.ErrNoMap.
 	Edit      func(reply []byte) []byte
 	EditKeeps int // the bytes that Edit holds until then
 }
@@ -201,7 +201,7 @@ func (p *Pipeline) Submit(request Request, options Options) {
 	case options.NoWait && !c.write:
 		p.Fail(errWouldWait)
 	case chains == 0:
-		p.Fail(backend.ErrNoMap)
+		p.Refuse(request, backend.ErrNoMap)
 	case l == nil:
 		p.queue(c, p.newLane(key, slot, slot.Chain(chains)))
 	default:

@@ -29,6 +29,9 @@ func (p *Pipeline) readAtOnce(c *call, id view.ChainID) bool {
 		return false
 	}
 	reply := c.readMemory(p.Buffer())
+	if c.step == answered && isTrouble(reply) { // Only a lane keeps writes from passing it.
+		c.step = readMemory
+	}
 	if c.step == answered {
 		p.sample(c)
 		p.Reply(reply)

@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/server/backend"
 )
 
-// A stock client sends a write that got TRYAGAIN again by itself, after the rest of its pipeline. Had a later write on the
+// A stock client sends a write that got TRYAGAIN or MOVED again by itself, after the rest of its pipeline. Had a later write on the
 // slot passed it, the two would take effect in the wrong order. So those are refused too: the ones in its lane, and for a
 // moment the ones that are yet to be read. A read that is refused does the same to the writes that have arrived.
 //
@@ -75,13 +76,40 @@ func (c *call) tryAgain() error {
 	return nil
 }
 
+// Refuse answers the present request with a TRYAGAIN or MOVED, in place of Submit.
+func (p *Pipeline) Refuse(request Request, err error) {
+	c, lane := request.call, laneKey(p.note.ID, request.Slot())
+	c.write = request.IsWrite()
+	switch {
+	case c.write && !c.keepsOrder():
+	case c.write && p.refusalFor(c, lane) != nil: // The client will still send the first one again first.
+		r := p.refusals[lane]
+		r.err, r.until = err, max(r.until, p.restArrivesBy(c))
+		p.refusals[lane], p.refusingUntil = r, max(p.refusingUntil, r.until)
+	default:
+		p.noteRefused(c, err)
+		p.remember(c, lane, err)
+	}
+	p.Fail(err)
+}
+
 // refuseBehind follows the end of a lane's first call.
 func (p *Pipeline) refuseBehind(c *call) {
 	l := c.lane
-	if c.refusal != nil || c.write && !c.keepsOrder() {
+	if c.write && !c.keepsOrder() {
+		return
+	}
+	if c.refusal != nil {
+		// The first write that is refused behind a read starts the second. After a broken link the order is in doubt anyway.
+		if r, found := p.refusals[l.key]; found && r.digest == 0 && c.write && c.failure == c.refusal && c.failure != errPassed {
+			p.remember(c, l.key, c.refusal)
+		}
 		return
 	}
 	err := c.tryAgain()
+	if isRedirection(c.failure) && !p.conn.FromNode {
+		err = c.failure
+	}
 	if err == nil {
 		return
 	}
@@ -96,11 +124,18 @@ func (p *Pipeline) refuseBehind(c *call) {
 			}
 		}
 	}
-	until := p.input.now // A short pipeline has arrived whole.
-	if c.write && p.sinceIdle >= smallestPart {
-		until += refusalLasts
-	}
-	if p.conn.FromNode || until < p.refusals[l.key].until {
+	p.remember(c, l.key, err)
+}
+
+func isRedirection(err error) bool {
+	_, is := err.(backend.Redirection)
+	return is
+}
+
+// remember has a call's refusal go to the rest of its pipeline's writes on the slot, which are yet to be parsed.
+func (p *Pipeline) remember(c *call, lane uint64, err error) {
+	until := p.restArrivesBy(c)
+	if p.conn.FromNode || until < p.refusals[lane].until {
 		return
 	}
 	if p.refusals == nil {
@@ -110,7 +145,15 @@ func (p *Pipeline) refuseBehind(c *call) {
 	if c.write {
 		r.digest = c.digest()
 	}
-	p.refusals[l.key], p.refusingUntil = r, max(p.refusingUntil, until)
+	p.refusals[lane], p.refusingUntil = r, max(p.refusingUntil, until)
+}
+
+// restArrivesBy returns when the refusal of a call ends, by the inputClock.
+func (p *Pipeline) restArrivesBy(c *call) time.Duration {
+	if c.write && p.sinceIdle >= smallestPart {
+		return p.input.now + refusalLasts
+	}
+	return p.input.now // A short pipeline has arrived whole.
 }
 
 // refusalFor returns the error for a new call that may have been sent along with a refused one, or nil.
@@ -123,17 +166,14 @@ func (p *Pipeline) refusalFor(c *call, lane uint64) error {
 		delete(p.refusals, lane)
 		return nil
 	}
-	if r.digest == 0 {
-		r.at, r.digest = p.now, c.digest()
-		p.refusals[lane] = r
-	}
 	p.noteRefused(c, r.err)
 	return r.err
 }
 
 // noteRefused keeps the keys of a write. Another node does that for its own clients.
+// Reads get a MOVED by the session's rules, and a direct one asks for this replica's answer.
 func (p *Pipeline) noteRefused(c *call, err error) {
-	if !c.write || p.conn.FromNode {
+	if !c.write || p.conn.FromNode || isRedirection(err) {
 		return
 	}
 	if p.refusedKeys == nil {

@@ -220,8 +220,6 @@ func (s *Session) exec([][]byte) (any, error) {
 		return encoded(command.AppendNullArray(nil, s.Protocol)), nil
 	case len(t.words) == 0 && len(t.watched) == 0: // It has no slot to go to.
 		return arrayOf(t.replies, func(own []byte) any { return encoded(own) }), nil
-	case s.node.Chains() == 0:
-		return nil, backend.ErrNoMap
 	}
 	words := [][]byte{[]byte(command.ExecName), number(len(t.watched))}
 	for key, version := range t.watched {

@@ -1,0 +1,118 @@
+package server
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/server/redis"
+)
+
+// longSave is long enough to be the first part of a pipeline.
+var longSave = "SET b " + strings.Repeat("x", 600)
+
+func TestNoWritePassesOneThatCameBeforeTheMap(t *testing.T) {
+	const refused = "-TRYAGAIN this node..."
+	for _, first := range [][]string{{longSave}, {"MULTI", longSave, "EXEC"}} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.nodes["a"].known.Store(nil)
+			client := c.connect("a")
+			sendFirst := func(reply string) {
+				if client.send(first...); len(first) > 1 {
+					client.want("+OK", "+QUEUED")
+				}
+				client.want(reply)
+			}
+			sendFirst(refused)
+			time.Sleep(900 * time.Millisecond)
+			client.send(longSave + "2").want(refused)
+			c.tell("a")
+			time.Sleep(200 * time.Millisecond)
+			client.send("SET b 3", "GET b", "SET a 1").want(refused, refused, "+OK")
+			time.Sleep(time.Millisecond)
+			sendFirst("...")
+			client.send("STRLEN b", longSave+"2", "SET b 3").want(":600", "+OK", "+OK")
+		})
+	}
+}
+
+func TestNoWritePassesOneThatIsMovedAsTheHintEnds(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const moved = "-MOVED 3300 b:7000"
+		client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
+		c.chains[0].setMembers("b", "c", "a")
+		c.tell("a")
+		client.send("SET b 1").want(moved)
+		time.Sleep(redis.MovedFor - time.Millisecond)
+		client.send(longSave).want(moved)
+		time.Sleep(2 * time.Millisecond)
+		client.send("SET b 3", "SET f 1").want(moved, "+OK")
+		time.Sleep(time.Second)
+		client.send("SET b 4").want("+OK")
+	})
+}
+
+func TestNoDirectWritePassesOneThatIsMoved(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["b"].replicas[0] = &overtaken{Replica: c.nodes["a"].replicas[0]}
+		c.connect("b").send("PICKET DIRECT", "SET b 1", "SET b 2", "GET b").want("+OK", "-MOVED...", "-MOVED...", "$-1")
+	})
+}
+
+func TestNoWritePassesATTLThatTheClocksLeaveInDoubt(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		const refused = "-TRYAGAIN a deadline..."
+		f, client := c.chains[0], c.connect(node).send("SET b 1 PX 1000").want("+OK")
+		time.Sleep(time.Second)
+		f.locked(func() { f.loneClock = true })
+		f.doubtsClock.Store(true)
+		client.send("TTL b", "SET {b}after 1").want(refused, refused)
+		time.Sleep(time.Millisecond)
+
+		f.hold() // So the read follows the first write to the head.
+		client.send("SET {b}before 1", "TTL b", "SET {b}after 1")
+		synctest.Wait()
+		f.locked(func() { f.held = false })
+		f.commit()
+		client.want("+OK", refused, refused).send("GET {b}after").want("$-1")
+	})
+}
+
+// The first part of the pipeline ends in a write that is refused only for being behind a read.
+func TestNoWritePassesOneThatIsRefusedBehindARead(t *testing.T) {
+	for _, atOnce := range []bool{false, true} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			a := c.nodes["a"]
+			if atOnce {
+				a.replicas[0] = blocked{a.replicas[0]}
+			} else {
+				c.dirty(t)
+			}
+			client := c.connect("a").send("GET b", longSave).want("-TRYAGAIN...", "-TRYAGAIN...")
+			c.chains[0].locked(func() { c.chains[0].held = false })
+			time.Sleep(time.Millisecond)
+			client.send("SET b 2").want("-TRYAGAIN...").send(longSave, "SET b 2").want("+OK", "+OK")
+		})
+	}
+}
+
+func TestNoLaterPartOfAPipelinePassesAWriteThatTheHeadPutsOff(t *testing.T) {
+	for first, cause := range map[string]func(*fakeChain){
+		"TAGERASE {b}":       func(*fakeChain) {},
+		"INCR {b}bad":        func(f *fakeChain) { f.damagedWrites = 1 },
+		"PEXPIREAT {b}ttl 1": func(f *fakeChain) { f.loneClock = true },
+		"INCR b":             func(f *fakeChain) { f.refusal = chain.ErrRestoring },
+	} {
+		eachRoute(t, func(t *testing.T, c *cluster, node string) {
+			f, client := c.chains[0], c.connect(node)
+			client.send("MSET {b}wallet 5 {b}ttl 1", "TRANSFER {b} gift NOWAIT 4 GIVE {b}wallet {a}wallet 5").want("+OK", "+PENDING")
+			f.locked(func() { cause(f) })
+			client.send(first, longSave).want("-TRYAGAIN...", "-TRYAGAIN...")
+			f.locked(func() { f.loneClock, f.refusal = false, nil })
+			time.Sleep(time.Millisecond)
+			client.send("SET b 2").want("-TRYAGAIN...").send("GET b").want("$-1")
+		})
+	}
+}
