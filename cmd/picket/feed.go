@@ -61,6 +61,12 @@ func (c *feedCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := endHalfLine(os.Stdout, "/dev/stdout"); err != nil {
+		return err
+	}
+	if err := c.save(cursors, os.Stdout); err != nil { // Or a crash amid the first page would move --from newest.
+		return err
+	}
 	out, caughtUp, saved := bufio.NewWriter(os.Stdout), map[int]bool{}, time.Time{}
 	handle := func(page client.Page) error {
 		if err := printPage(out, page); err != nil {
@@ -137,6 +143,24 @@ func (c *feedCommand) start(ctx context.Context, store *client.Client) (cursors 
 	return cursors, nil
 }
 
+// endHalfLine ends the line that a crash has left unfinished in a file, which would spoil the next.
+// The output is open only for writing, so it is read by its path. If that fails, an empty line does least harm.
+func endHalfLine(output *os.File, path string) error {
+	info, err := output.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return nil
+	}
+	var last [1]byte
+	if file, err := os.Open(path); err == nil {
+		defer file.Close()
+		if _, err := file.ReadAt(last[:], info.Size()-1); err == nil && last[0] == '\n' {
+			return nil
+		}
+	}
+	_, err = output.WriteString("\n")
+	return err
+}
+
 type syncable interface {
 	Stat() (fs.FileInfo, error)
 	Sync() error
@@ -156,8 +180,8 @@ func (c *feedCommand) save(cursors []client.Cursor, output syncable) error {
 	return durable.ReplaceFile(c.Cursors, append(text, '\n'))
 }
 
+// printPage writes only whole lines, since a pipe takes a write of up to the buffer's size whole or not at all.
 func printPage(out *bufio.Writer, page client.Page) error {
-	lines := json.NewEncoder(out)
 	for _, e := range page.Entries {
 		line := feedLine{Chain: page.Chain, Cursor: e.Cursor, Time: e.Time.UTC().Format("2006-01-02T15:04:05.000Z"),
 			Requests: []feedRequest{}, Changes: [][]word{}}
@@ -167,9 +191,14 @@ func printPage(out *bufio.Writer, page client.Page) error {
 		for _, change := range e.Changes {
 			line.Changes = append(line.Changes, wordsOf(change))
 		}
-		if err := lines.Encode(line); err != nil {
+		text, err := json.Marshal(line)
+		if err != nil {
 			return err
 		}
+		if len(text) >= out.Available() {
+			out.Flush() // An error stays, for the last Flush.
+		}
+		out.Write(append(text, '\n'))
 	}
 	return out.Flush()
 }

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/alecthomas/kong"
@@ -26,6 +29,41 @@ func TestCursorsAreSavedOnlyOnceTheOutputIsSynced(t *testing.T) {
 	err = c.save([]client.Cursor{"1-2-3"}, unsyncable{output})
 	if _, missing := os.Stat(c.Cursors); err == nil || missing == nil {
 		t.Errorf("the cursors were saved (%v)", err)
+	}
+}
+
+func TestTheFeedStartsOnALineOfItsOwn(t *testing.T) {
+	for before, want := range map[string]string{"": "", "{}\n": "{}\n", "{}\n{\"cha": "{}\n{\"cha\n"} {
+		path := filepath.Join(t.TempDir(), "out.jsonl")
+		output, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer output.Close()
+		output.WriteString(before)
+		err = endHalfLine(output, path)
+		if after, _ := os.ReadFile(path); err != nil || string(after) != want {
+			t.Errorf("%q became %q (%v)", before, after, err)
+		}
+	}
+}
+
+type wholeLines struct{ t *testing.T }
+
+func (w wholeLines) Write(p []byte) (int, error) {
+	if !bytes.HasSuffix(p, []byte("\n")) {
+		w.t.Errorf("a write of %d bytes ends amid a line", len(p))
+	}
+	return len(p), nil
+}
+
+func TestTheFeedWritesOnlyWholeLines(t *testing.T) {
+	var page client.Page
+	for size := 0; size < 6000; size += 100 {
+		page.Entries = append(page.Entries, client.Entry{Changes: []client.Change{{Command: "DEL", Key: strings.Repeat("k", size)}}})
+	}
+	if err := printPage(bufio.NewWriter(wholeLines{t}), page); err != nil {
+		t.Error(err)
 	}
 }
 
