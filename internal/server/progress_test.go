@@ -65,7 +65,7 @@ func TestGoRedisIsNotToldToRepeatWritesThatWereApplied(t *testing.T) {
 			client := c.connect("a").send(greeting).want("...")
 			client.send("INCR b", "INCR a").want(bare, ":2")
 			client.send("INCR b").want(repeated)
-			client.send("INCR b", "GET a", "TXN a id 2 INCR a").want(repeated, "$1 2", "*1 :3")
+			client.send("INCR b", "TXN a id 2 INCR a", "TXN a id2 2 INCR {a}2", "GET a").want(repeated, "*1 :3", "*1 :1", "$1 3")
 
 			// This may be the first part of a pipeline, which has filled a buffer or a packet.
 			long := strings.Repeat("x", 600)
@@ -83,6 +83,26 @@ func TestGoRedisIsNotToldToRepeatWritesThatWereApplied(t *testing.T) {
 			client.send("INCR b").want(repeated)
 		})
 	}
+}
+
+// The TXN would not be applied twice, but the second GET would show it.
+func TestGoRedisIsNotToldToRepeatAReadThatATxnIsBehind(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].refusal = chain.ErrNoMajority
+		client := c.connect("a").send("hello 2").want("...")
+		client.send("INCR b", "GET a", "TXN a id 2 INCR a").want("-TRYAGAIN", "$-1", "*1 :1")
+		client.send("TXN b id 2 INCR b", "GET a").want("-TRYAGAIN ...", "$1 1")
+	})
+}
+
+func TestGoRedisIsNotToldToRepeatAWriteThatWaitsForTheMap(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["a"].known.Store(nil)
+		client := c.connect("a").send("hello 2").want("...")
+		client.send("CLUSTER SLOTS").want("-CLUSTERDOWN this node...")
+		time.AfterFunc(200*time.Millisecond, func() { c.tell("a") })
+		client.send("CLUSTER SLOTS", "INCR a").want("-CLUSTERDOWN", ":1")
+	})
 }
 
 // A stock client sends a refused write again, which would then undo those that had passed it.

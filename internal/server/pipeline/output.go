@@ -76,14 +76,27 @@ func (p *Pipeline) Reply(reply []byte) {
 // Fail answers the present request with an error.
 func (p *Pipeline) Fail(err error) { p.Reply(command.AppendError(p.Buffer(), err.Error())) }
 
-// withoutRepeat keeps a client from sending its whole pipeline again, if that could apply a write twice: one that
-// came after the numbered request, or is yet to be parsed. go-redis does so only for a TRYAGAIN that has a reason.
+// noteWrite moves lastUnrepeatable. A write with an ID may be repeated, but a read before it would then show its effect.
+func (p *Pipeline) noteWrite(c *call) {
+	if !c.request.HasID() {
+		p.lastUnrepeatable = c.number
+		return
+	}
+	if c.number > p.afterTxn {
+		p.lastUnrepeatable = c.number - 1
+	}
+	p.afterTxn = c.number + 1
+}
+
+// withoutRepeat keeps a client from sending its whole pipeline again, if that could repeat what must not be: a request that
+// came after the numbered one, or is yet to be parsed. go-redis does so only for these errors, and only if they have a reason.
 func (p *Pipeline) withoutRepeat(reply []byte, number uint64) []byte {
-	if !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) || p.conn.FromNode || !p.conn.RepeatsPipelines() ||
-		p.lastUnrepeatable <= number && !p.mayHaveMore() {
+	retried := bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) || bytes.HasPrefix(reply, []byte("-CLUSTERDOWN "))
+	if !retried || p.conn.FromNode || !p.conn.RepeatsPipelines() || p.lastUnrepeatable <= number && !p.mayHaveMore() {
 		return reply
 	}
-	return []byte("-TRYAGAIN\r\n")
+	code, _, _ := bytes.Cut(reply, []byte(" "))
+	return append(bytes.Clone(code), "\r\n"...)
 }
 
 const (

@@ -77,7 +77,8 @@ type Pipeline struct {
 
 	spare            *call  // for Parse, which uses it again until a request has to be queued
 	number           uint64 // the present request's place among all the connection's, from 0
-	lastUnrepeatable uint64 // that of the latest write with no request ID
+	lastUnrepeatable uint64 // that of the latest write with no request ID, or read that a later write may have changed
+	afterTxn         uint64 // one more than that of the latest write with an ID
 	sinceIdle        int    // the bytes that have arrived since all before them were answered
 	output
 	limits
@@ -180,8 +181,8 @@ func (p *Pipeline) Submit(request Request, options Options) {
 	c.protocol, c.direct, c.edit, c.editKeeps = options.Protocol, options.Direct, options.Edit, options.EditKeeps
 	c.write, c.step = c.request.IsWrite(), readMemory
 	c.request.SpillTo(c)
-	if c.write && !c.request.HasID() {
-		p.lastUnrepeatable = c.number
+	if c.write {
+		p.noteWrite(c)
 	}
 
 	slot, chains := c.request.Slot(), p.node.Chains()
