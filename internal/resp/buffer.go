@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	minBuffer = 1 << 10 // what a quiet connection holds
+	// MinBuffer is what a quiet connection holds.
+	MinBuffer = 1 << 10
 	// shrinkAfter is the number of small reads in a row that halve a buffer.
 	shrinkAfter = 64
 )
@@ -52,13 +53,13 @@ func (b *buffer) nextSize() int {
 	size := cap(b.data)
 	switch {
 	case size == 0:
-		return minBuffer
+		return MinBuffer
 	case b.Buffered() == size, len(b.data) == size && size < Small:
 		b.smallReads = 0
 		return 2 * size
 	case size > Small && b.Buffered() < Small/2:
 		return Small
-	case size == minBuffer || len(b.data) > size/4:
+	case size == MinBuffer || len(b.data) > size/4:
 		b.smallReads = 0
 	default:
 		if b.smallReads++; b.smallReads == shrinkAfter {

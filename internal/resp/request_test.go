@@ -91,7 +91,7 @@ func TestBufferShrinksAfterALargeRequest(t *testing.T) {
 	for r.Fill() == nil {
 		r.Next()
 	}
-	if cap(r.data) != minBuffer {
+	if cap(r.data) != MinBuffer {
 		t.Errorf("the buffer still holds %d bytes", cap(r.data))
 	}
 }

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/redis"
 )
 
@@ -115,4 +117,62 @@ func TestNoLaterPartOfAPipelinePassesAWriteThatTheHeadPutsOff(t *testing.T) {
 			client.send("SET b 2").want("-TRYAGAIN...").send("GET b").want("$-1")
 		})
 	}
+}
+
+// Each part but the last ends amid a request, so the client has not paused.
+func TestARefusalLastsWhileItsPipelineIsArriving(t *testing.T) {
+	for _, pause := range []time.Duration{time.Millisecond, time.Second} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			const refused = "-TRYAGAIN..."
+			f, client := c.chains[0], c.connect("a")
+			f.locked(func() { f.refusal = chain.ErrNoMajority })
+			client.pour([]byte("INCR {b}changes\r\n"+longSave+"\r\nSET a ")).want(refused, refused)
+			f.locked(func() { f.refusal = nil })
+			for range 2 {
+				time.Sleep(pause)
+				client.pour([]byte("x"))
+				synctest.Wait()
+			}
+			client.send("", "INCR {b}changes", "SET b 2").want("+OK", refused, refused)
+			time.Sleep(time.Millisecond)
+			client.send("INCR {b}changes", longSave).want(":1", "+OK")
+		})
+	}
+}
+
+// slowReads is a replica whose every clean read takes a moment.
+type slowReads struct{ backend.Replica }
+
+func (r slowReads) Peek(keys ...[]byte) backend.Peek {
+	time.Sleep(time.Microsecond)
+	return r.Replica.Peek(keys...)
+}
+
+// The node never waits for the client, and needs many reads of the socket to get to the write.
+func TestNoWriteFarDownAPipelinePassesAReadThatIsRefused(t *testing.T) {
+	c := newCluster(t, Options{})
+	a := c.nodes["a"]
+	a.replicas[0], a.replicas[1] = blocked{a.replicas[0]}, slowReads{a.replicas[1]}
+	const reads = 200
+	client := newClient(t, c.dial("a")).send("GET b", strings.Repeat("GET {a}"+mib[:100]+"\r\n", reads)+"SET b 1")
+	client.want("-TRYAGAIN...").want(slices.Repeat([]string{"$-1"}, reads)...).want("-TRYAGAIN...")
+}
+
+func TestAnOldRefusalDoesNotEndAmidAPipeline(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const refused = "-TRYAGAIN..."
+		f, client := c.chains[0], c.connect("a")
+		f.locked(func() { f.refusal = chain.ErrNoMajority })
+		client.send("INCR {b}changes", longSave).want(refused, refused)
+		f.locked(func() { f.refusal = nil })
+		time.Sleep(time.Millisecond)
+		client.send("SET b 1", "INCR {b}changes", "SET b 2").want(refused, refused, refused)
+
+		// Each of these takes two seconds to arrive, with no silence between them.
+		for _, want := range []string{refused, refused, refused, "+OK"} {
+			client.pour([]byte("SET b 1\r\nSET b ")).want(want)
+			time.Sleep(2 * time.Second)
+			client.send("2").want(want)
+		}
+	})
 }

@@ -107,6 +107,7 @@ type Pipeline struct {
 
 	now     time.Duration
 	arrived time.Duration // when the present batch of requests did
+	began   time.Duration // when the first of the bytes in sinceIdle did
 	input   inputClock
 	// readsArrived is the time of arrival that this batch's reads give the replicas (chain.Read.Arrived), so
 	// that they can share one question to the tail. It is chain.JustNow until the first of them is dirty.
@@ -124,10 +125,16 @@ func (s *Shared) New(conn Conn) *Pipeline {
 // BeginBatch must follow each read of the socket. Its bytes count as work, since they may hold no request at all.
 func (p *Pipeline) BeginBatch(bytes int) {
 	p.work += 1 + bytes>>7
-	p.sinceIdle += bytes
 	p.readClock()
+	if p.sinceIdle == 0 {
+		p.began = p.now
+	}
+	p.sinceIdle += bytes
 	p.arrived, p.input.arrived, p.readsArrived, p.refusedKeys = p.now, p.input.now, chain.JustNow, nil
 	p.stopped.age(p.now)
+	if p.sinceIdle >= resp.MinBuffer { // A shorter read has emptied the socket.
+		p.LeaveUnread()
+	}
 }
 
 func (p *Pipeline) readClock() {

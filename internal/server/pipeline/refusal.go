@@ -23,6 +23,7 @@ type refusal struct {
 	err    error
 	at     time.Duration
 	until  time.Duration // by the inputClock
+	breaks uint64        // the inputClock's, as of the latest write that was refused
 	digest uint64        // of the first refused write, whose repeat shows that the client has heard
 }
 
@@ -34,10 +35,11 @@ const (
 )
 
 // inputClock times a client's silences. It stands still from when the node leaves a connection unread until it has
-// caught up, since what it reads meanwhile may have been sent at once.
+// caught up, and amid a request, since what it reads meanwhile may have been sent at once.
 type inputClock struct {
 	now, arrived time.Duration
 	stopped      bool
+	breaks       uint64 // rises whenever all that has come is parsed
 }
 
 // LeaveUnread must come before the connection waits for anything but input.
@@ -45,13 +47,17 @@ func (p *Pipeline) LeaveUnread() { p.input.stopped = true }
 
 // CaughtUp must follow a read that has found the socket empty.
 func (p *Pipeline) CaughtUp() {
-	p.input.stopped = false
+	p.input.stopped = p.conn.HasInput()
 	p.noteIdle()
 }
 
 // noteIdle forgets the last pipeline, if all that has been sent is answered.
 func (p *Pipeline) noteIdle() {
-	if p.front == nil && !p.conn.HasInput() && !p.input.stopped {
+	if p.conn.HasInput() || p.input.stopped {
+		return
+	}
+	p.input.breaks++
+	if p.front == nil {
 		p.sinceIdle, p.refusedKeys = 0, nil
 		if p.input.now >= p.refusingUntil {
 			p.refusals = nil
@@ -141,7 +147,7 @@ func (p *Pipeline) remember(c *call, lane uint64, err error) {
 	if p.refusals == nil {
 		p.refusals = map[uint64]refusal{}
 	}
-	r := refusal{err: err, at: p.now, until: until}
+	r := refusal{err: err, at: p.now, until: until, breaks: p.input.breaks}
 	if c.write {
 		r.digest = c.digest()
 	}
@@ -162,10 +168,16 @@ func (p *Pipeline) refusalFor(c *call, lane uint64) error {
 	if !found || !c.keepsOrder() {
 		return p.missesWrite(c)
 	}
-	if p.input.arrived > r.until || p.arrived > r.at+longestRefusal || p.arrived > r.at && c.digest() == r.digest {
+	// A pipeline may have the same plain write twice, so that is a repeat only after a break.
+	repeat := p.arrived > r.at && (p.input.breaks > r.breaks || c.request.HasID()) && c.digest() == r.digest
+	// If it can, it ends between two pipelines.
+	tooOld := p.began > r.at+longestRefusal || p.arrived > max(r.at, p.began)+longestRefusal
+	if repeat || tooOld || p.input.arrived > r.until {
 		delete(p.refusals, lane)
 		return nil
 	}
+	r.breaks = p.input.breaks
+	p.refusals[lane] = r
 	p.noteRefused(c, r.err)
 	return r.err
 }
