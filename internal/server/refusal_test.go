@@ -176,3 +176,28 @@ func TestAnOldRefusalDoesNotEndAmidAPipeline(t *testing.T) {
 		}
 	})
 }
+
+func TestATransfersTakeKeepsItsPlaceAmongRefusedWrites(t *testing.T) {
+	const gift = "TRANSFER {b} gift NOWAIT 4 GIVE {b}wallet {a}wallet 5"
+	for _, order := range [][2]string{{"INCRBY {b}wallet 5", gift}, {gift, "DEL {b}wallet"}} {
+		eachRoute(t, func(t *testing.T, c *cluster, node string) {
+			f, client := c.chains[0], c.connect(node).send("SET {b}wallet 5").want("+OK")
+			f.locked(func() { f.refusal = chain.ErrNoMajority })
+			client.send(order[0], "GET {a}"+mib[:600]).want("-TRYAGAIN...", "$-1")
+			f.locked(func() { f.refusal = nil })
+			time.Sleep(time.Millisecond)
+			client.send(order[1]).want("-TRYAGAIN...").send("GET {b}wallet").want("$1 5")
+		})
+	}
+}
+
+func TestAClaimThatWaitsForARefundStopsNoOther(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		claim := func(id, stock string) string {
+			return "TRANSFER {b} " + id + " NOWAIT 4 GIVE {b}" + stock + " {a}bag 1"
+		}
+		client := c.connect(node).send("MSET {b}swords 1 {b}bows 1", claim("first", "swords")).want("+OK", "+PENDING")
+		client.send(claim("second", "swords"), "GET {a}"+mib[:600]).want("-TRYAGAIN the goods are held...", "$-1")
+		client.send(claim("third", "bows")).want("+PENDING")
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 )
 
@@ -69,9 +70,6 @@ var digestSeed = maphash.MakeSeed()
 
 func (c *call) digest() uint64 { return maphash.Bytes(digestSeed, c.arena) }
 
-// keepsOrder reports whether the call is a write that must neither pass another nor be passed. Transfers keep no order.
-func (c *call) keepsOrder() bool { return c.write && !c.request.IsTransfer() }
-
 // tryAgain returns the TRYAGAIN with which a call has finished, or nil.
 func (c *call) tryAgain() error {
 	if c.failure == nil && bytes.HasPrefix(c.reply, []byte("-TRYAGAIN ")) {
@@ -86,13 +84,11 @@ func (c *call) tryAgain() error {
 func (p *Pipeline) Refuse(request Request, err error) {
 	c, lane := request.call, laneKey(p.note.ID, request.Slot())
 	c.write = request.IsWrite()
-	switch {
-	case c.write && !c.keepsOrder():
-	case c.write && p.refusalFor(c, lane) != nil: // The client will still send the first one again first.
+	if c.write && p.refusalFor(c, lane) != nil { // The client will still send the first one again first.
 		r := p.refusals[lane]
 		r.err, r.until = err, max(r.until, p.restArrivesBy(c))
 		p.refusals[lane], p.refusingUntil = r, max(p.refusingUntil, r.until)
-	default:
+	} else {
 		p.noteRefused(c, err)
 		p.remember(c, lane, err)
 	}
@@ -102,9 +98,6 @@ func (p *Pipeline) Refuse(request Request, err error) {
 // refuseBehind follows the end of a lane's first call.
 func (p *Pipeline) refuseBehind(c *call) {
 	l := c.lane
-	if c.write && !c.keepsOrder() {
-		return
-	}
 	if c.refusal != nil {
 		// The first write that is refused behind a read starts the second. After a broken link the order is in doubt anyway.
 		if r, found := p.refusals[l.key]; found && r.digest == 0 && c.write && c.failure == c.refusal && c.failure != errPassed {
@@ -116,14 +109,15 @@ func (p *Pipeline) refuseBehind(c *call) {
 	if isRedirection(c.failure) && !p.conn.FromNode {
 		err = c.failure
 	}
-	if err == nil {
+	// A claim that waits for a refund must not stop a drop's other claims, nor the restocking.
+	if err == nil || err.Error() == command.ErrInEscrow.Error() {
 		return
 	}
 	p.noteRefused(c, err)
 	if c.write || l.lastWrite > c.number {
 		l.lastWrite = 0
 		for behind := c.nextInLane; behind != nil; behind = behind.nextInLane {
-			if behind.keepsOrder() || p.missesWrite(behind) != nil {
+			if behind.write || p.missesWrite(behind) != nil {
 				behind.refusal = err
 				p.noteRefused(behind, err)
 				l.fence.Store(true)
@@ -165,7 +159,7 @@ func (p *Pipeline) restArrivesBy(c *call) time.Duration {
 // refusalFor returns the error for a new call that may have been sent along with a refused one, or nil.
 func (p *Pipeline) refusalFor(c *call, lane uint64) error {
 	r, found := p.refusals[lane]
-	if !found || !c.keepsOrder() {
+	if !found || !c.write {
 		return p.missesWrite(c)
 	}
 	// A pipeline may have the same plain write twice, so that is a repeat only after a break.
