@@ -19,6 +19,7 @@ type buffer struct {
 	start      int // data[start:] is unconsumed
 	smallReads int
 	lastRead   int
+	filled     bool // that read took all the room that it had
 }
 
 func (b *buffer) unread() []byte { return b.data[b.start:] }
@@ -28,6 +29,9 @@ func (b *buffer) Buffered() int { return len(b.data) - b.start }
 
 // LastRead returns the number of bytes that the latest Fill has brought.
 func (b *buffer) LastRead() int { return b.lastRead }
+
+// Filled reports whether the latest Fill has left no room, so that the source may have had more.
+func (b *buffer) Filled() bool { return b.filled }
 
 // Fill reads from the source once. It invalidates what was returned before.
 func (b *buffer) Fill() error { return b.fill(b.nextSize(), math.MaxInt32) }
@@ -40,8 +44,9 @@ func (b *buffer) fill(size, most int) error {
 		b.data = b.data[:copy(b.data, b.unread())]
 	}
 	b.start = 0
-	n, err := b.src.Read(b.data[len(b.data):min(size, len(b.data)+most)])
-	b.data, b.lastRead = b.data[:len(b.data)+n], n
+	room := b.data[len(b.data):min(size, len(b.data)+most)]
+	n, err := b.src.Read(room)
+	b.data, b.lastRead, b.filled = b.data[:len(b.data)+n], n, n == len(room)
 	if n > 0 {
 		return nil // An error that came with data comes again.
 	}

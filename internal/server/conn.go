@@ -175,10 +175,11 @@ func (c *conn) serve() error {
 // readBatch reads the socket once. The requests that this brings are a batch.
 func (c *conn) readBatch() error {
 	c.requests.Retained = c.session.Retained()
+	continues := c.requests.Filled() || c.requests.Buffered() > 0
 	err := c.requests.Fill()
 	switch err {
 	case nil:
-		c.pipeline.BeginBatch(c.requests.LastRead())
+		c.pipeline.BeginBatch(c.requests.LastRead(), continues)
 		c.inBatch = 0
 	case eventloop.ErrWouldBlock:
 		c.pipeline.CaughtUp()

@@ -201,3 +201,16 @@ func TestAClaimThatWaitsForARefundStopsNoOther(t *testing.T) {
 		client.send(claim("third", "bows")).want("+PENDING")
 	})
 }
+
+func TestNoReadFarDownAPipelineMissesAWriteThatIsRefused(t *testing.T) {
+	for _, padding := range []int{0, 1} { // With none, each read of the socket ends between two requests.
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute)))
+			const reads = 1000
+			pipeline := "SET b 12345678" + mib[:padding] + "\r\n" + strings.Repeat("GET {a}1234567\r\n", reads) + "GET b\r\n"
+			client := c.connect("a").pour([]byte(pipeline))
+			client.want("-TRYAGAIN...").want(slices.Repeat([]string{"$-1"}, reads)...).want("-TRYAGAIN...")
+			client.send("GET b").want("$-1")
+		})
+	}
+}

@@ -89,7 +89,8 @@ type Pipeline struct {
 	due           []*lane            // to be advanced
 	refusals      map[uint64]refusal // by lane, which they outlast
 	refusingUntil time.Duration      // the end of the last of those
-	refusedKeys   map[string]error   // those of the writes that have been refused since the present batch arrived
+	refusedKeys   map[string]error   // those of the writes that have been refused since the present batch, or one that it continues, arrived
+	refusedSize   int                // roughly, in bytes
 	abandoned     bool               // by its client
 
 	// These are for another node's connection.
@@ -123,14 +124,18 @@ func (s *Shared) New(conn Conn) *Pipeline {
 }
 
 // BeginBatch must follow each read of the socket. Its bytes count as work, since they may hold no request at all.
-func (p *Pipeline) BeginBatch(bytes int) {
+// A batch continues the last if that ended amid a request, or for lack of room.
+func (p *Pipeline) BeginBatch(bytes int, continues bool) {
 	p.work += 1 + bytes>>7
 	p.readClock()
 	if p.sinceIdle == 0 {
 		p.began = p.now
 	}
 	p.sinceIdle += bytes
-	p.arrived, p.input.arrived, p.readsArrived, p.refusedKeys = p.now, p.input.now, chain.JustNow, nil
+	p.arrived, p.input.arrived, p.readsArrived = p.now, p.input.now, chain.JustNow
+	if !continues || p.refusedSize > mostRefusedKeys {
+		p.refusedKeys = nil
+	}
 	p.stopped.age(p.now)
 	if p.sinceIdle >= resp.MinBuffer { // A shorter read has emptied the socket.
 		p.LeaveUnread()

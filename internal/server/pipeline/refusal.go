@@ -33,6 +33,8 @@ const (
 	refusalLasts = time.Second
 	// longestRefusal is by the real clock, since the node may never catch up with a busy connection.
 	longestRefusal = 5 * time.Second
+	// mostRefusedKeys is in bytes, with keyOverhead for each. No more are kept from one batch to the next.
+	mostRefusedKeys, keyOverhead = 256 << 10, 48
 )
 
 // inputClock times a client's silences. It stands still from when the node leaves a connection unread until it has
@@ -183,10 +185,11 @@ func (p *Pipeline) noteRefused(c *call, err error) {
 		return
 	}
 	if p.refusedKeys == nil {
-		p.refusedKeys = map[string]error{}
+		p.refusedKeys, p.refusedSize = map[string]error{}, 0
 	}
 	for _, key := range c.Keys() {
 		p.refusedKeys[string(key)] = err
+		p.refusedSize += len(key) + keyOverhead
 	}
 }
 
