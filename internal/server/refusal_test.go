@@ -191,14 +191,18 @@ func TestATransfersTakeKeepsItsPlaceAmongRefusedWrites(t *testing.T) {
 	}
 }
 
-func TestAClaimThatWaitsForARefundStopsNoOther(t *testing.T) {
+func TestOnlyTransfersPassOneThatWaitsForARefund(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		claim := func(id, stock string) string {
 			return "TRANSFER {b} " + id + " NOWAIT 4 GIVE {b}" + stock + " {a}bag 1"
 		}
 		client := c.connect(node).send("MSET {b}swords 1 {b}bows 1", claim("first", "swords")).want("+OK", "+PENDING")
 		client.send(claim("second", "swords"), "GET {a}"+mib[:600]).want("-TRYAGAIN the goods are held...", "$-1")
-		client.send(claim("third", "bows")).want("+PENDING")
+		client.send(claim("second", "swords"), claim("third", "bows")).want("-TRYAGAIN the goods are held...", "+PENDING")
+
+		// Any other write would change what the claim finds when it is sent again.
+		client.send(claim("second", "swords"), "SET {b}swords 9").want("-TRYAGAIN...", "-TRYAGAIN...")
+		client.send("INCR {b}swords", claim("second", "swords")).want(":1", "+PENDING")
 	})
 }
 

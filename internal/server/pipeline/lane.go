@@ -59,8 +59,9 @@ type lane struct {
 	// troubledSince is when the first attempt began that has failed, if none has succeeded since. Otherwise it is never.
 	troubledSince time.Duration
 	// While fence is set, the head runs none of the calls: one's reply has outgrown its room, or their client has gone.
-	fence        atomic.Bool
-	due, blocked bool // listed in Pipeline.due, and in limits.blocked
+	fence         atomic.Bool
+	onlyTransfers atomic.Bool // is a fence to other writes, behind a transfer that has found its goods held
+	due, blocked  bool        // listed in Pipeline.due, and in limits.blocked
 }
 
 const never = time.Duration(math.MaxInt64 / 2)
@@ -360,6 +361,7 @@ func (p *Pipeline) restart(l *lane) bool {
 		c.reply, c.claim, c.err = c.reply[:0], nil, nil
 	}
 	l.fence.Store(false)
+	l.onlyTransfers.Store(false)
 	l.held = l.first
 	return true
 }
@@ -386,7 +388,8 @@ func (p *Pipeline) startHeld(l *lane) bool {
 	if !p.getShares(c, link != nil) {
 		return false
 	}
-	l.link, l.held, c.fence, c.ran = link, c.nextInLane, &l.fence, false
+	l.link, l.held, c.ran = link, c.nextInLane, false
+	c.fence, c.onlyTransfers = &l.fence, &l.onlyTransfers
 	p.handOver(c, link)
 	return true
 }

@@ -111,23 +111,46 @@ func (p *Pipeline) refuseBehind(c *call) {
 	if isRedirection(c.failure) && !p.conn.FromNode {
 		err = c.failure
 	}
-	// A claim that waits for a refund must not stop a drop's other claims, nor the restocking.
-	if err == nil || err.Error() == command.ErrInEscrow.Error() {
+	if err == nil {
+		return
+	}
+	// A claim that waits for a refund must not stop a drop's other claims. Nor is it remembered,
+	// since it may be retried for as long as another chain is down, and its own chain is whole.
+	if c.failure == nil && c.awaitsRefund(c.reply) {
+		behind := c.nextInLane
+		for behind != nil && !behind.isOtherWrite() {
+			behind = behind.nextInLane
+		}
+		p.refuseFrom(behind, err)
 		return
 	}
 	p.noteRefused(c, err)
 	if c.write || l.lastWrite > c.number {
-		l.lastWrite = 0
-		for behind := c.nextInLane; behind != nil; behind = behind.nextInLane {
-			if behind.write || p.missesWrite(behind) != nil {
-				behind.refusal = err
-				p.noteRefused(behind, err)
-				l.fence.Store(true)
-			}
-		}
+		p.refuseFrom(c.nextInLane, err)
 	}
 	p.remember(c, l.key, err)
 }
+
+// refuseFrom dooms the writes of a lane from the given call on, and the reads that would miss them.
+func (p *Pipeline) refuseFrom(c *call, err error) {
+	for ; c != nil; c = c.nextInLane {
+		c.lane.lastWrite = 0
+		if c.write || p.missesWrite(c) != nil {
+			c.refusal = err
+			p.noteRefused(c, err)
+			c.lane.fence.Store(true)
+		}
+	}
+}
+
+var inEscrow = command.AppendError(nil, command.ErrInEscrow.Error())
+
+// awaitsRefund reports whether the call is a transfer, and the reply says that others hold its goods.
+func (c *call) awaitsRefund(reply []byte) bool {
+	return c.request.IsTransfer() && bytes.Equal(reply, inEscrow)
+}
+
+func (c *call) isOtherWrite() bool { return c.write && !c.request.IsTransfer() }
 
 func isRedirection(err error) bool {
 	_, is := err.(backend.Redirection)
