@@ -173,6 +173,7 @@ func TestAnOldRefusalDoesNotEndAmidAPipeline(t *testing.T) {
 			client.pour([]byte("SET b 1\r\nSET b ")).want(want)
 			time.Sleep(2 * time.Second)
 			client.send("2").want(want)
+			synctest.Wait() // The node finds the socket empty.
 		}
 	})
 }

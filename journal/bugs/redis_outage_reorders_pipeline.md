@@ -11,8 +11,8 @@ Script: `redis_outage_reorders_pipeline`. **Partly fixed.**
   A write could still pass one that was refused or turned away while it was between two nodes. A forwarded request now says that it is behind another, and the head runs none such after a refusal.
 
   What is left is a part of a pipeline that comes over a second late, or after a first part that is shorter than a packet. The node cannot tell that from a new request.
-  Nor can it tell a part that starts with the very write that was refused from the client's retry. And the second may end amid a later pipeline:
-  a shared connection that never pauses looks like one endless pipeline, so any refusal that ends at all can end there.
+  Nor can it tell the client's retry from a part that comes after a break and starts with the very write that was refused. The second may also run out in a break between two parts of a later pipeline.
+  And a pipeline that takes over five seconds outlasts the refusal: a shared connection that never pauses looks like an endless one, and must get its writes through some time.
 - **Test.** `TestNoWritePassesOneThatAShortChainRefuses` and `TestNoForwardedWritePassesOneThatIsRefusedWhileItIsOnItsWay` in `internal/server`. `test/known/redis_outage_reorders_pipeline.py` shows the late part.
 - **Cost.** A busy connection may get TRYAGAIN on one slot for up to a second after its chain has recovered, and for as long as it keeps sending a write there that is refused.
   A link's notes have a new bit, which earlier releases ignore.

@@ -1,6 +1,6 @@
 # As a starting node got its map, a pipeline's last writes passed its first
 
-Script: `redis_starting_node_reorders_pipeline`. **Fixed.**
+Scripts: `redis_starting_node_reorders_pipeline`, `redis_restart_reorders_pipeline` and `redis_write_passes_doubted_ttl`. **Fixed.**
 
 - **Found by** independent testing of `4ee9624`.
 - **How it showed.** Of 41 writes of one key, 30 got TRYAGAIN and the rest were applied. After the client's retries the key had the 30th value.

@@ -1,0 +1,10 @@
+# A read far down a pipeline missed a refused write
+
+Script: `redis_read_in_socket_passes_refused_write`. **Fixed.**
+
+- **Found by** a tester of `74c8987`.
+- **How it showed.** In one write of 26 KB, `SET k` got TRYAGAIN and `GET k` the old value.
+- **Cause.** The refused keys were forgotten at each read of the socket.
+- **Fix.** They are kept if the last read filled the buffer or ended amid a request, up to 256 KiB of them. [A later part](redis_read_passes_refused_write.md) is still served.
+- **Test.** `TestNoReadFarDownAPipelineMissesAWriteThatIsRefused` in `internal/server`.
+- **Cost.** On a busy shared connection, a few more reads of a refused write's key get TRYAGAIN.
