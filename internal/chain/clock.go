@@ -21,16 +21,18 @@ type clock struct {
 
 	trusted offset // the last agreed one that was not in doubt
 	since   Time   // when that began, or last jumped
-	// doubted is set while the agreed time lies far from the trusted one, which it has since jumpedAt.
+	// doubted is set while the agreed time lies far from the trusted one, which had held for so long when it last jumped.
 	doubted                bool
+	held                   time.Duration
 	jumpedAt, doubtedUntil Time
 	// split is set while half of the clocks are far from the other half, so that no time has a majority.
 	split bool
 	// borneOut is set if more clocks than two wrong ones have shown the agreed time, since it last jumped.
 	borneOut bool
 	// heard is a mate's doubt, for a replica that has come since the jump has seen none itself. It is heeded while it holds of the chain's time.
-	heard  timeDoubt
-	heeded bool
+	heard       timeDoubt
+	heeded      bool
+	heededSince Time
 	// setBack is set if either doubt is of a jump back.
 	setBack bool
 
@@ -53,20 +55,23 @@ const (
 
 // agree takes the offset that most clocks bear out. If they jump together, either time may be the wrong one, and neither deleting nor
 // a deadline that is too soon can be undone. So the new time is doubted for as long as the old one had lasted, or as the jump was long.
-func (c *clock) agree(now Time, to offset) {
+func (c *clock) agree(now Time, to offset, steady bool) {
 	jump := (to - c.trusted).Abs()
-	corrected := c.heeded && (to-c.heard.trusted).Abs() <= smallestJump // back to a time from before this replica came
-	if c.agreed && jump > smallestJump && !corrected {
-		if !c.doubted {
-			c.jumpedAt = now
+	switch {
+	case !c.agreed:
+		c.since = now
+	case jump > smallestJump:
+		if !c.doubted || !steady {
+			c.jumpedAt, c.held = now, now-c.since
+			if c.heeded && (to-c.heard.trusted).Abs() <= smallestJump {
+				c.held = c.heededSince - c.since // Against the time that a mate trusts, this one counts only until that mate objected.
+			}
 		}
-		c.doubtedUntil = c.jumpedAt + min(c.jumpedAt-c.since, jump, longestDoubt)
+		c.doubtedUntil = c.jumpedAt + min(c.held, jump, longestDoubt)
 		if c.doubted = now < c.doubtedUntil; c.doubted {
 			return
 		}
-	}
-	if !c.agreed || jump > smallestJump {
-		c.since = now
+		c.since = c.jumpedAt
 	}
 	c.agreed, c.trusted, c.doubted = true, to, false
 }
@@ -98,10 +103,15 @@ func (c *clock) hear(now Time, grant *Message) {
 }
 
 // unknown reports whether the time may be far behind: it has just jumped back, or is only that of the half which happened to be heard first.
-func (c *clock) unknown() bool { return c.setBack || c.agreed && c.split && !c.borneOut }
+func (c *clock) unknown() bool { return c.setBack || c.guessed() }
+
+func (c *clock) guessed() bool { return c.agreed && c.split && !c.borneOut }
 
 // review says which doubts hold of the chain's time.
 func (c *clock) review(now Time, current offset) {
+	if !c.heeded {
+		c.heededSince = now
+	}
 	c.heeded = now < c.heard.until && (current-c.heard.trusted).Abs() > smallestJump
 	c.setBack = c.doubted && current < c.trusted || c.heeded && current < c.heard.trusted
 }
@@ -163,6 +173,7 @@ func (r *Replica) setClock() {
 	n := len(lows)
 	needed := min(clocksNeeded, r.sizes().Replicas)
 	enough := n >= needed
+	guessed := r.clock.guessed() && !r.clock.doubted
 	if enough {
 		apart := lows[n/2] - highs[(n-1)/2]
 		if r.clock.split = apart > smallestJump; apart > r.settings.Lease && r.clock.agreed {
@@ -174,7 +185,11 @@ func (r *Replica) setClock() {
 		agreed := min(max(own, lows[(n-1)/2]), highs[n/2])
 		steady := (agreed - offset(r.gate.clockOffset.Load())).Abs() <= smallestJump
 		r.clock.borneOut = r.clock.borneOut && steady || clocksNear(agreed, lows) >= needed
-		r.clock.agree(r.now, agreed)
+		if guessed && !steady && r.clock.borneOut {
+			// A guess that is outvoted has never held. It is kept just long enough for a mate that saw a real jump to say so.
+			r.clock.since = max(r.clock.since, r.now-2*r.settings.Lease)
+		}
+		r.clock.agree(r.now, agreed, steady)
 		r.gate.clockOffset.Store(int64(agreed))
 		r.gate.clockAgreed.Store(true)
 	case !r.clock.agreed:
