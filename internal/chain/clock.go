@@ -38,6 +38,8 @@ type clock struct {
 
 	// seconded is the last asker's clock that bore this one out, until the time is agreed.
 	seconded clockReading
+	// suspectSince is when this replica began to head the chain by a clock that no other bears out, or 0.
+	suspectSince Time
 }
 
 // timeDoubt says that no time far from the trusted one is to be believed yet.
@@ -197,6 +199,18 @@ func (r *Replica) setClock() {
 	}
 	r.clock.review(r.now, offset(r.gate.clockOffset.Load()))
 	r.gate.clockDoubted.Store(r.clock.isHeldBack())
+	r.reviewOwnClock()
+}
+
+// reviewOwnClock gives the others some leases to speak up, so that a mere restart raises no alarm.
+func (r *Replica) reviewOwnClock() {
+	c := &r.clock
+	if !r.isHead() || !r.isOpen() || !r.ownClockSuspect() {
+		c.suspectSince = 0
+	} else if c.suspectSince == 0 {
+		c.suspectSince = r.now
+	}
+	r.gate.clockUnconfirmed.Store(c.suspectSince != 0 && r.now-c.suspectSince > 5*r.settings.Lease)
 }
 
 func clocksNear(to offset, clocks []offset) (near int) {
@@ -221,3 +235,6 @@ func (g *Gate) ClockAgreed() bool { return g.clockAgreed.Load() }
 
 // ClockDoubted reports whether those clocks have lately jumped together, or are split.
 func (g *Gate) ClockDoubted() bool { return g.clockDoubted.Load() }
+
+// ClockUnconfirmed reports whether this head has refused lifetimes for a while, since no other clock bears its own out.
+func (g *Gate) ClockUnconfirmed() bool { return g.clockUnconfirmed.Load() }

@@ -215,6 +215,8 @@ func (n *node) do(verb string, args []string) error {
 		}
 	case "horizon":
 		n.printf("horizon: %v after the cluster's creation", command.Horizon(n.state).Sub(n.settings.Created))
+	case "clock":
+		n.printf("%s's clock: unconfirmed=%t", n.name, n.Gate().ClockUnconfirmed())
 	case "answers":
 		n.printf("%s has answered %d questions", n.name, n.Status(n.now).Answered)
 	default:

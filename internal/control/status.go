@@ -79,6 +79,7 @@ type NodeStatus struct {
 	Quarantine  *Quarantine    `json:"quarantine,omitempty"`
 
 	ClockDoubted bool `json:"clock_doubted,omitempty"` // see Traffic.ClockDoubted
+	LoneClock    bool `json:"lone_clock,omitempty"`    // see Traffic.LoneClock
 }
 
 // Quarantine says why a node that runs is kept out of the chains (M6).

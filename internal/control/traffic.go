@@ -34,6 +34,8 @@ type Traffic struct {
 	Damaged []view.ChainID `json:"damaged,omitempty"`
 	// ClockDoubted says that one of the node's chains expires nothing, since it cannot trust its clocks (E1).
 	ClockDoubted bool `json:"clock_doubted,omitempty"`
+	// LoneClock says that the node heads a chain which refuses lifetimes, since no other clock has borne its own out (E1).
+	LoneClock bool `json:"lone_clock,omitempty"`
 	// Aside lists the files of writes that the node has set aside, since their chains went on without them (C7).
 	Aside []string `json:"aside,omitempty"`
 	// Differences are what the node's scrubs have found between replicas, with what to do about each.

@@ -76,6 +76,10 @@ func problems(s *control.Status, f findings) []control.Problem {
 			counted(len(doubting), "node"), abridge(doubting)),
 			"Check the time of day on each, and set the wrong ones right before you restart any. A jump is believed within the hour, and what it makes due is then deleted.")
 	}
+	if lone := nodesThat(s, func(n control.NodeStatus) bool { return n.LoneClock }); len(lone) > 0 {
+		add(fmt.Sprintf("Chains headed by %s (%s) refuse writes with a lifetime: since it started, no other node has borne the head's clock out.", counted(len(lone), "node"), abridge(lone)),
+			"Start another node. If one runs, check the time of day on both.")
+	}
 	for _, n := range s.Nodes {
 		for _, difference := range n.Differences {
 			what, fix, _ := strings.Cut(difference, ". ")

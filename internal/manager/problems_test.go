@@ -50,3 +50,11 @@ func TestADoubtedClockIsAProblem(t *testing.T) {
 		t.Errorf("%+v", found)
 	}
 }
+
+func TestALoneClockIsAProblem(t *testing.T) {
+	status := &control.Status{Leader: "m1", Chains: make([]control.ChainStatus, 1),
+		Nodes: []control.NodeStatus{{NodeInfo: view.NodeInfo{Name: "n1"}, Up: true, LoneClock: true}}}
+	if found := problems(status, findings{}); len(found) != 1 || !strings.Contains(found[0].What, "(n1) refuse writes with a lifetime") {
+		t.Errorf("%+v", found)
+	}
+}

@@ -56,16 +56,16 @@ func (n *node) tick(ctx context.Context) {
 
 // watchClocks reports whether any chain doubts its time (E1), and tells the operator when that begins.
 func (n *node) watchClocks(before bool) (doubted bool) {
-	if doubted = n.clockDoubted(); doubted && !before {
+	if doubted = n.anyGate((*chain.Gate).ClockDoubted); doubted && !before {
 		n.Logger.Error("a chain expires nothing, since half of its clocks are far from the rest, or most have jumped together; " +
 			"set the wrong ones right, and within the hour after such a jump")
 	}
 	return doubted
 }
 
-func (n *node) clockDoubted() bool {
+func (n *node) anyGate(says func(*chain.Gate) bool) bool {
 	for r := range n.replicas() {
-		if r.gate.ClockDoubted() {
+		if says(r.gate) {
 			return true
 		}
 	}
