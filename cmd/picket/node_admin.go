@@ -94,24 +94,46 @@ func (c *nodeDrainCommand) Run(ctx context.Context) error {
 	return c.withClient(ctx, 0, c.awaitEmpty)
 }
 
+// damageShowsWithin is two of the nodes' reports. It may be the last copy itself that meets the damage.
+const damageShowsWithin = 2 * time.Second
+
+// drainWatch follows a drain from status to status.
+type drainWatch struct {
+	node     control.NodeStatus
+	damaged  bool
+	neededAt time.Time // when the node's disk last seemed to be needed, or the watch began
+}
+
+func (w *drainWatch) ended(s *control.Status, now time.Time) bool {
+	i := slices.IndexFunc(s.Nodes, func(n control.NodeStatus) bool { return n.Name == w.node.Name })
+	if i < 0 || s.Leader == "" {
+		w.neededAt = now
+		return false
+	}
+	if left := s.Nodes[i].Replicas; left > 0 && left != w.node.Replicas {
+		fmt.Printf("%s: %d replicas left\n", w.node.Name, left)
+	}
+	w.node = s.Nodes[i]
+	// A chain is copied without what its members have lost, and this node may still have that (D6).
+	damaged := slices.ContainsFunc(s.Nodes, func(n control.NodeStatus) bool { return n.Name != w.node.Name && len(n.Damaged) > 0 })
+	if damaged && !w.damaged {
+		fmt.Printf("waiting: another node has damaged data, of which %s may have the only good copy; keep its disk, run it, and see `picket status`\n", w.node.Name)
+	}
+	// Until the views without the node have opened, a chain may still need its disk too.
+	if w.damaged = damaged; damaged || w.node.Replicas > 0 || !s.Whole() {
+		w.neededAt = now
+	}
+	return !w.node.Draining || now.Sub(w.neededAt) >= damageShowsWithin
+}
+
 func (c *nodeDrainCommand) awaitEmpty(ctx context.Context, client *control.Client) error {
-	var node control.NodeStatus
-	_, err := client.Await(ctx, func(s *control.Status) bool {
-		i := slices.IndexFunc(s.Nodes, func(n control.NodeStatus) bool { return n.Name == c.Node })
-		if i < 0 || s.Leader == "" {
-			return false
-		}
-		if left := s.Nodes[i].Replicas; left > 0 && left != node.Replicas {
-			fmt.Printf("%s: %d replicas left\n", c.Node, left)
-		}
-		node = s.Nodes[i]
-		// Until the views without the node have opened, a chain may still need its disk.
-		return !node.Draining || node.Replicas == 0 && s.Whole()
-	})
+	watch := drainWatch{neededAt: time.Now()}
+	watch.node.Name = c.Node
+	_, err := client.Await(ctx, func(s *control.Status) bool { return watch.ended(s, time.Now()) })
 	if err != nil {
 		return err
 	}
-	if !node.Draining {
+	if !watch.node.Draining {
 		return fmt.Errorf("the drain of %s was undone", c.Node)
 	}
 	fmt.Println(c.Node, "is empty, and may be stopped")
