@@ -42,7 +42,8 @@ const (
 	// Mend tries again after a pause that doubles, since what it lacks may be on a node that is down.
 	minMendPause, maxMendPause = 50 * time.Millisecond, 2 * time.Second
 	complainEvery              = time.Minute
-	maxChainsMended            = 8 // at a time
+	maxChainsMended            = 8  // at a time
+	maxOthersCalled            = 64 // at a time, for each
 	// catchUpWait is how long a chain has to reach the entry at which a peer has supplied its keys.
 	catchUpWait = 250 * time.Millisecond
 )
@@ -86,6 +87,7 @@ type mending struct {
 	peers   Peers
 	holders []string // those that have not failed to answer
 	absent  int      // how many have
+	others  []string // those that are to be asked once the holders do not suffice
 	fetched bool     // some value
 	stalled bool     // the chain has failed to catch up with one of them, so it is not waited for at every hole
 }
@@ -105,7 +107,7 @@ func (m *mending) mend() error {
 		m.peers.LogMended(m.id)
 	}
 	// Only now, since the log may wait for an answer from every holder.
-	m.holders = append(m.holders, m.peers.Others(m.id)...)
+	m.others = m.peers.Others(m.id)
 	var failure error
 	values = slices.DeleteFunc(values, m.mendValue)
 	for _, v := range m.mendFromLog(values) {
@@ -152,7 +154,33 @@ func (m *mending) mended(what string) {
 // askAround gives each holder's supply to use, until that reports success.
 func (m *mending) askAround(need Need, use func(Supply) bool) bool {
 	need.Chain = m.id
-	for _, node := range slices.Clone(m.holders) {
+	return m.askEach(slices.Clone(m.holders), need, use) || m.askEach(m.callOthers(), need, use)
+}
+
+// callOthers makes holders of the others that answer, and returns those. It calls
+// them side by side: many may be dead for good, and every chain's next attempt waits for this one.
+func (m *mending) callOthers() (answered []string) {
+	var calls errgroup.Group
+	calls.SetLimit(maxOthersCalled)
+	failures := make([]error, len(m.others))
+	for i, node := range m.others {
+		calls.Go(func() error {
+			_, failures[i] = m.peers.Ask(m.ctx, node, Need{Chain: m.id})
+			return nil
+		})
+	}
+	calls.Wait()
+	for i, node := range m.others {
+		if failures[i] == nil {
+			answered = append(answered, node)
+		}
+	}
+	m.holders, m.others = append(m.holders, answered...), nil
+	return answered
+}
+
+func (m *mending) askEach(nodes []string, need Need, use func(Supply) bool) bool {
+	for _, node := range nodes {
 		supply, err := m.peers.Ask(m.ctx, node, need)
 		if supply.from = node; err != nil || !supply.Puts.Valid() {
 			m.holders, m.absent = slices.DeleteFunc(m.holders, func(n string) bool { return n == node }), m.absent+1
@@ -433,7 +461,7 @@ func (m *mending) mendLog() error {
 		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
 	}
 	// The other nodes may supply entries, but have no say in whether to do without one.
-	outsiders := &mending{Chain: m.Chain, ctx: m.ctx, peers: m.peers, holders: m.peers.Others(m.id)}
+	outsiders := &mending{Chain: m.Chain, ctx: m.ctx, peers: m.peers, others: m.peers.Others(m.id)}
 	for want.Seq > checkpoint.Seq {
 		var others []Supply
 		need, take := Need{Last: want, After: checkpoint.Seq}, func(supply Supply) bool {

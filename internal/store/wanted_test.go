@@ -8,9 +8,11 @@ import (
 	"math/rand/v2"
 	"path"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -474,4 +476,38 @@ func TestALogThatIsCutBackFirstSuppliesAWantedValue(t *testing.T) {
 	if mend(t, away, member); away.Chain(1).Lacking() {
 		t.Error("it keeps its log for good")
 	}
+}
+
+// silent is a group with some more nodes, which are no holders. None of them gives up until all have been called.
+type silent struct {
+	outside
+	nodes  []string
+	called *sync.WaitGroup
+}
+
+func (s silent) Others(id view.ChainID) []string { return slices.Concat(s.nodes, s.outside.Others(id)) }
+
+func (s silent) Ask(ctx context.Context, node string, need Need) (Supply, error) {
+	if !slices.Contains(s.nodes, node) {
+		return s.outside.Ask(ctx, node, need)
+	}
+	s.called.Done()
+	s.called.Wait()
+	return Supply{}, context.DeadlineExceeded
+}
+
+func TestSilentNodesAreWaitedForSideBySide(t *testing.T) {
+	log := []kv.Entry{entry(1, put("da", "", noise(1, 5000)))}
+	s := shortOf(t, testOptions(vfs.NewMem()), log, noise(1, 32))
+	peers := silent{outside{group{storeWith(t, log)}}, []string{"a", "b", "c"}, new(sync.WaitGroup)}
+	peers.called.Add(len(peers.nodes))
+	ended := make(chan error, 1)
+	go func() { ended <- s.tryMend(peers) }()
+	select {
+	case err := <-ended:
+		must(t, err)
+	case <-time.After(time.Minute):
+		t.Fatal("it still waits for the first of them")
+	}
+	s.expectWhole(1, log)
 }
