@@ -3,9 +3,11 @@ package manager
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"os"
 	"path/filepath"
 	"runtime/debug"
 
@@ -70,9 +72,14 @@ func viewFile(path string, check func(*bbolt.Tx) error) error {
 	return db.View(check)
 }
 
-// checkLengths finds a page or a value that claims to run on past the file's end. Bolt would take memory for all of that.
+// checkLengths finds a page, a key or a value that claims to run on past the file's end. Bolt would take memory for all of that.
 func checkLengths(tx *bbolt.Tx) error {
-	for id, end := 2, int(tx.Size())/tx.DB().Info().PageSize; id < end; id++ {
+	file, err := os.ReadFile(tx.DB().Path())
+	if err != nil {
+		return err
+	}
+	pageSize := tx.DB().Info().PageSize
+	for id, end := 2, int(tx.Size())/pageSize; id < end; id++ {
 		page, err := tx.Page(id)
 		if err != nil {
 			return err
@@ -83,6 +90,9 @@ func checkLengths(tx *bbolt.Tx) error {
 		if id >= end {
 			return fmt.Errorf("page %d of the Raft log is too long", page.ID)
 		}
+		if page.Type == "branch" && !holdsItsKeys(file[page.ID*pageSize:(id+1)*pageSize], page.Count) {
+			return fmt.Errorf("page %d of the Raft log has a key out of bounds", page.ID)
+		}
 	}
 	return tx.ForEach(func(_ []byte, bucket *bbolt.Bucket) error {
 		return bucket.ForEach(func(key, value []byte) error {
@@ -92,6 +102,18 @@ func checkLengths(tx *bbolt.Tx) error {
 			return nil
 		})
 	})
+}
+
+// holdsItsKeys reads a branch page, whose keys Bolt does not show. After its header, each element starts with its key's distance and length.
+func holdsItsKeys(page []byte, count int) bool {
+	const headerLen, elementLen = 16, 16
+	for i := range count {
+		rest := page[headerLen+i*elementLen:]
+		if len(rest) < elementLen || int64(binary.NativeEndian.Uint32(rest))+int64(binary.NativeEndian.Uint32(rest[4:])) > int64(len(rest)) {
+			return false
+		}
+	}
+	return true
 }
 
 // checkPages finds the damage that only a write would meet, such as that to the list of free pages.

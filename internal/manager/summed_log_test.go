@@ -12,7 +12,7 @@ import (
 )
 
 func TestABadPageOfTheLogIsAnErrorAndNoPanic(t *testing.T) {
-	const entries, listsFreePages = 20, 0x10
+	const entries, branches, listsFreePages = 20, 0x01, 0x10
 	check := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -39,6 +39,13 @@ func TestABadPageOfTheLogIsAnErrorAndNoPanic(t *testing.T) {
 		binary.NativeEndian.PutUint32(long[at+12:], 1<<20)
 		if binary.NativeEndian.Uint64(good[at:]) == uint64(at/page) { // Otherwise it is the rest of a longer one.
 			spoilt[fmt.Sprint("a page that is too long at ", at)] = long
+		}
+		if binary.NativeEndian.Uint16(good[at+8:]) == branches {
+			for name, offset := range map[string]int{"place": 16, "length": 20} {
+				flipped := bytes.Clone(good)
+				binary.NativeEndian.PutUint32(flipped[at+offset:], 1<<25)
+				spoilt[fmt.Sprint("a bad ", name, " of a key at ", at)] = flipped
+			}
 		}
 		if binary.NativeEndian.Uint16(good[at+8:]) == listsFreePages {
 			flipped := bytes.Clone(good)
