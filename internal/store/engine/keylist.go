@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"hash/crc32"
 	"slices"
@@ -24,7 +25,7 @@ import (
 //
 //	list: the table's mark (8), keys, seal, checksum (4)
 //	key:  how much it shares with the one before, and the size of the rest (uvarints), the rest
-//	seal: a last key of 0xff and the table's size (8), if the table deletes no range, so that the keys are all that it changes
+//	seal: a last key of 0xff and the table's size (8), and then in JSON the ranges that it deletes, if any
 //
 // All the rows of a key count as one. A list that is missing or bad only makes the holes wider.
 const (
@@ -80,11 +81,9 @@ func (e *Engine) writeKeyList(path string) error {
 		if err != nil || e.opts.Spare()-info.Size() < e.Needs(0) {
 			return err
 		}
-		var seal []byte
-		if deletes, err := deletesRanges(table); err != nil {
+		seal, err := sealFor(table, uint64(info.Size()))
+		if err != nil {
 			return err
-		} else if !deletes {
-			seal = sealFor(uint64(info.Size()))
 		}
 		file, err := e.opts.FS.Create(listPath(path), vfs.WriteCategoryUnspecified)
 		if err != nil {
@@ -103,8 +102,39 @@ func (e *Engine) writeKeyList(path string) error {
 	return err
 }
 
-func sealFor(tableBytes uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{0, 9, 0xff}, tableBytes)
+// deletion is a range of Pebble's keys that a table deletes, as far as they are older than SeqNum.
+type deletion struct {
+	Span
+	SeqNum uint64
+}
+
+func sealStart(tableBytes uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{0xff}, tableBytes)
+}
+
+func sealFor(table *sstable.Reader, tableBytes uint64) ([]byte, error) {
+	deletions, err := deletionsOf(table)
+	key := sealStart(tableBytes)
+	if err == nil && len(deletions) > 0 {
+		var text []byte
+		text, err = json.Marshal(deletions)
+		key = append(key, text...)
+	}
+	return append(binary.AppendUvarint([]byte{0}, uint64(len(key))), key...), err
+}
+
+// deletionsOf has only the newest deletion of each range. The others are for snapshots, which do not outlast a restart.
+func deletionsOf(table *sstable.Reader) (all []deletion, err error) {
+	it, err := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if it == nil {
+		return nil, err
+	}
+	defer it.Close()
+	span, err := it.First()
+	for ; span != nil; span, err = it.Next() {
+		all = append(all, deletion{Span{bytes.Clone(span.Start), bytes.Clone(span.End)}, uint64(span.LargestSeqNum())})
+	}
+	return all, err
 }
 
 func deletesRanges(table *sstable.Reader) (bool, error) {
@@ -176,14 +206,33 @@ func (e *Engine) readBareList(path string) (list keyList) {
 	return keyList{string(data[:markLen]), data[markLen:end]}
 }
 
-// within returns a span of Pebble's keys for each key that may have anything in this one, unless there are too many.
-func (l keyList) within(span Span, most int) (keys []Span, ok bool) {
+// all yields the keys and then the seal, each in the same buffer.
+func (l keyList) all(yield func([]byte) bool) {
 	var key []byte
-	for rest := l.keys; len(rest) > 0 && len(keys) <= most; {
+	for rest := l.keys; len(rest) > 0; {
 		shared, n := binary.Uvarint(rest)
 		size, m := binary.Uvarint(rest[n:])
-		key, rest = append(key[:shared], rest[n+m:][:size]...), rest[n+m:][size:]
-		if bytes.Compare(key, span.To) >= 0 {
+		if key, rest = append(key[:shared], rest[n+m:][:size]...), rest[n+m:][size:]; !yield(key) {
+			return
+		}
+	}
+}
+
+// deletions returns what the seal says, if the list has one for a table of this size.
+func (l keyList) deletions(tableBytes uint64) (all []deletion, sealed bool) {
+	start := sealStart(tableBytes)
+	for key := range l.all {
+		if text, isSeal := bytes.CutPrefix(key, start); isSeal {
+			sealed = len(text) == 0 || json.Unmarshal(text, &all) == nil
+		}
+	}
+	return all, sealed
+}
+
+// within returns a span of Pebble's keys for each key that may have anything in this one, unless there are too many.
+func (l keyList) within(span Span, most int) (keys []Span, ok bool) {
+	for key := range l.all {
+		if len(keys) > most || bytes.Compare(key, span.To) >= 0 {
 			break
 		} else if bytes.Compare(key, span.From) >= 0 || key[0] != sectionRecords && bytes.HasPrefix(span.From, key) {
 			keys = append(keys, wholeKeys(bytes.Clone(key), key))

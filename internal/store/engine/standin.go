@@ -1,12 +1,12 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/rangekey"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
 
@@ -14,7 +14,7 @@ import (
 )
 
 // Pebble cannot read past a table that it cannot open, so a cut would lose all that the other tables have within its bounds.
-// If its list says all that it changed, those keys become holes, and an empty table takes its place until the cut.
+// If its list says all that it changed, those keys become holes, and a table with only its deletions of ranges takes its place until the cut.
 // That is safe only before Pebble is opened, since its caches know a table's blocks by their offsets.
 
 // maxOpening is how many tables are opened side by side, so that a start waits little for them.
@@ -46,11 +46,12 @@ func (e *Engine) standInForUnopenable(tables []pebble.SSTableInfo) error {
 
 // isUnopenable also has a stand-in cut out that a crash has left.
 func (e *Engine) isUnopenable(t pebble.SSTableInfo) bool {
-	err := e.withTable(e.tablePath(t), func(_ *sstable.Reader, file sstable.ReadableFile) error {
+	err := e.withTable(e.tablePath(t), func(table *sstable.Reader, file sstable.ReadableFile) error {
 		if info, err := file.Stat(); err == nil && uint64(info.Size()) != t.Size {
 			e.suspect(e.tablePath(t))
 		}
-		return nil
+		_, err := deletesRanges(table) // Every read of the table needs those.
+		return err
 	})
 	return err != nil && errors.Is(asDamage(err), disk.ErrDamaged)
 }
@@ -59,7 +60,8 @@ func (e *Engine) standInFor(t pebble.SSTableInfo) error {
 	path := e.tablePath(t)
 	list := e.readBareList(path)
 	keys, ok := list.within(wholeKeys(t.Smallest.UserKey, t.Largest.UserKey), maxDoubted)
-	if !ok || !bytes.HasSuffix(list.keys, sealFor(t.Size)) {
+	deletions, sealed := list.deletions(t.Size)
+	if !ok || !sealed {
 		return nil
 	}
 	s := salvage{engine: e, lost: holes{}}
@@ -70,12 +72,18 @@ func (e *Engine) standInFor(t pebble.SSTableInfo) error {
 	if err := disk.WriteTwice(e.opts.FS, e.holesPath(), e.savedHoles); err != nil {
 		return err
 	}
-	var empty objstorage.MemObj
-	if err := sstable.NewWriter(&empty, e.pebble.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())).Close(); err != nil {
+	var standIn objstorage.MemObj
+	w := sstable.NewRawWriter(&standIn, e.pebble.MakeWriterOptions(0, pebbleFormat.MaxTableFormat()))
+	var err error
+	for _, d := range deletions {
+		trailer := pebble.MakeInternalKeyTrailer(pebble.SeqNum(d.SeqNum), pebble.InternalKeyKindRangeDelete)
+		err = errors.Join(err, w.EncodeSpan(sstable.Span{Start: d.From, End: d.To, Keys: []rangekey.Key{{Trailer: trailer}}}))
+	}
+	if err := errors.Join(err, w.Close()); err != nil {
 		return err
 	}
 	e.suspect(path)
-	return disk.ReplaceFile(e.opts.FS, path, empty.Data())
+	return disk.ReplaceFile(e.opts.FS, path, standIn.Data())
 }
 
 // removeStrayLists comes once every table that is in use has a file.
