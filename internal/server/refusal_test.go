@@ -219,3 +219,13 @@ func TestNoReadFarDownAPipelineMissesAWriteThatIsRefused(t *testing.T) {
 		})
 	}
 }
+
+// A head of an earlier release takes no notice that one write is behind another.
+func TestAWriteIsNotRetriedOnceALaterOneWentThrough(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		a := c.nodes["a"]
+		a.replicas[0] = &overtaken{Replica: a.replicas[0]}
+		a.unfenced.Store(true)
+		c.connect("d").send("APPEND b 1", "APPEND b 2").want("-TRYAGAIN...", ":1").send("GET b").want("$1 2")
+	})
+}

@@ -168,7 +168,7 @@ func TestALinkIsEncryptedAndCanBeRevoked(t *testing.T) {
 	// If the listener's own goroutine has yet to note the handshake, it is that which closes the socket.
 	select {
 	case <-replacement.closed:
-	case <-time.After(time.Minute):
+	case <-time.After(10 * time.Second):
 		t.Error("the socket outlasted its CA")
 	}
 }
