@@ -229,3 +229,19 @@ func TestAWriteIsNotRetriedOnceALaterOneWentThrough(t *testing.T) {
 		c.connect("d").send("APPEND b 1", "APPEND b 2").want("-TRYAGAIN...", ":1").send("GET b").want("$1 2")
 	})
 }
+
+// Each part ends amid a request, so the node never catches up.
+func TestABusyConnectionsReadsAreNotRefusedForGood(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const refused = "-TRYAGAIN..."
+		f, client := c.chains[0], c.connect("a")
+		f.locked(func() { f.refusal = chain.ErrNoMajority })
+		client.pour([]byte("SET b 1\r\nSET {b}2 1\r\nGET ")).want(refused, refused)
+		f.locked(func() { f.refusal = nil })
+		time.Sleep(4 * time.Second)
+		client.pour([]byte("b\r\nSET {b}2 1\r\nGET ")).want(refused, refused)
+		time.Sleep(2 * time.Second)
+		client.pour([]byte("b\r\nGET {b}2\r\nGET ")).want("$-1", refused)
+		client.pour([]byte("a\r\nSET {b}2 1\r\nGET {b}2\r\n")).want("$-1", "+OK", "$1 1")
+	})
+}

@@ -84,14 +84,14 @@ type Pipeline struct {
 	limits
 	writer
 
-	lanes         map[uint64]*lane   // by slot, and on another node's connection by client too
-	mostLanes     int                // that the map has held
-	due           []*lane            // to be advanced
-	refusals      map[uint64]refusal // by lane, which they outlast
-	refusingUntil time.Duration      // the end of the last of those
-	refusedKeys   map[string]error   // those of the writes that have been refused since the present batch, or one that it continues, arrived
-	refusedSize   int                // roughly, in bytes
-	abandoned     bool               // by its client
+	lanes         map[uint64]*lane      // by slot, and on another node's connection by client too
+	mostLanes     int                   // that the map has held
+	due           []*lane               // to be advanced
+	refusals      map[uint64]refusal    // by lane, which they outlast
+	refusingUntil time.Duration         // the end of the last of those
+	refusedKeys   map[string]refusedKey // those of the writes that have been refused since the present batch, or one that it continues, arrived
+	refusedSize   int                   // roughly, in bytes
+	abandoned     bool                  // by its client
 
 	// These are for another node's connection.
 	note    forward.Note     // of the present request
@@ -205,7 +205,9 @@ func (p *Pipeline) Submit(request Request, options Options) {
 		p.Fail(forward.ErrBehind)
 		return
 	}
-	c.refusal = p.refusalFor(c, key)
+	if c.refusal = p.refusalFor(c, key); c.refusal == nil {
+		p.noteAdmitted(c)
+	}
 	l := p.lanes[key] // If there is one, the request must not pass the calls in it.
 	if l == nil && chains > 0 && !c.write && c.edit == nil && c.refusal == nil && p.readAtOnce(c, slot.Chain(chains)) {
 		return

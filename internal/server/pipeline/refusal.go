@@ -28,6 +28,12 @@ type refusal struct {
 	digest uint64        // of the first refused write, whose repeat shows that the client has heard
 }
 
+// refusedKey is why and when the latest write of a key was refused.
+type refusedKey struct {
+	err error
+	at  time.Duration
+}
+
 const (
 	// refusalLasts is time enough for the rest of a pipeline to arrive.
 	refusalLasts = time.Second
@@ -208,11 +214,21 @@ func (p *Pipeline) noteRefused(c *call, err error) {
 		return
 	}
 	if p.refusedKeys == nil {
-		p.refusedKeys, p.refusedSize = map[string]error{}, 0
+		p.refusedKeys, p.refusedSize = map[string]refusedKey{}, 0
 	}
 	for _, key := range c.Keys() {
-		p.refusedKeys[string(key)] = err
+		p.refusedKeys[string(key)] = refusedKey{err, p.now}
 		p.refusedSize += len(key) + keyOverhead
+	}
+}
+
+// noteAdmitted forgets the keys of a write that may run. The reads of them now share its fate, in its lane.
+func (p *Pipeline) noteAdmitted(c *call) {
+	if !c.write || p.refusedKeys == nil {
+		return
+	}
+	for _, key := range c.Keys() {
+		delete(p.refusedKeys, string(key))
 	}
 }
 
@@ -222,8 +238,8 @@ func (p *Pipeline) missesWrite(c *call) error {
 		return nil
 	}
 	for _, key := range c.Keys() {
-		if err := p.refusedKeys[string(key)]; err != nil {
-			return err
+		if r, found := p.refusedKeys[string(key)]; found && p.arrived <= r.at+longestRefusal {
+			return r.err
 		}
 	}
 	return nil
