@@ -245,3 +245,30 @@ func TestABusyConnectionsReadsAreNotRefusedForGood(t *testing.T) {
 		client.pour([]byte("a\r\nSET {b}2 1\r\nGET {b}2\r\n")).want("$-1", "+OK", "$1 1")
 	})
 }
+
+func TestAResentTxnEndsNoRefusalAmidAPipeline(t *testing.T) {
+	const refused = "-TRYAGAIN..."
+	txn := "TXN {b} id 3 SET {b}save " + mib[:600]
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		f, client := c.chains[0], c.connect(node)
+		f.locked(func() { f.refusal = chain.ErrNoMajority })
+		client.send(txn).want(refused)
+		f.locked(func() { f.refusal = nil })
+		time.Sleep(time.Millisecond)
+		client.send("SET b 1", txn, "SET b 2").want(refused, refused, refused)
+		time.Sleep(time.Millisecond)
+		client.send("SET b 1", txn, "SET b 2").want("+OK", "*1 +OK", "+OK")
+	})
+}
+
+func TestAResentTxnThatPassesNothingNeedsNoBreak(t *testing.T) {
+	txn := "TXN {b} id 3 SET {b}save " + mib[:600]
+	simulate(t, func(t *testing.T, c *cluster) {
+		f, client := c.chains[0], c.connect("a")
+		f.locked(func() { f.refusal = chain.ErrNoMajority })
+		client.pour([]byte(txn + "\r\nGET ")).want("-TRYAGAIN...")
+		f.locked(func() { f.refusal = nil })
+		time.Sleep(time.Millisecond)
+		client.send("a", txn).want("$-1", "*1 +OK")
+	})
+}

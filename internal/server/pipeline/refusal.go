@@ -26,6 +26,8 @@ type refusal struct {
 	until  time.Duration // by the inputClock
 	breaks uint64        // the inputClock's, as of the latest write that was refused
 	digest uint64        // of the first refused write, whose repeat shows that the client has heard
+	heard  bool          // that write has an ID, and has been sent again
+	others bool          // more than that write has been refused
 }
 
 // refusedKey is why and when the latest write of a key was refused.
@@ -172,7 +174,7 @@ func (p *Pipeline) remember(c *call, lane uint64, err error) {
 	if p.refusals == nil {
 		p.refusals = map[uint64]refusal{}
 	}
-	r := refusal{err: err, at: p.now, until: until, breaks: p.input.breaks}
+	r := refusal{err: err, at: p.now, until: until, breaks: p.input.breaks, others: c.nextInLane != nil}
 	if c.write {
 		r.digest = c.digest()
 	}
@@ -194,14 +196,17 @@ func (p *Pipeline) refusalFor(c *call, lane uint64) error {
 		return p.missesWrite(c)
 	}
 	// A pipeline may have the same plain write twice, so that is a repeat only after a break.
-	repeat := p.arrived > r.at && (p.input.breaks > r.breaks || c.request.HasID()) && c.digest() == r.digest
+	// One with an ID always is, but must not take the rest of its pipeline past a write that has just been refused.
+	same := p.arrived > r.at && c.digest() == r.digest
+	r.heard = r.heard || same && c.request.HasID()
+	repeat := p.input.breaks > r.breaks && (same || r.heard) || r.heard && !r.others
 	// If it can, it ends between two pipelines.
 	tooOld := p.began > r.at+longestRefusal || p.arrived > max(r.at, p.began)+longestRefusal
 	if repeat || tooOld || p.input.arrived > r.until {
 		delete(p.refusals, lane)
 		return nil
 	}
-	r.breaks = p.input.breaks
+	r.breaks, r.others = p.input.breaks, true
 	p.refusals[lane] = r
 	p.noteRefused(c, r.err)
 	return r.err
