@@ -272,3 +272,21 @@ func TestAResentTxnThatPassesNothingNeedsNoBreak(t *testing.T) {
 		client.send("a", txn).want("$-1", "*1 +OK")
 	})
 }
+
+func TestATransferThatAWriteHasPassedGetsNoTryAgain(t *testing.T) {
+	const gift = "TRANSFER {b} gift NOWAIT 4 GIVE {b}wallet {a}wallet 5"
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		f, client := c.chains[0], c.connect(node).send("SET {b}wallet 5", gift).want("+OK", "+PENDING")
+		f.hold()
+		client.send(gift, "SET b 1")
+		f.wantWaiting(t, 2, 0)
+		for _, err := range []error{chain.ErrNoLease, nil} {
+			f.locked(func() {
+				f.writes[0].Done(err)
+				f.writes = f.writes[1:]
+			})
+			synctest.Wait()
+		}
+		client.want("-INDOUBT...", "+OK")
+	})
+}

@@ -238,7 +238,7 @@ func (p *Pipeline) settleReported(c *call) bool {
 // The fence came too late for those that ran meanwhile.
 func (c *call) ranInVain() bool {
 	_, refused := c.err.(chain.TryAgain)
-	return refused && c.ran && !c.request.IsTransfer()
+	return refused && c.ran
 }
 
 // mayHavePassed reports whether a write behind the first call may have taken effect, so that the client must not send
