@@ -290,3 +290,22 @@ func TestATransferThatAWriteHasPassedGetsNoTryAgain(t *testing.T) {
 		client.want("-INDOUBT...", "+OK")
 	})
 }
+
+// The last write runs, so the client must not send the one before it again by itself.
+func TestNoWritePassesOneThatGetsTryAgainBehindABrokenLink(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		f, client, a := c.chains[0], c.connect("d"), c.nodes["a"]
+		f.hold()
+		client.send("SET b 1", "GET b", "SET b 2")
+		f.wantWaiting(t, 3, 0)
+		c.chains[0].setMembers("b", "c")
+		c.tell("b", "c", "d")
+		client.send(longSave) // It has another route, and waits.
+		synctest.Wait()
+		f.locked(func() { f.held = false })
+		a.cut(true)
+		client.want("-INDOUBT...", "-TRYAGAIN the read...", "-INDOUBT...", "-INDOUBT...")
+		time.Sleep(time.Millisecond)
+		client.send("SET b 3").want("+OK")
+	})
+}

@@ -9,6 +9,6 @@ Scripts: `redis_starting_node_reorders_pipeline`, `redis_restart_reorders_pipeli
 - **Fix.** All go the same way now. A TTL that is refused at the head fences its lane there. A write that is put off for clocks, damage or a pending transfer was remembered already.
 
   The limits of [the older fix](redis_outage_reorders_pipeline.md) hold here too. A read that is refused because a broken link has left a write behind it in doubt
-  takes with it only the writes that have arrived. A second more was tried there, and brought back [this](redis_refusals_spread.md).
+  takes with it only the writes that have arrived. A second more was tried there, and brought back [this](redis_refusals_spread.md). So [they get INDOUBT](redis_broken_link_reorders_pipeline.md).
 - **Test.** `refusal_test.go` in `internal/server`.
 - **Cost.** After 512 bytes or more, a connection's writes on one slot may get TRYAGAIN or MOVED for a second longer, or until the first is sent again.

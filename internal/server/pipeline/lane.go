@@ -178,6 +178,8 @@ func (p *Pipeline) settleFirst(l *lane) bool {
 		return p.settleReported(c)
 	case p.holdsUpOthers(c) && p.now >= c.arrived+ReadHoldUp && c.replica.FailingOver():
 		p.finish(c, errGaveWay)
+	case c.refusal == errPassed && c.stage == held && c.write && p.sinceIdle >= smallestPart:
+		p.finish(c, chain.ErrInDoubt) // The rest of its pipeline may pass it, so the client must not send it again by itself.
 	case c.refusal != nil && c.stage == held:
 		p.finish(c, c.refusal)
 	case p.now < p.deadline(c):

@@ -109,7 +109,7 @@ func (p *Pipeline) Refuse(request Request, err error) {
 func (p *Pipeline) refuseBehind(c *call) {
 	l := c.lane
 	if c.refusal != nil {
-		// The first write that is refused behind a read starts the second. After a broken link the order is in doubt anyway.
+		// The first write that is refused behind a read starts the second. After a broken link it gets INDOUBT instead.
 		if r, found := p.refusals[l.key]; found && r.digest == 0 && c.write && c.failure == c.refusal && c.failure != errPassed {
 			p.remember(c, l.key, c.refusal)
 		}
