@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -124,6 +126,22 @@ func TestFeed(t *testing.T) {
 		got, out := feed()
 		if expectIDs(t, got, []string{"binary"}); !strings.Contains(out, `"changes":[["SET","k",{"base64":"/w=="}]]`) {
 			t.Errorf("it printed %s", out)
+		}
+	})
+
+	t.Run("picket feed saves its place before its first line", func(t *testing.T) {
+		cursors := filepath.Join(t.TempDir(), "cursors.json")
+		unread, output, err := os.Pipe()
+		must(t, err)
+		defer output.Close()
+		unread.Close() // So it dies of its first line.
+		feed := exec.CommandContext(ctx, clustertest.Binary(t), "feed", "--addr", c.NodeAddrs()[1], "--cursors", cursors, "--once")
+		feed.Stdout = output
+		if err := feed.Run(); err == nil || feed.ProcessState == nil || feed.ProcessState.Exited() {
+			t.Fatalf("it ended with %v, want a signal", err)
+		}
+		if _, err := os.Stat(cursors); err != nil {
+			t.Error(err)
 		}
 	})
 

@@ -7,5 +7,5 @@ Script: `client_feed_crash_glues_line`. **Fixed.**
 - **Cause.** It appended to whatever was there, and its writes ended anywhere in a line.
 - **Fix.** It first ends a file's unfinished line. That is not cut off, since a consumer may have read it. Each write is of whole lines, so a pipe gets no half of one of up to 4 KiB.
   The cursors are also saved before the first line, so that a crash then does not move `--from newest`.
-- **Test.** `TestTheFeedStartsOnALineOfItsOwn` and `TestTheFeedWritesOnlyWholeLines` in `cmd/picket`.
+- **Test.** `TestTheFeedStartsOnALineOfItsOwn` and `TestTheFeedWritesOnlyWholeLines` in `cmd/picket`, and a case of `TestFeed` in `test`.
 - **Cost.** A consumer must skip the half line, and an empty one where the output cannot be read back.
