@@ -54,6 +54,9 @@ const PatientDeliveries Level = 8
 // Labels is the level from which a transfer has a label, by which its outcome can be told long after (T7).
 const Labels Level = 8
 
+// AppliedMarks is the level from which the log says how far each chain is applied without waiting for its next entry (C5).
+const AppliedMarks Level = 8
+
 // Backups is the newest level that changed what an operator's command and a node send each other. A command
 // that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).
 const Backups Level = 6

@@ -23,6 +23,7 @@ func (c *Chain) Apply(entries []kv.Entry) {
 			c.serveDigests()
 		}
 	}
+	c.log.MarkSoon()
 	if !c.store.changedSinceSweep.Load() {
 		c.store.changedSinceSweep.Store(true)
 	}

@@ -133,6 +133,7 @@ func (s *Store) RequireFormat(level format.Level) error {
 	}
 	s.identity = marked
 	s.blobs.SetFormat(level)
+	s.log.SetFormat(level)
 	return nil
 }
 

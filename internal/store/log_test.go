@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -81,5 +83,63 @@ func TestStuckChainDoesNotPinTheLog(t *testing.T) {
 	defer s.Close()
 	if applied, unapplied := s.Chain(2).Recover(); applied.Seq != 1 || !slices.EqualFunc(unapplied, stuck[1:], sameEntry) {
 		t.Fatalf("recovered %v and %v", applied, unapplied)
+	}
+}
+
+// awaitAfterPowerCut waits until a power cut would leave a chain applied so far, and with so many entries after that.
+func awaitAfterPowerCut(t *testing.T, disk *vfs.MemFS, id view.ChainID, want view.Seq, more int) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		s := open(t, testOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
+		applied, unapplied := s.Chain(id).Recover()
+		must(t, s.Close())
+		if applied.Seq == want && len(unapplied) == more {
+			return
+		} else if applied.Seq > want || time.Now().After(deadline) {
+			t.Fatalf("chain %d is applied up to %d, with %d more; want %d and %d", id, applied.Seq, len(unapplied), want, more)
+		}
+	}
+}
+
+func TestC5AnIdleLogSaysHowFarItIsApplied(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	s := open(t, testOptions(disk))
+	defer s.Close()
+	must(t, s.RequireFormat(format.AppliedMarks))
+	must(t, s.append(1, entry(1), entry(2), entry(3)))
+	must(t, s.apply(1, entry(1)))
+	awaitAfterPowerCut(t, disk, 1, 1, 2)
+
+	// This one commits after the seal that followed its frame.
+	must(t, s.apply(1, entry(2)))
+	awaitAfterPowerCut(t, disk, 1, 2, 1)
+
+	// The marks of a copy that was dropped say nothing of the next.
+	must(t, s.Chain(1).Drop())
+	must(t, s.append(1, entry(1), entry(2)))
+	awaitAfterPowerCut(t, disk, 1, 0, 2)
+}
+
+// An earlier release would take a mark for damage.
+func TestC5ALogThatIsClosedHasMarksIfItsFormatAllows(t *testing.T) {
+	t.Parallel()
+	for level, want := range map[format.Level]view.Seq{format.AppliedMarks - 1: 0, format.AppliedMarks: 1} {
+		opts := testOptions(vfs.NewMem())
+		s := open(t, opts)
+		must(t, s.RequireFormat(level))
+		must(t, s.append(1, entry(1), entry(2)))
+		must(t, s.Close())
+
+		s = open(t, opts)
+		s.Chain(1).log.SetApplied(1) // and not the tables, which Close would flush
+		s.Chain(1).log.MarkSoon()
+		must(t, s.Close())
+
+		s = open(t, opts)
+		if applied, _ := s.Chain(1).Recover(); applied.Seq != want {
+			t.Errorf("at format %d the chain is applied up to %d, want %d", level, applied.Seq, want)
+		}
+		must(t, s.Close())
 	}
 }

@@ -207,6 +207,7 @@ func (s *Store) open() (err error) {
 		Tables: tables{s}, Synced: o.Events.Synced, Wrote: s.noteLogWrite, AfterSync: o.AfterSync, Damaged: s.noteDamage(Log), Check: s.check}); err != nil {
 		return err
 	}
+	s.log.SetFormat(s.identity.Format)
 	var replays errgroup.Group
 	replays.SetLimit(s.cores)
 	for _, id := range slices.Concat(s.log.Chains(), slices.Collect(maps.Keys(flushed))) {

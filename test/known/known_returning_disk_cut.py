@@ -1,4 +1,4 @@
-"""Everything stops. Four nodes come back on older disks, and the fifth at first on an empty folder, as when its disk is not
+"""Everything is killed within a second of a write. Four nodes come back on older disks, and the fifth at first on an empty folder, as when its disk is not
 mounted. It is then started on its true disk, which alone has the last acknowledged write. That is set aside in a file, which status reports,
 but the chain goes on without it. In the control the disk is there from the start."""
 from lib import *
@@ -10,8 +10,8 @@ def story():
         settle(c)
         assert c.ask("n1", "SET", "wallet", "old") == "OK"
         snapshot(c, *NODES[1:])
-        assert c.ask("n1", "SET", "wallet", "paid") == "OK"  # A later entry would show that this one had committed.
         time.sleep(3)
+        assert c.ask("n1", "SET", "wallet", "paid") == "OK"  # A second later, every log would show that this had committed.
         c.stop(*NODES)
         roll_back(c, *NODES[1:])
         if not CONTROL:

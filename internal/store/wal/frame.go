@@ -24,6 +24,8 @@ import (
 //
 // The tips say where the chains of the frame before now end, and once a second where all chains do.
 // They are a second record of which entries exist, away from the entries themselves (D4).
+// From format 8 on, those of each second are followed by marks, which say how far each chain
+// has been applied (C5). A mark is written as a tip with no view, and markBit in its generation.
 //
 // Checksums start from the segment's random salt and the offset. What a
 // recycled file held before thus never passes, nor does a user's value that
@@ -34,6 +36,7 @@ const (
 	tipsHeaderLen   = 8
 	tipLen          = 10 + disk.PositionBytes
 	recordHeaderLen = 42 + disk.PositionBytes
+	markBit         = 1 << 63
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -57,6 +60,18 @@ type tip struct {
 	view.Position
 }
 
+func (t tip) appendTo(b []byte) []byte {
+	be := binary.BigEndian
+	return disk.AppendPosition(be.AppendUint64(be.AppendUint16(b, uint16(t.chain)), t.generation), t.Position)
+}
+
+// mark says that a chain's entries up to applied have committed.
+type mark struct {
+	chain      view.ChainID
+	generation uint64
+	applied    view.Seq
+}
+
 // before returns the tip that the record was appended to.
 func (r *record) before() tip { return tip{r.chain, r.generation, r.entry.Prev()} }
 
@@ -77,12 +92,13 @@ func roundToPage(n int) int { return (n + pageSize - 1) &^ (pageSize - 1) }
 type frame struct {
 	number  uint64
 	tips    []tip
+	marks   []mark
 	records []record
 	places  []place
 }
 
 func (f *frame) size() int {
-	size := frameHeaderLen + tipsHeaderLen + tipLen*len(f.tips)
+	size := frameHeaderLen + tipsHeaderLen + tipLen*(len(f.tips)+len(f.marks))
 	for i := range f.records {
 		size += recordHeaderLen + len(f.records[i].entry.Effects)
 	}
@@ -93,7 +109,10 @@ func (f *frame) size() int {
 func (f *frame) encode(out []byte, id segmentID, offset int) {
 	be, b := binary.BigEndian, out[:frameHeaderLen+tipsHeaderLen]
 	for _, t := range f.tips {
-		b = disk.AppendPosition(be.AppendUint64(be.AppendUint16(b, uint16(t.chain)), t.generation), t.Position)
+		b = t.appendTo(b)
+	}
+	for _, m := range f.marks {
+		b = tip{m.chain, m.generation | markBit, view.Position{Seq: m.applied}}.appendTo(b)
 	}
 	be.PutUint32(b[frameHeaderLen+4:], uint32(len(b)-frameHeaderLen))
 	be.PutUint32(b[frameHeaderLen:], id.checksum(offset+frameHeaderLen, b[frameHeaderLen+4:]))
@@ -147,14 +166,19 @@ func (f *frame) salvage(data []byte, at place) {
 
 // parseTips starts on a frame, and returns where its records start.
 func (f *frame) parseTips(data []byte, at place) (next int, ok bool) {
-	f.tips, f.records, f.places = f.tips[:0], f.records[:0], f.places[:0]
+	f.tips, f.marks, f.records, f.places = f.tips[:0], f.marks[:0], f.records[:0], f.places[:0]
 	b, ok := checked(data[min(frameHeaderLen, len(data)):], tipsHeaderLen, at.segment, int(at.offset)+frameHeaderLen)
 	if !ok {
 		return frameHeaderLen, false
 	}
 	be := binary.BigEndian
-	for t := range slices.Chunk(b[tipsHeaderLen:], tipLen) {
-		f.tips = append(f.tips, tip{view.ChainID(be.Uint16(t)), be.Uint64(t[2:]), disk.ParsePosition(t[10:])})
+	for raw := range slices.Chunk(b[tipsHeaderLen:], tipLen) {
+		t := tip{view.ChainID(be.Uint16(raw)), be.Uint64(raw[2:]), disk.ParsePosition(raw[10:])}
+		if t.generation&markBit == 0 {
+			f.tips = append(f.tips, t)
+		} else {
+			f.marks = append(f.marks, mark{t.chain, t.generation &^ markBit, t.Seq})
+		}
 	}
 	return frameHeaderLen + len(b), true
 }

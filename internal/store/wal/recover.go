@@ -160,6 +160,12 @@ func (r *recovery) indexFrame(segment segmentID) error {
 			return err
 		}
 	}
+	for _, m := range r.frame.marks {
+		if m.generation == r.flushed[m.chain].Generation {
+			c := r.Chain(m.chain)
+			c.SetApplied(max(c.Applied(), m.applied))
+		}
+	}
 	for i := range r.frame.records {
 		rec := &r.frame.records[i]
 		c, err := r.continueFrom(rec.before(), segment)

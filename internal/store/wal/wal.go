@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -74,6 +75,9 @@ func Open(opts Options) (*Log, error) {
 	go l.writer.queue.serve(l.writer.write)
 	return l, nil
 }
+
+// SetFormat says what level the folder is marked with.
+func (l *Log) SetFormat(level format.Level) { l.writer.marking.Store(level >= format.AppliedMarks) }
 
 // Close finishes the queued Appends.
 func (l *Log) Close() error { return l.writer.close() }
@@ -131,6 +135,8 @@ type Chain struct {
 	index   index
 	holds   holds
 	applied atomic.Uint64
+	// resetting keeps a mark from pairing one generation with how far another was applied.
+	resetting sync.Mutex
 
 	lacking   atomic.Bool
 	committed view.Seq
@@ -153,11 +159,26 @@ func (c *Chain) Append(entries []kv.Entry, ticket uint64) {
 // SetApplied notes how far the chain has been applied. Its later entries carry that to the disk.
 func (c *Chain) SetApplied(seq view.Seq) { c.applied.Store(uint64(seq)) }
 
+// MarkSoon has Applied reach the disk in about a second, though no entry follows (C5). It never blocks.
+func (c *Chain) MarkSoon() {
+	if w := c.log.writer; w.marking.Load() {
+		w.sealSoon()
+	}
+}
+
+func (c *Chain) mark() mark {
+	c.resetting.Lock()
+	defer c.resetting.Unlock()
+	return mark{c.id, c.index.generation.Load(), c.Applied()}
+}
+
 // Applied returns what SetApplied was last told.
 func (c *Chain) Applied() view.Seq { return view.Seq(c.applied.Load()) }
 
 // Reset makes the chain continue from a checkpoint, with no entries. Those of earlier generations are void.
 func (c *Chain) Reset(at disk.Checkpoint) {
+	c.resetting.Lock()
+	defer c.resetting.Unlock()
 	c.index.reset(at.Generation, at.Position)
 	c.SetApplied(max(at.Seq, at.Committed))
 }

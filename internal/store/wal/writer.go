@@ -12,6 +12,7 @@ import (
 
 // sealDelay is how soon an empty frame follows the last one of a burst. Until
 // then, only the note in synced.go tells damage to that one from a write that a power cut tore.
+// One follows an apply as soon, and until then nothing on disk shows that the entry has committed.
 const sealDelay = time.Second
 
 // job is an entry to log; or with none, the end of an Append; or with no chain either, a call to seal or to rotate.
@@ -34,6 +35,8 @@ type writer struct {
 	oldestFull, currentNumber atomic.Uint32
 	// The segments up to these are not to be recycled, and not to be kept for anyone: see purge.go.
 	unrecycled, purged atomic.Uint32
+	// marking says that the folder's format allows marks, and sealDue that a call to seal is on its way.
+	marking, sealDue atomic.Bool
 
 	full    []segment // oldest first
 	current *openSegment
@@ -46,7 +49,7 @@ type writer struct {
 	tickets map[*Chain]uint64
 	synced  syncedNote
 
-	unsealed, sealDue bool
+	unsealed bool
 }
 
 func (w *writer) write(jobs []job) {
@@ -65,7 +68,7 @@ func (w *writer) write(jobs []job) {
 		switch {
 		case job.rotate:
 		case job.chain == nil:
-			seal, w.sealDue = true, false
+			seal = true
 		case job.endAt != nil:
 			job.chain.index.endAt(*job.endAt, w.current.segmentID)
 		case job.entry.Seq == 0:
@@ -77,7 +80,7 @@ func (w *writer) write(jobs []job) {
 	}
 	entries := len(w.frame.records)
 	if seal {
-		w.addTips(l.allChains())
+		w.seal()
 	}
 	if entries > 0 || seal {
 		l.opts.Check(w.commit())
@@ -96,12 +99,30 @@ func (w *writer) write(jobs []job) {
 		l.opts.Synced(c.id, ticket)
 	}
 	clear(w.tickets)
-	if w.unsealed && !w.sealDue {
-		w.sealDue = true
-		time.AfterFunc(sealDelay, func() { w.queue.push(func(jobs []job) []job { return append(jobs, job{}) }) })
+	if w.unsealed {
+		w.sealSoon()
 	}
 	if l.opts.AfterSync != nil {
 		l.opts.AfterSync(entries)
+	}
+}
+
+// sealSoon may be called from any goroutine.
+func (w *writer) sealSoon() {
+	if !w.sealDue.Load() && !w.sealDue.Swap(true) {
+		time.AfterFunc(sealDelay, func() { w.queue.push(func(jobs []job) []job { return append(jobs, job{}) }) })
+	}
+}
+
+// seal has the next frame say where every chain's log ends, and how far it is applied.
+func (w *writer) seal() {
+	w.sealDue.Store(false) // first, so that an apply which the marks miss asks for another
+	chains := w.log.allChains()
+	w.addTips(chains)
+	for _, c := range chains {
+		if m := c.mark(); m.applied > 0 && w.marking.Load() {
+			w.frame.marks = append(w.frame.marks, m)
+		}
 	}
 }
 
@@ -136,6 +157,7 @@ func (w *writer) commit() error {
 		return err
 	}
 	w.current.used += size
+	w.frame.marks = w.frame.marks[:0]
 
 	for i, c := range w.chains {
 		r := &w.frame.records[i]
@@ -154,8 +176,8 @@ func (w *writer) commit() error {
 
 func (w *writer) close() (err error) {
 	w.queue.close()
-	if w.unsealed {
-		w.addTips(w.log.allChains())
+	if w.unsealed || w.marking.Load() && w.sealDue.Load() {
+		w.seal()
 		err = w.commit()
 	}
 	return errors.Join(err, w.synced.close(), w.current.file.Close(), (<-w.spare).file.Close())
