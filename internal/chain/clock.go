@@ -27,6 +27,7 @@ type clock struct {
 	jumpedAt, doubtedUntil Time
 	// split is set while half of the clocks are far from the other half, so that no time has a majority.
 	split bool
+	among int // how many clocks were last compared
 	// borneOut is set if more clocks than two wrong ones have shown the agreed time, since it last jumped.
 	borneOut bool
 	// heard is a mate's doubt, for a replica that has come since the jump has seen none itself. It is heeded while it holds of the chain's time.
@@ -175,7 +176,8 @@ func (r *Replica) setClock() {
 	n := len(lows)
 	needed := min(clocksNeeded, r.sizes().Replicas)
 	enough := n >= needed
-	guessed := r.clock.guessed() && !r.clock.doubted
+	deciding := r.clock.guessed() && !r.clock.doubted && n > r.clock.among
+	r.clock.among = n
 	if enough {
 		apart := lows[n/2] - highs[(n-1)/2]
 		if r.clock.split = apart > smallestJump; apart > r.settings.Lease && r.clock.agreed {
@@ -187,8 +189,9 @@ func (r *Replica) setClock() {
 		agreed := min(max(own, lows[(n-1)/2]), highs[n/2])
 		steady := (agreed - offset(r.gate.clockOffset.Load())).Abs() <= smallestJump
 		r.clock.borneOut = r.clock.borneOut && steady || clocksNear(agreed, lows) >= needed
-		if guessed && !steady && r.clock.borneOut {
-			// A guess that is outvoted has never held. It is kept just long enough for a mate that saw a real jump to say so.
+		if deciding && r.clock.borneOut && r.clock.trusted-agreed > smallestJump {
+			// No clock has jumped: a further one has outvoted a guess. That is kept just long enough for a mate that knows better to say so.
+			// A verdict for the later time is doubted in full, since it would delete.
 			r.clock.since = max(r.clock.since, r.now-2*r.settings.Lease)
 		}
 		r.clock.agree(r.now, agreed, steady)

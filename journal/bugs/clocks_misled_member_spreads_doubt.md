@@ -7,6 +7,6 @@ Script: `clocks_misled_member_spreads_doubt`. **Fixed.** No release had it.
 - **Cause.** The member had agreed on the first three clocks that it heard. It took the fifth clock's verdict for a jump back, and told its mates.
   A return to the time that a mate trusts counted as no jump, which was meant for newcomers, but held for everyone.
 - **Fix.** Such a return is doubted for as long as the member's own time had held before the mate objected. For a newcomer that is not at all.
-  And a time that was only a guess in a split is kept for two leases at most, once three clocks outvote it. Dropped at once, it might let a head that had guessed right delete by a third wrong clock, before its mates could tell it.
-- **Test.** The three stories of `internal/chain/testdata/expiry` from "a member restarts amid two clocks against two" on. The first two fail without the fix. None shows the need for the two leases: in the third, the mates' word comes in time.
-- **Cost.** The chain holds back for those two leases. If only two clocks of three outvote the guess, it holds back as after any jump, since those might be the two wrong ones.
+  And a time that was only a guess in a split is kept for two leases at most, once a fifth clock decides for the earlier time. In those, mates that know better can say so. The first version [went further, and lost data](clocks_guess_dropped_for_a_jump.md).
+- **Test.** The three stories of `internal/chain/testdata/expiry` from "a member restarts amid two clocks against two" on. The first two fail without the fix. None shows the need for the two leases.
+- **Cost.** The chain holds back for those two leases. If the guess is outvoted in any other way, it holds back as after any jump, for up to an hour.
