@@ -70,10 +70,13 @@ func TestWritesAreRetriedWithTheirIDs(t *testing.T) {
 					options.Timeout = 250 * time.Millisecond
 				}
 				w := f.load(t, options, small())
-				writes := 0
+				writes, ids := 0, map[string]bool{}
 				result := f.drive(t, w, 600, func(c *call) {
 					if c.isWrite() {
-						if writes++; writes == 20 || writes == 40 {
+						// The 20th and the 40th may both be repeats, whose errors are not counted. The 60th ID's first attempt is none.
+						first := !ids[string(c.words[2])]
+						ids[string(c.words[2])] = true
+						if writes++; writes == 20 || writes == 40 || first && len(ids) == 60 {
 							fault(c)
 							return
 						}
