@@ -309,3 +309,25 @@ func TestNoWritePassesOneThatGetsTryAgainBehindABrokenLink(t *testing.T) {
 		client.send("SET b 3").want("+OK")
 	})
 }
+
+// The first part ends amid a request, so the client has not paused.
+func TestNoWriteThatIsYetToBeParsedPassesATransferThatWaitsForARefund(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		const held = "-TRYAGAIN the goods are held..."
+		claim := func(id, stock string) string {
+			return "TRANSFER {b} " + id + " NOWAIT 4 GIVE {b}" + stock + " {a}bag 1"
+		}
+		client := c.connect(node).send("MSET {b}swords 1 {b}bows 9", claim("first", "swords")).want("+OK", "+PENDING")
+		part := func(request string) { client.pour([]byte("a\r\n" + request + "\r\nGET ")).want("$-1") }
+		client.pour([]byte(claim("second", "swords") + "\r\nGET ")).want(held)
+		for _, step := range [][2]string{{claim("third", "bows"), "+PENDING"}, {"SET b 1", held}, {"GET b", held}, {claim("fourth", "bows"), held}} {
+			part(step[0])
+			client.want(step[1])
+		}
+
+		// A connection that never pauses gets its writes through all the same.
+		time.Sleep(6 * time.Second)
+		part(claim("second", "swords"))
+		client.want(held).send("a", "SET b 1").want("$-1", "+OK")
+	})
+}

@@ -84,14 +84,15 @@ type Pipeline struct {
 	limits
 	writer
 
-	lanes         map[uint64]*lane      // by slot, and on another node's connection by client too
-	mostLanes     int                   // that the map has held
-	due           []*lane               // to be advanced
-	refusals      map[uint64]refusal    // by lane, which they outlast
-	refusingUntil time.Duration         // the end of the last of those
-	refusedKeys   map[string]refusedKey // those of the writes that have been refused since the present batch, or one that it continues, arrived
-	refusedSize   int                   // roughly, in bytes
-	abandoned     bool                  // by its client
+	lanes         map[uint64]*lane        // by slot, and on another node's connection by client too
+	mostLanes     int                     // that the map has held
+	due           []*lane                 // to be advanced
+	refusals      map[uint64]refusal      // by lane, which they outlast
+	refusingUntil time.Duration           // the end of the last of those
+	refusedKeys   map[string]refusedKey   // those of the writes that have been refused since the present batch, or one that it continues, arrived
+	waitingClaims map[uint64]waitingClaim // by lane, and for as long as those
+	refusedSize   int                     // roughly, in bytes
+	abandoned     bool                    // by its client
 
 	// These are for another node's connection.
 	note    forward.Note     // of the present request
@@ -134,7 +135,7 @@ func (p *Pipeline) BeginBatch(bytes int, continues bool) {
 	p.sinceIdle += bytes
 	p.arrived, p.input.arrived, p.readsArrived = p.now, p.input.now, chain.JustNow
 	if !continues || p.refusedSize > mostRefusedKeys {
-		p.refusedKeys = nil
+		p.refusedKeys, p.waitingClaims = nil, nil
 	}
 	p.stopped.age(p.now)
 	if p.sinceIdle >= resp.MinBuffer { // A shorter read has emptied the socket.
@@ -205,7 +206,10 @@ func (p *Pipeline) Submit(request Request, options Options) {
 		p.Fail(forward.ErrBehind)
 		return
 	}
-	if c.refusal = p.refusalFor(c, key); c.refusal == nil {
+	if c.refusal = p.refusalFor(c, key); c.refusal == nil && p.waitingClaims != nil {
+		c.refusal = p.passesClaim(c, key)
+	}
+	if c.refusal == nil {
 		p.noteAdmitted(c)
 	}
 	l := p.lanes[key] // If there is one, the request must not pass the calls in it.

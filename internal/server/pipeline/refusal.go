@@ -69,7 +69,7 @@ func (p *Pipeline) noteIdle() {
 	}
 	p.input.breaks++
 	if p.front == nil {
-		p.sinceIdle, p.refusedKeys = 0, nil
+		p.sinceIdle, p.refusedKeys, p.waitingClaims = 0, nil, nil
 		if p.input.now >= p.refusingUntil {
 			p.refusals = nil
 		}
@@ -122,7 +122,7 @@ func (p *Pipeline) refuseBehind(c *call) {
 	if err == nil {
 		return
 	}
-	// A claim that waits for a refund must not stop a drop's other claims. Nor is it remembered,
+	// A claim that waits for a refund must not stop a drop's other claims. Nor is it remembered beyond what has arrived,
 	// since it may be retried for as long as another chain is down, and its own chain is whole.
 	if c.failure == nil && c.awaitsRefund(c.reply) {
 		behind := c.nextInLane
@@ -130,6 +130,7 @@ func (p *Pipeline) refuseBehind(c *call) {
 			behind = behind.nextInLane
 		}
 		p.refuseFrom(behind, err)
+		p.noteClaim(l.key, err, behind != nil)
 		return
 	}
 	p.noteRefused(c, err)
@@ -149,6 +150,39 @@ func (p *Pipeline) refuseFrom(c *call, err error) {
 			c.lane.fence.Store(true)
 		}
 	}
+}
+
+// waitingClaim is a transfer that has found its goods held.
+type waitingClaim struct {
+	err    error
+	at     time.Duration // of the lane's first, or its retries would stop a busy connection's writes for good
+	fenced bool          // another kind of write has been refused behind it, which no transfer may pass
+}
+
+func (p *Pipeline) noteClaim(lane uint64, err error, fenced bool) {
+	if p.conn.FromNode {
+		return
+	}
+	if p.waitingClaims == nil {
+		p.waitingClaims = map[uint64]waitingClaim{}
+	}
+	claim, found := p.waitingClaims[lane]
+	if !found {
+		claim = waitingClaim{err: err, at: p.now}
+	}
+	claim.fenced = claim.fenced || fenced
+	p.waitingClaims[lane] = claim
+}
+
+// passesClaim returns the error for a new write that had arrived along with a waiting claim, and must not pass it, or nil.
+func (p *Pipeline) passesClaim(c *call, lane uint64) error {
+	claim, found := p.waitingClaims[lane]
+	if !found || !c.write || !c.isOtherWrite() && !claim.fenced || p.arrived > claim.at+longestRefusal {
+		return nil
+	}
+	p.noteClaim(lane, claim.err, true)
+	p.noteRefused(c, claim.err)
+	return claim.err
 }
 
 var inEscrow = command.AppendError(nil, command.ErrInEscrow.Error())
