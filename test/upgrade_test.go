@@ -61,7 +61,8 @@ func TestUpgradeAndRollBack(t *testing.T) {
 	}
 	expectStatus := func(saying string) {
 		t.Helper()
-		if out := run(t, next, "status", "--managers", managers(c)); !strings.Contains(out, saying) {
+		// Seconds after a node's return the manager evens out the heads, and status is right to tell of each view that has yet to open.
+		if out := run(t, next, "status", "--wait", "5s", "--managers", managers(c)); !strings.Contains(out, saying) {
 			t.Errorf("status does not say %q:\n%s", saying, out)
 		}
 	}
