@@ -62,7 +62,7 @@ func openingDay(ctx context.Context, shop Shop, out io.Writer) error {
 		switch {
 		case err == nil:
 			fmt.Fprintf(out, "%-42s ok\n", what)
-		case slices.Contains([]error{ErrTooPoor, ErrSoldOut, ErrNotOwned, ErrTooSoon, ErrReceiptUsed}, err):
+		case slices.Contains([]error{ErrTooPoor, ErrSoldOut, ErrHeld, ErrNotOwned, ErrTooSoon, ErrReceiptUsed}, err):
 			fmt.Fprintf(out, "%-42s no: %v\n", what, err)
 		case trouble == nil:
 			trouble = fmt.Errorf("%s: %w", what, err)

@@ -16,6 +16,7 @@ import (
 var (
 	ErrTooPoor     = errors.New("not enough coins")
 	ErrSoldOut     = errors.New("sold out")
+	ErrHeld        = errors.New("another order holds that, and may yet fail; a new order may get it")
 	ErrNotOwned    = errors.New("the player does not own that")
 	ErrTooSoon     = errors.New("already claimed today")
 	ErrReceiptUsed = errors.New("the receipt has been used")
@@ -78,7 +79,10 @@ func pay(order, player string, coins int64, what string) *client.Txn {
 // explain replaces a refusal by the reason for the step that was refused.
 // If that is not known any more, it stays a client.ErrRefused, which is just as final.
 func explain(err error, byStep ...error) error {
-	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && refusal.Step >= 0 && refusal.Step < len(byStep) {
+	switch refusal, ok := errors.AsType[*client.RefusedError](err); {
+	case ok && strings.Contains(refusal.Reason, "may yet be refunded"):
+		return ErrHeld
+	case ok && refusal.Step >= 0 && refusal.Step < len(byStep):
 		return byStep[refusal.Step]
 	}
 	return err

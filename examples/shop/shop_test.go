@@ -247,3 +247,10 @@ func TestARefusalWithNoStepStaysARefusal(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAUnitThatIsHeldIsNotCalledSoldOut(t *testing.T) {
+	held := &client.RefusedError{Step: 1, Reason: "HGIVE finds the goods held by transfers that may yet be refunded"}
+	if err := explain(held, ErrTooPoor, ErrSoldOut); err != ErrHeld {
+		t.Errorf("got %v", err)
+	}
+}

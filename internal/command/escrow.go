@@ -24,9 +24,9 @@ func (h heldBack) Error() string {
 
 func isHeldBack(err error) bool { return errors.As(err, new(heldBack)) }
 
-// waitIfHeld has a half that is held back tried again, if it may wait.
-func waitIfHeld(err error, mayWait bool) error {
-	if mayWait && isHeldBack(err) {
+// waitIfHeld has a take that is held back tried again.
+func waitIfHeld(err error) error {
+	if isHeldBack(err) {
 		return ErrInEscrow
 	}
 	return err
@@ -40,6 +40,35 @@ const AwayPatience = 500 * time.Millisecond
 // format does not say, and leaves the transfer's age. That goes by two chains' clocks, so no wide gap is trusted in either direction.
 func (x *execution) mayWaitAway(t *transfer) bool {
 	return t.patient || x.now().Time().Sub(t.number.Taken().Time()).Abs() < AwayPatience
+}
+
+func (x *execution) runAway(t *transfer) error {
+	err := x.runLegs(t.away.legs)
+	if held, is := err.(heldBack); is && x.mayWaitAway(t) {
+		t.lacking = held.leg
+		return ErrInEscrow
+	}
+	return err
+}
+
+// HeldGoods names the goods for which the last Execute has left a delivery waiting, if it has.
+func (r *Request) HeldGoods() (goods string, waits bool) {
+	if l := r.transfer.lacking; l != nil {
+		return string(l.escrowField()), true
+	}
+	return "", false
+}
+
+// Holds names, in the same way, the goods that the transfer has taken at home.
+func (p Parcel) Holds() (goods []string) {
+	if t, err := newTransfer(p.args); err == nil {
+		for i := range t.home.legs {
+			if l := &t.home.legs[i]; l.leaving {
+				goods = append(goods, string(l.escrowField()))
+			}
+		}
+	}
+	return goods
 }
 
 func (l *leg) escrowField() []byte { return packWords(nil, [][]byte{l.key, l.goods.item}) }

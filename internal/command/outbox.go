@@ -202,6 +202,11 @@ func (x *execution) raiseFloor(origin view.ChainID, to Serial) {
 // IsTransfer reports whether the request is a client's TRANSFER.
 func (r *Request) IsTransfer() bool { return r.transfer != nil && !r.transfer.internal }
 
+// IsDelivery reports whether the request is a courier's Delivery.
+func (r *Request) IsDelivery() bool {
+	return r.transfer != nil && r.transfer.internal && !r.transfer.settles()
+}
+
 // IsInternal reports whether only a node may send the request.
 func (r *Request) IsInternal() bool {
 	return r.transfer != nil && r.transfer.internal || r.exec != nil && r.exec.internal

@@ -47,7 +47,7 @@ func (x *execution) take(t *transfer) result {
 	}
 	stored, known := x.state.Get(t.receiptKey, nil)
 	if !known {
-		outcome := x.runHalf(func() error { return waitIfHeld(x.takeAtHome(t), true) }, outcomePending)
+		outcome := x.runHalf(func() error { return waitIfHeld(x.takeAtHome(t)) }, outcomePending)
 		if outcome.is(failure(ErrInEscrow)) { // That passes, so it must not spend the ID.
 			return outcome
 		} else if outcome.is(outcomePending) {
@@ -167,12 +167,13 @@ func (x *execution) runLeg(l *leg) error {
 // deliver is the second stage (T3). It replies with the outcome as a string, so that
 // no error that arises on the way can be mistaken for a refusal.
 func (x *execution) deliver(t *transfer) result {
+	t.lacking = nil
 	outcome, decided, forgotten := x.recall(t)
 	if forgotten {
 		return failure(settledAs(x.state, t))
 	}
 	if !decided {
-		first := x.runHalf(func() error { return waitIfHeld(x.runLegs(t.away.legs), x.mayWaitAway(t)) }, outcomeDone)
+		first := x.runHalf(func() error { return x.runAway(t) }, outcomeDone)
 		if first.is(failure(ErrInEscrow)) { // The courier will try again.
 			return first
 		}

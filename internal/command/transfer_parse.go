@@ -50,6 +50,7 @@ type transfer struct {
 	origin        view.ChainID
 	outcome       result
 	patient       bool // see Patient
+	lacking       *leg // see Request.HeldGoods
 }
 
 // finding is what a run of take has learned of its transfer.

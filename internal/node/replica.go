@@ -108,11 +108,14 @@ func (r *replica) Await(read chain.Read) {
 }
 
 func (r *replica) Write(write chain.Write) {
-	if client, ok := write.(interface{ Request() *command.Request }); ok && client.Request().IsTransfer() {
+	switch client, ok := write.(interface{ Request() *command.Request }); {
+	case ok && client.Request().IsTransfer():
 		r.node.courier.Write(r.id, client.Request(), write, r.write)
-		return
+	case ok && client.Request().IsDelivery():
+		r.write(r.node.courier.Receive(client.Request(), write))
+	default:
+		r.write(write)
 	}
-	r.write(write)
 }
 
 func (r *replica) write(write chain.Write) {

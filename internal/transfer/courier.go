@@ -41,6 +41,7 @@ type Courier struct {
 	send    func(context.Context, view.ChainID, [][]byte) (reply []byte, _ error)
 	logger  *slog.Logger
 	callers callers
+	wanted  wanted
 	wake    wait.Signal
 	running sync.WaitGroup
 
@@ -84,6 +85,7 @@ func (c *Courier) Run(ctx context.Context) {
 	for {
 		select {
 		case <-all.C:
+			c.wanted.forgetOld()
 			for id := range c.node.Chains() {
 				c.look(ctx, view.ChainID(id))
 			}
@@ -184,8 +186,9 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 	began := time.Now()
 	var held time.Duration    // how long it has waited for a refund, which is not while the other chain gives no answer (T3)
 	var queued command.Serial // the newest transfer when that began
+	patient := true
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		err := c.try(o, d)
+		err := c.try(o, d, patient)
 		if err == nil {
 			break
 		}
@@ -205,8 +208,11 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 			held += pause
 		}
 		if held >= command.AwayPatience {
+			patient = held < longestWait && !c.wanted.anyOf(d.Parcel.Holds())
 			o.mu.Lock()
-			o.queue.EndWait(d, queued)
+			if o.queue.IsCrowded(d) {
+				o.queue.EndWait(d, queued)
+			}
 			o.mu.Unlock()
 		}
 	}
@@ -227,14 +233,14 @@ func (o *outbox) isSettled(d Delivery) (bool, error) {
 	return !unsettled, err
 }
 
-func (c *Courier) try(o *outbox, d Delivery) error {
+func (c *Courier) try(o *outbox, d Delivery, patient bool) error {
 	// The other chain may have forgotten a settled transfer, or been restored to before it, and would then run it afresh (T2).
 	if settled, err := o.isSettled(d); settled || err != nil {
 		return err
 	}
 	o.mu.Lock()
 	words := o.queue.Request(d)
-	if o.queue.IsPatient(d) && c.node.Map().Settings.Format >= format.PatientDeliveries {
+	if patient && o.queue.IsPatient(d) && c.node.Map().Settings.Format >= format.PatientDeliveries {
 		words = command.Patient(words)
 	}
 	o.mu.Unlock()

@@ -122,6 +122,9 @@ func (q *Queue) Request(d Delivery) [][]byte {
 // IsPatient reports whether a delivery that finds its goods held should wait for them.
 func (q *Queue) IsPatient(d Delivery) bool { return d.Number > q.lane(d.To).waitedUpTo }
 
+// IsCrowded reports whether other transfers are waiting for a delivery's place in the window.
+func (q *Queue) IsCrowded(d Delivery) bool { return len(q.lane(d.To).waiting) > 0 }
+
 // Newest returns the last transfer that it has heard of.
 func (q *Queue) Newest() command.Serial { return q.seen }
 

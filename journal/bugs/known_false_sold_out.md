@@ -5,7 +5,9 @@ Script: `known_false_sold_out`. **Partly fixed.**
 - **Found by** the project's own documents, and then shown by independent testing.
 - **How it showed.** A claimant who could not pay held the last unit, with the drop as home. One who could, with the player as home, was refused for lack of stock.
 - **Cause.** Only the take waited for goods that might be refunded. The away half went by what was there.
-- **Fix.** The away half now waits too, for half a second, which is enough on a healthy cluster. From format 8 the courier counts that, from when it first hears that the goods are held, so a claim that a failover has delayed gets all of it. After that it is refused with "finds the goods held by transfers that may yet be refunded". It never says "too little" of goods that may come back.
+- **Fix.** The away half now waits too. From format 8 the courier counts the time, from when it first hears that the goods are held. At first that was half a second, so any failover of the holder's other chain still had the claim refused.
+  Now it is 15 s, and half a second only for a claim that keeps others waiting: transfers that are queued behind its window, or a delivery that wants the goods which it holds itself. Such a delivery comes to the claim's own head, so no message changes.
+  After that it is refused with "finds the goods held by transfers that may yet be refunded". It never says "too little" of goods that may come back. The example shop used to turn that into "sold out", and no longer does.
 
   It cannot wait for good. Let the holder's other chain be down. In one history that chain has accepted the holder, and the unit is sold; in the other it has refused it, and the unit will come back. The two chains of the waiting claim see the same in both, and the claim is promised an end once those two take writes. Two swaps that each hold what the other asks for would also wait for each other. A REQUIRE and a TXN still go by what is there, which is true at their instant.
 
@@ -13,7 +15,7 @@ Script: `known_false_sold_out`. **Partly fixed.**
   answered `OUTCOME` with PENDING, which promises DONE or a refusal with no further request. A read leaves no trace, so the head cannot tell them apart, and must keep that promise in both.
   So the answer is final for the ID, is true, and tells the caller that a new one may do better.
 
-  The length of the wait is a choice, and any leaves this case. One that outlasted the holder's failover would have swaps that block each other end in INDOUBT. It would also let 64 claims hold up all other transfers
-  between two whole chains, because a third is failing. Waiting without end for older holders alone would rule out a deadlock, but not that.
-- **Test.** `TestSoldOutIsNotSaidOfAUnitThatMayComeBack` in `internal/command`; `TestAClaimThatAFailoverHasDelayedWaitsForARefund` and `TestQueuedClaimsWaitForARefundTogether` in `internal/transfer`. `test/known/known_false_sold_out.py` shows what is left.
-- **Cost.** A delivery that meets held goods takes up to about 0.6 s longer. From format 8 a delivery has one more word.
+  The length of the wait is a choice, and any leaves this case. The short one stays where the long one would have swaps that block each other end in INDOUBT,
+  or let 64 claims hold up all other transfers between two whole chains because a third is failing.
+- **Test.** `TestSoldOutIsNotSaidOfAUnitThatMayComeBack` in `internal/command`; `TestAClaimThatAFailoverHasDelayedWaitsForARefund`, `TestAClaimOutwaitsAFailoverOfTheHoldersChain`, `TestSwapsThatBlockEachOtherEndSoonAndAlone` and `TestQueuedClaimsWaitForARefundTogether` in `internal/transfer`; `TestAUnitThatIsHeldIsNotCalledSoldOut` in `examples/shop`. `test/known/known_false_sold_out.py` shows what is left.
+- **Cost.** A delivery that meets held goods takes up to about 15 s longer, though its own two chains are whole. Its caller gets INDOUBT meanwhile, and its coins are away. From format 8 a delivery has one more word.

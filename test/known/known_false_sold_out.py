@@ -1,5 +1,5 @@
-"""The last unit of a drop is held by a claimant who cannot pay, and whose chain is paused for a few seconds. A player who can pay
-claims it from their own home. That claim waits only half a second, and is refused for good. The unit then comes back, unsold.
+"""The last unit of a drop is held by a claimant who cannot pay, and whose chain is paused for 18 s. A player who can pay
+claims it from their own home. That claim waits only 15 s, and is refused for good. The unit then comes back, unsold.
 In the control nothing is paused."""
 from lib import *
 
@@ -20,7 +20,7 @@ def story():
         c.send(signal.SIGSTOP, *slow)
         claim(drop, poor)
         claim(rich, rich)
-        time.sleep(2)
+        time.sleep(2 if CONTROL else 18)
         c.send(signal.SIGCONT, *slow)
         until("both to end", lambda: "PENDING" not in db.many([("OUTCOME", home, "claim") for home in (drop, rich)]))
         if (outcome := db.ask("OUTCOME", rich, "claim")) != "DONE":

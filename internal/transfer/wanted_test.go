@@ -1,0 +1,84 @@
+package transfer
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+type incoming struct {
+	request *command.Request
+	reply   []byte
+}
+
+func (i *incoming) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
+	effects, i.reply = i.request.Execute(state, turn, command.RESP2, nil)
+	return effects
+}
+
+func (*incoming) Done(error) {}
+
+// carryAll runs the commands, and then a courier. The transfer "holder" reaches nobody for a while. It returns a way to ask for outcomes.
+func carryAll(t *testing.T, outage time.Duration, commands ...string) (outcome func(homeAndID string) string) {
+	h, began := &home{state: kv.NewMemory(), level: format.PatientDeliveries}, time.Now()
+	for _, words := range commands {
+		h.run(t, fields(words))
+	}
+	courier := NewCourier("n1", h, slog.New(slog.DiscardHandler))
+	courier.send = func(_ context.Context, _ view.ChainID, words [][]byte) ([]byte, error) {
+		if time.Since(began) < outage && slices.ContainsFunc(words, func(word []byte) bool { return command.Is(word, "holder") }) {
+			return nil, chain.ErrNoLease
+		}
+		w := &incoming{request: parse(t, words)}
+		h.Replica(0).Write(courier.Receive(w.request, w))
+		return w.reply, nil
+	}
+	go courier.Run(t.Context())
+	return func(homeAndID string) string {
+		return strings.TrimSpace(string(h.run(t, fields("OUTCOME "+homeAndID))))
+	}
+}
+
+var lastUnit = []string{
+	"SET {rich}c 1000", "SET {drop}stock 1",
+	"TRANSFER {drop} holder NOWAIT 4 GIVE {poor}c {drop}c 1 4 GIVE {drop}stock {poor}hats 1",
+	"TRANSFER {rich} claim NOWAIT 4 GIVE {rich}c {drop}c 1 4 GIVE {drop}stock {rich}hats 1",
+}
+
+func TestAClaimOutwaitsAFailoverOfTheHoldersChain(t *testing.T) {
+	for outage, want := range map[time.Duration]string{10 * time.Second: "+DONE", time.Hour: "may yet be refunded"} {
+		synctest.Test(t, func(t *testing.T) {
+			outcome := carryAll(t, outage, lastUnit...)
+			time.Sleep(longestWait + time.Second)
+			if got := outcome("{rich} claim"); !strings.Contains(got, want) {
+				t.Errorf("with an outage of %v, the claim is %q", outage, got)
+			}
+		})
+	}
+}
+
+func TestSwapsThatBlockEachOtherEndSoonAndAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outcome := carryAll(t, 5*time.Second, append(slices.Clone(lastUnit), "SET {a}x 1", "SET {b}y 1",
+			"TRANSFER {a} swap NOWAIT 4 GIVE {a}x {b}x 1 4 GIVE {b}y {a}y 1",
+			"TRANSFER {b} swap NOWAIT 4 GIVE {b}y {a}y 1 4 GIVE {a}x {b}x 1")...)
+		time.Sleep(outcomeWithin)
+		if a, b := outcome("{a} swap"), outcome("{b} swap"); a == "+PENDING" || b == "+PENDING" {
+			t.Errorf("the swaps are %q and %q", a, b)
+		}
+		time.Sleep(6 * time.Second)
+		if got := outcome("{rich} claim"); got != "+DONE" {
+			t.Errorf("the claim beside them is %q", got)
+		}
+	})
+}
