@@ -157,6 +157,9 @@ func TestALinkIsEncryptedAndCanBeRevoked(t *testing.T) {
 		return replacement
 	})
 	exchange("the second message")
+	for receiver.Credentials.Handshaking() { // The listener's own goroutine notes that.
+		time.Sleep(time.Millisecond)
+	}
 
 	other := issue(t, must(certs.NewAuthority(t.TempDir())), transport.Server, time.Hour, "127.0.0.1")
 	for _, file := range []string{transport.AuthorityFile, transport.CertificateFile, transport.KeyFile} {
@@ -165,10 +168,9 @@ func TestALinkIsEncryptedAndCanBeRevoked(t *testing.T) {
 	if err := receiver.Credentials.Reload(); err != nil {
 		t.Fatal(err)
 	}
-	// If the listener's own goroutine has yet to note the handshake, it is that which closes the socket.
 	select {
 	case <-replacement.closed:
-	case <-time.After(10 * time.Second):
+	default:
 		t.Error("the socket outlasted its CA")
 	}
 }
