@@ -3,9 +3,12 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
@@ -61,9 +64,18 @@ func TestUpgradeAndRollBack(t *testing.T) {
 	}
 	expectStatus := func(saying string) {
 		t.Helper()
-		// Seconds after a node's return the manager evens out the heads, and status is right to tell of each view that has yet to open.
-		if out := run(t, next, "status", "--wait", "5s", "--managers", managers(c)); !strings.Contains(out, saying) {
-			t.Errorf("status does not say %q:\n%s", saying, out)
+		// Seconds after a node's return the manager evens out the heads, and status is right to tell of each view
+		// that has yet to open. So the first answer counts during which no view has changed.
+		for {
+			before := await(t, c, "every chain is whole", (*control.Status).Whole)
+			out, err := exec.CommandContext(clustertest.Context(t), next, "status", "--managers", managers(c)).CombinedOutput()
+			if err == nil && strings.Contains(string(out), saying) {
+				return
+			}
+			after := await(t, c, "the managers answer", func(*control.Status) bool { return true })
+			if slices.EqualFunc(before.Chains, after.Chains, func(a, b control.ChainStatus) bool { return a.View == b.View }) {
+				t.Fatalf("status does not say %q, or has failed (%v):\n%s", saying, err, out)
+			}
 		}
 	}
 	readers := func(what string) (n int) {
