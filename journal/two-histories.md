@@ -25,7 +25,7 @@ When the three came back, they were copied over as any stale node is, and status
 Any entry beyond the chosen log would be simplest. But after a power cut a head often has entries that nobody else got, and its return would halt a chain that lost nothing.
 The simulator shows it: with that rule as a mutant, a chain is halted for no loss. So only entries that are known to have committed count. A restarted node has forgotten its commit point,
 but it knows what it has applied, and a head logs nothing after its marker until the marker has committed. A copy that went on in a later view therefore always shows it.
-One that is ahead only within the same view may not, and the promises say so. The test errs the other way too: a committed marker is a lost entry, though no write.
+One that is ahead only within the same view may not, and the promises say so. A copy with [nothing but markers](bugs/wal_marker_halts.md) beyond the chosen log has lost no write, and halts nothing.
 
 ## Which chains may lose writes
 

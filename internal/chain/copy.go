@@ -28,8 +28,42 @@ func (r *Replica) inGap(p view.Position) bool { return view.InGap(r.mapWord.gaps
 
 // diverged reports whether this copy holds a history that its chain went on without (C5).
 func (r *Replica) diverged() bool {
-	return !r.isMember() && r.inGap(r.log.last()) && r.inGap(r.log.surelyCommitted())
+	return !r.isMember() && r.inGap(r.log.last()) && r.inGap(r.log.surelyCommitted()) && !r.onlyMarkersInGap()
 }
+
+// onlyMarkersInGap reports whether this log is the very one that the chain went on from, but for the markers of later views.
+// On any other log a marker may have committed a write that the chain lacks, even one that ranks below the gap.
+func (r *Replica) onlyMarkersInGap() bool {
+	for p := r.log.last(); r.inGap(p); {
+		before, isMarker := r.beforeMarker(p)
+		if !isMarker {
+			return false
+		}
+		if !r.inGap(before) {
+			return slices.ContainsFunc(r.mapWord.gaps, func(g view.Gap) bool { return g.Holds(p) && g.After == before })
+		}
+		p = before
+	}
+	return false
+}
+
+// beforeMarker returns the position before p, if this copy can show that its entry at p is a marker.
+func (r *Replica) beforeMarker(p view.Position) (before view.Position, isMarker bool) {
+	if p.Seq > r.log.applied.Seq {
+		e := r.log.between(p.Seq-1, p.Seq)[0]
+		return e.Prev(), opensView(e)
+	}
+	before, read := r.log.appliedMarkers[p]
+	if !read {
+		if e := r.host.AppliedEntry(p.Seq); len(e) > 0 && e[0].Position == p && opensView(e[0]) {
+			before = e[0].Prev()
+		}
+		r.log.appliedMarkers[p] = before
+	}
+	return before, before.Seq > 0
+}
+
+func opensView(e kv.Entry) bool { return len(e.Effects) == 0 && e.PrevView < e.View }
 
 // mayOverwrite reports whether the chain's entries, or its snapshot at p, may take the place of what this copy has.
 func (r *Replica) mayOverwrite(p view.Position) bool {

@@ -22,10 +22,13 @@ type log struct {
 	// cuts counts the times that entries were replaced, so that a sync of the
 	// old ones is not taken for a sync of the new.
 	cuts uint64
+	// appliedMarkers has the applied entries that have been read for C5: what each follows if it is a marker, and else nothing.
+	appliedMarkers map[view.Position]view.Position
 }
 
 func (l *log) reset(applied view.Position) {
 	*l = log{applied: applied, applying: applied.Seq, committed: applied.Seq, synced: applied.Seq, cuts: l.cuts + 1}
+	l.appliedMarkers = map[view.Position]view.Position{}
 }
 
 func (l *log) last() view.Position { return l.at(l.applied.Seq + view.Seq(len(l.entries))) }
