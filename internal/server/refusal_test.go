@@ -331,3 +331,19 @@ func TestNoWriteThatIsYetToBeParsedPassesATransferThatWaitsForARefund(t *testing
 		client.want(held).send("a", "SET b 1").want("$-1", "+OK")
 	})
 }
+
+func TestNoReadMissesAWriteThatIsMovedAsTheHintEnds(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const moved = "-MOVED 3300 b:7000"
+		client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
+		c.chains[0].setMembers("b", "c", "a")
+		c.tell("a")
+		client.send("SET b 1").want(moved)
+		time.Sleep(redis.MovedFor - time.Millisecond)
+		client.send(longSave).want(moved)
+		time.Sleep(2 * time.Millisecond)
+		client.send("GET b", "GET f").want(moved, "$-1")
+		time.Sleep(time.Second)
+		client.send("GET b").want("$-1")
+	})
+}

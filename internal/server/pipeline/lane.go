@@ -31,7 +31,7 @@ import (
 //   - A call whose reply outgrows its room at the head has no effect, and nor have those behind it. They all start again.
 //     So they do behind one that first has more to expire than an entry takes.
 //     If it has to wait for expiry, a transfer or the mending of damage, they are all refused.
-//   - The writes behind one that gets TRYAGAIN or MOVED get it too. The reads of their keys get the TRYAGAIN (refusal.go).
+//   - The writes behind one that gets TRYAGAIN or MOVED get it too. So do the reads of their keys (refusal.go).
 //   - A call that is turned away starts again, with all that are behind it. The head runs none of those (link.go),
 //     but a broken link may leave them in doubt. They then end so, and a read before them is refused.
 //

@@ -226,7 +226,9 @@ func (p *Pipeline) restArrivesBy(c *call) time.Duration {
 // refusalFor returns the error for a new call that may have been sent along with a refused one, or nil.
 func (p *Pipeline) refusalFor(c *call, lane uint64) error {
 	r, found := p.refusals[lane]
-	if !found || !c.write {
+	if found && !c.write && !c.direct && isRedirection(r.err) && !p.hasEnded(r) {
+		return r.err // The head serves it instead. A direct one asks for this replica's answer.
+	} else if !found || !c.write {
 		return p.missesWrite(c)
 	}
 	// A pipeline may have the same plain write twice, so that is a repeat only after a break.
@@ -234,9 +236,7 @@ func (p *Pipeline) refusalFor(c *call, lane uint64) error {
 	same := p.arrived > r.at && c.digest() == r.digest
 	r.heard = r.heard || same && c.request.HasID()
 	repeat := p.input.breaks > r.breaks && (same || r.heard) || r.heard && !r.others
-	// If it can, it ends between two pipelines.
-	tooOld := p.began > r.at+longestRefusal || p.arrived > max(r.at, p.began)+longestRefusal
-	if repeat || tooOld || p.input.arrived > r.until {
+	if repeat || p.hasEnded(r) {
 		delete(p.refusals, lane)
 		return nil
 	}
@@ -246,8 +246,14 @@ func (p *Pipeline) refusalFor(c *call, lane uint64) error {
 	return r.err
 }
 
+// hasEnded reports whether the present batch has come too late for a refusal. If it can, that ends between two pipelines.
+func (p *Pipeline) hasEnded(r refusal) bool {
+	tooOld := p.began > r.at+longestRefusal || p.arrived > max(r.at, p.began)+longestRefusal
+	return tooOld || p.input.arrived > r.until
+}
+
 // noteRefused keeps the keys of a write. Another node does that for its own clients.
-// Reads get a MOVED by the session's rules, and a direct one asks for this replica's answer.
+// Reads get a MOVED by their slot, in refusalFor.
 func (p *Pipeline) noteRefused(c *call, err error) {
 	if !c.write || p.conn.FromNode || isRedirection(err) {
 		return
