@@ -39,6 +39,9 @@ const WholeExpiry Level = 7
 // Doubts is the first level of the releases which let a caller in at a doubted address only if it has their own managers (I8).
 const Doubts Level = 8
 
+// KeptOrder is the first level of the releases whose heads run no forwarded request behind one that they have refused.
+const KeptOrder Level = 8
+
 // KeyLists is the level from which each table has a file that lists its keys.
 const KeyLists Level = 7
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/eventloop"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
@@ -66,7 +67,7 @@ func simulate(t *testing.T, test func(*testing.T, *cluster)) {
 
 // tell gives the nodes a map of the present views.
 func (c *cluster) tell(nodes ...string) {
-	m := &view.Map{Nodes: map[string]view.NodeInfo{}}
+	m := &view.Map{Nodes: map[string]view.NodeInfo{}, Settings: view.Settings{Format: format.Known.Newest}}
 	for name := range c.nodes {
 		m.Nodes[name] = view.NodeInfo{Name: name, Addr: name + ":7000"}
 	}
@@ -157,7 +158,7 @@ func (n *fakeNode) DialForward(_ context.Context, name string) (net.Conn, error)
 	return countedLink{ours, sync.OnceFunc(func() { n.links.Add(-1) })}, nil
 }
 
-// neverBehind clears that bit in each note that it reads.
+// neverBehind clears that bit in each note that it reads, and does not say that it keeps order.
 type neverBehind struct{ net.Conn }
 
 func (n neverBehind) Read(p []byte) (int, error) {
@@ -167,6 +168,10 @@ func (n neverBehind) Read(p []byte) (int, error) {
 		rest[0] &^= 0x80
 	}
 	return size, err
+}
+
+func (n neverBehind) Write(p []byte) (int, error) {
+	return n.Conn.Write(bytes.ReplaceAll(p, []byte(forward.KeepsOrder), bytes.Repeat([]byte("x"), len(forward.KeepsOrder))))
 }
 
 type gaggable struct {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/redis"
 )
@@ -227,6 +228,28 @@ func TestAWriteIsNotRetriedOnceALaterOneWentThrough(t *testing.T) {
 		a.replicas[0] = &overtaken{Replica: a.replicas[0]}
 		a.unfenced.Store(true)
 		c.connect("d").send("APPEND b 1", "APPEND b 2").want("-TRYAGAIN...", ":1").send("GET b").want("$1 2")
+	})
+}
+
+func TestAHeadOfAnEarlierReleaseGetsASlotsRequestsOneByOne(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		a := c.nodes["a"]
+		a.replicas[0] = &overtaken{Replica: a.replicas[0]}
+		a.unfenced.Store(true)
+		c.nodes["d"].Map().Settings.Format = format.KeptOrder - 1
+		c.connect("d").send("APPEND b 1", "APPEND b 2", "GET b").want(":1", ":2", "$2 12")
+	})
+}
+
+func TestForwardedWritesShareASyncBeforeTheFormatIsRaised(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["d"].Map().Settings.Format = format.KeptOrder - 1
+		f, client := c.chains[0], c.connect("d").send("SET b 0").want("+OK")
+		f.hold()
+		client.send("SET b 1", "SET b 2")
+		f.wantWaiting(t, 2, 0)
+		f.commit()
+		client.want("+OK", "+OK")
 	})
 }
 

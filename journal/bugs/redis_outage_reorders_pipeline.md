@@ -15,4 +15,4 @@ Script: `redis_outage_reorders_pipeline`. **Partly fixed.**
   And a pipeline that takes over five seconds outlasts the refusal: a shared connection that never pauses looks like an endless one, and must get its writes through some time.
 - **Test.** `TestNoWritePassesOneThatAShortChainRefuses` and `TestNoForwardedWritePassesOneThatIsRefusedWhileItIsOnItsWay` in `internal/server`. `test/known/redis_outage_reorders_pipeline.py` shows the late part.
 - **Cost.** A busy connection may get TRYAGAIN on one slot for up to a second after its chain has recovered, and for as long as it keeps sending a write there that is refused.
-  A link's notes have a new bit, which earlier releases ignore.
+  A link's notes have a new bit, which [earlier releases ignore](redis_old_head_reorders_pipeline.md).

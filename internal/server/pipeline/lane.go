@@ -21,7 +21,7 @@ import (
 // but many may be under way at once, by these rules:
 //
 //   - They all take one route: the local replica, or one link. A call that needs
-//     another route is held until the earlier ones have finished.
+//     another route is held until the earlier ones have finished. So is one for a head that may not keep these rules.
 //   - A read behind an unfinished write follows it to the head, so that
 //     write, read, write, read shares one sync.
 //   - Any other local read is admitted at once, but runs only when it is first. It is
@@ -380,7 +380,7 @@ func (p *Pipeline) startHeld(l *lane) bool {
 	switch {
 	case err == errNotYet:
 		return false
-	case c != l.first && (err != nil || link != l.link): // The calls before it must finish first.
+	case c != l.first && (err != nil || link != l.link || p.mayReorder(link)): // The calls before it must finish first.
 		return false
 	case err != nil:
 		p.finish(c, err)

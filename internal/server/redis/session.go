@@ -17,6 +17,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/auth"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -202,6 +203,9 @@ func (s *Session) hello(args [][]byte) (any, error) {
 		"mode", "cluster", "role", role, "modules", []any{}}
 	if s.node.Zone != "" {
 		reply = append(reply, "availability_zone", s.node.Zone) // as Valkey 8 does
+	}
+	if s.fromNode() {
+		reply = append(reply, forward.KeepsOrder, 1)
 	}
 	return reply, nil
 }
