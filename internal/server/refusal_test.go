@@ -370,3 +370,62 @@ func TestNoReadMissesAWriteThatIsMovedAsTheHintEnds(t *testing.T) {
 		client.send("GET b").want("$-1")
 	})
 }
+
+// Each part ends amid a request, so the node never catches up.
+func TestABusyConnectionsClaimWaitsForAHoldThatIsEnding(t *testing.T) {
+	const held, moment = "-TRYAGAIN the goods are held...", 100 * time.Millisecond
+	claim := func(id, stock string) string {
+		return "TRANSFER {b} " + id + " NOWAIT 4 GIVE {b}" + stock + " {a}bag 1"
+	}
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		other := c.connect("a").send("MSET {b}swords 1 {b}bows 9", claim("first", "swords")).want("+OK", "+PENDING")
+		var client *client
+		var began time.Time
+		part := func(requests ...string) {
+			client.pour([]byte("a\r\n" + strings.Join(requests, "\r\n") + "\r\nGET "))
+		}
+		connect := func(busyFor time.Duration) {
+			client = c.connect(node).pour([]byte("GET "))
+			time.Sleep(busyFor)
+			began = time.Now()
+		}
+		wantWaited := func(want time.Duration) {
+			t.Helper()
+			if waited := time.Since(began); waited != want {
+				t.Errorf("it waited for %v, want %v", waited, want)
+			}
+			began = time.Now()
+		}
+
+		connect(moment)
+		part(claim("second", "swords"), claim("third", "swords"), "INCR b", "GET b")
+		time.Sleep(moment)
+		part("INCR b")
+		other.send("SET {b}swords 2").want("+OK") // as refunds would
+		client.want("$-1", "+PENDING", "+PENDING", ":1", "$1 1", "$-1", ":2")
+
+		// A hold that lasts is waited for once.
+		connect(moment)
+		for _, wait := range []time.Duration{500 * time.Millisecond, 0} {
+			part(claim("fourth", "swords"))
+			client.want("$-1", held)
+			wantWaited(wait)
+		}
+
+		// A transfer that has passed it must not run again.
+		connect(moment)
+		c.chains[0].locked(func() { c.chains[0].backlogged = true })
+		part(claim("fourth", "swords"), claim("fifth", "bows"))
+		synctest.Wait()
+		c.chains[0].locked(func() { c.chains[0].backlogged = false })
+		c.chains[0].runBacklog(2)
+		client.want("$-1", held, "+PENDING")
+		wantWaited(0)
+
+		// An ordinary pipeline is not held up.
+		connect(0)
+		part(claim("fourth", "swords"))
+		client.want("$-1", held)
+		wantWaited(0)
+	})
+}

@@ -1,9 +1,13 @@
 # One held claim stops a saturated connection's writes on its slot
 
-Script: `redis_one_held_claim_stops_busy_slot`. **Open.**
+Script: `redis_one_held_claim_stops_busy_slot`. **Partly fixed.**
 
 - **Found by** a tester of [the fix that keeps writes behind a waiting transfer](redis_whole_pipeline_passes_waiting_transfer.md), on real processes.
 - **How it showed.** With no fault, a `TRANSFER` found its goods held for a few milliseconds. The connection's other writes on that slot got `TRYAGAIN` for 1 to 5 s. No answer was wrong.
 - **Cause.** The node cannot see where a pipeline ends while its input never runs dry, so the refusal lasts until it catches up, or for five seconds.
-- **Tried.** Nothing yet. Without that fix a write passes the transfer, which is worse.
-- **Test.** `test/known/redis_one_held_claim_stops_busy_slot.py`.
+- **Fix.** If the node has been behind with the connection for 20 ms, the transfer is tried again in its place for half a second, as `TAGERASE` is, and nothing is refused.
+  A first try waited on any connection with unread input. With a chain down, pipelines of such a transfer and 100 reads then fell from 2,400 a second to 2.
+
+  What is left is a hold that lasts longer, or a transfer that another has passed already. To try that one again would change their order without a word.
+- **Test.** `TestABusyConnectionsClaimWaitsForAHoldThatIsEnding` in `internal/server`. `test/known/redis_one_held_claim_stops_busy_slot.py` shows what is left.
+- **Cost.** A hold that lasts delays all of such a connection's replies by half a second, once for each slot until the node has caught up.

@@ -1,4 +1,4 @@
-"""A connection always has requests under way. One TRANSFER on it, sent once, gets TRYAGAIN since its goods are held for a few ms. No node fails.
+"""A connection always has requests under way. One TRANSFER on it, sent once, gets TRYAGAIN since its goods are held for a few ms, and another passes it. No node fails.
 The connection's writes and transfers on that slot are then refused until the node catches up, for up to five seconds. In the control that TRANSFER is left out."""
 import threading, queue
 from lib import *
@@ -8,8 +8,8 @@ def story():
     with Cluster(6, 4) as c:
         home, away = (f"{{{k}}}" for k in c.keys[:2])
         db, sent, done, log, extra = c.conn(c.members(0)[0], 30), queue.Queue(), threading.Event(), [], queue.Queue()
-        assert db.many([("SET", home + "stock", 1), ("SET", home + "name", "x")]) == ["OK", "OK"]
-        claim = lambda name: ("TRANSFER", home, name, "NOWAIT", 4, "GIVE", home + "stock", away + "bag", 1)
+        assert db.many([("SET", home + "stock", 1), ("MSET", home + "name", "x", home + "other", 1)]) == ["OK", "OK"]
+        claim = lambda name, goods="stock": ("TRANSFER", home, name, "NOWAIT", 4, "GIVE", home + goods, away + "bag", 1)
         reads = 5000
         data = encode("GET", home + "name") * reads
 
@@ -26,7 +26,7 @@ def story():
         with ThreadPoolExecutor(2) as pool:
             pool.submit(send), pool.submit(receive)
             time.sleep(1)
-            extra.put([claim("first")] if CONTROL else [claim("first"), claim("second")])
+            extra.put([claim("first"), *([] if CONTROL else [claim("second")]), claim("third", "other")])
             time.sleep(7)
             done.set()
         say("the claims got", [reply for _, r, reply in log if r == "TRANSFER"])

@@ -66,8 +66,8 @@ type lane struct {
 
 const never = time.Duration(math.MaxInt64 / 2)
 
-// erasureWaits outlasts a healthy transfer. A refusal could be passed by the part of a pipeline that has yet to arrive.
-const erasureWaits = 500 * time.Millisecond
+// transferTakes outlasts a healthy transfer, and is how long a call waits for one. A refusal could be passed by the part of a pipeline that has yet to arrive.
+const transferTakes = 500 * time.Millisecond
 
 const (
 	errGaveWay chain.TryAgain = "the key was being written when its chain lost a member"
@@ -133,9 +133,14 @@ func (l *lane) count(c *call, n int) {
 	}
 	if c.stage == inFlight {
 		l.inFlight += n
-	} else if c.write && (c.err == nil || errors.Is(c.err, chain.ErrInDoubt)) {
+	} else if c.mayHaveWritten() {
 		l.applied += n
 	}
+}
+
+// mayHaveWritten reports whether the call is a write that has reported a possible effect.
+func (c *call) mayHaveWritten() bool {
+	return c.stage == reported && c.write && (c.err == nil || errors.Is(c.err, chain.ErrInDoubt))
 }
 
 func (l *lane) setStage(c *call, stage stage) {
@@ -200,10 +205,10 @@ func (p *Pipeline) settleReported(c *call) bool {
 		return p.runRead(c)
 	case c.err == errPaused:
 		return p.relay(c)
-	case c.err == command.ErrTransferPending && l.applied == 0 && p.now < c.arrived+erasureWaits:
-		// Each try goes through the outbox, which is long if a chain is down, so the pauses double.
-		l.pauseUntil = min(p.now+max(retryPause, p.now-c.arrived), c.arrived+erasureWaits)
-		return p.restart(l)
+	case c.err == command.ErrTransferPending && l.applied == 0 && p.now < c.arrived+transferTakes:
+		return p.awaitTransfer(c)
+	case p.claimShouldWait(c):
+		return p.awaitTransfer(c)
 	case c.refusesLane() && l.applied == 0:
 		return p.refuseAll(l, c.err)
 	case (c.err == errOutgrown || c.err == command.ErrStillExpiring) && l.applied == 0:
@@ -234,6 +239,13 @@ func (p *Pipeline) settleReported(c *call) bool {
 		p.finish(c, c.err)
 	}
 	return true
+}
+
+// awaitTransfer starts the lane again after a pause. An erasure's try goes through the outbox, which is long if a chain is down, so the pauses double.
+func (p *Pipeline) awaitTransfer(c *call) bool {
+	c.lane.pauseUntil = min(p.now+max(retryPause, p.now-c.arrived), c.arrived+transferTakes)
+	p.wakeBy(c.arrived + transferTakes)
+	return p.restart(c.lane)
 }
 
 // ranInVain reports whether the head has run this call, which changed nothing, and could then not vouch for its reply.

@@ -145,8 +145,10 @@ func (p *Pipeline) BeginBatch(bytes int, continues bool) {
 
 func (p *Pipeline) readClock() {
 	now := p.node.Uptime()
-	if !p.input.stopped {
-		p.input.now += now - p.now
+	if p.input.stopped {
+		p.input.stoodFor += now - p.now
+	} else {
+		p.input.now, p.input.stoodFor = p.input.now+now-p.now, 0
 	}
 	p.now = now
 }

@@ -41,6 +41,8 @@ const (
 	refusalLasts = time.Second
 	// longestRefusal is by the real clock, since the node may never catch up with a busy connection.
 	longestRefusal = 5 * time.Second
+	// farBehind is longer than the node takes to read an ordinary pipeline.
+	farBehind = 20 * time.Millisecond
 	// mostRefusedKeys is in bytes, with keyOverhead for each. No more are kept from one batch to the next.
 	mostRefusedKeys, keyOverhead = 256 << 10, 48
 )
@@ -50,7 +52,8 @@ const (
 type inputClock struct {
 	now, arrived time.Duration
 	stopped      bool
-	breaks       uint64 // rises whenever all that has come is parsed
+	stoodFor     time.Duration // since it last ran
+	breaks       uint64        // rises whenever all that has come is parsed
 }
 
 // LeaveUnread must come before the connection waits for anything but input.
@@ -157,6 +160,22 @@ type waitingClaim struct {
 	err    error
 	at     time.Duration // of the lane's first, or its retries would stop a busy connection's writes for good
 	fenced bool          // another kind of write has been refused behind it, which no transfer may pass
+}
+
+// claimShouldWait reports whether a lane's first call has found its goods held, and is to be tried again rather than refused.
+// That holds up the connection's other replies. So it is only for one that the node is far behind with, whose writes on the slot
+// would be refused until it has caught up, and only if they are not being refused already.
+func (p *Pipeline) claimShouldWait(c *call) bool {
+	if c.err != nil || !c.awaitsRefund(c.reply) || p.conn.FromNode || p.input.stoodFor < farBehind || p.now >= c.arrived+transferTakes {
+		return false
+	}
+	for behind := c.nextInLane; behind != c.lane.held; behind = behind.nextInLane {
+		if behind.mayHaveWritten() && !behind.awaitsRefund(behind.reply) { // It must not run again.
+			return false
+		}
+	}
+	_, refusing := p.waitingClaims[c.lane.key]
+	return !refusing && c.refusal == nil
 }
 
 func (p *Pipeline) noteClaim(lane uint64, err error, fenced bool) {
