@@ -18,6 +18,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -150,4 +151,29 @@ func TestAnErasedPlayerLeavesBackupsAndDisks(t *testing.T) {
 		return nil
 	})
 	picket(t, c, "verify")
+}
+
+// A purge that is under way may have dealt with the new replica's node already.
+func TestANewReplicaIsNotSentAnErasedPlayer(t *testing.T) {
+	t.Parallel()
+	const secret = "Ada Lovelace of Ockham"
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 3, Settings: view.Settings{Chains: 1, Replicas: 3}})
+	ctx, store := clustertest.Context(t), dial(t, c)
+	_, err := store.Commit(ctx, client.NewTxnWithID("name").Do("SET", "{p:1}:name", secret))
+	must(t, err)
+	_, err = store.EraseTag(ctx, "{p:1}")
+	must(t, err)
+	picket(t, c, "verify") // Every member has then applied the erasure.
+
+	added, err := c.AddNode()
+	must(t, err)
+	await(t, c, "the new node is up", func(s *control.Status) bool { return len(s.Nodes) == 4 && s.Nodes[3].Up })
+	picket(t, c, "node", "drain", c.Nodes()[0].Name)
+	inLog := func(node *cluster.Process) []string { return filesWith(filepath.Join(node.Dir, "data", "log"), secret) }
+	if len(inLog(c.Nodes()[1])) == 0 {
+		t.Fatal("the test cannot see into a log")
+	}
+	if paths := inLog(added); len(paths) > 0 {
+		t.Errorf("the erased data is in %v", paths)
+	}
 }

@@ -83,6 +83,9 @@ func (x *execution) erase(t tag) (removed int, more bool) {
 // erasures returns how many the chain has had.
 func erasures(state kv.Reader) uint64 { return storedNumber(state.Get(horizonKey, erasuresField)) }
 
+// HasErased reports whether the chain has had any.
+func HasErased(state kv.Reader) bool { return erasures(state) > 0 }
+
 func storedNumber(stored []byte, _ bool) uint64 {
 	n, _ := binary.Uvarint(stored)
 	return n

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -38,12 +39,12 @@ func (r *replica) lookUp(from string, m chain.Message) {
 	}
 	m.Entries = nil // They belong to the link.
 	n.background(func() {
-		entries := r.readFor(&m)
+		entries, withheld := r.readFor(&m), r.wouldReplayErased(&m)
 		n.lookups.underWay.Delete(who)
 		r.with(func(logic *chain.Replica) {
-			r.lookedUp = entries
+			r.lookedUp, r.withheld = entries, withheld
 			logic.Receive(now(), from, &m)
-			r.lookedUp = nil
+			r.lookedUp, r.withheld = nil, false
 		})
 	})
 }
@@ -60,8 +61,23 @@ func (r *replica) readFor(m *chain.Message) []kv.Entry {
 	return r.disk.EntriesAfter(m.Matched, m.Room())
 }
 
+// wouldReplayErased reports whether an empty replica asks for a log with an erasure in it. It must take
+// a snapshot instead: a purge that is under way may have dealt with its node already, and not yet with this one.
+func (r *replica) wouldReplayErased(m *chain.Message) bool {
+	if m.Kind != chain.Fetch || m.Last.Seq > 0 {
+		return false
+	}
+	state := r.disk.Read()
+	defer state.Close()
+	erased := command.HasErased(state)
+	return state.Err() == nil && erased
+}
+
 // Entries has to look for itself only if the asker's log ends in entries that were cut, or ours no longer reaches it.
 func (h host) Entries(from view.Seq, maxBytes int) []kv.Entry {
+	if h.withheld {
+		return nil
+	}
 	if len(h.lookedUp) > 0 && h.lookedUp[0].Seq == from {
 		return h.lookedUp
 	}

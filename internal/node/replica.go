@@ -40,6 +40,7 @@ type replica struct {
 	justApplied view.Seq
 	toApply     []kv.Entry // by applyAside, which is running if there are any
 	lookedUp    []kv.Entry // for the present event
+	withheld    bool       // no old entry may go out in it
 }
 
 func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
