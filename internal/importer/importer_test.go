@@ -208,6 +208,21 @@ func TestAFailoverOfRedisLeavesNoKeyCutShort(t *testing.T) {
 	}
 }
 
+func TestAReplicaIsReadOnlyOnceItHasItsCopy(t *testing.T) {
+	s := newSides(t, "--repl-diskless-sync-delay", "0")
+	ctx, replica := t.Context(), s.startRedis("6381", "--replicaof", s.host, "6382")
+	s.repeat(s.redis, 10, "'SET', 'wallet' .. i, 100")
+	s.Source.InitAddress = []string{replica.Options().Addr}
+	if result, err := Run(ctx, s.Options); !errors.Is(err, errUnsynced) {
+		t.Fatalf("got %+v and %v", result, err)
+	}
+	must(t, replica.Do(ctx, "REPLICAOF", s.host, "6380").Err())
+	s.await(func() bool { return strings.Contains(replica.Info(ctx).Val(), "master_link_status:up") })
+	if result := s.finish(); result.Counts != (Counts{Copied: 10}) {
+		t.Errorf("the import came to %+v", result.Counts)
+	}
+}
+
 func TestReplaceDeletesNothingBeforeItsReplacementIsWhole(t *testing.T) {
 	const fields = 5000
 	s := newSides(t)
@@ -259,6 +274,31 @@ func TestReplaceDeletesNothingBeforeItsReplacementIsWhole(t *testing.T) {
 	must(t, s.picket.Set(ctx, "saves", "another type", 0).Err())
 	if s.finish(); s.picket.HLen(ctx, "saves").Val() != fields {
 		t.Error("a key of another type was not replaced")
+	}
+}
+
+func TestAKeyOfAnotherTypeIsReplacedAtOneInstantOrNotAtAll(t *testing.T) {
+	const fits, tooMany = 7000, 9000
+	s := newSides(t)
+	ctx := t.Context()
+	s.Replace = true
+	s.repeat(s.redis, fits, "'SADD', 'owners', 'p' .. i")
+	must(t, s.picket.Set(ctx, "owners", "Picket's own", 0).Err())
+	source, err := openSource(ctx, s.Source)
+	must(t, err)
+	defer source.close()
+	saved, _, err := openCheckpoint(s.Dir, job{Target: s.TargetName})
+	must(t, err)
+	_, err = (&run{Options: s.Options, checkpoint: saved}).copyKey(untilAPart{ctx, saved}, source.shards[0], "owners")
+	saved.close()
+	if held := s.picket.SCard(ctx, "owners").Val(); err != nil || held != fits {
+		t.Fatalf("Picket has %d of %d members (%v)", held, fits, err)
+	}
+
+	s.repeat(s.redis, tooMany, "'SADD', 'owners', 'p' .. i")
+	must(t, s.picket.Set(ctx, "owners", "Picket's own", 0).Err())
+	if result, held := s.finish(), s.picket.Get(ctx, "owners").Val(); result.Counts != (Counts{Unfit: 1}) || held != "Picket's own" {
+		t.Errorf("Picket has %q, and the import came to %+v", held, result.Counts)
 	}
 }
 

@@ -22,6 +22,8 @@ type outcome struct {
 const (
 	// A TXN ends once its members come to partBytes. With the largest value on top, that is well within a request's limits.
 	partBytes = 256 << 10
+	// A key of up to wholeBytes fits in one TXN, if it must, even with a deadline for each member.
+	wholeBytes = 2 << 20
 	// Only one key of over hugeBytes is in memory at a time.
 	hugeBytes = 4 << 20
 )
@@ -181,19 +183,16 @@ func (w *writer) fill(held map[string]string, sum uint64) error {
 // overwrite writes every member over the target's key, and only then removes those that the source lacks.
 func (w *writer) overwrite() error {
 	held, err := w.held()
-	otherType := errors.Is(err, client.ErrWrongType)
-	if err != nil && !otherType {
+	if errors.Is(err, client.ErrWrongType) {
+		return w.replaceOtherType()
+	} else if err != nil {
 		return err
 	}
 	for names := range w.parts(slices.Collect(maps.Keys(w.members))) {
 		if err := w.announce(mixed([]byte(w.key))); err != nil {
 			return err
 		}
-		txn := client.NewTxn()
-		if otherType { // A key cannot have both types.
-			txn, otherType = txn.Del(w.key), false
-		}
-		if err := w.commit(w.put(txn.Do("PERSIST", w.key), names)); err != nil {
+		if err := w.commit(w.put(client.NewTxn().Do("PERSIST", w.key), names)); err != nil {
 			return err
 		}
 	}
@@ -208,6 +207,14 @@ func (w *writer) overwrite() error {
 		}
 	}
 	return nil
+}
+
+// replaceOtherType takes one TXN or none, since a key cannot have both types while its parts arrive.
+func (w *writer) replaceOtherType() error {
+	if w.bytes > wholeBytes {
+		return unfit("is of another type in Picket, and too large to replace that at one instant; delete it in Picket and import again")
+	}
+	return w.writeWhole(client.NewTxn().Del(w.key))
 }
 
 // held returns the members that the target's key has, with their values.

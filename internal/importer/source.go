@@ -21,6 +21,7 @@ const patience = time.Minute
 
 var (
 	errSourceChanged = errors.New("a server of the source restarted, or slots moved, so keys may have been missed")
+	errUnsynced      = errors.New("it is a replica that is out of touch with its master, so it may lack keys; wait for it, or give the master as --from")
 	errOpenSlot      = errors.New("a slot is being moved, so its keys could be missed; let that end, or see `redis-cli --cluster fix`")
 )
 
@@ -82,6 +83,12 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	}
 	slices.Sort(slots)
 	epoch := ""
+	if !s.isPicket && info["role"] == "slave" { // So is a master that has failed over, and it comes back empty.
+		if info["master_link_status"] != "up" {
+			return errUnsynced
+		}
+		epoch = info["master_replid"] // With another master, it may have been filled anew.
+	}
 	if slots != nil {
 		if epoch, err = s.epoch(ctx); err != nil {
 			return err
