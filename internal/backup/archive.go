@@ -105,7 +105,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	s.giveUpAfter(archivingSilence)
 	empty, err := s.isEmpty(ctx, "")
 	if err == nil && empty {
-		_, err = Take(ctx, options, location)
+		_, err = take(ctx, options, location, true)
 	}
 	if err != nil {
 		return err
@@ -147,7 +147,10 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	if r.tailer, err = newTailer(ctx, c, s, r.ends(), nextRound); err != nil {
 		return err
 	}
-	if err := s.count(ctx, "", cuts, cuts); err != nil {
+	if err = s.expectCount(ctx, m, cuts, nextRound); err == nil {
+		err = s.count(ctx, "", cuts, cuts)
+	}
+	if err != nil && err != errUncounted { // Only a new cut makes up for those that may be lost, and it is then counted.
 		return err
 	}
 	if a.RecentEvery > 0 {

@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // No file can list the newest ones. So empty files in a folder of their own count the cuts and the
@@ -50,7 +54,9 @@ func (s *storage) countCuts(ctx context.Context) (int64, error) {
 // doubt says why the archive may have gone further than it now does: in cuts, or with recent in rounds too.
 // Of one whose newest cut is an earlier release's, there is no telling.
 func (s *source) doubt(ctx context.Context, recent bool) error {
-	if s.cuts == 0 && recent { // With no count, this is a plain backup.
+	if err := s.doubtCuts(ctx); err != nil || !recent {
+		return err
+	} else if s.cuts == 0 { // With no count, this is a plain backup.
 		last, err := s.storage.counted(ctx, roundsCount)
 		if err != nil {
 			return err
@@ -59,13 +65,6 @@ func (s *source) doubt(ctx context.Context, recent bool) error {
 	} else if s.nextRound == 0 {
 		return nil
 	}
-	cuts, err := s.storage.counted(ctx, "")
-	if err == nil && cuts < 0 {
-		err = fmt.Errorf("the archive is damaged: %s lacks its count of cuts, so the newest may be missing", countFolder)
-	}
-	if err != nil || !recent {
-		return err
-	}
 	last, err := s.storage.counted(ctx, roundsCount)
 	if err != nil {
 		return err
@@ -73,6 +72,57 @@ func (s *source) doubt(ctx context.Context, recent bool) error {
 		return fmt.Errorf("the archive is damaged: %s lacks its count of %s, so the newest changes may be missing", countFolder, recentFolder)
 	}
 	return s.findRounds(ctx, s.nextRound, last)
+}
+
+var errUncounted = fmt.Errorf("the archive is damaged: %s lacks its count of cuts, so the newest may be missing", countFolder)
+
+func (s *source) doubtCuts(ctx context.Context) error {
+	if !s.ranOut {
+		return nil
+	}
+	return s.storage.expectCount(ctx, s.Manifest, s.cuts, s.nextRound)
+}
+
+// expectCount fails if an archive should have a count of cuts, and has none. The manifest has been extended by so many cuts, and nextRound is the last one's.
+func (s *storage) expectCount(ctx context.Context, m *Manifest, cuts, nextRound int64) error {
+	if cuts > 0 && nextRound == 0 {
+		return nil
+	}
+	if cuts == 0 { // The count is written before all else, so it is looked for last.
+		if archived, err := s.wasArchived(ctx, m); err != nil || !archived {
+			return err
+		}
+	}
+	counted, err := s.counted(ctx, "")
+	if err == nil && counted < 0 {
+		return errUncounted
+	}
+	return err
+}
+
+// wasArchived tells a plain backup from an archive that has no cut, or has lost them all.
+func (s *storage) wasArchived(ctx context.Context, m *Manifest) (bool, error) {
+	if m.Archived || m.CutAt.IsZero() {
+		return m.Archived, nil
+	}
+	if rounds, err := s.rounds(ctx); err != nil || len(rounds) > 0 {
+		return len(rounds) > 0, err
+	}
+	const listings = 16
+	err := eachChain(ctx, len(m.Chains), listings, func(ctx context.Context, id view.ChainID) error {
+		files, err := s.list(ctx, changesFolder(id))
+		for _, file := range files {
+			from, _, _ := strings.Cut(file.Key, "-")
+			if seq, err := strconv.ParseUint(from, 10, 64); err == nil && view.Seq(seq) >= m.Chains[id].end().Seq {
+				return errFound
+			}
+		}
+		return err
+	})
+	if errors.Is(err, errFound) {
+		return true, nil
+	}
+	return false, err
 }
 
 // findRounds fails if one of them is missing.

@@ -44,6 +44,8 @@ type Manifest struct {
 	// CutAt is just after the instant at which all chains are. It is zero if there is no such instant.
 	CutAt     time.Time `json:"cut_at,omitzero"`
 	Encrypted bool      `json:"encrypted,omitempty"`
+	// Archived says that an archive has taken it, and had begun its count by then. Earlier releases do not say.
+	Archived bool `json:"archived,omitempty"`
 	// Keys name those to which it is encrypted. Earlier releases do not say.
 	Keys     []string      `json:"keys,omitempty"`
 	Settings view.Settings `json:"settings"`
@@ -78,8 +80,10 @@ type ChainFiles struct {
 
 func snapshotName(id view.ChainID) string { return fmt.Sprintf("chain-%05d.snapshot", id) }
 
+func changesFolder(id view.ChainID) string { return fmt.Sprintf("changes/%05d/", id) }
+
 func changesName(id view.ChainID, f File) string {
-	name := fmt.Sprintf("changes/%05d/%d-%d", id, f.From.Seq, f.Position.Seq)
+	name := fmt.Sprintf("%s%d-%d", changesFolder(id), f.From.Seq, f.Position.Seq)
 	if f.Try > 0 {
 		return fmt.Sprint(name, ".", f.Try)
 	}

@@ -27,6 +27,8 @@ type source struct {
 	identities []age.Identity
 	// cuts is how many of the archive's have been added to the manifest.
 	cuts int64
+	// ranOut says that a later one would have been added too.
+	ranOut bool
 	// These are of the last of those cuts.
 	nextRound int64
 	newest    map[view.ChainID][]File
@@ -130,14 +132,17 @@ func openSourceWithin(ctx context.Context, options Options, location string, cut
 		return s, nil
 	}
 	sound := s.CutAt
+	s.ranOut = true
 	err = s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
 		if !to.IsZero() && cut.At.After(to) {
+			s.ranOut = false
 			return false, nil
 		} else if err := s.extend(cut); err != nil {
 			return false, err
 		}
 		s.cuts, s.nextRound, s.newest, sound = s.cuts+1, cut.NextRound, cut.Changes, cut.At
-		return wantsMore(), nil
+		s.ranOut = wantsMore()
+		return s.ranOut, nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w; the cuts before that can be had with --to %s", err, formatTime(sound))
@@ -225,10 +230,11 @@ func Check(ctx context.Context, options Options, location string) (*Manifest, er
 	if err := s.check(ctx, options); err != nil {
 		return nil, err
 	}
+	if err := s.doubt(ctx, false); err != nil {
+		return nil, fmt.Errorf("%w; the cuts up to that at %s are sound", err, formatTime(s.CutAt))
+	}
 	if options.To.IsZero() {
-		if err := s.doubt(ctx, false); err != nil {
-			return nil, fmt.Errorf("%w; the cuts up to that at %s are sound", err, formatTime(s.CutAt))
-		} else if err := cmp.Or(s.checkRecent(ctx), s.doubt(ctx, true)); err != nil {
+		if err := cmp.Or(s.checkRecent(ctx), s.doubt(ctx, true)); err != nil {
 			return nil, fmt.Errorf("%w; every cut is sound, and only --chain needs the changes after the newest", err)
 		}
 	} else if options.Revived != nil {

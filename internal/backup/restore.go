@@ -69,9 +69,7 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 			name = begun
 		}
 	}
-	if options.To.IsZero() && !restored.Overtaken {
-		restored.Doubt = s.doubt(ctx, false)
-	}
+	restored.Doubt = s.doubt(ctx, false)
 	for id, at := range held {
 		if at.Backup == name && at.Done {
 			restored.Earlier++

@@ -43,9 +43,7 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	h := &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf(), Keys: keys}, chain: id, tag: tag, excerpt: excerpt,
 		lastBefore: command.LastSerial(excerpt.State()), requestID: uuid.Must(uuid.NewV7()).String()}
 
-	if options.To.IsZero() {
-		h.Doubt = s.doubt(ctx, false)
-	}
+	h.Doubt = s.doubt(ctx, false)
 	sealed := false // by an earlier run, which was interrupted. The chain's feed can then be read only once this one has finished.
 	if !options.DryRun {
 		if sealed, err = c.isSealedFor(ctx, id, tag); err != nil {

@@ -23,6 +23,10 @@ const followEvery = 15 * time.Second
 // Take copies every chain of a running cluster to a location that is new or empty, and brings them all to one cut (B2).
 // With [Options.Partial], it copies every chain that it can read, and does without a cut if it must.
 func Take(ctx context.Context, options Options, location string) (*Manifest, error) {
+	return take(ctx, options, location, false)
+}
+
+func take(ctx context.Context, options Options, location string, forArchive bool) (*Manifest, error) {
 	began := time.Now()
 	c, err := connect(ctx, options)
 	if err != nil {
@@ -40,7 +44,7 @@ func Take(ctx context.Context, options Options, location string) (*Manifest, err
 	}
 	defer release()
 
-	m := &Manifest{Version: FormatVersion, Began: began, Encrypted: len(c.Recipients) > 0, Keys: keyNames(c.Recipients),
+	m := &Manifest{Version: FormatVersion, Began: began, Archived: forArchive, Encrypted: len(c.Recipients) > 0, Keys: keyNames(c.Recipients),
 		Settings: c.settings, Chains: make([]ChainFiles, c.settings.Chains)}
 	f := &follower{cluster: c, storage: s, chains: map[view.ChainID]*ChainFiles{}}
 	err = f.copyChains(ctx, m)
@@ -49,6 +53,9 @@ func Take(ctx context.Context, options Options, location string) (*Manifest, err
 	}
 	if err == nil {
 		m.CutAt, err = f.finishAtCut(ctx)
+	}
+	if err == nil && forArchive {
+		err = s.count(ctx, "", 0, 0)
 	}
 	if err == nil {
 		m.Finished, m.Settings.RequiredFormat = time.Now(), c.requiredFormat(ctx)
