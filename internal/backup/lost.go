@@ -413,12 +413,13 @@ func (l *loss) noteDelivery(away view.ChainID, d command.Delivered) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if d.Number > command.LastSerial(l.excerpt.State()) {
+		t := listedTransfer{Home: l.chain, Away: away, Number: d.Number}
 		if name := (transferName{l.chain, d.Number}); !l.spent[name] {
-			l.spent[name] = true
-			d.SpendID(&l.receipts, len(l.Chains))
+			d.SpendID(&t.Receipt, len(l.Chains))
+			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}
 		if !d.Refused {
-			l.listHalf(listedTransfer{Home: l.chain, Away: away, Number: d.Number}, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
+			l.listHalf(t, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
 		}
 	} else if _, pending := command.ParcelIn(l.excerpt.State(), d.Number); pending {
 		l.outcomes[d.Number] = d.Outcome()

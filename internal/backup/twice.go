@@ -21,13 +21,13 @@ type listedTransfer struct {
 	Away   view.ChainID   `json:"away"`
 	Number command.Serial `json:"number"`
 	ID     []byte         `json:"id"`
-	// Receipt is the row that spends the ID at home, if it was the away half that was undone.
+	// Receipt is the row that spends the ID at home.
 	Receipt kv.Batch `json:"receipt,omitempty"`
 	// Ended says that its home has kept its half, and has ended it with no outcome.
 	Ended bool `json:"ended,omitempty"`
 }
 
-// listHalf lists a transfer of which this restore undoes one half.
+// listHalf lists a transfer, and leaves that in the feed.
 func (l *loss) listHalf(t listedTransfer, c Crossing) {
 	name := transferName{t.Home, t.Number}
 	if !l.listed[name] {
@@ -60,9 +60,13 @@ func (l *loss) noteListed(step kv.Batch) {
 		if lacksTake && !l.spent[name] {
 			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}
-		if lacksTake || t.Away == l.chain && !t.Ended && !l.excerpt.HasDelivered(t.Home, t.Number) {
-			l.list(name, Crossing{ID: string(t.ID), Undone: "both"})
-		} else {
+		// The other chain may be lost again, and its list with it. Of a half that this one keeps, it then learns as it did before.
+		switch {
+		case lacksTake || t.Away == l.chain && !t.Ended && !l.excerpt.HasDelivered(t.Home, t.Number):
+			l.listHalf(t, Crossing{ID: string(t.ID), Undone: "both"})
+		case t.Ended:
+			l.listHalf(t, Crossing{ID: string(t.ID), Undone: "remedy"})
+		default:
 			l.list(name, Crossing{ID: string(t.ID), Undone: "remedy"})
 		}
 	}

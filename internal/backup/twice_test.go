@@ -9,21 +9,27 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+// lossOf returns that of a tag's chain, of two, which goes back to being empty.
+func lossOf(tag string) *loss {
+	const chains = 2
+	return &loss{Mended: Mended{Manifest: &Manifest{Chains: make([]ChainFiles, chains)}}, chain: view.SlotOf([]byte(tag)).Chain(chains),
+		excerpt: command.NewExcerpt(nil), outcomes: map[command.Serial][]byte{}, listed: map[transferName]bool{}, spent: map[transferName]bool{}}
+}
+
+func execute(t *testing.T, state kv.Reader, line string) kv.Batch {
+	r := new(command.Request)
+	if err := r.Parse(bytes.Fields([]byte(line))); err != nil {
+		t.Fatal(err)
+	}
+	effects, _ := r.Execute(state, kv.Turn{}, command.RESP2, nil)
+	return effects
+}
+
 // pendingSwap returns the losses of a transfer's two chains, which both go back to when only its home had it.
 func pendingSwap(t *testing.T) (home, away *loss, number command.Serial, parcel command.Parcel) {
-	const chains = 2
-	lossOf := func(tag string) *loss {
-		return &loss{Mended: Mended{Manifest: &Manifest{Chains: make([]ChainFiles, chains)}}, chain: view.SlotOf([]byte(tag)).Chain(chains),
-			excerpt: command.NewExcerpt(nil), outcomes: map[command.Serial][]byte{}, listed: map[transferName]bool{}, spent: map[transferName]bool{}}
-	}
 	home, away, state := lossOf("{a}"), lossOf("{b}"), kv.NewMemory()
 	for _, line := range []string{"SET {a}coins 1", "TRANSFER {a} swap NOWAIT 4 GIVE {a}coins {b}coins 1 4 GIVE {b}gems {a}gems 1"} {
-		r := new(command.Request)
-		if err := r.Parse(bytes.Fields([]byte(line))); err != nil {
-			t.Fatal(err)
-		}
-		effects, _ := r.Execute(state, kv.Turn{}, command.RESP2, nil)
-		state.Apply(effects)
+		state.Apply(execute(t, state, line))
 	}
 	home.excerpt.Apply(state.Dump())
 	number = command.LastSerial(state)
@@ -41,6 +47,36 @@ func TestATransferThatAnErasureEndedIsListedByItsOtherChain(t *testing.T) {
 	away.noteListed(home.receipts)
 	if len(away.Crossings) != 1 || away.Crossings[0].ID != "swap" || away.Crossings[0].Undone != "remedy" {
 		t.Errorf("the second restore lists %v", away.Crossings)
+	}
+}
+
+// Each restore can learn of the transfer only from the one before.
+func TestTwoChainsThatAreLostByTurnsKeepListingATransfer(t *testing.T) {
+	home, away, number, parcel := pendingSwap(t)
+	state, delivery := kv.NewMemory(), new(command.Request)
+	if err := delivery.Parse(parcel.Delivery(home.chain, 0)); err != nil {
+		t.Fatal(err)
+	}
+	state.Apply(execute(t, state, "SET {b}gems 1"))
+	effects, _ := delivery.Execute(state, kv.Turn{}, command.RESP2, nil)
+	delivered, found := command.DeliveryIn(effects)
+	if !found || delivered.Refused || delivered.Number != number {
+		t.Fatalf("the delivery is %+v", delivered)
+	}
+	var spent kv.Batch
+	delivered.SpendID(&spent, 2)
+
+	last := lossOf("{a}")
+	last.noteDelivery(away.chain, delivered)
+	for i, tag := range []string{"{b}", "{a}", "{b}", "{a}"} {
+		next := lossOf(tag)
+		next.noteListed(last.receipts)
+		if len(next.Crossings) != 1 || next.Crossings[0].ID != "swap" || next.Crossings[0].Undone != "both" {
+			t.Fatalf("restore %d lists %v", i+2, next.Crossings)
+		} else if tag == "{a}" && !bytes.Contains(next.receipts, spent) {
+			t.Fatalf("restore %d frees the ID", i+2)
+		}
+		last = next
 	}
 }
 
