@@ -163,6 +163,23 @@ func TestAnOpenSlotFailsTheImport(t *testing.T) {
 	}
 }
 
+// The first node's file is from before a failover, and it can reach no other node.
+func TestAnOldMasterThatIsBackIsNotBelieved(t *testing.T) {
+	s := newSides(t)
+	old, other, successor := strings.Repeat("a", 40), strings.Repeat("b", 40), strings.Repeat("c", 40)
+	start := func(port, nodes string) *redis.Client {
+		file := s.TempDir() + "/nodes.conf"
+		must(t, os.WriteFile(file, []byte(strings.ReplaceAll(nodes, "HOST", s.host)+"vars currentEpoch 3 lastVoteEpoch 0\n"), 0o600))
+		return s.startRedis(port, "--cluster-enabled", "yes", "--cluster-config-file", file)
+	}
+	start("6382", other+" HOST:6382@1 myself,master - 0 0 2 connected 8000-16383\n"+successor+" HOST:6383@1 master - 0 0 3 connected 0-7999\n")
+	back := start("6381", old+" HOST:6381@1 myself,master - 0 0 1 connected 0-7999\n"+other+" HOST:6382@1 master - 0 0 2 connected 8000-16383\n")
+	s.Source.InitAddress = []string{back.Options().Addr}
+	if result, err := Run(t.Context(), s.Options); !errors.Is(err, errDisputed) {
+		t.Errorf("got %+v and %v", result, err)
+	}
+}
+
 // failingOver dials through a proxy, which turns from one server to another after ten pages of a set.
 func failingOver(from, to string) func(context.Context, string, *net.Dialer, *tls.Config) (net.Conn, error) {
 	var pages atomic.Int64

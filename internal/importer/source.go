@@ -22,6 +22,7 @@ const patience = time.Minute
 var (
 	errSourceChanged = errors.New("a server of the source restarted, or slots moved, so keys may have been missed")
 	errUnsynced      = errors.New("it is a replica that is out of touch with its master, so it may lack keys; wait for it, or give the master as --from")
+	errDisputed      = errors.New("the source's nodes disagree on who is a master, as after a failover, so keys could be missed; wait, or give another node as --from")
 	errOpenSlot      = errors.New("a slot is being moved, so its keys could be missed; let that end, or see `redis-cli --cluster fix`")
 )
 
@@ -30,6 +31,8 @@ type source struct {
 	shards []*shard
 	// layout names each master's process and slots. A cursor is good only for as long as those stay the same.
 	layout string
+	// owners is the first node's word on who has each slot.
+	owners map[string]string
 	// writes changes whenever a master is written to, and sometimes when none is.
 	writes         string
 	keys           int64
@@ -53,11 +56,11 @@ func openSource(ctx context.Context, options rueidis.ClientOption) (_ *source, e
 		return nil, err
 	}
 	defer seed.conn.Close()
-	masters, err := seed.masters(ctx)
+	masters, owners, err := seed.masters(ctx)
 	if err != nil {
 		return nil, err
 	}
-	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB)}
+	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners}
 	if seed.isPicket { // A tour of its masters would miss keys if a head moved. Any node can scan and read all.
 		delete(masters, seed.addr)
 		src.keys, masters = countKeys(ctx, options, masters), map[string][]string{seed.addr: nil}
@@ -96,6 +99,12 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		moves, err := s.moves(ctx)
 		if epoch += moves; err != nil {
 			return err
+		}
+		// An old master may be back, empty, and not yet know that it has been replaced. The others do.
+		if _, owners, err := s.masters(ctx); err != nil {
+			return err
+		} else if !maps.Equal(owners, src.owners) {
+			return errDisputed
 		}
 	}
 	s.runID = info["run_id"]
@@ -228,25 +237,26 @@ func parseInfo(reply rueidis.RedisResult) (map[string]string, error) {
 	return info, err
 }
 
-// masters returns the ranges of slots of each master, by its address. A Redis that is no cluster is its own master.
-func (s *shard) masters(ctx context.Context) (map[string][]string, error) {
+// masters returns the ranges of slots of each master, by its address, and the ID of each range's master. A Redis that is no cluster is its own master.
+func (s *shard) masters(ctx context.Context) (masters map[string][]string, owners map[string]string, _ error) {
 	if info, err := s.info(ctx); err != nil || info["cluster_enabled"] != "1" {
-		return map[string][]string{s.addr: nil}, err
+		return map[string][]string{s.addr: nil}, nil, err
 	}
 	ranges, err := s.do(ctx, "CLUSTER", "SLOTS").ToArray()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	masters, uncovered := map[string][]string{}, int64(16384)
+	masters, owners = map[string][]string{}, map[string]string{}
+	uncovered := int64(16384)
 	for _, r := range ranges {
-		// Each is its first slot, its last, and then its master's host and port.
+		// Each is its first slot, its last, and then its master's host, port and ID.
 		parts, _ := r.ToArray()
 		var master []rueidis.RedisMessage
 		if len(parts) >= 3 {
 			master, _ = parts[2].ToArray()
 		}
 		if len(master) < 2 {
-			return nil, fmt.Errorf("CLUSTER SLOTS lists %s", r.String())
+			return nil, nil, fmt.Errorf("CLUSTER SLOTS lists %s", r.String())
 		}
 		first, _ := parts[0].AsInt64()
 		last, _ := parts[1].AsInt64()
@@ -256,13 +266,17 @@ func (s *shard) masters(ctx context.Context) (map[string][]string, error) {
 			host, _, _ = net.SplitHostPort(s.addr)
 		}
 		addr := net.JoinHostPort(host, strconv.FormatInt(port, 10))
-		masters[addr] = append(masters[addr], fmt.Sprint(first, "-", last))
+		slots := fmt.Sprint(first, "-", last)
+		masters[addr] = append(masters[addr], slots)
+		if len(master) > 2 {
+			owners[slots], _ = master[2].ToString()
+		}
 		uncovered -= last - first + 1
 	}
 	if uncovered != 0 {
-		return nil, fmt.Errorf("%d of the cluster's slots have no master", uncovered)
+		return nil, nil, fmt.Errorf("%d of the cluster's slots have no master", uncovered)
 	}
-	return masters, nil
+	return masters, owners, nil
 }
 
 // epoch returns a master's config epoch, which grows whenever it gains a slot. It fails if a slot is on
