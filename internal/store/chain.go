@@ -35,7 +35,7 @@ type Chain struct {
 
 	beingMended atomic.Bool
 	// sought has the holes and gaps that every holder has been asked for. What is left of them, none could fill.
-	sought atomic.Pointer[[]engine.Hole]
+	sought atomic.Pointer[engine.Loss]
 
 	log  *wal.Chain
 	feed *feed.Chain

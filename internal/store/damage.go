@@ -186,11 +186,7 @@ func (c *Chain) passesValue(past leeway, ref blob.Ref) bool {
 // passesHole reports whether a hole is within the leeway.
 func (c *Chain) passesHole(past leeway, hole engine.Hole) bool {
 	sought := c.sought.Load()
-	return past == knownDamage || past == lostDamage && sought != nil && covers(*sought, hole)
-}
-
-func covers(holes []engine.Hole, hole engine.Hole) bool {
-	return slices.ContainsFunc(holes, func(h engine.Hole) bool { return h.Covers(hole) })
+	return past == knownDamage || past == lostDamage && sought != nil && sought.Covers(hole)
 }
 
 func (c *Chain) forgetBadValue(v badValue) {

@@ -69,6 +69,7 @@ func (s *testStore) tryMend(peers Peers) (failure error) {
 		for _, id := range s.Damage().Chains {
 			m := &mending{Chain: s.Chain(id), ctx: context.Background(), peers: peers, holders: peers.Holders(id)}
 			failure = errors.Join(failure, m.mend())
+			s.saveFills(m)
 		}
 		s.unmarkIfWhole()
 	}))

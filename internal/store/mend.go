@@ -42,8 +42,9 @@ const (
 	// Mend tries again after a pause that doubles, since what it lacks may be on a node that is down.
 	minMendPause, maxMendPause = 50 * time.Millisecond, 2 * time.Second
 	complainEvery              = time.Minute
-	maxChainsMended            = 8  // at a time
-	maxOthersCalled            = 64 // at a time, for each
+	maxChainsMended            = 8    // at a time
+	maxOthersCalled            = 64   // at a time, for each
+	maxKeysAsked               = 4096 // in one question
 	// catchUpWait is how long a chain has to reach the entry at which a peer has supplied its keys.
 	catchUpWait = 250 * time.Millisecond
 )
@@ -54,11 +55,14 @@ func (s *Store) Mend(ctx context.Context, peers Peers) {
 	for {
 		var mends errgroup.Group
 		mends.SetLimit(maxChainsMended)
+		var round []*mending
 		for _, id := range s.Damage().Chains {
 			m := &mending{Chain: s.Chain(id), ctx: ctx, peers: peers, holders: peers.Holders(id)}
+			round = append(round, m)
 			mends.Go(m.mend)
 		}
-		if err := mends.Wait(); err == nil {
+		err := mends.Wait()
+		if s.saveFills(round...); err == nil {
 			s.unmarkIfWhole()
 			pause, complainAt = minMendPause, time.Time{}
 			select {
@@ -80,6 +84,16 @@ func (s *Store) Mend(ctx context.Context, peers Peers) {
 	}
 }
 
+// saveFills ends some attempts. All chains' holes are in one file, which may be large, so that is written once for them all.
+func (s *Store) saveFills(round ...*mending) {
+	if slices.ContainsFunc(round, func(m *mending) bool { return m.filled }) {
+		s.engine.SaveFills()
+	}
+	for _, m := range round {
+		m.beingMended.Store(false)
+	}
+}
+
 // mending is one attempt to mend a chain.
 type mending struct {
 	*Chain
@@ -89,12 +103,14 @@ type mending struct {
 	absent  int      // how many have
 	others  []string // those that are to be asked once the holders do not suffice
 	fetched bool     // some value
+	filled  bool     // some hole or gap
 	stalled bool     // the chain has failed to catch up with one of them, so it is not waited for at every hole
 }
 
+// mend must be followed by saveFills.
 func (m *mending) mend() error {
 	m.beingMended.Store(true)
-	defer m.beingMended.Store(false)
+	defer func() { m.beingMended.Store(m.filled) }()
 	values := m.badValues()
 	if len(values) > 0 { // First, since a holder may take seconds not to answer.
 		m.store.blobs.NoteLost(true)
@@ -120,27 +136,24 @@ func (m *mending) mend() error {
 		m.store.engine.Flush()
 	}
 	sought := m.store.engine.HolesAndGaps(m.id)
-	holes, filled := m.store.engine.Holes(m.id), false
-	for _, hole := range holes {
-		for !hole.IsEmpty() {
-			left, next := m.mendHole(hole)
-			if filled = filled || !bytes.Equal(left.From, hole.From); !left.IsEmpty() {
-				failure = fmt.Errorf("chain %d: %w", m.id, engine.Hole{Span: left.Before(next)})
-			}
-			hole.From = next // What nobody has must not cost the keys behind it.
+	for holes, most := m.store.engine.Holes(m.id), maxKeysAsked; len(holes) > 0; {
+		done, left := m.mendKeys(holes[:min(len(holes), most)])
+		if done == 0 {
+			done, left = 1, m.mendAlone(holes[0])
+		}
+		// If one peer gets no further, the others should not read the same keys over and over.
+		if holes, most = holes[done:], min(4*done, maxKeysAsked); len(left) > 0 {
+			failure = fmt.Errorf("chain %d: %w", m.id, engine.Hole{Span: left[0]})
 		}
 	}
 	for _, gap := range m.store.engine.Gaps(m.id) {
 		some, all := m.mendGap(gap)
-		if filled = filled || some; !all {
+		if m.filled = m.filled || some; !all {
 			failure = fmt.Errorf("chain %d lacks some fields of the key %q", m.id, gap.Key)
 		}
 	}
-	if filled {
-		m.store.engine.SaveFills()
-	}
 	if failure == nil || m.stalled { // A peer that is ahead will do, once the chain has caught up.
-		sought = nil
+		sought = engine.Loss{}
 	}
 	m.sought.Store(&sought)
 	return failure
@@ -258,13 +271,68 @@ func (c *Chain) refersTo(v badValue) bool {
 	return r.Err() != nil || bytes.Equal(stored, v.ref)
 }
 
+// mendKeys asks for the first holes together, as far as each is one key: a table may have had a million. It returns
+// how many it has dealt with, and those of them that nobody has supplied. With none, the first has to be asked for alone.
+func (m *mending) mendKeys(holes engine.Spans) (done int, left engine.Spans) {
+	for size := 0; done < len(holes) && size < maxSupplyBytes && holes[done].IsOneKey(); done++ {
+		size += len(holes[done].From)
+	}
+	if done < 2 {
+		return 0, nil
+	}
+	asked, filled := holes[:done], make([]bool, done)
+	need := Need{Keys: engine.Span{From: asked[0].From, To: asked[done-1].To}, Only: asked, Split: m.store.Format() >= format.RowGaps}
+	m.askAround(need, func(supply Supply) bool {
+		if supply.Rest != nil {
+			supply.Keys = supply.Keys.Before(supply.Rest.Key)
+		}
+		reached := len(asked) - len(asked.From(supply.Keys.To))
+		var fresh engine.Spans
+		for i, key := range asked[:reached] {
+			if !filled[i] && !supply.Lost.Has(key.From) {
+				fresh = append(fresh, key)
+			}
+		}
+		if len(fresh) > 0 && m.withSupply(supply, func(state *kv.Memory) { m.fillHoles(fresh, nil, state) }) {
+			for i, key := range asked[:reached] {
+				filled[i] = filled[i] || fresh.Has(key.From)
+			}
+			m.filled = true
+			m.mended("some keys")
+		}
+		done = min(done, reached) // This peer has yet to say whether it has the others.
+		return !slices.Contains(filled[:max(done, 1)], false)
+	})
+	for done < len(asked) && filled[done] {
+		done++
+	}
+	for i, key := range asked[:done] {
+		if !filled[i] {
+			left = append(left, key)
+		}
+	}
+	return done, left
+}
+
+// mendAlone returns the parts of a hole that nobody has supplied. Those must not cost the keys behind them.
+func (m *mending) mendAlone(hole engine.Span) (lost engine.Spans) {
+	for !hole.IsEmpty() {
+		left, next := m.mendHole(hole)
+		if m.filled = m.filled || !bytes.Equal(left.From, hole.From); !left.IsEmpty() {
+			lost = append(lost, left.Before(next))
+		}
+		hole.From = next
+	}
+	return lost
+}
+
 // mendHole fills a hole from the front, and returns what is left of it. Each holder supplies
 // as far as its own damage allows, so no single one need have it all. next is where one of them may be able to go on.
 func (m *mending) mendHole(hole engine.Span) (left engine.Span, next []byte) {
 	next = hole.To
 	split := m.store.Format() >= format.RowGaps
 	for !hole.IsEmpty() && m.askAround(Need{Keys: hole, Split: split}, func(supply Supply) (filled bool) {
-		if m.withSupply(supply, func(state *kv.Memory) { filled = m.fillHole(supply.Keys, supply.Rest, state) }); !filled {
+		if m.withSupply(supply, func(state *kv.Memory) { filled = m.fillHoles(engine.Spans{supply.Keys}, supply.Rest, state) }); !filled {
 			if (engine.Span{From: engine.SpanOf(hole.From).To, To: next}).Has(supply.DamageEnds) {
 				next = supply.DamageEnds
 			}
@@ -309,7 +377,7 @@ func (c *Chain) dropIfStale(gap engine.Gap) bool {
 	return stale && c.fillGap(gap, kv.NewMemory())
 }
 
-// fillGap is fillHole for a gap, and reports whether it could.
+// fillGap is fillHoles for a gap, and reports whether it could.
 func (c *Chain) fillGap(gap engine.Gap, state *kv.Memory) bool {
 	fields := record.NewDelta()
 	for op := range state.Dump().Ops() {
@@ -374,12 +442,12 @@ func (c *Chain) appliedAfter(at view.Position, upTo view.Seq) []kv.Entry {
 	return entries[:min(len(entries), int(upTo-at.Seq))]
 }
 
-// fillHole gives the tables these keys in place of all that they have in the span. If there is a rest, that becomes a gap.
+// fillHoles gives the tables what the state has in the spans, in place of all that they have there. If there is a rest, that becomes a gap.
 // It reports whether it could. The caller holds writing.
-func (c *Chain) fillHole(span engine.Span, rest *engine.Gap, state *kv.Memory) bool {
+func (c *Chain) fillHoles(spans engine.Spans, rest *engine.Gap, state *kv.Memory) bool {
 	ops := slices.Collect(state.Dump().Ops())
 	isSplit := func(key []byte) bool { return rest != nil && bytes.Equal(key, rest.Key) }
-	ops = slices.DeleteFunc(ops, func(op kv.Op) bool { return isSplit(op.Key) && rest.Has(op.Field) })
+	ops = slices.DeleteFunc(ops, func(op kv.Op) bool { return !spans.Has(op.Key) || isSplit(op.Key) && rest.Has(op.Field) })
 	if rest != nil && !slices.ContainsFunc(ops, func(op kv.Op) bool { return isSplit(op.Key) }) {
 		return false // They have been deleted since, so nothing says whether the key exists.
 	}
@@ -389,7 +457,7 @@ func (c *Chain) fillHole(span engine.Span, rest *engine.Gap, state *kv.Memory) b
 		}
 	}
 	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}
-	w.batch.Fill(span)
+	w.batch.Fill(spans)
 	for key, fields := range record.Deltas(new(record.Record), ops) {
 		whole := record.Merge(nil, record.Empty, fields)
 		if !engine.HasRecord(key) {
@@ -405,7 +473,7 @@ func (c *Chain) fillHole(span engine.Span, rest *engine.Gap, state *kv.Memory) b
 		}
 		w.written = append(w.written, written{key, whole})
 	}
-	c.forgetLayout(span, w.written)
+	c.forgetLayout(spans, w.written)
 	w.commit(c.checkpoint)
 	c.store.large.deleteChain(c.id)
 	c.afterFill()
@@ -413,7 +481,7 @@ func (c *Chain) fillHole(span engine.Span, rest *engine.Gap, state *kv.Memory) b
 }
 
 // forgetLayout drops what memory knows of how the tables hold these keys. A key that was rows may come back as a record.
-func (c *Chain) forgetLayout(span engine.Span, filled []written) {
+func (c *Chain) forgetLayout(spans engine.Spans, filled []written) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.epoch++
@@ -423,7 +491,7 @@ func (c *Chain) forgetLayout(span engine.Span, filled []written) {
 		}
 	}
 	for key, ch := range c.changes().keys {
-		if span.Has([]byte(key)) && engine.HasRecord([]byte(key)) {
+		if spans.Has([]byte(key)) && engine.HasRecord([]byte(key)) {
 			c.active.keys[key] = change{delta: ch.delta}
 			c.store.small.Put(c.id, []byte(key), uncached)
 		}

@@ -214,7 +214,7 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 // lose takes a hole of the source's, unless this node may have anything there (D6).
 func (s *Snapshot) lose(hole engine.Hole) error {
 	c := s.chain
-	if (c.Applied() > 0 || c.Tip().Seq > 0) && !covers(c.store.engine.HolesAndGaps(c.id), hole) {
+	if (c.Applied() > 0 || c.Tip().Seq > 0) && !c.store.engine.HolesAndGaps(c.id).Covers(hole) {
 		return fmt.Errorf("this node may have the last good copy of the keys from %q to %q", hole.From, hole.To)
 	}
 	return s.tables.Lose(hole)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
@@ -27,6 +28,8 @@ type Need struct {
 	Ref blob.Ref
 	// Split lets the peer stop amid a large key. See Supply.Rest.
 	Split bool
+	// Only, if set, are the parts of Keys that are needed, each one key. An earlier release supplies the keys between them too.
+	Only engine.Spans
 
 	Gap engine.Gap
 }
@@ -47,6 +50,8 @@ type Supply struct {
 	At   view.Position
 	// DamageEnds is where the peer's own damage ends, if that is what has ended Keys.
 	DamageEnds []byte
+	// Lost are those of Need.Only that Puts leave out, since they are damaged here too.
+	Lost engine.Spans
 	// Gap narrows Keys, which is then one key, to the first part of the Need's.
 	Gap engine.Gap
 	// Rest, if set, is what Puts leave out of the last key of Keys.
@@ -64,7 +69,11 @@ func (s Supply) state() *kv.Memory {
 	return state
 }
 
-const maxSupplyBytes = 1 << 20
+const (
+	maxSupplyBytes = 1 << 20
+	// maxSupplyTime ends an answer to Need.Only long before the asker gives up, though each key may take a seek.
+	maxSupplyTime = 500 * time.Millisecond
+)
 
 // Supply answers a peer's Need. Any replica may, in a view or not, and however damaged
 // itself: its state is committed, and an entry's position says what it holds (D2).
@@ -142,7 +151,29 @@ func (c *Chain) supplyKeys(need Need) Supply {
 	defer state.close()
 	if state.uneven {
 		return Supply{}
+	} else if len(need.Only) == 0 {
+		return c.supplySpan(state, need)
 	}
+	supply, began := Supply{Keys: need.Keys, At: state.at, Tip: c.log.Tip()}, time.Now()
+	for i, key := range need.Only {
+		if i > 0 && (len(supply.Puts) >= maxSupplyBytes || time.Since(began) > maxSupplyTime) {
+			supply.Keys = need.Keys.Before(key.From)
+			break
+		}
+		part := c.supplySpan(state, Need{Keys: key, Split: need.Split})
+		if part.Keys.IsEmpty() && part.DamageEnds != nil {
+			supply.Lost = append(supply.Lost, key)
+		} else if part.Keys.IsEmpty() || part.Rest != nil {
+			supply.Keys = need.Keys.Before(key.From)
+			break
+		} else {
+			supply.Puts = append(supply.Puts, part.Puts...)
+		}
+	}
+	return supply
+}
+
+func (c *Chain) supplySpan(state *pinned, need Need) Supply {
 	supply := Supply{Keys: need.Keys, At: state.at, Tip: c.log.Tip()}
 	key, keyStart := need.Keys.From, 0 // the one that is being added, and where its fields start
 	var bad error

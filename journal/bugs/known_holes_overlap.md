@@ -9,11 +9,8 @@ Scripts: `known_holes_overlap`. **Partly fixed.**
   A table that is missing at a start, or cannot be opened then, costs only its own keys too: they become holes, and a table with only its deletions of ranges stands in for it until it is cut out. Its list must end in a seal, which has those.
   That covers the tables of a copy or an earlier cut, which all delete a range, and a bad block of such deletions that a start finds.
   **What is left.** The whole span is given up if the list is lost too, or was never written, as before format 7. No fix is possible there: the table that had a newer value of a key, and the table that did not, leave the same disk.
-  It is also given up for a lost table whose list `24e875b` wrote, or that a cut has split, and beyond 4,096 keys in one cut.
-  **Lifting that limit was tried, and not kept.** The cut itself stays quick, but each hole is fetched and filled alone, and each fill copies the list of holes and leaves two deletions of ranges in memory.
-  From a peer in the same process, on a busy machine, 4,000 holes took 4 s to fill, 8,000 took 14 s, and 16,000 took 63 s. With a binary search of the holes, and point deletes, they took 3, 6 and 20 s.
-  A table may have a million keys, so the ordinary case of one damaged node would take hours, where one wide hole is filled a megabyte at a time.
-  What is left to try is to ask for many holes in one question, and fill them in one batch. That changes the protocol between nodes.
+  It is also given up for a lost table whose list `24e875b` wrote, or that a cut has split.
+  And once a node's holes would take over 64 MiB, or a sixteenth of its spare room, since they are kept in memory and in one file. That is about a million short keys; see [disk_large_table_costs_span](disk_large_table_costs_span.md).
   And for a table that goes bad as a whole under a running node. A stand-in is unsafe there, because Pebble's caches would take its blocks for the old ones.
 - **Test.** `TestABadBlockCostsOnlyItsOwnKeys`, `TestATableThatCannotBeOpenedCostsOnlyItsOwnKeys`, `TestALostTableThatDeletesRangesCostsOnlyItsOwnKeys`, `TestALargeKeyIsMendedFromSeveralDamagedCopies`, `TestAKeyWithAGapCanBeEmptied` and `TestAKeyWithNoGoodCopyDoesNotCostThoseBehindIt` in `internal/store`. `TestRandomDamageOnEveryReplica` now reads the damaged tables itself, and fails if a store gives up a key whose bytes are good. Of a table that cannot be opened it excuses only the keys, or the bounds if it deletes ranges or holds the rows of large keys. `test/known/known_holes_overlap.py` shows what is left.
 - **Cost.** Each new table is read once more, and its list written and synced. That has not been measured. A start opens each table of records and IDs once more, and reads its deletions of ranges. Format 7.

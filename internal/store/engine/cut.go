@@ -135,7 +135,7 @@ func (e *Engine) cutOut(span Span) (lost holes) {
 	e.Flush() // so that the new tables are not ahead of the checkpoints
 	span = e.withDamagedNeighbours(span)
 	s := salvage{engine: e, out: e.NewReplacement(0), blockEnds: map[string][][]byte{}, lost: holes{},
-		lists: map[string]keyList{}}
+		lists: map[string]keyList{}, allowance: e.allowance()}
 	e.check(s.replace(span))
 	return s.lost
 }
@@ -170,11 +170,36 @@ type salvage struct {
 	without without            // the damaged tables that it is reading past
 	// opaque has the error of each table that fails every read within its bounds. One such read can take a second.
 	opaque []error
-	spent  int // of maxDoubted
+
+	allowance *allowance
 }
 
-// maxDoubted bounds the holes of one key each that a cut makes. Every miss looks through them, and each is fetched alone.
-const maxDoubted = 4096
+// allowance bounds the holes of one key each that a cut makes, since all holes are kept in memory and in one file.
+type allowance struct{ keys, bytes int }
+
+const (
+	alwaysDoubted = 4096     // keys, in each cut
+	maxHoleBytes  = 64 << 20 // of all the node's holes: about a million short keys
+	holeOverhead  = 32
+)
+
+// allowance needs cutting to be held, once Pebble is open.
+func (e *Engine) allowance() *allowance {
+	// The file takes up to six times as much while it is being replaced.
+	a := &allowance{alwaysDoubted, int(min(maxHoleBytes, e.opts.Spare()/16))}
+	for _, spans := range e.savedHoles {
+		for _, s := range spans {
+			a.bytes -= len(s.From) + len(s.To) + holeOverhead
+		}
+	}
+	return a
+}
+
+// spend reports whether there was enough for the key.
+func (a *allowance) spend(key []byte) bool {
+	a.keys, a.bytes = a.keys-1, a.bytes-2*len(key)-holeOverhead
+	return a.keys >= 0 || a.bytes >= 0
+}
 
 func (s *salvage) replace(span Span) error {
 	e := s.engine
@@ -254,19 +279,16 @@ func (s *salvage) isOpaque(damage error) bool {
 
 // copyPast loses only the keys that a damaged table has in a span, and copies the rest from the other tables. It reports whether it could.
 func (s *salvage) copyPast(path string, bad Span) bool {
-	if s.spent >= maxDoubted {
-		return false
-	}
 	list, known := s.lists[path]
-	if !known {
+	if !known || bytes.Compare(bad.From, list.start) < 0 {
 		list = s.engine.readKeyList(path)
-		s.lists[path] = list
 	}
-	keys, ok := list.within(bad, maxDoubted-s.spent)
+	list = list.from(bytes.Clone(bad.From))
+	s.lists[path] = list
+	keys, ok := list.within(bad, s.allowance)
 	if !ok || slices.Contains(s.without, list.mark) { // Its deletions of ranges are bad too.
 		return false
 	}
-	s.spent += len(keys)
 	copyBefore := func(key []byte) { // The table has nothing there.
 		s.without = append(s.without, list.mark)
 		s.copy(bad.Before(key))
@@ -348,7 +370,7 @@ func (s *salvage) blockEnd(table *pebble.DataCorruptionInfo, key []byte) []byte 
 
 // lose notes the holes for a span of Pebble's keys.
 func (s *salvage) lose(bad Span) {
-	for chain, at := range s.engine.latestCheckpoints() {
+	for chain, at := range s.engine.checkpointsIn(bad) {
 		if at.Seq == 0 && at.Committed == 0 {
 			continue // It is known to have no keys.
 		}
@@ -367,6 +389,17 @@ func (s *salvage) lose(bad Span) {
 			}
 		}
 	}
+}
+
+// checkpointsIn returns those of the chains that may have anything in a span of Pebble's keys.
+func (e *Engine) checkpointsIn(span Span) map[view.ChainID]disk.Checkpoint {
+	if len(span.From) < prefixLen || !bytes.HasPrefix(span.To, span.From[:prefixLen]) {
+		return e.latestCheckpoints()
+	}
+	chain := view.ChainID(binary.BigEndian.Uint16(span.From[1:]))
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return map[view.ChainID]disk.Checkpoint{chain: e.latest[chain]}
 }
 
 // loseStubs loses what the keys have in these rows. It spares those that have none.

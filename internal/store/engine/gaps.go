@@ -62,7 +62,7 @@ func (b *Batch) FillGap(gap Gap, fields record.Record) (ok bool) {
 		return false
 	}
 	rows := gap.rows(b.chain)
-	if b.filledRows = &rows; stub {
+	if b.filledRows = (Spans{rows}); stub {
 		b.engine.check(b.pebble.DeleteRange(rows.From, rows.To, nil))
 		b.putRows(gap.Key, fields)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -21,6 +22,11 @@ func (s Span) Has(key []byte) bool {
 
 // SpanOf returns the span of one key.
 func SpanOf(key []byte) Span { return Span{key, after(key)} }
+
+// IsOneKey reports whether the span has room for just one key.
+func (s Span) IsOneKey() bool {
+	return len(s.To) == len(s.From)+1 && s.To[len(s.From)] == 0 && bytes.HasPrefix(s.To, s.From)
+}
 
 // Before returns the part of the span that is below the key.
 func (s Span) Before(key []byte) Span { return s.within(Span{s.From, key}) }
@@ -43,6 +49,26 @@ func (s Span) equal(other Span) bool {
 
 func after(key []byte) []byte { return append(slices.Clip(key), 0) }
 
+// Spans are in order, and do not overlap.
+type Spans []Span
+
+// From leaves out the spans that end before the key.
+func (s Spans) From(key []byte) Spans {
+	return s[sort.Search(len(s), func(i int) bool { return bytes.Compare(s[i].To, key) > 0 }):]
+}
+
+// Has reports whether the key is in any of the spans.
+func (s Spans) Has(key []byte) bool {
+	s = s.From(key)
+	return len(s) > 0 && s[0].Has(key)
+}
+
+// Covers reports whether one of the spans has all of the other.
+func (s Spans) Covers(other Span) bool {
+	s = s.From(other.From)
+	return len(s) > 0 && s[0].Has(other.From) && bytes.Compare(other.To, s[0].To) <= 0
+}
+
 // The spans of all of a chain's keys, and of those for which HasRecord is true.
 var (
 	AllKeys    = Span{[]byte{0}, []byte{0xff}}
@@ -60,20 +86,19 @@ type Hole struct {
 func (h Hole) Error() string { return fmt.Sprintf("the keys from %q to %q are lost", h.From, h.To) }
 func (h Hole) Unwrap() error { return disk.ErrDamaged }
 
-// Covers reports whether all that is lost with the other is lost with this one too.
-func (h Hole) Covers(other Hole) bool {
-	switch {
-	case h.Gap == nil:
-		return other.within(h.Span).equal(other.Span)
-	case other.Gap == nil:
-		return false
-	}
-	rows := other.Gap.rows(0)
-	return rows.within(h.Gap.rows(0)).equal(rows)
+// Loss is all that a chain's tables lacked at one moment.
+type Loss struct {
+	chain      view.ChainID
+	keys, rows Spans
+}
+
+// Covers reports whether all that is lost with the hole is part of the loss.
+func (l Loss) Covers(hole Hole) bool {
+	return l.keys.Covers(hole.Span) || hole.Gap != nil && l.rows.Covers(hole.Gap.rows(l.chain))
 }
 
 // holes has each chain's holes in order, with none touching the next. It is never altered.
-type holes map[view.ChainID][]Span
+type holes map[view.ChainID]Spans
 
 // chains counts those that have a hole or a Gap.
 func (h holes) chains() int {
@@ -85,12 +110,11 @@ func (h holes) chains() int {
 }
 
 // firstIn returns the first hole that has any of the span.
-func firstIn(holes []Span, span Span) (Hole, bool) {
-	i := slices.IndexFunc(holes, func(h Span) bool { return !h.within(span).IsEmpty() })
-	if i < 0 {
+func firstIn(holes Spans, span Span) (Hole, bool) {
+	if holes = holes.From(span.From); len(holes) == 0 || holes[0].within(span).IsEmpty() {
 		return Hole{}, false
 	}
-	return Hole{Span: holes[i]}, true
+	return Hole{Span: holes[0]}, true
 }
 
 // with returns the holes of both.
@@ -112,44 +136,48 @@ func (h holes) with(more holes) holes {
 	return both
 }
 
-// without returns what is left once a span of a chain has been filled.
-func (h holes) without(chain view.ChainID, filled Span) holes {
-	left := maps.Clone(h)
-	delete(left, chain)
+// without returns what is left once some spans of a chain have been filled.
+func (h holes) without(chain view.ChainID, filled Spans) holes {
+	left := make(Spans, 0, len(h[chain]))
 	for _, s := range h[chain] {
-		for _, rest := range []Span{s.Before(filled.From), s.within(Span{filled.To, s.To})} {
-			if !rest.IsEmpty() {
-				left[chain] = append(left[chain], rest)
+		for _, f := range filled.From(s.From) {
+			if bytes.Compare(f.From, s.To) >= 0 {
+				break
+			} else if before := s.Before(f.From); !before.IsEmpty() {
+				left = append(left, before)
 			}
+			s.From = f.To
+		}
+		if !s.IsEmpty() {
+			left = append(left, s)
 		}
 	}
-	return left
-}
-
-// Holes returns a chain's holes, in order.
-func (e *Engine) Holes(chain view.ChainID) []Span { return (*e.holes.Load())[chain] }
-
-// HolesAndGaps returns all that a chain's tables have lost.
-func (e *Engine) HolesAndGaps(chain view.ChainID) (all []Hole) {
-	now := *e.holes.Load()
-	for _, keys := range now[chain] {
-		all = append(all, Hole{Span: keys})
-	}
-	for _, rows := range now[gapsID(chain)] {
-		all = append(all, gapHole(rows))
+	all := maps.Clone(h)
+	if all[chain] = left; len(left) == 0 {
+		delete(all, chain)
 	}
 	return all
 }
 
-// withHoles calls open, and returns the holes as of that moment. A hole is
-// noted before its keys go and after they are back, so there is never one too few.
-func (e *Engine) withHoles(open func()) holes {
-	before := e.holes.Load()
-	open()
-	if now := e.holes.Load(); now != before {
-		return before.with(*now)
+// Holes returns a chain's holes.
+func (e *Engine) Holes(chain view.ChainID) Spans { return (*e.holes.Load())[chain] }
+
+// HolesAndGaps returns all that a chain's tables have lost.
+func (e *Engine) HolesAndGaps(chain view.ChainID) Loss {
+	now := *e.holes.Load()
+	return Loss{chain, now[chain], now[gapsID(chain)]}
+}
+
+// withHoles calls open, again if the holes change meanwhile, and returns them as of that moment.
+// A hole is noted before its keys go and after they are back, so there is never one too few.
+func (e *Engine) withHoles(open, undo func()) holes {
+	for {
+		before := e.holes.Load()
+		if open(); e.holes.Load() == before {
+			return *before
+		}
+		undo()
 	}
-	return *before
 }
 
 func (e *Engine) holesPath() string { return e.opts.Dir + ".holes" }
@@ -168,9 +196,12 @@ func (e *Engine) Lose(chain view.ChainID, keys Span) {
 	e.addHoles(holes{chain: {keys}})
 }
 
-// removeHoles follows a change that has filled a span of keys, but for what it leaves. The caller holds cutting, at least to read.
-func (e *Engine) removeHoles(chain view.ChainID, keys Span, leaves holes) {
-	rows := Span{rowIn(sectionRows, chain, keys.From), rowIn(sectionRows, chain, keys.To)}
+// removeHoles follows a change that has filled some spans of keys, but for what it leaves. The caller holds cutting, at least to read.
+func (e *Engine) removeHoles(chain view.ChainID, keys Spans, leaves holes) {
+	rows := make(Spans, len(keys))
+	for i, s := range keys {
+		rows[i] = Span{rowIn(sectionRows, chain, s.From), rowIn(sectionRows, chain, s.To)}
+	}
 	e.changeHoles(func(h holes) holes { return h.without(gapsID(chain), rows).without(chain, keys).with(leaves) })
 }
 
@@ -195,16 +226,22 @@ func (e *Engine) SaveFills() {
 	e.check(disk.WriteTwice(e.opts.FS, e.holesPath(), e.savedHoles))
 }
 
-// Fill starts to replace a span with what the rest of the Batch writes there. It is no hole once that is committed.
-func (b *Batch) Fill(span Span) {
-	if s := span.within(RecordKeys); !s.IsEmpty() {
-		b.engine.check(b.pebble.DeleteRange(appendRecordKey(nil, b.chain, s.From), appendRecordKey(nil, b.chain, s.To), nil))
-		b.engine.check(b.pebble.DeleteRange(rowIn(sectionRows, b.chain, s.From), rowIn(sectionRows, b.chain, s.To), nil))
+// Fill starts to replace some spans with what the rest of the Batch writes there. They are no holes once that is committed.
+func (b *Batch) Fill(spans Spans) {
+	remove := b.deleteRange
+	if len(spans) > 1 { // Thousands of deletions of ranges would slow every read of the memtable.
+		remove = b.deleteRows
 	}
-	if s := span.within(Span{RecordKeys.To, AllKeys.To}); !s.IsEmpty() {
-		b.engine.check(b.pebble.DeleteRange(rowIn(sectionIDs, b.chain, s.From), rowIn(sectionIDs, b.chain, s.To), nil))
+	for _, span := range spans {
+		if s := span.within(RecordKeys); !s.IsEmpty() {
+			remove(appendRecordKey(nil, b.chain, s.From), appendRecordKey(nil, b.chain, s.To))
+			remove(rowIn(sectionRows, b.chain, s.From), rowIn(sectionRows, b.chain, s.To))
+		}
+		if s := span.within(Span{RecordKeys.To, AllKeys.To}); !s.IsEmpty() {
+			remove(rowIn(sectionIDs, b.chain, s.From), rowIn(sectionIDs, b.chain, s.To))
+		}
 	}
-	b.fills = &span
+	b.fills = spans
 }
 
 // rowIn is appendRow for a bound, which may lie just outside its section's keys.

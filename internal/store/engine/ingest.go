@@ -206,7 +206,7 @@ func (r *Replacement) ingest(at disk.Checkpoint) error {
 	if err == nil {
 		r.paths = nil
 		e.setLatest(r.chain, at)
-		e.removeHoles(r.chain, AllKeys, r.lost)
+		e.removeHoles(r.chain, Spans{AllKeys}, r.lost)
 	}
 	return err
 }

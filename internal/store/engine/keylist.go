@@ -183,6 +183,8 @@ func listKeys(table *sstable.Reader, seal []byte, out *steadyFile) error {
 type keyList struct {
 	mark string
 	keys []byte
+	// start is how far keys have been dropped from its front, and dropped the last of those.
+	start, dropped []byte
 }
 
 func (e *Engine) readKeyList(path string) (list keyList) {
@@ -203,19 +205,36 @@ func (e *Engine) readBareList(path string) (list keyList) {
 	if err != nil || end < markLen || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
 		return list
 	}
-	return keyList{string(data[:markLen]), data[markLen:end]}
+	return keyList{mark: string(data[:markLen]), keys: data[markLen:end]}
+}
+
+// first returns the first key, in the buffer of the one before, and what follows it.
+func (l keyList) first() (key, rest []byte) {
+	shared, n := binary.Uvarint(l.keys)
+	size, m := binary.Uvarint(l.keys[n:])
+	return append(l.dropped[:shared], l.keys[n+m:][:size]...), l.keys[n+m:][size:]
 }
 
 // all yields the keys and then the seal, each in the same buffer.
 func (l keyList) all(yield func([]byte) bool) {
-	var key []byte
-	for rest := l.keys; len(rest) > 0; {
-		shared, n := binary.Uvarint(rest)
-		size, m := binary.Uvarint(rest[n:])
-		if key, rest = append(key[:shared], rest[n+m:][:size]...), rest[n+m:][size:]; !yield(key) {
+	for l.dropped = bytes.Clone(l.dropped); len(l.keys) > 0; {
+		if l.dropped, l.keys = l.first(); !yield(l.dropped) {
 			return
 		}
 	}
+}
+
+// from drops the keys that have nothing at or above one of Pebble's, so that a table with many bad blocks has its list read once.
+func (l keyList) from(start []byte) keyList {
+	for l.start, l.dropped = start, bytes.Clone(l.dropped); len(l.keys) > 0; {
+		// This spoils dropped, but only beyond what the key shares with it.
+		key, rest := l.first()
+		if bytes.Compare(key, start) >= 0 || key[0] != sectionRecords && bytes.HasPrefix(start, key) {
+			break
+		}
+		l.dropped, l.keys = key, rest
+	}
+	return l
 }
 
 // deletions returns what the seal says, if the list has one for a table of this size.
@@ -229,14 +248,17 @@ func (l keyList) deletions(tableBytes uint64) (all []deletion, sealed bool) {
 	return all, sealed
 }
 
-// within returns a span of Pebble's keys for each key that may have anything in this one, unless there are too many.
-func (l keyList) within(span Span, most int) (keys []Span, ok bool) {
-	for key := range l.all {
-		if len(keys) > most || bytes.Compare(key, span.To) >= 0 {
+// within returns a span of Pebble's keys for each key that may have anything in this one, if the allowance has enough for those.
+func (l keyList) within(span Span, a *allowance) (keys []Span, ok bool) {
+	left := *a
+	for key := range l.from(span.From).all {
+		if bytes.Compare(key, span.To) >= 0 {
 			break
-		} else if bytes.Compare(key, span.From) >= 0 || key[0] != sectionRecords && bytes.HasPrefix(span.From, key) {
-			keys = append(keys, wholeKeys(bytes.Clone(key), key))
+		} else if !left.spend(key) {
+			return nil, false
 		}
+		keys = append(keys, wholeKeys(bytes.Clone(key), key))
 	}
-	return keys, l.mark != "" && len(keys) <= most
+	*a = left
+	return keys, l.mark != ""
 }

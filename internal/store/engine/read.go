@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,7 +22,7 @@ type Reader struct {
 	chain        view.ChainID
 	it           *pebble.Iterator
 	lower, upper []byte
-	holes, gaps  []Span
+	holes, gaps  Spans
 	err          error
 }
 
@@ -32,7 +31,7 @@ var readers = sync.Pool{New: func() any { return new(Reader) }}
 // Read opens a Reader. It does no I/O.
 func (e *Engine) Read(chain view.ChainID) (r *Reader) {
 	cuts := e.cuts.Load()
-	holes := e.withHoles(func() { r = e.readFrom(e.db, chain, nil) })
+	holes := e.withHoles(func() { r = e.readFrom(e.db, chain, nil) }, func() { r.Close() })
 	r.holes, r.gaps, r.err = holes[chain], holes[gapsID(chain)], e.cutSince(cuts)
 	return r
 }
@@ -81,11 +80,12 @@ func (r *Reader) meet(hole Hole) {
 
 // inHole meets the key's hole, if it is in one.
 func (r *Reader) inHole(key []byte) bool {
-	i := slices.IndexFunc(r.holes, func(hole Span) bool { return hole.Has(key) })
-	if i >= 0 {
-		r.meet(Hole{Span: r.holes[i]})
+	holes := r.holes.From(key)
+	found := len(holes) > 0 && holes[0].Has(key)
+	if found {
+		r.meet(Hole{Span: holes[0]})
 	}
-	return i >= 0
+	return found
 }
 
 // untilHole has walk go through the span as far as its first hole, and meets that unless walk stops short.
@@ -222,7 +222,7 @@ type Snapshot struct {
 // Snapshot does no I/O.
 func (e *Engine) Snapshot(chain view.ChainID) *Snapshot {
 	s := &Snapshot{engine: e, chain: chain, cuts: e.cuts.Load()}
-	s.holes = e.withHoles(func() { s.pebble = e.db.NewSnapshot() })
+	s.holes = e.withHoles(func() { s.pebble = e.db.NewSnapshot() }, s.Close)
 	return s
 }
 

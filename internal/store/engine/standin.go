@@ -59,7 +59,7 @@ func (e *Engine) isUnopenable(t pebble.SSTableInfo) bool {
 func (e *Engine) standInFor(t pebble.SSTableInfo) error {
 	path := e.tablePath(t)
 	list := e.readBareList(path)
-	keys, ok := list.within(wholeKeys(t.Smallest.UserKey, t.Largest.UserKey), maxDoubted)
+	keys, ok := list.within(wholeKeys(t.Smallest.UserKey, t.Largest.UserKey), e.allowance())
 	deletions, sealed := list.deletions(t.Size)
 	if !ok || !sealed {
 		return nil

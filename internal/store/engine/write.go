@@ -27,8 +27,9 @@ type Batch struct {
 	reader *Reader // nil until it is needed
 	key    []byte  // scratch
 	// What it fills: keys, and the rows of a Gap.
-	fills, filledRows *Span
+	fills, filledRows Spans
 	leaves            holes // within fills
+	metDamage         bool  // in deleteRows, which then reads no more: each read that fails takes milliseconds
 }
 
 // NewBatch starts a Batch, which must be committed.
@@ -55,10 +56,10 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 	e.check(b.pebble.Commit(pebble.NoSync))
 	e.check(b.pebble.Close())
 	if b.fills != nil {
-		e.removeHoles(b.chain, *b.fills, b.leaves)
+		e.removeHoles(b.chain, b.fills, b.leaves)
 	}
 	if b.filledRows != nil {
-		e.changeHoles(func(h holes) holes { return h.without(gapsID(b.chain), *b.filledRows) })
+		e.changeHoles(func(h holes) holes { return h.without(gapsID(b.chain), b.filledRows) })
 	}
 }
 
@@ -187,15 +188,21 @@ func (b *Batch) Forget(from, below []byte) {
 	b.deleteRows(appendRow(nil, b.chain, from, nil), appendRow(nil, b.chain, below, nil))
 }
 
+func (b *Batch) deleteRange(start, end []byte) { b.engine.check(b.pebble.DeleteRange(start, end, nil)) }
+
 func (b *Batch) deleteRows(start, end []byte) {
+	if b.metDamage {
+		b.deleteRange(start, end)
+		return
+	}
 	it, size := b.read().it, 0
 	var rows [][]byte
 	it.SetBounds(start, end)
 	for it.First(); it.Valid() && size <= maxPointDeleteBytes; it.Next() {
 		rows, size = append(rows, bytes.Clone(it.Key())), size+len(it.Key())
 	}
-	if b.engine.isDamage(it.Error()) || b.reader.err != nil || size > maxPointDeleteBytes {
-		b.engine.check(b.pebble.DeleteRange(start, end, nil))
+	if b.metDamage = b.engine.isDamage(it.Error()); b.metDamage || b.reader.err != nil || size > maxPointDeleteBytes {
+		b.deleteRange(start, end)
 		return
 	}
 	for _, row := range rows {

@@ -1,0 +1,114 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/engine"
+)
+
+// earlierRelease is a group that knows nothing of Need.Only.
+type earlierRelease struct{ group }
+
+func (e earlierRelease) Ask(ctx context.Context, node string, need Need) (Supply, error) {
+	need.Only = nil
+	return e.group.Ask(ctx, node, need)
+}
+
+func TestALargeTableCostsOnlyItsOwnKeys(t *testing.T) {
+	t.Parallel()
+	const own = 4500
+	log := []kv.Entry{entry(1), entry(2)}
+	for i := range own {
+		if i%10 == 0 {
+			log[0].Effects.Add(put(fmt.Sprintf("d%04d sound", i), "", noise(i, 8)))
+		}
+		log[1].Effects.Add(put(fmt.Sprintf("d%04d", i), "", []byte("recent")))
+	}
+	disk, peer := vfs.NewCrashableMem(), storeWith(t, log)
+	s := open(t, testOptions(disk))
+	must(t, s.RequireFormat(format.KeyLists))
+	for _, e := range log {
+		s.commit(1, e)
+		must(t, s.flush())
+	}
+	must(t, s.Close())
+	badBlocks := func(_ *vfs.MemFS, _ string, data []byte) {
+		table, err := openTable(data)
+		must(t, err)
+		defer table.Close()
+		layout, err := table.Layout()
+		must(t, err)
+		for _, block := range layout.Data {
+			flip(data, int(block.Offset))
+		}
+	}
+	for how, spoil := range map[string]func(*vfs.MemFS, string, []byte){"missing": spoilings["missing"], "bad blocks": badBlocks} {
+		clone := disk.CrashClone(vfs.CrashCloneCfg{})
+		for _, file := range filesWith(t, clone, "node/data/state", "recent") {
+			data, _ := clone.UnsafeGetFileDataBuffer(file)
+			spoil(clone, file, data)
+		}
+		s := open(t, testOptions(clone))
+		s.tryMend(group{})
+		if lost := s.expectTruth(1, log); lost != own {
+			t.Errorf("%s: %d keys are lost, and the table had %d", how, lost, own)
+		}
+		asked := 0
+		if must(t, s.tryMend(watched{group{s, peer}, func(Supply) { asked++ }})); asked > own/100 {
+			t.Errorf("%s: mending took %d questions", how, asked)
+		}
+		s.expectWhole(1, log)
+		must(t, s.Close())
+	}
+}
+
+// Each store lacks other keys, of every kind, and some are lost on all. The peers are behind.
+func TestKeysThatAreAskedForTogetherComeFromWhoeverHasThem(t *testing.T) {
+	t.Parallel()
+	var keys []string
+	first := entry(1)
+	for i := range 60 {
+		key := fmt.Sprintf("%c%02d", []byte{kv.SpaceData, kv.SpaceTimed}[i/40], i)
+		keys = append(keys, key)
+		first.Effects.Add(put(key, "kept", noise(i, 20)))
+		first.Effects.Add(put(key, "gone", noise(i, 20)))
+		for _, op := range map[int][]kv.Op{4: asRows(key), 8: asRows(key), 10: bulk(key, 5*maxSupplyBytes/4), 14: {put(key, "save", noise(i, 5000))}}[i] {
+			first.Effects.Add(op)
+		}
+	}
+	for _, earlier := range []bool{false, true} {
+		log := []kv.Entry{first, entry(2)}
+		stores := group{storeWith(t, log[:1]), storeWith(t, log[:1]), storeWith(t, log[:1])}
+		for i, key := range keys {
+			for j, every := range []int{2, 3, 4} {
+				if i%every == 0 {
+					stores[j].Chain(1).writeBack()
+					stores[j].engine.Lose(1, engine.SpanOf([]byte(key)))
+				}
+			}
+			if log[1].Effects.Add(kv.Op{Kind: kv.Delete, Key: []byte(key), Field: []byte("gone")}); i%8 == 0 {
+				log[1].Effects.Add(kv.Op{Kind: kv.Clear, Key: []byte(key)})
+			}
+		}
+		s := stores[0]
+		must(t, s.RequireFormat(format.RowGaps))
+		log = append(log, entry(3, put("d02", "new", nil), put("d03", "new", nil)))
+		s.commit(1, log[1:]...)
+		var peers Peers = stores[1:]
+		if earlier {
+			peers = earlierRelease{stores[1:]}
+		}
+		if err := s.tryMend(peers); err == nil || len(s.engine.Holes(1)) != len(keys)/12 {
+			t.Errorf("earlier release: %v; the holes are %q", earlier, s.engine.Holes(1))
+		}
+		s.expectTruth(1, log)
+		mend(t, s, storeWith(t, log))
+		s.expectWhole(1, log)
+	}
+}
