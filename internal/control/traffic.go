@@ -31,6 +31,7 @@ type Traffic struct {
 	Disk       Disk   `json:"disk,omitzero"`
 	NearlyFull bool   `json:"disk_nearly_full,omitempty"`
 	// Damaged lists the chains of which damage to the node's disk has taken something that is not back yet.
+	// After a restart it has them all, until the node has found which lack a value.
 	Damaged []view.ChainID `json:"damaged,omitempty"`
 	// ClockDoubted says that one of the node's chains expires nothing, since it cannot trust its clocks (E1).
 	ClockDoubted bool `json:"clock_doubted,omitempty"`

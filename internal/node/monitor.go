@@ -47,7 +47,7 @@ func (n *node) measure(m monitor.Metrics) {
 		m.Counter("damage_found_total", "Bad values, tables, stretches of the log and blocks of the feed that this process has met.", count, "in", string(part))
 	}
 	m.Counter("damage_mended_total", "Values, spans of keys and logs that it has fetched from other nodes.", damage.Mended)
-	m.Gauge("chains_damaged", "Chains of which damage has taken something that is not back yet.", float64(len(damage.Chains)))
+	m.Gauge("chains_damaged", "Chains of which damage has taken, or may have, something that is not back yet.", float64(len(n.store.InNeed())))
 	n.measureScrubs(m)
 
 	m.Gauge("archive_cut_timestamp_seconds", "When an archive last told this process of a cut that it had stored, or 0. Only chain 0's members are told.", float64(n.archivedAt.Load()))
@@ -150,7 +150,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 			NearlyFull:   n.store.NearlyFull(),
 			ClockDoubted: n.anyGate((*chain.Gate).ClockDoubted),
 			LoneClock:    n.anyGate((*chain.Gate).ClockUnconfirmed),
-			Damaged:      n.store.Damage().Chains,
+			Damaged:      n.store.InNeed(),
 			Aside:        slices.DeleteFunc(n.store.Aside(), store.IsDisowned),
 			Differences:  n.differences(),
 			Reads:        float64(stats.Reads-before.Reads) / seconds,

@@ -92,6 +92,17 @@ func (c *Chain) MayNeedACopy() bool {
 	return c.store.damage.unlocated.Load() || c.Damaged() || c.beingMended.Load()
 }
 
+// InNeed lists the chains that MayNeedACopy, in order. Until a restarted store has found its bad values again, that is all that it has.
+func (s *Store) InNeed() (ids []view.ChainID) {
+	for _, c := range s.allChains() {
+		if c.Damaged() || c.Applied() > 0 && c.MayNeedACopy() {
+			ids = append(ids, c.id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // unmarkIfWhole takes off the mark that has a restart look for wanted values (D6).
 func (s *Store) unmarkIfWhole() {
 	if !s.damage.marking.TryLock() {

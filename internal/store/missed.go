@@ -22,7 +22,7 @@ func (s *Store) KeepMissed(keep bool) { s.keepMissed.Store(keep) }
 // fitFeed is called once a second. The feed never grows into the last of the disk.
 func (s *Store) fitFeed(space Space) {
 	// A chain that is whole but damaged needs the feed too, to use the keys of a node that returns (D3).
-	if (s.keepMissed.Load() || len(s.Damage().Chains) > 0) && space.Free > 2*space.Reserve {
+	if (s.keepMissed.Load() || len(s.InNeed()) > 0) && space.Free > 2*space.Reserve {
 		s.feed.Stretch(s.opts.missedBytes)
 	} else {
 		s.feed.Stretch(min(s.feed.Size()-feedShrinkBytes, s.opts.missedBytes))

@@ -64,6 +64,20 @@ func expectAWantedValue(t *testing.T, disk vfs.FS) {
 	}
 }
 
+func TestAStoreReportsAWantedValueBeforeItHasFoundItAgain(t *testing.T) {
+	log := []kv.Entry{entry(1, put("dsave", "", noise(1, 5000)))}
+	s := shortOf(t, testOptions(vfs.NewMem()), log, noise(1, 32))
+	// This is what a restart leaves, until the scrub gets there.
+	s.Chain(1).forgetBadValue(s.Chain(1).badValues()[0])
+	s.damage.unlocated.Store(true)
+	if got := s.InNeed(); !slices.Equal(got, []view.ChainID{1}) {
+		t.Errorf("it reports the chains %v", got)
+	}
+	if mend(t, s, storeWith(t, log)); len(s.InNeed()) > 0 {
+		t.Error("it goes on reporting")
+	}
+}
+
 func TestAValueIsMarkedAsWantedBeforeAnyoneIsAsked(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s := open(t, testOptions(disk))
