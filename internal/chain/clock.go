@@ -110,6 +110,17 @@ func (c *clock) unknown() bool { return c.setBack || c.guessed() }
 
 func (c *clock) guessed() bool { return c.agreed && c.split && !c.borneOut }
 
+// date returns the time for an entry that is made at the chain's time. After a jump back that is the trusted one, by which the feed ages it.
+func (c *clock) date(now Time, at kv.Timestamp) kv.Timestamp {
+	if c.setBack && c.doubted {
+		at = max(at, kv.Timestamp((now + c.trusted).Milliseconds()))
+	}
+	if c.setBack && c.heeded {
+		at = max(at, kv.Timestamp((now + c.heard.trusted).Milliseconds()))
+	}
+	return at
+}
+
 // review says which doubts hold of the chain's time.
 func (c *clock) review(now Time, current offset) {
 	if !c.heeded {

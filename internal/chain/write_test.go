@@ -36,3 +36,19 @@ func TestTheHeadLogsNoEntryThatAPeerCannotTake(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEntryIsNotDatedByAJumpBackThatIsDoubted(t *testing.T) { // E1
+	w := startABC(t)
+	var before kv.Timestamp
+	for _, steps := range []string{"wait 60s", "jump -48h\nwait 1s", "restart a\nwait 2s\nview a+ b c\nwait 10s"} {
+		for line := range strings.SplitSeq(steps+"\na: INCR coins", "\n") {
+			w.play(t, line)
+		}
+		log := w.node("a").log
+		last := log[len(log)-1]
+		if len(last.Effects) == 0 || last.Time <= before {
+			t.Errorf("after %q, an entry of %d bytes is dated %d, behind one of %d", steps, len(last.Effects), last.Time, before)
+		}
+		before = last.Time
+	}
+}

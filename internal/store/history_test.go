@@ -237,6 +237,40 @@ func TestAMarkersTimeDoesNotAgeTheFeed(t *testing.T) {
 	}
 }
 
+func TestAnEntryIsNoOlderThanOneBeforeIt(t *testing.T) {
+	opts := feedOptions(vfs.NewMem(), 64<<20)
+	s := open(t, opts)
+	log := s.commitMore(0, nil, 30, 2*time.Hour)
+	for _, age := range []time.Duration{time.Minute, 48 * time.Hour, 0} { // The clocks step back, and are set right.
+		log = s.commitMore(0, log, 40, age)
+	}
+	s.expectFeed(0, log[30:])
+	must(t, s.Close())
+	s = open(t, opts)
+	defer s.Close()
+	spare := open(t, feedOptions(vfs.NewMem(), 64<<20))
+	defer spare.Close()
+	var stream bytes.Buffer
+	must(t, s.Chain(0).WriteCopy(&stream, true))
+	copied, err := spare.Chain(0).ReceiveCopy(&stream, nil)
+	must(t, err)
+	must(t, spare.Chain(0).Install(copied))
+	for _, s := range []*testStore{s, spare} {
+		if s.expectFeed(0, log[30:]); len(s.Chain(0).History().Entries(30)) > 0 {
+			t.Error("an entry that has expired is served")
+		}
+	}
+}
+
+func TestATimeInTheFutureKeepsNoLaterEntryAlive(t *testing.T) {
+	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
+	defer s.Close()
+	s.commitMore(0, s.commitMore(0, nil, 1, -48*time.Hour), 1, 2*time.Hour)
+	if len(s.Chain(0).History().Entries(2)) > 0 {
+		t.Error("an entry that has expired is served")
+	}
+}
+
 func TestACopyLeavesExpiredEntriesBehind(t *testing.T) {
 	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
 	defer s.Close()

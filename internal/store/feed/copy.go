@@ -22,21 +22,25 @@ var errBadCopy = errors.New("the copy of the change feed is malformed")
 // Send writes the entries, at least up to the given one.
 func (c *Chain) Send(w io.Writer, upTo view.Seq) error {
 	var out []byte
+	current := false // one that has been sent is
 	for next := view.Seq(0); next <= upTo; {
-		since := c.store.oldestShown()
+		var since kv.Timestamp
+		if !current {
+			since = c.store.oldestShown()
+		}
 		entries := c.blockFrom(next, since)
 		if len(entries) == 0 {
 			break
 		}
 		next = entries[len(entries)-1].Seq + 1
 		// A marker makes its block young again in each copy, which must not keep expired data alive.
-		for i, e := range slices.Backward(entries) {
-			if hasData(e) && e.Time < since {
-				entries = entries[i+1:]
-				break
+		expired := 0
+		for i, e := range entries {
+			if current = current || c.store.isCurrent(e); !current && hasData(e) && e.Time < since {
+				expired = i + 1
 			}
 		}
-		if len(entries) == 0 {
+		if entries = entries[expired:]; len(entries) == 0 {
 			continue
 		}
 		out = appendBlock(be.AppendUint32(out[:0], 0), entries, nil)

@@ -349,10 +349,33 @@ func (c *Chain) Entries(from view.Seq) []kv.Entry {
 		return nil
 	}
 	entries = entries[from-entries[0].Seq:]
-	if i := slices.IndexFunc(entries, hasData); i >= 0 && entries[i].Time < c.store.oldestShown() {
+	if i := slices.IndexFunc(entries, hasData); i >= 0 && entries[i].Time < c.store.oldestShown() && !c.hasCurrentBefore(entries[i].Seq) {
 		return nil
 	}
 	return entries
+}
+
+// isCurrent reports whether an entry has data, and a time that is within the retention and not in the future.
+// No later entry has expired then, whatever its own time says: a clock that was behind has dated that.
+func (s *Store) isCurrent(e kv.Entry) bool {
+	return hasData(e) && e.Time >= s.oldestShown() && e.Time <= s.now()
+}
+
+// hasCurrentBefore reads no block as a rule, or else the one with the oldest entry that has not expired.
+func (c *Chain) hasCurrentBefore(seq view.Seq) bool {
+	since, now := c.store.oldestShown(), c.store.now()
+	for next := view.Seq(0); ; {
+		b, found := c.find(next, since)
+		if !found || b.prev.Seq+1 >= seq {
+			return false
+		}
+		if next = b.last + 1; b.entries == nil && b.newest <= now {
+			b.entries = c.store.files.read(&b)
+		}
+		if slices.ContainsFunc(b.entries, func(e kv.Entry) bool { return e.Seq < seq && c.store.isCurrent(e) }) {
+			return true
+		}
+	}
 }
 
 // Oldest returns the position before the oldest entry from which the feed leads to the newest, if there is any.
