@@ -22,7 +22,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	}
 	replicas, away, sound := 0, 0, true
 	for _, chain := range chains {
-		if problem := chain.Problem(); problem != "" {
+		if problem := chain.ProblemAmong(chains); problem != "" {
 			fmt.Println(problem)
 			sound = false
 		} else {

@@ -425,6 +425,24 @@ func TestNoMajorityMeansNoWipe(t *testing.T) {
 	}
 }
 
+func TestNoNodeIsEmptiedThatCouldCopyAnotherChainsOddOne(t *testing.T) {
+	odd := backup.Comparison{Groups: [][]string{{"n1", "n2"}, {"n3"}}}
+	for _, other := range []struct {
+		groups  [][]string
+		emptied bool
+	}{
+		{[][]string{{"n1", "n2", "n3"}}, true},
+		{[][]string{{"n2", "n4"}, {"n3"}}, true},
+		{[][]string{{"n1", "n3"}, {"n2"}}, false},
+		{[][]string{{"n1"}, {"n2"}, {"n3"}}, false},
+	} {
+		problem := odd.ProblemAmong([]backup.Comparison{odd, {Chain: 1, Groups: other.groups}})
+		if !strings.Contains(problem, "n3 differs") || strings.Contains(problem, "Stop n3") != other.emptied {
+			t.Errorf("beside %v: %s", other.groups, problem)
+		}
+	}
+}
+
 func TestOddOnesAreEmptiedOneAtATime(t *testing.T) {
 	problem := backup.Comparison{Groups: [][]string{{"n1", "n2", "n3"}, {"n4"}, {"n5"}}}.Problem()
 	for _, want := range []string{"n4 and n5 differs", "one node at a time", "every chain is whole", "Stop n4, move"} {

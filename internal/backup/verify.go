@@ -47,6 +47,20 @@ func (c Comparison) Problem() string {
 		c.Chain, c.Seq, strings.Join(odd, " and "), strings.Join(most, ", "), odd[0])
 }
 
+// ProblemAmong is Problem for one of several chains. It has no node emptied that could then copy another of them from a wrong member.
+func (c Comparison) ProblemAmong(all []Comparison) string {
+	odd := c.outvoted()
+	for _, other := range all {
+		if len(odd) > 0 && other.Err == nil && len(other.Groups) > 1 && !slices.Contains(other.outvoted(), odd[0]) {
+			return fmt.Sprintf("chain %d: at entry %d, %s differs from %s, and may be giving wrong answers. "+
+				"Empty no node for this: it could copy chain %d from a wrong member. The scrub mends this chain alone. "+
+				"To hurry that, restart the nodes one at a time with a short --scrub-every. Then verify again",
+				c.Chain, c.Seq, strings.Join(odd, " and "), strings.Join(c.Groups[0], ", "), other.Chain)
+		}
+	}
+	return c.Problem()
+}
+
 // outvoted returns the members that differ from a majority.
 func (c Comparison) outvoted() []string {
 	if c.Err != nil {
