@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -32,6 +33,57 @@ func FuzzRequests(f *testing.F) {
 		}
 		z.checkCounts()
 	})
+}
+
+// FuzzPages does the same for the commands that have a parser of their own: SCAN, DBSIZE, PICKET FEED and FCALL.
+func FuzzPages(f *testing.F) {
+	for seed := range uint64(20) {
+		f.Add(seed, []byte{})
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, choices []byte) {
+		z := &fuzzer{db: newDB(t), choices: choices, random: rand.New(rand.NewPCG(seed, 0)), favourite: &specs[seed%uint64(len(specs))]}
+		z.state, z.now = furnished(t), fuzzEpoch
+		history := &entries{}
+		history.add(1, z.state.Dump())
+		for range 40 {
+			z.send(append([]string{"FCALL", "txn", z.word("1")}, z.txn()[1:]...))
+			z.scan()
+			z.feed(history)
+		}
+		z.checkCounts()
+	})
+}
+
+// scan makes a tour, which must end.
+func (z *fuzzer) scan() {
+	words := []string{"SCAN", z.word("0|0|0|1|-1|18446744073709551615")}
+	for range z.below(3) {
+		words = append(words, z.word("COUNT|MATCH|TYPE"), z.word(z.oneOf([]string{"v", "hash|string", "*|*[a-k]|[^|\\"})))
+	}
+	state := z.damaged()
+	state.tooMuch = func() { z.t.Fatalf("%.30q reads without end", words) }
+	Size(state)
+	for s, err := ParseScan(toArgs(words...)); err == nil; {
+		_, next := s.Page(state)
+		if next == 0 {
+			return
+		} else if next <= s.Cursor {
+			z.t.Fatalf("%.30q goes from %d to %d", words, s.Cursor, next)
+		}
+		s.Cursor = next
+	}
+}
+
+func (z *fuzzer) feed(history *entries) {
+	history.trimmed = view.Seq(z.below(2))
+	first, _ := ParseFeed(toArgs("0", "OLDEST"), feedCluster)
+	cursor := first.cursor(view.Position{View: view.Number(z.below(3)), Seq: []view.Seq{0, 1, 2, math.MaxUint64}[z.below(4)]})
+	words := []string{z.word("0|0|0|2|-1"), z.word("OLDEST|NEWEST|-|" + cursor), "COUNT", z.word("v"), "RAW"}
+	if f, err := ParseFeed(toArgs(words[:2+z.below(4)]...), feedCluster); err == nil {
+		if page, err := f.Page(history, nil); (err == nil) != (len(page) > 0) {
+			z.t.Fatalf("%.30q has a page of %d bytes, and %v", words, len(page), err)
+		}
+	}
 }
 
 const fuzzEpoch kv.Timestamp = 1_800_000_000_000
