@@ -51,7 +51,7 @@ type shelfRead struct {
 	words      []string
 }
 
-func (o *outage) shelfReads(c control.ChainStatus) (everywhere []shelfRead, streamed shelfRead) {
+func (o *outage) shelfReads(c control.ChainStatus, inDoubt bool) (everywhere []shelfRead, streamed shelfRead) {
 	small, large := o.shelfOf(c.ID)
 	largeReply := string(command.AppendBulk(nil, large.value))
 	everywhere = []shelfRead{
@@ -59,7 +59,7 @@ func (o *outage) shelfReads(c control.ChainStatus) (everywhere []shelfRead, stre
 		{"large keys", largeReply, []string{"GET", large.name}},
 	}
 	// A page may show any key, so it has to wait for a write that a silent tail has left in doubt (R2).
-	if !o.failed.anyIn(c.Members[max(len(c.Members)-1, 0):]) {
+	if !inDoubt {
 		first, _ := c.ID.Slots(o.settings.Chains)
 		everywhere = append(everywhere,
 			shelfRead{"scans", "*2\r\n", []string{"PICKET", "SCAN", strconv.FormatUint(command.CursorAt(first), 10)}},
@@ -69,8 +69,30 @@ func (o *outage) shelfReads(c control.ChainStatus) (everywhere []shelfRead, stre
 		append([]string{"MGET"}, slices.Repeat([]string{large.name}, shelfStream)...)}
 }
 
+// leftInDoubtByTail returns the chains whose tail is silent, and of which a live node has an entry that may or may not have committed.
+func (o *outage) leftInDoubtByTail(live group, frozen *control.Status) map[view.ChainID]bool {
+	inDoubt := map[view.ChainID]bool{}
+	tailless := chainsWhere(frozen, func(c control.ChainStatus) bool { return o.failed.anyIn(c.Members[max(len(c.Members)-1, 0):]) })
+	for _, node := range live {
+		l, err := dialLine(node)
+		o.must(err)
+		defer l.Close()
+		for id := range tailless {
+			uncommitted, err := l.numberAfter("uncommitted", "PICKET", "VIEW", o.keyOn(id))
+			if o.must(err); uncommitted > 0 {
+				inDoubt[id] = true
+			}
+		}
+	}
+	if len(tailless) > 0 {
+		o.note("%d of the %d chains with a silent tail have an entry in doubt", len(inDoubt), len(tailless))
+	}
+	return inDoubt
+}
+
 // expectShelfServed reads every chain's shelf at every live node, member or not.
 func (o *outage) expectShelfServed(live group, frozen *control.Status) {
+	inDoubt := o.leftInDoubtByTail(live, frozen)
 	var mu sync.Mutex
 	record := func(read shelfRead, node *cluster.Process, err error) {
 		mu.Lock()
@@ -86,7 +108,7 @@ func (o *outage) expectShelfServed(live group, frozen *control.Status) {
 		}
 		defer l.Close()
 		for i, c := range frozen.Chains {
-			reads, streamed := o.shelfReads(c)
+			reads, streamed := o.shelfReads(c, inDoubt[c.ID])
 			if live[i%len(live)] == node {
 				reads = append(reads, streamed)
 			}
