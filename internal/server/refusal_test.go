@@ -429,3 +429,21 @@ func TestABusyConnectionsClaimWaitsForAHoldThatIsEnding(t *testing.T) {
 		wantWaited(0)
 	})
 }
+
+func TestNoReadMissesARefusedWriteThatDoesNotNameItsKeys(t *testing.T) {
+	const refused = "-TRYAGAIN..."
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		f, client := c.chains[0], c.connect(node).send("SET {b}wallet 5").want("+OK")
+		f.locked(func() { f.refusal = chain.ErrNoMajority })
+		for _, pipeline := range [][]string{
+			{"TAGERASE {b}", "GET {b}wallet"}, {"TXN {b} id 2 TAGERASE {b}", "GET {b}wallet"}, {"TAGERASE {b}", "TAGEXPORT {b}"},
+			{"SET {b}wallet 6", "TAGEXPORT {b}"}, {"SET {b}wallet 6", "TAGSCAN {b} 0"},
+			{"TRANSFER {b} gift NOWAIT 4 GIVE {b}wallet {a}wallet 5", "OUTCOME {b} gift"},
+		} {
+			client.send(append(pipeline, "GET a", "TAGEXPORT {a}")...).want(refused, refused, "$-1", "*0")
+			time.Sleep(time.Millisecond)
+			client.send(pipeline[1]).want("...").send("SET b 1", "GET {b}wallet").want(refused, "$1 5")
+			time.Sleep(time.Millisecond)
+		}
+	})
+}

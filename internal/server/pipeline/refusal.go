@@ -280,10 +280,32 @@ func (p *Pipeline) noteRefused(c *call, err error) {
 	if p.refusedKeys == nil {
 		p.refusedKeys, p.refusedSize = map[string]refusedKey{}, 0
 	}
-	for _, key := range c.Keys() {
-		p.refusedKeys[string(key)] = refusedKey{err, p.now}
+	for _, key := range append(c.changedKeys(), c.slotKey(someKey)) {
+		p.refusedKeys[key] = refusedKey{err, p.now}
 		p.refusedSize += len(key) + keyOverhead
 	}
+}
+
+// A command on a whole tag names no key. So refusedKeys also says whether some key of a slot, or every one, has a refused write.
+const someKey, everyKey = 0, 1
+
+// slotKey is shorter than any real key.
+func (c *call) slotKey(which byte) string {
+	slot := c.request.Slot()
+	return string([]byte{which, byte(slot >> 8), byte(slot)})
+}
+
+// changedKeys returns what a write may change, as keys of refusedKeys.
+func (c *call) changedKeys() (keys []string) {
+	for _, key := range c.Keys() {
+		keys = append(keys, string(key))
+	}
+	if c.request.IsTransfer() { // OUTCOME reads its receipt.
+		keys = append(keys, c.request.TransferID())
+	} else if c.Keys() == nil || c.request.Erases() {
+		keys = append(keys, c.slotKey(everyKey))
+	}
+	return keys
 }
 
 // noteAdmitted forgets the keys of a write that may run. The reads of them now share its fate, in its lane.
@@ -291,8 +313,8 @@ func (p *Pipeline) noteAdmitted(c *call) {
 	if !c.write || p.refusedKeys == nil {
 		return
 	}
-	for _, key := range c.Keys() {
-		delete(p.refusedKeys, string(key))
+	for _, key := range c.changedKeys() {
+		delete(p.refusedKeys, key)
 	}
 }
 
@@ -302,9 +324,20 @@ func (p *Pipeline) missesWrite(c *call) error {
 		return nil
 	}
 	for _, key := range c.Keys() {
-		if r, found := p.refusedKeys[string(key)]; found && p.arrived <= r.at+longestRefusal {
-			return r.err
+		if err := p.refusalOf(p.refusedKeys[string(key)]); err != nil {
+			return err
 		}
 	}
-	return nil
+	if c.Keys() == nil {
+		return p.refusalOf(p.refusedKeys[c.slotKey(someKey)])
+	}
+	return p.refusalOf(p.refusedKeys[c.slotKey(everyKey)])
+}
+
+// refusalOf returns the key's error, if it has one that still goes for the present batch.
+func (p *Pipeline) refusalOf(key refusedKey) error {
+	if p.arrived > key.at+longestRefusal {
+		return nil
+	}
+	return key.err
 }
