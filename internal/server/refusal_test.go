@@ -447,3 +447,19 @@ func TestNoReadMissesARefusedWriteThatDoesNotNameItsKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestNoReadMissesATransferThatWaitsForARefund(t *testing.T) {
+	const held = "-TRYAGAIN the goods are held..."
+	claim := func(id, stock string) string {
+		return "TRANSFER {b} " + id + " NOWAIT 4 GIVE {b}" + stock + " {a}bag 1"
+	}
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		client := c.connect(node).send("MSET {b}swords 1 {b}bows 9", claim("first", "swords")).want("+OK", "+PENDING")
+		client.send(claim("second", "swords"), "GET {b}swords", "OUTCOME {b} second", "GET {b}bows", claim("third", "bows"))
+		client.want(held, held, held, "$1 9", "+PENDING")
+		time.Sleep(time.Millisecond)
+		client.pour([]byte(claim("second", "swords") + "\r\nGET ")).want(held).send("{b}swords").want(held)
+		time.Sleep(time.Millisecond)
+		client.send("GET {b}swords").want("$1 0")
+	})
+}

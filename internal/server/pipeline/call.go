@@ -69,7 +69,7 @@ type progress struct {
 	edit      func(reply []byte) []byte // see Options.Edit
 	editKeeps int
 	failure   error // is its reply, if it is set
-	refusal   error // will be its failure unless it has run, since it is behind a write that was refused
+	refusal   error // will be its failure unless it is a write that has run, since it is behind a write that was refused
 	behind    int   // the bytes of output.waiting that follow its reply
 
 	lane             *lane // nil once it has finished

@@ -205,6 +205,8 @@ func (p *Pipeline) settleReported(c *call) bool {
 		return p.runRead(c)
 	case c.err == errPaused:
 		return p.relay(c)
+	case c.err == nil && c.following && c.refusal != nil && !c.begun && !p.conn.FromNode: // It has missed the write that it followed.
+		p.finish(c, c.refusal)
 	case c.err == command.ErrTransferPending && l.applied == 0 && p.now < c.arrived+transferTakes:
 		return p.awaitTransfer(c)
 	case p.claimShouldWait(c):

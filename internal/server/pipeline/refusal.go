@@ -128,9 +128,12 @@ func (p *Pipeline) refuseBehind(c *call) {
 	// A claim that waits for a refund must not stop a drop's other claims. Nor is it remembered beyond what has arrived,
 	// since it may be retried for as long as another chain is down, and its own chain is whole.
 	if c.failure == nil && c.awaitsRefund(c.reply) {
+		p.noteRefused(c, err)
 		behind := c.nextInLane
-		for behind != nil && !behind.isOtherWrite() {
-			behind = behind.nextInLane
+		for ; behind != nil && !behind.isOtherWrite(); behind = behind.nextInLane {
+			if behind.refusal == nil && p.missesWrite(behind) != nil {
+				behind.refusal = err
+			}
 		}
 		p.refuseFrom(behind, err)
 		p.noteClaim(l.key, err, behind != nil)
