@@ -583,3 +583,17 @@ func TestForwardedReadsAvoidSilentMembers(t *testing.T) {
 		})
 	}
 }
+
+// restarted is a replica that its chain's view names, and that is no member.
+type restarted struct{ blocked }
+
+func (restarted) Await(read chain.Read) { read.Ready(0, chain.ErrElsewhere) }
+
+func TestARestartedMemberHasAnotherServeItsScans(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("a").send("SET b 1").want("+OK")
+		c.nodes["c"].replicas[0] = restarted{}
+		client := c.connect("c").send("PICKET SCAN 0").want(c.connect("a").send("PICKET SCAN 0").reply())
+		client.send("PICKET DIRECT", "PICKET SCAN 0").want("+OK", "-TRYAGAIN...")
+	})
+}

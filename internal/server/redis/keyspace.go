@@ -80,15 +80,17 @@ func (s *Session) page(covers func(view.ChainID) bool, args ...[]byte) (next uin
 			return 0, nil, nil
 		}
 	}
-	switch v := s.node.View(id); {
+	v := s.node.View(id)
+	switch {
 	case v.Names(s.node.Name):
 		err = s.readChain(id, chain.AwaitScan, func(state kv.Reader) { names, next = scan.Page(state) })
-		return cmp.Or(next, s.startOf(id+1)), names, err
+		if err != chain.ErrChanging || s.Direct { // A node that has restarted is named until the managers can say otherwise.
+			return cmp.Or(next, s.startOf(id+1)), names, err
+		}
 	case s.Direct:
 		return 0, nil, s.node.Redirect(scan.Slot(), s.fromNode())
-	default:
-		return s.pageFromMember(v, append([][]byte{number(scan.Cursor)}, args[1:]...))
 	}
+	return s.pageFromMember(v, append([][]byte{number(scan.Cursor)}, args[1:]...))
 }
 
 // startOf returns the cursor that starts a chain. After the last chain comes 0, which ends a scan.
