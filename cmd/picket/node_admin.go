@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/cli"
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/plan"
 )
 
 type nodeCommands struct {
@@ -101,6 +102,7 @@ const damageShowsWithin = 2 * time.Second
 type drainWatch struct {
 	node     control.NodeStatus
 	damaged  bool
+	halted   bool
 	neededAt time.Time // when the node's disk last seemed to be needed, or the watch began
 }
 
@@ -119,6 +121,12 @@ func (w *drainWatch) ended(s *control.Status, now time.Time) bool {
 	if damaged && !w.damaged {
 		fmt.Printf("waiting: another node has damaged data, of which %s may have the only good copy; keep its disk, run it, and see `picket status`\n", w.node.Name)
 	}
+	// That ends only once an operator has chosen, which may be the step after this drain.
+	halted := w.node.Replicas == 0 && slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return c.Health == string(plan.Halted) })
+	if halted && !w.halted {
+		fmt.Printf("waiting: %s is in no chain any more, but one is halted, and its disk may have that chain's other history; see `picket status`\n", w.node.Name)
+	}
+	w.halted = halted
 	// Until the views without the node have opened, a chain may still need its disk too.
 	if w.damaged = damaged; damaged || w.node.Replicas > 0 || !s.Whole() {
 		w.neededAt = now

@@ -36,3 +36,16 @@ func TestADrainDoesNotEndWhileAnotherNodeHasDamage(t *testing.T) {
 		}
 	}
 }
+
+// It says so once, and not while replicas are still moving.
+func Example_drainBesideAHaltedChain() {
+	var watch drainWatch
+	watch.node.Name = "old"
+	for _, replicas := range []int{1, 0, 0} {
+		watch.ended(&control.Status{Leader: "m1", Chains: []control.ChainStatus{{Health: "halted"}},
+			Nodes: []control.NodeStatus{{NodeInfo: view.NodeInfo{Name: "old"}, Draining: true, Replicas: replicas}}}, time.Now())
+	}
+	// Output:
+	// old: 1 replicas left
+	// waiting: old is in no chain any more, but one is halted, and its disk may have that chain's other history; see `picket status`
+}
