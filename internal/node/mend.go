@@ -64,10 +64,17 @@ func (h holders) heeds(node string, id view.ChainID, at view.Position) bool {
 }
 
 // Gaps adds one for what the map cannot know: a peer's log from a later view may have gone on without this one (C7).
-// Another stands for those that the map has forgotten.
+// Another stands for the views whose copies are in doubt.
 func (h holders) Gaps(id view.ChainID) []view.Gap {
 	a := &h.Map().Chains[id]
-	return append(slices.Clip(a.Gaps), view.Gap{Until: max(a.View.Number, h.store.Chain(id).Tip().View) + 1}, view.Gap{Until: view.ForgottenBefore(a.Gaps)})
+	return append(slices.Clip(a.Gaps), view.Gap{Until: max(a.View.Number, h.store.Chain(id).Tip().View) + 1}, view.Gap{Until: doubtsBefore(a)})
+}
+
+func doubtsBefore(a *view.Assignment) view.Number { return max(a.Forked, view.ForgottenBefore(a.Gaps)) }
+
+func (h holders) OnlyDoubted(id view.ChainID, own, members view.Position) bool {
+	a := &h.Map().Chains[id]
+	return own.View < doubtsBefore(a) && !view.InGap(a.Gaps, own) && doubtsBefore(a) <= members.View && members.View <= a.View.Number
 }
 
 func (h holders) Ask(ctx context.Context, node string, need store.Need) (supply store.Supply, err error) {

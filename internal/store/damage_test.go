@@ -59,6 +59,8 @@ func (group) Others(view.ChainID) []string { return nil }
 
 func (group) Gaps(view.ChainID) []view.Gap { return nil }
 
+func (group) OnlyDoubted(view.ChainID, view.Position, view.Position) bool { return false }
+
 func (group) LogMended(view.ChainID) {}
 
 // tryMend looks for damage, and makes one attempt to mend it.

@@ -32,6 +32,8 @@ type Peers interface {
 	Others(view.ChainID) []string
 	// Gaps returns the spans of entries that the chain has gone on without (C5).
 	Gaps(view.ChainID) []view.Gap
+	// OnlyDoubted reports whether nothing parts a log from a member's but that it is in doubt (C7). They end at those positions.
+	OnlyDoubted(id view.ChainID, own, members view.Position) bool
 	// Ask returns what that node's Store.Supply does.
 	Ask(ctx context.Context, node string, need Need) (Supply, error)
 	// LogMended says that a chain is no longer Lacking.
@@ -116,7 +118,11 @@ func (m *mending) mend() error {
 		m.store.blobs.NoteLost(true)
 	}
 	if m.Lacking() {
-		if err := m.mendLog(); err != nil {
+		err := m.mendLog()
+		if err != nil && m.isOnlyDoubted() {
+			err = m.setAllAside()
+		}
+		if err != nil {
 			return fmt.Errorf("chain %d: %w", m.id, err)
 		}
 		m.mended("its log")

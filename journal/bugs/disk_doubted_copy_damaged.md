@@ -7,4 +7,4 @@ Script: `disk_doubted_copy_damaged`. **Fixed.**
 - **Cause.** Setting a state aside (C7) stopped at damage. No peer could mend that, since a copy in doubt takes no entries, and so never reaches a peer's position.
 - **Fix.** It goes on past the damage that is known. The file has a `lost-value`, `lost-fields` or `lost-keys` line in its place.
 - **Test.** `TestADamagedStateIsSetAsideAsFarAsItCanBeRead` in `internal/store`.
-- **Cost.** None. A copy in doubt whose log lacks an entry still waits for a node that has it (D4), or for an operator.
+- **Cost.** None.
