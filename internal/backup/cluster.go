@@ -208,6 +208,18 @@ func (c *cluster) refresh(ctx context.Context) {
 	}
 }
 
+// awaitNewStatus is refresh for a decision that no guess will do for.
+func (c *cluster) awaitNewStatus(ctx context.Context) error {
+	old := c.status.Load()
+	c.refresh(ctx)
+	return c.persist(ctx, func(int) error {
+		if status := c.status.Load(); status == old || status.Leader == "" {
+			return errors.New("no leading manager answers")
+		}
+		return nil
+	})
+}
+
 // askForManagers reports whether some node knows of other managers than the last status did.
 func (c *cluster) askForManagers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)

@@ -132,8 +132,8 @@ func (c *cluster) expectLost(ctx context.Context, s *source, id view.ChainID) er
 // expectClosed comes after the other chains have been read. If this one has opened meanwhile, its new transfers have passed for crossings.
 func (l *loss) expectClosed(ctx context.Context) error {
 	c := l.cluster
-	if c.refresh(ctx); c.isLost(l.chain) {
-		return nil
+	if err := c.awaitNewStatus(ctx); err != nil || c.isLost(l.chain) {
+		return err
 	}
 	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: l.chain, Backup: l.source.nameOfLost()}, nil)
 	switch at := answer.Restoration; {
