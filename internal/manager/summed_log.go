@@ -79,6 +79,12 @@ func checkLengths(tx *bbolt.Tx) error {
 		return err
 	}
 	pageSize := tx.DB().Info().PageSize
+	const metaPage = 0x04
+	for id := range 2 { // Their checksums leave their headers out.
+		if header := file[id*pageSize:]; binary.NativeEndian.Uint64(header) != uint64(id) || binary.NativeEndian.Uint16(header[8:]) != metaPage {
+			return fmt.Errorf("page %d of the Raft log has a bad header", id)
+		}
+	}
 	for id, end := 2, int(tx.Size())/pageSize; id < end; id++ {
 		page, err := tx.Page(id)
 		if err != nil {
@@ -109,7 +115,11 @@ func holdsItsKeys(page []byte, count int) bool {
 	const headerLen, elementLen = 16, 16
 	for i := range count {
 		rest := page[headerLen+i*elementLen:]
-		if len(rest) < elementLen || int64(binary.NativeEndian.Uint32(rest))+int64(binary.NativeEndian.Uint32(rest[4:])) > int64(len(rest)) {
+		if len(rest) < elementLen {
+			return false
+		}
+		distance, length := int64(binary.NativeEndian.Uint32(rest)), int64(binary.NativeEndian.Uint32(rest[4:]))
+		if length == 0 || distance+length > int64(len(rest)) {
 			return false
 		}
 	}

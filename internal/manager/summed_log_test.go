@@ -30,6 +30,11 @@ func TestABadPageOfTheLogIsAnErrorAndNoPanic(t *testing.T) {
 
 	page := os.Getpagesize()
 	spoilt := map[string][]byte{}
+	for _, at := range []int{0, 8, page, page + 8} {
+		flipped := bytes.Clone(good)
+		flipped[at] ^= 0x20
+		spoilt[fmt.Sprint("a bad header at ", at)] = flipped
+	}
 	for at := 2 * page; at < len(good); at += page { // With one of the first two bad, Bolt goes back by one write, as an old disk does.
 		spoilt[fmt.Sprint("cut at ", at)] = good[:at]
 		zeroed := bytes.Clone(good)
@@ -45,6 +50,11 @@ func TestABadPageOfTheLogIsAnErrorAndNoPanic(t *testing.T) {
 				flipped := bytes.Clone(good)
 				binary.NativeEndian.PutUint32(flipped[at+offset:], 1<<25)
 				spoilt[fmt.Sprint("a bad ", name, " of a key at ", at)] = flipped
+			}
+			for i := range int(binary.NativeEndian.Uint16(good[at+10:])) {
+				emptied := bytes.Clone(good)
+				clear(emptied[at+20+16*i:][:4])
+				spoilt[fmt.Sprint("an empty key ", i, " at ", at)] = emptied
 			}
 		}
 		if binary.NativeEndian.Uint16(good[at+8:]) == listsFreePages {
