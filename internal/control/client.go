@@ -281,10 +281,18 @@ func (s survey) status() (*Status, error) {
 		return nil, fmt.Errorf("no manager answers, so the cluster's state is unknown; whole chains serve without the managers; "+
 			"check --managers, and that they run:\n%w", errors.Join(failures...))
 	}
+	var full []string
 	for i, manager := range best.Managers {
 		if self, ok := selves[manager.Name]; ok {
-			best.Managers[i] = self
+			if best.Managers[i] = self; self.DiskFull {
+				full = append(full, self.Name)
+			}
 		}
+	}
+	if len(full) > 0 {
+		best.Problems = slices.Insert(best.Problems, 0, Problem{
+			What: fmt.Sprintf("The disk is full on %s. Such a manager runs, but can store nothing, and may show below as down.", strings.Join(full, ", ")),
+			Fix:  "Make room on each disk, but delete nothing in a manager's folder. It then goes on by itself."})
 	}
 	// Only the manager that waits knows what for, and that may be all that stands in the way of a majority.
 	for _, answer := range answers {

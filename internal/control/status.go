@@ -53,6 +53,8 @@ type ManagerStatus struct {
 	Up   bool   `json:"up"`
 	// Formats are the levels at which it could work, if it is up.
 	Formats format.Range `json:"formats,omitzero"`
+	// DiskFull is known only of a manager that has itself answered.
+	DiskFull bool `json:"disk_full,omitempty"`
 	// CPUSeconds is what the process has used since it started, or 0 if unknown.
 	CPUSeconds float64 `json:"cpu_seconds,omitempty"`
 }

@@ -42,7 +42,8 @@ type Options struct {
 	Network transport.Network
 	Logger  *slog.Logger
 
-	beforeWrite func() // lets tests hang the disk
+	beforeWrite func()                // lets tests hang the disk
+	isFull      func(dir string) bool // and fill it
 }
 
 // manager ties the parts together. Only Run makes one.
@@ -61,7 +62,8 @@ type manager struct {
 	committed      wait.Signal // the state has changed
 	failed         chan error  // the manager cannot go on
 
-	writes writesUnderWay
+	writes   writesUnderWay
+	diskFull atomic.Bool
 
 	// raft is nil until the floor is known.
 	raft atomic.Pointer[raft.Raft]
@@ -74,6 +76,9 @@ type manager struct {
 // Run runs a manager until ctx ends, and then returns nil.
 func Run(ctx context.Context, options Options) error {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.isFull == nil {
+		options.isFull = isFull
+	}
 	roster, err := newRoster(options.Name, options.Peers)
 	if err != nil {
 		return err
@@ -138,6 +143,7 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	parts.Go(func() {
 		monitor.Serve(alive, listeners[view.ManagerAdminPort], monitor.AdminConnections, m.adminSite(), m.Logger)
 	})
+	go m.watchSpace(alive)
 	parts.Go(func() { m.noteReplicator.run(alive) })
 	parts.Go(func() { refusal = m.noteReplicator.awaitRefusal(alive); quit() })
 

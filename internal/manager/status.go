@@ -34,7 +34,7 @@ func (m *manager) status(ctx context.Context, request control.StatusRequest) (*c
 	status.From, status.Time = m.Name, time.Now()
 	for i := range status.Managers {
 		if manager := &status.Managers[i]; manager.Name == m.Name {
-			manager.Up, manager.CPUSeconds = true, control.CPUSeconds()
+			manager.Up, manager.CPUSeconds, manager.DiskFull = true, control.CPUSeconds(), m.diskFull.Load()
 		}
 	}
 	return status, nil
