@@ -1,6 +1,10 @@
 package chain
 
-import "context"
+import (
+	"context"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
 
 // Awaiter is a replica, as its readers see it.
 type Awaiter interface{ Await(Read) }
@@ -46,8 +50,17 @@ func (r anyKeyRead) wait(ctx context.Context) (Ticket, error) {
 	}
 }
 
+// groupOf returns the group that has all the keys of a read, if that cannot name them but knows it.
+func groupOf(read Read) (_ kv.Group, ok bool) {
+	if read, ok := read.(interface{ Group() (kv.Group, bool) }); ok {
+		return read.Group()
+	}
+	return kv.Group{}, false
+}
+
 // seesOnlyKeys reports whether nothing but entries' effects can change what a read returns.
 func seesOnlyKeys(read Read) bool {
 	_, isScan := read.(scanRead)
-	return isScan || read.Keys() != nil
+	_, hasGroup := groupOf(read)
+	return isScan || hasGroup || read.Keys() != nil
 }

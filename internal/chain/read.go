@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -35,6 +36,7 @@ type reads struct {
 // dirtyKeys has, by the hash of a key, the newest entry that touches it, of those that are not applied and no later than upTo.
 type dirtyKeys struct {
 	keys   map[uint64]view.Seq
+	groups map[kv.Group]view.Seq
 	anyKey view.Seq // the newest of them all
 	upTo   view.Seq
 }
@@ -125,7 +127,7 @@ func (r *Replica) isCurrentFor(w *waitingRead) bool {
 		w.needs = min(w.needs, r.log.committed)
 	}
 	if r.anySilent && w.needs > r.log.committed && seesOnlyKeys(w.Read) {
-		w.needs = min(w.needs, r.newestExactly(w.Keys()))
+		w.needs = min(w.needs, r.newestExactly(w.Read))
 	}
 	if w.needs > r.log.committed && r.shouldAsk(w) {
 		r.askTail()
@@ -135,17 +137,21 @@ func (r *Replica) isCurrentFor(w *waitingRead) bool {
 
 // newestExactly is Gate.newest without its false matches. Those cost a moment as a rule, but
 // with a member silent the entries may stay in doubt for as long as the manager has no majority.
-func (r *Replica) newestExactly(keys [][]byte) (newest view.Seq) {
+func (r *Replica) newestExactly(read Read) (newest view.Seq) {
 	passed := r.gate.newest(nil)
 	if r.dirty.keys == nil || r.dirty.upTo <= r.log.applied.Seq {
-		r.dirty = dirtyKeys{keys: map[uint64]view.Seq{}, upTo: r.log.applied.Seq}
+		r.dirty = dirtyKeys{keys: map[uint64]view.Seq{}, groups: map[kv.Group]view.Seq{}, upTo: r.log.applied.Seq}
 	}
 	for ; r.dirty.upTo < passed; r.dirty.upTo++ {
 		e := r.log.between(r.dirty.upTo, passed)[0]
 		for op := range e.Effects.Ops() {
-			r.dirty.keys[xxhash.Sum64(op.Key)], r.dirty.anyKey = e.Seq, e.Seq
+			r.dirty.keys[xxhash.Sum64(op.Key)], r.dirty.groups[kv.GroupOf(op.Key)], r.dirty.anyKey = e.Seq, e.Seq, e.Seq
 		}
 	}
+	if group, ok := groupOf(read); ok {
+		return r.dirty.groups[group]
+	}
+	keys := read.Keys()
 	if keys == nil {
 		return r.dirty.anyKey
 	}

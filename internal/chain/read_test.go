@@ -42,6 +42,35 @@ func TestOnlyTheKeysOfAWriteInDoubtAreRefused(t *testing.T) {
 	}
 }
 
+func TestOnlyTheTagOfAWriteInDoubtIsRefused(t *testing.T) {
+	w := start(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{{Key: "a"}, {Key: "b"}, {Key: "c"}, {Key: "witnesses", Vals: []string{"w"}}}})
+	do := func(line string) string {
+		w.out.Reset()
+		if err := w.do(line); err != nil {
+			t.Fatal(err)
+		}
+		w.settle()
+		return w.out.String()
+	}
+	do("a: SET {clean}wallet 500")
+	do("pause c")
+	const players = 50
+	for i := range players {
+		do(fmt.Sprintf("a: SET new-%d-of-{%[1]d} 1", i))
+	}
+	do("wait 3s")
+	for _, read := range []string{"a: TAGSCAN %s 0", "b: TAGEXPORT %s"} {
+		if got := do(fmt.Sprintf(read, "{clean}")); !strings.Contains(got, "{clean}wallet") {
+			t.Errorf("a clean tag gets %q", got)
+		}
+		for i := range players {
+			if got := do(fmt.Sprintf(read, fmt.Sprintf("any{%d}name", i))); !strings.Contains(got, "TRYAGAIN") {
+				t.Errorf("a tag with a key in doubt gets %q", got)
+			}
+		}
+	}
+}
+
 // patientReader waits out a read's deadline in the world's time.
 type patientReader struct{ *node }
 

@@ -160,6 +160,14 @@ func (r *Request) Keys() [][]byte {
 	return r.keys
 }
 
+// Group returns that of the keys which a request takes if it is for a whole tag, and so has no Keys.
+func (r *Request) Group() (_ kv.Group, ok bool) {
+	if r.call.spec == nil || !r.call.wholeTag {
+		return kv.Group{}, false
+	}
+	return kv.GroupOf(r.call.key()), true
+}
+
 // Read runs a request that is not a write, and appends its reply to out.
 // It may be called again, on a newer state.
 func (r *Request) Read(state kv.Reader, clock kv.Clock, p Protocol, out []byte) []byte {
