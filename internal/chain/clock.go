@@ -137,6 +137,7 @@ func (r *Replica) noteAskersClock(m *Message) {
 	}
 	if theirs := m.TimeOfDay - r.now; r.bearsOut(theirs, r.host.ClockOffset()) {
 		r.clock.seconded = clockReading{low: theirs, valid: true}
+		r.gate.timeUnknown.Store(r.timeUnknown())
 	}
 }
 
@@ -153,6 +154,8 @@ func (r *Replica) ownClockSuspect() bool {
 	}
 	return !c.seconded.valid || !r.bearsOut(c.seconded.low, offset(r.gate.clockOffset.Load()))
 }
+
+func (r *Replica) timeUnknown() bool { return r.clock.unknown() || r.ownClockSuspect() }
 
 // clockReading is where a mate's clock lies. It was read some time between an ask and its answer.
 type clockReading struct {
@@ -213,6 +216,7 @@ func (r *Replica) setClock() {
 	}
 	r.clock.review(r.now, offset(r.gate.clockOffset.Load()))
 	r.gate.clockDoubted.Store(r.clock.isHeldBack())
+	r.gate.timeUnknown.Store(r.timeUnknown())
 	r.reviewOwnClock()
 }
 
@@ -243,6 +247,9 @@ func (g *Gate) ChainTime(now Time) kv.Timestamp {
 
 // LoneClock reports whether nothing may be taken for due by ChainTime.
 func (g *Gate) LoneClock() bool { return !g.ClockAgreed() || g.ClockDoubted() }
+
+// TimeUnknown reports whether ChainTime may be far behind.
+func (g *Gate) TimeUnknown() bool { return g.timeUnknown.Load() }
 
 // ClockAgreed reports whether ChainTime rests on enough clocks to outvote a wrong one.
 func (g *Gate) ClockAgreed() bool { return g.clockAgreed.Load() }

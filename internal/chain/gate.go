@@ -34,6 +34,7 @@ type Gate struct {
 	clockOffset               atomic.Int64 // see ChainTime
 	clockAgreed, clockDoubted atomic.Bool
 	clockUnconfirmed          atomic.Bool
+	timeUnknown               atomic.Bool
 	// dirtyReads counts those since the last question, for the tail to decide on a standstill.
 	dirtyReads      atomic.Uint32
 	tailStandsStill atomic.Bool

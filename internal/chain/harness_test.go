@@ -317,6 +317,7 @@ func (r *request) Ready(ticket chain.Ticket, err error) {
 
 func (r *request) ChainTime() kv.Timestamp { return r.at.Gate().ChainTime(r.at.now) }
 func (r *request) LoneClock() bool         { return r.at.Gate().LoneClock() }
+func (r *request) TimeUnknown() bool       { return r.at.Gate().TimeUnknown() }
 
 func (r *request) answer(ticket chain.Ticket) bool {
 	r.reply = r.Read(r.at.state, r, command.RESP2, nil)

@@ -51,7 +51,8 @@ func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 // now returns the chain's time, which is the same throughout a request.
 func (x *execution) now() kv.Timestamp {
 	if x.clock != nil {
-		x.turn.Time, x.turn.LoneClock, x.clock = x.clock.ChainTime(), x.clock.LoneClock(), nil
+		x.turn.Time, x.turn.LoneClock, x.turn.TimeUnknown = x.clock.ChainTime(), x.clock.LoneClock(), x.clock.TimeUnknown()
+		x.clock = nil
 	}
 	return x.turn.Time
 }

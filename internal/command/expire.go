@@ -82,7 +82,7 @@ func (x *execution) show(form timeForm, at kv.Timestamp, roundUp int64) result {
 		return integer(-1)
 	}
 	if form.relative {
-		if at = max(0, at-x.now()); at == 0 && x.turn.LoneClock { // Callers take 0 as gone.
+		if at = max(0, at-x.now()); at == 0 && x.turn.LoneClock || x.turn.TimeUnknown { // Callers take 0 as gone, and more as not yet.
 			x.needsClock = true
 			x.fail(ErrMayBeDue)
 		}

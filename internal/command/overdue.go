@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -30,9 +31,8 @@ func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
 	if r.call.spec == &watchSpec || r.transfer != nil && r.transfer.settles() {
 		return x.runWrite(r, p, out)
 	}
-	// Moving an alarm that rang early changes no user's data.
-	start, due := len(out), x.turn.Overdue && (!x.expireOverdue(r) || slices.ContainsFunc(x.draft.ops, removesData))
-	if x.rollBack(savepoint{}); !due {
+	start := len(out)
+	if !x.maySeeDue(r) {
 		x.bytesRead = 0
 		if out = x.runWrite(r, p, out); !x.needsClock { // Such a deadline deletes at once, or may come far too soon.
 			return out
@@ -43,6 +43,22 @@ func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
 	}
 	r.putOff = ErrMayBeDue
 	return AppendError(out[:start], ErrMayBeDue.Error())
+}
+
+// maySeeDue changes nothing. If the time may be far behind, any deadline may have passed.
+func (x *execution) maySeeDue(r *Request) bool {
+	if !x.turn.Overdue && !x.turn.TimeUnknown {
+		return false
+	}
+	now := x.turn.Time
+	if x.turn.TimeUnknown {
+		x.turn.Time = math.MaxInt64
+	}
+	// Moving an alarm that rang early changes no user's data.
+	due := !x.expireOverdue(r) || slices.ContainsFunc(x.draft.ops, removesData)
+	x.turn.Time = now
+	x.rollBack(savepoint{})
+	return due
 }
 
 func removesData(ops kv.Batch) bool {

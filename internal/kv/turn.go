@@ -15,8 +15,9 @@ func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t)) }
 // Clock tells a read the chain's time. Few reads ask, so the others do not pay for reading a clock.
 type Clock interface {
 	ChainTime() Timestamp
-	// LoneClock is as in a Turn.
+	// LoneClock and TimeUnknown are as in a Turn.
 	LoneClock() bool
+	TimeUnknown() bool
 }
 
 // ChainTime makes a Timestamp a Clock that stands still.
@@ -24,6 +25,9 @@ func (t Timestamp) ChainTime() Timestamp { return t }
 
 // LoneClock is false, for that Clock is right.
 func (Timestamp) LoneClock() bool { return false }
+
+// TimeUnknown is false too.
+func (Timestamp) TimeUnknown() bool { return false }
 
 // Turn is what the head tells a write that it is about to run.
 type Turn struct {
@@ -37,7 +41,7 @@ type Turn struct {
 	Overdue bool
 	// LoneClock says that too few other clocks have vouched for Time, or that it has just jumped, so nothing may be deleted by it (E1).
 	LoneClock bool
-	// TimeUnknown adds that wrong clocks may have set it back, or misled the head from the start, so no deadline may be counted from Time either.
+	// TimeUnknown adds that wrong clocks may have set it back, or misled the head from the start, so no deadline may be counted from Time either, and any may have passed.
 	TimeUnknown bool
 	// FullMember names a member whose disk is nearly full, if there is one. The write must then add no data (W8).
 	FullMember string

@@ -89,6 +89,7 @@ func (r *replica) Confirm(ticket chain.Ticket) bool {
 }
 func (r *replica) ChainTime() kv.Timestamp              { return r.gate.ChainTime(now()) }
 func (r *replica) LoneClock() bool                      { return r.gate.LoneClock() }
+func (r *replica) TimeUnknown() bool                    { return r.gate.TimeUnknown() }
 func (r *replica) TailStandsStill() bool                { return r.gate.TailStandsStill() }
 func (r *replica) FailingOver() bool                    { return r.gate.FailingOver() }
 func (r *replica) WarmMate() string                     { return r.gate.WarmMate() }

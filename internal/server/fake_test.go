@@ -376,6 +376,7 @@ func giveUp[T comparable](f *fakeChain, waiting *[]T, request T, fail func()) {
 
 func (*fakeReplica) ChainTime() kv.Timestamp { return kv.Timestamp(time.Now().UnixMilli()) }
 func (r *fakeReplica) LoneClock() bool       { return r.doubtsClock.Load() }
+func (r *fakeReplica) TimeUnknown() bool     { return false }
 
 type fakeReading fakeChain
 

@@ -232,6 +232,7 @@ func (r *replica) NewIncarnation() view.Incarnation {
 
 func (r *replica) ChainTime() kv.Timestamp { return r.logic.Gate().ChainTime(r.time()) }
 func (r *replica) LoneClock() bool         { return r.logic.Gate().LoneClock() }
+func (r *replica) TimeUnknown() bool       { return r.logic.Gate().TimeUnknown() }
 
 func (r *replica) ClockOffset() time.Duration {
 	return time.Duration(epoch.Add(r.now+r.clock.dayOffset).UnixNano()) - r.time()
