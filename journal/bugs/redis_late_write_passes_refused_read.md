@@ -7,4 +7,5 @@ Script: `redis_late_write_passes_refused_read`. **Open.**
 - **Cause.** A read's refusal [goes to the writes that have arrived](redis_write_passes_refused_read.md), or are arriving without a pause, and to no others.
 - **Tried.** A second more, where a link had broken, [failed too many requests](redis_refusals_spread.md), and would only move the limit. No full fix is possible:
   the node sees the same bytes at the same times if the client has had its TRYAGAIN, given the read up, and sent a new write, which must run some time.
+  A refusal that [lasts until the read is sent again](redis_outage_reorders_pipeline.md) made the script hold, and stops the slot on such a connection for good.
 - **Test.** `test/known/redis_late_write_passes_refused_read.py`.
