@@ -83,7 +83,7 @@ func printRevived(tags []string, unlisted error) {
 		fmt.Printf("%q was erased after this cut, and comes back with it; erase it again with `picket tag erase`\n", tag)
 	}
 	if unlisted != nil {
-		fmt.Printf("Other erased players may come back too, since the later cuts could not be read: %v\n", unlisted)
+		fmt.Printf("Other erased players may come back too, since not all later changes could be read: %v\n", unlisted)
 	}
 }
 
@@ -106,9 +106,16 @@ Start a new archive once the chain is back.
 `
 
 func (c *restoreCommand) restorePart(ctx context.Context) error {
+	var listed string // The list comes before any change, since the run may not live to tell afterwards.
 	m, err := withBackup(c, func(o backup.Options) (*backup.Mended, error) {
 		if c.Chain != nil {
 			return backup.RestoreChain(ctx, o, c.Location, *c.Chain, c.Erase)
+		}
+		o.Listed = func(m *backup.Mended) {
+			listed = fmt.Sprint(m.Crossings, m.Unlisted)
+			if printCrossings(m); !c.Check && !m.CutAt.IsZero() {
+				fmt.Printf("Should this run be interrupted, run it again with --to %s, since a newer cut may hide transfers.\n", m.CutAt.UTC().Format(time.RFC3339Nano))
+			}
 		}
 		return backup.RestoreTag(ctx, o, c.Location, c.Tag)
 	})
@@ -123,7 +130,12 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 		fmt.Printf(lostChain, did, *c.Chain, instant(m.AsOf), len(m.Erased))
 	} else {
 		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
-		printCrossings(m)
+		if listed != fmt.Sprint(m.Crossings, m.Unlisted) {
+			if listed != "" {
+				fmt.Println("The list has changed meanwhile, and this one takes its place.")
+			}
+			printCrossings(m)
+		}
 	}
 	printSeals(m)
 	if printDoubt(m.Doubt); m.Unlisted != nil || m.Doubt != nil || len(m.AlsoLost) > 0 {
@@ -145,10 +157,28 @@ func printSeals(m *backup.Mended) {
 	}
 }
 
+func printRestoredSince(t backup.Crossing) {
+	fmt.Printf("  %q: LOOK AGAIN before you put it right.", t.ID)
+	if t.OtherRestored {
+		fmt.Print(" Its other player has been restored since; if that run listed it, both its halves are now undone.")
+	}
+	if t.SameRestored {
+		fmt.Print(" This player has been restored since; if that run listed it, no more of it is undone now.")
+	}
+	fmt.Printf(" What was done to this player since the cut, to put it right, is undone. If no run has listed it, this one undoes its %q part alone", t.Undone)
+	if t.Steps != "" {
+		fmt.Printf("; its steps are %s\n", t.Steps)
+	} else {
+		fmt.Printf("; its away half changed %q\n", t.Keys)
+	}
+}
+
 func printCrossings(m *backup.Mended) {
 	fmt.Printf("%d transfers cross the cut. Of each, one half is undone and the other stands (docs/backup.md)\n", len(m.Crossings))
 	for _, t := range m.Crossings {
-		if t.Undone == "outcome" {
+		if t.SameRestored || t.OtherRestored {
+			printRestoredSince(t)
+		} else if t.Undone == "outcome" {
 			fmt.Printf("  %q: its outcome is lost, so its home has given and is neither paid nor refunded; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "unasked" {
 			fmt.Printf("  %q: it stays pending, for good if the other chain has forgotten its outcome; its steps are %s\n", t.ID, t.Steps)

@@ -25,6 +25,8 @@ type Crossing struct {
 	// Steps are the transfer's, if its home is still known. Otherwise Keys are those that its away half changed.
 	Steps string
 	Keys  []string
+	// These say that a restore of one tag has come since: of the same one, or of the transfer's other one. That has undone its half too, if its cut was early enough.
+	SameRestored, OtherRestored bool
 }
 
 // Mended is the outcome of restoring one chain or one tag into a running cluster.

@@ -235,7 +235,7 @@ func Check(ctx context.Context, options Options, location string) (*Manifest, er
 	}
 	if options.To.IsZero() {
 		if err := cmp.Or(s.checkRecent(ctx), s.doubt(ctx, true)); err != nil {
-			return nil, fmt.Errorf("%w; every cut is sound, and only --chain needs the changes after the newest", err)
+			return nil, fmt.Errorf("%w; every cut is sound, and only --chain and the list of erased players need the changes after the newest", err)
 		}
 	} else if options.Revived != nil {
 		options.Revived(s.erasedLater(ctx, options))
@@ -266,10 +266,11 @@ func (s *source) excerpt(ctx context.Context, options Options, id view.ChainID, 
 	})
 }
 
-// laterFiles returns each chain's changes that the archive has after the chosen cut.
-func (s *source) laterFiles(ctx context.Context) ([][]File, error) {
-	later := make([][]File, len(s.Chains))
-	return later, s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
+// laterFiles returns each chain's changes that the archive has after the chosen cut, and a source that can only be asked for its doubt of the archive's end.
+func (s *source) laterFiles(ctx context.Context) (later [][]File, end *source, _ error) {
+	later, end = make([][]File, len(s.Chains)), &source{Manifest: s.Manifest, storage: s.storage, ranOut: true}
+	return later, end, s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
+		end.cuts, end.nextRound = end.cuts+1, cut.NextRound
 		for id, chain := range s.Chains {
 			for _, file := range cut.Changes[view.ChainID(id)] {
 				if file.Position.Seq > chain.end().Seq {
@@ -283,7 +284,7 @@ func (s *source) laterFiles(ctx context.Context) ([][]File, error) {
 
 // erasedLater returns the tags that the archive shows to have been erased after the chosen cut.
 func (s *source) erasedLater(ctx context.Context, options Options) ([]string, error) {
-	later, err := s.laterFiles(ctx)
+	later, end, err := s.laterFiles(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -314,6 +315,9 @@ func (s *source) erasedLater(ctx context.Context, options Options) ([]string, er
 			}
 			return nil
 		})
+	}
+	if err == nil {
+		err = end.doubt(ctx, true)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(tags...)))), err
 }

@@ -56,9 +56,17 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	} else if err == nil && !sealed {
 		at, err = c.replay(ctx, id, at, h.note)
 	}
+	readAll := err == nil
+	if readAll && !sealed {
+		err = h.readOthers(ctx, s, c)
+	}
 	if err := h.tolerate(err, options); err != nil {
 		return nil, unchanged(err)
-	} else if options.DryRun {
+	}
+	if options.Listed != nil && !sealed {
+		options.Listed(&h.Mended)
+	}
+	if options.DryRun {
 		return &h.Mended, nil
 	}
 
@@ -78,10 +86,12 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	if isFinal(err) {
 		return nil, unchanged(fmt.Errorf("%s was not restored: %w", key, err))
 	} else if err != nil {
-		return nil, fmt.Errorf("%w; %s may or may not be restored, and its chain may refuse clients; run this again", err, key)
+		return nil, fmt.Errorf("%w; %s may or may not be restored, and its chain may refuse clients; run this again with --to %s", err, key, formatTime(h.AsOf))
 	}
-	if h.Unlisted == nil {
-		_, h.Unlisted = c.replay(ctx, id, at, h.note) // More may have crossed meanwhile.
+	if readAll { // More may have crossed meanwhile, or have been restored.
+		if _, h.Unlisted = c.replay(ctx, id, at, h.note); h.Unlisted == nil {
+			h.Unlisted = h.readOthers(ctx, s, c)
+		}
 	}
 	return &h.Mended, nil
 }
@@ -116,41 +126,59 @@ type tagHistory struct {
 	excerpt    *command.Excerpt
 	lastBefore command.Serial // the chain's newest transfer at the cut
 	restored   bool
+	others     []otherHalf // one for each crossing
+	later      [][]File
 }
 
 // readArchive notes the entries after the cut that the archive has, and returns where those end.
-func (h *tagHistory) readArchive(ctx context.Context, s *source) (view.Position, error) {
-	at := s.Chains[h.chain].end()
-	later, err := s.laterFiles(ctx)
-	for _, file := range later[h.chain] {
-		if err := s.scanFile(ctx, h.chain, file, h.note); err != nil {
+func (h *tagHistory) readArchive(ctx context.Context, s *source) (_ view.Position, unread error) {
+	h.later, _, unread = s.laterFiles(ctx)
+	at, err := s.scanLater(ctx, h.chain, h.later[h.chain], h.note)
+	return at, cmp.Or(err, unread)
+}
+
+// scanLater passes use the entries of some files that lead on from the cut, and returns how far it got.
+func (s *source) scanLater(ctx context.Context, id view.ChainID, files []File, use func(kv.Batch) error) (view.Position, error) {
+	at := s.Chains[id].end()
+	for _, file := range files {
+		if err := s.scanFile(ctx, id, file, use); err != nil {
 			return at, err
 		}
 		at = file.Position
 	}
-	return at, err
+	return at, nil
+}
+
+func (h *tagHistory) list(c Crossing, other otherHalf) {
+	h.Crossings, h.others = append(h.Crossings, c), append(h.others, other)
 }
 
 func (h *tagHistory) note(effects kv.Batch) error {
 	if h.restored = h.restored || command.RestoresTag(effects, h.tag, h.requestID); h.restored {
 		return nil
 	}
+	if slot, found := command.RestoredSlotIn(effects); found && slot == command.SlotOfTag(h.tag) {
+		for i := range h.Crossings {
+			h.Crossings[i].SameRestored = true
+		}
+	}
 	// One that began after the cut and was refunded has moved nothing.
 	if s, found := command.SettlementIn(effects); found && !(s.Refunded && s.Number > h.lastBefore) {
 		if parcel, known := command.ParcelIn(h.excerpt.State(), s.Number); known && bytes.Equal(parcel.HomeTag(), h.tag) {
+			other := otherHalf{name: transferName{h.chain, s.Number}, away: parcel.Away()}
 			switch gives, gets := parcel.HomeLegs(); {
 			case s.Number > h.lastBefore:
-				h.Crossings = append(h.Crossings, Crossing{ID: parcel.ID(), Undone: "home", Steps: parcel.Steps()})
+				h.list(Crossing{ID: parcel.ID(), Undone: "home", Steps: parcel.Steps()}, other)
 			case s.Refunded && gives: // It was pending at the cut, so what it took stays taken.
-				h.Crossings = append(h.Crossings, Crossing{ID: parcel.ID(), Undone: "refund", Steps: parcel.Steps()})
+				h.list(Crossing{ID: parcel.ID(), Undone: "refund", Steps: parcel.Steps()}, other)
 			case !s.Refunded && gets:
-				h.Crossings = append(h.Crossings, Crossing{ID: parcel.ID(), Undone: "payout", Steps: parcel.Steps()})
+				h.list(Crossing{ID: parcel.ID(), Undone: "payout", Steps: parcel.Steps()}, other)
 			}
 		}
 	}
 	if d, found := command.DeliveryIn(effects); found && !d.Refused &&
 		slices.ContainsFunc(d.Keys, func(key string) bool { return bytes.Equal(view.TagOf([]byte(key)), h.tag) }) {
-		h.Crossings = append(h.Crossings, Crossing{ID: d.ID, Undone: "away", Keys: d.Keys})
+		h.list(Crossing{ID: d.ID, Undone: "away", Keys: d.Keys}, otherHalf{name: transferName{d.Origin, d.Number}, delivered: &d})
 	}
 	h.excerpt.Apply(effects)
 	return nil

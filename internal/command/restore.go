@@ -324,6 +324,17 @@ func RestoresTag(effects kv.Batch, name []byte, requestID string) bool {
 	return false
 }
 
+// RestoredSlotIn returns the slot of the tag whose restore an entry's effects complete. No other receipt is an OK with no digest.
+func RestoredSlotIn(effects kv.Batch) (_ view.Slot, found bool) {
+	spent := okay.pack(make([]byte, digestLen))
+	for op := range effects.Ops() {
+		if op.Kind == kv.Put && op.Key[0] == kv.SpaceTimed && bytes.Equal(op.Value, spent) {
+			return view.Slot(binary.BigEndian.Uint16(op.Key[len(op.Key)-2:])), true
+		}
+	}
+	return 0, false
+}
+
 // Settled is the last stage of a transfer, as its home chain's entry shows it.
 type Settled struct {
 	Number   Serial
@@ -400,13 +411,18 @@ func DeliveryIn(effects kv.Batch) (d Delivered, found bool) {
 // Outcome returns it as SettleRestored takes it.
 func (d Delivered) Outcome() []byte { return d.receipt.first().pack(nil) }
 
+// IsFrom reports whether that is the slot of its home.
+func (d Delivered) IsFrom(slot view.Slot) bool {
+	return xxhash.Sum64(appendReceiptKey(nil, slot, []byte(d.ID))) == d.receiptHash
+}
+
 // SpendID adds the effect that gives the home chain the transfer's receipt again, so that a repeat gets the outcome and moves nothing.
 // A delivery does not name the home slot, but its ID has a hash that shows which of that chain's slots it was.
 func (d Delivered) SpendID(effects *kv.Batch, chains int) {
 	first, last := d.Origin.Slots(chains)
 	for slot := first; slot <= last; slot++ {
-		if key := appendReceiptKey(nil, slot, []byte(d.ID)); xxhash.Sum64(key) == d.receiptHash {
-			effects.Add(kv.Op{Kind: kv.Put, Key: key, Value: d.receipt})
+		if d.IsFrom(slot) {
+			effects.Add(kv.Op{Kind: kv.Put, Key: appendReceiptKey(nil, slot, []byte(d.ID)), Value: d.receipt})
 		}
 	}
 }
