@@ -15,19 +15,20 @@ import (
 )
 
 type restoreCommand struct {
-	Location string         `arg:"" help:"The backup's folder, or s3://bucket/prefix."`
-	Managers []string       `dev:"managers" placeholder:"HOST:PORT" help:"The cluster's managers, separated by commas."`
-	To       time.Time      `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
-	Tag      string         `xor:"part" placeholder:"{TAG}" help:"Put back only this hash tag's keys, in a running cluster."`
-	Chain    *view.ChainID  `xor:"part" placeholder:"N" help:"Bring back only this chain, which has lost all its disks, in a running cluster."`
-	Erase    []string       `sep:"none" placeholder:"{TAG}" help:"With --chain, erase this hash tag before the chain opens, if it belongs there. Give it once for each tag."`
-	Check    bool           `help:"Only check that the backup is whole and sound, which needs no cluster. With --tag or --chain, only list the transfers that cross the cut."`
-	Identity string         `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted backup."`
-	Certs    string         `dev:"certs" placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
-	Rate     cli.ByteSize   `default:"200MiB" help:"The most to send in a second. Every replica writes it."`
-	Parallel int            `default:"4" help:"Chains to fill at a time."`
-	Partial  bool           `help:"Accept a partial backup, and leave the chains that it lacks sealed. With --tag or --chain, accept an incomplete list of transfers, and open the chain though others are lost. The exit code is then 3."`
-	Empty    []view.ChainID `xor:"part" placeholder:"N" help:"With --partial, have these chains, which the backup lacks, serve as empty ones. Their request IDs can then be applied again."`
+	Location  string         `arg:"" help:"The backup's folder, or s3://bucket/prefix."`
+	Managers  []string       `dev:"managers" placeholder:"HOST:PORT" help:"The cluster's managers, separated by commas."`
+	To        time.Time      `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
+	Tag       string         `xor:"part" placeholder:"{TAG}" help:"Put back only this hash tag's keys, in a running cluster."`
+	Chain     *view.ChainID  `xor:"part" placeholder:"N" help:"Bring back only this chain, which has lost all its disks, in a running cluster."`
+	Erase     []string       `sep:"none" placeholder:"{TAG}" help:"With --chain, erase this hash tag before the chain opens, if it belongs there. Give it once for each tag."`
+	StartOver bool           `help:"With --chain, drop what an unfinished restore of that chain from another backup has brought."`
+	Check     bool           `help:"Only check that the backup is whole and sound, which needs no cluster. With --tag or --chain, only list the transfers that cross the cut."`
+	Identity  string         `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted backup."`
+	Certs     string         `dev:"certs" placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
+	Rate      cli.ByteSize   `default:"200MiB" help:"The most to send in a second. Every replica writes it."`
+	Parallel  int            `default:"4" help:"Chains to fill at a time."`
+	Partial   bool           `help:"Accept a partial backup, and leave the chains that it lacks sealed. With --tag or --chain, accept an incomplete list of transfers, and open the chain though others are lost. The exit code is then 3."`
+	Empty     []view.ChainID `xor:"part" placeholder:"N" help:"With --partial, have these chains, which the backup lacks, serve as empty ones. Their request IDs can then be applied again."`
 }
 
 func (c *restoreCommand) Help() string {
@@ -40,6 +41,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	switch {
 	case len(c.Erase) > 0 && c.Chain == nil:
 		return errors.New("--erase goes with --chain; otherwise use `picket tag erase`")
+	case c.StartOver && c.Chain == nil:
+		return errors.New("--start-over goes with --chain")
 	case c.Check && !part:
 		m, err := withBackup(c, func(o backup.Options) (*backup.Manifest, error) { return backup.Check(ctx, o, c.Location) })
 		if err != nil {
@@ -89,7 +92,7 @@ func printRevived(tags []string, unlisted error) {
 
 func withBackup[Result any](c *restoreCommand, run func(backup.Options) (Result, error)) (Result, error) {
 	return withBars(adminFlags{Managers: c.Managers, Certs: c.Certs}, c.Parallel, c.Rate, func(o backup.Options) (none Result, err error) {
-		o.Partial, o.Empty, o.To, o.DryRun = c.Partial, c.Empty, c.To, c.Check
+		o.Partial, o.Empty, o.To, o.DryRun, o.StartOver = c.Partial, c.Empty, c.To, c.Check, c.StartOver
 		o.Revived, o.Listed = printRevived, printCrossings
 		if o.Identities, err = readKeys(c.Identity, age.ParseIdentities); err != nil {
 			return none, fmt.Errorf("--identity: %w", err)

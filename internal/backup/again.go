@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -38,10 +39,21 @@ func (s *source) cutOfLoss(name string) string {
 	return ""
 }
 
-// startOver does nothing unless an earlier run has begun with other recent changes.
+// anyLoss finds the cut in the name of a lost chain's restore from any backup. The name of a tag's restore starts otherwise.
+var anyLoss = regexp.MustCompile(`^[0-9a-f]{16}`)
+
+// The name does not tell which of the two is newer, so the operator must.
+var errOtherBackup = errors.New("a restore of this chain from another backup is unfinished; run that again, or give --start-over to drop what it has brought")
+
+// startOver does nothing unless an earlier run has begun with other recent changes, or with another backup.
 func (c *cluster) startOver(ctx context.Context, s *source, id view.ChainID) error {
 	at, err := c.restorationOf(ctx, id)
 	r := request{Action: actStartOver, Chain: id, Backup: s.nameOfLost(), Cut: s.cutOfLoss(at.Backup)}
+	if other := anyLoss.FindString(at.Backup); err == nil && r.Cut == "" && !at.Done && isLossOf(other, at.Backup) {
+		if r.Cut = other; !c.StartOver {
+			return errOtherBackup
+		}
+	}
 	if err != nil || at.Done || at.Backup == r.Backup || r.Cut == "" {
 		return err
 	}

@@ -48,8 +48,10 @@ type Options struct {
 	To time.Time
 	// DryRun has the restore of one chain or tag change nothing.
 	DryRun bool
+	// StartOver lets the restore of a lost chain take the place of an unfinished one from another backup.
+	StartOver bool
 	// Revived and Listed, if set, are told what a restore will undo before it begins, since a command that is killed
-	// at its very end cannot be asked again. The first is for a whole cluster, or Check, and the second for a lost chain.
+	// at its very end cannot be asked again. The first is for a whole cluster, or Check, and the second for a lost chain or a tag.
 	Revived func(tags []string, unlisted error)
 	Listed  func(*Mended)
 	// Progress, if set, is called from many goroutines.

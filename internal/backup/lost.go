@@ -97,7 +97,9 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	if err == nil {
 		err = c.startOver(ctx, s, id)
 	}
-	if err == nil {
+	if err == errOtherBackup {
+		return nil, unchanged(err)
+	} else if err == nil {
 		err = c.fill(ctx, s, request{Chain: id, Backup: s.nameOfLost(), AfterLoss: true}, l.finish, s.size(id))
 	}
 	if l.Waits = errors.Is(err, errWaits); err != nil && !l.Waits {

@@ -308,6 +308,32 @@ func TestAnInterruptedChainStartsOverWithoutItsRecentChanges(t *testing.T) {
 	s.expectEqualReplicas()
 }
 
+func TestAnInterruptedChainStartsOverFromAnotherBackupIfAsked(t *testing.T) {
+	ctx, monday, friday, s := clustertest.Context(t), t.TempDir(), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	old, added := s.on(lost, 0, "old"), s.on(lost, 0, "added")
+	s.commit(client.NewTxn().Set(old, "1"))
+	_, err := backup.Take(ctx, s.options(), monday)
+	must(t, err)
+	s.commit(client.NewTxn().Del(old))
+	s.commit(client.NewTxn().Set(added, "5"))
+	_, err = backup.Take(ctx, s.options(), friday)
+	must(t, err)
+	s.loseChain()
+
+	interrupted, interrupt := context.WithCancel(ctx)
+	options := s.options()
+	options.Network = watchful{options.Network, `"extra":true`, interrupt} // The chain has all its rows by then.
+	_, err = backup.RestoreChain(interrupted, options, monday, lost, nil)
+	expectError(t, err, "run it again")
+	_, err = backup.RestoreChain(ctx, s.options(), friday, lost, nil)
+	expectError(t, err, "--start-over", "nothing was changed")
+	s.expectOutput([]string{"restored chain 0"}, "restore", friday, "--chain=0", "--start-over")
+	s.expectNumber(added, 5)
+	if found, err := s.store.Exists(ctx, old); found || err != nil {
+		t.Errorf("a key of the first backup is left (%v)", err)
+	}
+}
+
 func TestTwoInterruptedChainsBothStartOver(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
 	written := s.fill()
