@@ -85,6 +85,7 @@ func checkLengths(tx *bbolt.Tx) error {
 			return fmt.Errorf("page %d of the Raft log has a bad header", id)
 		}
 	}
+	parents := map[uint64]uint64{}
 	for id, end := 2, int(tx.Size())/pageSize; id < end; id++ {
 		page, err := tx.Page(id)
 		if err != nil {
@@ -99,6 +100,9 @@ func checkLengths(tx *bbolt.Tx) error {
 		if page.Type == "branch" && !holdsItsKeys(file[page.ID*pageSize:(id+1)*pageSize], page.Count) {
 			return fmt.Errorf("page %d of the Raft log has a key out of bounds", page.ID)
 		}
+		if page.Type == "branch" && !noteChildren(file[page.ID*pageSize:], page, parents) {
+			return fmt.Errorf("page %d of the Raft log has a child that cannot be its own", page.ID)
+		}
 	}
 	return tx.ForEach(func(_ []byte, bucket *bbolt.Bucket) error {
 		return bucket.ForEach(func(key, value []byte) error {
@@ -110,9 +114,28 @@ func checkLengths(tx *bbolt.Tx) error {
 	})
 }
 
+// The lengths of a page's header, and of each element on a branch page.
+const headerLen, elementLen = 16, 16
+
+// noteChildren fails if a page would have two parents, or lie below itself, where Bolt would descend for ever.
+func noteChildren(bytes []byte, page *bbolt.PageInfo, parents map[uint64]uint64) bool {
+	for i := range page.Count {
+		child := binary.NativeEndian.Uint64(bytes[headerLen+i*elementLen+8:])
+		if _, taken := parents[child]; taken {
+			return false
+		}
+		for above, more := uint64(page.ID), true; more; above, more = parents[above] {
+			if above == child {
+				return false
+			}
+		}
+		parents[child] = uint64(page.ID)
+	}
+	return true
+}
+
 // holdsItsKeys reads a branch page, whose keys Bolt does not show. After its header, each element starts with its key's distance and length.
 func holdsItsKeys(page []byte, count int) bool {
-	const headerLen, elementLen = 16, 16
 	for i := range count {
 		rest := page[headerLen+i*elementLen:]
 		if len(rest) < elementLen {

@@ -51,6 +51,9 @@ func TestABadPageOfTheLogIsAnErrorAndNoPanic(t *testing.T) {
 				binary.NativeEndian.PutUint32(flipped[at+offset:], 1<<25)
 				spoilt[fmt.Sprint("a bad ", name, " of a key at ", at)] = flipped
 			}
+			looped := bytes.Clone(good)
+			binary.NativeEndian.PutUint64(looped[at+24:], uint64(at/page))
+			spoilt[fmt.Sprint("a page that is its own child at ", at)] = looped
 			for i := range int(binary.NativeEndian.Uint16(good[at+10:])) {
 				emptied := bytes.Clone(good)
 				clear(emptied[at+20+16*i:][:4])
