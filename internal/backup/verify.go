@@ -61,6 +61,11 @@ func (c Comparison) ProblemAmong(all []Comparison) string {
 	return c.Problem()
 }
 
+// Undecided reports whether the replicas differ, and nothing says which is right.
+func (c Comparison) Undecided() bool {
+	return c.Err == nil && len(c.Groups) > 1 && len(c.outvoted()) == 0
+}
+
 // outvoted returns the members that differ from a majority.
 func (c Comparison) outvoted() []string {
 	if c.Err != nil {

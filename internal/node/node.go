@@ -216,7 +216,7 @@ func (n *node) report() view.NodeReport {
 	}
 	n.reportStored(&report, n.cluster.Load().unstarted())
 	at := now()
-	report.Lossy = n.lossyLinks(at)
+	report.Lossy, report.Undecided = n.lossyLinks(at), n.scrubs.undecided()
 	for r := range n.replicas() {
 		r.step(func(logic *chain.Replica) { report.Replicas = append(report.Replicas, logic.Report(at)) })
 	}

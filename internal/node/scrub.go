@@ -120,6 +120,15 @@ func (s *scrubs) failures() (all []backup.Comparison) {
 	return all
 }
 
+func (s *scrubs) undecided() (chains []view.ChainID) {
+	for _, c := range s.failures() {
+		if c.Undecided() {
+			chains = append(chains, c.Chain)
+		}
+	}
+	return chains
+}
+
 // differences says which replicas differ, and what to do.
 func (n *node) differences() (problems []string) {
 	for _, path := range n.store.Aside() {

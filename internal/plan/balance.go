@@ -29,8 +29,9 @@ func (c *draft) quiet() bool {
 // moveReplicas starts copies that will replace badly placed members.
 func (p *planner) moveReplicas() {
 	room, steady := p.room(), p.steady()
+	undecided := p.undecided()
 	for _, c := range p.chains {
-		if !c.quiet() {
+		if !c.quiet() || undecided[c.View.Chain] {
 			continue
 		}
 		members := c.nodesOf(c.everyone())
@@ -53,6 +54,19 @@ func (p *planner) moveReplicas() {
 			}
 		}
 	}
+}
+
+// undecided returns the chains whose replicas differ, with no majority. A move might copy a wrong one, and drop the right one (D7).
+func (p *planner) undecided() map[view.ChainID]bool {
+	chains := map[view.ChainID]bool{}
+	for _, n := range p.nodes {
+		if n.reached {
+			for _, id := range n.heard.report.Undecided {
+				chains[id] = true
+			}
+		}
+	}
+	return chains
 }
 
 func compareMisplaced(a, b *node, members []*node) int {

@@ -32,6 +32,8 @@ type cluster struct {
 }
 
 type fakeNode struct {
+	undecided []view.ChainID
+
 	info                view.NodeInfo
 	diedAt              time.Time
 	dead, mute, leaving bool
@@ -156,7 +158,7 @@ func (c *cluster) report() {
 			continue
 		}
 		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Lossy: n.lossy,
-			Loading: n.loading, CopyTime: c.weight}
+			Loading: n.loading, CopyTime: c.weight, Undecided: n.undecided}
 		if report.Room, report.ReplicaBytes = n.room, 100; !n.hungAt.IsZero() {
 			report.DiskStall, report.StallsInReads = c.now.Sub(n.hungAt).Truncate(time.Second), n.hungInReads
 		}
