@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -461,5 +462,18 @@ func TestNoReadMissesATransferThatWaitsForARefund(t *testing.T) {
 		client.pour([]byte(claim("second", "swords") + "\r\nGET ")).want(held).send("{b}swords").want(held)
 		time.Sleep(time.Millisecond)
 		client.send("GET {b}swords").want("$1 0")
+	})
+}
+
+func TestThousandsOfRefusedKeysAreRemembered(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute)))
+		const writes = 3000
+		pipeline := "SET b 1\r\n"
+		for i := range writes {
+			pipeline += "SET {b}" + strconv.Itoa(i) + " 1\r\n"
+		}
+		client := c.connect("a").pour([]byte(pipeline + "GET ")).want(slices.Repeat([]string{"-TRYAGAIN..."}, 1+writes)...)
+		client.send("b").want("-TRYAGAIN...")
 	})
 }

@@ -283,7 +283,8 @@ func (p *Pipeline) noteRefused(c *call, err error) {
 	if p.refusedKeys == nil {
 		p.refusedKeys, p.refusedSize = map[string]refusedKey{}, 0
 	}
-	for _, key := range append(c.changedKeys(), c.slotKey(someKey)) {
+	p.refusedKeys[c.slotKey(someKey)] = refusedKey{err, p.now} // There are no more of these than of keys.
+	for _, key := range c.changedKeys() {
 		p.refusedKeys[key] = refusedKey{err, p.now}
 		p.refusedSize += len(key) + keyOverhead
 	}
