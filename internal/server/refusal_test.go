@@ -477,3 +477,36 @@ func TestThousandsOfRefusedKeysAreRemembered(t *testing.T) {
 		client.send("b").want("-TRYAGAIN...")
 	})
 }
+
+func TestNoReadMissesARefusedWriteBehindMoreKeysThanAreKept(t *testing.T) {
+	const refused = "-TRYAGAIN..."
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute)))
+		client := c.connect("a").pour([]byte("SET b 1\r\nGET ")).want(refused)
+		for round := range 3 {
+			var sets []string
+			for i := range 1500 {
+				sets = append(sets, "SET {f}"+strconv.Itoa(round*1500+i)+strings.Repeat("x", 200)+" 1\r\n")
+			}
+			client.pour([]byte("a\r\n" + strings.Join(sets, "") + "GET ")).want("$-1").want(slices.Repeat([]string{refused}, len(sets))...)
+			client.pour([]byte("b\r\nTAGEXPORT {b}\r\nGET c\r\nGET ")).want(refused, refused, "$-1")
+		}
+		client.send("b").want(refused)
+		time.Sleep(time.Millisecond)
+		client.send("GET b").want("$-1")
+	})
+}
+
+func TestNoWritePassesAClaimBehindMoreKeysThanAreKept(t *testing.T) {
+	const held = "-TRYAGAIN the goods are held..."
+	claim := func(id int) string {
+		return "TRANSFER {b} " + strconv.Itoa(id) + " NOWAIT 4 GIVE {b}swords {a}bag 1"
+	}
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("a").send("SET {b}swords 1", claim(0)).want("+OK", "+PENDING")
+		client.pour([]byte(claim(1) + "\r\nGET ")).want(held)
+		for i := range 1500 {
+			client.pour([]byte("a\r\nSET {b}"+strconv.Itoa(i)+strings.Repeat("x", 200)+" 1\r\nGET ")).want("$-1", held)
+		}
+	})
+}

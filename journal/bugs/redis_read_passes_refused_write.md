@@ -9,7 +9,6 @@ Script: `redis_read_passes_refused_write`. **Partly fixed.**
 
   What is left is a read in a later part of the pipeline, which arrives after the refusal. The node sees the same bytes at the same times if another caller on a shared connection
   reads that key, or the same caller does after hearing of the refusal. To refuse those would stop a player's reads for as long as a purchase is retried, and reads must go on in an outage.
-  The node also forgets a connection's refused keys beyond 256 KiB, which is about 4,000 short ones. To keep their slots instead has not been tried: a busy connection would lose its reads of clean keys there for a whole outage.
 - **Tried.** A refusal that [lasts until its request is sent again](redis_outage_reorders_pipeline.md). The script then holds, but a caller who gives up stops the slot on that connection for good.
 - **Test.** `TestAReadBehindARefusedWriteIsServedUnlessItWouldMissThat` in `internal/server`. It replaces a test that asked for the old answer. `test/known/redis_read_passes_refused_write.py` shows what is left.
 - **Cost.** On a shared connection, another caller's read gets TRYAGAIN if it comes together with a refused write of its key.

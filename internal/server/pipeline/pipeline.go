@@ -90,6 +90,7 @@ type Pipeline struct {
 	refusals      map[uint64]refusal      // by lane, which they outlast
 	refusingUntil time.Duration           // the end of the last of those
 	refusedKeys   map[string]refusedKey   // those of the writes that have been refused since the present batch, or one that it continues, arrived
+	refusedSlots  map[string]refusedKey   // the slots of those that there was no room for, by slotKey(someKey)
 	waitingClaims map[uint64]waitingClaim // by lane, and for as long as those
 	refusedSize   int                     // roughly, in bytes
 	abandoned     bool                    // by its client
@@ -134,8 +135,10 @@ func (p *Pipeline) BeginBatch(bytes int, continues bool) {
 	}
 	p.sinceIdle += bytes
 	p.arrived, p.input.arrived, p.readsArrived = p.now, p.input.now, chain.JustNow
-	if !continues || p.refusedSize > mostRefusedKeys {
-		p.refusedKeys, p.waitingClaims = nil, nil
+	if !continues {
+		p.refusedKeys, p.refusedSlots, p.waitingClaims = nil, nil, nil
+	} else if p.refusedKeys != nil && p.refusedSize > mostRefusedKeys {
+		p.keepOnlySlots()
 	}
 	p.stopped.age(p.now)
 	if p.sinceIdle >= resp.MinBuffer { // A shorter read has emptied the socket.

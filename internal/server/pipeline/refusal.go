@@ -43,7 +43,7 @@ const (
 	longestRefusal = 5 * time.Second
 	// farBehind is longer than the node takes to read an ordinary pipeline.
 	farBehind = 20 * time.Millisecond
-	// mostRefusedKeys is in bytes, with keyOverhead for each. No more are kept from one batch to the next.
+	// mostRefusedKeys is in bytes, with keyOverhead for each. Beyond it, only their slots are kept from one batch to the next.
 	mostRefusedKeys, keyOverhead = 256 << 10, 48
 )
 
@@ -72,7 +72,7 @@ func (p *Pipeline) noteIdle() {
 	}
 	p.input.breaks++
 	if p.front == nil {
-		p.sinceIdle, p.refusedKeys, p.waitingClaims = 0, nil, nil
+		p.sinceIdle, p.refusedKeys, p.refusedSlots, p.waitingClaims = 0, nil, nil, nil
 		if p.input.now >= p.refusingUntil {
 			p.refusals = nil
 		}
@@ -285,15 +285,32 @@ func (p *Pipeline) noteRefused(c *call, err error) {
 	}
 	p.refusedKeys[c.slotKey(someKey)] = refusedKey{err, p.now} // There are no more of these than of keys.
 	for _, key := range c.changedKeys() {
+		if _, found := p.refusedKeys[key]; !found {
+			p.refusedSize += len(key) + keyOverhead
+		}
 		p.refusedKeys[key] = refusedKey{err, p.now}
-		p.refusedSize += len(key) + keyOverhead
 	}
+}
+
+// keepOnlySlots makes room in refusedKeys. Every read on their slots then counts as one of a refused key.
+func (p *Pipeline) keepOnlySlots() {
+	if p.refusedSlots == nil {
+		p.refusedSlots = map[string]refusedKey{}
+	}
+	for key, refused := range p.refusedKeys {
+		if len(key) == slotKeyLen && key[0] == someKey {
+			p.refusedSlots[key] = refused
+		}
+	}
+	p.refusedKeys, p.refusedSize = map[string]refusedKey{}, 0
 }
 
 // A command on a whole tag names no key. So refusedKeys also says whether some key of a slot, or every one, has a refused write.
 const someKey, everyKey = 0, 1
 
-// slotKey is shorter than any real key.
+// slotKeyLen is less than any real key's.
+const slotKeyLen = 3
+
 func (c *call) slotKey(which byte) string {
 	slot := c.request.Slot()
 	return string([]byte{which, byte(slot >> 8), byte(slot)})
@@ -326,6 +343,9 @@ func (p *Pipeline) noteAdmitted(c *call) {
 func (p *Pipeline) missesWrite(c *call) error {
 	if c.write || p.refusedKeys == nil {
 		return nil
+	}
+	if err := p.refusalOf(p.refusedSlots[c.slotKey(someKey)]); err != nil {
+		return err
 	}
 	for _, key := range c.Keys() {
 		if err := p.refusalOf(p.refusedKeys[string(key)]); err != nil {
