@@ -510,3 +510,28 @@ func TestNoWritePassesAClaimBehindMoreKeysThanAreKept(t *testing.T) {
 		}
 	})
 }
+
+// Each part ends amid a request, so the node never catches up.
+func TestAConnectionSeldomWaitsForGoodsInVain(t *testing.T) {
+	claim := func(tag, id string) string {
+		return "TRANSFER " + tag + " " + id + " NOWAIT 4 GIVE " + tag + "swords {a}bag 1"
+	}
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		for _, tag := range []string{"{b}", "{f}", "{c}"} {
+			c.connect("a").send("SET "+tag+"swords 1", claim(tag, "first")).want("+OK", "+PENDING")
+		}
+		client := c.connect(node).pour([]byte("GET "))
+		try := func(after time.Duration, tag string, wait time.Duration) {
+			t.Helper()
+			time.Sleep(after)
+			began := time.Now()
+			client.pour([]byte("a\r\n"+claim(tag, "second")+"\r\nGET ")).want("$-1", "-TRYAGAIN the goods are held...")
+			if waited := time.Since(began); waited != wait {
+				t.Errorf("%s waited for %v, want %v", tag, waited, wait)
+			}
+		}
+		try(time.Second, "{b}", 500*time.Millisecond)
+		try(time.Second, "{f}", 0)
+		try(4*time.Second, "{c}", 500*time.Millisecond)
+	})
+}

@@ -8,6 +8,6 @@ Script: `redis_one_held_claim_stops_busy_slot`. **Partly fixed.**
 - **Fix.** If the node has been behind with the connection for 20 ms, the transfer is tried again in its place for half a second, as `TAGERASE` is, and nothing is refused.
   A first try waited on any connection with unread input. With a chain down, pipelines of such a transfer and 100 reads then fell from 2,400 a second to 2.
 
-  What is left is a hold that lasts longer, or a transfer that another has passed already. To try that one again would change their order without a word.
+  What is left is a hold that lasts longer, any in the five seconds after that, or a transfer that another has passed already. To try that one again would change their order without a word.
 - **Test.** `TestABusyConnectionsClaimWaitsForAHoldThatIsEnding` in `internal/server`. `test/known/redis_one_held_claim_stops_busy_slot.py` shows what is left.
-- **Cost.** A hold that lasts delays all of such a connection's replies by half a second, once for each slot until the node has caught up.
+- **Cost.** A hold that lasts delays all of such a connection's replies by half a second, [at most once in five seconds](redis_held_claims_stall_connection.md).

@@ -64,7 +64,8 @@ type progress struct {
 	asOf      chain.Time    // a dirty read must see all that had committed by then: see Pipeline.readsArrived
 	toldAt    time.Duration // see tellPatience
 
-	onlyTransfers *atomic.Bool // its lane's
+	onlyTransfers  *atomic.Bool // its lane's
+	waitedForGoods bool         // see claimShouldWait
 
 	edit      func(reply []byte) []byte // see Options.Edit
 	editKeeps int

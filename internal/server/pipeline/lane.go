@@ -210,6 +210,7 @@ func (p *Pipeline) settleReported(c *call) bool {
 	case c.err == command.ErrTransferPending && l.applied == 0 && p.now < c.arrived+transferTakes:
 		return p.awaitTransfer(c)
 	case p.claimShouldWait(c):
+		c.waitedForGoods = true
 		return p.awaitTransfer(c)
 	case c.refusesLane() && l.applied == 0:
 		return p.refuseAll(l, c.err)

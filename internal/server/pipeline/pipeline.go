@@ -93,6 +93,7 @@ type Pipeline struct {
 	refusedSlots  map[string]refusedKey   // the slots of those that there was no room for, by slotKey(someKey)
 	waitingClaims map[uint64]waitingClaim // by lane, and for as long as those
 	refusedSize   int                     // roughly, in bytes
+	noClaimWaits  time.Duration           // until then, since one has waited in vain
 	abandoned     bool                    // by its client
 
 	// These are for another node's connection.

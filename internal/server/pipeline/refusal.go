@@ -111,6 +111,9 @@ func (p *Pipeline) Refuse(request Request, err error) {
 // refuseBehind follows the end of a lane's first call.
 func (p *Pipeline) refuseBehind(c *call) {
 	l := c.lane
+	if c.waitedForGoods && c.tryAgain() != nil {
+		p.noClaimWaits = p.now + longestRefusal
+	}
 	if c.refusal != nil {
 		// The first write that is refused behind a read starts the second. After a broken link it gets INDOUBT instead.
 		if r, found := p.refusals[l.key]; found && r.digest == 0 && c.write && c.failure == c.refusal && c.failure != errPassed {
@@ -168,6 +171,7 @@ type waitingClaim struct {
 // claimShouldWait reports whether a lane's first call has found its goods held, and is to be tried again rather than refused.
 // That holds up the connection's other replies. So it is only for one that the node is far behind with, whose writes on the slot
 // would be refused until it has caught up, and only if they are not being refused already.
+// After a wait in vain none waits for a while, so a chain that is down takes no more than a tenth of the connection's time.
 func (p *Pipeline) claimShouldWait(c *call) bool {
 	if c.err != nil || !c.awaitsRefund(c.reply) || p.conn.FromNode || p.input.stoodFor < farBehind || p.now >= c.arrived+transferTakes {
 		return false
@@ -178,7 +182,7 @@ func (p *Pipeline) claimShouldWait(c *call) bool {
 		}
 	}
 	_, refusing := p.waitingClaims[c.lane.key]
-	return !refusing && c.refusal == nil
+	return !refusing && c.refusal == nil && p.now >= p.noClaimWaits
 }
 
 func (p *Pipeline) noteClaim(lane uint64, err error, fenced bool) {
