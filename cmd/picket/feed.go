@@ -87,7 +87,7 @@ func (c *feedCommand) Run(ctx context.Context) error {
 		following, stop := context.WithCancel(ctx)
 		reloaded := make(chan *client.Client)
 		go func() {
-			fresh := c.redial(following, hangups)
+			fresh := c.redial(following, hangups, c.dial)
 			stop()
 			reloaded <- fresh
 		}()
@@ -111,22 +111,32 @@ func (c *feedCommand) Run(ctx context.Context) error {
 }
 
 // redial returns a client that trusts what --tls-ca has after a SIGHUP, or nil once ctx ends.
-func (c *feedCommand) redial(ctx context.Context, hangups <-chan os.Signal) *client.Client {
+// While no node answers, that may be no fault of the file, so it tries again each second.
+func (c *feedCommand) redial(ctx context.Context, hangups <-chan os.Signal, dial func(context.Context) (*client.Client, error)) *client.Client {
+	var retry <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-hangups:
+			retry = nil
+		case <-retry:
 		}
 		if c.TLSCA == "" {
 			continue
 		}
-		store, err := c.dial(ctx)
-		if err == nil {
+		switch store, err := dial(ctx); {
+		case err == nil:
 			slog.Info("reloaded the credentials")
 			return store
+		case errors.Is(err, client.ErrUnavailable):
+			if retry == nil {
+				slog.Error("cannot reload the credentials until a node of --addr answers, so the old ones stay in use", "error", err)
+			}
+			retry = time.After(time.Second)
+		default:
+			slog.Error("cannot reload the credentials, so the old ones stay in use", "error", err)
 		}
-		slog.Error("cannot reload the credentials, so the old ones stay in use", "error", err)
 	}
 }
 

@@ -3,11 +3,15 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -71,5 +75,25 @@ func TestTheFeedIgnoresTheImportsSource(t *testing.T) {
 	t.Setenv("PICKET_FROM", "redis://:hunter2@redis-1:6379")
 	if _, err := kong.Must(new(feedCommand), kong.DefaultEnvars("PICKET")).Parse([]string{"--addr=picket-1:7000"}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTheFeedReloadsItsCAOnceANodeAnswers(t *testing.T) {
+	for failure, wantReload := range map[error]bool{client.ErrUnavailable: true, os.ErrNotExist: false} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			c, hangups, mended := feedCommand{clientFlags: clientFlags{TLSCA: "ca.crt"}}, make(chan os.Signal, 1), time.Now().Add(time.Minute)
+			hangups <- syscall.SIGHUP
+			fresh := c.redial(ctx, hangups, func(context.Context) (*client.Client, error) {
+				if time.Now().Before(mended) {
+					return nil, failure
+				}
+				return new(client.Client), nil
+			})
+			if reloaded := fresh != nil; reloaded != wantReload {
+				t.Errorf("after %q, reloaded is %v", failure, reloaded)
+			}
+		})
 	}
 }
