@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 	"github.com/tallow-arcade/picket/internal/server/redis"
@@ -350,6 +351,25 @@ func TestADirectFeedNeedsItsOwnReplica(t *testing.T) {
 		if c.nodes["a"].openLinks() > 0 {
 			t.Error("it has asked another member")
 		}
+	})
+}
+
+// dropped is a replica that its node gives up amid a read.
+type dropped struct {
+	backend.Replica
+	node *fakeNode
+}
+
+func (d dropped) State(keys ...[]byte) kv.Reading {
+	d.node.replicas[0] = nil
+	return d.Replica.State(keys...)
+}
+
+func TestTheFeedOfAReplicaThatIsDroppedMeanwhileIsRefused(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		a := c.nodes["a"]
+		a.replicas[0], a.Map().Settings.Chains = dropped{a.replicas[0], a}, len(c.chains)
+		c.connect("a").send("PICKET DIRECT", "PICKET FEED 0 NEWEST").want("+OK", "-TRYAGAIN...")
 	})
 }
 

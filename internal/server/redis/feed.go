@@ -116,7 +116,11 @@ func (s *Session) feedFrom(node string, args [][]byte) (page encoded, refusal er
 	if node == s.node.Name {
 		feed, _ := command.ParseFeed(args, s.node.Map().Settings)
 		err := s.readChain(feed.Chain, chain.AwaitAnyKey, func(kv.Reader) {
-			page, refusal = feed.Page(s.node.Replica(feed.Chain).History(), nil)
+			if replica := s.node.Replica(feed.Chain); replica != nil {
+				page, refusal = feed.Page(replica.History(), nil)
+			} else {
+				refusal = chain.ErrChanging
+			}
 		})
 		return page, cmp.Or(err, refusal)
 	}
