@@ -36,7 +36,7 @@ LONG += AStoppedArchiveHasCountedItsLastRound ANewReplicaIsNotSentAnErasedPlayer
 LONG += ALargeTableCostsOnlyItsOwnKeys
 LONG += ACutThatIsStoredAmidARestore ASecondLostChainListsWhatTheFirstHasListed ASecondLostChainListsWhatWasPutRightOnIt AChainThatOpensMeanwhileListsNoNewTransfer
 LONG += AScrubHasTheOddOneOutFetchItsChainAnew StatusNamesAnOddOneOutThatAScrubCannotMend
-LONG += VerifyOwnsUpToAReplicaThatIsAway
+LONG += VerifyOwnsUpToAReplicaThatIsAway ReplicasThatDifferWithNoMajorityAreSetAside
 LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
 
 # Everything is built and vetted with these, so that it is compiled once: from an empty cache, each further way costs two cores two minutes.

@@ -20,6 +20,7 @@ var audited = map[action]string{
 	actSeal:       "restore",
 	actDigest:     "verify",
 	actDisown:     "disown",
+	actKeep:       "keep",
 	actPurge:      "purge",
 }
 

@@ -375,6 +375,37 @@ func TestStatusNamesAnOddOneOutThatAScrubCannotMend(t *testing.T) {
 	must(t, err)
 }
 
+// Either may be replaced while it is away, and then drops its copy (D7).
+func TestReplicasThatDifferWithNoMajorityAreSetAside(t *testing.T) {
+	ctx := clustertest.Context(t)
+	s := start(t, cluster.Config{Prepare: scrubOften, Settings: view.Settings{Replicas: 2, MinReplicas: 1, Chains: 2}})
+	_, err := s.store.Commit(ctx, client.NewTxn().Set(key(0, "sword"), "wooden"))
+	must(t, err)
+	_, err = s.picket("verify") // Both have applied it then.
+	must(t, err)
+	odd := s.Process("n2")
+	must(t, odd.Stop())
+	tamper(t, odd, s.ChainOf(key(0, "sword")), "wooden", "golden")
+	must(t, odd.Start())
+	s.startTraffic()
+	for node, value := range map[string]string{"n1": "wooden", "n2": "golden"} {
+		_, err := s.Await(ctx, func(s *control.Status) bool {
+			return slices.ContainsFunc(s.Problems, func(p control.Problem) bool {
+				return strings.Contains(p.What, node+" found replicas that differ in a chain that had no majority")
+			})
+		})
+		must(t, err)
+		files, err := filepath.Glob(filepath.Join(s.Process(node).Dir, "aside", "*.txt"))
+		if must(t, err); len(files) != 1 {
+			t.Fatalf("%s has set aside %v", node, files)
+		}
+		text, err := os.ReadFile(files[0])
+		if must(t, err); !bytes.Contains(text, []byte(value)) {
+			t.Errorf("%s has not kept its value, %q", node, value)
+		}
+	}
+}
+
 func scrubOften(p *cluster.Process) {
 	if p.Role == cluster.Node {
 		p.Argv = append(p.Argv, "--scrub-every=4s")

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -40,7 +41,7 @@ type shop struct {
 }
 
 func start(t *testing.T, config cluster.Config) *shop {
-	config.Managers, config.Settings.Replicas = max(config.Managers, 1), 3
+	config.Managers, config.Settings.Replicas = max(config.Managers, 1), cmp.Or(config.Settings.Replicas, 3)
 	if config.Settings.Chains == 0 {
 		config.Settings.Chains = chains
 	}

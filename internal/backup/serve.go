@@ -76,6 +76,8 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 			answer.Digest, err = digest(ctx, conn, replica, r.Seq, r.Scrub)
 		case r.Action == actDisown:
 			err = whileWorking(ctx, conn, replica.Disk().Disown)
+		case r.Action == actKeep:
+			err = whileWorking(ctx, conn, replica.Disk().KeepDisputed)
 		case r.Action == actChanges:
 			if err := sendChanges(ctx, conn, pace, replica, r); err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -115,6 +116,7 @@ const awayPatience = 15 * time.Second
 
 // Scrub is Verify for one chain, at a pace that its clients should not notice.
 // Members that differ from a majority give up their copies (D7), and the chain is then compared once more.
+// With no majority, each sets its state aside.
 func Scrub(ctx context.Context, options Options, id view.ChainID) Comparison {
 	c, err := connect(ctx, options)
 	if err != nil {
@@ -126,9 +128,17 @@ func Scrub(ctx context.Context, options Options, id view.ChainID) Comparison {
 	if odd := found.outvoted(); len(odd) > 0 {
 		if _, err := c.askAll(ctx, odd, request{Action: actDisown, Chain: id}); err == nil {
 			if again := c.verify(ctx, id); again.Err == nil {
-				return again
+				found = again
 			}
 		}
+	}
+	if found.Undecided() {
+		// One that fails must not stop the others. It logs why, and is asked again at the next scrub.
+		var keeping sync.WaitGroup
+		for _, node := range slices.Concat(found.Groups...) {
+			keeping.Go(func() { _, _ = c.ask(ctx, node, request{Action: actKeep, Chain: id}) })
+		}
+		keeping.Wait()
 	}
 	return found
 }

@@ -25,6 +25,8 @@ const (
 	actDigest action = "digest"
 	// actDisown tells a node that its copy differs from most others.
 	actDisown action = "disown"
+	// actKeep tells a node that its copy differs from others, with no majority.
+	actKeep action = "keep"
 
 	// actChanges is answered with the Seq at which they end, and then the entries after From follow, if there are any.
 	actChanges action = "changes"

@@ -151,7 +151,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 			ClockDoubted: n.anyGate((*chain.Gate).ClockDoubted),
 			LoneClock:    n.anyGate((*chain.Gate).ClockUnconfirmed),
 			Damaged:      n.store.InNeed(),
-			Aside:        slices.DeleteFunc(n.store.Aside(), store.IsDisowned),
+			Aside:        slices.DeleteFunc(n.store.Aside(), func(path string) bool { return store.IsDisowned(path) || store.IsDisputed(path) }),
 			Differences:  n.differences(),
 			Reads:        float64(stats.Reads-before.Reads) / seconds,
 			DiskReads:    float64(stats.FromDisk-before.FromDisk) / seconds,

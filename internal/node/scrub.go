@@ -26,7 +26,7 @@ import (
 // The chains take turns to be scrubbed, and a chain's head has its members compared when its turn begins.
 // The turns go by the time of day, so they need no record, and go on through restarts and changes of head.
 // Each member reads all its data for that, and mends whatever fails a checksum. If replicas differ although
-// their checksums pass, a minority sets its copy aside and fetches the others'. With no majority they are left to an operator.
+// their checksums pass, a minority sets its copy aside and fetches the others'. With no majority each sets its copy aside, for an operator.
 type scrubs struct {
 	compared atomic.Uint64
 
@@ -135,6 +135,9 @@ func (n *node) differences() (problems []string) {
 		if store.IsDisowned(path) {
 			problems = append(problems, fmt.Sprintf("a chain of which its own copy was the odd one; it may have given wrong answers, and that copy is now in %s. "+
 				"The node fetches the others' copy by itself. Test its machine's memory, and then move that file away", path))
+		} else if store.IsDisputed(path) {
+			problems = append(problems, fmt.Sprintf("a chain that had no majority; this node's copy may have been the right one, and is kept in %s. "+
+				"Compare the members' files, put right any value that the chain now has wrong, and move the files away once `picket verify` passes", path))
 		}
 	}
 	for _, c := range n.scrubs.failures() {

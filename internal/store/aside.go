@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,7 +65,7 @@ func (c *Chain) setStateAside(ctx context.Context, suffix string) error {
 	if err := disk.MakeDir(o.FS, o.path(asideDir)); err != nil {
 		return err
 	}
-	unfinished := o.path(asideDir, fmt.Sprintf("chain-%d-state.new", c.id))
+	unfinished := o.path(asideDir, fmt.Sprintf("chain-%d-state%s.new", c.id, strings.TrimSuffix(suffix, ".txt")))
 	f, err := o.FS.Create(unfinished, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -117,7 +118,7 @@ func (w asideWriter) Write(b []byte) (int, error) {
 	return n, cmp.Or(err, w.file.SyncData()) // More dirty pages would keep the log's syncs waiting.
 }
 
-// Aside lists the files that SetAside, SetStateAside and Disown have written, in any run, and that nobody has removed.
+// Aside lists the files that SetAside, SetStateAside, Disown and KeepDisputed have written, in any run, and that nobody has removed.
 // Once it has found none it does no I/O, until there is another.
 func (s *Store) Aside() (paths []string) {
 	if s.noneAside.Swap(true) {

@@ -81,3 +81,24 @@ func TestADamagedStateIsSetAsideAsFarAsItCanBeRead(t *testing.T) { // C7
 		}
 	}
 }
+
+func TestADisputedStateIsKeptOnceAndOutlastsItsCopy(t *testing.T) { // D7
+	fs := vfs.NewMem()
+	s := open(t, testOptions(fs))
+	defer s.Close()
+	for _, id := range []view.ChainID{11, 1} {
+		s.commit(id, entry(1, put("dwallet", "", []byte("paid"))))
+		must(t, s.Chain(id).KeepDisputed(t.Context()))
+		must(t, s.Chain(id).Drop())
+		must(t, s.Chain(id).KeepDisputed(t.Context()))
+	}
+	if len(s.Aside()) != 2 {
+		t.Fatalf("it lists %v", s.Aside())
+	}
+	for _, path := range s.Aside() {
+		text, err := disk.ReadFile(fs, path)
+		if must(t, err); !IsDisputed(path) || !strings.Contains(string(text), `"paid"`) {
+			t.Errorf("%s has %s", path, text)
+		}
+	}
+}

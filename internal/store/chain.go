@@ -37,6 +37,9 @@ type Chain struct {
 	// sought has the holes and gaps that every holder has been asked for. What is left of them, none could fill.
 	sought atomic.Pointer[engine.Loss]
 
+	// keeping is held throughout KeepDisputed.
+	keeping sync.Mutex
+
 	log  *wal.Chain
 	feed *feed.Chain
 

@@ -8,7 +8,27 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/engine"
 )
 
-const disownedSuffix = "-differed.txt"
+const disownedSuffix, disputedSuffix = "-differed.txt", "-disputed.txt"
+
+// IsDisputed reports whether a file of Aside is one that KeepDisputed wrote.
+func IsDisputed(path string) bool { return strings.HasSuffix(path, disputedSuffix) }
+
+// KeepDisputed is for a copy that differs from others, with no majority (D7). It may be the right one, and
+// may yet be dropped or replaced, so its state is set aside. It goes on serving. One such file for a chain is enough.
+func (c *Chain) KeepDisputed(ctx context.Context) error {
+	c.keeping.Lock()
+	defer c.keeping.Unlock()
+	for _, path := range c.store.Aside() {
+		if IsDisputed(path) && strings.HasPrefix(c.store.opts.FS.PathBase(path), fmt.Sprintf("chain-%d-", c.id)) {
+			return nil
+		}
+	}
+	err := c.setStateAside(ctx, disputedSuffix)
+	if err != nil {
+		c.store.opts.Logger.Error("this copy of a chain differs from another, and could not be set aside; make room, or copy this node's folder", "chain", c.id, "error", err)
+	}
+	return err
+}
 
 // IsDisowned reports whether a file of Aside is one that Disown wrote.
 func IsDisowned(path string) bool { return strings.HasSuffix(path, disownedSuffix) }
