@@ -133,6 +133,7 @@ func TestFeedKeepsWithinItsLimits(t *testing.T) {
 	s := open(t, feedOptions(disk, limit))
 	defer s.Close()
 
+	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
 	log := s.commitMore(0, nil, 50, 2*time.Hour)
 	s.expectFeed(0, nil)
 	must(t, s.flush())
@@ -274,9 +275,29 @@ func TestATimeInTheFutureKeepsNoLaterEntryAlive(t *testing.T) {
 func TestACopyLeavesExpiredEntriesBehind(t *testing.T) {
 	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
 	defer s.Close()
+	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
 	s.commit(0, entry(1, put("dkey", "", []byte("long ago"))), entry(2), entry(3, kv.Op{Kind: kv.Clear, Key: []byte("dkey")}), entry(4))
 	var stream bytes.Buffer
 	if must(t, s.Chain(0).WriteCopy(&stream, true)); bytes.Contains(stream.Bytes(), []byte("long ago")) {
 		t.Error("it has one")
+	}
+}
+
+func TestAClockThatNoOtherBearsOutDestroysNoEntry(t *testing.T) {
+	const ahead = 48 * time.Hour
+	s, spare := open(t, feedOptions(vfs.NewMem(), 64<<20)), open(t, feedOptions(vfs.NewMem(), 64<<20))
+	defer s.Close()
+	defer spare.Close()
+	log := s.commitMore(0, nil, 50, ahead)
+	must(t, s.flush())
+	s.feed.Trim()
+	var stream bytes.Buffer
+	must(t, s.Chain(0).WriteCopy(&stream, true))
+	copied, err := spare.Chain(0).ReceiveCopy(&stream, nil)
+	must(t, err)
+	must(t, spare.Chain(0).Install(copied))
+	for _, s := range []*testStore{s, spare} {
+		s.SetFeedTime(kv.Timestamp(time.Now().Add(-ahead).UnixMilli()))
+		s.expectFeed(0, log)
 	}
 }

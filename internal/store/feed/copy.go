@@ -26,7 +26,7 @@ func (c *Chain) Send(w io.Writer, upTo view.Seq) error {
 	for next := view.Seq(0); next <= upTo; {
 		var since kv.Timestamp
 		if !current {
-			since = c.store.oldestShown()
+			since = c.store.oldestKept()
 		}
 		entries := c.blockFrom(next, since)
 		if len(entries) == 0 {

@@ -75,6 +75,7 @@ type Store struct {
 	// replaced says that the oldest files may have nothing that any chain still has.
 	replaced atomic.Bool
 	agreed   atomic.Pointer[agreedTime]
+	opened   time.Time
 
 	// writing is held during I/O on the files. It comes before mu.
 	writing sync.Mutex
@@ -88,7 +89,7 @@ type Store struct {
 
 // Open opens the folder, or creates it. Only Sync and Close may come before Start.
 func Open(opts Options) (*Store, error) {
-	s := &Store{opts: opts, wake: wait.NewSignal(), stop: func() {}, files: files{opts: opts}, chains: map[view.ChainID]*Chain{}}
+	s := &Store{opts: opts, opened: time.Now(), wake: wait.NewSignal(), stop: func() {}, files: files{opts: opts}, chains: map[view.ChainID]*Chain{}}
 	return s, s.files.open(func(b *block) { s.found = append(s.found, b) })
 }
 
@@ -172,7 +173,7 @@ func (s *Store) Trim() {
 	if s.agreed.Load() != nil {
 		s.files.bringBackTo(s.now())
 	}
-	firstKept, removed, err := s.files.trim(s.oldestShown(), s.firstFileInUse())
+	firstKept, removed, err := s.files.trim(s.oldestKept(), s.firstFileInUse())
 	if s.opts.Check(err); !removed {
 		return
 	}
@@ -223,6 +224,15 @@ func (s *Store) now() kv.Timestamp {
 
 func (s *Store) oldestShown() kv.Timestamp {
 	return s.now() - kv.Timestamp(s.opts.Retention.Milliseconds())
+}
+
+// oldestKept is oldestShown for what cannot be undone. This node's clock may be far ahead, so until
+// the time is agreed, nothing is too old unless the retention has passed since Open, by the steady clock.
+func (s *Store) oldestKept() kv.Timestamp {
+	if s.agreed.Load() == nil && time.Since(s.opened) < s.opts.Retention {
+		return 0
+	}
+	return s.oldestShown()
 }
 
 // hasData is false for a view's marker. Its time is not to be trusted, since a head makes it before it has compared
