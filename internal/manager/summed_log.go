@@ -80,10 +80,9 @@ func checkLengths(tx *bbolt.Tx) error {
 	}
 	pageSize := tx.DB().Info().PageSize
 	const metaPage = 0x04
-	for id := range 2 { // Their checksums leave their headers out.
-		if header := file[id*pageSize:]; binary.NativeEndian.Uint64(header) != uint64(id) || binary.NativeEndian.Uint16(header[8:]) != metaPage {
-			return fmt.Errorf("page %d of the Raft log has a bad header", id)
-		}
+	inUse := tx.ID() % 2 // Its checksum leaves its header out. The other is written anew when the store is opened.
+	if header := file[inUse*pageSize:]; binary.NativeEndian.Uint64(header) != uint64(inUse) || binary.NativeEndian.Uint16(header[8:]) != metaPage {
+		return fmt.Errorf("page %d of the Raft log has a bad header", inUse)
 	}
 	parents := map[uint64]uint64{}
 	for id, end := 2, int(tx.Size())/pageSize; id < end; id++ {

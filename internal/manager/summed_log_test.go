@@ -3,12 +3,14 @@ package manager
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/hashicorp/raft"
+	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 )
 
 func TestABadPageOfTheLogIsAnErrorAndNoPanic(t *testing.T) {
@@ -82,5 +84,31 @@ func TestABadPageOfTheLogIsAnErrorAndNoPanic(t *testing.T) {
 			}
 		}
 		check(log.Close())
+	}
+}
+
+func TestALogOpensThoughOneOfItsFirstTwoPagesIsTorn(t *testing.T) {
+	for page := range 2 {
+		path := filepath.Join(t.TempDir(), "raft.db")
+		store, err := raftboltdb.NewBoltStore(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		stored := errors.Join(store.StoreLog(&raft.Log{Index: 1}), store.StoreLog(&raft.Log{Index: 2}), store.Close())
+		contents, err := os.ReadFile(path)
+		if err = errors.Join(stored, err); err != nil {
+			t.Fatal(err)
+		}
+		clear(contents[page*os.Getpagesize():][:512])
+		if err := os.WriteFile(path, contents, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		log, err := openSummedLog(path)
+		if err != nil {
+			t.Fatalf("page %d: %v", page, err)
+		}
+		if err := errors.Join(log.GetLog(1, new(raft.Log)), log.Close()); err != nil {
+			t.Errorf("page %d: %v", page, err)
+		}
 	}
 }
