@@ -301,3 +301,23 @@ func TestAClockThatNoOtherBearsOutDestroysNoEntry(t *testing.T) {
 		s.expectFeed(0, log)
 	}
 }
+
+func TestAnEntryFromTheFutureRevivesNoneWhenItsTimeComes(t *testing.T) {
+	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
+	defer s.Close()
+	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
+	log := []kv.Entry{entry(1, put("dkey", "", []byte("early"))), entry(2, put("dkey", "", []byte("erased"))), entry(3, put("dkey", "", []byte("recent")))}
+	for i, ahead := range []time.Duration{30 * time.Minute, 0, 0} {
+		log[i].Time = kv.Timestamp(time.Now().Add(ahead).UnixMilli())
+	}
+	s.commit(0, log[:2]...)
+	s.feed.Trim()
+	log[2].Time += kv.Timestamp(time.Hour.Milliseconds())
+	s.SetFeedTime(log[2].Time + 60_000)
+	s.commit(0, log[2])
+
+	history := s.Chain(0).History()
+	if len(history.Entries(1)) > 1 || len(history.Entries(2)) > 0 || history.Oldest().Seq != 2 || len(history.Entries(3)) != 1 {
+		t.Errorf("it serves %d entries from the first, %d from the expired one, and starts after %v", len(history.Entries(1)), len(history.Entries(2)), history.Oldest())
+	}
+}

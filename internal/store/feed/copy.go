@@ -36,7 +36,7 @@ func (c *Chain) Send(w io.Writer, upTo view.Seq) error {
 		// A marker makes its block young again in each copy, which must not keep expired data alive.
 		expired := 0
 		for i, e := range entries {
-			if current = current || c.store.isCurrent(e); !current && hasData(e) && e.Time < since {
+			if current = current || c.store.isCurrent(e) && !c.isMisdated(e.Seq); !current && hasData(e) && e.Time < since {
 				expired = i + 1
 			}
 		}

@@ -62,6 +62,8 @@ const (
 	filesKept = 32
 	// maxFileBytes keeps the removal of one file quick.
 	maxFileBytes = 256 << 20
+	// clocksApart is more than clocks that work ever differ by.
+	clocksApart = 10 * time.Second
 )
 
 // Store is the feeds of a node's chains. It is safe for concurrent use.
@@ -172,6 +174,7 @@ func (s *Store) Trim() {
 	s.writeQueue()
 	if s.agreed.Load() != nil {
 		s.files.bringBackTo(s.now())
+		s.noteMisdated()
 	}
 	firstKept, removed, err := s.files.trim(s.oldestKept(), s.firstFileInUse())
 	if s.opts.Check(err); !removed {
@@ -180,6 +183,18 @@ func (s *Store) Trim() {
 	for _, c := range s.allChains() {
 		c.mu.Lock()
 		c.blocks = slices.DeleteFunc(c.blocks, func(b *block) bool { return b.entries == nil && b.place.file < firstKept })
+		c.mu.Unlock()
+	}
+}
+
+// noteMisdated remembers the blocks that reach into the future, since nothing shows that once their time has come.
+func (s *Store) noteMisdated() {
+	limit := s.now() + kv.Timestamp(clocksApart.Milliseconds())
+	for _, c := range s.allChains() {
+		c.mu.Lock()
+		for _, b := range c.blocks {
+			b.misdated = b.misdated || b.newest > limit
+		}
 		c.mu.Unlock()
 	}
 }
@@ -278,6 +293,7 @@ type block struct {
 	prev       view.Position
 	last       view.Seq
 	newest     kv.Timestamp
+	misdated   bool // newest has been in the future, so its entries say nothing of the age of later ones
 
 	entries []kv.Entry  // until it has been written; they are only ever appended to
 	bytes   int         // of those
@@ -359,10 +375,22 @@ func (c *Chain) Entries(from view.Seq) []kv.Entry {
 		return nil
 	}
 	entries = entries[from-entries[0].Seq:]
-	if i := slices.IndexFunc(entries, hasData); i >= 0 && entries[i].Time < c.store.oldestShown() && !c.hasCurrentBefore(entries[i].Seq) {
-		return nil
+	since := c.store.oldestShown()
+	expired := slices.IndexFunc(entries, func(e kv.Entry) bool { return hasData(e) && e.Time < since })
+	switch {
+	case expired < 0:
+		return entries
+	case slices.ContainsFunc(entries[:expired], hasData):
+		return entries[:expired:expired] // The next call judges that one.
+	case c.hasCurrentBefore(entries[expired].Seq):
+		return entries
 	}
-	return entries
+	return nil
+}
+
+func (c *Chain) isMisdated(seq view.Seq) bool {
+	b, _ := c.find(seq, 0)
+	return b.misdated
 }
 
 // isCurrent reports whether an entry has data, and a time that is within the retention and not in the future.
@@ -379,7 +407,9 @@ func (c *Chain) hasCurrentBefore(seq view.Seq) bool {
 		if !found || b.prev.Seq+1 >= seq {
 			return false
 		}
-		if next = b.last + 1; b.entries == nil && b.newest <= now {
+		if next = b.last + 1; b.misdated {
+			continue
+		} else if b.entries == nil && b.newest <= now {
 			b.entries = c.store.files.read(&b)
 		}
 		if slices.ContainsFunc(b.entries, func(e kv.Entry) bool { return e.Seq < seq && c.store.isCurrent(e) }) {
@@ -401,7 +431,7 @@ func (c *Chain) Oldest(newest view.Seq) (oldest view.Position, ok bool) {
 			if !ok || e.Seq != next {
 				oldest = e.Prev()
 			}
-			if next, ok = e.Seq+1, !hasData(e) || e.Time >= since; ok && hasData(e) {
+			if next, ok = e.Seq+1, !hasData(e) || e.Time >= since; ok && hasData(e) && !c.isMisdated(e.Seq) {
 				return oldest, true
 			}
 		}
