@@ -157,6 +157,14 @@ func (r *Replica) ownClockSuspect() bool {
 
 func (r *Replica) timeUnknown() bool { return r.clock.unknown() || r.ownClockSuspect() }
 
+// latestTime is the latest that it can be, if a jump back is all that is in doubt. Otherwise it is 0.
+func (r *Replica) latestTime() kv.Timestamp {
+	if c := &r.clock; !c.setBack || !c.agreed || c.split {
+		return 0
+	}
+	return r.clock.date(r.now, r.gate.ChainTime(r.now)) + kv.Timestamp(smallestJump.Milliseconds())
+}
+
 // clockReading is where a mate's clock lies. It was read some time between an ask and its answer.
 type clockReading struct {
 	low, high offset

@@ -70,7 +70,7 @@ func (r *Replica) doDuties() {
 func (r *Replica) turn() kv.Turn {
 	next := view.Position{View: r.view.Number, Seq: r.log.last().Seq + 1}
 	return kv.Turn{Position: next, Time: r.gate.ChainTime(r.now), Steady: r.now, Budget: &r.budget,
-		LoneClock: !r.clock.reliable(), TimeUnknown: r.timeUnknown()}
+		LoneClock: !r.clock.reliable(), TimeUnknown: r.timeUnknown(), Latest: r.latestTime()}
 }
 
 // clientsTurn also says whether a duty has work left, and whether a disk is nearly full.

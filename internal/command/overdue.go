@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"iter"
 	"math"
@@ -45,14 +46,14 @@ func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
 	return AppendError(out[:start], ErrMayBeDue.Error())
 }
 
-// maySeeDue changes nothing. If the time may be far behind, any deadline may have passed.
+// maySeeDue changes nothing. If the time may be far behind, any deadline up to the Latest may have passed.
 func (x *execution) maySeeDue(r *Request) bool {
 	if !x.turn.Overdue && !x.turn.TimeUnknown {
 		return false
 	}
 	now := x.turn.Time
 	if x.turn.TimeUnknown {
-		x.turn.Time = math.MaxInt64
+		x.turn.Time = cmp.Or(x.turn.Latest, math.MaxInt64)
 	}
 	// Moving an alarm that rang early changes no user's data.
 	due := !x.expireOverdue(r) || slices.ContainsFunc(x.draft.ops, removesData)

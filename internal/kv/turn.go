@@ -43,6 +43,8 @@ type Turn struct {
 	LoneClock bool
 	// TimeUnknown adds that wrong clocks may have set it back, or misled the head from the start, so no deadline may be counted from Time either, and any may have passed.
 	TimeUnknown bool
+	// Latest, unless it is 0, limits that to the deadlines up to it. After a jump back, the time is no later than the one from before.
+	Latest Timestamp
 	// FullMember names a member whose disk is nearly full, if there is one. The write must then add no data (W8).
 	FullMember string
 	// Exhausted says that half of its reserve is gone too. The write may then only delete.
