@@ -112,3 +112,14 @@ func TestKeysThatAreAskedForTogetherComeFromWhoeverHasThem(t *testing.T) {
 		s.expectWhole(1, log)
 	}
 }
+
+// A walk to the next live key would pass a whole run of deleted ones, for each of them. Here it would meet a hole.
+func TestASupplyLooksNoFurtherThanItsKeys(t *testing.T) {
+	s := storeWith(t, []kv.Entry{entry(1, put("dlater", "", []byte("value")))})
+	s.Chain(1).writeBack()
+	s.engine.Lose(1, engine.SpanOf([]byte("dlater")))
+	asked := engine.SpanOf([]byte("dgone"))
+	if supply := s.Chain(1).supplyKeys(Need{Chain: 1, Keys: asked}); !supply.Keys.Has(asked.From) || supply.DamageEnds != nil {
+		t.Errorf("it supplies %q, and has met damage that ends at %q", supply.Keys, supply.DamageEnds)
+	}
+}

@@ -177,7 +177,7 @@ func (c *Chain) supplySpan(state *pinned, need Need) Supply {
 	supply := Supply{Keys: need.Keys, At: state.at, Tip: c.log.Tip()}
 	key, keyStart := need.Keys.From, 0 // the one that is being added, and where its fields start
 	var bad error
-	next, err := state.tables.Fields(kv.Op{Key: key, Field: need.Field}, func(op kv.Op) bool {
+	next, err := state.tables.FieldsBefore(need.Keys.To, kv.Op{Key: key, Field: need.Field}, func(op kv.Op) bool {
 		if !need.Keys.Has(op.Key) || need.OneField && !bytes.Equal(op.Field, need.Field) {
 			return false
 		}

@@ -234,18 +234,27 @@ func (s *Snapshot) Close() { s.engine.check(s.pebble.Close()) }
 //
 // It stops at damage, with the error of Reader.Err. It has then left out no field before the last that it yielded, or before a Hole or its Gap.
 func (s *Snapshot) Fields(from kv.Op, yield func(kv.Op) bool) (next kv.Op, err error) {
-	return s.FieldsExcept(func([]byte, record.Record) bool { return false }, from, yield)
+	return s.FieldsBefore(AllKeys.To, from, yield)
+}
+
+// FieldsBefore is Fields for the keys below end. It does not look past that, where a long run of deleted keys may lie.
+func (s *Snapshot) FieldsBefore(end []byte, from kv.Op, yield func(kv.Op) bool) (next kv.Op, err error) {
+	return s.walk(end, func([]byte, record.Record) bool { return false }, from, yield)
 }
 
 // FieldsExcept is Fields, but leaves out the whole records for which skip returns true.
 func (s *Snapshot) FieldsExcept(skip func(key []byte, whole record.Record) bool, from kv.Op, yield func(kv.Op) bool) (next kv.Op, err error) {
+	return s.walk(AllKeys.To, skip, from, yield)
+}
+
+func (s *Snapshot) walk(end []byte, skip func([]byte, record.Record) bool, from kv.Op, yield func(kv.Op) bool) (next kv.Op, err error) {
 	records, rows := s.engine.readFrom(s.pebble, s.chain, nil), s.engine.readFrom(s.pebble, s.chain, s.holes)
 	defer records.Close()
 	defer rows.Close()
 	if err := s.engine.cutSince(s.cuts); err != nil { // Once open, the readers are safe from cuts.
 		return next, err
 	}
-	rows.untilHole(Span{from.Key, AllKeys.To}, func(keys Span) bool {
+	rows.untilHole(Span{from.Key, end}, func(keys Span) bool {
 		return s.fields(records, rows, keys, from.Field, skip, func(op kv.Op) bool {
 			if !yield(op) {
 				next = kv.Op{Key: bytes.Clone(op.Key), Field: bytes.Clone(op.Field)}
@@ -271,7 +280,11 @@ func (s *Snapshot) fields(records, rows *Reader, keys Span, firstField []byte, s
 	}
 	start := appendRow(nil, s.chain, keys.From, firstField)
 	if HasRecord(keys.From) {
-		rows.it.SetBounds(start, prefixEnd(sectionRows, s.chain))
+		end := prefixEnd(sectionRows, s.chain)
+		if HasRecord(keys.To) {
+			end = appendRow(nil, s.chain, keys.To, nil)
+		}
+		rows.it.SetBounds(start, end)
 		rows.it.First()
 		records.records(keys.within(RecordKeys), func(key []byte, stored record.Record) bool {
 			if stored.IsStub() {
