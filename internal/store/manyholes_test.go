@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -121,5 +123,42 @@ func TestASupplyLooksNoFurtherThanItsKeys(t *testing.T) {
 	asked := engine.SpanOf([]byte("dgone"))
 	if supply := s.Chain(1).supplyKeys(Need{Chain: 1, Keys: asked}); !supply.Keys.Has(asked.From) || supply.DamageEnds != nil {
 		t.Errorf("it supplies %q, and has met damage that ends at %q", supply.Keys, supply.DamageEnds)
+	}
+}
+
+// endlessHoles is a peer that has lost chain 1's keys one by one. It tells of each question.
+type endlessHoles struct {
+	group
+	asked func()
+}
+
+func (e endlessHoles) Ask(ctx context.Context, node string, need Need) (Supply, error) {
+	if e.asked(); need.Chain != 1 {
+		return e.group.Ask(ctx, node, need)
+	}
+	time.Sleep(time.Millisecond)
+	return Supply{DamageEnds: engine.SpanOf(need.Keys.From).To}, ctx.Err()
+}
+
+func TestKeysThatNobodyHasHoldUpNoOtherChainsMending(t *testing.T) {
+	t.Parallel()
+	log := []kv.Entry{entry(1, put("dkey", "", []byte("value")))}
+	s, peer := storeWith(t, log), storeWith(t, log)
+	s.commit(2, log...)
+	peer.commit(2, log...)
+	must(t, s.flush())
+	s.engine.Lose(1, engine.AllKeys)
+	first := make(chan struct{})
+	begun := sync.OnceFunc(func() { close(first) })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var mending sync.WaitGroup
+	defer mending.Wait()
+	defer cancel()
+	mending.Go(func() { s.Mend(ctx, endlessHoles{group{s, peer}, begun}) })
+	<-first
+	for s.engine.Lose(2, engine.AllKeys); len(s.engine.Holes(2)) > 0; time.Sleep(time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatal("it has not been mended")
+		}
 	}
 }

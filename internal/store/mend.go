@@ -49,6 +49,8 @@ const (
 	maxKeysAsked               = 4096 // in one question
 	// catchUpWait is how long a chain has to reach the entry at which a peer has supplied its keys.
 	catchUpWait = 250 * time.Millisecond
+	// giveWayAfter is the least that a round runs before it ends early, for a chain that has been damaged since it began.
+	giveWayAfter = time.Second
 )
 
 // Mend fetches whatever damage has taken, until ctx ends.
@@ -58,13 +60,18 @@ func (s *Store) Mend(ctx context.Context, peers Peers) {
 		var mends errgroup.Group
 		mends.SetLimit(maxChainsMended)
 		var round []*mending
-		for _, id := range s.Damage().Chains {
-			m := &mending{Chain: s.Chain(id), ctx: ctx, peers: peers, holders: peers.Holders(id)}
+		chains := s.Damage().Chains
+		others, stopWatching := s.watchOtherChains(chains)
+		for _, id := range chains {
+			m := &mending{Chain: s.Chain(id), ctx: ctx, peers: peers, holders: peers.Holders(id), giveWay: others}
 			round = append(round, m)
 			mends.Go(m.mend)
 		}
 		err := mends.Wait()
-		if s.saveFills(round...); err == nil {
+		stopWatching()
+		if s.saveFills(round...); errors.Is(err, errGaveWay) && ctx.Err() == nil {
+			continue
+		} else if err == nil {
 			s.unmarkIfWhole()
 			pause, complainAt = minMendPause, time.Time{}
 			select {
@@ -86,6 +93,34 @@ func (s *Store) Mend(ctx context.Context, peers Peers) {
 	}
 }
 
+// watchOtherChains closes its channel once a chain is damaged that is not among these. Asking for keys
+// that every replica has lost can take minutes, and that chain would wait for the end of the round.
+func (s *Store) watchOtherChains(chains []view.ChainID) (damaged <-chan struct{}, stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	found := make(chan struct{})
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for wait.Sleep(ctx, giveWayAfter) {
+			if slices.ContainsFunc(s.Damage().Chains, func(id view.ChainID) bool { return !slices.Contains(chains, id) }) {
+				close(found)
+				return
+			}
+		}
+	})
+	return found, func() { cancel(); watching.Wait() }
+}
+
+var errGaveWay = errors.New("it has given way to another chain")
+
+func (m *mending) mustGiveWay() bool {
+	select {
+	case <-m.giveWay:
+		return true
+	default:
+		return false
+	}
+}
+
 // saveFills ends some attempts. All chains' holes are in one file, which may be large, so that is written once for them all.
 func (s *Store) saveFills(round ...*mending) {
 	if slices.ContainsFunc(round, func(m *mending) bool { return m.filled }) {
@@ -101,6 +136,7 @@ type mending struct {
 	*Chain
 	ctx     context.Context
 	peers   Peers
+	giveWay <-chan struct{}
 	holders []string // those that have not failed to answer
 	absent  int      // how many have
 	others  []string // those that are to be asked once the holders do not suffice
@@ -146,6 +182,9 @@ func (m *mending) mend() error {
 		done, left := m.mendKeys(holes[:min(len(holes), most)])
 		if done == 0 {
 			done, left = 1, m.mendAlone(holes[0])
+		}
+		if m.mustGiveWay() { // What it has filled stays so. The rest does not count as sought.
+			return errGaveWay
 		}
 		// If one peer gets no further, the others should not read the same keys over and over.
 		if holes, most = holes[done:], min(4*done, maxKeysAsked); len(left) > 0 {
@@ -322,7 +361,7 @@ func (m *mending) mendKeys(holes engine.Spans) (done int, left engine.Spans) {
 
 // mendAlone returns the parts of a hole that nobody has supplied. Those must not cost the keys behind them.
 func (m *mending) mendAlone(hole engine.Span) (lost engine.Spans) {
-	for !hole.IsEmpty() {
+	for !hole.IsEmpty() && !m.mustGiveWay() {
 		left, next := m.mendHole(hole)
 		if m.filled = m.filled || !bytes.Equal(left.From, hole.From); !left.IsEmpty() {
 			lost = append(lost, left.Before(next))
