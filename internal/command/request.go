@@ -160,6 +160,14 @@ func (r *Request) Keys() [][]byte {
 	return r.keys
 }
 
+// NamedKeys is Keys without a TXN's receipt, which no other request names.
+func (r *Request) NamedKeys() [][]byte {
+	if r.isTxn() && r.transfer == nil && len(r.keys) > 0 {
+		return r.keys[1:]
+	}
+	return r.Keys()
+}
+
 // Group returns that of the keys which a request takes if it is for a whole tag, and so has no Keys.
 func (r *Request) Group() (_ kv.Group, ok bool) {
 	if r.call.spec == nil || !r.call.wholeTag {

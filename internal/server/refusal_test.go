@@ -535,3 +535,48 @@ func TestAConnectionSeldomWaitsForGoodsInVain(t *testing.T) {
 		try(4*time.Second, "{c}", 500*time.Millisecond)
 	})
 }
+
+// Each part ends amid a request, so the node never catches up.
+func TestManyRefusedKeysStopNoOtherReadsAndAreKeptForFiveSeconds(t *testing.T) {
+	const refused, writes = "-TRYAGAIN...", 300
+	key := func(second, i int) string {
+		return "{b}" + strconv.Itoa(second*writes+i) + strings.Repeat("x", 1000)
+	}
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute)))
+		client := c.connect("a").pour([]byte("GET "))
+		get := func(key, want string) {
+			t.Helper()
+			client.pour([]byte("b\r\nGET "+key+"\r\nGET ")).want("$-1", want)
+		}
+		for second := range 20 {
+			var sets []string
+			for i := range writes {
+				sets = append(sets, "SET "+key(second, i)+" 1\r\n")
+			}
+			client.pour([]byte("b\r\n" + strings.Join(sets, "") + "GET ")).want("$-1").want(slices.Repeat([]string{refused}, writes)...)
+			get(key(max(second-4, 0), 0), refused)
+			if second >= 14 {
+				get(key(second-14, 0), "$-1")
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+// Had the first key gone to the overflow, its reads would be refused for as long as any on its slot.
+func TestRefusedTxnsOfOneKeyTakeNoRoom(t *testing.T) {
+	const refused, txns = "-TRYAGAIN...", 5000
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute)))
+		client := c.connect("a").pour([]byte("SET b 1\r\nGET ")).want(refused)
+		time.Sleep(4 * time.Second)
+		pipeline := []byte("a\r\n")
+		for id := range txns {
+			pipeline = append(pipeline, "TXN {b} purchase-"+strconv.Itoa(id)+" 2 INCR {b}wallet\r\n"...)
+		}
+		client.pour(append(pipeline, "GET "...)).want("$-1").want(slices.Repeat([]string{refused}, txns)...)
+		time.Sleep(2 * time.Second)
+		client.send("b", "GET {b}wallet").want("$-1", refused)
+	})
+}

@@ -5,7 +5,7 @@ Script: `redis_read_passes_many_refused_writes`. **Fixed.**
 - **Found by** a tester of [the fix for commands that name no key](redis_refused_keys_forgotten_sooner.md). `96b4ed3` has it too.
 - **How it showed.** Behind more than about 4,000 refused SETs in one unbroken pipeline, the GETs of their keys were served.
 - **Cause.** A connection forgot its refused keys once they took 256 KiB.
-- **Fix.** It then keeps their slots, and refuses every read there as it would one of those keys. A key that is refused again counts once.
+- **Fix.** It then keeps them in a Bloom filter, which forgets none for five seconds. A key that is refused again counts once.
 - **Test.** `TestNoReadMissesARefusedWriteBehindMoreKeysThanAreKept` in `internal/server`.
-- **Cost.** A connection with that many refused keys also loses its reads of other keys on those slots, until its input pauses, or five seconds after the slot's last refusal.
-  It keeps up to one entry for each slot, which is about 1.5 MB in all.
+- **Cost.** Such a connection takes up to 1 MiB more, and up to 1.5 MB for its slots. Until its input pauses, it may refuse a read of such a key for longer than five seconds, or after a write of it is let through.
+  It also refuses [some reads of other keys](redis_busy_outage_stops_clean_reads.md) on their slots.

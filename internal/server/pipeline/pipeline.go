@@ -90,7 +90,7 @@ type Pipeline struct {
 	refusals      map[uint64]refusal      // by lane, which they outlast
 	refusingUntil time.Duration           // the end of the last of those
 	refusedKeys   map[string]refusedKey   // those of the writes that have been refused since the present batch, or one that it continues, arrived
-	refusedSlots  map[string]refusedKey   // the slots of those that there was no room for, by slotKey(someKey)
+	overflow      overflow                // the earlier of those
 	waitingClaims map[uint64]waitingClaim // by lane, and for as long as those
 	refusedSize   int                     // roughly, in bytes
 	noClaimWaits  time.Duration           // until then, since one has waited in vain
@@ -137,9 +137,10 @@ func (p *Pipeline) BeginBatch(bytes int, continues bool) {
 	p.sinceIdle += bytes
 	p.arrived, p.input.arrived, p.readsArrived = p.now, p.input.now, chain.JustNow
 	if !continues {
-		p.refusedKeys, p.refusedSlots, p.waitingClaims = nil, nil, nil
+		p.refusedKeys, p.overflow, p.waitingClaims = nil, overflow{}, nil
 	} else if p.refusedKeys != nil && p.refusedSize > mostRefusedKeys {
-		p.keepOnlySlots()
+		p.overflow.add(p.refusedKeys, p.now)
+		p.refusedKeys, p.refusedSize = map[string]refusedKey{}, 0
 	}
 	p.stopped.age(p.now)
 	if p.sinceIdle >= resp.MinBuffer { // A shorter read has emptied the socket.

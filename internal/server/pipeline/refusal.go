@@ -43,7 +43,7 @@ const (
 	longestRefusal = 5 * time.Second
 	// farBehind is longer than the node takes to read an ordinary pipeline.
 	farBehind = 20 * time.Millisecond
-	// mostRefusedKeys is in bytes, with keyOverhead for each. Beyond it, only their slots are kept from one batch to the next.
+	// mostRefusedKeys is in bytes, with keyOverhead for each. Beyond it, they go to the overflow as the next batch begins.
 	mostRefusedKeys, keyOverhead = 256 << 10, 48
 )
 
@@ -72,7 +72,7 @@ func (p *Pipeline) noteIdle() {
 	}
 	p.input.breaks++
 	if p.front == nil {
-		p.sinceIdle, p.refusedKeys, p.refusedSlots, p.waitingClaims = 0, nil, nil, nil
+		p.sinceIdle, p.refusedKeys, p.overflow, p.waitingClaims = 0, nil, overflow{}, nil
 		if p.input.now >= p.refusingUntil {
 			p.refusals = nil
 		}
@@ -287,26 +287,13 @@ func (p *Pipeline) noteRefused(c *call, err error) {
 	if p.refusedKeys == nil {
 		p.refusedKeys, p.refusedSize = map[string]refusedKey{}, 0
 	}
-	p.refusedKeys[c.slotKey(someKey)] = refusedKey{err, p.now} // There are no more of these than of keys.
+	p.refusedKeys[c.slotKey(someKey)] = refusedKey{err, p.now} // There are no more of these than of slots.
 	for _, key := range c.changedKeys() {
 		if _, found := p.refusedKeys[key]; !found {
 			p.refusedSize += len(key) + keyOverhead
 		}
 		p.refusedKeys[key] = refusedKey{err, p.now}
 	}
-}
-
-// keepOnlySlots makes room in refusedKeys. Every read on their slots then counts as one of a refused key.
-func (p *Pipeline) keepOnlySlots() {
-	if p.refusedSlots == nil {
-		p.refusedSlots = map[string]refusedKey{}
-	}
-	for key, refused := range p.refusedKeys {
-		if len(key) == slotKeyLen && key[0] == someKey {
-			p.refusedSlots[key] = refused
-		}
-	}
-	p.refusedKeys, p.refusedSize = map[string]refusedKey{}, 0
 }
 
 // A command on a whole tag names no key. So refusedKeys also says whether some key of a slot, or every one, has a refused write.
@@ -322,7 +309,7 @@ func (c *call) slotKey(which byte) string {
 
 // changedKeys returns what a write may change, as keys of refusedKeys.
 func (c *call) changedKeys() (keys []string) {
-	for _, key := range c.Keys() {
+	for _, key := range c.request.NamedKeys() {
 		keys = append(keys, string(key))
 	}
 	if c.request.IsTransfer() { // OUTCOME reads its receipt.
@@ -348,24 +335,25 @@ func (p *Pipeline) missesWrite(c *call) error {
 	if c.write || p.refusedKeys == nil {
 		return nil
 	}
-	if err := p.refusalOf(p.refusedSlots[c.slotKey(someKey)]); err != nil {
-		return err
-	}
 	for _, key := range c.Keys() {
-		if err := p.refusalOf(p.refusedKeys[string(key)]); err != nil {
+		if err := p.refusalOf(c, string(key)); err != nil {
 			return err
 		}
 	}
 	if c.Keys() == nil {
-		return p.refusalOf(p.refusedKeys[c.slotKey(someKey)])
+		return p.refusalOf(c, c.slotKey(someKey))
 	}
-	return p.refusalOf(p.refusedKeys[c.slotKey(everyKey)])
+	return p.refusalOf(c, c.slotKey(everyKey))
 }
 
-// refusalOf returns the key's error, if it has one that still goes for the present batch.
-func (p *Pipeline) refusalOf(key refusedKey) error {
-	if p.arrived > key.at+longestRefusal {
+// refusalOf returns the error of a read's key, if it has one that still goes for the present batch.
+func (p *Pipeline) refusalOf(c *call, key string) error {
+	refused, found := p.refusedKeys[key]
+	if !found {
+		refused = p.overflow.find(c, key)
+	}
+	if p.arrived > refused.at+longestRefusal {
 		return nil
 	}
-	return key.err
+	return refused.err
 }
