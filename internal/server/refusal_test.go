@@ -419,7 +419,10 @@ func TestABusyConnectionsClaimWaitsForAHoldThatIsEnding(t *testing.T) {
 		part(claim("fourth", "swords"), claim("fifth", "bows"))
 		synctest.Wait()
 		c.chains[0].locked(func() { c.chains[0].backlogged = false })
+		c.chains[0].hold() // Otherwise the first one's refusal may stop the second before it runs.
 		c.chains[0].runBacklog(2)
+		c.chains[0].locked(func() { c.chains[0].held = false })
+		c.chains[0].commit()
 		client.want("$-1", held, "+PENDING")
 		wantWaited(0)
 
