@@ -269,7 +269,9 @@ func TestAChainNeedsAnotherCopyUntilItsHoleIsFilledOnDisk(t *testing.T) {
 	s.commit(1, log...)
 	must(t, s.Chain(1).Disown(t.Context()))
 	mending.Store(true)
-	if mend(t, s, storeWith(t, log)); mending.Load() || s.Chain(1).MayNeedACopy() {
+	ended, end := context.WithCancel(t.Context())
+	end() // So it makes one round.
+	if s.Mend(ended, group{storeWith(t, log)}); mending.Load() || s.Chain(1).MayNeedACopy() {
 		t.Error("the fill has not been saved")
 	}
 }
