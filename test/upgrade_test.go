@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/format"
@@ -66,8 +67,11 @@ func TestUpgradeAndRollBack(t *testing.T) {
 		t.Helper()
 		// Seconds after a node's return the manager evens out the heads, and status is right to tell of each view
 		// that has yet to open. So the first answer counts during which no view has changed.
-		for {
+		for began := time.Now(); ; {
 			before := await(t, c, "every chain is whole", (*control.Status).Whole)
+			if took := time.Since(began); took > 5*time.Second {
+				t.Fatalf("the chains have taken %v to settle", took)
+			}
 			out, err := exec.CommandContext(clustertest.Context(t), next, "status", "--managers", managers(c)).CombinedOutput()
 			if err == nil && strings.Contains(string(out), saying) {
 				return
