@@ -75,10 +75,13 @@ func (s *shop) startArchiveEvery(every time.Duration, options backup.Options, lo
 	return a
 }
 
+// missedCuts is for all tests together, so that a fault of every first cut is not excused.
+var missedCuts atomic.Int32
+
 // startRounds returns an archive that has added its one cut, and now stores only recent changes.
 // One that misses the cut, as it may when a head is slow, would not try again for an hour.
 func (s *shop) startRounds(options backup.Options, location string) *archive {
-	a, tries := s.startArchiveEvery(time.Hour, options, location), 1
+	a := s.startArchiveEvery(time.Hour, options, location)
 	eventually(s.t, "the archive has added a cut", func() bool {
 		a.mu.Lock()
 		added, missed := len(a.cuts) > 1, a.missed
@@ -86,8 +89,8 @@ func (s *shop) startRounds(options backup.Options, location string) *archive {
 		if s.t.Failed() {
 			s.t.FailNow()
 		} else if missed {
-			if tries++; tries > 3 {
-				s.t.Fatal("three archives in a row have missed their cut")
+			if missedCuts.Add(1) > 2 {
+				s.t.Fatal("three archives have missed their cut")
 			}
 			a.stop()
 			a = s.startArchiveEvery(time.Hour, options, location)
