@@ -160,7 +160,7 @@ func (r *Request) Keys() [][]byte {
 	return r.keys
 }
 
-// NamedKeys is Keys without a TXN's receipt, which no other request names.
+// NamedKeys is Keys without a TXN's receipt, which no read asks for: OUTCOME is for transfers.
 func (r *Request) NamedKeys() [][]byte {
 	if r.isTxn() && r.transfer == nil && len(r.keys) > 0 {
 		return r.keys[1:]
