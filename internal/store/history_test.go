@@ -313,11 +313,24 @@ func TestAnEntryFromTheFutureRevivesNoneWhenItsTimeComes(t *testing.T) {
 	s.commit(0, log[:2]...)
 	s.feed.Trim()
 	log[2].Time += kv.Timestamp(time.Hour.Milliseconds())
-	s.SetFeedTime(log[2].Time + 60_000)
+	for now := log[1].Time; now < log[2].Time+60_000; now += 5000 { // The time passes, and does not jump.
+		s.SetFeedTime(now)
+	}
 	s.commit(0, log[2])
 
 	history := s.Chain(0).History()
 	if len(history.Entries(1)) > 1 || len(history.Entries(2)) > 0 || history.Oldest().Seq != 2 || len(history.Entries(3)) != 1 {
 		t.Errorf("it serves %d entries from the first, %d from the expired one, and starts after %v", len(history.Entries(1)), len(history.Entries(2)), history.Oldest())
 	}
+}
+
+func TestATimeThatWasBehindLeavesNoEntryMisdated(t *testing.T) {
+	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
+	defer s.Close()
+	log := s.commitMore(0, nil, 3, time.Minute)
+	s.SetFeedTime(kv.Timestamp(time.Now().Add(-48 * time.Hour).UnixMilli()))
+	log = s.commitMore(0, log, 3, 48*time.Hour)
+	s.feed.Trim()
+	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
+	s.expectFeed(0, s.commitMore(0, log, 3, 0))
 }

@@ -63,7 +63,7 @@ const (
 	// maxFileBytes keeps the removal of one file quick.
 	maxFileBytes = 256 << 20
 	// clocksApart is more than clocks that work ever differ by.
-	clocksApart = 10 * time.Second
+	clocksApart = kv.Timestamp(10 * time.Second / time.Millisecond)
 )
 
 // Store is the feeds of a node's chains. It is safe for concurrent use.
@@ -78,6 +78,8 @@ type Store struct {
 	replaced atomic.Bool
 	agreed   atomic.Pointer[agreedTime]
 	opened   time.Time
+	// marking keeps a step of the time from coming amid noteMisdated. It comes between writing and mu.
+	marking sync.Mutex
 
 	// writing is held during I/O on the files. It comes before mu.
 	writing sync.Mutex
@@ -189,11 +191,17 @@ func (s *Store) Trim() {
 
 // noteMisdated remembers the blocks that reach into the future, since nothing shows that once their time has come.
 func (s *Store) noteMisdated() {
-	limit := s.now() + kv.Timestamp(clocksApart.Milliseconds())
+	s.marking.Lock()
+	defer s.marking.Unlock()
+	limit := s.now() + clocksApart
+	s.eachBlock(func(b *block) { b.misdated = b.misdated || b.newest > limit })
+}
+
+func (s *Store) eachBlock(do func(*block)) {
 	for _, c := range s.allChains() {
 		c.mu.Lock()
 		for _, b := range c.blocks {
-			b.misdated = b.misdated || b.newest > limit
+			do(b)
 		}
 		c.mu.Unlock()
 	}
@@ -228,7 +236,14 @@ type agreedTime struct {
 }
 
 // SetTime gives the chains' time (E1), by which entries age from then on. This node's own clock may be wrong.
-func (s *Store) SetTime(now kv.Timestamp) { s.agreed.Store(&agreedTime{now, time.Now()}) }
+func (s *Store) SetTime(now kv.Timestamp) {
+	if before := s.now(); now > before+clocksApart { // It was the time that was behind, and not those blocks that were ahead.
+		s.marking.Lock()
+		defer s.marking.Unlock()
+		s.eachBlock(func(b *block) { b.misdated = b.misdated && b.newest <= before })
+	}
+	s.agreed.Store(&agreedTime{now, time.Now()})
+}
 
 func (s *Store) now() kv.Timestamp {
 	if agreed := s.agreed.Load(); agreed != nil {
