@@ -334,3 +334,31 @@ func TestATimeThatWasBehindLeavesNoEntryMisdated(t *testing.T) {
 	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
 	s.expectFeed(0, s.commitMore(0, log, 3, 0))
 }
+
+func TestATimeThatWasBehindCostsTheFeedNoFile(t *testing.T) {
+	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
+	defer s.Close()
+	log := s.commitMore(0, nil, 30, time.Minute)
+	must(t, s.flush())
+	for _, behind := range []time.Duration{48 * time.Hour, 0} {
+		s.SetFeedTime(kv.Timestamp(time.Now().Add(-behind).UnixMilli()))
+		s.feed.Trim()
+	}
+	s.expectFeed(0, log)
+}
+
+func TestAFileFromTheFutureGoesAfterTheRetention(t *testing.T) {
+	opts := feedOptions(vfs.NewMem(), 64<<20)
+	opts.Feed.Retention = 50 * time.Millisecond
+	s := open(t, opts)
+	defer s.Close()
+	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
+	s.commitMore(0, nil, 5, -48*time.Hour)
+	must(t, s.flush())
+	giveUp := time.Now().Add(time.Minute)
+	for s.feed.Trim(); s.FeedSize() > 0; s.feed.Trim() {
+		if time.Sleep(time.Millisecond); time.Now().After(giveUp) {
+			t.Fatal("it stays")
+		}
+	}
+}

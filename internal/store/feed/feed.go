@@ -175,7 +175,7 @@ func (s *Store) Trim() {
 	defer s.writing.Unlock()
 	s.writeQueue()
 	if s.agreed.Load() != nil {
-		s.files.bringBackTo(s.now())
+		s.files.noteAhead(s.now())
 		s.noteMisdated()
 	}
 	firstKept, removed, err := s.files.trim(s.oldestKept(), s.firstFileInUse())

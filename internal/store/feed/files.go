@@ -116,6 +116,8 @@ type file struct {
 	number uint32
 	bytes  int64 // of both
 	newest kv.Timestamp
+	// aheadSince is when newest was first seen to be in the future, since the last write.
+	aheadSince time.Time
 
 	links      map[blob.FileID]*link
 	valueBytes int64 // that it refers to
@@ -258,6 +260,7 @@ func (f *files) write(queue []*block) (places []place, err error) {
 		places, f.labeled = append(places, at), appendLabel(f.labeled, b, at)
 		last.bytes += int64(at.size) + labelLen
 		last.valueBytes += int64(at.valueBytes)
+		last.aheadSince = time.Time{}
 		if last.newest = max(last.newest, b.newest); len(f.buffer) >= disk.SyncBytes || f.isFull() {
 			break
 		}
@@ -320,7 +323,8 @@ func (f *files) trim(since kv.Timestamp, firstInUse uint32) (firstKept uint32, r
 	}
 	for size := f.measure(); err == nil && len(f.all) > 0; size = f.measure() {
 		oldest := f.all[0]
-		if oldest.newest >= since && size <= max(f.opts.Bytes, f.stretched.Load()) && f.opts.Retention > 0 && oldest.number >= firstInUse {
+		young := oldest.newest >= since && (oldest.aheadSince.IsZero() || time.Since(oldest.aheadSince) <= f.opts.Retention)
+		if young && size <= max(f.opts.Bytes, f.stretched.Load()) && f.opts.Retention > 0 && oldest.number >= firstInUse {
 			return oldest.number, removed, nil
 		}
 		if len(f.all) == 1 {
@@ -331,10 +335,13 @@ func (f *files) trim(since kv.Timestamp, firstInUse uint32) (firstKept uint32, r
 	return f.next, removed, err
 }
 
-// bringBackTo keeps a time that a wrong clock has put in the future from holding up the trimming of every later file.
-func (f *files) bringBackTo(now kv.Timestamp) {
+// noteAhead keeps a time that a wrong clock has put in the future from holding up the trimming of every later file.
+// Such a file ages by the steady clock too. It keeps its time, since it may be the present one that is wrong.
+func (f *files) noteAhead(now kv.Timestamp) {
 	for i := range f.all {
-		f.all[i].newest = min(f.all[i].newest, now)
+		if pair := &f.all[i]; pair.newest > now && pair.aheadSince.IsZero() {
+			pair.aheadSince = time.Now()
+		}
 	}
 }
 

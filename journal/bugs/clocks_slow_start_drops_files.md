@@ -1,0 +1,10 @@
+# A start with clocks that were behind deleted the feed's files
+
+Script: `clocks_slow_start_drops_files`. **Fixed.**
+
+- **Found by** looking for more of [clocks_slow_start_breaks_feed](clocks_slow_start_breaks_feed.md). `96b4ed3` has it too.
+- **How it showed.** After a planned stop, all nodes started two days behind, and were then set right. No member had the purchases of the last minute.
+- **Cause.** A file's time that lay in the future was set back to the present, for good, though it was the present that was wrong.
+- **Fix.** The file keeps its time. It goes by that, or a retention after it was seen to be ahead, by the steady clock.
+- **Test.** `TestATimeThatWasBehindCostsTheFeedNoFile` and `TestAFileFromTheFutureGoesAfterTheRetention` in `internal/store`.
+- **Cost.** None.
