@@ -325,7 +325,8 @@ func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
 	answer, _ := l.inspect(other, func(r request) (reply, error) { return l.cluster.ask(ctx, chain.Members[0], r) })
 	at := answer.Restoration
 	l.begun[other] = at.UnderWay() && l.isFromThisArchive(other, at)
-	return l.begun[other] || at.UnderWay() && l.source.cutOfLoss(at.Backup) != "" // Its restore has yet to start over.
+	startsOver := l.source.cutOfLoss(at.Backup) != "" || l.cluster.StartOver && isLossOf(anyLoss.FindString(at.Backup), at.Backup)
+	return l.begun[other] || at.UnderWay() && startsOver // Its restore has yet to do that.
 }
 
 // inspect asks what another chain holds. A head of format 5 tells that only to one who has its name.

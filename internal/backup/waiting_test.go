@@ -334,6 +334,30 @@ func TestAnInterruptedChainStartsOverFromAnotherBackupIfAsked(t *testing.T) {
 	}
 }
 
+func TestAChainStartsOverBesideOneThatHasTheOtherBackupToo(t *testing.T) {
+	ctx, monday, friday, s := clustertest.Context(t), t.TempDir(), t.TempDir(), start(t, cluster.Config{})
+	for _, dir := range []string{monday, friday} {
+		s.commit(client.NewTxn().IncrBy(s.on(lost, 0, "days"), 1))
+		s.commit(client.NewTxn().IncrBy(s.on(other, 0, "days"), 1))
+		_, err := backup.Take(ctx, s.options(), dir)
+		must(t, err)
+	}
+	s.loseAll()
+	_, err := backup.RestoreChain(ctx, s.options(), monday, other, nil)
+	must(t, err)
+
+	options := s.options()
+	options.StartOver = true
+	for _, id := range []view.ChainID{lost, other} {
+		mended, err := backup.RestoreChain(ctx, options, friday, id, nil)
+		if must(t, err); mended.Waits != (id == lost) {
+			t.Errorf("chain %d waits: %v", id, mended.Waits)
+		}
+	}
+	s.expectNumber(s.on(lost, 0, "days"), 2)
+	s.expectNumber(s.on(other, 0, "days"), 2)
+}
+
 func TestTwoInterruptedChainsBothStartOver(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
 	written := s.fill()
