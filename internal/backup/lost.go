@@ -349,10 +349,14 @@ func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
 // readRestored is for a chain that was lost and restored before this one. It began again with what the archive has, and has served since.
 func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(effects kv.Batch) error) error {
 	began := false
+	var earlier []listedTransfer // by attempts from other files
 	useSince := func(effects kv.Batch) error {
 		if at, isStep := kv.RestorationIn(effects); isStep {
-			began = began || l.isFromThisArchive(other, at) && (!at.Done || at.Chunks == 1)
-			l.noteListed(effects)
+			if began = began || l.isFromThisArchive(other, at) && (!at.Done || at.Chunks == 1); began {
+				l.noteListed(effects)
+			} else {
+				earlier = append(earlier, l.noteStep(effects)...)
+			}
 		} else if began {
 			return use(effects)
 		}
@@ -362,7 +366,7 @@ func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(ef
 	if errors.Is(err, errUnknown(actOldest)) { // So say the nodes of format 5.
 		_, err = l.cluster.replay(ctx, other, seeded, useSince)
 	}
-	if err == nil && !began {
+	if l.noteLines(earlier, began); err == nil && !began {
 		return fmt.Errorf("%w, and its feed does not reach back to a restore from this archive", errOtherPast)
 	}
 	return err

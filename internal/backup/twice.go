@@ -46,15 +46,27 @@ func (l *loss) endAndList(number command.Serial, parcel command.Parcel) {
 }
 
 // noteListed takes a step of another chain's restore.
-func (l *loss) noteListed(step kv.Batch) {
+func (l *loss) noteListed(step kv.Batch) { l.noteLines(l.noteStep(step), false) }
+
+// noteStep takes the outcomes in such a step, and returns its lines that concern this chain.
+func (l *loss) noteStep(step kv.Batch) (lines []listedTransfer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.noteRemembered(step)
 	for op := range step.Ops() {
 		var t listedTransfer
-		if !bytes.Equal(op.Key, listedKey) || json.Unmarshal(op.Field, &t) != nil || t.Home != l.chain && t.Away != l.chain {
-			continue
+		if bytes.Equal(op.Key, listedKey) && json.Unmarshal(op.Field, &t) == nil && (t.Home == l.chain || t.Away == l.chain) {
+			lines = append(lines, t)
 		}
+	}
+	return lines
+}
+
+// noteLines lists those. An attempt that was dropped has undone nothing, but may be the last to know of a half that this chain has lost.
+func (l *loss) noteLines(lines []listedTransfer, dropped bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, t := range lines {
 		name := transferName{t.Home, t.Number}
 		lacksTake := t.Home == l.chain && t.Number > command.LastSerial(l.excerpt.State())
 		if lacksTake && !l.spent[name] {
@@ -64,6 +76,7 @@ func (l *loss) noteListed(step kv.Batch) {
 		switch {
 		case lacksTake || t.Away == l.chain && !t.Ended && !l.excerpt.HasDelivered(t.Home, t.Number):
 			l.listHalf(t, Crossing{ID: string(t.ID), Undone: "both"})
+		case dropped:
 		case t.Ended:
 			l.listHalf(t, Crossing{ID: string(t.ID), Undone: "remedy"})
 		default:

@@ -50,6 +50,16 @@ func TestATransferThatAnErasureEndedIsListedByItsOtherChain(t *testing.T) {
 	}
 }
 
+func TestADroppedAttemptsListCountsOnlyForAHalfThatIsLost(t *testing.T) {
+	home, away, number, _ := pendingSwap(t)
+	lines := []listedTransfer{{Home: home.chain, Away: away.chain, Number: number, ID: []byte("swap")}}
+	home.noteLines(lines, true)
+	away.noteLines(lines, true)
+	if len(home.Crossings) != 0 || len(away.Crossings) != 1 {
+		t.Errorf("the chain that keeps its half lists %v, and the other %v", home.Crossings, away.Crossings)
+	}
+}
+
 // Each restore can learn of the transfer only from the one before.
 func TestTwoChainsThatAreLostByTurnsKeepListingATransfer(t *testing.T) {
 	home, away, number, parcel := pendingSwap(t)
