@@ -150,7 +150,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	if err = s.expectCount(ctx, m, cuts, nextRound); err == nil {
 		err = s.count(ctx, "", cuts, cuts)
 	}
-	if err != nil && err != errUncounted { // Only a new cut makes up for those that may be lost, and it is then counted.
+	if err != nil && !errors.Is(err, errUncounted) { // Only a new cut makes up for those that may be lost, and it is then counted.
 		return err
 	}
 	if a.RecentEvery > 0 {

@@ -30,7 +30,7 @@ func TestAnArchiveWithoutItsCutsIsNoPlainBackup(t *testing.T) {
 	s.commit(client.NewTxn().IncrBy(s.on(0, 0, "coins"), 1))
 	must(t, addCut(t, s.options(), dir))
 	loseCuts(dir)
-	expectError(t, check(t, dir), "count/ lacks")
+	expectError(t, check(t, dir), "count/ lacks", "or else it is whole")
 	_, err = backup.Check(ctx, backup.Options{To: m.CutAt}, dir)
 	must(t, err)
 	options := s.options()

@@ -8,4 +8,4 @@ Script: `backup_archive_passes_for_backup`. **Fixed.**
 - **Fix.** A count is also expected if the manifest says that an archive took the backup, or if there are changes from after it. `--check` then fails, and a restore goes on, says so and exits with 3. A missing count comes back only with a new cut.
   If the manifest does not say so and every later file is gone, what is left is the plain backup, byte for byte.
 - **Test.** `TestAnArchiveWithoutItsCutsIsNoPlainBackup` in `internal/backup`.
-- **Cost.** A listing for each chain of a plain backup. A new field in the manifest, which earlier releases pass over. An archive of `283f004` that stored changes but never a cut restores with exit code 3.
+- **Cost.** A listing for each chain of a plain backup. A new field in the manifest, which earlier releases pass over. An archive of `283f004` or `24e875b` that stored changes but never a cut [fails `--check`](backup_old_archive_called_damaged.md), and restores with exit code 3.
