@@ -115,7 +115,7 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 			return backup.RestoreChain(ctx, o, c.Location, *c.Chain, c.Erase)
 		}
 		o.Listed = func(m *backup.Mended) {
-			listed = fmt.Sprint(m.Crossings, m.Unlisted)
+			listed = fmt.Sprint(m.Crossings, m.Unlisted, m.Back)
 			if printCrossings(m); !c.Check && !m.CutAt.IsZero() {
 				fmt.Printf("Should this run be interrupted, run it again with --to %s, since a newer cut may hide transfers.\n", m.CutAt.UTC().Format(time.RFC3339Nano))
 			}
@@ -133,7 +133,7 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 		fmt.Printf(lostChain, did, *c.Chain, instant(m.AsOf), len(m.Erased))
 	} else {
 		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
-		if listed != fmt.Sprint(m.Crossings, m.Unlisted) {
+		if listed != fmt.Sprint(m.Crossings, m.Unlisted, m.Back) {
 			if listed != "" {
 				fmt.Println("The list has changed meanwhile, and this one takes its place.")
 			}
@@ -176,6 +176,22 @@ func printRestoredSince(t backup.Crossing) {
 	}
 }
 
+func printUndone(u backup.Undone, heading string) {
+	if len(u.Crossings) > 0 || u.Unknown {
+		fmt.Println(heading)
+	}
+	for _, t := range u.Crossings {
+		if t.Steps != "" {
+			fmt.Printf("  %q: that run undid its %q part; its steps are %s\n", t.ID, t.Undone, t.Steps)
+		} else {
+			fmt.Printf("  %q: that run undid its %q part; its away half changed %q\n", t.ID, t.Undone, t.Keys)
+		}
+	}
+	if u.Unknown {
+		fmt.Println("  That run's cut cannot be found in this backup. For its list, repeat it with --check, and with its own backup and --to.")
+	}
+}
+
 func printCrossings(m *backup.Mended) {
 	fmt.Printf("%d transfers cross the cut. Of each, one half is undone and the other stands (docs/backup.md)\n", len(m.Crossings))
 	for _, t := range m.Crossings {
@@ -197,6 +213,10 @@ func printCrossings(m *backup.Mended) {
 			fmt.Printf("  %q: its %s half is undone; its away half changed %q\n", t.ID, t.Undone, t.Keys)
 		}
 	}
+	printUndone(m.Back, "This player seems to have been restored since this cut, and that is undone too. "+
+		"So it has its half BACK of each earlier transfer that that run listed. Look again at how those were put right.")
+	printUndone(m.StillUndone, "This player seems to have been restored BEFORE this cut. What that run undid stays undone. "+
+		"Put none of its transfers right twice, but if it was interrupted, it may not have listed them all.")
 	if m.Unlisted != nil {
 		fmt.Printf("That list is INCOMPLETE: %v\n", m.Unlisted)
 	}

@@ -14,23 +14,23 @@ import (
 // otherHalf is the one that the tag's restore leaves alone.
 type otherHalf struct {
 	name transferName
-	// delivered is set if that is the home half. Otherwise it is in the slot away.
+	// delivered is set for a home half that is known only from its delivery. Otherwise the half is in slot.
 	delivered *command.Delivered
-	away      view.Slot
+	slot      view.Slot
 }
 
 func (o otherHalf) chain(chains int) view.ChainID {
 	if o.delivered != nil {
 		return o.name.home
 	}
-	return o.away.Chain(chains)
+	return o.slot.Chain(chains)
 }
 
 func (o otherHalf) isIn(slot view.Slot) bool {
 	if o.delivered != nil {
 		return o.delivered.IsFrom(slot)
 	}
-	return o.away == slot
+	return o.slot == slot
 }
 
 // readOthers sets each crossing's OtherRestored.
@@ -65,7 +65,7 @@ func (h *tagHistory) readOthers(ctx context.Context, s *source, c *cluster) erro
 
 // noteOther takes the next entry of a chain that has the other halves of some crossings. A restore that came before a half has not undone it.
 func (h *tagHistory) noteOther(id view.ChainID, crossings map[transferName]int, effects kv.Batch) {
-	if slot, found := command.RestoredSlotIn(effects); found && !command.RestoresTag(effects, h.tag, h.requestID) {
+	if slot, _, found := command.RestoredSlotIn(effects); found && !command.RestoresTag(effects, h.tag, h.requestID) {
 		for _, i := range crossings {
 			h.Crossings[i].OtherRestored = h.Crossings[i].OtherRestored || h.others[i].isIn(slot)
 		}

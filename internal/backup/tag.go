@@ -40,9 +40,14 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		return nil, unchanged(err)
 	}
 	rows, tombstone, keys := excerpt.Tag()
-	h := &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf(), Keys: keys}, chain: id, tag: tag, excerpt: excerpt,
-		lastBefore: command.LastSerial(excerpt.State()), requestID: uuid.Must(uuid.NewV7()).String()}
+	h := newTagHistory(s, tag, excerpt, newRun(s.asOf()))
+	h.Keys = keys
 
+	if options.To.IsZero() { // Whoever runs an interrupted command again may get a newer cut unawares.
+		if err := h.readRunBefore(ctx, s); err != nil {
+			return nil, unchanged(err)
+		}
+	}
 	h.Doubt = s.doubt(ctx, false)
 	sealed := false // by an earlier run, which was interrupted. The chain's feed can then be read only once this one has finished.
 	if !options.DryRun {
@@ -63,7 +68,7 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	if err := h.tolerate(err, options); err != nil {
 		return nil, unchanged(err)
 	}
-	if options.Listed != nil && !sealed {
+	if h.readRunsSince(ctx, s); options.Listed != nil && !sealed {
 		options.Listed(&h.Mended)
 	}
 	if options.DryRun {
@@ -92,6 +97,7 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		if _, h.Unlisted = c.replay(ctx, id, at, h.note); h.Unlisted == nil {
 			h.Unlisted = h.readOthers(ctx, s, c)
 		}
+		h.readRunsSince(ctx, s)
 	}
 	return &h.Mended, nil
 }
@@ -128,6 +134,12 @@ type tagHistory struct {
 	restored   bool
 	others     []otherHalf // one for each crossing
 	later      [][]File
+	runsSince  []uuid.UUID // the slot's restores since the cut, until readRunsSince has taken them
+}
+
+func newTagHistory(s *source, tag []byte, excerpt *command.Excerpt, run uuid.UUID) *tagHistory {
+	return &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf()}, chain: command.SlotOfTag(tag).Chain(len(s.Chains)), tag: tag,
+		excerpt: excerpt, lastBefore: command.LastSerial(excerpt.State()), requestID: run.String()}
 }
 
 // readArchive notes the entries after the cut that the archive has, and returns where those end.
@@ -157,7 +169,8 @@ func (h *tagHistory) note(effects kv.Batch) error {
 	if h.restored = h.restored || command.RestoresTag(effects, h.tag, h.requestID); h.restored {
 		return nil
 	}
-	if slot, found := command.RestoredSlotIn(effects); found && slot == command.SlotOfTag(h.tag) {
+	if slot, run, found := command.RestoredSlotIn(effects); found && slot == command.SlotOfTag(h.tag) {
+		h.runsSince = append(h.runsSince, run)
 		for i := range h.Crossings {
 			h.Crossings[i].SameRestored = true
 		}
@@ -165,7 +178,7 @@ func (h *tagHistory) note(effects kv.Batch) error {
 	// One that began after the cut and was refunded has moved nothing.
 	if s, found := command.SettlementIn(effects); found && !(s.Refunded && s.Number > h.lastBefore) {
 		if parcel, known := command.ParcelIn(h.excerpt.State(), s.Number); known && bytes.Equal(parcel.HomeTag(), h.tag) {
-			other := otherHalf{name: transferName{h.chain, s.Number}, away: parcel.Away()}
+			other := otherHalf{name: transferName{h.chain, s.Number}, slot: parcel.Away()}
 			switch gives, gets := parcel.HomeLegs(); {
 			case s.Number > h.lastBefore:
 				h.list(Crossing{ID: parcel.ID(), Undone: "home", Steps: parcel.Steps()}, other)

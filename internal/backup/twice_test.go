@@ -60,6 +60,16 @@ func TestADroppedAttemptsListCountsOnlyForAHalfThatIsLost(t *testing.T) {
 	}
 }
 
+func TestATransferThatIsPendingAtALaterCutHasItsHalfThere(t *testing.T) {
+	home, _, number, _ := pendingSwap(t)
+	count := func(tag string, lastBefore command.Serial) int {
+		return len((&tagHistory{tag: []byte(tag), excerpt: home.excerpt, lastBefore: lastBefore}).pending())
+	}
+	if own, others, older := count("a", 0), count("b", 0), count("a", number); own != 1 || others != 0 || older != 0 {
+		t.Errorf("it finds %d of its own, %d of another tag's, and %d from before the cut", own, others, older)
+	}
+}
+
 // Each restore can learn of the transfer only from the one before.
 func TestTwoChainsThatAreLostByTurnsKeepListingATransfer(t *testing.T) {
 	home, away, number, parcel := pendingSwap(t)

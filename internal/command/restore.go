@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/google/uuid"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -324,15 +325,16 @@ func RestoresTag(effects kv.Batch, name []byte, requestID string) bool {
 	return false
 }
 
-// RestoredSlotIn returns the slot of the tag whose restore an entry's effects complete. No other receipt is an OK with no digest.
-func RestoredSlotIn(effects kv.Batch) (_ view.Slot, found bool) {
+// RestoredSlotIn returns the slot of the tag whose restore an entry's effects complete, and its request ID. No other receipt is an OK with no digest.
+func RestoredSlotIn(effects kv.Batch) (_ view.Slot, id uuid.UUID, found bool) {
 	spent := okay.pack(make([]byte, digestLen))
 	for op := range effects.Ops() {
 		if op.Kind == kv.Put && op.Key[0] == kv.SpaceTimed && bytes.Equal(op.Value, spent) {
-			return view.Slot(binary.BigEndian.Uint16(op.Key[len(op.Key)-2:])), true
+			copy(id[:], op.Key[1:])
+			return view.Slot(binary.BigEndian.Uint16(op.Key[len(op.Key)-2:])), id, true
 		}
 	}
-	return 0, false
+	return 0, id, false
 }
 
 // Settled is the last stage of a transfer, as its home chain's entry shows it.

@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A transfer from before a tag's cut may have lost its half to another restore of that tag, whose cut was earlier.
+// The chain keeps nothing of a run but its request ID, so the last six bytes of that are the time of its cut.
+
+// Undone is what other runs have undone before this one's cut. They are known by their slot, so they may have been of another tag.
+type Undone struct {
+	Crossings []Crossing
+	// Unknown says that one had its cut from another backup, or does not name it, as those of earlier releases do not.
+	Unknown bool
+}
+
+func newRun(cut time.Time) uuid.UUID {
+	run := uuid.Must(uuid.NewV7())
+	copy(run[10:], binary.BigEndian.AppendUint64(nil, uint64(cut.UnixMilli()))[2:])
+	return run
+}
+
+func cutOfRun(run uuid.UUID) time.Time {
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(run[8:]) & (1<<48 - 1)))
+}
+
+// readRunBefore sets StillUndone.
+func (h *tagHistory) readRunBefore(ctx context.Context, s *source) error {
+	var last uuid.UUID
+	_, err := s.scanLater(ctx, h.chain, s.Chains[h.chain].Changes, func(effects kv.Batch) error {
+		if slot, run, found := command.RestoredSlotIn(effects); found && slot == command.SlotOfTag(h.tag) {
+			last = run
+		}
+		return ctx.Err()
+	})
+	if err == nil && last != uuid.Nil {
+		h.StillUndone.add(ctx, s, h.tag, last)
+	}
+	return err
+}
+
+// readRunsSince adds to Back.
+func (h *tagHistory) readRunsSince(ctx context.Context, s *source) {
+	for _, run := range h.runsSince {
+		h.Back.add(ctx, s, h.tag, run)
+	}
+	h.runsSince = nil
+}
+
+// add makes a run's list again, from its cut to its own entry or the cut of s, whichever comes first.
+func (u *Undone) add(ctx context.Context, s *source, tag []byte, run uuid.UUID) {
+	cut := cutOfRun(run)
+	if cut.UnixMilli() == s.asOf().UnixMilli() {
+		return
+	}
+	then, err := openSource(ctx, Options{To: cut.Add(time.Millisecond - 1), Identities: s.identities}, s.storage.location)
+	if err != nil {
+		u.Unknown = true
+		return
+	}
+	defer then.close()
+	if then.CutAt.UnixMilli() != cut.UnixMilli() {
+		u.Unknown = true
+		return
+	}
+	id := command.SlotOfTag(tag).Chain(len(s.Chains))
+	between := slices.DeleteFunc(slices.Clone(s.Chains[id].Changes), func(file File) bool { return file.Position.Seq <= then.Chains[id].end().Seq })
+	if len(between) == 0 {
+		return
+	}
+	excerpt, err := then.excerpt(ctx, Options{}, id, tag)
+	if err != nil {
+		u.Unknown = true
+		return
+	}
+	h := newTagHistory(then, tag, excerpt, run)
+	_, err = s.scanLater(ctx, id, between, h.note)
+	u.Unknown = u.Unknown || err != nil
+	known := u.Crossings
+	for _, c := range append(h.Crossings, h.pending()...) {
+		if !slices.ContainsFunc(known, func(k Crossing) bool { return k.ID == c.ID && k.Steps == c.Steps && slices.Equal(k.Keys, c.Keys) }) {
+			u.Crossings = append(u.Crossings, c)
+		}
+	}
+}
+
+// pending returns the tag's transfers that have begun since the cut, and not yet ended. A restore waits for those, and then undoes them.
+func (h *tagHistory) pending() (begun []Crossing) {
+	command.ScanOutbox(h.excerpt.State(), 0, func(number command.Serial, _ view.Slot) bool {
+		if parcel, _ := command.ParcelIn(h.excerpt.State(), number); number > h.lastBefore && bytes.Equal(parcel.HomeTag(), h.tag) {
+			begun = append(begun, Crossing{ID: parcel.ID(), Undone: "home", Steps: parcel.Steps()})
+		}
+		return true
+	})
+	return begun
+}
