@@ -176,6 +176,8 @@ type loss struct {
 	mu sync.Mutex
 	Mended
 	listed map[transferName]bool
+	// standing are the halves that the other chains have of those, by their index in Crossings.
+	standing map[int]otherHalf
 	// receipts are of the transfers that began there later, and the outcomes of those that it had from others.
 	receipts kv.Batch
 	spent    map[transferName]bool // those transfers
@@ -375,6 +377,9 @@ func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(ef
 // note takes another chain's next entry, which it may have had before.
 func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, since *command.Excerpt) error {
 	defer since.Apply(effects)
+	if slot, _, found := command.RestoredSlotIn(effects); found {
+		l.noteRestored(slot)
+	}
 	if d, found := command.DeliveryIn(effects); found && d.Origin == l.chain {
 		l.noteDelivery(other, d)
 	}
@@ -404,6 +409,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 		}
 		if !s.Refunded {
 			t := listedTransfer{Home: other, Away: l.chain, Number: s.Number, Receipt: parcel.DoneReceipt()}
+			l.expectStanding(otherHalf{name: name, slot: command.SlotOfTag(parcel.HomeTag())})
 			l.listHalf(t, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
 		}
 	}
@@ -426,6 +432,9 @@ func (l *loss) noteDelivery(away view.ChainID, d command.Delivered) {
 			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}
 		if !d.Refused {
+			if len(d.Keys) > 0 {
+				l.expectStanding(otherHalf{name: transferName{l.chain, d.Number}, slot: view.SlotOf([]byte(d.Keys[0]))})
+			}
 			l.listHalf(t, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
 		}
 	} else if _, pending := command.ParcelIn(l.excerpt.State(), d.Number); pending {

@@ -9,9 +9,9 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// A tag's restore may say that a transfer's other half stands only if the other player has not been restored since. That shows in the other's chain.
+// A restore may say that a transfer's other half stands only if the other player has not been restored since. That shows in the other's chain.
 
-// otherHalf is the one that the tag's restore leaves alone.
+// otherHalf is the one that a restore leaves alone.
 type otherHalf struct {
 	name transferName
 	// delivered is set for a home half that is known only from its delivery. Otherwise the half is in slot.
@@ -78,6 +78,27 @@ func (h *tagHistory) noteOther(id view.ChainID, crossings map[transferName]int, 
 	if s, found := command.SettlementIn(effects); found { // No home is restored while its transfer is pending.
 		if i, listed := crossings[transferName{id, s.Number}]; listed && h.others[i].delivered != nil {
 			h.Crossings[i].OtherRestored = false
+		}
+	}
+}
+
+// expectStanding comes just before a lost chain lists a transfer.
+func (l *loss) expectStanding(half otherHalf) {
+	if l.standing == nil {
+		l.standing = map[int]otherHalf{}
+	}
+	if !l.listed[half.name] {
+		l.standing[len(l.Crossings)] = half
+	}
+}
+
+// noteRestored takes the restore of a tag in another chain than the lost one.
+func (l *loss) noteRestored(slot view.Slot) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range l.Crossings {
+		if half, found := l.standing[i]; found && half.isIn(slot) {
+			l.Crossings[i].OtherRestored = true
 		}
 	}
 }

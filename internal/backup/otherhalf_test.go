@@ -83,3 +83,30 @@ func TestMissingRecentChangesMayHideAnErasure(t *testing.T) {
 		}
 	}
 }
+
+func TestALostChainsListTellsOfRestoredPlayers(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	ann, bob, cat := s.on(lost, 0, "coins"), s.on(other, 0, "coins"), s.on(other, 1, "coins")
+	s.commit(client.NewTxn().Set(ann, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	give := func(id, from, to string) { must(t, s.store.Transfer(ctx, gift(id, from, to, 1))) }
+	give("sent", ann, bob)
+	give("got", bob, ann)
+	give("another", ann, cat)
+	_, err = backup.RestoreTag(ctx, s.options(), dir, bob)
+	must(t, err)
+	give("sent-later", ann, bob)
+	give("got-later", bob, ann)
+	s.loseChain()
+
+	mended, err := backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+	must(t, err)
+	var lines []string
+	for _, c := range mended.Crossings {
+		lines = append(lines, c.ID+map[bool]string{true: "+other"}[c.OtherRestored])
+	}
+	if got := strings.Join(lines, " "); got != "sent+other got+other another sent-later got-later" {
+		t.Errorf("it lists %q", got)
+	}
+}
