@@ -115,7 +115,7 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 			return backup.RestoreChain(ctx, o, c.Location, *c.Chain, c.Erase)
 		}
 		o.Listed = func(m *backup.Mended) {
-			listed = fmt.Sprint(m.Crossings, m.Unlisted, m.Back)
+			listed = fmt.Sprint(m.Crossings, m.Unlisted, m.Back, m.StillUndone)
 			if printCrossings(m); !c.Check && !m.CutAt.IsZero() {
 				fmt.Printf("Should this run be interrupted, run it again with --to %s, since a newer cut may hide transfers.\n", m.CutAt.UTC().Format(time.RFC3339Nano))
 			}
@@ -133,7 +133,7 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 		fmt.Printf(lostChain, did, *c.Chain, instant(m.AsOf), len(m.Erased))
 	} else {
 		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
-		if listed != fmt.Sprint(m.Crossings, m.Unlisted, m.Back) {
+		if listed != fmt.Sprint(m.Crossings, m.Unlisted, m.Back, m.StillUndone) {
 			if listed != "" {
 				fmt.Println("The list has changed meanwhile, and this one takes its place.")
 			}
@@ -188,7 +188,7 @@ func printUndone(u backup.Undone, heading string) {
 		}
 	}
 	if u.Unknown {
-		fmt.Println("  That run's cut cannot be found in this backup. For its list, repeat it with --check, and with its own backup and --to.")
+		fmt.Println("  That run's cut cannot be found in this backup, and it may have been another player's. For its list, repeat it with --check, and with its own backup and --to.")
 	}
 }
 
@@ -215,7 +215,7 @@ func printCrossings(m *backup.Mended) {
 	}
 	printUndone(m.Back, "This player seems to have been restored since this cut, and that is undone too. "+
 		"So it has its half BACK of each earlier transfer that that run listed. Look again at how those were put right.")
-	printUndone(m.StillUndone, "This player seems to have been restored BEFORE this cut. What that run undid stays undone. "+
+	printUndone(m.StillUndone, "This player seems to have been restored BEFORE this cut. What that run undid stays undone, or is undone AGAIN if a later run had brought it back. "+
 		"Put none of its transfers right twice, but if it was interrupted, it may not have listed them all.")
 	if m.Unlisted != nil {
 		fmt.Printf("That list is INCOMPLETE: %v\n", m.Unlisted)

@@ -38,7 +38,7 @@ type Mended struct {
 	Erased    []string // the keys whose tags were erased before the chain opened
 	Crossings []Crossing
 	// Back is what other restores of the tag, made since the cut, had undone of the time before it.
-	// StillUndone is what its last restore before the cut undid. That is looked for only if no cut was named.
+	// StillUndone is what its last restore before the cut undid. That is looked for only if no cut was named, or there has been a restore since.
 	Back, StillUndone Undone
 	// Unlisted says why there may be more of those. It is nil unless [Options.Partial] is set.
 	Unlisted error

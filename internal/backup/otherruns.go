@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -15,46 +16,58 @@ import (
 )
 
 // A transfer from before a tag's cut may have lost its half to another restore of that tag, whose cut was earlier.
-// The chain keeps nothing of a run but its request ID, so the last six bytes of that are the time of its cut.
+// The chain keeps nothing of a run but its request ID, so that ends with 14 bits of its tag's hash and six bytes for the time of its cut.
 
-// Undone is what other runs have undone before this one's cut. They are known by their slot, so they may have been of another tag.
+// Undone is what other runs have undone before this one's cut.
 type Undone struct {
 	Crossings []Crossing
-	// Unknown says that one had its cut from another backup, or does not name it, as those of earlier releases do not.
+	// Unknown says that one had its cut from another backup, or does not name it, as those of earlier releases do not. It may have been of another tag of the slot.
 	Unknown bool
 }
 
-func newRun(cut time.Time) uuid.UUID {
+func newRun(tag []byte, cut time.Time) uuid.UUID {
 	run := uuid.Must(uuid.NewV7())
+	binary.BigEndian.PutUint16(run[8:], markOf(tag))
 	copy(run[10:], binary.BigEndian.AppendUint64(nil, uint64(cut.UnixMilli()))[2:])
 	return run
 }
+
+// markOf starts with the two bits of a UUID's variant.
+func markOf(tag []byte) uint16 { return 1<<15 | uint16(xxhash.Sum64(tag))>>2 }
+
+func isRunOf(tag []byte, run uuid.UUID) bool { return binary.BigEndian.Uint16(run[8:]) == markOf(tag) }
 
 func cutOfRun(run uuid.UUID) time.Time {
 	return time.UnixMilli(int64(binary.BigEndian.Uint64(run[8:]) & (1<<48 - 1)))
 }
 
-// readRunBefore sets StillUndone.
-func (h *tagHistory) readRunBefore(ctx context.Context, s *source) error {
-	var last uuid.UUID
-	_, err := s.scanLater(ctx, h.chain, s.Chains[h.chain].Changes, func(effects kv.Batch) error {
-		if slot, run, found := command.RestoredSlotIn(effects); found && slot == command.SlotOfTag(h.tag) {
-			last = run
-		}
-		return ctx.Err()
-	})
-	if err == nil && last != uuid.Nil {
-		h.StillUndone.add(ctx, s, h.tag, last)
+// readRuns adds to Back. It sets StillUndone if the operator may not know that the cut has the work of such a run: because
+// it is simply the newest, as when an interrupted command is run again, or because a later run may have brought halves back.
+func (h *tagHistory) readRuns(ctx context.Context, s *source, newest bool) {
+	if !h.hasReadBefore && (newest || len(h.runsSince) > 0) {
+		h.hasReadBefore = true
+		h.readRunBefore(ctx, s)
 	}
-	return err
-}
-
-// readRunsSince adds to Back.
-func (h *tagHistory) readRunsSince(ctx context.Context, s *source) {
 	for _, run := range h.runsSince {
 		h.Back.add(ctx, s, h.tag, run)
 	}
-	h.runsSince = nil
+	h.runsSince, h.Back.Crossings = nil, slices.DeleteFunc(h.Back.Crossings, h.StillUndone.has)
+}
+
+func (h *tagHistory) readRunBefore(ctx context.Context, s *source) {
+	var runs []uuid.UUID
+	_, err := s.scanLater(ctx, h.chain, s.Chains[h.chain].Changes, func(effects kv.Batch) error {
+		if slot, run, found := command.RestoredSlotIn(effects); found && slot == command.SlotOfTag(h.tag) {
+			runs = append(runs, run)
+		}
+		return ctx.Err()
+	})
+	h.StillUndone.Unknown = err != nil
+	for _, run := range slices.Backward(runs) {
+		if h.StillUndone.add(ctx, s, h.tag, run); isRunOf(h.tag, run) {
+			return
+		}
+	}
 }
 
 // add makes a run's list again, from its cut to its own entry or the cut of s, whichever comes first.
@@ -75,7 +88,7 @@ func (u *Undone) add(ctx context.Context, s *source, tag []byte, run uuid.UUID) 
 	}
 	id := command.SlotOfTag(tag).Chain(len(s.Chains))
 	between := slices.DeleteFunc(slices.Clone(s.Chains[id].Changes), func(file File) bool { return file.Position.Seq <= then.Chains[id].end().Seq })
-	if len(between) == 0 {
+	if len(between) == 0 || !isRunOf(tag, run) {
 		return
 	}
 	excerpt, err := then.excerpt(ctx, Options{}, id, tag)
@@ -86,12 +99,11 @@ func (u *Undone) add(ctx context.Context, s *source, tag []byte, run uuid.UUID) 
 	h := newTagHistory(then, tag, excerpt, run)
 	_, err = s.scanLater(ctx, id, between, h.note)
 	u.Unknown = u.Unknown || err != nil
-	known := u.Crossings
-	for _, c := range append(h.Crossings, h.pending()...) {
-		if !slices.ContainsFunc(known, func(k Crossing) bool { return k.ID == c.ID && k.Steps == c.Steps && slices.Equal(k.Keys, c.Keys) }) {
-			u.Crossings = append(u.Crossings, c)
-		}
-	}
+	u.Crossings = append(u.Crossings, slices.DeleteFunc(append(h.Crossings, h.pending()...), u.has)...)
+}
+
+func (u *Undone) has(c Crossing) bool {
+	return slices.ContainsFunc(u.Crossings, func(k Crossing) bool { return k.ID == c.ID && k.Steps == c.Steps && slices.Equal(k.Keys, c.Keys) })
 }
 
 // pending returns the tag's transfers that have begun since the cut, and not yet ended. A restore waits for those, and then undoes them.

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func TestAPlayersListHasWhatOtherRunsUndidBeforeItsCut(t *testing.T) {
@@ -35,6 +37,7 @@ func TestAPlayersListHasWhatOtherRunsUndidBeforeItsCut(t *testing.T) {
 			t.Errorf("%q are back, and %q still undone; want %q and %q", names(m.Back), names(m.StillUndone), back, stillUndone)
 		}
 	}
+	zeroth := a.await(0)
 	give("old", ann, bob)
 	first := a.await(2)
 	give("sent", ann, bob)
@@ -44,11 +47,16 @@ func TestAPlayersListHasWhatOtherRunsUndidBeforeItsCut(t *testing.T) {
 	restore(dir, ann, first, "", "")
 	restore(dir, ann, first, "", "")
 	give("whole", ann, bob)
-	a.await(2)
+	twin := ann
+	for i := 0; twin == ann || view.SlotOf([]byte(twin)) != view.SlotOf([]byte(ann)); i++ {
+		twin = fmt.Sprintf("{twin:%d}", i)
+	}
+	restore(dir, twin, zeroth, "", "")
+	last := a.await(2)
 	a.stop()
-	restore(dir, s.on(0, 1, "coins"), time.Time{}, "", "")
 	restore(dir, ann, time.Time{}, "", "sent got late")
 	restore(dir, ann, second, "sent got", "")
+	restore(dir, ann, last, "whole", "sent got late")
 	s.expectOutput([]string{"has its half BACK", "restored BEFORE this cut", `"late": that run undid`}, "restore", dir, "--tag", ann, "--check")
 	restore(older, ann, time.Time{}, "?", "")
 	restore(dir, ann, first, "?", "")

@@ -40,14 +40,9 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		return nil, unchanged(err)
 	}
 	rows, tombstone, keys := excerpt.Tag()
-	h := newTagHistory(s, tag, excerpt, newRun(s.asOf()))
+	h := newTagHistory(s, tag, excerpt, newRun(tag, s.asOf()))
 	h.Keys = keys
 
-	if options.To.IsZero() { // Whoever runs an interrupted command again may get a newer cut unawares.
-		if err := h.readRunBefore(ctx, s); err != nil {
-			return nil, unchanged(err)
-		}
-	}
 	h.Doubt = s.doubt(ctx, false)
 	sealed := false // by an earlier run, which was interrupted. The chain's feed can then be read only once this one has finished.
 	if !options.DryRun {
@@ -68,7 +63,7 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	if err := h.tolerate(err, options); err != nil {
 		return nil, unchanged(err)
 	}
-	if h.readRunsSince(ctx, s); options.Listed != nil && !sealed {
+	if h.readRuns(ctx, s, options.To.IsZero()); options.Listed != nil && !sealed {
 		options.Listed(&h.Mended)
 	}
 	if options.DryRun {
@@ -97,7 +92,7 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		if _, h.Unlisted = c.replay(ctx, id, at, h.note); h.Unlisted == nil {
 			h.Unlisted = h.readOthers(ctx, s, c)
 		}
-		h.readRunsSince(ctx, s)
+		h.readRuns(ctx, s, options.To.IsZero())
 	}
 	return &h.Mended, nil
 }
@@ -134,7 +129,9 @@ type tagHistory struct {
 	restored   bool
 	others     []otherHalf // one for each crossing
 	later      [][]File
-	runsSince  []uuid.UUID // the slot's restores since the cut, until readRunsSince has taken them
+	runsSince  []uuid.UUID // the slot's restores since the cut, until readRuns has taken them
+
+	hasReadBefore bool
 }
 
 func newTagHistory(s *source, tag []byte, excerpt *command.Excerpt, run uuid.UUID) *tagHistory {
