@@ -1,6 +1,6 @@
 # A start with clocks that were behind deleted the feed's files
 
-Script: `clocks_slow_start_drops_files`. **Fixed.**
+Scripts: `clocks_slow_start_drops_files`, `clocks_slow_start_deletes_feed`. **Fixed.**
 
 - **Found by** looking for more of [clocks_slow_start_breaks_feed](clocks_slow_start_breaks_feed.md). `96b4ed3` has it too.
 - **How it showed.** After a planned stop, all nodes started two days behind, and were then set right. No member had the purchases of the last minute.

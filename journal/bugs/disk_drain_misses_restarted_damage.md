@@ -1,6 +1,6 @@
 # After a restart, a drain and status did not know of a value that was still wanted
 
-Script: `disk_drain_misses_restarted_damage`. **Fixed.**
+Scripts: `disk_drain_misses_restarted_damage`, `disk_drain_forgets_damage_at_restart`. **Fixed.**
 
 - **Found by** independent testing of `96b4ed3`, against the fix for [disk_drain_calls_last_copy_empty](disk_drain_calls_last_copy_empty.md).
 - **How it showed.** The members that lacked a save were restarted. Status had no problem, and `picket node drain` called the node with the only good copy empty.

@@ -1,6 +1,6 @@
 # A final "sold out" while the unit stayed in stock
 
-Script: `known_false_sold_out`. **Partly fixed.**
+Scripts: `known_false_sold_out`, `economy_claim_refused_in_failover`. **Partly fixed.**
 
 - **Found by** the project's own documents, and then shown by independent testing.
 - **How it showed.** A claimant who could not pay held the last unit, with the drop as home. One who could, with the player as home, was refused for lack of stock.

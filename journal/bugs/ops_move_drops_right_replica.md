@@ -1,6 +1,6 @@
 # A move dropped the right one of two replicas that were known to differ
 
-Script: `ops_move_drops_right_replica`. **Fixed.**
+Scripts: `ops_move_drops_right_replica`, `ops_repair_drops_right_replica`. **Fixed.**
 
 - **Found by** independent testing of `96b4ed3`.
 - **How it showed.** Bad memory changed balances on one of two replicas, and the scrub said that neither was a majority. Two nodes were then added. Evening out copied some chains from the wrong replica, dropped the right one, and so ended the alert.
