@@ -10,4 +10,4 @@ Scripts: `ops_move_drops_right_replica`, `ops_repair_drops_right_replica`. **Fix
   That is done once for a chain, until the file is moved away. A member with no room for it logs an error, and tries again at each scrub. The right value is kept, but only an operator can tell which it is.
 - **Test.** `TestD7AChainWhoseReplicasDifferWithNoMajorityIsNotMoved` in `internal/plan`, `TestADisputedStateIsKeptOnceAndOutlastsItsCopy` in `internal/store`, and `TestReplicasThatDifferWithNoMajorityAreSetAside` in `internal/backup`.
 - **Cost.** A drain of such a chain's member waits until a scrub has seen the replicas agree. Nor does the chain leave a nearly full node meanwhile.
-  Each member holds a text copy of the chain, and `picket purge` fails until that is removed. Nodes have one new request, which an earlier release refuses harmlessly.
+  Each member holds a text copy of the chain, and `picket purge` fails until that is removed. Nodes have one new request, which an earlier release refuses harmlessly. Its members keep no such copy, and nor does any while it heads the chain.
