@@ -362,3 +362,16 @@ func TestAFileFromTheFutureGoesAfterTheRetention(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesExpireThoughNoTimeIsEverAgreed(t *testing.T) {
+	opts := feedOptions(vfs.NewMem(), 64<<20)
+	opts.Feed.Retention = 50 * time.Millisecond
+	s := open(t, opts)
+	defer s.Close()
+	s.commitMore(0, nil, 5, 2*time.Hour)
+	must(t, s.flush())
+	time.Sleep(opts.Feed.Retention)
+	if s.feed.Trim(); s.FeedSize() > 0 {
+		t.Errorf("%d bytes outlast the retention", s.FeedSize())
+	}
+}
