@@ -19,7 +19,11 @@ type Range struct {
 }
 
 // Known is what this release reads and writes. Lower numbers were those of the releases that had no levels.
-var Known = Range{Oldest: 5, Newest: 8}
+var Known = Range{Oldest: 5, Newest: 9}
+
+// Nine is the one level of all that this release adds to messages and files. Below it, a process writes and sends
+// only what a release of format 8 understands, so that the cluster can be rolled back.
+const Nine Level = 9
 
 // ViewSizes is the level from which a view may carry its own replicas and min-replicas (L8).
 const ViewSizes Level = 6
