@@ -53,7 +53,7 @@ func (x *execution) runAway(t *transfer) error {
 
 // HeldGoods names the goods for which the last Execute has left a delivery waiting, if it has.
 func (r *Request) HeldGoods() (goods string, waits bool) {
-	if l := r.transfer.lacking; l != nil {
+	if l := r.asTransfer().lacking; l != nil {
 		return string(l.escrowField()), true
 	}
 	return "", false

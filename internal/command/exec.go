@@ -39,7 +39,8 @@ func watch(x *execution, c call) result {
 
 // transaction is a parsed PICKET.EXEC.
 type transaction struct {
-	versions []kv.Version // of the Request's first keys
+	watched  [][]byte
+	versions []kv.Version // of the watched keys
 	queued   []queued
 	txns     int
 	write    bool
@@ -65,7 +66,7 @@ func (r *Request) parseExec(words [][]byte) error {
 	if words = words[1:]; !ok || watched < 0 || watched > int64(len(words)/2) || len(words) == 0 {
 		return errSyntax
 	}
-	r.exec = &transaction{write: watched > 0}
+	t := &transaction{write: watched > 0}
 	for range watched {
 		version, ok := parseInt(words[1])
 		if !ok || version < 0 {
@@ -74,26 +75,28 @@ func (r *Request) parseExec(words [][]byte) error {
 		if err := r.addKey(words[0]); err != nil {
 			return err
 		}
-		r.exec.versions, words = append(r.exec.versions, kv.Version(version)), words[2:]
+		t.versions, words = append(t.versions, kv.Version(version)), words[2:]
 	}
+	t.watched = r.keys
 	for len(words) > 0 {
 		command, rest, err := cutStep(words)
 		if err != nil {
 			return err
 		}
-		q, err := r.parseQueued(command)
+		q, err := r.parseQueued(t, command)
 		if err != nil {
 			return err
 		}
-		r.exec.queued, words = append(r.exec.queued, q), rest
-		r.exec.write = r.exec.write || q.txn != nil || q.write
+		t.queued, words = append(t.queued, q), rest
+		t.write = t.write || q.txn != nil || q.write
 	}
+	r.body = t
 	return nil
 }
 
-func (r *Request) parseQueued(words [][]byte) (q queued, err error) {
+func (r *Request) parseQueued(t *transaction, words [][]byte) (q queued, err error) {
 	if Is(words[0], ReplyName) && len(words) == 2 {
-		r.exec.internal = true
+		t.internal = true
 		return queued{call: call{spec: &replySpec, args: words[1:]}}, nil
 	}
 	if !MayQueue(words[0]) {
@@ -102,7 +105,7 @@ func (r *Request) parseQueued(words [][]byte) (q queued, err error) {
 		q.call, err = r.parseCall(s, words[1:])
 		return q, err
 	}
-	if r.exec.txns++; r.exec.txns > maxQueuedTxns {
+	if t.txns++; t.txns > maxQueuedTxns {
 		return q, errTooManyTxns
 	}
 	q.txn = new(Request)
@@ -126,25 +129,27 @@ func MayQueue(name []byte) bool {
 // Erases reports whether the request is a TXN of TAGERASE. That may not be part of an EXEC either, whose other TXNs it would hide from the feed.
 func (r *Request) Erases() bool { return len(r.txn.steps) == 1 && r.txn.steps[0].wholeTag }
 
-// runExec appends the reply to an EXEC. As in Redis, a command that fails does not stop the others.
+func (t *transaction) isWrite() bool { return t.write }
+
+// run appends the reply to an EXEC. As in Redis, a command that fails does not stop the others.
 // But the limits on a request bind them all together, and beyond one of those nothing is applied.
-func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
-	for i, version := range r.exec.versions {
+func (t *transaction) run(x *execution, p Protocol, out []byte) []byte {
+	for i, version := range t.versions {
 		if version >= x.turn.Watches.VersionOf(x.turn.Position) { // It is not of this log.
 			return AppendNullArray(out, p)
 		}
 		// All that the draft can hold so far is the removal of what has just been found expired.
-		if !x.turn.Watches.Unchanged(r.keys[i], version) || x.draft.overlay.Touches(r.keys[i]) {
+		if !x.turn.Watches.Unchanged(t.watched[i], version) || x.draft.overlay.Touches(t.watched[i]) {
 			return AppendNullArray(out, p)
 		}
 	}
 	start, before := x.spilled+len(out), x.savepoint()
-	out = AppendArray(out, len(r.exec.queued))
-	for _, q := range r.exec.queued {
+	out = AppendArray(out, len(t.queued))
+	for _, q := range t.queued {
 		switch {
 		case q.txn != nil:
-			out = x.run(q.txn, p, out)
-		case r.exec.write && !q.write:
+			out = q.txn.body.run(x, p, out)
+		case t.write && !q.write:
 			out = x.readAmongWrites(q.call, p, out)
 		default:
 			out = x.spill(x.runCall(q.call, p, out))
@@ -152,7 +157,7 @@ func (x *execution) runExec(r *Request, p Protocol, out []byte) []byte {
 		if !isLimit(x.err) {
 			x.err = nil
 		}
-		if r.exec.write {
+		if t.write {
 			x.checkDraft(len(out) - start)
 		}
 		if x.err != nil {

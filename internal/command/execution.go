@@ -82,19 +82,6 @@ func (x *execution) finishWrite() kv.Batch {
 	return effects
 }
 
-// run appends the reply to a request.
-func (x *execution) run(r *Request, p Protocol, out []byte) []byte {
-	switch {
-	case r.transfer != nil:
-		return r.transfer.stage(x, r.transfer).encode(out, p)
-	case r.exec != nil:
-		return x.runExec(r, p, out)
-	case r.isTxn():
-		return x.runTxn(&r.txn, p, out)
-	}
-	return x.runCall(r.call, p, out)
-}
-
 // runCall appends the reply to one command, and undoes that command if it fails.
 func (x *execution) runCall(c call, p Protocol, out []byte) []byte {
 	start, before := x.spilled+len(out), x.savepoint()

@@ -200,31 +200,46 @@ func (x *execution) raiseFloor(origin view.ChainID, to Serial) {
 }
 
 // IsTransfer reports whether the request is a client's TRANSFER.
-func (r *Request) IsTransfer() bool { return r.transfer != nil && !r.transfer.internal }
+func (r *Request) IsTransfer() bool {
+	t := r.asTransfer()
+	return t != nil && !t.internal
+}
 
 // IsDelivery reports whether the request is a courier's Delivery.
 func (r *Request) IsDelivery() bool {
-	return r.transfer != nil && r.transfer.internal && !r.transfer.settles()
+	t := r.asTransfer()
+	return t != nil && t.internal && !t.settles()
 }
 
 // IsInternal reports whether only a node may send the request.
 func (r *Request) IsInternal() bool {
-	return r.transfer != nil && r.transfer.internal || r.exec != nil && r.exec.internal
+	switch b := r.body.(type) {
+	case *transfer:
+		return b.internal
+	case *transaction:
+		return b.internal
+	}
+	return false
 }
 
 // AwaitsOutcome reports whether the last Execute left a transfer pending whose caller wants to hear its outcome.
 func (r *Request) AwaitsOutcome() bool {
-	return r.transfer != nil && r.transfer.waits && r.transfer.found == stillPending
+	t := r.asTransfer()
+	return t != nil && t.waits && t.found == stillPending
 }
 
 // HasOutcome reports whether the last Execute replied with how the transfer ended.
-func (r *Request) HasOutcome() bool { return r.transfer.found == ended }
+func (r *Request) HasOutcome() bool { return r.asTransfer().found == ended }
 
 // ForgetOutcome has both of those say no until a TRANSFER has been executed again.
-func (r *Request) ForgetOutcome() { r.transfer.found = nothingFound }
+func (r *Request) ForgetOutcome() {
+	if t := r.asTransfer(); t != nil {
+		t.found = nothingFound
+	}
+}
 
 // TransferID is the same for a TRANSFER, its repeats and its Settlement.
-func (r *Request) TransferID() string { return string(r.transfer.receiptKey) }
+func (r *Request) TransferID() string { return string(r.asTransfer().receiptKey) }
 
 // Refunds reports whether the request is the Settlement of a transfer that was refused.
-func (r *Request) Refunds() bool { return r.transfer.outcome.kind == resultError }
+func (r *Request) Refunds() bool { return r.asTransfer().outcome.kind == resultError }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"iter"
 	"math"
 	"slices"
 
@@ -29,7 +28,7 @@ func (r *Request) PutOff() error { return r.putOff }
 // runByLoneClock is runWrite for a head that may not expire anything (E1).
 func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
 	// A WATCH shows nothing, and a settlement pays into nothing that has a deadline.
-	if r.call.spec == &watchSpec || r.transfer != nil && r.transfer.settles() {
+	if r.isWatch() || r.isSettlement() {
 		return x.runWrite(r, p, out)
 	}
 	start := len(out)
@@ -39,9 +38,8 @@ func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
 			return out
 		}
 	}
-	if x.rollBack(savepoint{}); r.transfer != nil {
-		r.ForgetOutcome()
-	}
+	x.rollBack(savepoint{})
+	r.ForgetOutcome()
 	r.putOff = ErrMayBeDue
 	return AppendError(out[:start], ErrMayBeDue.Error())
 }
@@ -84,26 +82,21 @@ func (x *execution) runWhenOverdue(r *Request, p Protocol, out []byte) []byte {
 		// The request's listings and roll-backs have to go through the deletions too. If that was too much, the next try is rid of them.
 		// It gets only one such try, since the excess may be its own, and more may run out each time. A settlement needs none.
 		out = x.runWrite(r, p, out)
-		if expiry.ops == 0 || !x.overworked || r.excused || r.transfer != nil && r.transfer.settles() {
+		if expiry.ops == 0 || !x.overworked || r.excused || r.isSettlement() {
 			return out
 		}
 		r.excused = true
 	}
-	if x.rollBack(expiry); r.transfer != nil {
-		r.ForgetOutcome()
-	}
+	x.rollBack(expiry)
+	r.ForgetOutcome()
 	r.putOff = ErrStillExpiring
 	return AppendError(out[:start], ErrStillExpiring.Error())
 }
 
 // expireOverdue reports whether all that the request could see of what is due has gone.
 func (x *execution) expireOverdue(r *Request) bool {
-	for s := range x.sights(r) {
-		if !x.expireSight(s) {
-			return r.call.spec == &watchSpec // A WATCH shows nothing. What is left will only trip it.
-		}
-	}
-	return true
+	// A WATCH shows nothing. What is left will only trip it.
+	return r.body.sights(x, x.expireSight) || r.isWatch()
 }
 
 // sight is what one command can see of a key: all of it, or if names is not nil, only those fields of a hash.
@@ -137,29 +130,20 @@ func (x *execution) expireSight(s sight) bool {
 	return !isDue(x.getTime(s.key, alarmField))
 }
 
-// sights yields those of the commands that the request is going to run.
-func (x *execution) sights(r *Request) iter.Seq[sight] {
-	return func(yield func(sight) bool) {
-		switch {
-		case r.transfer != nil:
-			x.transferSights(r.transfer, yield)
-		case r.exec != nil:
-			for _, watched := range r.keys[:len(r.exec.versions)] {
-				if !yield(sight{key: watched}) {
-					return
-				}
-			}
-			for _, q := range r.exec.queued {
-				if !q.sights(yield) || q.txn != nil && !x.txnSights(&q.txn.txn, yield) {
-					return
-				}
-			}
-		case r.isTxn():
-			x.txnSights(&r.txn, yield)
-		default:
-			r.call.sights(yield)
+func (c *plain) sights(_ *execution, yield func(sight) bool) (more bool) { return c.call.sights(yield) }
+
+func (t *transaction) sights(x *execution, yield func(sight) bool) (more bool) {
+	for _, key := range t.watched {
+		if !yield(sight{key: key}) {
+			return false
 		}
 	}
+	for _, q := range t.queued {
+		if !q.sights(yield) || q.txn != nil && !q.txn.body.sights(x, yield) {
+			return false
+		}
+	}
+	return true
 }
 
 // isRepeat reports whether a request is answered by its ID alone.
@@ -168,7 +152,7 @@ func (x *execution) isRepeat(receiptKey []byte) bool {
 	return seen || expired(x.state, receiptKey)
 }
 
-func (x *execution) txnSights(t *txn, yield func(sight) bool) (more bool) {
+func (t *txn) sights(x *execution, yield func(sight) bool) (more bool) {
 	if x.isRepeat(t.receiptKey) {
 		return true
 	}
@@ -180,11 +164,12 @@ func (x *execution) txnSights(t *txn, yield func(sight) bool) (more bool) {
 	return true
 }
 
-func (x *execution) transferSights(t *transfer, yield func(sight) bool) {
+func (t *transfer) sights(x *execution, yield func(sight) bool) (more bool) {
 	if !t.internal && x.isRepeat(t.receiptKey) {
-		return
+		return true
 	}
-	for i, more := 0, true; more && i < len(t.here.legs); i++ {
+	more = true
+	for i := 0; more && i < len(t.here.legs); i++ {
 		switch l := &t.here.legs[i]; {
 		case l.goods != nil && l.goods.hasItem && l.goods.hasCount: // a hash's field
 			more = yield(sight{l.key, [][]byte{l.goods.item}})
@@ -194,6 +179,7 @@ func (x *execution) transferSights(t *transfer, yield func(sight) bool) {
 			more = l.step.sights(yield)
 		}
 	}
+	return more
 }
 
 func (c call) sights(yield func(sight) bool) (more bool) {

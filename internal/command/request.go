@@ -14,18 +14,16 @@ import (
 )
 
 // Request is a parsed command on one slot. The zero Request is ready for Parse,
-// and reusing one saves every allocation. It is not safe for concurrent use.
+// and reusing one saves every allocation. It must not be copied, and is not safe for concurrent use.
 type Request struct {
 	slot  view.Slot
 	keys  [][]byte // kv keys, which point into arena
 	arena []byte
 	words int
 
-	call call // the command, unless this is a TXN or an EXEC
-	txn  txn
-	exec *transaction
-	// transfer is set if this is a stage of one, and overrules the others.
-	transfer *transfer
+	body  body
+	plain plain // the body, if the request is one command
+	txn   txn   // the body, if the request is a TXN
 
 	putOff  error
 	excused bool // it has been put off for visiting too many members: see runWhenOverdue
@@ -51,13 +49,13 @@ const maxKeptArena = 16 << 10
 // Parse checks all that can be checked without the state. The error's text is
 // the reply. args, which has at least the command's name, must stay unchanged
 // for as long as the Request is used.
-func (r *Request) Parse(args [][]byte) (err error) {
+func (r *Request) Parse(args [][]byte) error {
 	if cap(r.arena) > maxKeptArena {
 		*r = Request{}
 	}
-	r.keys, r.arena, r.call, r.txn.steps = r.keys[:0], r.arena[:0], call{}, r.txn.steps[:0]
+	r.keys, r.arena, r.plain, r.txn.steps = r.keys[:0], r.arena[:0], plain{}, r.txn.steps[:0]
 
-	r.words, r.exec, r.transfer, r.sink, r.excused = len(args), nil, nil, nil, false
+	r.words, r.body, r.sink, r.excused = len(args), nil, nil, false
 	size := 0
 	for _, arg := range args {
 		size += len(arg)
@@ -66,8 +64,7 @@ func (r *Request) Parse(args [][]byte) (err error) {
 	case size > MaxRequest:
 		return errRequestTooLarge
 	case spec != nil:
-		r.call, err = r.parseCall(spec, args[1:])
-		return err
+		return r.parsePlain(spec, args[1:])
 	case Is(args[0], "txn"):
 		return r.parseTxn(args[1:])
 	case Is(args[0], "fcall"):
@@ -79,8 +76,7 @@ func (r *Request) Parse(args [][]byte) (err error) {
 	case Is(args[0], "outcome"):
 		return r.parseOutcome(args[1:])
 	case Is(args[0], WatchName):
-		r.call, err = r.parseCall(&watchSpec, args[1:])
-		return err
+		return r.parsePlain(&watchSpec, args[1:])
 	case Is(args[0], ExecName):
 		return r.parseExec(args[1:])
 	default:
@@ -139,22 +135,20 @@ func (r *Request) addKey(name []byte) error {
 func (r *Request) Slot() view.Slot { return r.slot }
 
 // IsWrite reports whether the request may change the state, and so belongs on the head.
-func (r *Request) IsWrite() bool {
-	if r.exec != nil {
-		return r.exec.write
-	}
-	return r.isTxn() || r.call.write
-}
+func (r *Request) IsWrite() bool { return r.body.isWrite() }
 
 // HasID reports whether the request is a TXN or a TRANSFER, which may be sent any number of times.
-func (r *Request) HasID() bool { return r.isTxn() }
+func (r *Request) HasID() bool { return r.isTxn() || r.asTransfer() != nil }
 
-func (r *Request) isTxn() bool { return r.call.spec == nil && r.exec == nil }
+func (r *Request) isTxn() bool {
+	_, is := r.body.(*txn)
+	return is
+}
 
 // Keys returns the kv keys of the data that the request reads, a TXN's receipt
 // included, or nil if it may read any. They are valid until the next Parse.
 func (r *Request) Keys() [][]byte {
-	if r.call.spec != nil && r.call.wholeTag {
+	if r.plain.spec != nil && r.plain.wholeTag {
 		return nil
 	}
 	return r.keys
@@ -162,7 +156,7 @@ func (r *Request) Keys() [][]byte {
 
 // NamedKeys is Keys without a TXN's receipt, which no read asks for: OUTCOME is for transfers.
 func (r *Request) NamedKeys() [][]byte {
-	if r.isTxn() && r.transfer == nil && len(r.keys) > 0 {
+	if r.isTxn() && len(r.keys) > 0 {
 		return r.keys[1:]
 	}
 	return r.Keys()
@@ -170,10 +164,10 @@ func (r *Request) NamedKeys() [][]byte {
 
 // Group returns that of the keys which a request takes if it is for a whole tag, and so has no Keys.
 func (r *Request) Group() (_ kv.Group, ok bool) {
-	if r.call.spec == nil || !r.call.wholeTag {
+	if r.plain.spec == nil || !r.plain.wholeTag {
 		return kv.Group{}, false
 	}
-	return kv.GroupOf(r.call.key()), true
+	return kv.GroupOf(r.plain.key()), true
 }
 
 // Read runs a request that is not a write, and appends its reply to out.
@@ -195,7 +189,7 @@ func (r *Request) read(state kv.Reader, turn kv.Turn, clock kv.Clock, p Protocol
 	if clock == nil { // It has followed a write to the head.
 		x.workLimit = maxWork
 	}
-	out = x.run(r, p, out)
+	out = r.body.run(x, p, out)
 	x.begin(nil, kv.Turn{}, nil)
 	return out
 }
@@ -241,5 +235,5 @@ func (x *execution) runWrite(r *Request, p Protocol, out []byte) []byte {
 	if x.turn.FullMember != "" {
 		return x.runWhenFull(r, x.turn.FullMember, p, out)
 	}
-	return x.run(r, p, out)
+	return r.body.run(x, p, out)
 }

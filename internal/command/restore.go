@@ -241,7 +241,7 @@ func DeliverRestored(state kv.Reader, turn kv.Turn, chain view.ChainID, number S
 	if err != nil {
 		return nil, nil, err
 	}
-	return effects, settlement.transfer.outcome.pack(nil), nil
+	return effects, settlement.asTransfer().outcome.pack(nil), nil
 }
 
 // SettleRestored settles a transfer, if it is still in the outbox. With no outcome it

@@ -10,24 +10,23 @@ var deleters = []string{"del", "unlink", "hdel", "srem", "xtrim", "tagerase"}
 // again, and a receipt keeps what its TXN took. So they go on only while half of the reserve is left.
 var removers = []string{"getdel", "spop", "expire", "pexpire", "expireat", "pexpireat", "hexpire", "hpexpire", "hexpireat", "hpexpireat"}
 
-// mayAddData reports whether the request is one that a nearly full disk refuses, if it has any effect.
-func (r *Request) mayAddData(exhausted bool) bool {
-	adds := func(c call) bool {
-		return c.write && !slices.Contains(deleters, c.name) && (exhausted || !slices.Contains(removers, c.name))
-	}
-	switch {
-	case r.transfer != nil:
-		return !r.transfer.settles() // Goods that have been taken must get back to someone.
-	case r.exec != nil:
-		return slices.ContainsFunc(r.exec.queued, func(q queued) bool {
-			return q.txn != nil && q.txn.mayAddData(exhausted) || q.txn == nil && adds(q.call)
-		})
-	case r.isTxn():
-		return slices.ContainsFunc(r.txn.steps, func(s step) bool { return adds(s.call) }) ||
-			!slices.ContainsFunc(r.txn.steps, func(s step) bool { return s.write })
-	}
-	return adds(r.call)
+func (c call) mayAddData(exhausted bool) bool {
+	return c.write && !slices.Contains(deleters, c.name) && (exhausted || !slices.Contains(removers, c.name))
 }
+
+func (t *txn) mayAddData(exhausted bool) bool {
+	return slices.ContainsFunc(t.steps, func(s step) bool { return s.mayAddData(exhausted) }) ||
+		!slices.ContainsFunc(t.steps, func(s step) bool { return s.write })
+}
+
+func (t *transaction) mayAddData(exhausted bool) bool {
+	return slices.ContainsFunc(t.queued, func(q queued) bool {
+		return q.txn != nil && q.txn.body.mayAddData(exhausted) || q.txn == nil && q.mayAddData(exhausted)
+	})
+}
+
+// mayAddData lets a settlement through, since goods that have been taken must get back to someone.
+func (t *transfer) mayAddData(bool) bool { return !t.settles() }
 
 func (t *transfer) settles() bool { return t.internal && len(t.outcome.text) > 0 }
 
@@ -35,11 +34,10 @@ func (t *transfer) settles() bool { return t.internal && len(t.outcome.text) > 0
 // it, so one that changes nothing gets its usual reply. That is how a repeated TXN still gets its first.
 func (x *execution) runWhenFull(r *Request, member string, p Protocol, out []byte) []byte {
 	start, before := len(out), x.savepoint()
-	if out = x.run(r, p, out); x.savepoint() == before || !r.mayAddData(x.turn.Exhausted) {
+	if out = r.body.run(x, p, out); x.savepoint() == before || !r.body.mayAddData(x.turn.Exhausted) {
 		return out
 	}
-	if x.rollBack(before); r.transfer != nil {
-		r.ForgetOutcome()
-	}
+	x.rollBack(before)
+	r.ForgetOutcome()
 	return AppendError(out[:start], "NOSPACE the disk of node "+member+" is nearly full, so this attempt was not applied; reads and deletes still work")
 }

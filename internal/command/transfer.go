@@ -39,6 +39,12 @@ func (r result) is(status result) bool {
 	return r.kind == status.kind && bytes.Equal(r.text, status.text)
 }
 
+func (t *transfer) isWrite() bool { return true }
+
+func (t *transfer) run(x *execution, p Protocol, out []byte) []byte {
+	return t.stage(x, t).encode(out, p)
+}
+
 // take is the first stage (T1). Like a TXN, it runs only if its ID is new.
 func (x *execution) take(t *transfer) result {
 	t.found = nothingFound
@@ -296,14 +302,14 @@ func (x *execution) place(t *transfer, name []byte, l *leg, beside func(key []by
 var outcomeSpec = spec{name: "outcome", args: "kv", single: outcomeOf}
 
 // parseOutcome parses what follows the name in: OUTCOME key request-id
-func (r *Request) parseOutcome(args [][]byte) (err error) {
-	if r.call, err = r.parseCall(&outcomeSpec, args); err != nil {
+func (r *Request) parseOutcome(args [][]byte) error {
+	if err := r.parsePlain(&outcomeSpec, args); err != nil {
 		return err
 	} else if len(args[1]) == 0 || len(args[1]) > MaxID {
 		return errIDLength
 	}
 	r.keys = append(r.keys[:0], appendReceiptKey(nil, r.slot, args[1]), horizonKey)
-	r.call.keys = r.keys
+	r.plain.keys = r.keys
 	return nil
 }
 

@@ -96,7 +96,7 @@ func (r *Request) parseTransfer(args [][]byte) error {
 
 // stage makes the request one stage of a transfer.
 func (r *Request) stage(t *transfer, run func(*execution, *transfer) result, h *half) {
-	t.stage, t.here, r.transfer, r.slot, r.keys = run, h, t, h.slot, append(r.keys[:0], h.keys...)
+	t.stage, t.here, r.body, r.slot, r.keys = run, h, t, h.slot, append(r.keys[:0], h.keys...)
 }
 
 func newTransfer(args [][]byte) (*transfer, error) {

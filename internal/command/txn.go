@@ -64,6 +64,7 @@ func (r *Request) parseTxn(args [][]byte) error {
 		}
 		r.txn.steps, words = append(r.txn.steps, step), rest
 	}
+	r.body = &r.txn
 	r.digestSteps()
 	return r.txn.findTags()
 }
@@ -101,6 +102,10 @@ func (r *Request) parseStep(words [][]byte) (s step, err error) {
 
 // inStep keeps the error's start, which is what clients match on. Steps count from 1.
 func inStep(number int, err error) error { return fmt.Errorf("%w (TXN step %d)", err, number) }
+
+func (t *txn) isWrite() bool { return true }
+
+func (t *txn) run(x *execution, p Protocol, out []byte) []byte { return x.runTxn(t, p, out) }
 
 // runTxn appends the reply to a TXN, which it runs only if its ID is new.
 func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
