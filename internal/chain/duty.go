@@ -3,7 +3,6 @@ package chain
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -69,21 +68,16 @@ func (r *Replica) doDuties() {
 // turn describes the entry that the head would make now.
 func (r *Replica) turn() kv.Turn {
 	next := view.Position{View: r.view.Number, Seq: r.log.last().Seq + 1}
-	return kv.Turn{Position: next, Time: r.gate.ChainTime(r.now), Steady: r.now, Budget: &r.budget,
+	return kv.Turn{Position: next, Time: r.gate.ChainTime(r.now), Steady: r.now, Budget: &r.budget, Format: r.settings.Format,
 		LoneClock: !r.clock.reliable(), TimeUnknown: r.timeUnknown(), Latest: r.latestTime()}
 }
 
 // clientsTurn also says whether a duty has work left, and whether a disk is nearly full.
 func (r *Replica) clientsTurn() kv.Turn {
-	if r.settings.Format >= format.WatchViews {
-		r.watches.UseViews()
-	}
 	turn := r.turn()
 	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
 	turn.FullMember, turn.Exhausted = r.fullMember()
-	if r.settings.Format >= format.Labels {
-		turn.Chains = r.settings.Chains
-	}
+	turn.Chains = r.settings.Chains
 	return turn
 }
 

@@ -165,19 +165,13 @@ func TestAWatchDoesNotOutliveItsChainsLog(t *testing.T) {
 		return strings.Trim(string(reply), ":\r\n")
 	}
 	var lost kv.Watches
-	lost.UseViews()
 	exec := execOf([]string{"{t}a", at(&lost, 3, 200, WatchName, "{t}a")}, []string{"SET", "{t}a", "900"})
-	for _, knowsFormat := range []bool{true, false} {
-		var restored kv.Watches
-		if knowsFormat {
-			restored.UseViews()
-		}
-		at(&restored, 5, 10, WatchName, "{t}a")
-		at(&restored, 5, 10, "SET", "{t}a", "400")
-		for _, seq := range []view.Seq{11, 300} {
-			if got := at(&restored, 5, seq, exec...); got != "*-1" {
-				t.Errorf("at entry %d of the restored chain, the EXEC gets %q", seq, got)
-			}
+	var restored kv.Watches
+	at(&restored, 5, 10, WatchName, "{t}a")
+	at(&restored, 5, 10, "SET", "{t}a", "400")
+	for _, seq := range []view.Seq{11, 300} {
+		if got := at(&restored, 5, seq, exec...); got != "*-1" {
+			t.Errorf("at entry %d of the restored chain, the EXEC gets %q", seq, got)
 		}
 	}
 }

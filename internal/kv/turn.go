@@ -3,6 +3,7 @@ package kv
 import (
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -49,7 +50,9 @@ type Turn struct {
 	FullMember string
 	// Exhausted says that half of its reserve is gone too. The write may then only delete.
 	Exhausted bool
-	// Chains is how many the cluster has, if its format gives transfers labels (T7).
+	// Format is the level that the cluster uses, as far as this head has heard (U1).
+	Format format.Level
+	// Chains is how many the cluster has, for the labels of transfers (T7).
 	Chains  int
 	Budget  *Budget
 	Watches *Watches

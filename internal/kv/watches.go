@@ -19,21 +19,14 @@ const WatchesKept = 8192
 // The zero Watches is empty. It is not safe for concurrent use.
 type Watches struct {
 	recent, older map[uint64]Version // a key is in at most one
-	withViews     bool
 }
 
 // Version stands for a position in the log. Later ones are higher.
 type Version uint64
 
-// UseViews puts the view in each Version from now on. A chain that is restored counts its entries
-// afresh, but not its views. So all that it then does is later than a WATCH from before.
-func (w *Watches) UseViews() { w.withViews = true }
-
-// VersionOf returns a position's.
+// VersionOf returns a position's. A chain that is restored counts its entries afresh, but not its views.
+// So all that it then does is later than a WATCH from before.
 func (w *Watches) VersionOf(p view.Position) Version {
-	if !w.withViews {
-		return Version(p.Seq)
-	}
 	return Version(p.View)<<36 + Version(p.Seq) // A Seq that outgrows its bits keeps the order.
 }
 
