@@ -20,29 +20,27 @@ const recountPage = 1000
 
 // Recount is how far that has got.
 type Recount struct {
-	// Final says that no such release could be the head any more when it began.
-	Final bool
 	// Next is the kv key to go on from. It is empty at the end.
 	Next []byte
 }
 
 // NewRecount returns one that has yet to see any key.
-func NewRecount(state kv.Reader, final bool) Recount {
+func NewRecount(state kv.Reader) Recount {
 	if Size(state) == 0 {
-		return Recount{Final: final}
+		return Recount{}
 	}
-	return Recount{final, []byte{kv.SpaceData}}
+	return Recount{[]byte{kv.SpaceData}}
 }
 
-// stamp changes with each restore, which may bring such hashes back.
+// stamp changes with each restore, which may bring such hashes back. A count that began
+// before format 7, while a head could still log half of an expiry, has false in place of true, and so begins again.
 func (r Recount) stamp(state kv.Reader) []byte {
 	restored := kv.RestorationOf(state)
-	return binary.BigEndian.AppendUint64(nil, xxhash.Sum64(fmt.Append(nil, r.Final, restored.Backup, restored.Chunks)))
+	return binary.BigEndian.AppendUint64(nil, xxhash.Sum64(fmt.Append(nil, true, restored.Backup, restored.Chunks)))
 }
 
 // RecountIn returns the chain's, unless a new one has to begin.
-func RecountIn(state kv.Reader, final bool) (r Recount, found bool) {
-	r.Final = final
+func RecountIn(state kv.Reader) (r Recount, found bool) {
 	stamp := r.stamp(state)
 	stored, _ := state.Get(recountKey, nil)
 	next, found := bytes.CutPrefix(stored, stamp)

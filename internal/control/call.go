@@ -72,7 +72,7 @@ func checkVersion(w http.ResponseWriter, r *http.Request) bool {
 
 // CheckFormat refuses a process whose release does not know the format that the cluster requires (U3).
 func CheckFormat(process string, knows format.Range, required format.Level) error {
-	if err := knows.Check("the cluster", required); err != nil {
+	if err := knows.Reaches("the cluster", required); err != nil {
 		return Errorf(WrongVersion, "%s cannot run: %v", process, err)
 	}
 	return nil

@@ -207,7 +207,7 @@ func TestRefusals(t *testing.T) {
 		hub.ServeHTTP(w, r)
 	}))
 	defer future.Close()
-	if _, ended := run(t, nodeAt("a:1"), future.Listener.Addr().String()); !strings.Contains(fmt.Sprint(<-ended), "share a format") {
+	if _, ended := run(t, nodeAt("a:1"), future.Listener.Addr().String()); !strings.Contains(fmt.Sprint(<-ended), "start them all on the newer release") {
 		t.Error("another protocol version was not refused")
 	}
 	hub.Publish(&view.Map{Version: 99, Settings: view.Settings{RequiredFormat: format.Known.Newest + 1}})

@@ -7,9 +7,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // What cannot be read is left to be mended for recountRetryAfter, which doubles up to recountLongestWait.
@@ -23,9 +21,8 @@ const (
 // It counts outside the replica, in the applied state, which holds all up to its own last entry. So it first moves
 // up to a wrong hash, and then counts that again, while it watches the log for the one write that would void the result.
 type recount struct {
-	settings func() view.Settings
-	pacer    *Pacer
-	fetch    Fetch
+	pacer *Pacer
+	fetch Fetch
 
 	at       command.Recount
 	known    bool          // at and unread stand for what the state has
@@ -46,17 +43,13 @@ type page struct {
 
 // Recount returns the duty that a head needs beside All if its data may be from an earlier release.
 // All the heads of a node share the pacer, which is not that of expiry.
-func Recount(settings func() view.Settings, pacer *Pacer, fetch Fetch) chain.Duty {
-	return &recount{settings: settings, pacer: pacer, fetch: fetch}
+func Recount(pacer *Pacer, fetch Fetch) chain.Duty {
+	return &recount{pacer: pacer, fetch: fetch}
 }
-
-func (r *recount) isFinal() bool { return r.settings().Format >= format.WholeExpiry }
-
-func (r *recount) isCurrent() bool { return r.known && (r.at.Final || !r.isFinal()) }
 
 func (r *recount) Due(turn kv.Turn) bool {
 	switch {
-	case !r.isCurrent():
+	case !r.known:
 		return true
 	case r.page != nil:
 		return r.page.read.Load()
@@ -65,13 +58,13 @@ func (r *recount) Due(turn kv.Turn) bool {
 }
 
 func (r *recount) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
-	if !r.isCurrent() {
+	if !r.known {
 		var found bool
-		r.at, found = command.RecountIn(state, r.isFinal())
+		r.at, found = command.RecountIn(state)
 		if r.known, r.watched, r.page, r.unread = true, false, nil, nil; found {
 			return nil
 		}
-		r.at = command.NewRecount(state, r.at.Final)
+		r.at = command.NewRecount(state)
 		return r.at.Store(state)
 	}
 	if r.page == nil {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -17,7 +16,6 @@ import (
 type counter struct {
 	*head
 	t       *testing.T
-	level   format.Level
 	recount chain.Duty
 	pages   int
 	// afterPage runs between the reading of a page and its use.
@@ -25,13 +23,13 @@ type counter struct {
 }
 
 func newCounter(t *testing.T) *counter {
-	c := &counter{head: newHead(new(Pacer)), t: t, level: format.WholeExpiry, afterPage: func() {}}
+	c := &counter{head: newHead(new(Pacer)), t: t, afterPage: func() {}}
 	c.takeOver()
 	return c
 }
 
 func (c *counter) takeOver() {
-	c.recount = Recount(func() view.Settings { return view.Settings{Format: c.level} }, new(Pacer), func(dryRun func(kv.Reader)) {
+	c.recount = Recount(new(Pacer), func(dryRun func(kv.Reader)) {
 		dryRun(c.state)
 		c.pages++
 		c.afterPage()
@@ -139,7 +137,14 @@ func TestARecountGoesOnBesideWrites(t *testing.T) {
 
 func TestARecountBeginsAgainIfSuchAHashMayHaveComeSince(t *testing.T) {
 	for i, cause := range []func(*counter){
-		func(c *counter) { c.level++ },
+		func(c *counter) { // A count that ended before format 7 has another stamp.
+			for op := range (command.Recount{}).Store(c.state).Ops() {
+				var effects kv.Batch
+				effects.Add(kv.Op{Kind: kv.Put, Key: op.Key, Value: make([]byte, len(op.Value))})
+				c.log(effects)
+			}
+			c.takeOver()
+		},
 		func(c *counter) { c.log(kv.RestoreStep(kv.Restoration{Backup: "old", Done: true}, nil)) },
 		func(c *counter) {
 			effects, _ := command.RestoreTag(c.state, c.turn, []byte("tag"), "id", nil)
@@ -149,7 +154,6 @@ func TestARecountBeginsAgainIfSuchAHashMayHaveComeSince(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			c := newCounter(t)
-			c.level--
 			if c.run(); c.pages > 0 {
 				t.Error("an empty chain is read")
 			}
@@ -182,7 +186,7 @@ func TestARecountPassesOverWhatItCannotRead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, damaged := newCounter(t), "-5"
 			takeOver := func() {
-				c.recount = Recount(func() view.Settings { return view.Settings{Format: c.level} }, new(Pacer), func(dryRun func(kv.Reader)) {
+				c.recount = Recount(new(Pacer), func(dryRun func(kv.Reader)) {
 					dryRun(damage(holed{Reader: c.state, suffix: damaged}))
 					c.pages++
 				})

@@ -6,6 +6,14 @@ import (
 	"testing"
 )
 
+func TestFoldersOutlastTheLevelsThatRun(t *testing.T) {
+	for level := FirstStored - 1; level <= Known.Newest+1; level++ {
+		if err := CheckFolder("it", level); (err == nil) != (5 <= level && level <= Known.Newest) {
+			t.Errorf("level %d: %v", level, err)
+		}
+	}
+}
+
 func TestARangeTakesOnlyWhatItKnows(t *testing.T) {
 	r := Range{6, 7}
 	for level, want := range map[Level]string{0: "<nil>", 5: "too new", 6: "<nil>", 7: "<nil>", 8: "too old"} {

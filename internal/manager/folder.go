@@ -68,6 +68,9 @@ func openFolder(dir string, roster *roster, logger *slog.Logger) (_ *folder, err
 	if err := f.loadLabel(label{Format: format.Known.Oldest, Name: roster.self, Managers: roster.names}); err != nil {
 		return nil, err
 	}
+	if err := f.requireFormat(format.Known.Oldest); err != nil {
+		return nil, err
+	}
 	if f.notes, err = control.OpenWitness(dir); err != nil {
 		return nil, err
 	}
@@ -139,7 +142,7 @@ func (f *folder) loadLabel(want label) error {
 	if err := errors.Join(durable.CheckSeal(data), json.Unmarshal(data, &got)); err != nil {
 		return f.damaged(fmt.Errorf("%s: %w", labelFile, err))
 	}
-	if err := format.Known.Check(dir, got.Format); err != nil {
+	if err := format.CheckFolder(dir, got.Format); err != nil {
 		return err
 	}
 	f.label = got

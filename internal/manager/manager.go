@@ -247,12 +247,13 @@ func (m *manager) applied(s *state) {
 }
 
 // publish hands out the map, unless this manager may once have known a later one (M3).
+// Nor does it hand out one of a format that nodes would stop at, which the leader is about to raise (U4).
 // An uprooted one doubts the addresses of its first map, so that must not be one from the start of the log (I8).
 func (m *manager) publish(s *state) {
 	if uprooted := m.folder.uprooted.Load(); uprooted != nil && s.Applied.Index < uprooted.Applied {
 		return
 	}
-	if m.noteReplicator.atFloor() && s.Plan.Initialized() {
+	if m.noteReplicator.atFloor() && s.Plan.Initialized() && !s.Plan.Outdated() {
 		m.hub.Publish(s.Plan.Map())
 	}
 }

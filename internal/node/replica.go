@@ -48,7 +48,7 @@ func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: standstill(), Started: n.started, Learners: &n.learners}
 	config.Applied, config.Unapplied = r.disk.Recover()
 	config.Duties = func() []chain.Duty {
-		return append(duty.All(r.logic.Settings, &n.expiryPacer, r.fetch), duty.Recount(r.logic.Settings, &n.recountPacer, r.fetch))
+		return append(duty.All(r.logic.Settings, &n.expiryPacer, r.fetch), duty.Recount(&n.recountPacer, r.fetch))
 	}
 	r.logic = chain.New(config, host{r})
 	r.gate = r.logic.Gate()

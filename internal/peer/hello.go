@@ -89,9 +89,7 @@ func (m *Mesh) marks() []string {
 // Dial connects to a node's peer port. The other side calls ReadHello.
 func (m *Mesh) Dial(ctx context.Context, node string, purpose transport.Purpose) (net.Conn, error) {
 	h := hello{Cluster: m.Cluster, From: m.Self, To: node, Knows: format.Known, Requires: m.requiredFormat(), Marks: m.marks()}
-	if h.Doubted = m.Doubted != nil && m.Doubted(node); h.Doubted {
-		h.Requires = max(h.Requires, format.Doubts) // An earlier release might let anyone in, but refuses this.
-	}
+	h.Doubted = m.Doubted != nil && m.Doubted(node)
 	addr := m.locate(node)
 	if addr == "" {
 		return nil, fmt.Errorf("the address of node %s is not known yet", node)

@@ -156,9 +156,6 @@ func TestADoubtedAddressIsDialledSoThatAStrangerRefuses(t *testing.T) {
 		t.Fatal(err)
 	}
 	h := <-hellos
-	if (format.Range{Oldest: 5, Newest: 7}).Check("the caller", h.Requires) == nil {
-		t.Error("a release that knows no doubts would let it in")
-	}
 	if NewMesh(t.Context(), Options{Lookup: lookup}).follow(h) == nil {
 		t.Error("a node whose managers give no marks lets it in")
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/arbiter"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -91,7 +90,7 @@ func (p *planner) chooseArbiters() (a view.Arbiters) {
 	switch n, outlived := len(a.Witnesses), p.settings.Replicas-1; {
 	case n > 0 && n <= 2*outlived:
 		a.Managers = p.arbitration.managers
-	case n > 2*p.settings.Replicas && p.settings.Format >= format.ManagersArbitrate:
+	case n > 2*p.settings.Replicas:
 		a.Managers, a.Alone = p.arbitration.managers, max(n-max(outlived, (n+2)/3), n/2+1)
 	}
 	return a

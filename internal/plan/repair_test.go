@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tallow-arcade/picket/internal/format"
 )
 
 // copying counts the chains of so many members that have a learner, and all those of that size.
@@ -137,7 +135,7 @@ func TestL5AZoneOfWitnessesMayGoWithEveryManager(t *testing.T) {
 			}
 			c.spreadBars()
 			s := *c.state
-			s.Settings.Replicas, s.Settings.Format = replicas, format.ManagersArbitrate
+			s.Settings.Replicas = replicas
 			if alone := survey(&s, c.seen, c.now).arbiters.Alone; alone > 0 && (alone <= n/2 || alone > max(n-(n+2)/3, n/2+1)) {
 				t.Errorf("with %d replicas, a lease needs %d witnesses of %d", replicas, alone, n)
 			}

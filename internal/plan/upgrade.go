@@ -12,6 +12,19 @@ import (
 // to the newest that its release knows. One that does not answer has the zero Range.
 type Formats map[string]format.Range
 
+// Outdated reports whether the state was stored by a cluster whose format this release no longer works at.
+func (s *State) Outdated() bool {
+	return s.Settings.Format != 0 && s.Settings.Format < format.Known.Oldest
+}
+
+// raiseFormat brings an outdated cluster to the oldest format that this release works at (U4). It need ask
+// nobody, since no process that does not know that format can talk to this one.
+func raiseFormat(s *State) []Change {
+	next := s.Settings
+	next.Format, next.RequiredFormat = format.Known.Oldest, max(next.RequiredFormat, format.Known.Oldest)
+	return changeSettings(s, next)
+}
+
 // RequireFormat is the first step of U2: it has every process mark its folder with the level.
 func RequireFormat(s *State, level format.Level, processes Formats) ([]Change, error) {
 	switch {

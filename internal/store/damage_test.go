@@ -312,6 +312,7 @@ func TestAValueIsNotMendedWithAnotherVersion(t *testing.T) {
 	s := open(t, testOptions(disk))
 	defer s.Close()
 	s.commit(1, log[:2]...)
+	s.referByCRC("dsave", withChecksum(2))
 	must(t, s.flush())
 	flipIn(disk, filesUnder(t, disk, "node/data/blobs")[0], noise(2, 32))
 	if s.tryMend(group{storeWith(t, log)}) == nil || s.expectTruth(1, log) != 1 {
@@ -607,7 +608,6 @@ func TestACopyGoesOnPastAValueThatNobodyHas(t *testing.T) {
 	disk := vfs.NewMem()
 	source := open(t, testOptions(disk))
 	defer source.Close()
-	must(t, source.RequireFormat(format.HashedValues))
 	source.commit(1, log...)
 	must(t, source.flush())
 	flipIn(disk, filesUnder(t, disk, "node/data/blobs")[0], noise(1, 32))
@@ -615,10 +615,6 @@ func TestACopyGoesOnPastAValueThatNobodyHas(t *testing.T) {
 	if source.tryMend(group{}) == nil || source.Chain(1).WriteCopy(io.Discard, false) == nil {
 		t.Fatal("the damage went unnoticed")
 	}
-	if source.Chain(1).WriteCopy(io.Discard, true) == nil {
-		t.Error("the copy goes on while the release can still be rolled back")
-	}
-	must(t, source.RequireFormat(format.LostValues))
 	var stream bytes.Buffer
 	must(t, source.Chain(1).WriteCopy(&stream, true))
 
@@ -672,7 +668,6 @@ func TestALargeKeyInAHoleIsFetchedInPieces(t *testing.T) {
 		log[2].Effects.Add(put("dsaves", fmt.Sprint(i), noise(i, maxSupplyBytes/10)))
 	}
 	s, peer := storeWith(t, log), storeWith(t, log)
-	must(t, s.RequireFormat(format.RowGaps))
 	must(t, s.Chain(1).Disown(t.Context()))
 	must(t, s.tryMend(watched{group{peer}, func(supply Supply) {
 		if len(supply.Puts) > 3*maxSupplyBytes/2 {
@@ -712,7 +707,6 @@ func TestATableThatCannotBeOpenedCostsOnlyItsOwnKeys(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewCrashableMem()
 	s := open(t, testOptions(disk))
-	must(t, s.RequireFormat(format.KeyLists))
 	log := []kv.Entry{entry(1), entry(2, put("d000", "", noise(1000, 100)), kv.Op{Kind: kv.Clear, Key: []byte("d050")}, put("d099", "more", nil))}
 	for i := range 100 {
 		log[0].Effects.Add(put(fmt.Sprintf("d%03d", i), "", noise(i, 100)))
@@ -848,7 +842,6 @@ func TestACutReadsBadDeletionsOfRangesOnlyAFewTimes(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewMem()
 	s := open(t, testOptions(disk))
-	must(t, s.RequireFormat(format.RowGaps))
 	log := []kv.Entry{entry(1), entry(2), entry(3)}
 	for i := range 100 {
 		key := fmt.Sprintf("d%03d", i)
@@ -903,6 +896,7 @@ func TestAChainNeedsAnotherCopyUntilItsValueIsBackOnDisk(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s := open(t, testOptions(disk))
 	s.commit(1, log...)
+	s.referByCRC("dsave", noise(1, 5000)) // By a hash, the store would mend it from its own log.
 	must(t, s.flush())
 	flipIn(disk, filesUnder(t, disk, "node/data/blobs")[0], noise(1, 32))
 	s.tryMend(group{})

@@ -18,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -173,7 +172,6 @@ func TestABadBlockCostsOnlyItsOwnKeys(t *testing.T) {
 	for _, marks := range [][]int{{1000, 1001, 1002}, {2000, 2001}} {
 		files := vfs.NewMem()
 		s := open(t, testOptions(files))
-		must(t, s.RequireFormat(format.KeyLists))
 		for _, e := range log {
 			s.commit(1, e)
 			must(t, s.flush())
@@ -257,7 +255,6 @@ func TestAPeerThatIsFarBehindSuppliesAValueThatHasNotChanged(t *testing.T) {
 	opts.LogBytes = 64 << 10
 	s := open(t, opts)
 	defer s.Close()
-	must(t, s.RequireFormat(format.HashedValues))
 	log := []kv.Entry{entry(1, put("dsave", "", checkedSave(1))), entry(2, put("dsave", "", checkedSave(2)))}
 	s.commit(1, log...)
 	log = append(log, s.fill(1, 3, 300, 900)...)
@@ -308,7 +305,6 @@ func TestALargeKeyIsMendedFromSeveralDamagedCopies(t *testing.T) {
 		opts := testOptions(files)
 		opts.LogBytes = 1 << 20
 		s := open(t, opts)
-		must(t, s.RequireFormat(format.RowGaps))
 		s.commit(1, log[0])
 		must(t, s.Close())
 		flipIn(files, filesWith(t, files, "node/data/state", string(noise(bad, 32)))[0], noise(bad, 32))
@@ -341,7 +337,6 @@ func TestAKeyWithAGapCanBeEmptied(t *testing.T) {
 		log := []kv.Entry{entry(1, fields...), entry(2, ops...)}
 		files := vfs.NewMem()
 		s := open(t, testOptions(files))
-		must(t, s.RequireFormat(format.RowGaps))
 		s.commit(1, log[0])
 		must(t, s.Close())
 		flipIn(files, filesWith(t, files, "node/data/state", string(noise(1, 32)))[0], noise(1, 32))
@@ -411,7 +406,7 @@ func TestAStaleNoteOfWhatWasSyncedCutsNoLog(t *testing.T) {
 	s.expectWhole(1, log)
 }
 
-func TestTablesHaveListsOfKeysOnlyOnceNoEarlierReleaseCanRun(t *testing.T) {
+func TestAPurgeRemovesTheListsOfKeys(t *testing.T) {
 	files := vfs.NewMem()
 	s := open(t, testOptions(files))
 	defer s.Close()
@@ -424,13 +419,9 @@ func TestTablesHaveListsOfKeysOnlyOnceNoEarlierReleaseCanRun(t *testing.T) {
 		return count
 	}
 	s.commit(1, entry(1, put("d:a player's name", "", []byte("1"))))
-	if must(t, s.flush()); withName() > 0 {
-		t.Error("a folder that may be rolled back has a list")
-	}
-	must(t, s.RequireFormat(format.KeyLists))
 	s.commit(1, entry(2, put("d:a player's name", "", []byte("2"))))
 	if must(t, s.flush()); withName() == 0 {
-		t.Error("a marked folder has none")
+		t.Error("the table has no list")
 	}
 	s.commit(1, entry(3, kv.Op{Kind: kv.Clear, Key: []byte("d:a player's name")}))
 	if must(t, s.Purge(t.Context())); withName() > 0 {

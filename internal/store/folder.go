@@ -132,8 +132,6 @@ func (s *Store) RequireFormat(level format.Level) error {
 		return s.explain(err)
 	}
 	s.identity = marked
-	s.blobs.SetFormat(level)
-	s.log.SetFormat(level)
 	return nil
 }
 
@@ -222,7 +220,7 @@ func readIdentity(o Options) (identity, error) {
 		return id, fmt.Errorf("cannot read %s (%w); nothing was changed; "+
 			"restore that file, or use an empty --dir to copy the data afresh", identityFile, err)
 	}
-	return id, format.Known.Check("the data", id.Format)
+	return id, format.CheckFolder("the data", id.Format)
 }
 
 func (id identity) save(o Options) error { return disk.WriteJSON(o.FS, o.path(identityFile), id) }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -61,7 +60,7 @@ func (s *Store) FeedStays() time.Duration { return s.opts.Feed.Retention * 17 / 
 // withLost lets it go on past the values and keys that no replica has. The copy is then short of them too (D6).
 func (c *Chain) WriteCopy(w io.Writer, withLost bool) error {
 	past := noDamage
-	if withLost && c.store.Format() >= format.LostValues { // An earlier release would let the last good copy go.
+	if withLost {
 		past = lostDamage
 	}
 	defer c.log.Hold(c.Applied())()

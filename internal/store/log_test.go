@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -106,7 +105,6 @@ func TestC5AnIdleLogSaysHowFarItIsApplied(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s := open(t, testOptions(disk))
 	defer s.Close()
-	must(t, s.RequireFormat(format.AppliedMarks))
 	must(t, s.append(1, entry(1), entry(2), entry(3)))
 	must(t, s.apply(1, entry(1)))
 	awaitAfterPowerCut(t, disk, 1, 1, 2)
@@ -121,25 +119,21 @@ func TestC5AnIdleLogSaysHowFarItIsApplied(t *testing.T) {
 	awaitAfterPowerCut(t, disk, 1, 0, 2)
 }
 
-// An earlier release would take a mark for damage.
-func TestC5ALogThatIsClosedHasMarksIfItsFormatAllows(t *testing.T) {
+func TestC5ALogThatIsClosedHasMarks(t *testing.T) {
 	t.Parallel()
-	for level, want := range map[format.Level]view.Seq{format.AppliedMarks - 1: 0, format.AppliedMarks: 1} {
-		opts := testOptions(vfs.NewMem())
-		s := open(t, opts)
-		must(t, s.RequireFormat(level))
-		must(t, s.append(1, entry(1), entry(2)))
-		must(t, s.Close())
+	opts := testOptions(vfs.NewMem())
+	s := open(t, opts)
+	must(t, s.append(1, entry(1), entry(2)))
+	must(t, s.Close())
 
-		s = open(t, opts)
-		s.Chain(1).log.SetApplied(1) // and not the tables, which Close would flush
-		s.Chain(1).log.MarkSoon()
-		must(t, s.Close())
+	s = open(t, opts)
+	s.Chain(1).log.SetApplied(1) // and not the tables, which Close would flush
+	s.Chain(1).log.MarkSoon()
+	must(t, s.Close())
 
-		s = open(t, opts)
-		if applied, _ := s.Chain(1).Recover(); applied.Seq != want {
-			t.Errorf("at format %d the chain is applied up to %d, want %d", level, applied.Seq, want)
-		}
-		must(t, s.Close())
+	s = open(t, opts)
+	if applied, _ := s.Chain(1).Recover(); applied.Seq != 1 {
+		t.Errorf("the chain is applied up to %d, want 1", applied.Seq)
 	}
+	must(t, s.Close())
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/engine"
 )
@@ -34,7 +33,6 @@ func TestALargeTableCostsOnlyItsOwnKeys(t *testing.T) {
 	}
 	disk, peer := vfs.NewCrashableMem(), storeWith(t, log)
 	s := open(t, testOptions(disk))
-	must(t, s.RequireFormat(format.KeyLists))
 	for _, e := range log {
 		s.commit(1, e)
 		must(t, s.flush())
@@ -99,7 +97,6 @@ func TestKeysThatAreAskedForTogetherComeFromWhoeverHasThem(t *testing.T) {
 			}
 		}
 		s := stores[0]
-		must(t, s.RequireFormat(format.RowGaps))
 		log = append(log, entry(3, put("d02", "new", nil), put("d03", "new", nil)))
 		s.commit(1, log[1:]...)
 		var peers Peers = stores[1:]

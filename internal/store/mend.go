@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -326,7 +325,7 @@ func (m *mending) mendKeys(holes engine.Spans) (done int, left engine.Spans) {
 		return 0, nil
 	}
 	asked, filled := holes[:done], make([]bool, done)
-	need := Need{Keys: engine.Span{From: asked[0].From, To: asked[done-1].To}, Only: asked, Split: m.store.Format() >= format.RowGaps}
+	need := Need{Keys: engine.Span{From: asked[0].From, To: asked[done-1].To}, Only: asked, Split: true}
 	m.askAround(need, func(supply Supply) bool {
 		if supply.Rest != nil {
 			supply.Keys = supply.Keys.Before(supply.Rest.Key)
@@ -375,8 +374,7 @@ func (m *mending) mendAlone(hole engine.Span) (lost engine.Spans) {
 // as far as its own damage allows, so no single one need have it all. next is where one of them may be able to go on.
 func (m *mending) mendHole(hole engine.Span) (left engine.Span, next []byte) {
 	next = hole.To
-	split := m.store.Format() >= format.RowGaps
-	for !hole.IsEmpty() && m.askAround(Need{Keys: hole, Split: split}, func(supply Supply) (filled bool) {
+	for !hole.IsEmpty() && m.askAround(Need{Keys: hole, Split: true}, func(supply Supply) (filled bool) {
 		if m.withSupply(supply, func(state *kv.Memory) { filled = m.fillHoles(engine.Spans{supply.Keys}, supply.Rest, state) }); !filled {
 			if (engine.Span{From: engine.SpanOf(hole.From).To, To: next}).Has(supply.DamageEnds) {
 				next = supply.DamageEnds

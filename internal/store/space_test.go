@@ -16,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -288,7 +287,6 @@ func TestKeyListsLeaveTheRoomForCompactionsAlone(t *testing.T) {
 	s := open(t, testOptions(disk))
 	defer s.Close()
 	s.stopUpkeep()
-	must(t, s.RequireFormat(format.KeyLists))
 	lists := func() int {
 		return len(slices.DeleteFunc(filesUnder(t, disk.FS.(*vfs.MemFS), "node/data/state"), func(name string) bool { return !strings.HasSuffix(name, ".keys") }))
 	}

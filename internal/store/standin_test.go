@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
@@ -35,7 +34,6 @@ func TestALostTableThatDeletesRangesCostsOnlyItsOwnKeys(t *testing.T) {
 	for _, origin := range []string{"flush", "copy"} {
 		disk, own := vfs.NewCrashableMem(), 2
 		s := open(t, testOptions(disk))
-		must(t, s.RequireFormat(format.KeyLists))
 		s.commit(1, log[0])
 		must(t, s.flush())
 		if origin == "flush" {

@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/cache"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -177,13 +178,18 @@ func (s *Store) open() (err error) {
 	if s.identity, err = loadIdentity(o); err != nil {
 		return err
 	}
+	if s.identity.Format < format.Known.Oldest { // Whatever is written from here on is of that level (U4).
+		s.identity.Format = format.Known.Oldest
+		if err := s.identity.save(o); err != nil {
+			return err
+		}
+	}
 	if s.small, err = cache.New(o.smallKeyBytes()); err != nil {
 		return err
 	}
 	if s.blobs, err = blob.Open(blob.Options{Dir: o.path(dataDir, blobDir), FS: o.FS, MinFileBytes: o.LogBytes / 32, Check: s.check}); err != nil {
 		return err
 	}
-	s.blobs.SetFormat(s.identity.Format)
 	if err := s.blobs.Missing(); err != nil {
 		s.damage.unlocated.Store(true)
 		s.noteDamage(Blobs)(err) // The scrub finds out which values were in them.
@@ -194,7 +200,7 @@ func (s *Store) open() (err error) {
 	}
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),
 		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, BeforeTable: s.syncFiles,
-		Spare: s.spareBytes, Format: s.Format, NextBlob: func() uint32 { return uint32(s.blobs.NextID()) }, Damaged: s.noteDamage(Tables), Fail: s.check}); err != nil {
+		Spare: s.spareBytes, NextBlob: func() uint32 { return uint32(s.blobs.NextID()) }, Damaged: s.noteDamage(Tables), Fail: s.check}); err != nil {
 		return err
 	}
 	s.blobs.SkipTo(blob.FileID(s.engine.NextBlob()))
@@ -207,7 +213,6 @@ func (s *Store) open() (err error) {
 		Tables: tables{s}, Synced: o.Events.Synced, Wrote: s.noteLogWrite, AfterSync: o.AfterSync, Damaged: s.noteDamage(Log), Check: s.check}); err != nil {
 		return err
 	}
-	s.log.SetFormat(s.identity.Format)
 	var replays errgroup.Group
 	replays.SetLimit(s.cores)
 	for _, id := range slices.Concat(s.log.Chains(), slices.Collect(maps.Keys(flushed))) {

@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -29,7 +28,6 @@ func shortOf(t *testing.T, opts Options, log []kv.Entry, starts ...[]byte) *test
 	s := open(t, opts)
 	t.Cleanup(func() { s.Close() })
 	s.stopUpkeep() // Its scrub could note a value as bad just after that has been mended.
-	must(t, s.RequireFormat(format.LostValues))
 	for _, e := range log {
 		s.commit(1, e)
 	}
@@ -134,7 +132,6 @@ func TestALearnerKeepsAValueThatDamageOnlyHides(t *testing.T) {
 	source := shortOf(t, testOptions(vfs.NewMem()), log, noise(1, 32))
 	disk := vfs.NewMem()
 	away := open(t, testOptions(disk))
-	must(t, away.RequireFormat(format.LostValues))
 	for _, e := range log[:2] {
 		away.commit(1, e)
 		must(t, away.flush())
@@ -231,7 +228,6 @@ func TestDeletingAFieldDoesNotCostThoseBehindAGap(t *testing.T) {
 	for _, bad := range []int{0, 298} {
 		opts := testOptions(vfs.NewMem())
 		s := open(t, opts)
-		must(t, s.RequireFormat(format.RowGaps))
 		s.commit(1, log[0])
 		must(t, s.Close())
 		disk := opts.FS.(*vfs.MemFS)
@@ -306,7 +302,6 @@ func TestANodeWithNoCopyIsAskedOnceInARound(t *testing.T) {
 // withBadBlocks returns a store with this log, which has asked in vain for what its tables had beside each of the marks.
 func withBadBlocks(t *testing.T, disk *vfs.MemFS, log []kv.Entry, marks ...[]byte) *testStore {
 	s := open(t, testOptions(disk))
-	must(t, s.RequireFormat(format.LostValues))
 	s.commit(1, log...)
 	must(t, s.Close())
 	for _, mark := range marks {
@@ -381,7 +376,6 @@ func TestACopyWithAHoleReplacesNoneThatMayHaveThoseKeys(t *testing.T) {
 func TestACopyStopsAtAHoleThatMayYetBeFilled(t *testing.T) {
 	log := []kv.Entry{entry(1, put("dwallet", "", []byte("100"))), entry(2)}
 	s := storeWith(t, log[:1])
-	must(t, s.RequireFormat(format.LostValues))
 	must(t, s.Chain(1).Disown(t.Context()))
 	if s.Chain(1).WriteCopy(io.Discard, true) == nil {
 		t.Error("it goes on before anyone has been asked")
@@ -426,7 +420,6 @@ func TestAValueThatNoPeerHasIsMendedFromTheLog(t *testing.T) {
 		disk := vfs.NewMem()
 		s := open(t, testOptions(disk))
 		s.stopUpkeep()
-		must(t, s.RequireFormat(format.HashedValues))
 		s.commit(1, log...)
 		must(t, s.flush())
 		flipIn(disk, filesWith(t, disk, "node/data/blobs", string(noise(3, 32)))[0], noise(3, 32))

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
@@ -240,7 +239,7 @@ func (c *Courier) try(o *outbox, d Delivery, patient bool) error {
 	}
 	o.mu.Lock()
 	words := o.queue.Request(d)
-	if patient && o.queue.IsPatient(d) && c.node.Map().Settings.Format >= format.PatientDeliveries {
+	if patient && o.queue.IsPatient(d) {
 		words = command.Patient(words)
 	}
 	o.mu.Unlock()

@@ -29,11 +29,10 @@ type home struct {
 	state *kv.Memory
 	bad   map[command.Serial]bool
 	dials atomic.Int64
-	level format.Level
 }
 
 func (h *home) Map() *view.Map {
-	return &view.Map{Chains: make([]view.Assignment, 1), Settings: view.Settings{Format: h.level}}
+	return &view.Map{Chains: make([]view.Assignment, 1), Settings: view.Settings{Format: format.Known.Newest}}
 }
 func (h *home) View(view.ChainID) *view.View         { return &view.View{Members: []view.Member{{Node: "n1"}}} }
 func (h *home) Replica(view.ChainID) backend.Replica { return homeReplica{home: h} }

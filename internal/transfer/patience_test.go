@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -37,8 +36,8 @@ func (h *home) run(t *testing.T, words [][]byte) []byte {
 
 // claimHeldUnit has the last unit of a drop held by one who cannot pay, and claimed by others. No delivery of theirs
 // arrives for 3 s, and the holder's takes so much longer. It returns the claims' outcomes, 2 s after the first arrived.
-func claimHeldUnit(t *testing.T, level format.Level, claims int, holderLater time.Duration) (outcomes []string) {
-	h, began := &home{state: kv.NewMemory(), level: level}, time.Now()
+func claimHeldUnit(t *testing.T, claims int, holderLater time.Duration) (outcomes []string) {
+	h, began := &home{state: kv.NewMemory()}, time.Now()
 	h.run(t, fields("SET {rich}c 1000"))
 	h.run(t, fields("SET {drop}stock 1"))
 	h.run(t, fields("TRANSFER {drop} holder NOWAIT 4 GIVE {poor}c {drop}c 1 4 GIVE {drop}stock {poor}hats 1"))
@@ -49,9 +48,6 @@ func claimHeldUnit(t *testing.T, level format.Level, claims int, holderLater tim
 	courier.send = func(ctx context.Context, _ view.ChainID, words [][]byte) ([]byte, error) {
 		if time.Since(began) < 3*time.Second {
 			return nil, chain.ErrNoLease
-		}
-		if level < format.PatientDeliveries && command.Is(words[1], "wait") {
-			t.Error("an earlier release cannot parse the delivery")
 		}
 		if slices.ContainsFunc(words, func(word []byte) bool { return command.Is(word, "holder") }) && !wait.Sleep(ctx, holderLater) {
 			return nil, ctx.Err()
@@ -68,7 +64,7 @@ func claimHeldUnit(t *testing.T, level format.Level, claims int, holderLater tim
 
 func TestAClaimThatAFailoverHasDelayedWaitsForARefund(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		outcomes := claimHeldUnit(t, format.PatientDeliveries, 3, 300*time.Millisecond)
+		outcomes := claimHeldUnit(t, 3, 300*time.Millisecond)
 		if slices.Sort(outcomes); outcomes[0] != "+DONE" || !strings.HasPrefix(outcomes[2], "-REFUSED") {
 			t.Errorf("the claims end in %q", outcomes)
 		}
@@ -76,13 +72,11 @@ func TestAClaimThatAFailoverHasDelayedWaitsForARefund(t *testing.T) {
 }
 
 func TestQueuedClaimsWaitForARefundTogether(t *testing.T) {
-	for _, level := range []format.Level{format.PatientDeliveries - 1, format.PatientDeliveries} {
-		synctest.Test(t, func(t *testing.T) {
-			for _, outcome := range claimHeldUnit(t, level, 10*window, time.Hour) {
-				if !strings.Contains(outcome, "may yet be refunded") {
-					t.Fatalf("a claim is %q", outcome)
-				}
+	synctest.Test(t, func(t *testing.T) {
+		for _, outcome := range claimHeldUnit(t, 10*window, time.Hour) {
+			if !strings.Contains(outcome, "may yet be refunded") {
+				t.Fatalf("a claim is %q", outcome)
 			}
-		})
-	}
+		}
+	})
 }

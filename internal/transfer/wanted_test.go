@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -30,7 +29,7 @@ func (*incoming) Done(error) {}
 
 // carryAll runs the commands, and then a courier. The transfer "holder" reaches nobody for a while. It returns a way to ask for outcomes.
 func carryAll(t *testing.T, outage time.Duration, commands ...string) (outcome func(homeAndID string) string) {
-	h, began := &home{state: kv.NewMemory(), level: format.PatientDeliveries}, time.Now()
+	h, began := &home{state: kv.NewMemory()}, time.Now()
 	for _, words := range commands {
 		h.run(t, fields(words))
 	}

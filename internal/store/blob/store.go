@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
@@ -45,7 +44,6 @@ type Store struct {
 	era   atomic.Pointer[era]
 
 	missing error
-	hashed  atomic.Bool
 
 	// writing is held during I/O, and comes before mu.
 	writing          sync.Mutex
@@ -218,17 +216,10 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
-// SetFormat gives the level that the folder is marked with. A Ref never leaves the folder, so that is the one that counts.
-func (s *Store) SetFormat(level format.Level) { s.hashed.Store(level >= format.HashedValues) }
-
 // Put stores a value, which must not be empty, nor change until the next Flush has returned.
 // It does no I/O, and the value can be read at once.
 func (s *Store) Put(value []byte) Ref {
-	hashed, sizeField := s.hashed.Load(), uint32(len(value))
-	checksum := checksumOf(value, hashed)
-	if hashed {
-		sizeField |= hashedBit
-	}
+	checksum, sizeField := checksumOf(value, true), uint32(len(value))|hashedBit
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.current == nil || s.current.size >= min(max(s.opts.MinFileBytes, s.bytes/usualFiles), maxFileBytes) {

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/record"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -404,14 +403,10 @@ func (e *Engine) checkpointsIn(span Span) map[view.ChainID]disk.Checkpoint {
 
 // loseStubs loses what the keys have in these rows. It spares those that have none.
 func (s *salvage) loseStubs(chain view.ChainID, keys, rows Span) {
-	r, gaps := s.engine.Read(chain), s.engine.opts.Format() >= format.RowGaps
+	r := s.engine.Read(chain)
 	r.records(keys, func(key []byte, stored record.Record) bool {
-		switch lost := (Gap{Key: key}).rows(chain).within(rows); {
-		case !stored.IsStub() || lost.IsEmpty():
-		case gaps:
+		if lost := (Gap{Key: key}).rows(chain).within(rows); stored.IsStub() && !lost.IsEmpty() {
 			s.lost[gapsID(chain)] = append(s.lost[gapsID(chain)], Span{bytes.Clone(lost.From), bytes.Clone(lost.To)})
-		default:
-			s.lost[chain] = append(s.lost[chain], SpanOf(bytes.Clone(key)))
 		}
 		return true
 	})

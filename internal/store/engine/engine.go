@@ -22,7 +22,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/footprint"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/record"
@@ -43,8 +42,6 @@ type Options struct {
 	BeforeTable func()
 	// NextBlob returns a number above that of every blob file so far. See Engine.NextBlob.
 	NextBlob func() uint32
-	// Format returns the level that the folder is marked with.
-	Format func() format.Level
 	// Spare returns how many bytes of the disk may go to flushes, compactions and the lists of keys.
 	Spare func() int64
 	// Damaged is told of each damaged table, once it has been cut out, and of a damaged list of tables.

@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
@@ -72,9 +71,6 @@ func (w without) SyntheticSuffixIntersects(mark, _ []byte) (bool, error) { retur
 
 // writeKeyList reads a table that has just been written. It makes no good list of one that was left unfinished.
 func (e *Engine) writeKeyList(path string) error {
-	if e.opts.Format() < format.KeyLists { // An earlier release would leave it behind, even in a purge.
-		return nil
-	}
 	err := e.withTable(path, func(table *sstable.Reader, in sstable.ReadableFile) error {
 		// A list can be as large as its table. It must not take the room that is kept for compacting that.
 		info, err := in.Stat()

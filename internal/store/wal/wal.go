@@ -19,7 +19,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -75,9 +74,6 @@ func Open(opts Options) (*Log, error) {
 	go l.writer.queue.serve(l.writer.write)
 	return l, nil
 }
-
-// SetFormat says what level the folder is marked with.
-func (l *Log) SetFormat(level format.Level) { l.writer.marking.Store(level >= format.AppliedMarks) }
 
 // Close finishes the queued Appends.
 func (l *Log) Close() error { return l.writer.close() }
@@ -160,11 +156,7 @@ func (c *Chain) Append(entries []kv.Entry, ticket uint64) {
 func (c *Chain) SetApplied(seq view.Seq) { c.applied.Store(uint64(seq)) }
 
 // MarkSoon has Applied reach the disk in about a second, though no entry follows (C5). It never blocks.
-func (c *Chain) MarkSoon() {
-	if w := c.log.writer; w.marking.Load() {
-		w.sealSoon()
-	}
-}
+func (c *Chain) MarkSoon() { c.log.writer.sealSoon() }
 
 func (c *Chain) mark() mark {
 	c.resetting.Lock()

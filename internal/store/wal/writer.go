@@ -35,8 +35,8 @@ type writer struct {
 	oldestFull, currentNumber atomic.Uint32
 	// The segments up to these are not to be recycled, and not to be kept for anyone: see purge.go.
 	unrecycled, purged atomic.Uint32
-	// marking says that the folder's format allows marks, and sealDue that a call to seal is on its way.
-	marking, sealDue atomic.Bool
+	// sealDue says that a call to seal is on its way.
+	sealDue atomic.Bool
 
 	full    []segment // oldest first
 	current *openSegment
@@ -120,7 +120,7 @@ func (w *writer) seal() {
 	chains := w.log.allChains()
 	w.addTips(chains)
 	for _, c := range chains {
-		if m := c.mark(); m.applied > 0 && w.marking.Load() {
+		if m := c.mark(); m.applied > 0 {
 			w.frame.marks = append(w.frame.marks, m)
 		}
 	}
@@ -176,7 +176,7 @@ func (w *writer) commit() error {
 
 func (w *writer) close() (err error) {
 	w.queue.close()
-	if w.unsealed || w.marking.Load() && w.sealDue.Load() {
+	if w.unsealed || w.sealDue.Load() {
 		w.seal()
 		err = w.commit()
 	}
