@@ -90,7 +90,7 @@ func judge(err error) failure {
 	prefix, text, _ := strings.Cut(reply.Error(), " ")
 	explained := func(err error) error { return fmt.Errorf("%w: %s", err, text) }
 	switch prefix {
-	case "TRYAGAIN", "CLUSTERDOWN":
+	case "UNAVAILABLE", "TRYAGAIN", "CLUSTERDOWN", "CLUSTERDOWN:": // A cluster says TRYAGAIN until `picket upgrade`.
 		return failure{retry: true}
 	case "MOVED":
 		addr, _ := reply.IsMoved()

@@ -151,7 +151,7 @@ func TestWhatARetryConcludes(t *testing.T) {
 		want    error
 		inDoubt bool
 	}{
-		"through every passing failure":        {script: []string{"-TRYAGAIN a", hangUp, "-INDOUBT b", "-MOVED 1 127.0.0.1:1", applied}},
+		"through every passing failure":        {script: []string{"-UNAVAILABLE a", "-TRYAGAIN a", hangUp, "-INDOUBT b", "-MOVED 1 127.0.0.1:1", applied}},
 		"a refusal ends the doubt":             {script: []string{"-INDOUBT a", "-REFUSED step 1: b"}, want: ErrRefused},
 		"so does an error in a step":           {script: []string{hangUp, "-ERR overflow (TXN step 1)"}, want: ErrInvalid},
 		"but no other error does":              {script: []string{hangUp, "-ERR max number of clients reached"}, want: ErrInvalid, inDoubt: true},
@@ -159,10 +159,10 @@ func TestWhatARetryConcludes(t *testing.T) {
 		"an erased success may be this call's": {script: []string{hangUp, "-IDERASED applied, and a"}, want: ErrIDErased, inDoubt: true},
 		"nor does a full disk":                 {script: []string{"-INDOUBT a", "-NOSPACE b"}, want: ErrNoSpace, inDoubt: true},
 		"an expired ID does not":               {script: []string{"-INDOUBT a", "-IDEXPIRED b"}, want: ErrIDExpired, inDoubt: true},
-		"nor does a denial":                    {script: []string{hangUp, "-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied, inDoubt: true},
-		"TRYAGAIN raises no doubt":             {script: []string{"-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied},
+		"nor does a denial":                    {script: []string{hangUp, "-UNAVAILABLE a", "-NOPERM b"}, want: ErrDenied, inDoubt: true},
+		"a refusal raises no doubt":            {script: []string{"-UNAVAILABLE a", "-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied},
 		"nor does a failed dial":               {script: []string{"-MOVED 1 127.0.0.1:1", "-NOPERM b"}, want: ErrDenied},
-		"giving up on a write":                 {script: []string{"-TRYAGAIN a"}, want: context.Canceled, inDoubt: true},
+		"giving up on a write":                 {script: []string{"-UNAVAILABLE a"}, want: context.Canceled, inDoubt: true},
 		"giving up on a read":                  {script: []string{hangUp}, read: true, want: ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -405,7 +405,7 @@ func TestChainsThatAreDownHoldUpNoOther(t *testing.T) {
 	t.Parallel()
 	followUntil(t, 400, 100, time.Minute/2, func(chain int) string {
 		if chain > 0 {
-			return "-TRYAGAIN down"
+			return "-UNAVAILABLE down"
 		}
 		return anotherPage()
 	})

@@ -42,7 +42,7 @@ type etcdConn struct {
 
 func (c *etcdConn) Send(op *workload.Op) {
 	const timeout = 5 * time.Second
-	member, attempt, failure := c.store.members[rand.IntN(copies)], readEtcd, "TRYAGAIN "
+	member, attempt, failure := c.store.members[rand.IntN(copies)], readEtcd, "UNAVAILABLE "
 	if op.Kind.IsWrite() {
 		member, attempt, failure = c.store.leader.Load(), c.store.write, "INDOUBT "
 	}

@@ -28,7 +28,7 @@ tests:
       - {series: 'picket_disk_slow{instance="n1"}', values: 0x60}
       - {series: 'picket_certificate_remaining_seconds{instance="n1"}', values: 31536000-60x60}
       - {series: 'picket_requests_total{kind="read",instance="n1"}', values: 0+6000x60}
-      - {series: 'picket_errors_total{prefix="TRYAGAIN",instance="n1"}', values: 0x9 50x50}
+      - {series: 'picket_errors_total{prefix="UNAVAILABLE",instance="n1"}', values: 0x9 50x50}
       - {series: 'picket_errors_total{prefix="REFUSED",instance="n1"}', values: 0+600x60}
       - {series: 'picket_request_duration_seconds_bucket{kind="read",le="0.005",instance="n1"}', values: 0+995x60}
       - {series: 'picket_request_duration_seconds_bucket{kind="read",le="0.01",instance="n1"}', values: 0+1000x60}
@@ -243,7 +243,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'picket_requests_total{kind="write",instance="n1"}', values: 0+6000x9}
-      - {series: 'picket_errors_total{prefix="TRYAGAIN",instance="n1"}', values: 0+60x9}
+      - {series: 'picket_errors_total{prefix="UNAVAILABLE",instance="n1"}', values: 0+60x9}
       - {series: 'picket_errors_total{prefix="INDOUBT",instance="n1"}', values: 0+60x9}
     alert_rule_test:
       - {alertname: PicketRequestsFailing, eval_time: 3m}

@@ -177,7 +177,7 @@ func TestAValueWithNoGoodCopyCostsOnlyItself(t *testing.T) {
 	}
 	conn := direct(c, c.Nodes()[0])
 	defer conn.Close()
-	if got, err := conn.Get(t.Context(), lost).Result(); err == nil || !strings.HasPrefix(err.Error(), "TRYAGAIN") {
+	if got, err := conn.Get(t.Context(), lost).Result(); err == nil || !strings.HasPrefix(err.Error(), "UNAVAILABLE") {
 		t.Fatalf("got %d bytes, and %v", len(got), err)
 	}
 	await(t, c, "the status says so", func(s *control.Status) bool {

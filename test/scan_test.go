@@ -20,7 +20,7 @@ func scanPage(t *testing.T, node *redis.Client, cursor uint64, command ...any) (
 	eventually(t, func(ctx context.Context) (err error) {
 		cmd := redis.NewScanCmd(ctx, node.Process, append(command, cursor, "COUNT", 3)...)
 		node.Process(ctx, cmd)
-		if keys, next, err = cmd.Result(); !redis.HasErrorPrefix(err, "TRYAGAIN") {
+		if keys, next, err = cmd.Result(); !redis.HasErrorPrefix(err, "UNAVAILABLE") {
 			must(t, err)
 		}
 		return err

@@ -16,10 +16,14 @@ type upgradeCommand struct {
 	Timeout time.Duration `default:"1m" help:"Give up after this long. Running it again carries on."`
 }
 
+const refusalChanges = "From format 9 on, every refusal starts with UNAVAILABLE, and no longer with TRYAGAIN or INDOUBT. " +
+	"Programs must retry it, with the same request ID. The earlier Go client and examples take it for a failure, " +
+	"so replace them before upgrading: see docs/commands.md#errors."
+
 func (c *upgradeCommand) Help() string {
 	return "A new release keeps to the cluster's format until this is run, and until then it can be rolled back. " +
 		"Afterwards a release that does not know the new format refuses to start. " +
-		"Every manager, and every node that is not lost, must be running the new release."
+		"Every manager, and every node that is not lost, must be running the new release.\n\n" + refusalChanges
 }
 
 func (c *upgradeCommand) Run(ctx context.Context) error {
@@ -29,6 +33,9 @@ func (c *upgradeCommand) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Println("the cluster uses format", level)
+		if level == format.Nine {
+			fmt.Println(refusalChanges)
+		}
 		return nil
 	})
 }

@@ -53,12 +53,12 @@ def commit(store, key, request_id, steps, patience=30):
                 raise Refused(error) from error
             if prefix == "IDEXPIRED":
                 raise InDoubt(error) from error
-            if prefix not in ("INDOUBT", "NOSPACE"):
+            if prefix not in ("UNAVAILABLE", "INDOUBT", "NOSPACE"):
                 raise  # The request is wrong, and will stay so.
             trouble = error
         except (RedisError, RedisClusterException) as error:  # such as a broken connection
             trouble = error
-        # Even after TRYAGAIN it is in doubt, since an earlier attempt may have got through.
+        # Even after UNAVAILABLE it is in doubt, since an earlier attempt may have got through.
         if time.monotonic() > deadline:
             raise InDoubt(trouble) from trouble
         time.sleep(random.uniform(0.05, 0.25))

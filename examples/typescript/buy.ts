@@ -31,12 +31,12 @@ async function commit(store: Cluster, key: string, id: string, steps: Step[], pa
     } catch (error) {
       const { name, message } = error as Error;
       // Any other kind of error is the library's own, such as a broken connection.
-      if (name === "ReplyError" && !/^(TRYAGAIN|INDOUBT|MOVED|CLUSTERDOWN|NOSPACE|ERR max number of clients) /.test(message)) {
+      if (name === "ReplyError" && !/^(UNAVAILABLE|TRYAGAIN|INDOUBT|MOVED|CLUSTERDOWN|NOSPACE|ERR max number of clients) /.test(message)) {
         if (message.startsWith("REFUSED")) throw new Refused(message);
         if (message.startsWith("IDEXPIRED")) throw new InDoubt(message);
         throw error; // The request is wrong, and will stay so.
       }
-      // Even after TRYAGAIN it is in doubt, since an earlier attempt may have got through.
+      // Even after UNAVAILABLE it is in doubt, since an earlier attempt may have got through.
       if (performance.now() > deadline) throw new InDoubt(message);
     }
     await sleep(50 + 200 * Math.random());

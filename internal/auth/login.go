@@ -18,7 +18,7 @@ const (
 )
 
 // ErrBusy is a reply for a client.
-var ErrBusy = errors.New("TRYAGAIN too many logins are waiting; the password was not checked")
+var ErrBusy = errors.New("UNAVAILABLE too many logins are waiting; the password was not checked")
 
 // Logins limits how fast passwords can be guessed, without letting a guesser keep others out.
 //

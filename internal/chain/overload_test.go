@@ -11,7 +11,7 @@ func TestAQueueThatMovesRefusesNothing(t *testing.T) {
 	w := startABC(t)
 	script := "hold a long\na: long INCR coins\n" + strings.Repeat("a: INCR coins\n", 100) + "wait 5s\nrelease"
 	w.play(t, script)
-	if got := w.out.String(); strings.Contains(got, "TRYAGAIN") || strings.Contains(got, "INDOUBT") || !strings.HasSuffix(got, "=> :101\n") {
+	if got := w.out.String(); strings.Contains(got, "UNAVAILABLE") || strings.Contains(got, "INDOUBT") || !strings.HasSuffix(got, "=> :101\n") {
 		t.Errorf("got ...%s", got[max(len(got)-200, 0):])
 	}
 }
@@ -21,7 +21,7 @@ func TestAQueueThatStandsStillIsGivenUpInTime(t *testing.T) {
 	big := "a: SET k " + strings.Repeat("x", 1<<20) + "\n"
 	w.play(t, "hold c disk\n"+strings.Repeat(big, 5)+"a: INCR coins\nwait 1450ms")
 	got := w.out.String()
-	if strings.Count(got, "INDOUBT") != 4 || !strings.Contains(got, "a: INCR coins => TRYAGAIN the chain has committed nothing") {
+	if strings.Count(got, "INDOUBT") != 4 || !strings.Contains(got, "a: INCR coins => UNAVAILABLE the chain has committed nothing") {
 		t.Errorf("got %s", strings.ReplaceAll(got, "x", ""))
 	}
 }
@@ -30,7 +30,7 @@ func TestAQueueThatStandsStillIsGivenUpInTime(t *testing.T) {
 func TestADirtyReadThatGetsNoAnswerIsGivenUpInTime(t *testing.T) {
 	w := startABC(t)
 	w.play(t, "hold c disk\nhold c>b answer\na: SET k v\nb: GET k\nwait 1450ms")
-	if got := w.out.String(); !strings.Contains(got, "b: GET k => TRYAGAIN the chain has committed nothing") {
+	if got := w.out.String(); !strings.Contains(got, "b: GET k => UNAVAILABLE the chain has committed nothing") {
 		t.Errorf("got %s", got)
 	}
 }

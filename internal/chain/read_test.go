@@ -36,7 +36,7 @@ func TestOnlyTheKeysOfAWriteInDoubtAreRefused(t *testing.T) {
 				t.Fatalf("beside a write of %d keys, a clean one gets %q", width, got)
 			}
 		}
-		if got := do(fmt.Sprint("a: GET {dirty}", width-1)); !strings.Contains(got, "TRYAGAIN") {
+		if got := do(fmt.Sprint("a: GET {dirty}", width-1)); !strings.Contains(got, "UNAVAILABLE") {
 			t.Errorf("one of the %d keys in doubt gets %q", width, got)
 		}
 	}
@@ -64,7 +64,7 @@ func TestOnlyTheTagOfAWriteInDoubtIsRefused(t *testing.T) {
 			t.Errorf("a clean tag gets %q", got)
 		}
 		for i := range players {
-			if got := do(fmt.Sprintf(read, fmt.Sprintf("any{%d}name", i))); !strings.Contains(got, "TRYAGAIN") {
+			if got := do(fmt.Sprintf(read, fmt.Sprintf("any{%d}name", i))); !strings.Contains(got, "UNAVAILABLE") {
 				t.Errorf("a tag with a key in doubt gets %q", got)
 			}
 		}

@@ -45,7 +45,7 @@ type Ticket uint64
 // TryAgain is the error for a request that certainly had no effect. It says why.
 type TryAgain string
 
-func (t TryAgain) Error() string { return "TRYAGAIN " + string(t) }
+func (t TryAgain) Error() string { return "UNAVAILABLE " + string(t) }
 
 const (
 	ErrNoLease       TryAgain = "this replica has no lease on its view"

@@ -192,7 +192,7 @@ func (r *Replica) failReplies(replies []owedReply, then Time) []owedReply {
 		case w.deadline > then:
 			return false
 		case w.logged:
-			w.Done(ErrInDoubt) // W4: never TRYAGAIN
+			w.Done(ErrInDoubt) // W4: never UNAVAILABLE
 		default:
 			w.Done(r.trouble())
 		}

@@ -27,7 +27,7 @@ var (
 	errErasedRefused = errors.New("IDERASED refused, and its reply has since been erased")
 	errEraseNotAlone = errors.New("ERR TAGERASE must be the only step of its TXN")
 	// ErrTransferPending puts an erasure off, since a refund would bring the tag's keys back.
-	ErrTransferPending = errors.New("TRYAGAIN a transfer from this hash tag is still under way")
+	ErrTransferPending = errors.New("UNAVAILABLE a transfer from this hash tag is still under way")
 )
 
 // tagErase replies with the number of keys that it removed, and 1 if more of the tag's data is left for another call.

@@ -13,7 +13,7 @@ import (
 // the last units of a drop in the air, and those who can would be told that it is sold out.
 
 // ErrInEscrow answers such a transfer, or its delivery.
-var ErrInEscrow = errors.New("TRYAGAIN the goods are held by transfers that may yet be refunded")
+var ErrInEscrow = errors.New("UNAVAILABLE the goods are held by transfers that may yet be refunded")
 
 // heldBack is the error of a leg that lacks only such goods. As a refusal it does not say that there are none.
 type heldBack struct{ leg *leg }

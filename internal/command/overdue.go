@@ -17,10 +17,10 @@ import (
 const maxOverdueEffects = 1 << 20
 
 // ErrStillExpiring answers a write that could see more than that. Its entry has only the deletions, so each try gets further.
-var ErrStillExpiring = errors.New("TRYAGAIN very many of this request's fields or keys have just run out, and are being deleted")
+var ErrStillExpiring = errors.New("UNAVAILABLE very many of this request's fields or keys have just run out, and are being deleted")
 
 // ErrMayBeDue answers a write that could see what is due by a clock which may be wrong. It may take it neither for gone nor for there.
-var ErrMayBeDue = errors.New("TRYAGAIN a deadline would have to be set or checked, but the chain cannot trust its clock: it has too few members, or their clocks disagree or have just jumped")
+var ErrMayBeDue = errors.New("UNAVAILABLE a deadline would have to be set or checked, but the chain cannot trust its clock: it has too few members, or their clocks disagree or have just jumped")
 
 // PutOff returns whichever of those two, or ErrTransferPending, the last Execute replied with, or nil. The client's later writes must then not pass this one.
 func (r *Request) PutOff() error { return r.putOff }

@@ -39,7 +39,7 @@ func TestAWriteSeesNoDueFieldHoweverMany(t *testing.T) {
 	d.want("HINCRBY {t}h "+names[1]+" 5", ":5")
 	// What depends on the whole hash has to wait, but each try brings it nearer, and spends no ID.
 	const count = "TXN {t} count 5 REQUIRE EQ 1 HLEN {t}h"
-	for try := 0; strings.HasPrefix(d.say(count), "-TRYAGAIN") && try < 5; try++ {
+	for try := 0; strings.HasPrefix(d.say(count), "-UNAVAILABLE") && try < 5; try++ {
 		d.checkCounts()
 	}
 	d.want(count, "*[+OK]")

@@ -15,13 +15,13 @@ const hotKeysShown = 10
 // at; no decision rests on it. Rates are per second.
 type Traffic struct {
 	Reads float64 `json:"reads,omitempty"`
-	// Writes leaves out those that got an error, such as TRYAGAIN or REFUSED.
+	// Writes leaves out those that got an error, such as UNAVAILABLE or REFUSED.
 	Writes float64 `json:"writes,omitempty"`
 	// DiskReads are the reads that the cache could not serve.
 	DiskReads float64 `json:"disk_reads,omitempty"`
 	// Keys counts those of the chains that the node heads, so that the sum has each key once.
 	Keys int64 `json:"keys,omitempty"`
-	// Failures are the replies TRYAGAIN and INDOUBT.
+	// Failures are the replies UNAVAILABLE and INDOUBT.
 	Failures     float64  `json:"failures,omitempty"`
 	ReadLatency  Latency  `json:"read_latency,omitempty"`
 	WriteLatency Latency  `json:"write_latency,omitempty"`

@@ -37,9 +37,6 @@ const ViewSizes Level = 6
 // ManagersArbitrate is the level from which the managers are arbiters beside eleven or more witnesses too (L5, V7).
 const ManagersArbitrate Level = 8
 
-// KeptOrder is the first level of the releases whose heads run no forwarded request behind one that they have refused.
-const KeptOrder Level = 8
-
 // Backups is the newest level that changed what an operator's command and a node send each other. A command
 // that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).
 const Backups Level = 8

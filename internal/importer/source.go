@@ -132,7 +132,7 @@ func (s *shard) askCluster(ctx context.Context) (string, error) {
 		return "", nil
 	}
 	page, err := s.do(ctx, "PICKET", "FEED", "0", "NEWEST", "COUNT", "0").ToArray()
-	if refusal, refused := rueidis.IsRedisErr(err); refused && !refusal.IsTryAgain() {
+	if refusal, refused := rueidis.IsRedisErr(err); refused && !refusal.IsTryAgain() && !strings.HasPrefix(refusal.Error(), "UNAVAILABLE") {
 		return "", nil
 	} else if err != nil || len(page) == 0 {
 		return "", err

@@ -141,7 +141,9 @@ func (n *node) trafficMeter() func() control.Traffic {
 	since := time.Now()
 	return func() control.Traffic {
 		stats, seconds := n.server.Stats(), time.Since(since).Seconds()
-		failures := func(s traffic.Stats) uint64 { return s.Errors["TRYAGAIN"] + s.Errors["INDOUBT"] }
+		failures := func(s traffic.Stats) uint64 {
+			return s.Errors["UNAVAILABLE"] + s.Errors["TRYAGAIN"] + s.Errors["INDOUBT"]
+		}
 		memory, space := n.store.Memory(), n.store.Space()
 		traffic := control.Traffic{
 			Memory:       control.Memory{Bytes: memory.Bytes, Capacity: memory.Capacity, Full: memory.Full()},

@@ -162,7 +162,8 @@ func Run(ctx context.Context, options Options) error {
 	n.loop = eventloop.New()
 	defer n.loop.Close()
 	n.server = server.New(server.Options{Name: n.Info.Name, Zone: n.Info.Zone, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users,
-		Loop: n.loop, WriteWindow: n.WriteWindow})
+		FolderFormat: n.store.Format,
+		Loop:         n.loop, WriteWindow: n.WriteWindow})
 
 	var stop context.CancelFunc
 	n.ctx, stop = context.WithCancel(context.WithoutCancel(ctx))

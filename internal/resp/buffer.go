@@ -30,9 +30,6 @@ func (b *buffer) Buffered() int { return len(b.data) - b.start }
 // LastRead returns the number of bytes that the latest Fill has brought.
 func (b *buffer) LastRead() int { return b.lastRead }
 
-// Filled reports whether the latest Fill has left no room, so that the source may have had more.
-func (b *buffer) Filled() bool { return b.filled }
-
 // Fill reads from the source once. It invalidates what was returned before.
 func (b *buffer) Fill() error { return b.fill(b.nextSize(), math.MaxInt32) }
 

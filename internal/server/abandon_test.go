@@ -29,8 +29,8 @@ func TestWhatHasNotBegunIsDroppedOnceItsClientHasGone(t *testing.T) {
 		f.runBacklog(2000)
 		synctest.Wait()
 		c.connect(node).send("GET b").want("$1 1")
-		if stats := c.nodes[node].server.Stats(); stats.Clients != 1 || stats.Errors["TRYAGAIN"] > 0 {
-			t.Errorf("%d clients are connected, and %d were told to try again", stats.Clients, stats.Errors["TRYAGAIN"])
+		if stats := c.nodes[node].server.Stats(); stats.Clients != 1 || stats.Errors["UNAVAILABLE"] > 0 {
+			t.Errorf("%d clients are connected, and %d were told to try again", stats.Clients, stats.Errors["UNAVAILABLE"])
 		}
 	})
 }
@@ -154,7 +154,7 @@ func TestARoundOfTheWindowIsShortHoweverManyClientsTakeTurns(t *testing.T) {
 	})
 }
 
-// A broken connection's writes all end with TRYAGAIN, even those that have run. So it must be closed before it counts as broken.
+// A broken connection's writes all end with UNAVAILABLE, even those that have run. So it must be closed before it counts as broken.
 func TestAClientThatIsBeingCutOffIsNotToldThatItsWriteHadNoEffect(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		f, server := c.chains[0], c.nodes["a"].server
@@ -169,7 +169,7 @@ func TestAClientThatIsBeingCutOffIsNotToldThatItsWriteHadNoEffect(t *testing.T) 
 		go server.Shutdown(ended)
 		synctest.Wait()
 		f.commit()
-		if reply := client.reply(); strings.HasPrefix(reply, "-TRYAGAIN") {
+		if reply := client.reply(); strings.HasPrefix(reply, "-UNAVAILABLE") {
 			t.Errorf("a write that was applied got %s", reply)
 		}
 		time.Sleep(time.Minute)

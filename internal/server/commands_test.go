@@ -71,12 +71,12 @@ func TestANodeWithNoMap(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.nodes["a"].known.Store(nil)
 		client := c.connect("a").send("PING", "GET b", "DBSIZE", "PICKET VIEW b", "CLUSTER SLOTS", "INFO", "CLUSTER INFO").
-			want("+PONG", "-TRYAGAIN...", "-TRYAGAIN...", "-TRYAGAIN...", "-CLUSTERDOWN...", "$...")
+			want("+PONG", "-UNAVAILABLE...", "-UNAVAILABLE...", "-UNAVAILABLE...", "-CLUSTERDOWN...", "$...")
 		wantText(t, client.reply(), "cluster_state:fail")
 		for _, request := range []string{"SET b 1", "SCAN 0", "KEYS *", "RANDOMKEY", "PICKET SCAN 0", "PICKET CHAINS", "PICKET FEED 0 0"} {
 			client.send(request).want("-" + backend.ErrNoMap.Error())
 		}
-		client.send("PICKET NOWAIT", "GET b", "SET b 1").want("+OK", "-WOULDWAIT...", "-TRYAGAIN...")
+		client.send("PICKET NOWAIT", "GET b", "SET b 1").want("+OK", "-WOULDWAIT...", "-UNAVAILABLE...")
 	})
 }
 
@@ -179,6 +179,6 @@ func TestClientsAreSentToNoNodeWhoseAddressIsLeftOut(t *testing.T) {
 		m := c.nodes["d"].Map()
 		m.Nodes["a"] = view.NodeInfo{Name: "a"}
 		// Chain 0 has no head to list, and chain 1 has two members left.
-		c.connect("d").send("CLUSTER SLOTS", "PICKET DIRECT", "SET b 1").want("*1 *4 :8192...", "+OK", "-TRYAGAIN...")
+		c.connect("d").send("CLUSTER SLOTS", "PICKET DIRECT", "SET b 1").want("*1 *4 :8192...", "+OK", "-UNAVAILABLE...")
 	})
 }

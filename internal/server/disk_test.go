@@ -91,11 +91,11 @@ func TestSlowReadIsNotAnsweredWithoutALease(t *testing.T) {
 		c.chains[0].unconfirm.Store(1 << 30)
 		for i, read := range reads {
 			if slot := view.SlotOf([]byte(read[len("GET "):])); slot.Chain(len(c.chains)) == 0 {
-				replies[i] = "-TRYAGAIN..."
+				replies[i] = "-UNAVAILABLE..."
 			}
 		}
 		client.want(replies...)
-		client.want("-TRYAGAIN...")
+		client.want("-UNAVAILABLE...")
 	})
 }
 
@@ -122,7 +122,7 @@ func TestWritesFetchTheirKeysSideBySideAndKeepTheirOrder(t *testing.T) {
 func TestAWriteWhoseDiskHangsHasNoEffect(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		c.chains[0].evicted.Store("cold", 10*time.Second)
-		client := c.connect(node).send("INCR {b}cold").want("-TRYAGAIN...")
+		client := c.connect(node).send("INCR {b}cold").want("-UNAVAILABLE...")
 		time.Sleep(time.Minute)
 		client.send("GET {b}cold").want("$-1")
 	})

@@ -22,7 +22,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
-	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/view"
 
 	"github.com/tallow-arcade/picket/internal/transport"
@@ -91,7 +90,6 @@ type fakeNode struct {
 	links    atomic.Int64
 	gagged   atomic.Bool // what it sends on its links is lost
 	slow     atomic.Bool // or takes slowBy
-	unfenced atomic.Bool // it is of a release that knows no forward.Note.Behind
 
 	mu      sync.Mutex
 	down    bool
@@ -149,29 +147,11 @@ func (n *fakeNode) DialForward(_ context.Context, name string) (net.Conn, error)
 	case far.mute:
 		go io.Copy(io.Discard, theirs)
 		go io.WriteString(theirs, "+OK\r\n")
-	case far.unfenced.Load():
-		go far.server.ServeForwarded(neverBehind{theirs})
 	default:
 		go far.server.ServeForwarded(gaggable{theirs, &far.gagged, &far.slow})
 	}
 	n.links.Add(1)
 	return countedLink{ours, sync.OnceFunc(func() { n.links.Add(-1) })}, nil
-}
-
-// neverBehind clears that bit in each note that it reads, and does not say that it keeps order.
-type neverBehind struct{ net.Conn }
-
-func (n neverBehind) Read(p []byte) (int, error) {
-	size, err := n.Conn.Read(p)
-	const note = "$13\r\n"
-	for _, rest := range bytes.Split(p[:size], []byte(note+string(rune(forward.Request))))[1:] {
-		rest[0] &^= 0x80
-	}
-	return size, err
-}
-
-func (n neverBehind) Write(p []byte) (int, error) {
-	return n.Conn.Write(bytes.ReplaceAll(p, []byte(forward.KeepsOrder), bytes.Repeat([]byte("x"), len(forward.KeepsOrder))))
 }
 
 type gaggable struct {

@@ -124,8 +124,7 @@ func TestAReadIsThrownAwayIfTheLeaseIsGone(t *testing.T) { // R1
 	})
 }
 
-// A stock client sends the write again by itself, and would return its OK beside the value from before it.
-func TestAReadBehindARefusedWriteIsServedUnlessItWouldMissThat(t *testing.T) {
+func TestAReadBehindARefusedWriteIsServed(t *testing.T) {
 	for _, node := range []string{"a", "c", "d"} {
 		for _, atOnce := range []bool{false, true} {
 			simulate(t, func(t *testing.T, c *cluster) {
@@ -133,9 +132,8 @@ func TestAReadBehindARefusedWriteIsServedUnlessItWouldMissThat(t *testing.T) {
 				if atOnce {
 					c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute)))
 				}
-				const refused = "-TRYAGAIN..."
 				client := c.connect(node).send("SET b 1", "GET {b}2", "GET b", "SET {b}2 2", "GET {b}3", "MGET {b}3 {b}2")
-				client.want(refused, "$-1", refused, refused, "$-1", refused).send("GET b", "GET {b}2").want("$-1", "$-1")
+				client.want(refused, "$-1", "$-1", refused, "$-1", "*2 $-1 $-1").send("GET b", "GET {b}2").want("$-1", "$-1")
 			})
 		}
 	}
@@ -147,7 +145,7 @@ func TestAStuckChainFailsItsOwnRequestsInTime(t *testing.T) {
 			c.dirty(t)
 			start := time.Now()
 			client := c.connect(node).send("SET a 1", "GET b", "SET b 2", "SET f 1", "GET a")
-			client.want("+OK", "-TRYAGAIN...", "-TRYAGAIN...", "-INDOUBT...", "$1 1")
+			client.want("+OK", "-UNAVAILABLE...", "-UNAVAILABLE...", "-INDOUBT...", "$1 1")
 			if waited := time.Since(start); waited > 1500*time.Millisecond {
 				t.Errorf("the replies took %v", waited)
 			}
@@ -178,7 +176,7 @@ func TestAWriteIsHeldAcrossAFailover(t *testing.T) {
 		client.want(":1", ":2")
 
 		c.nodes["b"].cut(true)
-		client.send("INCR b").want("-TRYAGAIN...")
+		client.send("INCR b").want("-UNAVAILABLE...")
 	})
 }
 
@@ -202,7 +200,7 @@ func TestAHeadThatIsLongGoneHoldsUpNoOtherChain(t *testing.T) {
 			c.chains[0].headLostAt.Store(new(time.Now()))
 			time.Sleep(backend.StartWithin)
 			began := time.Now()
-			c.connect(node).send("INCR b").want("-TRYAGAIN...")
+			c.connect(node).send("INCR b").want("-UNAVAILABLE...")
 			if waited := time.Since(began); waited > 0 {
 				t.Errorf("node %s took %v to refuse", node, waited)
 			}
@@ -310,7 +308,7 @@ func TestNoForwardedWritePassesOneThatIsRefusedWhileItIsOnItsWay(t *testing.T) {
 		client.send("SET b 1")
 		synctest.Wait()
 		f.locked(func() { f.refusal = nil })
-		client.send("SET b 2", "GET {b}other").want("-TRYAGAIN...", "-TRYAGAIN...", "$-1")
+		client.send("SET b 2", "GET {b}other").want("-UNAVAILABLE...", "-UNAVAILABLE...", "$-1")
 		client.send("GET b").want("$1 0").send("SET b 1", "SET b 2", "GET b").want("+OK", "+OK", "$1 2")
 	})
 }
@@ -347,7 +345,7 @@ func TestADirectFeedNeedsItsOwnReplica(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.nodes["a"].replicas[0] = nil
 		c.nodes["a"].Map().Settings.Chains = len(c.chains)
-		c.connect("a").send("PICKET DIRECT", "PICKET FEED 0 NEWEST").want("+OK", "-TRYAGAIN...")
+		c.connect("a").send("PICKET DIRECT", "PICKET FEED 0 NEWEST").want("+OK", "-UNAVAILABLE...")
 		if c.nodes["a"].openLinks() > 0 {
 			t.Error("it has asked another member")
 		}
@@ -369,7 +367,7 @@ func TestTheFeedOfAReplicaThatIsDroppedMeanwhileIsRefused(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		a := c.nodes["a"]
 		a.replicas[0], a.Map().Settings.Chains = dropped{a.replicas[0], a}, len(c.chains)
-		c.connect("a").send("PICKET DIRECT", "PICKET FEED 0 NEWEST").want("+OK", "-TRYAGAIN...")
+		c.connect("a").send("PICKET DIRECT", "PICKET FEED 0 NEWEST").want("+OK", "-UNAVAILABLE...")
 	})
 }
 
@@ -385,9 +383,9 @@ func TestTheFeedOfABlockedChainIsRefusedAtOnce(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.nodes["a"].Map().Settings.Chains = len(c.chains)
 		c.nodes["a"].replicas[0], c.nodes["b"].replicas[0], c.nodes["c"].paused = blocked{}, blocked{}, true
-		client := c.connect("a").send("PICKET FEED 0 NEWEST").want("-TRYAGAIN...") // This one finds c silent.
+		client := c.connect("a").send("PICKET FEED 0 NEWEST").want("-UNAVAILABLE...") // This one finds c silent.
 		began := time.Now()
-		if client.send("PICKET FEED 0 NEWEST").want("-TRYAGAIN..."); time.Since(began) > 0 {
+		if client.send("PICKET FEED 0 NEWEST").want("-UNAVAILABLE..."); time.Since(began) > 0 {
 			t.Errorf("it took %v", time.Since(began))
 		}
 	})
@@ -428,7 +426,7 @@ func TestDirectNeverForwards(t *testing.T) {
 			follower.send("GET b").want("$-1")
 		}
 		c.chains[0].setMembers("b", "c")
-		c.connect("a").send("PICKET DIRECT", "SET b 1", "GET b").want("+OK", "-TRYAGAIN...", "-TRYAGAIN...")
+		c.connect("a").send("PICKET DIRECT", "SET b 1", "GET b").want("+OK", "-UNAVAILABLE...", "-UNAVAILABLE...")
 	})
 }
 
@@ -444,8 +442,8 @@ func TestOnlyClientsThatFollowTheMapAreMoved(t *testing.T) {
 		moved := "-MOVED 3300 b:7000"
 		follower.send("SET b 4").want(moved)
 		follower.send("GET b", "SET f 1").want(moved, "+OK") // The read must not overtake the write.
-		time.Sleep(redis.MovedFor)
-		follower.send("SET b 5").want("+OK")
+		time.Sleep(redis.MovedEvery)
+		follower.send("SET b 5").want(moved)
 	})
 }
 
@@ -472,7 +470,7 @@ func TestAReadGivesWayOnlyInAFailoverAndOnlyToManyOthers(t *testing.T) {
 		time.Sleep(5*pipeline.ReadHoldUp + pipeline.ReadHoldUp/2)
 		c.chains[0].failingOver.Store(true)
 		began := time.Now()
-		busy.want("-TRYAGAIN the key was being written when its chain lost a member", "$1024...")
+		busy.want("-UNAVAILABLE the key was being written when its chain lost a member", "$1024...")
 		if waited := time.Since(began); waited == 0 || waited > pipeline.ReadHoldUp {
 			t.Errorf("it gave way %v after the failover began", waited)
 		}
@@ -487,7 +485,7 @@ func TestAReadGivesWayToTheRestOfItsOwnBatch(t *testing.T) {
 		client := c.connect("b").pour(encode("SET", "a", medium)).want("+OK")
 		c.dirty(t)
 		c.chains[0].failingOver.Store(true)
-		client.send("GET b", "GET a").want("-TRYAGAIN the key was being written when its chain lost a member", "$60000...")
+		client.send("GET b", "GET a").want("-UNAVAILABLE the key was being written when its chain lost a member", "$60000...")
 		c.chains[0].commit()
 	})
 }
@@ -497,7 +495,7 @@ func TestAReadOfAChainWithNoReplicaHereHoldsUpOthers(t *testing.T) {
 		c.chains[0].setMembers("d")
 		c.tell("d")
 		c.connect("d").send("GET b").send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 1<<10)}, 64)...).
-			want("-TRYAGAIN...", "$1024...")
+			want("-UNAVAILABLE...", "$1024...")
 	})
 }
 
@@ -614,6 +612,6 @@ func TestARestartedMemberHasAnotherServeItsScans(t *testing.T) {
 		c.connect("a").send("SET b 1").want("+OK")
 		c.nodes["c"].replicas[0] = restarted{}
 		client := c.connect("c").send("PICKET SCAN 0").want(c.connect("a").send("PICKET SCAN 0").reply())
-		client.send("PICKET DIRECT", "PICKET SCAN 0").want("+OK", "-TRYAGAIN...")
+		client.send("PICKET DIRECT", "PICKET SCAN 0").want("+OK", "-UNAVAILABLE...")
 	})
 }

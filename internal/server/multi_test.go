@@ -75,7 +75,7 @@ func TestWatch(t *testing.T) {
 		exec("*-1")
 
 		c.chains[0].locked(func() { c.chains[0].refusal = chain.ErrNoLease })
-		client.send("WATCH b").want("-TRYAGAIN...")
+		client.send("WATCH b").want("-UNAVAILABLE...")
 		c.chains[0].locked(func() { c.chains[0].refusal = nil })
 		exec("*-1")
 		exec("*1 :5")
@@ -94,14 +94,14 @@ func TestAWatchThatIsTooLargeAbortsItsExec(t *testing.T) {
 	})
 }
 
-// ioredis answers TRYAGAIN or MOVED by sending MULTI to EXEC again, which would then run with no WATCH.
+// ioredis answers UNAVAILABLE or MOVED by sending MULTI to EXEC again, which would then run with no WATCH.
 func TestAWatchedExecThatCannotRunIsAborted(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		client := c.connect("d").send("WATCH b").want("+OK")
 		direct := c.connect("b").send("PICKET DIRECT", "WATCH a").want("+OK", "+OK")
 		c.chains[0].locked(func() { c.chains[0].refusal = chain.ErrNoLease })
 		client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", "*-1")
-		client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", "-TRYAGAIN...")
+		client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", "-UNAVAILABLE...")
 		c.chains[1].setMembers("c", "a", "b")
 		direct.send("MULTI", "SET a 1", "EXEC").want("+OK", "+QUEUED", "*-1")
 	})

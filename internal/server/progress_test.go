@@ -54,54 +54,14 @@ func TestACleanReadThatNeedsTheDiskDoesNotGiveWay(t *testing.T) {
 	})
 }
 
-// go-redis sends a whole pipeline again if its first reply starts with TRYAGAIN and a space.
-func TestGoRedisIsNotToldToRepeatWritesThatWereApplied(t *testing.T) {
-	const repeated, bare = "-TRYAGAIN ...", "-TRYAGAIN"
-	for _, greeting := range []string{"CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "hello 2"} {
-		simulate(t, func(t *testing.T, c *cluster) {
-			c.connect("b").send("SET b 1").want("+OK")
-			c.chains[0].locked(func() { c.chains[0].refusal = chain.ErrNoMajority })
-			c.connect("a").send("INCR b", "INCR a").want(repeated, ":1")
-			client := c.connect("a").send(greeting).want("...")
-			client.send("INCR b", "INCR a").want(bare, ":2")
-			client.send("INCR b").want(repeated)
-			client.send("INCR b", "TXN a id 2 INCR a", "TXN a id2 2 INCR {a}2", "GET a").want(repeated, "*1 :3", "*1 :1", "$1 3")
-
-			// This may be the first part of a pipeline, which has filled a buffer or a packet.
-			long := strings.Repeat("x", 600)
-			client.send("INCR b", "GET {a}"+long).want(bare, "$-1")
-			client.send("INCR b").want(repeated)
-
-			// Here the rest has had time to come.
-			c.chains[0].locked(func() { c.chains[0].refusal = nil })
-			c.chains[0].hold()
-			c.connect("a").send("SET b 2").want("-INDOUBT...")
-			client.send("GET b", "GET {a}"+long).want(repeated, "$-1")
-
-			c.chains[0].headLostAt.Store(new(time.Now().Add(-time.Minute))) // It is now refused before the next request is read.
-			client.send("INCR b", "INCR a").want(bare, ":4")
-			client.send("INCR b").want(repeated)
-		})
-	}
-}
-
-// The TXN would not be applied twice, but the second GET would show it.
-func TestGoRedisIsNotToldToRepeatAReadThatATxnIsBehind(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.chains[0].refusal = chain.ErrNoMajority
-		client := c.connect("a").send("hello 2").want("...")
-		client.send("INCR b", "GET a", "TXN a id 2 INCR a").want("-TRYAGAIN", "$-1", "*1 :1")
-		client.send("TXN b id 2 INCR b", "GET a").want("-TRYAGAIN ...", "$1 1")
-	})
-}
-
+// go-redis sends a whole pipeline again if its first reply starts with CLUSTERDOWN and a space.
 func TestGoRedisIsNotToldToRepeatAWriteThatWaitsForTheMap(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.nodes["a"].known.Store(nil)
 		client := c.connect("a").send("hello 2").want("...")
-		client.send("CLUSTER SLOTS").want("-CLUSTERDOWN this node...")
+		client.send("CLUSTER SLOTS").want("-CLUSTERDOWN: this node...")
 		time.AfterFunc(200*time.Millisecond, func() { c.tell("a") })
-		client.send("CLUSTER SLOTS", "INCR a").want("-CLUSTERDOWN", ":1")
+		client.send("CLUSTER SLOTS", "INCR a").want("-CLUSTERDOWN: this node...", ":1")
 	})
 }
 
@@ -116,11 +76,11 @@ func TestNoWritePassesOneThatMeetsDamageOrAPendingTransfer(t *testing.T) {
 			synctest.Wait()
 			f.locked(func() { f.backlogged = false })
 			f.runBacklog(2)
-			client.want("-TRYAGAIN...", "-TRYAGAIN...").send("GETDEL {b}after").want("$-1")
+			client.want("-UNAVAILABLE...", "-UNAVAILABLE...").send("GETDEL {b}after").want("$-1")
 		}
 		// The large write takes the whole window, so the last is still at the client's node when the head refuses.
 		client.pour(slices.Concat([]byte("TAGERASE {b}\r\n"), encode("SET", "{b}save", strings.Repeat("s", 900_000)), []byte("SET {b}after 1\r\n")))
-		client.want("-TRYAGAIN...", "-TRYAGAIN...", "-TRYAGAIN...").send("EXISTS {b}save {b}after").want(":0")
+		client.want("-UNAVAILABLE...", "-UNAVAILABLE...", "-UNAVAILABLE...").send("EXISTS {b}save {b}after").want(":0")
 	})
 }
 
@@ -137,19 +97,7 @@ func TestNoWritePassesOneThatAShortChainRefuses(t *testing.T) {
 			f.backlog, f.backlogged = f.backlog[1:], false
 		})
 		f.runBacklog(2)
-		client.want("-TRYAGAIN...", "-TRYAGAIN...", "$-1").send("GET b").want("$-1").send("SET b 3").want("+OK")
-
-		// It does so amid a long pipeline. That is over once the client sends the first again, or a second has passed.
-		long := "SET b " + strings.Repeat("x", 600)
-		for _, end := range []func(){func() { client.send(long).want("+OK") }, func() { time.Sleep(time.Second) }} {
-			f.locked(func() { f.refusal = chain.ErrNoMajority })
-			client.send(long).want("-TRYAGAIN...")
-			f.locked(func() { f.refusal = nil })
-			time.Sleep(time.Millisecond)
-			client.send("SET b 4", "SET a 1").want("-TRYAGAIN...", "+OK")
-			end()
-			client.send("SET b 5").want("+OK")
-		}
+		client.want("-UNAVAILABLE...", "-UNAVAILABLE...", "$-1").send("GET b").want("$-1").send("SET b 3").want("+OK")
 	})
 }
 
@@ -159,7 +107,7 @@ func TestNoWritePassesAReadThatIsRefused(t *testing.T) {
 		c.dirty(t)
 		c.chains[0].failingOver.Store(true)
 		client := c.connect("a").send("GET b", "DEL b").send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 1<<10)}, 64)...)
-		client.want("-TRYAGAIN the key was being written...", "-TRYAGAIN the key was being written...")
+		client.want("-UNAVAILABLE the key was being written...", "-UNAVAILABLE the key was being written...")
 	})
 }
 
@@ -184,41 +132,18 @@ func TestWhatAWriteHasPassedGetsNoTryAgain(t *testing.T) {
 				} else if first == "DEL b" {
 					client.want("+OK", "-INDOUBT...", "-INDOUBT...")
 				} else {
-					client.want("+OK", "-TRYAGAIN...", "-INDOUBT...")
+					client.want("+OK", "-UNAVAILABLE...", "-INDOUBT...")
 				}
 			})
 		}
 	}
 }
 
-// The large reply waits for its turn, and the node reads nothing meanwhile.
-func TestNoWriteThatIsLeftUnreadPassesAReadThatIsRefused(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.connect("b").pour(encode("SET", "a", mib[:200_000])).want("+OK")
-		c.dirty(t)
-		client := c.connect("a").send("GET b", "GET a", "SET b 2")
-		synctest.Wait()
-		client.send("SET b 3").want("-TRYAGAIN...", "$200000...", "-TRYAGAIN...", "-TRYAGAIN...")
-		c.chains[0].locked(func() { c.chains[0].held = false })
-		client.send("SET b 2").want("+OK")
-	})
-}
-
-func TestGoRedisIsNotToldToRepeatAWriteThatIsLeftUnread(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.connect("b").pour(encode("SET", "a", mib[:200_000])).want("+OK")
-		c.dirty(t)
-		client := c.connect("a").send("hello 2").want("...").send("GET b", "GET {a}"+mib[:600], "GET a")
-		synctest.Wait()
-		client.send("INCR {a}wallet").want("-TRYAGAIN", "$-1", "$200000...", ":1")
-	})
-}
-
-func TestGoRedisWaitsForARestartedNodesMap(t *testing.T) {
+func TestAStockClientWaitsForARestartedNodesMap(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.nodes["a"].known.Store(nil)
-		client := c.connect("a").send("hello 2").want("...")
-		client.send("GET b").want("-TRYAGAIN this node...")
+		client := c.connect("a")
+		client.send("GET b").want("-UNAVAILABLE this node...")
 		time.AfterFunc(200*time.Millisecond, func() { c.tell("a") })
 		client.send("GET b", "INCR a").want("$-1", ":1")
 	})
@@ -247,7 +172,7 @@ func TestAWaitingErasureIsTriedOnlyAFewTimes(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		f, client := c.chains[0], c.connect(node)
 		client.send("SET {b}wallet 5", "TRANSFER {b} gift NOWAIT 4 GIVE {b}wallet {a}wallet 5").want("+OK", "+PENDING")
-		client.send("TAGERASE {b}").want("-TRYAGAIN a transfer...")
+		client.send("TAGERASE {b}").want("-UNAVAILABLE a transfer...")
 		f.locked(func() {
 			if f.next.Seq > 15 {
 				t.Errorf("the head has run %d writes", f.next.Seq)
@@ -273,7 +198,7 @@ func TestNoWritePassesOneThatExpiryPutsOff(t *testing.T) {
 		time.Sleep(time.Second)
 
 		f.locked(func() { f.overdue, f.loneClock = true, true })
-		client.send("DEL b", "SET {b}after 1").want("-TRYAGAIN a deadline...", "-TRYAGAIN...").send("INCR {b}after").want(":1")
+		client.send("DEL b", "SET {b}after 1").want("-UNAVAILABLE a deadline...", "-UNAVAILABLE...").send("INCR {b}after").want(":1")
 
 		f.locked(func() { f.loneClock = false })
 		client.send("DEL b", "HSET b champion archer", "HLEN b").want(":0", ":1", ":1")

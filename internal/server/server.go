@@ -26,6 +26,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/eventloop"
 	"github.com/tallow-arcade/picket/internal/footprint"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 	"github.com/tallow-arcade/picket/internal/server/redis"
@@ -38,6 +39,9 @@ const errStopping chain.TryAgain = "this node is shutting down"
 
 // Options configures a Server. Only Name and Backend are required.
 type Options struct {
+	// FolderFormat returns the level that the node's folder is marked with.
+	FolderFormat func() format.Level
+
 	Name    string // the node's
 	Zone    string // as its clients are told, or ""
 	Backend backend.Backend
@@ -77,7 +81,7 @@ type Server struct {
 func New(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MaxClients = cmp.Or(options.MaxClients, footprint.OpenFiles().Clients)
-	node := &backend.Node{Backend: options.Backend, Name: options.Name, Started: time.Now()}
+	node := &backend.Node{Backend: options.Backend, Name: options.Name, Started: time.Now(), FolderFormat: options.FolderFormat}
 	s := &Server{
 		Options: options,
 		node:    node,

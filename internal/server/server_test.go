@@ -216,7 +216,7 @@ func checkBatch(t *testing.T, client *client, counters []*counter, size int, req
 		// Only half of a streamed reply may cost the connection, and with it the replies that were not yet read.
 		closed := reply == "EOF" || strings.HasSuffix(reply, "connection reset by peer") // if some of its input was unread
 		client.broken = client.broken || closed && slices.ContainsFunc(requests[i:], isStreamed)
-		if client.broken && !write || !client.broken && strings.HasPrefix(reply, "-TRYAGAIN") {
+		if client.broken && !write || !client.broken && strings.HasPrefix(reply, "-UNAVAILABLE") {
 			continue
 		}
 		if write && (client.broken || strings.HasPrefix(reply, "-INDOUBT")) {

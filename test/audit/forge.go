@@ -31,7 +31,7 @@ var forgeries = []forgery{
 		last.reply += tokenOf(o.args)
 		return after(last, last), appended(o)
 	}},
-	{"a write that got TRYAGAIN is there", "phantom write", func(o, last op) (op, bool) {
+	{"a write that got UNAVAILABLE is there", "phantom write", func(o, last op) (op, bool) {
 		last.reply += tokenOf(o.args)
 		return after(last, last), o.args[0] == "APPEND" && o.turnedAway()
 	}},

@@ -27,8 +27,10 @@ type op struct {
 }
 
 func (o *op) is(prefix string) bool { return strings.HasPrefix(o.reply, "-"+prefix) }
-func (o *op) turnedAway() bool      { return o.is("TRYAGAIN") || o.is("MOVED") || o.is("WOULDWAIT") }
-func (o *op) final() bool           { return !o.turnedAway() && !o.is("INDOUBT") && o.reply != lost }
+func (o *op) turnedAway() bool {
+	return o.is("UNAVAILABLE") || o.is("TRYAGAIN") || o.is("MOVED") || o.is("WOULDWAIT")
+}
+func (o *op) final() bool { return !o.turnedAway() && !o.is("INDOUBT") && o.reply != lost }
 
 // served counts a TXN's refusal, which is logged like any other outcome (W4).
 func (o *op) served() bool { return o.reply[0] != '-' || o.is("REFUSED") }

@@ -31,7 +31,7 @@ def story():
         assert insist(c, "n1", "SET", b + "pass", 1, *([] if CONTROL else ["EX", 5])) == "OK"
         for n in c.nodes():
             skew(c.running[n].pid, -3600)
-        until("the doubt", lambda: "TRYAGAIN" in str(c.ask("n1", "SET", b + "probe", 1, "EX", 60)), 5)
+        until("the doubt", lambda: "UNAVAILABLE" in str(c.ask("n1", "SET", b + "probe", 1, "EX", 60)), 5)
         replies = [c.ask("n1", "TRANSFER", a, f"buy-{i}", "NOWAIT", 5, "REQUIRE", "EQ", 1, "EXISTS", b + "pass", 4, "GIVE", a + "coins", b + "till", 1) for i in range(64)]
         say(set(map(str, replies)), "| gift:", c.ask("n1", "TRANSFER", a, "gift", "NOWAIT", 4, "GIVE", a + "friend", b + "friend", 10))
         time.sleep(18)

@@ -1,4 +1,4 @@
-"""go-redis sends a whole pipeline again if the first reply is TRYAGAIN with a reason. Picket leaves the reason out if a plain write may be behind it.
+"""go-redis sends a whole pipeline again if the first reply is UNAVAILABLE with a reason. Picket leaves the reason out if a plain write may be behind it.
 Here a proxy holds the pipeline up just after its first command, so Picket cannot know, and the write behind it is applied more than once.
 In the control the proxy holds nothing up."""
 from lib import *

@@ -1,5 +1,5 @@
 """No node fails. A connection always has reads under way. One TRANSFER on it, sent once, finds its goods held for a few ms, and another passes it.
-The connection's reads of that stock then get TRYAGAIN for five seconds. In the control that TRANSFER is left out."""
+The connection's reads of that stock then get UNAVAILABLE for five seconds. In the control that TRANSFER is left out."""
 import threading, queue
 from lib import *
 

@@ -1,5 +1,5 @@
 """A chain refuses writes for two seconds. (A lone node that hangs does it too, but less often.)
-ioredis has sent SET 1, SET 2, GET of one key in one tick, on one connection, and the writes get TRYAGAIN.
+ioredis has sent SET 1, SET 2, GET of one key in one tick, on one connection, and the writes get UNAVAILABLE.
 It sends each again to a node that it picks at random, and all of those forward them. All succeed, out of order.
 In the control nothing hangs. Needs test/clients/node_modules."""
 from lib import *

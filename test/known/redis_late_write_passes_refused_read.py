@@ -17,7 +17,7 @@ def story():
             db.s.sendall(encode(*pipeline[1]))
         replies.append(parse(db.f))
         say(replies)
-        read, counted = [db.ask(*r) if "TRYAGAIN" in str(reply) else reply for r, reply in zip(pipeline, replies)]
+        read, counted = [db.ask(*r) if "UNAVAILABLE" in str(reply) else reply for r, reply in zip(pipeline, replies)]
         if read == str(counted):
             return f"after the retries, GET and INCR both gave {read}"
 

@@ -1,4 +1,4 @@
-"""A connection always has requests under way. One TRANSFER on it, sent once, gets TRYAGAIN since its goods are held for a few ms, and another passes it. No node fails.
+"""A connection always has requests under way. One TRANSFER on it, sent once, gets UNAVAILABLE since its goods are held for a few ms, and another passes it. No node fails.
 The connection's writes and transfers on that slot are then refused until the node catches up, for up to five seconds. In the control that TRANSFER is left out."""
 import threading, queue
 from lib import *

@@ -18,7 +18,7 @@ def story():
         replies = [parse(db.f) for _ in pipeline]
         c.send(signal.SIGCONT, "m1", "m2")
         until("writes to resume", lambda: c.ask(head, "SET", "other", 1) == "OK")
-        replies = [db.ask(*r) if "TRYAGAIN" in str(reply) else reply for r, reply in zip(pipeline, replies)]
+        replies = [db.ask(*r) if "UNAVAILABLE" in str(reply) else reply for r, reply in zip(pipeline, replies)]
         if replies != ["OK", "new"]:
             return f"after the retries, SET name new and GET name gave {replies}"
 

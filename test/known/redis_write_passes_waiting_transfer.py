@@ -1,4 +1,4 @@
-"""A TRANSFER gets TRYAGAIN, since a pending one holds its goods, and a write in a later part of the pipeline runs. A client that sends the TRANSFER again
+"""A TRANSFER gets UNAVAILABLE, since a pending one holds its goods, and a write in a later part of the pipeline runs. A client that sends the TRANSFER again
 by itself, as redis-py does, moves what that write brought. In the control the pipeline arrives whole."""
 from lib import *
 
@@ -19,7 +19,7 @@ def story():
             db.s.sendall(b"".join(encode(*r) for r in part))
             time.sleep(0.2)
         replies = [parse(db.f) for _ in pipeline]
-        db.many([r for r, reply in zip(pipeline, replies) if "TRYAGAIN" in str(reply)])
+        db.many([r for r, reply in zip(pipeline, replies) if "UNAVAILABLE" in str(reply)])
         if (wallet := db.ask("GET", home + "wallet")) == "95":
             return f"the replies were {replies}, and after the retry the wallet that was last set to 100 has {wallet}"
 

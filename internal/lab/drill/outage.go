@@ -122,7 +122,7 @@ func (o *outage) expectOfIncomplete(kind string, chains chains, spread history.T
 		if served {
 			return fmt.Sprintf("chains %s serve %s", kind, what)
 		}
-		return fmt.Sprintf("chains %s refuse %s with TRYAGAIN", kind, what)
+		return fmt.Sprintf("chains %s refuse %s with UNAVAILABLE", kind, what)
 	}
 	tailless := map[view.ChainID]bool{} // whether each served its reads
 	for op := range o.opsSince(o.since) {
@@ -138,7 +138,7 @@ func (o *outage) expectOfIncomplete(kind string, chains chains, spread history.T
 		switch members := chains[op.Chain]; {
 		case op.Kind == history.Read && o.failed.anyIn(members[len(members)-1:]):
 			// Only the tail could say whether a write that was under way has committed (R2).
-			o.claim(history.Frozen, "chains with a silent tail serve reads, or refuse those of a dirty key with TRYAGAIN").
+			o.claim(history.Frozen, "chains with a silent tail serve reads, or refuse those of a dirty key with UNAVAILABLE").
 				Case(op.Outcome.Final() || op.Outcome == history.TryAgain && (op.After == nil || op.After.Lease), "%v", op)
 			tailless[op.Chain] = tailless[op.Chain] || op.Outcome.Final()
 		case op.Kind == history.Read:

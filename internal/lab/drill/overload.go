@@ -105,7 +105,7 @@ func expectPromptAnswers(r *run, since history.Time) {
 			r.claim(history.Recovers, "every probe is answered in time").Case(op.Outcome != history.Unanswered, "%v", op)
 		}
 	}
-	r.figure("Probes under overload", "%d got TRYAGAIN; the slowest took %v", refused, slowest.Round(time.Millisecond))
+	r.figure("Probes under overload", "%d got UNAVAILABLE; the slowest took %v", refused, slowest.Round(time.Millisecond))
 }
 
 func expectBoundedMemory(r *run) {

@@ -49,7 +49,7 @@ func (o *outage) writeOnceNoticed() (expectRefusals func()) {
 	return func() {
 		finish()
 		for _, w := range writes {
-			o.headsNotice().Case(strings.HasPrefix(w.reply, "-TRYAGAIN"), "the head of chain %d answered %q: %v", w.chain, w.reply, w.err)
+			o.headsNotice().Case(strings.HasPrefix(w.reply, "-UNAVAILABLE"), "the head of chain %d answered %q: %v", w.chain, w.reply, w.err)
 		}
 	}
 }

@@ -84,7 +84,7 @@ func withWitnessesInBetween(r *run) {
 	s.set("after")
 	r.figure("Two members take over from three that run on", "%v", history.Now().Sub(parted).Round(10*time.Millisecond))
 
-	refused := func(reply string) bool { return strings.HasPrefix(reply, "-TRYAGAIN") }
+	refused := func(reply string) bool { return strings.HasPrefix(reply, "-UNAVAILABLE") }
 	s.readStranded(2, r.claim(history.Fenced, "members that a takeover has left out answer no read (V7)"), refused)
 
 	// These are enough to complete a lease, but cost the chain only one member. More would bring a new bar.

@@ -16,7 +16,7 @@ func TestCheckBook(t *testing.T) {
 		{"an EXEC in doubt was applied", "", func(b *Book) { add(b, Line{"10-1", "doubt", 2}) }},
 		{"a lost update", "watched", func(b *Book) { add(b, Line{"10-1", "doubt", 1}) }},
 		{"an aborted EXEC was applied", "aborted", func(b *Book) { add(b, Line{"10-1", "aborted", 2}) }},
-		{"TRYAGAIN was applied", "aborted", func(b *Book) { add(b, Line{"10-1", "refused", 2}) }},
+		{"UNAVAILABLE was applied", "aborted", func(b *Book) { add(b, Line{"10-1", "refused", 2}) }},
 		{"an EXEC was applied twice", "once", func(b *Book) { add(b, Line{"10-1", "doubt", 2}); add(b, Line{"10-2", "doubt", 3}) }},
 		{"half an EXEC", "whole", func(b *Book) { b.Copies[0].Count++ }},
 		{"a lost line", "acknowledged", func(b *Book) { b.Copies[0].Lines, b.Copies[0].Count = b.Copies[0].Lines[:1], 1 }},

@@ -104,13 +104,13 @@ func TestCheck(t *testing.T) {
 			s.receipts["d"], s.receipts["e"] = 1000, 2000
 		}},
 		{"a needless refusal", "Porcupine", func(s *story) { s.write("d", -5, Refused, 0) }},
-		{"TRYAGAIN was applied before its retry", "Porcupine", func(s *story) {
+		{"UNAVAILABLE was applied before its retry", "Porcupine", func(s *story) {
 			s.write("d", 1000, TryAgain, 0)
 			s.read(1111)
 			s.write("d", 1000, OK, 1111)
 			s.receipts["d"] = 1000
 		}},
-		{"TRYAGAIN was applied", "left no receipt", func(s *story) { s.write("d", 1000, TryAgain, 0); s.receipts["d"] = 1000 }},
+		{"UNAVAILABLE was applied", "left no receipt", func(s *story) { s.write("d", 1000, TryAgain, 0); s.receipts["d"] = 1000 }},
 		{"half of a refused TXN", "left no receipt", func(s *story) { s.receipts["dear"] = -500 }},
 		{"a write from nowhere", "left no receipt", func(s *story) { s.receipts["z"] = 1 }},
 		{"a lost write", "every acknowledged write", func(s *story) { delete(s.receipts, "b") }},

@@ -96,7 +96,7 @@ func (a *account) command(op *Op) []string {
 }
 
 var outcomeOfError = map[string]Outcome{
-	"TRYAGAIN": TryAgain, "MOVED": Moved, "NOSPACE": NoSpace, "INDOUBT": InDoubt, "REFUSED": Refused, "IDERASED": Erased,
+	"UNAVAILABLE": TryAgain, "TRYAGAIN": TryAgain, "MOVED": Moved, "NOSPACE": NoSpace, "INDOUBT": InDoubt, "REFUSED": Refused, "IDERASED": Erased,
 }
 
 func (a *account) interpret(op *Op, reply any) {

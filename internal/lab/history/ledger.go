@@ -5,7 +5,7 @@ func checkLedger(findings *Findings, ops []*Op, fates map[string]*fate) {
 	var (
 		kept     = findings.Claim(Durable, "each replica audited has the receipt of every acknowledged write")
 		once     = findings.Claim(AtMostOnce, "no receipt is doubled")
-		honest   = findings.Claim(Linearizable, "a write that got only TRYAGAIN, MOVED, NOSPACE or REFUSED left no receipt")
+		honest   = findings.Claim(Linearizable, "a write that got only UNAVAILABLE, MOVED, NOSPACE or REFUSED left no receipt")
 		complete = findings.Claim(Tested, "every chain was audited after its last write")
 
 		lastWrite, lastAudit Time

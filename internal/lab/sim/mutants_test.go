@@ -84,7 +84,7 @@ var edits = []edit{
 	{"W3 a sync of cut entries does not count", "chain/log.go", "ticket == l.ticket(seq)", "seq <= l.last().Seq"},
 	{"W4 reply after the commit", "chain/write.go", "r.owed = append(r.owed, owedReply{w, r.log.last().Seq,", "r.owed = append(r.owed, owedReply{w, r.log.last().Seq - 1,"},
 	{"W4 a reply that changed nothing waits too", "chain/write.go", "r.owed = append(r.owed, owedReply{", "if len(effects) == 0 {\nw.Done(nil)\nreturn\n}\nr.owed = append(r.owed, owedReply{"},
-	{"W4 never TRYAGAIN once logged", "chain/write.go", "w.Done(ErrInDoubt)", "w.Done(ErrChanging)"},
+	{"W4 never UNAVAILABLE once logged", "chain/write.go", "w.Done(ErrInDoubt)", "w.Done(ErrChanging)"},
 	{"W5 ask the manager", "chain/write.go", "r.awaitsMajority(w) {", "false {"},
 	{"W5 ask before replying too", "chain/write.go", " && !r.awaitsMajority(w.heldWrite)", ""},
 	{"W5 ask after the write arrived", "chain/write.go", "r.lastMajorityQuestion + 1", "max(r.lastMajorityQuestion, 1)"},

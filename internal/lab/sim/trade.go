@@ -87,7 +87,7 @@ func (o *oracle) send(request *command.Request, answered func(reply []byte)) {
 func (tr *trade) send() {
 	tr.home.send(tr.request, func(reply []byte) {
 		switch {
-		case bytes.HasPrefix(reply, []byte("-TRYAGAIN")):
+		case bytes.HasPrefix(reply, []byte("-UNAVAILABLE")):
 			tr.home.reach(AwaitedRefund)
 		case bytes.HasPrefix(reply, []byte("+PENDING")), bytes.HasPrefix(reply, []byte("-IDEXPIRED")):
 		case tr.outcome != nil && !bytes.Equal(reply, tr.outcome):

@@ -22,7 +22,7 @@ func errorKind(err string) string {
 // retryable tells the errors that another attempt may get past.
 func retryable(kind string) bool {
 	switch kind {
-	case "TRYAGAIN", "INDOUBT", "MOVED", "NOSPACE", Unreachable, Backlog, Dropped, Timeout:
+	case "UNAVAILABLE", "TRYAGAIN", "INDOUBT", "MOVED", "NOSPACE", Unreachable, Backlog, Dropped, Timeout:
 		return true
 	}
 	return false

@@ -100,7 +100,7 @@ func (r *recorder) recordError(op *Op) {
 	op.troubled = op.troubled || kind != "MOVED"
 	r.total.errors[kind]++
 	r.interval.errors[kind]++
-	if kind == "TRYAGAIN" {
+	if kind == "UNAVAILABLE" || kind == "TRYAGAIN" {
 		r.reasons[op.err]++
 	}
 	if hear := r.workload.config.OnError; hear != nil {

@@ -36,7 +36,7 @@ type Result struct {
 	LateRepeats int64 `json:"late_repeats,omitempty"`
 	// Errors counts failed attempts by the first word of the error.
 	Errors map[string]int64 `json:"errors"`
-	// Reasons counts the TRYAGAINs among them by their whole text.
+	// Reasons counts the refusals among them by their whole text.
 	Reasons map[string]int64 `json:"reasons,omitempty"`
 
 	// WorstChain has the 99th percentile that is highest against its limit.

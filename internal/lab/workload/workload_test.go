@@ -54,7 +54,7 @@ func TestReadsGoWhereTheyAreTold(t *testing.T) {
 
 func TestWritesAreRetriedWithTheirIDs(t *testing.T) {
 	faults := map[string]func(*call){
-		"TRYAGAIN":       func(c *call) { c.refuse("TRYAGAIN no lease") },
+		"UNAVAILABLE":    func(c *call) { c.refuse("UNAVAILABLE no lease") },
 		"MOVED":          func(c *call) { c.refuse("MOVED 1 127.0.0.1:1") },
 		"NOSPACE":        func(c *call) { c.refuse("NOSPACE a disk is nearly full") },
 		"INDOUBT":        func(c *call) { c.run(); c.refuse("INDOUBT the view changed") },
@@ -166,7 +166,7 @@ func TestFailingFastIsLate(t *testing.T) {
 	f := startFake(t)
 	result := f.drive(t, f.load(t, wire.Options{}, small()), 1000, func(c *call) {
 		if c.run(); !c.isWrite() && c.number%10 == 0 {
-			c.refuse("TRYAGAIN overloaded")
+			c.refuse("UNAVAILABLE overloaded")
 		}
 	})
 	if reads := result.Reads; result.WithinLimits || reads.Failed == 0 || reads.Late < reads.Failed || reads.P99Ms < 10 {

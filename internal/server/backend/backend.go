@@ -3,6 +3,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -86,7 +88,7 @@ const (
 	// AnswerWithin leaves a little of the promised 1.5 s for the way back.
 	AnswerWithin = 1450 * time.Millisecond
 	// StartWithin is how long a request may be held. A write that started later
-	// would likely end INDOUBT, where it can still get a clean TRYAGAIN.
+	// would likely end INDOUBT, where it can still get a clean UNAVAILABLE.
 	StartWithin = 1300 * time.Millisecond
 )
 
@@ -102,6 +104,18 @@ type Node struct {
 	Backend
 	Name    string
 	Started time.Time
+	// FolderFormat returns the level that the node's folder is marked with. It may be nil.
+	FolderFormat func() format.Level
+}
+
+// Format returns the cluster's level. Until a manager has said, that is the folder's, or 0.
+func (n *Node) Format() format.Level {
+	if m := n.Map(); m != nil {
+		return cmp.Or(m.Settings.Format, format.Known.Newest) // A cluster that awaits picket init will start at the newest.
+	} else if n.FolderFormat != nil {
+		return n.FolderFormat()
+	}
+	return 0
 }
 
 // Uptime is the server's clock. It only times requests; no lease depends on it.

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -161,8 +160,6 @@ type Link struct {
 	links *Links
 	wake  wait.Signal
 
-	keepsOrder atomic.Bool
-
 	mu      sync.Mutex
 	broken  bool
 	out     []byte
@@ -191,9 +188,6 @@ func (l *Link) Send(call Call, behind bool) {
 	l.calls[l.newest] = pending{Call: call}
 	l.queue(Note{Kind: Request, ID: client, Credit: credit, Behind: behind && l.Writes}, call.Words())
 }
-
-// KeepsOrder reports whether the other node has said that it heeds Note.Behind.
-func (l *Link) KeepsOrder() bool { return l.keepsOrder.Load() }
 
 // Abandon says that a client no longer wants its calls on a slot. They end as usual, but may have no effect.
 func (l *Link) Abandon(client uint64, slot view.Slot) {
@@ -285,7 +279,6 @@ func (l *Link) greet(socket net.Conn, by time.Time) error {
 	if err == nil && reply[0] == '-' {
 		return fmt.Errorf("greeted with %q", reply)
 	}
-	l.keepsOrder.Store(bytes.Contains(reply, command.AppendBulk(nil, KeepsOrder)))
 	return err
 }
 
@@ -442,6 +435,9 @@ func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {
 	case bytes.HasPrefix(value, []byte("-BEHIND ")):
 		call.Done(ErrBehind)
 	default:
+		if reason, refused := resp.CutRefusal(value); refused { // Its word depends on the format.
+			value = command.AppendError(nil, chain.TryAgain(reason).Error())
+		}
 		call.Deliver(value)
 	}
 	return found

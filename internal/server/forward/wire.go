@@ -38,10 +38,7 @@ type Note struct {
 	Behind bool
 }
 
-// KeepsOrder is a field of the answer to a link's greeting. An earlier release lacks it, and may ignore Note.Behind.
-const KeepsOrder = "keeps_order"
-
-// behindBit is in a note's ID, of which earlier releases use only the lower bits.
+// behindBit is in a note's ID.
 const behindBit = 1 << 63
 
 // NoteKind is a note's first byte, with which no command starts.

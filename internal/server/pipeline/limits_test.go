@@ -16,7 +16,7 @@ func TestInputWithNoRequestsUsesUpTheSlice(t *testing.T) {
 	task, used := loop.NewTask(), make(chan bool, 1)
 	p := &Pipeline{node: &backend.Node{Started: time.Now()}, conn: Conn{Task: task}}
 	task.Start(func() {
-		p.BeginBatch(resp.Small, false)
+		p.BeginBatch(resp.Small)
 		time.Sleep(time.Millisecond)
 		used <- p.SliceUsed()
 		task.End()

@@ -28,8 +28,9 @@ func (p *Pipeline) readAtOnce(c *call, id view.ChainID) bool {
 	if c.replica == nil || !p.admitAtOnce(c) {
 		return false
 	}
-	reply := c.readMemory(p.Buffer())
-	if c.step == answered && isTrouble(reply) { // Only a lane keeps writes from passing it.
+	out := p.Buffer()
+	reply := c.readMemory(out)
+	if c.step == answered && isTrouble(reply[len(out):]) { // A call's refusal gets its client's word.
 		c.step = readMemory
 	}
 	if c.step == answered {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -76,11 +75,6 @@ func (p *Pipeline) route(c *call) (*forward.Link, error) {
 		return nil, nil
 	}
 	return p.shared.links.Get(key), nil
-}
-
-// mayReorder reports whether the link may lead to a head of an earlier release, which runs what is behind a call that it refuses.
-func (p *Pipeline) mayReorder(link *forward.Link) bool {
-	return link != nil && link.Writes && !link.KeepsOrder() && p.node.Map().Settings.Format < format.KeptOrder
 }
 
 // selfUnlessCold spares a member the reads that would miss its cache while it loads, if another member has the keys in memory.

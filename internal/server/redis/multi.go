@@ -241,8 +241,8 @@ func (t *transaction) editor(p command.Protocol) func([]byte) []byte {
 		return addOwn
 	}
 	return func(reply []byte) []byte { // With a WATCH it is a write, whose reply is whole.
-		// On these errors ioredis sends MULTI to EXEC again by itself, but not the WATCH, which has ended by then.
-		if bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || bytes.HasPrefix(reply, []byte("-MOVED")) {
+		// The WATCH has ended, so a retry has to start from it. On MOVED ioredis would send only MULTI to EXEC again, by itself.
+		if _, refused := resp.CutRefusal(reply); refused || bytes.HasPrefix(reply, []byte("-MOVED")) {
 			return command.AppendNullArray(nil, p)
 		} else if addOwn != nil {
 			return addOwn(reply)

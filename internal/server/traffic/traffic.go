@@ -63,7 +63,7 @@ type HotKey struct {
 
 // errorPrefixes starts with ERR, which also counts any that is not listed.
 var errorPrefixes = [...]string{
-	"ERR", "TRYAGAIN", "MOVED", "INDOUBT", "REFUSED", "IDREUSED", "IDEXPIRED", "IDERASED", "FELLOFF",
+	"ERR", "UNAVAILABLE", "TRYAGAIN", "MOVED", "INDOUBT", "REFUSED", "IDREUSED", "IDEXPIRED", "IDERASED", "FELLOFF",
 	"WRONGTYPE", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGPASS", "CLUSTERDOWN", "WOULDWAIT", "NOSPACE",
 }
 
@@ -76,7 +76,7 @@ type Counters struct {
 // AddError counts an error reply.
 func (c *Counters) AddError(reply []byte) {
 	prefix, _, _ := bytes.Cut(bytes.TrimSpace(reply[1:]), []byte(" "))
-	c.errors[max(0, slices.Index(errorPrefixes[:], string(prefix)))].Add(1)
+	c.errors[max(0, slices.Index(errorPrefixes[:], string(bytes.TrimSuffix(prefix, []byte(":")))))].Add(1)
 }
 
 // AddTo adds the counts to stats, whose Errors must not be nil.
