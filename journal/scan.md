@@ -24,9 +24,40 @@ Measured with valkey-glide 2.5.3, 200 keys and 40 chains:
 | After, 5 nodes and chains of 5, replicas preferred | 200 | 325 |
 | Before or after, masters only | 200 | 200 |
 
-**A failover in mid-scan** (reasoned). A chain may move from a master that the client has yet to visit to one that it has
-finished. No single node can know that, since each master's scan starts afresh at cursor 0. So plain `SCAN` promises only to finish
-the chain that its cursor is in. `PICKET SCAN` walks all the slots in order and forwards what it must, so it does not depend on the map.
+## Heads that move during a tour
+
+**Problem.** A chain may move from a master that the client has yet to visit to one that it has finished, or to one that its map lacks.
+Measured: one planned restart cost a tour 7 keys of 40, with no error. We had "proved" that no server could help, and
+[the proof was wrong](bugs/known_scan_tour_misses.md): it forgot that `SCAN` may repeat keys.
+
+A tour is complete if each master covers all that *the client's* map gives it. That map may be older than the node's, or newer.
+
+**An older map: who remembers** (all reasoned).
+
+1. *The node, in memory.* A restart is the very case. On its disk, it fails when the disk is empty or old.
+2. *Nobody: a master covers every chain that it holds.* On five nodes every tour would read everything five times, and a node that has dropped its copy still fails.
+3. *The managers, as a set of slots for each node.* It survives splits unchanged. But an update to the map carries only the chains that changed, and this would need deltas of its own.
+4. *The managers, as a list of former heads for each chain.* Chosen. It is empty in a quiet cluster, and otherwise adds a name or two to a record that has just changed anyway.
+   It speaks of the chain's slots, and too many names cost only repeats. So a split copies the list, and a merge takes both lists and the head that gives way.
+
+**An older map: when to forget** (reasoned).
+
+1. *Never.* No tour is ever short, but after the first deploy every tour reads most keys several times, for good.
+2. *After an hour.* A tour of a billion keys outlasts that, and would be short in silence.
+3. *A time in the cursor,* so that an old scan can fail. Each master's scan starts afresh at 0, so it cannot tell of the tour.
+4. *After an hour, and only once no node has served `SCAN` for ten minutes.* Chosen. Nodes say in their reports that they are being scanned, so a tour that runs keeps what it needs.
+   A new leader has heard of no scan, and so waits the hour again. The price: a job that scans more often than every ten minutes keeps the repeats. Such a job should use `PICKET SCAN`.
+
+What is left is a client that has not read the map for an hour, or a long tour that stands still for ten minutes. No node can tell either from a new tour.
+
+**A newer map.** The first design missed this. The client may hear of B's promotion from a third node before B does, while the old head has left its list.
+So before a node skips a chain, it asks the leading manager for the newest version (the question of W5), and waits for that map.
+If no leader answers, it covers every chain that it is a member or a learner of, since only those can get it as their head. Pages in the middle of a chain ask nothing.
+
+**`PICKET SCAN`** walks all the slots in order and forwards what it must, so it does not depend on the map, and repeats nothing.
 It is also the request that nodes forward, which made it nearly free to offer. `TestScan` kills its node half-way.
 
+**KEYS** follows `SCAN`. Redis never repeats a key there, but clients send it to the masters of a map that may be old, and a repeat is the lesser harm. `RANDOMKEY` need not be complete.
+
 **DBSIZE** counts only the chains that the port is listed for. Clients add up masters, so a replica's figure is merely what it holds.
+A count cannot be repeated harmlessly, so it leaves former heads out, and a sum is exact only while no head moves.

@@ -94,11 +94,30 @@ func TestScan(t *testing.T) {
 		}
 	}
 
+	// Evening out has moved some heads, and a chain counts for its former heads too.
+	status, err := c.Status(ctx)
+	must(t, err)
+	formerly := map[string][]string{} // the keys of the chains that a master no longer heads
+	for _, chain := range status.Chains {
+		for _, name := range chain.FormerHeads {
+			master := c.Process(name).Addr
+			for _, key := range keys {
+				if c.ChainOf(key) == chain.ID {
+					formerly[master] = append(formerly[master], key)
+				}
+			}
+			for _, member := range chain.Members[1:] {
+				replica := view.ReplicaPort.At(c.Process(member).Addr)
+				masters[replica] = append(masters[replica], master)
+			}
+		}
+	}
+
 	t.Run("a master has its own keys, and a replica those of all its masters", func(t *testing.T) {
 		for addr, own := range listed {
-			node, want := at(addr), slices.Clone(own)
+			node, want := at(addr), slices.Concat(own, formerly[addr])
 			for _, master := range masters[addr] {
-				want = append(want, listed[master]...)
+				want = slices.Concat(want, listed[master], formerly[master])
 			}
 			slices.Sort(want)
 			want = slices.Compact(want)

@@ -74,6 +74,7 @@ type Session struct {
 	// Calls of ConfirmMajority are numbered, and an answer covers all up to its number.
 	asked, confirmed, denied uint64
 	answered                 chan struct{} // closed and replaced at each answer
+	confirmedVersion         uint64        // of the leader's map, at the last confirmation
 }
 
 // NewSession returns a session that does nothing until Run.
@@ -157,6 +158,14 @@ func (s *Session) ConfirmMajority(ctx context.Context) error {
 		return ErrNoMajority
 	}
 	return nil
+}
+
+// NewestVersion returns a version that no node's map was past when the call began. It fails as ConfirmMajority does.
+func (s *Session) NewestVersion(ctx context.Context) (uint64, error) {
+	err := s.ConfirmMajority(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.confirmedVersion, err
 }
 
 func (s *Session) takeReports(ctx context.Context) {
@@ -272,6 +281,7 @@ func (s *Session) receive(from *link, message fromManager) error {
 	}
 	s.reviewDoubts()
 	if !from.stranger() {
+		s.confirmedVersion = cmp.Or(message.Version, s.confirmedVersion)
 		s.answer(message.Confirmed, message.Denied)
 	}
 	s.setTerm(from, message.Term)

@@ -101,6 +101,8 @@ type ChainStatus struct {
 	Members  []string     `json:"members"` // head first
 	Learners []string     `json:"learners"`
 	Writable bool         `json:"writable"`
+	// FormerHeads are the other nodes whose SCAN still covers it.
+	FormerHeads []string `json:"former_heads,omitempty"`
 	// Health is a plan.Health, and Problem says in a few words why it is not "whole".
 	Health  string `json:"health"`
 	Problem string `json:"problem,omitempty"`

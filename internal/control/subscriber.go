@@ -202,6 +202,9 @@ func (h *Hub) compose(sub *subscriber) (lines [][]byte) {
 	defer h.mu.Unlock()
 	if sub.confirmed > 0 || sub.denied > 0 || !sub.introduced || !h.behind(sub) {
 		message := fromManager{Term: h.term, Confirmed: sub.confirmed, Denied: sub.denied}
+		if sub.confirmed > 0 && h.feed.latest != nil {
+			message.Version = h.feed.latest.Version
+		}
 		if !sub.introduced {
 			message.Intro = &h.intro
 		}

@@ -87,6 +87,7 @@ type fromManager struct {
 	Update    *update `json:"update,omitempty"`
 	Confirmed uint64  `json:"confirmed,omitempty"` // a question, answered yes
 	Denied    uint64  `json:"denied,omitempty"`    // a question, answered no
+	Version   uint64  `json:"version,omitempty"`   // of the sender's newest map, with Confirmed
 	Refusal   *Error  `json:"refusal,omitempty"`   // ends the stream
 	Intro     *intro  `json:"intro,omitempty"`     // in the first message, and when it changes
 }

@@ -102,6 +102,7 @@ type node struct {
 	keys                    atomic.Int64 // see countKeys
 	archivedAt              atomic.Int64 // in seconds since 1970
 	stalls                  atomic.Uint64
+	scannedAt               atomic.Pointer[time.Time]
 }
 
 // Run runs a node until ctx ends, or until it has left as Options.Leave asked.
@@ -209,6 +210,7 @@ func (n *node) background(work func()) { n.workers.Go(work) }
 func (n *node) report() view.NodeReport {
 	report := view.NodeReport{Node: n.Info, Process: uint64(n.started), Stalls: n.stalls.Load(), Leaving: n.leaving.Load(), Busy: n.busy.Load()}
 	report.Loading = !n.loaded.Load()
+	report.Scanning = n.scanning()
 	report.Cluster, _ = n.store.Identity()
 	report.Formats = format.Known.From(n.store.Format())
 	if n.cluster.Load() == nil {

@@ -34,6 +34,7 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 		}
 	}
 	for _, c := range p.chains {
+		c.rememberHeads(s.Chains[c.View.Chain], seen)
 		if c.changed {
 			record := c.Chain
 			record.Revision++

@@ -12,6 +12,7 @@ import (
 // starts afresh (M1). It is not safe for concurrent use.
 type Observations struct {
 	began     time.Time
+	scannedAt time.Time // when a node last reported a scan
 	nodes     map[string]*heard
 	histories map[string]view.History
 	arbitration
@@ -81,6 +82,9 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 	}
 	if report.DiskStall > 0 {
 		h.diskStallAt = now
+	}
+	if report.Scanning {
+		o.scannedAt = later(o.scannedAt, now)
 	}
 	if report.Busy {
 		h.busyAt = now

@@ -84,6 +84,8 @@ type Chain struct {
 	Absent []string `json:"absent,omitempty"`
 	// Heir is the member that is on its way to the front, one view at a time.
 	Heir string `json:"heir,omitempty"`
+	// FormerHeads are the other nodes that have lately headed any of the chain's slots; see [view.Assignment].
+	FormerHeads []string `json:"former_heads,omitempty"`
 	// History holds the last few views, oldest first.
 	History []Event `json:"history,omitempty"`
 }
@@ -134,6 +136,7 @@ func (s *State) Map() *view.Map {
 	}
 	for id, c := range s.Chains {
 		a := view.Assignment{View: c.View, Recovering: c.Recovering, Fallback: len(c.Former) > 0, Gaps: c.Gaps, Forked: max(c.Forked, c.Unchecked), Halted: len(c.Rivals) > 0}
+		a.FormerHeads = c.FormerHeads
 		a.Whole = c.open() && !c.View.Provisional && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
 		for _, l := range c.Learners {
 			a.Learners = append(a.Learners, l.Learner)

@@ -88,6 +88,7 @@ type fakeNode struct {
 	known    atomic.Pointer[view.Map]
 	heard    [2]atomic.Pointer[view.View] // overrules the map
 	links    atomic.Int64
+	unled    atomic.Bool // it is in touch with no leading manager
 	gagged   atomic.Bool // what it sends on its links is lost
 	slow     atomic.Bool // or takes slowBy
 
@@ -99,6 +100,10 @@ type fakeNode struct {
 }
 
 func (n *fakeNode) Map() *view.Map { return n.known.Load() }
+
+func (n *fakeNode) AwaitNewestMap(context.Context) bool { return !n.unled.Load() }
+
+func (n *fakeNode) NoteScan() {}
 
 func (n *fakeNode) View(id view.ChainID) *view.View {
 	return cmp.Or(n.heard[id].Load(), &n.Map().Chains[id].View)

@@ -49,6 +49,9 @@ type Assignment struct {
 	Forked Number `json:"forked,omitempty"`
 	// Halted says that the chain has two histories, or may have, and so serves no client (C5, M4).
 	Halted bool `json:"halted,omitempty"`
+	// FormerHeads are the other nodes that have lately headed any of the chain's slots. Their SCAN still covers it, since a
+	// client may be touring the masters of an older map. A slot that goes to another chain must take these and its head along.
+	FormerHeads []string `json:"former_heads,omitempty"`
 }
 
 // Learner is a node that is copying a chain.

@@ -22,6 +22,8 @@ type NodeReport struct {
 	Leaving bool `json:"leaving,omitempty"`
 	// Busy says that the process is so short of CPU that its timers run late.
 	Busy bool `json:"busy,omitempty"`
+	// Scanning says that it has just served a page of SCAN, so that the chains' former heads are still needed.
+	Scanning bool `json:"scanning,omitempty"`
 	// Loading says that it has started and is still loading its small keys, for which its learners wait.
 	Loading bool `json:"loading,omitempty"`
 	// CopyTime is about how long one of its replicas takes to copy (C6).

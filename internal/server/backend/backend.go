@@ -21,6 +21,10 @@ import (
 type Backend interface {
 	// Map returns the newest map, or nil until a manager has sent one. It takes no lock.
 	Map() *view.Map
+	// AwaitNewestMap waits until Map is as new as the leading manager's was at the call, and reports whether it is.
+	AwaitNewestMap(context.Context) bool
+	// NoteScan has the managers keep the chains' former heads, since a client may be touring the masters.
+	NoteScan()
 	// View returns the newest view of the chain that this node knows, which may be
 	// newer than the map's (V3). It takes no lock. Map must have returned a map.
 	View(view.ChainID) *view.View

@@ -16,8 +16,9 @@ const errTooManyKeys redisError = "ERR KEYS would return more than 1 MiB or take
 // keys is a whole SCAN at once, so it covers the same chains.
 func (s *Session) keys(args [][]byte) (any, error) {
 	var all []byte
+	covered := s.covered()
 	for cursor, count := uint64(0), 0; len(all) <= command.MaxValue && s.node.Uptime() < s.deadline; {
-		next, names, err := s.page(s.covered(), number(cursor), []byte("match"), args[0], []byte("count"), []byte("1000"))
+		next, names, err := s.page(covered, number(cursor), []byte("match"), args[0], []byte("count"), []byte("1000"))
 		if err != nil {
 			return nil, err
 		}
@@ -31,14 +32,15 @@ func (s *Session) keys(args [][]byte) (any, error) {
 	return nil, errTooManyKeys
 }
 
-// randomKey returns one of the first keys that a SCAN meets from a random cursor.
+// randomKey returns one of the first keys that a scan of the chains which DBSIZE counts meets from a random cursor.
 func (s *Session) randomKey([][]byte) (any, error) {
 	cursor, wrapped := command.CursorAt(rand.N[view.Slot](view.SlotCount))|uint64(rand.Uint32()), false
+	listed := func(id view.ChainID) bool { return s.lists(s.node.View(id)) }
 	for s.node.Uptime() < s.deadline {
-		if id := (command.Scan{Cursor: cursor}).Slot().Chain(s.node.Chains()); !s.lists(s.node.View(id)) {
-			cursor = s.startOf(id) // From there, SCAN skips to a chain that it covers.
+		if id := (command.Scan{Cursor: cursor}).Slot().Chain(s.node.Chains()); !listed(id) {
+			cursor = s.startOf(id) // From there, a page skips to a listed chain.
 		}
-		next, names, err := s.page(s.covered(), number(cursor))
+		next, names, err := s.page(listed, number(cursor))
 		switch {
 		case err != nil:
 			return nil, err

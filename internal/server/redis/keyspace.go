@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -40,23 +41,60 @@ func (s *Session) dbSize([][]byte) (any, error) {
 	return total, nil
 }
 
-// covered returns the chains that SCAN covers: all those of each master that this port is listed with. On the
-// head port, that is the node itself. On the replica port it takes in chains that the node does not hold: a Redis
-// replica has all of its master's slots, so clients scan one replica in its master's place.
-func (s *Session) covered() func(view.ChainID) bool {
-	heads, masters := make([]string, s.node.Chains()), map[string]bool{}
-	for id := range heads {
-		if v := s.node.View(view.ChainID(id)); len(v.Members) > 0 {
-			if heads[id] = v.Members[0].Node; s.lists(v) {
-				masters[heads[id]] = true
+// coverage says which chains a scan takes in.
+type coverage func(view.ChainID) bool
+
+// confirmWithin leaves most of a request's time for its page.
+const confirmWithin = backend.AnswerWithin / 4
+
+// mastersOf returns each node that a client may take for a chain's master. Its map may be older than this node's.
+// Unless that is known to be the newest, the client's may also be newer, and have any member or learner at the head.
+func (s *Session) mastersOf(m *view.Map, id view.ChainID, newest bool) []string {
+	a := &m.Chains[id]
+	masters := slices.Clone(a.FormerHeads)
+	for _, v := range []*view.View{&a.View, s.node.View(id)} {
+		for place, member := range v.Members {
+			if place == 0 || !newest {
+				masters = append(masters, member.Node)
 			}
 		}
 	}
-	return func(id view.ChainID) bool { return masters[heads[id]] }
+	if !newest {
+		for _, learner := range a.Learners {
+			masters = append(masters, learner.Node)
+		}
+	}
+	return masters
+}
+
+// covered returns the chains that SCAN covers: all those of each master that this port stands for. On the
+// head port, that is the node itself. On the replica port it takes in chains that the node does not hold: a Redis
+// replica has all of its master's slots, so clients scan one replica in its master's place.
+func (s *Session) covered() coverage {
+	ctx, cancel := context.WithTimeout(context.Background(), confirmWithin)
+	defer cancel()
+	newest := s.node.AwaitNewestMap(ctx)
+	m, standsFor := s.node.Map(), map[string]bool{}
+	if s.conn.Port == view.ReplicaPort {
+		for id := range view.ChainID(len(m.Chains)) {
+			if s.lists(s.node.View(id)) {
+				for _, master := range s.mastersOf(m, id, newest) {
+					standsFor[master] = true
+				}
+			}
+		}
+	} else {
+		standsFor[s.node.Name] = true
+	}
+	return func(id view.ChainID) bool {
+		return slices.ContainsFunc(s.mastersOf(m, id, newest), func(master string) bool { return standsFor[master] })
+	}
 }
 
 func (s *Session) scan(args [][]byte) (any, error) {
-	next, names, err := s.page(s.covered(), args...)
+	s.node.NoteScan()
+	covered := sync.OnceValue(s.covered) // It asks a manager, which a page in the middle of a chain need not.
+	next, names, err := s.page(func(id view.ChainID) bool { return covered()(id) }, args...)
 	return encoded(command.AppendScan(nil, next, names)), err
 }
 
@@ -68,7 +106,7 @@ func (s *Session) picketScan(args [][]byte) (any, error) {
 
 // page takes SCAN's arguments, and returns one page of one chain. The page is the cursor's own if the cursor is
 // part of the way through a chain, covered or not, and otherwise starts the next covered chain.
-func (s *Session) page(covers func(view.ChainID) bool, args ...[]byte) (next uint64, names [][]byte, err error) {
+func (s *Session) page(covers coverage, args ...[]byte) (next uint64, names [][]byte, err error) {
 	scan, err := command.ParseScan(append([][]byte{[]byte("scan")}, args...))
 	if err != nil {
 		return 0, nil, err

@@ -1,0 +1,36 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestFormerHeadsOutlastEveryTour(t *testing.T) {
+	c := settled(t, 1, 5, 5)
+	first := c.byName[c.state.Chains[0].View.Members[0].Node]
+	first.dead, first.diedAt = true, c.now
+	c.run(5 * time.Second)
+	expect := func(when string, want ...string) {
+		t.Helper()
+		if got := c.state.Map().Chains[0].FormerHeads; !slices.Equal(got, want) {
+			t.Fatalf("%s the former heads are %v, want %v", when, got, want)
+		}
+	}
+	expect("after a failover", first.info.Name)
+	c.run(headsKept - time.Minute)
+	expect("within the hour", first.info.Name)
+
+	scanner := c.byName[c.state.Chains[0].View.Members[0].Node]
+	scanner.scanning = true
+	c.run(headsKept)
+	scanner.scanning = false
+	c.run(scanPause - time.Minute)
+	expect("while a long tour pauses", first.info.Name)
+
+	c.seen = NewObservations(c.now)
+	c.run(headsKept - time.Minute)
+	expect("under a leader that has heard of no scan", first.info.Name)
+	c.run(2 * time.Minute)
+	expect("once all is quiet")
+}
