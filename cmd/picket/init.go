@@ -35,12 +35,16 @@ type settingsFlags struct {
 	Lease            time.Duration `default:"1s" help:"Lease period. A failover takes about this long."`
 	RequestRetention time.Duration `default:"24h" help:"How long UUIDv7 request IDs are remembered."`
 	NodeWait         time.Duration `default:"5m" help:"The longest that chains wait for a node that is away before they replace it. They wait less if copying its data would take less."`
+	// With "most", chains serve again by themselves after a power cut from which one or two nodes of five do not return (journal/restart-from-most.md).
+	// It is off since it narrows promise 1: three disks that come back old, and not five, then lose writes. Turn it on if disks are never rolled back to snapshots.
+	RestartFrom string `enum:"all,most" default:"all" help:"How many of its disks a chain waits for after all its nodes have stopped: ${enum}. With most, it loses writes if all of those are old copies."`
 }
 
 func (f settingsFlags) settings() view.Settings {
 	return view.Settings{
 		Chains: f.Chains, Replicas: f.Replicas, MinReplicas: f.MinReplicas,
 		ShortChainWrites: f.ShortChainWrites == "always", Lease: f.Lease, RequestRetention: f.RequestRetention, NodeWait: f.NodeWait,
+		RestartFromMost: f.RestartFrom == "most",
 	}
 }
 

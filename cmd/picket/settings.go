@@ -18,6 +18,7 @@ type settingsCommand struct {
 	RequestRetention *time.Duration `help:"How long UUIDv7 request IDs are remembered. Raising it brings back none that are forgotten."`
 	NodeWait         *time.Duration `help:"The longest that chains wait for a node that is away before they replace it."`
 	ShortChainWrites *string        `enum:"majority,always" help:"When a chain that lacks a member takes writes: while the managers have a 'majority', or 'always'."`
+	RestartFrom      *string        `enum:"all,most" help:"How many of its disks a chain waits for after all its nodes have stopped: ${enum}. With most, it loses writes if all of those are old copies."`
 
 	Chains int `hidden:""` // This is here to be refused with a reason.
 }
@@ -33,6 +34,9 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 	request := control.SettingsRequest{Replicas: c.Replicas, MinReplicas: c.MinReplicas, Lease: c.Lease, RequestRetention: c.RequestRetention, NodeWait: c.NodeWait}
 	if c.ShortChainWrites != nil {
 		request.ShortChainWrites = new(*c.ShortChainWrites == "always")
+	}
+	if c.RestartFrom != nil {
+		request.RestartFromMost = new(*c.RestartFrom == "most")
 	}
 	return c.withClient(ctx, leaderPatience, func(ctx context.Context, client *control.Client) error {
 		if request != (control.SettingsRequest{}) {

@@ -75,6 +75,7 @@ type SettingsRequest struct {
 	RequestRetention *time.Duration `json:"request_retention,omitempty"`
 	NodeWait         *time.Duration `json:"node_wait,omitempty"`
 	ShortChainWrites *bool          `json:"short_chain_writes,omitempty"`
+	RestartFromMost  *bool          `json:"restart_from_most,omitempty"`
 }
 
 // Apply returns the settings as they would then be.
@@ -88,6 +89,7 @@ func (r SettingsRequest) Apply(s view.Settings) (view.Settings, error) {
 	s.RequestRetention = *cmp.Or(r.RequestRetention, &s.RequestRetention)
 	s.NodeWait = *cmp.Or(r.NodeWait, &s.NodeWait)
 	s.ShortChainWrites = *cmp.Or(r.ShortChainWrites, &s.ShortChainWrites)
+	s.RestartFromMost = *cmp.Or(r.RestartFromMost, &s.RestartFromMost)
 	return s, checkTimes(s)
 }
 

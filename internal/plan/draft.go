@@ -207,7 +207,7 @@ func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
 		next.Members = append(next.Members, m)
 	}
 	next.Provisional = c.bootstrapping() && (keep == 0 || !c.keepsEnoughProven(keep))
-	if keep != 0 && c.awaitsBar(keep, &next) { // A view that keeps nobody follows C3, by which every member has stopped, or V6.
+	if keep != 0 && c.awaitsBar(keep, &next) { // A view that keeps nobody follows C3, by which every member has stopped, C8 or V6.
 		return
 	}
 	c.nameArbiters(&next)

@@ -19,17 +19,21 @@ type offer struct {
 // needsRecovery is C3's condition. Only members that are certainly gone count
 // against the chain: one that is merely unheard may be serving clients.
 func (c *draft) needsRecovery() bool {
-	return c.Recovering || c.running() != c.everyone() && !c.mayKeep(c.running())
+	return c.Recovering || c.running() != c.everyone() && !c.mayKeep(c.running()) || c.mostHaveRestarted()
 }
 
-// recover is C3. It asks for the logs, and issues a view once it has them all.
+// recover is C3. It asks for the logs, and issues a view once it has them all, or enough for C8.
 func (c *draft) recover() {
 	offers, missing := c.offers()
-	if len(missing) > 0 || len(offers) == 0 {
+	partial := len(missing) > 0 && c.mayDoWithout(missing, offers)
+	if len(missing) > 0 && !partial || len(offers) == 0 {
 		c.askForLogs()
 		return
 	}
-	best, incomplete := offers[0], slices.ContainsFunc(c.asked(), c.lacksLog)
+	if partial {
+		offers = c.constantOffers(offers)
+	}
+	best, incomplete := offers[0], partial || slices.ContainsFunc(c.asked(), c.lacksLog)
 	if !incomplete {
 		followers, late := c.absentFollowers(best)
 		if late && len(offers)+len(followers) <= c.safeSize() && !c.passed(lastStart(offers), lateStartFor) {
@@ -56,6 +60,10 @@ func (c *draft) recover() {
 			}
 			members = append(members, view.Member{Node: o.node.Name, Incarnation: o.incarnation})
 		}
+	}
+	if partial && len(members) < c.mostMembers() { // Only the new view's own members wait out their promises.
+		c.askForLogs()
+		return
 	}
 	rebuilt := slices.ContainsFunc(c.members, func(m member) bool { return m.Incarnation == 0 }) // Nobody knows which disks to ask for (M5).
 	c.Recovering, c.Stranded, c.Learners, c.Heir = false, false, nil, ""

@@ -72,7 +72,7 @@ func start(t *testing.T, d *datadriven.TestData) *cluster {
 	settings := view.DefaultSettings()
 	settings.Chains = 1
 	nodes, machines, zones, spares, copyTime := 5, 0, 1, []string(nil), "100ms"
-	for key, dest := range map[string]any{"chains": &settings.Chains, "replicas": &settings.Replicas, "k": &settings.MinReplicas,
+	for key, dest := range map[string]any{"chains": &settings.Chains, "replicas": &settings.Replicas, "k": &settings.MinReplicas, "most": &settings.RestartFromMost,
 		"nodes": &nodes, "machines": &machines, "zones": &zones, "spares": &spares, "copy": &copyTime} {
 		d.MaybeScanArgs(t, key, dest)
 	}

@@ -25,6 +25,8 @@ type Settings struct {
 	RequestRetention time.Duration `json:"request_retention"`
 	// NodeWait is the longest that a chain keeps a place for a node that is away (C6).
 	NodeWait time.Duration `json:"node_wait"`
+	// RestartFromMost lets a chain that has stopped as a whole restart from most of its disks, and not only from all (C8).
+	RestartFromMost bool `json:"restart_from_most,omitempty"`
 	// FormerLease is the longest that Lease has been before (L7).
 	FormerLease time.Duration `json:"former_lease,omitempty"`
 	// Format is the level that processes write. RequiredFormat is the one that they
@@ -47,6 +49,10 @@ func (s Settings) Flags() string {
 	if s.ShortChainWrites {
 		shortChainWrites = "always"
 	}
-	return fmt.Sprintf("--chains %d --replicas %d --min-replicas %d --short-chain-writes %s --lease %v --request-retention %v --node-wait %v",
-		s.Chains, s.Replicas, s.MinReplicas, shortChainWrites, s.Lease, s.RequestRetention, s.NodeWait)
+	restartFrom := "all"
+	if s.RestartFromMost {
+		restartFrom = "most"
+	}
+	return fmt.Sprintf("--chains %d --replicas %d --min-replicas %d --short-chain-writes %s --lease %v --request-retention %v --node-wait %v --restart-from %s",
+		s.Chains, s.Replicas, s.MinReplicas, shortChainWrites, s.Lease, s.RequestRetention, s.NodeWait, restartFrom)
 }

@@ -32,6 +32,7 @@ const (
 	Recovered
 	RecoveredAcrossViews
 	RecoveredWithoutLost
+	RecoveredFromMost
 	LostReturned
 	ChainHalted
 	EntriesSetAside
@@ -107,6 +108,7 @@ var stateNames = [states]string{
 	Recovered:                "a chain restarted from the best log (C3)",
 	RecoveredAcrossViews:     "... and waited for members of more than one view",
 	RecoveredWithoutLost:     "... without a node that was declared lost",
+	RecoveredFromMost:        "... from most of its disks, while a member still ran (C8)",
 	LostReturned:             "a lost node came back with its disk",
 	ChainHalted:              "a chain that went on from old disks was halted by a true one (C5)",
 	EntriesSetAside:          "entries that may have been acknowledged were set aside (C7)",

@@ -195,13 +195,12 @@ func (o *oracle) checkMajority(r *replica, arrived time.Duration, does string) {
 }
 
 // survivesWithout reports whether the promises still hold if the node's disk goes:
-// another member of the current view must hold all that has committed. One that lost
-// its data and has copied it since is a learner, and no survivor of that view.
+// another member of the current view must hold all that has committed.
 func (o *oracle) survivesWithout(n *node) bool {
-	return o.current.Number == 0 || slices.ContainsFunc(o.current.Members, func(m view.Member) bool {
-		other := o.byName[m.Node]
-		return other != n && !other.writtenOff && o.lostIn[other] != o.current.Number && o.holdsHistory(other)
-	})
+	if o.shape.settings.RestartFromMost && !o.mostSurviveWithout(n) {
+		return false
+	}
+	return o.current.Number == 0 || slices.ContainsFunc(o.current.Members, func(m view.Member) bool { return o.keepsHistoryBut(n, m) })
 }
 
 func (o *oracle) holdsHistory(n *node) bool {
@@ -236,6 +235,9 @@ func (o *oracle) noteIssued(was, is *plan.Chain) {
 	o.reachIf(recovered, Recovered)
 	o.reachIf(recovered && len(was.Former) > 0, RecoveredAcrossViews)
 	o.reachIf(recovered && slices.ContainsFunc(was.View.Members, func(m view.Member) bool { return o.manager.state.Nodes[m.Node].Lost }), RecoveredWithoutLost)
+	o.reachIf(recovered && slices.ContainsFunc(was.View.Members, func(m view.Member) bool {
+		return slices.ContainsFunc(o.replicas, func(r *replica) bool { return r.incarnation == m.Incarnation })
+	}), RecoveredFromMost)
 	if !recovered && last.Since == is.View.Number {
 		place := was.View.Index(last.Node, last.Incarnation)
 		o.reachIf(place < 0, Joined)

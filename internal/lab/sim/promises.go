@@ -83,7 +83,8 @@ func (o *oracle) checkTakeover(before *plan.State, next *view.View) {
 		}
 		stay := 0
 		for _, m := range v.Members {
-			if next.Index(m.Node, m.Incarnation) >= 0 {
+			// Under C8 a restarted node stays too: it assumes the promises of its earlier run, as checkOpening sees.
+			if next.Index(m.Node, m.Incarnation) >= 0 || o.shape.settings.RestartFromMost && next.Names(m.Node) {
 				stay++
 			}
 		}

@@ -46,6 +46,7 @@ func (f *Failure) Error() string {
 // Odd seeds go on to a second story, in a new world whose managers forget,
 // and one in four of the others to one whose managers have their majority while nodes are gone for good, and then to one of old disks.
 // Half of the others go on to the story of the feed and of erasing, and the rest to two of an operator.
+// One in eight ends with the story of restarts from most disks.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
@@ -57,7 +58,13 @@ func Run(seed uint64, options Options) Result {
 		w = newWorld(seed, 4, options)
 		w.tracef("the story of the feed and of erasing begins")
 		w.result = first
-		return w.play(w.followingAndErasing)
+		if first = w.play(w.followingAndErasing); first.Failure != nil || seed%8 != 2 {
+			return first
+		}
+		w = newWorld(seed, 20, options)
+		w.tracef("the story of restarts from most disks begins")
+		w.result = first
+		return w.play(w.restartingFromMost)
 	}
 	if first.Failure == nil && seed%8 == 4 {
 		w = newWorld(seed, 5, options)

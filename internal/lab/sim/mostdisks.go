@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// restartingFromMost is the story of a cluster with restart-from=most (C8), whose nodes stay away after
+// power cuts, or run on behind a cut while the others restart.
+func (w *world) restartingFromMost() {
+	w.shape.settings.RestartFromMost = true
+	w.boot()
+	switch w.rand.IntN(3) {
+	case 0:
+		w.checkRestartWithoutTwo()
+	case 1:
+		w.checkResumption()
+		w.restartBehindCut(nil)
+		w.run(w.leases(4))
+	}
+	w.injectFaults([]fault{(*world).cutPowerUnevenly, (*world).restartBehindCut, (*world).restartBehindCut,
+		(*world).crashNodes, (*world).stopGracefully, (*world).partition, (*world).slowDisks})
+	w.run(w.leases(5)) // The calm ends all faults, and C8 acts only on those that last.
+	w.calm()
+}
+
+// checkRestartWithoutTwo sees that whole chains take writes again, though two nodes do not return from a power cut.
+func (w *world) checkRestartWithoutTwo() {
+	w.checkResumption()
+	w.checkSettling()
+	nodes := shuffled(w, w.nodes)
+	w.kill(nodes, nil)
+	w.run(w.leases(1)) // Any sooner, the manager would take the two for survivors, and leave the chain to them.
+	away := (w.shape.settings.Replicas - 1) / 2
+	for _, n := range nodes[away:] {
+		n.start()
+	}
+	w.checkResumption()
+	for _, n := range nodes[:away] {
+		n.start()
+	}
+}
+
+// longEnoughForC8 is mostly longer than the manager waits for a node that starts late.
+func (w *world) longEnoughForC8() time.Duration { return w.leases(3) + w.upTo(w.leases(5)) }
+
+// cutPowerUnevenly stops every node, and keeps the victims away for long.
+func (w *world) cutPowerUnevenly(victims []*node) {
+	for _, n := range w.nodes {
+		if !n.up {
+			continue
+		}
+		away := w.upTo(w.leases(0.5))
+		if slices.Contains(victims, n) {
+			away = w.longEnoughForC8()
+		}
+		w.tracef("%v crashes", n)
+		n.crash()
+		w.until(away, n.restart)
+	}
+}
+
+// restartBehindCut hides some members of a chain's newest view from the manager and from the other members, which restart.
+// The hidden ones still reach the arbiters, and so keep their lease if they can.
+func (w *world) restartBehindCut([]*node) {
+	var members []*node
+	for _, name := range oneOf(w, w.manager.state.Chains...).View.Nodes() {
+		members = append(members, w.byName[name])
+	}
+	if len(members) < 2 {
+		return
+	}
+	hidden := min(oneOf(w, 1, 2, 2, 3), len(members)-1)
+	if w.chance(0.5) { // Otherwise those that have joined last restart.
+		members = shuffled(w, members)
+	}
+	w.cutBothWays(members[:hidden], append(slices.Clone(members[hidden:]), nil), w.longEnoughForC8())
+	away := w.upTo(w.leases(1.5))
+	for _, n := range members[hidden:] {
+		if n.up {
+			w.tracef("%v crashes", n)
+			n.crash()
+			w.until(away+w.upTo(w.leases(0.1)), n.restart)
+		}
+	}
+}
+
+// mostSurviveWithout is C8's assumption: any majority of the current view has a member that holds all that has committed.
+func (o *oracle) mostSurviveWithout(n *node) bool {
+	harmed := 0
+	for _, m := range o.current.Members {
+		if !o.keepsHistoryBut(n, m) {
+			harmed++
+		}
+	}
+	return harmed <= o.sizesOf(o.current).Replicas/2
+}
+
+// keepsHistoryBut reports whether a member of the current view holds all that has committed, unless it is n.
+// One that lost its data and has copied it since is a learner, and no survivor of that view.
+func (o *oracle) keepsHistoryBut(n *node, m view.Member) bool {
+	other := o.byName[m.Node]
+	return other != n && !other.writtenOff && o.lostIn[other] != o.current.Number && o.holdsHistory(other)
+}
