@@ -1,6 +1,6 @@
 # After a power cut of everything, one missing node stops all its chains
 
-Script: `known_blackout_waits`. **Open.**
+Script: `known_blackout_waits`. **A limit by default; the setting `restart-from=most` ends it** ([the design](../restart-from-most.md)).
 
 - **Found by** the project's own documents, and then shown by independent testing of `283f004`.
 - **How it showed.** Three managers and four sound replicas ran, and no chain served until an operator acted.
