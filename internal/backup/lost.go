@@ -508,6 +508,7 @@ func (l *loss) complete(ctx context.Context, f *filler) error {
 	if err != nil {
 		return err
 	}
+	f.r.Spends = true
 	for _, receipts := range chunks {
 		if err := f.add(ctx, receipts, false); err != nil {
 			return err

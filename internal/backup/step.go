@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
@@ -153,6 +154,13 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	case s.Action == actFillTag:
 		var err error
 		if rows, err = command.FillTag(state, turn, s.Tag, s.RequestID, s.rows, s.Last); err != nil {
+			return nil, err
+		}
+	case s.Extra && !s.Spends && command.HasReceipts(rows) && turn.Format >= format.Nine: // They could replace those of other tags.
+		return nil, errors.New("this command is of an earlier release than the cluster's format; run the restore again with the new release")
+	case s.Spends:
+		var err error
+		if rows, err = command.SpendAgain(state, turn, s.rows); err != nil {
 			return nil, err
 		}
 	}

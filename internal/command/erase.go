@@ -62,16 +62,23 @@ func (x *execution) erase(t tag) (removed int, more bool) {
 	for _, key := range keys {
 		x.remove(key, x.kind(key))
 	}
-	for _, id := range ids {
-		key := appendReceiptKey(nil, t.slot, id)
-		if stored, found := x.state.Get(key, nil); found { // A damaged reading finds nothing, and the head then drops the effects (D1).
-			x.change(kv.Put, key, nil, receipt(stored).emptied())
+	start := x.draft.size()
+	for i, id := range ids {
+		// An emptied receipt keeps its marks, which may be many.
+		if x.draft.size()-start > maxEffects/8 {
+			ids, more = ids[:i], true
+			break
 		}
-		if more {
-			x.change(kv.Delete, list, id, nil)
+		c := claimFor(appendReceiptKey(nil, t.slot, id), markOfTag(t.name))
+		if u := x.lookUp(&c); u.receipt != nil { // A damaged reading finds nothing, and the head then drops the effects (D1).
+			x.change(kv.Put, c.receiptKey, u.field, u.receipt.emptied())
 		}
 	}
-	if !more {
+	if more {
+		for _, id := range ids {
+			x.change(kv.Delete, list, id, nil)
+		}
+	} else {
 		x.change(kv.Clear, list, nil, nil) // The feed shows this Op as the erasure.
 	}
 	number := binary.AppendUvarint(nil, erasures(x.state)+1)
@@ -149,8 +156,8 @@ func (r receipt) erased(state kv.Reader) error {
 
 // struckOut reports whether one of the receipt's tags has been erased since it was made.
 func (r receipt) struckOut(tombstone func(key []byte) uint64) bool {
-	before, tags, _ := r.parts()
-	for hash := range slices.Chunk(tags, 8) {
+	before, marks, _ := r.parts()
+	for hash := range slices.Chunk(marks, markSize) {
 		if tombstone(tombstoneKey(binary.BigEndian.Uint64(hash))) > before {
 			return true
 		}

@@ -107,7 +107,7 @@ func TestOutcomeDoesNotShowAnErasedRefusal(t *testing.T) {
 			t.Fatalf("the TXN got %v", got)
 		}
 		d.do("TAGERASE", "{t}")
-		if got := d.do("OUTCOME", "{t}", id); got.text != errNotATransfer.Error() {
+		if got := d.do("OUTCOME", "{t}", id); got.text != errErasedRefused.Error() {
 			t.Errorf("OUTCOME of %s got %v", id, got)
 		}
 	}

@@ -91,7 +91,6 @@ var (
 	errWritesTooMuch   = errors.New("ERR request would write more than 8 MiB; split it up")
 	errReadsTooMuch    = errors.New("ERR request would read more than 128 MiB; split it up, or use HSCAN or SSCAN")
 	errIDLength        = errors.New("ERR request ID must be 1 to 128 bytes")
-	errIDReused        = errors.New("IDREUSED this request ID was used with other steps")
 	errIDExpired       = errors.New("IDEXPIRED this request ID is older than the request retention, so it may have been applied")
 
 	errVisitsTooMany  = errors.New("ERR request would visit more than a million members; split it up")

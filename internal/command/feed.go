@@ -172,6 +172,7 @@ func requestsIn(effects kv.Batch) (requests []request) {
 		case op.Kind != kv.Put:
 		case isInbox(op.Key) && len(op.Field) > 0:
 			return []request{deliveryIn(op.Value)} // A delivery's receipt is under no client's ID.
+		case !isReceipt(op):
 		case op.Key[0] == kv.SpaceReceipt && !stored.isEmptied():
 			requests = append(requests, request{op.Key[receiptPrefixLen:], stored.summary()})
 		case op.Key[0] == kv.SpaceTimed:
@@ -191,7 +192,7 @@ func deliveryIn(inboxed []byte) request {
 }
 
 func (r receipt) summary() []byte {
-	if first := r.first(); first.kind == resultError || first.is(outcomePending) || first.is(outcomeDone) {
+	if first := r.first(); first.kind == resultError || r.isOfTransfer() {
 		return first.text
 	}
 	return []byte("OK")

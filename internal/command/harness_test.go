@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -26,6 +27,7 @@ type db struct {
 	now      kv.Timestamp
 	overdue  bool
 	chains   int
+	format   format.Level
 	view     view.Number
 	last     view.Seq // the newest entry
 	watches  kv.Watches
@@ -35,7 +37,7 @@ type db struct {
 }
 
 func newDB(t fatal) *db {
-	return &db{t: t, state: kv.NewMemory(), now: kv.Timestamp(time.Now().UnixMilli()), chains: 1, protocol: RESP2}
+	return &db{t: t, state: kv.NewMemory(), now: kv.Timestamp(time.Now().UnixMilli()), chains: 1, format: format.Nine, protocol: RESP2}
 }
 
 func toArgs(words ...string) (args [][]byte) {
@@ -73,7 +75,7 @@ func (d *db) append(out []byte, args [][]byte) []byte {
 	if err := d.request.Parse(args); err != nil {
 		return AppendError(out, err.Error())
 	}
-	turn := kv.Turn{Position: view.Position{View: d.view, Seq: d.last + 1}, Time: d.now, Overdue: d.overdue, Chains: d.chains, Watches: &d.watches}
+	turn := kv.Turn{Position: view.Position{View: d.view, Seq: d.last + 1}, Time: d.now, Overdue: d.overdue, Chains: d.chains, Format: d.format, Watches: &d.watches}
 	d.effects, out = d.request.Execute(d.state, turn, d.protocol, out)
 	if d.state.Apply(d.effects); len(d.effects) > 0 {
 		d.last++

@@ -24,8 +24,9 @@ import (
 //	'e'                           time(8) kv key        (empty): the schedule of alarms
 //	'g' hash(8) of a tag          (empty)               the number of its latest erasure
 //	'i' tag                       a request ID of 'r'   (empty)
-//	'r' slot(2) request ID        (empty)               a receipt
-//	't' UUIDv7(16) slot(2)        (empty)               a receipt
+//	'r' slot(2) request ID        (empty)               the receipt of its first use in the slot
+//	                              owner(8)              that of a later one, by another hash tag: see claim.go
+//	't' UUIDv7(16) slot(2)        the same two
 //	'c' 'c'                       (empty)               a stamp(8), and the kv key that the recount has got to (E5)
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	'c' 'h'                       (empty)               the horizon (W6)
@@ -41,7 +42,7 @@ import (
 //	                              serial(8)             an unsettled one: the other slot(2), and its words
 //	'c' 'n'                       (empty)               count of users' keys
 //	'c' 's'                       a UUIDv7's text       never stored: see noteSpelling
-//	'c' 'd'                       a digest              never stored: its removal gives that of a delivery which leaves no copy
+//	'c' 'd'                       digest, owner(8)      never stored: its removal gives those of a delivery which leaves no copy
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
 //	'c' 'w'                       (empty)               the lost chains for which a restored one stays sealed (B4)
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration

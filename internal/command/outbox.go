@@ -239,7 +239,10 @@ func (r *Request) ForgetOutcome() {
 }
 
 // TransferID is the same for a TRANSFER, its repeats and its Settlement.
-func (r *Request) TransferID() string { return string(r.asTransfer().receiptKey) }
+func (r *Request) TransferID() string {
+	t := r.asTransfer()
+	return string(t.receiptKey) + string(t.digest[:])
+}
 
 // Refunds reports whether the request is the Settlement of a transfer that was refused.
 func (r *Request) Refunds() bool { return r.asTransfer().outcome.kind == resultError }

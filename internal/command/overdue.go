@@ -146,14 +146,8 @@ func (t *transaction) sights(x *execution, yield func(sight) bool) (more bool) {
 	return true
 }
 
-// isRepeat reports whether a request is answered by its ID alone.
-func (x *execution) isRepeat(receiptKey []byte) bool {
-	_, seen := x.state.FirstByte(receiptKey, nil)
-	return seen || expired(x.state, receiptKey)
-}
-
 func (t *txn) sights(x *execution, yield func(sight) bool) (more bool) {
-	if x.isRepeat(t.receiptKey) {
+	if x.isRepeat(&t.claim) {
 		return true
 	}
 	for i := range t.steps {
@@ -165,7 +159,7 @@ func (t *txn) sights(x *execution, yield func(sight) bool) (more bool) {
 }
 
 func (t *transfer) sights(x *execution, yield func(sight) bool) (more bool) {
-	if !t.internal && x.isRepeat(t.receiptKey) {
+	if !t.internal && x.isRepeat(&t.claim) {
 		return true
 	}
 	more = true

@@ -3,8 +3,9 @@ package command
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
+	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -14,18 +15,24 @@ import (
 // receipt is what a chain remembers of a request ID. The first reply is made
 // from the receipt too, so a repeat cannot differ from it. It has one of these forms:
 //
-//	digest, tagged, erasures before it, count of tags, hash(8) of each, outcome
-//	digest, outcome           for a transfer, and a TXN that named no tag and was applied, or ran in an older release
-//	zeros, emptied, applied   once it has been erased
+//	digest, tagged, erasures before it, count of marks, marks, outcome    for a TXN
+//	digest, outcome, tagged, mark                                         for a transfer
+//	zeros, emptied, applied, marks                                        once it has been erased
+//	zeros, pointer, field                                                 in place of one that is in another field
 //
-// The outcome is each step's packed result, or else one error.
+// The outcome is each step's packed result, or else one error, or a transfer's status. The marks are those of its owners:
+// see claim.go. A release of format 8 reads all but the last form. It wrote marks only for the tags in a TXN's steps,
+// and a TXN that had none as its digest and outcome.
 type receipt []byte
 
-// These follow the digest. Neither is a resultKind.
+// None of these is a resultKind.
 const (
 	receiptTagged  = 0xff
 	receiptEmptied = 0xfe
+	receiptPointer = 0xfd
 )
+
+const pointerSize = digestLen + 1 + markSize
 
 // digest is the first half of a SHA-256 of the steps.
 type digest [digestLen]byte
@@ -34,15 +41,79 @@ const digestLen = 16
 
 // startReceipt appends all that comes before the outcome.
 func (t *txn) startReceipt(out []byte, state kv.Reader) []byte {
-	if out = append(out, t.digest[:]...); len(t.tags) == 0 {
-		return out
-	}
+	out = append(out, t.digest[:]...)
 	out = binary.AppendUvarint(append(out, receiptTagged), erasures(state))
-	out = binary.AppendUvarint(out, uint64(len(t.tags)))
-	for _, tag := range t.tags {
-		out = binary.BigEndian.AppendUint64(out, xxhash.Sum64(tag))
+	out = binary.AppendUvarint(out, uint64(len(t.owners)))
+	for _, owner := range t.owners {
+		out = binary.BigEndian.AppendUint64(out, uint64(owner))
 	}
 	return out
+}
+
+// receipt returns the transfer's, with an outcome.
+func (t *transfer) receipt(outcome result) receipt {
+	return transferReceipt(t.digest[:], outcome, t.owners[0].field())
+}
+
+// transferReceipt takes a mark that may be empty.
+func transferReceipt(digest []byte, outcome result, home []byte) receipt {
+	r := outcome.pack(slices.Clone(digest))
+	if len(home) == 0 {
+		return r
+	}
+	return append(append(r, receiptTagged), home...)
+}
+
+func pointerTo(field []byte) receipt {
+	return append(append(make(receipt, digestLen, pointerSize), receiptPointer), field...)
+}
+
+// pointsTo returns the field that has the receipt, or nil if this is it.
+func (r receipt) pointsTo() []byte {
+	if r[digestLen] != receiptPointer {
+		return nil
+	}
+	return r[digestLen+1:]
+}
+
+// isReceipt reports whether the Op stores one, and not merely a pointer.
+func isReceipt(op kv.Op) bool {
+	return op.Kind == kv.Put && (op.Key[0] == kv.SpaceReceipt || op.Key[0] == kv.SpaceTimed) && receipt(op.Value).pointsTo() == nil
+}
+
+// marks returns those of its owners, packed.
+func (r receipt) marks() []byte {
+	if r.isEmptied() {
+		return r[digestLen+2:]
+	}
+	_, marks, outcome := r.parts()
+	if r.isTagged() {
+		return marks
+	}
+	if _, rest := unpack(outcome); len(rest) == 1+markSize && rest[0] == receiptTagged {
+		return rest[1:]
+	}
+	return nil
+}
+
+func (r receipt) owners() iter.Seq[mark] {
+	return func(yield func(mark) bool) {
+		for packed := range slices.Chunk(r.marks(), markSize) {
+			if !yield(mark(binary.BigEndian.Uint64(packed))) {
+				return
+			}
+		}
+	}
+}
+
+// listsAny takes owners that are in order.
+func (r receipt) listsAny(owners []mark) bool {
+	for owner := range r.owners() {
+		if _, found := slices.BinarySearchFunc(owners, owner, compareOwners); found {
+			return true
+		}
+	}
+	return false
 }
 
 func (r receipt) digest() digest { return digest(r) }
@@ -57,7 +128,7 @@ func (r receipt) first() result {
 	return first
 }
 
-func (r receipt) parts() (erasures uint64, tags, outcome []byte) {
+func (r receipt) parts() (erasures uint64, marks, outcome []byte) {
 	rest := r[digestLen:]
 	if !r.isTagged() {
 		return 0, nil, rest
@@ -65,7 +136,7 @@ func (r receipt) parts() (erasures uint64, tags, outcome []byte) {
 	erasures, n := binary.Uvarint(rest[1:])
 	count, m := binary.Uvarint(rest[1+n:])
 	rest = rest[1+n+m:]
-	return erasures, rest[:8*count], rest[8*count:]
+	return erasures, rest[:markSize*count], rest[markSize*count:]
 }
 
 func (r receipt) isTagged() bool  { return r[digestLen] == receiptTagged }
@@ -80,18 +151,23 @@ func (r receipt) applied() bool {
 	return resultKind(outcome[0]) != resultError
 }
 
-// emptied returns a receipt that tells nothing but that.
+// emptied returns a receipt that tells nothing but that, and its owners.
 func (r receipt) emptied() receipt {
-	return append(make(receipt, digestLen), receiptEmptied, byte(boolean(r.applied()).number))
+	return append(append(make(receipt, digestLen), receiptEmptied, byte(boolean(r.applied()).number)), r.marks()...)
 }
 
-func (r receipt) appendReply(out []byte, p Protocol) []byte {
-	_, _, outcome := r.parts()
-	reply := result{kind: resultArray, text: outcome}
-	if !r.applied() {
-		reply, _ = unpack(outcome)
+// isOfTransfer is true only if that has not been refused. A refusal is the same reply for either kind of request.
+func (r receipt) isOfTransfer() bool {
+	return !r.isTagged() && r.first().kind == resultStatus
+}
+
+// reply is for a receipt that has not been erased.
+func (r receipt) reply() result {
+	if !r.applied() || r.isOfTransfer() {
+		return r.first()
 	}
-	return reply.encode(out, p)
+	_, _, outcome := r.parts()
+	return result{kind: resultArray, text: outcome}
 }
 
 // digestSteps runs in Parse, to keep the hashing out of the chain's critical

@@ -351,7 +351,7 @@ func SettlementIn(effects kv.Batch) (s Settled, found bool) {
 			s.Number, found = serialIn(op.Field), true
 		case bytes.Equal(op.Key, refundKey):
 			s.Refunded = true
-		case found && op.Kind == kv.Put && (op.Key[0] == kv.SpaceReceipt || op.Key[0] == kv.SpaceTimed):
+		case found && isReceipt(op):
 			s.Refunded = !receipt(op.Value).applied()
 		}
 	}
@@ -360,7 +360,7 @@ func SettlementIn(effects kv.Batch) (s Settled, found bool) {
 
 // Remember adds the effect that has the away chain's inbox know the transfer again, so that a delivery which is still on its way moves nothing.
 func (s Settled) Remember(effects *kv.Batch, origin view.ChainID, p Parcel) {
-	t, outcome := transfer{number: s.Number, receiptKey: appendReceiptKey(nil, view.SlotOf(p.args[0]), p.args[1])}, outcomeDone
+	t, outcome := transfer{number: s.Number, claim: claim{receiptKey: appendReceiptKey(nil, view.SlotOf(p.args[0]), p.args[1])}}, outcomeDone
 	if s.Refunded {
 		outcome = outcomeWasRefused
 	}
@@ -395,8 +395,8 @@ func DeliveryIn(effects kv.Batch) (d Delivered, found bool) {
 			}, true
 		case found && op.Kind == kv.Put && op.Key[0] == kv.SpaceTimed: // This copy has the digest too.
 			d.receipt = bytes.Clone(op.Value)
-		case found && bytes.Equal(op.Key, digestKey):
-			copy(d.receipt[:digestLen], op.Field)
+		case found && bytes.Equal(op.Key, digestKey) && len(op.Field) >= digestLen:
+			d.receipt = transferReceipt(op.Field[:digestLen], d.receipt.first(), op.Field[digestLen:])
 		}
 	}
 	if !found || kv.IsRestoreStep(effects) {
@@ -441,7 +441,7 @@ func (p Parcel) Pack() []byte { return packWords(nil, p.args) }
 // DoneReceipt returns the effect that has its home answer a repeat with DONE.
 func (p Parcel) DoneReceipt() (effects kv.Batch) {
 	if t, err := newTransfer(p.args); err == nil {
-		effects.Add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: outcomeDone.pack(bytes.Clone(t.digest[:]))})
+		effects.Add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: t.receipt(outcomeDone)})
 	}
 	return effects
 }

@@ -194,5 +194,5 @@ func TestARestoredHomeKnowsARepeatOfALateDelivery(t *testing.T) {
 	delivered.SpendID(&backup, 1)
 	p.home.restore(backup)
 	p.home.want("TRANSFER {a} late 4 GIVE {a}coins {b}coins 1 4 GIVE {b}gems {a}gems 1", "+DONE",
-		"TRANSFER {a} late 4 GIVE {a}coins {b}coins 2", "-"+errIDReused.Error())
+		"TRANSFER {a} late 4 GIVE {a}coins {b}coins 2", "-"+errReusedApplied.Error())
 }

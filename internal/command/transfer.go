@@ -29,8 +29,7 @@ var (
 	// ErrStillPending answers a caller who waits, in the words that make it send the request again.
 	ErrStillPending = errors.New("INDOUBT the transfer is under way, and Picket will finish it; send it again with the same request ID to learn how")
 
-	errNotATransfer = errors.New("ERR this request ID was not used by a TRANSFER")
-	errForgotten    = errors.New("ERR this transfer was settled, and its outcome is forgotten")
+	errForgotten = errors.New("ERR this transfer was settled, and its outcome is forgotten")
 )
 
 func failure(err error) result { return result{kind: resultError, text: []byte(err.Error())} }
@@ -51,8 +50,11 @@ func (x *execution) take(t *transfer) result {
 	if expired(x.state, t.receiptKey) {
 		return failure(errIDExpired)
 	}
-	stored, known := x.state.Get(t.receiptKey, nil)
-	if !known {
+	u := x.lookUp(&t.claim)
+	if x.mustWaitForUpgrade(u) {
+		return failure(errSlotHasID)
+	}
+	if u.receipt == nil {
 		outcome := x.runHalf(func() error { return waitIfHeld(x.takeAtHome(t)) }, outcomePending)
 		if outcome.is(failure(ErrInEscrow)) { // That passes, so it must not spend the ID.
 			return outcome
@@ -60,12 +62,12 @@ func (x *execution) take(t *transfer) result {
 			x.post(t)
 			x.changeEscrow(t, +1)
 		}
-		stored = x.putOutcome(t, outcome)
+		u.receipt = x.putOutcome(t, u.field, outcome)
 	}
-	if receipt(stored).digest() != t.digest {
-		return failure(errIDReused)
+	if !u.isOf(&t.claim) {
+		return failure(u.receipt.reused())
 	}
-	outcome := receipt(stored).first()
+	outcome := u.receipt.first()
 	if !outcome.is(outcomePending) {
 		t.found = ended
 	} else if t.found = stillPending; t.waits {
@@ -74,9 +76,9 @@ func (x *execution) take(t *transfer) result {
 	return outcome
 }
 
-func (x *execution) putOutcome(t *transfer, outcome result) receipt {
-	stored := outcome.pack(bytes.Clone(t.digest[:]))
-	x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: stored})
+func (x *execution) putOutcome(t *transfer, field []byte, outcome result) receipt {
+	stored := t.receipt(outcome)
+	x.keep(t.receiptKey, use{stored, field})
 	x.noteSpelling(t.receiptKey, t.args[1])
 	return stored
 }
@@ -190,9 +192,9 @@ func (x *execution) deliver(t *transfer) result {
 			x.draft.add(kv.Op{Kind: kv.Put, Key: inboxLabelsKey(t.origin), Field: t.deliveryID(), Value: t.label.pack()})
 		}
 		if !expired(x.state, copyKey) {
-			x.draft.add(kv.Op{Kind: kv.Put, Key: copyKey, Value: first.pack(bytes.Clone(t.digest[:]))})
+			x.draft.add(kv.Op{Kind: kv.Put, Key: copyKey, Value: t.receipt(first)})
 		} else { // A restore of the home makes its receipt from this entry.
-			x.draft.add(kv.Op{Kind: kv.Delete, Key: digestKey, Field: t.digest[:]})
+			x.draft.add(kv.Op{Kind: kv.Delete, Key: digestKey, Field: slices.Concat(t.digest[:], t.owners[0].field())})
 		}
 		x.raiseFloor(t.origin, t.floor)
 	}
@@ -253,7 +255,7 @@ func (x *execution) end(t *transfer) {
 	x.draft.add(kv.Op{Kind: kv.Delete, Key: outboxKey, Field: t.number.field()})
 	x.takeLabel(labelsKey, t.number.field())
 	if !expired(x.state, t.receiptKey) {
-		x.putOutcome(t, t.outcome)
+		x.putOutcome(t, x.lookUp(&t.claim).field, t.outcome)
 	} else if !t.outcome.is(outcomeDone) { // With no receipt, nothing else in the entry would show that.
 		x.draft.add(kv.Op{Kind: kv.Delete, Key: refundKey})
 	}
@@ -297,34 +299,4 @@ func (x *execution) place(t *transfer, name []byte, l *leg, beside func(key []by
 		}
 	}
 	return false
-}
-
-var outcomeSpec = spec{name: "outcome", args: "kv", single: outcomeOf}
-
-// parseOutcome parses what follows the name in: OUTCOME key request-id
-func (r *Request) parseOutcome(args [][]byte) error {
-	if err := r.parsePlain(&outcomeSpec, args); err != nil {
-		return err
-	} else if len(args[1]) == 0 || len(args[1]) > MaxID {
-		return errIDLength
-	}
-	r.keys = append(r.keys[:0], appendReceiptKey(nil, r.slot, args[1]), horizonKey)
-	r.plain.keys = r.keys
-	return nil
-}
-
-func outcomeOf(x *execution, c call) result {
-	stored, known := x.get(c.key(), nil)
-	switch {
-	case expired(x.state, c.key()):
-		return failure(errIDExpired)
-	case !known:
-		return null
-	}
-	outcome := receipt(stored).first()
-	// Only a TXN's receipt has tags. Its refusal may have been erased with one of them (X2).
-	if receipt(stored).isTagged() || outcome.kind != resultError && !outcome.is(outcomePending) && !outcome.is(outcomeDone) {
-		return failure(errNotATransfer)
-	}
-	return outcome
 }

@@ -31,9 +31,8 @@ var (
 
 // transfer is a parsed TRANSFER. It runs in three stages, each a write of its own, and each parses it anew.
 type transfer struct {
-	args       [][]byte // the key, the request ID and the steps
-	receiptKey []byte
-	digest     digest
+	claim
+	args [][]byte // the key, the request ID and the steps
 	// home has the keys under the TRANSFER's own hash tag, and away the others. Going by the tag
 	// rather than the slot means that two players who happen to share a slot are no special case.
 	home, away half
@@ -112,7 +111,7 @@ func newTransfer(args [][]byte) (*transfer, error) {
 	case len(packWords(nil, args)) > maxTransferSize:
 		return nil, errTransferTooLarge
 	}
-	t := &transfer{args: args, receiptKey: appendReceiptKey(nil, view.SlotOf(key), id)}
+	t := &transfer{args: args, claim: claimFor(appendReceiptKey(nil, view.SlotOf(key), id), markOfKey(key))}
 	// No TXN's digest is of bytes that start like this. What follows is part of the disk format.
 	sum := sha256.Sum256(packWords([]byte("transfer"), words))
 	t.digest = digest(sum[:])
@@ -184,6 +183,9 @@ func (t *transfer) parseGive(number int, kind *goodsKind, args [][]byte) error {
 		}
 		if err := h.addKey(name); err != nil {
 			return err
+		}
+		if h == &t.away && view.SlotOf(name) == view.SlotOf(t.args[0]) { // A repeat may have this tag for its home.
+			t.twin = markOfKey(name)
 		}
 		h.legs = append(h.legs, leg{number: number, goods: g, leaving: i == 0, name: name, key: h.keys[len(h.keys)-1]})
 	}

@@ -179,11 +179,11 @@ func TestSoldOutIsNotSaidOfAUnitThatMayComeBack(t *testing.T) {
 	}
 }
 
-func TestOutcomeDoesNotTakeATxnsRefusalForATransfers(t *testing.T) {
+func TestOutcomeGivesATxnsRefusal(t *testing.T) {
 	d := newDB(t)
 	txn := []string{"TXN", "t", "id", "5", "REQUIRE", "GE", "1", "GET", "t"} // It has no hash tag, but the slot of {t}.
 	refusal := d.do(txn...)
-	if got := d.do("OUTCOME", "{t}", "id"); got.text != errNotATransfer.Error() {
+	if got := d.do("OUTCOME", "{t}", "id"); got.text != refusal.text {
 		t.Errorf("OUTCOME is %v", got)
 	}
 	if again := d.do(txn...); !refusal.failed() || again.text != refusal.text {

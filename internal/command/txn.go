@@ -3,17 +3,14 @@ package command
 import (
 	"errors"
 	"fmt"
-
-	"github.com/tallow-arcade/picket/internal/kv"
 )
 
 // txn is a parsed TXN.
 type txn struct {
-	id         []byte
-	receiptKey []byte
-	digest     digest
-	steps      []step
-	tags       [][]byte // the hash tags of the steps' keys
+	claim
+	id    []byte
+	steps []step
+	tags  [][]byte // the hash tags of the steps' keys
 }
 
 // step is a write, or else a read with a condition on its reply.
@@ -47,7 +44,7 @@ func (r *Request) parseTxn(args [][]byte) error {
 	if len(id) == 0 || len(id) > MaxID {
 		return errIDLength
 	}
-	// The key only chooses the slot, and is never read. In its place the TXN reads its receipt:
+	// The key is never read. In its place the TXN reads its receipt:
 	// the outcome that is stored under the request ID, from which a retry gets the same reply.
 	r.arena = appendReceiptKey(r.arena[:0], r.slot, id)
 	r.keys[0], r.txn.receiptKey, r.txn.id = r.arena, r.arena, id
@@ -66,7 +63,11 @@ func (r *Request) parseTxn(args [][]byte) error {
 	}
 	r.body = &r.txn
 	r.digestSteps()
-	return r.txn.findTags()
+	if err := r.txn.findTags(); err != nil {
+		return err
+	}
+	r.txn.findOwners(key)
+	return nil
 }
 
 // cutStep takes a word count, and that many words, off the front.
@@ -114,31 +115,34 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 	if expired(x.state, t.receiptKey) {
 		return AppendError(out, errIDExpired.Error())
 	}
-	stored, seen := x.state.Get(t.receiptKey, nil)
-	x.spendOnField(len(stored))
-	if !seen {
-		stored = x.runSteps(t)
+	u := x.lookUp(&t.claim)
+	if x.mustWaitForUpgrade(u) {
+		return AppendError(out, errSlotHasID.Error())
+	}
+	if u.receipt == nil {
+		u.receipt = x.runSteps(t, t.keepingSize(u)+t.listingSize())
 		// A transfer passes, so it must not spend the ID. And with too many tags, not even a refusal can be listed.
-		if x.err == ErrTransferPending || stored == nil {
+		if x.err == ErrTransferPending || u.receipt == nil {
 			return AppendError(out, x.err.Error())
 		}
-		x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: stored})
+		x.keep(t.receiptKey, u)
 		x.noteSpelling(t.receiptKey, t.id)
 		x.listReceipt(t)
-	} else if err := receipt(stored).erased(x.state); err != nil {
+	} else if err := u.receipt.erased(x.state); err != nil {
 		return AppendError(out, err.Error())
 	}
-	if receipt(stored).digest() != t.digest {
-		return AppendError(out, errIDReused.Error())
+	if !u.isOf(&t.claim) {
+		return AppendError(out, u.receipt.reused().Error())
 	}
-	return receipt(stored).appendReply(out, p)
+	return u.receipt.reply().encode(out, p)
 }
 
-// runSteps leaves the effects of all the steps in the draft, or of none. It returns nil if the receipt would not fit.
-func (x *execution) runSteps(t *txn) receipt {
+// runSteps leaves the effects of all the steps in the draft, or of none. It leaves room for the rows that list
+// the receipt, and returns nil if that would not fit.
+func (x *execution) runSteps(t *txn, listing int) receipt {
 	before := x.savepoint()
 	x.outcome = t.startReceipt(x.outcome[:0], x.state)
-	start, listing := len(x.outcome), t.listingSize()
+	start := len(x.outcome)
 	if x.draft.size()+start+listing > x.writeLimit {
 		x.fail(errWritesTooMuch)
 		return nil
@@ -147,10 +151,7 @@ func (x *execution) runSteps(t *txn) receipt {
 	for i := range t.steps {
 		if err := x.runStep(i+1, &t.steps[i]); err != nil {
 			x.rollBack(before)
-			if x.outcome = x.outcome[:start]; len(t.tags) == 0 { // Otherwise it would look like a transfer's.
-				x.outcome = append(x.outcome, receiptTagged, 0, 0)
-			}
-			x.outcome = result{kind: resultError, text: []byte(err.Error())}.pack(x.outcome)
+			x.outcome = failure(err).pack(x.outcome[:start])
 			break
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	// SpaceIDList has a key for each hash tag, whose fields are the tag's request IDs in SpaceReceipt.
 	SpaceIDList byte = 'i'
 	// SpaceReceipt holds request IDs that are remembered for good.
-	// Here and in SpaceTimed a key has one empty field, and most lookups miss.
+	// Here and in SpaceTimed a key mostly has just the empty field, and most lookups miss.
 	SpaceReceipt byte = 'r'
 	// SpaceTimed holds request IDs that carry a time, oldest first (W6).
 	SpaceTimed byte = 't'

@@ -6,6 +6,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/anishathalye/porcupine"
 
@@ -19,21 +20,39 @@ type account struct {
 	wallet, ledger string
 	reads          [2]*command.Request // by operationKind
 	orders         []*order
+	mate           *account // its tag has the same slot
 	record         []porcupine.Operation
 }
 
-// newAccounts gives each chain two, so that one can be dirty while the other is clean.
+// newAccounts gives each chain two, so that one can be dirty while the other is clean. They share a slot, and some request IDs (W10).
 func (w *world) newAccounts() {
-	for player, missing := 0, 2*len(w.chains); missing > 0; player++ {
+	for player, missing := 0, len(w.chains); missing > 0; player++ {
 		tag := fmt.Sprintf("{p:%d}", player)
-		if o := w.chains[view.SlotOf([]byte(tag)).Chain(len(w.chains))]; len(o.accounts) < 2 {
-			a := &account{oracle: o, wallet: tag + ":wallet", ledger: tag + ":orders"}
-			a.reads = [2]*command.Request{parse("GET " + a.wallet), parse("HLEN " + a.ledger)}
-			o.accounts = append(o.accounts, a)
+		if o := w.chains[view.SlotOf([]byte(tag)).Chain(len(w.chains))]; len(o.accounts) == 0 {
+			a, b := o.newAccount(tag), o.newAccount(slotMate(tag))
+			a.mate, b.mate, o.accounts = b, a, []*account{a, b}
 			missing--
 		}
 	}
 }
+
+func (o *oracle) newAccount(tag string) *account {
+	a := &account{oracle: o, wallet: tag + ":wallet", ledger: tag + ":orders"}
+	a.reads = [2]*command.Request{parse("GET " + a.wallet), parse("HLEN " + a.ledger)}
+	return a
+}
+
+// slotMate returns another tag of the same slot.
+func slotMate(tag string) string { return slotMates()[view.SlotOf([]byte(tag))] }
+
+var slotMates = sync.OnceValue(func() map[view.Slot]string {
+	tags := map[view.Slot]string{}
+	for n := 0; len(tags) < view.SlotCount; n++ {
+		tag := "{mate:" + strconv.Itoa(n) + "}"
+		tags[view.SlotOf([]byte(tag))] = tag
+	}
+	return tags
+})
 
 func parse(text string) *command.Request {
 	request := new(command.Request)
@@ -68,7 +87,10 @@ func (w *world) checkLedgers() {
 
 func (a *account) checkOrder(order *order) {
 	times := number(parse("HGET "+a.ledger+" "+order.id).Read(a.oracle.state, nil, command.RESP2, nil))
+	outcome := parse("OUTCOME "+a.wallet+" "+order.id).Read(a.oracle.state, nil, command.RESP2, nil)
 	switch {
+	case order.reply != nil && !bytes.Equal(outcome, order.reply) && !bytes.HasPrefix(outcome, []byte("-IDEXPIRED")):
+		a.oracle.fail(AtMostOnce, "%s was answered %q, and its OUTCOME is %q", order.id, order.reply, outcome)
 	case times > 1:
 		a.oracle.fail(AtMostOnce, "%s was applied %d times", order.id, times)
 	case order.reply != nil && (times == 1) != (order.reply[0] == '*'):

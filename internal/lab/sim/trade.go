@@ -72,6 +72,9 @@ func (t *trader) newTrade() *trade {
 	text += oneOf(t.world, "", "4 SGIVE "+t.tag+":skins "+tr.away.tag+":skins red", "4 SGIVE "+tr.away.tag+":skins "+t.tag+":skins red",
 		"5 REQUIRE LE 150 GET "+tr.away.tag+":coins")
 	tr.request = parse(text)
+	if mate := slotMate(t.tag); t.chance(0.2) { // Another tag of the slot uses the ID too, a moment earlier or later (W10).
+		t.send(parse(fmt.Sprintf("TXN %s %s 2 INCR %[1]s:visits", mate, tr.id)), nil)
+	}
 	t.market.trades = append(t.market.trades, tr)
 	return tr
 }
@@ -90,6 +93,8 @@ func (tr *trade) send() {
 		case bytes.HasPrefix(reply, []byte("-UNAVAILABLE")):
 			tr.home.reach(AwaitedRefund)
 		case bytes.HasPrefix(reply, []byte("+PENDING")), bytes.HasPrefix(reply, []byte("-IDEXPIRED")):
+		case bytes.HasPrefix(reply, []byte("-IDREUSED")):
+			tr.home.fail(AtMostOnce, "%s is taken for another request: %q", tr.id, reply)
 		case tr.outcome != nil && !bytes.Equal(reply, tr.outcome):
 			tr.home.fail(AtMostOnce, "%s was answered %q, and then %q", tr.id, tr.outcome, reply)
 		default:

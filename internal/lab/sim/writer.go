@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -25,6 +26,7 @@ type order struct {
 	id       string
 	amount   int
 	request  *command.Request
+	rerouted *command.Request // the same, with another routing key
 	began    int64
 	loggedIn view.Number
 	reply    []byte // the first final one
@@ -74,17 +76,29 @@ func (w *world) newID() string {
 func (a *account) newOrder() *order {
 	w := a.oracle.world
 	o := &order{account: a, amount: 1 + w.rand.IntN(1000), id: w.newID(), began: w.moment()}
+	if theirs := a.mate.orders; len(theirs) > 0 && w.chance(0.3) {
+		id := theirs[len(theirs)-1].id
+		if !slices.ContainsFunc(a.orders, func(own *order) bool { return own.id == id }) {
+			o.id = id
+		}
+	}
 	steps := fmt.Sprintf("3 INCRBY %s %d", a.wallet, o.amount)
 	if w.chance(0.6) {
 		steps = fmt.Sprintf("5 REQUIRE GE %[2]d GET %[1]s 3 DECRBY %[1]s %[2]d", a.wallet, o.amount)
 		o.amount = -o.amount
 	}
-	o.request = parse(fmt.Sprintf("TXN %s %s %s 4 HINCRBY %s %[2]s 1", a.wallet, o.id, steps, a.ledger))
+	steps += fmt.Sprintf(" 4 HINCRBY %s %s 1", a.ledger, o.id)
+	o.request = parse(fmt.Sprintf("TXN %s %s %s", a.wallet, o.id, steps))
+	o.rerouted = parse(fmt.Sprintf("TXN %s %s %s", a.mate.wallet, o.id, steps))
 	a.orders = append(a.orders, o)
 	return o
 }
 
 func (o *order) send() {
+	if o.reply != nil && o.account.oracle.chance(0.5) { // A first attempt would spend the ID for the mate too.
+		o.account.submit(&attempt{request: o.rerouted, order: o, answered: o.answered})
+		return
+	}
 	o.account.submit(&attempt{request: o.request, order: o, answered: o.answered})
 	if o.account.oracle.chance(0.1) {
 		o.account.submit(&attempt{request: o.request, order: o, answered: o.answered})
@@ -96,6 +110,8 @@ func (o *order) answered(reply []byte) {
 	switch {
 	case bytes.HasPrefix(reply, []byte("-IDEXPIRED")):
 		chain.reach(IDExpired)
+	case bytes.HasPrefix(reply, []byte("-IDREUSED")):
+		chain.fail(AtMostOnce, "%s of %s is taken for another request: %q", o.id, o.account.wallet, reply)
 	case o.reply == nil:
 		op := operation{kind: declined, amount: o.amount}
 		if reply[0] == '*' {

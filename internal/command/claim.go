@@ -1,0 +1,241 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A request ID belongs to a hash tag, or to a whole key that has none: its owner (W10). A TXN spends its ID for
+// every owner that it names, in a step or as its routing key. So the same steps are a repeat however they are routed,
+// and other steps under the same routing key are caught too. A TRANSFER spends its ID for its home.
+//
+// All of a slot's uses of one ID share a kv key. The first has the empty field, and lists its owners. So a new ID,
+// which nearly every request has, costs one lookup and one row. Each later use has a field for each of its owners.
+// A receipt of an earlier release may list no owner, and then counts for the whole slot.
+
+var (
+	errReusedApplied = errors.New("IDREUSED applied, with other steps")
+	errReusedRefused = errors.New("IDREUSED refused, with other steps")
+	errReusedPending = errors.New("INDOUBT this request ID was used with other steps, by a transfer that is under way; send it again to learn how that ends")
+	// A release of format 8 would not find a second use of an ID, and would say that it was not applied.
+	errSlotHasID = errors.New("IDREUSED refused, since another hash tag of this slot has used this request ID; after `picket upgrade`, each tag has its own")
+)
+
+// A mark is how a receipt lists an owner: the hash of its name, by which an erasure strikes the receipt out (X2).
+// If erasing the owner is to leave the receipt alone, the hash is inverted, and so matches no tombstone.
+type mark uint64
+
+const markSize = 8
+
+func markOfTag(name []byte) mark { return mark(xxhash.Sum64(name)) }
+
+// markOfKey returns the inverted mark of a key's owner.
+func markOfKey(name []byte) mark {
+	if tag := view.TagOf(name); tag != nil {
+		name = tag
+	}
+	return ^markOfTag(name)
+}
+
+// owner is the same for both of an owner's marks.
+func (m mark) owner() mark { return min(m, ^m) }
+
+func (m mark) field() []byte { return binary.BigEndian.AppendUint64(nil, uint64(m.owner())) }
+
+func compareOwners(a, b mark) int { return cmp.Compare(a.owner(), b.owner()) }
+
+// claim is a request's use of an ID.
+type claim struct {
+	receiptKey []byte
+	digest     digest // zero in a claim that only asks
+	// owners has each once. The first `fixed` are in order, and are those that every repeat has too.
+	owners []mark
+	fixed  int
+	// twin, unless it is 0, is another owner from which the very same steps could have been sent.
+	twin mark
+}
+
+func claimFor(receiptKey []byte, owner mark) claim {
+	return claim{receiptKey: receiptKey, owners: []mark{owner}, fixed: 1}
+}
+
+// findOwners follows findTags and digestSteps.
+func (t *txn) findOwners(routingKey []byte) {
+	t.owners = t.owners[:0]
+	for _, name := range t.tags {
+		t.owners = append(t.owners, markOfTag(name))
+	}
+	for i := range t.steps {
+		s := &t.steps[i]
+		for _, key := range s.keys {
+			if s.wholeTag || tagOf(key).name == nil {
+				t.owners = append(t.owners, markOfKey(key[keyPrefixLen:]))
+			}
+		}
+	}
+	if len(t.owners) == 0 { // Steps that name no key are still a repeat under another routing key.
+		t.owners = append(t.owners, ^markOfTag(t.digest[:]))
+	}
+	slices.SortStableFunc(t.owners, compareOwners)
+	t.owners = slices.CompactFunc(t.owners, func(a, b mark) bool { return a.owner() == b.owner() })
+	t.fixed = len(t.owners)
+	routing := markOfKey(routingKey)
+	if _, named := slices.BinarySearchFunc(t.owners, routing, compareOwners); !named {
+		t.owners = append(t.owners, routing)
+	}
+}
+
+// use is what a chain has of a claim.
+type use struct {
+	// receipt is nil if the ID is new to all of the claim's owners.
+	receipt receipt
+	// field is where the receipt is, or is to go.
+	field []byte
+}
+
+// lookUp returns the claim's own use of its ID, or else any by one of its owners.
+func (x *execution) lookUp(c *claim) use {
+	first := x.useAt(c.receiptKey, nil)
+	if first.receipt == nil || first.isOf(c) {
+		return first
+	}
+	if c.twin != 0 {
+		if later := x.useAt(c.receiptKey, c.twin.field()); later.isOf(c) {
+			return later
+		}
+	}
+	for _, owners := range [...][]mark{c.owners[:c.fixed], c.owners[c.fixed:]} {
+		if first.receipt.listsAny(owners) {
+			return first
+		}
+		for _, owner := range owners {
+			if later := x.useAt(c.receiptKey, owner.field()); later.receipt != nil {
+				return later
+			}
+		}
+	}
+	if len(first.receipt.marks()) == 0 {
+		return first
+	}
+	return use{field: c.owners[0].field()}
+}
+
+func (x *execution) useAt(key, field []byte) use {
+	stored, found := x.state.Get(key, field)
+	x.spendOnField(len(stored))
+	if !found {
+		return use{field: field}
+	}
+	if target := receipt(stored).pointsTo(); target != nil {
+		return x.useAt(key, target)
+	}
+	return use{stored, field}
+}
+
+func (u use) isOf(c *claim) bool {
+	return u.receipt != nil && c.digest != digest{} && u.receipt.digest() == c.digest
+}
+
+// mustWaitForUpgrade reports whether a new use would be its slot's second, which the cluster's format cannot hold.
+func (x *execution) mustWaitForUpgrade(u use) bool {
+	return u.receipt == nil && u.field != nil && x.turn.Format < format.Nine
+}
+
+// keep stores a receipt. In a later use of its ID, the other owners' fields point to the one that has it.
+func (x *execution) keep(key []byte, u use) {
+	x.draft.add(kv.Op{Kind: kv.Put, Key: key, Field: u.field, Value: u.receipt})
+	if u.field == nil {
+		return
+	}
+	for owner := range u.receipt.owners() {
+		if field := owner.field(); !bytes.Equal(field, u.field) {
+			x.draft.add(kv.Op{Kind: kv.Put, Key: key, Field: field, Value: pointerTo(u.field)})
+		}
+	}
+}
+
+// keepingSize is no less than what keep adds to the effects, apart from the receipt itself.
+func (c *claim) keepingSize(u use) int {
+	const overhead = 8 // an Op's kind and lengths
+	if u.field == nil {
+		return 0
+	}
+	return len(c.owners) * (overhead + len(c.receiptKey) + markSize + pointerSize)
+}
+
+// reused returns the error for a request whose ID has been used with other steps.
+func (r receipt) reused() error {
+	switch first := r.first(); {
+	case r.isOfTransfer() && first.is(outcomePending):
+		return errReusedPending
+	case first.is(failure(errOutcomeLost)):
+		return errOutcomeLost
+	case r.applied():
+		return errReusedApplied
+	}
+	return errReusedRefused
+}
+
+// isRepeat reports whether a request is answered by its ID alone.
+func (x *execution) isRepeat(c *claim) bool {
+	u := x.lookUp(c)
+	return u.receipt != nil || x.mustWaitForUpgrade(u) || expired(x.state, c.receiptKey)
+}
+
+// HasReceipts reports whether the rows have any.
+func HasReceipts(rows kv.Batch) bool {
+	for op := range rows.Ops() {
+		if isReceipt(op) {
+			return true
+		}
+	}
+	return false
+}
+
+// SpendAgain returns the effects that add rows to a restored chain. The receipts among them come from other chains,
+// which cannot know whether the ID has other uses in its slot. So each is given its place here.
+func SpendAgain(state kv.Reader, turn kv.Turn, rows kv.Batch) (kv.Batch, error) {
+	if turn.Format < format.Nine {
+		return rows, nil
+	}
+	return restoreStep(state, turn, func(x *execution) {
+		for op := range rows.Ops() {
+			if isReceipt(op) {
+				x.spendAgain(op.Key, op.Value)
+			} else {
+				x.draft.add(op)
+			}
+		}
+	})
+}
+
+func (x *execution) spendAgain(key []byte, r receipt) {
+	if owners := slices.Collect(r.owners()); len(owners) > 0 {
+		c := claimFor(key, owners[0])
+		c.digest = r.digest()
+		u := x.lookUp(&c)
+		if u.receipt != nil && !u.isOf(&c) && len(u.receipt.marks()) == 0 {
+			u = use{field: owners[0].field()}
+		}
+		if u.receipt == nil || u.isOf(&c) {
+			x.keep(key, use{r, u.field})
+		}
+		return
+	}
+	// One with no owner is found only in the first place, so another that has taken that gives way.
+	if first := x.useAt(key, nil); first.receipt != nil && first.receipt.digest() != r.digest() {
+		if owners := slices.Collect(first.receipt.owners()); len(owners) > 0 {
+			x.keep(key, use{bytes.Clone(first.receipt), owners[0].field()})
+		}
+	}
+	x.keep(key, use{receipt: r})
+}
