@@ -16,6 +16,9 @@ var (
 	// ErrRefused says that a condition did not hold, so nothing was applied.
 	// That is final: the same Txn gets the same answer. See [RefusedError].
 	ErrRefused = errors.New("picket: refused")
+	// ErrHeld is an [ErrRefused] of a Transfer that lacked only goods which other transfers hold, and may yet give back.
+	// So they are not sold out, and a Transfer with a new ID may get them.
+	ErrHeld = errors.New("picket: goods held by other transfers")
 	// ErrUnavailable says that this call certainly applied nothing. It says
 	// nothing about an earlier call with the same Txn.
 	ErrUnavailable = errors.New("picket: unavailable")
@@ -24,8 +27,13 @@ var (
 	ErrInDoubt = errors.New("picket: in doubt")
 	// ErrPending says that a Transfer is under way. Picket will finish it.
 	ErrPending = errors.New("picket: transfer pending")
-	// ErrIDReused says that the request ID was used before with other steps.
+	// ErrIDReused says that the hash tag has used the request ID before, with other steps. This call applied
+	// nothing, but that first one may have: see [ErrFirstApplied]. [Client.TxnOutcome] gives its replies.
 	ErrIDReused = errors.New("picket: request ID reused")
+	// ErrFirstApplied and ErrFirstRefused come with [ErrIDReused] and [ErrIDErased], and say what became of the ID's first use.
+	// After ErrFirstApplied the order is paid, and a new ID would charge for it again. A cluster of an earlier release may give neither.
+	ErrFirstApplied = errors.New("applied")
+	ErrFirstRefused = errors.New("refused")
 	// ErrIDExpired says that the request ID is too old for the cluster to tell
 	// whether it was applied. This call did not apply it.
 	ErrIDExpired = errors.New("picket: request ID expired")
@@ -33,7 +41,7 @@ var (
 	// The same Txn can be committed again once there is room.
 	ErrNoSpace = errors.New("picket: no space")
 	// ErrIDErased says that the request ID was used before, and its reply has been erased with its
-	// keys: see [Client.EraseTag]. This call applied nothing. The text says whether that first one did.
+	// keys: see [Client.EraseTag]. This call applied nothing.
 	ErrIDErased = errors.New("picket: request ID erased")
 	// ErrFellOff says that no replica still has the changes after a [Cursor].
 	ErrFellOff = errors.New("picket: fell off the change feed")
@@ -60,6 +68,21 @@ type RefusedError struct {
 
 func (e *RefusedError) Error() string { return fmt.Sprintf("%v: %s", ErrRefused, e.Reason) }
 func (e *RefusedError) Unwrap() error { return ErrRefused }
+
+// Is matches [ErrHeld]. It goes by the reason, which is the same before `picket upgrade`, when the error's word is REFUSED.
+func (e *RefusedError) Is(target error) bool {
+	return target == ErrHeld && strings.Contains(e.Reason, "may yet be refunded")
+}
+
+// withFirstUse explains err by the server's text, which starts with what became of the ID's first use.
+func withFirstUse(err error, text string) error {
+	for _, first := range []error{ErrFirstApplied, ErrFirstRefused} {
+		if rest, found := strings.CutPrefix(text, first.Error()); found {
+			return fmt.Errorf("%w: %w%s", err, first, rest)
+		}
+	}
+	return fmt.Errorf("%w: %s", err, text)
+}
 
 // failure is what one failed attempt means.
 type failure struct {
@@ -97,15 +120,16 @@ func judge(err error) failure {
 		return failure{retry: true, movedTo: addr}
 	case "INDOUBT":
 		return failure{retry: true, mayHaveApplied: true}
-	case "REFUSED":
+	case "REFUSED", "HELD":
 		refusal := &RefusedError{Reason: text}
-		fmt.Sscanf(text, "step %d", &refusal.Step)
+		_, step, _ := strings.Cut(text, "step ")
+		fmt.Sscanf(step, "%d", &refusal.Step)
 		refusal.Step-- // The server counts from 1.
 		return failure{err: refusal, outcome: true}
 	case "IDREUSED":
-		return failure{err: explained(ErrIDReused), outcome: true}
+		return failure{err: withFirstUse(ErrIDReused, text), outcome: true}
 	case "IDERASED":
-		return failure{err: explained(ErrIDErased), outcome: strings.HasPrefix(text, "refused")} // If applied, then maybe by this call.
+		return failure{err: withFirstUse(ErrIDErased, text), outcome: strings.HasPrefix(text, "refused")} // If applied, then maybe by this call.
 	case "FELLOFF":
 		return failure{err: explained(ErrFellOff)}
 	case "BADCURSOR":

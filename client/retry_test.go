@@ -152,6 +152,9 @@ func TestWhatARetryConcludes(t *testing.T) {
 		inDoubt bool
 	}{
 		"through every passing failure":        {script: []string{"-UNAVAILABLE a", "-TRYAGAIN a", hangUp, "-INDOUBT b", "-MOVED 1 127.0.0.1:1", applied}},
+		"held goods end the doubt":             {script: []string{"-INDOUBT a", "-HELD GIVE finds the goods held by transfers that may yet be refunded (TXN step 2)"}, want: ErrHeld},
+		"a reused ID says that it was applied": {script: []string{"-INDOUBT a", "-IDREUSED applied, with other steps"}, want: ErrFirstApplied},
+		"or that it was refused":               {script: []string{"-IDREUSED refused, with other steps"}, want: ErrFirstRefused},
 		"a refusal ends the doubt":             {script: []string{"-INDOUBT a", "-REFUSED step 1: b"}, want: ErrRefused},
 		"so does an error in a step":           {script: []string{hangUp, "-ERR overflow (TXN step 1)"}, want: ErrInvalid},
 		"but no other error does":              {script: []string{hangUp, "-ERR max number of clients reached"}, want: ErrInvalid, inDoubt: true},

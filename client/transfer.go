@@ -71,17 +71,9 @@ func (c *Client) StartTransfer(ctx context.Context, t *Transfer) error {
 	return err
 }
 
-// Outcome returns what [Client.Transfer] would for that home and request ID, and changes nothing.
-// It returns [ErrPending] while the Transfer is under way, and [ErrNotFound] if none has begun so far.
+// Outcome returns the error that [Client.Transfer] or [Client.Commit] would for that hash tag and request ID, and changes nothing.
+// It returns [ErrPending] while a Transfer is under way, and [ErrNotFound] if the tag has not used the ID so far.
 func (c *Client) Outcome(ctx context.Context, home, id string) error {
-	reply, err := c.do(ctx, read, home, "OUTCOME", home, id)
-	switch status, _ := reply.ToString(); {
-	case err != nil:
-		return err
-	case reply.IsNil():
-		return ErrNotFound
-	case status == "PENDING":
-		return ErrPending
-	}
-	return nil
+	_, err := c.TxnOutcome(ctx, home, id)
+	return err
 }

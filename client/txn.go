@@ -27,6 +27,7 @@ func NewTxn() *Txn { return NewTxnWithID(uuid.Must(uuid.NewV7()).String()) }
 
 // NewTxnWithID starts a Txn with the caller's request ID, of 1 to 128 bytes.
 // Use an order or receipt number, and a retry is safe even from another process.
+// It belongs to the hash tag of the Txn's keys, so other players may use the same.
 // An ID that is not a UUIDv7 is remembered for good.
 func NewTxnWithID(id string) *Txn { return &Txn{id: id} }
 
@@ -81,7 +82,8 @@ func (t *Txn) step(key string, words []string) *Txn {
 }
 
 // Commit applies the Txn, and returns a reply for each step. If its ID has been
-// committed before, Commit applies nothing and returns what that first one did.
+// committed before, Commit applies nothing and returns what that first one did,
+// or [ErrIDReused] if that had other steps.
 //
 // With any error but [ErrInDoubt], this call has applied nothing.
 func (c *Client) Commit(ctx context.Context, t *Txn) ([]Reply, error) {
@@ -97,11 +99,34 @@ func (c *Client) Commit(ctx context.Context, t *Txn) ([]Reply, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrInDoubt, err)
 	}
+	return repliesOf(steps), nil
+}
+
+// TxnOutcome returns what [Client.Commit] would for the Txn that has used a request ID, without its steps, and changes nothing.
+// Key is any with the Txn's hash tag. After [ErrNotFound] an attempt may still be on its way, so go on with the same ID.
+// If a Transfer has used the ID, there are no replies, and the error is that of [Client.Outcome].
+func (c *Client) TxnOutcome(ctx context.Context, key, id string) ([]Reply, error) {
+	reply, err := c.do(ctx, read, key, "OUTCOME", key, id)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.IsNil():
+		return nil, ErrNotFound
+	case reply.IsArray():
+		steps, err := reply.ToArray()
+		return repliesOf(steps), err
+	case Reply{reply}.String() == "PENDING":
+		return nil, ErrPending
+	}
+	return nil, nil
+}
+
+func repliesOf(steps []rueidis.RedisMessage) []Reply {
 	replies := make([]Reply, len(steps))
 	for i, step := range steps {
 		replies[i] = Reply{step}
 	}
-	return replies, nil
+	return replies
 }
 
 // Reply is what one step of a Txn replied.

@@ -66,8 +66,13 @@ func TestExamplesRetryRightly(t *testing.T) {
 			if first, again := buy(language, language, "300"), buy(language, language, "300"); first != again || !strings.HasPrefix(first, "bought") {
 				t.Errorf("%s said %q, and then %q", language, first, again)
 			}
-			if got := buy(language, language+"-dear", "5000"); got != "not enough coins" {
-				t.Errorf("%s said %q", language, got)
+			if first, dearer := buy(language, language, "300"), buy(language, language, "350"); first != dearer {
+				t.Errorf("%s said %q, and at another price %q", language, first, dearer)
+			}
+			for _, price := range []string{"5000", "1"} {
+				if got := buy(language, language+"-dear", price); got != "not enough coins" {
+					t.Errorf("%s said %q", language, got)
+				}
 			}
 		})
 	}

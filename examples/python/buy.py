@@ -19,6 +19,10 @@ class InDoubt(Exception):
     """The TXN may or may not have been applied. Commit it again later, with the same ID."""
 
 
+class Erased(Exception):
+    """The ID has been used, and its player erased since. The text says whether it was applied."""
+
+
 class Store:
     """A RedisCluster that is made anew after it has failed to read the cluster's map. redis-py 4.3 may never manage that again."""
 
@@ -37,20 +41,29 @@ class Store:
             raise
 
 
-def commit(store, key, request_id, steps, patience=30):
-    """Applies the steps together and at most once, and returns their replies."""
-    words = [word for step in steps for word in (len(step), *step)]
+def commit(store: Store, key: str, request_id: str, steps: list[tuple], patience: float = 30) -> list:
+    """Applies the steps together, unless the ID has been used, and returns the replies of its first use."""
+    request = ["TXN", key, request_id, *(word for step in steps for word in (len(step), *step))]
     deadline = time.monotonic() + patience
     while True:
         try:
-            # Every attempt has the same ID and the same steps. That alone makes a retry safe.
-            return store.execute_command("TXN", key, request_id, *words)
+            # Every attempt has the same ID. That alone makes a retry safe.
+            replies = store.execute_command(*request)
+            if not isinstance(replies, list):
+                raise ValueError(f"{request_id} was not used by a TXN of {key}")
+            return replies
         except (TryAgainError, MovedError, ClusterDownError) as error:
             trouble = error
         except ResponseError as error:
             prefix = str(error).split()[0]
             if prefix == "REFUSED":
                 raise Refused(error) from error
+            if prefix == "IDREUSED":
+                # An earlier attempt had other steps, such as another price. It may have paid, so a new ID could charge twice.
+                request = ["OUTCOME", key, request_id]
+                continue
+            if prefix == "IDERASED":
+                raise Erased(error) from error
             if prefix == "IDEXPIRED":
                 raise InDoubt(error) from error
             if prefix not in ("UNAVAILABLE", "INDOUBT", "NOSPACE"):
@@ -65,7 +78,7 @@ def commit(store, key, request_id, steps, patience=30):
 
 
 def buy(store, player, order, item, price):
-    """Returns the coins that are left. The order's number is the ID, so another process can retry it too."""
+    """Returns the coins that the order left. Its number is the ID, so another process can retry it, even at another price."""
     tag = f"{{p#{player.encode().hex()}}}" if "}" in player else f"{{p:{player}}}"  # A tag ends at its first brace.
     replies = commit(store, tag, f"order:{order}", [
         ("REQUIRE", "GE", price, "GET", f"{tag}:wallet"),

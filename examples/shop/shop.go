@@ -20,6 +20,7 @@ var (
 	ErrNotOwned    = errors.New("the player does not own that")
 	ErrTooSoon     = errors.New("already claimed today")
 	ErrReceiptUsed = errors.New("the receipt has been used")
+	ErrTurnedDown  = errors.New("the order was refused at its first attempt, when the terms were different")
 )
 
 // Shop sells items for coins. It keeps no state of its own, so any number of
@@ -27,7 +28,7 @@ var (
 //
 // Every request ID is made from a receipt or an order number. After any error
 // that is not listed above, or a crash, call the same method with the same
-// arguments: nothing will happen twice.
+// order: nothing will happen twice, even if the price has changed meanwhile.
 type Shop struct {
 	Store *client.Client
 	// Redis is a stock client of the same cluster, for code that was written for Redis.
@@ -78,9 +79,15 @@ func pay(order, player string, coins int64, what string) *client.Txn {
 
 // explain replaces a refusal by the reason for the step that was refused.
 // If that is not known any more, it stays a client.ErrRefused, which is just as final.
+//
+// A retry builds its steps anew, and they differ if the price has changed. The order has then ended as its first attempt did.
 func explain(err error, byStep ...error) error {
 	switch refusal, ok := errors.AsType[*client.RefusedError](err); {
-	case ok && strings.Contains(refusal.Reason, "may yet be refunded"):
+	case errors.Is(err, client.ErrIDReused) && errors.Is(err, client.ErrFirstApplied):
+		return nil
+	case errors.Is(err, client.ErrIDReused) && errors.Is(err, client.ErrFirstRefused):
+		return ErrTurnedDown
+	case errors.Is(err, client.ErrHeld):
 		return ErrHeld
 	case ok && refusal.Step >= 0 && refusal.Step < len(byStep):
 		return byStep[refusal.Step]

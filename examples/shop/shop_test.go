@@ -134,6 +134,23 @@ func TestShop(t *testing.T) {
 		expectPlayer(t, "thief", Item{}, 0, 0)
 	})
 
+	t.Run("an order that is retried at another price is paid once", func(t *testing.T) {
+		must(t, shop.Credit(ctx, "sale", "bargainer", 1000))
+		must(t, shop.OpenDrop(ctx, Item{Name: "boots"}, 5))
+		for _, price := range []int64{240, 300} {
+			must(t, shop.Buy(ctx, "sale-1", "bargainer", Item{"boots", price}))
+			must(t, shop.BuyDrop(ctx, "sale-2", "bargainer", Item{"boots", price}))
+		}
+		first, again := shop.Buy(ctx, "sale-3", "bargainer", Item{"boots", 5000}), shop.Buy(ctx, "sale-3", "bargainer", Item{"boots", 1})
+		if first != ErrTooPoor || again != ErrTurnedDown {
+			t.Errorf("an order got %v, and then %v", first, again)
+		}
+		expectPlayer(t, "bargainer", Item{Name: "boots"}, 520, 2)
+		if replies, err := shop.Store.TxnOutcome(ctx, tag("bargainer"), "order:sale-1"); err != nil || replies[1].Int() != 760 {
+			t.Errorf("the first order's outcome is %v (%v)", replies, err)
+		}
+	})
+
 	t.Run("a retried order ends as it first did", func(t *testing.T) {
 		cape := Item{"cape", 100}
 		must(t, shop.OpenDrop(ctx, cape, 2))

@@ -13,7 +13,7 @@ import (
 
 // Credit gives a player the coins of an app store's receipt.
 //
-// A request ID is unique only within its slot, so as a mere ID a receipt that was passed around would
+// A request ID is unique only within its hash tag, so as a mere ID a receipt that was passed around would
 // pay each player once. So the coins are made under the receipt's own tag, where the key then stays, as 0.
 func (s Shop) Credit(ctx context.Context, receipt, player string, coins int64) error {
 	purse := braced("receipt", receipt)
@@ -53,7 +53,6 @@ func takings(drop Item) string { return braced("drop", drop.Name) + ":takings" }
 
 // OpenDrop puts so many of an item on sale, once.
 func (s Shop) OpenDrop(ctx context.Context, drop Item, units int64) error {
-	// The ID names the drop, since two drops may happen to share a slot.
 	_, err := s.Store.Commit(ctx, client.NewTxnWithID("open:"+drop.Name).HIncrBy(stock(drop), drop.Name, units))
 	return err
 }

@@ -12,6 +12,9 @@ class Refused extends Error {}
 /** The TXN may or may not have been applied. Commit it again later, with the same ID. */
 class InDoubt extends Error {}
 
+/** The ID has been used, and its player erased since. The text says whether it was applied. */
+class Erased extends Error {}
+
 /** While no node can be reached, ioredis keeps a command queued, and its commandTimeout does not run. */
 function within<T>(deadline: number, reply: Promise<T>): Promise<T> {
   return new Promise((resolve, reject) => {
@@ -20,19 +23,28 @@ function within<T>(deadline: number, reply: Promise<T>): Promise<T> {
   });
 }
 
-/** Applies the steps together and at most once, and returns their replies. */
+/** Applies the steps together, unless the ID has been used, and returns the replies of its first use. */
 async function commit(store: Cluster, key: string, id: string, steps: Step[], patienceMs: number): Promise<unknown[]> {
-  const words = steps.flatMap((step) => [step.length, ...step]);
+  let command = "TXN";
+  let words = steps.flatMap((step) => [step.length, ...step]);
   const deadline = performance.now() + patienceMs;
   for (;;) {
     try {
-      // Every attempt has the same ID and the same steps. That alone makes a retry safe.
-      return (await within(deadline, store.call("TXN", key, id, ...words))) as unknown[];
+      // Every attempt has the same ID. That alone makes a retry safe.
+      const replies = await within(deadline, store.call(command, key, id, ...words));
+      if (!Array.isArray(replies)) break;
+      return replies;
     } catch (error) {
       const { name, message } = error as Error;
       // Any other kind of error is the library's own, such as a broken connection.
       if (name === "ReplyError" && !/^(UNAVAILABLE|TRYAGAIN|INDOUBT|MOVED|CLUSTERDOWN|NOSPACE|ERR max number of clients) /.test(message)) {
         if (message.startsWith("REFUSED")) throw new Refused(message);
+        if (message.startsWith("IDREUSED")) {
+          // An earlier attempt had other steps, such as another price. It may have paid, so a new ID could charge twice.
+          [command, words] = ["OUTCOME", []];
+          continue;
+        }
+        if (message.startsWith("IDERASED")) throw new Erased(message);
         if (message.startsWith("IDEXPIRED")) throw new InDoubt(message);
         throw error; // The request is wrong, and will stay so.
       }
@@ -41,9 +53,10 @@ async function commit(store: Cluster, key: string, id: string, steps: Step[], pa
     }
     await sleep(50 + 200 * Math.random());
   }
+  throw new Error(`${id} was not used by a TXN of ${key}`);
 }
 
-/** Returns the coins that are left. The order's number is the ID, so another process can retry it too. */
+/** Returns the coins that the order left. Its number is the ID, so another process can retry it, even at another price. */
 async function buy(store: Cluster, player: string, order: string, item: string, price: number, patienceMs: number): Promise<number> {
   const tag = player.includes("}") ? `{p#${Buffer.from(player).toString("hex")}}` : `{p:${player}}`; // A tag ends at its first brace.
   const replies = await commit(store, tag, `order:${order}`, [

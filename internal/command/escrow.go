@@ -3,8 +3,11 @@ package command
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
@@ -15,11 +18,15 @@ import (
 // ErrInEscrow answers such a transfer, or its delivery.
 var ErrInEscrow = errors.New("UNAVAILABLE the goods are held by transfers that may yet be refunded")
 
-// heldBack is the error of a leg that lacks only such goods. As a refusal it does not say that there are none.
+// heldBack is the error of a leg that lacks only such goods.
 type heldBack struct{ leg *leg }
 
+const heldReason = "finds the goods held by transfers that may yet be refunded"
+
+// Error has a word of its own, so that no caller takes it for "sold out". It names
+// the step as any step's error does, by which a client of format 8 knows that it is final.
 func (h heldBack) Error() string {
-	return h.leg.refusal("finds the goods held by transfers that may yet be refunded").Error()
+	return inStep(h.leg.number, fmt.Errorf("HELD %s %s", strings.ToUpper(h.leg.goods.name), heldReason)).Error()
 }
 
 func isHeldBack(err error) bool { return errors.As(err, new(heldBack)) }
@@ -44,9 +51,12 @@ func (x *execution) mayWaitAway(t *transfer) bool {
 
 func (x *execution) runAway(t *transfer) error {
 	err := x.runLegs(t.away.legs)
-	if held, is := err.(heldBack); is && x.mayWaitAway(t) {
+	switch held, is := err.(heldBack); {
+	case is && x.mayWaitAway(t):
 		t.lacking = held.leg
 		return ErrInEscrow
+	case is && x.turn.Format < format.Nine: // Until `picket upgrade`, programs need know no other word.
+		return held.leg.refusal(heldReason)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -175,8 +176,13 @@ func TestSoldOutIsNotSaidOfAUnitThatMayComeBack(t *testing.T) {
 		number := claim("{rich}", "{rich}", id)
 		d.now += later
 		d.finish(number)
-		d.want("OUTCOME {rich} "+id, "-REFUSED step 2: HGIVE finds the goods held by transfers that may yet be refunded")
+		d.want("OUTCOME {rich} "+id, "-HELD HGIVE finds the goods held by transfers that may yet be refunded (TXN step 2)", "GET {rich}c", `"95"`)
 	}
+	d.format = format.Nine - 1
+	number := claim("{rich}", "{rich}", "before-the-upgrade")
+	d.now -= 3600_000
+	d.finish(number)
+	d.want("OUTCOME {rich} before-the-upgrade", "-REFUSED step 2: HGIVE finds the goods held by transfers that may yet be refunded")
 }
 
 func TestOutcomeGivesATxnsRefusal(t *testing.T) {

@@ -28,6 +28,7 @@ type account struct {
 	tag, balanceKey, receiptsKey string
 	pace                         time.Duration
 	tenantTag                    string
+	namesakeKey                  func() string
 	cursor                       string   // the follower's
 	sent                         sync.Map // the IDs of its requests, by which to find them in the feed
 	// stir wakes a reader when a write sets out and when it returns, since that
@@ -56,6 +57,9 @@ func (p *Probe) writer(ctx context.Context, a *account) {
 		var twin sync.WaitGroup
 		if op.Kind == Write && rand.IntN(10) == 0 {
 			twin.Go(func() { p.write(ctx, a, op) })
+		}
+		if op.Kind == Write {
+			twin.Go(func() { p.namesake(ctx, a, op.ID) })
 		}
 		result := p.write(ctx, a, op)
 		twin.Wait()

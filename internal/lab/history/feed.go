@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // Page is an Op's part of a chain's change feed.
@@ -58,14 +59,17 @@ func (a *account) parsePage(asked Page, reply any) (_ *Page, ok bool) {
 	asked.Next, asked.AtEnd = parts[0].(string), parts[2].(string) == "0"
 	for _, entry := range parts[1].([]any) {
 		var balance int64
+		namesakes := false
 		for _, change := range entry.([]any)[3].([]any) {
 			if words := change.([]any); words[0] == "SET" && words[1] == a.balanceKey {
 				balance, _ = strconv.ParseInt(words[2].(string), 10, 64)
+			} else if key, _ := words[1].(string); strings.HasPrefix(key, namesakePrefix) {
+				namesakes = true
 			}
 		}
 		for _, request := range entry.([]any)[2].([]any) {
 			id, outcome := request.([]any)[0].(string), request.([]any)[1].(string)
-			if _, ours := a.sent.Load(id); ours {
+			if _, ours := a.sent.Load(id); ours && !namesakes {
 				asked.Fed = append(asked.Fed, Fed{id, outcome == "OK", balance})
 			}
 		}

@@ -31,6 +31,8 @@ type Config struct {
 	// Follows adds to each chain a reader of its change feed, and a player who is erased now and
 	// then. The feed must keep the whole run, and no other Probe may have the same Run.
 	Follows bool
+	// SharesIDs has another hash tag of each account's slot use some of its request IDs. That needs format 9.
+	SharesIDs bool
 }
 
 const (
@@ -121,6 +123,7 @@ func (p *Probe) openAccounts(ctx context.Context) error {
 		}
 		a := &account{chain: chain, tag: tag, balanceKey: tag + ":balance", receiptsKey: tag + ":receipts",
 			tenantTag: p.tenantTag(chain), cursor: oldest, pace: p.config.Pace, stir: make(chan struct{}), route: route{members: members[first]}}
+		a.namesakeKey = sync.OnceValue(func() string { return keyInSlotOf(tag) })
 		if chain%hotEvery == 0 {
 			a.pace /= hotFactor
 		}

@@ -36,6 +36,7 @@ func (p *Probe) trader(ctx context.Context, a *account) {
 		p.market.Trades = append(p.market.Trades, t)
 		p.mu.Unlock()
 
+		p.namesake(ctx, a, t.ID)
 		waits := rand.IntN(2) == 0
 		for try := 0; try == 0 || waits && try < 3 && t.final() == "" && rest(ctx, retryPause, nil); try++ {
 			t.note(p.ask(ctx, a, a.currentRoute().members[0], p.transferCommand(t, waits)))

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +18,7 @@ import (
 func (w *world) followingAndErasing() {
 	w.boot()
 	for _, o := range w.chains {
-		o.follower = &follower{oracle: o, cursor: "OLDEST", outcomes: map[string]string{}}
+		o.follower = &follower{oracle: o, cursor: "OLDEST", outcomes: map[string][]string{}}
 		w.after(0, o.follower.poll)
 		w.after(0, o.newTenant().start)
 	}
@@ -90,8 +91,8 @@ func (h history) Entries(from view.Seq) []kv.Entry {
 type follower struct {
 	*oracle
 	cursor   string
-	had      view.Position     // the last entry
-	outcomes map[string]string // by request ID
+	had      view.Position       // the last entry
+	outcomes map[string][]string // by request ID
 }
 
 func (f *follower) poll() {
@@ -133,10 +134,9 @@ func (f *follower) take(from *replica, page reply, committed view.Position) {
 			if stage, _, _ := strings.Cut(request.items[1].text, " "); stage == "PENDING" || strings.HasSuffix(stage, "DELIVERED") {
 				id += " " + strings.TrimPrefix(stage, "UN") // A transfer shows once for each of its stages.
 			}
-			if _, repeated := f.outcomes[id]; repeated {
+			if f.outcomes[id] = append(f.outcomes[id], request.items[1].text); len(f.outcomes[id]) > 1+f.clients.namesakes[id] {
 				f.fail(FeedWhole, "%v gives request %s a second time", from, id)
 			}
-			f.outcomes[id] = request.items[1].text
 		}
 	}
 	if f.cursor = page.items[0].text; page.items[2].text == "0" && f.had.Seq < committed.Seq {
@@ -157,10 +157,14 @@ func (f *follower) finish() {
 	if !f.runUntil(10*resumeWithin, func() bool { return f.had.Seq >= end.Seq }) {
 		f.fail(FeedWhole, "chain %d's reader is stuck at %v", f.id, f.had)
 	}
+	unmatched := maps.Clone(f.outcomes)
 	for _, o := range answered {
-		if outcome := f.outcomes[o.id]; outcome == "" || (outcome == "OK") != (o.reply[0] == '*') {
-			f.fail(FeedWhole, "%s was answered %q, and the feed says %q", o.id, o.reply, outcome)
+		outcomes := unmatched[o.id]
+		i := slices.IndexFunc(outcomes, func(outcome string) bool { return (outcome == "OK") == (o.reply[0] == '*') })
+		if i < 0 {
+			f.fail(FeedWhole, "%s was answered %q, and the feed says %q", o.id, o.reply, f.outcomes[o.id])
 		}
+		unmatched[o.id] = slices.Concat(outcomes[:i], outcomes[i+1:])
 	}
 }
 

@@ -74,6 +74,7 @@ func (t *trader) newTrade() *trade {
 	tr.request = parse(text)
 	if mate := slotMate(t.tag); t.chance(0.2) { // Another tag of the slot uses the ID too, a moment earlier or later (W10).
 		t.send(parse(fmt.Sprintf("TXN %s %s 2 INCR %[1]s:visits", mate, tr.id)), nil)
+		t.clients.namesakes[tr.id]++
 	}
 	t.market.trades = append(t.market.trades, tr)
 	return tr

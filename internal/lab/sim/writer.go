@@ -17,6 +17,8 @@ const (
 type clients struct {
 	moments int64
 	orders  int
+	// namesakes counts, for a request ID, the other hash tags that use it too.
+	namesakes map[string]int
 }
 
 // order is a TXN: a credit, or with a negative amount a purchase. Its client
@@ -34,6 +36,7 @@ type order struct {
 }
 
 func (w *world) startClients() {
+	w.clients.namesakes = map[string]int{}
 	for _, o := range w.chains {
 		w.after(w.upTo(w.leases(1)), o.rent)
 		for range writersPerChain {
@@ -80,6 +83,7 @@ func (a *account) newOrder() *order {
 		id := theirs[len(theirs)-1].id
 		if !slices.ContainsFunc(a.orders, func(own *order) bool { return own.id == id }) {
 			o.id = id
+			w.clients.namesakes[id]++
 		}
 	}
 	steps := fmt.Sprintf("3 INCRBY %s %d", a.wallet, o.amount)
