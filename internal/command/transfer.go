@@ -54,7 +54,8 @@ func (x *execution) take(t *transfer) result {
 	if x.mustWaitForUpgrade(u) {
 		return failure(errSlotHasID)
 	}
-	if u.receipt == nil {
+	stored, known := u.receipt, u.receipt != nil
+	if !known {
 		outcome := x.runHalf(func() error { return waitIfHeld(x.takeAtHome(t)) }, outcomePending)
 		if outcome.is(failure(ErrInEscrow)) { // That passes, so it must not spend the ID.
 			return outcome
@@ -62,12 +63,12 @@ func (x *execution) take(t *transfer) result {
 			x.post(t)
 			x.changeEscrow(t, +1)
 		}
-		u.receipt = x.putOutcome(t, u.field, outcome)
+		stored = x.putOutcome(t, u.field, outcome)
 	}
-	if !u.isOf(&t.claim) {
-		return failure(u.receipt.reused())
+	if stored.digest() != t.digest {
+		return failure(stored.reused())
 	}
-	outcome := u.receipt.first()
+	outcome := stored.first()
 	if !outcome.is(outcomePending) {
 		t.found = ended
 	} else if t.found = stillPending; t.waits {

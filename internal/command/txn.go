@@ -119,7 +119,8 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 	if x.mustWaitForUpgrade(u) {
 		return AppendError(out, errSlotHasID.Error())
 	}
-	if u.receipt == nil {
+	seen := u.receipt != nil
+	if !seen {
 		u.receipt = x.runSteps(t, t.keepingSize(u)+t.listingSize())
 		// A transfer passes, so it must not spend the ID. And with too many tags, not even a refusal can be listed.
 		if x.err == ErrTransferPending || u.receipt == nil {
