@@ -1,11 +1,8 @@
-# `make test` is all that a change must pass. It installs what it lacks. On two cores it takes nine and
-# a half minutes from an empty build cache, of which three are the first compile. .ci/run adds the longer runs.
+# `make test` is all that a change must pass. It installs what it lacks. .ci/run adds the longer runs.
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
-one_per = $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + $(1) - 1) / $(1) )))
-
-.PHONY: build release compare generate test test-waiting test-busy test-long lint tools clean
+.PHONY: build release compare generate test test-long lint tools bin/ci clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -14,70 +11,20 @@ build:
 release:
 	.ci/release
 
-# These tests take 10 s to a few minutes each, and are left to `make test-long`.
-LONG := AClientThatDoesNotReadIsHeldBack ACopyWithWritesThatItsChainLacksIsKept ALateRestoreEndsEveryTransfer ALostChainFinishesItsTransfersToItself \
-	ALeaderThatIsCutOffFromTheNodesHandsOver ALeavingNodeSendsItsClientsElsewhere ALostChainKeepsWhatCameAfterItsLastCut \
-	ANearlyFullDiskRefusesOnlyNewData ARestartCopiesNoReplica ARightGuessWaitsBehindTheWrongOnes AScrubMendsColdData \
-	AStalledChainHoldsUpNoForwardedWriteToAnother AZoneIsLostAfterANodeWasReplaced AnErasedPlayerLeavesBackupsAndDisks BackupToS3 \
-	BadInput BenchThroughKills CatchUp Chaos ClientsCannotTakeANodesMemory CommandsFindDev DashboardAgainstPrometheus Dev \
-	ASlowHeadKeepsItsGoodputUnderImpatientClients IdleTransactionsHoldUpALargeOneOnlyUntilTheyAreCutOff SlowReadersHoldUpAnotherStreamForOnePieceAtMost \
-	DevExplainsAnUnfinishedRestore DrillsCatchBrokenLeases EmptyDiskCatchesUpFromASnapshot EveryCutIsOneInstant \
-	EverythingRestartsOnNewAddresses ExamplesRetryRightly Expiry FeedDrill FollowersRestartAfterThreeNodesDie ForgottenIDsStayRefused \
-	GivingUpACopyEndsTheHalt HotKey IdleConnectionsLeaveFilesForTheDisk Import LargeRequestsCauseNoFailover LostWritesFailADrill \
-	ManagersOnOldDisksLoseNoWrite ManagersThatRestartBesideStaleCopiesLoseNoWrite Moment MonitorsOnlyReadAndAdminsAreLogged \
-	NeitherOfTwoHistoriesTakesWrites NodeLost NodeReturns NodesStopManagersThatNoWitnessCould OneBadBitOnEachNode PlannedChanges \
-	RandomDamageOnEveryReplica RealPacketLoss RebuildAfterEveryManagersDiskIsLost ReloadUnderLoad ReplicasChangeBothWays \
-	RepliesOfAnySizeKeepTheirPlaceAmongWrites RestoreALostChain RestoreAPlayerTooLargeForOneEntry RestoreAnOldReleasesBackup \
-	RestoreOnePlayer RestoreTwoLostChains Security SettingsChangeAndANodeIsForgotten SpareReplacesALostNode \
-	StockClientsUseMultiWatchAndStreams StreamsBeyondTheLimitWaitTheirTurn TwoEmptyManagersAndOneThatWasAwayLoseNoWrite UpgradeAndRollBack VerifyNamesTheOddOneOut
-LONG += ExamplesEndWhenNodesDie ExamplesWaitForANodeWithTooManyClients
-LONG += KillsAndDamage S3sClientMaySendAFileTwice ASecondLostChainListsItsTransfers APartialBackupHidesNoTransfer AnArchiveGetsPastDamagedFeeds ALostChainsLaterTransfersTakeManyChunks
-LONG += AStoppedArchiveHasCountedItsLastRound ANewReplicaIsNotSentAnErasedPlayer
-LONG += ALargeTableCostsOnlyItsOwnKeys
-LONG += ACutThatIsStoredAmidARestore ASecondLostChainListsWhatTheFirstHasListed ASecondLostChainListsWhatWasPutRightOnIt AChainThatOpensMeanwhileListsNoNewTransfer
-LONG += AScrubHasTheOddOneOutFetchItsChainAnew StatusNamesAnOddOneOutThatAScrubCannotMend
-LONG += VerifyOwnsUpToAReplicaThatIsAway ReplicasThatDifferWithNoMajorityAreSetAside
-LONG_PATTERN := '^Test($(shell echo $(LONG) | tr ' ' '|'))$$'
+# test/ci says what each job runs. A test of over 10 s has the line //ci:long above it, and is left to `make test-long` and .ci/run.
+JOBS = -short
 
-# Everything is built and vetted with these, so that it is compiled once: from an empty cache, each further way costs two cores two minutes.
-# The tag turns on the costly assertions, in the tests and in the processes that they start.
-CHECKED := -race -tags=invariants
+test: tools bin/ci
+	@bin/ci $(JOBS)
 
-# Many tests start a cluster, whose leases need some CPU. So one runs for every five cores, and one package for every ten.
-# Without GORACE, each process would sleep for a second as it exits.
-GO_TEST := GORACE=atexit_sleep_ms=0 go test $(CHECKED) -vet=off -p $(call one_per,10) -parallel $(call one_per,5) -timeout 30m
+test-long: tools bin/ci
+	@bin/ci ^long/ ^lint/darwin
 
-# These packages share no state between goroutines, and the race detector would make their tests ten times slower.
-SEQUENTIAL := ./internal/lab/sim ./internal/plan ./internal/command
-# These keep a core busy, and hold no lease on a real clock.
-BUSY := ./internal/server ./internal/store/...
+lint: tools bin/ci
+	@bin/ci -short ^lint/
 
-# The tests of clusters mostly wait. All else runs beside them, in the time that they leave.
-test: tools
-	GOGC=400 go build $(CHECKED) ./...
-	$(MAKE) --no-print-directory --jobs 2 --output-sync=line test-waiting test-busy
-
-test-waiting:
-	@$(GO_TEST) -skip $(LONG_PATTERN) $$(go list ./... | grep -vxF "$$(go list $(SEQUENTIAL) $(BUSY))")
-
-test-busy:
-	GOGC=400 nice $(MAKE) --no-print-directory lint
-	@nice env $(GO_TEST) -skip $(LONG_PATTERN) $(BUSY)
-	GOGC=400 nice go test -tags invariants -vet=off $(SEQUENTIAL)
-	GOGC=400 nice go -C compare test $(CHECKED) -vet=off ./...
-
-test-long: tools bin/versitygw
-	$(GO_TEST) -run $(LONG_PATTERN) ./...
-	$(GO_TEST) ./internal/store -run 'AgainstModel|ConcurrentUse' -rapid.checks 100 -histories 3
-	go test -tags invariants ./internal/store -run RandomDamage -damage-runs 6
-	CGO_ENABLED=0 go test ./internal/store -run WithoutCgo
-	GOOS=darwin GOARCH=arm64 go vet ./cmd/picket ./client ./examples/...
-
-lint:
-	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet $(CHECKED) ./...
-	go -C compare vet $(CHECKED) ./...
-	GOFLAGS="$$(go env GOFLAGS) $(CHECKED)" $$(go tool -n staticcheck) ./...
+bin/ci:
+	go build -o $@ ./test/ci
 
 # Rewrites the generated code, which is committed, after a change to a .proto file. It needs protoc.
 PEERPB := github.com/tallow-arcade/picket/internal/peer/peerpb
@@ -100,6 +47,8 @@ MISSING = $(strip \
 	$(shell command -v redis-server >/dev/null || echo redis-server) \
 	$(shell command -v redis-cli >/dev/null || echo redis-tools) \
 	$(shell /usr/bin/python3 -c 'import redis' 2>/dev/null || echo python3-redis) \
+	$(shell /usr/bin/python3 -c 'import pyflakes' 2>/dev/null || echo python3-pyflakes) \
+	$(shell /usr/bin/python3 -c 'import mypy' 2>/dev/null || echo python3-mypy) \
 	$(shell command -v npm >/dev/null || echo npm))
 
 tools:
@@ -116,4 +65,4 @@ bin/versitygw:
 	GOBIN=$(CURDIR)/bin go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 
 clean:
-	rm -rf bin dist test/clients/node_modules
+	rm -rf bin ci-logs dist test/clients/node_modules

@@ -30,7 +30,8 @@ type drillRunCommand struct {
 	Name   string        `arg:"" help:"The drill, as 'picket-lab drill list' names it."`
 	Seed   uint64        `help:"Chooses the victims and the traffic (default: a new one)."`
 	For    time.Duration `default:"1m" help:"How long chaos goes on."`
-	Rate   float64       `help:"The store workload's operations a second (default: 500 for each core, or 200 with fewer than 8)."`
+	LoadOf int           `placeholder:"CORES" help:"Carry the load that suits so many cores, whatever this machine has: the default rate, and the threads of hot-key's nodes."`
+	Rate   float64       `help:"The store workload's operations a second (default: the drill's own, or else 500 for each core, or 200 with fewer than 8)."`
 	Size   float64       `default:"1" help:"Scale hot-key and catch-up down to this share of their real size, such as 0.1. At 1, catch-up needs 30 GB of disk."`
 	Aims   *bool         `negatable:"" help:"Insist on our own time limits, such as 3 s where the promise is 10 s (default: with 8 cores or more)."`
 	Report string        `placeholder:"FILE" help:"Where to write the HTML report (default: drill-NAME.html)."`
@@ -57,7 +58,7 @@ func (c *drillRunCommand) Run(ctx context.Context) error {
 	seed := cmp.Or(c.Seed, 1+rand.Uint64N(1e9))
 	fmt.Printf("%s, seed %d: %s\n\n", d.Name, seed, d.Summary)
 	result, err := d.Run(ctx, drill.Options{
-		Seed: seed, Dir: dir, Rate: c.Rate, For: c.For, Size: c.Size, Log: os.Stdout, Aims: *cmp.Or(c.Aims, new(drill.Roomy())),
+		Seed: seed, Dir: dir, LoadOf: c.LoadOf, Rate: c.Rate, For: c.For, Size: c.Size, Log: os.Stdout, Aims: *cmp.Or(c.Aims, new(drill.Roomy())),
 		Settings: view.Settings{Chains: c.Chains, Lease: c.Lease, MinReplicas: c.MinReplicas, ShortChainWrites: c.ShortChainWrites == "always"},
 	})
 	if ctx.Err() != nil {

@@ -32,7 +32,8 @@ type Drill struct {
 	nodes, chains int
 	rate          float64
 	prepare       func(*cluster.Process)
-	follows       bool // see history.Config
+	threads       func(loadOf int) int // gives every process its GOMAXPROCS
+	follows       bool                 // see history.Config
 	// wrongClock lets deadlines come early, by as much as E1 does.
 	wrongClock bool
 
@@ -71,7 +72,10 @@ type Options struct {
 	Binary string
 	// Settings are the cluster's. A zero field takes its default.
 	Settings view.Settings
-	// Rate is the store workload's operations a second; by default it suits the machine.
+	// LoadOf is the number of cores that the load suits; by default those that this process may use.
+	// It gives the default rate, and the threads of hot-key's nodes.
+	LoadOf int
+	// Rate is the store workload's operations a second; by default the drill's own, or else by LoadOf.
 	Rate float64
 	// For is how long a drill goes on if it has no natural end.
 	For time.Duration
@@ -100,7 +104,8 @@ type Figure struct{ Name, Value string }
 // Run carries out the drill. An error means that it could not be begun, or was
 // interrupted; a broken promise is in the Result.
 func (d Drill) Run(ctx context.Context, options Options) (*Result, error) {
-	options.Rate = cmp.Or(options.Rate, d.rate, defaultRate())
+	options.LoadOf = cmp.Or(options.LoadOf, runtime.NumCPU())
+	options.Rate = cmp.Or(options.Rate, d.rate, defaultRate(options.LoadOf))
 	options.Settings.Chains = cmp.Or(options.Settings.Chains, d.chains, defaultChains)
 	options.Size = cmp.Or(options.Size, 1)
 	options.Log = cmp.Or(options.Log, io.Discard)
@@ -121,11 +126,13 @@ func (d Drill) Run(ctx context.Context, options Options) (*Result, error) {
 }
 
 // Roomy reports whether this machine has cores to spare beside a drill's dozen processes.
-func Roomy() bool { return runtime.NumCPU() >= 8 }
+func Roomy() bool { return runtime.NumCPU() >= roomyCores }
 
-func defaultRate() float64 {
-	if Roomy() {
-		return 500 * float64(runtime.NumCPU())
+const roomyCores = 8
+
+func defaultRate(cores int) float64 {
+	if cores >= roomyCores {
+		return 500 * float64(cores)
 	}
 	return 200
 }

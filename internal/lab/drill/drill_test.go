@@ -42,7 +42,7 @@ func TestMoment(t *testing.T) {
 func small(t *testing.T, d Drill, chains int, size float64) *Result {
 	var log strings.Builder
 	result, err := d.Run(t.Context(), Options{
-		Seed: 1, Dir: t.TempDir(), Binary: clustertest.LabBinary(t), Rate: 100, For: 10 * time.Second, Size: size, Log: &log,
+		Seed: 1, Dir: t.TempDir(), Binary: clustertest.LabBinary(t), LoadOf: 32, Rate: 100, For: 10 * time.Second, Size: size, Log: &log,
 		Settings: view.Settings{Chains: chains, Lease: 2 * time.Second},
 	})
 	clustertest.Must(t, err)
@@ -53,8 +53,10 @@ func small(t *testing.T, d Drill, chains int, size float64) *Result {
 
 func TestChaos(t *testing.T)     { expectPass(t, small(t, chaos, 8, 1)) }
 func TestFeedDrill(t *testing.T) { expectPass(t, small(t, feed, 8, 1)) }
-func TestHotKey(t *testing.T)    { expectPass(t, small(t, hotKey, hotKey.chains, 0.05)) }
 func TestCatchUp(t *testing.T)   { expectPass(t, small(t, catchUp, catchUp.chains, 0.002)) }
+
+//ci:cores 8
+func TestHotKey(t *testing.T) { expectPass(t, small(t, hotKey, hotKey.chains, 0.05)) }
 
 func expectPass(t *testing.T, result *Result) {
 	if !result.Findings.Hold() {

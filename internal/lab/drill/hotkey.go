@@ -2,11 +2,9 @@ package drill
 
 import (
 	"fmt"
-	"runtime"
 	"strconv"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/fault"
 	"github.com/tallow-arcade/picket/internal/lab/history"
 )
@@ -28,7 +26,7 @@ const (
 )
 
 // nodeCores leaves enough of the machine for the readers to saturate five nodes.
-func nodeCores() int { return max(runtime.GOMAXPROCS(0)/8, 1) }
+func nodeCores(loadOf int) int { return max(loadOf/8, 1) }
 
 var hotKey = Drill{
 	Name:    "hot-key",
@@ -36,14 +34,14 @@ var hotKey = Drill{
 	nodes:   5,
 	chains:  8,
 	rate:    500,
-	prepare: func(p *cluster.Process) { p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", nodeCores())) },
+	threads: nodeCores,
 	script: func(r *run) {
 		before := r.status()
 		counter := r.newDrop(counterKey, false)
 		readers := r.connectReaders(counter, r.newDrop(quietKey, false), r.newDrop(farKey, true))
 		rate := claimsPerSecond * r.options.Size
 		between := time.Duration(float64(time.Second) / rate)
-		r.figure("Readers", "on each replica, of %d cores: %v; %v; or %v", nodeCores(), readers.pipelined, readers.shallow, readers.single)
+		r.figure("Readers", "on each replica, of %d cores: %v; %v; or %v", nodeCores(r.options.LoadOf), readers.pipelined, readers.shallow, readers.single)
 
 		// The aim is for the real size, and for a machine on which the claims do not take the readers' cores.
 		r.compareReads("Healthy", readers, rate, r.options.Aims && r.options.Size >= 1)

@@ -38,7 +38,7 @@ func (s shape) String() string {
 }
 
 func (r *run) connectReaders(hot, quiet, far *drop) *readerPool {
-	lines := max(int(16*float64(nodeCores())*r.options.Size), 1)
+	lines := max(int(16*float64(nodeCores(r.options.LoadOf))*r.options.Size), 1)
 	depth := max(int(128*r.options.Size), 2)
 	c := &readerPool{
 		hot: hot, quiet: quiet, far: far,

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/history"
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 )
@@ -15,7 +14,7 @@ var overload = Drill{
 	Summary: "Offer twice the load that the cluster can carry",
 	nodes:   5,
 	// With one core for each node, one machine can generate more than they can serve.
-	prepare: func(p *cluster.Process) { p.Env = append(p.Env, "GOMAXPROCS=1") },
+	threads: func(int) int { return 1 },
 	script: func(r *run) {
 		before := r.status()
 		capacity := measureCapacity(r)

@@ -64,6 +64,9 @@ func (r *run) open(d Drill) (err error) {
 			if d.prepare != nil {
 				d.prepare(p)
 			}
+			if d.threads != nil {
+				p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", d.threads(r.options.LoadOf)))
+			}
 		},
 	})
 	if err != nil {

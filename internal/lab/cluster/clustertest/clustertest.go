@@ -61,9 +61,17 @@ func built(t testing.TB, build func() (string, error)) string {
 }
 
 var (
-	buildPicket = sync.OnceValues(func() (string, error) { return build(binaryDir, "picket") })
-	buildLab    = sync.OnceValues(func() (string, error) { return build(binaryDir, "picket-lab") })
+	buildPicket = sync.OnceValues(func() (string, error) { return builtOnce("picket") })
+	buildLab    = sync.OnceValues(func() (string, error) { return builtOnce("picket-lab") })
 )
+
+// builtOnce takes the binary from the folder in which CI's runner has built it for all tests, if there is one.
+func builtOnce(command string) (string, error) {
+	if dir := os.Getenv("PICKET_TEST_BINARIES"); dir != "" {
+		return filepath.Abs(filepath.Join(dir, command))
+	}
+	return build(binaryDir, command)
+}
 
 func build(dir, command string, flags ...string) (string, error) {
 	path := filepath.Join(dir, command)

@@ -1,0 +1,186 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// This file makes jobs of the Go tests: one for each long test, and one for all other tests of each package.
+
+// The packages in sequential share no state between goroutines, and the race detector would make their tests ten times slower.
+var sequential = []string{"internal/lab/sim", "internal/plan", "internal/command"}
+
+// fullSizeTest skips without -long, and has a job among the simulator's.
+const fullSizeTest = "TestTheMomentAtFullSize"
+
+// racing spares each process a second's sleep as it exits.
+var racing = []string{"GORACE=atexit_sleep_ms=0"}
+
+// A package's short tests get packageCores, and a long test gets testCores unless it asks for more.
+const packageCores, testCores = 4, 2
+
+// goTest is a test, and what the lines //ci:long, //ci:cores N and //ci:alone in its comment ask for.
+type goTest struct {
+	name  string
+	long  bool
+	cores int
+	stage stage
+}
+
+type goPackage struct {
+	dir     string // relative to the root of the repository
+	tests   []goTest
+	needsS3 bool
+}
+
+func (p *plan) addGoTests() error {
+	packages, err := listPackages()
+	if err != nil {
+		return err
+	}
+	for _, pkg := range packages {
+		p.addPackage(pkg)
+	}
+	return nil
+}
+
+func (p *plan) addPackage(pkg goPackage) {
+	name := strings.TrimPrefix(pkg.dir, "internal/")
+	binary := filepath.Join("bin", "tests", pkg.dir+".test")
+	build := job{name: "build/test/" + name, cores: 2, usual: 5 * time.Second, env: compiling}
+	flags, env := []string{"-tags=invariants"}, compiling
+	if !slices.Contains(sequential, pkg.dir) {
+		build.needs, flags, env = []*job{p.checked}, checked, racing
+	}
+	build.argv = words("go test -c -vet=off", flags, "-o", []string{binary, "./" + pkg.dir})
+	needs := []*job{p.add(build)}
+	if pkg.needsS3 && !p.short {
+		needs = append(needs, p.s3Server)
+	}
+
+	root := strings.Repeat("../", strings.Count(pkg.dir, "/")+1)
+	if !slices.Contains(sequential, pkg.dir) {
+		env = append(slices.Clone(env), "PICKET_TEST_BINARIES="+root+checkedBinaries)
+	}
+	run := func(j job, filter string) {
+		j.dir, j.env, j.needs = pkg.dir, env, needs
+		added := p.add(j)
+		// Many tests start a cluster, whose leases need some CPU.
+		added.argv = words([]string{root + binary}, "-test.v -test.paniconexit0 -test.timeout=30m -test.parallel", max(1, added.cores/2), filter)
+	}
+	others, short := []string{fullSizeTest}, []string{}
+	for _, t := range pkg.tests {
+		switch {
+		case t.name == fullSizeTest:
+		case !t.long:
+			short = append(short, t.name)
+		default:
+			others = append(others, t.name)
+			if !p.short {
+				run(job{name: path.Join("long", name, t.name), stage: t.stage, cores: cmp.Or(t.cores, testCores), tests: []string{t.name}}, "-test.run ^"+t.name+"$")
+			}
+		}
+	}
+	// This job leaves out only what is named, so it runs examples, fuzz seeds and whatever else the listing has missed.
+	run(job{name: "test/" + name, cores: packageCores, tests: short}, "-test.skip ^("+strings.Join(others, "|")+")$")
+}
+
+func listPackages() ([]goPackage, error) {
+	list := exec.Command("go", words("list -e -json=Dir,Module,TestGoFiles,XTestGoFiles", checked, "./...")...)
+	list.Stderr = os.Stderr
+	out, err := list.Output()
+	if err != nil {
+		return nil, fmt.Errorf("listing the packages: %w", err)
+	}
+	listedLong, err := os.ReadFile(".ci/long")
+	if err != nil {
+		return nil, err
+	}
+	var packages []goPackage
+	for stream := json.NewDecoder(bytes.NewReader(out)); stream.More(); {
+		var listed struct {
+			Dir                       string
+			Module                    struct{ Dir string }
+			TestGoFiles, XTestGoFiles []string
+		}
+		if err := stream.Decode(&listed); err != nil {
+			return nil, err
+		}
+		files := slices.Concat(listed.TestGoFiles, listed.XTestGoFiles)
+		if len(files) == 0 {
+			continue
+		}
+		var pkg goPackage
+		if pkg.dir, err = filepath.Rel(listed.Module.Dir, listed.Dir); err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			source, err := os.ReadFile(filepath.Join(listed.Dir, file))
+			if err != nil {
+				return nil, err
+			}
+			tests, err := findTests(source, strings.Fields(string(listedLong)))
+			if err != nil {
+				return nil, fmt.Errorf("%s/%s: %w", pkg.dir, file, err)
+			}
+			pkg.tests = append(pkg.tests, tests...)
+			pkg.needsS3 = pkg.needsS3 || bytes.Contains(source, []byte("bin/versitygw"))
+		}
+		packages = append(packages, pkg)
+	}
+	return packages, nil
+}
+
+// findTests reads the tests of one file. Those in listedLong, which are named without "Test", are long as well.
+func findTests(source []byte, listedLong []string) (tests []goTest, err error) {
+	file, err := parser.ParseFile(token.NewFileSet(), "", source, parser.ParseComments|parser.SkipObjectResolution)
+	if err != nil {
+		return nil, err
+	}
+	for _, decl := range file.Decls {
+		f, ok := decl.(*ast.FuncDecl)
+		if !ok || f.Recv != nil || f.Name.Name == "TestMain" || !strings.HasPrefix(f.Name.Name, "Test") {
+			continue
+		}
+		t := goTest{name: f.Name.Name, long: slices.Contains(listedLong, strings.TrimPrefix(f.Name.Name, "Test"))}
+		for _, comment := range cmp.Or(f.Doc, &ast.CommentGroup{}).List {
+			if mark, found := strings.CutPrefix(comment.Text, "//ci:"); found {
+				if err := t.mark(mark); err != nil {
+					return nil, err
+				}
+			}
+		}
+		tests = append(tests, t)
+	}
+	return tests, nil
+}
+
+// mark notes one line that began with //ci:. Every mark gives the test a job of its own.
+func (t *goTest) mark(mark string) error {
+	t.long = true
+	word, count, _ := strings.Cut(mark, " ")
+	cores, _ := strconv.Atoi(count)
+	switch {
+	case mark == "long":
+	case mark == "alone":
+		t.stage = alone
+	case word == "cores" && cores > 0:
+		t.cores = cores
+	default:
+		return fmt.Errorf("%s has the mark //ci:%s, which is not long, alone or cores N", t.name, mark)
+	}
+	return nil
+}

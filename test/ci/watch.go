@@ -1,0 +1,188 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// waits says how the machine treated a job, so that a failure shows whether it stood still.
+type waits struct {
+	cores int
+	// These are means over the job's time, in cores: at work, taken by the hypervisor, and wanted by threads that were ready to run.
+	busy, stolen, queued float64
+	// io is the share of the time in which some thread on the machine waited for the disk.
+	io float64
+	// stall is the longest that the runner overslept, and sync the longest that it took to sync a byte.
+	stall, sync time.Duration
+}
+
+func (w waits) String() string {
+	return fmt.Sprintf("%2d cores: busy %4.1f, queued %4.1f, stolen %.2f; io %2.0f%%, stall %dms, sync %dms",
+		w.cores, w.busy, w.queued, w.stolen, 100*w.io, w.stall.Milliseconds(), w.sync.Milliseconds())
+}
+
+// watcher measures the waits of the jobs that run. What the kernel does not tell counts as zero.
+type watcher struct {
+	proc    procfs.FS
+	probe   *os.File
+	stop    func()
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	tallies map[int]*tally // by session
+}
+
+// tally is one job's measurement so far.
+type tally struct {
+	session     int
+	cores       []int
+	first       counters
+	queued      map[int]time.Duration // by thread, as last seen
+	stall, sync time.Duration
+}
+
+// counters are the kernel's, in seconds since it started.
+type counters struct {
+	at               time.Time
+	busy, stolen, io float64
+}
+
+// startWatcher probes the disk that has this folder.
+func startWatcher(dir string) (*watcher, error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	probe, err := os.Create(filepath.Join(dir, "probe"))
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	w := &watcher{proc: proc, probe: probe, stop: stop, tallies: map[int]*tally{}}
+	every := func(period time.Duration, do func(late time.Duration)) {
+		w.running.Go(func() {
+			for {
+				due := time.Now().Add(period)
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(period):
+					do(time.Since(due))
+				}
+			}
+		})
+	}
+	every(20*time.Millisecond, func(late time.Duration) { w.each(func(t *tally) { t.stall = max(t.stall, late) }) })
+	every(200*time.Millisecond, func(time.Duration) { w.probeDisk() })
+	every(3*time.Second, func(time.Duration) { w.sampleThreads() })
+	return w, nil
+}
+
+func (w *watcher) close() {
+	w.stop()
+	w.running.Wait()
+	w.probe.Close()
+	os.Remove(w.probe.Name())
+}
+
+func (w *watcher) each(do func(*tally)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, t := range w.tallies {
+		do(t)
+	}
+}
+
+func (w *watcher) probeDisk() {
+	began := time.Now()
+	w.probe.WriteAt([]byte{1}, 0)
+	w.probe.Sync()
+	took := time.Since(began)
+	w.each(func(t *tally) { t.sync = max(t.sync, took) })
+}
+
+// sampleThreads notes how long each thread has waited for a core. The kernel forgets that when a thread ends.
+func (w *watcher) sampleThreads() {
+	watched := map[int]*tally{}
+	w.each(func(t *tally) { watched[t.session] = t })
+	for pid, session := range w.sessions() {
+		t := watched[session]
+		if t == nil {
+			continue
+		}
+		threads, _ := w.proc.AllThreads(pid)
+		for _, thread := range threads {
+			if stat, err := thread.Schedstat(); err == nil {
+				w.mu.Lock()
+				t.queued[thread.PID] = time.Duration(stat.WaitingNanoseconds)
+				w.mu.Unlock()
+			}
+		}
+	}
+}
+
+// sessions returns the session of every process.
+func (w *watcher) sessions() map[int]int {
+	sessions := map[int]int{}
+	all, _ := w.proc.AllProcs()
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil {
+			sessions[p.PID] = stat.Session
+		}
+	}
+	return sessions
+}
+
+// killSession ends what a job has left running, which would take the next job's cores.
+func (w *watcher) killSession(session int) {
+	for pid, its := range w.sessions() {
+		if its == session {
+			syscall.Kill(pid, syscall.SIGKILL)
+		}
+	}
+}
+
+func (w *watcher) read(cores []int) counters {
+	c := counters{at: time.Now()}
+	stat, _ := w.proc.Stat()
+	for _, core := range cores {
+		cpu := stat.CPU[int64(core)]
+		c.busy += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+		c.stolen += cpu.Steal
+	}
+	if pressure, _ := w.proc.PSIStatsForResource("io"); pressure.Some != nil {
+		c.io = float64(pressure.Some.Total) / 1e6
+	}
+	return c
+}
+
+func (w *watcher) begin(session int, cores []int) *tally {
+	t := &tally{session: session, cores: cores, first: w.read(cores), queued: map[int]time.Duration{}}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.tallies[session] = t
+	return t
+}
+
+func (w *watcher) end(t *tally) waits {
+	last := w.read(t.cores)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.tallies, t.session)
+	var queued time.Duration
+	for _, waited := range t.queued {
+		queued += waited
+	}
+	took := last.at.Sub(t.first.at).Seconds()
+	return waits{
+		cores: len(t.cores), stall: t.stall, sync: t.sync, queued: queued.Seconds() / took,
+		busy: (last.busy - t.first.busy) / took, stolen: (last.stolen - t.first.stolen) / took, io: (last.io - t.first.io) / took,
+	}
+}
