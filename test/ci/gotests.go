@@ -132,7 +132,7 @@ func listPackages() ([]goPackage, error) {
 			if err != nil {
 				return nil, err
 			}
-			tests, err := findTests(source, strings.Fields(string(listedLong)))
+			tests, err := findTests(source, strings.Fields(string(listedLong))...)
 			if err != nil {
 				return nil, fmt.Errorf("%s/%s: %w", pkg.dir, file, err)
 			}
@@ -145,7 +145,7 @@ func listPackages() ([]goPackage, error) {
 }
 
 // findTests reads the tests of one file. Those in listedLong, which are named without "Test", are long as well.
-func findTests(source []byte, listedLong []string) (tests []goTest, err error) {
+func findTests(source []byte, listedLong ...string) (tests []goTest, err error) {
 	file, err := parser.ParseFile(token.NewFileSet(), "", source, parser.ParseComments|parser.SkipObjectResolution)
 	if err != nil {
 		return nil, err

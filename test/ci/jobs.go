@@ -131,7 +131,7 @@ func (p *plan) addDeeperTests() {
 func (p *plan) addSimulator() {
 	const test = "go test -v -count=1 -timeout=40m ./internal/lab/sim -long -run"
 	p.add(job{name: "sim/full-size", stage: anytime, cores: 1, needs: []*job{p.plain}, tests: []string{fullSizeTest}, argv: words(test, "AtFullSize")})
-	mutants := p.add(job{name: "sim/mutants", cores: 8, needs: []*job{p.plain}, tests: []string{"TestEachBrokenRuleIsCaught"},
+	mutants := p.add(job{name: "sim/mutants", stage: checking, cores: 8, needs: []*job{p.plain}, tests: []string{"TestEachBrokenRuleIsCaught"},
 		argv: words(test, "EachBrokenRule")})
 	if !p.roomy() {
 		mutants.leftOut = tooFewCores

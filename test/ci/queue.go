@@ -41,13 +41,13 @@ func (j *job) command() string {
 type stage int
 
 const (
-	// testing is for builds and for tests, whose limits are wide.
-	testing stage = iota
+	// checking is for builds and for tests, whose limits are wide.
+	checking stage = iota
 	// drilling is for clusters under load, which are held to time limits. Only a few run at once.
 	drilling
 	// alone is for a job that measures the machine, or fills it. It gets every core.
 	alone
-	// anytime is for a job that writes nothing and keeps its own time. It takes the cores that testing and drilling leave.
+	// anytime is for a job that writes nothing and keeps its own time. It takes the cores that checking and drilling leave.
 	anytime
 )
 

@@ -1,15 +1,16 @@
 package sim
 
 import (
-	"cmp"
-	"encoding/json"
+	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
-	"runtime"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -17,9 +18,10 @@ import (
 // mutantSeeds is how many seeds the simulator gets to catch a broken rule.
 const mutantSeeds = 30_000
 
-// mutantCores is how many cores one mutant gets. Most of its time goes to compiling
-// and linking, which can use few, so several mutants run side by side.
-const mutantCores = 4
+// catchingSeeds has a seed that once caught each mutant. It only saves time, and may be stale or lack some.
+const catchingSeeds = "testdata/catching-seeds"
+
+var remember = flag.Bool("remember", false, "note in "+catchingSeeds+" the seed that catches each mutant")
 
 var caught = regexp.MustCompile(`seed (\d+): caught by \[(.*)\]`)
 
@@ -28,57 +30,98 @@ var caught = regexp.MustCompile(`seed (\d+): caught by \[(.*)\]`)
 // the original, so the product needs no switches. Without -long it checks only
 // that each mutant still fits the source.
 func TestEachBrokenRuleIsCaught(t *testing.T) {
-	running := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/mutantCores))
+	var mutants []*mutant
+	var mu sync.Mutex
+	known := readCatchingSeeds(t)
+	if *remember {
+		t.Cleanup(func() { writeCatchingSeeds(t, known) })
+	}
+	dir := t.TempDir()
+	together := sync.OnceValues(func() (string, error) { return buildTogether(dir, mutants) })
+	// Each search uses every core. A second fills the gaps that the first leaves as it starts and ends.
+	running := make(chan struct{}, 2)
 	for i, e := range edits {
-		if i > 0 && edits[i-1].rule == e.rule {
+		if slices.ContainsFunc(edits[:i], func(earlier edit) bool { return earlier.rule == e.rule }) {
 			continue
 		}
 		t.Run(e.rule, func(t *testing.T) {
-			overlay := breakRule(t, e.rule)
+			m, err := breakRule(e.rule, i+1)
+			orFail(t, err)
+			mutants = append(mutants, m)
 			if !*long {
 				return
 			}
-			t.Parallel()
+			t.Parallel() // It goes on once every mutant is in the list.
 			running <- struct{}{}
 			defer func() { <-running }()
+			build := together
+			if m.switches == nil {
+				build = func() (string, error) { return buildSimulator(t.TempDir(), m.files) }
+			}
+			binary, err := build()
+			orFail(t, err)
+
 			began := time.Now()
-			cmd := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay,
-				"-run", "^TestSeeds$", ".", "-seeds", fmt.Sprint(mutantSeeds))
-			cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", mutantCores), "GOGC=400")
-			output, _ := cmd.CombinedOutput()
-			found := caught.FindSubmatch(output)
-			if found == nil {
+			mu.Lock()
+			likely := known[m.rule]
+			mu.Unlock()
+			seed, check, output := searchSeeds(t, binary, m.number, likely%mutantSeeds, 1)
+			if check == "" {
+				seed, check, output = searchSeeds(t, binary, m.number, 0, mutantSeeds)
+			}
+			if check == "" {
 				t.Fatalf("not caught:\n%s", output)
 			}
-			t.Logf("seed %s, after %v: %s", found[1], time.Since(began).Round(time.Second), found[2])
+			if failure := Run(seed, Options{}).Failure; failure != nil {
+				t.Fatalf("seed %d proves nothing, since it fails with no rule broken: %v", seed, failure)
+			}
+			t.Logf("seed %d, after %v: %s", seed, time.Since(began).Round(time.Second), check)
+			mu.Lock()
+			known[m.rule] = seed
+			mu.Unlock()
 		})
 	}
 }
 
-// breakRule returns the path of an overlay for the go command.
-func breakRule(t *testing.T, rule string) string {
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
+// searchSeeds plays seeds with a mutant switched on, until one fails a check.
+func searchSeeds(t *testing.T, binary string, mutant int, first, count uint64) (seed uint64, check string, output []byte) {
+	cmd := exec.CommandContext(t.Context(), binary, "-test.run=^TestSeeds$", fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", count))
+	cmd.Env = append(os.Environ(), fmt.Sprint(mutantVariable, "=", mutant), "GOGC=400")
+	output, _ = cmd.CombinedOutput()
+	found := caught.FindSubmatch(output)
+	if found == nil {
+		return 0, "", output
+	}
+	seed, err := strconv.ParseUint(string(found[1]), 10, 64)
+	orFail(t, err)
+	return seed, string(found[2]), output
+}
+
+func readCatchingSeeds(t *testing.T) map[string]uint64 {
+	text, err := os.ReadFile(catchingSeeds)
+	orFail(t, err)
+	seeds := map[string]uint64{}
+	for line := range strings.Lines(string(text)) {
+		seed, rule, _ := strings.Cut(strings.TrimSpace(line), " ")
+		seeds[rule], err = strconv.ParseUint(seed, 10, 64)
+		orFail(t, err)
+	}
+	return seeds
+}
+
+func writeCatchingSeeds(t *testing.T, seeds map[string]uint64) {
+	var text []byte
+	for _, rule := range slices.Sorted(maps.Keys(seeds)) {
+		if slices.ContainsFunc(edits, func(e edit) bool { return e.rule == rule }) {
+			text = fmt.Appendf(text, "%5d %s\n", seeds[rule], rule)
 		}
 	}
-	dir, replace := t.TempDir(), map[string]string{}
-	for _, e := range edits {
-		if e.rule != rule {
-			continue
-		}
-		original, err := filepath.Abs(filepath.Join("..", "..", e.file))
-		must(err)
-		source, err := os.ReadFile(cmp.Or(replace[original], original))
-		must(err)
-		if n := strings.Count(string(source), e.from); n != 1 {
-			t.Fatalf("%s has %q %d times; make this entry of mutants_test.go break the rule as it is now written", e.file, e.from, n)
-		}
-		replace[original] = filepath.Join(dir, filepath.Base(original))
-		must(os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.from, e.to, 1)), 0o644))
+	orFail(t, os.WriteFile(catchingSeeds, text, 0o644))
+}
+
+func orFail(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	must(err)
-	must(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
-	return filepath.Join(dir, "overlay.json")
 }

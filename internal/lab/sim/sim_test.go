@@ -9,15 +9,16 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 400, "how many seeds TestSeeds runs")
-	long  = flag.Bool("long", false, "also run the tests that take minutes")
+	seeds     = flag.Uint64("seeds", 400, "how many seeds TestSeeds runs")
+	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds runs")
+	long      = flag.Bool("long", false, "also run the tests that take minutes")
 )
 
 // TestSeeds also fails if the faults have stopped reaching some hard state.
 func TestSeeds(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	summary := Campaign{Seeds: *seeds, Workers: runtime.GOMAXPROCS(0), Finished: func(r Result) {
+	summary := Campaign{First: *firstSeed, Seeds: *seeds, Workers: runtime.GOMAXPROCS(0), Finished: func(r Result) {
 		if r.Failure != nil {
 			stop()
 		}

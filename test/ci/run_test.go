@@ -1,0 +1,127 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+// runJobs returns what the runner printed, and the folder of its logs.
+func runJobs(t *testing.T, lacks []string, jobs ...*job) (passed bool, printed, logs string) {
+	m, err := inspectMachine()
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.lacks, logs = lacks, t.TempDir()
+	for _, j := range jobs {
+		j.cores = 1
+	}
+	var out strings.Builder
+	r, err := newRunner(m, logs, false, &out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	passed = r.runAll(t.Context(), jobs)
+	r.close()
+	if _, err := os.Stat(r.scratch); err == nil {
+		t.Error("the temporary folder is still there")
+	}
+	return passed, out.String(), logs
+}
+
+func expect(t *testing.T, printed string, wanted map[string]bool) {
+	t.Helper()
+	for text, want := range wanted {
+		if strings.Contains(printed, text) != want {
+			t.Errorf("the output has %q: %t\n%s", text, !want, printed)
+		}
+	}
+}
+
+func TestARunGoesOnAfterAFailure(t *testing.T) {
+	broken := &job{name: "a/broken", usual: time.Hour, argv: shell(`echo why; echo said >$TMPDIR/n1.log; echo data >$TMPDIR/000002.log; exit 3`)}
+	passed, printed, logs := runJobs(t, nil, broken,
+		&job{name: "needy", argv: words("true"), needs: []*job{broken}},
+		&job{name: "absent", argv: words("no-such-program")},
+		&job{name: "too big", leftOut: "it is", argv: words("false")},
+		&job{name: "pinned", argv: shell(`echo chatter; test $(nproc) = 1; ! read`)})
+	if passed || !strings.HasSuffix(printed, "\n1 passed, 3 failed\n") {
+		t.Errorf("passed: %t\n%s", passed, printed)
+	}
+	expect(t, printed, map[string]bool{"FAIL a/broken": true, "| why": true, "FAIL absent": true, "ok   pinned": true, "chatter": false, "left out, since it is: too big": true})
+	if kept, _ := filepath.Glob(filepath.Join(logs, "a/broken.files/*")); len(kept) != 1 || filepath.Base(kept[0]) != "n1.log" {
+		t.Errorf("it kept %v", kept)
+	}
+}
+
+func TestAJobLeavesNoProcessBehind(t *testing.T) {
+	// The lock is free once the process that holds it, in a group of its own, has ended.
+	lock := filepath.Join(t.TempDir(), "lock")
+	leaver := &job{name: "leaver", argv: shell("exec 9>" + lock + "; flock 9; set -m; sleep 600 &")}
+	if passed, printed, _ := runJobs(t, nil, leaver, &job{name: "next", needs: []*job{leaver}, argv: words("flock -w 120", lock, "true")}); !passed {
+		t.Error(printed)
+	}
+}
+
+func TestATestThatDoesNotRunFailsItsJob(t *testing.T) {
+	const output = "=== RUN   TestA\n    a_test.go:1: fine\n--- PASS: TestA (0.00s)\n=== RUN   TestB\n    b_test.go:1: no mount\n--- SKIP: TestB (0.00s)\nPASS\n"
+	for _, c := range []struct {
+		lacks, tests []string
+		passes       bool
+		says         string
+	}{
+		{nil, []string{"TestA"}, false, "| TestB: b_test.go:1: no mount"},
+		{[]string{"root"}, []string{"TestA", "TestB"}, true, "left out: TestB: b_test.go:1: no mount"},
+		{[]string{"root"}, []string{"TestA", "Test"}, false, "these tests did not run: Test\n"},
+	} {
+		passed, printed, _ := runJobs(t, c.lacks, &job{name: "tests", tests: c.tests, argv: []string{"printf", "%s", output}})
+		if expect(t, printed, map[string]bool{c.says: true}); passed != c.passes {
+			t.Errorf("passed: %t\n%s", passed, printed)
+		}
+	}
+}
+
+func TestOnlyTheFailuresOutputIsShown(t *testing.T) {
+	log := readTestLog([]string{
+		"=== RUN   TestA", "=== PAUSE TestA", "=== RUN   TestB", "b first", "=== CONT  TestA", "a", "=== NAME  TestB", "b again",
+		"--- PASS: TestA (1.00s)", "--- FAIL: TestB (1.00s)", "panic: at the end",
+	})
+	if want := []string{"b first", "b again", "--- FAIL: TestB (1.00s)", "panic: at the end"}; !reflect.DeepEqual(log.trouble, want) {
+		t.Errorf("got %q, want %q", log.trouble, want)
+	}
+}
+
+func TestMarks(t *testing.T) {
+	tests, err := findTests([]byte(`package p
+func TestMain(m *testing.M) {}
+func TestShort(t *testing.T) {}
+// TestLong says why.
+//
+//ci:long
+func TestLong(t *testing.T) {}
+//ci:cores 8
+func TestWide(t *testing.T) {}
+//ci:alone
+func TestTight(t *testing.T) {}`))
+	want := []goTest{{name: "TestShort"}, {name: "TestLong", long: true}, {name: "TestWide", long: true, cores: 8}, {name: "TestTight", long: true, stage: alone}}
+	if err != nil || !reflect.DeepEqual(tests, want) {
+		t.Errorf("got %v, %v; want %v", tests, err, want)
+	}
+	if _, err := findTests([]byte("package p\n//ci:lnog\nfunc TestX(t *testing.T) {}")); err == nil {
+		t.Error("a misspelt mark was taken")
+	}
+}
+
+func TestAPatternBringsWhatItsJobsNeed(t *testing.T) {
+	build := &job{name: "build"}
+	all := []*job{build, {name: "drill/kill", needs: []*job{build}}, {name: "drill/pause"}}
+	if chosen, err := choose(all, []string{"kill"}); err != nil || !reflect.DeepEqual(chosen, all[:2]) {
+		t.Errorf("got %v, %v", chosen, err)
+	}
+	if _, err := choose(all, []string{"kill", "nothing"}); err == nil {
+		t.Error("a pattern that matches nothing was taken")
+	}
+}
