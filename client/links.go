@@ -15,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/redis/rueidis"
 
+	"github.com/tallow-arcade/picket/internal/dial"
 	"github.com/tallow-arcade/picket/internal/near"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
@@ -121,11 +122,7 @@ func (l *link) dialSocket(ctx context.Context, addr string, dialer *net.Dialer, 
 	if l.hasSocket.Swap(true) {
 		return nil, errRedial
 	}
-	dial := dialer.DialContext
-	if config != nil {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext
-	}
-	conn, err := dial(ctx, "tcp", addr)
+	conn, err := dial.Server(ctx, addr, dialer, config)
 	if err != nil {
 		return nil, err
 	}
@@ -262,6 +259,12 @@ func (ls *links) exchange(caller, ctx context.Context, id linkID, l *link, words
 	}
 	if errors.Is(err, errRedial) {
 		return reply, unsentError{err}
+	}
+	// No node sends a client to itself, so the name led to another when it was dialled.
+	if refusal, ok := rueidis.IsRedisErr(err); ok {
+		if to, moved := refusal.IsMoved(); moved && to == id.addr {
+			ls.drop(id, l)
+		}
 	}
 	return reply, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/redis/rueidis"
 
 	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/dial"
 	"github.com/tallow-arcade/picket/internal/importer"
 	"github.com/tallow-arcade/picket/internal/transport"
 )
@@ -68,6 +69,9 @@ func (c *importCommand) source() (rueidis.ClientOption, error) {
 		return source, errors.New("--from-ca needs a --from that starts with rediss://")
 	case source.TLSConfig != nil:
 		source.TLSConfig.ServerName = "" // Each master has a name of its own.
+	}
+	if source.DialCtxFn == nil { // A unix:// URL has its own.
+		source.DialCtxFn = dial.Server
 	}
 	if c.FromCA != "" {
 		source.TLSConfig.RootCAs, err = transport.LoadAuthorities(c.FromCA)

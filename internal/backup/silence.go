@@ -8,6 +8,8 @@ import (
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/tallow-arcade/picket/internal/dial"
 )
 
 // These say how long S3 may be silent. They are variables for the tests.
@@ -39,8 +41,8 @@ func (s *storage) giveUpAfter(silence time.Duration) {
 		if t.TLSClientConfig != nil {
 			t.TLSClientConfig.NextProtos = nil
 		}
-		t.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			conn, err := dialer.DialContext(ctx, network, addr)
+		t.DialContext = func(ctx context.Context, _, addr string) (net.Conn, error) {
+			conn, err := dial.System.Dial(ctx, dialer, addr)
 			if err != nil {
 				return nil, err
 			}

@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tallow-arcade/picket/internal/dial"
 )
 
 // Main parses the command line into commands, a struct with a field for each
@@ -21,6 +23,7 @@ func Main(name, description string, commands any, options ...kong.Option) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	slog.SetDefault(slog.New(slog.NewTextHandler(&processLog, nil)))
+	dial.System.LogTo(slog.Default())
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}

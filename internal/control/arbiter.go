@@ -196,6 +196,7 @@ func (c *ArbiterClient) work(addr string, queue chan arbiterCall) {
 	defer manager.Close()
 	witness := peerCaller{network: c.network, addr: addr, purpose: transport.Arbiter}
 	defer witness.Close()
+	var renewal renewal
 	for {
 		select {
 		case call := <-queue:
@@ -209,6 +210,9 @@ func (c *ArbiterClient) work(addr string, queue chan arbiterCall) {
 			}
 			if cancel(); err == nil && len(reply.Views) > 0 {
 				call.answered(reply.Views)
+			} else if err == nil && renewal.due() { // An arbiter that is not the one meant lists no views.
+				manager.Close()
+				witness.Close()
 			}
 		case <-time.After(arbiterIdle):
 			c.mu.Lock()
@@ -228,7 +232,14 @@ func (s *Session) Whereabouts() (managers []string, knows view.History) {
 	if s.leader == nil || s.latest == nil {
 		return nil, knows
 	}
-	return []string{s.leader.addr}, *s.history
+	// The leader may have been reached by another manager's name, while that was stale.
+	managers = []string{s.leader.addr}
+	for _, addr := range s.options.Managers {
+		if addr != s.leader.addr && slices.Contains(s.leader.intro.Peers, addr) {
+			managers = append(managers, addr)
+		}
+	}
+	return managers, *s.history
 }
 
 // Managers returns every address at which the node has been told to find a manager.

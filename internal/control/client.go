@@ -9,10 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,8 +36,11 @@ const (
 // Client makes admin calls. It is safe for concurrent use.
 type Client struct {
 	managers []string
-	http     *http.Transport
+	network  transport.Network
 	cluster  atomic.Pointer[string] // see Mean
+
+	mu    sync.Mutex
+	lines map[string]*line // by address
 }
 
 // InitRequest creates a cluster once so many nodes report.
@@ -133,16 +136,8 @@ type RebuildRequest struct {
 
 // NewClient returns a client of the managers at these addresses.
 func NewClient(managers []string, network transport.Network) *Client {
-	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
-		return network.Dial(ctx, addr)
-	}
-	return &Client{managers: managers, http: &http.Transport{DialContext: dial, IdleConnTimeout: 10 * time.Second}}
+	return &Client{managers: managers, network: network, lines: map[string]*line{}}
 }
-
-// Close drops the client's idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Init waits for the nodes, and creates the cluster unless it exists with these
 // settings. If waiting is not nil, it hears each new reason for the wait.
@@ -478,6 +473,9 @@ func (c *Client) Call(ctx context.Context, addr, path string, request, reply any
 
 // call is meant for a cluster unless that is "", and returns the one that the manager says it runs.
 func (c *Client) call(ctx context.Context, addr, meant, path string, request, reply any) (cluster string, err error) {
+	if err := transport.AwaitName(ctx, c.network, addr); err != nil {
+		return "", err
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	post, err := newRequest(ctx, addr, path, bytes.NewReader(encodeLine(request)))
@@ -487,11 +485,18 @@ func (c *Client) call(ctx context.Context, addr, meant, path string, request, re
 	post.Header.Set(clusterHeader, meant)
 	// Every call is idempotent, so net/http may repeat one that met a stale connection.
 	post.Header["Idempotency-Key"] = nil
-	response, err := c.http.RoundTrip(post)
+	line := c.lineTo(addr)
+	response, err := line.http.RoundTrip(post)
 	if err != nil {
 		return "", err
 	}
-	defer response.Body.Close()
+	defer func() {
+		response.Body.Close()
+		// Any manager at all can give a refusal, or its status.
+		if (err != nil || path == StatusPath) && line.renewal.due() {
+			line.http.CloseIdleConnections()
+		}
+	}()
 	cluster = response.Header.Get(clusterHeader)
 	if response.StatusCode != http.StatusOK {
 		return cluster, readError(response)

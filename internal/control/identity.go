@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/dial"
 )
 
 // clusterHeader names, in a call, the cluster that is meant, and in an answer the manager's own (I3).
@@ -52,7 +54,7 @@ func respelled(ctx context.Context, group, list []string) (_ []string, all bool)
 	all = true
 	resolve := func(addr string) (addrs []string) {
 		host, port, _ := net.SplitHostPort(addr)
-		hosts, _ := net.DefaultResolver.LookupHost(ctx, host)
+		hosts, _ := dial.System.Lookup(ctx, host)
 		all = all && len(hosts) > 0
 		for _, host := range hosts {
 			addrs = append(addrs, net.JoinHostPort(host, port))

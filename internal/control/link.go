@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -156,6 +157,9 @@ func (l *link) open(ctx context.Context) (*stream, error) {
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", "picket")
+	if err := transport.AwaitName(ctx, l.session.options.Network, l.addr); err != nil {
+		return nil, err
+	}
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := l.session.options.Network.Dial(dialing, l.addr)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -94,9 +95,8 @@ func (m *Mesh) Dial(ctx context.Context, node string, purpose transport.Purpose)
 	if addr == "" {
 		return nil, fmt.Errorf("the address of node %s is not known yet", node)
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	conn, err := m.Network.Dial(ctx, view.PeerPort.At(addr))
+	conn, err := m.connect(ctx, view.PeerPort.At(addr))
+	m.logDial(node, addr, err)
 	if err != nil {
 		m.heardAt.Delete(node) // The manager may know better by now.
 		return nil, err
@@ -109,6 +109,26 @@ func (m *Mesh) Dial(ctx context.Context, node string, purpose transport.Purpose)
 		return nil, err
 	}
 	return conn, nil
+}
+
+func (m *Mesh) connect(ctx context.Context, addr string) (net.Conn, error) {
+	if err := transport.AwaitName(ctx, m.Network, addr); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return m.Network.Dial(ctx, addr)
+}
+
+// logDial logs only the first of a run of failures at one address, since links dial many times a second.
+func (m *Mesh) logDial(node, addr string, err error) {
+	if err == nil {
+		m.failingAt.Delete(node)
+	} else if m.Logger != nil && !errors.Is(err, context.Canceled) {
+		if before, _ := m.failingAt.Swap(node, addr); before != addr {
+			m.Logger.Warn("cannot connect to a node; still trying", "peer", node, "addr", addr, "error", err)
+		}
+	}
 }
 
 // ReadHello returns the name of the node that dialled.

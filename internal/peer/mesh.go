@@ -53,6 +53,8 @@ type Mesh struct {
 	adding sync.Mutex
 	// heardAt has a move for each node that has connected from another address than the map's, while no manager led (I4).
 	heardAt sync.Map
+	// failingAt has the address of each node whose last dial failed.
+	failingAt sync.Map
 
 	// These links have messages to flush. A patient link has only such as mayWait.
 	urgent, patient linkSet

@@ -10,6 +10,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/dial"
 )
 
 // Network dials and listens.
@@ -31,17 +33,34 @@ func AllowingBackpressure(ctx context.Context) context.Context {
 type backpressureKey struct{}
 
 // TCP is the plain Network.
-type TCP struct{}
+type TCP struct {
+	// Names is nil for those of the system's resolver.
+	Names *dial.Names
+}
 
-func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	if ctx.Value(backpressureKey{}) != nil {
-		return newSocket(new(net.Dialer).DialContext(ctx, "tcp", addr))
+func (t TCP) names() *dial.Names { return cmp.Or(t.Names, dial.System) }
+
+func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	var dialer net.Dialer
+	if ctx.Value(backpressureKey{}) == nil {
+		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
+			var err error
+			return cmp.Or(socket.Control(func(fd uintptr) { err = limitRetransmission(int(fd)) }), err)
+		}
 	}
-	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
-		var err error
-		return cmp.Or(socket.Control(func(fd uintptr) { err = limitRetransmission(int(fd)) }), err)
-	}}
-	return newSocket(dialer.DialContext(ctx, "tcp", addr))
+	return newSocket(t.names().Dial(ctx, &dialer, addr))
+}
+
+// AwaitName returns once the network knows where addr is. Call it before a time limit on a dial begins: a name's first lookup
+// may take many seconds. A caller that keeps trying can do without, since that lookup goes on and serves a later dial.
+func AwaitName(ctx context.Context, network Network, addr string) error {
+	switch network := network.(type) {
+	case TCP:
+		return network.names().Await(ctx, addr)
+	case TLS:
+		return AwaitName(ctx, network.Inner, addr)
+	}
+	return nil
 }
 
 func (TCP) Listen(addr string) (net.Listener, error) {
