@@ -313,8 +313,8 @@ func TestNoForwardedWritePassesOneThatIsRefusedWhileItIsOnItsWay(t *testing.T) {
 	})
 }
 
-// Were it refused, a busy connection's writes on the slot would be too, for a second.
-func TestAWriteThatIsTurnedAwayIsRetriedThoughTheNextIsInDoubt(t *testing.T) {
+// Had the second run, the first would come after it.
+func TestAWriteThatIsTurnedAwayIsRefusedIfTheNextIsInDoubt(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		client, a := c.connect("d").send("SET b 0").want("+OK"), c.nodes["a"]
 		c.chains[0].setMembers("b", "c")
@@ -326,7 +326,7 @@ func TestAWriteThatIsTurnedAwayIsRetriedThoughTheNextIsInDoubt(t *testing.T) {
 		client.send("APPEND b 2", "GET b")
 		time.Sleep(2 * slowBy)
 		a.cut(true)
-		client.want(":2", "-INDOUBT...", "$2 01")
+		client.want(refused, "-INDOUBT...", "$1 0").send("APPEND b 3").want(":2")
 	})
 }
 

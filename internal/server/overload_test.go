@@ -16,7 +16,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
-	"github.com/tallow-arcade/picket/internal/server/pipeline"
+	"github.com/tallow-arcade/picket/internal/server/throttle"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -129,7 +129,7 @@ func TestSaversTakeTurnsAndPurchasesDoNotWait(t *testing.T) {
 		buyer := c.connect(node)
 		for round := 1; len(f.writes) > 0; round++ {
 			buyer.send("INCR b")
-			if synctest.Wait(); len(f.effects) > pipeline.WriteWindow+2*size {
+			if synctest.Wait(); len(f.effects) > throttle.WriteWindow+2*size {
 				t.Fatalf("%d bytes are under way", len(f.effects))
 			}
 			f.commit()
@@ -164,10 +164,10 @@ func TestTheWindowIsAsLargeAsPurchasesCanAfford(t *testing.T) {
 				buyer.want(":...")
 			}
 		}
-		if buy(60, 15*time.Millisecond); window.Size() < 4*pipeline.WriteWindow {
+		if buy(60, 15*time.Millisecond); window.Size() < 4*throttle.WriteWindow {
 			t.Errorf("with purchases in time, the window has grown only to %d", window.Size())
 		}
-		if buy(6, 40*time.Millisecond); window.Size() > pipeline.WriteWindow {
+		if buy(6, 40*time.Millisecond); window.Size() > throttle.WriteWindow {
 			t.Errorf("with purchases late, the window is still %d", window.Size())
 		}
 		saver.socket.Close()
@@ -190,10 +190,10 @@ func TestTheWindowShrinksWhileAnotherHeadIsSlow(t *testing.T) {
 				f.runBacklog(perSecond / 100)
 			}
 		}
-		if run(300); window.Size() > pipeline.WriteWindow/4 {
+		if run(300); window.Size() > throttle.WriteWindow/4 {
 			t.Errorf("with a slow head, the window is %d", window.Size())
 		}
-		if run(10_000); window.Size() < pipeline.WriteWindow {
+		if run(10_000); window.Size() < throttle.WriteWindow {
 			t.Errorf("with that over, the window is %d", window.Size())
 		}
 		f.locked(func() { f.backlogged = false })
@@ -214,7 +214,7 @@ func TestTheWindowDoesNotShrinkForSlowCommits(t *testing.T) {
 			time.Sleep(400 * time.Millisecond)
 			f.commit()
 		}
-		if synctest.Wait(); window.Size() < pipeline.WriteWindow {
+		if synctest.Wait(); window.Size() < throttle.WriteWindow {
 			t.Errorf("the window is %d", window.Size())
 		}
 		f.locked(func() { f.held = false })
@@ -236,7 +236,7 @@ func TestManyWritersShareTheirAllowance(t *testing.T) {
 		}
 		f.commit()
 		synctest.Wait()
-		if len(f.writes) < writers || len(f.effects) > 5*pipeline.WriteWindow {
+		if len(f.writes) < writers || len(f.effects) > 5*throttle.WriteWindow {
 			t.Errorf("%d writes of %d bytes in all are under way", len(f.writes), len(f.effects))
 		}
 		for ; len(f.writes) > 0; synctest.Wait() {

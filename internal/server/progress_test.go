@@ -65,7 +65,6 @@ func TestGoRedisIsNotToldToRepeatAWriteThatWaitsForTheMap(t *testing.T) {
 	})
 }
 
-// A stock client sends a refused write again, which would then undo those that had passed it.
 func TestNoWritePassesOneThatMeetsDamageOrAPendingTransfer(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		f, client := c.chains[0], c.connect(node)
@@ -101,7 +100,6 @@ func TestNoWritePassesOneThatAShortChainRefuses(t *testing.T) {
 	})
 }
 
-// The client would send the read again, and see what it wrote after it.
 func TestNoWritePassesAReadThatIsRefused(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.dirty(t)
@@ -111,8 +109,8 @@ func TestNoWritePassesAReadThatIsRefused(t *testing.T) {
 	})
 }
 
-// The client would send the first again, and delete what the second has written, or read it.
-func TestWhatAWriteHasPassedGetsNoTryAgain(t *testing.T) {
+// Run again, the first would delete what the second has written, or read it.
+func TestWhatAWriteHasPassedIsNotRunAgain(t *testing.T) {
 	for _, first := range []string{"DEL b", "GET b"} {
 		for _, second := range []error{nil, chain.ErrInDoubt} {
 			eachRoute(t, func(t *testing.T, c *cluster, node string) {
@@ -127,13 +125,8 @@ func TestWhatAWriteHasPassedGetsNoTryAgain(t *testing.T) {
 					})
 					synctest.Wait()
 				}
-				if second == nil {
-					client.want("+OK", "-INDOUBT...", "+OK")
-				} else if first == "DEL b" {
-					client.want("+OK", "-INDOUBT...", "-INDOUBT...")
-				} else {
-					client.want("+OK", "-UNAVAILABLE...", "-INDOUBT...")
-				}
+				client.want("+OK", refused, map[bool]string{true: "+OK", false: "-INDOUBT..."}[second == nil])
+				f.wantWaiting(t, 0, 0)
 			})
 		}
 	}
@@ -149,7 +142,6 @@ func TestAStockClientWaitsForARestartedNodesMap(t *testing.T) {
 	})
 }
 
-// The rest of its pipeline may not have arrived when the head first runs it.
 func TestAnErasureWaitsAMomentForATransfer(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		f, client := c.chains[0], c.connect(node)

@@ -185,7 +185,7 @@ func TestAReadIsNotTriedAgainOnceAWriteBehindItMayHaveRun(t *testing.T) {
 		synctest.Wait()
 		f.locked(func() { f.held = false })
 		a.cut(true)
-		client.want("-INDOUBT...", "-UNAVAILABLE the read...", "-INDOUBT...", refused)
+		client.want("-INDOUBT...", refused, "-INDOUBT...", refused)
 		client.send("SET b 3").want("+OK")
 	})
 }

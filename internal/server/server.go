@@ -30,6 +30,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 	"github.com/tallow-arcade/picket/internal/server/redis"
+	"github.com/tallow-arcade/picket/internal/server/throttle"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -48,7 +49,7 @@ type Options struct {
 	Logger  *slog.Logger
 	// MaxClients limits the connections on the client ports together. The default is their share of the open files.
 	MaxClients int
-	// WriteWindow is how many bytes of writes busy clients may have under way together. The default is pipeline.WriteWindow.
+	// WriteWindow is how many bytes of writes busy clients may have under way together. The default is throttle.WriteWindow.
 	WriteWindow int
 	// TLS, if set, is required on the client ports.
 	TLS *tls.Config
@@ -85,7 +86,7 @@ func New(options Options) *Server {
 	s := &Server{
 		Options: options,
 		node:    node,
-		shared:  pipeline.NewShared(node, cmp.Or(options.WriteWindow, pipeline.WriteWindow), options.Logger),
+		shared:  pipeline.NewShared(node, cmp.Or(options.WriteWindow, throttle.WriteWindow), options.Logger),
 		conns:   map[*conn]struct{}{},
 		closed:  traffic.NewStats(),
 	}

@@ -38,9 +38,6 @@ const (
 // ErrUnreachable says that the request had no effect, and that another node may do better.
 const ErrUnreachable chain.TryAgain = "the node that serves this key cannot be reached"
 
-// ErrBehind says that the request had no effect, since one before it had none. No client sees it.
-var ErrBehind = errors.New("BEHIND a request that did not run")
-
 var (
 	errIdle     = errors.New("idle")
 	errReplaced = errors.New("it is silent, and its chains have gone on without it")
@@ -430,14 +427,9 @@ func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {
 		call.Deliver(content(value))
 	case call.inPieces:
 		call.Done(ErrUnreachable)
-	case bytes.HasPrefix(value, []byte("-MOVED ")):
-		call.Done(Moved(bytes.TrimSpace(value[bytes.LastIndexByte(value, ' '):])))
-	case bytes.HasPrefix(value, []byte("-BEHIND ")):
-		call.Done(ErrBehind)
+	case value[0] == '-':
+		deliverError(call, value)
 	default:
-		if reason, refused := resp.CutRefusal(value); refused { // Its word depends on the format.
-			value = command.AppendError(nil, chain.TryAgain(reason).Error())
-		}
 		call.Deliver(value)
 	}
 	return found

@@ -1,11 +1,15 @@
 package forward
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/lane"
 )
 
 // A link carries RESP. Both ends number the requests, from 0 for the greeting, and each later reply
@@ -28,7 +32,7 @@ import (
 // Those of its requests on that slot that have not run are then refused.
 //
 // A request may be on its way while the one before it is refused or turned away, and must not pass that one.
-// So its note says that it is behind another of its client's on the slot, and it then gets ErrBehind.
+// So its note says that it is behind another of its client's on the slot, and it then gets lane.ErrBehind.
 
 // Note is a word that a node puts before a request, or sends by itself.
 type Note struct {
@@ -86,4 +90,30 @@ func (n Note) append(out []byte, words [][]byte) []byte {
 		out = command.AppendBulk(out, word)
 	}
 	return out
+}
+
+// doubt is another node's chain.ErrInDoubt, in its own words.
+type doubt string
+
+func (d doubt) Error() string      { return string(d) }
+func (doubt) Is(target error) bool { return target == chain.ErrInDoubt }
+
+// deliverError ends a call with an error reply. One that tells what became of the attempt gets its type back.
+func deliverError(call Call, reply []byte) {
+	text := bytes.TrimSpace(reply[1:])
+	reason, refused := resp.CutRefusal(reply)
+	switch {
+	case refused && chain.TryAgain(reason).Error() == command.ErrInEscrow.Error(): // This is the request's own answer, from a sound chain.
+		call.Deliver(command.AppendError(nil, command.ErrInEscrow.Error()))
+	case refused:
+		call.Done(chain.TryAgain(reason))
+	case bytes.HasPrefix(text, []byte("MOVED ")):
+		call.Done(Moved(text[bytes.LastIndexByte(text, ' ')+1:]))
+	case bytes.HasPrefix(text, []byte("BEHIND ")):
+		call.Done(lane.ErrBehind)
+	case bytes.HasPrefix(text, []byte("INDOUBT ")):
+		call.Done(doubt(text))
+	default:
+		call.Deliver(reply)
+	}
 }

@@ -31,11 +31,11 @@ func (m *Moved) Stays(slot view.Slot, write, head, member bool) bool {
 	if m.commands == nil || !m.commands.has(slot) {
 		return false
 	}
-	if head || member && !m.writes.has(slot) {
+	if head {
 		m.commands.remove(slot)
 		m.writes.remove(slot)
 		return false
 	}
 	m.Add(slot, write)
-	return true
+	return !member || m.writes.has(slot)
 }

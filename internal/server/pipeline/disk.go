@@ -67,7 +67,7 @@ func (d *diskPool) next() (c *call) {
 
 func (p *Pipeline) sendToDisk(c *call) {
 	c.atDisk = true
-	p.start(c)
+	p.resume(c)
 	if c.reading && c.step == readDisk {
 		p.conn.Counters.FromDisk.Add(1)
 	}
@@ -94,7 +94,7 @@ func (p *Pipeline) sendToHead(c *call) {
 	}
 }
 
-func (l *lane) sendFetched() {
+func (l *slotLane) sendFetched() {
 	for len(l.unsent) > 0 && !l.unsent[0].atDisk {
 		c := l.unsent[0]
 		l.unsent = l.unsent[1:]

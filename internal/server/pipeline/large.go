@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"errors"
 	"iter"
 	"sync"
 
@@ -17,13 +16,6 @@ const pieceRoom = command.MaxValue * 5 / 2
 const (
 	errDropped chain.TryAgain = "the connection that the request came on has ended"
 	errTorn    chain.TryAgain = "the read failed part of the way through its reply"
-)
-
-var (
-	// errOutgrown says that a call had no effect, since its reply, or that of one before it in its lane, outgrew its room.
-	errOutgrown = errors.New("the reply outgrew its room")
-	// errPaused says that another node waits for credit before it goes on with the call.
-	errPaused = errors.New("the call is paused")
 )
 
 // stream is a large read. Its reply goes out piece by piece, each made when the client has room for it. Most have only one.
@@ -199,16 +191,16 @@ func (p *Pipeline) relay(c *call) bool {
 	if !p.makeRoom(c, p.shared.Budget.Relays) {
 		return false
 	}
-	p.start(c)
+	p.resume(c)
 	far := c.far
-	c.far, c.err = nil, nil
+	c.far = nil
 	far.Resume()
 	return true
 }
 
 // noteRoom gives later writes the room that this one turned out to need, so that they need not run twice too.
 func (p *Pipeline) noteRoom(c *call) {
-	if c.write && !c.large() {
+	if c.Writes && !c.large() {
 		p.writeRoom = max(p.writeRoom, min(2*c.room, resp.Small))
 	}
 }

@@ -7,10 +7,12 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/lane"
+	"github.com/tallow-arcade/picket/internal/server/throttle"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-// A connection gets a fair share of three things: the event loop's time, memory, and the disks' bandwidth (window.go).
+// A connection gets a fair share of three things: the event loop's time, memory, and the disks' bandwidth (package throttle).
 // When it has used up one of them, it is not read for a while, and TCP passes that on to the client.
 // Another node has already held each of its clients to their shares, so its link waits only once the queues' memory has run out.
 const (
@@ -27,14 +29,17 @@ type limits struct {
 	queued     atomic.Int64 // the bytes of all calls and waiting replies
 	outputFull bool
 	// blocked are the lanes that wait for a share. They try again whenever the task runs.
-	blocked []*lane
+	blocked []*slotLane
 	// hot is a lane whose reads wait between two standstills of the tail (R6). Most likely more follow.
 	// Queueing one costs as much as running it, and the answer that is on its way will admit them all.
 	// So they are left unparsed until it has come, and then run as clean reads do.
-	hot *lane
+	hot *slotLane
 
 	work      int // since the last look at the clock: one for each request, each four words, and each KiB in or out
 	sliceUsed bool
+
+	writer    throttle.Writer
+	wantsTurn bool // in this run of the task
 
 	writeRoom int // for a write's reply; it grows with those that the connection has had
 }
@@ -67,17 +72,17 @@ func (p *Pipeline) SliceUsed() bool {
 	return p.sliceUsed
 }
 
-func (p *Pipeline) block(l *lane) {
+func (p *Pipeline) block(l *slotLane) {
 	if !l.blocked {
 		l.blocked = true
 		p.blocked = append(p.blocked, l)
 	}
 }
 
-func (p *Pipeline) unblock(l *lane) {
+func (p *Pipeline) unblock(l *slotLane) {
 	if l.blocked {
 		l.blocked = false
-		p.blocked = slices.DeleteFunc(p.blocked, func(other *lane) bool { return other == l })
+		p.blocked = slices.DeleteFunc(p.blocked, func(other *slotLane) bool { return other == l })
 	}
 }
 
@@ -129,6 +134,38 @@ func (p *Pipeline) claim(c *call, claim **wait.Claim, memory *wait.Semaphore, by
 		p.block(c.lane)
 	}
 	return covered
+}
+
+// takeTurn counts a write as under way, or else blocks its lane and returns false.
+func (p *Pipeline) takeTurn(c *call) bool {
+	if c.cost > 0 || p.conn.FromNode {
+		return true
+	}
+	cost := c.requestSize()
+	c.alone = p.writer.IsLight(cost) && c == p.front
+	ok, retryAt := p.writer.Begin(cost, c == p.front, p.now)
+	if ok {
+		c.cost = cost
+		return true
+	}
+	if retryAt != 0 {
+		p.wakeBy(retryAt)
+	}
+	p.wantsTurn = true
+	p.block(c.lane)
+	return false
+}
+
+func (p *Pipeline) endTurn(c *call) {
+	if c.cost == 0 {
+		return
+	}
+	took := p.now - c.started
+	write := throttle.Write{Bytes: c.cost, Took: took, Queued: took, Alone: c.alone && c == p.back, Forwarded: c.lane.Route() != nil}
+	if state := c.State(); state != lane.Held && state != lane.Running && c.ran {
+		write.Queued = c.ranAt - c.started
+	}
+	p.writer.End(write, p.now)
 }
 
 // AwaitRoom is makeRoom for a large reply that needs no call, such as a page of a scan.

@@ -2,12 +2,12 @@ package pipeline
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
+	"github.com/tallow-arcade/picket/internal/server/lane"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -40,56 +40,10 @@ func (p *Pipeline) TakeNote(words [][]byte) [][]byte {
 	return nil
 }
 
-// stopBehind follows the end of a call that had no effect. Its own node has not heard yet,
-// and whatever that sends behind it until then must have none either.
-func (p *Pipeline) stopBehind(c *call) {
-	l := c.lane
-	if c.refusal == forward.ErrBehind || !c.write && !c.sentBehind {
-		return
-	}
-	p.stopped.add(l.key)
-	for behind := c.nextInLane; behind != nil; behind = behind.nextInLane {
-		if behind.sentBehind {
-			behind.refusal = forward.ErrBehind
-			l.fence.Store(true)
-		}
-	}
-}
-
-// stoppedLanes has the keys of the lanes that run nothing until their own node starts them afresh.
-// It may never do so, and they are forgotten once nothing can be on its way any more.
-type stoppedLanes struct {
-	newer, older map[uint64]bool
-	agedAt       time.Duration
-}
-
-// stopLasts is many times as long as a link may be silent.
-const stopLasts = 10 * time.Second
-
-func (s *stoppedLanes) has(key uint64) bool { return s.newer[key] || s.older[key] }
-
-func (s *stoppedLanes) add(key uint64) {
-	if s.newer == nil {
-		s.newer = map[uint64]bool{}
-	}
-	s.newer[key] = true
-}
-
-func (s *stoppedLanes) remove(key uint64) {
-	delete(s.newer, key)
-	delete(s.older, key)
-}
-
-func (s *stoppedLanes) age(now time.Duration) {
-	if now >= s.agedAt+stopLasts {
-		s.newer, s.older, s.agedAt = nil, s.newer, now
-	}
-}
-
 // tellPatience lets the other node give a waiting write up on time, should this one fall silent.
 // It cannot have a deadline of its own, since only the head can tell a stuck chain from a long queue (W7).
 func (p *Pipeline) tellPatience(c *call) {
-	if !c.write || c.stage != inFlight || c.replica == nil {
+	if !c.Writes || c.State() != lane.Running || c.replica == nil {
 		return
 	}
 	const every = forward.PingEvery / 2 // So the link never falls silent while this node runs.
@@ -102,7 +56,7 @@ func (p *Pipeline) tellPatience(c *call) {
 
 // askForCredit waits until the call is the first of its lane, so that all behind a paused call have had no effect.
 func (p *Pipeline) askForCredit(c *call) {
-	if c == c.lane.first && p.paused[c.number] == nil {
+	if c == c.lane.First() && p.paused[c.number] == nil {
 		p.pause(c)
 		p.send(command.AppendInt(nil, int64(c.room)))
 	}
@@ -117,10 +71,10 @@ func (p *Pipeline) pause(c *call) {
 }
 
 // drop ends all of a lane's calls, since none may take effect without those before it.
-func (p *Pipeline) drop(l *lane) {
-	l.fence.Store(true)
-	for l.first != nil {
-		p.finish(l.first, errDropped)
+func (p *Pipeline) drop(l *slotLane) {
+	l.Abandon()
+	for !l.Empty() {
+		p.refuse(l.First(), errDropped)
 	}
 	p.advanceLane(l)
 }
@@ -139,10 +93,10 @@ func (p *Pipeline) linkFull() bool {
 // Any other may wait for a note, or for memory that a paused call holds.
 func (p *Pipeline) movesByItself(bytes int) bool {
 	for _, l := range p.lanes {
-		if l.first == nil || l.first.stage != inFlight {
+		if l.Empty() || l.First().State() != lane.Running {
 			continue
 		}
-		for c := l.first; c != nil; c = c.nextInLane {
+		for c := range l.All() {
 			if bytes -= c.size; bytes <= 0 {
 				return true
 			}

@@ -4,6 +4,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/lane"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -30,14 +31,15 @@ func (p *Pipeline) readAtOnce(c *call, id view.ChainID) bool {
 	}
 	out := p.Buffer()
 	reply := c.readMemory(out)
-	if c.step == answered && isTrouble(reply[len(out):]) { // A call's refusal gets its client's word.
-		c.step = readMemory
+	if c.step != answered {
+		return false
 	}
-	if c.step == answered {
-		p.sample(c)
-		p.Reply(reply)
+	if own := reply[len(out):]; own[0] == '-' {
+		reply = append(out, p.spell(own, false)...)
 	}
-	return c.step == answered
+	p.sample(c)
+	p.Reply(reply)
+	return true
 }
 
 // admitAtOnce gets a read its ticket, if the gate lets it through. It looks at
@@ -90,11 +92,11 @@ func (c *call) stepAfter(reply []byte, state kv.Reading, missed bool) step {
 // A clean read gets it now. A dirty one waits in the replica, and gets it in call.Ready.
 func (p *Pipeline) admit(c *call) {
 	if p.admitAtOnce(c) {
-		c.lane.setStage(c, reported)
+		c.lane.Report(&c.Call, lane.Outcome{State: lane.Admitted})
 		return
 	}
 	// The connection pauses at a hot key (see limits.hot). Another node's does not, since it has other clients to serve.
-	if c != c.lane.first && c.replica.TailStandsStill() && !p.conn.FromNode {
+	if c != c.lane.First() && c.replica.TailStandsStill() && !p.conn.FromNode {
 		p.hot = c.lane
 	}
 	c.asOf = p.readsArrived
@@ -106,13 +108,13 @@ func (p *Pipeline) admit(c *call) {
 func (p *Pipeline) runRead(c *call) bool {
 	switch c.step {
 	case answered:
-		p.finish(c, nil)
+		p.finish(c, lane.Outcome{State: lane.Done})
 	case awaitLease:
 		p.awaitLease(c)
 	case awaitRepair:
 		p.awaitRepair(c)
 	case torn:
-		p.finish(c, errTorn)
+		p.refuse(c, errTorn)
 	case sendPiece:
 		c.step = readLarge
 		if !p.keepOpen(c) {
@@ -149,12 +151,12 @@ func (p *Pipeline) runRead(c *call) bool {
 func (p *Pipeline) awaitLease(c *call) {
 	c.lane.noteTrouble(p.now)
 	if p.now >= p.deadline(c) {
-		p.finish(c, chain.ErrNoLease)
+		p.refuse(c, chain.ErrNoLease)
 		return
 	}
 	c.claim.Release()
 	c.asOf, c.step, c.room = chain.JustNow, readMemory, resp.Small
-	p.start(c)
+	p.resume(c)
 	c.replica.Await(c)
 }
 
@@ -162,7 +164,7 @@ func (p *Pipeline) awaitLease(c *call) {
 func (p *Pipeline) awaitRepair(c *call) {
 	c.lane.noteTrouble(p.now)
 	if p.now+retryPause >= p.deadline(c) {
-		p.finish(c, chain.ErrDamaged)
+		p.refuse(c, chain.ErrDamaged)
 		return
 	}
 	c.claim.Release()

@@ -1,4 +1,5 @@
-package pipeline
+// Package throttle shares the disks' bandwidth among a node's clients, by bounding the writes that they have under way.
+package throttle
 
 import (
 	"sync/atomic"
@@ -40,7 +41,8 @@ type Window struct {
 	sawLate, sawTimely, sawSlowHead atomic.Bool
 }
 
-func newWindow(usual int) *Window {
+// NewWindow returns a window of its usual size.
+func NewWindow(usual int) *Window {
 	w := &Window{Semaphore: wait.NewSemaphore(usual), usual: usual}
 	w.size.Store(int64(usual))
 	return w
@@ -53,18 +55,22 @@ func (w *Window) Size() int { return int(w.size.Load()) }
 // It shrinks as more clients write, so that neither the head's queue nor a round of turns grows with their number.
 func (w *Window) share() int { return min(lightWrite, w.Size()/int(w.writers.Load()+1)) }
 
-// note follows each write.
-func (w *Window) note(c *call, now time.Duration, alone bool) {
-	if took := now - c.started; took > 10*lateAfter || alone && took > lateAfter {
+// Write is a write that has ended.
+type Write struct {
+	Bytes int
+	// Took is how long it took in all. Queued leaves out its wait for the commit, where that is known.
+	Took, Queued time.Duration
+	Alone        bool // it is light, and was all that its client had asked for
+	Forwarded    bool
+}
+
+func (w *Window) note(write Write) {
+	if write.Took > 10*lateAfter || write.Alone && write.Took > lateAfter {
 		w.sawLate.Store(true)
 	}
-	queuedUntil, forwarded := now, c.lane.link != nil
-	if c.stage == reported && c.ran { // here, so its wait for the commit can be left out
-		queuedUntil = c.ranAt
-	}
-	if queuedUntil-c.started <= 10*lateAfter {
+	if write.Queued <= 10*lateAfter {
 		w.sawTimely.Store(true)
-	} else if forwarded {
+	} else if write.Forwarded {
 		w.sawSlowHead.Store(true)
 	}
 }
@@ -90,64 +96,62 @@ func (w *Window) adapt(now time.Duration) {
 	}
 }
 
-// writer is a pipeline's part of the window.
-type writer struct {
-	writing   int         // the bytes of the writes under way
-	window    *wait.Claim // covers them all, once they are more than a share
-	wantsTurn bool        // in this run of the task
+// Writer is one client's part of a window. It is not safe for concurrent use.
+type Writer struct {
+	window  *Window
+	writing int         // the bytes of the writes under way
+	claim   *wait.Claim // covers them all, once they are more than a share
 }
 
-// takeTurn counts a write as under way, or else blocks its lane and returns false.
-func (p *Pipeline) takeTurn(c *call) bool {
-	if c.cost > 0 || p.conn.FromNode {
-		return true
+// NewWriter returns a writer that calls wake when its turn has come.
+func (w *Window) NewWriter(wake func()) Writer { return Writer{window: w, claim: w.NewClaim(wake)} }
+
+// IsLight reports whether a write of this size would need no turn.
+func (w *Writer) IsLight(bytes int) bool { return w.writing == 0 && bytes <= lightWrite }
+
+// Begin counts a write as under way, if it may be. Otherwise the client has joined the window's queue,
+// and should try again when it is woken, or at retryAt if that is not 0.
+//
+// A write that is first in its client's reply queue cannot count on the others to end, since those may be waiting to be first.
+func (w *Writer) Begin(bytes int, first bool, now time.Duration) (ok bool, retryAt time.Duration) {
+	if !w.IsLight(bytes) && !w.cover(w.writing+bytes, now) {
+		if w.writing > 0 && !first {
+			return false, 0
+		}
+		if stuckAt := time.Duration(w.window.movedAt.Load()) + windowStuck; now < stuckAt {
+			return false, stuckAt
+		}
 	}
-	cost := c.requestSize()
-	light := p.writing == 0 && cost <= lightWrite
-	if !light && !p.coverWrites(p.writing+cost, c == p.front) {
-		p.wantsTurn = true
-		p.block(c.lane)
-		return false
+	if w.writing == 0 {
+		w.window.writers.Add(1)
 	}
-	if p.writing == 0 {
-		p.shared.Window.writers.Add(1)
-	}
-	c.cost, c.alone = cost, light && c == p.front
-	p.writing += cost
-	return true
+	w.writing += bytes
+	return true, 0
 }
 
-// coverWrites reports whether the client may have so many bytes under way. If not, it has joined the window's queue.
-// A write that is first in the reply queue cannot count on its client's others to end, since those may be waiting to be first.
-func (p *Pipeline) coverWrites(bytes int, first bool) bool {
-	w := p.shared.Window
-	share, held := w.share(), p.window.Held()
+// cover reports whether the client's share, or a turn that it has had or now gets, comes to so many bytes.
+func (w *Writer) cover(bytes int, now time.Duration) bool {
+	share, held := w.window.share(), w.claim.Held()
 	if bytes <= max(share, held) {
 		return true
 	}
-	if p.window.Take(max(bytes-held, share)) {
-		w.movedAt.Store(int64(p.now))
-		return true
+	turn := w.claim.Take(max(bytes-held, share))
+	if turn {
+		w.window.movedAt.Store(int64(now))
 	}
-	if p.writing > 0 && !first {
-		return false
-	}
-	stuckAt := time.Duration(w.movedAt.Load()) + windowStuck
-	if p.now < stuckAt {
-		p.wakeBy(stuckAt)
-	}
-	return p.now >= stuckAt
+	return turn
 }
 
-func (p *Pipeline) endTurn(c *call) {
-	if c.cost == 0 {
-		return
+// End must follow each write that has begun.
+func (w *Writer) End(write Write, now time.Duration) {
+	w.window.note(write)
+	w.window.adapt(now)
+	w.writing -= write.Bytes
+	if w.writing == 0 {
+		w.window.writers.Add(-1)
 	}
-	w := p.shared.Window
-	w.note(c, p.now, c.alone && c == p.back)
-	w.adapt(p.now)
-	if p.writing -= c.cost; p.writing == 0 {
-		w.writers.Add(-1)
-	}
-	p.window.Keep(p.writing)
+	w.claim.Keep(w.writing)
 }
+
+// Withdraw leaves the window's queue.
+func (w *Writer) Withdraw() { w.claim.Withdraw() }

@@ -1,0 +1,71 @@
+package forward
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// TurnedAway reports whether the error means no effect, and that another node may do better.
+func TurnedAway(err error) bool {
+	_, moved := err.(Moved)
+	return moved || errors.Is(err, chain.ErrElsewhere) || errors.Is(err, ErrUnreachable)
+}
+
+// Detour is what a slot's requests have learned from being turned away. This node's view may
+// stay stale for as long as the manager is down, but the members know better (V3).
+type Detour struct {
+	node   string      // where to try instead
+	within view.Number // a newer view overrules it
+}
+
+// In returns the node to try in place of the view's choice, or "".
+func (d *Detour) In(v *view.View) string {
+	if d.within != v.Number {
+		return ""
+	}
+	return d.node
+}
+
+// Forget ends a detour, which may lead nowhere.
+func (d *Detour) Forget() { d.node = "" }
+
+// Learn follows a request of node self that was turned away at node failed. The next try goes to the head that
+// it was told of, or else to the member after the one that failed, which will serve it or name the head.
+func (d *Detour) Learn(v *view.View, self, failed string, write bool, err error) {
+	nodes := v.Nodes()
+	if len(nodes) == 0 {
+		return
+	}
+	switch head, _ := err.(Moved); {
+	case write && d.within != v.Number && failed != nodes[0]: // The view changed on the way.
+		d.node = nodes[0]
+	case head != "" && string(head) != failed:
+		d.node = string(head)
+	case !write && errors.Is(err, ErrUnreachable) && !v.Names(self):
+		d.node = "" // MemberToRead now avoids the one that failed.
+	default:
+		d.node = nodes[(slices.Index(nodes, failed)+1)%len(nodes)]
+	}
+	d.within = v.Number
+}
+
+// MemberToRead returns a node for the key. It prefers a member that answers, and then one in the zone of node self.
+// Connections start their search at different members.
+func (ls *Links) MemberToRead(key Key, v *view.View, nodes map[string]view.NodeInfo, self string, start int) string {
+	far := ""
+	for i := range v.Members {
+		key.Node = v.Members[(start+i)%len(v.Members)].Node
+		switch {
+		case !ls.Answers(key):
+		case nodes[key.Node].Zone == nodes[self].Zone:
+			return key.Node
+		case far == "":
+			far = key.Node
+		}
+	}
+	return cmp.Or(far, key.Node)
+}
