@@ -55,7 +55,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 			"take those nodes one at a time, since their folders hold other chains too: stop it, move its folder aside, start it again, and wait until it has rejoined those", id, strings.Join(chain.Keepers, ", ")))
 	}
 	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, outcomes: map[command.Serial][]byte{},
-		listed: map[transferName]bool{}, spent: map[transferName]bool{}}
+		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}}
 	for _, key := range erase {
 		if tag := view.TagOf([]byte(key)); tag == nil {
 			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
@@ -178,6 +178,8 @@ type loss struct {
 	listed map[transferName]bool
 	// standing are the halves that the other chains have of those, by their index in Crossings.
 	standing map[int]otherHalf
+	// reported are the transfers that restores of this chain's tags have listed.
+	reported map[transferName]bool
 	// receipts are of the transfers that began there later, and the outcomes of those that it had from others.
 	receipts kv.Batch
 	spent    map[transferName]bool // those transfers
@@ -280,6 +282,7 @@ func (l *loss) surveyFeed(ctx context.Context, other view.ChainID) error {
 	err := l.readFeed(ctx, other, func(effects kv.Batch) error { return l.note(ctx, other, effects, l.since[other]) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.markReported()
 	if l.idle[other] && !l.begun[other] {
 		l.AlsoLost = append(l.AlsoLost, other)
 		slices.Sort(l.AlsoLost)
@@ -377,6 +380,7 @@ func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(ef
 // note takes another chain's next entry, which it may have had before.
 func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, since *command.Excerpt) error {
 	defer since.Apply(effects)
+	l.noteReports(effects)
 	if slot, _, found := command.RestoredSlotIn(effects); found {
 		l.noteRestored(slot)
 	}

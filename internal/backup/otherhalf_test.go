@@ -12,6 +12,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func TestAPlayersListTellsOfEarlierRestores(t *testing.T) {
@@ -109,4 +110,64 @@ func TestALostChainsListTellsOfRestoredPlayers(t *testing.T) {
 	if got := strings.Join(lines, " "); got != "sent+other got+other another sent-later got-later" {
 		t.Errorf("it lists %q", got)
 	}
+}
+
+// The lost chain had the only record of its own player's restore.
+func TestALostChainsListTellsOfItsOwnRestoredPlayers(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	ann, cat, bob := s.on(lost, 0, "coins"), s.on(lost, 1, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(ann, "100"))
+	s.commit(client.NewTxn().Set(cat, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	give := func(id, from, to string) { must(t, s.store.Transfer(ctx, gift(id, from, to, 1))) }
+	give("sent", ann, bob)
+	give("got", bob, ann)
+	give("another", cat, bob)
+	check := s.options()
+	check.DryRun = true
+	_, err = backup.RestoreTag(ctx, check, dir, cat)
+	must(t, err)
+	_, err = backup.RestoreTag(ctx, s.options(), dir, ann)
+	must(t, err)
+	give("sent-later", ann, bob)
+	s.loseChain()
+
+	mended, err := backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+	must(t, err)
+	var lines []string
+	for _, c := range mended.Crossings {
+		lines = append(lines, c.ID+map[bool]string{true: "+same"}[c.SameRestored])
+	}
+	if got := strings.Join(lines, " "); got != "sent+same got+same another sent-later" {
+		t.Errorf("it lists %q", got)
+	}
+}
+
+func TestALostChainSpendsAnIDAgainForEachTagOfASlot(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	bob, mates := s.on(other, 0, "coins"), []string{s.on(lost, 0, "coins")}
+	for n := 0; len(mates) < 4; n++ {
+		if key := fmt.Sprintf("{mate:%d}:coins", n); view.SlotOf([]byte(key)) == view.SlotOf([]byte(mates[0])) {
+			mates = append(mates, key)
+		}
+	}
+	for _, mate := range mates {
+		s.commit(client.NewTxn().Set(mate, "100"))
+	}
+	give := func(senders ...string) {
+		for _, from := range senders {
+			must(t, s.store.Transfer(ctx, gift("shared", from, bob, 1)))
+		}
+	}
+	give(mates[0])
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	give(mates[1:3]...)
+	s.loseChain()
+	_, err = backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+	must(t, err)
+
+	give(mates...)
+	s.expectNumber(bob, 4)
 }

@@ -24,7 +24,7 @@ type step struct {
 	done    chan error
 }
 
-var steps = []action{actInspect, actSeal, actUnseal, actStartOver, actFill, actRestoreTag, actSealTag, actFillTag, actRecall, actDeliver, actSettle, actErase}
+var steps = []action{actInspect, actSeal, actUnseal, actStartOver, actFill, actRestoreTag, actSealTag, actFillTag, actReport, actRecall, actDeliver, actSettle, actErase}
 
 var errNearlyFull = errors.New("nearly full")
 
@@ -78,6 +78,8 @@ func (s *step) isWellFormed() bool {
 	switch s.Action {
 	case actRecall:
 		return s.Backup == ""
+	case actReport:
+		return s.Backup == "" && areReports(s.rows)
 	case actRestoreTag:
 		return s.Backup == "" && len(s.Tag) > 0 && s.RequestID != "" && command.ValidRows(s.rows)
 	case actSettle:
@@ -105,6 +107,8 @@ func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
 
 func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) {
 	switch at := &s.answer.Restoration; {
+	case s.Action == actReport:
+		return s.rows, nil
 	case s.Action == actRecall:
 		s.answer.Outcome, s.answer.Forgotten, err = command.Recall(state, s.Origin, s.Transfer, s.Label, s.rows)
 		return nil, err
@@ -156,7 +160,7 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 		if rows, err = command.FillTag(state, turn, s.Tag, s.RequestID, s.rows, s.Last); err != nil {
 			return nil, err
 		}
-	case s.Extra && !s.Spends && command.HasReceipts(rows) && turn.Format >= format.Nine: // They could replace those of other tags.
+	case s.Extra && !s.Spends && turn.Format >= format.Nine && command.HasReceipts(rows): // They could replace those of other tags.
 		return nil, errors.New("this command is of an earlier release than the cluster's format; run the restore again with the new release")
 	case s.Spends:
 		var err error

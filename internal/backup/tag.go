@@ -69,6 +69,9 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	if options.DryRun {
 		return &h.Mended, nil
 	}
+	if err := h.tolerate(h.report(ctx, c), options); err != nil {
+		return nil, unchanged(err)
+	}
 
 	r := request{Action: actRestoreTag, Chain: id, Tag: tag, RequestID: h.requestID}
 	if err = errTagTooLarge; !sealed && len(rows)+len(tombstone) <= snapshot.MaxChunkBytes {
@@ -92,6 +95,7 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		if _, h.Unlisted = c.replay(ctx, id, at, h.note); h.Unlisted == nil {
 			h.Unlisted = h.readOthers(ctx, s, c)
 		}
+		h.Unlisted = cmp.Or(h.Unlisted, h.report(ctx, c))
 		h.readRuns(ctx, s, options.To.IsZero())
 	}
 	return &h.Mended, nil
@@ -128,6 +132,7 @@ type tagHistory struct {
 	lastBefore command.Serial // the chain's newest transfer at the cut
 	restored   bool
 	others     []otherHalf // one for each crossing
+	reported   int         // how many of those the other chains have been told of
 	later      [][]File
 	runsSince  []uuid.UUID // the slot's restores since the cut, until readRuns has taken them
 

@@ -72,6 +72,8 @@ const (
 	// actStandBy takes the place of that Last one at another member, which takes the steps only if the head has failed amid them.
 	actStandBy action = "stand-by"
 
+	// actReport is followed by Size bytes of reports, which the head logs: see reported.go.
+	actReport action = "report"
 	// actRecall asks a Transfer's away chain for its Outcome, and is followed by the parcel.
 	actRecall action = "recall"
 	// actDeliver runs the away half of a Transfer from a sealed chain to itself, and gets its Outcome.

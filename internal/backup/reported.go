@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// The operator puts right each transfer that the restore of a tag lists. If the tag's chain is then lost, its record of
+// that restore goes with it, and the chain's restore would list the same transfers as new. So before a tag is restored,
+// each listed transfer is reported to the chain of its other half, in whose feed the restore of a lost chain looks (B3).
+
+// reportedKey is never stored. Each removal of a field has one report.
+var reportedKey = []byte{kv.SpaceChain, 'y'}
+
+type report struct {
+	Home   view.ChainID   `json:"home"`
+	Number command.Serial `json:"number"`
+}
+
+// report tells the other chains of the crossings that they have not yet been told of.
+func (h *tagHistory) report(ctx context.Context, c *cluster) error {
+	reports := make([]kv.Batch, c.settings.Chains)
+	for _, other := range h.others[h.reported:] {
+		if id := other.chain(len(reports)); id != h.chain {
+			line, _ := json.Marshal(report{other.name.home, other.name.number})
+			reports[id].Add(kv.Op{Kind: kv.Delete, Key: reportedKey, Field: line})
+		}
+	}
+	h.reported = len(h.others)
+	failures := make([]error, len(reports)) // One chain's trouble must not keep the rest from hearing.
+	err := eachChain(ctx, len(reports), c.Parallel, func(ctx context.Context, id view.ChainID) error {
+		if err := c.sendReports(ctx, id, reports[id]); err != nil {
+			failures[id] = fmt.Errorf("noting them in chain %d, for a later restore of this player's chain: %w", id, err)
+		}
+		return nil
+	})
+	return errors.Join(append(failures, err)...)
+}
+
+func (c *cluster) sendReports(ctx context.Context, id view.ChainID, reports kv.Batch) error {
+	if len(reports) == 0 {
+		return nil
+	}
+	chunks, err := inChunks(reports)
+	for i := 0; err == nil && i < len(chunks); i++ {
+		_, err = c.askHead(ctx, request{Action: actReport, Chain: id}, chunks[i])
+	}
+	if errors.Is(err, errUnknown(actReport)) { // A head of format 8 keeps none, and its cluster is still being upgraded.
+		return nil
+	}
+	return err
+}
+
+func isReport(op kv.Op) bool { return op.Kind == kv.Delete && bytes.Equal(op.Key, reportedKey) }
+
+// areReports checks bytes from outside this process.
+func areReports(rows kv.Batch) bool {
+	if !rows.Valid() {
+		return false
+	}
+	for op := range rows.Ops() {
+		if !isReport(op) {
+			return false
+		}
+	}
+	return true
+}
+
+// noteReports takes an entry of another chain than the lost one. A report may come before its transfer is listed.
+func (l *loss) noteReports(effects kv.Batch) {
+	for op := range effects.Ops() {
+		var r report
+		if !isReport(op) || json.Unmarshal(op.Field, &r) != nil {
+			return
+		}
+		l.mu.Lock()
+		l.reported[transferName{r.Home, r.Number}] = true
+		l.mu.Unlock()
+	}
+}
+
+// markReported needs the lock.
+func (l *loss) markReported() {
+	for i, half := range l.standing {
+		l.Crossings[i].SameRestored = l.reported[half.name]
+	}
+}
