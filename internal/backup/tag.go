@@ -63,14 +63,16 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	if err := h.tolerate(err, options); err != nil {
 		return nil, unchanged(err)
 	}
+	if !options.DryRun {
+		if err := h.tolerate(h.report(ctx, c), options); err != nil {
+			return nil, unchanged(err)
+		}
+	}
 	if h.readRuns(ctx, s, options.To.IsZero()); options.Listed != nil && !sealed {
 		options.Listed(&h.Mended)
 	}
 	if options.DryRun {
 		return &h.Mended, nil
-	}
-	if err := h.tolerate(h.report(ctx, c), options); err != nil {
-		return nil, unchanged(err)
 	}
 
 	r := request{Action: actRestoreTag, Chain: id, Tag: tag, RequestID: h.requestID}

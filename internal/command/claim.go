@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -174,15 +175,19 @@ func (c *claim) keepingSize(u use) int {
 
 // reused returns the error for a request whose ID has been used with other steps.
 func (r receipt) reused() error {
+	err := errReusedRefused
 	switch first := r.first(); {
 	case r.isOfTransfer() && first.is(outcomePending):
 		return errReusedPending
 	case first.is(failure(errOutcomeLost)):
 		return errOutcomeLost
 	case r.applied():
-		return errReusedApplied
+		err = errReusedApplied
 	}
-	return errReusedRefused
+	if len(r.marks()) == 0 {
+		return fmt.Errorf("%w, under an earlier release, and perhaps by another hash tag of this slot", err)
+	}
+	return err
 }
 
 // isRepeat reports whether a request is answered by its ID alone.

@@ -1,6 +1,6 @@
 # A final "sold out" while the unit stayed in stock
 
-Scripts: `known_false_sold_out`, `economy_claim_refused_in_failover`. **Partly fixed.**
+Scripts: `known_false_sold_out`, `economy_claim_refused_in_failover`. **Fixed**, but for a limit that has no fix.
 
 - **Found by** the project's own documents, and then shown by independent testing.
 - **How it showed.** A claimant who could not pay held the last unit, with the drop as home. One who could, with the player as home, was refused for lack of stock.
@@ -14,6 +14,10 @@ Scripts: `known_false_sold_out`, `economy_claim_refused_in_failover`. **Partly f
   Nor can it end in TRYAGAIN, as the take does, for that says that the same ID may run again. The claim has by then taken its coins. In one history nobody has asked after it. In another, any replica has
   answered `OUTCOME` with PENDING, which promises DONE or a refusal with no further request. A read leaves no trace, so the head cannot tell them apart, and must keep that promise in both.
   So the answer is final for the ID, is true, and tells the caller that a new one may do better.
+
+  From format 9 that answer has its own word, `HELD`, so a caller need not read its text to tell it from "sold out". It ends with `(TXN step N)`, because that is how the released Go client
+  knows that an error which it has never heard of is final: without it, a claim that had waited through an `INDOUBT` would stay in doubt for good. That client reports `ErrInvalid`, and the new one `ErrHeld`, which is an `ErrRefused` too.
+  Until `picket upgrade` the word stays `REFUSED`. A second word after `REFUSED` would have broken nothing, but a caller that goes by the first word would still have said "sold out".
 
   The length of the wait is a choice, and any leaves this case. The short one stays where the long one would have swaps that block each other end in INDOUBT,
   or let 64 claims hold up all other transfers between two whole chains because a third is failing.

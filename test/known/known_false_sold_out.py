@@ -1,5 +1,6 @@
 """The last unit of a drop is held by a claimant who cannot pay, and whose chain is paused for 18 s. A player who can pay
-claims it from their own home. That claim waits only 15 s, and is refused for good. The unit then comes back, unsold.
+claims it from their own home. That claim waits only 15 s, and ends in HELD. The unit then comes back, unsold.
+That is a limit of docs/promises.md.
 In the control nothing is paused."""
 from lib import *
 

@@ -95,7 +95,7 @@ func (r *run) open(d Drill) (err error) {
 		leeway = r.leases(2)
 	}
 	r.probe, err = history.Start(r.ctx, history.Config{
-		Seeds: r.cluster.NodeAddrs(), Network: transport.TCP{}, Run: "drill", Pace: r.probePace(), Leeway: leeway, Follows: d.follows,
+		Seeds: r.cluster.NodeAddrs(), Network: transport.TCP{}, Run: "drill", Pace: r.probePace(), Leeway: leeway, Follows: d.follows, SharesIDs: true,
 	})
 	if err != nil {
 		return err
