@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/lineage"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -60,22 +61,11 @@ func (h holders) Others(id view.ChainID) []string {
 
 // heeds reports whether to take a node's keys or entries. A position from before a fork may name two entries (M5), and only a member's is of this history.
 func (h holders) heeds(node string, id view.ChainID, at view.Position) bool {
-	return at.Seq == 0 || at.View >= h.Map().Chains[id].Forked || h.View(id).Names(node)
+	past := h.Past(id)
+	return !past.Ambiguous(at) || h.View(id).Names(node)
 }
 
-// Gaps adds one for what the map cannot know: a peer's log from a later view may have gone on without this one (C7).
-// Another stands for the views whose copies are in doubt.
-func (h holders) Gaps(id view.ChainID) []view.Gap {
-	a := &h.Map().Chains[id]
-	return append(slices.Clip(a.Gaps), view.Gap{Until: max(a.View.Number, h.store.Chain(id).Tip().View) + 1}, view.Gap{Until: doubtsBefore(a)})
-}
-
-func doubtsBefore(a *view.Assignment) view.Number { return max(a.Forked, view.ForgottenBefore(a.Gaps)) }
-
-func (h holders) OnlyDoubted(id view.ChainID, own, members view.Position) bool {
-	a := &h.Map().Chains[id]
-	return own.View < doubtsBefore(a) && !view.InGap(a.Gaps, own) && doubtsBefore(a) <= members.View && members.View <= a.View.Number
-}
+func (h holders) Past(id view.ChainID) lineage.Past { return lineage.PastOf(&h.Map().Chains[id]) }
 
 func (h holders) Ask(ctx context.Context, node string, need store.Need) (supply store.Supply, err error) {
 	conn, err := h.cluster.mesh.Dial(ctx, node, transport.Supply)

@@ -29,11 +29,4 @@ func TestAChainAsksEveryNodeButTakesNoKeysFromBeforeAFork(t *testing.T) { // D2
 	if got := [3]bool{h.heeds("drained", 0, before), h.heeds("drained", 0, after), h.heeds("member", 0, before)}; got != [3]bool{false, true, true} {
 		t.Errorf("it heeds %v", got)
 	}
-	unmapped := view.Position{View: 8, Seq: 9}
-	if got := [4]bool{h.OnlyDoubted(0, before, after), h.OnlyDoubted(0, after, after), h.OnlyDoubted(0, before, before), h.OnlyDoubted(0, before, unmapped)}; got != [4]bool{true} {
-		t.Errorf("only in doubt: %v", got)
-	}
-	if !slices.ContainsFunc(h.Gaps(0), func(g view.Gap) bool { return g.Holds(before) && !g.Holds(after) }) {
-		t.Error("a log from after the fork would pass for having all of one from before it")
-	}
 }

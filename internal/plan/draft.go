@@ -56,7 +56,7 @@ func (c *draft) readMembers() {
 		// A view is issued after its members have started. So another incarnation
 		// that knows this view is a later one, however long its report was delayed.
 		t := c.testimonyOf(m.node)
-		m.gone = m.node.Lost || t != nil && t.Incarnation != m.Incarnation
+		m.gone = m.node.Lost || t != nil && t.Incarnation != m.Incarnation || c.restartedDamaged(&m)
 		if !m.gone && m.node.reached {
 			m.says = t
 		}

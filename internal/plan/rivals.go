@@ -111,6 +111,13 @@ func (c *draft) reviewRivals() {
 	}
 }
 
+// restartedDamaged reports whether a member's node has found its log damaged since the member joined (D4).
+// Only a process that started after the member did can have entries of the member's views, however long its report was delayed.
+func (c *draft) restartedDamaged(m *member) bool {
+	h := m.node.heard
+	return h != nil && slices.Contains(h.report.Damaged, c.View.Chain) && h.report.Tips[c.View.Chain].View >= m.Since
+}
+
 // logEnd returns where the node last said that its log ends, if it has.
 func (c *draft) logEnd(n *node) (end view.Position) {
 	if t := c.lastWordOf(n); t != nil && t.Log != nil {
@@ -130,8 +137,8 @@ func (c *draft) isRival(n *node) bool {
 		return t.Diverged
 	case t != nil || !n.reached:
 	case slices.Contains(n.heard.report.Damaged, c.View.Chain):
-		// Such a log cannot show which of its entries committed, nor set them aside.
-		return view.InGap(c.Gaps, n.heard.report.Tips[c.View.Chain])
+		sure, tells := n.heard.report.Sure[c.View.Chain]
+		return view.InGap(c.Gaps, n.heard.report.Tips[c.View.Chain]) && (!tells || view.InGap(c.Gaps, sure))
 	case !slices.Contains(n.heard.report.Stored, c.View.Chain):
 		return false // Its folder has been moved aside.
 	}

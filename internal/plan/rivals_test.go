@@ -138,6 +138,25 @@ func TestC5ADamagedLogThatEndsInAGapHaltsItsChain(t *testing.T) {
 	}
 }
 
+func TestC5ADamagedLogHaltsItsChainOnlyForWhatItKnowsToHaveCommitted(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	number := c.state.Chains[0].View.Number
+	c.do("kill", []string{"e"})
+	c.do("restart", []string{"a", "b", "c", "d"})
+	c.run(2 * time.Second)
+	c.do("lost", []string{"e"})
+	c.run(time.Second)
+	for _, sure := range []view.Seq{100, 101} {
+		only := []view.ChainID{0}
+		c.seen.Hear(&view.NodeReport{Node: c.byName["e"].info, Stored: only, Damaged: only,
+			Tips: map[view.ChainID]view.Position{0: {View: number, Seq: 102}}, Sure: map[view.ChainID]view.Position{0: {View: number, Seq: sure}}}, c.now)
+		c.run(2 * step)
+		if halted := c.state.Map().Chains[0].Halted; halted != (sure > 100) {
+			t.Errorf("the chain went on from entry 100, and a damaged log is sure of %d: halted is %t", sure, halted)
+		}
+	}
+}
+
 func TestM5ConsentIsAskedUnlessTheNewestViewHasAllItsCopies(t *testing.T) {
 	for _, test := range []struct {
 		name       string

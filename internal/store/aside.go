@@ -23,7 +23,10 @@ func (c *Chain) Tip() view.Position { return c.log.Tip() }
 
 // SetAside keeps entries that are about to be destroyed, and may have been acknowledged (C7).
 // It returns once they are on disk, as text for an operator. Nothing reads them again.
-func (c *Chain) SetAside(entries []kv.Entry) error {
+func (c *Chain) SetAside(entries []kv.Entry) error { return c.setAside(entries, nil) }
+
+// setAside also lists the numbers of the entries that go unread, since damage has taken them.
+func (c *Chain) setAside(entries []kv.Entry, unread []view.Seq) error {
 	verbs := map[kv.Kind]string{kv.Put: "put", kv.Delete: "delete", kv.Clear: "clear", kv.Forget: "forget"}
 	var text []byte
 	for _, e := range entries {
@@ -32,8 +35,15 @@ func (c *Chain) SetAside(entries []kv.Entry) error {
 			text = fmt.Appendf(text, "\t%s %q %q %q\n", verbs[op.Kind], op.Key, op.Field, op.Value)
 		}
 	}
+	for _, seq := range unread {
+		text = fmt.Appendf(text, "lost-entry %d\n", seq)
+	}
+	name := fmt.Sprintf("chain-%d-lost-entries-to-%v.txt", c.id, c.Tip())
+	if len(entries) > 0 {
+		name = fmt.Sprintf("chain-%d-entries-%v-to-%v.txt", c.id, entries[0].Position, entries[len(entries)-1].Position)
+	}
 	o := c.store.opts
-	path := o.path(asideDir, fmt.Sprintf("chain-%d-entries-%v-to-%v.txt", c.id, entries[0].Position, entries[len(entries)-1].Position))
+	path := o.path(asideDir, name)
 	if err := disk.MakeDir(o.FS, o.path(asideDir)); err != nil {
 		return c.store.explain(err)
 	}

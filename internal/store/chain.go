@@ -42,6 +42,7 @@ type Chain struct {
 
 	log  *wal.Chain
 	feed *feed.Chain
+	sure view.Position // see Sure
 
 	// writing is held by whoever changes the chain's tables, or needs them to stand still. It comes before mu.
 	writing    sync.Mutex
@@ -127,6 +128,7 @@ func (c *Chain) replay(flushed disk.Checkpoint) error {
 	c.startAt(flushed)
 	c.writing.Unlock()
 	if c.Lacking() {
+		c.sure = c.damagedCopy(flushed).Sure()
 		return nil
 	}
 	for c.applied.Seq < c.log.Applied() {

@@ -25,6 +25,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/lineage"
 	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -42,12 +43,15 @@ func (g group) Holders(view.ChainID) (names []string) {
 	return names
 }
 
-func (g group) View(id view.ChainID) *view.View {
-	v := &view.View{Chain: id, Number: 1}
+func (g group) Past(id view.ChainID) lineage.Past { return g.pastIn(id, 1) }
+
+// pastIn is the past of a chain whose members have all joined in its newest view.
+func (g group) pastIn(id view.ChainID, number view.Number, gaps ...view.Gap) lineage.Past {
+	a := view.Assignment{View: view.View{Chain: id, Number: number}, Gaps: gaps}
 	for _, name := range g.Holders(id) {
-		v.Members = append(v.Members, view.Member{Node: name})
+		a.View.Members = append(a.View.Members, view.Member{Node: name, Since: number})
 	}
-	return v
+	return lineage.PastOf(&a)
 }
 
 func (g group) Ask(_ context.Context, node string, need Need) (Supply, error) {
@@ -56,10 +60,6 @@ func (g group) Ask(_ context.Context, node string, need Need) (Supply, error) {
 }
 
 func (group) Others(view.ChainID) []string { return nil }
-
-func (group) Gaps(view.ChainID) []view.Gap { return nil }
-
-func (group) OnlyDoubted(view.ChainID, view.Position, view.Position) bool { return false }
 
 func (group) LogMended(view.ChainID) {}
 
@@ -368,26 +368,12 @@ type restarted struct {
 	gap view.Gap
 }
 
-func (r restarted) Gaps(view.ChainID) []view.Gap { return []view.Gap{r.gap} }
-
-func (r restarted) View(id view.ChainID) *view.View {
-	v := r.group.View(id)
-	v.Number = r.gap.Until
-	return v
-}
+func (r restarted) Past(id view.ChainID) lineage.Past { return r.pastIn(id, r.gap.Until, r.gap) }
 
 // The chain went on from the first entry while this store was thought lost. Its log now ends higher, but lacks the rest.
 func TestALogIsNotCutBackOnTheWordOfAnotherHistory(t *testing.T) {
 	log := []kv.Entry{entry(1), entry(2, put("db", "", noise(2, 100))), entry(3, put("dc", "", noise(3, 100)))}
-	disk := vfs.NewMem()
-	s := open(t, testOptions(disk))
-	for _, e := range log {
-		must(t, s.append(1, e))
-	}
-	must(t, s.Close())
-	flipIn(disk, filesUnder(t, disk, "node/data/log")[0], noise(2, 32))
-	s = open(t, testOptions(disk))
-	defer s.Close()
+	s := withSpoiltLog(t, log, 2, 2)
 
 	marker := entry(2)
 	marker.View = 2

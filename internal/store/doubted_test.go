@@ -11,13 +11,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// doubting is a group whose chain has forgotten the gaps before its view (C7).
-type doubting struct{ restarted }
-
-func (d doubting) OnlyDoubted(_ view.ChainID, own, members view.Position) bool {
-	return d.gap.Holds(own) && members.View >= d.gap.Until
-}
-
 func TestACopyInDoubtWhoseLogLacksAnEntryIsSetAside(t *testing.T) { // C7, D4
 	log := []kv.Entry{entry(1, put("da", "", []byte("flushed"))), entry(2, put("db", "", noise(2, 100))), entry(3, put("dc", "", []byte("logged")))}
 	fs := vfs.NewMem()
@@ -34,7 +27,7 @@ func TestACopyInDoubtWhoseLogLacksAnEntryIsSetAside(t *testing.T) { // C7, D4
 	marker := entry(2)
 	marker.View = 2
 	member := storeWith(t, []kv.Entry{log[0], marker})
-	peers := doubting{restarted{group{storeWith(t, log[:1])}, view.Gap{Until: 2}}}
+	peers := restarted{group{storeWith(t, log[:1])}, view.Gap{Until: 2, GivenUp: true, Forgot: 2}}
 	if s.tryMend(peers) == nil || len(s.Aside()) > 0 {
 		t.Fatal("it gave way, though no member has gone on")
 	}

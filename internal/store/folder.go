@@ -23,6 +23,7 @@ const (
 	dataDir      = "data"    // holds the following, so that one rename takes them all
 	labelFile    = "cluster.json"
 	ballastFile  = "ballast"
+	reachDir     = "reach" // holds where each log ended that was cut for damage
 	stateDir     = "state"
 	blobDir      = "blobs"
 	feedDir      = "feed"

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/lineage"
 	"github.com/tallow-arcade/picket/internal/store/blob"
-	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/record"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -23,16 +23,12 @@ import (
 
 // Peers are the other nodes, as Mend needs them.
 type Peers interface {
-	// View returns the chain's newest view.
-	View(view.ChainID) *view.View
-	// Holders lists the other nodes that this view names, that are copying the chain, or that still have a copy of it.
+	// Past returns what the newest map says of the chain.
+	Past(view.ChainID) lineage.Past
+	// Holders lists the other nodes that its newest view names, that are copying the chain, or that still have a copy of it.
 	Holders(view.ChainID) []string
 	// Others lists the rest of the nodes that may have a copy, and would not say so. They are asked last.
 	Others(view.ChainID) []string
-	// Gaps returns the spans of entries that the chain has gone on without (C5).
-	Gaps(view.ChainID) []view.Gap
-	// OnlyDoubted reports whether nothing parts a log from a member's but that it is in doubt (C7). They end at those positions.
-	OnlyDoubted(id view.ChainID, own, members view.Position) bool
 	// Ask returns what that node's Store.Supply does.
 	Ask(ctx context.Context, node string, need Need) (Supply, error)
 	// LogMended says that a chain is no longer Lacking.
@@ -137,7 +133,6 @@ type mending struct {
 	peers   Peers
 	giveWay <-chan struct{}
 	holders []string // those that have not failed to answer
-	absent  int      // how many have
 	others  []string // those that are to be asked once the holders do not suffice
 	fetched bool     // some value
 	filled  bool     // some hole or gap
@@ -153,11 +148,7 @@ func (m *mending) mend() error {
 		m.store.blobs.NoteLost(true)
 	}
 	if m.Lacking() {
-		err := m.mendLog()
-		if err != nil && m.isOnlyDoubted() {
-			err = m.setAllAside()
-		}
-		if err != nil {
+		if err := m.mendLog(); err != nil {
 			return fmt.Errorf("chain %d: %w", m.id, err)
 		}
 		m.mended("its log")
@@ -240,7 +231,7 @@ func (m *mending) askEach(nodes []string, need Need, use func(Supply) bool) bool
 	for _, node := range nodes {
 		supply, err := m.peers.Ask(m.ctx, node, need)
 		if supply.from = node; err != nil || !supply.Puts.Valid() {
-			m.holders, m.absent = slices.DeleteFunc(m.holders, func(n string) bool { return n == node }), m.absent+1
+			m.holders = slices.DeleteFunc(m.holders, func(n string) bool { return n == node })
 		} else if use(supply) {
 			return true
 		} else if !supply.Keys.IsEmpty() && supply.At.Seq == 0 && supply.Tip.Seq == 0 { // It has no copy, so to ask it for each further key would only take time.
@@ -554,138 +545,4 @@ func (c *Chain) afterFill() {
 	if c.completeButForHoles && len(c.store.engine.Holes(c.id)) == 0 {
 		c.complete.Store(true)
 	}
-}
-
-// mendLog makes the log whole from the checkpoint to its tip (D4). It works back from the tip,
-// since each entry names the one before it, and so says which of two with one number is meant.
-func (m *mending) mendLog() error {
-	m.writing.Lock()
-	checkpoint := m.checkpoint
-	m.writing.Unlock()
-	var entries []kv.Entry
-	want := m.log.Tip()
-	// The tables may show that there were entries after the tip. Any longer log has those, since they had committed.
-	if want.Seq < checkpoint.Committed && !m.askAround(Need{Last: view.Position{Seq: checkpoint.Committed}}, func(supply Supply) bool {
-		want = supply.Tip
-		return m.outdoneBy(supply, checkpoint) && want != m.log.Tip()
-	}) {
-		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
-	}
-	// The other nodes may supply entries, but have no say in whether to do without one.
-	outsiders := &mending{Chain: m.Chain, ctx: m.ctx, peers: m.peers, others: m.peers.Others(m.id)}
-	for want.Seq > checkpoint.Seq {
-		var others []Supply
-		need, take := Need{Last: want, After: checkpoint.Seq}, func(supply Supply) bool {
-			entries, others = append(entries, supply.Entries...), append(others, supply)
-			return len(supply.Entries) > 0
-		}
-		if e, found := m.log.Find(want.Seq); found && e.Position == want {
-			entries = append(entries, e)
-		} else if !m.askAround(need, take) {
-			if err := m.doWithout(want, checkpoint, others); err == nil || !outsiders.askAround(need, take) {
-				return err
-			}
-		}
-		want = entries[len(entries)-1].Prev()
-	}
-	if slices.Reverse(entries); want != checkpoint.Position {
-		entries = nil // A lost record had replaced them all, with entries that have since committed.
-	}
-	m.continueWith(checkpoint, entries)
-	return nil
-}
-
-// doWithout cuts the log back to before its damage, if that can lose no write. others are the answers of the holders that lack the entry.
-func (m *mending) doWithout(entry view.Position, checkpoint disk.Checkpoint, others []Supply) error {
-	// An entry commits only once every member of its view has it. This is for one that none of the others has.
-	newest := m.peers.View(m.id)
-	uncommitted := func(entry view.Position) bool {
-		return entry.Seq > m.log.Committed() && entry.View == newest.Number && m.absent == 0 &&
-			!slices.ContainsFunc(others, func(s Supply) bool { return s.Lacking }) &&
-			slices.ContainsFunc(others, func(s Supply) bool { return s.Tip.Seq > 0 && newest.Names(s.from) })
-	}
-	outdone := slices.ContainsFunc(others, func(s Supply) bool { return m.outdoneBy(s, checkpoint) })
-	if !outdone && len(others) > 0 { // This log may end higher than all the others only by writes that were still in flight.
-		highest := slices.MaxFunc(others, func(a, b Supply) int { return a.Tip.Compare(b.Tip) }).Tip
-		outdone = highest.View == m.log.Tip().View && highest.Seq >= max(entry.Seq, checkpoint.Committed) &&
-			uncommitted(view.Position{View: highest.View, Seq: highest.Seq + 1})
-	}
-	if !outdone && !uncommitted(entry) {
-		return fmt.Errorf("the log lacks entry %v", entry)
-	}
-	kept, err := m.log.After(checkpoint.Position, entry.Seq-1, int(m.store.opts.LogBytes))
-	if errors.Is(err, ErrDamaged) {
-		kept = nil
-	} else {
-		m.store.check(err)
-	}
-	end := checkpoint.Seq + view.Seq(len(kept))
-	if end < checkpoint.Committed && !outdone {
-		return fmt.Errorf("the log lacks entries up to %d", checkpoint.Committed)
-	}
-	if end < checkpoint.Committed && m.hasWhatIsWanted(others) || m.logHasWhatIsWanted(others) {
-		return errors.New("this copy lacks entries for good, but is kept while another node may need a value from it")
-	}
-	if err := m.setAsideAfter(end, others); err != nil {
-		return err
-	}
-	if end >= checkpoint.Committed {
-		m.continueWith(checkpoint, kept)
-		return nil
-	}
-	// The tables have some of the lost entries' effects, and so are no state at all without them.
-	m.store.check(m.Drop())
-	m.log.SetMended()
-	return nil
-}
-
-// hasWhatIsWanted reports whether one of the others may be short of a value that this copy has (D6).
-func (m *mending) hasWhatIsWanted(others []Supply) bool {
-	held := m.heldValues()
-	return slices.ContainsFunc(others, func(s Supply) bool {
-		return s.Searching || slices.ContainsFunc(s.Wanted, func(op kv.Op) bool { return held(op.Key, op.Field, op.Value) != nil })
-	})
-}
-
-// logHasWhatIsWanted is hasWhatIsWanted for the log alone. A peer takes a value from there only by its hash (D3).
-func (m *mending) logHasWhatIsWanted(others []Supply) bool {
-	logged := sync.OnceValue(m.unappliedValues)
-	isLogged := func(op kv.Op) bool {
-		ref := blob.Ref(op.Value)
-		return blob.IsRef(ref) && ref.Identifies() && slices.ContainsFunc(logged()[place{string(op.Key), string(op.Field)}], ref.Matches)
-	}
-	return slices.ContainsFunc(others, func(s Supply) bool {
-		return s.Searching && len(logged()) > 0 || slices.ContainsFunc(s.Wanted, isLogged)
-	})
-}
-
-// setAsideAfter keeps what can be read of the log's later entries, as far as no other log reaches them (C7).
-// They were never acknowledged, unless those nodes are on old disks, and nothing here can tell that.
-func (m *mending) setAsideAfter(end view.Seq, others []Supply) error {
-	var entries []kv.Entry
-	for seq := end + 1; seq <= m.log.Tip().Seq; seq++ {
-		e, found := m.log.Find(seq)
-		if found && len(e.Effects) > 0 && !slices.ContainsFunc(others, func(s Supply) bool { return s.Tip.Compare(e.Position) >= 0 }) {
-			entries = append(entries, e)
-		}
-	}
-	if len(entries) == 0 {
-		return nil
-	}
-	return m.SetAside(entries)
-}
-
-// outdoneBy reports whether the peer's log has every committed entry of this one. A whole log that
-// ranks at least as high does (C3), unless it went on without the end of this one (C5).
-func (m *mending) outdoneBy(peer Supply, checkpoint disk.Checkpoint) bool {
-	tip := m.log.Tip()
-	parted := slices.ContainsFunc(m.peers.Gaps(m.id), func(g view.Gap) bool { return g.Holds(tip) && !g.Holds(peer.Tip) })
-	return !peer.Lacking && !parted && peer.Tip.Compare(tip) >= 0 && peer.Tip.Seq >= checkpoint.Committed
-}
-
-// continueWith makes the entries all that follows the checkpoint.
-func (m *mending) continueWith(checkpoint disk.Checkpoint, entries []kv.Entry) {
-	m.log.Mend(checkpoint.Position, entries)
-	m.applyLogged(entries, checkpoint)
-	m.log.SetMended()
 }

@@ -40,6 +40,9 @@ type Supply struct {
 	Entries []kv.Entry
 	Tip     view.Position
 	Lacking bool
+	// Committed and Reach are those of lineage.Peer. The release before format 9 leaves them out, and passes over them.
+	Committed view.Seq
+	Reach     view.Position
 	// If there are no Entries, Wanted has the references of the peer's bad values. Searching says that it has yet to find them all.
 	Wanted    []kv.Op
 	Searching bool
@@ -138,6 +141,7 @@ func (c *Chain) supplyEntries(need Need) Supply {
 		supply.Entries, want, size = append(supply.Entries, e), e.Prev(), size+e.Size()
 	}
 	if len(supply.Entries) == 0 {
+		supply.Committed, supply.Reach = c.testimony()
 		supply.Searching = c.store.damage.unlocated.Load()
 		for _, v := range c.badValues() {
 			supply.Wanted = append(supply.Wanted, kv.Op{Key: v.key, Field: v.field, Value: v.ref})

@@ -47,6 +47,8 @@ type NodeReport struct {
 	Stored  []ChainID            `json:"stored,omitempty"`
 	Damaged []ChainID            `json:"damaged,omitempty"`
 	Tips    map[ChainID]Position `json:"tips,omitempty"`
+	// Sure says how far each damaged log is known to have committed (C5). The release before format 9 leaves it out, and passes over it.
+	Sure map[ChainID]Position `json:"sure,omitempty"`
 }
 
 // MapSummary is what a node keeps of the map on its disk, for the day when
