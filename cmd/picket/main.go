@@ -18,6 +18,7 @@ type commands struct {
 	Status   statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`
 	Settings settingsCommand `cmd:"" help:"Print the cluster's settings, or change them."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Start to use a new release's formats, once every process runs it."`
+	Clock    clockCommands   `cmd:"" help:"Accept a time of day that the cluster doubts."`
 	Backup   backupCommand   `cmd:"" help:"Copy the cluster as of one instant to a folder or S3, while it serves."`
 	Archive  archiveCommand  `cmd:"" help:"Keep adding every change to a backup, so that any of its cuts can be restored."`
 	Restore  restoreCommand  `cmd:"" help:"Fill a new cluster from a backup, or put back one chain or one player."`

@@ -17,6 +17,7 @@ var audited = map[action]string{
 	actSealTag:    "restore-tag",
 	actUnseal:     "unseal",
 	actErase:      "erase",
+	actAcceptTime: "accept-time",
 	actSeal:       "restore",
 	actDigest:     "verify",
 	actDisown:     "disown",

@@ -16,6 +16,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
+	"github.com/tallow-arcade/picket/internal/timeofday"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -39,7 +40,8 @@ type Replica interface {
 
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
 // Snapshots go out at the given pace.
-func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.Stream, logger *slog.Logger, managers []string, replicaOf func(view.ChainID) Replica) error {
+func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.Stream, logger *slog.Logger, managers []string,
+	clock *timeofday.Clock, replicaOf func(view.ChainID) Replica) error {
 	var staged stagedTag
 	defer staged.drop()
 	for {
@@ -60,6 +62,8 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 		switch replica := replicaOf(r.Chain); {
 		case r.Action == actPurge:
 			answer.Purge, err = purge(ctx, conn, disk, replicaOf)
+		case r.Action == actAcceptTime:
+			err = acceptTime(clock, r)
 		case r.Action == actManagers:
 			answer.Managers = managers
 		case r.Action == actHeads:

@@ -39,7 +39,7 @@ func (r *Replica) takeUpDuties() {
 }
 
 // mayDoDuties keeps the head from acting on a time that no other clock has vouched for (E1), or on half a backup.
-func (r *Replica) mayDoDuties() bool { return r.clock.agreed && !r.sealed }
+func (r *Replica) mayDoDuties() bool { return r.clock.Read().IsTrusted() && !r.sealed }
 
 // doDuties gives each duty one entry at a time, so that clients' writes never queue behind much of its work.
 func (r *Replica) doDuties() {
@@ -68,8 +68,8 @@ func (r *Replica) doDuties() {
 // turn describes the entry that the head would make now.
 func (r *Replica) turn() kv.Turn {
 	next := view.Position{View: r.view.Number, Seq: r.log.last().Seq + 1}
-	return kv.Turn{Position: next, Time: r.gate.ChainTime(r.now), Steady: r.now, Budget: &r.budget, Format: r.settings.Format,
-		LoneClock: !r.clock.reliable(), TimeUnknown: r.timeUnknown(), Latest: r.latestTime()}
+	at, doubt := r.clock.Read().At(r.now)
+	return kv.Turn{Position: next, Time: at, Doubt: doubt, Steady: r.now, Budget: &r.budget, Format: r.settings.Format}
 }
 
 // clientsTurn also says whether a duty has work left, and whether a disk is nearly full.

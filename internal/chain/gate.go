@@ -31,10 +31,6 @@ type Gate struct {
 	// currentAsOf is a time such that all that commits before it is applied here. In a standstill it is in the future.
 	currentAsOf atomic.Int64
 
-	clockOffset               atomic.Int64 // see ChainTime
-	clockAgreed, clockDoubted atomic.Bool
-	clockUnconfirmed          atomic.Bool
-	timeUnknown               atomic.Bool
 	// dirtyReads counts those since the last question, for the tail to decide on a standstill.
 	dirtyReads      atomic.Uint32
 	tailStandsStill atomic.Bool

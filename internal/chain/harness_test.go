@@ -10,6 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/duty"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/timeofday"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -69,6 +70,7 @@ func (w *world) wait(d time.Duration) {
 		w.now += chain.TickEvery
 		for _, n := range w.nodes {
 			if !n.paused {
+				n.tickClock()
 				n.Tick(w.now)
 			}
 		}
@@ -101,6 +103,7 @@ type node struct {
 	outOfRoom bool
 	damaged   bool
 	skew      time.Duration // of its time of day
+	clock     *timeofday.Clock
 
 	log     []kv.Entry // what is synced; the first entry has Seq floor+1
 	saved   []kv.Entry // an earlier log
@@ -113,9 +116,10 @@ func (n *node) wipe() { n.log, n.floor, n.applied, n.state = nil, 0, view.Positi
 
 func (n *node) start() {
 	n.pending = slices.DeleteFunc(n.pending, func(s step) bool { return s.on == n })
-	n.paused = false
+	n.paused, n.clock = false, new(timeofday.Clock)
+	n.tickClock()
 	n.Replica = chain.New(chain.Config{
-		Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now, Learners: &n.learners,
+		Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now, Learners: &n.learners, Clock: n.clock,
 		Applied: n.applied, Unapplied: n.log[n.applied.Seq-n.floor:],
 		Duties: func() []chain.Duty { return duty.All(n.Settings, new(duty.Pacer), duty.InMemory) },
 	}, n)
@@ -254,8 +258,8 @@ func (n *node) NewIncarnation() view.Incarnation {
 	return n.incarnations
 }
 
-func (n *node) ClockOffset() time.Duration {
-	return time.Duration(n.settings.Created.UnixNano()) + n.clockJump + n.skew
+func (n *node) tickClock() {
+	n.clock.Tick(n.now, time.Duration(n.settings.Created.UnixNano())+n.now+n.clockJump+n.skew)
 }
 
 // request is a client's command, as a chain.Write or a chain.Read.
@@ -315,9 +319,7 @@ func (r *request) Ready(ticket chain.Ticket, err error) {
 	})
 }
 
-func (r *request) ChainTime() kv.Timestamp { return r.at.Gate().ChainTime(r.at.now) }
-func (r *request) LoneClock() bool         { return r.at.Gate().LoneClock() }
-func (r *request) TimeUnknown() bool       { return r.at.Gate().TimeUnknown() }
+func (r *request) TimeOfDay() (kv.Timestamp, kv.Doubt) { return r.at.clock.Read().At(r.at.now) }
 
 func (r *request) answer(ticket chain.Ticket) bool {
 	r.reply = r.Read(r.at.state, r, command.RESP2, nil)

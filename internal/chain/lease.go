@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/timeofday"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -55,7 +56,6 @@ type contact struct {
 	nearlyFull    bool
 	exhausted     bool
 	cold          bool
-	clock         clockReading
 	refused       bool // its node has refused a connection since it last answered
 }
 
@@ -108,8 +108,8 @@ func (r *Replica) askForPromises() {
 		return
 	}
 	ask := Message{Kind: Ask, ID: r.beats, Asked: r.now, Lease: r.settings.Lease}
-	if len(r.view.Members) < clocksNeeded { // E1
-		ask.TimeOfDay = r.now + r.host.ClockOffset()
+	if len(r.view.Members) < timeofday.ClocksNeeded { // E1
+		ask.TimeOfDay = r.clock.Read().Tell(r.now).TimeOfDay
 	}
 	for i := range r.mates {
 		r.send(&r.mates[i], ask)
@@ -118,11 +118,13 @@ func (r *Replica) askForPromises() {
 
 // onAsk promises only to a member of the newest view (L1), and for as long as that one asks (L7).
 func (r *Replica) onAsk(from string, sender *mate, m *Message) {
-	r.noteAskersClock(m)
+	if m.TimeOfDay != 0 { // A sole member asks nobody, so it hears no other clock than its learners'.
+		r.clock.Overhear(from, m.TimeOfDay, r.now)
+	}
+	word := r.clock.Read().Tell(r.now)
 	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, Lease: m.Lease, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), Exhausted: r.host.Exhausted(),
-		TimeOfDay: r.now + r.host.ClockOffset()}
+		TimeOfDay: word.TimeOfDay, TrustedTime: word.Trusted, DoubtFor: word.DoubtFor}
 	grant.Cold = !r.host.Warm()
-	r.clock.tell(r.now, &grant)
 	if sender != nil {
 		grant.Promised = true
 		r.promise(from, m.From, r.now+m.Lease)
@@ -156,14 +158,14 @@ func (r *Replica) startupEnds() Time {
 func lessDrift(promised Time) Time { return promised - promised/marginDivisor }
 
 func (r *Replica) onGrant(sender *mate, m *Message) {
-	wasSilent := r.isSilent(*sender)
 	sender.answered, sender.heard, sender.slowDisk = max(sender.answered, m.ID), true, m.SlowDisk
 	sender.refused, sender.nearlyFull, sender.exhausted = false, m.NearlyFull, m.Exhausted
 	sender.cold = m.Cold
 	if r.anySilent {
 		r.noteSilence()
 	}
-	r.noteClock(sender, m, wasSilent)
+	word := timeofday.Word{TimeOfDay: m.TimeOfDay, Trusted: m.TrustedTime, DoubtFor: m.DoubtFor}
+	r.clock.Hear(sender.Node, word, m.Asked, r.now, len(r.view.Members))
 	if m.Promised {
 		sender.promisedUntil = max(sender.promisedUntil, promiseEnds(m.Asked, m.Lease))
 		r.publishLease()

@@ -45,7 +45,7 @@ type Message struct {
 	Still Time   // the tail commits nothing more until this long after the question came (R6)
 
 	TimeOfDay time.Duration // since 1970, on the sender's own clock (E1)
-	// If the chain's time has jumped, these are what it would be otherwise, and for how much longer the jump is doubted.
+	// These are the time that the sender trusts, and for how much longer it doubts a jump away from that.
 	TrustedTime, DoubtFor time.Duration
 
 	Entries  []kv.Entry

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/invariants"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/timeofday"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -93,8 +94,6 @@ type Host interface {
 	TickAfter(time.Duration)
 
 	NewIncarnation() view.Incarnation
-	// ClockOffset is what to add to a Time for this machine's time of day, counted from 1970. That may be wrong, and may jump (E1).
-	ClockOffset() time.Duration
 }
 
 // Config is what a replica starts from.
@@ -112,6 +111,8 @@ type Config struct {
 	Duties func() []Duty
 	// Learners is shared by all replicas of a node. It may be nil.
 	Learners *Learners
+	// Clock is shared by them too. The node must have given it a Tick.
+	Clock *timeofday.Clock
 }
 
 // Replica is not safe for concurrent use, but its Gate is.
@@ -143,7 +144,7 @@ type Replica struct {
 	newDuties func() []Duty
 	duties    []duty // none unless it is the head
 
-	clock clock
+	clock *timeofday.Clock
 	log   log
 	gate  *Gate
 	membership
@@ -168,7 +169,8 @@ func New(config Config, host Host) *Replica {
 	r.view, r.place = &view.View{Chain: config.Chain}, -1
 	r.learners = cmp.Or(config.Learners, new(Learners))
 	r.incarnation = host.NewIncarnation()
-	r.started = config.Started
+	r.started, r.clock = config.Started, config.Clock
+	r.clock.Configure(r.settings)
 	r.unconfirmedSince, r.overlay = never, new(kv.Overlay)
 	r.reviewSeal()
 	return r
@@ -180,6 +182,7 @@ func (r *Replica) Configure(settings view.Settings) {
 		r.host.Changed() // for an early Tick, since the next beat may now be due sooner
 	}
 	r.settings = settings
+	r.clock.Configure(settings)
 }
 
 // Settings returns the newest that the replica has been given.
@@ -213,7 +216,6 @@ func (r *Replica) Tick(now Time) (next Time) {
 // beat is the heartbeat: it renews the lease, and sends again whatever may have been lost.
 func (r *Replica) beat() {
 	r.renewLease()
-	r.setClock()
 	r.probeSuccessor()
 	r.lastWant = want{}
 	r.writtenOff = r.lastQuestion

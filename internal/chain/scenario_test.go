@@ -42,7 +42,8 @@ import (
 //	damaged a, mended a
 //	majority on|off, wait 1s, jump 24h
 //	skew a 24h         only a's time of day is wrong
-//	show, report a, horizon a, answers a
+//	accept a           the operator tells a that the time is as after the jumps
+//	clock a, show, report a, horizon a, answers a
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var w *world
@@ -216,7 +217,10 @@ func (n *node) do(verb string, args []string) error {
 	case "horizon":
 		n.printf("horizon: %v after the cluster's creation", command.Horizon(n.state).Sub(n.settings.Created))
 	case "clock":
-		n.printf("%s's clock: unconfirmed=%t", n.name, n.Gate().ClockUnconfirmed())
+		s := n.clock.Read().Status
+		n.printf("%s's clock: unconfirmed=%t jump=%v operator=%t", n.name, s.Unconfirmed, s.Jump.Round(time.Second), s.NeedsOperator)
+	case "accept":
+		n.clock.Accept(time.Duration(n.settings.Created.UnixNano()) + n.now + n.clockJump)
 	case "answers":
 		n.printf("%s has answered %d questions", n.name, n.Status(n.now).Answered)
 	default:

@@ -121,7 +121,7 @@ func (r *Replica) enter(v *view.View, place int) {
 	leaving := r.isMember() && place < 0
 	r.view, r.place, r.marker = v, place, 0
 	r.meetMates()
-	r.setClock()
+	r.clock.SetMember(r.chain, r.isMember())
 
 	if wasProvisional {
 		r.log.committed = r.log.applied.Seq // V6: the next head need not hold what committed here.
@@ -187,7 +187,7 @@ func (r *Replica) retire() {
 // a new chain: a chain that has held data never restarts empty (C3).
 func (r *Replica) appendMarker() {
 	if r.isHead() && r.marker == 0 && !r.replacing && (r.view.Provisional || r.log.last().Seq > 0) {
-		r.append(nil, r.gate.ChainTime(r.now))
+		r.append(nil, r.turn().Time)
 		r.noteMarker()
 	}
 }

@@ -123,7 +123,7 @@ func (r *Replica) logEffects(w heldWrite, effects kv.Batch, at kv.Timestamp) {
 // append makes the next entry. Only the head does.
 func (r *Replica) append(effects kv.Batch, at kv.Timestamp) {
 	last := r.log.last()
-	entry := kv.Entry{Position: view.Position{View: r.view.Number, Seq: last.Seq + 1}, PrevView: last.View, Time: r.clock.date(r.now, at), Effects: effects}
+	entry := kv.Entry{Position: view.Position{View: r.view.Number, Seq: last.Seq + 1}, PrevView: last.View, Time: at, Effects: effects}
 	r.noteLogged(entry)
 	r.persist(entry)
 	for _, d := range r.duties {

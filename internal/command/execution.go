@@ -24,7 +24,7 @@ type execution struct {
 	writeLimit      int      // on the draft's size
 	work, workLimit int      // see doWork
 	visits          int      // see gather.go
-	needsClock      bool     // it was given a time of day that has passed by the chain's, or a lifetime while that is unknown
+	needsClock      bool     // it had to set or check a deadline, and the time is in too much doubt for that
 	overworked      bool     // visits has passed its limit, even if the execution then recovered
 	turn            kv.Turn  // of a write, or of a read that has followed one to the head
 	clock           kv.Clock // of any other read
@@ -51,7 +51,7 @@ func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 // now returns the chain's time, which is the same throughout a request.
 func (x *execution) now() kv.Timestamp {
 	if x.clock != nil {
-		x.turn.Time, x.turn.LoneClock, x.turn.TimeUnknown = x.clock.ChainTime(), x.clock.LoneClock(), x.clock.TimeUnknown()
+		x.turn.Time, x.turn.Doubt = x.clock.TimeOfDay()
 		x.clock = nil
 	}
 	return x.turn.Time

@@ -63,7 +63,9 @@ func (x *execution) resolve(c call, form timeForm, n int64) kv.Timestamp {
 		x.failTime(c)
 	}
 	at := kv.Timestamp(base + n*form.unit)
-	x.needsClock = x.needsClock || !form.relative && 0 < at && at <= x.now() || form.relative && n > 0 && x.turn.TimeUnknown
+	if form.relative && n > 0 && x.turn.Doubt.Bound != kv.Firm || !form.relative && at <= x.now() && x.turn.Undecided(at) {
+		x.needsClock = true
+	}
 	return at
 }
 
@@ -82,10 +84,12 @@ func (x *execution) show(form timeForm, at kv.Timestamp, roundUp int64) result {
 		return integer(-1)
 	}
 	if form.relative {
-		if at = max(0, at-x.now()); at == 0 && x.turn.LoneClock || x.turn.TimeUnknown { // Callers take 0 as gone, and more as not yet.
+		left := max(0, at-x.now())
+		if x.turn.Undecided(at) { // Callers take 0 as gone, and more as not yet.
 			x.needsClock = true
 			x.fail(ErrMayBeDue)
 		}
+		at = left
 	}
 	return integer(int64((uint64(at) + uint64(roundUp)) / uint64(form.unit)))
 }

@@ -311,7 +311,10 @@ func (z *fuzzer) carry() {
 // run runs a request as a head may: over damage and with too little budget, whose effects are dropped, and then in earnest.
 func (z *fuzzer) run(r *Request, words []string) (reply []byte) {
 	what := fmt.Sprintf("%.30q", words[:min(len(words), 30)])
-	turn := kv.Turn{Position: view.Position{Seq: z.last + 1}, Time: z.now, Watches: &z.watches, Overdue: z.oneIn(2), LoneClock: z.oneIn(10)}
+	turn := kv.Turn{Position: view.Position{Seq: z.last + 1}, Time: z.now, Watches: &z.watches, Overdue: z.oneIn(2)}
+	if z.oneIn(10) {
+		turn.Doubt.Span = z.now
+	}
 	if z.oneIn(10) {
 		turn.FullMember, turn.Exhausted = "n1", z.oneIn(2)
 	}

@@ -2,9 +2,7 @@ package command
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -25,39 +23,17 @@ var ErrMayBeDue = errors.New("UNAVAILABLE a deadline would have to be set or che
 // PutOff returns whichever of those two, or ErrTransferPending, the last Execute replied with, or nil. The client's later writes must then not pass this one.
 func (r *Request) PutOff() error { return r.putOff }
 
-// runByLoneClock is runWrite for a head that may not expire anything (E1).
-func (x *execution) runByLoneClock(r *Request, p Protocol, out []byte) []byte {
+// seesUndecided reports whether the request could see a deadline that may have passed, once all that surely has is gone (E3).
+// It changes nothing.
+func (x *execution) seesUndecided(r *Request) bool {
 	// A WATCH shows nothing, and a settlement pays into nothing that has a deadline.
-	if r.isWatch() || r.isSettlement() {
-		return x.runWrite(r, p, out)
-	}
-	start := len(out)
-	if !x.maySeeDue(r) {
-		x.bytesRead = 0
-		if out = x.runWrite(r, p, out); !x.needsClock { // Such a deadline deletes at once, or may come far too soon.
-			return out
-		}
-	}
-	x.rollBack(savepoint{})
-	r.ForgetOutcome()
-	r.putOff = ErrMayBeDue
-	return AppendError(out[:start], ErrMayBeDue.Error())
-}
-
-// maySeeDue changes nothing. If the time may be far behind, any deadline up to the Latest may have passed.
-func (x *execution) maySeeDue(r *Request) bool {
-	if !x.turn.Overdue && !x.turn.TimeUnknown {
+	if x.turn.Doubt == (kv.Doubt{}) || r.isWatch() || r.isSettlement() {
 		return false
 	}
-	now := x.turn.Time
-	if x.turn.TimeUnknown {
-		x.turn.Time = cmp.Or(x.turn.Latest, math.MaxInt64)
-	}
+	before := x.savepoint()
+	defer x.rollBack(before)
 	// Moving an alarm that rang early changes no user's data.
-	due := !x.expireOverdue(r) || slices.ContainsFunc(x.draft.ops, removesData)
-	x.turn.Time = now
-	x.rollBack(savepoint{})
-	return due
+	return !x.expireOverdue(r, x.turn.Latest()) || slices.ContainsFunc(x.draft.ops[before.ops:], removesData)
 }
 
 func removesData(ops kv.Batch) bool {
@@ -69,12 +45,14 @@ func removesData(ops kv.Batch) bool {
 	return false
 }
 
-// runWhenOverdue is runWrite for a head that is behind.
-func (x *execution) runWhenOverdue(r *Request, p Protocol, out []byte) []byte {
-	start, caughtUp := len(out), x.expireOverdue(r)
-	expiry := x.savepoint()
+// runAfterExpiry is runWrite for a head that is behind, or in doubt of the time.
+func (x *execution) runAfterExpiry(r *Request, p Protocol, out []byte) []byte {
+	start, caughtUp := len(out), x.expireOverdue(r, x.turn.Earliest())
+	expiry, why := x.savepoint(), ErrStillExpiring
 	if x.err != nil { // The budget is spent, or the state damaged.
 		expiry = savepoint{}
+	} else if caughtUp && x.seesUndecided(r) {
+		why = ErrMayBeDue
 	} else if caughtUp {
 		x.writeLimit += x.draft.size()
 		x.bytesRead = 0
@@ -82,21 +60,30 @@ func (x *execution) runWhenOverdue(r *Request, p Protocol, out []byte) []byte {
 		// The request's listings and roll-backs have to go through the deletions too. If that was too much, the next try is rid of them.
 		// It gets only one such try, since the excess may be its own, and more may run out each time. A settlement needs none.
 		out = x.runWrite(r, p, out)
-		if expiry.ops == 0 || !x.overworked || r.excused || r.isSettlement() {
+		switch {
+		case r.isSettlement():
 			return out
+		case x.needsClock:
+			why = ErrMayBeDue
+		case expiry.ops == 0 || !x.overworked || r.excused:
+			return out
+		default:
+			r.excused = true
 		}
-		r.excused = true
 	}
 	x.rollBack(expiry)
 	r.ForgetOutcome()
-	r.putOff = ErrStillExpiring
-	return AppendError(out[:start], ErrStillExpiring.Error())
+	r.putOff = why
+	return AppendError(out[:start], why.Error())
 }
 
-// expireOverdue reports whether all that the request could see of what is due has gone.
-func (x *execution) expireOverdue(r *Request) bool {
-	// A WATCH shows nothing. What is left will only trip it.
-	return r.body.sights(x, x.expireSight) || r.isWatch()
+// expireOverdue reports whether all that the request could see of what is due by the given time has gone.
+func (x *execution) expireOverdue(r *Request, by kv.Timestamp) bool {
+	now := x.turn.Time
+	x.turn.Time = by
+	gone := r.body.sights(x, x.expireSight)
+	x.turn.Time = now
+	return gone || r.isWatch() // A WATCH shows nothing. What is left will only trip it.
 }
 
 // sight is what one command can see of a key: all of it, or if names is not nil, only those fields of a hash.

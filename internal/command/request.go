@@ -216,13 +216,10 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 
 func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
 	x := beginWrite(state, turn)
-	switch {
-	case turn.LoneClock:
-		out = x.runByLoneClock(r, p, out)
-	case !turn.Overdue:
+	if turn.Overdue || turn.Doubt != (kv.Doubt{}) {
+		out = x.runAfterExpiry(r, p, out)
+	} else {
 		out = x.runWrite(r, p, out)
-	default:
-		out = x.runWhenOverdue(r, p, out)
 	}
 	if x.err == ErrTransferPending && r.putOff == nil {
 		r.putOff = x.err

@@ -80,8 +80,9 @@ type NodeStatus struct {
 	Differences []string       `json:"differences,omitempty"`
 	Quarantine  *Quarantine    `json:"quarantine,omitempty"`
 
-	ClockDoubted bool `json:"clock_doubted,omitempty"` // see Traffic.ClockDoubted
-	LoneClock    bool `json:"lone_clock,omitempty"`    // see Traffic.LoneClock
+	ClockDoubted bool    `json:"clock_doubted,omitempty"`      // see Traffic.ClockDoubted
+	ClockJump    float64 `json:"clock_jump_seconds,omitempty"` // see Traffic.ClockJump
+	LoneClock    bool    `json:"lone_clock,omitempty"`         // see Traffic.LoneClock
 }
 
 // Quarantine says why a node that runs is kept out of the chains (M6).

@@ -33,9 +33,11 @@ type Traffic struct {
 	// Damaged lists the chains of which damage to the node's disk has taken something that is not back yet.
 	// After a restart it has them all, until the node has found which lack a value.
 	Damaged []view.ChainID `json:"damaged,omitempty"`
-	// ClockDoubted says that one of the node's chains expires nothing, since it cannot trust its clocks (E1).
+	// ClockDoubted says that most clocks have jumped, and that the node holds the deadlines between the two times (E1).
 	ClockDoubted bool `json:"clock_doubted,omitempty"`
-	// LoneClock says that the node heads a chain which refuses lifetimes, since no other clock has borne its own out (E1).
+	// ClockJump is by how many seconds, and is negative for a jump back. A node of format 8 leaves it out.
+	ClockJump float64 `json:"clock_jump_seconds,omitempty"`
+	// LoneClock says that the node has had no time to trust since it started, for lack of other clocks that agree (E1).
 	LoneClock bool `json:"lone_clock,omitempty"`
 	// Aside lists the files of writes that the node has set aside, since their chains went on without them (C7).
 	Aside []string `json:"aside,omitempty"`

@@ -51,12 +51,11 @@ func newExpiry(pacer *Pacer, fetch Fetch) *expiry {
 // Due stays true while a key is passed over, so that a write to it looks at its deadlines (E4).
 func (e *expiry) Due(turn kv.Turn) bool { return e.passed != nil || e.nextIsDue(turn) }
 
-func (e *expiry) nextIsDue(turn kv.Turn) bool { return e.next != nil && e.next.Time() <= turn.Time }
+func (e *expiry) nextIsDue(turn kv.Turn) bool {
+	return e.next != nil && e.next.Time() <= turn.Earliest()
+}
 
 func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
-	if turn.LoneClock {
-		return nil
-	}
 	if !e.nextIsDue(turn) {
 		if turn.Steady < e.retryAt || e.passed == nil {
 			return nil
@@ -70,7 +69,7 @@ func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 		return nil
 	}
 	if !e.fetching {
-		e.startFetch(turn.Time)
+		e.startFetch(turn.Earliest())
 	}
 	if !e.fetched.Load() {
 		return nil
@@ -79,7 +78,7 @@ func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 		e.avoidDamage(turn)
 		return e.Execute(state, turn)
 	}
-	effects, next := command.Expire(state, turn.Time, e.next, e.batch)
+	effects, next := command.Expire(state, turn.Earliest(), e.next, e.batch)
 	e.next, e.booked, e.fetching = next, false, false
 	if len(effects) > 0 {
 		e.own = turn.Position

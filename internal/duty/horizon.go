@@ -43,12 +43,12 @@ func (h *horizon) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	if current.IsZero() {
 		// One manager's clock gave the time of creation. Were that ahead, every fresh ID would be refused.
 		start := h.settings().Created
-		if now := turn.Time.Time(); now.Before(start) {
+		if now := turn.Earliest().Time(); now.Before(start) {
 			start = now
 		}
 		return command.RaiseHorizon(start.Add(-retention))
 	}
-	lag := turn.Time.Time().Add(-retention).Sub(current)
+	lag := turn.Earliest().Time().Add(-retention).Sub(current)
 	if h.hurry = 0; lag > 2*h.usualWait() {
 		h.hurry = max(elapsed+elapsed, h.settings().Lease/4)
 	}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"math"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
@@ -13,39 +14,42 @@ type Timestamp int64
 // Time returns the same instant.
 func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t)) }
 
-// Clock tells a read the chain's time. Few reads ask, so the others do not pay for reading a clock.
-type Clock interface {
-	ChainTime() Timestamp
-	// LoneClock and TimeUnknown are as in a Turn.
-	LoneClock() bool
-	TimeUnknown() bool
+// Doubt says how far a time of day can be relied on (E1). The zero Doubt is none.
+type Doubt struct {
+	// Span is how much earlier it may be. A deadline within the span is neither deleted nor relied on.
+	Span  Timestamp
+	Bound Bound
 }
 
-// ChainTime makes a Timestamp a Clock that stands still.
-func (t Timestamp) ChainTime() Timestamp { return t }
+// Bound says how firmly a time is the latest that it can be.
+type Bound uint8
 
-// LoneClock is false, for that Clock is right.
-func (Timestamp) LoneClock() bool { return false }
+const (
+	Firm      Bound = iota // It is no later, and lifetimes count from it.
+	Contested              // It is no later, but the clocks may yet settle on an earlier time. Lifetimes wait for that.
+	Unknown                // It may be any later, so lifetimes wait, and any deadline may have passed.
+)
 
-// TimeUnknown is false too.
-func (Timestamp) TimeUnknown() bool { return false }
+// Clock tells a read the time. Few reads ask, so the others do not pay for reading a clock.
+type Clock interface {
+	// TimeOfDay returns the Time and the Doubt of a Turn.
+	TimeOfDay() (Timestamp, Doubt)
+}
+
+// TimeOfDay makes a Timestamp a Clock that stands still, and is right.
+func (t Timestamp) TimeOfDay() (Timestamp, Doubt) { return t, Doubt{} }
 
 // Turn is what the head tells a write that it is about to run.
 type Turn struct {
 	// Position is the next in the head's log. The write's entry gets it, or a later one if the view changes first.
 	Position view.Position
-	// Time is the chain's time (E1), and becomes that of the write's entry.
-	Time Timestamp
+	// Time is the head's time of day (E1), and becomes that of the write's entry. In Doubt it is the latest that it can be.
+	Time  Timestamp
+	Doubt Doubt
 	// Steady is the head's clock that never jumps (L2).
 	Steady time.Duration
 	// Overdue says that the head is behind with its own duties, so the state may hold things whose time is up.
 	Overdue bool
-	// LoneClock says that too few other clocks have vouched for Time, or that it has just jumped, so nothing may be deleted by it (E1).
-	LoneClock bool
-	// TimeUnknown adds that wrong clocks may have set it back, or misled the head from the start, so no deadline may be counted from Time either, and any may have passed.
-	TimeUnknown bool
-	// Latest, unless it is 0, limits that to the deadlines up to it. After a jump back, the time is no later than the one from before.
-	Latest Timestamp
 	// FullMember names a member whose disk is nearly full, if there is one. The write must then add no data (W8).
 	FullMember string
 	// Exhausted says that half of its reserve is gone too. The write may then only delete.
@@ -56,6 +60,22 @@ type Turn struct {
 	Chains  int
 	Budget  *Budget
 	Watches *Watches
+}
+
+// Earliest is the time by which things may be deleted.
+func (t *Turn) Earliest() Timestamp { return t.Time - t.Doubt.Span }
+
+// Latest is the last deadline that may have passed.
+func (t *Turn) Latest() Timestamp {
+	if t.Doubt.Bound == Unknown {
+		return math.MaxInt64
+	}
+	return t.Time
+}
+
+// Undecided reports whether a deadline may have passed, and may not.
+func (t *Turn) Undecided(deadline Timestamp) bool {
+	return t.Earliest() < deadline && deadline <= t.Latest()
 }
 
 // Budget is how much work writes may still do. Each argument, and each field that is read

@@ -71,15 +71,7 @@ func problems(s *control.Status, f findings) []control.Problem {
 		add(fmt.Sprintf("The disk is nearly full on %s (%s), whose chains refuse writes that add data.", counted(len(full), "node"), abridge(full)),
 			"Enlarge the disks, add nodes, or delete data. Replicas move to nodes that have room. Reads and deletes still work, and writes resume by themselves.")
 	}
-	if doubting := nodesThat(s, func(n control.NodeStatus) bool { return n.ClockDoubted }); len(doubting) > 0 {
-		add(fmt.Sprintf("Chains on %s (%s) expire nothing, and refuse writes that depend on the time: half of their clocks are far from the rest, or most have jumped.",
-			counted(len(doubting), "node"), abridge(doubting)),
-			"Check the time of day on each, and set the wrong ones right before you restart any. A jump is believed within the hour, and what it makes due is then deleted.")
-	}
-	if lone := nodesThat(s, func(n control.NodeStatus) bool { return n.LoneClock }); len(lone) > 0 {
-		add(fmt.Sprintf("Chains headed by %s (%s) refuse writes with a lifetime: since it started, no other node has borne the head's clock out.", counted(len(lone), "node"), abridge(lone)),
-			"Start another node. If one runs, check the time of day on both.")
-	}
+	clockProblems(s, add)
 	for _, n := range s.Nodes {
 		for _, difference := range n.Differences {
 			what, fix, _ := strings.Cut(difference, ". ")

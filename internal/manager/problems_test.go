@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -48,6 +49,16 @@ func TestADoubtedClockIsAProblem(t *testing.T) {
 		Nodes: []control.NodeStatus{{NodeInfo: view.NodeInfo{Name: "n1"}, Up: true, ClockDoubted: true}}}
 	if found := problems(status, findings{}); len(found) != 1 || !strings.Contains(found[0].What, "(n1) expire nothing") {
 		t.Errorf("%+v", found)
+	}
+}
+
+func TestOnlyALongJumpAheadAsksTheOperator(t *testing.T) {
+	for seconds, asks := range map[float64]bool{15: false, 7200: true, -7200: false} {
+		status := &control.Status{Leader: "m1", Chains: make([]control.ChainStatus, 1),
+			Nodes: []control.NodeStatus{{NodeInfo: view.NodeInfo{Name: "n1"}, Up: true, ClockDoubted: true, ClockJump: seconds}}}
+		if found := problems(status, findings{}); len(found) != 1 || strings.Contains(fmt.Sprint(found[0]), "The cluster waits for that") != asks {
+			t.Errorf("a jump of %v s: %+v", seconds, found)
+		}
 	}
 }
 

@@ -154,7 +154,7 @@ func nodeStatuses(s *plan.State, v sight) []control.NodeStatus {
 		if traffic := v.heard[name].Traffic; node.Up && traffic != nil {
 			node.Requests, node.Memory, node.Disk = traffic.Reads+traffic.Writes, traffic.Memory, traffic.Disk
 			node.NearlyFull, node.Damaged, node.Differences = traffic.NearlyFull, traffic.Damaged, traffic.Differences
-			node.ClockDoubted, node.LoneClock = traffic.ClockDoubted, traffic.LoneClock
+			node.ClockDoubted, node.ClockJump, node.LoneClock = traffic.ClockDoubted, traffic.ClockJump, traffic.LoneClock
 			node.Aside = traffic.Aside
 		}
 		nodes = append(nodes, node)

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/leaseclock"
+	"github.com/tallow-arcade/picket/internal/monitor"
 )
 
 func now() chain.Time { return leaseclock.Now() }
@@ -17,8 +19,8 @@ func standstill() chain.Standstill {
 	return chain.DefaultStandstill
 }
 
-// readTimeOfDay notes how far the time of day is from the lease clock. A thread that
-// is held up between the two readings would get that wrong, so it then reads again.
+// readTimeOfDay shows the node's clock the time of day beside the lease clock. A thread that
+// is held up between the two readings would set them apart, so it then reads again.
 func (n *node) readTimeOfDay() {
 	for {
 		before, day := now(), time.Duration(time.Now().UnixNano())
@@ -26,8 +28,30 @@ func (n *node) readTimeOfDay() {
 			if n.ClockSkew != nil {
 				day += n.ClockSkew()
 			}
-			n.clockOffset.Store(int64(day - after))
+			n.clock.Tick(after, day)
 			return
 		}
 	}
+}
+
+func (r *replica) TimeOfDay() (kv.Timestamp, kv.Doubt) { return r.node.clock.Read().At(now()) }
+
+// watchClock reports whether a jump is in doubt (E1), and logs when that begins and ends.
+func (n *node) watchClock(before bool) (doubted bool) {
+	status := n.clock.Read().Status
+	switch doubted = status.Jump != 0; {
+	case doubted && !before:
+		n.Logger.Error("most clocks have jumped together, so deadlines between the old time and the new are held; see `picket status`",
+			"jump", status.Jump.Round(time.Second), "needs_operator", status.NeedsOperator)
+	case before && !doubted:
+		n.Logger.Info("the time of day is no longer in doubt")
+	}
+	return doubted
+}
+
+func (n *node) measureClock(m monitor.Metrics) {
+	status := n.clock.Read().Status
+	m.Gauge("clock_jump_seconds", "How far most clocks have jumped from the time that the node trusts, while it doubts that.", status.Jump.Seconds())
+	m.Gauge("clock_error_seconds", "How far this machine's time of day is ahead of the time that the node trusts.", status.Error.Seconds())
+	m.Flag("clock_unconfirmed", "Whether the node has no time to trust, for lack of other clocks that agree.", status.Unconfirmed)
 }

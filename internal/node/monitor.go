@@ -34,6 +34,7 @@ func (n *node) measure(m monitor.Metrics) {
 	n.measureClients(m)
 	n.measureReplicas(m)
 	n.measureTransfers(m)
+	n.measureClock(m)
 
 	m.Gauge("keys", "Keys of the chains that this node heads.", float64(n.keys.Load()))
 	memory := n.store.Memory()
@@ -144,14 +145,15 @@ func (n *node) trafficMeter() func() control.Traffic {
 		failures := func(s traffic.Stats) uint64 {
 			return s.Errors["UNAVAILABLE"] + s.Errors["TRYAGAIN"] + s.Errors["INDOUBT"]
 		}
-		memory, space := n.store.Memory(), n.store.Space()
+		memory, space, clock := n.store.Memory(), n.store.Space(), n.clock.Read().Status
 		traffic := control.Traffic{
 			Memory:       control.Memory{Bytes: memory.Bytes, Capacity: memory.Capacity, Full: memory.Full()},
 			Disk:         control.Disk{FreeBytes: space.Free, SizeBytes: space.Size},
 			Keys:         n.keys.Load(),
 			NearlyFull:   n.store.NearlyFull(),
-			ClockDoubted: n.anyGate((*chain.Gate).ClockDoubted),
-			LoneClock:    n.anyGate((*chain.Gate).ClockUnconfirmed),
+			ClockDoubted: clock.Jump != 0,
+			ClockJump:    clock.Jump.Seconds(),
+			LoneClock:    clock.Unconfirmed,
 			Damaged:      n.store.InNeed(),
 			Aside:        slices.DeleteFunc(n.store.Aside(), func(path string) bool { return store.IsDisowned(path) || store.IsDisputed(path) }),
 			Differences:  n.differences(),

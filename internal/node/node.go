@@ -26,6 +26,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
+	"github.com/tallow-arcade/picket/internal/timeofday"
 	"github.com/tallow-arcade/picket/internal/transfer"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -90,6 +91,7 @@ type node struct {
 	backups                 *pacer.Stream
 	lookups                 lookups
 	learners                chain.Learners
+	clock                   timeofday.Clock
 	scrubs                  scrubs
 	expiryPacer             duty.Pacer
 	recountPacer            duty.Pacer
@@ -98,7 +100,6 @@ type node struct {
 	probedAt                atomic.Int64 // when the probe of the disk began, while it is under way
 	loaded                  atomic.Bool  // its small keys
 	busyUntil               atomic.Int64 // a chain.Time
-	clockOffset             atomic.Int64 // see chain.Host
 	keys                    atomic.Int64 // see countKeys
 	archivedAt              atomic.Int64 // in seconds since 1970
 	stalls                  atomic.Uint64

@@ -45,7 +45,7 @@ type replica struct {
 
 func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
-	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: standstill(), Started: n.started, Learners: &n.learners}
+	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: standstill(), Started: n.started, Learners: &n.learners, Clock: &n.clock}
 	config.Applied, config.Unapplied = r.disk.Recover()
 	config.Duties = func() []chain.Duty {
 		return append(duty.All(r.logic.Settings, &n.expiryPacer, r.fetch), duty.Recount(&n.recountPacer, r.fetch))
@@ -87,9 +87,6 @@ func (r *replica) Admit(keys [][]byte, arrived chain.Time) (chain.Ticket, bool) 
 func (r *replica) Confirm(ticket chain.Ticket) bool {
 	return r.gate.Confirm(leaseclock.NoEarlierThanNow(), ticket)
 }
-func (r *replica) ChainTime() kv.Timestamp              { return r.gate.ChainTime(now()) }
-func (r *replica) LoneClock() bool                      { return r.gate.LoneClock() }
-func (r *replica) TimeUnknown() bool                    { return r.gate.TimeUnknown() }
 func (r *replica) TailStandsStill() bool                { return r.gate.TailStandsStill() }
 func (r *replica) FailingOver() bool                    { return r.gate.FailingOver() }
 func (r *replica) WarmMate() string                     { return r.gate.WarmMate() }
@@ -294,5 +291,3 @@ func (r *replica) fetch(dryRun func(kv.Reader)) {
 // NewIncarnation draws from the runtime's generator, which the system seeds.
 // Tools read incarnations from JSON, where only 53 bits are exact.
 func (h host) NewIncarnation() view.Incarnation { return view.Incarnation(rand.Uint64N(1<<53-1) + 1) }
-
-func (h host) ClockOffset() time.Duration { return time.Duration(h.node.clockOffset.Load()) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/footprint"
+	"github.com/tallow-arcade/picket/internal/kv"
 )
 
 // tick lets time pass for all replicas at once, so that their lease messages
@@ -35,9 +36,8 @@ func (n *node) tick(ctx context.Context) {
 		}
 		n.flush()
 		n.askArbiters()
-		if doubted = n.watchClocks(doubted); !doubted {
-			n.setFeedTime()
-		}
+		doubted = n.watchClock(doubted)
+		n.setFeedTime()
 		threads.Adjust(at, !n.loaded.Load())
 		if m := n.Map(); m != nil {
 			lease := m.Settings.Lease
@@ -54,31 +54,10 @@ func (n *node) tick(ctx context.Context) {
 	}
 }
 
-// watchClocks reports whether any chain doubts its time (E1), and tells the operator when that begins.
-func (n *node) watchClocks(before bool) (doubted bool) {
-	if doubted = n.anyGate((*chain.Gate).ClockDoubted); doubted && !before {
-		n.Logger.Error("a chain expires nothing, since half of its clocks are far from the rest, or most have jumped together; " +
-			"set the wrong ones right, and within the hour after such a jump")
-	}
-	return doubted
-}
-
-func (n *node) anyGate(says func(*chain.Gate) bool) bool {
-	for r := range n.replicas() {
-		if says(r.gate) {
-			return true
-		}
-	}
-	return false
-}
-
 // setFeedTime keeps a wrong clock here from ending the feed's entries too soon or too late.
 func (n *node) setFeedTime() {
-	for r := range n.replicas() {
-		if r.gate.ClockAgreed() {
-			n.store.SetFeedTime(r.gate.ChainTime(now()))
-			return
-		}
+	if at, doubt := n.clock.Read().At(now()); doubt == (kv.Doubt{}) {
+		n.store.SetFeedTime(at)
 	}
 }
 

@@ -325,7 +325,8 @@ func (f *fakeChain) runBacklog(writes int) {
 
 // run reports whether the write had any effect.
 func (r *fakeReplica) run(write chain.Write) bool {
-	effects := write.Execute(r.newest, kv.Turn{Position: r.next, Time: r.ChainTime(), Watches: &r.watches, Overdue: r.overdue, LoneClock: r.loneClock})
+	now, doubt := fakeTime(r.loneClock)
+	effects := write.Execute(r.newest, kv.Turn{Position: r.next, Time: now, Doubt: doubt, Watches: &r.watches, Overdue: r.overdue})
 	if r.damagedWrites > 0 {
 		r.damagedWrites--
 		write.Done(chain.ErrDamaged)
@@ -359,9 +360,16 @@ func giveUp[T comparable](f *fakeChain, waiting *[]T, request T, fail func()) {
 	})
 }
 
-func (*fakeReplica) ChainTime() kv.Timestamp { return kv.Timestamp(time.Now().UnixMilli()) }
-func (r *fakeReplica) LoneClock() bool       { return r.doubtsClock.Load() }
-func (r *fakeReplica) TimeUnknown() bool     { return false }
+func (r *fakeReplica) TimeOfDay() (kv.Timestamp, kv.Doubt) { return fakeTime(r.doubtsClock.Load()) }
+
+// fakeTime in doubt is that of a node which knows only how late it can be.
+func fakeTime(inDoubt bool) (now kv.Timestamp, doubt kv.Doubt) {
+	now = kv.Timestamp(time.Now().UnixMilli())
+	if inDoubt {
+		doubt.Span = now
+	}
+	return now, doubt
+}
 
 type fakeReading fakeChain
 

@@ -17,19 +17,21 @@ import (
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-func (homeReplica) ChainTime() kv.Timestamp { return kv.Timestamp(time.Now().UnixMilli()) }
+func homeTime() kv.Timestamp { return kv.Timestamp(time.Now().UnixMilli()) }
+
+func (homeReplica) TimeOfDay() (kv.Timestamp, kv.Doubt) { return homeTime().TimeOfDay() }
 
 func (r homeReplica) Write(w chain.Write) {
 	r.home.mu.Lock()
 	defer r.home.mu.Unlock()
-	r.home.state.Apply(w.Execute(r.home.state, kv.Turn{Time: r.ChainTime()}))
+	r.home.state.Apply(w.Execute(r.home.state, kv.Turn{Time: homeTime()}))
 	w.Done(nil)
 }
 
 func (h *home) run(t *testing.T, words [][]byte) []byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	effects, reply := parse(t, words).Execute(h.state, kv.Turn{Time: homeReplica{}.ChainTime()}, command.RESP2, nil)
+	effects, reply := parse(t, words).Execute(h.state, kv.Turn{Time: homeTime()}, command.RESP2, nil)
 	h.state.Apply(effects)
 	return reply
 }

@@ -54,6 +54,8 @@ const (
 	IDExpired
 	RentalExpired
 	ExpiredDespiteWrongClock
+	FormerMemberReturned
+	RestartedInDoubt
 	IDErased
 	FeedAcrossViews
 	ExecApplied
@@ -139,6 +141,8 @@ var stateNames = [states]string{
 	DeliveryForgotten:        "a delivery arrived after its outcome was forgotten (T6)",
 	RentalExpired:            "a key or a field expired (E3)",
 	ExpiredDespiteWrongClock: "... in a run with one wrong clock (E1)",
+	FormerMemberReturned:     "a node that was in no chain while the clocks were set became a member again (E1)",
+	RestartedInDoubt:         "a member restarted while a jump of the clocks was in doubt (E1)",
 	IDErased:                 "a request ID was repeated after its reply had been erased (X2)",
 	FeedAcrossViews:          "a feed's reader went on into a later view (F1)",
 	WitnessesStoodIn:         "witnesses stood in for a manager that was away (M3)",

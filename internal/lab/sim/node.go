@@ -9,6 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/arbiter"
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/timeofday"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -34,6 +35,7 @@ type process struct {
 	up, paused, leaving bool
 	deferred            []event
 	started             chain.Time
+	day                 *timeofday.Clock
 	mapVersion          uint64
 	latest              *view.Map
 	arbiter             *arbiter.Arbiter // nil until it is briefed
@@ -108,7 +110,7 @@ func (n *node) every(period time.Duration, run func()) {
 
 func (n *node) start() {
 	n.life++
-	n.process = process{up: true, started: n.time(), memory: n.disk.memory}
+	n.process = process{up: true, started: n.time(), day: new(timeofday.Clock), memory: n.disk.memory}
 	n.tick()
 	n.after(n.upTo(n.leases(1)/3), n.keepReporting)
 	n.every(100*ms, n.readSomething)
@@ -120,6 +122,7 @@ func (n *node) start() {
 // tick gives the replicas no more ticks than they ask for.
 func (n *node) tick() {
 	now := n.time()
+	n.day.Tick(now, n.timeOfDay())
 	next := now + time.Second
 	for _, r := range n.replicas {
 		next = min(next, r.logic.Tick(now))

@@ -37,7 +37,7 @@ func (n *node) startReplica(id view.ChainID) *replica {
 	r := &replica{node: n, oracle: n.chains[id], log: slices.Clone(s.entries), executed: map[*byte]*attempt{}}
 	r.inherited = r.oracle.pledgeOf(n).asMember
 	r.logic = chain.New(chain.Config{
-		Chain: id, Node: n.info.Name, Settings: n.latest.Settings, Standstill: n.shape.standstill, Started: n.started,
+		Chain: id, Node: n.info.Name, Settings: n.latest.Settings, Standstill: n.shape.standstill, Started: n.started, Clock: n.day,
 		Applied: positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
 		Duties: func() []chain.Duty { return duty.All(r.logic.Settings, new(duty.Pacer), duty.InMemory) },
 	}, r)
@@ -228,12 +228,4 @@ func (r *replica) TickAfter(d time.Duration) { r.tickWithin(d + d/32) }
 func (r *replica) NewIncarnation() view.Incarnation {
 	r.incarnation = view.Incarnation(1 + r.rand.Uint64N(1<<53))
 	return r.incarnation
-}
-
-func (r *replica) ChainTime() kv.Timestamp { return r.logic.Gate().ChainTime(r.time()) }
-func (r *replica) LoneClock() bool         { return r.logic.Gate().LoneClock() }
-func (r *replica) TimeUnknown() bool       { return r.logic.Gate().TimeUnknown() }
-
-func (r *replica) ClockOffset() time.Duration {
-	return time.Duration(epoch.Add(r.now+r.clock.dayOffset).UnixNano()) - r.time()
 }

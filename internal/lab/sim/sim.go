@@ -47,6 +47,7 @@ func (f *Failure) Error() string {
 // and one in four of the others to one whose managers have their majority while nodes are gone for good, and then to one of old disks.
 // Half of the others go on to the story of the feed and of erasing, and the rest to two of an operator.
 // One in eight ends with the story of restarts from most disks.
+// One seed in 16 also has the story of the time of day.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
@@ -54,6 +55,12 @@ func Run(seed uint64, options Options) Result {
 		w.injectFaults(faults)
 		w.calm()
 	})
+	if first.Failure == nil && seed%16 == 7 {
+		w = newWorld(seed, 9, options)
+		w.tracef("the story of the time of day begins")
+		w.result = first
+		first = w.play(w.keepingTime)
+	}
 	if first.Failure == nil && seed%4 == 2 {
 		w = newWorld(seed, 4, options)
 		w.tracef("the story of the feed and of erasing begins")

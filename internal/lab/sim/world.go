@@ -25,6 +25,8 @@ type world struct {
 	clients clients
 	market  market
 	nemesis nemesis
+	// dayShift is how far every machine's time of day is ahead of the true time, beside its own error.
+	dayShift time.Duration
 	// relapsed says that promise 1 no longer holds; see relapsing.
 	relapsed bool
 	// forgetsGaps has the nodes told of no gap, as if the chains had restarted many times since.

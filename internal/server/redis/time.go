@@ -16,7 +16,8 @@ func (s *Session) time([][]byte) (any, error) {
 func (s *Session) chainTime() time.Time {
 	for id := range view.ChainID(s.node.Chains()) {
 		if replica := s.node.Replica(id); replica != nil && replica.Status().Lease {
-			return replica.ChainTime().Time()
+			now, _ := replica.TimeOfDay()
+			return now.Time()
 		}
 	}
 	return time.Now()

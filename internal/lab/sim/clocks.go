@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/plan"
+)
+
+const year = 365 * 24 * time.Hour
+
+// keepingTime is the story of long-lived processes whose clocks all follow one time server, which errs (E1).
+// A node leaves its chains, the clocks are corrected, and it returns. Then they jump ahead amid restarts, and jump back.
+// No rental may go early throughout, and no doubt may be left once the clocks are right.
+func (w *world) keepingTime() {
+	w.shape.nodes, w.shape.machines = max(w.shape.nodes, 6), max(w.shape.machines, 6)
+	w.shape.thinkTime = time.Second // The story is long, and not about purchases.
+	w.dayShift = oneOf(w, 15*time.Second, 48*time.Hour)
+	w.boot()
+	w.run(w.leases(3))
+	w.checkMending()
+
+	former := w.byName[oneOf(w, w.manager.state.Chains[0].View.Members...).Node]
+	w.setDrained(former, true)
+	w.runUntil(w.leases(mendWithin), func() bool { return !former.isMember() })
+	w.correctClocks()
+	w.setDrained(former, false)
+	w.awaitReturn(former)
+
+	w.jumpAhead()
+	w.jumpBack()
+	w.calm()
+}
+
+// correctClocks slews them if they are nearly right, and steps them if not.
+func (w *world) correctClocks() {
+	if w.dayShift > time.Minute {
+		w.shiftClocks(0)
+		w.run(w.leases(1))
+		w.runUntil(2*w.now, func() bool { return w.doubter() == nil })
+	}
+	for w.dayShift > 0 {
+		w.shiftClocks(w.dayShift - time.Second)
+		w.runSure(w.leases(0.5))
+	}
+	w.runSure(w.leases(1))
+}
+
+// awaitReturn has a former member take the place of one that is drained.
+func (w *world) awaitReturn(former *node) {
+	var drained []*node
+	for _, n := range w.nodes {
+		if n != former && len(w.nodes)-len(drained) > w.shape.settings.Replicas {
+			drained = append(drained, n)
+			w.setDrained(n, true)
+		}
+	}
+	for end := w.now + w.leases(mendWithin); w.now < end && !former.isMember(); {
+		w.runSure(w.leases(0.2))
+	}
+	w.reachIf(former.isMember(), FormerMemberReturned)
+	w.runSure(w.leases(1))
+	for _, n := range drained {
+		w.setDrained(n, false)
+	}
+	w.checkMending()
+}
+
+// jumpAhead lasts longer than the right time had, so that waiting would have ended the doubt.
+func (w *world) jumpAhead() {
+	end := 2*w.now + w.leases(3)
+	w.shiftClocks(oneOf(w, 2*time.Hour, year))
+	w.run(w.leases(0.5))
+	for range oneOf(w, 0, 2, 5) {
+		// Some members restart together, but one that has seen the jump stays.
+		members := slices.Clone(w.manager.state.Chains[0].View.Members)
+		w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		for _, m := range members[:min(oneOf(w, 1, 3), len(members)-1)] {
+			w.tracef("%s restarts", m.Node)
+			w.byName[m.Node].crash()
+			w.byName[m.Node].start()
+			w.reach(RestartedInDoubt)
+		}
+		w.run(w.leases(1))
+		w.checkMending()
+	}
+	w.run(max(end-w.now, 0))
+	w.shiftClocks(0)
+	w.run(w.leases(1.5))
+	w.runSure(w.leases(4))
+}
+
+// jumpBack ends before any node would believe it.
+func (w *world) jumpBack() {
+	w.shiftClocks(-oneOf(w, time.Minute, year))
+	w.run(w.leases(1.5))
+	w.shiftClocks(0)
+	w.run(w.leases(1.5))
+	w.runSure(w.leases(1))
+}
+
+func (w *world) shiftClocks(by time.Duration) {
+	w.tracef("every time of day is off by %v", by)
+	w.dayShift = by
+}
+
+func (w *world) setDrained(n *node, drained bool) {
+	w.tracef("%v is drained: %t", n, drained)
+	w.runUntil(resumeWithin, func() bool {
+		return w.manager.command(func() ([]plan.Change, error) { return plan.Drain(w.manager.state, n.info.Name, drained) })
+	})
+}
+
+func (n *node) isMember() bool {
+	return slices.ContainsFunc(n.replicas, func(r *replica) bool { return r.logic.View().Index(n.info.Name, r.incarnation) >= 0 })
+}
+
+// doubter returns a member that doubts a jump, if there is one.
+func (w *world) doubter() *node {
+	for _, n := range w.nodes {
+		if n.up && n.isMember() && n.day.Read().Jump != 0 {
+			return n
+		}
+	}
+	return nil
+}
+
+// runSure lets time pass in which no clock jumps.
+func (w *world) runSure(d time.Duration) {
+	if w.runUntil(d, func() bool { return w.doubter() != nil }) {
+		n := w.doubter()
+		w.fail(NoIdleDoubt, "%v doubts a jump of %v", n, n.day.Read().Jump)
+	}
+}
+
+// timeOfDay is what the node's machine shows.
+func (n *node) timeOfDay() time.Duration {
+	return time.Duration(epoch.Add(n.now + n.dayShift + n.clock.dayOffset).UnixNano())
+}
+
+func (r *replica) TimeOfDay() (kv.Timestamp, kv.Doubt) { return r.day.Read().At(r.time()) }

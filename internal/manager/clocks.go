@@ -1,0 +1,42 @@
+package manager
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/timeofday"
+)
+
+// clockProblems reports the nodes that are in doubt of the time of day (E1).
+func clockProblems(s *control.Status, add func(what, remedy string)) {
+	var jump time.Duration // the longest
+	needsOperator := false
+	for _, n := range s.Nodes {
+		if math.Abs(n.ClockJump) > jump.Abs().Seconds() {
+			jump = time.Duration(n.ClockJump) * time.Second
+		}
+		needsOperator = needsOperator || n.ClockJump > timeofday.LongestDoubt.Seconds()
+	}
+	if doubting := nodesThat(s, func(n control.NodeStatus) bool { return n.ClockDoubted }); len(doubting) > 0 {
+		how := "disagree or have jumped" // A node of format 8 says no more.
+		if jump > 0 {
+			how = fmt.Sprintf("have jumped ahead by %v", jump)
+		} else if jump < 0 {
+			how = fmt.Sprintf("have jumped back by %v", -jump)
+		}
+		otherwise := "The cluster believes them by itself within the hour, or at once after `picket clock accept`"
+		if needsOperator {
+			otherwise = "If they are right, run `picket clock accept`. The cluster waits for that"
+		}
+		add(fmt.Sprintf("Most clocks %s, so %s (%s) expire nothing by the later time, and refuse requests that see a deadline between the two.",
+			how, counted(len(doubting), "node"), abridge(doubting)),
+			"Check the time of day on the nodes. If it is wrong, set it right before you restart any. "+otherwise+", and then deletes what is due.")
+	}
+	if lone := nodesThat(s, func(n control.NodeStatus) bool { return n.LoneClock }); len(lone) > 0 {
+		add(fmt.Sprintf("Chains headed by %s (%s) refuse writes with a lifetime, and expire nothing: since the node started, it has heard no other clock that agrees with its own.",
+			counted(len(lone), "node"), abridge(lone)),
+			"Start another node. If one runs, check the time of day on both. If the node must serve alone and its clock is right, run `picket clock accept`.")
+	}
+}

@@ -1,0 +1,222 @@
+// Package timeofday tells a node what time it is, and how sure of that it can be (rule E1).
+//
+// A node has one Clock, for all its chains. The Clock keeps a trusted time, which follows the median of the
+// node's own time of day and its peers'. If that median jumps, either time may be the wrong one. The Clock
+// then gives the interval between the two, until the jump is undone or believed.
+//
+// It does no I/O and reads no clock. Every "now" is a reading of the node's steady clock (L2).
+package timeofday
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// An offset is a time of day less the steady clock. It stands still while both run true, so a step shows as a change.
+type offset = time.Duration
+
+// ClocksNeeded is how many it takes to outvote one that is wrong.
+const ClocksNeeded = 3
+
+const (
+	// SmallestJump is more than clocks that work are ever set by.
+	SmallestJump = 10 * time.Second
+	// LongestDoubt gives people time to mend a time server. A longer jump ahead is never believed by waiting.
+	LongestDoubt = time.Hour
+	// driftDivisor lets the time of day run 1/64 faster or slower than the steady clock, which is more than chain.MaxDrift.
+	driftDivisor = 64
+	// heedLeases is how long a node that has just got its time still takes over a doubt from a peer.
+	heedLeases = 10
+)
+
+// Clock is safe for concurrent use. Its zero value is ready for Tick.
+type Clock struct {
+	reading atomic.Pointer[Reading]
+
+	mu     sync.Mutex
+	now    time.Duration
+	own    offset
+	lease  time.Duration
+	quorum int                       // how many clocks it takes to trust a new time
+	chains map[view.ChainID]struct{} // those of which the node is a member
+	peers  peers
+	belief *belief // nil until enough clocks have agreed, or a peer has told its own
+
+	unsettledSince time.Duration // when the reading's Bound ceased to be Firm
+}
+
+// belief is the time that a node trusts.
+type belief struct {
+	trusted    offset
+	since      time.Duration // when it was first trusted, or the jump that led to it happened
+	heedsUntil time.Duration // see heedLeases
+	jump       *jump         // nil unless most clocks are far from the trusted time
+}
+
+// jump is a time that most clocks show, and that is not yet believed.
+type jump struct {
+	to        offset
+	at, until time.Duration
+}
+
+// needsOperator is true of a jump that would delete what has over an hour to run.
+func (b *belief) needsOperator() bool { return b.jump != nil && b.jump.to-b.trusted > LongestDoubt }
+
+// Configure takes the cluster's settings.
+func (c *Clock) Configure(s view.Settings) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if quorum := max(1, min(ClocksNeeded, s.Replicas)); quorum != c.quorum || s.Lease != c.lease {
+		c.lease, c.quorum = s.Lease, quorum
+		c.review()
+	}
+}
+
+// SetMember says whether the node is a member of a chain.
+func (c *Clock) SetMember(chain view.ChainID, isMember bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !isMember {
+		delete(c.chains, chain)
+		return
+	}
+	if c.chains == nil {
+		c.chains = map[view.ChainID]struct{}{}
+	}
+	c.chains[chain] = struct{}{}
+}
+
+// Tick takes the machine's time of day, counted from 1970, which may be wrong and may jump. It should come several times a lease.
+func (c *Clock) Tick(now, timeOfDay time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	own := timeOfDay - now
+	if c.belief != nil {
+		// The time daemon corrects the hardware's drift, and the trusted time gets that much even with no peer to ask.
+		most := max(now-c.now, 0) / driftDivisor
+		c.belief.trusted += clamp(own-c.own, -most, most)
+	}
+	c.now, c.own = max(c.now, now), own
+	c.review()
+}
+
+// Hear takes a peer's answer to a question that left at the time asked, in a view of so many members.
+func (c *Clock) Hear(peer string, word Word, asked, now time.Duration, members int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now-asked <= c.lease { // A slower answer says too little.
+		c.note(sample{peer: peer, Word: word, asked: asked, heard: now, members: members})
+	}
+}
+
+// Overhear takes the time of day from a message that answers no question. It may have been long on its way,
+// so it shows only that the sender's clock is no earlier.
+func (c *Clock) Overhear(peer string, timeOfDay, now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := c.peers.find(peer); c.belief == nil && (last == nil || last.oneWay) {
+		c.note(sample{peer: peer, Word: Word{TimeOfDay: timeOfDay}, asked: now, heard: now, oneWay: true})
+	}
+}
+
+// note counts a new voice at once: those before it may have been the wrong ones, and a view may open before the next Tick.
+func (c *Clock) note(s sample) {
+	if isNew := c.peers.put(s); isNew {
+		c.review()
+	}
+}
+
+// acceptMargin allows for an operator who types the time.
+const acceptMargin = 5 * time.Minute
+
+// Accept takes an operator's word for the time of day, and ends any doubt of clocks that show about that time.
+// It reports whether the node's time is now sure, and is that one.
+func (c *Clock) Accept(timeOfDay time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	told, shown, b := timeOfDay-c.now, c.own, c.belief
+	if b != nil {
+		shown = b.trusted
+	}
+	if b != nil && b.jump != nil {
+		shown = b.jump.to
+	}
+	if off := (told - shown).Abs(); off > acceptMargin || b != nil && (told-b.trusted).Abs() < off {
+		return false
+	}
+	if b == nil || b.jump != nil {
+		c.belief = &belief{trusted: shown, since: c.now}
+	}
+	c.belief.heedsUntil = 0 // Peers that the operator has not reached yet still tell of the doubt.
+	c.review()
+	return true
+}
+
+// review works the time out afresh. Its cost goes by the peers, and not by the chains.
+func (c *Clock) review() {
+	c.peers.dropOlder(c.now - c.lease)
+	if len(c.chains) == 0 {
+		c.belief = nil // A node in no chain misses what its cluster comes to believe, so it keeps nothing to come back with.
+	}
+	c.inherit()
+	v := c.peers.vote(c.own)
+	if c.belief != nil {
+		c.follow(v)
+	} else if shown := v.median(c.own); c.quorum > 0 && v.carries(shown, c.quorum) {
+		c.trust(shown)
+	}
+	c.publish()
+}
+
+func (c *Clock) trust(t offset) {
+	c.belief = &belief{trusted: t, since: c.now, heedsUntil: c.now + heedLeases*c.lease}
+}
+
+// inherit gives a newcomer the time that its peers trust, since it cannot have seen a jump that came before it.
+// Newcomers may hear each other first, so for a while the word of a peer that has seen one comes before all else.
+func (c *Clock) inherit() {
+	if b := c.belief; b == nil || c.now < b.heedsUntil && b.jump == nil {
+		if t, ok := c.peers.trusted(c.own, true); ok && (b == nil || far(t, b.trusted)) {
+			c.trust(t)
+		}
+	}
+	if c.belief == nil {
+		if t, ok := c.peers.trusted(c.own, false); ok {
+			c.trust(t)
+		}
+	}
+}
+
+// follow moves the trusted time with the clocks, unless they have jumped.
+func (c *Clock) follow(v vote) {
+	b := c.belief
+	if v.clocks() == 1 && c.quorum > 1 {
+		return // One clock proves nothing.
+	}
+	// Where no majority says otherwise, the trusted time stands.
+	shown := v.median(b.trusted)
+	if v.clocks() >= c.quorum && v.gap() <= c.lease {
+		shown = v.median(c.own) // If all are right, that is exactly the node's own.
+	}
+	if !far(shown, b.trusted) {
+		b.trusted, b.jump = shown, nil
+		return
+	}
+	if b.jump == nil || far(shown, b.jump.to) {
+		// The old time deserves no longer than it had lasted. Two leases let a peer that has known it for longer say so.
+		wait := min(c.now-b.since, (shown - b.trusted).Abs(), LongestDoubt)
+		b.jump = &jump{at: c.now, until: c.now + max(wait, 2*c.lease)}
+	}
+	b.jump.to = shown
+	b.jump.until = max(b.jump.until, c.peers.doubtUntil(b.trusted))
+	if c.now >= b.jump.until && !b.needsOperator() && v.carries(shown, c.quorum) {
+		c.belief = &belief{trusted: shown, since: b.jump.at}
+	}
+}
+
+func far(a, b offset) bool { return (a - b).Abs() > SmallestJump }
+
+func clamp(t, low, high offset) offset { return min(max(t, low), high) }

@@ -1,0 +1,150 @@
+package timeofday
+
+import (
+	"slices"
+	"time"
+)
+
+// Word is what a node tells a peer that asks. Its times of day are counted from 1970.
+type Word struct {
+	TimeOfDay time.Duration // by the machine's own clock
+	Trusted   time.Duration // or 0, if the node trusts none
+	DoubtFor  time.Duration // how much longer it doubts a jump away from Trusted, at the least
+}
+
+// sample is a peer's newest Word, which was spoken some time between asked and heard.
+type sample struct {
+	peer string
+	Word
+	asked, heard time.Duration
+	members      int  // of the view in which it was asked
+	oneWay       bool // see Clock.Overhear
+}
+
+// bounds allows for the round trip.
+func (s *sample) bounds(timeOfDay time.Duration) (low, high offset) {
+	return timeOfDay - s.heard, timeOfDay - s.asked
+}
+
+// peers holds one sample for each, however many chains they share with the node.
+type peers struct {
+	samples []sample
+	index   map[string]int
+}
+
+func (p *peers) find(peer string) *sample {
+	if i, ok := p.index[peer]; ok {
+		return &p.samples[i]
+	}
+	return nil
+}
+
+// put reports whether the sample adds a voice.
+func (p *peers) put(s sample) (isNew bool) {
+	if last := p.find(s.peer); last != nil {
+		isNew = last.oneWay && !s.oneWay
+		*last = s
+		return isNew
+	}
+	if p.index == nil {
+		p.index = map[string]int{}
+	}
+	p.index[s.peer], p.samples = len(p.samples), append(p.samples, s)
+	return true
+}
+
+func (p *peers) dropOlder(than time.Duration) {
+	before := len(p.samples)
+	p.samples = slices.DeleteFunc(p.samples, func(s sample) bool { return s.heard < than })
+	if len(p.samples) < before {
+		clear(p.index)
+		for i, s := range p.samples {
+			p.index[s.peer] = i
+		}
+	}
+}
+
+// trusted returns the median of the times that peers trust: all of them, or only those that doubt a jump.
+func (p *peers) trusted(own offset, doubtersOnly bool) (_ offset, ok bool) {
+	var times []offset
+	for _, s := range p.samples {
+		if s.Trusted != 0 && (s.DoubtFor > 0 || !doubtersOnly) {
+			low, high := s.bounds(s.Trusted)
+			times = append(times, clamp(own, low, high))
+		}
+	}
+	if len(times) == 0 {
+		return 0, false
+	}
+	slices.Sort(times)
+	return times[len(times)/2], true
+}
+
+// doubtUntil returns when the last peer that holds to the given time will give it up.
+// It rounds that down, or two that tell each other would never get there.
+func (p *peers) doubtUntil(trusted offset) (until time.Duration) {
+	for _, s := range p.samples {
+		if low, _ := s.bounds(s.Trusted); s.DoubtFor > 0 && !far(low, trusted) {
+			until = max(until, s.asked+s.DoubtFor-2*s.DoubtFor/driftDivisor)
+		}
+	}
+	return until
+}
+
+// latest is for a node that trusts no time. It returns the latest clock that may be right,
+// and whether all those that may be right agree.
+func (p *peers) latest(own offset) (latest offset, agreed bool) {
+	latest, latestNear, near, among := own, own, 1, 1+len(p.samples)
+	for _, s := range p.samples {
+		low, _ := s.bounds(s.TimeOfDay)
+		latest, among = max(latest, low), max(among, s.members)
+		if !far(low, own) {
+			latestNear, near = max(latestNear, low), near+1
+		}
+	}
+	if near == 1+len(p.samples) || 2*near > among {
+		return latestNear, true
+	}
+	return latest, false
+}
+
+// vote is where the node's own clock and its peers' lie, each between a low and a high. Both lists are sorted.
+type vote struct {
+	lows, highs []offset
+	among       int // the clocks, or the members of the largest view if some of those are silent
+}
+
+func (p *peers) vote(own offset) vote {
+	v := vote{lows: []offset{own}, highs: []offset{own}}
+	for _, s := range p.samples {
+		if !s.oneWay {
+			low, high := s.bounds(s.TimeOfDay)
+			v.lows, v.highs, v.among = append(v.lows, low), append(v.highs, high), max(v.among, s.members)
+		}
+	}
+	v.among = max(v.among, v.clocks())
+	slices.Sort(v.lows)
+	slices.Sort(v.highs)
+	return v
+}
+
+func (v vote) clocks() int { return len(v.lows) }
+
+// median returns the time nearest to t that the median can be.
+func (v vote) median(t offset) offset {
+	return clamp(t, v.lows[(v.clocks()-1)/2], v.highs[v.clocks()/2])
+}
+
+// gap is how far the later half of the clocks is from the earlier half, at the least.
+func (v vote) gap() time.Duration { return v.lows[v.clocks()/2] - v.highs[(v.clocks()-1)/2] }
+
+// carries reports whether enough clocks have voted, and a majority shows about that time. Silent members count against it.
+func (v vote) carries(t offset, quorum int) bool {
+	near := 0
+	for _, low := range v.lows {
+		if !far(low, t) {
+			near++
+		}
+	}
+	return v.clocks() >= quorum && 2*near > v.among
+}

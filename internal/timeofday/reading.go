@@ -1,0 +1,108 @@
+package timeofday
+
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+const (
+	// SettleTime is how long lifetimes wait while the latest possible time is not the one that most clocks show.
+	// A refused caller retries for about that long, whereas a deadline that is set too late stays so.
+	// Beyond it, selling nothing costs more.
+	SettleTime = 30 * time.Second
+	// tellAtLeast is how long a doubt with no end is said to last. A node of format 8 heeds it for that long.
+	tellAtLeast = time.Minute
+	// graceLeases give the others time to speak up, so that a mere restart raises no alarm.
+	graceLeases = 5
+)
+
+// Reading is what a Clock made of its last review. It never changes.
+type Reading struct {
+	own, latest offset
+	span        time.Duration // from the earliest that it can be to the latest
+	bound       kv.Bound
+	isTrusted   bool
+	trusted     offset
+	doubtUntil  time.Duration
+	Status
+}
+
+// Status is for the operator.
+type Status struct {
+	// Jump is how far most clocks are ahead of the trusted time, or behind it if negative. It is 0 unless that is in doubt.
+	Jump time.Duration
+	// NeedsOperator says that the doubt ends only if the clocks return, or by Accept.
+	NeedsOperator bool
+	// Unconfirmed says that the node has long had no time to trust, since it hears no other clock, or they disagree.
+	Unconfirmed bool
+	// Error is how far the machine's clock is ahead of the trusted time.
+	Error time.Duration
+}
+
+func (c *Clock) publish() {
+	r := &Reading{own: c.own}
+	if b := c.belief; b == nil {
+		var agreed bool
+		if r.latest, agreed = c.peers.latest(c.own); len(c.peers.samples) == 0 {
+			r.bound = kv.Unknown
+		} else if !agreed {
+			r.bound = kv.Contested
+		}
+	} else {
+		r.isTrusted, r.trusted, r.latest, r.Error = true, b.trusted, b.trusted, c.own-b.trusted
+		if j := b.jump; j != nil {
+			r.Jump, r.NeedsOperator = j.to-b.trusted, b.needsOperator()
+			r.latest, r.span, r.doubtUntil = max(b.trusted, j.to), r.Jump.Abs(), j.until
+			if r.Jump < 0 {
+				r.bound = kv.Contested
+			}
+		}
+	}
+	if r.bound == kv.Firm || len(c.chains) == 0 {
+		c.unsettledSince = c.now
+	}
+	unsettled := c.now - c.unsettledSince
+	r.Unconfirmed = !r.isTrusted && unsettled > graceLeases*c.lease
+	if r.bound == kv.Contested && unsettled >= SettleTime {
+		r.bound = kv.Firm
+	}
+	c.reading.Store(r)
+}
+
+// Read takes no lock. It must not come before the first Tick.
+func (c *Clock) Read() *Reading { return c.reading.Load() }
+
+// At returns the latest that the time of day can be, and how much is in doubt.
+func (r *Reading) At(now time.Duration) (kv.Timestamp, kv.Doubt) {
+	latest := kv.Timestamp((now + r.latest).Milliseconds())
+	if !r.isTrusted {
+		return latest, kv.Doubt{Span: latest, Bound: r.bound}
+	}
+	return latest, kv.Doubt{Span: kv.Timestamp(r.span.Milliseconds()), Bound: r.bound}
+}
+
+// IsTrusted reports whether anything is known of how late it is at the least.
+func (r *Reading) IsTrusted() bool { return r.isTrusted }
+
+// Shown returns the time of day that most clocks show, or the machine's own if there is no trusted time.
+func (r *Reading) Shown(now time.Duration) time.Time {
+	if !r.isTrusted {
+		return time.Unix(0, int64(now+r.own))
+	}
+	return time.Unix(0, int64(now+r.trusted+r.Jump))
+}
+
+// Tell returns the answer to a peer's question.
+func (r *Reading) Tell(now time.Duration) Word {
+	w := Word{TimeOfDay: now + r.own}
+	if r.isTrusted {
+		w.Trusted = now + r.trusted
+	}
+	if r.NeedsOperator {
+		w.DoubtFor = tellAtLeast
+	} else if r.Jump != 0 {
+		w.DoubtFor = max(r.doubtUntil-now, 1) // A doubt outlasts its term while no majority carries the new time.
+	}
+	return w
+}
