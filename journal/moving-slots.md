@@ -1,0 +1,107 @@
+# Splitting and merging chains: one move of a range of slots
+
+**Decision.** A split and a merge are the same step: a range of slots moves from one chain (the *source*) to another (the *target*), through the target's log.
+Each chain's replicated state says what it serves. The source decides the moment, in two phases, and needs no manager for it. The manager only orders a move, and sorts out one that a restart has cut short.
+
+**State.** This is a design, with a model that tries every order of its steps (`internal/lab/movemodel`). The product does not move slots yet. All that is not marked as found by the model is reasoned.
+
+## The problem
+
+The number of chains is fixed at `init`. A cluster must grow and shrink while it serves, and:
+
+1. no slot may ever have two chains that serve it, for a read either;
+2. the moved slots' writes may wait 100 ms at most;
+3. if the managers lose their majority amid 30 moves, and a node dies, whole chains still take writes, and short ones still serve reads (promise 4);
+4. a chain may restart from old disks, and so forget that it gave a range away.
+
+## Moving rows, or splitting in place
+
+| | In place: one entry turns a chain into two, on the same members | A move through the target's log |
+|---|---|---|
+| Cost of a split | Next to none, but the halves must then be moved apart, which copies one anyway | The half is written to five logs and five tables. It lands where it is wanted |
+| A merge | Needs both chains on the same members first, and then still a hand-over between two logs | The same step |
+| Keys on disk | Every key begins with its chain, so it needs a new layout, and a migration | Unchanged |
+| Old disks | One log is the parent of two. Gaps, doubts and rivals (C5, C7) would all need a family tree | Each chain keeps one history |
+| Restores | No help | The same installing of a range serves a whole restore, a lost chain and one player |
+
+A merge needs a hand-over between two logs either way. So splitting in place would be a second mechanism, and it is left out. The price is bytes: a move is written twice on each member, where a repair's snapshot is written once.
+
+## Who decides, and the two designs that failed on paper
+
+- **The manager flips the map.** The source stops, the target reports that it has everything, and the manager commits the new owner. If the majority goes in between, two whole chains refuse the range for the whole outage. That breaks 3.
+- **The source releases, and the target then catches up and acquires.** This needs no manager. But if the target has just lost a member and there is no majority, it can commit nothing, and the source cannot take its release back.
+  The range is then closed, for reads too, until the majority returns. That breaks 3 as well.
+
+So the source gives nothing up until the target has *committed* that it has every row. From then on the target's members can serve reads with no further commit.
+
+## The protocol
+
+The manager counts its decisions in *epochs*: one orders a move, and the next ends it. A chain is in one move at a time, and its state has the last epoch that it accounts for (`settled`).
+
+| Step | Who logs it | Effect |
+|---|---|---|
+| Copy | target | Installs the range's rows from a snapshot, closed to clients, and follows the source's feed until it is nearly level |
+| **Freeze** | source | The range takes no writes; they are held. Reads go on |
+| **Ready** | target | It has every row up to that very freeze, which it names by position |
+| **Release** | source | Only once it has read that committed Ready. It makes every key dirty, and from then on the source names the target |
+| **Thaw** | source | In place of Release, if Ready is late. Writes go on, and a later freeze tries again |
+| **Acquire** | target | Once it knows that Release has committed. The held writes follow it at once, in the same round |
+| Done | manager | On the target's report. The map changes, and both chains log that they are settled |
+
+Writes wait for three commits and one fetch: about 30 ms on a busy node, whose commit takes 8. The map is only a hint for routing; a chain checks its own state for each request.
+
+A member of the target that is Ready serves reads as soon as it learns that the source has released that freeze. It may ask the source itself, since the fact never changes. So a target that can no longer commit still serves reads.
+
+**Restarts.** A view that C3 makes carries the manager's epoch for the chain, and later views inherit it. A member whose state is settled to less is *in doubt*, and does not serve the range. The epoch is in the view
+and not in the map, since a member may learn a view from a peer (V3) while its map is old. A doubt ends when the head logs the manager's outcome. If the move was under way, the manager asks the target to log **Cancel**.
+The target has then either acquired or cancelled, and reports which. An owner whose state lacks the rows of its present tenure has lost them, and stays closed until a restore.
+
+## What the model found
+
+It has two chains, two moves, two freezes, one write and two restarts, each from the true disks or from a copy made at any earlier moment, or back again. Any message may arrive at any later time. It visits about ten million states in 30 s.
+With three freezes and two writes it had not ended after two minutes. It checks that at most one chain serves, that reads are current unless disks were old, that a move can always end, and the three parts of requirement 3.
+
+Each rule was then taken out, and the shortest story that breaks a promise is:
+
+| Without this rule | The story |
+|---|---|
+| A restart's view carries the epoch | Release; the source restarts from old disks. Both serve |
+| The manager takes no report from before the target's last restart | The target acquires, restarts from old disks, and reports Cancel. The operator goes back to its true disks. The late report gives the range back to the source. Both serve |
+| The end of a move has an epoch of its own | The same, but the report is in time, and the true disks return after it. They look settled. Both serve |
+| Only the target's logged word cancels a move | The manager calls it off; the chains, on an old map, finish it. Both serve |
+| Ready names the freeze | Freeze, Thaw, Freeze, Ready for the first, Release. The target is ready for the wrong freeze, so nobody serves reads |
+| The source may thaw; reads go on while frozen; the target serves reads when Ready | Each leaves the range waiting for a chain that may be unable to commit |
+
+**A wrong guess:** the first draft forbade a chain in doubt to take any step of a move. Nothing broke without that, so it is gone. The manager still cancels after a restart, but only so that the range is not closed for a whole copy.
+
+## What the model leaves out, for the simulator
+
+- **A source's tail that dies with Release in flight,** and no majority. Its members cannot tell whether that committed, so the range is unreadable, as keys that were being written are today. The window is one commit.
+- **A target that cannot commit after Release** refuses the range's writes. It is short of a member, so promise 4 allows that.
+- **A target's true disk that returns after the source has taken the range back.** C5 halts the target. The halt must reach the source's range too.
+- **A rebuild (M5)** must learn the ranges from the nodes: the highest tenure wins.
+- **Dropping the source's rows** must wait until the target is whole and says so, as C7 does for copies.
+- **A round trip of 220 ms.** The thaw's limit must come from the measured commit time.
+
+## What must cross a move
+
+| | Today | Must become |
+|---|---|---|
+| Keys, lasting receipts, lists of IDs | Begin with the slot, or the tag | Filtered by slot |
+| UUIDv7 receipts, alarms | Ordered by time | Filtered. The target raises its horizon to at least the source's |
+| Erasures | Numbered for each chain; a tombstone has no slot | The target takes all tombstones, and raises its count. A merge must then keep "erased after this receipt" true for both sides, so renumber while copying, or empty the struck receipts on the way, as a backup does |
+| Count of keys | One for the chain | Counted as rows are installed |
+| Outbox and escrow | For each chain | Never move: the source takes no new transfer from the range shortly before it freezes, and freezes only when none is pending. A transfer that is stuck on a third chain must let the source resume taking them |
+| Inboxes, floors, labels, runs | For each pair of chains | Keyed by home chain and away slot, so that a repeated delivery finds its outcome |
+| WATCH | A view and a number | With the tenure, so that one from the source aborts at the target |
+| The feed | One cursor for each chain | Installed rows are not shown. A reader waits at Acquire until it has passed the Release, and a retired chain's feed lasts for its retention |
+| SCAN | Covers a chain's former heads | A split copies that list, and a merge unites both |
+| Backups | One map for an archive | The ranges are stored with each cut, and no cut falls between Release and Acquire |
+
+## Order of work
+
+1. Put the ranges in the map, and delete `Slot.Chain` and `ChainID.Slots`. Let the nodes' tables grow.
+2. Record events in entries, and add the installing of a range. Restore into any number of chains with it, which tests the filter for every kind of key.
+3. Key the inboxes by slot.
+4. The move, as duties of the two heads, with the model's rules as the simulator's mutants.
+5. The planner: by command, and then by bytes and load.
