@@ -11,8 +11,8 @@ import (
 // the lease (L7) and forgets each lost node as soon as the managers allow (M8).
 func (w *world) operating() {
 	w.boot()
-	if w.chance(0.25) {
-		w.loseWitnessesAmidATakeover()
+	if w.chance(0.4) {
+		oneOf(w, (*world).loseWitnessesAmidATakeover, (*world).callOffATakeover)(w)
 	}
 	w.changeLease()
 	w.forgetLostNodes()
@@ -61,28 +61,6 @@ func (w *world) lowerLeaseUnheard(victims []*node) {
 		w.setLease(w.leases(0.4))
 		then(w.upTo(w.leases(0.6)), func() { oneOf(w, (*world).partition, (*world).strand, (*world).pause)(w, victims) })
 	})
-}
-
-// loseWitnessesAmidATakeover has a takeover wait for witnesses that gave long promises, and then die and are declared
-// lost while the lease is short (V7, L7). Chance alone brings all of that together about once in 10,000 seeds.
-func (w *world) loseWitnessesAmidATakeover() {
-	w.run(w.leases(1.3))
-	w.setLease(w.leases(2))
-	w.run(w.leases(0.5))
-	v := oneOf(w, w.chains...).current
-	if len(v.Members) < 3 {
-		return
-	}
-	// The leader keeps two members. It loses the others, the other witnesses, and one of the managers' arbiters.
-	order := w.rand.Perm(len(v.Members))
-	kept := []*node{nil, w.byName[v.Members[order[0]].Node], w.byName[v.Members[order[1]].Node]}
-	survivor := w.byName[v.Members[order[2]].Node]
-	stranded := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(kept, n) })
-	w.cutBothWays(append(slices.Clip(stranded), oneOf(w, w.panel.managers...)), kept, w.leases(6))
-	w.setLease(w.leases(0.4))
-	w.run(w.leases(0.5) + w.upTo(w.leases(2)))
-	w.destroy(slices.DeleteFunc(stranded, func(n *node) bool { return n == survivor || !slices.Contains(v.Arbiters.Witnesses, n.info.Name) }))
-	w.run(w.leases(2))
 }
 
 func (w *world) forgetLostNodes() {
