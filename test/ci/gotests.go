@@ -29,8 +29,8 @@ const fullSizeTest = "TestTheMomentAtFullSize"
 // racing spares each process a second's sleep as it exits.
 var racing = []string{"GORACE=atexit_sleep_ms=0"}
 
-// A package's short tests get packageCores, and a long test gets testCores unless it asks for more.
-const packageCores, testCores = 4, 2
+// testCores is what a job of tests gets, unless it asks for more. A node keeps four threads however light its load.
+const testCores = 4
 
 // goTest is a test, and what the lines //ci:long, //ci:cores N and //ci:alone in its comment ask for.
 type goTest struct {
@@ -95,7 +95,7 @@ func (p *plan) addPackage(pkg goPackage) {
 		}
 	}
 	// This job leaves out only what is named, so it runs examples, fuzz seeds and whatever else the listing has missed.
-	run(job{name: "test/" + name, cores: packageCores, tests: short}, "-test.skip ^("+strings.Join(others, "|")+")$")
+	run(job{name: "test/" + name, cores: testCores, tests: short}, "-test.skip ^("+strings.Join(others, "|")+")$")
 }
 
 func listPackages() ([]goPackage, error) {

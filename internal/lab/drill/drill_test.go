@@ -18,6 +18,8 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // TestMoment runs the command itself, with fewer chains so that two cores are
 // enough, and without the race detector, which would eat them both.
+//
+//ci:cores 6
 func TestMoment(t *testing.T) {
 	dir := t.TempDir()
 	lab, report := filepath.Join(dir, "picket-lab"), filepath.Join(dir, "report.html")
@@ -51,9 +53,14 @@ func small(t *testing.T, d Drill, chains int, size float64) *Result {
 	return result
 }
 
-func TestChaos(t *testing.T)     { expectPass(t, small(t, chaos, 8, 1)) }
+//ci:cores 6
+func TestChaos(t *testing.T) { expectPass(t, small(t, chaos, 8, 1)) }
+
+//ci:cores 6
 func TestFeedDrill(t *testing.T) { expectPass(t, small(t, feed, 8, 1)) }
-func TestCatchUp(t *testing.T)   { expectPass(t, small(t, catchUp, catchUp.chains, 0.002)) }
+
+//ci:cores 6
+func TestCatchUp(t *testing.T) { expectPass(t, small(t, catchUp, catchUp.chains, 0.002)) }
 
 //ci:cores 8
 func TestHotKey(t *testing.T) { expectPass(t, small(t, hotKey, hotKey.chains, 0.05)) }
@@ -66,6 +73,8 @@ func expectPass(t *testing.T, result *Result) {
 
 // TestLostWritesFailADrill goes beyond what the store promises to survive: every
 // disk, the managers' too, goes back in time.
+//
+//ci:cores 6
 func TestLostWritesFailADrill(t *testing.T) {
 	result := small(t, Drill{nodes: 5, script: func(r *run) {
 		r.kill(r.everyone()...)
