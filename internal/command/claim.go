@@ -132,12 +132,13 @@ func (x *execution) lookUp(c *claim) use {
 
 func (x *execution) useAt(key, field []byte) use {
 	stored, found := x.state.Get(key, field)
+	if found && receipt(stored).pointsTo() != nil {
+		field = receipt(stored).pointsTo()
+		stored, found = x.state.Get(key, field)
+	}
 	x.spendOnField(len(stored))
 	if !found {
 		return use{field: field}
-	}
-	if target := receipt(stored).pointsTo(); target != nil {
-		return x.useAt(key, target)
 	}
 	return use{stored, field}
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -234,4 +235,32 @@ func TestAnIDIsSpentForEveryOwnerThatItsTxnNames(t *testing.T) {
 			},
 		})
 	})
+}
+
+// The file is the state that release f1a3a4a had after these requests, and then a TAGERASE of {e}.
+func TestTheIDsOfFormat8StaySpent(t *testing.T) {
+	rows, err := os.ReadFile("testdata/receipts-f1a3a4a")
+	if err != nil {
+		t.Fatal(err)
+	}
+	d := newDB(t)
+	d.state.Apply(rows)
+	for request, reply := range map[string]string{
+		"TXN {p:42} applied 3 INCRBY {p:42}w 10":               "*[:10]",
+		"TXN {p:42} " + timedID + " 3 INCRBY {p:42}w 10":       "*[:20]",
+		"TXN {p:42} refused 5 REQUIRE GE 99 GET {p:42}w":       "-REFUSED step 1: REQUIRE GE on GET does not hold",
+		"TXN p:42 untagged 2 INCR p:42 2 INCR p:42":            "*[:1 :2]",
+		"TXN {e} erased 2 INCR {e}n":                           said(errErasedApplied),
+		"TRANSFER {p:42} poor NOWAIT 4 GIVE {p:42}w {x}w 99":   "-REFUSED step 1: GIVE has too little to take",
+		"TRANSFER {p:42} pending NOWAIT 4 GIVE {p:42}w {x}w 1": "+PENDING",
+	} {
+		words := strings.Fields(request)
+		d.want(request, reply, "OUTCOME "+words[1]+" "+words[2], reply, strings.Replace(request, "TXN {p:42}", "TXN {p:14039}", 1), reply)
+	}
+	if !bytes.Equal(d.state.Dump(), rows) {
+		t.Error("a repeat has changed the state")
+	}
+	d.finish(LastSerial(d.state))
+	d.want("OUTCOME {p:42} pending", "+DONE", "TXN {p:14039} applied 2 INCR {p:14039}w", "*[:1]", "TXN {p:42} applied 2 INCR {p:42}w", said(errReusedApplied),
+		"TXN {p:14039} untagged 2 INCR {p:14039}w", said(errReusedApplied)+", under an earlier release, and perhaps by another hash tag of this slot")
 }

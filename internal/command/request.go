@@ -154,14 +154,6 @@ func (r *Request) Keys() [][]byte {
 	return r.keys
 }
 
-// NamedKeys is Keys without a TXN's receipt, which no read asks for: OUTCOME is for transfers.
-func (r *Request) NamedKeys() [][]byte {
-	if r.isTxn() && len(r.keys) > 0 {
-		return r.keys[1:]
-	}
-	return r.Keys()
-}
-
 // Group returns that of the keys which a request takes if it is for a whole tag, and so has no Keys.
 func (r *Request) Group() (_ kv.Group, ok bool) {
 	if r.plain.spec == nil || !r.plain.wholeTag {
