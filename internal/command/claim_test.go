@@ -144,12 +144,10 @@ func TestARestoredChainSpendsIDsAgainBesideThoseThatItHas(t *testing.T) {
 	}
 }
 
+//ci:long
 func TestErasingReceiptsWithManyOwnersKeepsItsEntriesSmall(t *testing.T) {
 	d := newDB(t)
-	step := []string{"DEL", "{t}k"}
-	for _, name := range slotMates(600) {
-		step = append(step, name)
-	}
+	step := append([]string{"DEL", "{t}k"}, slotMates(600)...)
 	for i := range maxErased {
 		d.do(txnOf(strconv.Itoa(i), step)...)
 	}
