@@ -51,6 +51,7 @@ func (f *Failure) Error() string {
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
+		w.playPipelines(seed)
 		w.boot()
 		w.injectFaults(faults)
 		w.calm()

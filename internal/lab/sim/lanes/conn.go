@@ -72,6 +72,7 @@ func (c *conn) runOutOfTime() { c.advance(uint64(c.w.random.IntN(clients)), chai
 // advance does all that a client's lane allows. Only its first call can be late.
 func (c *conn) advance(client uint64, late error) {
 	for l := &c.lanes[client]; !l.Empty(); late = nil {
+		c.w.countStep()
 		first := l.First()
 		switch action, outcome := l.Decide(late); action {
 		case lane.Continue:

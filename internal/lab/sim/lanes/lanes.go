@@ -6,7 +6,6 @@
 package lanes
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +16,7 @@ import (
 
 const (
 	nodes, clients, pipelinesEach = 3, 2, 8
-	mostSteps                     = 100_000
+	mostSteps                     = 50_000
 )
 
 // queue holds events that happen in order.
@@ -28,6 +27,7 @@ type world struct {
 	trace  func(format string, args ...any)
 	// stormy says that requests fail. Otherwise heads only move, and replies outgrow their room, which no client may notice.
 	stormy bool
+	steps  int
 	busy   []*queue // those that are not empty
 
 	log       []*command
@@ -55,10 +55,7 @@ func Play(seed uint64, trace func(format string, args ...any)) error {
 	for id := range uint64(clients) {
 		all = append(all, w.newClient(id))
 	}
-	for steps := 0; len(w.busy) > 0; steps++ {
-		if steps == mostSteps {
-			return errors.New("the requests go round for ever")
-		}
+	for len(w.busy) > 0 {
 		w.step()
 		if w.oneIn(12) {
 			w.disturb()
@@ -76,6 +73,14 @@ func (w *world) oneIn(n int) bool { return w.random.IntN(n) == 0 }
 func (w *world) fails() bool      { return w.stormy && w.oneIn(12) }
 func (w *world) anyNode() *node   { return w.nodes[w.random.IntN(nodes)] }
 
+// countStep must come in each loop that broken rules could keep going.
+func (w *world) countStep() {
+	w.steps++
+	if w.steps > mostSteps {
+		panic("the requests go round for ever")
+	}
+}
+
 func (w *world) post(q *queue, event func()) {
 	if len(q.events) == 0 {
 		w.busy = append(w.busy, q)
@@ -89,6 +94,7 @@ func (w *world) step() {
 }
 
 func (w *world) runNext(q *queue) {
+	w.countStep()
 	event := q.events[0]
 	q.events = q.events[1:]
 	if len(q.events) == 0 {
