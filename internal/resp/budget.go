@@ -21,7 +21,7 @@ import (
 // A turn is fair only if it ends. An open transaction or a stream lasts for as long as
 // its client likes, so each has a part of its own, in which it holds as little as it can.
 type Budget struct {
-	Openings     *wait.Semaphore // the first Small bytes of each request or transaction that is over its connection's allowance
+	Openings     *wait.Semaphore // requests and transactions that are over their connection's allowance, until they turn out to be large
 	Requests     *wait.Semaphore // large requests, as they arrive
 	Transactions *wait.Semaphore // large transactions, from MULTI to EXEC
 	Overdraft    *wait.Semaphore // lets one of those go on, to at most 10 MiB, while they have used up their part

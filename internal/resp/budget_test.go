@@ -71,5 +71,15 @@ func TestThousandsOfConnectionsTakeTurnsAtUnfinishedRequests(t *testing.T) {
 		if !next(join(request)) {
 			t.Error("a request of middling size waits behind large ones of many words")
 		}
+
+		// The first 16 KiB of each of these two would pass for the other's kind.
+		short := slices.Repeat([][]byte{make([]byte, 30)}, 1000)
+		save := AppendRequest(nil, append(slices.Clone(short), make([]byte, 1<<19)))
+		for range connections {
+			next(join(save[:2*Small]))
+		}
+		if !next(join(request)) || !next(join(AppendRequest(nil, append([][]byte{make([]byte, 10<<10), make([]byte, 10<<10)}, short...)))) {
+			t.Error("a request of middling size waits behind large ones that begin with short words")
+		}
 	})
 }

@@ -37,8 +37,6 @@ type RequestReader struct {
 	parsed                          *wait.Claim // one of forWords, if the latest request holds it
 	stall                           *stallTimer
 	least, most                     int       // the bytes that the present request may come to
-	count                           int       // its words
-	seemsLarge                      bool      // it will be, if the rest of them are like the first
 	movedAt                         time.Time // when it last grew by Small bytes
 
 	words [][]byte
@@ -102,22 +100,20 @@ func (r *RequestReader) Fill() error {
 	} else {
 		size = min(size, r.most)
 	}
-	// One that is known or likely to be large waits its turn without an opening, which shorter ones need.
-	if before >= free && r.missing > 0 && r.missing < r.count && r.scanned/(r.count-r.missing)*r.count >= Small {
-		r.seemsLarge = true
-	}
-	knownLarge := r.Retained == 0 && (r.least >= Small || r.seemsLarge)
-	large := before >= Small || before >= free && knownLarge
+	large := before >= Small || before >= free && r.Retained == 0 && r.least >= Small
 	if !large {
 		r.request.Release() // An earlier request's claim ends only now, when its connection has room for the next.
 		r.endTransaction()
 	}
-	if before < free {
+	// A large request waits its turn without an opening. That may take minutes, and shorter ones need the openings.
+	if before < free || large {
 		r.opening.Release()
+	}
+	if before < free {
 		r.movedAt = time.Time{}
 		return r.fill(min(size, free), free)
 	}
-	if !knownLarge && !r.opening.Cover(Small) || large && !r.claimMemory() {
+	if !large && !r.opening.Cover(Small) || large && !r.claimMemory() {
 		r.Pause()
 		return ErrNoRoom
 	}
@@ -225,7 +221,6 @@ func (r *RequestReader) claimWords(count int) bool {
 // array consumes a request in its usual form, an array of bulk strings.
 func (r *RequestReader) array() (whole bool, err error) {
 	count, first, ok := header(r.unread())
-	r.count = count
 	switch {
 	case !ok || count > maxWords:
 		return false, ProtocolError("invalid multibulk length")
@@ -259,7 +254,7 @@ func (r *RequestReader) walk(at, missing int, split bool) (whole bool, err error
 		if size > 0 && end+2 > r.Limit {
 			r.skipped = firstWord(in[:at])
 			r.start += at
-			r.scanned, r.missing, r.skipping, r.seemsLarge = 0, missing, true, false
+			r.scanned, r.missing, r.skipping = 0, missing, true
 			return false, ErrTooLarge
 		}
 		if size == 0 || end+2 > len(in) {
@@ -279,7 +274,6 @@ func (r *RequestReader) walk(at, missing int, split bool) (whole bool, err error
 	}
 	if r.scanned, r.missing = 0, 0; split {
 		r.start += at
-		r.seemsLarge = false
 	}
 	return true, nil
 }
