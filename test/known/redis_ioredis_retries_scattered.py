@@ -1,7 +1,6 @@
-"""A chain refuses writes for two seconds. (A lone node that hangs does it too, but less often.)
-ioredis has sent SET 1, SET 2, GET of one key in one tick, on one connection, and the writes get UNAVAILABLE.
+"""A limit of ioredis (docs/commands.md, "Client libraries"). It has sent SET 1, SET 2, GET of one key in one tick, on one connection, and that node is killed.
 It sends each again to a node that it picks at random, and all of those forward them. All succeed, out of order.
-In the control nothing hangs. Needs test/clients/node_modules."""
+In the control no node is killed. Needs test/clients/node_modules."""
 from lib import *
 
 CLIENT = """
@@ -22,10 +21,10 @@ def story():
                                   cwd=os.path.join(os.environ["PICKET_SRC"], "test/clients"))
         for _ in range(0 if CONTROL else 2):
             time.sleep(3)
-            middle = c.members(0)[2]
-            c.send(signal.SIGSTOP, middle, "m1", "m2")
+            head = c.members(0)[0]
+            c.stop(head)
             time.sleep(2)
-            c.send(signal.SIGCONT, middle, "m1", "m2")
+            c.start(head)
         done = json.loads(client.communicate(timeout=60)[0])
         db = c.conn("n1")
         stale, undone = sum(read != "2" for _, read in done), sum(db.ask("GET", key) != "2" for key, _ in done)
