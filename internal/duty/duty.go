@@ -10,7 +10,7 @@ import (
 
 // All returns a new head's duties. All the heads of a node share the pacer.
 func All(settings func() view.Settings, pacer *Pacer, fetch Fetch) []chain.Duty {
-	return []chain.Duty{&horizon{settings: settings}, newExpiry(pacer, fetch)}
+	return []chain.Duty{&running{Duty: &horizon{settings: settings}}, newExpiry(pacer, fetch)}
 }
 
 // Fetch calls dryRun with the applied state, outside the replica, and then gives the replica a tick. That brings into

@@ -46,14 +46,14 @@ func (h applied) Entries(from view.Seq) []kv.Entry {
 
 func (h applied) GiveUp(seq view.Seq) { h.feed.GiveUp(seq) }
 
-// SetFeedTime gives the chains' time (E1), by which the feed's entries age.
-func (s *Store) SetFeedTime(now kv.Timestamp) { s.feed.SetTime(now) }
+// SetFeedTime does nothing, since the feed ages by running time.
+func (s *Store) SetFeedTime(kv.Timestamp) {}
 
 // FeedSize is what the feeds of all chains take on disk.
 func (s *Store) FeedSize() int64 { return s.feed.Size() }
 
-// FeedStays is the longest that the feed's files hold on to a change. A copy of it that is made
-// at the last moment shares a file with new changes, and stays as long as they do.
+// FeedStays is the most running time for which the feed's files hold on to a change. A copy of
+// it that is made at the last moment stays in its files for a whole retention again.
 func (s *Store) FeedStays() time.Duration { return s.opts.Feed.Retention * 17 / 8 }
 
 // WriteCopy streams all that a new replica needs: a snapshot, and then the feed that leads up to it.

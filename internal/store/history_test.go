@@ -105,13 +105,16 @@ func TestFeedTravelsWithACopy(t *testing.T) {
 	learner.expectFeed(0, log)
 }
 
-// feedFiles returns the feed's files but for its links, their size, and all the room that it alone takes.
+// feedFiles returns the feed's files but for its links and ages, their size, and all the room that it alone takes.
 func feedFiles(t *testing.T, disk vfs.FS) (paths []string, own, size int64) {
 	const dir = "node/data/feed/"
 	names, err := disk.List(dir)
 	must(t, err)
 	orphans := map[int]int64{}
 	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, "ages") {
+			continue
+		}
 		info, err := disk.Stat(dir + name)
 		must(t, err)
 		var pair, id int
@@ -133,16 +136,8 @@ func TestFeedKeepsWithinItsLimits(t *testing.T) {
 	s := open(t, feedOptions(disk, limit))
 	defer s.Close()
 
-	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
-	log := s.commitMore(0, nil, 50, 2*time.Hour)
-	s.expectFeed(0, nil)
-	must(t, s.flush())
-	s.feed.Trim()
-	if _, _, size := feedFiles(t, disk); size > 0 {
-		t.Errorf("%d bytes outlast the retention", size)
-	}
-	log = s.commitMore(0, log, 50, 0)
-	s.expectFeed(0, log[50:])
+	log := s.commitMore(0, nil, 50, 0)
+	s.expectFeed(0, log)
 
 	// Each entry overwrites the last, so a sweep leaves nearly all of the large values to the feed alone.
 	log = s.commitMore(0, log, 700, 0)
@@ -214,38 +209,25 @@ func TestTheOldestEntryLeadsToTheNewest(t *testing.T) {
 	learner.expectFeed(0, log[len(log)-len(kept):])
 }
 
-func TestAMarkersTimeDoesNotAgeTheFeed(t *testing.T) {
-	for _, wrongBy := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
-		disk := vfs.NewMem()
-		s := open(t, feedOptions(disk, 64<<20))
-		log := append(s.commitMore(0, nil, 5, 0), entry(6))
-		log[5].Time = kv.Timestamp(time.Now().Add(wrongBy).UnixMilli())
-		s.commit(0, log[5])
-		log = s.commitMore(0, log, 5, 0)
-		must(t, s.flush())
-		if s.expectFeed(0, log); len(s.Chain(0).History().Entries(6)) == 0 {
-			t.Errorf("a reader falls off at a marker that is wrong by %v", wrongBy)
-		}
-
-		// This node's own clock is behind the chain's.
-		s.SetFeedTime(kv.Timestamp(time.Now().Add(2 * time.Hour).UnixMilli()))
-		s.expectFeed(0, nil)
-		s.feed.Trim()
-		if _, _, size := feedFiles(t, disk); size > 0 {
-			t.Errorf("%d bytes outlast the retention, behind a marker that is wrong by %v", size, wrongBy)
-		}
-		must(t, s.Close())
+// runFor logs so much running time, which begins only now.
+func (s *testStore) runFor(c view.ChainID, log []kv.Entry, ran time.Duration) []kv.Entry {
+	for _, stretch := range []time.Duration{time.Second, ran} {
+		e := entry(view.Seq(len(log) + 1))
+		e.Effects = kv.WithRunningTime(stretch, nil)
+		s.commit(c, e)
+		log = append(log, e)
 	}
+	return log
 }
 
-func TestAnEntryIsNoOlderThanOneBeforeIt(t *testing.T) {
+func TestNoDateAgesTheFeedThroughARestartOrACopy(t *testing.T) {
 	opts := feedOptions(vfs.NewMem(), 64<<20)
 	s := open(t, opts)
-	log := s.commitMore(0, nil, 30, 2*time.Hour)
-	for _, age := range []time.Duration{time.Minute, 48 * time.Hour, 0} { // The clocks step back, and are set right.
-		log = s.commitMore(0, log, 40, age)
+	log := s.runFor(0, s.commitMore(0, nil, 30, -48*time.Hour), time.Hour)
+	for _, wrongBy := range []time.Duration{time.Minute, 48 * time.Hour, -48 * time.Hour, 0} {
+		log = s.commitMore(0, log, 40, wrongBy)
 	}
-	s.expectFeed(0, log[30:])
+	s.expectFeed(0, log[31:])
 	must(t, s.Close())
 	s = open(t, opts)
 	defer s.Close()
@@ -257,118 +239,31 @@ func TestAnEntryIsNoOlderThanOneBeforeIt(t *testing.T) {
 	must(t, err)
 	must(t, spare.Chain(0).Install(copied))
 	for _, s := range []*testStore{s, spare} {
-		if s.expectFeed(0, log[30:]); len(s.Chain(0).History().Entries(30)) > 0 {
+		s.feed.Trim()
+		if s.expectFeed(0, log[31:]); len(s.Chain(0).History().Entries(30)) > 0 {
 			t.Error("an entry that has expired is served")
 		}
-	}
-}
-
-func TestATimeInTheFutureKeepsNoLaterEntryAlive(t *testing.T) {
-	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
-	defer s.Close()
-	s.commitMore(0, s.commitMore(0, nil, 1, -48*time.Hour), 1, 2*time.Hour)
-	if len(s.Chain(0).History().Entries(2)) > 0 {
-		t.Error("an entry that has expired is served")
 	}
 }
 
 func TestACopyLeavesExpiredEntriesBehind(t *testing.T) {
 	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
 	defer s.Close()
-	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
-	s.commit(0, entry(1, put("dkey", "", []byte("long ago"))), entry(2), entry(3, kv.Op{Kind: kv.Clear, Key: []byte("dkey")}), entry(4))
+	log := []kv.Entry{entry(1, put("dkey", "", []byte("long ago"))), entry(2), entry(3, kv.Op{Kind: kv.Clear, Key: []byte("dkey")}), entry(4)}
+	s.commit(0, log...)
+	s.runFor(0, log, time.Hour)
 	var stream bytes.Buffer
 	if must(t, s.Chain(0).WriteCopy(&stream, true)); bytes.Contains(stream.Bytes(), []byte("long ago")) {
 		t.Error("it has one")
 	}
 }
 
-func TestAClockThatNoOtherBearsOutDestroysNoEntry(t *testing.T) {
-	const ahead = 48 * time.Hour
-	s, spare := open(t, feedOptions(vfs.NewMem(), 64<<20)), open(t, feedOptions(vfs.NewMem(), 64<<20))
-	defer s.Close()
-	defer spare.Close()
-	log := s.commitMore(0, nil, 50, ahead)
-	must(t, s.flush())
-	s.feed.Trim()
-	var stream bytes.Buffer
-	must(t, s.Chain(0).WriteCopy(&stream, true))
-	copied, err := spare.Chain(0).ReceiveCopy(&stream, nil)
-	must(t, err)
-	must(t, spare.Chain(0).Install(copied))
-	for _, s := range []*testStore{s, spare} {
-		s.SetFeedTime(kv.Timestamp(time.Now().Add(-ahead).UnixMilli()))
-		s.expectFeed(0, log)
-	}
-}
-
-func TestAnEntryFromTheFutureRevivesNoneWhenItsTimeComes(t *testing.T) {
-	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
-	defer s.Close()
-	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
-	log := []kv.Entry{entry(1, put("dkey", "", []byte("early"))), entry(2, put("dkey", "", []byte("erased"))), entry(3, put("dkey", "", []byte("recent")))}
-	for i, ahead := range []time.Duration{30 * time.Minute, 0, 0} {
-		log[i].Time = kv.Timestamp(time.Now().Add(ahead).UnixMilli())
-	}
-	s.commit(0, log[:2]...)
-	s.feed.Trim()
-	log[2].Time += kv.Timestamp(time.Hour.Milliseconds())
-	for now := log[1].Time; now < log[2].Time+60_000; now += 5000 { // The time passes, and does not jump.
-		s.SetFeedTime(now)
-	}
-	s.commit(0, log[2])
-
-	history := s.Chain(0).History()
-	if len(history.Entries(1)) > 1 || len(history.Entries(2)) > 0 || history.Oldest().Seq != 2 || len(history.Entries(3)) != 1 {
-		t.Errorf("it serves %d entries from the first, %d from the expired one, and starts after %v", len(history.Entries(1)), len(history.Entries(2)), history.Oldest())
-	}
-}
-
-func TestATimeThatWasBehindLeavesNoEntryMisdated(t *testing.T) {
-	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
-	defer s.Close()
-	log := s.commitMore(0, nil, 3, time.Minute)
-	s.SetFeedTime(kv.Timestamp(time.Now().Add(-48 * time.Hour).UnixMilli()))
-	log = s.commitMore(0, log, 3, 48*time.Hour)
-	s.feed.Trim()
-	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
-	s.expectFeed(0, s.commitMore(0, log, 3, 0))
-}
-
-func TestATimeThatWasBehindCostsTheFeedNoFile(t *testing.T) {
-	s := open(t, feedOptions(vfs.NewMem(), 64<<20))
-	defer s.Close()
-	log := s.commitMore(0, nil, 30, time.Minute)
-	must(t, s.flush())
-	for _, behind := range []time.Duration{48 * time.Hour, 0} {
-		s.SetFeedTime(kv.Timestamp(time.Now().Add(-behind).UnixMilli()))
-		s.feed.Trim()
-	}
-	s.expectFeed(0, log)
-}
-
-func TestAFileFromTheFutureGoesAfterTheRetention(t *testing.T) {
+func TestFilesGoAfterTheRetentionWhateverTheirDates(t *testing.T) {
 	opts := feedOptions(vfs.NewMem(), 64<<20)
 	opts.Feed.Retention = 50 * time.Millisecond
 	s := open(t, opts)
 	defer s.Close()
-	s.SetFeedTime(kv.Timestamp(time.Now().UnixMilli()))
-	s.commitMore(0, nil, 5, -48*time.Hour)
-	must(t, s.flush())
-	giveUp := time.Now().Add(time.Minute)
-	for s.feed.Trim(); s.FeedSize() > 0; s.feed.Trim() {
-		if time.Sleep(time.Millisecond); time.Now().After(giveUp) {
-			t.Fatal("it stays")
-		}
-	}
-}
-
-func TestFilesExpireThoughNoTimeIsEverAgreed(t *testing.T) {
-	opts := feedOptions(vfs.NewMem(), 64<<20)
-	opts.Feed.Retention = 50 * time.Millisecond
-	s := open(t, opts)
-	defer s.Close()
-	s.commitMore(0, nil, 5, 2*time.Hour)
+	s.commitMore(0, s.commitMore(0, nil, 5, -48*time.Hour), 5, 2*time.Hour)
 	must(t, s.flush())
 	time.Sleep(opts.Feed.Retention)
 	if s.feed.Trim(); s.FeedSize() > 0 {

@@ -22,27 +22,12 @@ var errBadCopy = errors.New("the copy of the change feed is malformed")
 // Send writes the entries, at least up to the given one.
 func (c *Chain) Send(w io.Writer, upTo view.Seq) error {
 	var out []byte
-	current := false // one that has been sent is
 	for next := view.Seq(0); next <= upTo; {
-		var since kv.Timestamp
-		if !current {
-			since = c.store.oldestKept()
-		}
-		entries := c.blockFrom(next, since)
+		entries := c.blockFrom(next)
 		if len(entries) == 0 {
 			break
 		}
 		next = entries[len(entries)-1].Seq + 1
-		// A marker makes its block young again in each copy, which must not keep expired data alive.
-		expired := 0
-		for i, e := range entries {
-			if current = current || c.store.isCurrent(e) && !c.isMisdated(e.Seq); !current && hasData(e) && e.Time < since {
-				expired = i + 1
-			}
-		}
-		if entries = entries[expired:]; len(entries) == 0 {
-			continue
-		}
 		out = appendBlock(be.AppendUint32(out[:0], 0), entries, nil)
 		be.PutUint32(out, uint32(len(out)-4))
 		if _, err := w.Write(out); err != nil {
@@ -88,15 +73,16 @@ func (c *Chain) receive(r io.Reader, upTo view.Seq) (blocks []*block, err error)
 		}
 		last = entries[len(entries)-1].Seq
 		entries = slices.DeleteFunc(entries, func(e kv.Entry) bool { return e.Seq > upTo })
-		if len(entries) == 0 || c.store.opts.Retention == 0 {
-			continue
+		for len(entries) > 0 && c.store.opts.Retention > 0 {
+			b, now := &block{chain: c.id, generation: generation}, c.store.running()
+			for len(entries) > 0 && b.ran == 0 { // A release of format 8 ends no block at a running time.
+				b.add(entries[0], now)
+				entries = entries[1:]
+			}
+			blocks = append(blocks, b)
+			c.store.enqueue(b)
 		}
-		b := &block{chain: c.id, generation: generation}
-		for _, e := range entries {
-			c.store.addTo(b, e)
-		}
-		blocks = append(blocks, b)
-		if c.store.enqueue(b); c.store.backlog.Load() >= disk.SyncBytes {
+		if c.store.backlog.Load() >= disk.SyncBytes {
 			c.store.Trim() // A copy must not outrun the disk, nor the limit on its size.
 		}
 	}
@@ -129,5 +115,8 @@ func (c *Chain) Replace(with Copy, generation uint64) {
 	defer c.mu.Unlock()
 	c.store.replaced.Store(true)
 	c.generation, c.open = generation, nil
-	c.blocks = slices.DeleteFunc(with.blocks, func(b *block) bool { return !c.store.files.has(b.place.file) })
+	c.blocks = slices.DeleteFunc(with.blocks, func(b *block) bool {
+		return !c.store.files.has(b.place.file) || c.hasExpired(view.Position{View: b.lastView, Seq: b.last})
+	})
+	c.expireByLog()
 }

@@ -8,7 +8,7 @@
 // Nothing here is needed to serve a chain, and nothing waits for a reader. A block that is gone or
 // damaged is only a gap, which a reader fills from another replica.
 //
-// files.go has the format, values.go how large values are shared with the store,
+// files.go has the format, age.go when entries expire, values.go how large values are shared with the store,
 // and copy.go how a new replica gets the entries from before its time.
 package feed
 
@@ -33,7 +33,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-// Limits say what is kept. An entry goes once it is older than Retention, or sooner
+// Limits say what is kept. An entry goes after Retention of running time, or sooner
 // if the files of all chains take more than Bytes. With no Retention, nothing is kept.
 type Limits struct {
 	Retention time.Duration
@@ -62,8 +62,8 @@ const (
 	filesKept = 32
 	// maxFileBytes keeps the removal of one file quick.
 	maxFileBytes = 256 << 20
-	// clocksApart is more than clocks that work ever differ by.
-	clocksApart = kv.Timestamp(10 * time.Second / time.Millisecond)
+	// quickestTrims is the least time between them, however short the retention is.
+	quickestTrims = 250 * time.Millisecond
 )
 
 // Store is the feeds of a node's chains. It is safe for concurrent use.
@@ -76,15 +76,15 @@ type Store struct {
 	copies atomic.Int64
 	// replaced says that the oldest files may have nothing that any chain still has.
 	replaced atomic.Bool
-	agreed   atomic.Pointer[agreedTime]
-	opened   time.Time
-	// marking keeps a step of the time from coming amid noteMisdated. It comes between writing and mu.
-	marking sync.Mutex
+	// ranBefore is the node's running time when the store was opened.
+	ranBefore time.Duration
+	opened    time.Time
 
 	// writing is held during I/O on the files. It comes before mu.
 	writing sync.Mutex
 	files   files
-	found   []*block // by Open, until Start
+	found   []*block      // by Open, until Start
+	savedAt time.Duration // the running time when the ages were last saved
 
 	mu     sync.Mutex
 	chains map[view.ChainID]*Chain
@@ -94,7 +94,9 @@ type Store struct {
 // Open opens the folder, or creates it. Only Sync and Close may come before Start.
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, opened: time.Now(), wake: wait.NewSignal(), stop: func() {}, files: files{opts: opts}, chains: map[view.ChainID]*Chain{}}
-	return s, s.files.open(func(b *block) { s.found = append(s.found, b) })
+	err := s.files.open(func(b *block) { s.found = append(s.found, b) })
+	s.loadAges()
+	return s, err
 }
 
 // Start makes each chain's feed end at its checkpoint, if not before. The caller adds the later entries again as it replays them.
@@ -110,6 +112,8 @@ func (s *Store) Start(checkpoints map[view.ChainID]disk.Checkpoint) {
 	var firstUnused uint32
 	for _, c := range s.allChains() {
 		c.blocks = upTo(c.blocks, checkpoints[c.id].Seq) // Later ones may not have been synced.
+		c.blocks = slices.DeleteFunc(c.blocks, func(b *block) bool { return c.hasExpired(view.Position{View: b.lastView, Seq: b.last}) })
+		c.expireByLog()
 		for _, b := range c.blocks {
 			firstUnused = max(firstUnused, b.place.file+1)
 		}
@@ -164,7 +168,7 @@ func (s *Store) Flush() {
 }
 
 func (s *Store) run(ctx context.Context) {
-	for s.wake.Wait(ctx, time.Second) {
+	for s.wake.Wait(ctx, min(max(s.opts.grain(), quickestTrims), time.Second)) {
 		s.Trim()
 	}
 }
@@ -173,36 +177,22 @@ func (s *Store) run(ctx context.Context) {
 func (s *Store) Trim() {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	s.writeQueue()
-	if s.agreed.Load() != nil {
-		s.files.noteAhead(s.now())
-		s.noteMisdated()
+	now := s.running()
+	for _, c := range s.allChains() {
+		c.mu.Lock()
+		c.expireByNode(now)
+		c.mu.Unlock()
 	}
-	firstKept, removed, err := s.files.trim(s.oldestKept(), s.firstFileInUse())
+	s.writeQueue()
+	s.saveAges(now)
+	// A file must not go before its entries' expiry is saved, or a replay would bring them back.
+	firstKept, removed, err := s.files.trim(s.savedAt-s.opts.Retention, s.firstFileInUse())
 	if s.opts.Check(err); !removed {
 		return
 	}
 	for _, c := range s.allChains() {
 		c.mu.Lock()
 		c.blocks = slices.DeleteFunc(c.blocks, func(b *block) bool { return b.entries == nil && b.place.file < firstKept })
-		c.mu.Unlock()
-	}
-}
-
-// noteMisdated remembers the blocks that reach into the future, since nothing shows that once their time has come.
-func (s *Store) noteMisdated() {
-	s.marking.Lock()
-	defer s.marking.Unlock()
-	limit := s.now() + clocksApart
-	s.eachBlock(func(b *block) { b.misdated = b.misdated || b.newest > limit })
-}
-
-func (s *Store) eachBlock(do func(*block)) {
-	for _, c := range s.allChains() {
-		c.mu.Lock()
-		for _, b := range c.blocks {
-			do(b)
-		}
 		c.mu.Unlock()
 	}
 }
@@ -228,46 +218,6 @@ func (s *Store) allChains() []*Chain {
 	defer s.mu.Unlock()
 	return slices.Collect(maps.Values(s.chains))
 }
-
-// agreedTime is what SetTime was told, and when.
-type agreedTime struct {
-	time kv.Timestamp
-	at   time.Time
-}
-
-// SetTime gives the chains' time (E1), by which entries age from then on. This node's own clock may be wrong.
-func (s *Store) SetTime(now kv.Timestamp) {
-	if before := s.now(); now > before+clocksApart { // It was the time that was behind, and not those blocks that were ahead.
-		s.marking.Lock()
-		defer s.marking.Unlock()
-		s.eachBlock(func(b *block) { b.misdated = b.misdated && b.newest <= before })
-	}
-	s.agreed.Store(&agreedTime{now, time.Now()})
-}
-
-func (s *Store) now() kv.Timestamp {
-	if agreed := s.agreed.Load(); agreed != nil {
-		return agreed.time + kv.Timestamp(time.Since(agreed.at).Milliseconds())
-	}
-	return kv.Timestamp(time.Now().UnixMilli())
-}
-
-func (s *Store) oldestShown() kv.Timestamp {
-	return s.now() - kv.Timestamp(s.opts.Retention.Milliseconds())
-}
-
-// oldestKept is oldestShown for what cannot be undone. This node's clock may be far ahead, so until
-// the time is agreed, nothing is too old unless the retention has passed since Open, by the steady clock.
-func (s *Store) oldestKept() kv.Timestamp {
-	if s.agreed.Load() == nil && time.Since(s.opened) < s.opts.Retention {
-		return 0
-	}
-	return s.oldestShown()
-}
-
-// hasData is false for a view's marker. Its time is not to be trusted, since a head makes it before it has compared
-// clocks. It shows nothing, so it may be served at any age, and is kept as if it had been made when it arrived.
-func hasData(e kv.Entry) bool { return len(e.Effects) > 0 }
 
 func (s *Store) enqueue(b *block) {
 	s.mu.Lock()
@@ -307,8 +257,11 @@ type block struct {
 	generation uint64 // see disk.Checkpoint
 	prev       view.Position
 	last       view.Seq
-	newest     kv.Timestamp
-	misdated   bool // newest has been in the future, so its entries say nothing of the age of later ones
+	lastView   view.Number
+	// stored is the node's running time when the last entry was added.
+	stored time.Duration
+	// ran is the chain's running time that the last entry logs, if it does. Such an entry ends its block.
+	ran time.Duration
 
 	entries []kv.Entry  // until it has been written; they are only ever appended to
 	bytes   int         // of those
@@ -316,16 +269,12 @@ type block struct {
 	place   place       // from then on
 }
 
-func (s *Store) addTo(b *block, e kv.Entry) {
+func (b *block) add(e kv.Entry, now time.Duration) {
 	if len(b.entries) == 0 {
 		b.prev = e.Prev()
 	}
 	b.entries, b.bytes = append(b.entries, e), b.bytes+e.Size()
-	if b.last = e.Seq; hasData(e) {
-		b.newest = max(b.newest, e.Time)
-	} else {
-		b.newest = max(b.newest, s.now())
-	}
+	b.last, b.lastView, b.stored, b.ran = e.Seq, e.View, now, kv.RunningTimeIn(e.Effects)
 }
 
 // search returns the index of the first block that ends at seq or later.
@@ -344,8 +293,10 @@ type Chain struct {
 
 	mu         sync.Mutex // never held during I/O
 	generation uint64
-	blocks     []*block // in order, perhaps with gaps
-	open       *block   // the last of those, if it takes more entries
+	blocks     []*block      // in order, perhaps with gaps
+	open       *block        // the last of those, if it takes more entries
+	openSince  time.Duration // the node's running time at its first entry
+	expired    view.Position // the last entry that has
 }
 
 // Add takes the entry that is being applied, with a reference for each value that
@@ -356,14 +307,25 @@ func (c *Chain) Add(e kv.Entry, refs []blob.Ref) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.hasExpired(e.Position) {
+		return
+	}
+	now := c.store.running()
+	if now-c.openSince > c.store.opts.grain() {
+		c.seal()
+	}
 	if c.open == nil {
 		c.open = &block{chain: c.id, generation: c.generation, entries: make([]kv.Entry, 0, usualEntries)}
-		c.blocks = append(c.blocks, c.open)
+		c.blocks, c.openSince = append(c.blocks, c.open), now
 	}
 	for _, ref := range refs {
 		c.open.refs = append(c.open.refs, reference{e.Seq, ref})
 	}
-	if c.store.addTo(c.open, e); c.open.bytes >= blockBytes {
+	c.open.add(e, now)
+	if c.open.ran > 0 {
+		c.seal()
+		c.expireByLog()
+	} else if c.open.bytes >= blockBytes {
 		c.seal()
 	}
 }
@@ -385,77 +347,25 @@ func (c *Chain) seal() {
 
 // Entries returns some entries in a row, starting at from. It returns none if it does not have that one.
 func (c *Chain) Entries(from view.Seq) []kv.Entry {
-	entries := c.blockFrom(from, 0)
+	entries := c.blockFrom(from)
 	if len(entries) == 0 || entries[0].Seq > from {
 		return nil
 	}
-	entries = entries[from-entries[0].Seq:]
-	since := c.store.oldestShown()
-	expired := slices.IndexFunc(entries, func(e kv.Entry) bool { return hasData(e) && e.Time < since })
-	switch {
-	case expired < 0:
-		return entries
-	case slices.ContainsFunc(entries[:expired], hasData):
-		return entries[:expired:expired] // The next call judges that one.
-	case c.hasCurrentBefore(entries[expired].Seq):
-		return entries
-	}
-	return nil
-}
-
-func (c *Chain) isMisdated(seq view.Seq) bool {
-	b, _ := c.find(seq, 0)
-	return b.misdated
-}
-
-// isCurrent reports whether an entry has data, and a time that is within the retention and not in the future.
-// No later entry has expired then, whatever its own time says: a clock that was behind has dated that.
-func (s *Store) isCurrent(e kv.Entry) bool {
-	return hasData(e) && e.Time >= s.oldestShown() && e.Time <= s.now()
-}
-
-// hasCurrentBefore reads no block as a rule, or else the one with the oldest entry that has not expired.
-func (c *Chain) hasCurrentBefore(seq view.Seq) bool {
-	since, now := c.store.oldestShown(), c.store.now()
-	for next := view.Seq(0); ; {
-		b, found := c.find(next, since)
-		if !found || b.prev.Seq+1 >= seq {
-			return false
-		}
-		if next = b.last + 1; b.misdated {
-			continue
-		} else if b.entries == nil && b.newest <= now {
-			b.entries = c.store.files.read(&b)
-		}
-		if slices.ContainsFunc(b.entries, func(e kv.Entry) bool { return e.Seq < seq && c.store.isCurrent(e) }) {
-			return true
-		}
-	}
+	return entries[from-entries[0].Seq:]
 }
 
 // Oldest returns the position before the oldest entry from which the feed leads to the newest, if there is any.
 // A reader that started before a gap which every member has would fall off there, and start over, for good.
 func (c *Chain) Oldest(newest view.Seq) (oldest view.Position, ok bool) {
-	since := c.store.oldestShown()
-	for next := c.afterLastGap(newest); ; {
-		entries := c.blockFrom(next, since)
-		if len(entries) == 0 {
-			return oldest, ok && next > newest
-		}
-		for _, e := range entries {
-			if !ok || e.Seq != next {
-				oldest = e.Prev()
-			}
-			if next, ok = e.Seq+1, !hasData(e) || e.Time >= since; ok && hasData(e) && !c.isMisdated(e.Seq) {
-				return oldest, true
-			}
-		}
+	if entries := c.blockFrom(c.afterLastGap(newest)); len(entries) > 0 {
+		return entries[0].Prev(), true
 	}
+	return oldest, false
 }
 
 // GiveUp makes a gap of the entry's block, if that is damaged. Until then Oldest passes over it, since another member may have it.
 func (c *Chain) GiveUp(seq view.Seq) {
-	b, found := c.find(seq, 0)
+	b, found := c.find(seq)
 	if !found || b.entries != nil || b.prev.Seq >= seq {
 		return
 	}
@@ -478,10 +388,10 @@ func (c *Chain) afterLastGap(newest view.Seq) view.Seq {
 	return newest + 1
 }
 
-// blockFrom returns the entries of the first readable block that reaches both the entry and the time.
-func (c *Chain) blockFrom(seq view.Seq, since kv.Timestamp) []kv.Entry {
+// blockFrom returns the entries of the first readable block that reaches the entry.
+func (c *Chain) blockFrom(seq view.Seq) []kv.Entry {
 	for {
-		b, found := c.find(seq, since)
+		b, found := c.find(seq)
 		if !found || b.entries != nil {
 			return slices.Clip(b.entries)
 		}
@@ -492,13 +402,11 @@ func (c *Chain) blockFrom(seq view.Seq, since kv.Timestamp) []kv.Entry {
 	}
 }
 
-func (c *Chain) find(seq view.Seq, since kv.Timestamp) (_ block, found bool) {
+func (c *Chain) find(seq view.Seq) (_ block, found bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, b := range c.blocks[search(c.blocks, seq):] {
-		if b.newest >= since {
-			return *b, true
-		}
+	if i := search(c.blocks, seq); i < len(c.blocks) {
+		return *c.blocks[i], true
 	}
 	return block{}, false
 }

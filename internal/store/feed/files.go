@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,18 +23,24 @@ import (
 )
 
 // Files come in pairs, and are only appended to. N.blocks is blocks end to end. N.index has a
-// label for each, and is all that a start has to read. Numbers are big-endian, or uvarints.
+// label and a stamp for each, and is all that a start has to read. Numbers are big-endian, or uvarints.
 //
 //	block:  checksum (4), the position before it (16), whether it has references (1), entries
 //	entry:  view, time, size of the effects (uvarints), effects
-//	label:  checksum (4), chain (2), generation (8), the position before it (16), last (8), newest (8), offset (4), size (4),
+//	label:  checksum (4), chain (2), generation (8), the position before it (16), last (8), date (8), offset (4), size (4),
 //	        size of the values that it refers to (4)
+//	stamp:  inverted checksum (4), the node's running time (8), the chain's that it logs (8), its last entry's view (8), zeros
+//
+// A release of format 8 ages blocks by their dates, and writes no stamps. It skips one, since that is as long as a label and unsound.
 //
 // They need no recovery. The store syncs them before it lets the log forget an entry,
 // so whatever a crash tears off is replayed, and each process starts files of its own.
 const (
 	blockHeaderLen = 5 + disk.PositionBytes
 	labelLen       = 42 + disk.PositionBytes
+
+	// unstamped stands for the running time of a block that has no stamp.
+	unstamped time.Duration = -1
 
 	blocksFormat = "%010d.blocks"
 	indexFormat  = "%010d.index"
@@ -97,16 +104,45 @@ func parseBlock(data []byte) (entries []kv.Entry) {
 func appendLabel(out []byte, b *block, at place) []byte {
 	start := len(out)
 	out = be.AppendUint64(be.AppendUint16(be.AppendUint32(out, 0), uint16(b.chain)), b.generation)
-	out = be.AppendUint64(be.AppendUint64(disk.AppendPosition(out, b.prev), uint64(b.last)), uint64(b.newest))
+	out = be.AppendUint64(be.AppendUint64(disk.AppendPosition(out, b.prev), uint64(b.last)), uint64(b.date()))
 	out = be.AppendUint32(be.AppendUint32(be.AppendUint32(out, at.offset), at.size), at.valueBytes)
 	sum(out[start:])
 	return out
 }
 
+// date is that of the block's newest entry. A view's marker has none that can be trusted.
+func (b *block) date() (newest kv.Timestamp) {
+	for _, e := range b.entries {
+		if len(e.Effects) == 0 {
+			e.Time = kv.Timestamp(time.Now().UnixMilli())
+		}
+		newest = max(newest, e.Time)
+	}
+	return newest
+}
+
+func appendStamp(out []byte, b *block) []byte {
+	var stamp [labelLen]byte
+	be.PutUint64(stamp[4:], uint64(b.stored))
+	be.PutUint64(stamp[12:], uint64(b.ran))
+	be.PutUint64(stamp[20:], uint64(b.lastView))
+	be.PutUint32(stamp[:], ^crc32.Checksum(stamp[4:], castagnoli))
+	return append(out, stamp[:]...)
+}
+
+// takeStamp is given what follows the block's label.
+func (b *block) takeStamp(rest []byte) {
+	if len(rest) >= labelLen && be.Uint32(rest) == ^crc32.Checksum(rest[4:labelLen], castagnoli) {
+		b.stored, b.ran = time.Duration(be.Uint64(rest[4:])), time.Duration(be.Uint64(rest[12:]))
+		b.lastView = view.Number(be.Uint64(rest[20:]))
+	}
+}
+
 func parseLabel(label []byte, file uint32) *block {
+	prev := disk.ParsePosition(label[14:])
 	return &block{
-		chain: view.ChainID(be.Uint16(label[4:])), generation: be.Uint64(label[6:]), prev: disk.ParsePosition(label[14:]),
-		last: view.Seq(be.Uint64(label[30:])), newest: kv.Timestamp(be.Uint64(label[38:])),
+		chain: view.ChainID(be.Uint16(label[4:])), generation: be.Uint64(label[6:]), prev: prev,
+		last: view.Seq(be.Uint64(label[30:])), lastView: prev.View, stored: unstamped,
 		place: place{file, be.Uint32(label[46:]), be.Uint32(label[50:]), be.Uint32(label[54:])},
 	}
 }
@@ -114,10 +150,8 @@ func parseLabel(label []byte, file uint32) *block {
 // file is a pair.
 type file struct {
 	number uint32
-	bytes  int64 // of both
-	newest kv.Timestamp
-	// aheadSince is when newest was first seen to be in the future, since the last write.
-	aheadSince time.Time
+	bytes  int64         // of both
+	stored time.Duration // that of its newest block
 
 	links      map[blob.FileID]*link
 	valueBytes int64 // that it refers to
@@ -172,10 +206,11 @@ func (f *files) open(found func(*block)) error {
 		if info, err := f.opts.FS.Stat(f.path(blocksFormat, number)); err == nil {
 			pair.bytes += info.Size()
 		}
-		for label := range slices.Chunk(labels, labelLen) {
-			if len(label) == labelLen && sound(label) {
-				b := parseLabel(label, number)
-				pair.newest, pair.valueBytes = max(pair.newest, b.newest), pair.valueBytes+int64(b.place.valueBytes)
+		for rest := labels; len(rest) >= labelLen; rest = rest[labelLen:] {
+			if sound(rest[:labelLen]) {
+				b := parseLabel(rest, number)
+				b.takeStamp(rest[labelLen:])
+				pair.valueBytes += int64(b.place.valueBytes)
 				found(b)
 			}
 		}
@@ -183,6 +218,12 @@ func (f *files) open(found func(*block)) error {
 	}
 	f.measure() // This finds the orphans before the store can use their IDs again.
 	return nil
+}
+
+// noteStored follows open, once the block has a running time.
+func (f *files) noteStored(b *block) {
+	i, _ := slices.BinarySearchFunc(f.all, b.place.file, func(pair file, number uint32) int { return cmp.Compare(pair.number, number) })
+	f.all[i].stored = max(f.all[i].stored, b.stored)
 }
 
 // readIndex returns what it can. A label that is missing is a gap like any other.
@@ -257,11 +298,10 @@ func (f *files) write(queue []*block) (places []place, err error) {
 		for _, ref := range refs {
 			at.valueBytes += uint32(ref.Size())
 		}
-		places, f.labeled = append(places, at), appendLabel(f.labeled, b, at)
-		last.bytes += int64(at.size) + labelLen
+		places, f.labeled = append(places, at), appendStamp(appendLabel(f.labeled, b, at), b)
+		last.bytes += int64(at.size) + 2*labelLen
 		last.valueBytes += int64(at.valueBytes)
-		last.aheadSince = time.Time{}
-		if last.newest = max(last.newest, b.newest); len(f.buffer) >= disk.SyncBytes || f.isFull() {
+		if last.stored = max(last.stored, b.stored); len(f.buffer) >= disk.SyncBytes || f.isFull() {
 			break
 		}
 	}
@@ -315,16 +355,15 @@ func (f *files) close() error {
 	return err
 }
 
-// trim removes the oldest files while they have nothing since that time, take too much, or are not in use.
+// trim removes the oldest files while they have nothing since that running time, take too much, or are not in use.
 // It returns the number of the first that is kept.
-func (f *files) trim(since kv.Timestamp, firstInUse uint32) (firstKept uint32, removed bool, err error) {
-	if f.blocks != nil && time.Since(f.started) > f.opts.Retention/filesKept {
+func (f *files) trim(since time.Duration, firstInUse uint32) (firstKept uint32, removed bool, err error) {
+	if f.blocks != nil && time.Since(f.started) > f.opts.grain() {
 		err = f.finish()
 	}
 	for size := f.measure(); err == nil && len(f.all) > 0; size = f.measure() {
 		oldest := f.all[0]
-		young := oldest.newest >= since && (oldest.aheadSince.IsZero() || time.Since(oldest.aheadSince) <= f.opts.Retention)
-		if young && size <= max(f.opts.Bytes, f.stretched.Load()) && f.opts.Retention > 0 && oldest.number >= firstInUse {
+		if oldest.stored > since && size <= max(f.opts.Bytes, f.stretched.Load()) && f.opts.Retention > 0 && oldest.number >= firstInUse {
 			return oldest.number, removed, nil
 		}
 		if len(f.all) == 1 {
@@ -333,16 +372,6 @@ func (f *files) trim(since kv.Timestamp, firstInUse uint32) (firstKept uint32, r
 		err, f.all, removed = errors.Join(err, f.remove(oldest)), f.all[1:], true
 	}
 	return f.next, removed, err
-}
-
-// noteAhead keeps a time that a wrong clock has put in the future from holding up the trimming of every later file.
-// Such a file ages by the steady clock too. It keeps its time, since it may be the present one that is wrong.
-func (f *files) noteAhead(now kv.Timestamp) {
-	for i := range f.all {
-		if pair := &f.all[i]; pair.newest > now && pair.aheadSince.IsZero() {
-			pair.aheadSince = time.Now()
-		}
-	}
 }
 
 // trimFrom removes the newest files, from this one on. None may be open.

@@ -1,0 +1,125 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// No time of day has a say in what is kept (F5). Two measures do, and each is at most an entry's true age:
+//
+//   - How long its chain has run since, which the head logs every few minutes (F4). That is the
+//     same on every replica, so it holds through a copy, a replay, and a node's absence.
+//   - How long this node has run since it stored the entry. That is finer, and goes on
+//     while the chain is down, or has a head of format 8, which logs no running time.
+//
+// An entry expires when either reaches the retention. Both fall along the log, so what has expired is
+// always a prefix. A file has blocks of many chains, and goes by the second measure alone.
+
+const (
+	agesFile = "ages"
+	// longestUnsaved is the most running time that a node's restart loses.
+	longestUnsaved = time.Minute
+)
+
+// ages is what a node must remember so that a restart makes no entry young again.
+type ages struct {
+	// Running is how long this node has run, over all its starts.
+	Running time.Duration `json:"running"`
+	// Expired has each chain's last entry that has expired. The log may still have it, and replay it.
+	Expired map[view.ChainID]view.Position `json:"expired"`
+}
+
+// grain is the span of time that one block, or one file, may cover.
+func (o Options) grain() time.Duration { return o.Retention / filesKept }
+
+// running is the node's running time. It never falls below the stamp of any block.
+func (s *Store) running() time.Duration { return s.ranBefore + time.Since(s.opened) }
+
+// loadAges follows the opening of the files. If the ages are lost, entries only stay longer.
+func (s *Store) loadAges() {
+	var saved ages
+	if disk.ReadEither(s.opts.FS, s.opts.FS.PathJoin(s.opts.Dir, agesFile), &saved) != nil {
+		saved = ages{}
+	}
+	for id, last := range saved.Expired {
+		s.Chain(id).expired = last
+	}
+	s.ranBefore = saved.Running
+	for _, b := range s.found {
+		s.ranBefore = max(s.ranBefore, b.stored)
+	}
+	s.savedAt = s.ranBefore
+
+	// A release of format 8 stamps no block. Such a block is at least as old as the next one that has a stamp.
+	next := s.ranBefore
+	for _, b := range slices.Backward(s.found) {
+		if b.stored == unstamped {
+			b.stored = next
+		}
+		next = b.stored
+		s.files.noteStored(b)
+	}
+}
+
+// saveAges does so often at first, so that a node which keeps restarting still counts half of its time.
+// now is when the chains last expired their entries. The caller holds writing.
+func (s *Store) saveAges(now time.Duration) {
+	if s.opts.Retention == 0 || now-s.savedAt < min(s.savedAt-s.ranBefore, s.opts.grain(), longestUnsaved) {
+		return
+	}
+	saved := ages{Running: now, Expired: map[view.ChainID]view.Position{}}
+	for _, c := range s.allChains() {
+		c.mu.Lock()
+		if c.expired.Seq > 0 {
+			saved.Expired[c.id] = c.expired
+		}
+		c.mu.Unlock()
+	}
+	s.savedAt = now // A full disk must not keep the files from going.
+	if err := disk.WriteTwice(s.opts.FS, s.opts.FS.PathJoin(s.opts.Dir, agesFile), saved); err != nil {
+		s.opts.Logger.Warn("cannot save the change feed's ages; after a restart it may keep entries for longer", "error", err)
+	}
+}
+
+// expireByNode drops the blocks that this node has had for the retention. The caller holds mu.
+func (c *Chain) expireByNode(now time.Duration) {
+	old := 0
+	for old < len(c.blocks) && now-c.blocks[old].stored >= c.store.opts.Retention {
+		old++
+	}
+	c.expire(old)
+}
+
+// expireByLog drops the blocks after which the chain has run for the retention. The caller holds mu.
+// An entry may have been made at the very end of the first stretch that is logged after it, so that one does not count.
+func (c *Chain) expireByLog() {
+	var since time.Duration
+	for i, b := range slices.Backward(c.blocks) {
+		if b.ran > 0 && since >= c.store.opts.Retention {
+			c.expire(i + 1)
+			return
+		}
+		since += b.ran
+	}
+}
+
+// expire drops the first blocks.
+func (c *Chain) expire(count int) {
+	if count == 0 {
+		return
+	}
+	last := c.blocks[count-1]
+	if last == c.open {
+		c.open = nil
+	}
+	c.expired = view.Position{View: last.lastView, Seq: last.last}
+	c.blocks = slices.Delete(c.blocks, 0, count)
+}
+
+// hasExpired is false for an entry of a later view, which may take the number of one that was given up. The caller holds mu.
+func (c *Chain) hasExpired(at view.Position) bool {
+	return at.Seq <= c.expired.Seq && at.View <= c.expired.View
+}

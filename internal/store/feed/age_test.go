@@ -1,0 +1,312 @@
+package feed
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/store/disk"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+const (
+	retention = 320 * time.Second
+	// slack is how much longer than that a node may serve an entry: its block's span, and the wait for a trim.
+	slack = retention/filesKept + time.Second
+)
+
+// history is a chain's log, and when each entry was really made. The entries' own dates are nonsense.
+type history struct {
+	entries []kv.Entry
+	made    []time.Time
+}
+
+func (h *history) add(effects kv.Batch) {
+	at := view.Position{View: 1, Seq: view.Seq(len(h.entries) + 1)}
+	date := time.Now().Add(time.Duration(at.Seq*7919%5-2) * 48 * time.Hour)
+	h.entries = append(h.entries, kv.Entry{Position: at, PrevView: 1, Time: kv.Timestamp(date.UnixMilli()), Effects: effects})
+	h.made = append(h.made, time.Now())
+}
+
+func (h *history) write(value string) {
+	var effects kv.Batch
+	effects.Add(kv.Op{Kind: kv.Put, Key: []byte("dkey"), Value: []byte(value)})
+	h.add(effects)
+}
+
+// node has one chain's feed, and replays the log as a store does.
+type node struct {
+	t *testing.T
+	*history
+	fs         *vfs.MemFS
+	store      *Store // nil while it is down
+	checkpoint disk.Checkpoint
+	added      []time.Time // when each applied entry was last given to the feed, or when the node started, if that is later
+}
+
+func newNode(t *testing.T, h *history) *node {
+	n := &node{t: t, history: h, fs: vfs.NewCrashableMem()}
+	n.start()
+	t.Cleanup(func() { n.crash(0) })
+	return n
+}
+
+func (n *node) must(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func (n *node) start() {
+	blobs, err := blob.Open(blob.Options{Dir: "blobs", FS: n.fs, Check: n.must})
+	n.must(err)
+	n.store, err = Open(Options{Limits: Limits{retention, 1 << 30}, Dir: "feed", FS: n.fs, Blobs: blobs,
+		Logger: slog.New(slog.DiscardHandler), Damaged: n.must, Check: n.must})
+	n.must(err)
+	n.store.Start(map[view.ChainID]disk.Checkpoint{0: n.checkpoint})
+	n.added = slices.Repeat([]time.Time{time.Now()}, int(n.checkpoint.Seq))
+	n.catchUp()
+}
+
+func (n *node) crash(percentKept int) {
+	if n.store != nil {
+		synctest.Wait()
+		n.fs = n.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percentKept, RNG: rand.New(rand.NewPCG(1, 1))})
+		n.must(n.store.Close())
+		n.store = nil
+	}
+}
+
+func (n *node) catchUp() {
+	for _, e := range n.entries[len(n.added):] {
+		n.store.Chain(0).Add(e, nil)
+		n.added = append(n.added, time.Now())
+	}
+}
+
+func (n *node) writeBack() {
+	n.store.Chain(0).Seal()
+	n.store.Sync()
+	n.checkpoint.Position = view.Position{View: 1, Seq: view.Seq(len(n.added))}
+}
+
+func (n *node) copyFrom(source *node) {
+	var stream bytes.Buffer
+	upTo := view.Seq(len(source.added))
+	n.must(source.store.Chain(0).Send(&stream, upTo))
+	copied, err := n.store.Chain(0).Receive(&stream, upTo)
+	n.must(err)
+	defer copied.Release()
+	n.store.Sync()
+	n.checkpoint = disk.Checkpoint{Position: view.Position{View: 1, Seq: upTo}, Generation: n.checkpoint.Generation + 1}
+	n.store.Chain(0).Replace(copied, n.checkpoint.Generation)
+	n.added = slices.Repeat([]time.Time{time.Now()}, int(upTo))
+}
+
+// expired returns how many entries the node no longer serves. It must serve all the others.
+func (n *node) expired() int {
+	n.t.Helper()
+	synctest.Wait()
+	c, newest := n.store.Chain(0), view.Seq(len(n.added))
+	oldest, any := c.Oldest(newest)
+	if !any {
+		oldest.Seq = newest
+	}
+	for seq := view.Seq(1); seq <= newest; seq++ {
+		if served := len(c.Entries(seq)) > 0; served != (seq > oldest.Seq) {
+			n.t.Fatalf("the feed starts after entry %d of %d, but serves entry %d: %t", oldest.Seq, newest, seq, served)
+		}
+	}
+	return int(oldest.Seq)
+}
+
+func (n *node) filesHave(text string) bool {
+	names, err := n.fs.List("feed")
+	n.must(err)
+	return slices.ContainsFunc(names, func(name string) bool {
+		data, _ := disk.ReadFile(n.fs, "feed/"+name)
+		return bytes.Contains(data, []byte(text))
+	})
+}
+
+// check is F5.
+func (n *node) check() {
+	n.t.Helper()
+	expired := n.expired()
+	if expired > 0 && time.Since(n.made[expired-1]) < retention {
+		n.t.Fatalf("entry %d has gone after %v", expired, time.Since(n.made[expired-1]))
+	}
+	if expired == len(n.added) {
+		return
+	}
+	if had := time.Since(n.added[expired]); had > retention+slack {
+		n.t.Fatalf("entry %d is served, though this node has had it for %v", expired+1, had)
+	}
+	var stretches []time.Duration
+	for _, e := range n.entries[expired:len(n.added)] {
+		if ran := kv.RunningTimeIn(e.Effects); ran > 0 {
+			stretches = append(stretches, ran)
+		}
+	}
+	var ran time.Duration
+	for i := 1; i < len(stretches); i++ {
+		ran += stretches[i]
+	}
+	if ran >= retention {
+		n.t.Fatalf("entry %d is served, though its chain has since run for %v", expired+1, ran)
+	}
+}
+
+func TestF5EntriesAgeByRunningTimeAlone(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				random, h, counted := rand.New(rand.NewPCG(seed, 0)), new(history), time.Now()
+				nodes := []*node{newNode(t, h), newNode(t, h)}
+				for range 200 {
+					i := random.IntN(2)
+					switch n, other, event := nodes[i], nodes[1-i], random.IntN(20); {
+					case event < 5:
+						h.write("value")
+					case event < 8 && seed%4 > 0: // The other chains have a head of format 8.
+						h.add(kv.WithRunningTime(time.Since(counted), nil))
+						counted = time.Now()
+					case event < 13:
+						time.Sleep(time.Duration(random.Int64N(int64(retention) >> random.IntN(6))))
+					case n.store == nil:
+						n.start()
+					case event < 15:
+						n.crash(50 * random.IntN(3))
+					case event < 19:
+						n.writeBack()
+					case other.store != nil:
+						n.copyFrom(other)
+					}
+					for _, n := range nodes {
+						if n.store != nil {
+							n.catchUp()
+							n.check()
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestF5AReplayRevivesNoEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, new(history))
+		n.write("erased")
+		n.catchUp()
+		time.Sleep(retention / 2)
+		n.write("recent")
+		n.catchUp()
+		time.Sleep(retention/2 + 2*slack)
+		n.crash(0)
+		n.start()
+		if n.writeBack(); n.expired() != 1 || n.filesHave("erased") {
+			t.Errorf("%d entries have expired, want the first; the files have it: %t", n.expired(), n.filesHave("erased"))
+		}
+	})
+}
+
+// Nothing is logged meanwhile, as when the chain is down.
+func TestF5ANodeThatKeepsRestartingDropsItsFiles(t *testing.T) {
+	for _, lasts := range []time.Duration{1500 * time.Millisecond, 7 * time.Second, 100 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNode(t, new(history))
+			n.write("erased")
+			n.catchUp()
+			n.writeBack()
+			var ran time.Duration
+			for ; n.expired() == 0 || n.filesHave("erased"); ran += lasts {
+				if ran > 2*retention {
+					t.Fatalf("a node that lasts for %v has an entry after %v", lasts, ran)
+				}
+				time.Sleep(lasts)
+				n.crash(0)
+				time.Sleep(retention)
+				n.start()
+			}
+			if ran < retention {
+				t.Errorf("a node that lasts for %v has dropped an entry after %v", lasts, ran)
+			}
+		})
+	}
+}
+
+func TestF5ACopyAtTheLastMomentLeavesTheFilesInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := new(history)
+		source, learner := newNode(t, h), newNode(t, h)
+		h.write("erased")
+		source.catchUp()
+		source.writeBack()
+		time.Sleep(retention - time.Second)
+		if learner.copyFrom(source); !learner.filesHave("erased") {
+			t.Fatal("the copy lacks an entry that has not expired")
+		}
+		time.Sleep(retention * 9 / 8)
+		if synctest.Wait(); source.filesHave("erased") || learner.filesHave("erased") {
+			t.Error("it has outlasted 2⅛ times the retention")
+		}
+	})
+}
+
+// dropStamps leaves the indexes as a release of format 8 writes them, and returns how many labels it would find.
+func (n *node) dropStamps() (count int) {
+	n.must(disk.Remove(n.fs, "feed/"+agesFile))
+	names, err := n.fs.List("feed")
+	n.must(err)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".index") }) {
+		index, err := disk.ReadFile(n.fs, "feed/"+name)
+		n.must(err)
+		labels := slices.DeleteFunc(slices.Collect(slices.Chunk(index, labelLen)), func(label []byte) bool { return !sound(label) })
+		n.must(disk.ReplaceFile(n.fs, "feed/"+name, slices.Concat(labels...)))
+		count += len(labels)
+	}
+	return count
+}
+
+func TestF5FilesWithoutStampsOpenWholeAndExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, new(history))
+		for range 5 {
+			n.write("old")
+			n.catchUp()
+			n.writeBack()
+			time.Sleep(retention / 10)
+		}
+		if n.crash(0); n.dropStamps() != 5 {
+			t.Fatal("a release of format 8 would not find each block once")
+		}
+		for ran := time.Duration(0); ran < retention; ran += retention / 4 {
+			if n.start(); n.expired() > 0 {
+				t.Fatalf("entries have gone after %v", ran)
+			}
+			n.write("new")
+			n.catchUp()
+			n.writeBack()
+			time.Sleep(retention / 4)
+			n.crash(0)
+		}
+		n.start()
+		time.Sleep(5 * slack) // Each restart may have lost some.
+		if n.expired() != 6 || n.filesHave("old") {
+			t.Errorf("%d entries have expired, want 6; the files have the old ones: %t", n.expired(), n.filesHave("old"))
+		}
+	})
+}
