@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,9 +49,6 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		}
 		if status.Version == 0 {
 			return errors.New("there is no cluster yet; run `picket init`")
-		}
-		if got := status.Settings; *cmp.Or(c.Replicas, &got.Replicas) != got.Replicas || *cmp.Or(c.MinReplicas, &got.MinReplicas) != got.MinReplicas {
-			return fmt.Errorf("the settings are %s; a manager of an earlier release ignores --replicas and --min-replicas", got.Flags())
 		}
 		fmt.Println(status.Settings.Flags())
 		return nil

@@ -31,12 +31,6 @@ const FirstStored Level = 5
 // only what a release of format 8 understands, so that the cluster can be rolled back.
 const Nine Level = 9
 
-// ViewSizes is the level from which a view may carry its own replicas and min-replicas (L8).
-const ViewSizes Level = 6
-
-// ManagersArbitrate is the level from which the managers are arbiters beside eleven or more witnesses too (L5, V7).
-const ManagersArbitrate Level = 8
-
 // Backups is the newest level that changed what an operator's command and a node send each other. A command
 // that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).
 const Backups Level = 8

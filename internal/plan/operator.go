@@ -122,8 +122,6 @@ func Configure(s *State, to view.Settings) ([]Change, error) {
 	case to.Sizes() == from.Sizes():
 	case checkSizes(to.Sizes()) != nil:
 		return nil, checkSizes(to.Sizes())
-	case from.Format < format.ViewSizes:
-		return nil, fmt.Errorf("replicas and min-replicas can be changed from format %d on; run `picket upgrade` first", format.ViewSizes)
 	case to.Replicas > from.Replicas && to.Replicas > s.hostsBut(""):
 		return nil, fmt.Errorf("%d replicas need as many nodes, and there are %d; start more nodes first", to.Replicas, s.hostsBut(""))
 	default:

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -81,9 +80,6 @@ func start(t *testing.T, d *datadriven.TestData) *cluster {
 	d.MaybeScanArgs(t, "weight", &c.weight)
 	d.MaybeScanArgs(t, "wait", &settings.NodeWait)
 	d.MaybeScanArgs(t, "witnesses", &c.witnesses)
-	if d.HasArg("upgraded") {
-		settings.Format = format.ManagersArbitrate
-	}
 	c.create(settings, nodes, machines, zones)
 	if d.HasArg("bootstrapping") {
 		return c
