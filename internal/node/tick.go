@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/footprint"
-	"github.com/tallow-arcade/picket/internal/kv"
 )
 
 // tick lets time pass for all replicas at once, so that their lease messages
@@ -37,7 +36,6 @@ func (n *node) tick(ctx context.Context) {
 		n.flush()
 		n.askArbiters()
 		doubted = n.watchClock(doubted)
-		n.setFeedTime()
 		threads.Adjust(at, !n.loaded.Load())
 		if m := n.Map(); m != nil {
 			lease := m.Settings.Lease
@@ -51,13 +49,6 @@ func (n *node) tick(ctx context.Context) {
 			}
 		}
 		timer.Reset(next - now())
-	}
-}
-
-// setFeedTime keeps a wrong clock here from ending the feed's entries too soon or too late.
-func (n *node) setFeedTime() {
-	if at, doubt := n.clock.Read().At(now()); doubt == (kv.Doubt{}) {
-		n.store.SetFeedTime(at)
 	}
 }
 

@@ -46,9 +46,6 @@ func (h applied) Entries(from view.Seq) []kv.Entry {
 
 func (h applied) GiveUp(seq view.Seq) { h.feed.GiveUp(seq) }
 
-// SetFeedTime does nothing, since the feed ages by running time.
-func (s *Store) SetFeedTime(kv.Timestamp) {}
-
 // FeedSize is what the feeds of all chains take on disk.
 func (s *Store) FeedSize() int64 { return s.feed.Size() }
 

@@ -22,6 +22,7 @@ const (
 
 	FeedWhole       Check = "the feed gives every committed entry, in order and once"
 	FeedCurrent     Check = "a feed ends no earlier than what had committed when it was read"
+	FeedAges        Check = "a chain logs no more running time than has passed"
 	ErasedStaysGone Check = "an erased player is in no later read or reply"
 
 	OneHead       Check = "no replica takes a write from an earlier head once a later one has taken one"

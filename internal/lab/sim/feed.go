@@ -72,6 +72,14 @@ func (rd *anyKeyRead) Ready(ticket chain.Ticket, err error) {
 	})
 }
 
+// checkRunningTime is F4. With more, the feed would drop entries early.
+func (o *oracle) checkRunningTime(e kv.Entry) {
+	stretch := kv.RunningTimeIn(e.Effects)
+	if o.ran += stretch; stretch < 0 || float64(o.ran) > (1+chain.MaxDrift)*float64(o.now) {
+		o.fail(FeedAges, "%v logs %v, which makes %v", e.Position, stretch, o.ran)
+	}
+}
+
 // history is a kv.History whose blocks are short, and now and then unreadable. A snapshot brings it along whole.
 type history struct{ *replica }
 

@@ -112,6 +112,8 @@ var edits = []edit{
 	{"E3 a read does not go by its clock", "command/keys.go", "if x.kind(key).exists() {", "if at := x.deadline(key, nil); x.kind(key).exists() && (at == noDeadline || at > x.now()) {"},
 	{"E3 a new head looks at the schedule", "duty/expiry.go", "next: command.FirstAlarm(), ", ""},
 	{"F1 a cursor is the last entry that was given", "command/feed.go", "f.cursor(at)), shown)", "f.cursor(newest)), shown)"},
+	{"F4 a head counts only its own time", "duty/running.go", "if r.started {", "if true {"},
+	{"F4 a stretch is counted once", "duty/running.go", "r.started, r.countedTo = true, turn.Steady", "if !r.started {\nr.started, r.countedTo = true, turn.Steady\n}"},
 	{"F1 a page stops at a gap", "command/feed.go", "} else if len(entries) == 0 {\n\t\t\tbreak", "} else if len(entries) == 0 {\nat = newest\nbreak"},
 	{"X2 a tombstone strikes out earlier replies", "command/erase.go", "(hash))) > before", "(hash))) > before+1"},
 	{"X2 and no later ones", "command/erase.go", "(hash))) > before", "(hash))) >= before"},
