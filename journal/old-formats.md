@@ -1,0 +1,34 @@
+# How many old formats a release carries
+
+## The problem
+
+The code ran beside four format levels, through thirteen gates in seven packages, and some thirty clauses of the manual said what differed below 7 or 8.
+Every change to the store or the protocol had to think of all four. And the gates hid things: a new folder was marked 5, so most of the store's tests ran with the oldest formats.
+Two of them passed only because their large values had a CRC, where a cluster of format 7 or later has a hash. They now make such a reference on purpose.
+
+No test had a real earlier release write a folder. The one test of upgrades invents a next format, which tries the mechanism and no real difference.
+
+## The options
+
+| Option | Judged, by reasoning |
+|---|---|
+| Keep all levels | A fifth was about to come |
+| Drop the old levels wholly, and move by backup and restore | It breaks the promise that stored data opens, and loses the feed |
+| Rewrite old folders at the start | There is nothing to rewrite: old and new bytes are told apart by themselves, and the readers are small |
+| Keep every reader, and drop every behaviour for older *processes* | Chosen |
+
+So there are two floors. `Known.Oldest` is 8, and says who may be in the cluster. `FirstStored` is 5, and says what opens (U4).
+
+## What followed
+
+- **A folder is marked 8 as it opens,** since its replay already writes marks, hashes and lists of keys. So a node of format 7 that is started on this release by mistake can go back only as far as `f1a3a4a`.
+  To mark it only at the first map would have kept three of the gates.
+- **The leader raises the cluster in one step.** The two steps of `picket upgrade` wait for every node, so one that is away would have kept a restarted cluster from serving. They guard against a process that does not know the level, and none such can talk to this one.
+- **Managers check only that a caller is not too old.** They had checked both ends against the stored level, so new managers on a state of format 7 would have refused each other.
+- **The recount stays.** It looks like a gate, but mends hashes that a release before format 7 may have left in any folder or backup. Only its question of whether such a head can still run is gone.
+
+## The tests
+
+`test/releases_test.go` builds four earlier commits. Each writes every type, large keys, deadlines, receipts, an erasure and a pending transfer, half into its tables and half into its log,
+and takes backups and an archive. This release must give the same answers and the same feed from all of those, at format 8, at 9, and after a crash.
+Another test rolls from `f1a3a4a`, back, forward and through `picket upgrade`, under that release's own load generator.
