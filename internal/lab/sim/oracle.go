@@ -25,7 +25,7 @@ type oracle struct {
 	history []kv.Entry // all that has committed
 	state   *kv.Memory // as of the end of history
 	horizon time.Time
-	ran     time.Duration // all the running time in history
+	ran     time.Duration           // all the running time in history
 	synced  map[*node]view.Position // the best log that each has ever had on disk
 	lostIn  map[*node]view.Number   // the view that was current when each last came back without all of history
 	pledges map[*node]*pledge
