@@ -14,6 +14,7 @@ import (
 type nodeCommands struct {
 	Run    cli.NodeCommand   `cmd:"" default:"withargs" help:"Run a node. 'run' may be left out."`
 	Lost   nodeLostCommand   `cmd:"" help:"Declare nodes gone for good, so that the chains and the managers which wait for them go on."`
+	Moved  nodeMovedCommand  `cmd:"" help:"Declare that nodes no longer run on the machines that they have left."`
 	Drain  nodeDrainCommand  `cmd:"" help:"Move every replica off a node."`
 	Forget nodeForgetCommand `cmd:"" help:"Remove a lost node from the cluster's records."`
 }
@@ -38,6 +39,26 @@ func (c *nodeLostCommand) Run(ctx context.Context) error {
 		for _, name := range c.Nodes {
 			fmt.Printf("%s is declared lost, which means powered off or wiped; no chain waits for it any longer\n", name)
 		}
+		return nil
+	})
+}
+
+type nodeMovedCommand struct {
+	adminFlags
+	Nodes []string `arg:"" optional:"" name:"node" help:"The nodes' names (default: every node that has moved)."`
+}
+
+func (c *nodeMovedCommand) Help() string {
+	return "A chain whose members have all come back on other machines waits for this. Their first processes may only be cut off from the managers, " +
+		"and still serve it. If they do, the chain gets two histories, so stop them or power their machines off first."
+}
+
+func (c *nodeMovedCommand) Run(ctx context.Context) error {
+	return c.withClient(ctx, leaderPatience, func(ctx context.Context, client *control.Client) error {
+		if err := client.Moved(ctx, c.Nodes...); err != nil {
+			return err
+		}
+		fmt.Println("those nodes are taken to have stopped on their old machines; `picket status` shows whether any chain still waits")
 		return nil
 	})
 }

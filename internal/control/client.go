@@ -106,6 +106,11 @@ type LostRequest struct {
 	Nodes []string `json:"nodes"`
 }
 
+// MovedRequest names nodes that no longer run on the machines that they have left. With none, it speaks for every node.
+type MovedRequest struct {
+	Nodes []string `json:"nodes,omitempty"`
+}
+
 // DrainRequest names a node to drain.
 type DrainRequest struct {
 	Node string `json:"node"`
@@ -152,6 +157,11 @@ func (c *Client) Init(ctx context.Context, request InitRequest, waiting func(rea
 // Lost declares that nodes are powered off or wiped (C3). Managers that wait for them as witnesses go on (M3).
 func (c *Client) Lost(ctx context.Context, nodes ...string) error {
 	return c.command(ctx, LostPath, LostRequest{Nodes: nodes}, nil)
+}
+
+// Moved declares that nodes have stopped on the machines that they have left (I9).
+func (c *Client) Moved(ctx context.Context, nodes ...string) error {
+	return c.command(ctx, MovedPath, MovedRequest{Nodes: nodes}, nil)
 }
 
 // Forget waits until nothing names a lost node, and removes it (M8). waiting is as for Init.

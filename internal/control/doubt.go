@@ -17,10 +17,14 @@ type Uprooting struct {
 	Applied uint64 `json:"applied,omitempty"`
 }
 
-// doubtGap lets the nodes that report together share one new intro.
-const doubtGap = 100 * time.Millisecond
+// doubtGap lets the nodes that report together share one new intro. It grows with their number, as the intro's cost does.
+const (
+	doubtGap        = 20 * time.Millisecond
+	doubtGapPerNode = time.Millisecond
+)
 
 // Doubt has the hub doubt the addresses in its first map, each until a node reports from it.
+// No manager can tell from its folder that it is not a copy, whose map has the original's addresses (I8).
 func (h *Hub) Doubt() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -49,11 +53,16 @@ func (h *Hub) believe(addr string) {
 	h.intro.Doubted = slices.DeleteFunc(h.intro.Doubted, func(a string) bool { return a == addr })
 	if !h.introDue {
 		h.introDue = true
-		time.AfterFunc(doubtGap, func() {
+		time.AfterFunc(doubtGap+time.Duration(len(h.subscribers))*doubtGapPerNode, func() {
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			h.introDue = false
-			h.reintroduce()
+			for _, sub := range h.subscribers {
+				if !sub.Doubtless {
+					sub.introduced = false
+					sub.due.Wake()
+				}
+			}
 		})
 	}
 }

@@ -169,14 +169,20 @@ type Sender struct {
 	Addr    string `json:"addr,omitempty"`
 }
 
-// Heeds reports whether the sender is one of this node's managers: a process that it has
-// reached, or one at an address that it has for them. A copy of one is neither (I5).
+// Heeds reports whether the sender is one of this node's managers: a process that it has reached, or one at
+// an address that it has for them, unless it hears another process there. A copy of one is neither (I5).
 func (s *Session) Heeds(sender Sender) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return sender.Process == 0 || slices.Contains(s.options.Managers, sender.Addr) || slices.ContainsFunc(s.links, func(l *link) bool {
-		return l.intro.Process == sender.Process || l.addr == sender.Addr || slices.Contains(l.intro.Peers, sender.Addr)
-	})
+	anyLink := func(match func(*link) bool) bool { return slices.ContainsFunc(s.links, match) }
+	switch {
+	case sender.Process == 0 || anyLink(func(l *link) bool { return l.intro.Process == sender.Process }):
+		return true
+	case anyLink(func(l *link) bool { return l.met && l.addr == sender.Addr && l.intro.Cluster == s.cluster() }):
+		return false
+	}
+	return slices.Contains(s.options.Managers, sender.Addr) ||
+		anyLink(func(l *link) bool { return l.addr == sender.Addr || slices.Contains(l.intro.Peers, sender.Addr) })
 }
 
 // TakesNote reports whether the node may answer as a witness of that manager (I2, I5).

@@ -93,7 +93,9 @@ func TestANewNodeDoesNotJoinByALeftoverAddress(t *testing.T) {
 
 func TestAWitnessTakesNotesOnlyFromItsOwnManagers(t *testing.T) {
 	hub, addr := newTestHub(t, nil)
-	session, _ := run(t, nodeOf("ours", "a:1"), addr)
+	hub.Belong("ours")
+	const silent = "127.0.0.1:1"
+	session, _ := run(t, nodeOf("ours", "a:1"), addr, silent)
 	eventually(t, "the node has met its manager", heardFrom(hub, "a:1", 0))
 	note := notes.Note{Term: 2}
 	for name, test := range map[string]struct {
@@ -101,7 +103,8 @@ func TestAWitnessTakesNotesOnlyFromItsOwnManagers(t *testing.T) {
 		taken   bool
 	}{
 		"the process that it has reached": {NoteRequest{Group: "ours", Note: note, Sender: Sender{hub.Process(), "spelled:1"}}, true},
-		"a new one at that address":       {NoteRequest{Group: "ours-rebuilt", Note: note, Sender: Sender{1, addr}}, true},
+		"a new one at a silent address":   {NoteRequest{Group: "ours-rebuilt", Note: note, Sender: Sender{1, silent}}, true},
+		"a copy with that one's address":  {NoteRequest{Group: "ours", Note: note, Sender: Sender{1, addr}}, false},
 		"an earlier release":              {NoteRequest{Group: "ours", Note: note, Sender: Sender{0, "spelled:1"}}, true},
 		"a copy":                          {NoteRequest{Group: "ours", Note: note, Sender: Sender{1, "copy:1"}}, false},
 		"another cluster's, which reads":  {NoteRequest{Group: "theirs", Sender: Sender{1, addr}}, false},

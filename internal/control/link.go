@@ -23,6 +23,7 @@ type link struct {
 	due     wait.Signal // there may be something to send
 	term    uint64      // the term in which the manager says it leads, or 0
 	intro   intro
+	met     bool   // intro came on the stream that is open now
 	learned bool   // the address came from a manager, not from the flags
 	foreign bool   // the last stream ended because the manager runs another cluster, or may
 	runs    string // the cluster that it last named, even if the node would not join it
@@ -67,7 +68,7 @@ func (l *link) meet(intro intro) error {
 	if l.copied(intro) {
 		return fmt.Errorf("it is one of the managers %v, which are not this node's", intro.Peers)
 	}
-	l.intro = intro
+	l.intro, l.met = intro, true
 	// A node that knows better than the managers takes no map from them, and so halts its own (M4).
 	if intro.Alarm && s.latest != nil && !s.halted {
 		s.halted = true
@@ -93,7 +94,7 @@ func (l *link) run(ctx context.Context) error {
 	for complained := false; ; {
 		greeted, err := l.converse(ctx)
 		s.mu.Lock()
-		l.vouches = false
+		l.met, l.vouches = false, false
 		s.setTerm(l, 0)
 		code := CodeOf(err)
 		l.foreign = code == WrongCluster || code == NameTaken && !l.learned
@@ -181,6 +182,7 @@ func (l *link) open(ctx context.Context) (*stream, error) {
 	}
 	l.session.mu.Lock()
 	hello := l.session.hello
+	hello.Doubtless = l.session.latest != nil && len(l.session.doubted) == 0
 	l.session.mu.Unlock()
 	stream := newStream(conn, reader)
 	return stream, stream.send(hello)

@@ -206,7 +206,10 @@ func (h *Hub) compose(sub *subscriber) (lines [][]byte) {
 			message.Version = h.feed.latest.Version
 		}
 		if !sub.introduced {
-			message.Intro = &h.intro
+			message.Intro = new(h.intro)
+			if sub.Doubtless {
+				message.Intro.Doubted = nil
+			}
 		}
 		lines = append(lines, encodeLine(message))
 		sub.confirmed, sub.denied, sub.introduced = 0, 0, true

@@ -42,6 +42,7 @@ const (
 	StatusPath   = "/status"
 	InitPath     = "/init"
 	LostPath     = "/lost"
+	MovedPath    = "/moved"
 	DrainPath    = "/drain"
 	ReplacePath  = "/replace"
 	UpgradePath  = "/upgrade"
@@ -56,6 +57,8 @@ type hello struct {
 	Cluster string        `json:"cluster,omitempty"`
 	// Knows must include the cluster's format, or it would be given replicas that reach no chain-mate.
 	Knows format.Range `json:"knows"`
+	// Doubtless says that it has a map and doubts no address, so that it has no use for the manager's doubts (I8).
+	Doubtless bool `json:"doubtless,omitempty"`
 }
 
 // fromNode is each later message. One with nothing new in it is a heartbeat.

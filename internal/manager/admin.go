@@ -28,6 +28,7 @@ func (m *manager) controlAPI() http.Handler {
 	mux.Handle(control.StatusPath, control.Handle(m.status))
 	mux.Handle(control.InitPath, command(m, m.initialize))
 	mux.Handle(control.LostPath, control.HandleAction(m.Logger, m.declareLost))
+	mux.Handle(control.MovedPath, command(m, confirmMoves))
 	mux.Handle(control.DrainPath, command(m, drain))
 	mux.Handle(control.ReplacePath, command(m, m.replace))
 	mux.Handle(control.RebuildPath, command(m, m.rebuild))
@@ -133,6 +134,10 @@ func (m *manager) declareLost(ctx context.Context, request control.LostRequest) 
 	return struct{}{}, m.obey(ctx, func(s *state, v sight) (decision, error) {
 		return planned(plan.MarkLost(s.Plan, v.seen, request.Nodes, v.now))
 	})
+}
+
+func confirmMoves(request control.MovedRequest, s *state, _ sight) (decision, error) {
+	return planned(plan.ConfirmMoves(s.Plan, request.Nodes))
 }
 
 func drain(request control.DrainRequest, s *state, _ sight) (decision, error) {

@@ -155,8 +155,8 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	if err := m.keepSite(); err != nil {
 		return err
 	}
+	m.hub.Doubt()
 	if m.folder.uprooted.Load() != nil {
-		m.hub.Doubt()
 		parts.Go(func() { m.settle(alive) })
 	}
 	r, err := m.startRaft(alive, listeners[view.RaftPort], floor)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/control"
@@ -130,12 +131,15 @@ func TestNodesKeepTheirAddressesWhenAllManagersMove(t *testing.T) {
 		})
 	}
 
-	// From then on a restart is an ordinary one.
-	c.stop("m1", "m2", "m3", "n1", "n2")
-	c.start(c.managers()...)
+	// From then on, one manager that has heard from a node is enough, and a restart does not uproot them again.
+	c.stop("m2", "m3", "n1", "n2")
+	c.start("m2", "m3")
 	c.startNode(n1)
-	if c.addrOf("n2", n1) == "" {
-		t.Error("a node that is down has no address")
+	c.eventually("a node that is down has its address", func() bool { return c.addrOf("n2", n1) == c.nodes[1].info.Addr })
+	for _, name := range c.managers() {
+		if label, err := os.ReadFile(filepath.Join(c.folder(name), labelFile)); err != nil || strings.Contains(string(label), "uprooted") {
+			t.Errorf("%s has the label %s: %v", name, label, err)
+		}
 	}
 }
 
@@ -172,4 +176,19 @@ func TestNoFlippedBitInAManagersSmallFilesIsBelieved(t *testing.T) {
 		t.Errorf("the hint gave %v, %t", hint, ok)
 	}
 	eachFlip("applied", func() bool { hint, ok := f.readHint(); return ok && hint != applied })
+}
+
+// Nothing in these managers' folders or flags says that they are copies.
+func TestManagersThatStartAtTheirOldAddressesListOnlyNodesThatReport(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.init()
+	c.stop(slices.Collect(maps.Keys(c.running))...)
+	n1, n2 := c.nodes[0], c.nodes[1]
+	c.start(c.managers()...)
+	c.startNode(n1)
+	if addr := c.addrOf("n2", n1); addr != "" {
+		t.Fatalf("before n2 has reported, the map has it at %s", addr)
+	}
+	c.startNode(n2)
+	c.eventually("n2 is listed", func() bool { return c.addrOf("n2", n1) == n2.info.Addr })
 }

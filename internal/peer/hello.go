@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
@@ -55,7 +56,12 @@ func (m *Mesh) locate(node string) string {
 // follow notes where a caller is, or refuses one that may be a copy of the node whose name it gives (I4, I5).
 func (m *Mesh) follow(h hello) error {
 	ours := m.marks()
-	shared := slices.ContainsFunc(h.Marks, func(mark string) bool { return slices.Contains(ours, mark) })
+	// A copy's managers may have our managers' addresses, but never their processes.
+	// A node that has no leader may know only of processes that have since restarted, so it goes by addresses too.
+	byProcess := h.Doubted && m.led()
+	shared := slices.ContainsFunc(h.Marks, func(mark string) bool {
+		return slices.Contains(ours, mark) && !(byProcess && isAddress(mark))
+	})
 	if !shared && (h.Doubted || len(ours) > 0 && len(h.Marks) > 0) {
 		return fmt.Errorf("the caller %q has other managers; it may belong to a copy of this cluster", h.From.Name)
 	}
@@ -77,6 +83,8 @@ func (m *Mesh) follow(h hello) error {
 	m.heardAt.Store(h.From.Name, move{mapped, h.From.Addr})
 	return nil
 }
+
+func isAddress(mark string) bool { return strings.Contains(mark, ":") }
 
 func (m *Mesh) led() bool { return m.Led != nil && m.Led() }
 

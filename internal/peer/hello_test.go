@@ -163,3 +163,21 @@ func TestADoubtedAddressIsDialledSoThatAStrangerRefuses(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestANodeWithALeaderRefusesACopyWhoseManagersHaveTheSameAddresses(t *testing.T) {
+	led := true
+	m := NewMesh(t.Context(), Options{Lookup: func(string) string { return "a:0" }, Led: func() bool { return led },
+		Marks: func() []string { return []string{"m1:6900", "process"} }})
+	from := func(process string) error {
+		return m.follow(hello{From: view.NodeInfo{Name: "n2", Addr: "a:0"}, Marks: []string{"m1:6900", process}, Doubted: true})
+	}
+	if err := from("process"); err != nil {
+		t.Errorf("a node that hears the same manager: %v", err)
+	}
+	if from("another") == nil {
+		t.Error("a node that hears another process at that address is let in")
+	}
+	if led = false; from("restarted") != nil {
+		t.Error("with no leader, it refuses a node whose managers may have restarted")
+	}
+}

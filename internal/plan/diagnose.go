@@ -119,6 +119,8 @@ func (c *draft) diagnose() Diagnosis {
 			}
 		}
 		return d
+	case c.needsRecovery() && c.mayRunTwice():
+		return c.diagnoseMove()
 	case c.needsRecovery():
 		return c.diagnoseRecovery()
 	case len(c.Rivals) > 0:

@@ -28,6 +28,7 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 		p.moveReplicas()
 	}
 	p.rearrange()
+	changes = append(changes, p.settleMoves(s)...)
 	for _, n := range p.nodes {
 		if n.Standing != s.Standings[n.Name] {
 			changes = append(changes, Change{Standing: &StandingChange{Node: n.Name, To: n.Standing}})
@@ -49,6 +50,7 @@ func (c *draft) mend() {
 	switch {
 	case c.needsFirstView():
 		c.issueFirstView()
+	case c.needsRecovery() && c.mayRunTwice():
 	case c.needsRecovery():
 		c.recover()
 	case c.removeQuarantined():
@@ -79,7 +81,7 @@ func register(s *State, seen *Observations, now time.Time) []Change {
 	var changes []Change
 	for _, name := range names {
 		from := s.Nodes[name]
-		to := Node{NodeInfo: seen.nodes[name].report.Node, Drained: from.Drained}
+		to := Node{NodeInfo: seen.nodes[name].report.Node, Drained: from.Drained, MovedFrom: movedFrom(s.Settings, from, seen.nodes[name])}
 		changes = append(changes, Change{Node: &NodeChange{From: from, To: to}})
 	}
 	return changes

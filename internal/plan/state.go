@@ -36,6 +36,8 @@ type Node struct {
 	// Lost is the operator's word that the node is powered off or wiped (C3).
 	// It is withdrawn when the node reports again.
 	Lost bool `json:"lost,omitempty"`
+	// MovedFrom is the machine that the node was on, while a process there may still serve a view that names it (I9).
+	MovedFrom string `json:"moved_from,omitempty"`
 }
 
 // Chain is what the managers remember of one chain.

@@ -1,6 +1,6 @@
 # Managers that all return on old disks, beside one cut-off member, fork its chain
 
-Scripts: `known_managers_forget_fork`. **Partly fixed.**
+Scripts: `known_managers_forget_fork`. **Partly fixed.** The rest is an assumption in docs/promises.md.
 
 - **Found by** the project's own documents, and then shown by independent testing.
 - **How it showed.** The member took the chain over from its old view, served an overwritten value and took writes. After the cut had healed and the alarm was up, both sides still served their own reads.

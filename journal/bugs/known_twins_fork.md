@@ -1,11 +1,15 @@
 # A chain forks if all its members run twice
 
-Scripts: `known_twins_fork`. **Open.**
+Scripts: `known_twins_fork`. **Partly fixed.** The rest is an assumption in docs/promises.md.
 
 - **Found by** the project's own documents, which assume that a name has one process, and then shown with the script.
 - **How it showed.** All five members were cut off from the managers, and each was started again elsewhere on a copy of its folder. The chain went on from the copies, while the first five served its old values.
 - **Cause.** The managers take a new process of a name for proof that the last has stopped.
 - **Two histories.** The first five see no manager and each other, just as in a manager outage, where promise 4 has them serve. The managers see silence and then five moved disks, just as after a move to new machines, where the chain must restart with no operator. Neither side can act without breaking the promise of the history that looks the same.
 - **What held.** One, three and four twins among five nodes gave no old value: members are known by incarnation, and the first ones lost their leases. By the code, three might keep theirs through the witnesses of a large cluster, if they lose the managers first and their chain-mates just as the twins start. That was not shown.
-- **Test.** The script, in `test/known`, which is expected to fail.
-- **Cost.** None.
+- **Fix.** Rule I9 gives up the second promise where it is rarest: if every member reports from another `--machine`, the chain waits for `picket node moved`. A planned stop that the leader heard needs no consent, and nor do moves one at a time.
+  We did not count a new *address* as a move: pods and leases of addresses change at an ordinary power cut, which would then need an operator.
+  The mark is kept with the managers' state, so a new leader waits too. The simulator has no twins, so the rule has no mutant there.
+- **Left.** Copies that name the same machines, or none, as in the script.
+- **Test.** `TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent` in `internal/plan`, and `TestAChainThatMayRunTwiceWaitsForTheOperator` in `test`. The script, in `test/known`, shows what is left.
+- **Cost.** If all of a chain's nodes crash and their disks come back on other machines, it needs one command.

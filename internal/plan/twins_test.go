@@ -1,0 +1,72 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent(t *testing.T) {
+	all := []string{"a", "b", "c", "d", "e"}
+	move := func(c *cluster, names ...string) {
+		for _, name := range names {
+			c.byName[name].info.Machine += "'"
+		}
+	}
+	restart := func(c *cluster, names ...string) {
+		for _, name := range names {
+			c.doTo("restart", name)
+		}
+		c.run(10 * time.Second)
+	}
+	for name, test := range map[string]struct {
+		format format.Level
+		story  func(*cluster)
+		waits  bool
+	}{
+		"all at once":      {format.Nine, func(c *cluster) { move(c, all...) }, true},
+		"before format 9":  {format.Nine - 1, func(c *cluster) { move(c, all...) }, false},
+		"one has stayed":   {format.Nine, func(c *cluster) { move(c, all[1:]...) }, false},
+		"none has changed": {format.Nine, func(*cluster) {}, false},
+		"after a planned stop": {format.Nine, func(c *cluster) {
+			for _, n := range c.nodes {
+				n.leaving = true
+			}
+			c.report()
+			move(c, all...)
+		}, false},
+		"one by one, before a power cut": {format.Nine, func(c *cluster) {
+			for _, name := range all {
+				move(c, name)
+				restart(c, name)
+			}
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			settings := view.DefaultSettings()
+			settings.Chains, settings.Format = 2, test.format
+			c := newCluster(t)
+			c.create(settings, 5, 5, 3)
+			c.run(3 * time.Second)
+			test.story(c)
+			restart(c, all...)
+			expect := func(when string, want Health) {
+				t.Helper()
+				if d := Diagnose(c.state, c.seen, c.now)[0]; d.Health != want {
+					t.Fatalf("%s the chain is %s, not %s: %s", when, d.Health, want, d.Problem)
+				}
+			}
+			if test.waits {
+				expect("at first", Down)
+				c.seen = NewObservations(c.now)
+				c.run(10 * time.Second)
+				expect("under a new leader", Down)
+				c.command(ConfirmMoves(c.state, nil))
+				c.run(10 * time.Second)
+			}
+			expect("in the end", Whole)
+		})
+	}
+}
