@@ -100,6 +100,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down to its reserve of disk, so its chains refuse writes that add data."
           runbook: docs/runbook.md#picketdisknearlyfull
+      - alert: PicketTimeInDoubt
+        expr: picket_clock_jump_seconds != 0 or picket_clock_unconfirmed == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is in doubt of the time of day, so rentals outlast their deadlines."
+          runbook: docs/runbook.md#pickettimeindoubt
+      - alert: PicketClockWrong
+        expr: abs(picket_clock_error_seconds) > 1 and picket_clock_jump_seconds == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a clock that is {{ $value }} s from the cluster's time."
+          runbook: docs/runbook.md#picketclockwrong
       - alert: PicketDamageFound
         # A node may find damage as it starts, so the counter's first sample counts too.
         expr: sum by (instance) (picket_damage_found_total) > (sum by (instance) (picket_damage_found_total offset 1h) or 0 * sum by (instance) (picket_damage_found_total))

@@ -215,6 +215,30 @@ tests:
               summary: n1 is down to its reserve of disk, so its chains refuse writes that add data.
               runbook: docs/runbook.md#picketdisknearlyfull
 
+  - name: the clocks jump together at one node, another is alone, and a third is outvoted
+    interval: 1m
+    input_series:
+      - {series: 'picket_clock_jump_seconds{instance="n1"}', values: 0 7200x9}
+      - {series: 'picket_clock_error_seconds{instance="n1"}', values: 0 7200x9}
+      - {series: 'picket_clock_unconfirmed{instance="n2"}', values: 0 1x9}
+      - {series: 'picket_clock_jump_seconds{instance="n3"}', values: 0x10}
+      - {series: 'picket_clock_error_seconds{instance="n3"}', values: 0 -40x9}
+    alert_rule_test:
+      - {alertname: PicketTimeInDoubt, eval_time: 1m}
+      - alertname: PicketTimeInDoubt
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: n1}
+            exp_annotations: {summary: "n1 is in doubt of the time of day, so rentals outlast their deadlines.", runbook: "docs/runbook.md#pickettimeindoubt"}
+          - exp_labels: {severity: page, instance: n2}
+            exp_annotations: {summary: "n2 is in doubt of the time of day, so rentals outlast their deadlines.", runbook: "docs/runbook.md#pickettimeindoubt"}
+      - {alertname: PicketClockWrong, eval_time: 5m}
+      - alertname: PicketClockWrong
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: n3}
+            exp_annotations: {summary: "n3 has a clock that is 40 s from the cluster's time.", runbook: "docs/runbook.md#picketclockwrong"}
+
   - name: a disk is slow for a second minute in ten
     interval: 1m
     input_series:

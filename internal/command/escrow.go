@@ -39,6 +39,9 @@ func waitIfHeld(err error) error {
 	return err
 }
 
+// errTimeInDoubt ends a delivery that would otherwise keep its place in the window for as long as the doubt lasts (T3).
+var errTimeInDoubt = errors.New("REFUSED the other chain would have to set or check a deadline, but is in doubt of the time")
+
 // AwayPatience outlasts a healthy transfer, and leaves time to answer a caller who waits.
 const AwayPatience = 500 * time.Millisecond
 
@@ -52,6 +55,10 @@ func (x *execution) mayWaitAway(t *transfer) bool {
 func (x *execution) runAway(t *transfer) error {
 	err := x.runLegs(t.away.legs)
 	switch held, is := err.(heldBack); {
+	case x.needsClock && t.mayGiveUp && x.mayWaitAway(t): // The courier limits this wait as it does that for goods.
+		return ErrInEscrow
+	case x.needsClock && t.mayGiveUp:
+		return errTimeInDoubt
 	case is && x.mayWaitAway(t):
 		t.lacking = held.leg
 		return ErrInEscrow

@@ -26,6 +26,7 @@ type db struct {
 	state    *kv.Memory
 	now      kv.Timestamp
 	overdue  bool
+	doubt    kv.Doubt
 	chains   int
 	format   format.Level
 	view     view.Number
@@ -75,7 +76,7 @@ func (d *db) append(out []byte, args [][]byte) []byte {
 	if err := d.request.Parse(args); err != nil {
 		return AppendError(out, err.Error())
 	}
-	turn := kv.Turn{Position: view.Position{View: d.view, Seq: d.last + 1}, Time: d.now, Overdue: d.overdue, Chains: d.chains, Format: d.format, Watches: &d.watches}
+	turn := kv.Turn{Position: view.Position{View: d.view, Seq: d.last + 1}, Time: d.now, Doubt: d.doubt, Overdue: d.overdue, Chains: d.chains, Format: d.format, Watches: &d.watches}
 	d.effects, out = d.request.Execute(d.state, turn, d.protocol, out)
 	if d.state.Apply(d.effects); len(d.effects) > 0 {
 		d.last++

@@ -111,7 +111,7 @@ func (r *Request) parseDeliver(args [][]byte) error {
 		return errSyntax
 	}
 	t.origin, t.floor, t.number, t.internal = view.ChainID(origin), serialIn(args[1]), serialIn(args[2]), true
-	t.patient = patient
+	t.patient, t.mayGiveUp = patient, true
 	t.label, _ = cutLabel(args[2][serialSize:])
 	r.stage(t, (*execution).deliver, &t.away)
 	return nil

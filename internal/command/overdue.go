@@ -49,9 +49,11 @@ func removesData(ops kv.Batch) bool {
 func (x *execution) runAfterExpiry(r *Request, p Protocol, out []byte) []byte {
 	start, caughtUp := len(out), x.expireOverdue(r, x.turn.Earliest())
 	expiry, why := x.savepoint(), ErrStillExpiring
+	judgesItself := r.IsDelivery() && r.asTransfer().mayGiveUp // see runAway
+	x.needsClock = caughtUp && x.err == nil && x.seesUndecided(r)
 	if x.err != nil { // The budget is spent, or the state damaged.
 		expiry = savepoint{}
-	} else if caughtUp && x.seesUndecided(r) {
+	} else if x.needsClock && !judgesItself {
 		why = ErrMayBeDue
 	} else if caughtUp {
 		x.writeLimit += x.draft.size()
@@ -63,7 +65,7 @@ func (x *execution) runAfterExpiry(r *Request, p Protocol, out []byte) []byte {
 		switch {
 		case r.isSettlement():
 			return out
-		case x.needsClock:
+		case x.needsClock && !judgesItself:
 			why = ErrMayBeDue
 		case expiry.ops == 0 || !x.overworked || r.excused:
 			return out

@@ -233,6 +233,7 @@ func DeliverRestored(state kv.Reader, turn kv.Turn, chain view.ChainID, number S
 	if err := r.parseDeliver(parcel.Delivery(chain, 0)[1:]); err != nil {
 		return nil, nil, err
 	}
+	r.asTransfer().mayGiveUp = false // It may have been reported as done, and a restore can be run again.
 	effects, reply := r.Execute(state, turn, RESP2, nil)
 	if turn.Budget.Spent() {
 		return nil, nil, nil

@@ -16,7 +16,7 @@ import (
 //	run [resp3] [effects]   a command on each line; an indented line continues the last
 //	horizon ms=N            raises the horizon
 //	deliver, settle         see post
-//	clock ms=N              sets the time, so that writes find the head behind with expiry
+//	clock ms=N [doubt=N]    sets the time, and how much earlier it may be, so that writes find the head behind with expiry
 //	expire most=N           deletes what has expired, as the head does
 //	dump                    shows the whole state
 func TestScenarios(t *testing.T) {
@@ -36,7 +36,8 @@ func TestScenarios(t *testing.T) {
 				return courier.run(t, d, td)
 			case "clock":
 				td.ScanArgs(t, "ms", (*int64)(&d.now))
-				d.overdue = true
+				d.overdue, d.doubt = true, kv.Doubt{}
+				td.MaybeScanArgs(t, "doubt", (*int64)(&d.doubt.Span))
 				return ""
 			case "expire":
 				var most int

@@ -49,6 +49,7 @@ type transfer struct {
 	origin        view.ChainID
 	outcome       result
 	patient       bool // see Patient
+	mayGiveUp     bool // it is a courier's delivery, which a doubt of the time may end (T3)
 	lacking       *leg // see Request.HeldGoods
 }
 

@@ -38,7 +38,11 @@ func (p *post) run(t *testing.T, d *db, td *datadriven.TestData) string {
 	fmt.Sscan(td.CmdArgs[0].Key, &n)
 	td.MaybeScanArgs(t, "floor", &floor)
 	if td.Cmd == "deliver" {
-		p.replies[n] = d.append(nil, p.parcels[n-1].Delivery(0, p.serials[floor-1]))
+		words := p.parcels[n-1].Delivery(0, p.serials[floor-1])
+		if td.HasArg("patient") {
+			words = Patient(words)
+		}
+		p.replies[n] = d.append(nil, words)
 		outcomes := 0
 		d.state.Fields(inboxKey(0), []byte{0}, func(_, _ []byte) bool { outcomes++; return true })
 		return fmt.Sprintf("%q\nchanged: %t; outcomes in the inbox: %d", strings.TrimSpace(string(p.replies[n])), len(d.effects) > 0, outcomes)

@@ -157,7 +157,7 @@ func (c *Clock) Accept(timeOfDay time.Duration) bool {
 
 // review works the time out afresh. Its cost goes by the peers, and not by the chains.
 func (c *Clock) review() {
-	c.peers.dropOlder(c.now - c.lease)
+	c.peers.age(c.now, c.lease)
 	if len(c.chains) == 0 {
 		c.belief = nil // A node in no chain misses what its cluster comes to believe, so it keeps nothing to come back with.
 	}
@@ -205,13 +205,15 @@ func (c *Clock) follow(v vote) {
 		b.trusted, b.jump = shown, nil
 		return
 	}
+	told := c.peers.doubtUntil(b.trusted)
 	if b.jump == nil || far(shown, b.jump.to) {
-		// The old time deserves no longer than it had lasted. Two leases let a peer that has known it for longer say so.
-		wait := min(c.now-b.since, (shown - b.trusted).Abs(), LongestDoubt)
-		b.jump = &jump{at: c.now, until: c.now + max(wait, 2*c.lease)}
+		wait := min(c.now-b.since, (shown - b.trusted).Abs(), LongestDoubt) // The old time deserves no longer than it had lasted.
+		if told == 0 {
+			wait = max(wait, 2*c.lease) // The first to see a jump leaves time for a peer with an older time to say so.
+		}
+		b.jump = &jump{at: c.now, until: c.now + wait}
 	}
-	b.jump.to = shown
-	b.jump.until = max(b.jump.until, c.peers.doubtUntil(b.trusted))
+	b.jump.to, b.jump.until = shown, max(b.jump.until, told)
 	if c.now >= b.jump.until && !b.needsOperator() && v.carries(shown, c.quorum) {
 		c.belief = &belief{trusted: shown, since: b.jump.at}
 	}

@@ -17,13 +17,14 @@ type sample struct {
 	peer string
 	Word
 	asked, heard time.Duration
-	members      int  // of the view in which it was asked
-	oneWay       bool // see Clock.Overhear
+	drift        time.Duration // how far the steady clock may have strayed since
+	members      int           // of the view in which it was asked
+	oneWay       bool          // see Clock.Overhear
 }
 
-// bounds allows for the round trip.
+// bounds allows for the round trip, and for drift.
 func (s *sample) bounds(timeOfDay time.Duration) (low, high offset) {
-	return timeOfDay - s.heard, timeOfDay - s.asked
+	return timeOfDay - s.heard - s.drift, timeOfDay - s.asked + s.drift
 }
 
 // peers holds one sample for each, however many chains they share with the node.
@@ -53,9 +54,14 @@ func (p *peers) put(s sample) (isNew bool) {
 	return true
 }
 
-func (p *peers) dropOlder(than time.Duration) {
+// age drops the samples that are over a lease old, and widens the others.
+func (p *peers) age(now, lease time.Duration) {
+	for i := range p.samples {
+		s := &p.samples[i]
+		s.drift = max(now-s.asked, 0) / driftDivisor
+	}
 	before := len(p.samples)
-	p.samples = slices.DeleteFunc(p.samples, func(s sample) bool { return s.heard < than })
+	p.samples = slices.DeleteFunc(p.samples, func(s sample) bool { return s.heard < now-lease })
 	if len(p.samples) < before {
 		clear(p.index)
 		for i, s := range p.samples {

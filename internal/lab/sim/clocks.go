@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -72,6 +73,7 @@ func (w *world) jumpAhead() {
 	end := 2*w.now + w.leases(3)
 	w.shiftClocks(oneOf(w, 2*time.Hour, year))
 	w.run(w.leases(0.5))
+	w.useRentals()
 	for range oneOf(w, 0, 2, 5) {
 		// Some members restart together, but one that has seen the jump stays.
 		members := slices.Clone(w.manager.state.Chains[0].View.Members)
@@ -89,6 +91,16 @@ func (w *world) jumpAhead() {
 	w.shiftClocks(0)
 	w.run(w.leases(1.5))
 	w.runSure(w.leases(4))
+}
+
+// useRentals sends writes that could see the rentals' deadlines (E4).
+func (w *world) useRentals() {
+	for _, o := range w.chains {
+		for i, r := range o.rentals {
+			steps := fmt.Sprintf("5 REQUIRE GE 0 EXISTS %s 5 REQUIRE GE 0 HLEN %s:rentals", r.name, r.wallet)
+			r.submit(&attempt{request: parse(fmt.Sprintf("TXN %s use-%d %s", r.wallet, i, steps)), rental: new(rental), answered: func([]byte) {}})
+		}
+	}
 }
 
 // jumpBack ends before any node would believe it.

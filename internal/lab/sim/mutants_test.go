@@ -103,7 +103,7 @@ var edits = []edit{
 	{"W9 a stream's IDs outlast a step of the clock", "command/streams.go", "case id.compare(s.last) > 0:", "case id != s.last:"},
 	{"E1 hold the own clock to the median", "timeofday/peers.go", "clamp(t, v.lows[(v.clocks()-1)/2], v.highs[v.clocks()/2])", "t"},
 	{"E1 one clock proves nothing", "timeofday/clock.go", "return // One clock proves nothing.", "b.trusted, b.jump = c.own, nil\n\t\treturn"},
-	{"E1 a long jump ahead waits for the operator", "timeofday/clock.go", " && !b.needsOperator()", ""},
+	{"E1 a long jump ahead waits for the operator", "timeofday/clock.go", "b.jump.to-b.trusted > LongestDoubt", "false"},
 	{"E1 a newcomer takes its peers' time", "timeofday/clock.go", "\tc.inherit()\n", ""},
 	{"E1 a node in no chain keeps no time", "timeofday/clock.go", "if len(c.chains) == 0 {", "if false {"},
 	{"E1 a lifetime counts from the later time", "timeofday/reading.go", "r.bound = kv.Contested\n\t\t\t}", "r.latest, r.span = j.to, 0\n\t\t\t}"},

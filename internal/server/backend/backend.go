@@ -78,7 +78,7 @@ func Fetch(head Replica, request *command.Request, scratch []byte) {
 	state, budget := head.State(), chain.EventBudget
 	defer state.Close()
 	now, doubt := head.TimeOfDay()
-	request.Execute(state, kv.Turn{Time: now, Doubt: doubt, Budget: &budget, Watches: new(kv.Watches)}, command.RESP2, scratch[:0])
+	request.Execute(state, kv.Turn{Time: now, Doubt: doubt, Format: format.Known.Newest, Budget: &budget, Watches: new(kv.Watches)}, command.RESP2, scratch[:0])
 	_ = state.Err() // The head will meet any damage too, and say so.
 }
 
