@@ -1,6 +1,6 @@
 # Clocks that jumped together deleted rentals for good
 
-Script: `clocks_wrong_together`. **Partly fixed.**
+Script: `clocks_wrong_together`. **Fixed for a running cluster. The rest is an assumption.**
 
 - **Found by** the project's own documents.
 - **How it showed.** All members' clocks were stepped two days ahead for a few seconds. Every deadline of those two days was gone.
@@ -20,5 +20,6 @@ Script: `clocks_wrong_together`. **Partly fixed.**
 
   Two more ideas were weighed, and not built. The managers' clocks would be further votes, but a time server that misleads most nodes misleads them too. And the time of the log's last entry shows a long gap at a start,
   but so does every outage of that length, after which rentals that have really ended would be served for another hour.
-- **Test.** The stories with `jump` or `skew` in `internal/chain/testdata/expiry`, and `TestADoubtedClockIsAProblem` in `internal/manager`. `test/known/clocks_wrong_together.py` shows what is left.
+- **Second fix.** With [one clock for each node](../time-of-day.md), a jump ahead of over an hour is believed only after `picket clock accept`. Clocks that are wrong when all nodes start remain, as shown above, and `docs/promises.md` assumes that they are not.
+- **Test.** The stories with `jump` or `skew` in `internal/chain/testdata/expiry`, and `TestALongJumpAheadWaitsForTheOperator` in `test`. `test/known/clocks_wrong_together.py` shows what is left.
 - **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile. An answer to an ask has two more fields, which earlier releases ignore.

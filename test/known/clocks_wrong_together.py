@@ -1,5 +1,5 @@
-"""Every node's time of day jumps two days ahead, and stays there for longer than the right time had held. The chains doubt it only for
-that long, and then delete rentals that have a day to run. In the control the clocks are set right again after three seconds."""
+"""Every node stops, and starts again with its time of day two days ahead. That looks just like two days of outage, so rentals that have
+a day to run are deleted (an assumption of docs/promises.md). In the control the nodes keep running while their clocks jump."""
 from lib import *
 import ctypes, struct
 
@@ -9,6 +9,7 @@ def skew(pid, seconds):
     def vdso(pid):
         return next([int(x, 16) for x in l.split()[0].split("-")] for l in open(f"/proc/{pid}/maps") if "[vdso]" in l)
     entry = ctypes.cast(ctypes.CDLL("linux-vdso.so.1")["__vdso_clock_gettime"], ctypes.c_void_p).value - vdso("self")[0]
+    until("the program to be loaded", lambda: "[vdso]" in open(f"/proc/{pid}/maps").read())
     lo, hi = vdso(pid)
     os.kill(pid, signal.SIGSTOP)
     time.sleep(.01)
@@ -25,10 +26,17 @@ def story():
         keys = [f"rental:{i}" for i in range(100)]
         assert c.conn("n4").many([("SET", k, "kart", "EX", 86400) for k in keys]) == ["OK"] * len(keys)
         time.sleep(8)
-        for seconds, lasts in (2 * 86400, 3 if CONTROL else 20), (0, 2):
-            for n in range(1, 6):
-                skew(c.running[f"n{n}"].pid, seconds)
-            time.sleep(lasts)
+        nodes = c.nodes()
+        if not CONTROL:
+            c.stop(*nodes)
+        for n in nodes:
+            if not CONTROL:
+                c.start(n), time.sleep(.005)
+            skew(c.running[n].pid, 2 * 86400)
+        time.sleep(20)
+        for n in nodes:
+            skew(c.running[n].pid, 0)
+        time.sleep(2)
         if lost := c.conn("n4").many([("GET", k) for k in keys]).count(None):
             return f"{lost} of {len(keys)} rentals with a day left are gone"
 

@@ -98,7 +98,7 @@ func (w *world) useRentals() {
 	for _, o := range w.chains {
 		for i, r := range o.rentals {
 			steps := fmt.Sprintf("5 REQUIRE GE 0 EXISTS %s 5 REQUIRE GE 0 HLEN %s:rentals", r.name, r.wallet)
-			r.submit(&attempt{request: parse(fmt.Sprintf("TXN %s use-%d %s", r.wallet, i, steps)), rental: new(rental), answered: func([]byte) {}})
+			r.submit(&attempt{request: parse(fmt.Sprintf("TXN %s use-%d %s", r.wallet, i, steps)), answered: func([]byte) {}})
 		}
 	}
 }

@@ -1,0 +1,56 @@
+# One clock for each node
+
+Rule E1. The code is `internal/timeofday`. [expiry.md](expiry.md) says why expiry is a write, which has not changed.
+
+## The problem
+
+Each replica judged the clocks for itself, in a struct of 16 fields that had grown by one or two for each bug. A node with 400 chains judged the same four machines 400 times.
+The verdict left as four atomics and three fields of `Turn`. Tests on real processes of `f1a3a4a` showed what that cost:
+
+| Case | What happened |
+|---|---|
+| A node leaves a chain, the clocks are set back two days, and it returns and becomes the head of a short chain | 100 of 100 rentals with a day left were deleted, with every clock right |
+| A node is in no chain while the time of day drifts 15 s against its hardware clock | When it joined, the whole chain refused lifetimes for 15 s |
+| A node leaves during a doubt | Status reported the doubt until the node restarted |
+| All clocks are two days ahead for longer than they had been right, or for an hour | Every rental was deleted, with nobody asked |
+
+The first three have one cause: a replica outlives its membership, and kept a verdict that nothing could correct. The simulator missed that, since its processes were short-lived and its clocks went wrong one at a time.
+
+## The design
+
+A node has one trusted time, and at most one jump that it doubts. What it knows leaves as one value, an interval. Three ideas replace the special cases:
+
+- **Peers tell the time that they trust,** and not only their doubts. A newcomer takes that, so it never guesses in a split. That removed `heard`, `heeded`, `borneOut`, `among` and the rule for a guess that is outvoted.
+- **A node in no chain keeps nothing.** It is a newcomer each time.
+- **An open median leaves the trusted time alone.** With two against two, or two clocks that disagree, the median is a range, and the trusted time is held within it. That removed `split`, and expiry now goes on through a split.
+
+The messages have no new field. `f1a3a4a` ignores a trusted time that comes with no doubt, and heeds a doubt as before, so nothing waits for format 9.
+
+## Options (reasoned, unless a run is named)
+
+| Question | Chosen | Lost, and why |
+|---|---|---|
+| A stale member's memory | Forget when in no chain | *Reset a replica whose copy is dropped* held on the cases above in a trial, but not for one that keeps its copy. *Yield to peers that are sure* lets a sole survivor be overruled by nodes that have just rebooted with wrong clocks. *Tell the age of each belief* is exact, but needs a field that `f1a3a4a` does not send |
+| Drift while alone | Follow the changes of the own clock, by at most 1/64 | *An allowance that grows with the silence* has to be passed to newcomers too. *Slewing toward the own clock* is dragged at full speed by one that is a year out |
+| Managers as voters | No | Three managers on one time server would outvote or tie with the nodes of a small cluster, and reads must go on without them |
+| The round trip | A sample is a range, and the own clock stands if the median allows | *Making the range the interval* is never early at all, but with 220 ms round trips it refuses every write that comes within 220 ms of a deadline, with all clocks right |
+| A deadline inside the interval | Refuse what depends on it | *Treating it as not yet due* refuses nothing, but lets `REQUIRE` pass on a rental that has ended |
+| Lifetimes after a jump back | Refuse for 30 s, then count from the old time | *Refusing throughout* stopped sales for up to an hour. *Never refusing* makes each rental of those seconds too long by the whole jump, even where the doubt ends in moments, as it does just after a boot |
+| Where the operator's word is kept | Nowhere: the command tells each node | *A setting* needs format 9, and a rule against its being applied to a later jump. A node that was away learns from its peers anyway |
+| What the operator says | The time, to five minutes | *A bare yes* would accept a wrong time as readily |
+| A delivery that meets an undecided deadline | Wait as for held goods, then refuse and refund | *Waiting* kept 64 such in the window, and all later transfers behind them, for a doubt that now has no bound. *Leaving the window* would unbound the deliveries under way, and pin the floor (T6) |
+| The restore's own vote on the horizon | Kept | A chain that is restored after a loss may have a lone head, whose node hears no peer. The command's and the manager's clocks are then the only others |
+
+One protection went. If all members start amid two clocks against two and a fifth then decides for the later time, the old code doubted that for as long as the split had lasted. The new believes it at once.
+Most clocks are then wrong from a cold start, which is an assumption of [promises.md](../docs/promises.md), and the old code deleted too, only later.
+
+## What went wrong on the way
+
+- A newcomer that took over a doubt gave it two leases of its own, and so stayed in doubt after all its peers had believed. The simulator's new story found it at seed 935. Only the first to see a jump now adds that floor.
+- A sample ages for up to a lease, and at 1% of drift that moved right clocks by 5 ms in a unit test. A sample now widens as it ages.
+- Two mutants survived at first. Taking away the operator's veto changed nothing, since peers kept extending each other's doubt; the mutant now removes the whole notion. And no write in the story could see an old rental; some now do.
+
+## What is left
+
+A cold start with most clocks wrong cannot be told from an outage: `test/known/clocks_wrong_together.py`. A doubt lives in memory, so restarting every node at once is such a start.
+Keeping the doubt on disk would close that one case. It was not built.
