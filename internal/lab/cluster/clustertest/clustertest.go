@@ -101,15 +101,22 @@ func RaceDetector() bool {
 // test shows the end of every log.
 func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
-	config.Binary, config.Dir = Binary(t), t.TempDir()
+	config.Binary = Binary(t)
+	c := launch(t, config)
+	Must(t, c.Init(Context(t)))
+	Must(t, c.WaitWritable(Context(t)))
+	return c
+}
+
+func launch(t testing.TB, config cluster.Config) *cluster.Cluster {
+	t.Helper()
+	config.Dir = t.TempDir()
 	config.Cache = cmp.Or(config.Cache, "32MiB")
 	config.Settings.Chains = cmp.Or(config.Settings.Chains, 8)
 	config.Settings.Lease = cmp.Or(config.Settings.Lease, 2*time.Second)
 	c, err := cluster.Launch(config)
 	Must(t, err)
 	t.Cleanup(func() { finish(t, c) })
-	Must(t, c.Init(Context(t)))
-	Must(t, c.WaitWritable(Context(t)))
 	return c
 }
 
