@@ -15,6 +15,9 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 	if alarm := Alarm(s, seen); alarm != nil {
 		return []Change{{Forgotten: &Forgotten{Version: s.Version, What: alarm.Error()}}}
 	}
+	if s.Outdated() {
+		return raiseFormat(s)
+	}
 	p := survey(s, seen, now)
 	p.judge()
 	p.noteSuspects()

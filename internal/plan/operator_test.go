@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -38,6 +39,17 @@ func TestAFormatIsUsedOnlyOnceEveryFolderIsMarked(t *testing.T) {
 	}
 	if changes, err := UseFormat(s, Formats{"b": {Oldest: 6, Newest: 6}}); err != nil || changes[0].Settings.To.Format != 6 {
 		t.Errorf("got %v, %v", changes, err)
+	}
+}
+
+func TestU4AnOutdatedClusterRisesByItself(t *testing.T) {
+	for _, stored := range [][2]format.Level{{5, 5}, {6, 7}, {7, 8}} {
+		c := settled(t, 1, 5, 0)
+		c.state.Settings.Format, c.state.Settings.RequiredFormat = stored[0], stored[1]
+		c.run(time.Second)
+		if got := c.state.Settings; got.Format != format.Known.Oldest || got.RequiredFormat != format.Known.Oldest {
+			t.Errorf("from %v, it uses format %d and requires %d", stored, got.Format, got.RequiredFormat)
+		}
 	}
 }
 
