@@ -97,7 +97,8 @@ func testDataOf(t *testing.T, commit string) {
 	})
 	t.Run("backup with a pending transfer", func(t *testing.T) {
 		c := clustertest.Start(t, twoChains)
-		picket(t, c, "restore", partial, "--partial", "--empty", fmt.Sprint(c.ChainOf(gift.away)))
+		// This too exits with a failure, since the backup is partial.
+		expectRefusal(t, "restored PARTIAL", "restore", partial, "--partial", "--empty", fmt.Sprint(c.ChainOf(gift.away)), "--managers", managers(c))
 		gift.expectDone(t, c)
 	})
 	if commit != releaseOfFormat5 {
@@ -294,7 +295,7 @@ func expectRefusalOf(t *testing.T, binary, saying string, args ...string) {
 	}
 }
 
-// Each refusal names the two ways on. This takes the one by way of the last release, and testDataOf the other (U4).
+// This goes on by way of the last release, and testDataOf by stopping everything (U4).
 //
 //ci:long
 func TestAnOlderClusterIsToldTheStepToTake(t *testing.T) {
@@ -312,7 +313,7 @@ func TestAnOlderClusterIsToldTheStepToTake(t *testing.T) {
 
 	restartOn(t, c, last)
 	must(t, node.Stop())
-	expectRefusalOf(t, this, step, node.Argv[1:]...)
+	expectRefusalOf(t, this, "run `picket upgrade` on a release that knows both", node.Argv[1:]...)
 	must(t, node.Start())
 	awaitWell(t, last, c)
 	run(t, last, "upgrade", "--managers", managers(c))

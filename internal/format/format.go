@@ -9,7 +9,10 @@
 // the behaviours for older processes go, and every reader of their bytes stays: see FirstStored.
 package format
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // Level is one set of formats.
 type Level uint8
@@ -48,6 +51,11 @@ func (r Range) From(marked Level) Range { return Range{max(r.Oldest, marked), r.
 // stepFromOlder tells an operator how to leave a level that is below Known.Oldest.
 const stepFromOlder = "either stop every manager and node, and start them all on the newer release, " +
 	"or first run `picket upgrade` on a release that knows both formats"
+
+// WithStep adds that step to a refusal of Meet from a release before format 9, which names none.
+func WithStep(refusal string) string {
+	return strings.Replace(refusal, "run releases that share a format", stepFromOlder, 1)
+}
 
 // Reaches says why a release that knows r is too old for something, such as "the cluster", at this level.
 func (r Range) Reaches(what string, level Level) error {
