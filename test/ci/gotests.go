@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -144,6 +145,8 @@ func listPackages() ([]goPackage, error) {
 	return packages, nil
 }
 
+var testName = regexp.MustCompile(`^Test($|\P{Ll})`)
+
 // findTests reads the tests of one file. Those in listedLong, which are named without "Test", are long as well.
 func findTests(source []byte, listedLong ...string) (tests []goTest, err error) {
 	file, err := parser.ParseFile(token.NewFileSet(), "", source, parser.ParseComments|parser.SkipObjectResolution)
@@ -152,7 +155,7 @@ func findTests(source []byte, listedLong ...string) (tests []goTest, err error) 
 	}
 	for _, decl := range file.Decls {
 		f, ok := decl.(*ast.FuncDecl)
-		if !ok || f.Recv != nil || f.Name.Name == "TestMain" || !strings.HasPrefix(f.Name.Name, "Test") {
+		if !ok || f.Recv != nil || f.Name.Name == "TestMain" || !testName.MatchString(f.Name.Name) {
 			continue
 		}
 		t := goTest{name: f.Name.Name, long: slices.Contains(listedLong, strings.TrimPrefix(f.Name.Name, "Test"))}

@@ -21,11 +21,13 @@ type waits struct {
 	io float64
 	// stall is the longest that the runner overslept, and sync the longest that it took to sync a byte.
 	stall, sync time.Duration
+	// free is the least room that the disk had, in bytes.
+	free uint64
 }
 
 func (w waits) String() string {
-	return fmt.Sprintf("%2d cores: busy %4.1f, queued %4.1f, stolen %.2f; io %2.0f%%, stall %dms, sync %dms",
-		w.cores, w.busy, w.queued, w.stolen, 100*w.io, w.stall.Milliseconds(), w.sync.Milliseconds())
+	return fmt.Sprintf("%2d cores: busy %4.1f, queued %4.1f, stolen %.2f; io %2.0f%%, stall %dms, sync %dms, free %dG",
+		w.cores, w.busy, w.queued, w.stolen, 100*w.io, w.stall.Milliseconds(), w.sync.Milliseconds(), w.free>>30)
 }
 
 // watcher measures the waits of the jobs that run. What the kernel does not tell counts as zero.
@@ -46,6 +48,7 @@ type tally struct {
 	first       counters
 	queued      map[int]time.Duration // by thread, as last seen
 	stall, sync time.Duration
+	free        uint64
 }
 
 // counters are the kernel's, in seconds since it started.
@@ -104,8 +107,14 @@ func (w *watcher) probeDisk() {
 	began := time.Now()
 	w.probe.WriteAt([]byte{1}, 0)
 	w.probe.Sync()
-	took := time.Since(began)
-	w.each(func(t *tally) { t.sync = max(t.sync, took) })
+	took, free := time.Since(began), w.free()
+	w.each(func(t *tally) { t.sync, t.free = max(t.sync, took), min(t.free, free) })
+}
+
+func (w *watcher) free() uint64 {
+	var disk syscall.Statfs_t
+	syscall.Statfs(w.probe.Name(), &disk)
+	return disk.Bavail * uint64(disk.Bsize)
 }
 
 // sampleThreads notes how long each thread has waited for a core. The kernel forgets that when a thread ends.
@@ -164,7 +173,7 @@ func (w *watcher) read(cores []int) counters {
 }
 
 func (w *watcher) begin(session int, cores []int) *tally {
-	t := &tally{session: session, cores: cores, first: w.read(cores), queued: map[int]time.Duration{}}
+	t := &tally{session: session, cores: cores, first: w.read(cores), free: w.free(), queued: map[int]time.Duration{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.tallies[session] = t
@@ -182,7 +191,7 @@ func (w *watcher) end(t *tally) waits {
 	}
 	took := last.at.Sub(t.first.at).Seconds()
 	return waits{
-		cores: len(t.cores), stall: t.stall, sync: t.sync, queued: queued.Seconds() / took,
+		cores: len(t.cores), stall: t.stall, sync: t.sync, free: t.free, queued: queued.Seconds() / took,
 		busy: (last.busy - t.first.busy) / took, stolen: (last.stolen - t.first.stolen) / took, io: (last.io - t.first.io) / took,
 	}
 }
