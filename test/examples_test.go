@@ -20,18 +20,21 @@ import (
 )
 
 // buildExamples returns the command of each language's example.
-func buildExamples(t *testing.T) map[string][]string {
+func buildExamples(t *testing.T) map[string][]string { return buildExamplesOf(t, "..") }
+
+// buildExamplesOf is buildExamples for the checkout at root.
+func buildExamplesOf(t *testing.T, root string) map[string][]string {
 	built := t.TempDir()
 	modules, err := filepath.Abs("clients/node_modules")
 	must(t, err)
 	for _, name := range []string{"buy.ts", "package.json", "tsconfig.json"} {
-		text, err := os.ReadFile("../examples/typescript/" + name)
+		text, err := os.ReadFile(root + "/examples/typescript/" + name)
 		must(t, err)
 		must(t, os.WriteFile(filepath.Join(built, name), text, 0o644))
 	}
 	must(t, os.Symlink(modules, filepath.Join(built, "node_modules")))
 	run(t, filepath.Join(modules, ".bin/tsc"), "--project", built)
-	return map[string][]string{"python": {"/usr/bin/python3", "../examples/python/buy.py"}, "typescript": {"node", built + "/buy.js"}}
+	return map[string][]string{"python": {"/usr/bin/python3", root + "/examples/python/buy.py"}, "typescript": {"node", built + "/buy.js"}}
 }
 
 // The examples in Python and TypeScript buy while their chain can commit nothing, for longer than their libraries retry.
