@@ -19,7 +19,7 @@ type upgradeCommand struct {
 const refusalChanges = "From format 9 on, every refusal starts with UNAVAILABLE, and no longer with TRYAGAIN or INDOUBT. " +
 	"Programs must retry it, with the same request ID. The earlier Go client and examples take it for a failure, " +
 	"so replace them before upgrading. A TRANSFER that lacks only goods which may yet be refunded ends in HELD, and no longer in REFUSED. " +
-	"See docs/commands.md#errors."
+	"See docs/pipelines.md."
 
 func (c *upgradeCommand) Help() string {
 	return "A new release keeps to the cluster's format until this is run, and until then it can be rolled back. " +
