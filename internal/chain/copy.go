@@ -10,41 +10,15 @@ import (
 // This file is C7: when a replica may destroy what it holds. There are three ways in which it does.
 // It cuts its log, it installs a snapshot, or it drops its copy. Each may take the last copy of an acknowledged
 // write if the chain has since been started again from older disks, and only the map's gaps can tell of that.
+// The package lineage judges those. This file gathers the evidence, and acts on it.
 
-// mapWord is what the newest map says of the chain's past. The replica may know later views than that map does.
-type mapWord struct {
-	view, forked, forgot view.Number
-	whole, fallback      bool
-	gaps                 []view.Gap
-}
-
-// knowsGaps reports whether the map has every gap up to the newest view. All members
-// of a view from C3 join anew, so one that has stayed since the map shows that there was none.
-func (r *Replica) knowsGaps() bool {
-	return r.view.Number == r.mapWord.view || slices.ContainsFunc(r.view.Members, func(m view.Member) bool { return m.Since <= r.mapWord.view })
-}
-
-func (r *Replica) inGap(p view.Position) bool { return view.InGap(r.mapWord.gaps, p) }
+// knowsGaps reports whether the map has every gap up to the newest view.
+func (r *Replica) knowsGaps() bool { return r.past.HasGapsUpTo(r.view) }
 
 // diverged reports whether this copy holds a history that its chain went on without (C5).
 func (r *Replica) diverged() bool {
-	return !r.isMember() && r.inGap(r.log.last()) && r.inGap(r.log.surelyCommitted()) && !r.onlyMarkersInGap()
-}
-
-// onlyMarkersInGap reports whether this log is the very one that the chain went on from, but for the markers of later views.
-// On any other log a marker may have committed a write that the chain lacks, even one that ranks below the gap.
-func (r *Replica) onlyMarkersInGap() bool {
-	for p := r.log.last(); r.inGap(p); {
-		before, isMarker := r.beforeMarker(p)
-		if !isMarker {
-			return false
-		}
-		if !r.inGap(before) {
-			return slices.ContainsFunc(r.mapWord.gaps, func(g view.Gap) bool { return g.Holds(p) && g.After == before })
-		}
-		p = before
-	}
-	return false
+	last := r.log.last()
+	return !r.isMember() && r.past.InGap(last) && r.past.Diverged(last, r.log.surelyCommitted()) && !r.past.OnlyMarkersInGap(last, r.beforeMarker)
 }
 
 // beforeMarker returns the position before p, if this copy can show that its entry at p is a marker.
@@ -73,7 +47,7 @@ func (r *Replica) mayOverwrite(p view.Position) bool {
 // setAside comes before entries are destroyed. One in a gap may have been
 // acknowledged, although nothing in this log shows it, so the Host keeps it for an operator.
 func (r *Replica) setAside(doomed []kv.Entry) {
-	r.setAsideThose(doomed, func(p view.Position) bool { return r.inGap(p) || r.isMember() && p.View < r.mapWord.forgot })
+	r.setAsideThose(doomed, func(p view.Position) bool { return r.past.MustSetAside(p, r.isMember()) })
 }
 
 func (r *Replica) setAsideThose(entries []kv.Entry, match func(view.Position) bool) {
@@ -88,12 +62,9 @@ func (r *Replica) setAsideThose(entries []kv.Entry, match func(view.Position) bo
 	}
 }
 
-// isSurplus reports whether the map has no more use for this copy (C4). A log that reaches into this view
-// belongs to a node that has been, or is about to be, in a later one, of which the manager has yet to tell.
+// isSurplus reports whether the map has no more use for this copy (C4).
 func (r *Replica) isSurplus() bool {
-	last := r.log.last()
-	return r.mapWord.whole && r.mapWord.view == r.view.Number && !r.view.Names(r.node) && !r.learning &&
-		last.Seq > 0 && last.View < r.view.Number && !r.isBusy() && !r.diverged()
+	return r.past.Surplus(r.view, r.node, r.log.last()) && !r.learning && !r.isBusy() && !r.diverged()
 }
 
 // askWhoHolds checks the map's word, since a map goes on calling a chain whole after all of its members have died.

@@ -13,7 +13,7 @@ import (
 
 // doubt is how far that has got.
 type doubt struct {
-	// clearedBefore is the doubtsBefore for which nothing is left to set aside.
+	// clearedBefore is the DoubtsBefore for which nothing is left to set aside.
 	clearedBefore view.Number
 	// lastApplied is that entry, once it has been read, if the disk still has it.
 	lastApplied []kv.Entry
@@ -21,11 +21,8 @@ type doubt struct {
 	sameUpTo view.Position
 }
 
-func (w *mapWord) doubtsBefore() view.Number { return max(w.forked, w.forgot) }
-
 func (r *Replica) inDoubt() bool {
-	last, before := r.log.last(), r.mapWord.doubtsBefore()
-	return last.Seq > 0 && last.View < before && r.clearedBefore < before
+	return r.past.InDoubt(r.log.last()) && r.clearedBefore < r.past.DoubtsBefore()
 }
 
 // comparable returns the entries to compare. The last applied one stands for the whole state. Without it there are none.
@@ -86,5 +83,5 @@ func (r *Replica) StateSetAside() { r.clearDoubt(0) }
 
 func (r *Replica) clearDoubt(same view.Seq) {
 	r.setAsideThose(r.log.entries, func(p view.Position) bool { return p.Seq > same })
-	r.doubt = doubt{clearedBefore: r.mapWord.doubtsBefore()}
+	r.doubt = doubt{clearedBefore: r.past.DoubtsBefore()}
 }

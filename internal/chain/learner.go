@@ -140,7 +140,7 @@ func (r *Replica) onFeed(from string, m *Message) {
 		return
 	}
 	r.fetching = false
-	if last := r.log.last(); last.Seq > 0 && last.View < r.mapWord.forked { // M5: the logs may only seem to meet.
+	if r.past.Ambiguous(r.log.last()) { // M5: the logs may only seem to meet.
 		r.level = false
 		r.fetchSnapshot(from)
 		return

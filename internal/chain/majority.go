@@ -33,7 +33,7 @@ func (r *Replica) isSmall() bool { return len(r.view.Members) < max(r.sizes().Qu
 // mayFallBack reports whether the managers would restart the chain from former members, if this view's disks went.
 // Those would lack what it acknowledges, so the manager's yes counts only once it has stored that the view opened.
 func (r *Replica) mayFallBack() bool {
-	return r.isShort() && (r.mapWord.view != r.view.Number || r.mapWord.fallback)
+	return r.isShort() && (r.past.View() != r.view.Number || r.fallback)
 }
 
 // awaitsMajority reports whether W5 holds a write up, and if so asks the manager.

@@ -1,9 +1,9 @@
 package chain
 
 import (
-	"slices"
 	"unique"
 
+	"github.com/tallow-arcade/picket/internal/lineage"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -19,8 +19,10 @@ type membership struct {
 	opened   view.Number
 	openedAt Time
 	// halted says that the chain has two histories, or may have, and so serves no client (C5).
-	halted  bool
-	mapWord mapWord
+	halted bool
+	// past and fallback are from the newest map. The replica may know later views than that does.
+	past     lineage.Past
+	fallback bool
 }
 
 // mate is another member of the view.
@@ -75,7 +77,7 @@ func (r *Replica) Assign(now Time, a *view.Assignment) {
 	r.observe(now)
 	r.adopt(new(a.View)) // A copy, or it would keep the whole map alive.
 	wasSurplus := r.isSurplus()
-	r.mapWord = mapWord{a.View.Number, a.Forked, view.ForgottenBefore(a.Gaps), a.Whole, a.Fallback, slices.Clone(a.Gaps)}
+	r.past, r.fallback = lineage.PastOf(a), a.Fallback
 	r.setHalted(a.Halted)
 	r.assignLearner(a.Learners)
 	if a.View.Number == r.view.Number && a.Recovering && r.isMember() { // C3

@@ -154,6 +154,15 @@ func (x *exploration) mend(a aftermath, n, silent int) (aftermath, error) {
 	if !x.committed.has(log.upTo(known)) {
 		return a, fmt.Errorf("it would apply %v", log.upTo(known))
 	}
+	if had := x.committed.upTo(x.committed.shared(d.log)); !log.has(had) {
+		covered := false
+		for other, o := range a.disks {
+			covered = covered || answers(other) && x.asked[other] && !o.lacking() && o.log.has(had)
+		}
+		if !covered {
+			return a, fmt.Errorf("it cuts committed entries, and has seen no whole log with them: %+v", v)
+		}
+	}
 	if log != d.log && v.Reach != d.log.tip() {
 		return a, fmt.Errorf("it notes that it has reached %v", v.Reach)
 	}

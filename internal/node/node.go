@@ -232,11 +232,11 @@ func (n *node) report() view.NodeReport {
 
 // reportStored tells of the logs that no replica speaks for.
 func (n *node) reportStored(report *view.NodeReport, chains []view.ChainID) {
-	report.Stored, report.Tips = chains, map[view.ChainID]view.Position{}
+	report.Stored, report.Tips, report.Sure = chains, map[view.ChainID]view.Position{}, map[view.ChainID]view.Position{}
 	for _, id := range chains {
 		disk := n.store.Chain(id)
 		if report.Tips[id] = disk.Tip(); disk.Lacking() {
-			report.Damaged = append(report.Damaged, id)
+			report.Damaged, report.Sure[id] = append(report.Damaged, id), disk.Sure()
 		}
 	}
 }

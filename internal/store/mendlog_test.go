@@ -108,7 +108,7 @@ func TestADamagedLogSetsAsideItsWritesInAGap(t *testing.T) { // C5, C7
 	}
 }
 
-// One member gives way to the other's whole log. That one is then damaged in its turn.
+// One member gives way to a whole log, whose node then stops answering. A third member has lost its last entry.
 func TestALogThatWasCutIsNoProofThatAnEntryNeverCommitted(t *testing.T) {
 	log := writesIn(1, 1, 1, 1)
 	cut := withSpoiltLog(t, log, 0, 2)

@@ -57,6 +57,7 @@ const (
 	NoFalseAlarm  Check = "there is no alarm unless a leader has forgotten something, or a chain has lost a write"
 	OneLine       Check = "a node acts on no map that has forked from its own"
 	OneView       Check = "a rebuild uses no view's number again"
+	LogsMend      Check = "a damaged log is mended if a member has a sound one with all that has committed"
 	Recovers      Check = "every chain becomes whole and then stays as it is"
 	NoPanic       Check = "nothing panics"
 )

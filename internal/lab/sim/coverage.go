@@ -36,6 +36,11 @@ const (
 	LostReturned
 	ChainHalted
 	EntriesSetAside
+	LostEntryFetched
+	LostWriteGivenUp
+	DamagedLogGaveWay
+	DamagedLogWaited
+	DamagedLogInGap
 	NodeForgotten
 	LeaseChanged
 	ChainGrew
@@ -114,6 +119,11 @@ var stateNames = [states]string{
 	LostReturned:             "a lost node came back with its disk",
 	ChainHalted:              "a chain that went on from old disks was halted by a true one (C5)",
 	EntriesSetAside:          "entries that may have been acknowledged were set aside (C7)",
+	LostEntryFetched:         "a damaged log fetched an entry (D4)",
+	LostWriteGivenUp:         "... or gave up entries that had not committed",
+	DamagedLogGaveWay:        "... or gave up committed ones, which a whole log has",
+	DamagedLogWaited:         "... or had to wait",
+	DamagedLogInGap:          "... or was mended though it ended in a gap (C5)",
 	NodeForgotten:            "a lost node was forgotten",
 	LeaseChanged:             "the lease was changed",
 	ChainGrew:                "a chain grew to a raised number of replicas",

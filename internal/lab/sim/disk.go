@@ -21,6 +21,7 @@ type disk struct {
 	appends, applies  []job
 	syncing, applying bool
 	slow, overloaded  bool
+	spoilsTrueLogs    bool // in a relapse
 }
 
 type job struct {
@@ -36,6 +37,7 @@ type stored struct {
 	trimmed, applied view.Seq
 	state            *kv.Memory    // as of applied
 	heldUntil        time.Duration // nothing is trimmed until then, for a learner's sake
+	damage
 }
 
 func newStored(entries []kv.Entry, trimmed, applied view.Seq) *stored {
@@ -149,7 +151,9 @@ func (d *disk) applyAll() {
 func (d *disk) replace(id view.ChainID, snapshot []kv.Entry) {
 	d.sync(len(d.appends))
 	d.applyAll()
+	reach := d.chains[id].reach
 	d.chains[id] = newStored(snapshot, view.Seq(len(snapshot)), view.Seq(len(snapshot)))
+	d.chains[id].reach = reach
 }
 
 // losePower keeps some prefix of the unsynced appends, and undoes the last few applies.
@@ -170,6 +174,7 @@ func copyOf(chains map[view.ChainID]*stored) map[view.ChainID]*stored {
 	copied := map[view.ChainID]*stored{}
 	for id, s := range chains {
 		copied[id] = newStored(s.entries, s.trimmed, s.applied)
+		copied[id].damage = s.damage
 	}
 	return copied
 }

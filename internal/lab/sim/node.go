@@ -192,10 +192,13 @@ func (n *node) onMap(m *view.Map, state *plan.State) {
 		n.storeMemory()
 		n.memory, n.memoryAt = memory{history, state}, n.now
 	}
+	if n.mapVersion == 0 {
+		n.startMending()
+	}
 	n.mapVersion, n.latest = m.Version, m
 	for id := range m.Chains {
 		a, r := &m.Chains[id], n.replica(view.ChainID(id))
-		if r == nil && (n.isNamedIn(a) || len(n.disk.chains[a.View.Chain].log()) > 0) {
+		if s := n.disk.chains[a.View.Chain]; r == nil && !s.lacking() && (n.isNamedIn(a) || len(s.log()) > 0) {
 			r = n.startReplica(a.View.Chain)
 		}
 		if r != nil {
@@ -237,6 +240,7 @@ func (n *node) report() {
 	if n.mapVersion == 0 {
 		report.Stored = slices.Sorted(maps.Keys(n.disk.chains))
 	}
+	n.reportDamage(report)
 	n.reportsSent++
 	number, version, memory := n.reportsSent, n.mapVersion, n.memory
 	n.transmit(n, nil, func() {

@@ -47,7 +47,9 @@ func (w *world) relapse() {
 				n.crash()
 			}
 			n.tracef("%v starts on its true disk", n)
-			n.disk.chains = own
+			if n.disk.chains = own; n.disk.spoilsTrueLogs {
+				n.disk.spoil(2)
+			}
 			n.startOnAnyMap()
 		}
 		switch w.rand.IntN(8) {
@@ -128,10 +130,10 @@ func (r *replica) SetStateAside() {
 	})
 }
 
-// checkDestroyed is C7. The replica is about to keep only this log in place of its own.
+// checkDestroyed is C7. The node is about to keep only that log in place of its own.
 // A disk that has one entry of the history has all before it, so the last that goes will do for all.
-func (o *oracle) checkDestroyed(r *replica, kept []kv.Entry) {
-	for _, e := range slices.Backward(r.log) {
+func (o *oracle) checkDestroyed(by *node, own, kept []kv.Entry) {
+	for _, e := range slices.Backward(own) {
 		has := func(log []kv.Entry) bool { return positionAt(log, e.Seq) == e.Position }
 		if has(kept) {
 			return
@@ -139,8 +141,8 @@ func (o *oracle) checkDestroyed(r *replica, kept []kv.Entry) {
 		if len(e.Effects) == 0 || !o.committed(e.Position) || o.aside[e.Position] {
 			continue
 		}
-		if !slices.ContainsFunc(o.nodes, func(n *node) bool { return n != r.node && has(n.copyOf(o.id)) }) {
-			o.fail(LastCopyKept, "%v destroys %v, in %v", r, e.Position, r.logic.View())
+		if !slices.ContainsFunc(o.nodes, func(n *node) bool { return n != by && has(n.copyOf(o.id)) }) {
+			o.fail(LastCopyKept, "%v destroys %v of chain %d", by, e.Position, o.id)
 		}
 		return
 	}

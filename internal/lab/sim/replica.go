@@ -110,7 +110,7 @@ func (r *replica) Append(entries []kv.Entry, ticket uint64) {
 		delete(r.executed, &e.Effects[0])
 	}
 	r.oracle.checkAppend(r, entries)
-	r.oracle.checkDestroyed(r, r.log[:entries[0].Seq-1])
+	r.oracle.checkDestroyed(r.node, r.log, r.log[:entries[0].Seq-1])
 	r.log = spliced(r.log, entries)
 	r.disk.append(job{r, slices.Clone(entries), ticket})
 }
@@ -189,7 +189,7 @@ func (r *replica) Drop() {
 
 func (r *replica) replace(snapshot []kv.Entry) {
 	r.tracef("%v replaces its data by %d entries", r, len(snapshot))
-	r.oracle.checkDestroyed(r, snapshot)
+	r.oracle.checkDestroyed(r.node, r.log, snapshot)
 	r.log = snapshot
 	r.after(r.about(20*ms), func() {
 		r.disk.replace(r.oracle.id, snapshot)

@@ -45,7 +45,7 @@ func (f *Failure) Error() string {
 // Run plays one seed: a time of faults, and then a calm in which all must mend.
 // Odd seeds go on to a second story, in a new world whose managers forget,
 // and one in four of the others to one whose managers have their majority while nodes are gone for good, and then to one of old disks.
-// Half of the others go on to the story of the feed and of erasing, and the rest to two of an operator.
+// Half of the others go on to the stories of the feed and of damaged logs, and the rest to two of an operator.
 // One in eight ends with the story of restarts from most disks.
 // One seed in 16 also has the story of the time of day.
 func Run(seed uint64, options Options) Result {
@@ -66,7 +66,13 @@ func Run(seed uint64, options Options) Result {
 		w = newWorld(seed, 4, options)
 		w.tracef("the story of the feed and of erasing begins")
 		w.result = first
-		if first = w.play(w.followingAndErasing); first.Failure != nil || seed%8 != 2 {
+		if first = w.play(w.followingAndErasing); first.Failure != nil {
+			return first
+		}
+		w = newWorld(seed, 36, options)
+		w.tracef("the story of damaged logs begins")
+		w.result = first
+		if first = w.play(w.spoiling); first.Failure != nil || seed%8 != 2 {
 			return first
 		}
 		w = newWorld(seed, 20, options)
