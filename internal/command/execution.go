@@ -1,7 +1,6 @@
 package command
 
 import (
-	"encoding/binary"
 	"math"
 	"sync"
 
@@ -69,8 +68,7 @@ func beginWrite(state kv.Reader, turn kv.Turn) *execution {
 // finishWrite returns the effects. The execution must not be used again.
 func (x *execution) finishWrite() kv.Batch {
 	if x.keysAdded != 0 {
-		x.value = binary.AppendVarint(x.value[:0], Size(x.state)+x.keysAdded)
-		x.draft.add(kv.Op{Kind: kv.Put, Key: sizeKey, Value: x.value})
+		x.storeSize()
 		x.keysAdded = 0
 	}
 	effects := x.draft.take()

@@ -6,13 +6,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
-// Size returns the number of users' keys in one chain, for DBSIZE. It takes one Get.
-func Size(state kv.Reader) int64 {
-	stored, _ := state.Get(sizeKey, nil)
-	size, _ := binary.Varint(stored)
-	return size
-}
-
 // header is what a key's empty field holds.
 type header struct {
 	keyType keyType

@@ -73,6 +73,7 @@ var (
 	refundKey     = []byte{kv.SpaceChain, 'u'}
 	outboxKey     = []byte{kv.SpaceChain, 'o'}
 	sizeKey       = []byte{kv.SpaceChain, 'n'}
+	sizeChangeKey = []byte{kv.SpaceChain, 'N'}
 	spellingKey   = []byte{kv.SpaceChain, 's'}
 	scheduleKey   = []byte{kv.SpaceExpiry}
 	alarmField    = []byte{'a'}

@@ -55,6 +55,12 @@ type Reading interface {
 	Close()
 }
 
+// IsLost reports whether the state is known to have lost a key to damage. Unlike a read of that key, this spoils no Reading.
+func IsLost(state Reader, key []byte) bool {
+	knows, ok := state.(interface{ Lost(key []byte) bool })
+	return ok && knows.Lost(key)
+}
+
 // IsDamaged reports whether the state is a Reading that has met damage.
 func IsDamaged(state Reader) bool {
 	reading, ok := state.(Reading)

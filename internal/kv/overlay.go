@@ -139,3 +139,6 @@ func (o *Overlay) recycle(key *pendingKey) {
 
 // borrow makes a map key of bytes that never change, without copying them.
 func borrow(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// Lost is for IsLost.
+func (v *overlaid) Lost(key []byte) bool { return IsLost(v.base, key) }

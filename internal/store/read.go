@@ -115,6 +115,9 @@ func (r *Reading) Err() error {
 	return r.badValue
 }
 
+// Lost is for kv.IsLost. It does no I/O.
+func (r *Reading) Lost(key []byte) bool { return r.chain.store.engine.Holes(r.chain.id).Has(key) }
+
 // Missed reports whether a Peek would have had to wait.
 func (r *Reading) Missed() bool { return r.missed }
 

@@ -1,0 +1,30 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// Every write that makes or removes a key changes the chain's count of keys. A statistic must not stop those writes,
+// so while damage has taken the count, they count under another key. The sum is right again if a good copy turns up.
+
+// Size returns the number of users' keys in one chain, for DBSIZE.
+func Size(state kv.Reader) int64 { return countIn(state, sizeKey) + countIn(state, sizeChangeKey) }
+
+func countIn(state kv.Reader, key []byte) int64 {
+	stored, _ := state.Get(key, nil)
+	count, _ := binary.Varint(stored)
+	return count
+}
+
+// storeSize adds the keys that a write has made to the count.
+func (x *execution) storeSize() {
+	key := sizeKey
+	if x.turn.Format >= format.Nine && kv.IsLost(x.state, sizeKey) {
+		key = sizeChangeKey
+	}
+	x.value = binary.AppendVarint(x.value[:0], countIn(x.state, key)+x.keysAdded)
+	x.draft.add(kv.Op{Kind: kv.Put, Key: key, Value: x.value})
+}
