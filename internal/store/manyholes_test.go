@@ -112,6 +112,46 @@ func TestKeysThatAreAskedForTogetherComeFromWhoeverHasThem(t *testing.T) {
 	}
 }
 
+// One peer has lost every other key of a span that this store has lost whole. Another has a few of those.
+func TestAPeerNamesManyOfItsHolesInOneAnswer(t *testing.T) {
+	t.Parallel()
+	const keys = 2000
+	log := []kv.Entry{entry(1), entry(2)}
+	for i := range keys {
+		log[0].Effects.Add(put(fmt.Sprintf("d%04d sound", i), "", noise(i, 8)))
+		log[1].Effects.Add(put(fmt.Sprintf("d%04d", i), "", []byte([]string{"recent", "spared"}[i/(keys-10)])))
+	}
+	log[0].Effects.Add(put("dz", "save", noise(1, 5000)))
+	lose := func(written []kv.Entry) *testStore {
+		disk := vfs.NewMem()
+		s := open(t, testOptions(disk))
+		for _, e := range written {
+			s.commit(1, e)
+			must(t, s.flush())
+		}
+		must(t, s.Close())
+		must(t, disk.Remove(filesWith(t, disk, "node/data/state", "recent")[0]))
+		s = open(t, testOptions(disk))
+		t.Cleanup(func() { s.Close() })
+		s.engine.CutOutDamage()
+		return s
+	}
+	s, peer, other := storeWith(t, log), lose(log), storeWith(t, log)
+	must(t, s.Chain(1).Disown(t.Context()))
+	other.Chain(1).writeBack()
+	other.engine.Lose(1, engine.Span{From: []byte("d"), To: fmt.Appendf(nil, "d%04d", keys-10)})
+	other.Chain(1).forgetCached()
+	asked := 0
+	if s.tryMend(watched{group{peer, other}, func(Supply) { asked++ }}) == nil || asked > keys/100 {
+		t.Errorf("mending took %d questions", asked)
+	}
+	if lost := s.expectTruth(1, log); lost != keys-10 {
+		t.Errorf("%d keys are lost", lost)
+	}
+	mend(t, s, storeWith(t, log))
+	s.expectWhole(1, log)
+}
+
 // A walk to the next live key would pass a whole run of deleted ones, for each of them. Here it would meet a hole.
 func TestASupplyLooksNoFurtherThanItsKeys(t *testing.T) {
 	s := storeWith(t, []kv.Entry{entry(1, put("dlater", "", []byte("value")))})

@@ -168,18 +168,10 @@ func (m *mending) mend() error {
 		m.store.engine.Flush()
 	}
 	sought := m.store.engine.HolesAndGaps(m.id)
-	for holes, most := m.store.engine.Holes(m.id), maxKeysAsked; len(holes) > 0; {
-		done, left := m.mendKeys(holes[:min(len(holes), most)])
-		if done == 0 {
-			done, left = 1, m.mendAlone(holes[0])
-		}
-		if m.mustGiveWay() { // What it has filled stays so. The rest does not count as sought.
-			return errGaveWay
-		}
-		// If one peer gets no further, the others should not read the same keys over and over.
-		if holes, most = holes[done:], min(4*done, maxKeysAsked); len(left) > 0 {
-			failure = fmt.Errorf("chain %d: %w", m.id, engine.Hole{Span: left[0]})
-		}
+	if left := m.mendHoles(m.store.engine.Holes(m.id)); m.mustGiveWay() { // What it has filled stays so. The rest does not count as sought.
+		return errGaveWay
+	} else if len(left) > 0 {
+		failure = fmt.Errorf("chain %d: %w", m.id, engine.Hole{Span: left[0]})
 	}
 	for _, gap := range m.store.engine.Gaps(m.id) {
 		some, all := m.mendGap(gap)
@@ -306,6 +298,19 @@ func (c *Chain) refersTo(v badValue) bool {
 	return r.Err() != nil || bytes.Equal(stored, v.ref)
 }
 
+// mendHoles returns the parts that nobody has supplied, unless it has had to give way.
+func (m *mending) mendHoles(holes engine.Spans) (lost engine.Spans) {
+	for most := maxKeysAsked; len(holes) > 0 && !m.mustGiveWay(); {
+		done, left := m.mendKeys(holes[:min(len(holes), most)])
+		if done == 0 {
+			done, left = 1, m.mendAlone(holes[0])
+		}
+		// If one peer gets no further, the others should not read the same keys over and over.
+		holes, most, lost = holes[done:], min(4*done, maxKeysAsked), append(lost, left...)
+	}
+	return lost
+}
+
 // mendKeys asks for the first holes together, as far as each is one key: a table may have had a million. It returns
 // how many it has dealt with, and those of them that nobody has supplied. With none, the first has to be asked for alone.
 func (m *mending) mendKeys(holes engine.Spans) (done int, left engine.Spans) {
@@ -351,28 +356,33 @@ func (m *mending) mendKeys(holes engine.Spans) (done int, left engine.Spans) {
 
 // mendAlone returns the parts of a hole that nobody has supplied. Those must not cost the keys behind them.
 func (m *mending) mendAlone(hole engine.Span) (lost engine.Spans) {
+	var passedOver engine.Spans
 	for !hole.IsEmpty() && !m.mustGiveWay() {
-		left, next := m.mendHole(hole)
+		left, next := m.mendHole(hole, &passedOver)
 		if m.filled = m.filled || !bytes.Equal(left.From, hole.From); !left.IsEmpty() {
 			lost = append(lost, left.Before(next))
 		}
 		hole.From = next
 	}
-	return lost
+	// Only now, so that the good keys wait for no search among the lost ones.
+	return append(lost, m.mendHoles(passedOver)...)
 }
 
-// mendHole fills a hole from the front, and returns what is left of it. Each holder supplies
-// as far as its own damage allows, so no single one need have it all. next is where one of them may be able to go on.
-func (m *mending) mendHole(hole engine.Span) (left engine.Span, next []byte) {
+// mendHole fills a hole from the front, and returns what is left of it. No single holder need have it all: what one
+// has lost too is added to passedOver, or else ends its supply. next is where one of them may be able to go on.
+func (m *mending) mendHole(hole engine.Span, passedOver *engine.Spans) (left engine.Span, next []byte) {
 	next = hole.To
-	for !hole.IsEmpty() && m.askAround(Need{Keys: hole, Split: true}, func(supply Supply) (filled bool) {
-		if m.withSupply(supply, func(state *kv.Memory) { filled = m.fillHoles(engine.Spans{supply.Keys}, supply.Rest, state) }); !filled {
+	for !hole.IsEmpty() && m.askAround(Need{Keys: hole, Split: true, PastHoles: true}, func(supply Supply) (filled bool) {
+		if supplied := (engine.Spans{supply.Keys}).Without(supply.Lost); len(supplied) > 0 {
+			m.withSupply(supply, func(state *kv.Memory) { filled = m.fillHoles(supplied, supply.Rest, state) })
+		}
+		if !filled {
 			if (engine.Span{From: engine.SpanOf(hole.From).To, To: next}).Has(supply.DamageEnds) {
 				next = supply.DamageEnds
 			}
 			return false
 		}
-		hole.From, next = supply.Keys.To, hole.To
+		hole.From, next, *passedOver = supply.Keys.To, hole.To, append(*passedOver, supply.Lost...)
 		return true
 	}) {
 	}

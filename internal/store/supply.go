@@ -30,6 +30,8 @@ type Need struct {
 	Split bool
 	// Only, if set, are the parts of Keys that are needed, each one key. An earlier release supplies the keys between them too.
 	Only engine.Spans
+	// PastHoles lets the peer go on past its own damage. See Supply.Lost. The release before format 9 stops there all the same.
+	PastHoles bool
 
 	Gap engine.Gap
 }
@@ -53,7 +55,7 @@ type Supply struct {
 	At   view.Position
 	// DamageEnds is where the peer's own damage ends, if that is what has ended Keys.
 	DamageEnds []byte
-	// Lost are those of Need.Only that Puts leave out, since they are damaged here too.
+	// Lost are the parts of Keys that Puts leave out, since they are damaged here too. Only Need.Only and Need.PastHoles allow any.
 	Lost engine.Spans
 	// Gap narrows Keys, which is then one key, to the first part of the Need's.
 	Gap engine.Gap
@@ -74,7 +76,7 @@ func (s Supply) state() *kv.Memory {
 
 const (
 	maxSupplyBytes = 1 << 20
-	// maxSupplyTime ends an answer to Need.Only long before the asker gives up, though each key may take a seek.
+	// maxSupplyTime ends an answer long before the asker gives up, though each key or hole may take a seek.
 	maxSupplyTime = 500 * time.Millisecond
 )
 
@@ -155,6 +157,8 @@ func (c *Chain) supplyKeys(need Need) Supply {
 	defer state.close()
 	if state.uneven {
 		return Supply{}
+	} else if need.PastHoles {
+		return c.supplyPastHoles(state, need)
 	} else if len(need.Only) == 0 {
 		return c.supplySpan(state, need)
 	}
@@ -173,6 +177,32 @@ func (c *Chain) supplyKeys(need Need) Supply {
 		} else {
 			supply.Puts = append(supply.Puts, part.Puts...)
 		}
+	}
+	return supply
+}
+
+// supplyPastHoles names many holes in one answer. A lost table can leave a million, with a question's round trip for each.
+func (c *Chain) supplyPastHoles(state *pinned, need Need) Supply {
+	supply, began := c.supplySpan(state, need), time.Now()
+	for size := len(supply.Puts); supply.DamageEnds != nil && size < maxSupplyBytes && time.Since(began) < maxSupplyTime; {
+		lost := need.Keys.Before(supply.DamageEnds)
+		if !supply.Keys.IsEmpty() {
+			lost.From = supply.Keys.To
+		}
+		rest := engine.Span{From: lost.To, To: need.Keys.To}
+		if lost.IsEmpty() || rest.IsEmpty() {
+			break
+		}
+		part := c.supplySpan(state, Need{Keys: rest, Split: need.Split})
+		if part.Keys.IsEmpty() && part.DamageEnds == nil {
+			break
+		}
+		supply.Lost, supply.Puts = append(supply.Lost, lost), append(supply.Puts, part.Puts...)
+		supply.Keys.To, supply.DamageEnds, supply.Rest = lost.To, part.DamageEnds, part.Rest
+		if !part.Keys.IsEmpty() {
+			supply.Keys.To = part.Keys.To
+		}
+		size += len(part.Puts) + len(lost.From) + len(lost.To)
 	}
 	return supply
 }

@@ -136,22 +136,28 @@ func (h holes) with(more holes) holes {
 	return both
 }
 
-// without returns what is left once some spans of a chain have been filled.
-func (h holes) without(chain view.ChainID, filled Spans) holes {
-	left := make(Spans, 0, len(h[chain]))
-	for _, s := range h[chain] {
-		for _, f := range filled.From(s.From) {
-			if bytes.Compare(f.From, s.To) >= 0 {
+// Without returns the parts that are in none of the others.
+func (s Spans) Without(others Spans) Spans {
+	left := make(Spans, 0, len(s))
+	for _, span := range s {
+		for _, other := range others.From(span.From) {
+			if bytes.Compare(other.From, span.To) >= 0 {
 				break
-			} else if before := s.Before(f.From); !before.IsEmpty() {
+			} else if before := span.Before(other.From); !before.IsEmpty() {
 				left = append(left, before)
 			}
-			s.From = f.To
+			span.From = other.To
 		}
-		if !s.IsEmpty() {
-			left = append(left, s)
+		if !span.IsEmpty() {
+			left = append(left, span)
 		}
 	}
+	return left
+}
+
+// without returns what is left once some spans of a chain have been filled.
+func (h holes) without(chain view.ChainID, filled Spans) holes {
+	left := h[chain].Without(filled)
 	all := maps.Clone(h)
 	if all[chain] = left; len(left) == 0 {
 		delete(all, chain)
