@@ -80,7 +80,7 @@ func (e *Engine) CutOutDamage() {
 		}
 	}
 	for path := range suspects {
-		for bounds, live := e.boundsOf(path); live; bounds, live = e.boundsOf(path) {
+		for bounds, live := e.boundsOf(path); live && e.mayCut(path, bounds); bounds, live = e.boundsOf(path) {
 			lost := e.cutOut(bounds)
 			e.unexplained = 0
 			e.unnamed.Store(false) // It was most likely this table. If not, Pebble will meet it again.

@@ -27,7 +27,7 @@ func (e *Engine) inspect() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(e.standInForUnopenable(tables), e.removeStrayLists()); err != nil {
+	if err := errors.Join(e.standInForUnopenable(tables), e.patchUncut(tables), e.removeStrayLists()); err != nil {
 		return err
 	}
 	e.holes.Store(new(e.savedHoles))
