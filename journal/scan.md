@@ -54,6 +54,13 @@ What is left is a client that has not read the map for an hour, or a long tour t
 So before a node skips a chain, it asks the leading manager for the newest version (the question of W5), and waits for that map.
 If no leader answers, it covers every chain that it is a member or a learner of, since only those can get it as their head. Pages in the middle of a chain ask nothing.
 
+**Measured** with redis-py, on five nodes and 40 chains with a key each. Four clients toured for 100 s, with pauses of up to 2 s between masters, while a node or a manager was stopped or killed every four seconds. One run each, on a shared machine:
+
+| | Complete tours | Errors | Silently short | Keys returned for each tour that ended |
+|---|---|---|---|---|
+| `f1a3a4a` | 990 | 20 | 33 | 40 |
+| With former heads | 409 | 17 | 0 | 97 |
+
 **`PICKET SCAN`** walks all the slots in order and forwards what it must, so it does not depend on the map, and repeats nothing.
 It is also the request that nodes forward, which made it nearly free to offer. `TestScan` kills its node half-way.
 
