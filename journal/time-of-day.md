@@ -37,6 +37,7 @@ The messages have no new field. `f1a3a4a` ignores a trusted time that comes with
 | A deadline inside the interval | Refuse what depends on it | *Treating it as not yet due* refuses nothing, but lets `REQUIRE` pass on a rental that has ended |
 | Lifetimes after a jump back | Refuse for 30 s, then count from the old time | *Refusing throughout* stopped sales for up to an hour. *Never refusing* makes each rental of those seconds too long by the whole jump, even where the doubt ends in moments, as it does just after a boot |
 | Where the operator's word is kept | Nowhere: the command tells each node | *A setting* needs format 9, and a rule against its being applied to a later jump. A node that was away learns from its peers anyway |
+| A restart of every node during a doubt | Keep a jump that waits for the operator in a small file | *Memory alone* was built first. But restarting everything is what people do when something is wrong, and it made the jump true. If the clocks are set right during an outage that is longer than the jump, the file raises the doubt again, which costs one command |
 | What the operator says | The time, to five minutes | *A bare yes* would accept a wrong time as readily |
 | A delivery that meets an undecided deadline | Wait as for held goods, then refuse and refund | *Waiting* kept 64 such in the window, and all later transfers behind them, for a doubt that now has no bound. *Leaving the window* would unbound the deliveries under way, and pin the floor (T6) |
 | The restore's own vote on the horizon | Kept | A chain that is restored after a loss may have a lone head, whose node hears no peer. The command's and the manager's clocks are then the only others |
@@ -52,5 +53,4 @@ Most clocks are then wrong from a cold start, which is an assumption of [promise
 
 ## What is left
 
-A cold start with most clocks wrong cannot be told from an outage: `test/known/clocks_wrong_together.py`. A doubt lives in memory, so restarting every node at once is such a start.
-Keeping the doubt on disk would close that one case. It was not built.
+A cold start with most clocks wrong cannot be told from an outage: `test/known/clocks_wrong_together.py`.

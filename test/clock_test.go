@@ -17,7 +17,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// Every node's time of day jumps two days ahead, for longer than the right time had held, and each node restarts meanwhile.
+// Every node's time of day jumps two days ahead, for longer than the right time had held, and the nodes restart meanwhile, in turn and then all at once.
 //
 //ci:long
 func TestALongJumpAheadWaitsForTheOperator(t *testing.T) {
@@ -59,6 +59,10 @@ func TestALongJumpAheadWaitsForTheOperator(t *testing.T) {
 		must(t, n.Start())
 		awaitWhole(t, c)
 	}
+	time.Sleep(2 * time.Second) // for the last to store the jump
+	c.KillAll()
+	must(t, c.StartAll())
+	awaitWhole(t, c)
 	expect("OK", "SET", "new", "kart", "EX", 86400)
 	expectRefusal(t, "its clocks show", "clock", "accept", "--managers", managers(c))
 	await(t, c, "status still asks the operator", asksOperator)

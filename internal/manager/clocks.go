@@ -15,7 +15,7 @@ func clockProblems(s *control.Status, add func(what, remedy string)) {
 	needsOperator := false
 	for _, n := range s.Nodes {
 		if math.Abs(n.ClockJump) > jump.Abs().Seconds() {
-			jump = time.Duration(n.ClockJump) * time.Second
+			jump = time.Duration(math.Round(n.ClockJump)) * time.Second
 		}
 		needsOperator = needsOperator || n.ClockJump > timeofday.LongestDoubt.Seconds()
 	}
@@ -32,7 +32,7 @@ func clockProblems(s *control.Status, add func(what, remedy string)) {
 		}
 		add(fmt.Sprintf("Most clocks %s, so %s (%s) expire nothing by the later time, and refuse requests that see a deadline between the two.",
 			how, counted(len(doubting), "node"), abridge(doubting)),
-			"Check the time of day on the nodes. If it is wrong, set it right before you restart any. "+otherwise+", and then deletes what is due.")
+			"Check the time of day on the nodes. If it is wrong, set it right. "+otherwise+", and then deletes what is due.")
 	}
 	if lone := nodesThat(s, func(n control.NodeStatus) bool { return n.LoneClock }); len(lone) > 0 {
 		add(fmt.Sprintf("Chains headed by %s (%s) refuse writes with a lifetime, or count it from the later clock, and expire nothing: since the node started, it has heard no other clock that agrees with its own.",

@@ -44,6 +44,7 @@ type Clock struct {
 	chains map[view.ChainID]struct{} // those of which the node is a member
 	peers  peers
 	belief *belief // nil until enough clocks have agreed, or a peer has told its own
+	memo   Memo
 
 	unsettledSince time.Duration // when the reading's Bound ceased to be Firm
 }
@@ -64,6 +65,20 @@ type jump struct {
 
 // needsOperator is true of a jump that would delete what has over an hour to run.
 func (b *belief) needsOperator() bool { return b.jump != nil && b.jump.to-b.trusted > LongestDoubt }
+
+// Memo is what a node keeps on disk of a jump that waits for the operator. The zero Memo is none.
+type Memo struct {
+	Shown time.Duration `json:"shown"` // what most clocks last showed, counted from 1970
+	Jump  time.Duration `json:"jump"`  // how far that was ahead of the trusted time
+}
+
+// Recall takes the Memo of the node's last process, before any peer is heard.
+func (c *Clock) Recall(m Memo) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.memo = m
+	c.review()
+}
 
 // Configure takes the cluster's settings.
 func (c *Clock) Configure(s view.Settings) {
@@ -163,12 +178,27 @@ func (c *Clock) review() {
 	}
 	c.inherit()
 	v := c.peers.vote(c.own)
-	if c.belief != nil {
-		c.follow(v)
-	} else if shown := v.median(c.own); c.quorum > 0 && v.carries(shown, c.quorum) {
+	if shown := v.median(c.own); c.belief == nil && c.quorum > 0 && v.carries(shown, c.quorum) {
+		// Unless the clocks have been set back since the memo, they may still be ahead by its jump.
+		if c.now+shown >= c.memo.Shown-SmallestJump {
+			shown -= c.memo.Jump
+		}
 		c.trust(shown)
 	}
+	if c.belief != nil {
+		c.follow(v)
+		c.updateMemo()
+	}
 	c.publish()
+}
+
+func (c *Clock) updateMemo() {
+	switch b := c.belief; {
+	case b.needsOperator():
+		c.memo = Memo{Shown: c.now + b.jump.to, Jump: b.jump.to - b.trusted}
+	case b.jump == nil:
+		c.memo = Memo{}
+	}
 }
 
 func (c *Clock) trust(t offset) {

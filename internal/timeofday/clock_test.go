@@ -149,6 +149,26 @@ func TestALateRestartNeedsNoOperator(t *testing.T) {
 	w.expect(t, 0, 0, 5*time.Millisecond)
 }
 
+func TestALongJumpAheadOutlastsARestartOfAll(t *testing.T) {
+	for _, skew := range []time.Duration{day, 0} { // The clocks stay ahead, or are set right during the outage.
+		w := newWorld(5, time.Millisecond)
+		w.skewAll(day)
+		w.run(time.Minute, beat)
+		w.skewAll(skew)
+		w.now += time.Hour
+		for _, m := range w.machines {
+			memo := m.Read().Memo
+			w.restart(m)
+			m.Recall(memo)
+		}
+		w.run(time.Minute, beat)
+		w.expect(t, 0, skew, 20*time.Millisecond)
+		if memo := w.machines[0].Read().Memo; (memo.Jump - skew).Abs() > time.Second {
+			t.Errorf("with the clocks ahead by %v, the memo is %+v", skew, memo)
+		}
+	}
+}
+
 func TestOnlyTheTimeThatTheClocksShowIsAccepted(t *testing.T) {
 	for _, jump := range []time.Duration{2 * time.Minute, day, -day} {
 		w := newWorld(3, time.Millisecond)

@@ -25,6 +25,7 @@ type Reading struct {
 	isTrusted   bool
 	trusted     offset
 	doubtUntil  time.Duration
+	Memo        Memo
 	Status
 }
 
@@ -41,7 +42,7 @@ type Status struct {
 }
 
 func (c *Clock) publish() {
-	r := &Reading{own: c.own}
+	r := &Reading{own: c.own, Memo: c.memo}
 	if b := c.belief; b == nil {
 		var agreed bool
 		if r.latest, agreed = c.peers.latest(c.own); len(c.peers.samples) == 0 {

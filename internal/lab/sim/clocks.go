@@ -75,7 +75,7 @@ func (w *world) jumpAhead() {
 	w.run(w.leases(0.5))
 	w.useRentals()
 	for range oneOf(w, 0, 2, 5) {
-		// Some members restart together, but one that has seen the jump stays.
+		// Some members restart together, on disks that have forgotten the jump, but one that has seen it stays.
 		members := slices.Clone(w.manager.state.Chains[0].View.Members)
 		w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 		for _, m := range members[:min(oneOf(w, 1, 3), len(members)-1)] {
@@ -83,6 +83,17 @@ func (w *world) jumpAhead() {
 			w.byName[m.Node].crash()
 			w.byName[m.Node].start()
 			w.reach(RestartedInDoubt)
+		}
+		w.run(w.leases(1))
+		w.checkMending()
+	}
+	if w.chance(0.3) {
+		w.tracef("every node restarts")
+		for _, n := range w.nodes {
+			memo := n.day.Read().Memo
+			n.crash()
+			n.start()
+			n.day.Recall(memo)
 		}
 		w.run(w.leases(1))
 		w.checkMending()

@@ -105,6 +105,7 @@ var edits = []edit{
 	{"E1 one clock proves nothing", "timeofday/clock.go", "return // One clock proves nothing.", "b.trusted, b.jump = c.own, nil\n\t\treturn"},
 	{"E1 a long jump ahead waits for the operator", "timeofday/clock.go", "b.jump.to-b.trusted > LongestDoubt", "false"},
 	{"E1 a newcomer takes its peers' time", "timeofday/clock.go", "\tc.inherit()\n", ""},
+	{"E1 a long jump outlasts a restart of all", "timeofday/clock.go", "shown -= c.memo.Jump", "_ = 0"},
 	{"E1 a node in no chain keeps no time", "timeofday/clock.go", "if len(c.chains) == 0 {", "if false {"},
 	{"E1 a lifetime counts from the later time", "timeofday/reading.go", "r.bound = kv.Contested\n\t\t\t}", "r.latest, r.span = j.to, 0\n\t\t\t}"},
 	{"E3 the duty deletes by the earlier time", "duty/expiry.go", "turn.Earliest(), e.next, e.batch", "turn.Time, e.next, e.batch"},
