@@ -38,12 +38,9 @@ func (r *Replica) takeUpDuties() {
 	}
 }
 
-// mayDoDuties keeps the head from acting on a time that no other clock has vouched for (E1), or on half a backup.
-func (r *Replica) mayDoDuties() bool { return r.clock.Read().IsTrusted() && !r.sealed }
-
 // doDuties gives each duty one entry at a time, so that clients' writes never queue behind much of its work.
 func (r *Replica) doDuties() {
-	if !r.dutiesDue && len(r.held) == 0 || !r.mayDoDuties() {
+	if !r.dutiesDue && len(r.held) == 0 || r.sealed { // A sealed chain holds half a backup.
 		return
 	}
 	r.dutiesDue = false

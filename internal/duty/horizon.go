@@ -27,12 +27,16 @@ func (h *horizon) usualWait() time.Duration {
 
 // Due is rarely true, since each raise is an entry and a range deletion.
 func (h *horizon) Due(turn kv.Turn) bool {
-	return !h.started || turn.Steady-h.raisedAt >= min(cmp.Or(h.hurry, math.MaxInt64), h.usualWait())
+	return !h.started && turn.Earliest() > 0 || turn.Steady-h.raisedAt >= min(cmp.Or(h.hurry, math.MaxInt64), h.usualWait())
 }
 
 // Execute follows the chain's time, but at no more than twice the speed of the steady clock. Even
 // if most members' clocks jump a year ahead, no ID is forgotten early by more than the time for which they stay wrong.
 func (h *horizon) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
+	if turn.Earliest() <= 0 { // The node has no time to trust yet (E1).
+		h.raisedAt = turn.Steady
+		return nil
+	}
 	var elapsed time.Duration
 	if h.started {
 		elapsed = turn.Steady - h.raisedAt

@@ -36,3 +36,21 @@ func TestTheHorizonKeepsUpWhileHeadsKeepChanging(t *testing.T) {
 		}
 	}
 }
+
+// A horizon that began in 1970 would never catch up.
+func TestNoHorizonIsSetUntilATimeIsTrusted(t *testing.T) {
+	settings := view.DefaultSettings()
+	settings.Created = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	h, state := &horizon{settings: func() view.Settings { return settings }}, kv.NewMemory()
+	turn := kv.Turn{Time: kv.Timestamp(settings.Created.UnixMilli()), Steady: time.Hour}
+	turn.Doubt.Span = turn.Time
+	if effects := h.Execute(state, turn); len(effects) > 0 || h.Due(turn) {
+		t.Errorf("with no time to trust: effects %q, due %t", effects, h.Due(turn))
+	}
+	turn.Doubt = kv.Doubt{}
+	due := h.Due(turn)
+	state.Apply(h.Execute(state, turn))
+	if got := command.Horizon(state); !due || !got.Equal(settings.Created.Add(-settings.RequestRetention)) {
+		t.Errorf("once there is one: due %t, horizon %v", due, got)
+	}
+}

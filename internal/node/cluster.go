@@ -125,6 +125,8 @@ func (n *node) join(m *view.Map) *cluster {
 		c.views[id].Store(&view.View{Chain: view.ChainID(id)})
 		c.noteView(new(m.Chains[id].View))
 	}
+	memo := n.recallJump() // before any replica hears a peer
+	n.background(func() { n.keepJump(memo) })
 	c.found = n.store.Chains()
 	for _, id := range c.found {
 		n.startReplica(c, id, m.Settings)

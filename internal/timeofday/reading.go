@@ -83,9 +83,6 @@ func (r *Reading) At(now time.Duration) (kv.Timestamp, kv.Doubt) {
 	return latest, kv.Doubt{Span: kv.Timestamp(r.span.Milliseconds()), Bound: r.bound}
 }
 
-// IsTrusted reports whether anything is known of how late it is at the least.
-func (r *Reading) IsTrusted() bool { return r.isTrusted }
-
 // Shown returns the time of day that most clocks show, or the machine's own if there is no trusted time.
 func (r *Reading) Shown(now time.Duration) time.Time {
 	if !r.isTrusted {
