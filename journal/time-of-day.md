@@ -49,6 +49,7 @@ Most clocks are then wrong from a cold start, which is an assumption of [promise
 
 - A newcomer that took over a doubt gave it two leases of its own, and so stayed in doubt after all its peers had believed. The simulator's new story found it at seed 935. Only the first to see a jump now adds that floor.
 - A sample ages for up to a lease, and at 1% of drift that moved right clocks by 5 ms in a unit test. A sample now widens as it ages.
+- With `replicas` 1, or most clocks wrong at a start, setting the clocks right is itself a long jump ahead, and waits for the operator. The simulator had none, and seed 956 failed its check that rentals end. It now has one, who may be asked only in those cases.
 - Two mutants survived at first. Taking away the operator's veto changed nothing, since peers kept extending each other's doubt; the mutant now removes the whole notion. And no write in the story could see an old rental; some now do.
 
 ## What is left

@@ -96,16 +96,39 @@ func touches(e kv.Entry, key []byte) bool {
 	return false
 }
 
-// clockAllowance is how early E1 lets a deadline come. It promises nothing once two clocks have been wrong.
-func (w *world) clockAllowance() (allowance time.Duration, promised bool) {
-	wrong := 0
+// wrongClocks counts those whose time of day has ever been wrong by itself.
+func (w *world) wrongClocks() (wrong int) {
 	for _, n := range w.nodes {
 		if n.clock.wasWrong {
 			wrong++
 		}
 	}
+	return wrong
+}
+
+// clockAllowance is how early E1 lets a deadline come. It promises nothing once two clocks have been wrong.
+func (w *world) clockAllowance() (allowance time.Duration, promised bool) {
+	wrong := w.wrongClocks()
 	w.reachIf(wrong == 1, ExpiredDespiteWrongClock)
 	return w.leases(2) + time.Duration(2*chain.MaxDrift*float64(w.now)), wrong <= 1
+}
+
+// acceptTimeIfAsked is an operator who answers a node that waits for one (E1). That takes wrong clocks which
+// could not be outvoted, and have been set right. With one wrong clock among three, no node may ask.
+func (o *oracle) acceptTimeIfAsked() {
+	asks := slices.IndexFunc(o.nodes, func(n *node) bool { return n.up && n.day.Read().NeedsOperator })
+	if asks < 0 {
+		return
+	}
+	if o.wrongClocks() <= 1 && !slices.ContainsFunc(o.chains, func(o *oracle) bool { return o.fewClocks }) {
+		o.fail(NoIdleDoubt, "%v waits for the operator", o.nodes[asks])
+	}
+	o.tracef("the operator accepts the time")
+	for _, n := range o.nodes {
+		if n.up {
+			n.day.Accept(time.Duration(epoch.Add(o.now).UnixNano()))
+		}
+	}
 }
 
 // checkRentalsEnd sees that a chain which has mended deletes what is past its deadline.
@@ -114,7 +137,7 @@ func (o *oracle) checkRentalsEnd() {
 	overdue := func(r *rental) bool {
 		return r.committed && !r.gone && kv.Timestamp(number(r.deadline.Read(o.state, now, command.RESP2, nil))) < now
 	}
-	if !o.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(o.rentals, overdue) }) {
+	if !o.runUntil(resumeWithin, func() bool { o.acceptTimeIfAsked(); return !slices.ContainsFunc(o.rentals, overdue) }) {
 		o.fail(Expires, "%s is still there", o.rentals[slices.IndexFunc(o.rentals, overdue)].name)
 	}
 }
