@@ -13,15 +13,10 @@ import (
 //	PICKET.EXEC <w> (<key> <version>){w} [<n> <word>{n}]...        replies as EXEC does
 //
 // A version is the end of the head's log, and kv.Watches knows whether a key has changed since (W9).
-// Some earlier releases queue a command that the session has answered by itself, such as a PING, as PICKET.REPLY <its reply>.
-// Others do not know that, so it is understood here but never sent.
 const (
 	WatchName = "picket.watch"
 	ExecName  = "picket.exec"
-	ReplyName = "picket.reply"
 )
-
-var replySpec = spec{list: func(_ *execution, c call, _ Protocol, out []byte) []byte { return append(out, c.args[0]...) }}
 
 // watchSpec is a write, so that it runs on the head, and is answered only once its version has committed (W4).
 var watchSpec = spec{name: "watch", args: "k", more: "k", write: true, single: watch}
@@ -44,8 +39,6 @@ type transaction struct {
 	queued   []queued
 	txns     int
 	write    bool
-	// internal is set if it has a PICKET.REPLY. A client could make that anything, and garble a link between nodes.
-	internal bool
 }
 
 // queued is a command, or else a TXN.
@@ -95,10 +88,6 @@ func (r *Request) parseExec(words [][]byte) error {
 }
 
 func (r *Request) parseQueued(t *transaction, words [][]byte) (q queued, err error) {
-	if Is(words[0], ReplyName) && len(words) == 2 {
-		t.internal = true
-		return queued{call: call{spec: &replySpec, args: words[1:]}}, nil
-	}
 	if !MayQueue(words[0]) {
 		return q, ErrNotInMulti
 	} else if s := lookup(words[0]); s != nil {

@@ -213,13 +213,8 @@ func (r *Request) IsDelivery() bool {
 
 // IsInternal reports whether only a node may send the request.
 func (r *Request) IsInternal() bool {
-	switch b := r.body.(type) {
-	case *transfer:
-		return b.internal
-	case *transaction:
-		return b.internal
-	}
-	return false
+	t := r.asTransfer()
+	return t != nil && t.internal
 }
 
 // AwaitsOutcome reports whether the last Execute left a transfer pending whose caller wants to hear its outcome.

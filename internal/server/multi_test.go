@@ -37,8 +37,8 @@ func TestMulti(t *testing.T) {
 		}
 		client.send("GET b").want("$1 2")
 		// Half a reply, were it passed on, would garble a link that other clients share.
-		client.send("PICKET.EXEC 0 2 GET b 2 PICKET.REPLY *9", "PICKET.REPLY *9").want("-NOPERM...", "-ERR unknown...")
-		client.send("MULTI", "PICKET.EXEC 0 2 GET b 2 PICKET.REPLY *9", "EXEC").want("+OK", "-NOPERM...", "-EXECABORT...")
+		client.send("PICKET.EXEC 0 2 GET b 2 PICKET.REPLY *9", "PICKET.REPLY *9").want("-ERR...", "-ERR unknown...")
+		client.send("MULTI", "PICKET.EXEC 0 2 GET b 2 PICKET.REPLY *9", "EXEC").want("+OK", "-ERR...", "-EXECABORT...")
 	})
 }
 
