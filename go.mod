@@ -24,6 +24,7 @@ require (
 	github.com/redis/go-redis/v9 v9.24.0
 	github.com/redis/rueidis v1.0.80
 	github.com/vbauerster/mpb/v8 v8.16.2
+	github.com/yuin/gopher-lua v1.1.2
 	go.etcd.io/bbolt v1.3.11
 	gocloud.dev v0.51.0
 	golang.org/x/sync v0.25.0

@@ -1,0 +1,55 @@
+package script
+
+import (
+	"strings"
+	"testing"
+)
+
+// stub answers every command with the same reply.
+type stub struct {
+	reply string
+	spent int
+	limit int // on the steps, unless it is 0
+	err   error
+}
+
+func (s *stub) Call([][]byte, bool) ([]byte, int, error) { return []byte(s.reply), 0, s.err }
+
+func (s *stub) Spend(steps int) error {
+	if s.spent += steps; s.limit > 0 && s.spent > s.limit {
+		return s.err
+	}
+	return nil
+}
+
+func words(text string) (all [][]byte) {
+	for word := range strings.FieldsSeq(text) {
+		all = append(all, []byte(word))
+	}
+	return all
+}
+
+// evaluate returns a script's reply, or its error as one.
+func evaluate(host Host, source string) string {
+	reply, err := Invocation{[]byte(source), words("k"), words("a 3")}.Run(host, new(int), nil)
+	if err != nil {
+		return "-" + err.Error() + "\r\n"
+	}
+	return string(reply)
+}
+
+func BenchmarkPurchase(b *testing.B) {
+	host, in := &stub{reply: ":500\r\n"}, Invocation{Keys: words("{p}:gold {p}:bag"), Args: words("300 sword"), Source: []byte(`
+		local price = tonumber(ARGV[1])
+		if tonumber(redis.call('GET', KEYS[1]) or 0) < price then return redis.error_reply('REFUSED too little gold') end
+		redis.call('HINCRBY', KEYS[2], ARGV[2], 1)
+		return redis.call('DECRBY', KEYS[1], price)`)}
+	b.ReportAllocs()
+	var out []byte
+	for b.Loop() {
+		var err error
+		if out, err = in.Run(host, new(int), out[:0]); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
