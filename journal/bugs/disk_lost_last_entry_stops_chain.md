@@ -1,10 +1,12 @@
 # A chain stayed down for a log entry that one member had lost, and no other supplied
 
-No script yet. **Open.**
+Script: `disk_lost_last_entry_stops_chain`. **Fixed.**
 
-- **Found by** the recorded check of `f4a102b`, in one run. It has not been repeated, nor tried on an earlier release.
-- **How it showed.** The power of all nodes was cut under load, and the last frame of the log was spoilt on three of seven. Two of those were members of one chain of five. That chain served no read or write for the remaining minutes of the run.
-  One of the two kept saying "the log lacks entry 2.728", and that no other node had supplied it. Status named the damage, but also said that a member was about to be removed. 112 transfers did not end, so the sums of goods could not be confirmed.
-- **Cause,** not confirmed. That member may alone have synced the entry, which was then never acknowledged, and the chain may be waiting for the longest log to be mended.
-- **Tried.** Nothing, since it was found last.
-- **Test.** None.
+- **Found by** the recorded check of `f4a102b`, in one run, and then by aimed testing of `f1a3a4a`.
+- **How it showed.** The power of all nodes was cut with a write in flight, and its record was spoilt on the members that had logged it. The chain served nothing, beside three or four sound disks.
+  Status said that a member was about to be removed. To declare the damaged nodes lost brought the chain back, and halted it when they returned.
+- **Cause.** An entry was given up only if it was of the newest view and every other log was whole. Any damaged log that ended in a gap counted as another history. And the managers did not learn that a node with a damaged log had restarted.
+  The same code could cut committed entries, after one lost marker.
+- **Fix.** [One pure package](../lineage.md) bounds what can have committed. A damaged log reports what it knows to have committed, and only that halts a chain.
+- **Test.** `TestALostWriteInFlightStopsNoChain` and `TestNodesThatWereDeclaredLostHaltNoChainForAWriteInFlight` in `test`, `mendlog_test.go` in `internal/store`, the model in `internal/lineage`, and the simulator's story of damaged logs.
+- **Cost.** Status names a file in `aside/` for a write in flight that damage has taken.
