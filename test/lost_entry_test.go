@@ -16,10 +16,13 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+// oneSlowChain keeps a frozen member for long enough to stop the others.
+var oneSlowChain = cluster.Config{Settings: view.Settings{Chains: 1, Lease: 2 * time.Second}}
+
 // loseAWriteInFlight stops every node while only the first members have logged a write, and spoils its record on those.
 // If viewIsIssued, those go first, and the others' power fails as the managers issue a view without them.
-func loseAWriteInFlight(t *testing.T, logged int, viewIsIssued bool) (f *forgetful, spoilt, sound []*cluster.Process) {
-	f = &forgetful{T: t, Cluster: clustertest.Start(t, cluster.Config{Settings: view.Settings{Chains: 1, Lease: 2 * time.Second}})}
+func loseAWriteInFlight(t *testing.T, c *cluster.Cluster, logged int, viewIsIssued bool) (f *forgetful, spoilt, sound []*cluster.Process) {
+	f = &forgetful{T: t, Cluster: c}
 	awaitWhole(t, f.Cluster)
 	f.set("paid")
 	before := await(t, f.Cluster, "the chain is whole", (*control.Status).Whole).Chains[0]
@@ -84,22 +87,35 @@ func TestALostWriteInFlightStopsNoChain(t *testing.T) { // D4
 	t.Parallel()
 	t.Run("on two members", func(t *testing.T) {
 		t.Parallel()
-		f, spoilt, _ := loseAWriteInFlight(t, 2, false)
+		f, spoilt, _ := loseAWriteInFlight(t, clustertest.Start(t, oneSlowChain), 2, false)
 		startEach(t, f.Nodes()...)
 		f.expectOnlyAside(spoilt)
 	})
 	t.Run("before a view that never opened", func(t *testing.T) {
 		t.Parallel()
-		f, spoilt, _ := loseAWriteInFlight(t, 1, true)
+		f, spoilt, _ := loseAWriteInFlight(t, clustertest.Start(t, oneSlowChain), 1, true)
 		startEach(t, f.Nodes()...)
 		f.expectOnlyAside(spoilt)
 	})
 }
 
+// Only the damaged nodes run this release. The managers and the sound nodes run the last one.
+//
+//ci:long
+func TestALostWriteInFlightIsGivenUpBesideTheLastRelease(t *testing.T) { // D4, U1
+	t.Parallel()
+	f, spoilt, _ := loseAWriteInFlight(t, clustertest.StartRelease(t, lastRelease, oneSlowChain), 2, false)
+	for _, node := range spoilt {
+		node.Argv[0] = clustertest.Binary(t)
+	}
+	startEach(t, f.Nodes()...)
+	f.expectOnlyAside(spoilt)
+}
+
 //ci:long
 func TestNodesThatWereDeclaredLostHaltNoChainForAWriteInFlight(t *testing.T) { // C5
 	t.Parallel()
-	f, spoilt, sound := loseAWriteInFlight(t, 2, false)
+	f, spoilt, sound := loseAWriteInFlight(t, clustertest.Start(t, oneSlowChain), 2, false)
 	startEach(t, sound...)
 	for _, node := range spoilt {
 		eventually(t, func(ctx context.Context) error { return f.Admin().Lost(ctx, node.Name) })

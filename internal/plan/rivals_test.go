@@ -157,6 +157,26 @@ func TestC5ADamagedLogHaltsItsChainOnlyForWhatItKnowsToHaveCommitted(t *testing.
 	}
 }
 
+func TestC3AMemberWhoseNodeReportsADamagedLogHasRestarted(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	members := c.state.Chains[0].View.Members
+	c.do("kill", []string{"d", "e"})
+	c.do("restart", []string{"a", "b", "c"})
+	for _, earlier := range []bool{true, false} { // A delayed report may be from before the member joined.
+		for _, m := range members {
+			if only, tip := []view.ChainID{0}, (view.Position{View: m.Since, Seq: 100}); m.Node == "d" || m.Node == "e" {
+				if earlier {
+					tip.View--
+				}
+				c.seen.Hear(&view.NodeReport{Node: c.byName[m.Node].info, Stored: only, Damaged: only, Tips: map[view.ChainID]view.Position{0: tip}}, c.now)
+			}
+		}
+		if c.run(2 * step); c.state.Chains[0].Recovering == earlier {
+			t.Errorf("with logs from before they joined: %t, the chain asks for logs: %t", earlier, c.state.Chains[0].Recovering)
+		}
+	}
+}
+
 func TestM5ConsentIsAskedUnlessTheNewestViewHasAllItsCopies(t *testing.T) {
 	for _, test := range []struct {
 		name       string

@@ -10,9 +10,12 @@ import (
 // Some seeds go on to old disks as well, where all that holds is that no node destroys a write without a trace (C7).
 func (w *world) spoiling() {
 	w.boot()
-	if w.chance(0.3) {
+	switch w.rand.IntN(10) {
+	case 0, 1, 2:
 		w.spoilAmidARestart()
-	} else {
+	case 3:
+		w.loseAHeadWithAWriteInFlight()
+	default:
 		w.injectFaults(spoilingFaults)
 	}
 	w.endFaults()
@@ -82,21 +85,14 @@ func (w *world) spoilAmidARestart() {
 		n.disk.slow = true
 		w.run(w.leases(1.5))
 	}
-	stopAll := func() {
-		for _, n := range w.nodes {
-			if n.up {
-				n.crash()
-			}
-		}
-	}
-	stopAll()
+	w.crashAll()
 	was := w.manager.state.Chains[o.id].View.Number
 	for _, n := range w.nodes {
 		n.start()
 	}
 	w.runUntil(w.leases(5), func() bool { return w.manager.state.Chains[o.id].View.Number > was })
 	w.run(w.upTo(w.leases(0.2)))
-	stopAll()
+	w.crashAll()
 	for _, n := range w.nodes {
 		if s := n.disk.chains[o.id]; o.holdsHistory(n) && s.trimmed < o.last().Seq {
 			s.committed, s.applied = s.applied, min(s.applied, o.last().Seq-1)
@@ -104,6 +100,42 @@ func (w *world) spoilAmidARestart() {
 		}
 		n.disk.slow = false
 		n.start()
+	}
+}
+
+// loseAHeadWithAWriteInFlight stages the return of a node that was declared lost, with a damaged log that ends in a gap (C5).
+func (w *world) loseAHeadWithAWriteInFlight() {
+	w.run(w.leases(1.3))
+	o := oneOf(w, w.chains...)
+	members := o.current.Members
+	if len(members) < 2 {
+		return
+	}
+	head := w.byName[members[0].Node]
+	w.byName[members[1].Node].paused = true
+	w.runUntil(w.leases(0.4), func() bool { return !o.committed(head.disk.chains[o.id].tip()) })
+	w.crashAll()
+	head.disk.spoil(1)
+	was := w.manager.state.Chains[o.id].View.Number
+	for _, n := range w.nodes {
+		if n != head {
+			n.start()
+		}
+	}
+	if w.survivesWithout(head) {
+		w.runUntil(w.leases(10), func() bool {
+			w.declareLost(head)
+			return w.manager.state.Chains[o.id].View.Number > was
+		})
+	}
+	head.start()
+}
+
+func (w *world) crashAll() {
+	for _, n := range w.nodes {
+		if n.up {
+			n.crash()
+		}
 	}
 }
 
