@@ -69,14 +69,10 @@ func (l *changeList) addHeader(key []byte, h header) {
 
 func (l *changeList) addMember(key []byte, op kv.Op) {
 	switch t, put := keyType(op.Field[0]), op.Kind == kv.Put; {
-	case t == typeHash && put:
-		l.members("HSET", key, op.Field[memberPrefixLen:], op.Value)
-	case t == typeHash:
-		l.members("HDEL", key, op.Field[memberPrefixLen:])
-	case t == typeSet && put:
-		l.members("SADD", key, op.Field[memberPrefixLen:])
-	case t == typeSet:
-		l.members("SREM", key, op.Field[memberPrefixLen:])
+	case t.hasNamedMembers() && put:
+		l.members(t.info().put, key, t.info().putArgs(op.Field[memberPrefixLen:], op.Value)...)
+	case t.hasNamedMembers():
+		l.members(t.info().remove, key, op.Field[memberPrefixLen:])
 	case t == typeStream && put:
 		entry := streamEntry(op.Value)
 		l.command("XADD", key, entry.id().text())

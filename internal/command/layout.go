@@ -80,33 +80,6 @@ var (
 	erasuresField = []byte{'e'} // of horizonKey, which most TXNs read anyway
 )
 
-// keyType is the type of a user's key.
-type keyType byte
-
-const (
-	typeNone   keyType = 0
-	typeString keyType = 's'
-	typeHash   keyType = 'h'
-	typeSet    keyType = 'm'
-	typeStream keyType = 'l'
-)
-
-// String returns the name that TYPE gives.
-func (t keyType) String() string {
-	switch t {
-	case typeString:
-		return "string"
-	case typeHash:
-		return "hash"
-	case typeSet:
-		return "set"
-	case typeStream:
-		return "stream"
-	default:
-		return "none"
-	}
-}
-
 // A key's place has 46 bits, so that it survives clients that hold a cursor in a float.
 const (
 	keyHashBits = 32

@@ -103,12 +103,8 @@ func object(x *execution, c call) result {
 	case !h.exists():
 	case Is(asked, "refcount"):
 		return integer(1)
-	case h.keyType == typeString:
-		return bulk([]byte("raw"))
-	case h.keyType == typeHash, h.keyType == typeSet:
-		return bulk([]byte("hashtable"))
 	default:
-		return bulk([]byte(h.keyType.String()))
+		return bulk([]byte(h.keyType.info().encoding))
 	}
 	return null
 }

@@ -54,7 +54,7 @@ func (r *removals) take(op kv.Op, show func(kv.Op)) {
 		show(r.ops[place])
 		delete(r.places, string(op.Field))
 	}
-	if op.Kind == kv.Delete && (is == typeHash || is == typeSet) {
+	if op.Kind == kv.Delete && is.hasNamedMembers() {
 		r.places[string(op.Field)], r.ops = len(r.ops), append(r.ops, op)
 	} else {
 		show(op)

@@ -289,8 +289,8 @@ func leastLengths(op kv.Op) (key, field, value int) {
 		return 0, timeLen + keyPrefixLen, 0
 	case space != kv.SpaceData:
 		return 0, 0, 0
-	case len(op.Field) == 0 && len(op.Value) > 0 && parseKind(op.Value[0], true).keyType == typeStream:
-		return keyPrefixLen, 0, 2 + 8 + streamIDLen
+	case len(op.Field) == 0 && len(op.Value) > 0:
+		return keyPrefixLen, 0, 1 + parseKind(op.Value[0], true).keyType.info().leastBody
 	case len(op.Field) == 0:
 		return keyPrefixLen, 0, 1
 	case op.Field[0] == fieldQueue:
@@ -299,10 +299,9 @@ func leastLengths(op kv.Op) (key, field, value int) {
 		return keyPrefixLen, 1 + memberPrefixLen, timeLen
 	case op.Field[0] <= fieldDeadline:
 		return keyPrefixLen, 1, timeLen
-	case keyType(op.Field[0]) == typeStream:
-		return keyPrefixLen, 1 + 8, streamIDLen
 	}
-	return keyPrefixLen, memberPrefixLen, 0
+	member := keyType(op.Field[0]).info()
+	return keyPrefixLen, member.leastField, member.leastValue
 }
 
 // ErasureIn returns the tag whose erasure an entry's effects complete, or nil.

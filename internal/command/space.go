@@ -2,16 +2,21 @@ package command
 
 import "slices"
 
-// deleters are the write commands that a chain takes however full a disk is (W8). The little
-// that they write beside, such as a count or a TXN's receipt, comes out of the disk's reserve.
-var deleters = []string{"del", "unlink", "hdel", "srem", "xtrim", "tagerase"}
+// growth says what a write command may do to a chain's size, and so whether a full disk stops it (W8).
+type growth uint8
 
-// removers lead to less data too, but may first write as much as they remove: a string's first deadline has it written
-// again, and a receipt keeps what its TXN took. So they go on only while half of the reserve is left.
-var removers = []string{"getdel", "spop", "expire", "pexpire", "expireat", "pexpireat", "hexpire", "hpexpire", "hexpireat", "hpexpireat"}
+const (
+	adds growth = iota
+	// A command that removes leads to less data, but may first write as much as it removes: a string's first deadline has
+	// it written again, and a receipt keeps what its TXN took. So it goes on only while half of the disk's reserve is left.
+	removes
+	// A command that deletes is taken however full a disk is. The little that it writes
+	// beside, such as a count or a TXN's receipt, comes out of the reserve.
+	deletes
+)
 
 func (c call) mayAddData(exhausted bool) bool {
-	return c.write && !slices.Contains(deleters, c.name) && (exhausted || !slices.Contains(removers, c.name))
+	return c.write && (c.growth == adds || c.growth == removes && exhausted)
 }
 
 func (t *txn) mayAddData(exhausted bool) bool {

@@ -10,6 +10,7 @@ type spec struct {
 	// or something as short, v for a value, n for the number of keys that follow it.
 	args, more string
 	write      bool
+	growth     growth
 	wholeTag   bool // it takes every key that has the hash tag of the one that it names
 	byField    bool // it sees nothing of a hash but the fields that it names
 
@@ -25,7 +26,7 @@ var specs = []spec{
 	{name: "set", args: "kv", more: "v", write: true, single: set},
 	{name: "setnx", args: "kv", write: true, single: setnx},
 	{name: "mset", args: "kv", more: "kv", write: true, single: mset},
-	{name: "getdel", args: "k", write: true, single: getdel},
+	{name: "getdel", args: "k", write: true, growth: removes, single: getdel},
 	{name: "append", args: "kv", write: true, single: appendString},
 	{name: "incr", args: "k", write: true, single: incr},
 	{name: "decr", args: "k", write: true, single: decr},
@@ -50,7 +51,7 @@ var specs = []spec{
 	{name: "hset", args: "kfv", more: "fv", write: true, byField: true, single: hset},
 	{name: "hmset", args: "kfv", more: "fv", write: true, byField: true, single: hmset},
 	{name: "hsetnx", args: "kfv", write: true, byField: true, single: hsetnx},
-	{name: "hdel", args: "kf", more: "f", write: true, byField: true, single: hdel},
+	{name: "hdel", args: "kf", more: "f", write: true, growth: deletes, byField: true, single: hdel},
 	{name: "hincrby", args: "kfv", write: true, byField: true, single: hincrby},
 	{name: "hincrbyfloat", args: "kfv", write: true, byField: true, single: hincrbyfloat},
 	{name: "hstrlen", args: "kf", byField: true, single: hstrlen},
@@ -62,9 +63,9 @@ var specs = []spec{
 	{name: "smembers", args: "k", list: smembers},
 	{name: "sscan", args: "kf", more: "f", list: sscan},
 	{name: "sadd", args: "kf", more: "f", write: true, single: sadd},
-	{name: "srem", args: "kf", more: "f", write: true, single: srem},
+	{name: "srem", args: "kf", more: "f", write: true, growth: deletes, single: srem},
 	{name: "smove", args: "kkf", write: true, single: smove},
-	{name: "spop", args: "k", more: "v", write: true, single: spop},
+	{name: "spop", args: "k", more: "v", write: true, growth: removes, single: spop},
 	{name: "srandmember", args: "k", more: "v", list: srandmember},
 	{name: "sunion", args: "k", more: "k", list: union.reply},
 	{name: "sinter", args: "k", more: "k", list: intersection.reply},
@@ -74,10 +75,10 @@ var specs = []spec{
 	{name: "sdiffstore", args: "kk", more: "k", write: true, single: difference.store},
 	{name: "sintercard", args: "nk", more: "v", single: sintercard},
 
-	{name: "expire", args: "kv", more: "v", write: true, single: inSeconds.expire},
-	{name: "pexpire", args: "kv", more: "v", write: true, single: inMilliseconds.expire},
-	{name: "expireat", args: "kv", more: "v", write: true, single: atSecond.expire},
-	{name: "pexpireat", args: "kv", more: "v", write: true, single: atMillisecond.expire},
+	{name: "expire", args: "kv", more: "v", write: true, growth: removes, single: inSeconds.expire},
+	{name: "pexpire", args: "kv", more: "v", write: true, growth: removes, single: inMilliseconds.expire},
+	{name: "expireat", args: "kv", more: "v", write: true, growth: removes, single: atSecond.expire},
+	{name: "pexpireat", args: "kv", more: "v", write: true, growth: removes, single: atMillisecond.expire},
 	{name: "ttl", args: "k", single: inSeconds.ttl},
 	{name: "pttl", args: "k", single: inMilliseconds.ttl},
 	{name: "expiretime", args: "k", single: atSecond.ttl},
@@ -86,17 +87,17 @@ var specs = []spec{
 	{name: "setex", args: "kvv", write: true, single: inSeconds.setex},
 	{name: "psetex", args: "kvv", write: true, single: inMilliseconds.setex},
 	{name: "getex", args: "k", more: "v", write: true, single: getex},
-	{name: "hexpire", args: "kvfff", more: "f", write: true, byField: true, single: inSeconds.hexpire},
-	{name: "hpexpire", args: "kvfff", more: "f", write: true, byField: true, single: inMilliseconds.hexpire},
-	{name: "hexpireat", args: "kvfff", more: "f", write: true, byField: true, single: atSecond.hexpire},
-	{name: "hpexpireat", args: "kvfff", more: "f", write: true, byField: true, single: atMillisecond.hexpire},
+	{name: "hexpire", args: "kvfff", more: "f", write: true, growth: removes, byField: true, single: inSeconds.hexpire},
+	{name: "hpexpire", args: "kvfff", more: "f", write: true, growth: removes, byField: true, single: inMilliseconds.hexpire},
+	{name: "hexpireat", args: "kvfff", more: "f", write: true, growth: removes, byField: true, single: atSecond.hexpire},
+	{name: "hpexpireat", args: "kvfff", more: "f", write: true, growth: removes, byField: true, single: atMillisecond.hexpire},
 	{name: "httl", args: "kfff", more: "f", byField: true, list: inSeconds.httl},
 	{name: "hpttl", args: "kfff", more: "f", byField: true, list: inMilliseconds.httl},
 	{name: "hexpiretime", args: "kfff", more: "f", byField: true, list: atSecond.httl},
 	{name: "hpexpiretime", args: "kfff", more: "f", byField: true, list: atMillisecond.httl},
 	{name: "hpersist", args: "kfff", more: "f", write: true, byField: true, single: hpersist},
 	{name: "xadd", args: "kvvv", more: "v", write: true, single: xadd},
-	{name: "xtrim", args: "kvv", more: "v", write: true, single: xtrim},
+	{name: "xtrim", args: "kvv", more: "v", write: true, growth: deletes, single: xtrim},
 	{name: "xlen", args: "k", single: xlen},
 	{name: "xrange", args: "kvv", more: "v", list: xrange},
 	{name: "xrevrange", args: "kvv", more: "v", list: xrevrange},
@@ -109,12 +110,12 @@ var specs = []spec{
 	{name: "copy", args: "kk", more: "v", write: true, single: copyCommand},
 	{name: "move", args: "kv", write: true, single: moveCommand},
 	{name: "type", args: "k", single: typeOf},
-	{name: "del", args: "k", more: "k", write: true, single: del},
-	{name: "unlink", args: "k", more: "k", write: true, single: del},
+	{name: "del", args: "k", more: "k", write: true, growth: deletes, single: del},
+	{name: "unlink", args: "k", more: "k", write: true, growth: deletes, single: del},
 
 	{name: "tagscan", args: "kf", more: "f", wholeTag: true, list: tagScan},
 	{name: "tagexport", args: "k", wholeTag: true, list: tagExport},
-	{name: "tagerase", args: "k", wholeTag: true, write: true, single: tagErase},
+	{name: "tagerase", args: "k", wholeTag: true, write: true, growth: deletes, single: tagErase},
 }
 
 var specByName = func() map[string]*spec {
