@@ -117,7 +117,7 @@ func (w *world) clockAllowance() (allowance time.Duration, promised bool) {
 // could not be outvoted, and have been set right. With one wrong clock among three, no node may ask.
 func (o *oracle) acceptTimeIfAsked() {
 	asks := slices.IndexFunc(o.nodes, func(n *node) bool { return n.up && n.day.Read().NeedsOperator })
-	if asks < 0 {
+	if asks < 0 || o.dayShift != 0 { // While all clocks are wrong, the remedy is to set them right.
 		return
 	}
 	if o.wrongClocks() <= 1 && !slices.ContainsFunc(o.chains, func(o *oracle) bool { return o.fewClocks }) {
