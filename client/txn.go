@@ -68,7 +68,7 @@ func (t *Txn) SAdd(key string, members ...string) *Txn { return t.Do("SADD", key
 // SRem removes members from a set. Its reply is how many it had of them.
 func (t *Txn) SRem(key string, members ...string) *Txn { return t.Do("SREM", key, members...) }
 
-// Do adds any write command, such as Do("SET", key, value, "NX").
+// Do adds any command on keys, such as Do("SET", key, value, "NX") or Do("GET", key).
 func (t *Txn) Do(command, key string, args ...string) *Txn {
 	return t.step(key, append([]string{command, key}, args...))
 }

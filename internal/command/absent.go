@@ -12,8 +12,8 @@ var absent = func() map[string]string {
 			"zlexcount zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex zrangebyscore zrangestore zrank zrem " +
 			"zremrangebylex zremrangebyrank zremrangebyscore zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore " +
 			"zunion zunionstore geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore",
-		"scripts; use TXN, or MULTI with WATCH": "eval eval_ro evalsha evalsha_ro script function fcall_ro",
-		"pub/sub":                               "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
+		"stored functions; use EVAL": "function fcall_ro",
+		"pub/sub":                    "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
 		"stream commands but XADD, XRANGE, XREVRANGE, XLEN and XTRIM": "xack xautoclaim xclaim xdel xgroup xinfo xpending " +
 			"xread xreadgroup xsetid",
 		"bit commands":                   "bitcount bitfield bitfield_ro bitop bitpos getbit setbit",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/script"
 )
 
 // A connection's session keeps its MULTI and its WATCHes. It makes one of these requests
@@ -105,6 +106,7 @@ func (r *Request) parseQueued(t *transaction, words [][]byte) (q queued, err err
 	} else if len(r.keys) > 0 && q.txn.slot != r.slot {
 		return q, errCrossSlot
 	}
+	r.needsNine = r.needsNine || q.txn.needsNine
 	r.slot, r.keys = q.txn.slot, append(r.keys, q.txn.keys...)
 	return q, nil
 }
@@ -169,7 +171,7 @@ func (x *execution) readAmongWrites(c call, p Protocol, out []byte) []byte {
 
 func isLimit(err error) bool {
 	switch err {
-	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed:
+	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, script.ErrTooManySteps:
 		return true
 	}
 	return false

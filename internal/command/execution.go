@@ -29,7 +29,11 @@ type execution struct {
 	clock           kv.Clock // of any other read
 
 	draft     draft
-	keysAdded int64 // less those removed
+	keysAdded int64    // less those removed
+	protocol  Protocol // of the TXN that is running
+
+	scripting
+	scripts *scriptHost // once one has run
 
 	listing               listing
 	field, value, outcome []byte // scratch
@@ -44,7 +48,7 @@ func newExecution() *execution {
 func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
 	x.readLimit, x.writeLimit, x.visits, x.overworked = maxRead, maxEffects, 0, false
-	x.work, x.workLimit, x.needsClock = 0, math.MaxInt, false
+	x.work, x.workLimit, x.needsClock, x.scripting = 0, math.MaxInt, false, scripting{}
 }
 
 // now returns the chain's time, which is the same throughout a request.

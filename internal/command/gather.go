@@ -16,7 +16,14 @@ func (x *execution) visit(members int) {
 	if x.visits += members; x.visits > maxVisits {
 		x.overworked = true
 		x.fail(errVisitsTooMany)
-	} else if x.visits > briefVisits && x.sink != nil && !x.sink.MayTakeLong() {
+	} else if x.visits > briefVisits {
+		x.takeLong()
+	}
+}
+
+// takeLong stops a read that is where it must not take long, so that it can be run elsewhere.
+func (x *execution) takeLong() {
+	if x.sink != nil && !x.sink.MayTakeLong() {
 		x.fail(errSinkClosed)
 	}
 }

@@ -65,6 +65,10 @@ func (x *execution) runAfterExpiry(r *Request, p Protocol, out []byte) []byte {
 		switch {
 		case r.isSettlement():
 			return out
+		case x.metDue && x.mayStartOver():
+			x.startOver()
+			return x.runAfterExpiry(r, p, out[:start])
+		case x.metDue:
 		case x.needsClock && !judgesItself:
 			why = ErrMayBeDue
 		case expiry.ops == 0 || !x.overworked || r.excused:
@@ -84,6 +88,9 @@ func (x *execution) expireOverdue(r *Request, by kv.Timestamp) bool {
 	now := x.turn.Time
 	x.turn.Time = by
 	gone := r.body.sights(x, x.expireSight)
+	for _, key := range x.undeclared {
+		gone = gone && x.expireSight(sight{key: key})
+	}
 	x.turn.Time = now
 	return gone || r.isWatch() // A WATCH shows nothing. What is left will only trip it.
 }

@@ -25,6 +25,9 @@ type Request struct {
 	plain plain // the body, if the request is one command
 	txn   txn   // the body, if the request is a TXN
 
+	sources   [][]byte
+	needsNine bool
+
 	putOff  error
 	excused bool // it has been put off for visiting too many members: see runWhenOverdue
 
@@ -56,6 +59,7 @@ func (r *Request) Parse(args [][]byte) error {
 	r.keys, r.arena, r.plain, r.txn.steps = r.keys[:0], r.arena[:0], plain{}, r.txn.steps[:0]
 
 	r.words, r.body, r.sink, r.excused = len(args), nil, nil, false
+	r.slot, r.sources, r.needsNine = 0, r.sources[:0], false // A script may have no key.
 	size := 0
 	for _, arg := range args {
 		size += len(arg)
@@ -87,6 +91,8 @@ func (r *Request) Parse(args [][]byte) error {
 func (r *Request) parseCall(s *spec, args [][]byte) (call, error) {
 	if !s.takes(len(args)) {
 		return call{}, WrongArity(s.name)
+	} else if s.script {
+		return r.parseScript(s, args)
 	}
 	first, lastKey := len(r.keys), -1
 	for i, arg := range args {

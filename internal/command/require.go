@@ -8,7 +8,7 @@ import (
 
 // condition is the start of: REQUIRE op operand read-command
 type condition struct {
-	op      string // lower case; empty in a step that is a write
+	op      string // lower case; empty in a step that is no REQUIRE
 	operand []byte
 }
 

@@ -7,7 +7,7 @@ import "encoding/binary"
 type result struct {
 	kind   resultKind
 	number int64
-	text   []byte // in an array or a set, the packed items
+	text   []byte // in an array, a set or a map, the packed items
 }
 
 // resultKind's values are part of the disk format, in receipts.
@@ -22,6 +22,13 @@ const (
 	resultError
 	resultArray
 	resultSet
+	// Only a script, or a read that is a step, gives a receipt these. Each but the first two has its RESP3 text.
+	resultMap
+	resultNullArray
+	resultDouble
+	resultBool
+	resultBigNumber
+	resultVerbatim
 )
 
 var (
@@ -65,21 +72,54 @@ func (r result) encode(out []byte, p Protocol) []byte {
 		return appendLine(out, '+', r.text)
 	case resultError:
 		return appendLine(out, '-', r.text)
-	default:
+	case resultNullArray:
+		return AppendNullArray(out, p)
+	case resultArray, resultSet, resultMap:
 		return r.encodeItems(out, p)
+	default:
+		return r.encodeScalar(out, p)
 	}
 }
 
-func (r result) encodeItems(out []byte, p Protocol) []byte {
+// encodeScalar is for the kinds that RESP2 lacks.
+func (r result) encodeScalar(out []byte, p Protocol) []byte {
+	switch {
+	case p == RESP2 && r.kind == resultBool:
+		return boolean(r.text[0] == 't').encode(out, p)
+	case p == RESP2 && r.kind == resultVerbatim:
+		return AppendBulk(out, r.text[len("txt:"):])
+	case p == RESP2:
+		return AppendBulk(out, r.text)
+	case r.kind == resultVerbatim:
+		return append(append(appendNumber(out, '=', int64(len(r.text))), r.text...), "\r\n"...)
+	case r.kind == resultBool:
+		return appendLine(out, '#', r.text)
+	case r.kind == resultDouble:
+		return appendLine(out, ',', r.text)
+	}
+	return appendLine(out, '(', r.text)
+}
+
+func (r result) hasItems() bool {
+	return r.kind == resultArray || r.kind == resultSet || r.kind == resultMap
+}
+
+func (r result) encodeHeader(out []byte, p Protocol) []byte {
 	count := 0
 	for rest := r.text; len(rest) > 0; count++ {
 		_, rest = unpack(rest)
 	}
-	if r.kind == resultSet {
-		out = AppendSet(out, p, count)
-	} else {
-		out = AppendArray(out, count)
+	switch r.kind {
+	case resultSet:
+		return AppendSet(out, p, count)
+	case resultMap:
+		return AppendMap(out, p, count/2)
 	}
+	return AppendArray(out, count)
+}
+
+func (r result) encodeItems(out []byte, p Protocol) []byte {
+	out = r.encodeHeader(out, p)
 	for rest := r.text; len(rest) > 0; {
 		var item result
 		item, rest = unpack(rest)

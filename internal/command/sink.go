@@ -29,6 +29,9 @@ var errSinkClosed = errors.New("ERR the reply is no longer wanted")
 func (x *execution) spill(out []byte) []byte {
 	if len(out) <= pieceSize && !x.pieceIsLate() || x.sink == nil {
 		return out
+	} else if x.inScript {
+		x.takeLong()
+		return out
 	}
 	return x.spillPiece(out)
 }

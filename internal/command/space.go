@@ -15,12 +15,13 @@ const (
 	deletes
 )
 
+// mayAddData leaves a script to be judged by the commands that it runs.
 func (c call) mayAddData(exhausted bool) bool {
-	return c.write && (c.growth == adds || c.growth == removes && exhausted)
+	return c.write && !c.script && (c.growth == adds || c.growth == removes && exhausted)
 }
 
 func (t *txn) mayAddData(exhausted bool) bool {
-	return slices.ContainsFunc(t.steps, func(s step) bool { return s.mayAddData(exhausted) }) ||
+	return slices.ContainsFunc(t.steps, func(s step) bool { return s.mayAddData(exhausted) || s.keepsAnyReply() }) ||
 		!slices.ContainsFunc(t.steps, func(s step) bool { return s.write })
 }
 
@@ -39,7 +40,7 @@ func (t *transfer) settles() bool { return t.internal && len(t.outcome.text) > 0
 // it, so one that changes nothing gets its usual reply. That is how a repeated TXN still gets its first.
 func (x *execution) runWhenFull(r *Request, member string, p Protocol, out []byte) []byte {
 	start, before := len(out), x.savepoint()
-	if out = r.body.run(x, p, out); x.savepoint() == before || !r.body.mayAddData(x.turn.Exhausted) {
+	if out = r.body.run(x, p, out); x.savepoint() == before || !x.scriptAdds && !r.body.mayAddData(x.turn.Exhausted) {
 		return out
 	}
 	x.rollBack(before)

@@ -12,6 +12,7 @@ type spec struct {
 	write      bool
 	growth     growth
 	wholeTag   bool // it takes every key that has the hash tag of the one that it names
+	script     bool // its first argument is Lua, and the second counts the keys that follow: see eval.go
 	byField    bool // it sees nothing of a hash but the fields that it names
 
 	// A command has one of these.
@@ -161,6 +162,9 @@ type Info struct {
 	FirstKey, LastKey, Step int
 }
 
+// MovableKeys is the flag of a script's command, whose second argument is the number of keys that follow it.
+const MovableKeys = "movablekeys"
+
 // Table lists the commands that Parse knows. SCAN and DBSIZE are not among
 // them, since they span chains: see Scan and Size.
 func Table() []Info {
@@ -176,6 +180,13 @@ func Table() []Info {
 		}
 		if strings.Contains(s.more, "k") {
 			info.LastKey, info.Step = -1, len(s.more)
+		}
+		table = append(table, info)
+	}
+	for _, s := range scriptSpecs {
+		info := Info{Name: s.name, Arity: -3, Flags: []string{"noscript", MovableKeys}}
+		if !s.write {
+			info.Flags = []string{"readonly", "noscript", MovableKeys}
 		}
 		table = append(table, info)
 	}

@@ -157,7 +157,7 @@ func (t *transfer) parseStep(number int, words [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if len(s.keys) == 0 || s.wholeTag {
+	if len(s.keys) == 0 || s.wholeTag || s.keepsAnyReply() {
 		return fmt.Errorf("ERR '%s' cannot be a step of a TRANSFER", s.name)
 	}
 	h := t.halfOf(s.key()[keyPrefixLen:])

@@ -13,11 +13,16 @@ type txn struct {
 	tags  [][]byte // the hash tags of the steps' keys
 }
 
-// step is a write, or else a read with a condition on its reply.
+// step is a command or a script, or else a read with a condition on its reply.
 type step struct {
 	call
 	require condition
 }
+
+func (s *step) isGuard() bool { return s.require.op != "" }
+
+// keepsAnyReply reports whether the step is a script or a read. Its reply, which goes into the receipt, may be of any kind and size.
+func (s *step) keepsAnyReply() bool { return s.script || !s.write && !s.isGuard() }
 
 // parseFcall parses what follows the name in: FCALL txn 1 key request-id steps...
 func (r *Request) parseFcall(args [][]byte) error {
@@ -93,10 +98,11 @@ func (r *Request) parseStep(words [][]byte) (s step, err error) {
 	switch spec := lookup(words[0]); {
 	case required && (spec == nil || spec.write || spec.single == nil):
 		return s, fmt.Errorf("ERR REQUIRE needs a read command that returns one value, not '%s'", clip(words[0], 32))
-	case !required && (spec == nil || !spec.write):
-		return s, fmt.Errorf("ERR a step must be a write command or REQUIRE, not '%s'", clip(words[0], 32))
+	case spec == nil || spec.wholeTag && !spec.write:
+		return s, fmt.Errorf("ERR a step must be a command on keys, a script or REQUIRE, not '%s'", clip(words[0], 32))
 	default:
 		s.call, err = r.parseCall(spec, words[1:])
+		r.needsNine = r.needsNine || !required && !spec.write
 		return s, err
 	}
 }
@@ -121,6 +127,7 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 	}
 	seen := u.receipt != nil
 	if !seen {
+		x.protocol = p
 		u.receipt = x.runSteps(t, t.keepingSize(u)+t.listingSize())
 		// A transfer passes, so it must not spend the ID. And with too many tags, not even a refusal can be listed.
 		if x.err == ErrTransferPending || u.receipt == nil {
@@ -161,8 +168,18 @@ func (x *execution) runSteps(t *txn, listing int) receipt {
 }
 
 func (x *execution) runStep(number int, s *step) error {
-	reply := s.single(x, s.call)
-	if !s.write {
+	var reply result
+	switch {
+	case s.script:
+		reply = x.runScript(s.call)
+	case s.single != nil:
+		reply = s.single(x, s.call)
+	default: // The reply keeps the shape that it has in the protocol of the first to ask.
+		if encoded := x.readAmongWrites(s.call, x.protocol, nil); x.err == nil {
+			reply, _ = parseReply(encoded)
+		}
+	}
+	if s.isGuard() {
 		if !s.require.holds(x, reply) && x.err == nil {
 			return s.refusal(number)
 		}

@@ -22,6 +22,18 @@ func (s *stub) Spend(steps int) error {
 	return nil
 }
 
+// show defines S, on one line so that errors name the same. It sorts keys, since Lua promises no order.
+const show = `local function S(...) local shown = {} for i = 1, select('#', ...) do local v = select(i, ...) ` +
+	`if type(v) == 'table' then local pairs_ = {} for k, x in pairs(v) do pairs_[#pairs_ + 1] = S(k) .. '=' .. S(x) end ` +
+	`table.sort(pairs_) v = '{' .. table.concat(pairs_, ' ') .. '}' elseif type(v) == 'string' then v = "'" .. v .. "'" ` +
+	`elseif type(v) == 'function' or type(v) == 'userdata' then v = type(v) elseif v ~= v then v = 'nan' elseif v == 0 then v = 0 end ` +
+	`shown[i] = tostring(v) end return table.concat(shown, ', ') end `
+
+// These are for redis_test.go, which is outside the package since resp imports it.
+const Show = show
+
+var Words, Evaluate = words, evaluate
+
 func words(text string) (all [][]byte) {
 	for word := range strings.FieldsSeq(text) {
 		all = append(all, []byte(word))

@@ -148,7 +148,7 @@ func (m *machine) begin(host Host, used int) {
 func (m *machine) end() (reusable bool) {
 	reusable = !m.broken && m.memory+cap(m.arena) < 1<<20
 	if m.long {
-		<-longRuns()
+		endLongRun()
 	}
 	m.env.RawSetString("KEYS", lua.LFalse)
 	m.env.RawSetString("ARGV", lua.LFalse)
@@ -209,7 +209,7 @@ func (m *machine) describe(thrown value) error {
 	text := "ERR " + m.plainText(thrown)
 	if t, is := thrown.(*table); is {
 		text = "ERR unknown error"
-		if err, is := t.peek("err").(lua.LString); is {
+		if err, _ := t.peek("err").(lua.LString); err != "" {
 			text = string(err)
 		}
 	}

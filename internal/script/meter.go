@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"unsafe"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -19,7 +21,12 @@ const (
 
 // longRuns has a token for each. However many scripts are sent, they leave half of the cores to the rest of the
 // process, and only that many take more memory than LongAfter steps can.
-var longRuns = sync.OnceValue(func() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)) })
+var longRuns = sync.OnceValue(func() *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
+})
+
+func beginLongRun() { longRuns().Acquire(context.Background(), 1) }
+func endLongRun()   { longRuns().Release(1) }
 
 // meter counts a run's steps and memory.
 //
@@ -63,7 +70,7 @@ func (m *meter) report() {
 	}
 	m.reported = m.steps
 	if m.halted == nil && m.steps > LongAfter && !m.long {
-		longRuns() <- struct{}{}
+		beginLongRun()
 		m.long = true
 	}
 }

@@ -1,4 +1,4 @@
-package script
+package script_test
 
 import (
 	"flag"
@@ -12,16 +12,10 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/redistest"
 	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/script"
 )
 
 var generated = flag.Int("scripts", 2000, "how many generated scripts of each kind to compare with Redis")
-
-// show defines S, on one line so that errors name the same. It sorts keys, since Lua promises no order.
-const show = `local function S(...) local shown = {} for i = 1, select('#', ...) do local v = select(i, ...) ` +
-	`if type(v) == 'table' then local pairs_ = {} for k, x in pairs(v) do pairs_[#pairs_ + 1] = S(k) .. '=' .. S(x) end ` +
-	`table.sort(pairs_) v = '{' .. table.concat(pairs_, ' ') .. '}' elseif type(v) == 'string' then v = "'" .. v .. "'" ` +
-	`elseif type(v) == 'function' or type(v) == 'userdata' then v = type(v) elseif v ~= v then v = 'nan' elseif v == 0 then v = 0 end ` +
-	`shown[i] = tostring(v) end return table.concat(shown, ', ') end `
 
 type connection struct {
 	net.Conn
@@ -45,7 +39,7 @@ func startRedis(t *testing.T) realRedis {
 	dial := redistest.Start(t)
 	two, three := dial(), dial()
 	r := realRedis{connection{two, resp.NewReplyReader(two)}, connection{three, resp.NewReplyReader(three)}}
-	r.resp3.do(words("HELLO 3"))
+	r.resp3.do(script.Words("HELLO 3"))
 	return r
 }
 
@@ -61,10 +55,10 @@ func (r realRedis) Call(words [][]byte, resp3 bool) ([]byte, int, error) {
 // compare reports whether the script ran to its end. Of an error it compares the code, since Lua's texts name variables.
 func (r realRedis) compare(t *testing.T, source string) bool {
 	t.Helper()
-	want := string(r.resp3.do(append([][]byte{[]byte("EVAL"), []byte(show + source)}, words("1 k a 3")...)))
-	r.resp2.do(words("DEL k h s t"))
-	got := evaluate(r, show+source)
-	r.resp2.do(words("DEL k h s t"))
+	want := string(r.resp3.do(append([][]byte{[]byte("EVAL"), []byte(script.Show + source)}, script.Words("1 k a 3")...)))
+	r.resp2.do(script.Words("DEL k h s t"))
+	got := script.Evaluate(r, script.Show+source)
+	r.resp2.do(script.Words("DEL k h s t"))
 	if got != want && (want[0] != '-' || strings.Fields(got)[0] != strings.Fields(want)[0]) {
 		t.Errorf("%s\n got %q\nwant %q", source, got, want)
 	}

@@ -66,8 +66,8 @@ func Check(source []byte) error {
 		return err
 	}
 	if stepsToCompile*len(source) > LongAfter {
-		longRuns() <- struct{}{}
-		defer func() { <-longRuns() }()
+		beginLongRun()
+		defer endLongRun()
 	}
 	_, err := programs.compile(source)
 	return err

@@ -2,6 +2,8 @@ package redis
 
 import (
 	"cmp"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -85,6 +87,12 @@ func init() {
 			{name: "count", arity: 2, run: (*Session).commandCount},
 			{name: "list", arity: 2, run: (*Session).commandList},
 			{name: "getkeys", arity: -3, run: (*Session).commandGetKeys},
+		}},
+		{name: "script", arity: -2, sub: []Command{
+			{name: "load", arity: 3, run: (*Session).scriptLoad, needs: Time},
+			{name: "exists", arity: -3, run: (*Session).scriptExists},
+			{name: "flush", arity: -2, run: (*Session).scriptFlush},
+			{name: "kill", arity: 2, run: (*Session).scriptKill},
 		}},
 		{name: "cluster", arity: -2, sub: []Command{
 			{name: "slots", arity: 2, run: (*Session).clusterSlots, needs: Time},
@@ -229,6 +237,9 @@ func (s *Session) commandGetKeys(words [][]byte) (any, error) {
 	info, found := findInfo(words[0])
 	if info.LastKey < 0 {
 		info.LastKey += len(words)
+	} else if slices.Contains(info.Flags, command.MovableKeys) && len(words) > 2 {
+		count, _ := strconv.ParseUint(string(words[2]), 10, 31)
+		info.FirstKey, info.LastKey, info.Step = 3*min(int(count), 1), 2+int(count), 1
 	}
 	switch {
 	case !found:

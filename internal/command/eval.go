@@ -1,0 +1,216 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/script"
+)
+
+// A script is a command like any other, so it may stand alone, be queued in a MULTI, or be a step of a TXN.
+// Only the head runs one that writes, and replicas get its effects. So it need not be deterministic.
+
+//lint:file-ignore ST1005 The texts are Redis's.
+var (
+	// ErrNoScript matches Parse's error for a request with an EVALSHA in it: see WithSources.
+	ErrNoScript = errors.New("NOSCRIPT No matching script. Please use EVAL.")
+
+	errNegativeKeyCount = errors.New("ERR Number of keys can't be negative")
+	errTooManyKeysNamed = errors.New("ERR Number of keys can't be greater than number of args")
+)
+
+// scriptSpecs are apart from specs, since a script looks its commands up there.
+var scriptSpecs = []spec{
+	{name: "eval", write: true},
+	{name: "eval_ro"},
+	{name: "evalsha", write: true},
+	{name: "evalsha_ro"},
+}
+
+// readOnlyEval is an EVAL of a script that has the flag no-writes.
+var readOnlyEval spec
+
+func init() {
+	for i := range scriptSpecs {
+		s := &scriptSpecs[i]
+		s.args, s.more, s.script, s.list = "vv", "v", true, eval
+		specByName[s.name] = s
+	}
+	readOnlyEval = *specByName["eval"]
+	readOnlyEval.write = false
+}
+
+func (s *spec) namesScriptBySHA() bool { return s.script && strings.HasPrefix(s.name, "evalsha") }
+
+// parseScript parses what follows the name in: EVAL source count key... arg...
+func (r *Request) parseScript(s *spec, args [][]byte) (call, error) {
+	count, ok := parseInt(args[1])
+	switch {
+	case !ok:
+		return call{}, errNotInteger
+	case count < 0:
+		return call{}, errNegativeKeyCount
+	case count > int64(len(args)-2):
+		return call{}, errTooManyKeysNamed
+	case s.namesScriptBySHA():
+		return call{}, ErrNoScript
+	}
+	flags, err := script.ReadFlags(args[0])
+	if err != nil {
+		return call{}, err
+	} else if flags.NoWrites && s.write {
+		s = &readOnlyEval
+	}
+	first := len(r.keys)
+	for _, name := range args[2:][:count] {
+		if err := r.addKey(name); err != nil {
+			return call{}, err
+		}
+	}
+	r.sources, r.needsNine = append(r.sources, args[0]), true
+	return call{spec: s, args: args, keys: r.keys[first:]}, nil
+}
+
+// Sources returns those of the request's scripts.
+func (r *Request) Sources() [][]byte { return r.sources }
+
+// NeedsNine reports whether the request has a script, or a read as a step. A release of format 8 could neither run it nor read its receipt.
+func (r *Request) NeedsNine() bool { return r.needsNine }
+
+var evalName, evalReadOnlyName = []byte("EVAL"), []byte("EVAL_RO")
+
+// WithSources turns each EVALSHA of a request into an EVAL, in place. It is for one whose Parse has given ErrNoScript.
+// The node that a client has reached does that, so no other has to know the script, and a TXN is the same request in either form.
+func WithSources(words [][]byte, find func(sha []byte) ([]byte, bool)) error {
+	size := 0
+	replace := func(command [][]byte) error {
+		s := lookup(command[0])
+		if s == nil || !s.namesScriptBySHA() || len(command) < 2 {
+			return nil
+		}
+		source, found := find(command[1])
+		if size += len(source); !found {
+			return ErrNoScript
+		} else if size > MaxRequest {
+			return errRequestTooLarge
+		}
+		command[0], command[1] = evalReadOnlyName, source
+		if s.write {
+			command[0] = evalName
+		}
+		return nil
+	}
+	var steps [][]byte
+	switch {
+	case Is(words[0], "txn"):
+		steps = words[3:]
+	case Is(words[0], "fcall"):
+		steps = words[5:]
+	}
+	for len(steps) > 0 {
+		step, rest, err := cutStep(steps)
+		if err != nil { // Parse will say so.
+			break
+		} else if err := replace(step); err != nil {
+			return err
+		}
+		steps = rest
+	}
+	return replace(words)
+}
+
+func eval(x *execution, c call, p Protocol, out []byte) []byte {
+	return x.emit(x.runScript(c), p, out)
+}
+
+// runScript returns a reply that is valid until the next script runs.
+func (x *execution) runScript(c call) result {
+	if x.err != nil {
+		return null
+	}
+	if x.scripts == nil {
+		x.scripts = &scriptHost{x: x}
+	}
+	h := x.scripts
+	h.script, h.stopped, h.declared, h.tags = c, nil, nil, nil
+	keys, args := c.args[2:][:len(c.keys)], c.args[2+len(c.keys):]
+	x.inScript = true
+	encoded, err := script.Invocation{Source: c.args[0], Keys: keys, Args: args}.Run(h, &x.scriptSteps, h.result[:0])
+	x.inScript = false
+	h.script, h.result = call{}, encoded
+	if cap(h.result)+cap(h.reply) > maxKeptArena {
+		x.scripts = nil
+	}
+	if err != nil && err != h.stopped {
+		err = disarmed(err)
+	}
+	if x.fail(err); x.err != nil {
+		return null
+	}
+	reply, _ := parseReply(encoded)
+	return reply
+}
+
+// protocolWords start the errors on which nodes and clients act: they send the request again, or elsewhere, or learn from it what became of an ID.
+var protocolWords = strings.Fields("UNAVAILABLE TRYAGAIN INDOUBT MOVED ASK BEHIND WOULDWAIT CLUSTERDOWN MASTERDOWN LOADING READONLY " +
+	"NOSCRIPT NOSPACE NOAUTH NOPERM HELD IDREUSED IDEXPIRED IDERASED")
+
+// disarmed keeps a script's own error from passing for one of those.
+func disarmed(err error) error {
+	if words := strings.Fields(err.Error()); len(words) == 0 || slices.Contains(protocolWords, words[0]) || strings.HasPrefix(words[0], "MOVED") {
+		return errors.New("ERR " + err.Error())
+	}
+	return err
+}
+
+// parseReply turns the first of some encoded replies back into a result.
+func parseReply(encoded []byte) (r result, rest []byte) {
+	end := bytes.IndexByte(encoded, '\r')
+	marker, line, rest := encoded[0], encoded[1:end], encoded[end+2:]
+	n, _ := parseInt(line)
+	switch {
+	case marker == ':':
+		return integer(n), rest
+	case marker == '_' || marker == '$' && n < 0:
+		return null, rest
+	case marker == '*' && n < 0:
+		return result{kind: resultNullArray}, rest
+	}
+	switch r.kind = kindByMarker[marker]; r.kind {
+	case resultBulk, resultVerbatim:
+		r.text, rest = rest[:n], rest[n+2:]
+	case resultArray, resultSet, resultMap:
+		if r.kind == resultMap {
+			n *= 2
+		}
+		for range n {
+			var item result
+			item, rest = parseReply(rest)
+			r.add(item)
+		}
+	default:
+		r.text = line
+	}
+	return r, rest
+}
+
+var kindByMarker = [256]resultKind{
+	'$': resultBulk, '+': resultStatus, '-': resultError, '*': resultArray, '~': resultSet,
+	'%': resultMap, ',': resultDouble, '#': resultBool, '(': resultBigNumber, '=': resultVerbatim,
+}
+
+// emit is encode for a result that may be long, and so has to be spilled.
+func (x *execution) emit(r result, p Protocol, out []byte) []byte {
+	if !r.hasItems() {
+		return x.spill(r.encode(out, p))
+	}
+	out = r.encodeHeader(out, p)
+	for rest := r.text; len(rest) > 0 && x.err == nil; {
+		var item result
+		item, rest = unpack(rest)
+		out = x.emit(item, p, out)
+	}
+	return out
+}

@@ -1,0 +1,63 @@
+package redis
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/script"
+)
+
+const errScriptsNeedUpgrade redisError = "ERR scripts, and reads as steps of a TXN, need format 9; run `picket upgrade` once every node has this release"
+
+// WithSources returns a request with an EVAL in place of each EVALSHA. With an error, it returns the request as it was.
+func (s *Session) WithSources(words [][]byte) ([][]byte, error) {
+	replaced := slices.Clone(words)
+	if err := command.WithSources(replaced, s.node.scripts.Find); err != nil {
+		return words, err
+	}
+	return replaced, nil
+}
+
+// AdmitScripts is for a client's request that NeedsNine. It keeps the request's scripts, since clients send EVALSHA after one EVAL.
+func (s *Session) AdmitScripts(request *command.Request) error {
+	if s.node.Format() < format.Nine {
+		return errScriptsNeedUpgrade
+	}
+	for _, source := range request.Sources() {
+		s.node.scripts.Note(source)
+	}
+	return nil
+}
+
+func (s *Session) scriptLoad(args [][]byte) (any, error) {
+	if err := script.Check(args[0]); err != nil {
+		return nil, err
+	}
+	s.node.scripts.Load(args[0])
+	return script.SHA(args[0]), nil
+}
+
+func (s *Session) scriptExists(names [][]byte) (any, error) {
+	return arrayOf(names, func(name []byte) any {
+		if _, found := s.node.scripts.Find(name); found {
+			return 1
+		}
+		return 0
+	}), nil
+}
+
+func (s *Session) scriptFlush(args [][]byte) (any, error) {
+	if len(args) > 1 || len(args) == 1 && !command.Is(args[0], "sync") && !command.Is(args[0], "async") {
+		return nil, redisError("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
+	} else if err := s.Permit([]byte("script|flush"), true); err != nil {
+		return nil, err
+	}
+	s.node.scripts.Flush()
+	return ok, nil
+}
+
+// scriptKill has nothing to do, since every script ends by itself.
+func (s *Session) scriptKill([][]byte) (any, error) {
+	return nil, redisError("NOTBUSY No scripts in execution right now.")
+}

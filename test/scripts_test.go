@@ -1,0 +1,143 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+)
+
+const gachaPull = `
+if tonumber(redis.call('GET', KEYS[1])) < 10 then return redis.error_reply('REFUSED too few gems') end
+local prize = 'prize-' .. math.random(1e12)
+redis.call('SADD', KEYS[2], prize)
+return {prize, redis.call('DECRBY', KEYS[1], 10)}`
+
+//ci:long
+func TestScriptsThroughAFailover(t *testing.T) {
+	t.Parallel()
+	const buyers, pullsEach = 8, 50
+	c := clustertest.Start(t, cluster.Config{Nodes: 7})
+	ctx, store, keys := clustertest.Context(t), dial(t, c), []string{"{p}:gems", "{p}:bag"}
+	members, err := c.Members(ctx, "{p}")
+	must(t, err)
+	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.NodeAddrs()})
+	defer stock.Close()
+	must(t, stock.Set(ctx, keys[0], 10*buyers*pullsEach, 0).Err())
+
+	count := redis.NewScript("return redis.call('SCARD', KEYS[1])")
+	useLibraries := func(round string) {
+		for name, test := range map[string][3]string{
+			"redis-py": {"/usr/bin/python3", "clients/scripts.py", "True False True True True 5"},
+			"ioredis":  {"node", "clients/scripts.js", "1 1 null 1 4"},
+		} {
+
+			host, port, _ := strings.Cut(members[2].Addr, ":")
+			if got := strings.Join(strings.Fields(run(t, test[0], test[1], host, port, "{p}:"+round)), " "); got != test[2] {
+				t.Errorf("%s %s the failover: got %q, want %q", name, round, got, test[2])
+			}
+		}
+	}
+	useLibraries("before")
+	must(t, count.Run(ctx, stock, keys[1:]).Err())
+
+	pull := func(buyer, n int) string {
+		replies, err := store.Commit(ctx, client.NewTxnWithID(fmt.Sprint(buyer, "-", n)).Eval(gachaPull, keys))
+		if err != nil {
+			t.Error(err)
+			return ""
+		}
+		return replies[0].Items()[0].String()
+	}
+	var prizes [buyers][pullsEach]string
+	var pulling sync.WaitGroup
+	for buyer := range buyers {
+		pulling.Go(func() {
+			for n := range pullsEach {
+				if buyer == 0 && n == pullsEach/2 {
+					members[0].Kill()
+				}
+				prizes[buyer][n] = pull(buyer, n)
+			}
+		})
+	}
+	pulling.Wait()
+	awaitRemoval(t, c, members[0])
+
+	eventually(t, func(ctx context.Context) error { // The new head has never seen the script.
+		n, err := count.Run(ctx, stock, keys[1:]).Int()
+		if err == nil && n != buyers*pullsEach {
+			t.Errorf("the bag has %d prizes", n)
+		}
+		stock.ReloadState(ctx)
+		return err
+	})
+	for buyer := range buyers {
+		for n, prize := range prizes[buyer] {
+			if again := pull(buyer, n); again != prize || !stock.SIsMember(ctx, keys[1], prize).Val() {
+				t.Fatalf("pull %d of buyer %d gave %s, and then %s", n, buyer, prize, again)
+			}
+		}
+	}
+	if _, err := store.Commit(ctx, client.NewTxn().Eval(gachaPull, keys)); err == nil || !strings.Contains(err.Error(), "too few gems") {
+		t.Errorf("a pull with no gems: %v", err)
+	}
+	for _, member := range members[1:] {
+		replica := direct(c, member)
+		defer replica.Close()
+		want := stock.Incr(ctx, "{p}:n").Val()
+		if got, err := replica.EvalRO(ctx, "return redis.call('GET', KEYS[1])", []string{"{p}:n"}).Int64(); got != want {
+			t.Errorf("a script at %s reads %d (%v), want %d", member.Name, got, err, want)
+		}
+	}
+	useLibraries("after")
+}
+
+//ci:long
+func TestScriptsThatRunAwayCostNoLease(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{})
+	ctx := clustertest.Context(t)
+	members, err := c.Members(ctx, "{p}")
+	must(t, err)
+	head := direct(c, members[0])
+	defer head.Close()
+	views := func() (all []string) {
+		status, err := c.Await(ctx, func(*control.Status) bool { return true })
+		must(t, err)
+		for _, chain := range status.Chains {
+			all = append(all, fmt.Sprint(chain.View, chain.Members))
+		}
+		return all
+	}
+	before := views()
+	for _, source := range []string{
+		"while true do pcall(function() while true do end end) end",
+		"local function f() pcall(f) pcall(f) end f()",
+		"local s = 'x' while true do s = s .. s end",
+		"local t = {} for i = 1, 1e9 do t[i] = {} end",
+		"string.find(('a'):rep(40), ('a*'):rep(40) .. 'b')",
+		"while true do redis.call('GET', KEYS[1]) end",
+	} {
+		for _, err := range []error{
+			head.Eval(ctx, "redis.call('INCR', KEYS[1]) "+source, []string{"{p}:n"}).Err(),
+			head.EvalRO(ctx, source, []string{"{p}:n"}).Err(),
+		} {
+			if err == nil || !strings.HasPrefix(err.Error(), "ERR script exceeds its limit") {
+				t.Errorf("%s: %v", source, err)
+			}
+		}
+	}
+	if n, err := head.Incr(ctx, "{p}:n").Result(); n != 1 || !slices.Equal(views(), before) {
+		t.Errorf("the count is %d (%v), and the views were %v and are %v", n, err, before, views())
+	}
+}
