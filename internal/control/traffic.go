@@ -35,7 +35,7 @@ type Traffic struct {
 	Damaged []view.ChainID `json:"damaged,omitempty"`
 	// ClockDoubted says that most clocks have jumped, and that the node holds the deadlines between the two times (E1).
 	ClockDoubted bool `json:"clock_doubted,omitempty"`
-	// ClockJump is by how many seconds, and is negative for a jump back. A node of format 8 leaves it out.
+	// ClockJump is by how many seconds, and is negative for a jump back. The previous release leaves it out.
 	ClockJump float64 `json:"clock_jump_seconds,omitempty"`
 	// LoneClock says that the node has had no time to trust since it started, for lack of other clocks that agree (E1).
 	LoneClock bool `json:"lone_clock,omitempty"`

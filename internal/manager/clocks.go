@@ -20,7 +20,7 @@ func clockProblems(s *control.Status, add func(what, remedy string)) {
 		needsOperator = needsOperator || n.ClockJump > timeofday.LongestDoubt.Seconds()
 	}
 	if doubting := nodesThat(s, func(n control.NodeStatus) bool { return n.ClockDoubted }); len(doubting) > 0 {
-		how := "disagree or have jumped" // A node of format 8 says no more.
+		how := "disagree or have jumped" // The previous release says no more.
 		if jump > 0 {
 			how = fmt.Sprintf("have jumped ahead by %v", jump)
 		} else if jump < 0 {

@@ -11,7 +11,7 @@ const (
 	// A refused caller retries for about that long, whereas a deadline that is set too late stays so.
 	// Beyond it, selling nothing costs more.
 	SettleTime = 30 * time.Second
-	// tellAtLeast is how long a doubt with no end is said to last. A node of format 8 heeds it for that long.
+	// tellAtLeast is how long a doubt with no end is said to last. The previous release heeds it for that long.
 	tellAtLeast = time.Minute
 	// graceLeases give the others time to speak up, so that a mere restart raises no alarm.
 	graceLeases = 5
