@@ -88,6 +88,20 @@ The driver in `pipeline` is modelled there and not run, and a paused call is not
 The lane passed at once. All 18 mutants are caught within 100 seeds. A nineteenth, a stop that never ends, proved to cost only time: each restart gets one call through.
 Another made the model spin inside one step, so every loop now counts toward the limit on steps.
 
+### What it costs (measured)
+
+Nothing that shows. `picket bench run` at 30,000 operations a second for 8 s, against five nodes and 20 chains, all on three cores of a busy machine.
+The builds took turns. They are `d88600f` and `a8d0318`, which differ in ten other commits too. Every ledger was right, with no error.
+
+| | Before | After |
+|---|---|---|
+| Operations for each CPU second of the nodes | 19,576; 20,819; 20,042 | 21,515; 20,027; 21,469 |
+| p99 of reads, ms | 3.9; 3.9; 5.1 | 4.6; 3.6; 4.1 |
+| p99 of writes, ms | 37; 36; 40 | 36; 32; 31 |
+| `BenchmarkReadOverTCP`, clean, 32 deep, ns | 1,249; 1,144; 1,181 | 1,007; 918; 1,097 |
+| The same, forwarded | 2,558; 2,111; 2,527 | 2,692; 2,359; 2,397 |
+
+The differences are within the noise. Each case of that benchmark allocates as often as before.
 
 ## What is left
 
@@ -101,6 +115,10 @@ No server can order what a library has put on several connections. [docs/pipelin
 
 Refusing each of glide's misrouted commands failed 5,263 of 8,865 batches, and two still left the wrong value.
 
+On the finished change, one run each: ioredis through two kills had 14 stale reads in 2,811, and glide through three restarts 271 in 9,630.
+redis-py 4.3, shared by 16 threads through two kills and a restart, had none in 40,831 pipelines (two runs).
+redis-py 8.2 could not be installed to try again. On the prototype it reordered 5 of 29,000 such pipelines, and before it 2 of 30,000.
+One was traced: the library had sent its commands to two nodes. The others are not explained.
 
 Four old scripts imitated redis-py, and took any error for a wrong answer or retried it themselves, so they say nothing of this fix.
 `TestNoLibrarySendsARefusedCommandAgain` tells the same four stories with the real library, and insists that the first command was refused.
