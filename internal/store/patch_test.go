@@ -12,6 +12,8 @@ import (
 )
 
 // A small table lies across a large one, and changes or deletes a few hundred of its keys.
+//
+//ci:long
 func TestABadTableIsPatchedIfThereIsNoRoomToCutItOut(t *testing.T) {
 	t.Parallel()
 	const keys = 3000
@@ -37,8 +39,12 @@ func TestABadTableIsPatchedIfThereIsNoRoomToCutItOut(t *testing.T) {
 			flipIn(files, filesWith(t, files, "node/data/state", "recent")[0], noise(keys+i, 32))
 		}
 		opts := testOptions(newToldFS(files, 1<<20))
-		s = open(t, opts)
-		if err := s.try(func() { s.engine.CheckTables(t.Context(), func(int) {}); s.engine.CutOutDamage() }); !strings.Contains(fmt.Sprint(err), "start this node again") {
+		stopping := open(t, opts)
+		err := stopping.try(func() {
+			stopping.engine.CheckTables(t.Context(), func(int) {})
+			stopping.engine.CutOutDamage()
+		})
+		if !strings.Contains(fmt.Sprint(err), "start this node again") {
 			t.Fatalf("the cut ended with %v", err)
 		}
 		opts.FS = newToldFS(files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), 1<<20)
