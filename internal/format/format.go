@@ -1,5 +1,5 @@
 // Package format numbers all that processes send each other and keep in their folders, with one
-// level for the whole cluster (rules U1 to U3 of docs/protocol.md).
+// level for the whole cluster (rules U1 to U4 of docs/protocol.md).
 //
 // To change a format in a way that an earlier release could misread, raise Known.Newest. Write the new form only while
 // view.Settings.Format has reached that level. Always read both forms, and tell them apart by their bytes: processes hear
