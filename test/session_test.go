@@ -62,7 +62,7 @@ func TestWhatIsNotDoneIsRefused(t *testing.T) {
 	t.Run("other types", func(t *testing.T) {
 		converse(t, addr, [][2]string{
 			{"LPUSH list a", "ERR unknown command 'LPUSH': Picket has no lists"},
-			{"ZADD ranks 1 a", "ERR unknown command 'ZADD': Picket has no sorted sets"},
+			{"GEOADD places 1 1 a", "ERR unknown command 'GEOADD': Picket has no geospatial commands"},
 			{"EVAL return 0", "ERR unknown command 'EVAL': Picket has no scripts"},
 			{"PUBLISH news a", "ERR unknown command 'PUBLISH': Picket has no pub/sub"},
 			{"MULTI", "OK"},

@@ -8,10 +8,8 @@ var absent = func() map[string]string {
 	for missing, names := range map[string]string{
 		"lists": "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush lpushx " +
 			"lrange lrem lset ltrim rpop rpoplpush rpush rpushx",
-		"sorted sets": "bzmpop bzpopmax bzpopmin zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard zinterstore " +
-			"zlexcount zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex zrangebyscore zrangestore zrank zrem " +
-			"zremrangebylex zremrangebyrank zremrangebyscore zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore " +
-			"zunion zunionstore geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore",
+		"blocking pops; use ZMPOP":   "bzmpop bzpopmax bzpopmin",
+		"geospatial commands":        "geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore",
 		"stored functions; use EVAL": "function fcall_ro",
 		"pub/sub":                    "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
 		"stream commands but XADD, XRANGE, XREVRANGE, XLEN and XTRIM": "xack xautoclaim xclaim xdel xgroup xinfo xpending " +

@@ -42,6 +42,11 @@ func (op operation) members(x *execution, keys [][]byte) iter.Seq[string] {
 		sets[i] = collection{x, key, typeSet}
 		sets[i].count() // Redis checks every key's type, even if the result must be empty.
 	}
+	return op.membersOf(x, sets)
+}
+
+// membersOf is members for collections of any types, which it may reorder.
+func (op operation) membersOf(x *execution, sets []collection) iter.Seq[string] {
 	sources, total := op.sources(sets), 0
 	for _, set := range sets[:sources] {
 		total += set.count()
@@ -144,7 +149,19 @@ func (op operation) store(x *execution, c call) result {
 }
 
 func sintercard(x *execution, c call) result {
-	limit := int64(0)
+	limit := x.parseCardLimit(c)
+	return countUpTo(limit, intersection.members(x, c.keys))
+}
+
+func badSetCount(_ string, word []byte) error {
+	if n, _ := parseInt(word); n < 1 {
+		return errNoKeys
+	}
+	return errTooFewKeys
+}
+
+// parseCardLimit returns the LIMIT that follows the keys, or 0 for none.
+func (x *execution) parseCardLimit(c call) (limit int64) {
 	for options := c.args[1+len(c.keys):]; len(options) > 0 && x.err == nil; options = options[min(2, len(options)):] {
 		if len(options) < 2 || !Is(options[0], "limit") {
 			x.fail(errSyntax)
@@ -152,8 +169,12 @@ func sintercard(x *execution, c call) result {
 			x.fail(errNegativeLimit)
 		}
 	}
+	return limit
+}
+
+func countUpTo(limit int64, members iter.Seq[string]) result {
 	count := int64(0)
-	for range intersection.members(x, c.keys) {
+	for range members {
 		if count++; count == limit {
 			break
 		}

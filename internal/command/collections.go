@@ -6,7 +6,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
-// collection is a hash or a set. A set is a hash whose values are empty.
+// collection is a hash, a set, or the members of a sortedSet. A set is a hash whose values are empty.
 //
 // Finding a member proves the key's type, so the header is read only on a miss,
 // and written only when the count changes.
@@ -109,12 +109,13 @@ func (c collection) resizeFrom(old header, by int) {
 }
 
 // parts says what a reply shows of each member.
-type parts struct{ names, values bool }
+type parts struct{ names, values, scores bool }
 
 var (
 	onlyNames      = parts{names: true}
 	onlyValues     = parts{values: true}
 	namesAndValues = parts{names: true, values: true}
+	namesAndScores = parts{names: true, scores: true}
 )
 
 func (p parts) append(out, field, value []byte) []byte {
@@ -124,11 +125,15 @@ func (p parts) append(out, field, value []byte) []byte {
 	if p.values {
 		out = AppendBulk(out, value)
 	}
+	if p.scores {
+		out = AppendBulk(out, appendScore(nil, scoreIn(value)))
+	}
 	return out
 }
 
 // listing is the state of an appendAll. A closure in its place would be allocated on every read.
 type listing struct {
+	of    keyType
 	parts parts
 	out   []byte
 	visit func(field, value []byte) bool // the execution's visitMember
@@ -137,13 +142,16 @@ type listing struct {
 func (c collection) appendAll(out []byte, show parts) []byte {
 	x := c.x
 	x.field = append(x.field[:0], byte(c.keyType))
-	x.listing.parts, x.listing.out = show, out
+	x.listing.of, x.listing.parts, x.listing.out = c.keyType, show, out
 	x.state.Fields(c.key, x.field, x.listing.visit)
 	out, x.listing.out = x.listing.out, nil
 	return out
 }
 
 func (x *execution) visitMember(field, value []byte) bool {
+	if keyType(field[0]) != x.listing.of { // The key is of another type.
+		return false
+	}
 	x.countRead(len(field) + len(value))
 	x.listing.out = x.spill(x.listing.parts.append(x.listing.out, field, value))
 	return x.err == nil

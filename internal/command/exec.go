@@ -171,7 +171,7 @@ func (x *execution) readAmongWrites(c call, p Protocol, out []byte) []byte {
 
 func isLimit(err error) bool {
 	switch err {
-	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, script.ErrTooManySteps:
+	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, errNeedsNine, script.ErrTooManySteps:
 		return true
 	}
 	return false

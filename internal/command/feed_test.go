@@ -214,7 +214,7 @@ func TestFeedAndExportRebuildTheData(t *testing.T) {
 func (d *db) contents() string {
 	text := d.shown()
 	for _, key := range someKeys {
-		text += fmt.Sprintln(d.do("TYPE", key), d.do("XRANGE", key, "-", "+"))
+		text += fmt.Sprintln(d.do("TYPE", key), d.do("XRANGE", key, "-", "+"), d.do("ZRANGE", key, "0", "-1", "WITHSCORES"))
 	}
 	return text
 }
@@ -223,6 +223,8 @@ func TestTheFeedKeepsAKeyAliveWhileItsMembersAreReplaced(t *testing.T) {
 	for _, story := range [][]string{
 		{"HSET {t}k trial 1", "TXN {t} id 4 HINCRBY {t}k rides 10 3 HDEL {t}k trial 4 HINCRBY {t}k rides 5"},
 		{"SADD {t}k old", "TXN {t} id 3 SADD {t}k passing 3 SREM {t}k old 3 SADD {t}k new 3 SREM {t}k passing"},
+		{"ZADD {t}k 1 old", "TXN {t} id 4 ZADD {t}k 2 new 3 ZREM {t}k old 4 ZADD {t}k 3 other 4 ZADD {t}k 4 new 3 ZREM {t}k other"},
+		{"ZADD {t}k 1 old", "TXN {t} id 4 ZADD {t}k 2 new 3 ZREM {t}k old 4 ZINCRBY {t}k 1 new"},
 		{"SADD {t}k old", "TXN {t} id 3 SREM {t}k old 4 HSET {t}k f v 3 EXPIRE {t}k 9 4 HSET {t}k g v 3 HDEL {t}k f"},
 	} {
 		source, mirror := newDB(t), newDB(t)

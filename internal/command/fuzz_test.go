@@ -91,7 +91,7 @@ const fuzzEpoch kv.Timestamp = 1_800_000_000_000
 var (
 	longestKey  = "{t}" + strings.Repeat("k", MaxKey-3)
 	longestHome = longestKey[:maxHomeKey]
-	fuzzKeys    = []string{"{t}", "{t}none", "{t}n", "{t}s", "{t}h", "{t}m", "{t}x", "{t}rented", "{t}large", "{t}many", longestKey, longestHome}
+	fuzzKeys    = []string{"{t}", "{t}none", "{t}n", "{t}s", "{t}h", "{t}m", "{t}x", "{t}rented", "{t}large", "{t}many", "{t}z", "{t}board", longestKey, longestHome}
 	fuzzFields  = []string{"", "a", "b", "0", "1", longestKey}
 	fuzzValues  = []string{"", "a", "0", "1", "1", "2", "-1", "1000", "1048575", "9223372036854775807", "-9223372036854775808", "1e4932"}
 	atTheLimits = []string{longestKey + "k", strings.Repeat("v", MaxValue), strings.Repeat("v", MaxValue+1), strings.Repeat("*k", MaxKey/2)}
@@ -104,6 +104,7 @@ var (
 		"hexpireat": {"key value FIELDS 1 field"}, "hpexpireat": {"key value FIELDS 1 field"}, "hpersist": {"key FIELDS 1 field"},
 		"httl": {"key FIELDS 1 field"}, "hpttl": {"key FIELDS 1 field"}, "hexpiretime": {"key FIELDS 1 field"}, "hpexpiretime": {"key FIELDS 1 field"},
 		"hscan": {"key value ?COUNT value ?MATCH value"}, "sscan": {"key 0 ?COUNT value ?MATCH value"}, "tagscan": {"key value ?MATCH value"},
+		"zscan": {"key 0 ?COUNT value ?MATCH value"}, "zadd": {"key value field"},
 		"object": {"ENCODING key"}, "setrange": {"key value value"}, "srandmember": {"key value"}, "spop": {"key value"},
 		"xadd": {"key * field value", "key MAXLEN value * field value"},
 	}
@@ -115,7 +116,7 @@ func furnished(t fatal) *kv.Memory {
 	d.now = fuzzEpoch
 	d.state.Apply(RaiseHorizon(fuzzEpoch.Time().AddDate(0, 0, -1)))
 	for _, tag := range []string{"{t}", "{u}"} {
-		for _, line := range []string{"SET n 100", "SET s text PX 5", "HSET h a 100 b 1", "SADD m a b", "XADD x 1 a b", "XADD x 2 a b", "SETRANGE large 1048575 x"} {
+		for _, line := range []string{"SET n 100", "SET s text PX 5", "HSET h a 100 b 1", "SADD m a b", "ZADD z 1 a 2 b", "XADD x 1 a b", "XADD x 2 a b", "SETRANGE large 1048575 x"} {
 			words := strings.Fields(line)
 			words[1] = tag + words[1]
 			d.do(words...)
@@ -124,6 +125,7 @@ func furnished(t fatal) *kv.Memory {
 	}
 	for i := range 300 {
 		d.do("SADD", "{t}many", strconv.Itoa(i))
+		d.do("ZADD", "{t}board", strconv.Itoa(i%3), strings.Repeat("m", i)+strconv.Itoa(i))
 		d.do("XADD", longestHome, "*", "a", "b")
 	}
 	return d.state
@@ -311,7 +313,7 @@ func (z *fuzzer) carry() {
 // run runs a request as a head may: over damage and with too little budget, whose effects are dropped, and then in earnest.
 func (z *fuzzer) run(r *Request, words []string) (reply []byte) {
 	what := fmt.Sprintf("%.30q", words[:min(len(words), 30)])
-	turn := kv.Turn{Position: view.Position{Seq: z.last + 1}, Time: z.now, Watches: &z.watches, Overdue: z.oneIn(2)}
+	turn := kv.Turn{Position: view.Position{Seq: z.last + 1}, Time: z.now, Watches: &z.watches, Overdue: z.oneIn(2), Format: z.format}
 	if z.oneIn(10) {
 		turn.Doubt.Span = z.now
 	}

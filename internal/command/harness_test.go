@@ -97,6 +97,9 @@ func (d *db) checkCounts() {
 		keys++
 		h, members := parseHeader(d.state.Get(key, nil)), 0
 		d.state.Fields(key, []byte{fieldDeadline + 1}, func(field, _ []byte) bool {
+			if isIndex(field) && h.keyType == typeSorted {
+				return true
+			}
 			if members++; keyType(field[0]) != h.keyType {
 				d.t.Fatalf("%s %q has the field %q", h.keyType, key, field)
 			}
@@ -104,6 +107,9 @@ func (d *db) checkCounts() {
 		})
 		if h.keyType != typeString && (members == 0 && h.keyType != typeStream || members != h.count()) {
 			d.t.Fatalf("%q counts %d members and has %d", key, h.count(), members)
+		}
+		if h.keyType == typeSorted {
+			d.checkRanking(key)
 		}
 		return true
 	})

@@ -18,6 +18,10 @@ import (
 //	                              'm' hash(3) member    (empty)
 //	                              (empty)               'l' count of entries, first's number(8), last ID(16)
 //	                              'l' number(8)         a stream's entry: its ID(16), names and values
+//	                              (empty)               'z' count of members, root's number, next page's, height
+//	                              'z' hash(3) member    its score(8), made sortable
+//	                              'p' page's number     a leaf's entries, or a branch's children's numbers and bounds: see ranking.go
+//	                              'q' page's number     the count of entries under each of that branch's children
 //	                              'a'                   the time(8) of its alarm: see deadlines.go
 //	                              'b' time(8) member    (empty): its members' deadlines, in order
 //	                              'd' [member]          the deadline(8) of the key, or of that member
@@ -62,6 +66,9 @@ const (
 	// These come before every type, so that a listing of members meets none of them.
 	fieldQueue    = 'b'
 	fieldDeadline = 'd'
+	// These come before typeSorted, likewise.
+	fieldPage   = 'p'
+	fieldCounts = 'q'
 )
 
 var (

@@ -44,19 +44,8 @@ func hrandfield(x *execution, c call, p Protocol, out []byte) []byte {
 	if len(c.args) == 1 {
 		return hash.pickOne().encode(out, p)
 	}
-	n, distinct := x.parsePicks(c.args[1])
-	withValues := len(c.args) > 2
-	if len(c.args) > 3 || withValues && !Is(c.args[2], "withvalues") {
-		x.fail(errSyntax)
-	} else if withValues && n > math.MaxInt64/2 {
-		x.fail(errOutOfRange)
-	}
-	names := hash.pick(n, distinct)
-	if withValues && p == RESP2 {
-		out = AppendArray(out, 2*len(names))
-	} else {
-		out = AppendArray(out, len(names))
-	}
+	names, withValues := hash.pickWith(c, "withvalues")
+	out = appendMembersHeader(out, p, len(names), withValues)
 	for _, name := range names {
 		if withValues && p == RESP3 {
 			out = AppendArray(out, 2)
@@ -68,6 +57,18 @@ func hrandfield(x *execution, c call, p Protocol, out []byte) []byte {
 		out = x.spill(out)
 	}
 	return out
+}
+
+// pickWith picks as many names as the call's count says, and reports whether the option follows that.
+func (c collection) pickWith(asked call, option string) (names [][]byte, with bool) {
+	n, distinct := c.x.parsePicks(asked.args[1])
+	with = len(asked.args) > 2
+	if len(asked.args) > 3 || with && !Is(asked.args[2], option) {
+		c.x.fail(errSyntax)
+	} else if with && n > math.MaxInt64/2 {
+		c.x.fail(errOutOfRange)
+	}
+	return c.pick(n, distinct), with
 }
 
 func (c collection) pickOne() result {

@@ -38,7 +38,7 @@ func drawCommand(t *rapid.T, s spec) []string {
 	}
 	words = drawDeadline(t, s.name, words)
 	switch s.name {
-	case "hscan", "sscan":
+	case "hscan", "sscan", "zscan":
 		words = append(words[:2], pick("0", "0", "0", "x"))
 		for range upTo(2) {
 			if option := pick("MATCH", "count", "type"); option == "MATCH" {

@@ -43,7 +43,7 @@ func (r *redis) do(t fatal, words ...string) reply {
 // complete follows a scan's cursor to its end, since Redis may end a page anywhere.
 func (r *redis) complete(t fatal, words ...string) reply {
 	whole := r.do(t, words...)
-	cursorAt := map[string]int{"scan": 1, "hscan": 2, "sscan": 2}[strings.ToLower(words[0])]
+	cursorAt := map[string]int{"scan": 1, "hscan": 2, "sscan": 2, "zscan": 2}[strings.ToLower(words[0])]
 	for cursorAt > 0 && !whole.failed() && whole.items[0].text != "0" {
 		page := r.do(t, slices.Replace(slices.Clone(words), cursorAt, cursorAt+1, whole.items[0].text)...)
 		whole.items[0] = page.items[0]
@@ -55,8 +55,8 @@ func (r *redis) complete(t fatal, words ...string) reply {
 // canonical sorts the replies whose order Redis leaves open.
 func canonical(command string, r reply) string {
 	r = roundTime(command, r)
-	width := map[string]int{"hgetall": 2, "hscan": 2, "hkeys": 1, "hvals": 1, "smembers": 1, "sscan": 1, "scan": 1, "sunion": 1, "sinter": 1, "sdiff": 1}[command]
-	if command == "spop" || command == "srandmember" || command == "hrandfield" {
+	width := map[string]int{"hgetall": 2, "hscan": 2, "zscan": 2, "hkeys": 1, "hvals": 1, "smembers": 1, "sscan": 1, "scan": 1, "sunion": 1, "sinter": 1, "sdiff": 1}[command]
+	if command == "spop" || command == "srandmember" || command == "hrandfield" || command == "zrandmember" {
 		return outline(r)
 	} else if width == 0 || r.failed() {
 		return r.String()
@@ -84,8 +84,8 @@ func popped(r reply) (names []string) {
 
 // outline leaves out which members a reply has picked. TestPicksAreFair looks at those.
 func outline(r reply) string {
-	if r.marker == '$' {
-		return "$"
+	if r.marker == '$' || r.marker == ',' {
+		return string(r.marker)
 	}
 	text := string(r.marker) + r.text
 	for _, item := range r.items {
@@ -94,12 +94,47 @@ func outline(r reply) string {
 	return text
 }
 
+// ordersNamesOtherwise reports whether the command takes a range of names from a sorted set that has several scores.
+func (d *db) ordersNamesOtherwise(words []string) bool {
+	command := strings.ToLower(words[0])
+	if !strings.Contains(command, "lex") && !slices.Contains(words, "BYLEX") {
+		return false
+	}
+	key := words[1]
+	if command == "zrangestore" {
+		key = words[2]
+	}
+	end := func(rank string) string {
+		text := d.do("ZRANGE", key, rank, rank, "WITHSCORES").String()
+		return text[strings.LastIndex(text, " ")+1:]
+	}
+	return end("0") != end("-1")
+}
+
+// withScoresRewritten drops the sign of a zero, which Picket does not keep. Before 7.2, Redis also wrote 17 digits of every score.
+func withScoresRewritten(r reply, before72 bool) reply {
+	if score, err := strconv.ParseFloat(r.text, 64); err == nil && (r.marker == '$' || r.marker == ',') && (r.text == "-0" || before72 && len(r.text) > 16) {
+		r.text = string(appendScore(nil, score))
+	}
+	for i := range r.items {
+		r.items[i] = withScoresRewritten(r.items[i], before72)
+	}
+	return r
+}
+
 // TestAgainstRedis runs on whatever redis-server is installed. docs/commands.md says what 7.0 cannot check.
 func TestAgainstRedis(t *testing.T) {
 	server := startRedis(t)
+	before72 := !server.knows(t, "waitaof")
 	compare := func(d *db, words ...string) {
 		command := strings.ToLower(words[0])
+		if command[0] == 'z' && (d.ordersNamesOtherwise(words) || before72 && strings.HasSuffix(command, "rank") && len(words) > 3 && command[1:4] != "rem") {
+			return // Redis leaves the first open, and 7.2 added WITHSCORE.
+		}
 		ours, theirs := d.do(words...), server.complete(d.t, words...)
+		if command[0] == 'z' {
+			theirs = withScoresRewritten(theirs, before72)
+		}
 		if ours.text == errLCSTooLarge.Error() { // INCRBYFLOAT can make a string of 5,000 digits.
 			return
 		}
@@ -131,7 +166,7 @@ func TestAgainstRedis(t *testing.T) {
 		d.checkCounts()
 		compare(d, append([]string{"EXISTS"}, someKeys...)...) // Redis counts a key that has expired until it is looked up.
 		compare(d, "DBSIZE")
-		compare(d, "SCAN", "0", "COUNT", "1000", "TYPE", rapid.SampledFrom([]string{"string", "HASH", "set", "stream"}).Draw(t, "type"))
+		compare(d, "SCAN", "0", "COUNT", "1000", "TYPE", rapid.SampledFrom([]string{"string", "HASH", "set", "stream", "zset"}).Draw(t, "type"))
 		compare(d, "NOPE", "a\nb", strings.Repeat("x", 200), "c")
 	}))
 
@@ -147,8 +182,10 @@ func TestAgainstRedis(t *testing.T) {
 		for _, info := range Table() {
 			if s := lookup([]byte(info.Name)); s == nil || s.wholeTag || isFieldExpiry(info.Name) && !server.knows(t, info.Name) {
 				continue // TXN, FCALL and the commands on a tag are ours.
-			} else if info.Name == "sintercard" || info.Name == "object" {
+			} else if strings.Contains(s.args, "n") || info.Name == "object" {
 				continue // Redis has clients ask COMMAND GETKEYS. We name the first key, which is enough to route by.
+			} else if before72 && (info.Name == "zrank" || info.Name == "zrevrank") {
+				continue
 			}
 			want := server.do(t, "COMMAND", "INFO", info.Name).items[0].items
 			got := fmt.Sprintf("[:%d +%s :%d :%d :%d]", info.Arity, info.Flags[0], info.FirstKey, info.LastKey, info.Step)

@@ -2,7 +2,7 @@ package command
 
 import "github.com/tallow-arcade/picket/internal/kv"
 
-// inReplayOrder shows an entry's Ops in an order in which no hash or set is ever empty, unless it really was.
+// inReplayOrder shows an entry's Ops in an order in which no hash, set or sorted set is ever empty, unless it really was.
 //
 // An entry leaves out the Ops that it overwrote, so the member that kept a key alive may be added only after
 // the others' removal. A reader would drop the key in between, and its deadline with it.
@@ -38,7 +38,7 @@ type removals struct {
 func (r *removals) take(op kv.Op, show func(kv.Op)) {
 	is := typeNone // what the Op shows the key to be
 	switch {
-	case len(op.Field) > 0 && op.Field[0] <= fieldDeadline:
+	case len(op.Field) > 0 && (op.Field[0] <= fieldDeadline || isIndex(op.Field)):
 		show(op)
 		return
 	case len(op.Field) > 0:

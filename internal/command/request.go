@@ -99,10 +99,8 @@ func (r *Request) parseCall(s *spec, args [][]byte) (call, error) {
 		switch role := s.role(i); {
 		case role == 'n':
 			n, _ := parseInt(arg)
-			if n < 1 {
-				return call{}, errNoKeys
-			} else if n >= int64(len(args)-i) {
-				return call{}, errTooFewKeys
+			if n < 1 || n >= int64(len(args)-i) {
+				return call{}, s.badKeyCount(s.name, arg)
 			}
 			lastKey = i + int(n)
 		case role == 'k' || i <= lastKey:

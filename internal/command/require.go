@@ -2,9 +2,13 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"math/big"
 	"strings"
 )
+
+var errRequireOfList = errors.New("ERR REQUIRE needs a read command that returns one value")
 
 // condition is the start of: REQUIRE op operand read-command
 type condition struct {
@@ -31,6 +35,9 @@ func parseCondition(op, operand []byte) (condition, error) {
 
 // holds compares the reply, on the left, with the operand.
 func (c condition) holds(x *execution, reply result) bool {
+	if reply.kind == resultArray || reply.kind == resultNullArray { // ZRANK's, WITHSCORE
+		x.fail(errRequireOfList)
+	}
 	operand, numeric := parseInt(c.operand)
 	if c.op == "eq" || c.op == "ne" {
 		equal := reply.kind != resultNull && bytes.Equal(reply.text, c.operand)
@@ -39,8 +46,11 @@ func (c condition) holds(x *execution, reply result) bool {
 		}
 		return equal == (c.op == "eq")
 	}
-	n := reply.number // 0 for nil
-	if reply.kind != resultInt && reply.kind != resultNull {
+	n := reply.number               // 0 for nil
+	if reply.kind == resultDouble { // big compares a float with an integer exactly.
+		score, _, _ := strtod(reply.text)
+		n, operand = int64(big.NewFloat(score).Cmp(new(big.Float).SetInt64(operand))), 0
+	} else if reply.kind != resultInt && reply.kind != resultNull {
 		n = x.integer(reply.text, errNotInteger)
 	}
 	switch c.op {

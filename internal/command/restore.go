@@ -299,6 +299,8 @@ func leastLengths(op kv.Op) (key, field, value int) {
 		return keyPrefixLen, 1 + memberPrefixLen, timeLen
 	case op.Field[0] <= fieldDeadline:
 		return keyPrefixLen, 1, timeLen
+	case isIndex(op.Field):
+		return keyPrefixLen, 2, 1
 	}
 	member := keyType(op.Field[0]).info()
 	return keyPrefixLen, member.leastField, member.leastValue

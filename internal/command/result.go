@@ -22,18 +22,21 @@ const (
 	resultError
 	resultArray
 	resultSet
-	// Only a script, or a read that is a step, gives a receipt these. Each but the first two has its RESP3 text.
+	// Only what needs format 9 gives a receipt these. Each but the first two has its RESP3 text.
 	resultMap
 	resultNullArray
 	resultDouble
 	resultBool
 	resultBigNumber
 	resultVerbatim
+
+	resultPairs // an array of names and scores in turn, which RESP3 nests; it needs format 9 too
 )
 
 var (
-	null = result{kind: resultNull}
-	okay = result{kind: resultOK}
+	null      = result{kind: resultNull}
+	okay      = result{kind: resultOK}
+	nullArray = result{kind: resultNullArray}
 )
 
 func integer[N int | int64](n N) result { return result{kind: resultInt, number: int64(n)} }
@@ -52,6 +55,14 @@ func bulkOrNull(text []byte, found bool) result {
 		return null
 	}
 	return bulk(text)
+}
+
+func arrayOf(items ...result) result {
+	array := result{kind: resultArray}
+	for _, item := range items {
+		array.add(item)
+	}
+	return array
 }
 
 // add appends an item to an array or a set.
@@ -76,6 +87,8 @@ func (r result) encode(out []byte, p Protocol) []byte {
 		return AppendNullArray(out, p)
 	case resultArray, resultSet, resultMap:
 		return r.encodeItems(out, p)
+	case resultPairs:
+		return r.encodePairs(out, p)
 	default:
 		return r.encodeScalar(out, p)
 	}
@@ -126,6 +139,20 @@ func (r result) encodeItems(out []byte, p Protocol) []byte {
 		out = item.encode(out, p)
 	}
 	return out
+}
+
+func (r result) encodePairs(out []byte, p Protocol) []byte {
+	if p == RESP2 {
+		return r.encodeItems(out, p)
+	}
+	pairs := arrayOf()
+	for rest := r.text; len(rest) > 0; {
+		var name, score result
+		name, rest = unpack(rest)
+		score, rest = unpack(rest)
+		pairs.add(arrayOf(name, score))
+	}
+	return pairs.encodeItems(out, p)
 }
 
 // pack appends the result as a receipt holds it.

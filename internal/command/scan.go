@@ -135,7 +135,7 @@ func appendScanHeader(out []byte, next uint64, items int) []byte {
 	return AppendArray(AppendBulk(AppendArray(out, 2), strconv.FormatUint(next, 10)), items)
 }
 
-// scan appends the reply to HSCAN or SSCAN.
+// scan appends the reply to HSCAN, SSCAN or ZSCAN.
 func (c collection) scan(out, cursor []byte, options [][]byte, show parts) []byte {
 	from, err := strconv.ParseUint(string(cursor), 10, 64)
 	if err != nil {
@@ -170,7 +170,7 @@ func (c collection) scan(out, cursor []byte, options [][]byte, show parts) []byt
 		pager.fill(len(field) + len(value))
 		return c.x.err == nil
 	})
-	if show == namesAndValues {
+	if show != onlyNames {
 		items *= 2
 	}
 	return slices.Insert(out, start, appendScanHeader(nil, pager.next, items)...)

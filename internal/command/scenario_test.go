@@ -98,7 +98,9 @@ func describe(b kv.Batch) string {
 			fmt.Fprintln(&out, describeDeadline(op))
 			continue
 		}
-		if len(op.Field) > 0 && op.Key[0] == kv.SpaceData {
+		if len(op.Field) > 0 && op.Key[0] == kv.SpaceData && isIndex(op.Field) {
+			fmt.Fprintf(&out, " %q", op.Field)
+		} else if len(op.Field) > 0 && op.Key[0] == kv.SpaceData {
 			fmt.Fprintf(&out, " [%s]", op.Field[memberPrefixLen:])
 		} else if len(op.Field) > 0 {
 			fmt.Fprintf(&out, " [%s]", op.Field)

@@ -19,6 +19,9 @@ var someWords = map[string][]string{
 	"newid":  {"0-*", "1-*", "2-*", "2-*", "3-*", "3-*", "5-*", "8-*", "9-*", "9-*", "0", "2-5", "7", "4-18446744073709551615", "+", "x-*"},
 	"bound":  {"-", "-", "+", "+", "(-", "(0-0", "1", "(1", "2", "(2-0", "2-1", "(3", "3-1", "8", "(18446744073709551615-18446744073709551615", "x"},
 	"number": {"0", "1", "2", "3", "-1", "x"},
+	"score":  {"0", "1", "1", "2", "2", "3", "-1", "1.5", "0.1", "1e-7", "1e300", "inf", "-inf", "+2", "0x10", ".5", "5.", "4", "7", "1e309", "1e-400", "nan", "", " 1", "1_0"},
+	"limit":  {"-inf", "-inf", "+inf", "inf", "(-inf", "(inf", "0", "-0", "1", "(1", "2", "(2", "(0", "1.5", "3", "1e309", "", "(", " 1", "1 ", "nan", "x"},
+	"lex":    {"-", "-", "+", "+", "[", "(", "[a", "(a", "[b", "(b", "[0", "(aa", "[c", "a", "", "+a"},
 	"float": {
 		"0.1", "0.2", "-0.3", "1", "5.0e3", "1E-5", "-1e-19", ".5", "5.", "+2", "1e17", "123456789.123456789", "0x1.8p3", "0x10", "-0",
 		"1e4932", "1e4933", "1e-4960", "1e99999999999999999999", "inf", "-Infinity", "nan", "1e", "1/2", "1_0", "0b1", " 1", "1 ", "",
@@ -48,6 +51,51 @@ var shapes = map[string][]string{
 	"xtrim":     {"key MAXLEN number ?LIMIT ?number", "key MAXLEN = number ?MINID id", "key MINID id", "key LIMIT|x number", "key MAXLEN ~ 100 ?LIMIT number"},
 	"xrange":    {"key - +", "key bound bound ?COUNT ?count"},
 	"xrevrange": {"key + - ?COUNT count", "key bound bound ?COUNT ?count"},
+
+	"zadd": {
+		"key 1|2|3 field 0|2|1.5 field 1|inf|-inf field", "key 0 field 0 field 0 field", "key score field ?score ?field",
+		"key NX|XX|GT|LT|CH|INCR score field ?score field", "key nx|xx|gt|lt CH|INCR|GT|XX score field", "key NX CH",
+	},
+	"zincrby":          {"key score field", "key inf|-inf|nx a"},
+	"zrank":            {"key field", "key field ?WITHSCORE|x ?x"},
+	"zrevrank":         {"key field", "key field ?withscore"},
+	"zcount":           {"key limit limit"},
+	"zlexcount":        {"key lex lex"},
+	"zrandmember":      {"key ?count ?WITHSCORES|x ?x", "key -9223372036854775807 WITHSCORES"},
+	"zrange":           slices.Concat(rangeShapes("key"), []string{"key 0 -1 WITHSCORES", "key limit limit BYSCORE WITHSCORES ?REV"}),
+	"zrangestore":      rangeShapes("key key"),
+	"zrevrange":        {"key index index ?WITHSCORES|REV|BYSCORE"},
+	"zrangebyscore":    {"key limit limit ?WITHSCORES ?LIMIT index ?count"},
+	"zrevrangebyscore": {"key limit limit ?LIMIT index count ?WITHSCORES|REV"},
+	"zrangebylex":      {"key lex lex ?LIMIT index count ?WITHSCORES"},
+	"zrevrangebylex":   {"key lex lex ?LIMIT index count"},
+	"zremrangebyrank":  {"key index index"},
+	"zremrangebyscore": {"key limit limit"},
+	"zremrangebylex":   {"key lex lex"},
+	"zpopmin":          {"key ?count ?x"},
+	"zpopmax":          {"key ?count"},
+	"zmpop":            {"1 key MIN|max|x ?COUNT ?count ?COUNT 1", "2 key key MIN|MAX ?COUNT count", "0|x|2|3 key key"},
+	"zintercard":       {"1 key ?LIMIT ?number", "2 key key ?LIMIT|WITHSCORES number", "0|x|3 key key"},
+	"zunion":           algebraShapes(""),
+	"zinter":           algebraShapes(""),
+	"zdiff":            algebraShapes(""),
+	"zunionstore":      algebraShapes("key"),
+	"zinterstore":      algebraShapes("key"),
+	"zdiffstore":       algebraShapes("key"),
+}
+
+func rangeShapes(keys string) []string {
+	return []string{
+		keys + " index index ?REV|WITHSCORES ?WITHSCORES|REV|LIMIT ?0 -1|1", keys + " limit limit BYSCORE ?REV ?LIMIT index count ?WITHSCORES|BYLEX",
+		keys + " limit limit BYSCORE LIMIT index count", keys + " lex lex BYLEX ?REV ?LIMIT index count ?WITHSCORES",
+	}
+}
+
+func algebraShapes(destination string) []string {
+	return []string{
+		destination + " 2 key key ?WITHSCORES", destination + " 3 key key key ?WITHSCORES", destination + " 0|x|1|3 key key",
+		destination + " 2 key key WEIGHTS score 0|1|-2|inf ?AGGREGATE SUM|min|MAX|x ?WITHSCORES", destination + " 2 key key AGGREGATE ?MIN|MAX WITHSCORES",
+	}
 }
 
 func drawShape(t *rapid.T, shapes []string) (args []string) {
@@ -69,6 +117,7 @@ func drawShape(t *rapid.T, shapes []string) (args []string) {
 func drawSpecs(t *rapid.T, specs []spec) *rapid.Generator[spec] {
 	family := rapid.SampledFrom([]string{
 		".", "expire|ttl|persist|^set|^getset|^h?incr|^rename|^copy|store", "^[^hsx]|^s(et|tr|ub)", "float|^h?get$", "^h|^rename|^copy", "^s[^etu]|^sun|^rename|^copy", "^x|^rename|^copy",
+		"^z", "^zadd|^z.*(range|count)", "^zadd|^sadd|^z(union|inter|diff)", "^zadd|^zrem$|^zincr|^rename|^copy|^p?expire$|^type",
 	}).Draw(t, "family")
 	pattern := regexp.MustCompile(family)
 	// MOVE is refused only by a Redis in cluster mode.

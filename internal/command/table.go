@@ -1,6 +1,11 @@
 package command
 
-import "strings"
+import (
+	"slices"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/format"
+)
 
 // spec describes a command that runs on one slot.
 type spec struct {
@@ -14,13 +19,20 @@ type spec struct {
 	wholeTag   bool // it takes every key that has the hash tag of the one that it names
 	script     bool // its first argument is Lua, and the second counts the keys that follow: see eval.go
 	byField    bool // it sees nothing of a hash but the fields that it names
+	// since is the format level from which every release knows it, or 0.
+	since format.Level
+	// badKeyCount words the error for an argument n that is not from 1 to the number of words after it.
+	badKeyCount func(name string, word []byte) error
 
 	// A command has one of these.
 	single func(x *execution, c call) result
 	list   func(x *execution, c call, p Protocol, out []byte) []byte
 }
 
-var specs = []spec{
+var specs = slices.Concat(firstSpecs, sortedSpecs)
+
+// firstSpecs are the commands that a release of format 8 has too.
+var firstSpecs = []spec{
 	{name: "get", args: "k", single: get},
 	{name: "mget", args: "k", more: "k", list: mget},
 	{name: "strlen", args: "k", single: strlen},
@@ -74,7 +86,7 @@ var specs = []spec{
 	{name: "sunionstore", args: "kk", more: "k", write: true, single: union.store},
 	{name: "sinterstore", args: "kk", more: "k", write: true, single: intersection.store},
 	{name: "sdiffstore", args: "kk", more: "k", write: true, single: difference.store},
-	{name: "sintercard", args: "nk", more: "v", single: sintercard},
+	{name: "sintercard", args: "nk", more: "v", badKeyCount: badSetCount, single: sintercard},
 
 	{name: "expire", args: "kv", more: "v", write: true, growth: removes, single: inSeconds.expire},
 	{name: "pexpire", args: "kv", more: "v", write: true, growth: removes, single: inMilliseconds.expire},
@@ -172,6 +184,9 @@ func Table() []Info {
 	for _, s := range specs {
 		info := Info{Name: s.name, Arity: 1 + len(s.args), Flags: []string{"readonly"}, Step: 1}
 		info.FirstKey, info.LastKey = 1+strings.Index(s.args, "k"), 1+strings.LastIndex(s.args, "k")
+		if strings.Contains(s.args, "n") { // The first key is enough to route by.
+			info.LastKey = info.FirstKey
+		}
 		if s.write {
 			info.Flags = []string{"write"}
 		}

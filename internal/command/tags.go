@@ -110,8 +110,9 @@ func (x *execution) export(keys [][]byte, out []byte, afterEach func(out []byte)
 				return x.err == nil && use(kv.Op{Kind: kv.Put, Key: key, Field: field, Value: value})
 			})
 		}
-		changes.addHeader(key[keyPrefixLen:], parseHeader(x.state.Get(key, nil)))
-		each(fieldDeadline+1, func(member kv.Op) bool { changes.add(member); return true })
+		h := parseHeader(x.state.Get(key, nil))
+		changes.addHeader(key[keyPrefixLen:], h)
+		each(max(byte(h.keyType), fieldDeadline+1), func(member kv.Op) bool { changes.add(member); return true })
 		each(fieldDeadline, func(op kv.Op) bool {
 			if op.Field[0] == fieldDeadline {
 				changes.addDeadline(op)

@@ -55,7 +55,9 @@ func (x *execution) take(t *transfer) result {
 		return failure(errSlotHasID)
 	}
 	stored, known := u.receipt, u.receipt != nil
-	if !known {
+	if !known && x.turn.Format < t.needsFormat() {
+		return failure(errNeedsNine)
+	} else if !known {
 		outcome := x.runHalf(func() error { return waitIfHeld(x.takeAtHome(t)) }, outcomePending)
 		if outcome.is(failure(ErrInEscrow)) { // That passes, so it must not spend the ID.
 			return outcome

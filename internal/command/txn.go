@@ -129,8 +129,8 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 	if !seen {
 		x.protocol = p
 		u.receipt = x.runSteps(t, t.keepingSize(u)+t.listingSize())
-		// A transfer passes, so it must not spend the ID. And with too many tags, not even a refusal can be listed.
-		if x.err == ErrTransferPending || u.receipt == nil {
+		// A transfer passes, and so does an old format, so they must not spend the ID. And with too many tags, not even a refusal can be listed.
+		if x.err == ErrTransferPending || x.err == errNeedsNine || u.receipt == nil {
 			return AppendError(out, x.err.Error())
 		}
 		x.keep(t.receiptKey, u)

@@ -9,6 +9,7 @@ const (
 	typeHash   keyType = 'h'
 	typeSet    keyType = 'm'
 	typeStream keyType = 'l'
+	typeSorted keyType = 'z'
 )
 
 // typeInfo is what the code that handles every key needs to know of one type: TYPE, OBJECT, the feed, exports and restores.
@@ -36,6 +37,10 @@ var types = [256]*typeInfo{
 		put: "SADD", remove: "SREM", putArgs: func(name, _ []byte) [][]byte { return [][]byte{name} },
 	},
 	typeStream: {name: "stream", encoding: "stream", leastBody: 1 + 8 + streamIDLen, leastField: 1 + 8, leastValue: streamIDLen},
+	typeSorted: {
+		name: "zset", encoding: "skiplist", leastField: memberPrefixLen, leastValue: scoreLen,
+		put: "ZADD", remove: "ZREM", putArgs: func(name, value []byte) [][]byte { return [][]byte{appendScore(nil, scoreIn(value)), name} },
+	},
 }
 
 var noType = typeInfo{name: "none", leastField: memberPrefixLen}
@@ -46,6 +51,9 @@ func (t keyType) info() *typeInfo {
 	}
 	return types[t]
 }
+
+// isIndex reports whether a field of a user's key only helps to find its members. No client is shown such a field.
+func isIndex(field []byte) bool { return field[0] == fieldPage || field[0] == fieldCounts }
 
 // String returns the name that TYPE gives.
 func (t keyType) String() string { return t.info().name }
