@@ -113,7 +113,7 @@ func (d *db) ordersNamesOtherwise(words []string) bool {
 
 // withScoresRewritten drops the sign of a zero, which Picket does not keep. Before 7.2, Redis also wrote 17 digits of every score.
 func withScoresRewritten(r reply, before72 bool) reply {
-	if score, err := strconv.ParseFloat(r.text, 64); err == nil && (r.marker == '$' || r.marker == ',') && (r.text == "-0" || before72 && len(r.text) > 16) {
+	if score, err := strconv.ParseFloat(r.text, 64); err == nil && (r.marker == '$' || r.marker == ',') && (r.text == "-0" || before72) {
 		r.text = string(appendScore(nil, score))
 	}
 	for i := range r.items {
