@@ -103,7 +103,8 @@ type use struct {
 	field []byte
 }
 
-// lookUp returns the claim's own use of its ID, or else any by one of its owners.
+// lookUp returns the claim's own use of its ID, or else one by any of its owners. That is a refusal only if all of theirs are,
+// since any of them may have been the first attempt at the same order.
 func (x *execution) lookUp(c *claim) use {
 	first := x.useAt(c.receiptKey, nil)
 	if first.receipt == nil || first.isOf(c) {
@@ -114,15 +115,34 @@ func (x *execution) lookUp(c *claim) use {
 			return later
 		}
 	}
+	var refusal use
+	refused := map[mark]bool{} // by owner, so that no receipt is read twice
+	decides := func(u use) bool {
+		if u.receipt == nil {
+			return false
+		} else if u.isOf(c) || !u.receipt.isRefusal() {
+			return true
+		}
+		for owner := range u.receipt.owners() {
+			refused[owner.owner()] = true
+		}
+		refusal = u
+		return false
+	}
 	for _, owners := range [...][]mark{c.owners[:c.fixed], c.owners[c.fixed:]} {
-		if first.receipt.listsAny(owners) {
+		if first.receipt.listsAny(owners) && decides(first) {
 			return first
 		}
 		for _, owner := range owners {
-			if later := x.useAt(c.receiptKey, owner.field()); later.receipt != nil {
+			if refused[owner.owner()] {
+				continue
+			} else if later := x.useAt(c.receiptKey, owner.field()); decides(later) {
 				return later
 			}
 		}
+	}
+	if refusal.receipt != nil {
+		return refusal
 	}
 	if len(first.receipt.marks()) == 0 {
 		return first
@@ -172,6 +192,11 @@ func (c *claim) keepingSize(u use) int {
 		return 0
 	}
 	return len(c.owners) * (overhead + len(c.receiptKey) + markSize + pointerSize)
+}
+
+// isRefusal is false for one that has been emptied, which may be the claim's own.
+func (r receipt) isRefusal() bool {
+	return !r.isEmptied() && !r.applied() && !r.first().is(failure(errOutcomeLost))
 }
 
 // reused returns the error for a request whose ID has been used with other steps.

@@ -60,6 +60,25 @@ func TestTagsOfOneSlotEachHaveTheirOwnIDs(t *testing.T) {
 	})
 }
 
+// Each tag's use comes first in turn, in time and in the order of the marks.
+func TestAnIDIsNotCalledRefusedIfAnyOfItsOwnersHasPaid(t *testing.T) {
+	const refusal = "-REFUSED step 1: REQUIRE GE on GET does not hold"
+	for _, tags := range [][2]string{{"{a}", "{b}"}, {"{b}", "{a}"}} {
+		paid, poor := tags[0], tags[1]
+		pays := []string{"TXN " + paid + " ID 2 INCR " + paid + "w", "*[:1]"}
+		fails := []string{"TXN " + poor + " ID 5 REQUIRE GE 1 GET " + poor + "w", refusal}
+		for _, before := range [][]string{slices.Concat(pays, fails), slices.Concat(fails, pays), slices.Concat([]string{"TXN {c} ID 2 INCR {c}w", "*[:1]"}, fails, pays)} {
+			forBothKindsOfID(t, func(_ *db, want func(...string)) {
+				want(before...)
+				want("TXN "+paid+" ID 2 INCR {a}w 2 INCR {b}w", said(errReusedApplied),
+					"TXN "+paid+" ID 2 INCR "+poor+"w", said(errReusedApplied),
+					"TXN "+poor+" ID 2 INCR "+poor+"w", said(errReusedRefused),
+					"TXN "+paid+" ID 5 REQUIRE GE 1 GET "+poor+"w", refusal)
+			})
+		}
+	}
+}
+
 func TestAnErasedIDIsSpentForItsTagAlone(t *testing.T) {
 	forBothKindsOfID(t, func(d *db, want func(...string)) {
 		want("TXN {a} ID 3 INCRBY {a}w 1", "*[:1]", "TAGERASE {a}", "*[:1 :0]")
