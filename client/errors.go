@@ -31,7 +31,8 @@ var (
 	// nothing, but that first one may have: see [ErrFirstApplied]. [Client.TxnOutcome] gives its replies.
 	ErrIDReused = errors.New("picket: request ID reused")
 	// ErrFirstApplied and ErrFirstRefused come with [ErrIDReused] and [ErrIDErased], and say what became of the ID's first use.
-	// After ErrFirstApplied the order is paid, and a new ID would charge for it again. A cluster of an earlier release may give neither.
+	// After ErrFirstApplied the order is paid, and a new ID would charge for it again. Neither comes if that use
+	// may have been another hash tag's, as only one from before `picket upgrade` can.
 	ErrFirstApplied = errors.New("applied")
 	ErrFirstRefused = errors.New("refused")
 	// ErrIDExpired says that the request ID is too old for the cluster to tell
@@ -127,6 +128,10 @@ func judge(err error) failure {
 		refusal.Step-- // The server counts from 1.
 		return failure{err: refusal, outcome: true}
 	case "IDREUSED":
+		if strings.Contains(text, "another hash tag") { // Its first word may then be of another player's order.
+			// A refusal for that reason ends with `picket upgrade`, so an attempt that is still on its way may be applied.
+			return failure{err: explained(ErrIDReused), outcome: !strings.Contains(text, "picket upgrade")}
+		}
 		return failure{err: withFirstUse(ErrIDReused, text), outcome: true}
 	case "IDERASED":
 		return failure{err: withFirstUse(ErrIDErased, text), outcome: strings.HasPrefix(text, "refused")} // If applied, then maybe by this call.

@@ -58,7 +58,7 @@ def commit(store: Store, key: str, request_id: str, steps: list[tuple], patience
             prefix = str(error).split()[0]
             if prefix == "REFUSED":
                 raise Refused(error) from error
-            if prefix == "IDREUSED":
+            if prefix == "IDREUSED" and "another hash tag" not in str(error):  # Otherwise OUTCOME may tell of another player.
                 # An earlier attempt had other steps, such as another price. It may have paid, so a new ID could charge twice.
                 request = ["OUTCOME", key, request_id]
                 continue

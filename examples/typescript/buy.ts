@@ -39,7 +39,8 @@ async function commit(store: Cluster, key: string, id: string, steps: Step[], pa
       // Any other kind of error is the library's own, such as a broken connection.
       if (name === "ReplyError" && !/^(UNAVAILABLE|TRYAGAIN|INDOUBT|MOVED|CLUSTERDOWN|NOSPACE|ERR max number of clients) /.test(message)) {
         if (message.startsWith("REFUSED")) throw new Refused(message);
-        if (message.startsWith("IDREUSED")) {
+        // If it speaks of another hash tag, OUTCOME may tell of another player.
+        if (message.startsWith("IDREUSED") && !message.includes("another hash tag")) {
           // An earlier attempt had other steps, such as another price. It may have paid, so a new ID could charge twice.
           [command, words] = ["OUTCOME", []];
           continue;
