@@ -144,7 +144,7 @@ func checkTransfers(e *evidence, ops []op) error {
 	ops = slices.DeleteFunc(slices.Clone(ops), func(o op) bool { return o.args[0] != "TRANSFER" && o.args[0] != "OUTCOME" })
 	for _, o := range ops {
 		id := o.args[2]
-		if first, known := ended[id]; (o.reply == "+DONE" || o.is("REFUSED")) && (!known || o.done < first.done) {
+		if first, known := ended[id]; (o.reply == "+DONE" || o.is("REFUSED") || o.is("HELD")) && (!known || o.done < first.done) {
 			ended[id] = o
 		}
 		if o.args[0] != "TRANSFER" || o.turnedAway() || mayHaveBegun[id] {
