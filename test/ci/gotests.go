@@ -30,8 +30,8 @@ const fullSizeTest = "TestTheMomentAtFullSize"
 // racing spares each process a second's sleep as it exits.
 var racing = []string{"GORACE=atexit_sleep_ms=0"}
 
-// testCores is what a job of tests gets, unless it asks for more. A node keeps four threads however light its load.
-const testCores = 4
+// testCores is what a job of tests gets, unless it asks for more. With fewer, the event loop would never keep its core, as it does in production.
+const testCores = 3
 
 // goTest is a test, and what the lines //ci:long, //ci:cores N and //ci:alone in its comment ask for.
 type goTest struct {

@@ -124,7 +124,7 @@ func (p *plan) addDeeperTests() {
 
 	// The audit checks the promises once more, from the outside and by a checker of its own. Its parts share nothing.
 	for _, part := range [][2]string{{"store", "-duration 2m -rounds 0"}, {"economy", "-duration 0 -rounds 1"}} {
-		p.add(job{name: "audit/" + part[0], stage: drilling, cores: 6, needs: []*job{p.plain}, argv: words("go run ./test/audit -seed 1", part[1])})
+		p.add(job{name: "audit/" + part[0], cores: 6, needs: []*job{p.plain}, argv: words("go run ./test/audit -seed 1", part[1])})
 	}
 }
 
@@ -137,7 +137,7 @@ func (p *plan) addSimulator() {
 		mutants.leftOut = tooFewCores
 	}
 	for first := 0; first < simSeeds; first += seedsPerJob {
-		j := p.add(job{name: fmt.Sprintf("sim/seeds/%05d", first), stage: anytime, cores: 1, needs: []*job{p.shipped},
+		j := p.add(job{name: fmt.Sprintf("sim/seeds/%05d", first), stage: anytime, cores: 1, usual: 80 * time.Second, needs: []*job{p.shipped},
 			argv: words("bin/picket-lab sim --seed", first, "--seeds", seedsPerJob)})
 		if !p.roomy() && first >= seedsPerCore*len(p.cores) {
 			j.leftOut = tooFewCores
@@ -204,8 +204,8 @@ func (p *plan) addDrills() error {
 	return nil
 }
 
-// A drill under the full load keeps three cores busy, and moment with 400 chains five.
-const drillCores, momentCores = 6, 12
+// A drill under the full load keeps three cores busy, and moment with 400 chains six.
+const drillCores, momentCores = 5, 12
 
 func (p *plan) addDrill(name, args string) *job {
 	argv := words("bin/picket-lab drill", args, "--seed", cmp.Or(os.Getenv("SEED"), "1"), "--report", filepath.Join(logDir, "drill", name+".html"))

@@ -64,8 +64,13 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 	defer reminder.Stop()
 	started, times := map[*job]time.Time{}, map[string]time.Duration{}
 	var failed []string
+	now := checking
 	for !q.empty() {
 		for j, cores := q.start(); j != nil; j, cores = q.start() {
+			if j.stage > now && j.stage != anytime {
+				now = j.stage
+				r.watch.flushDisk()
+			}
 			started[j] = time.Now()
 			go func() { ended <- r.run(ctx, j, cores) }()
 		}

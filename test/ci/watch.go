@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // waits says how the machine treated a job, so that a failure shows whether it stood still.
@@ -110,6 +111,9 @@ func (w *watcher) probeDisk() {
 	took, free := time.Since(began), w.free()
 	w.each(func(t *tally) { t.sync, t.free = max(t.sync, took), min(t.free, free) })
 }
+
+// flushDisk writes out what builds and tests have left in memory. The kernel would otherwise do that amid a drill, and delay its syncs.
+func (w *watcher) flushDisk() { unix.Syncfs(int(w.probe.Fd())) }
 
 func (w *watcher) free() uint64 {
 	var disk syscall.Statfs_t

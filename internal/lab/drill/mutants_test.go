@@ -13,7 +13,7 @@ import (
 // TestDrillsCatchBrokenLeases builds real processes with one rule broken, and sees that the
 // claim which rests on it fails. The simulator does the same for every clause.
 //
-//ci:cores 16
+//ci:cores 12
 func TestDrillsCatchBrokenLeases(t *testing.T) {
 	for _, m := range []struct{ rule, file, from, to, drill, claim string }{
 		{"V3", "node/gossip.go", "logic.Hear(now(), v)", "_ = logic", "moment --chains=128", "a node passes on the views"},
