@@ -8,7 +8,7 @@ import (
 // Eval adds a Lua script, which gets the keys as KEYS and the args as ARGV. Its reply is what it returns.
 // An error from it refuses the whole Txn. Like any step it runs at most once, so a repeat gets the same random draws.
 func (t *Txn) Eval(source string, keys []string, args ...string) *Txn {
-	routing := t.id // A first step that has no key still has to go to the same chain each time.
+	var routing string
 	if len(keys) > 0 {
 		routing = keys[0]
 	}

@@ -17,7 +17,7 @@ import (
 // committed from many goroutines.
 type Txn struct {
 	id    string
-	key   string   // the first step's, which routes the Txn
+	key   string   // the first that a step names, which routes the Txn
 	words []string // the steps as TXN takes them
 }
 
@@ -74,7 +74,7 @@ func (t *Txn) Do(command, key string, args ...string) *Txn {
 }
 
 func (t *Txn) step(key string, words []string) *Txn {
-	if len(t.words) == 0 {
+	if t.key == "" {
 		t.key = key
 	}
 	t.words = append(append(t.words, strconv.Itoa(len(words))), words...)

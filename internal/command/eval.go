@@ -185,7 +185,7 @@ func parseReply(encoded []byte) (r result, rest []byte) {
 		if r.kind == resultMap {
 			n *= 2
 		}
-		for range n {
+		for ; n > 0 && len(rest) > 0; n-- { // A damaged reading may have found fewer members than it has announced (D1).
 			var item result
 			item, rest = parseReply(rest)
 			r.add(item)

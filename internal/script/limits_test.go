@@ -248,3 +248,22 @@ func FuzzNoTextBreaksTheInterpreter(f *testing.F) {
 		}
 	})
 }
+
+func TestAReplyThatIsCutShortEndsTheScript(t *testing.T) {
+	if got := evaluate(&stub{reply: "*3\r\n:1\r\n"}, "return pcall(redis.call, 'smembers', 'k')"); got != "-"+errCutShort.Error()+"\r\n" {
+		t.Errorf("%q", got)
+	}
+}
+
+type panicking struct{ stub }
+
+func (*panicking) Call([][]byte, bool) ([]byte, int, error) { panic("broken") }
+
+func TestAHostsPanicIsNotSwallowed(t *testing.T) {
+	defer func() {
+		if thrown := fmt.Sprint(recover()); !strings.HasPrefix(thrown, "broken") {
+			t.Error(thrown)
+		}
+	}()
+	evaluate(&panicking{}, "pcall(redis.call, 'get', 'k')")
+}

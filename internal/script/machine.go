@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"strings"
 	"sync"
 
@@ -54,6 +55,8 @@ type current struct {
 	callee    string // the library function that was called last
 	where     string // of the last error
 	broken    bool   // the interpreter has panicked
+	inHost    bool
+	hostPanic string // is raised again, since the host may be in any state
 	resp3     bool
 	upvalues  int
 	joined    buffer // see join
@@ -170,6 +173,9 @@ func (m *machine) run(in Invocation, out []byte) (_ []byte, err error) {
 	m.state.Push(m.guard)
 	m.state.Push(m.entry)
 	failure := m.state.PCall(1, 0, nil)
+	if m.hostPanic != "" {
+		panic(m.hostPanic)
+	}
 	if m.report(); m.halted != nil {
 		return out, m.halted
 	} else if m.returned != nil {
@@ -236,6 +242,9 @@ func (m *machine) guarded() int {
 		if !is {
 			failure, m.broken = &lua.ApiError{Object: lua.LNil}, true
 			m.halted = fmt.Errorf("ERR the script's interpreter failed: %v", thrown)
+			if m.inHost {
+				m.hostPanic = fmt.Sprintf("%v\n%s", thrown, debug.Stack())
+			}
 		} else if m.halted == nil {
 			m.where = m.position(0)
 			m.steps += stepsToUnwind * m.depth()

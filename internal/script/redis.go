@@ -2,6 +2,7 @@ package script
 
 import (
 	"bytes"
+	"errors"
 	"strconv"
 	"strings"
 
@@ -75,7 +76,9 @@ func (m *machine) send() (reply value, failed bool) {
 		m.arena = append(m.arena, word...)
 		m.words = append(m.words, m.arena[start:len(m.arena):len(m.arena)])
 	}
+	m.inHost = true
 	encoded, steps, err := m.host.Call(m.words, m.resp3)
+	m.inHost = false
 	if err != nil {
 		m.halt(err)
 	}
@@ -84,9 +87,14 @@ func (m *machine) send() (reply value, failed bool) {
 	return reply, encoded[0] == '-'
 }
 
+// errCutShort is for an array that lacks items. A host that has missed some of its data gives one, and then throws the run away.
+var errCutShort = errors.New("ERR a command's reply to the script was cut short")
+
 // decode converts the first of a host's replies.
 func (m *machine) decode(encoded []byte) (v value, rest []byte) {
-	m.step(2)
+	if m.step(2); len(encoded) == 0 {
+		m.halt(errCutShort)
+	}
 	end := bytes.IndexByte(encoded, '\r')
 	kind, line, rest := encoded[0], encoded[1:end], encoded[end+2:]
 	switch kind {
