@@ -213,3 +213,21 @@ func TestAFullDiskTakesAScriptThatOnlyDeletes(t *testing.T) {
 		}
 	}
 }
+
+// The head throws a run away if it spends the budget, or its reply outgrows its room. A rare prize with a long reply must not be drawn again.
+func TestDrawsAreFairAndTheSameInEachRunOfARequest(t *testing.T) {
+	const requests, sides = 6000, 6
+	d, counts := newDB(t), map[string]int{}
+	for range requests {
+		first := d.append(nil, toArgs(evalOf("return math.random(6)")...))
+		if _, again := d.request.Execute(d.state, kv.Turn{}, RESP2, nil); string(again) != string(first) {
+			t.Fatalf("%q, and then %q", first, again)
+		}
+		counts[string(first)]++
+	}
+	for side := range sides {
+		if n := counts[fmt.Sprintf(":%d\r\n", side+1)]; n < 800 || n > 1200 { // about 7 standard deviations
+			t.Errorf("%d came up %d times", side+1, n)
+		}
+	}
+}

@@ -1,6 +1,6 @@
 // Package command says what a client's request means: state goes in, and
 // effects and a reply come out. It does no I/O, and reads no clock. Only the
-// random picks, such as SPOP, are not a function of their input: replicas get the effects.
+// random picks, such as SPOP and a script's, are not a function of their input: replicas get the effects.
 //
 // Commands behave as in Redis 7.2. docs/commands.md describes them for users,
 // and layout.go shows how their data lies in kv.
@@ -41,6 +41,7 @@ type call struct {
 	*spec
 	args [][]byte
 	keys [][]byte // the kv key of each argument that is a key
+	seed uint64   // of a script's random draws
 }
 
 // key returns the kv key of a command that has only one.

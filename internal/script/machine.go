@@ -169,6 +169,7 @@ func (m *machine) run(in Invocation, out []byte) (_ []byte, err error) {
 		}
 	}
 	m.in, m.out = in, out
+	m.random.unseeded.Seed(in.Seed, ^in.Seed)
 	m.steps += stepsToStart
 	m.state.Push(m.guard)
 	m.state.Push(m.entry)

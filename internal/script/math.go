@@ -78,15 +78,16 @@ func (m *machine) remainder() int {
 	return m.pushNumber(math.Mod(a, b))
 }
 
-// generator is unpredictable until a script seeds it. It is then POSIX's lrand48, and gives the numbers that Redis would.
+// generator goes by the Invocation's seed until a script gives its own. It is then POSIX's lrand48, and gives the numbers that Redis would.
 type generator struct {
-	seeded bool
-	state  uint64
+	unseeded rand.PCG
+	seeded   bool
+	state    uint64
 }
 
 func (g *generator) fraction() float64 {
 	if !g.seeded {
-		return rand.Float64()
+		return rand.New(&g.unseeded).Float64()
 	}
 	g.state = (g.state*0x5deece66d + 0xb) & (1<<48 - 1)
 	return float64(g.state>>17%math.MaxInt32) / math.MaxInt32

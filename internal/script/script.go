@@ -45,6 +45,9 @@ type Host interface {
 type Invocation struct {
 	Source     []byte
 	Keys, Args [][]byte
+	// Seed decides what math.random gives. It must stay the same if a run is thrown away and made again.
+	// Otherwise the draws that lead to more work or a longer reply would be made twice, and so come up less often.
+	Seed uint64
 }
 
 // Run appends the script's reply in RESP3, and adds its steps to those that its request has used.
