@@ -153,14 +153,14 @@ func TestImport(t *testing.T) {
 		keys := append(stock(t, source, "cluster", 300), "largest", "saves")
 		largest := strings.Repeat("x", 1<<20)
 		must(t, errors.Join(source.Set(ctx, "largest", largest, 0).Err(), source.HSet(ctx, "saves", "a", largest, "b", largest).Err(),
-			source.RPush(ctx, "queue", 1).Err(), source.ZAdd(ctx, "ranks", redis.Z{Member: 1}).Err(),
+			source.RPush(ctx, "queue", 1).Err(), source.XAdd(ctx, &redis.XAddArgs{Stream: "log", Values: []any{"a", 1}}).Err(),
 			source.Set(ctx, "too-large", largest+"x", 0).Err(), source.Set(ctx, strings.Repeat("k", 1025), 1, 0).Err(),
 			source.HSet(ctx, "bad-save", "a", largest, "b", largest, "c", largest+"x").Err(),
 			source.Set(ctx, "wallet", "old", 0).Err(), target.Set(ctx, "wallet", "new", 0).Err()))
 
 		from := redisURL(source.Options().Addrs[0])
 		expectImport(t, importing(t, c, from, dir), 3, "Imported 302 keys", "1 were in Picket already", "5 cannot be imported", "importing: 100%",
-			`"queue" is of type list`, `"ranks" is of type zset`, `"too-large" has a value of over 1 MiB`, `in the field "c"`, `"wallet" is in Picket`)
+			`"queue" is of type list`, `"log" is of type stream`, `"too-large" has a value of over 1 MiB`, `in the field "c"`, `"wallet" is in Picket`)
 		expectSame(t, source, target, keys, 0)
 		if wallet, unfit := target.Get(ctx, "wallet").Val(), target.Exists(ctx, "bad-save").Val(); wallet != "new" || unfit != 0 {
 			t.Errorf("the wallet is %q, and the hash that does not fit exists: %d", wallet, unfit)

@@ -26,7 +26,7 @@ type importCommand struct {
 }
 
 func (c *importCommand) Help() string {
-	return "It copies strings, hashes and sets, with their deadlines, and changes nothing in Redis. Stop writing to Redis first: " +
+	return "It copies strings, hashes, sets and sorted sets, with their deadlines, and changes nothing in Redis. Stop writing to Redis first: " +
 		"each key is read once. If this command is interrupted, run it again: it carries on. " +
 		"The exit code is 3 if Redis has keys that cannot be imported."
 }

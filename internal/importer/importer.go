@@ -1,4 +1,4 @@
-// Package importer copies strings, hashes and sets, with their deadlines, from a running
+// Package importer copies strings, hashes, sets and sorted sets, with their deadlines, from a running
 // Redis or Redis Cluster into Picket. It is an ordinary client of both. docs/import.md is its guide.
 package importer
 
@@ -166,6 +166,7 @@ type run struct {
 	total      int64
 	turns      chan struct{} // a semaphore for Parallel
 	huge       sync.Mutex    // held by the one key of over hugeBytes that is in memory
+	sortedSets sortedSetSupport
 }
 
 func (r *run) report(c Counts) {

@@ -49,6 +49,9 @@ func (r *run) copyKey(interrupted context.Context, s *shard, key string) (outcom
 	if huge {
 		defer r.huge.Unlock()
 	}
+	if err == nil && c.kind == collectionKinds["zset"] {
+		err = r.sortedSets.check(ctx, r.Target, key)
+	}
 	if err == nil {
 		w := writer{run: r, contents: c, ctx: ctx, interrupted: interrupted}
 		err = w.write()
@@ -83,7 +86,7 @@ func (w *writer) write() error {
 		return w.writeWhole(client.NewTxn().Del(w.key))
 	case w.Replace:
 		return w.overwrite()
-	case isPartial && w.kind != "string":
+	case isPartial && w.kind != nil:
 		return w.carryOn(left)
 	case isPartial:
 		return errTouched
@@ -97,7 +100,7 @@ func (w *writer) write() error {
 }
 
 func (w *writer) writeWhole(txn *client.Txn) error {
-	if w.kind == "string" {
+	if w.kind == nil {
 		txn.Set(w.key, w.value)
 	}
 	return w.commitIfMissing(w.put(txn, slices.Collect(maps.Keys(w.members))))
@@ -148,10 +151,7 @@ func (w *writer) carryOn(left partial) error {
 // The sum is that of the source's members among those held.
 func (w *writer) fill(held map[string]string, sum uint64) error {
 	lacking := slices.DeleteFunc(slices.Collect(maps.Keys(w.members)), func(name string) bool { _, found := held[name]; return found })
-	count, size := client.MemberCount(w.key), len(held)
-	if w.kind == "hash" {
-		count = client.FieldCount(w.key)
-	}
+	count, size := w.kind.count(w.key), len(held)
 	copied := len(w.members) - len(lacking)
 	for names := range w.parts(lacking) {
 		txn := w.put(client.NewTxn().Require(count.AtMost(int64(size))), names)
@@ -196,13 +196,9 @@ func (w *writer) overwrite() error {
 			return err
 		}
 	}
-	remove := "SREM"
-	if w.kind == "hash" {
-		remove = "HDEL"
-	}
 	surplus := slices.DeleteFunc(slices.Collect(maps.Keys(held)), func(name string) bool { _, found := w.members[name]; return found })
 	for names := range w.parts(surplus) {
-		if err := w.commit(client.NewTxn().Do(remove, w.key, names...)); err != nil {
+		if err := w.commit(client.NewTxn().Do(w.kind.remove, w.key, names...)); err != nil {
 			return err
 		}
 	}
@@ -221,15 +217,7 @@ func (w *writer) replaceOtherType() error {
 func (w *writer) held() (map[string]string, error) {
 	ctx, cancel := context.WithTimeout(w.ctx, 10*patience)
 	defer cancel()
-	if w.kind == "hash" {
-		return w.Target.HGetAll(ctx, w.key)
-	}
-	names, err := w.Target.SMembers(ctx, w.key)
-	held := make(map[string]string, len(names))
-	for _, name := range names {
-		held[name] = ""
-	}
-	return held, err
+	return w.kind.held(w.Target, ctx, w.key)
 }
 
 // parts splits names into those of each TXN.
@@ -251,14 +239,7 @@ func (w *writer) parts(names []string) iter.Seq[[]string] {
 func (w *writer) put(txn *client.Txn, names []string) *client.Txn {
 	for _, name := range names {
 		m := w.members[name]
-		switch {
-		case w.kind == "set":
-			txn.SAdd(w.key, name)
-		case w.Replace:
-			txn.HSet(w.key, name, m.value)
-		default:
-			txn.Do("HSETNX", w.key, name, m.value)
-		}
+		w.kind.put(txn, w.key, name, m.value, w.Replace)
 		if m.deadline != noDeadline {
 			txn.Do("HPEXPIREAT", w.key, fmt.Sprint(m.deadline), "FIELDS", "1", name)
 		}

@@ -23,15 +23,15 @@ var errVanished = errors.New("the key has gone")
 // contents is all that the source has of one key. Nothing is written until it is complete.
 type contents struct {
 	key      string
-	kind     string // string, hash or set
+	kind     *collectionKind // nil for a string
 	deadline int64
 	value    string            // of a string
-	members  map[string]member // of a hash or a set, by name
+	members  map[string]member // of a collection, by name
 	bytes    int               // the sum of their sizes
 }
 
 type member struct {
-	value    string // empty in a set
+	value    string // empty in a set, and the score in a sorted set
 	deadline int64
 }
 
@@ -48,19 +48,20 @@ func (s *shard) read(ctx context.Context, key string, more func(bytes int) error
 	if len(key) > command.MaxKey {
 		return nil, unfit("has a name of over 1 KiB")
 	}
-	c = &contents{key: key}
-	if c.kind, err = s.do(ctx, "TYPE", key).ToString(); err != nil {
+	name, err := s.do(ctx, "TYPE", key).ToString()
+	if err != nil {
 		return nil, err
 	}
-	switch c.kind {
-	case "none":
+	c = &contents{key: key, kind: collectionKinds[name]}
+	switch {
+	case name == "none":
 		return nil, errVanished
-	case "string":
+	case name == "string":
 		err = s.readString(ctx, c)
-	case "hash", "set":
+	case c.kind != nil:
 		err = s.readMembers(ctx, c, more)
 	default:
-		return nil, unfit("is of type " + c.kind)
+		return nil, unfit("is of type " + name)
 	}
 	if reply, ok := rueidis.IsRedisErr(err); ok && strings.HasPrefix(reply.Error(), "WRONGTYPE") {
 		return nil, unfit("changed its type while it was read")
@@ -81,20 +82,16 @@ func (s *shard) readString(ctx context.Context, c *contents) (err error) {
 }
 
 func (s *shard) readMembers(ctx context.Context, c *contents, more func(bytes int) error) error {
-	scan, add := "SSCAN", c.addMembers
-	if c.kind == "hash" {
-		scan, add = "HSCAN", func(pairs []string) error { return s.addFields(ctx, c, pairs) }
-	}
 	c.members = map[string]member{}
 	for cursor := uint64(0); ; {
-		page, replies, err := s.scan(ctx, []string{scan, c.key, fmt.Sprint(cursor), "COUNT", "256"}, s.askDeadline(c.key)...)
+		page, replies, err := s.scan(ctx, []string{c.kind.scan, c.key, fmt.Sprint(cursor), "COUNT", "256"}, s.askDeadline(c.key)...)
 		if err != nil {
 			return err
 		}
 		if c.deadline, err = s.deadline(replies); err != nil {
 			return err
 		}
-		if err := add(page.Elements); err != nil {
+		if err := c.kind.take(s, ctx, c, page.Elements); err != nil {
 			return err
 		}
 		if cursor = page.Cursor; cursor == 0 {
@@ -113,16 +110,6 @@ func (s *shard) readMembers(ctx context.Context, c *contents, more func(bytes in
 func (c *contents) add(name string, m member) {
 	c.members[name] = m
 	c.bytes += c.size(name, m.value)
-}
-
-func (c *contents) addMembers(names []string) error {
-	for _, name := range names {
-		if len(name) > command.MaxKey {
-			return unfit("has a member of over 1 KiB")
-		}
-		c.add(name, member{deadline: noDeadline})
-	}
-	return nil
 }
 
 func (s *shard) addFields(ctx context.Context, c *contents, pairs []string) error {
