@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -18,6 +19,7 @@ func TestTheMomentAtFullSize(t *testing.T) {
 	w := newWorld(1, 0, Options{})
 	w.shape = shape{settings: view.DefaultSettings(), nodes: 2000, machines: 100,
 		latency: ms / 2, syncTime: 2 * ms, copyTime: 500 * ms, thinkTime: 300 * ms, keptEntries: 1000}
+	w.shape.settings.Format = format.Known.Newest
 	w.shape.settings.Created, w.shape.firstSizes = epoch, w.shape.settings.Sizes()
 	result := w.play(func() {
 		w.boot()
