@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func TestFormerHeadsOutlastEveryTour(t *testing.T) {
@@ -18,18 +20,18 @@ func TestFormerHeadsOutlastEveryTour(t *testing.T) {
 		}
 	}
 	expect("after a failover", first.info.Name)
-	c.run(headsKept - time.Minute)
+	c.run(view.HeadsKept - time.Minute)
 	expect("within the hour", first.info.Name)
 
 	scanner := c.byName[c.state.Chains[0].View.Members[0].Node]
 	scanner.scanning = true
-	c.run(headsKept)
+	c.run(view.HeadsKept)
 	scanner.scanning = false
-	c.run(scanPause - time.Minute)
+	c.run(view.ScanPause - time.Minute)
 	expect("while a long tour pauses", first.info.Name)
 
 	c.seen = NewObservations(c.now)
-	c.run(headsKept - time.Minute)
+	c.run(view.HeadsKept - time.Minute)
 	expect("under a leader that has heard of no scan", first.info.Name)
 	c.run(2 * time.Minute)
 	expect("once all is quiet")

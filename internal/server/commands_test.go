@@ -3,6 +3,7 @@ package server
 import (
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -178,7 +179,15 @@ func TestClientsAreSentToNoNodeWhoseAddressIsLeftOut(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		m := c.nodes["d"].Map()
 		m.Nodes["a"] = view.NodeInfo{Name: "a"}
-		// Chain 0 has no head to list, and chain 1 has two members left.
-		c.connect("d").send("CLUSTER SLOTS", "PICKET DIRECT", "SET b 1").want("*1 *4 :8192...", "+OK", "-UNAVAILABLE...")
+		// The node stands in for the head of chain 0, and chain 1 has two members left.
+		listed := func(node string, port view.Port) string {
+			host, number := backend.Address(m.Nodes[node], port)
+			return fmt.Sprintf(`\*\d \$\d+ %s :%d [^:]*`, host, number)
+		}
+		want := `^\*2 \*3 :0 :8191 ` + listed("d", view.HeadPort) + ` \*4 :8192 :16383 ` + listed("b", view.HeadPort) + listed("c", view.ReplicaPort) + "$"
+		if got := c.connect("d").send("CLUSTER SLOTS").reply(); !regexp.MustCompile(want).MatchString(got) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+		c.connect("d").send("CLUSTER SLOTS", "PICKET DIRECT", "SET b 1").want("*2...", "+OK", "-UNAVAILABLE...")
 	})
 }

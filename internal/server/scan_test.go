@@ -1,6 +1,11 @@
 package server
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
 
 func TestAMasterScansWhatAClientMayTakeItToHead(t *testing.T) {
 	c := newCluster(t, Options{})
@@ -15,4 +20,27 @@ func TestAMasterScansWhatAClientMayTakeItToHead(t *testing.T) {
 	// Or it may be older, and name a node that no longer holds the chain.
 	c.nodes["d"].Map().Chains[0].FormerHeads = []string{"d"}
 	c.connect("d").send("KEYS *", "DBSIZE").want("*1 $1 b", ":0")
+}
+
+// After a restart of everything, a node doubts the addresses of those that have not reported (I8).
+func TestATourMissesNoChainWhoseHeadIsDoubted(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("a").send("SET b 1").want("+OK")
+		d := c.nodes["d"]
+		d.Map().Nodes["a"] = view.NodeInfo{Name: "a"}
+		c.connect("d").send("CLUSTER SLOTS", "KEYS *", "DBSIZE").want("*2 *3 :0 :8191...", "*1 $1 b", "-UNAVAILABLE...")
+
+		c.tell("d") // A client may still be touring the masters of that map.
+		time.Sleep(view.HeadsKept - time.Minute)
+		for range 3 {
+			c.connect("d").send("KEYS *", "DBSIZE").want("*1 $1 b", ":0")
+			time.Sleep(view.ScanPause - time.Minute)
+		}
+		time.Sleep(2 * time.Minute)
+		c.connect("d").send("KEYS *").want("*0")
+
+		c.tell("d")
+		d.Map().Nodes["a"], d.Map().Nodes["d"] = view.NodeInfo{Name: "a"}, view.NodeInfo{Name: "d"}
+		c.connect("d").send("CLUSTER SLOTS").want("-CLUSTERDOWN...")
+	})
 }

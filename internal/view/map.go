@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // Map is what the manager tells a node. It is never changed once built.
@@ -96,3 +97,10 @@ func (p Port) At(addr string) string {
 	}
 	return net.JoinHostPort(host, strconv.Itoa(first+int(p)))
 }
+
+// A chain's former heads are forgotten once its view has stood for HeadsKept, and no node has served a scan for ScanPause.
+// A tour of the masters that is still under way thus keeps them, however long it takes (journal/scan.md).
+const (
+	HeadsKept = time.Hour
+	ScanPause = 10 * time.Minute
+)

@@ -28,6 +28,9 @@ func (s *Session) lists(v *view.View) bool {
 }
 
 func (s *Session) dbSize([][]byte) (any, error) {
+	if t := s.node.currentTopology(); t != nil && len(t.standsIn) > 0 { // The masters' sizes would not add up.
+		return nil, chain.ErrChanging
+	}
 	var total, size int64
 	for id := range view.ChainID(s.node.Chains()) {
 		if !s.lists(s.node.View(id)) {
@@ -71,6 +74,14 @@ func (s *Session) mastersOf(m *view.Map, id view.ChainID, newest bool) []string 
 // head port, that is the node itself. On the replica port it takes in chains that the node does not hold: a Redis
 // replica has all of its master's slots, so clients scan one replica in its master's place.
 func (s *Session) covered() coverage {
+	stoodIn := s.node.standIns.scan(s.node.Uptime())
+	// That asks a manager, which a page in the middle of a chain need not.
+	headed := sync.OnceValue(s.headed)
+	return func(id view.ChainID) bool { return stoodIn[id] || headed()(id) }
+}
+
+// headed is the part of that which goes by the views.
+func (s *Session) headed() coverage {
 	ctx, cancel := context.WithTimeout(context.Background(), confirmWithin)
 	defer cancel()
 	newest := s.node.AwaitNewestMap(ctx)
@@ -93,8 +104,7 @@ func (s *Session) covered() coverage {
 
 func (s *Session) scan(args [][]byte) (any, error) {
 	s.node.NoteScan()
-	covered := sync.OnceValue(s.covered) // It asks a manager, which a page in the middle of a chain need not.
-	next, names, err := s.page(func(id view.ChainID) bool { return covered()(id) }, args...)
+	next, names, err := s.page(s.covered(), args...)
 	return encoded(command.AppendScan(nil, next, names)), err
 }
 
