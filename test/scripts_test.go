@@ -137,6 +137,20 @@ func TestScriptsThatRunAwayCostNoLease(t *testing.T) {
 			}
 		}
 	}
+	// Many at once, on all chains, wait in line.
+	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.NodeAddrs(), ReadTimeout: -1})
+	defer stock.Close()
+	var flood sync.WaitGroup
+	for n := range 60 {
+		flood.Go(func() {
+			key := player(n) + ":n"
+			err := stock.Eval(ctx, "redis.call('INCR', KEYS[1]) local t = {} for i = 1, 1e9 do t[i] = {} end", []string{key}).Err()
+			if found, _ := stock.Exists(ctx, key).Result(); err == nil || found != 0 {
+				t.Errorf("%s has been written: %v", key, err)
+			}
+		})
+	}
+	flood.Wait()
 	if n, err := head.Incr(ctx, "{p}:n").Result(); n != 1 || !slices.Equal(views(), before) {
 		t.Errorf("the count is %d (%v), and the views were %v and are %v", n, err, before, views())
 	}

@@ -14,8 +14,8 @@ import (
 const (
 	// stepsPerUnit of a script take as long as a unit of kv.Budget. A whole chain.EventBudget is half of script.LongAfter.
 	stepsPerUnit = 64
-	// stepsPerField is what a script is charged for each unit of its commands' work.
-	stepsPerField = 16
+	// A script is charged these for each field that its commands look up or change, and each member that they only pass over.
+	stepsPerField, stepsPerVisit = 16, 4
 	// briefSteps take under a millisecond.
 	briefSteps = 16 << 10
 )
@@ -63,7 +63,7 @@ func (h *scriptHost) Call(words [][]byte, resp3 bool) (reply []byte, steps int, 
 		h.reply = AppendError(h.reply[:0], err.Error())
 		return h.reply, 0, nil
 	}
-	before := x.work + x.visits
+	work, visits := x.work, x.visits
 	x.doWork(len(words))
 	if c.write {
 		x.scriptAdds = x.scriptAdds || c.mayAddData(x.turn.Exhausted)
@@ -79,7 +79,8 @@ func (h *scriptHost) Call(words [][]byte, resp3 bool) (reply []byte, steps int, 
 	}
 	x.checkDraft(0)
 	h.stopped = x.err
-	return h.reply, stepsPerField * (x.work + x.visits - before), x.err
+	work, visits = x.work-work, x.visits-visits
+	return h.reply, stepsPerField*max(work-visits, 0) + stepsPerVisit*visits, x.err
 }
 
 // scriptOnlySpecs are commands of the session that scripts use too.
