@@ -19,7 +19,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 // TestMoment runs the command itself, with fewer chains so that two cores are
 // enough, and without the race detector, which would eat them both.
 //
-//ci:cores 6
+//ci:cores 4
 func TestMoment(t *testing.T) {
 	dir := t.TempDir()
 	lab, report := filepath.Join(dir, "picket-lab"), filepath.Join(dir, "report.html")
@@ -53,13 +53,13 @@ func small(t *testing.T, d Drill, chains int, size float64) *Result {
 	return result
 }
 
-//ci:cores 6
+//ci:cores 4
 func TestChaos(t *testing.T) { expectPass(t, small(t, chaos, 8, 1)) }
 
-//ci:cores 6
+//ci:cores 4
 func TestFeedDrill(t *testing.T) { expectPass(t, small(t, feed, 8, 1)) }
 
-//ci:cores 6
+//ci:cores 4
 func TestCatchUp(t *testing.T) { expectPass(t, small(t, catchUp, catchUp.chains, 0.002)) }
 
 //ci:cores 8
@@ -74,7 +74,7 @@ func expectPass(t *testing.T, result *Result) {
 // TestLostWritesFailADrill goes beyond what the store promises to survive: every
 // disk, the managers' too, goes back in time.
 //
-//ci:cores 6
+//ci:cores 4
 func TestLostWritesFailADrill(t *testing.T) {
 	result := small(t, Drill{nodes: 5, script: func(r *run) {
 		r.kill(r.everyone()...)
