@@ -13,6 +13,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 )
 
+//ci:long
 func TestBenchThroughKills(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})

@@ -19,6 +19,8 @@ import (
 
 // Clients that never read their replies, or never finish their requests, take only so much of a
 // node's memory, whether it serves them itself or forwards for them. Other clients are still served.
+//
+//ci:long
 func TestClientsCannotTakeANodesMemory(t *testing.T) {
 	t.Parallel()
 	mib := strings.Repeat("x", 1<<20)

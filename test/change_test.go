@@ -12,6 +12,8 @@ import (
 )
 
 // Each change runs under traffic that may lose no request. With -v it shows the slowest write.
+//
+//ci:long
 func TestPlannedChanges(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})

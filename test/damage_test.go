@@ -92,6 +92,8 @@ func flushAndStop(node *cluster.Process) {
 }
 
 // TestOneBadBitOnEachNode spoils a different value of one chain on each of five nodes, so that none has a whole copy.
+//
+//ci:long
 func TestOneBadBitOnEachNode(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
@@ -192,6 +194,8 @@ func TestAValueWithNoGoodCopyCostsOnlyItself(t *testing.T) {
 }
 
 // No client reads the values, and in the end only one node has them.
+//
+//ci:long
 func TestAScrubMendsColdData(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true, Prepare: func(p *cluster.Process) {

@@ -20,6 +20,8 @@ import (
 
 // A real Prometheus scrapes a cluster under load, with the configuration that we ship and a monitor's
 // certificate. Every query of the dashboard must then give a number.
+//
+//ci:long
 func TestDashboardAgainstPrometheus(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("prometheus"); err != nil {

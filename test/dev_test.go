@@ -18,6 +18,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 )
 
+//ci:long
 func TestDev(t *testing.T) {
 	t.Parallel()
 	ctx, dir := clustertest.Context(t), t.TempDir()
@@ -85,6 +86,7 @@ func TestDev(t *testing.T) {
 	expectRefusal(t, "holds a cluster that starts at", "dev", "--dir", dir, "--host", host, "--port", "8000")
 }
 
+//ci:long
 func TestDevExplainsAnUnfinishedRestore(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1})

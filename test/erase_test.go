@@ -40,6 +40,7 @@ func filesWith(dir, text string) (paths []string) {
 	return paths
 }
 
+//ci:long
 func TestAnErasedPlayerLeavesBackupsAndDisks(t *testing.T) {
 	t.Parallel()
 	const secret = "Ada Lovelace of Ockham"
@@ -154,6 +155,8 @@ func TestAnErasedPlayerLeavesBackupsAndDisks(t *testing.T) {
 }
 
 // A purge that is under way may have dealt with the new replica's node already.
+//
+//ci:long
 func TestANewReplicaIsNotSentAnErasedPlayer(t *testing.T) {
 	t.Parallel()
 	const secret = "Ada Lovelace of Ockham"

@@ -38,6 +38,8 @@ func buildExamplesOf(t *testing.T, root string) map[string][]string {
 }
 
 // The examples in Python and TypeScript buy while their chain can commit nothing, for longer than their libraries retry.
+//
+//ci:long
 func TestExamplesRetryRightly(t *testing.T) {
 	t.Parallel()
 	examples := buildExamples(t)
@@ -84,6 +86,7 @@ func TestExamplesRetryRightly(t *testing.T) {
 	expectOnEveryReplica(t, c, tag+":wallet", "400")
 }
 
+//ci:long
 func TestExamplesEndWhenNodesDie(t *testing.T) {
 	t.Parallel()
 	examples := buildExamples(t)
@@ -122,6 +125,8 @@ print(buy(store, "42", "second", "sword", 300))`
 }
 
 // A node that has too many clients turns a connection away, which says nothing about the purchase.
+//
+//ci:long
 func TestExamplesWaitForANodeWithTooManyClients(t *testing.T) {
 	t.Parallel()
 	examples := buildExamples(t)

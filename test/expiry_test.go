@@ -26,6 +26,8 @@ while r.exists("py"): pass
 `
 
 // TestExpiry follows deadlines from stock clients through a copy to an empty disk, a backup and a restore.
+//
+//ci:long
 func TestExpiry(t *testing.T) {
 	t.Parallel()
 	config := cluster.Config{Settings: view.Settings{Chains: 2, Replicas: 3}}

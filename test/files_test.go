@@ -13,6 +13,8 @@ import (
 )
 
 // Idle connections, on any port, must leave a node the files that its disk needs.
+//
+//ci:long
 func TestIdleConnectionsLeaveFilesForTheDisk(t *testing.T) {
 	t.Parallel()
 	const limit = 512

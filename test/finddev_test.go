@@ -11,6 +11,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 )
 
+//ci:long
 func TestCommandsFindDev(t *testing.T) {
 	t.Parallel()
 	ctx, cache := clustertest.Context(t), t.TempDir()

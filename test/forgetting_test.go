@@ -142,6 +142,8 @@ func (f *forgetful) startManagersFirst() {
 }
 
 // Witnesses that run stop the managers before they lead. If none does, the nodes stop them afterwards.
+//
+//ci:long
 func TestManagersOnOldDisksLoseNoWrite(t *testing.T) {
 	t.Parallel()
 	t.Run("nodes first", func(t *testing.T) {
@@ -167,6 +169,7 @@ func TestManagersOnOldDisksLoseNoWrite(t *testing.T) {
 	})
 }
 
+//ci:long
 func TestTwoEmptyManagersAndOneThatWasAwayLoseNoWrite(t *testing.T) {
 	t.Parallel()
 	f := startForgetful(t)
@@ -181,6 +184,8 @@ func TestTwoEmptyManagersAndOneThatWasAwayLoseNoWrite(t *testing.T) {
 }
 
 // With the witnesses' notes gone too, the managers do lead, and M4 must stop them.
+//
+//ci:long
 func TestNodesStopManagersThatNoWitnessCould(t *testing.T) {
 	t.Parallel()
 	f := startForgetful(t)

@@ -43,6 +43,8 @@ func freeBytes(t *testing.T, node *cluster.Process) int64 {
 func isNoSpace(err error) bool { return err != nil && strings.HasPrefix(err.Error(), "NOSPACE ") }
 
 // One node of three has a small disk. It is the head of some chains, and further down in the others.
+//
+//ci:long
 func TestANearlyFullDiskRefusesOnlyNewData(t *testing.T) {
 	t.Parallel()
 	for name, valueBytes := range map[string]int{"in blob files": 100_000, "in the tables": 1000} {

@@ -80,6 +80,8 @@ func (f *forgetful) emptyManagers() {
 }
 
 // Status once pointed to a rebuild here, which served the old value for good.
+//
+//ci:long
 func TestManagersThatRestartBesideStaleCopiesLoseNoWrite(t *testing.T) {
 	t.Parallel()
 	for _, managersUp := range []int{3, 2} {
@@ -117,6 +119,7 @@ func (f *forgetful) rebuildWithoutTheOthers() {
 	f.expectHalted(f.head(await(f, f.Cluster, "there is an alarm", func(s *control.Status) bool { return s.Alarm })))
 }
 
+//ci:long
 func TestACopyWithWritesThatItsChainLacksIsKept(t *testing.T) {
 	t.Parallel()
 	f := startLeftBehind(t)
@@ -157,6 +160,7 @@ func TestACopyWithWritesThatItsChainLacksIsKept(t *testing.T) {
 	f.expect(f.others[0], "new")
 }
 
+//ci:long
 func TestGivingUpACopyEndsTheHalt(t *testing.T) {
 	t.Parallel()
 	f := startLeftBehind(t)
@@ -171,6 +175,8 @@ func TestGivingUpACopyEndsTheHalt(t *testing.T) {
 }
 
 // Managers on old disks start a chain again from an old copy, while its true members are out of reach.
+//
+//ci:long
 func TestNeitherOfTwoHistoriesTakesWrites(t *testing.T) {
 	t.Parallel()
 	f := startForgetful(t)

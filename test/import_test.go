@@ -143,6 +143,7 @@ func expectImport(t *testing.T, cmd *exec.Cmd, code int, saying ...string) {
 
 func redisURL(addr string) string { return "redis://:" + redisPassword + "@" + addr }
 
+//ci:long
 func TestImport(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})

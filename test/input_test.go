@@ -17,6 +17,8 @@ import (
 )
 
 // Bad input gets a clear error, and loses nothing.
+//
+//ci:long
 func TestBadInput(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})

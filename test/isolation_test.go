@@ -16,6 +16,8 @@ import (
 
 // Two clients of one node write to two chains that have the same head elsewhere, and the tail of
 // one chain is frozen. The healthy chain's write must be answered while the other still waits.
+//
+//ci:long
 func TestAStalledChainHoldsUpNoForwardedWriteToAnother(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 5, Settings: view.Settings{Replicas: 2, Chains: 32, Lease: 10 * time.Second}})

@@ -18,6 +18,8 @@ import (
 
 // The largest legal requests take seconds of work. No chain may change its view over
 // that, and the chains that they are not sent to must not notice.
+//
+//ci:long
 func TestLargeRequestsCauseNoFailover(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Settings: view.Settings{Replicas: 3, Lease: time.Second}})

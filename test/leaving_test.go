@@ -20,6 +20,8 @@ import (
 )
 
 // go-redis does not send a write again after INDOUBT, and `picket bench` counts every request that fails.
+//
+//ci:long
 func TestALeavingNodeSendsItsClientsElsewhere(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 6})

@@ -49,6 +49,8 @@ func dropPackets(t *testing.T, percent int, nodes ...*cluster.Process) {
 }
 
 // The drill `lossy` imitates loss inside the processes. Here the kernel loses the packets, and counts them (M6).
+//
+//ci:long
 func TestRealPacketLoss(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return

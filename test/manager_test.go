@@ -11,6 +11,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+//ci:long
 func TestRebuildAfterEveryManagersDiskIsLost(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 7})

@@ -19,6 +19,8 @@ import (
 
 // Each stock client funds a wallet with 1,000 coins in a MULTI. Under a WATCH, it then takes 300 and adds a line to
 // a stream. The first time, the wallet is changed and changed back meanwhile. It reports its tries, the wallet and the stream.
+//
+//ci:long
 func TestStockClientsUseMultiWatchAndStreams(t *testing.T) {
 	t.Parallel()
 	const want = "2 700 1 -300"

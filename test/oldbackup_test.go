@@ -97,6 +97,7 @@ func oldRequests() (requests []oldRequest) {
 	return requests
 }
 
+//ci:long
 func TestRestoreAnOldReleasesBackup(t *testing.T) {
 	t.Parallel()
 	// The retention reaches back to before the backup, so no ID expires however late this runs.

@@ -22,6 +22,8 @@ import (
 )
 
 // TestReloadUnderLoad changes the users and replaces the CA as docs/security.md says. No process restarts, and no request fails.
+//
+//ci:long
 func TestReloadUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true})
@@ -114,6 +116,7 @@ func TestReloadUnderLoad(t *testing.T) {
 	must(t, fresh.Ping(ctx).Err())
 }
 
+//ci:long
 func TestMonitorsOnlyReadAndAdminsAreLogged(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true, Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 1, Replicas: 1}})

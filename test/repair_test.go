@@ -15,6 +15,8 @@ import (
 )
 
 // With five nodes, each is the head, a middle and the tail of some chain.
+//
+//ci:long
 func TestNodeReturns(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
@@ -49,6 +51,8 @@ func TestNodeReturns(t *testing.T) {
 }
 
 // The spare must get everything, request IDs included: in the end it is the only one left.
+//
+//ci:long
 func TestSpareReplacesALostNode(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})
@@ -73,6 +77,8 @@ func TestSpareReplacesALostNode(t *testing.T) {
 
 // After every process has died, any one disk might be an old one, so the chains
 // wait for the node that does not return until an operator declares it lost (C3).
+//
+//ci:long
 func TestNodeLost(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{})

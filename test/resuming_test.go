@@ -77,6 +77,7 @@ func awaitAdvice(t testing.TB, c *cluster.Cluster, saying string) (advice string
 	return advice
 }
 
+//ci:long
 func TestFollowersRestartAfterThreeNodesDie(t *testing.T) {
 	t.Parallel()
 	c, ledger := startPaid(t, cluster.Config{})
@@ -90,6 +91,8 @@ func TestFollowersRestartAfterThreeNodesDie(t *testing.T) {
 }
 
 // A bare majority needs its witnesses, and each is now at the address that another had.
+//
+//ci:long
 func TestEverythingRestartsOnNewAddresses(t *testing.T) {
 	t.Parallel()
 	c, ledger := startPaid(t, cluster.Config{})
@@ -113,6 +116,7 @@ func TestEverythingRestartsOnNewAddresses(t *testing.T) {
 	expectWrites(t, c, ledger)
 }
 
+//ci:long
 func TestAZoneIsLostAfterANodeWasReplaced(t *testing.T) {
 	t.Parallel()
 	zones := map[string]string{"n1": "a", "n2": "a", "n3": "b", "n4": "b", "n5": "c", "n6": "c"}
@@ -141,6 +145,7 @@ func TestAManagerDiesWithThreeNodes(t *testing.T) {
 	expectWrites(t, c, ledger)
 }
 
+//ci:long
 func TestALeaderThatIsCutOffFromTheNodesHandsOver(t *testing.T) {
 	t.Parallel()
 	board, err := fault.NewBoard()

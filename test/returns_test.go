@@ -17,6 +17,8 @@ import (
 )
 
 // Each chain has a spare here. At this copy rate a few megabytes take minutes, as real replicas do at the real one (C6).
+//
+//ci:long
 func TestARestartCopiesNoReplica(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 6, Prepare: func(p *cluster.Process) {

@@ -23,6 +23,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+//ci:long
 func TestSecurity(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true})

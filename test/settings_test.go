@@ -19,6 +19,8 @@ import (
 )
 
 // Each change runs under traffic that may lose no request.
+//
+//ci:long
 func TestSettingsChangeAndANodeIsForgotten(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 4, Settings: view.Settings{Replicas: 3}})
@@ -67,6 +69,8 @@ func TestSettingsChangeAndANodeIsForgotten(t *testing.T) {
 }
 
 // L8
+//
+//ci:long
 func TestReplicasChangeBothWays(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 5, Settings: view.Settings{Replicas: 3}})

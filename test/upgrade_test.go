@@ -45,6 +45,8 @@ var nextRelease = []clustertest.Edit{
 const formatPackage = `"github.com/tallow-arcade/picket/internal/format"`
 
 // Two real builds take turns under traffic that may lose no request (U1 to U3).
+//
+//ci:long
 func TestUpgradeAndRollBack(t *testing.T) {
 	t.Parallel()
 	this, next := clustertest.Binary(t), clustertest.EditedBinary(t, nextRelease)

@@ -240,6 +240,8 @@ func TestRestoreOwnsUpToChainsThatItLeftAlone(t *testing.T) {
 }
 
 // TestForgottenIDsStayRefused restores, over TLS, into a cluster whose own horizon is a day earlier (W6).
+//
+//ci:long
 func TestForgottenIDsStayRefused(t *testing.T) {
 	ctx, dir := clustertest.Context(t), filepath.Join(t.TempDir(), "backup")
 	old := start(t, withRetention(3*time.Second))
@@ -284,6 +286,8 @@ func adminIsNoPeer(t *testing.T, s *shop) {
 }
 
 // TestVerifyNamesTheOddOneOut changes a value behind every checksum's back, and then follows the advice.
+//
+//ci:long
 func TestVerifyNamesTheOddOneOut(t *testing.T) {
 	ctx := clustertest.Context(t)
 	s := start(t, cluster.Config{})
@@ -310,6 +314,7 @@ func TestVerifyNamesTheOddOneOut(t *testing.T) {
 	s.expectEqualReplicas()
 }
 
+//ci:long
 func TestAScrubHasTheOddOneOutFetchItsChainAnew(t *testing.T) {
 	ctx := clustertest.Context(t)
 	s := start(t, cluster.Config{Prepare: scrubOften})
@@ -340,6 +345,8 @@ func TestAScrubHasTheOddOneOutFetchItsChainAnew(t *testing.T) {
 }
 
 // The odd one cannot set its state aside, so it keeps its copy (D7), and an operator has to follow the advice.
+//
+//ci:long
 func TestStatusNamesAnOddOneOutThatAScrubCannotMend(t *testing.T) {
 	ctx := clustertest.Context(t)
 	s := start(t, cluster.Config{Prepare: scrubOften})
@@ -376,6 +383,8 @@ func TestStatusNamesAnOddOneOutThatAScrubCannotMend(t *testing.T) {
 }
 
 // Either may be replaced while it is away, and then drops its copy (D7).
+//
+//ci:long
 func TestReplicasThatDifferWithNoMajorityAreSetAside(t *testing.T) {
 	ctx := clustertest.Context(t)
 	s := start(t, cluster.Config{Prepare: scrubOften, Settings: view.Settings{Replicas: 2, MinReplicas: 1, Chains: 2}})

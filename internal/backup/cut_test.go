@@ -156,6 +156,8 @@ func numberIn(states []*kv.Memory, name string) (n int64) {
 
 // TestEveryCutIsOneInstant lets order pass between chains in the three ways that it can: by an
 // acknowledgement, by a read, and by a transfer. Meanwhile heads die and freeze, and the archive is restarted.
+//
+//ci:long
 func TestEveryCutIsOneInstant(t *testing.T) {
 	const coins, chains = 1_000_000, 3
 	ctx, dir := clustertest.Context(t), filepath.Join(t.TempDir(), "archive")

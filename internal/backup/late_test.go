@@ -52,6 +52,7 @@ func (p preceded) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return p.Network.Dial(ctx, addr)
 }
 
+//ci:long
 func TestACutThatIsStoredAmidARestore(t *testing.T) {
 	for _, interruptedBefore := range []bool{false, true} {
 		t.Run(fmt.Sprint("interrupted=", interruptedBefore), func(t *testing.T) {

@@ -207,6 +207,8 @@ func TestALocationIsKeptSafe(t *testing.T) {
 }
 
 // Each member has a bad block in its feed, and each a different one.
+//
+//ci:long
 func TestAnArchiveGetsPastDamagedFeeds(t *testing.T) {
 	t.Parallel()
 	const writes = 800

@@ -63,6 +63,8 @@ func (s *shop) lose(id view.ChainID) {
 }
 
 // B5
+//
+//ci:long
 func TestALostChainKeepsWhatCameAfterItsLastCut(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
 	ann, bob := s.on(lost, players, "coins"), s.on(other, players, "coins")
@@ -139,6 +141,8 @@ func (c ignorantConn) Write(b []byte) (int, error) {
 }
 
 // The other chain's floor and horizon have passed the transfers that were pending at the cut. Each swaps a coin for a gem.
+//
+//ci:long
 func TestALateRestoreEndsEveryTransfer(t *testing.T) {
 	for _, feed := range []bool{true, false} {
 		t.Run(fmt.Sprint("feed=", feed), func(t *testing.T) {
@@ -200,6 +204,7 @@ func TestALateRestoreEndsEveryTransfer(t *testing.T) {
 	}
 }
 
+//ci:long
 func TestRestoreAPlayerTooLargeForOneEntry(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
 	ann, bob := s.on(0, players, ""), s.on(1, players, "")
@@ -267,6 +272,8 @@ func TestRestoreAPlayerTooLargeForOneEntry(t *testing.T) {
 }
 
 // Each chain goes as far as the archive has it, so transfers between them cross in both directions.
+//
+//ci:long
 func TestRestoreTwoLostChains(t *testing.T) {
 	const each = 1_000_000
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
@@ -309,6 +316,8 @@ func TestRestoreTwoLostChains(t *testing.T) {
 }
 
 // Two players may share a chain. Both halves of their transfer then go back to one instant, and there is no other chain to ask.
+//
+//ci:long
 func TestALostChainFinishesItsTransfersToItself(t *testing.T) {
 	const each = 1_000_000
 	ctx, s := clustertest.Context(t), start(t, cluster.Config{Nodes: 6})

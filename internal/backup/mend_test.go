@@ -61,6 +61,7 @@ func gift(id, from, to string, coins int64) *client.Transfer {
 	return client.NewTransferWithID(from, id).Give(from, to, coins)
 }
 
+//ci:long
 func TestRestoreOnePlayer(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
 	// The traffic's players come first.
@@ -170,6 +171,7 @@ func TestATransferThatWasPendingAtTheCutLosesOnlyItsPayout(t *testing.T) {
 	}
 }
 
+//ci:long
 func TestRestoreALostChain(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
 	written := s.fill()

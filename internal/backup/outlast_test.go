@@ -152,6 +152,7 @@ func TestNoRoundAsksASilentNodeAgain(t *testing.T) {
 	})
 }
 
+//ci:long
 func TestVerifyOwnsUpToAReplicaThatIsAway(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Config{Nodes: 3})

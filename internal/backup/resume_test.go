@@ -278,6 +278,7 @@ func (s *shop) expectListedOnce(options backup.Options, dir, ann, bob string) *b
 	return mended
 }
 
+//ci:long
 func TestASecondLostChainListsItsTransfers(t *testing.T) {
 	t.Parallel()
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
@@ -294,6 +295,8 @@ func TestASecondLostChainListsItsTransfers(t *testing.T) {
 }
 
 // The operator has put the first restore's list right, and must learn that the other halves are now undone too.
+//
+//ci:long
 func TestASecondLostChainListsWhatTheFirstHasListed(t *testing.T) {
 	t.Parallel()
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
@@ -317,6 +320,8 @@ func TestASecondLostChainListsWhatTheFirstHasListed(t *testing.T) {
 }
 
 // The archive has the second chain's halves, but not the TXN with which the operator has put them right.
+//
+//ci:long
 func TestASecondLostChainListsWhatWasPutRightOnIt(t *testing.T) {
 	t.Parallel()
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
@@ -342,6 +347,7 @@ func TestASecondLostChainListsWhatWasPutRightOnIt(t *testing.T) {
 	s.expectNumber(bob, 10-3)
 }
 
+//ci:long
 func TestAPartialBackupHidesNoTransfer(t *testing.T) {
 	t.Parallel()
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
@@ -379,6 +385,7 @@ func (c narrowConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
+//ci:long
 func TestALostChainsLaterTransfersTakeManyChunks(t *testing.T) {
 	t.Parallel()
 	const senders, each = 100, 20
@@ -451,6 +458,8 @@ func TestALostChainErasesAPlayerWithTransfersPending(t *testing.T) {
 }
 
 // TestKillsAndDamage kills each command at random times, and damages each file of their archive in turn.
+//
+//ci:long
 func TestKillsAndDamage(t *testing.T) {
 	for _, kind := range []string{"folder", "S3"} {
 		t.Run(kind, func(t *testing.T) {
@@ -510,6 +519,7 @@ func TestKillsAndDamage(t *testing.T) {
 	}
 }
 
+//ci:long
 func TestAStoppedArchiveHasCountedItsLastRound(t *testing.T) {
 	location, dir := startS3(t)
 	s := start(t, cluster.Config{})

@@ -50,6 +50,8 @@ func startS3(t *testing.T) (location, dir string) {
 }
 
 // The server stores each object, but its first answer is lost.
+//
+//ci:long
 func TestS3sClientMaySendAFileTwice(t *testing.T) {
 	location, _ := startS3(t)
 	location, endpoint, _ := strings.Cut(location, "endpoint=")
@@ -73,6 +75,7 @@ func TestS3sClientMaySendAFileTwice(t *testing.T) {
 	must(t, check(t, location))
 }
 
+//ci:long
 func TestBackupToS3(t *testing.T) {
 	location, dir := startS3(t)
 	ctx, old := clustertest.Context(t), start(t, cluster.Config{})

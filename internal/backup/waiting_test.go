@@ -175,6 +175,8 @@ func TestAChainThatOpensMeanwhileIsNotCalledErased(t *testing.T) {
 }
 
 // The other chain's restore opens this one, just before this run reads the other's feed for the first time, or the second.
+//
+//ci:long
 func TestAChainThatOpensMeanwhileListsNoNewTransfer(t *testing.T) {
 	for _, second := range []bool{false, true} {
 		t.Run(fmt.Sprint("second=", second), func(t *testing.T) {

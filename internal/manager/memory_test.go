@@ -202,6 +202,7 @@ func TestOneManagerAtATimeRestartsWithoutWitnesses(t *testing.T) {
 	c.leader()
 }
 
+//ci:long
 func TestEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 	c := newCluster(t, 3, 4)
 	c.init()

@@ -74,6 +74,8 @@ func TestAResetIsNoticedWithNoReplyToSend(t *testing.T) {
 }
 
 // Clients keep more writes open than a slow head can run before they lose patience, close their connections, and send them again.
+//
+//ci:long
 func TestASlowHeadKeepsItsGoodputUnderImpatientClients(t *testing.T) {
 	// The higher rate is that of the full-size cluster's slowest head, while it was loaded.
 	for _, perSecond := range []int{1000, 6500} {

@@ -76,6 +76,8 @@ func TestClientsThatHaveLoggedInKeepTheirSlots(t *testing.T) {
 }
 
 // If the right password were answered ahead of the wrong ones, a guesser would not have to wait for those.
+//
+//ci:long
 func TestARightGuessWaitsBehindTheWrongOnes(t *testing.T) {
 	for _, from := range []string{outsider, backEnd} {
 		t.Run(from, func(t *testing.T) {

@@ -257,6 +257,7 @@ func TestAQueueThatMovesFailsNothing(t *testing.T) { // W7
 	})
 }
 
+//ci:long
 func TestRepliesOfAnySizeKeepTheirPlaceAmongWrites(t *testing.T) {
 	for _, size := range []int{3000, 100_000, 530_000, 560_000, len(mib)} {
 		eachRoute(t, func(t *testing.T, c *cluster, node string) {
@@ -377,6 +378,7 @@ func TestWithNoMemoryToSpareAQueueIsShort(t *testing.T) {
 	})
 }
 
+//ci:long
 func TestAClientThatDoesNotReadIsHeldBack(t *testing.T) {
 	for _, value := range []string{medium, mib[:960_000]} { // Small and large replies take different paths.
 		eachRoute(t, func(t *testing.T, c *cluster, node string) {
@@ -524,6 +526,7 @@ func TestOpenTransactionsHoldUpNoSave(t *testing.T) {
 	})
 }
 
+//ci:long
 func TestSlowReadersHoldUpAnotherStreamForOnePieceAtMost(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		const pieceTakes = command.MaxValue / (2 * resp.Small) * resp.StallLimitWhenShort
@@ -560,6 +563,7 @@ func liveBytes() int64 {
 	return int64(stats.HeapAlloc)
 }
 
+//ci:long
 func TestIdleTransactionsHoldUpALargeOneOnlyUntilTheyAreCutOff(t *testing.T) {
 	for size, longest := range map[int]time.Duration{200_000: 0, len(mib): 5 * resp.StallLimitWhenShort} {
 		eachRoute(t, func(t *testing.T, c *cluster, node string) {
@@ -661,6 +665,8 @@ func TestAPausedCallDoesNotOpenItsLinkToAllElse(t *testing.T) {
 }
 
 // Load is never a reason to refuse, and the streams that wait must hold nothing that the open ones need in order to end.
+//
+//ci:long
 func TestStreamsBeyondTheLimitWaitTheirTurn(t *testing.T) {
 	eachRoute(t, func(t *testing.T, c *cluster, node string) {
 		c.connect(node).pour(encode("SET", "b", mib)).want("+OK")

@@ -434,6 +434,8 @@ func randomEntry(random *rand.Rand, seq view.Seq) kv.Entry {
 // TestRandomDamageOnEveryReplica flips bits all over the blobs, tables, manifests and logs of five stores, and goes on
 // writing while they mend each other. No answer may be wrong, no store may give up a key whose bytes it has not had damaged,
 // and only what has no good copy may stay lost.
+//
+//ci:long
 func TestRandomDamageOnEveryReplica(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*damageRuns) {

@@ -21,6 +21,7 @@ func (e earlierRelease) Ask(ctx context.Context, node string, need Need) (Supply
 	return e.group.Ask(ctx, node, need)
 }
 
+//ci:long
 func TestALargeTableCostsOnlyItsOwnKeys(t *testing.T) {
 	t.Parallel()
 	const own = 4500

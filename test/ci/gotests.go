@@ -106,10 +106,6 @@ func listPackages() ([]goPackage, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listing the packages: %w", err)
 	}
-	listedLong, err := os.ReadFile(".ci/long")
-	if err != nil {
-		return nil, err
-	}
 	var packages []goPackage
 	for stream := json.NewDecoder(bytes.NewReader(out)); stream.More(); {
 		var listed struct {
@@ -133,7 +129,7 @@ func listPackages() ([]goPackage, error) {
 			if err != nil {
 				return nil, err
 			}
-			tests, err := findTests(source, strings.Fields(string(listedLong))...)
+			tests, err := findTests(source)
 			if err != nil {
 				return nil, fmt.Errorf("%s/%s: %w", pkg.dir, file, err)
 			}
@@ -147,8 +143,8 @@ func listPackages() ([]goPackage, error) {
 
 var testName = regexp.MustCompile(`^Test($|\P{Ll})`)
 
-// findTests reads the tests of one file. Those in listedLong, which are named without "Test", are long as well.
-func findTests(source []byte, listedLong ...string) (tests []goTest, err error) {
+// findTests reads the tests of one file.
+func findTests(source []byte) (tests []goTest, err error) {
 	file, err := parser.ParseFile(token.NewFileSet(), "", source, parser.ParseComments|parser.SkipObjectResolution)
 	if err != nil {
 		return nil, err
@@ -158,7 +154,7 @@ func findTests(source []byte, listedLong ...string) (tests []goTest, err error) 
 		if !ok || f.Recv != nil || f.Name.Name == "TestMain" || !testName.MatchString(f.Name.Name) {
 			continue
 		}
-		t := goTest{name: f.Name.Name, long: slices.Contains(listedLong, strings.TrimPrefix(f.Name.Name, "Test"))}
+		t := goTest{name: f.Name.Name}
 		for _, comment := range cmp.Or(f.Doc, &ast.CommentGroup{}).List {
 			if mark, found := strings.CutPrefix(comment.Text, "//ci:"); found {
 				if err := t.mark(mark); err != nil {
