@@ -173,7 +173,7 @@ func TestKeysRandomKeyAndWait(t *testing.T) {
 			client.send("RANDOMKEY").want("$1 b")
 		}
 		client.send("SET {b}x 1", "KEYS ?", "KEYS *x").want("+OK", "*1 $1 b", "*1 $4 {b}x")
-		client.send("ZADD z 1 a").want("-ERR unknown command 'ZADD': Picket has no sorted sets")
+		client.send("GEOADD z 1 a").want("-ERR unknown command 'GEOADD': Picket has no geospatial commands")
 	})
 }
 
