@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/server/redis"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // refused is the start of a refusal that no client library sends again by itself.
@@ -187,5 +189,25 @@ func TestAReadIsNotTriedAgainOnceAWriteBehindItMayHaveRun(t *testing.T) {
 		a.cut(true)
 		client.want("-INDOUBT...", refused, "-INDOUBT...", refused)
 		client.send("SET b 3").want("+OK")
+	})
+}
+
+// valkey-glide and Lettuce keep one list of replicas for each master, so they read a chain from members of its head's other chains.
+// No fresh map would change that, and a MOVED that stayed would double those reads for as long as the connection lives.
+func TestAReplicaServesTheReadsOfAllItsMastersChains(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		socket, theirs := net.Pipe()
+		go c.nodes["d"].server.serve(theirs, view.ReplicaPort)
+		client := newClient(t, socket).send("READONLY").want("+OK")
+		client.send("GET b").want("-MOVED...").send("GET b").want("-MOVED...")
+
+		c.chains[1].setMembers("a", "d")
+		c.tell("a", "b", "c", "d")
+		for range 2 * redis.MovedAfter {
+			time.Sleep(redis.MovedEvery)
+			client.send("GET b").want("$-1")
+		}
+		client.send("SET b 1", "GET b").want("-MOVED...", "-MOVED...")
+		c.connect("d").send("READONLY").want("+OK").send("GET b").want("-MOVED...") // It has taken the node for a master.
 	})
 }
