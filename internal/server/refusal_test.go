@@ -2,6 +2,7 @@ package server
 
 import (
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/redis"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -209,5 +211,18 @@ func TestAReplicaServesTheReadsOfAllItsMastersChains(t *testing.T) {
 		}
 		client.send("SET b 1", "GET b").want("-MOVED...", "-MOVED...")
 		c.connect("d").send("READONLY").want("+OK").send("GET b").want("-MOVED...") // It has taken the node for a master.
+	})
+}
+
+// A wait for each read of the socket would leave a busy connection ever further behind.
+func TestABusyConnectionWaitsForTheMapOnlyOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["a"].known.Store(nil)
+		const saves = 1000
+		began := time.Now()
+		c.connect("a").pour([]byte(strings.Repeat(longSave+"\r\n", saves))).want(slices.Repeat([]string{refused}, saves)...)
+		if took := time.Since(began); took < backend.StartWithin || took > backend.AnswerWithin {
+			t.Errorf("the pipeline was refused after %v", took)
+		}
 	})
 }
