@@ -44,6 +44,9 @@ func checkAccount(record []op) error {
 	writes, log, logRead := map[string]*write{}, "", false
 	for i := range record {
 		o := &record[i]
+		if o.is("TRYAGAIN") && *earlierRelease == "" {
+			return fmt.Errorf("a refusal that libraries send again by themselves: %v", o)
+		}
 		if want := misuse(o.args); want != "" && o.final() && !o.is(want) {
 			return fmt.Errorf("misused ID: %v", o)
 		} else if want == "" && !o.turnedAway() {
