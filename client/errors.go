@@ -31,7 +31,7 @@ var (
 	// nothing, but that first one may have: see [ErrFirstApplied]. [Client.TxnOutcome] gives its replies.
 	ErrIDReused = errors.New("picket: request ID reused")
 	// ErrFirstApplied and ErrFirstRefused come with [ErrIDReused] and [ErrIDErased], and say what became of the ID's first use.
-	// After ErrFirstApplied the order is paid, and a new ID would charge for it again. Neither comes if that use
+	// After ErrFirstApplied the order is paid, and a new ID would charge for it again. ErrIDReused has neither if that use
 	// may have been another hash tag's, as only one from before `picket upgrade` can.
 	ErrFirstApplied = errors.New("applied")
 	ErrFirstRefused = errors.New("refused")
