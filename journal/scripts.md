@@ -1,0 +1,102 @@
+# Scripts
+
+## The problem
+
+A gacha pull, refilling energy or a moving price had to be read, computed in the client and guarded with REQUIRE. On one shared value, 64 clients made 103 such updates a second,
+against 5,294 unguarded. Of 19 well-known Redis libraries, ten stopped at Lua. So the API had to be Redis's, and a script had to be unable to hurt a node,
+in a build without cgo.
+
+## Where a script runs
+
+Only the head runs a request, and replicas get its effects. So a script is one more command: it needs no determinism, and the draft's savepoints make it all or nothing.
+Alone, in an EXEC and as a step it is the same code (`command/eval.go`).
+
+| Question | Choice | Why (reasoned) |
+|---|---|---|
+| Does a *returned* error undo the writes? | Yes | Everywhere else in Picket an error says "not applied", and in a TXN it must. A Redis script that counts a failure and then returns an error behaves differently here |
+| Who knows a SHA? | Only the node that the client reached. It turns EVALSHA into EVAL | Nothing to replicate, a failover loses nothing, and a TXN's digest is the same for both forms. The price is that a forwarded request carries the source, and that a TXN hashes it each time |
+| Undeclared keys | At the head, those with the tag of a declared key. None in a read-only script | Libraries build such names. The tag is what erasing and request IDs go by, so both stay right. A replica admits a read by its keys, and fixes only those at one instant |
+| Expiry of undeclared keys | The script stops at one that may be due, and the request starts over with it among its sights | Deleting it on the spot was the first idea. But a script that then fails would undo the deletion after it had reported the key gone, against E4 |
+| A full disk | Judged by the commands that ran | Otherwise no lock could be released |
+| A script's error that starts with MOVED or INDOUBT | Gets ERR in front | Links between nodes act on those words, and in a receipt one would be retried for ever |
+| `redis.log` | Writes nothing | A request may run several times, and `command` does no I/O |
+
+**The seed belongs to the request.** At first each run drew afresh. But the head throws a run away if it spends the event's budget, or its reply outgrows its room.
+A rare prize with a longer reply would so have been drawn twice, and won far less often than the script says. I saw this by reading; no player's test would have.
+`SPOP` in a TXN has the same bias in principle, towards short members. It is not mended.
+
+## The interpreter
+
+| Option | For | Against |
+|---|---|---|
+| C Lua 5.1 | Redis's own behaviour, and an allocator hook | cgo. Not tried |
+| gopher-lua as it is | Well kept, and counts instructions through its context | No limit on memory. Its library escapes the count. It differed from Redis in 15 of 21 chosen expressions |
+| A patched copy | Small changes | A fork to keep |
+| Its parser, and an evaluator of our own | Probably the fastest, and no workarounds | An interpreter of our own in a store of wallets. Not tried |
+| **Its parser and VM, on a rewritten script, with our tables and library** | No fork, and exact counts | About 4,300 lines, and a call for each index or table |
+
+I had guessed that metering concatenation and the library would be enough. Reading the VM showed more work that one instruction can do:
+
+- `t[5e7] = 1` fills an array of 800 MB. `#t` and `next` can be linear. A table with one string key takes a map of 32 places.
+- `==` and `<` on long strings, a long string as a key, and a string in arithmetic.
+- `%` loops once for each bit between its operands. `...` and `return x, f()` copy thousands of values.
+- Every return walks the list of open upvalues, and every error builds a stack trace in quadratic time.
+- The compiler searches its constants linearly, and sets aside 20 KiB for each function.
+
+A table of our own, handed to the VM as a value of a foreign type, solved the first line and read-only globals at once: the VM sends every use of it to a metamethod.
+
+Its compiler also **looked wrong** in several places, which `lower.go` avoids. I found these by reading it, and did not run each unlowered:
+`a, b = b, a` on locals; `p = f(p)` for a last parameter; `local f = function` seeing itself; `for ... in` with fewer than three values; loads of nil merged across a jump;
+a jump back to a jump; and upvalues left open by a `break`. An error detaches *all* closures of its thread from their variables, so each level of `pcall` has a thread of its own.
+
+**How it was checked.** About 120 chosen scripts, and generated ones of three kinds (programs of assignments, loops and closures; patterns; numbers and formats),
+give the same bytes as Redis 7.0.15 and Valkey 9.1. Of errors, only the first word is compared.
+Each test run has 2,000 of each kind. A run of 40,000 against Valkey found one difference: the VM's cache of small numbers turns a computed -0 into 0.
+Mending that would take a call for each multiplication, so the docs name it and the generator avoids it. With that, all 120,000 agreed.
+On a running cluster, redis-py's lock and ioredis's `defineCommand` are in the tests. `redis_rate`, `redsync` and `redislock` were run once, unchanged, and worked.
+
+## Limits
+
+Steps are counted, and the host hears of them every 1,024. At 64 steps to a unit, a script leaves the replica's lock after 65,000, as a long write.
+Memory is counted as it is made, and not as it is kept, since only the collector knows that. So `s = s .. x` would be charged quadratically; it adds to one buffer in place.
+
+Measured: 77 hostile scripts (`script/limits_test.go`), on one core of a machine with a load of over 100. Most ended within 0.35 s, and the slowest in 1.06 s.
+That one unwound 500 Go frames for each error, which is now charged. The most that one allocated, garbage included, was 47 MiB, apart from 164 MiB for
+compiling 7,000 functions, which led to the limit of 1,000. After both changes, at a quieter moment, the slowest took 0.18 s and the largest 47 MiB.
+
+A node heads many chains, and each may have a long write. So past 131,072 steps a script needs one of `GOMAXPROCS/2` tokens. A flood of runaway scripts then waits in line,
+and the later ones take over 2 s: of 60 at once, with the whole cluster on two cores, the last took over 3.3 s. No view changed. No quota keeps one client from doing that to the others.
+
+## Cost
+
+`BenchmarkScripts` in `test`: five nodes, the managers and the client on three shared cores, 256 callers, 100,000 requests a run, all TXNs with an ID. CPU is that of all five nodes.
+
+| | µs of CPU, each load three times in a row | In turn, later | Requests a second, in the same order |
+|---|---|---|---|
+| A purchase as three steps | 119, 120, 112 | 137, 127, 167 | 14,600, 14,000, 15,600; 13,200, 13,000, 10,800 |
+| The same as a script | 137, 138, 137 | 173, 137 | 13,700, 13,100, 12,800; 8,200, 12,600 |
+| A computed update of one value | 95, 74, 81 | 117, 80 | 15,700, 18,100, 16,400; 9,500, 16,600 |
+
+So a script cost 1.08 to 1.26 times the TXN, against an aim of 1.5. One value took over the 10,000 a second that were aimed for in four runs of five.
+The machine's load was over 100 throughout, and a time limit cut the last round short. Measure again on a quiet one before quoting these.
+
+The interpreter alone takes 3 µs and 22 allocations for that purchase (`BenchmarkPurchase`). Its profile is flat.
+
+## What failed
+
+- The fuzzer found a panic within seconds of being given reads as steps. On a damaged state a listing announces more members than it writes, and parsing that reply back ran off its end.
+- Members that a command passed over were first charged twice, at a field's price, so one large `LCS` used up a script's steps. The model test found that.
+- A channel as the pool of tokens broke the server's tests: it was made inside one `synctest` bubble, and used in the next.
+
+## Left to do
+
+- **Functions** (`FUNCTION LOAD`, `LIST`, `DELETE`, `FCALL`, `FCALL_RO`). The design, not tried:
+  - Keep each library as a row of every chain, beside the horizon, so that `FCALL` finds it at the instant at which it runs, and copies, backups and restores carry it with no new path.
+    One copy at the managers would be simpler to load, but a restore into a new cluster would lose it, and a head could run an old version after `LOAD` had returned.
+  - `FUNCTION LOAD` is then a write to each chain, which the session sends as `DBSIZE` visits them. It is idempotent, so after an error the caller repeats it. A split must give the rows to both halves.
+  - `FCALL` becomes a script whose source is read from the state, and whose digest is the function's name. Run the library's body anew in each call, to keep runs apart.
+    `FCALL_RO` must add that row to its keys. The name `txn` is taken.
+- The simulator and the recorded check send no scripts yet.
+- Read-only scripts could use their whole tag, as `TAGEXPORT` does.
+- `coroutine`, `loadstring`, and `cjson`'s settings.
+- A TXN's digest could take the cached SHA-1 in place of the source, if long scripts turn out to be common. That changes a stored format, so it has to come before a release.
