@@ -29,6 +29,9 @@ type trade struct {
 	coins      int
 	request    *command.Request
 	outcome    []byte // the first final reply
+	// namesake, if there is one, is another tag's TXN with the same ID. It is repeated with the trade, which must leave its receipt alone.
+	namesake *command.Request
+	visit    []byte // its first reply
 }
 
 // openMarket leaves half of the seeds without transfers, which keeps their chains quieter.
@@ -73,7 +76,7 @@ func (t *trader) newTrade() *trade {
 		"5 REQUIRE LE 150 GET "+tr.away.tag+":coins")
 	tr.request = parse(text)
 	if mate := slotMate(t.tag); t.chance(0.2) { // Another tag of the slot uses the ID too, a moment earlier or later (W10).
-		t.send(parse(fmt.Sprintf("TXN %s %s 2 INCR %[1]s:visits", mate, tr.id)), nil)
+		tr.namesake = parse(fmt.Sprintf("TXN %s %s 2 INCR %[1]s:visits", mate, tr.id))
 		t.clients.namesakes[tr.id]++
 	}
 	t.market.trades = append(t.market.trades, tr)
@@ -89,6 +92,17 @@ func (o *oracle) send(request *command.Request, answered func(reply []byte)) {
 }
 
 func (tr *trade) send() {
+	if tr.namesake != nil {
+		tr.home.send(tr.namesake, func(reply []byte) {
+			if reply[0] != '*' {
+				return
+			}
+			if tr.visit != nil && !bytes.Equal(reply, tr.visit) {
+				tr.home.fail(AtMostOnce, "the namesake of %s was answered %q, and then %q", tr.id, tr.visit, reply)
+			}
+			tr.visit = reply
+		})
+	}
 	tr.home.send(tr.request, func(reply []byte) {
 		switch {
 		case bytes.HasPrefix(reply, []byte("-UNAVAILABLE")):
