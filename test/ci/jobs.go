@@ -212,5 +212,5 @@ func (p *plan) addDrill(name, args string) *job {
 	if p.roomy() {
 		argv = words(argv, "--aims --load-of", fullLoad)
 	}
-	return p.add(job{name: "drill/" + name, stage: drilling, cores: drillCores, needs: []*job{p.shipped}, argv: argv})
+	return p.add(job{name: "drill/" + name, stage: drilling, cores: drillCores, heavy: strings.HasPrefix(name, "moment"), needs: []*job{p.shipped}, argv: argv})
 }

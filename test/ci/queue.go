@@ -16,6 +16,8 @@ type job struct {
 	needs []*job   // These must have passed before it starts.
 	stage stage
 	cores int
+	// heavy marks a drill that takes so much of the disk that no other heavy one may run beside it.
+	heavy bool
 	usual time.Duration
 	// tests, if set, says that argv prints what `go test -v` does, and names the tests that must be among those that ran.
 	tests []string
@@ -121,8 +123,12 @@ func (q *queue) runningIn(s stage) (count int) {
 }
 
 func (q *queue) firstReady(s stage) *job {
+	heavyRuns := false
+	for j := range q.running {
+		heavyRuns = heavyRuns || j.heavy
+	}
 	for _, j := range q.waiting {
-		if j.stage == s && !slices.ContainsFunc(j.needs, func(needed *job) bool { return !q.passed[needed] }) {
+		if j.stage == s && !(j.heavy && heavyRuns) && !slices.ContainsFunc(j.needs, func(needed *job) bool { return !q.passed[needed] }) {
 			return j
 		}
 	}

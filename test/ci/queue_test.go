@@ -36,7 +36,7 @@ func play(t *testing.T, jobs []*job, cores []int, fails func(*job) bool) (order 
 				if other.stage == drilling {
 					drills++
 				}
-				if other.stage != j.stage && other.stage != anytime && j.stage != anytime || j.stage == drilling && drills > lanes {
+				if other.stage != j.stage && other.stage != anytime && j.stage != anytime || j.stage == drilling && drills > lanes || j.heavy && other.heavy {
 					t.Fatalf("%s started beside %s", j.name, other.name)
 				}
 			}
@@ -73,6 +73,7 @@ func TestRandomQueuesKeepJobsApartAndEnd(t *testing.T) {
 		p := &plan{machine: machine{cores: numbered(1 + random.IntN(32))}}
 		for i := range 60 {
 			j := job{name: fmt.Sprint("seed ", seed, ", job ", i), stage: stage(random.IntN(4)), cores: 1 + random.IntN(12), usual: time.Duration(1 + random.IntN(100))}
+			j.heavy = j.stage == drilling && random.IntN(3) == 0
 			for _, earlier := range p.jobs {
 				if earlier.stage == checking && random.IntN(10) == 0 {
 					j.needs = append(j.needs, earlier)
