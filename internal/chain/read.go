@@ -92,6 +92,8 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 		w.Ready(0, ErrElsewhere)
 	case r.halted:
 		w.Ready(0, ErrHalted)
+	case r.aboutToUnseal() && r.now < w.deadline:
+		return false
 	case r.sealed:
 		w.Ready(0, r.whySealed())
 	case r.Proven() && r.isCurrentFor(w) && r.hasLease(): // R1

@@ -23,6 +23,20 @@ func (r *Replica) sealedTo(w Write) bool {
 	return !restores
 }
 
+// aboutToUnseal reports whether the log has the restore's last step. The head may have answered that already (W4),
+// so clients wait until it is applied here: a refusal would say that a finished restore goes on.
+func (r *Replica) aboutToUnseal() bool {
+	if !r.sealed || r.sealUnknown {
+		return false
+	}
+	for _, e := range slices.Backward(r.log.entries) {
+		if at, isStep := kv.RestorationIn(e.Effects); isStep {
+			return !at.UnderWay()
+		}
+	}
+	return false
+}
+
 // whySealed is what a sealed replica tells clients.
 func (r *Replica) whySealed() TryAgain {
 	if r.sealUnknown {

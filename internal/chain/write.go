@@ -71,7 +71,7 @@ func (r *Replica) runWrites() {
 	r.budget = EventBudget
 	ran := 0
 	for _, w := range r.held {
-		if r.backlogged() || r.awaitsHuge() || r.long != nil || r.awaitsMajority(w) {
+		if r.backlogged() || r.aboutToUnseal() || r.awaitsHuge() || r.long != nil || r.awaitsMajority(w) {
 			break
 		}
 		r.execute(w)
