@@ -38,6 +38,7 @@ type fakeNode struct {
 	diedAt              time.Time
 	dead, mute, leaving bool
 	slow, behind, busy  bool
+	promised            bool // to members that a view leaves out, so that none opens with it (L3)
 	lossy               []string
 	findsSlow           []string // whatever the others find
 	process, stalls     uint64
@@ -205,6 +206,7 @@ func (c *cluster) asMember(n *fakeNode, r *fakeReplica, a *view.Assignment) view
 	report := view.Report{Chain: a.View.Chain, Incarnation: r.incarnation, View: a.View.Number}
 	open := true
 	for i, m := range a.View.Members {
+		open = open && (!c.byName[m.Node].promised || r.opened == a.View.Number)
 		if c.byName[m.Node].behind && i > 0 && m.Since == a.View.Number {
 			open = false
 			if a.View.Members[i-1].Node == n.info.Name {

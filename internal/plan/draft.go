@@ -215,7 +215,7 @@ func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
 	c.Former = without(c.Former, func(f Former) bool { return next.Names(f.Node) })
 	for _, m := range c.members {
 		if !next.Names(m.Node) {
-			c.Former = append(c.Former, Former{Node: m.Node, Until: c.View.Number})
+			c.Former = append(c.Former, Former{Node: m.Node, Since: m.Since, Until: c.View.Number})
 		}
 	}
 	if !next.Names(c.Replaced) || len(next.Members) <= c.settings.Replicas {

@@ -31,7 +31,7 @@ func (c *draft) recover() {
 		return
 	}
 	if partial {
-		offers = c.constantOffers(offers)
+		offers = c.constantOffers(missing, offers)
 	}
 	best, incomplete := offers[0], partial || slices.ContainsFunc(c.asked(), c.lacksLog)
 	if !incomplete {

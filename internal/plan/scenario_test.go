@@ -31,6 +31,7 @@ import (
 //	fill|empty NODE...           its disk is down to its reserve, or has plenty of room
 //	busy NODE...                 it is short of CPU
 //	behind NODE...               if it joins, it cannot be brought level
+//	promised NODE...             no view opens with it until it restarts
 //	deaf NODE...                 it hears nobody, though all hear it
 //	lag NODE DURATION            it notices silences later than the others, or sooner
 //	load|loaded NODE...          it is loading its keys, or has done so
@@ -204,7 +205,7 @@ func (c *cluster) doTo(verb, name string) {
 		if !n.dead {
 			n.diedAt = c.now
 		}
-		n.dead, n.leaving = false, false
+		n.dead, n.leaving, n.promised = false, false, false
 		n.process++
 		for _, r := range n.replicas {
 			if c.draw(r); verb == "wipe" {
@@ -239,6 +240,8 @@ func (c *cluster) doTo(verb, name string) {
 		n.mute = true
 	case "slow":
 		n.slow = true
+	case "promised":
+		n.promised = true
 	case "behind":
 		n.behind = true
 	case "deaf":

@@ -92,9 +92,10 @@ type Chain struct {
 	History []Event `json:"history,omitempty"`
 }
 
-// Former is a node that was last named in view Until.
+// Former is a node that was last named in view Until. It was in every view from Since to that one, unless Since is 0, for not known.
 type Former struct {
 	Node  string      `json:"node"`
+	Since view.Number `json:"since,omitempty"`
 	Until view.Number `json:"until"`
 }
 

@@ -31,9 +31,13 @@ func (w *world) checkRestartWithoutTwo() {
 	w.checkResumption()
 	w.checkSettling()
 	nodes := shuffled(w, w.nodes)
-	w.kill(nodes, nil)
+	away, apart := (w.shape.settings.Replicas-1)/2, oneOf(w, 0, w.upTo(w.leases(0.5)))
+	for i := range nodes {
+		if w.kill(nodes[i:i+1], nil); apart > 0 { // The manager then shrinks the chains meanwhile.
+			w.run(apart)
+		}
+	}
 	w.run(w.leases(1)) // Any sooner, the manager would take the two for survivors, and leave the chain to them.
-	away := (w.shape.settings.Replicas - 1) / 2
 	for _, n := range nodes[away:] {
 		n.start()
 	}
@@ -46,19 +50,26 @@ func (w *world) checkRestartWithoutTwo() {
 // longEnoughForC8 is mostly longer than the manager waits for a node that starts late.
 func (w *world) longEnoughForC8() time.Duration { return w.leases(3) + w.upTo(w.leases(5)) }
 
-// cutPowerUnevenly stops every node, and keeps the victims away for long.
+// cutPowerUnevenly stops every node, at once or a moment apart, and keeps the victims away for long.
 func (w *world) cutPowerUnevenly(victims []*node) {
+	spread := oneOf(w, 0, w.leases(1.5))
 	for _, n := range w.nodes {
-		if !n.up {
-			continue
-		}
-		away := w.upTo(w.leases(0.5))
+		stopsAfter, away := w.upTo(spread), w.upTo(w.leases(0.5))
 		if slices.Contains(victims, n) {
-			away = w.longEnoughForC8()
+			stopsAfter, away = stopsAfter/4, w.longEnoughForC8()
 		}
-		w.tracef("%v crashes", n)
-		n.crash()
-		w.until(away, n.restart)
+		crashed, over := false, false
+		w.after(stopsAfter, func() {
+			if crashed = n.up && !over; crashed {
+				w.tracef("%v crashes", n)
+				n.crash()
+			}
+		})
+		w.until(spread+away, func() {
+			if over = true; crashed {
+				n.restart()
+			}
+		})
 	}
 }
 
