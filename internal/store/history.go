@@ -49,9 +49,8 @@ func (h applied) GiveUp(seq view.Seq) { h.feed.GiveUp(seq) }
 // FeedSize is what the feeds of all chains take on disk.
 func (s *Store) FeedSize() int64 { return s.feed.Size() }
 
-// FeedStays is the most running time for which the feed's files hold on to a change. A copy of
-// it that is made at the last moment stays in its files for a whole retention again.
-func (s *Store) FeedStays() time.Duration { return s.opts.Feed.Retention * 17 / 8 }
+// FeedStays is the most running time for which the feed's files hold on to a change.
+func (s *Store) FeedStays() time.Duration { return s.opts.Feed.Stays() }
 
 // WriteCopy streams all that a new replica needs: a snapshot, and then the feed that leads up to it.
 // withLost lets it go on past the values and keys that no replica has. The copy is then short of them too (D6).

@@ -22,6 +22,8 @@ const (
 	agesFile = "ages"
 	// longestUnsaved is the most running time that a node's restart loses.
 	longestUnsaved = time.Minute
+	// longestStretch is how seldom a head may log its running time.
+	longestStretch = 5 * time.Minute
 )
 
 // ages is what a node must remember so that a restart makes no entry young again.
@@ -34,6 +36,15 @@ type ages struct {
 
 // grain is the span of time that one block, or one file, may cover.
 func (o Options) grain() time.Duration { return o.Retention / filesKept }
+
+// Stays is the most running time for which the files hold on to a change. A replica that has copied
+// it may serve it until the log ends it, and one that copies it from there keeps it for a whole retention again.
+func (l Limits) Stays() time.Duration {
+	if l.Retention == 0 {
+		return 0
+	}
+	return l.Retention*17/8 + 2*longestStretch
+}
 
 // running is the node's running time. It never falls below the stamp of any block.
 func (s *Store) running() time.Duration { return s.ranBefore + time.Since(s.opened) }

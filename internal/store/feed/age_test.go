@@ -310,3 +310,27 @@ func TestF5FilesWithoutStampsOpenWholeAndExpire(t *testing.T) {
 		}
 	})
 }
+
+// Each copy makes the entry new to its node, so only the log ends it.
+func TestF5CopiesOfCopiesLeaveTheFilesWhenAPurgeSays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := new(history)
+		nodes := []*node{newNode(t, h)}
+		h.write("erased")
+		const step = longestStretch / 5
+		for ran := step; ran <= (Limits{Retention: retention}).Stays(); ran += step {
+			source := nodes[len(nodes)-1]
+			source.catchUp()
+			source.writeBack()
+			learner := newNode(t, new(history))
+			learner.history, nodes = h, append(nodes, learner)
+			learner.copyFrom(source)
+			if time.Sleep(step); ran%longestStretch == 0 {
+				h.add(kv.WithRunningTime(longestStretch, nil))
+			}
+		}
+		if synctest.Wait(); slices.ContainsFunc(nodes, func(n *node) bool { return n.filesHave("erased") }) {
+			t.Error("the files have outlasted the time that a purge names")
+		}
+	})
+}
