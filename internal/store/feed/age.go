@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -65,13 +66,53 @@ func (s *Store) loadAges() {
 	s.savedAt = s.ranBefore
 
 	// A release of format 8 stamps no block. Such a block is at least as old as the next one that has a stamp.
-	next := s.ranBefore
-	for _, b := range slices.Backward(s.found) {
-		if b.stored == unstamped {
-			b.stored = next
+	from := 0
+	for i, b := range s.found {
+		if b.stored != unstamped {
+			stampByDates(s.found[from:i], b.stored)
+			from = i + 1
 		}
-		next = b.stored
+	}
+	stampByDates(s.found[from:], s.ranBefore)
+	for _, b := range s.found {
 		s.files.noteStored(b)
+	}
+}
+
+// stampByDates lets blocks keep the ages that a release of format 8 gave them, as of the running time when it stopped.
+// Otherwise an upgrade would bring back entries that had expired, an erased player's too, and keep all for a retention more.
+//
+// Any date may be wrong. So a block is no older than one of its chain before it, and ages count back from the newest date or from this node's
+// clock, whichever is earlier. An entry then goes early only if that release would have dropped it too.
+func stampByDates(blocks []*block, stopped time.Duration) {
+	var newest kv.Timestamp
+	for _, b := range blocks {
+		newest = max(newest, b.dated)
+	}
+	newest = min(newest, kv.Timestamp(time.Now().UnixMilli()))
+	dates := map[view.ChainID]kv.Timestamp{}
+	for _, b := range blocks {
+		dates[b.chain] = max(dates[b.chain], b.dated)
+		b.dated = min(dates[b.chain], newest)
+		b.stored = stopped - newest.Time().Sub(b.dated.Time())
+	}
+}
+
+// expireByDates ends the first block's oldest entries, if it has no stamp: such a block can span weeks of a quiet chain.
+func (c *Chain) expireByDates() {
+	if len(c.blocks) == 0 || c.blocks[0].dated == 0 {
+		return
+	}
+	b := c.blocks[0]
+	entries, _ := c.store.files.tryRead(b) // A block that cannot be read serves nothing.
+	for _, e := range entries {
+		if len(e.Effects) == 0 {
+			continue // A view's marker has no date that can be trusted.
+		} else if c.store.ranBefore-b.stored < c.store.opts.Retention-b.dated.Time().Sub(e.Time.Time()) {
+			return
+		} else if !c.hasExpired(e.Position) {
+			c.expired = e.Position
+		}
 	}
 }
 

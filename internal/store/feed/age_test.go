@@ -311,6 +311,50 @@ func TestF5FilesWithoutStampsOpenWholeAndExpire(t *testing.T) {
 	})
 }
 
+// The clocks are right here, but for the one entry that each case dates.
+func TestF5AnUpgradeMakesNoEntryYounger(t *testing.T) {
+	const days = 48 * time.Hour
+	for name, c := range map[string]struct {
+		misdated    int
+		by          time.Duration
+		wantExpired int
+	}{
+		"all dates are right":      {0, 0, 5},
+		"a late one is far ahead":  {8, days, 5},
+		"the newest is far ahead":  {9, days, 5},
+		"a late one is far behind": {8, -days, 5},
+		"an early one is ahead":    {2, days, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNode(t, new(history))
+			for i := range 10 { // Their ages will be from 1.8 times the retention down to 0.
+				n.write(fmt.Sprint("value", i))
+				date := time.Now().Add(time.Duration(i-9) * retention / 5)
+				if i == c.misdated {
+					date = date.Add(c.by)
+				}
+				n.entries[i].Time = kv.Timestamp(date.UnixMilli())
+				n.catchUp()
+				n.writeBack()
+				n.crash(0) // Each gets a file of its own.
+				n.start()
+			}
+			n.crash(0)
+			n.dropStamps()
+			for range 2 {
+				if n.start(); n.expired() != c.wantExpired {
+					t.Errorf("%s: %d entries have expired, want %d", name, n.expired(), c.wantExpired)
+				}
+				time.Sleep(2 * time.Second)
+				if synctest.Wait(); n.filesHave(fmt.Sprint("value", c.wantExpired-1)) {
+					t.Errorf("%s: the files keep an entry that had expired", name)
+				}
+				n.crash(0)
+			}
+		})
+	}
+}
+
 // Each copy makes the entry new to its node, so only the log ends it.
 func TestF5CopiesOfCopiesLeaveTheFilesWhenAPurgeSays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -331,6 +375,25 @@ func TestF5CopiesOfCopiesLeaveTheFilesWhenAPurgeSays(t *testing.T) {
 		}
 		if synctest.Wait(); slices.ContainsFunc(nodes, func(n *node) bool { return n.filesHave("erased") }) {
 			t.Error("the files have outlasted the time that a purge names")
+		}
+	})
+}
+
+func TestF5AnUpgradeRevivesNoEntryOfALongBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, new(history))
+		for i, age := range []time.Duration{9 * retention, retention + time.Second, retention - slack, 9 * retention, 0} {
+			n.write("value")
+			n.entries[i].Time = kv.Timestamp(time.Now().Add(-age).UnixMilli())
+		}
+		n.catchUp()
+		n.writeBack()
+		n.crash(0)
+		n.dropStamps()
+		n.start()
+		learner := newNode(t, new(history))
+		if learner.copyFrom(n); n.expired() != 2 || learner.expired() != 2 {
+			t.Errorf("%d entries have expired, and %d in a copy; want 2", n.expired(), learner.expired())
 		}
 	})
 }

@@ -114,6 +114,8 @@ func (s *Store) Start(checkpoints map[view.ChainID]disk.Checkpoint) {
 		c.blocks = upTo(c.blocks, checkpoints[c.id].Seq) // Later ones may not have been synced.
 		c.blocks = slices.DeleteFunc(c.blocks, func(b *block) bool { return c.hasExpired(view.Position{View: b.lastView, Seq: b.last}) })
 		c.expireByLog()
+		c.expireByNode(s.ranBefore)
+		c.expireByDates()
 		for _, b := range c.blocks {
 			firstUnused = max(firstUnused, b.place.file+1)
 		}
@@ -262,6 +264,8 @@ type block struct {
 	stored time.Duration
 	// ran is the chain's running time that the last entry logs, if it does. Such an entry ends its block.
 	ran time.Duration
+	// dated is the time of day that stored stands for, in a block that was found with no stamp.
+	dated kv.Timestamp
 
 	entries []kv.Entry  // until it has been written; they are only ever appended to
 	bytes   int         // of those
@@ -395,11 +399,21 @@ func (c *Chain) blockFrom(seq view.Seq) []kv.Entry {
 		if !found || b.entries != nil {
 			return slices.Clip(b.entries)
 		}
-		if entries := c.store.files.read(&b); entries != nil {
+		if entries := c.unexpired(c.store.files.read(&b)); len(entries) > 0 {
 			return entries
 		}
 		seq = b.last + 1
 	}
+}
+
+// unexpired is for the blocks of a release of format 8, which may have expired in part.
+func (c *Chain) unexpired(entries []kv.Entry) []kv.Entry {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(entries) > 0 && c.hasExpired(entries[0].Position) {
+		entries = entries[1:]
+	}
+	return entries
 }
 
 func (c *Chain) find(seq view.Seq) (_ block, found bool) {

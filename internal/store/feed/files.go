@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -134,7 +135,7 @@ func appendStamp(out []byte, b *block) []byte {
 func (b *block) takeStamp(rest []byte) {
 	if len(rest) >= labelLen && be.Uint32(rest) == ^crc32.Checksum(rest[4:labelLen], castagnoli) {
 		b.stored, b.ran = time.Duration(be.Uint64(rest[4:])), time.Duration(be.Uint64(rest[12:]))
-		b.lastView = view.Number(be.Uint64(rest[20:]))
+		b.lastView, b.dated = view.Number(be.Uint64(rest[20:])), 0
 	}
 }
 
@@ -142,7 +143,7 @@ func parseLabel(label []byte, file uint32) *block {
 	prev := disk.ParsePosition(label[14:])
 	return &block{
 		chain: view.ChainID(be.Uint16(label[4:])), generation: be.Uint64(label[6:]), prev: prev,
-		last: view.Seq(be.Uint64(label[30:])), lastView: prev.View, stored: unstamped,
+		last: view.Seq(be.Uint64(label[30:])), lastView: prev.View, stored: unstamped, dated: kv.Timestamp(be.Uint64(label[38:])),
 		place: place{file, be.Uint32(label[46:]), be.Uint32(label[50:]), be.Uint32(label[54:])},
 	}
 }
@@ -202,7 +203,7 @@ func (f *files) open(found func(*block)) error {
 	}
 	for _, number := range slices.Sorted(maps.Keys(links)) {
 		labels := f.readIndex(number)
-		pair := file{number: number, bytes: int64(len(labels)), links: links[number]}
+		pair := file{number: number, bytes: int64(len(labels)), stored: math.MinInt64, links: links[number]}
 		if info, err := f.opts.FS.Stat(f.path(blocksFormat, number)); err == nil {
 			pair.bytes += info.Size()
 		}
