@@ -98,12 +98,13 @@ var (
 	fuzzIDs     = []string{"a", "b", longestKey[:MaxID], "01a3185c-5000-7000-8000-00000000000A", "00000000-0000-7000-8000-000000000001"}
 
 	fuzzShapes = map[string][]string{
-		"set": {"key value ?NX|XX|GET|KEEPTTL", "key value PX|EX|PXAT value"}, "getex": {"key ?PERSIST", "key PX|EXAT value"},
+		"set": {"key value ?NX|XX|GET|KEEPTTL", "key value PX|EX|PXAT|IFEQ value"}, "getex": {"key ?PERSIST", "key PX|EXAT value"},
 		"expire": {"key value ?NX|GT"}, "pexpire": {"key value ?XX|LT"}, "expireat": {"key value"}, "pexpireat": {"key value"},
 		"hexpire": {"key value FIELDS 1 field"}, "hpexpire": {"key value FIELDS 2 field field", "key value GT FIELDS 1 field"},
 		"hexpireat": {"key value FIELDS 1 field"}, "hpexpireat": {"key value FIELDS 1 field"}, "hpersist": {"key FIELDS 1 field"},
 		"httl": {"key FIELDS 1 field"}, "hpttl": {"key FIELDS 1 field"}, "hexpiretime": {"key FIELDS 1 field"}, "hpexpiretime": {"key FIELDS 1 field"},
 		"hscan": {"key value ?COUNT value ?MATCH value"}, "sscan": {"key 0 ?COUNT value ?MATCH value"}, "tagscan": {"key value ?MATCH value"},
+		"hsetex": {"key PX value FIELDS 1 field value"}, "hgetex": {"key PX value FIELDS 2 field field"},
 		"zscan": {"key 0 ?COUNT value ?MATCH value"}, "zadd": {"key value field"},
 		"object": {"ENCODING key"}, "setrange": {"key value value"}, "srandmember": {"key value"}, "spop": {"key value"},
 		"xadd": {"key * field value", "key MAXLEN value * field value"},
@@ -373,6 +374,9 @@ type worn struct {
 	hides   func(key, field []byte) bool
 	work    int
 	tooMuch func()
+	// A kv.Memory sorts for every scan, and a request may make a million. The state does not change while it is worn.
+	rows map[string][]kv.Op
+	keys [][]byte
 }
 
 func (w *worn) shows(key, field, value []byte) bool {
@@ -398,12 +402,36 @@ func (w *worn) FirstByte(key, field []byte) (byte, bool) {
 }
 
 func (w *worn) Fields(key, from []byte, yield func(field, value []byte) bool) {
-	w.Reader.Fields(key, from, func(field, value []byte) bool {
-		if !w.shows(key, field, value) {
-			return w.work%2 == 0 // Newer changes may still be listed.
+	rows, listed := w.rows[string(key)]
+	if !listed {
+		w.Reader.Fields(key, nil, func(field, value []byte) bool {
+			rows = append(rows, kv.Op{Field: bytes.Clone(field), Value: value})
+			return true
+		})
+		if w.rows == nil {
+			w.rows = map[string][]kv.Op{}
 		}
-		return yield(field, value)
-	})
+		w.rows[string(key)] = rows
+	}
+	first, _ := slices.BinarySearchFunc(rows, from, func(row kv.Op, from []byte) int { return bytes.Compare(row.Field, from) })
+	for _, row := range rows[first:] {
+		if shown := w.shows(key, row.Field, row.Value); shown && !yield(row.Field, row.Value) || !shown && w.work%2 != 0 { // Newer changes may still be listed.
+			return
+		}
+	}
+}
+
+func (w *worn) Keys(from []byte, yield func(key []byte) bool) {
+	if len(w.keys) == 0 || w.keys[0][0] != from[0] {
+		w.keys = nil
+		w.Reader.Keys(from[:1], func(key []byte) bool { w.keys = append(w.keys, bytes.Clone(key)); return true })
+	}
+	first, _ := slices.BinarySearchFunc(w.keys, from, bytes.Compare)
+	for _, key := range w.keys[first:] {
+		if !yield(key) {
+			return
+		}
+	}
 }
 
 // A long write holds up its chain's others, and the limits on bytes do not count what is undone, or is read and not kept.

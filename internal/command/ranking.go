@@ -39,6 +39,7 @@ type page struct {
 	children []subtree // nil in a leaf
 	// A branch's counts change with every write beneath it, and its bounds seldom, so the two are stored apart.
 	itemsChanged, countsChanged bool
+	storedCounts                []byte
 }
 
 // A write logs a whole leaf, so leaves are small. A branch stays within the 1 KiB that the store keeps
@@ -129,7 +130,8 @@ func (r *ranking) read(t *subtree, level int) *page {
 			p.items, items.broken = append(p.items, entry), items.broken || len(entry) < scoreLen
 		}
 	} else {
-		counts.rest, _ = r.x.get(r.key, r.field(fieldCounts, t.number))
+		p.storedCounts, _ = r.x.get(r.key, r.field(fieldCounts, t.number))
+		counts.rest = p.storedCounts
 		room := min(len(counts.rest), maxChildren) + 1
 		p.items, p.children = make([][]byte, 0, room), make([]subtree, 0, room)
 		for len(items.rest) > 0 {
@@ -390,7 +392,7 @@ func (r *ranking) flushUnder(t *subtree) {
 			x.value = binary.AppendUvarint(x.value, uint64(child.count))
 		}
 		// A score that moves within one child leaves the counts as they were.
-		if stored, _ := x.get(r.key, r.field(fieldCounts, t.number)); !bytes.Equal(stored, x.value) {
+		if !bytes.Equal(p.storedCounts, x.value) {
 			x.change(kv.Put, r.key, r.field(fieldCounts, t.number), x.value)
 		}
 	}

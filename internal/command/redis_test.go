@@ -147,8 +147,12 @@ func TestAgainstRedis(t *testing.T) {
 			d.t.Fatalf("%q\n  got: %s\nRedis: %s", words, got, want)
 		}
 	}
-	// Before 7.4, Redis has no deadlines for fields.
-	known := slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return isFieldExpiry(s.name) && !server.knows(t, s.name) })
+	// Before 7.4, Redis has no deadlines for fields, and the conditional commands are newer still.
+	lacks := func(s spec) bool {
+		isNew := isFieldExpiry(s.name) || slices.ContainsFunc(conditionalSpecs, func(c spec) bool { return c.name == s.name })
+		return isNew && !server.knows(t, s.name)
+	}
+	known := slices.DeleteFunc(slices.Clone(specs), lacks)
 	fresh := func(t *rapid.T) *db {
 		d := newDB(t)
 		d.protocol = rapid.SampledFrom([]Protocol{RESP2, RESP3}).Draw(t, "protocol")
@@ -180,7 +184,7 @@ func TestAgainstRedis(t *testing.T) {
 
 	t.Run("table", func(t *testing.T) {
 		for _, info := range Table() {
-			if s := lookup([]byte(info.Name)); s == nil || s.wholeTag || isFieldExpiry(info.Name) && !server.knows(t, info.Name) {
+			if s := lookup([]byte(info.Name)); s == nil || s.wholeTag || lacks(*s) {
 				continue // TXN, FCALL and the commands on a tag are ours.
 			} else if strings.Contains(s.args, "n") || info.Name == "object" {
 				continue // Redis has clients ask COMMAND GETKEYS. We name the first key, which is enough to route by.

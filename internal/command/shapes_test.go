@@ -52,6 +52,13 @@ var shapes = map[string][]string{
 	"xrange":    {"key - +", "key bound bound ?COUNT ?count"},
 	"xrevrange": {"key + - ?COUNT count", "key bound bound ?COUNT ?count"},
 
+	"hgetdel": {"key FIELDS 2 field field", "key FIELDS 0|1|1|2|x field"},
+	"hgetex":  {"key FIELDS 2 field field", "key PERSIST|x FIELDS 1|1|2 field", "key PXAT|exat 1|-1|x FIELDS 2 field field", "key EXAT 9000000000 FIELDS 1 field"},
+	"hsetex": {
+		"key FIELDS 2 field value field value", "key NX|XX|FNX|fxx|KEEPTTL|x FIELDS 2 field value field value", "key FIELDS 0|1|2|x field value ?field",
+		"key NX|XX|FNX|FXX NX|FXX|KEEPTTL FIELDS 1 field value", "key EXAT 9000000000 FIELDS 1 field value", "key PXAT 1|-1|x FIELDS 2 field value field value",
+	},
+
 	"zadd": {
 		"key 1|2|3 field 0|2|1.5 field 1|inf|-inf field", "key 0 field 0 field 0 field", "key score field ?score ?field",
 		"key NX|XX|GT|LT|CH|INCR score field ?score field", "key nx|xx|gt|lt CH|INCR|GT|XX score field", "key NX CH",

@@ -160,7 +160,7 @@ func TestRankingCostsAFewLookupsAndSmallWrites(t *testing.T) {
 		state := &meter{Memory: d.state, rows: slices.Collect(d.state.Dump().Ops())}
 		for line, paths := range map[string]int{
 			"ZSCORE z player:5": 0, "ZCARD z": 0, "ZRANK z player:5": 1, "ZREVRANGE z 0 9 WITHSCORES": 2, "ZCOUNT z 10 90000": 2,
-			"ZRANGEBYSCORE z 0 inf LIMIT 900 1": 3, "ZADD z 5 new": 2, "ZINCRBY z 50000 player:5": 3, "ZPOPMIN z": 3,
+			"ZRANGEBYSCORE z 0 inf LIMIT 900 1": 3, "ZADD z 5 new": 1, "ZINCRBY z 50000 player:5": 2, "ZPOPMIN z": 2,
 		} {
 			var r Request
 			r.Parse(toArgs(strings.Fields(line)...))
@@ -209,6 +209,23 @@ func TestSortedSetsWaitForTheUpgradeAndSpendNoID(t *testing.T) {
 	d.format = format.Nine
 	d.want(txn, "*[:1 :1]")
 	d.want(transfer, "+PENDING")
+}
+
+func TestAFullDiskTakesOnlyRemovalsFromASortedSet(t *testing.T) {
+	d := newDB(t)
+	d.rankPlayers("{t}z", 100)
+	for line, want := range map[string][2]bool{ // whether it is taken with the reserve, and without
+		"ZADD {t}z 1 new": {}, "ZINCRBY {t}z 1 player:1": {}, "ZUNIONSTORE {t}y 1 {t}z": {}, "DEL {t}z": {true, true},
+		"ZREM {t}z player:1": {true}, "ZPOPMAX {t}z": {true}, "ZMPOP 1 {t}z MIN": {true}, "TXN {t} id 4 ZREMRANGEBYRANK {t}z 0 9": {true},
+	} {
+		for i, exhausted := range []bool{false, true} {
+			d.request.Parse(toArgs(strings.Fields(line)...))
+			effects, reply := d.request.Execute(d.state, kv.Turn{Format: format.Nine, FullMember: "n1", Exhausted: exhausted}, RESP2, nil)
+			if want[i] != (len(effects) > 0) || want[i] == bytes.HasPrefix(reply, []byte("-NOSPACE")) {
+				t.Errorf("%s, exhausted %v: %q", line, exhausted, reply)
+			}
+		}
+	}
 }
 
 func TestAScriptKeepsABoardToItsBest(t *testing.T) {

@@ -41,14 +41,17 @@ func strlen(x *execution, c call) result { return integer(len(x.expect(c.key(), 
 
 func set(x *execution, c call) result {
 	var ifAbsent, ifPresent, returnOld bool
+	var ifEqual []byte
 	var l lifetime
 	for words := c.args[2:]; len(words) > 0; {
 		option, rest := words[0], words[1:]
 		switch {
-		case Is(option, "nx") && !ifPresent:
+		case Is(option, "nx") && !ifPresent && ifEqual == nil:
 			ifAbsent = true
-		case Is(option, "xx") && !ifAbsent:
+		case Is(option, "xx") && !ifAbsent && ifEqual == nil:
 			ifPresent = true
+		case Is(option, "ifeq") && !ifAbsent && !ifPresent && ifEqual == nil && len(rest) > 0:
+			ifEqual, rest = nonNil(rest[0]), rest[1:]
 		case Is(option, "get"):
 			returnOld = true
 		default:
@@ -70,7 +73,7 @@ func set(x *execution, c call) result {
 	if returnOld && old.exists() && old.keyType != typeString {
 		x.fail(errWrongType)
 	}
-	skip := ifAbsent && old.exists() || ifPresent && !old.exists()
+	skip := ifAbsent && old.exists() || ifPresent && !old.exists() || ifEqual != nil && !x.holdsText(c.key(), ifEqual)
 	if !skip {
 		x.replaceString(c.key(), old, c.args[1])
 		if l.word != nil {

@@ -29,7 +29,7 @@ type spec struct {
 	list   func(x *execution, c call, p Protocol, out []byte) []byte
 }
 
-var specs = slices.Concat(firstSpecs, sortedSpecs)
+var specs = slices.Concat(firstSpecs, sortedSpecs, conditionalSpecs)
 
 // firstSpecs are the commands that a release of format 8 has too.
 var firstSpecs = []spec{
