@@ -1,0 +1,81 @@
+# Sorted sets: a counted tree of small pages
+
+## The problem
+
+Seven of ten open game back ends keep leaderboards in sorted sets, and Picket had none. The aim: rank, score and the top ten of a
+million members cost at most five times what they do of a thousand, and at most twice what they do in Valkey.
+
+The store has ordered fields, point reads and forward scans. It has no counts, no backward scans, and no deletion of a range.
+
+## Options
+
+Only the third was built. What is said of the first two is reasoned from the code, and not measured.
+
+1. **A row for each entry, and no counts.** A rank is then a scan, which grows with the set.
+2. **A row for each entry, and rows that count buckets of them.** This was the plan, since a changed score logs only about 450 bytes.
+   But every step is a scan, and scans are where this store is weak:
+   - `kv.Overlay` sorts all of a key's pending fields again at the first scan after any change. A `ZADD` of n members would be quadratic,
+     and each write to a busy board would sort the changes of all those in flight.
+   - Every pop, and every score that moves, leaves a tombstone. Remembering the lowest live entry mends that for `ZPOPMIN` alone.
+     The best players play most, so the top ten is where tombstones gather, among live rows.
+3. **Pages as values, found by number.** Every step is a point read, so neither trouble can arise, and a reverse range is no different
+   from a forward one. The price is that a write logs a whole leaf.
+
+## The design
+
+`internal/command/ranking.go` is a B+ tree whose branches count the entries under each child. A member also has a field, as in a hash,
+so `ZSCORE` is one lookup, and `ZSCAN`, `ZRANDMEMBER`, set algebra, the feed and exports reuse the hash's code.
+
+- **Leaves have at most 512 bytes,** to keep the price low, and a branch at most 64 children. Both stay under the 1 KiB at which a value goes to a blob file.
+- **A branch's counts are a value of their own.** They change with each write, and take 60 to 190 bytes. Its bounds change only when a child splits or merges.
+- **A bound is the shortest start of an entry** that parts two leaves. With equal scores it runs into the name. Names of 1 KiB that differ only
+  at their ends give branches of four to seven children, in blob files: slower, but still logarithmic.
+- **A command changes pages in memory, and writes each once.** So a large `ZADD` or removal does not pay for a page with each member.
+- **A small set** is its header, its members and one leaf, in one cached record.
+- **Every range becomes a span of ranks first,** so `ZCOUNT` and `LIMIT` visit no members.
+
+## Measured
+
+One node with one replica and a cache of 1 GiB, and Valkey 9.1 with no persistence, each on the same two cores. `valkey-benchmark` with 32 connections and no pipelining,
+names of 14 bytes, random scores. The machine was overloaded by other work, so the figures are the server's CPU time for a request, in µs.
+Reads are of two runs, before and after the writes, and the writes of one. Take them as rough.
+
+| | Picket, 1,000 | Picket, 1,000,000 | Ratio | Valkey, 1,000 | Valkey, 1,000,000 |
+|---|---|---|---|---|---|
+| `ZSCORE` | 21, 30 | 40, 29 | 1.0 to 1.9 | 11, 12 | 12, 12 |
+| `ZREVRANK` | 51, 54 | 96, 88 | 1.6 to 1.9 | 12, 11 | 16, 16 |
+| `ZREVRANGE 0 9 WITHSCORES` | 45, 40 | 62, 55 | 1.4 | 14, 11 | 12, 12 |
+| `ZINCRBY` | 160 | 305 | 1.9 | 11 | 19 |
+| `ZPOPMIN`, the first 20,000 and the next | | 128, 123 | | | 13, 12 |
+
+- **The first aim is met, and the second is missed:** at a million, reads cost 2.4 to 5.9 times what they do in Valkey.
+- Pops do not slow down, and after 40,000 of them `ZRANGE 0 9` took 37 µs.
+- A `ZINCRBY` among 100 members took 68 µs, the same as an `HSET` of a new field in a growing hash. That is the cost of a durable write here.
+- One board of a million took 3,000 to 3,600 `ZINCRBY`s a second, and Valkey's about 50,000.
+- Among a million, one changed score logged 1,432 bytes, and 10,000 in one `ZADD` 7.3 MB. So 12,000 go over the limit on an entry. Removing 150,000 neighbours logged 6.8 MB.
+- Loading a million members in random order, a thousand at a time, took 56 s against Valkey's 4. The node's folder had 1.2 GB at the end of the run,
+  for about 50 MB of rows. Presumably that is the log that the feed keeps, with a leaf for each member. This is where the second option would have won.
+
+## What a cache of pages should mend
+
+A key of over 32 KiB, which is about 600 members, lies in Pebble, outside the cache. In a profile of `ZINCRBY` among a million, 44% of the node's time went to
+Pebble's point reads, most of that to seeks in memtables. The tree's own work was under 10%.
+
+- A rank is nine lookups, of which the header and the two upper levels are nearly always the same few rows. Caching rows by the page should take away most of the
+  gap between a rank and a score, and spare both the hand-off to a disk reader.
+- A write to such a key runs twice, since a dry run first fetches what the head will read. With its rows in memory it would run once.
+- `store.applyTo` copies a large key's whole delta at each write, and a reading indexes that delta anew after eight lookups. Both grow with the pages that are written.
+- The cache will not shrink the log. Entries that carry an edit to a page, in place of the page, would, but every Op now says what a field ends up as, and the overlay relies on that.
+
+## Formats
+
+Writes are refused below format 9, and so is a transfer that has any of these commands as a step, since a release of format 8 could not parse its outbox.
+Backups needed nothing new. A manifest records the cluster's format, and the last release already refuses to restore one of a higher format than its cluster's.
+
+## What the tests found
+
+- `HGETALL` of a sorted set panicked. A listing ran on from its type's first field after `WRONGTYPE` had been noted, which was harmless while every
+  field above a type's was shaped like a member. A page's field is shorter. The fuzzer and two model tests all met it on their first run.
+- Random commands agree with Redis 7.0.15 and with Valkey 9.1, 1,500 sequences of 150 each. Valkey refuses hexadecimal scores and a range's end with a leading space,
+  and Picket takes them, as Redis does. Scores beyond a float's range were left out of the run with Valkey.
+- Redis 7.0 writes 17 digits of a score, and later releases the fewest, with an odd rule for exponents: 0.00012345 is `1.2345e-4`. Picket follows the later ones.
