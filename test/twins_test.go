@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -34,4 +35,34 @@ func TestAChainThatMayRunTwiceWaitsForTheOperator(t *testing.T) {
 	if value, err := node.Get(ctx, "k").Result(); value != "before" {
 		t.Errorf("got %q, %v", value, err)
 	}
+}
+
+// No manager that heard the nodes stop is left to remember it.
+func TestAClusterThatWasShutDownStartsOnNewMachinesByItself(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 5, Settings: view.Settings{Chains: 2}})
+	awaitAnswer(t, plain(t, c), "OK", "SET k before")
+	var stopping sync.WaitGroup
+	for _, p := range c.Processes() {
+		stopping.Go(func() {
+			if err := p.Stop(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	stopping.Wait()
+	for _, n := range c.Nodes() {
+		n.Argv[slices.Index(n.Argv, "--machine")+1] += "-new"
+	}
+	must(t, c.StartAll())
+	must(t, c.WaitWhole(clustertest.Context(t)))
+	awaitAnswer(t, plain(t, c), "before", "GET k")
+
+	// What they stored as they stopped says nothing of the processes that have served since.
+	kill(c.Nodes()...)
+	for _, n := range c.Nodes() {
+		n.Argv[slices.Index(n.Argv, "--machine")+1] += "er"
+		must(t, n.Start())
+	}
+	awaitAdvice(t, c, "`picket node moved`")
 }

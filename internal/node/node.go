@@ -68,6 +68,7 @@ type Options struct {
 type node struct {
 	Options
 	started chain.Time
+	ended   []view.Incarnation // see view.NodeReport
 	// ctx ends when the node stops, and workers must end before its store closes.
 	ctx     context.Context
 	workers sync.WaitGroup
@@ -142,7 +143,7 @@ func Run(ctx context.Context, options Options) error {
 	defer n.store.Close()
 	n.copiesIn, n.copiesOut, n.backups = n.newCopies(), n.newCopies(), n.newCopyStream()
 	// Only now, holding the folder's lock, is it certain that the last process has ended (L3).
-	n.started = now()
+	n.started, n.ended = now(), n.recallEnded()
 	n.readTimeOfDay()
 	n.arbiter = control.NewArbiter(view.Arbiter{Name: n.Info.Name})
 	n.arbiter.Newest = n.newestView
@@ -200,9 +201,11 @@ func Run(ctx context.Context, options Options) error {
 	finish, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
 	n.server.Shutdown(finish)
+	last := n.report()
 	stop()
 	listeners[view.PeerPort].Close()
 	n.workers.Wait()
+	n.bidFarewell(last)
 	return err
 }
 
@@ -211,7 +214,7 @@ func (n *node) background(work func()) { n.workers.Go(work) }
 func (n *node) report() view.NodeReport {
 	report := view.NodeReport{Node: n.Info, Process: uint64(n.started), Stalls: n.stalls.Load(), Leaving: n.leaving.Load(), Busy: n.busy.Load()}
 	report.Loading = !n.loaded.Load()
-	report.Scanning = n.scanning()
+	report.Scanning, report.Ended = n.scanning(), n.ended
 	report.Cluster, _ = n.store.Identity()
 	report.Formats = format.Known.From(n.store.Format())
 	if n.cluster.Load() == nil {

@@ -33,7 +33,6 @@ type heard struct {
 	busyAt       time.Time // when it last reported that it was short of CPU
 	diskStallAt  time.Time // when it last reported a write that was waiting for its disk
 	disconnected bool
-	handedOver   bool        // the node's last process was stopping in the planned way
 	replicas     []testimony // sorted by chain
 	episodes     map[grievance]episode
 }
@@ -73,7 +72,7 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 	before := o.nodes[report.Node.Name]
 	restarted := before != nil && before.report.Process != report.Process
 	if before == nil || restarted {
-		before = &heard{handedOver: restarted && before.report.Leaving, report: report, at: now, startedAt: now, episodes: map[grievance]episode{}}
+		before = &heard{report: report, at: now, startedAt: now, episodes: map[grievance]episode{}}
 	}
 	h := new(*before)
 	h.report, h.at, h.disconnected, h.replicas = report, now, false, make([]testimony, len(report.Replicas))

@@ -18,7 +18,7 @@ func movedFrom(settings view.Settings, n Node, h *heard) string {
 	if settings.Format < format.Nine {
 		return ""
 	}
-	if h == nil || h.handedOver && n.MovedFrom == "" || h.report.Node.Machine == "" || h.report.Node.Machine == n.Machine {
+	if h == nil || h.report.Node.Machine == "" || h.report.Node.Machine == n.Machine {
 		return n.MovedFrom
 	}
 	return cmp.Or(n.MovedFrom, n.Machine)
@@ -33,7 +33,10 @@ func (c *draft) mayRunTwice() bool {
 
 // moves returns the members whose incarnations may be running on machines that their nodes have left.
 func (c *draft) moves() group {
-	return c.those(func(m *member) bool { return movedFrom(c.settings, m.node.Node, m.node.heard) != "" }) &^ c.alive()
+	return c.those(func(m *member) bool {
+		h := m.node.heard
+		return movedFrom(c.settings, m.node.Node, h) != "" && (h == nil || !slices.Contains(h.report.Ended, m.Incarnation))
+	}) &^ c.alive()
 }
 
 func (c *draft) diagnoseMove() Diagnosis {

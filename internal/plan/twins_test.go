@@ -21,6 +21,13 @@ func TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent(t *testing.T) 
 		}
 		c.run(10 * time.Second)
 	}
+	stopInOrder := func(c *cluster) {
+		for _, n := range c.nodes {
+			for _, r := range n.replicas {
+				n.ended = append(n.ended, r.incarnation)
+			}
+		}
+	}
 	for name, test := range map[string]struct {
 		format format.Level
 		story  func(*cluster)
@@ -31,12 +38,14 @@ func TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent(t *testing.T) 
 		"one has stayed":   {format.Nine, func(c *cluster) { move(c, all[1:]...) }, false},
 		"none has changed": {format.Nine, func(*cluster) {}, false},
 		"after a planned stop": {format.Nine, func(c *cluster) {
-			for _, n := range c.nodes {
-				n.leaving = true
-			}
-			c.report()
+			stopInOrder(c)
 			move(c, all...)
 		}, false},
+		"on copies from an earlier stop": {format.Nine, func(c *cluster) {
+			stopInOrder(c)
+			restart(c, all...)
+			move(c, all...)
+		}, true},
 		"one by one, before a power cut": {format.Nine, func(c *cluster) {
 			for _, name := range all {
 				move(c, name)

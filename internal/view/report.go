@@ -20,6 +20,8 @@ type NodeReport struct {
 	Stalls uint64 `json:"stalls,omitempty"`
 	// Leaving asks to be taken out of every chain, because the process is about to stop.
 	Leaving bool `json:"leaving,omitempty"`
+	// Ended are the incarnations of the last process that stopped in order on this folder, if that was on another machine (I9).
+	Ended []Incarnation `json:"ended,omitempty"`
 	// Busy says that the process is so short of CPU that its timers run late.
 	Busy bool `json:"busy,omitempty"`
 	// Scanning says that it has just served a page of SCAN, so that the chains' former heads are still needed.

@@ -7,9 +7,12 @@ Scripts: `known_twins_fork`. **Partly fixed.** The rest is an assumption in docs
 - **Cause.** The managers take a new process of a name for proof that the last has stopped.
 - **Two histories.** The first five see no manager and each other, just as in a manager outage, where promise 4 has them serve. The managers see silence and then five moved disks, just as after a move to new machines, where the chain must restart with no operator. Neither side can act without breaking the promise of the history that looks the same.
 - **What held.** One, three and four twins among five nodes gave no old value: members are known by incarnation, and the first ones lost their leases. By the code, three might keep theirs through the witnesses of a large cluster, if they lose the managers first and their chain-mates just as the twins start. That was not shown.
-- **Fix.** Rule I9 gives up the second promise where it is rarest: if every member reports from another `--machine`, the chain waits for `picket node moved`. A planned stop that the leader heard needs no consent, and nor do moves one at a time.
+- **Fix.** Rule I9 gives up the second promise where it is rarest: if every member reports from another `--machine`, the chain waits for `picket node moved`. A stop in order needs no consent, and nor do moves one at a time.
+  At first that meant a stop which the leader had heard. An independent test then stopped everything with SIGTERM and started it on new machines, as Kubernetes does with a new pool, and every chain waited. So did they after a mere change of leader.
+  Now the node stores its incarnations in `farewell.json` as it ends, and reports them from a new machine. A copy's word is as good: those have ended, and if the original has served since, the view names others.
+  Keeping the stop with the managers' state would not have done, since they may stop first.
   We did not count a new *address* as a move: pods and leases of addresses change at an ordinary power cut, which would then need an operator.
   The mark is kept with the managers' state, so a new leader waits too. The simulator has no twins, so the rule has no mutant there.
 - **Left.** Copies that name the same machines, or none, as in the script.
-- **Test.** `TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent` in `internal/plan`, and `TestAChainThatMayRunTwiceWaitsForTheOperator` in `test`. The script, in `test/known`, shows what is left.
+- **Test.** `TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent` in `internal/plan`, and `TestAChainThatMayRunTwiceWaitsForTheOperator` and `TestAClusterThatWasShutDownStartsOnNewMachinesByItself` in `test`. The script, in `test/known`, shows what is left.
 - **Cost.** If all of a chain's nodes crash and their disks come back on other machines, it needs one command.

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/tallow-arcade/picket/internal/durable"
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// farewellFile names the incarnations of the last process that stopped in order. They have ended whether this folder
+// is a copy or not, so the node can come back on another machine with no operator's word (I9). Losing it costs only that word.
+const farewellFile = "farewell.json"
+
+type farewell struct {
+	Machine string             `json:"machine"`
+	Ended   []view.Incarnation `json:"ended"`
+}
+
+// recallEnded returns none on the same machine, where no manager needs them.
+func (n *node) recallEnded() []view.Incarnation {
+	var last farewell
+	file, err := os.ReadFile(filepath.Join(n.Dir, farewellFile))
+	if err == nil {
+		err = errors.Join(durable.CheckSeal(file), json.Unmarshal(file, &last))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.Logger.Warn("cannot read how the last process stopped", "error", err)
+	}
+	if err != nil || last.Machine == n.Info.Machine {
+		return nil
+	}
+	return last.Ended
+}
+
+// bidFarewell takes one of this process's last reports. It must serve nothing afterwards.
+func (n *node) bidFarewell(report view.NodeReport) {
+	if n.Info.Machine == "" || n.store.Format() < format.Nine {
+		return
+	}
+	last := farewell{Machine: n.Info.Machine}
+	for _, r := range report.Replicas {
+		last.Ended = append(last.Ended, r.Incarnation)
+	}
+	encoded, _ := json.Marshal(last) // It is a name and numbers.
+	if err := durable.ReplaceFile(filepath.Join(n.Dir, farewellFile), durable.Seal(encoded)); err != nil {
+		n.Logger.Warn("cannot store that this process has stopped", "error", err)
+	}
+}
