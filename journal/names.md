@@ -42,3 +42,8 @@ Rejected: no keep-alive at all (measured to mend the first fault, in 0.9 s; but 
 (a name that goes stale *later* would then break connections that are right). The right process may refuse many calls a second too, so a connection is dropped at most once a second.
 
 Only the first row marked as stuck was seen on a running cluster. The other three were found by reading, and each has a test.
+
+## Independent testing
+
+Sixteen goroutines of the Go client bought and read about 1,000 times a second, while all five nodes were killed and came back on each other's addresses. The client's names stayed stale for 18 s.
+In one run no call failed, no read was wrong, and each goroutine had one slow purchase, at the restart.

@@ -69,3 +69,26 @@ On real processes, folders that `f1a3a4a` wrote went to this release, back, forw
 
 An earlier release's receipt of a transfer, of an erased TXN or of a TXN with no tag lists no owner. Nothing tells whether other steps under its ID come from the same tag, so it has to count for the whole slot, and `IDREUSED` says so.
 Such a release also left a TXN's routing key out. If that had another tag than the steps, `OUTCOME` must be asked with theirs.
+
+## Independent testing
+
+**Broke,** both found by reading:
+
+- A TXN that named several tags got the verdict of whichever came first. If one's use of the ID had been refused and another's applied, it could hear `IDREUSED refused`. Now any use that is not a refusal comes first.
+- The Go client and the examples believed the first word of an `IDREUSED` that may speak of another tag. So the shop told a player who had paid nothing that the order was paid, if a slot-mate's transfer had used the ID under `f1a3a4a`.
+  They now give a plain error. The slot's refusal at format 8 was also called final, though a repeat runs after the upgrade. It no longer ends an earlier attempt's doubt.
+  To make it final, every ID from before the upgrade would have to stay spent for its whole slot, which is the fault that this change mends. `f1a3a4a`'s `IDREUSED` ends in the same way.
+
+**Held,** on real processes, one run each:
+
+| What | Result |
+|---|---|
+| Eight clients, five tags of one slot with shared IDs of both kinds, TXNs and transfers at two prices. The cluster was rolled forward, its nodes back and forward again, upgraded with a head cut off from the managers, and then lost a head three times | 49,000 replies, 7,282 orders applied, none twice. No `applied` without the hedge was false, and no applied order was called refused |
+| Shared IDs with a TXN of two tags, an erasure and a purge, and then a chain lost three times, twice from one backup | Every repeat and `OUTCOME` gave the first reply or the documented error, and moved nothing |
+| `restore --chain` of `f1a3a4a` at format 9 | Refused with the step to take, and the new command carried on |
+| The deleted script of a restored player's lost chain; both parts of the audit; the tests of backups, commands and transfers with the race detector | Passed |
+
+`TestRequestIDsOutlastARollBackAndAnUpgrade` now keeps the roll-back in CI.
+
+**Left.** `IDERASED` has no such hedge for a receipt that an earlier release emptied, since that would change the reply to a repeat.
+A transfer within one slot is a repeat from its other side too, but `OUTCOME` knows it only by its first home. Shared IDs were not taken past the horizon on real processes, but for a restore's.

@@ -68,3 +68,19 @@ It is also the request that nodes forward, which made it nearly free to offer. `
 
 **DBSIZE** counts only the chains that the port is listed for. Clients add up masters, so a replica's figure is merely what it holds.
 A count cannot be repeated harmlessly, so it leaves former heads out, and a sum is exact only while no head moves.
+
+## Independent testing
+
+**A tour was silently short after a restart of everything.** A node leaves out the address of a head that has not reported (I8), and left that chain out of `CLUSTER SLOTS` with it.
+With two chains on six nodes and one head still off, a tour gave one key of two and no error, also if it began after that head had come back. `f1a3a4a` failed to connect, and then gave both.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| Refuse `CLUSTER SLOTS` meanwhile | No client could start while one node is off |
+| List another member as the master | It would not know that it has to cover the chain |
+| **The node lists itself, and covers the chain as a former head does** | Chosen. `DBSIZE` is refused meanwhile, since the sum would be short |
+
+The node keeps that in memory. So a tour can still be short if that node restarts again between the client's reading of the map and its visit, or if the tour visits replicas.
+
+**Held,** with 32 chains of three on eight nodes and 3,000 keys: `SCAN`, `KEYS` and the sum of `DBSIZE` with the managers frozen, dead, or one of three. Each key then came three times, and the first tour after the freeze took 2 s in place of none.
+A sum of `DBSIZE` was 2,632 just after a planned restart, while heads were moving, as the manual allows.

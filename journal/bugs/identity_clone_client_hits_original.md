@@ -15,4 +15,4 @@ Scripts: `identity_clone_client_hits_original`. **Fixed as far as it can be.** T
 - **Test.** `TestManagersThatStartAtTheirOldAddressesListOnlyNodesThatReport`, `TestACopyOfAClusterNamesNoneOfTheOriginalsProcesses` and `TestNodesKeepTheirAddressesWhenAllManagersMove` in `internal/manager`;
   `TestANodeWithALeaderRefusesACopyWhoseManagersHaveTheSameAddresses` in `internal/peer`; `TestAWitnessTakesNotesOnlyFromItsOwnManagers` in `internal/control`; `TestClientsAreSentToNoNodeWhoseAddressIsLeftOut` in `internal/server`.
   The script, in `test/known`, shows what is left. Its first form, in which the original hears its managers, is now its control.
-- **Cost.** After all managers have restarted, a node that starts with them leaves a chain out of `CLUSTER SLOTS` until its head has reached some manager. Managers send their doubts only to nodes that have some, and less often the more nodes there are. `manager.json` and two messages have new fields, which earlier releases pass over.
+- **Cost.** After all managers have restarted, a node that starts with them lists itself in `CLUSTER SLOTS` in place of a chain's head until that has reached some manager ([scan.md](../scan.md#independent-testing)). In the case that is left, a cluster client's requests for that chain are thus forwarded, as a plain client's are. Managers send their doubts only to nodes that have some, and less often the more nodes there are. `manager.json` and two messages have new fields, which earlier releases pass over.
