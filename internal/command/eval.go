@@ -156,11 +156,12 @@ func (x *execution) runScript(c call) result {
 
 // protocolWords start the errors on which nodes and clients act: they send the request again, or elsewhere, or learn from it what became of an ID.
 var protocolWords = strings.Fields("UNAVAILABLE TRYAGAIN INDOUBT MOVED ASK BEHIND WOULDWAIT CLUSTERDOWN MASTERDOWN LOADING READONLY " +
-	"NOSCRIPT NOSPACE NOAUTH NOPERM HELD IDREUSED IDEXPIRED IDERASED")
+	"NOSCRIPT NOSPACE NOAUTH NOPERM WRONGPASS FELLOFF BADCURSOR HELD IDREUSED IDEXPIRED IDERASED")
 
-// disarmed keeps a script's own error from passing for one of those.
+// disarmed keeps a script's own error from passing for one of those. Some clients look only at the first letters.
 func disarmed(err error) error {
-	if words := strings.Fields(err.Error()); len(words) == 0 || slices.Contains(protocolWords, words[0]) || strings.HasPrefix(words[0], "MOVED") {
+	text := strings.TrimSpace(err.Error())
+	if text == "" || slices.ContainsFunc(protocolWords, func(word string) bool { return strings.HasPrefix(text, word) }) {
 		return errors.New("ERR " + err.Error())
 	}
 	return err

@@ -74,7 +74,11 @@ func FuzzScripts(f *testing.F) {
 		z := &fuzzer{db: newDB(t), choices: choices, random: rand.New(rand.NewPCG(seed, 0)), favourite: &specs[seed%uint64(len(specs))]}
 		z.state, z.now = furnished(t), fuzzEpoch
 		command := func() []string {
-			_, words := z.command()
+			s, words := z.command()
+			// A random pick makes many seeks, and kv.Memory sorts the collection for each. Repeated in scripts, that takes it minutes.
+			if strings.Contains(s.name, "rand") || s.name == "spop" {
+				return []string{"TYPE", words[1]}
+			}
 			return words
 		}
 		script := func() []string {

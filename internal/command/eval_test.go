@@ -72,7 +72,7 @@ func TestTheKeysAndCommandsThatAScriptMayUse(t *testing.T) {
 
 func TestAScriptsErrorCannotPassForTheClusters(t *testing.T) {
 	d := newDB(t)
-	for _, text := range []string{"MOVED 1 a:1", "INDOUBT x", "UNAVAILABLE x", "TRYAGAIN x", "BEHIND x", "IDREUSED applied", "\\r\\nMOVED 1", ""} {
+	for _, text := range []string{"MOVED 1 a:1", "INDOUBT x", "UNAVAILABLE x", "TRYAGAIN x", "BEHIND x", "ASKING price", "CLUSTERDOWN: x", "IDREUSED applied", "\\r\\nMOVED 1", ""} {
 		d.gives("-ERR ...", evalOf("return {err = '"+text+"'}")...)
 		d.gives("-ERR ...", txnOf("id "+text, evalOf("error({err = '"+text+"'})"))...)
 	}
