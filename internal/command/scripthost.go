@@ -90,10 +90,11 @@ var scriptOnlySpecs = []spec{
 	{name: "echo", args: "v", single: func(_ *execution, c call) result { return bulk(c.args[0]) }},
 }
 
-// timeOfDay waits out a doubt of the time, as a lifetime does. Scripts refill energy and end sales by it.
+// timeOfDay waits out a doubt of the time. Scripts refill energy and end rentals by it, so neither end of the interval is safe (E3).
 func timeOfDay(x *execution, _ call, _ Protocol, out []byte) []byte {
 	now := int64(x.now())
-	x.needsClock = x.needsClock || x.turn.Doubt.Bound != kv.Firm
+	jumped := x.turn.Doubt.Span > 0 && x.turn.Earliest() > 0 // An interval with no start is a short chain's, whose clocks agree.
+	x.needsClock = x.needsClock || jumped || x.turn.Doubt.Bound != kv.Firm
 	return AppendBulk(AppendBulk(AppendArray(out, 2), strconv.FormatInt(now/1000, 10)), strconv.FormatInt(now%1000*1000, 10))
 }
 
