@@ -42,8 +42,7 @@ The messages have no new field. `f1a3a4a` ignores a trusted time that comes with
 | A delivery that meets an undecided deadline | Wait as for held goods, then refuse and refund | *Waiting* kept 64 such in the window, and all later transfers behind them, for a doubt that now has no bound. *Leaving the window* would unbound the deliveries under way, and pin the floor (T6) |
 | The restore's own vote on the horizon | Kept | A chain that is restored after a loss may have a lone head, whose node hears no peer. The command's and the manager's clocks are then the only others |
 
-One protection went. If all members start amid two clocks against two and a fifth then decides for the later time, the old code doubted that for as long as the split had lasted. The new believes it at once.
-Most clocks are then wrong from a cold start, which is an assumption of [promises.md](../docs/promises.md), and the old code deleted too, only later.
+One protection went at first, and is back (see the last section). If all members start amid two clocks against two and a fifth then decides, the old code doubted that for as long as the split had lasted.
 
 ## What went wrong on the way
 
@@ -55,3 +54,37 @@ Most clocks are then wrong from a cold start, which is an assumption of [promise
 ## What is left
 
 A cold start with most clocks wrong cannot be told from an outage: `test/known/clocks_wrong_together.py`.
+
+## Independent testing
+
+Real processes had their time of day set two days ahead, with 100 rentals of a day in the store. All that broke in the clock was in how a node gets its first time, which is now `start.go`.
+
+| What broke | Seen | Mended by |
+|---|---|---|
+| One node's `clock-jump.json` is torn, and all restart. That node found a quorum first, the others inherited its time, and dropped their own files | Real processes: all 100 rentals went, in one run of four. It depends on who hears whom first | A node with a file *objects* until it has a time, and a node with none waits for it. *Telling the old time at once* lost: it is behind by the outage, so clocks that were set right would need the operator |
+| All restart in doubt, with the clocks set back by two minutes of the two days. The file counted for nothing | Real processes: all 100 went | The file holds while the clocks are nearer to the new time than to the old. *Holding it until they are within an hour of the old* would ask the operator after every longer outage |
+| A script's `TIME` gave the later time during a jump ahead, so a sweep of a sorted set by it ended rentals early | By reading, then a unit test | It is refused while a jump is in doubt. The cost is that such scripts, rate limiters too, stop for that long |
+| Three of five restart on wrong clocks, and hear the other two after more than ten leases | Unit test. On real processes the managers had removed the three, which then forgot their time | A node stays a newcomer while members are silent |
+| A newcomer trusts a wrong quorum, and then hears a running peer that sees no jump, since most clocks of its other chains are right | Unit test | It yields to an earlier time too. That only widens its interval |
+| A cold start of two clocks against two, and then a third on either side, was believed at once | The two stories that had been changed to say so | The winner waits for as long as the tie had lasted, unless all agree. The old code did that only if its first guess had been for the other side |
+
+The objection is a doubt of 1 ns with no trusted time. `f1a3a4a` takes that for one that is over, so it needs no format.
+
+**What held,** on real processes:
+
+- A restart of all in doubt with `replicas` 1 and 2.
+- Replacing all five nodes, one by one, in doubt.
+- A pause of every process across the jump.
+- Two new nodes beside three of `f1a3a4a`, with one of each restarted. The new ones kept the old in doubt.
+- 200 transfers on an undecided deadline. All were refunded within 2 s, and a plain one behind them went through.
+- UUIDv7s of either time during the doubt, and of the true time after it. A backup in doubt.
+- `picket clock accept` with the wrong time, which is refused. With a node cut off from the managers, that node stayed in doubt and status said so, until the command ran again.
+
+**Not mended.** Both are in [expiry.md](../docs/expiry.md#what-can-still-be-early).
+
+- Killing every node 0.4 s after the jump lost all 100 rentals. No file can close that window, and beyond it lies the jump during an outage.
+- Steps of under 10 s are followed however fast they come (reasoned). A budget for them would make each a short jump, which waiting makes true, so it would only slow the creep.
+
+**The simulator's operator** in `checkRentalsEnd` is sound. It accepts only the true time, and a run fails if a node asks with one wrong clock among three or more. The deadline for rentals to end has not changed.
+
+Not tried: a full disk under the file, a restore or an archive in doubt (read only: the restore's horizon goes by the later time, which is the safe side), and a jump under `picket dev`.

@@ -28,7 +28,7 @@ const (
 	LongestDoubt = time.Hour
 	// driftDivisor lets the time of day run 1/64 faster or slower than the steady clock, which is more than chain.MaxDrift.
 	driftDivisor = 64
-	// heedLeases is how long a node that has just got its time still takes over a doubt from a peer.
+	// heedLeases is how long a node that has just got its time, and hears all its mates, still yields to a peer.
 	heedLeases = 10
 )
 
@@ -45,6 +45,7 @@ type Clock struct {
 	peers  peers
 	belief *belief // nil until enough clocks have agreed, or a peer has told its own
 	memo   Memo
+	tie    tie
 
 	unsettledSince time.Duration // when the reading's Bound ceased to be Firm
 }
@@ -178,14 +179,11 @@ func (c *Clock) review() {
 	}
 	c.inherit()
 	v := c.peers.vote(c.own)
-	if shown := v.median(c.own); c.belief == nil && c.quorum > 0 && v.carries(shown, c.quorum) {
-		// Unless the clocks have been set back since the memo, they may still be ahead by its jump.
-		if c.now+shown >= c.memo.Shown-SmallestJump {
-			shown -= c.memo.Jump
-		}
-		c.trust(shown)
+	if c.belief == nil && c.quorum > 0 {
+		c.begin(v)
 	}
 	if c.belief != nil {
+		c.keepHeeding(v)
 		c.follow(v)
 		c.updateMemo()
 	}
@@ -198,25 +196,6 @@ func (c *Clock) updateMemo() {
 		c.memo = Memo{Shown: c.now + b.jump.to, Jump: b.jump.to - b.trusted}
 	case b.jump == nil:
 		c.memo = Memo{}
-	}
-}
-
-func (c *Clock) trust(t offset) {
-	c.belief = &belief{trusted: t, since: c.now, heedsUntil: c.now + heedLeases*c.lease}
-}
-
-// inherit gives a newcomer the time that its peers trust, since it cannot have seen a jump that came before it.
-// Newcomers may hear each other first, so for a while the word of a peer that has seen one comes before all else.
-func (c *Clock) inherit() {
-	if b := c.belief; b == nil || c.now < b.heedsUntil && b.jump == nil {
-		if t, ok := c.peers.trusted(c.own, true); ok && (b == nil || far(t, b.trusted)) {
-			c.trust(t)
-		}
-	}
-	if c.belief == nil {
-		if t, ok := c.peers.trusted(c.own, false); ok {
-			c.trust(t)
-		}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 type Word struct {
 	TimeOfDay time.Duration // by the machine's own clock
 	Trusted   time.Duration // or 0, if the node trusts none
-	DoubtFor  time.Duration // how much longer it doubts a jump away from Trusted, at the least
+	DoubtFor  time.Duration // how much longer it doubts a jump away from Trusted, at the least. With no Trusted: see Clock.objects
 }
 
 // sample is a peer's newest Word, which was spoken some time between asked and heard.
@@ -70,13 +70,13 @@ func (p *peers) age(now, lease time.Duration) {
 	}
 }
 
-// trusted returns the median of the times that peers trust: all of them, or only those that doubt a jump.
-func (p *peers) trusted(own offset, doubtersOnly bool) (_ offset, ok bool) {
+// trusted returns the median of the times that peers trust, among those that count.
+func (p *peers) trusted(own offset, counts func(s sample, trusted offset) bool) (_ offset, ok bool) {
 	var times []offset
 	for _, s := range p.samples {
-		if s.Trusted != 0 && (s.DoubtFor > 0 || !doubtersOnly) {
-			low, high := s.bounds(s.Trusted)
-			times = append(times, clamp(own, low, high))
+		low, high := s.bounds(s.Trusted)
+		if t := clamp(own, low, high); s.Trusted != 0 && counts(s, t) {
+			times = append(times, t)
 		}
 	}
 	if len(times) == 0 {
@@ -84,6 +84,10 @@ func (p *peers) trusted(own offset, doubtersOnly bool) (_ offset, ok bool) {
 	}
 	slices.Sort(times)
 	return times[len(times)/2], true
+}
+
+func (p *peers) anyObjects() bool {
+	return slices.ContainsFunc(p.samples, func(s sample) bool { return s.Trusted == 0 && s.DoubtFor > 0 })
 }
 
 // doubtUntil returns when the last peer that holds to the given time will give it up.
@@ -98,8 +102,8 @@ func (p *peers) doubtUntil(trusted offset) (until time.Duration) {
 }
 
 // latest is for a node that trusts no time. It returns the latest clock that may be right,
-// and whether all those that may be right agree.
-func (p *peers) latest(own offset) (latest offset, agreed bool) {
+// and whether all those that may be right agree. After a tie, any may be right.
+func (p *peers) latest(own offset, tied bool) (latest offset, agreed bool) {
 	latest, latestNear, near, among := own, own, 1, 1+len(p.samples)
 	for _, s := range p.samples {
 		low, _ := s.bounds(s.TimeOfDay)
@@ -108,7 +112,7 @@ func (p *peers) latest(own offset) (latest offset, agreed bool) {
 			latestNear, near = max(latestNear, low), near+1
 		}
 	}
-	if near == 1+len(p.samples) || 2*near > among {
+	if near == 1+len(p.samples) || 2*near > among && !tied {
 		return latestNear, true
 	}
 	return latest, false
@@ -146,11 +150,15 @@ func (v vote) gap() time.Duration { return v.lows[v.clocks()/2] - v.highs[(v.clo
 
 // carries reports whether enough clocks have voted, and a majority shows about that time. Silent members count against it.
 func (v vote) carries(t offset, quorum int) bool {
-	near := 0
+	return v.clocks() >= quorum && 2*v.near(t) > v.among
+}
+
+// near counts the clocks that show about that time.
+func (v vote) near(t offset) (clocks int) {
 	for _, low := range v.lows {
 		if !far(low, t) {
-			near++
+			clocks++
 		}
 	}
-	return v.clocks() >= quorum && 2*near > v.among
+	return clocks
 }

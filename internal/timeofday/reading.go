@@ -23,6 +23,7 @@ type Reading struct {
 	span        time.Duration // from the earliest that it can be to the latest
 	bound       kv.Bound
 	isTrusted   bool
+	objects     bool // see Clock.objects
 	trusted     offset
 	doubtUntil  time.Duration
 	Memo        Memo
@@ -44,8 +45,9 @@ type Status struct {
 func (c *Clock) publish() {
 	r := &Reading{own: c.own, Memo: c.memo}
 	if b := c.belief; b == nil {
+		r.objects = c.objects()
 		var agreed bool
-		if r.latest, agreed = c.peers.latest(c.own); len(c.peers.samples) == 0 {
+		if r.latest, agreed = c.peers.latest(c.own, c.now < c.tie.heldUntil); len(c.peers.samples) == 0 {
 			r.bound = kv.Unknown
 		} else if !agreed {
 			r.bound = kv.Contested
@@ -101,6 +103,8 @@ func (r *Reading) Tell(now time.Duration) Word {
 		w.DoubtFor = tellAtLeast
 	} else if r.Jump != 0 {
 		w.DoubtFor = max(r.doubtUntil-now, 1) // A doubt outlasts its term while no majority carries the new time.
+	} else if r.objects {
+		w.DoubtFor = 1 // The previous release takes that for a doubt which is over.
 	}
 	return w
 }

@@ -89,11 +89,14 @@ func (w *world) jumpAhead() {
 	}
 	if w.chance(0.3) {
 		w.tracef("every node restarts")
+		forgetful := w.manager.state.Chains[0].View.Members[0].Node // Its file is lost, where others have one.
 		for _, n := range w.nodes {
 			memo := n.day.Read().Memo
 			n.crash()
 			n.start()
-			n.day.Recall(memo)
+			if n.info.Name != forgetful || w.shape.settings.Replicas == 1 {
+				n.day.Recall(memo)
+			}
 		}
 		w.run(w.leases(1))
 		w.checkMending()
