@@ -77,7 +77,8 @@ The objection is a doubt of 1 ns with no trusted time. `f1a3a4a` takes that for 
 - A pause of every process across the jump.
 - Two new nodes beside three of `f1a3a4a`, with one of each restarted. The new ones kept the old in doubt.
 - 200 transfers on an undecided deadline. All were refunded within 2 s, and a plain one behind them went through.
-- UUIDv7s of either time during the doubt, and of the true time after it. A backup in doubt.
+- UUIDv7s of either time during the doubt, and of the true time after it. A backup in doubt, and a restore into a cluster in doubt.
+- A jump under `picket dev`.
 - `picket clock accept` with the wrong time, which is refused. With a node cut off from the managers, that node stayed in doubt and status said so, until the command ran again.
 
 **Not mended.** Both are in [expiry.md](../docs/expiry.md#what-can-still-be-early).
@@ -87,4 +88,4 @@ The objection is a doubt of 1 ns with no trusted time. `f1a3a4a` takes that for 
 
 **The simulator's operator** in `checkRentalsEnd` is sound. It accepts only the true time, and a run fails if a node asks with one wrong clock among three or more. The deadline for rentals to end has not changed.
 
-Not tried: a full disk under the file, a restore or an archive in doubt (read only: the restore's horizon goes by the later time, which is the safe side), and a jump under `picket dev`.
+Not tried: a full disk under the file, an archive in doubt, and the restore of a lost chain in doubt. By reading, that one's horizon goes by the later time, which is the safe side.

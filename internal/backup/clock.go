@@ -32,7 +32,7 @@ func AcceptTime(ctx context.Context, options Options, now func() time.Time) (acc
 	group.SetLimit(acceptsAtOnce)
 	for _, node := range c.status.Load().Nodes {
 		if !node.Up {
-			continue // It takes the time from the others when it is back.
+			continue // If it restarts, or leaves its chains, it takes the others' time. If not, status reports it when it is back.
 		}
 		group.Go(func() error {
 			_, err := c.ask(ctx, node.Name, request{Action: actAcceptTime, Clocks: []time.Time{now()}})
