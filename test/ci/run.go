@@ -67,7 +67,7 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 	now := checking
 	for !q.empty() {
 		for j, cores := q.start(); j != nil; j, cores = q.start() {
-			if j.stage > now && j.stage != anytime {
+			if j.stage == alone || j.stage == drilling && now == checking {
 				now = j.stage
 				r.watch.flushDisk()
 			}
