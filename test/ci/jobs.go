@@ -57,6 +57,9 @@ func catalogue(m machine, short bool) ([]*job, error) {
 }
 
 func (p *plan) add(j job) *job {
+	if strings.HasPrefix(j.name, "build/") || strings.HasPrefix(j.name, "lint/") {
+		j.stage = building
+	}
 	if j.stage == alone {
 		j.cores = len(p.cores)
 	}

@@ -43,13 +43,15 @@ func (j *job) command() string {
 type stage int
 
 const (
-	// checking is for builds and for tests, whose limits are wide.
-	checking stage = iota
+	// building is for builds and lints. When the kernel writes out what they leave, a sync can take most of a second.
+	building stage = iota - 1
+	// checking is for tests, whose limits are wide.
+	checking
 	// drilling is for clusters under load, which are held to time limits. Only a few run at once.
 	drilling
 	// alone is for a job that measures the machine, or fills it. It gets every core.
 	alone
-	// anytime is for a job that writes nothing and keeps its own time. It takes the cores that checking and drilling leave.
+	// anytime is for a job that writes nothing and keeps its own time. It takes the cores that the first three stages leave.
 	anytime
 )
 

@@ -72,10 +72,10 @@ func TestRandomQueuesKeepJobsApartAndEnd(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		p := &plan{machine: machine{cores: numbered(1 + random.IntN(32))}}
 		for i := range 60 {
-			j := job{name: fmt.Sprint("seed ", seed, ", job ", i), stage: stage(random.IntN(4)), cores: 1 + random.IntN(12), usual: time.Duration(1 + random.IntN(100))}
+			j := job{name: fmt.Sprint("seed ", seed, ", job ", i), stage: building + stage(random.IntN(5)), cores: 1 + random.IntN(12), usual: time.Duration(1 + random.IntN(100))}
 			j.heavy = j.stage == drilling && random.IntN(3) == 0
 			for _, earlier := range p.jobs {
-				if earlier.stage == checking && random.IntN(10) == 0 {
+				if earlier.stage <= min(j.stage, checking) && random.IntN(10) == 0 {
 					j.needs = append(j.needs, earlier)
 				}
 			}

@@ -64,10 +64,10 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 	defer reminder.Stop()
 	started, times := map[*job]time.Time{}, map[string]time.Duration{}
 	var failed []string
-	now := checking
+	now := building
 	for !q.empty() {
 		for j, cores := q.start(); j != nil; j, cores = q.start() {
-			if j.stage == alone || j.stage == drilling && now == checking {
+			if j.stage == alone || j.stage > now && j.stage != anytime {
 				now = j.stage
 				r.watch.flushDisk()
 			}

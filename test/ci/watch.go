@@ -112,7 +112,7 @@ func (w *watcher) probeDisk() {
 	w.each(func(t *tally) { t.sync, t.free = max(t.sync, took), min(t.free, free) })
 }
 
-// flushDisk writes out what builds and tests have left in memory. The kernel would otherwise do that amid a drill, and delay its syncs.
+// flushDisk writes out what builds and tests have left in memory. The kernel would otherwise do that amid the next stage, and delay its syncs.
 func (w *watcher) flushDisk() { unix.Syncfs(int(w.probe.Fd())) }
 
 func (w *watcher) free() uint64 {
