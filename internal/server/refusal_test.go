@@ -226,3 +226,25 @@ func TestABusyConnectionWaitsForTheMapOnlyOnce(t *testing.T) {
 		}
 	})
 }
+
+// The repeat of a TRANSFER changes nothing, so the head can refuse it after it has run the write behind it.
+func TestATransferThatAWriteHasPassedIsNotRunAgain(t *testing.T) {
+	const gift = "TRANSFER {b} gift NOWAIT 4 GIVE {b}wallet {a}wallet 5"
+	for _, cause := range []error{chain.ErrNoLease, chain.ErrElsewhere} {
+		eachRoute(t, func(t *testing.T, c *cluster, node string) {
+			f, client := c.chains[0], c.connect(node).send("SET {b}wallet 5", gift).want("+OK", "+PENDING")
+			f.hold()
+			client.send(gift, "SET b 1")
+			f.wantWaiting(t, 2, 0)
+			for _, err := range []error{cause, nil} {
+				f.locked(func() {
+					f.writes[0].Done(err)
+					f.writes = f.writes[1:]
+				})
+				synctest.Wait()
+			}
+			client.want(refused, "+OK")
+			f.wantWaiting(t, 0, 0)
+		})
+	}
+}
