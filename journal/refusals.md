@@ -122,3 +122,38 @@ One was traced: the library had sent its commands to two nodes. The others are n
 
 Four old scripts imitated redis-py, and took any error for a wrong answer or retried it themselves, so they say nothing of this fix.
 `TestNoLibrarySendsARefusedCommandAgain` tells the same four stories with the real library, and insists that the first command was refused.
+
+## Independent testing
+
+All of this ran on real processes, on three cores of a busy machine.
+
+### What broke
+
+- **A `MOVED` that stays made hints pile up on a healthy cluster.** valkey-glide keeps one list of replicas for each master, so it reads a chain from members of the head's other chains.
+  No fresh map changes that, and each hint left one more slot moved for good. Every such read then took two round trips, went to the head, and had glide log a warning.
+  Now a node's replica port gives no `MOVED` for a read if the node is a member of any chain with the same head. It forwards the read, as it did between hints.
+  To let reads pass a moved read everywhere would also have done it, but two reads could then change places with no fault at all.
+
+  | Eight nodes, 32 chains, `preferReplica`, 60 keys, 24 s | Reads | `MOVED` |
+  |---|--:|--:|
+  | Format 8's release | 24,652 | 635 |
+  | `MOVED` stays | 28,033 | 4,977, and one attempt in five by the end |
+  | Mended | 36,127 | 0 |
+
+- **The waits for a map added up.** A node with no map held each read of a socket for 1.3 s, and since this change for every stock client.
+  A pipeline of 600 KB was refused after 19.5 s (on the tests' clock). Now a connection that had more requests behind the waiting one waits no second time.
+- **The manual said that go-redis reorders nothing.** Through kills, 9 of about 21,000 pipelines had reads that showed the `TXN`s behind them.
+  A hook on its sockets showed that the connection had broken under each of the nine, and the library had sent the whole pipeline again. No server can prevent that, so it is now in the manual.
+- **The audit took `TRYAGAIN` for a sound refusal at any format.** It now fails on one, unless it is rolling from an earlier release.
+
+### What held
+
+- Twelve raw connections sent pipelines of `SET GET`, `TXN`, `GET` and `MGET` to random nodes, with values of up to 300 KB and replies of up to 1.8 MB, keys that expired on the same slot, stalls amid a request, and slow readers.
+  Each reply names the write before it, so a lost, doubled, passed or refused write would show. None did in 191,000 served commands, and none waited longer than a freeze.
+  The four runs had planned stops, kills, freezes, cuts and a frozen majority of managers. One had both releases, with nodes changing both ways. One had a full disk, garbled tables and long writes.
+- go-redis 9, ioredis 5.8 and redis-py 4.3 sent pipelines of `TXN`s and reads through kills, freezes and a frozen majority. Of 145,000 served commands none was lost or doubled,
+  no read was stale, and no refused write was applied. One pipeline of go-redis had the repeat's pattern, which led to the run above.
+- A restarted or wiped node with no map, at format 8, says `INDOUBT` to a `TXN`. The released Go client takes it for unavailable, as before.
+- Both parts of the audit, and `drill moment --chains 128` at 200 operations a second.
+
+The `overload` and `greedy` drills want 32 cores, and were not run. Nor were Jedis, Lettuce and redis-py 8.2.
