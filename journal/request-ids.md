@@ -85,10 +85,11 @@ Such a release also left a TXN's routing key out. If that had another tag than t
 |---|---|
 | Eight clients, five tags of one slot with shared IDs of both kinds, TXNs and transfers at two prices. The cluster was rolled forward, its nodes back and forward again, upgraded with a head cut off from the managers, and then lost a head three times | 49,000 replies, 7,282 orders applied, none twice. No `applied` without the hedge was false, and no applied order was called refused |
 | Shared IDs with a TXN of two tags, an erasure and a purge, and then a chain lost three times, twice from one backup | Every repeat and `OUTCOME` gave the first reply or the documented error, and moved nothing |
+| Sixteen UUIDv7s, each used by eight tags, as the horizon passed them, with three restarts of all nodes and a purge | Each went from its first reply to `IDEXPIRED` and stayed there, and none ran again |
 | `restore --chain` of `f1a3a4a` at format 9 | Refused with the step to take, and the new command carried on |
 | The deleted script of a restored player's lost chain; both parts of the audit; the tests of backups, commands and transfers with the race detector | Passed |
 
 `TestRequestIDsOutlastARollBackAndAnUpgrade` now keeps the roll-back in CI.
 
 **Left.** `IDERASED` has no such hedge for a receipt that an earlier release emptied, since that would change the reply to a repeat.
-A transfer within one slot is a repeat from its other side too, but `OUTCOME` knows it only by its first home. Shared IDs were not taken past the horizon on real processes, but for a restore's.
+A transfer within one slot is a repeat from its other side too, but `OUTCOME` knows it only by its first home.
