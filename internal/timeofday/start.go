@@ -29,7 +29,7 @@ func (c *Clock) inherit() {
 
 // keepHeeding lets a node stay a newcomer while members are silent, since those may be the ones that kept running.
 func (c *Clock) keepHeeding(v vote) {
-	if b := c.belief; c.now < b.heedsUntil && v.clocks() < max(v.among, c.quorum) {
+	if b := c.belief; c.now < b.heedsUntil && v.clocks() < v.among {
 		b.heedsUntil = c.now + heedLeases*c.lease
 	}
 }

@@ -88,23 +88,34 @@ func (w *world) jumpAhead() {
 		w.checkMending()
 	}
 	if w.chance(0.3) {
-		w.tracef("every node restarts")
-		forgetful := w.manager.state.Chains[0].View.Members[0].Node // Its file is lost, where others have one.
-		for _, n := range w.nodes {
-			memo := n.day.Read().Memo
-			n.crash()
-			n.start()
-			if n.info.Name != forgetful || w.shape.settings.Replicas == 1 {
-				n.day.Recall(memo)
-			}
+		w.restartAll(nil)
+		if members := w.manager.state.Chains[0].View.Members; len(members) > 1 {
+			// One has lost its file, and is the only one to hear a quorum at first.
+			forgetful := w.byName[members[0].Node]
+			others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == forgetful })
+			w.cutBothWays(others, others, w.leases(0.7))
+			w.restartAll(forgetful)
 		}
-		w.run(w.leases(1))
-		w.checkMending()
 	}
 	w.run(max(end-w.now, 0))
 	w.shiftClocks(0)
 	w.run(w.leases(1.5))
 	w.runSure(w.leases(4))
+}
+
+// restartAll keeps each node's memo of the jump, except that of the forgetful one.
+func (w *world) restartAll(forgetful *node) {
+	w.tracef("every node restarts")
+	for _, n := range w.nodes {
+		memo := n.day.Read().Memo
+		n.crash()
+		n.start()
+		if n != forgetful {
+			n.day.Recall(memo)
+		}
+	}
+	w.run(w.leases(1))
+	w.checkMending()
 }
 
 // useRentals sends writes that could see the rentals' deadlines (E4).
