@@ -38,9 +38,27 @@ type Verdict struct {
 	// entries whose records are lost. Both must be on disk for an operator before the log changes (C7).
 	Aside  []kv.Entry
 	Unread []view.Seq
-	// Reach is set if the log loses its end. It must be on disk before the log changes, for Peer.Reach:
-	// the shorter log would otherwise pass for proof that those entries never committed.
-	Reach view.Position
+	// Scar is set if the log loses its end. It must be on disk before the log changes.
+	Scar
+}
+
+// Scar is what a log that has been cut says of the entries that it once had.
+type Scar struct {
+	// Reach is where it ended, for Peer.Reach: the shorter log would otherwise pass for proof that those entries never committed.
+	Reach view.Position `json:"reach"`
+	// Floor is the highest of them that may have committed. Until the log is there again, it cannot stand in for one that is away (C8).
+	Floor view.Position `json:"floor"`
+}
+
+// And returns the Scar of a log that has been cut twice.
+func (s Scar) And(other Scar) Scar {
+	if other.Reach.Compare(s.Reach) > 0 {
+		s.Reach = other.Reach
+	}
+	if other.Floor.Compare(s.Floor) > 0 {
+		s.Floor = other.Floor
+	}
+	return s
 }
 
 // Err says what a log that has to Wait lacks.
@@ -277,7 +295,7 @@ func (m *Mending) isOnlyDoubted() bool {
 // unless the disks that say so are old, and nothing here can tell that. So it is set aside if no whole log has it.
 func (m *Mending) cut(v Verdict, floor view.Position) Verdict {
 	own := &m.own
-	if v.Reach = own.Tip; own.EndLost() {
+	if v.Scar = (Scar{Reach: own.Tip, Floor: floor}); own.EndLost() {
 		if peer, covered := m.cover(floor); covered {
 			v.Reach = peer.Tip
 		}

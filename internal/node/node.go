@@ -225,7 +225,10 @@ func (n *node) report() view.NodeReport {
 	at := now()
 	report.Lossy, report.Undecided = n.lossyLinks(at), n.scrubs.undecided()
 	for r := range n.replicas() {
-		r.step(func(logic *chain.Replica) { report.Replicas = append(report.Replicas, logic.Report(at)) })
+		floor := r.disk.Scar().Floor
+		r.step(func(logic *chain.Replica) {
+			report.Replicas = append(report.Replicas, logic.Report(at).WithFloor(floor))
+		})
 	}
 	report.CopyTime, report.DiskStall = n.copyTime(), n.diskStall()
 	report.StallsInReads = report.DiskStall > 0 && n.writeStall() == 0

@@ -46,7 +46,7 @@ func (c *draft) mayDoWithout(missing []string, offers []offer) bool {
 		t := c.outsiderReport(n)
 		return !n.away || t != nil && t.Log != nil
 	}
-	return !slices.ContainsFunc(missing, expected) && c.passed(lastStart(offers), lateStartFor)
+	return !slices.ContainsFunc(missing, expected) && c.passed(lastStart(offers), lateStartFor) && c.reachFloors(c.constantOffers(missing, offers))
 }
 
 // mostHaveRestarted reports whether a chain is to be recovered though some of its members may still run.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/lineage"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/feed"
@@ -43,6 +44,7 @@ type Chain struct {
 	log  *wal.Chain
 	feed *feed.Chain
 	sure view.Position // see Sure
+	scar atomic.Pointer[lineage.Scar]
 
 	// writing is held by whoever changes the chain's tables, or needs them to stand still. It comes before mu.
 	writing    sync.Mutex
@@ -127,7 +129,7 @@ func (c *Chain) replay(flushed disk.Checkpoint) error {
 	c.writing.Lock()
 	c.startAt(flushed)
 	c.writing.Unlock()
-	if c.Lacking() {
+	if c.loadScar(); c.Lacking() {
 		c.sure = c.damagedCopy(flushed).Sure()
 		return nil
 	}

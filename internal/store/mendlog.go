@@ -94,7 +94,7 @@ func (m *mending) carryOut(v lineage.Verdict, checkpoint disk.Checkpoint, answer
 		if v.Action != lineage.Keep && m.hasWhatIsWanted(answers) || m.logHasWhatIsWanted(answers) {
 			return errors.New("this copy lacks entries for good, but is kept while another node may need a value from it")
 		}
-		if err := m.noteReach(v.Reach); err != nil {
+		if err := m.addScar(v.Scar); err != nil {
 			return err
 		}
 	}
@@ -146,33 +146,41 @@ func (c *Chain) testimony() (committed view.Seq, reach view.Position) {
 			return committed, view.Position{}
 		}
 	}
-	if noted := c.notedReach(); noted.Compare(reach) > 0 {
+	if noted := c.Scar().Reach; noted.Compare(reach) > 0 {
 		reach = noted
 	}
 	return committed, reach
 }
 
-// A log that is cut for damage leaves a file that says where it ended. The file needs no removing:
+// A log that is cut for damage leaves a file with its Scar. The file needs no removing:
 // the node next joins the chain in a later view, whose entries all rank above it.
 
-func (c *Chain) reachPath() string { return c.store.opts.path(dataDir, reachDir, fmt.Sprint(c.id)) }
+func (c *Chain) scarPath() string { return c.store.opts.path(dataDir, reachDir, fmt.Sprint(c.id)) }
 
-func (c *Chain) noteReach(reach view.Position) error {
+// Scar is zero unless the log has been cut for damage. It does no I/O.
+func (c *Chain) Scar() lineage.Scar {
+	if scar := c.scar.Load(); scar != nil {
+		return *scar
+	}
+	return lineage.Scar{}
+}
+
+func (c *Chain) addScar(scar lineage.Scar) error {
 	o := c.store.opts
-	if reach.Compare(c.notedReach()) <= 0 {
+	if scar = scar.And(c.Scar()); scar == c.Scar() {
 		return nil
 	} else if err := disk.MakeDir(o.FS, o.path(dataDir, reachDir)); err != nil {
 		return c.store.explain(err)
-	} else if err := disk.WriteTwice(o.FS, c.reachPath(), reach); err != nil {
+	} else if err := disk.WriteTwice(o.FS, c.scarPath(), scar); err != nil {
 		return c.store.explain(err)
 	}
+	c.scar.Store(&scar)
 	return nil
 }
 
-// notedReach is zero if the file is missing, or spoilt twice over. The disk then counts as an old one, as any may.
-func (c *Chain) notedReach() (reach view.Position) {
-	if disk.ReadEither(c.store.opts.FS, c.reachPath(), &reach) != nil {
-		return view.Position{}
+// loadScar finds none if the file is missing, or spoilt twice over. The disk then counts as an old one, as any may.
+func (c *Chain) loadScar() {
+	if scar := new(lineage.Scar); disk.ReadEither(c.store.opts.FS, c.scarPath(), scar) == nil {
+		c.scar.Store(scar)
 	}
-	return reach
 }

@@ -96,6 +96,8 @@ type Report struct {
 	// Log is where the log ends. Only a replica that is not a member sets it, and
 	// only while all of that log is on its disk (C3).
 	Log *Position `json:"log,omitempty"`
+	// Floor is set if Log has been cut for damage, below entries that may have committed. It is the highest of those (D4, C8).
+	Floor Position `json:"floor,omitzero"`
 	// Diverged says that this copy has committed entries which the chain lacks (C5).
 	Diverged bool `json:"diverged,omitempty"`
 	// Level says that this learner is ready to join View: it is nearly level with
@@ -107,6 +109,14 @@ type Report struct {
 	Copy *Progress `json:"copy,omitempty"`
 	// CopyFrom is the member that sends it, which is another if the manager's choice did not answer.
 	CopyFrom string `json:"copy_from,omitempty"`
+}
+
+// WithFloor returns the report of a replica whose log once had a floor (D4), which matters only while it ends below that.
+func (r Report) WithFloor(floor Position) Report {
+	if r.Log != nil && r.Log.Compare(floor) < 0 {
+		r.Floor = floor
+	}
+	return r
 }
 
 // Progress counts the bytes of a copy. Total is an estimate.

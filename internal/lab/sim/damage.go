@@ -15,7 +15,7 @@ import (
 type damage struct {
 	lost                []view.Seq
 	inTables, committed view.Seq
-	reach               view.Position // where the log ended before it was last cut
+	scar                lineage.Scar
 }
 
 func (s *stored) lacking() bool { return s != nil && len(s.lost) > 0 }
@@ -50,8 +50,8 @@ func (s *stored) asPeer(node string) lineage.Peer {
 	if s.lacking() {
 		peer.Committed = s.committed
 	}
-	if s.reach.Compare(peer.Reach) > 0 {
-		peer.Reach = s.reach
+	if s.scar.Reach.Compare(peer.Reach) > 0 {
+		peer.Reach = s.scar.Reach
 	}
 	return peer
 }
@@ -75,8 +75,13 @@ func (d *disk) spoil(most int) {
 	}
 }
 
-// reportDamage tells of the logs that no replica speaks for.
+// reportDamage tells of the logs that have been cut, and of those that no replica speaks for.
 func (n *node) reportDamage(report *view.NodeReport) {
+	for i, said := range report.Replicas {
+		if s := n.disk.chains[said.Chain]; s != nil {
+			report.Replicas[i] = said.WithFloor(s.scar.Floor)
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(n.disk.chains)) {
 		if s := n.disk.chains[id]; s.lacking() {
 			if len(report.Damaged) == 0 {
@@ -154,16 +159,13 @@ func (m *mender) ask(want view.Position, nodes []*node, peers []lineage.Peer) {
 
 func (m *mender) carryOut(v lineage.Verdict) {
 	o, s := m.chains[m.id], m.disk.chains[m.id]
-	mended := &stored{damage: damage{reach: s.reach}}
+	mended := &stored{damage: damage{scar: s.scar.And(v.Scar)}}
 	if v.Action == lineage.Keep {
 		mended.entries, mended.trimmed = slices.Concat(s.entries[:s.applied], v.Entries), s.trimmed
 		mended.applied = min(s.committed, view.Seq(len(mended.entries)))
 		if last := positionAt(mended.entries, mended.applied); !o.committed(last) {
 			m.fail(OneHistory, "%v applies %v as it mends chain %d", m.node, last, m.id)
 		}
-	}
-	if v.Reach.Compare(mended.reach) > 0 {
-		mended.reach = v.Reach
 	}
 	for _, e := range v.Aside {
 		o.aside[e.Position] = true

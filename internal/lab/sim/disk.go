@@ -151,9 +151,9 @@ func (d *disk) applyAll() {
 func (d *disk) replace(id view.ChainID, snapshot []kv.Entry) {
 	d.sync(len(d.appends))
 	d.applyAll()
-	reach := d.chains[id].reach
+	scar := d.chains[id].scar
 	d.chains[id] = newStored(snapshot, view.Seq(len(snapshot)), view.Seq(len(snapshot)))
-	d.chains[id].reach = reach
+	d.chains[id].scar = scar
 }
 
 // losePower keeps some prefix of the unsynced appends, and undoes the last few applies.

@@ -78,7 +78,13 @@ func Run(seed uint64, options Options) Result {
 		w = newWorld(seed, 20, options)
 		w.tracef("the story of restarts from most disks begins")
 		w.result = first
-		return w.play(w.restartingFromMost)
+		if first = w.play(w.restartingFromMost); first.Failure != nil || seed%32 != 2 {
+			return first
+		}
+		w = newWorld(seed, 37, options)
+		w.tracef("the story of logs that give way behind a cut begins")
+		w.result = first
+		return w.play(w.givingWayBehindACut)
 	}
 	if first.Failure == nil && seed%8 == 4 {
 		w = newWorld(seed, 5, options)

@@ -131,6 +131,38 @@ func (w *world) loseAHeadWithAWriteInFlight() {
 	head.start()
 }
 
+// givingWayBehindACut is a short story of restart-from=most (C8). Most members restart with damaged logs,
+// and give way to the whole log of one that the manager cannot reach.
+func (w *world) givingWayBehindACut() {
+	w.shape.settings.RestartFromMost = true
+	w.boot()
+	w.checkResumption()
+	w.run(w.leases(1.3))
+	o := oneOf(w, w.chains...)
+	hidden := w.byName[oneOf(w, o.current.Members...).Node]
+	whole := hidden.disk.chains[o.id]
+	if whole == nil || whole.applied < 2 {
+		return
+	}
+	w.cutBothWays([]*node{hidden}, []*node{nil}, w.leases(8))
+	whole.trimmed = whole.applied
+	for _, n := range w.nodes {
+		if n == hidden {
+			continue
+		}
+		n.crash()
+		if s := n.disk.chains[o.id]; s != nil && s.tip().Seq >= whole.trimmed {
+			s.committed, s.applied, s.state = s.applied, min(s.applied, whole.trimmed-1), nil
+			s.trimmed, s.inTables, s.lost = min(s.trimmed, s.applied), s.applied, []view.Seq{whole.trimmed}
+		}
+		n.start()
+	}
+	w.run(w.leases(8))
+	w.endFaults()
+	w.checkLogsMend()
+	w.calm()
+}
+
 func (w *world) crashAll() {
 	for _, n := range w.nodes {
 		if n.up {
