@@ -224,13 +224,13 @@ func (m *Mending) floor() view.Position {
 }
 
 // boundBy returns a position above which the peer shows that nothing in this log has committed.
-// An entry commits only once every member of the view has synced it (W3), so a member bounds each view since it joined.
+// An entry commits only once every member of the view has synced it (W3), so a member bounds each view since its node joined.
 func (m *Mending) boundBy(peer Peer) (bound view.Position, ok bool) {
 	member, isMember := m.past.member(peer.Node)
 	if !isMember || peer.Tip.Seq == 0 || peer.Reach.Seq == 0 {
 		return bound, false
 	}
-	if peer.Reach.View >= member.Since {
+	if peer.Reach.View >= view.FirstView(m.past.stays, member) {
 		return peer.Reach, true
 	}
 	// None of those views has opened. Of the earlier ones it says nothing: it may have joined far behind.

@@ -15,6 +15,7 @@ import (
 type Past struct {
 	view    view.Number
 	members []view.Member
+	stays   []view.Stay
 	// former are the earlier members whose logs a restart (C3) is waiting for.
 	former []string
 	whole  bool
@@ -25,7 +26,7 @@ type Past struct {
 
 // PastOf keeps no part of the map alive.
 func PastOf(a *view.Assignment) Past {
-	p := Past{view: a.View.Number, members: slices.Clone(a.View.Members), whole: a.Whole,
+	p := Past{view: a.View.Number, members: slices.Clone(a.View.Members), stays: slices.Clone(a.Stays), whole: a.Whole,
 		gaps: slices.Clone(a.Gaps), forked: a.Forked, forgot: view.ForgottenBefore(a.Gaps)}
 	if a.Recovering {
 		for _, l := range a.Learners {

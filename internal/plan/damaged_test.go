@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -31,5 +32,31 @@ func TestC8WaitsForTheLogThatCutOnesGaveWayTo(t *testing.T) {
 		if restarted := slices.ContainsFunc(c.state.Chains[0].Gaps, func(g view.Gap) bool { return g.Until > number }); restarted != wantRestart {
 			t.Errorf("the best log ends at 100, and a cut one had the floor %d: restarted is %t", floor, restarted)
 		}
+	}
+}
+
+func TestD4TheMapTellsWhoHasStayedThroughRestartsThatNeverOpened(t *testing.T) {
+	c := settled(t, 1, 5, 0)
+	c.state.Settings.Format = format.Nine
+	all := []string{"a", "b", "c", "d", "e"}
+	was := c.state.Chains[0].View
+	for range 2 {
+		number := c.state.Chains[0].View.Number
+		c.do("kill", all)
+		c.run(2 * time.Second)
+		c.do("restart", all)
+		for i := 0; i < 100 && c.state.Chains[0].View.Number == number; i++ {
+			c.run(step)
+		}
+		a := c.state.Map().Chains[0]
+		for _, m := range was.Members {
+			now := a.View.Members[slices.Index(a.View.Nodes(), m.Node)]
+			if first := view.FirstView(a.Stays, now); now.Since != number+1 || first != m.Since {
+				t.Fatalf("%v had joined in view %d, and the map says %d", now, m.Since, first)
+			}
+		}
+	}
+	if c.run(2 * time.Second); len(c.state.Chains[0].Stays) > 0 {
+		t.Errorf("the chain has opened, and the map still has %v", c.state.Chains[0].Stays)
 	}
 }

@@ -102,7 +102,7 @@ func (c *draft) noteOpened() {
 	c.Opened, c.changed = opened, true
 	if c.open() {
 		c.Outgoing, c.OutgoingSizes = view.Arbiters{}, view.Sizes{}
-		c.Equals, c.Moved = nil, view.Member{}
+		c.Equals, c.Stays, c.Moved = nil, nil, view.Member{}
 	}
 	// A view of fewer than min-replicas must not become the only place to look for the data.
 	if len(c.members) >= c.binding().MinReplicas {

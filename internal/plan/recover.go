@@ -67,6 +67,7 @@ func (c *draft) recover() {
 	}
 	rebuilt := slices.ContainsFunc(c.members, func(m member) bool { return m.Incarnation == 0 }) // Nobody knows which disks to ask for (M5).
 	c.Recovering, c.Stranded, c.Learners, c.Heir = false, false, nil, ""
+	c.Stays = c.staysOf(members)
 	c.issue(0, members, fmt.Sprintf("recovered from the log of %s, which ends at %v", best.node.Name, best.log))
 	c.Chosen, c.Equals = c.View.Members[0], c.View.Members[1:equal]
 	c.noteGap(best, incomplete || rebuilt)

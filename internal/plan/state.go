@@ -62,6 +62,8 @@ type Chain struct {
 	Chosen view.Member `json:"chosen,omitzero"`
 	// Equals are those right behind it whose logs were the same. So do they.
 	Equals []view.Member `json:"equals,omitempty"`
+	// Stays are those that were in the view before, until a view has opened with them (D4).
+	Stays []view.Stay `json:"stays,omitempty"`
 	// Moved is the member that was last moved to the end. It is not proven until that view opens, but lacks no committed write (V2).
 	Moved view.Member `json:"moved,omitzero"`
 	// Replaced names the member that leaves once the learner which has joined in its place is proven.
@@ -139,7 +141,7 @@ func (s *State) Map() *view.Map {
 	}
 	for id, c := range s.Chains {
 		a := view.Assignment{View: c.View, Recovering: c.Recovering, Fallback: len(c.Former) > 0, Gaps: c.Gaps, Forked: max(c.Forked, c.Unchecked), Halted: len(c.Rivals) > 0}
-		a.FormerHeads = c.FormerHeads
+		a.FormerHeads, a.Stays = c.FormerHeads, c.Stays
 		a.Whole = c.open() && !c.View.Provisional && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
 		for _, l := range c.Learners {
 			a.Learners = append(a.Learners, l.Learner)

@@ -95,6 +95,32 @@ func TestAWriteInFlightIsGivenUpThoughALaterViewWasIssued(t *testing.T) {
 	s.expectWhole(1, log[:2])
 }
 
+// stayed is a restarted group whose members were all in the first view too.
+type stayed struct{ restarted }
+
+func (s stayed) Past(id view.ChainID) lineage.Past {
+	a := view.Assignment{View: view.View{Number: s.gap.Until}, Gaps: []view.Gap{s.gap}}
+	for _, name := range s.Holders(id) {
+		a.View.Members = append(a.View.Members, view.Member{Node: name, Since: s.gap.Until})
+		a.Stays = append(a.Stays, view.Stay{Node: name, First: 1, Since: s.gap.Until})
+	}
+	return lineage.PastOf(&a)
+}
+
+// The chain has restarted from this log, which alone had the last write, and the power fails again before the view opens.
+func TestAWriteInFlightIsGivenUpThoughTheChainHadRestartedFromIt(t *testing.T) {
+	log := writesIn(1, 1, 1, 2)
+	peers := restarted{group{storeWith(t, log[:2])}, view.Gap{After: log[2].Position, Until: 2}}
+	s := withSpoiltLog(t, log, 1, 3)
+	if s.tryMend(peers) == nil {
+		t.Fatal("it went by a follower, which may have joined far behind")
+	}
+	must(t, s.tryMend(stayed{peers}))
+	if s.expectWhole(1, log[:2]); !strings.Contains(s.asideText(), "lost-entry 3\n") {
+		t.Errorf("it has set aside %q", s.asideText())
+	}
+}
+
 // The chain went on while this store was thought lost, and nothing shows that its last entries committed.
 func TestADamagedLogSetsAsideItsWritesInAGap(t *testing.T) { // C5, C7
 	log := writesIn(1, 1, 1)

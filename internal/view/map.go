@@ -29,6 +29,23 @@ func (m Map) Alarmed() *Map {
 	return &m
 }
 
+// Stay says that the member which joined in view Since had, in earlier incarnations, been in every view from First on.
+type Stay struct {
+	Node  string `json:"node"`
+	First Number `json:"first"`
+	Since Number `json:"since"`
+}
+
+// FirstView returns the view since which a member's node has been in every one, as far as the stays tell.
+func FirstView(stays []Stay, m Member) Number {
+	for _, s := range stays {
+		if s.Node == m.Node && s.Since == m.Since {
+			return s.First
+		}
+	}
+	return m.Since
+}
+
 // Assignment is the manager's word on one chain.
 type Assignment struct {
 	// View is the newest view. Its number is 0 until the chain's first view is issued.
@@ -46,6 +63,8 @@ type Assignment struct {
 	Fallback bool `json:"fallback,omitempty"`
 	// Gaps tell a node whether its copy has entries that the chain lacks (C5).
 	Gaps []Gap `json:"gaps,omitempty"`
+	// Stays tell of the members that C3 has kept, until a view has opened with them (D4). The release before format 9 passes over them.
+	Stays []Stay `json:"stays,omitempty"`
 	// Forked says that a position in a view before this one may name two different entries, so such a log cannot be continued (M5).
 	Forked Number `json:"forked,omitempty"`
 	// Halted says that the chain has two histories, or may have, and so serves no client (C5, M4).

@@ -170,7 +170,7 @@ var edits = []edit{
 	{"C7 doubt a copy from before a forgotten gap", "lineage/past.go", "max(p.forked, p.forgot)", "p.forked"},
 	{"D4 run no replica on a log that lacks an entry", "lineage/mend.go", "return Verdict{Action: Wait, Want: m.highestLacked}", "return Verdict{Action: Keep, Entries: m.own.Intact()}"},
 	{"D4 judge every lost entry", "lineage/mend.go", "if _, covered := m.cover(floor); covered {\n\t\tkept", "if _, covered := m.cover(floor); covered || floor != m.own.Tip {\n\t\tkept"},
-	{"D4 a member bounds only the views since it joined", "lineage/mend.go", "if peer.Reach.View >= member.Since {", "if true {"},
+	{"D4 a member bounds only the views since it joined", "lineage/mend.go", "if peer.Reach.View >= view.FirstView(m.past.stays, member) {", "if true {"},
 	{"D4 only a whole log covers another", "lineage/past.go", "return !peer.Lacking && !parted", "return !parted"},
 	{"D4 no log covers one across a gap", "lineage/past.go", "!peer.Lacking && !parted &&", "!peer.Lacking && (!parted || true) &&"},
 	{"D4 a write in flight keeps no log waiting", "lineage/mend.go", "ok && bound.Seq >= committed", "ok && bound.Seq >= committed && false"},
