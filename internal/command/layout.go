@@ -45,6 +45,7 @@ import (
 //	'c' 'o'                       (empty)               the serial of the newest transfer
 //	                              serial(8)             an unsettled one: the other slot(2), and its words
 //	'c' 'n'                       (empty)               count of users' keys
+//	'c' 'N'                       (empty)               what has been added to that count while it was lost
 //	'c' 's'                       a UUIDv7's text       never stored: see noteSpelling
 //	'c' 'd'                       digest, owner(8)      never stored: its removal gives those of a delivery which leaves no copy
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt

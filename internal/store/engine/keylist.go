@@ -36,8 +36,9 @@ const (
 
 func listPath(table string) string { return strings.TrimSuffix(table, tableSuffix) + listSuffix }
 
-// marker gives a table a random mark, as a property. Its blocks get none.
-type marker struct{}
+// marker gives a table a mark, as a property. Its blocks get none.
+// The mark is random, unless the table takes the place of one whose list it is to keep.
+type marker struct{ kept string }
 
 func (marker) Name() string                                           { return markName }
 func (marker) AddPointKey(pebble.InternalKey, []byte) error           { return nil }
@@ -48,7 +49,10 @@ func (marker) FinishDataBlock(out []byte) ([]byte, error)             { return o
 func (marker) AddPrevDataBlockToIndexBlock()                          {}
 func (marker) FinishIndexBlock(out []byte) ([]byte, error)            { return out, nil }
 
-func (marker) FinishTable(out []byte) ([]byte, error) {
+func (m marker) FinishTable(out []byte) ([]byte, error) {
+	if m.kept != "" {
+		return append(out, m.kept...), nil
+	}
 	var mark [markLen]byte
 	rand.Read(mark[:])
 	return append(out, mark[:]...), nil

@@ -72,7 +72,9 @@ func (e *Engine) patched(t pebble.SSTableInfo) (data []byte, lost holes, err err
 	}
 	var file objstorage.MemObj
 	var bad Spans
-	w := sstable.NewRawWriter(&file, e.pebble.MakeWriterOptions(0, pebbleFormat.MaxTableFormat()))
+	list, options := e.readKeyList(path), e.pebble.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+	options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector { return marker{list.mark} }}
+	w := sstable.NewRawWriter(&file, options)
 	err = e.withTable(path, func(table *sstable.Reader, _ sstable.ReadableFile) (err error) {
 		if bad, err = copyGoodBlocks(w, table, t.Smallest.UserKey, ends); err != nil {
 			return err
@@ -82,7 +84,7 @@ func (e *Engine) patched(t pebble.SSTableInfo) (data []byte, lost holes, err err
 	if err := errors.Join(err, w.Close()); err != nil {
 		return nil, nil, err
 	}
-	s, list, allowance := salvage{engine: e, lost: holes{}}, e.readKeyList(path), e.allowance()
+	s, allowance := salvage{engine: e, lost: holes{}}, e.allowance()
 	for _, span := range bad {
 		list = list.from(span.From)
 		keys, listed := list.within(span, allowance)
