@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -229,5 +230,19 @@ func TestDrawsAreFairAndTheSameInEachRunOfARequest(t *testing.T) {
 		if n := counts[fmt.Sprintf(":%d\r\n", side+1)]; n < 800 || n > 1200 { // about 7 standard deviations
 			t.Errorf("%d came up %d times", side+1, n)
 		}
+	}
+}
+
+// Past script.LongAfter a script may wait for others, which one under the replica's lock must never do. So the budget has to hear of every step.
+func TestFailedScriptsSpendTheBudget(t *testing.T) {
+	d, fails := newDB(t), evalOf("error('no')"+strings.Repeat(" ", script.MaxSource/2))
+	d.gives("-ERR user_script:1: no...", fails...) // Now it is compiled.
+	var r Request
+	if err := r.Parse(toArgs(execOf(nil, slices.Repeat([][]string{fails}, 10)...)...)); err != nil {
+		t.Fatal(err)
+	}
+	budget := kv.Budget(1024)
+	if r.Execute(d.state, kv.Turn{Budget: &budget}, RESP2, nil); !budget.Spent() {
+		t.Errorf("%d is left", budget)
 	}
 }

@@ -177,12 +177,14 @@ func (m *machine) run(in Invocation, out []byte) (_ []byte, err error) {
 	if m.hostPanic != "" {
 		panic(m.hostPanic)
 	}
+	if failure != nil {
+		m.steps += stepsToThrow + len(in.Source)/8
+	}
 	if m.report(); m.halted != nil {
 		return out, m.halted
 	} else if m.returned != nil {
 		return out, m.returned
 	} else if failure != nil {
-		m.steps += stepsToThrow + len(in.Source)/8
 		return out, m.describe(failure.(*lua.ApiError).Object)
 	}
 	return m.out, nil
