@@ -3,7 +3,6 @@ package command
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -71,7 +70,7 @@ func (r *Request) parseScript(s *spec, args [][]byte) (call, error) {
 		}
 	}
 	r.sources, r.needsNine = append(r.sources, args[0]), true
-	return call{spec: s, args: args, keys: r.keys[first:], seed: rand.Uint64()}, nil
+	return call{spec: s, args: args, keys: r.keys[first:]}, nil
 }
 
 // Sources returns those of the request's scripts.
@@ -138,7 +137,7 @@ func (x *execution) runScript(c call) result {
 	h.script, h.stopped, h.declared, h.tags = c, nil, nil, nil
 	keys, args := c.args[2:][:len(c.keys)], c.args[2+len(c.keys):]
 	x.inScript = true
-	encoded, err := script.Invocation{Source: c.args[0], Keys: keys, Args: args, Seed: c.seed}.Run(h, &x.scriptSteps, h.result[:0])
+	encoded, err := script.Invocation{Source: c.args[0], Keys: keys, Args: args, Seed: x.random.Uint64()}.Run(h, &x.scriptSteps, h.result[:0])
 	x.inScript = false
 	h.script, h.result = call{}, encoded
 	if cap(h.result)+cap(h.reply) > maxKeptArena {

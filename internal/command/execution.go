@@ -2,6 +2,7 @@ package command
 
 import (
 	"math"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -32,6 +33,9 @@ type execution struct {
 	keysAdded int64    // less those removed
 	protocol  Protocol // of the TXN that is running
 
+	source rand.PCG // see Request.seed
+	random *rand.Rand
+
 	scripting
 	scripts *scriptHost // once one has run
 
@@ -41,7 +45,7 @@ type execution struct {
 
 func newExecution() *execution {
 	x := &execution{}
-	x.listing.visit = x.visitMember
+	x.listing.visit, x.random = x.visitMember, rand.New(&x.source)
 	return x
 }
 

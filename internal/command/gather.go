@@ -1,9 +1,6 @@
 package command
 
-import (
-	"bytes"
-	"math/rand/v2"
-)
+import "bytes"
 
 // Set algebra and random picks cannot pass each member straight on to the reply.
 // They go through here, which bounds the time that they take and the memory that they hold.
@@ -100,7 +97,7 @@ func (c collection) pick(n int64, distinct bool) (names [][]byte) {
 		return names
 	}
 	c.pickInOnePass(count, int(n), distinct, keep) // The buckets would be about as much to read.
-	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	c.x.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	return names
 }
 
@@ -108,8 +105,8 @@ func (c collection) pickInOnePass(count, n int, distinct bool, keep func(name []
 	times := map[int]int{} // by a member's position
 	for last := count - n; last < count; last++ {
 		if !distinct {
-			times[rand.N(count)]++
-		} else if i := rand.N(last + 1); times[i] == 0 { // Floyd's algorithm
+			times[c.x.random.IntN(count)]++
+		} else if i := c.x.random.IntN(last + 1); times[i] == 0 { // Floyd's algorithm
 			times[i] = 1
 		} else {
 			times[last] = 1
@@ -127,7 +124,7 @@ func (c collection) pickInOnePass(count, n int, distinct bool, keep func(name []
 func (c collection) pickFromBuckets(count, n int, distinct bool, keep func(name []byte)) {
 	buckets, drawn := uint64(count/bucketSize), map[string]bool{}
 	for n > 0 && c.x.err == nil {
-		bucket, position := rand.N(buckets), rand.N(bucketRoom)
+		bucket, position := c.x.random.Uint64N(buckets), c.x.random.IntN(bucketRoom)
 		c.each(bucket*memberPlaces/buckets, (bucket+1)*memberPlaces/buckets, func(name, _ []byte) {
 			if position--; position == -1 && !drawn[string(name)] {
 				drawn[string(name)] = distinct

@@ -8,6 +8,7 @@ package command
 
 import (
 	"hash"
+	"math/rand/v2"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -25,6 +26,10 @@ type Request struct {
 	plain plain // the body, if the request is one command
 	txn   txn   // the body, if the request is a TXN
 
+	// seed decides all of the request's random draws. A run may be thrown away, as when its reply outgrows its room
+	// or it needs the disk. If the next drew afresh, long members and cold ones would come up too seldom.
+	seed uint64
+
 	sources   [][]byte
 	needsNine bool
 
@@ -41,7 +46,6 @@ type call struct {
 	*spec
 	args [][]byte
 	keys [][]byte // the kv key of each argument that is a key
-	seed uint64   // of a script's random draws
 }
 
 // key returns the kv key of a command that has only one.
@@ -59,7 +63,7 @@ func (r *Request) Parse(args [][]byte) error {
 	}
 	r.keys, r.arena, r.plain, r.txn.steps = r.keys[:0], r.arena[:0], plain{}, r.txn.steps[:0]
 
-	r.words, r.body, r.sink, r.excused = len(args), nil, nil, false
+	r.words, r.body, r.sink, r.excused, r.seed = len(args), nil, nil, false, rand.Uint64()
 	r.slot, r.sources, r.needsNine = 0, r.sources[:0], false // A script may have no key.
 	size := 0
 	for _, arg := range args {
@@ -183,6 +187,7 @@ func (r *Request) read(state kv.Reader, turn kv.Turn, clock kv.Clock, p Protocol
 	x := r.execution
 	x.begin(state, turn, clock)
 	x.sink, x.spilled, x.torn = r.sink, 0, false
+	x.source.Seed(r.seed, r.seed)
 	if clock == nil { // It has followed a write to the head.
 		x.workLimit = maxWork
 	}
@@ -226,6 +231,7 @@ func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (
 
 func (x *execution) runWrite(r *Request, p Protocol, out []byte) []byte {
 	x.work, x.workLimit = 0, maxWork
+	x.source.Seed(r.seed, r.seed)
 	if x.turn.FullMember != "" {
 		return x.runWhenFull(r, x.turn.FullMember, p, out)
 	}
