@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -242,15 +243,16 @@ func (r *runner) judge(o *outcome) {
 	}
 }
 
+// logName leaves out the logs of the store, which are data. Their names begin with a number.
+var logName = regexp.MustCompile(`^\D.*\.(log|jsonl)$`)
+
 // saveLogs copies the processes' logs and the clients' records that a failed job has left in its temporary folder.
 func saveLogs(temp, to string) error {
 	if err := os.RemoveAll(to); err != nil {
 		return err
 	}
 	return fs.WalkDir(os.DirFS(temp), ".", func(path string, entry fs.DirEntry, err error) error {
-		name, extension, _ := strings.Cut(filepath.Base(path), ".")
-		_, numberless := strconv.Atoi(name) // The storage engine's own logs are numbered, and are data.
-		if err != nil || !entry.Type().IsRegular() || numberless == nil || extension != "log" && extension != "jsonl" {
+		if err != nil || !entry.Type().IsRegular() || !logName.MatchString(entry.Name()) {
 			return err
 		}
 		text, err := os.ReadFile(filepath.Join(temp, path))

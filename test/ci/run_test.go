@@ -42,7 +42,7 @@ func expect(t *testing.T, printed string, wanted map[string]bool) {
 }
 
 func TestARunGoesOnAfterAFailure(t *testing.T) {
-	broken := &job{name: "a/broken", usual: time.Hour, argv: shell(`echo why; echo said >$TMPDIR/n1.log; echo data >$TMPDIR/000002.log; exit 3`)}
+	broken := &job{name: "a/broken", usual: time.Hour, argv: shell(`echo why; echo said >$TMPDIR/n1.log; echo data >$TMPDIR/0006-1fde.log; exit 3`)}
 	passed, printed, logs := runJobs(t, nil, broken,
 		&job{name: "needy", argv: words("true"), needs: []*job{broken}},
 		&job{name: "absent", argv: words("no-such-program")},

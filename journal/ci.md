@@ -1,0 +1,92 @@
+# CI as one queue of pinned jobs
+
+`.ci/run` took an hour on 32 cores, and much was about to be rebuilt. The aim was 25 minutes with no check, seed, limit or load dropped.
+
+## The problem, and how we knew
+
+A design review had added the stages up (reasoned): `make test` 4 minutes, the long tests 13, the audit 5, the known bugs 4, and 27 drills 30.
+The drills ran one at a time with nothing beside them, and so did most of the long tests of a package. The machine was mostly idle.
+
+Four loads were shares of the cores, so pinning would have weakened them in silence:
+
+| | Was | Is |
+|---|---|---|
+| A drill's rate | 500 for each core | `--load-of 32`: 16,000 a second |
+| Its aims | on with 8 cores | `--aims` |
+| Threads of `hot-key`'s nodes, also in `TestHotKey` | an eighth of the cores | `--load-of 32`: 4 |
+| Seeds | 3,000 for each core | 0 to 95,999, in jobs of 1,000 |
+
+`--rate 16000` was the first plan, and is wrong: it overrules the eight drills that have a rate of their own.
+One thing does change. A Go process sizes its threads by its cores, so a node in a lane has at most 5 and a test process 3, where both could have 32.
+`GOMAXPROCS` would keep the number, but turns off the node's own fitting of its threads, which is part of what is tested. The three drills that run alone have all 32.
+
+## Measured
+
+All on 8 cores of the 32, while seven other users built and tested on the other 24 and on the same disk, at load averages of 20 to 70. So the times are on the high side.
+
+| What | Cores given | Cores busy | Time | Result |
+|---|--:|--:|--:|---|
+| `moment`, 400 chains, 16,000 a second | 4 | | | Overloaded: a repair took 32 s, and ten leases of checks 42 s. Stopped |
+| The same | 8 | 6.0 | 204 s | Passes |
+| `survivor`, `pause` | 6 | 4.0, 4.2 | 68 s, 56 s | Pass |
+| The same | 4 | 3.0, 3.1 | 69 s, 60 s | Pass |
+| All 21 drills of the lanes but the three of `moment`, two at a time | 4 each | 1.6 to 3.4 | 20 to 106 s | All pass, with their aims |
+| `moment` with 128 chains, both ways | 8 | 5.0 | 134 s, 139 s | Pass |
+| `overload`, `hot-key` | 8 | 3.9, 4.4 | 69 s, 32 s | Pass |
+| `greedy` | 8 | 4.6 | 69 s | **Failed:** six writes ended in doubt after 1.3 s, beside the saves. One byte took 451 ms to sync. It is known to need a disk of its own, which it did not have; that was not shown to be the cause |
+| The audit's two parts | 4 each | 2.9 | 166 s, 97 s | Pass |
+| 90 long tests | 2 (8 for two of them) | 0.3 to 1.9 | 42 minutes in all | All pass |
+| The short tests, by package | 4 | 0.2 to 3.7 | 13 minutes in all; `backup` 226 s | All pass |
+| 35 scripts of known bugs | 2 | about 1 | 17 minutes in all | |
+| 1,000 seeds | | | 76 core-seconds | |
+| Every build and lint, from an empty cache | 24 | | 35 core-minutes | |
+
+- **The disk, not the cores, limits the lanes.** Two drills at 16,000 a second kept it busy for 78% of the time, with 200 MB and 6,700 flushes a second.
+  With two lanes a sync of one byte mostly took under 50 ms, and 81 ms while 260 MB a second more were written beside them. There are three lanes, and only one of them may have a `moment`.
+  A fourth would save a minute and a half, and was not tried.
+- **One sync took 725 ms,** while both audits and a cold build were writing. We blamed the deletion of a finished job's folder, on a disk that discards.
+  That was wrong: deleting 6 GB took 1.8 s, and delayed no sync by more than 25 ms. It came again, up to 797 ms, after another `npm ci` and build, so the likely cause is the kernel writing out what builds leave.
+  So the builds end before the first test, the audits run with the tests, and the runner flushes the disk between stages.
+- **The simulator's heap is right as it is.** 400 seeds took 30 s with a limit of 1 GiB, 32 s with 128 MiB, 35 s with 48 MiB and 39 s with `GOGC=400`. We had guessed that a heap which fits the cache would win.
+
+## The design
+
+There are four stages, since cores can be divided and the disk cannot: builds and lints; tests; drills in lanes; and `overload`, `greedy` and `hot-key`, each alone.
+The last three fill the machine or measure it, so with fewer cores they would be weaker. Seeds write nothing, and take whatever cores the first three stages leave.
+Within a stage, the job with the most time ahead of it starts first, and no narrower job passes it.
+
+Reasoned, by playing the queue on a made-up clock with the times above: 29 minutes, of which builds and tests take 15, the lanes 11 and the last three drills 3.
+That counts each test at its time on two busy cores, a minute for each of 30 that were new, and five for the mutants, so a quiet machine should need less. **It was not run whole while it was written.**
+
+| Other option | Why not |
+|---|---|
+| `make test` as it was, as one wide job | It hides skips, stops at the first failure, and has the flags in two places |
+| `go test` for each long test | A link each time, with the job's cores held. Each package's binary is now built once |
+| Seeds at the lowest priority, on the tests' cores | Tests use about half of their cores, so this would save up to four minutes. But a failure could then always be blamed on a neighbour. It is the next thing to try if time runs short |
+| Drills beside tests | A test that fills a disk or restores 100 MB would share the syncs of a drill that has a limit of 1 s |
+| Keeping the simulator's verdict by the hash of its binary | A fresh clone gains nothing |
+| Caching old commits' binaries ourselves | With `-trimpath`, Go's own cache does it |
+
+## The mutants
+
+Each took 7 s to build, 174 times. Now a mutant that changes only the bodies of functions becomes a renamed copy of each, in one overlay for all, and the original hands over to it
+if the environment says so. Putting the changed body inside the original would have been shorter, and wrong: `x, err :=` would shadow a named result there.
+A mutant that changes anything else is built by itself, as before.
+
+Each mutant first tries the seed that last caught it. That saves the whole search until the simulator changes, and then nothing.
+
+The catching seed must now pass with no rule broken. That paid within the hour: seed 7 failed for a fault in a new story, and the old test would have called over a hundred mutants caught by it.
+
+The first catching seeds of all 174 added up to 28,524, and four made up two thirds of that. A mutant that one seed in 10,000 catches escapes 30,000 new ones once in twenty changes.
+
+| Mutant | First seed | Staged in `takeovers.go`: the operator's stories that catch it, of 300 |
+|---|--:|--:|
+| L7 a lost witness is given the longest lease | 9,516 | 26 |
+| V7 a view follows a bar | 6,566 | 18 |
+| V7 views follow the witnesses | 1,959 | not staged |
+| V7 wait for a lost witness's promises | 1,387 | 29 |
+
+One seed in eight plays that story, so each is now caught about once in 100 seeds. With no rule broken, 10,000 staged stories passed.
+The first try caught nothing: it raised the lease at the start, so no view had opened when it looked for one.
+
+A mutant of W10, which settles a transfer onto another tag's receipt, had not been caught after some minutes. Nothing ever asked for that receipt again. Now the other tag repeats its TXN, and seed 0 catches it.
