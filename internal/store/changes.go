@@ -35,6 +35,8 @@ type change struct {
 	delta record.Record
 	// blind says that the delta can be written without reading the key: see engine.Batch.ChangeRecord.
 	blind bool
+	// indexed is the delta, if that is long. Every read of the key looks in it first, and a sorted set's makes ten lookups.
+	indexed record.Indexed
 }
 
 const (
@@ -42,6 +44,8 @@ const (
 	changeOverhead = 64
 	// maxFoldBytes keeps a fold, which holds the chain's lock, to a fraction of a millisecond.
 	maxFoldBytes = 256 << 10
+	// A delta of up to maxWalkedBytes takes about a microsecond to search without an index.
+	maxWalkedBytes = 4 << 10
 )
 
 // changeTo returns the change for a delta that leads to the whole record. The tables must not have
@@ -49,9 +53,9 @@ const (
 // large: one entry can do that to gigabytes of records, too many to hold on to.
 func changeTo(whole, delta record.Record) change {
 	if record.Shorter(whole, delta).IsWhole() {
-		return change{bytes.Clone(whole), true}
+		return change{delta: bytes.Clone(whole), blind: true}
 	}
-	return change{delta, whole.IsSmall()}
+	return change{delta: delta, blind: whole.IsSmall()}
 }
 
 // deltaOf returns what the changes do to a key, or nil.
@@ -86,7 +90,7 @@ func (c *Chain) changes() *changes {
 	for op := range ch.recent.Ops() {
 		key := unsafe.String(&op.Key[0], len(op.Key)) // Bytes in recent are never overwritten.
 		merged := record.Merged(ch.keys[key].delta, op.Value)
-		ch.keys[key] = change{merged, true}
+		ch.keys[key] = change{delta: merged, blind: true}
 		copied += len(merged) - len(op.Value)
 	}
 	ch.recent, ch.foldBytes = ch.recent[len(ch.recent):], 0
@@ -95,11 +99,18 @@ func (c *Chain) changes() *changes {
 }
 
 // activeDeltaOf returns what the active changes do to a key, or nil.
-func (c *Chain) activeDeltaOf(key []byte) record.Record {
-	if key[0] == kv.SpaceTimed && timeOf(key) > c.active.newestID && c.active.forgotten == nil {
-		return nil
+func (c *Chain) activeDeltaOf(key []byte) record.Indexed {
+	if key[0] != kv.SpaceTimed {
+		ch := c.changes().keys[string(key)]
+		if ch.indexed.HasIndex() {
+			return ch.indexed
+		}
+		return record.Indexed{Record: ch.delta}
 	}
-	return c.changes().deltaOf(key)
+	if timeOf(key) > c.active.newestID && c.active.forgotten == nil {
+		return record.Indexed{}
+	}
+	return record.Indexed{Record: c.changes().deltaOf(key)}
 }
 
 // timeOf returns the start of a key of kv.SpaceTimed, as a number.
@@ -119,6 +130,9 @@ func (c *Chain) addRecent(key []byte, delta record.Record, recordBytes int) {
 }
 
 func (c *Chain) setChange(key []byte, ch change) {
+	if len(ch.delta) > maxWalkedBytes {
+		ch.indexed = record.Index(ch.delta)
+	}
 	c.changes().keys[string(key)] = ch
 	c.countChange(changeOverhead + len(key) + len(ch.delta))
 }

@@ -175,10 +175,12 @@ func (r *Reading) source(key []byte) *source {
 		}
 	}
 	if s.frozen != nil {
-		s.delta.Record, s.frozen = record.Merged(s.frozen, s.delta.Record), nil
+		s.delta, s.frozen = record.Indexed{Record: record.Merged(s.frozen, s.delta.Record)}, nil
 	}
 	if s.lookups++; s.lookups == fewLookups {
-		s.delta = record.Index(s.delta.Record)
+		if !s.delta.HasIndex() {
+			s.delta = record.Index(s.delta.Record)
+		}
 		if !s.base.HasIndex() {
 			s.base = record.Index(s.base.Record)
 		}
@@ -202,7 +204,7 @@ func (r *Reading) fix(s *source) {
 	if r.fromCache(s).IsWhole() {
 		return
 	}
-	s.frozen, s.delta.Record = c.frozen.deltaOf(s.key), c.activeDeltaOf(s.key)
+	s.frozen, s.delta = c.frozen.deltaOf(s.key), c.activeDeltaOf(s.key)
 	switch {
 	case s.frozen.IsWhole(), s.delta.IsWhole(), s.key[0] == kv.SpaceTimed && bytes.Compare(s.key, c.lastTimed) > 0:
 		s.base.Record = record.Empty
