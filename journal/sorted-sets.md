@@ -38,23 +38,39 @@ so `ZSCORE` is one lookup, and `ZSCAN`, `ZRANDMEMBER`, set algebra, the feed and
 
 One node with one replica and a cache of 1 GiB, and Valkey 9.1 with no persistence, each on the same two cores. `valkey-benchmark` with 32 connections and no pipelining,
 names of 14 bytes, random scores. The machine was overloaded by other work, so the figures are the server's CPU time for a request, in µs.
-Reads are of two runs, before and after the writes, and the writes of one. Take them as rough.
+There were three runs, and the code changed a little between them, so take the figures as rough. The table is of the last, with the final code.
+Each read has two figures, from before and after the writes.
 
 | | Picket, 1,000 | Picket, 1,000,000 | Ratio | Valkey, 1,000 | Valkey, 1,000,000 |
 |---|---|---|---|---|---|
-| `ZSCORE` | 21, 30 | 40, 29 | 1.0 to 1.9 | 11, 12 | 12, 12 |
-| `ZREVRANK` | 51, 54 | 96, 88 | 1.6 to 1.9 | 12, 11 | 16, 16 |
-| `ZREVRANGE 0 9 WITHSCORES` | 45, 40 | 62, 55 | 1.4 | 14, 11 | 12, 12 |
-| `ZINCRBY` | 160 | 305 | 1.9 | 11 | 19 |
-| `ZPOPMIN`, the first 20,000 and the next | | 128, 123 | | | 13, 12 |
+| `ZSCORE` | 23, 27 | 32, 33 | 1.2 to 1.4 | 10, 12 | 13, 12 |
+| `ZREVRANK` | 40, 42 | 92, 111 | 2.3 to 2.7 | 11, 14 | 16, 18 |
+| `ZREVRANGE 0 9 WITHSCORES` | 39, 44 | 47, 53 | 1.2 | 12, 15 | 13, 15 |
+| `ZINCRBY` | 190 | 364 | 1.9 | 13 | 20 |
+| `ZPOPMIN`, the first 20,000 and the next | | 133, 127 | | | 13, 14 |
 
-- **The first aim is met, and the second is missed:** at a million, reads cost 2.4 to 5.9 times what they do in Valkey.
-- Pops do not slow down, and after 40,000 of them `ZRANGE 0 9` took 37 µs.
-- A `ZINCRBY` among 100 members took 68 µs, the same as an `HSET` of a new field in a growing hash. That is the cost of a durable write here.
-- One board of a million took 3,000 to 3,600 `ZINCRBY`s a second, and Valkey's about 50,000.
+- **The first aim is met, and the second is missed:** at a million, reads cost 2.4 to 6.1 times what they do in Valkey.
+- The first run had ratios of 1.0 to 1.9. The second was far worse just after loading: 75, 239 and 183 µs at a million, which is 2.9, 5.9 and 5.0 times a thousand's. See below.
+- Pops do not slow down, and after 40,000 of them `ZRANGE 0 9` took 37 to 48 µs.
+- A `ZINCRBY` among 100 members took 68 to 84 µs, about as much as an `HSET` of a new field in a growing hash.
+- One board of a million took 2,900 to 3,600 `ZINCRBY`s a second, and Valkey's 39,000 to 51,000.
 - Among a million, one changed score logged 1,432 bytes, and 10,000 in one `ZADD` 7.3 MB. So 12,000 go over the limit on an entry. Removing 150,000 neighbours logged 6.8 MB.
-- Loading a million members in random order, a thousand at a time, took 56 s against Valkey's 4. The node's folder had 1.2 GB at the end of the run,
+- Loading a million members in random order, a thousand at a time, took 57 s against Valkey's 4. The node's folder had 1.2 GB at the end of the run,
   for about 50 MB of rows. Presumably that is the log that the feed keeps, with a leaf for each member. This is where the second option would have won.
+
+## Reads beside a large pending change
+
+That second run was not noise. A key's changes wait in one record until they are written back, and each lookup walked it from the start.
+A `ZADD` of a thousand scores leaves about 2,000 fields there, and a rank makes nine lookups. The store now indexes such a record once, when it is made.
+
+Among 60,000 members, with the two builds in turn, three times each: µs for a rank after each of four such `ZADD`s, and then for writes.
+
+| | Rank | `ZINCRBY` | `HSET` in a large hash |
+|---|---|---|---|
+| Before | 52 67 207 80; 65 62 240 77; 265 92 265 87 | 213, 278, 291 | 59, 68, 98 |
+| After | 55 50 67 52; 90 72 87 67; 75 62 77 62 | 215, 281, 283 | 61, 76, 78 |
+
+Keeping a branch's counts from when they were read, to see whether they have changed, saves a write three to five lookups. No gain from that showed above the noise.
 
 ## What a cache of pages should mend
 
@@ -64,7 +80,7 @@ Pebble's point reads, most of that to seeks in memtables. The tree's own work wa
 - A rank is nine lookups, of which the header and the two upper levels are nearly always the same few rows. Caching rows by the page should take away most of the
   gap between a rank and a score, and spare both the hand-off to a disk reader.
 - A write to such a key runs twice, since a dry run first fetches what the head will read. With its rows in memory it would run once.
-- `store.applyTo` copies a large key's whole delta at each write, and a reading indexes that delta anew after eight lookups. Both grow with the pages that are written.
+- `store.applyTo` copies a large key's whole delta at each write, and indexes it anew. During a write-back, each reading also merges it with the one before. All three grow with the pages that are written.
 - The cache will not shrink the log. Entries that carry an edit to a page, in place of the page, would, but every Op now says what a field ends up as, and the overlay relies on that.
 
 ## Formats
