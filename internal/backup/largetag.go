@@ -76,10 +76,6 @@ func (c *cluster) replaceTag(ctx context.Context, r request, rows, tombstone kv.
 	if !errors.Is(err, errNotStaged) {
 		return err
 	}
-	// A head of format 5 would take the seal, and then no rows. Any other refuses this for its name.
-	if _, err := c.askHead(ctx, request{Action: actFillTag, Chain: r.Chain, Backup: noBackup}, nil); errors.Is(err, errUnknown(actFillTag)) {
-		return err
-	}
 	began, err := takeTagSteps(r, chunks, tombstone, func(r request, rows kv.Batch) (reply, error) {
 		answer, err := c.askHead(ctx, r, rows)
 		if err == nil && r.Action == actFillTag {
@@ -93,7 +89,7 @@ func (c *cluster) replaceTag(ctx context.Context, r request, rows, tombstone kv.
 	return err
 }
 
-// errNotStaged is for a tag that is too large, or a node of an earlier release.
+// errNotStaged is for a tag that is too large, or a node that will not hold it.
 var errNotStaged = &refusal{Why: "the head cannot hold the tag's rows", Final: true}
 
 func stageChunks(l link, r request, chunks []kv.Batch, show func(chunk uint64)) error {

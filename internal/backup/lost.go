@@ -47,7 +47,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	case s.Settings.Cluster != c.settings.Cluster:
 		return nil, unchanged(errOtherCluster)
 	}
-	if err := c.expectLost(ctx, s, id); err != nil {
+	if err := c.expectLost(ctx, id); err != nil {
 		return nil, unchanged(err)
 	}
 	if chain := c.status.Load().Chains[id]; chain.Lost && len(chain.Keepers) > 0 { // C5 would halt it while it is sealed.
@@ -113,19 +113,17 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 
 func (c *cluster) isLost(id view.ChainID) bool { return c.status.Load().Chains[id].Lost }
 
-// expectLost accepts a sealed chain too. The status shows none as such while it lags or a member joins,
-// so the chain is asked, and under the restore's name, since a head of format 5 tells no one else.
-func (c *cluster) expectLost(ctx context.Context, s *source, id view.ChainID) error {
+// expectLost accepts a sealed chain too. The status shows none as such while it lags or a member joins, so the chain is asked.
+func (c *cluster) expectLost(ctx context.Context, id view.ChainID) error {
 	if c.isLost(id) || c.status.Load().Chains[id].Health == string(plan.Restoring) {
 		return nil
 	}
-	s.addRecent(ctx, id) // They are part of the name. If they cannot be read, that is told later, of a chain that is lost.
-	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: id, Backup: s.nameOfLost()}, nil)
-	if answer.Restoration.UnderWay() {
+	at, err := c.restorationOf(ctx, id)
+	if at.UnderWay() {
 		return nil
 	}
 	notLost := fmt.Errorf("chain %d is not lost: `picket status` must say that its members' disks are all empty, or declared lost", id)
-	if err != nil && !isFinal(err) {
+	if err != nil {
 		return fmt.Errorf("%w; nor could it be asked whether it is sealed: %w", notLost, err)
 	}
 	return notLost
@@ -141,7 +139,7 @@ func (l *loss) expectClosed(ctx context.Context) error {
 	switch at := answer.Restoration; {
 	case err != nil && !isFinal(err):
 		return err
-	case at.UnderWay(), at.Backup == "" && c.status.Load().Chains[l.chain].Health == string(plan.Restoring): // A head of format 5 may not say.
+	case at.UnderWay():
 		return nil
 	case len(l.Erased) > 0:
 		return fmt.Errorf("chain %d is not lost any more, and serves, so these may NOT be erased: %s; erase them now with TAGERASE", l.chain, strings.Join(l.Erased, " "))
@@ -327,21 +325,11 @@ func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
 	if chain.Lost || chain.Writable || len(chain.Members) == 0 {
 		return chain.Lost
 	}
-	answer, _ := l.inspect(other, func(r request) (reply, error) { return l.cluster.ask(ctx, chain.Members[0], r) })
+	answer, _ := l.cluster.ask(ctx, chain.Members[0], request{Action: actInspect, Chain: other, Backup: noBackup})
 	at := answer.Restoration
 	l.begun[other] = at.UnderWay() && l.isFromThisArchive(other, at)
 	startsOver := l.source.cutOfLoss(at.Backup) != "" || l.cluster.StartOver && isLossOf(anyLoss.FindString(at.Backup), at.Backup)
 	return l.begun[other] || at.UnderWay() && startsOver // Its restore has yet to do that.
-}
-
-// inspect asks what another chain holds. A head of format 5 tells that only to one who has its name.
-func (l *loss) inspect(other view.ChainID, ask func(request) (reply, error)) (answer reply, err error) {
-	for _, name := range []string{l.source.ID(), l.source.nameAfterLoss(l.archived[other])} {
-		if answer, err = ask(request{Action: actInspect, Chain: other, Backup: name}); !isFinal(err) || answer.Restoration.Backup != "" {
-			break
-		}
-	}
-	return answer, err
 }
 
 func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
@@ -368,9 +356,6 @@ func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(ef
 		return nil
 	}
 	err := l.cluster.replayAll(ctx, other, useSince)
-	if errors.Is(err, errUnknown(actOldest)) { // So say the nodes of format 5.
-		_, err = l.cluster.replay(ctx, other, seeded, useSince)
-	}
 	if l.noteLines(earlier, began); err == nil && !began {
 		return fmt.Errorf("%w, and its feed does not reach back to a restore from this archive", errOtherPast)
 	}

@@ -46,9 +46,6 @@ type sealedStep struct{ *step }
 func (sealedStep) Restores() {}
 
 func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (reply, error) {
-	if r.Action == actFill && len(r.Tag) > 0 { // So say the commands of format 5.
-		r.Action = actFillTag
-	}
 	s := &step{request: r, rows: rows, done: make(chan error, 1)}
 	var write chain.Write = s
 	if r.Backup != "" {

@@ -95,7 +95,7 @@ func (l *loss) openOthers(ctx context.Context) error {
 		if !l.idle[other] || c.isLost(other) {
 			continue
 		}
-		answer, err := l.inspect(other, func(r request) (reply, error) { return c.askHead(ctx, r, nil) })
+		answer, err := c.askHead(ctx, request{Action: actInspect, Chain: other, Backup: noBackup}, nil)
 		if err != nil && !isFinal(err) {
 			l.StillSealed = append(l.StillSealed, other)
 		} else if answer.Restoration.UnderWay() && l.isFromThisArchive(other, answer.Restoration) {

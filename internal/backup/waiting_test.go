@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -97,26 +96,7 @@ func (s *shop) awaitArchived(dir string, id view.ChainID) {
 	})
 }
 
-// terse is a Network over which a refusal says nothing of what the chain holds, as at format 5.
-type terse struct{ transport.Network }
-
-func (n terse) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := n.Network.Dial(ctx, addr)
-	return terseConn{conn}, err
-}
-
-type terseConn struct{ net.Conn }
-
-func (c terseConn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
-	if bytes.Contains(b[:n], []byte(`"refusal"`)) {
-		copy(b, bytes.ReplaceAll(b[:n], []byte(`"restoration"`), []byte(`"unheard_of_"`)))
-	}
-	copy(b, strings.NewReplacer(`"awaited"`, `"unknown"`, "OLDEST", "oldest").Replace(string(b[:n]))) // See ignorant for the capitals.
-	return n, err
-}
-
-func TestTwoLostChainsAreRestoredOnNodesOfFormat5(t *testing.T) {
+func TestASealedChainIsKnownAsSuchWhileAMemberJoins(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
 	a := s.startRounds(s.options(), dir)
 	ann := s.on(lost, 0, "coins")
@@ -125,18 +105,17 @@ func TestTwoLostChainsAreRestoredOnNodesOfFormat5(t *testing.T) {
 	a.stop()
 	s.loseAll()
 	options := s.options()
-	options.Network = terse{ignorant{options.Network, "oldest"}}
 	_, err := backup.RestoreChain(ctx, options, dir, lost, nil)
 	must(t, err)
 	_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[lost].Health == "restoring" })
 	must(t, err)
-	mended, err := backup.RestoreChain(ctx, options, dir, other, nil)
-	if must(t, err); len(mended.StillSealed) != 1 {
-		t.Errorf("it says that %v are still sealed", mended.StillSealed)
-	}
 	options.Network = amidChange{options.Network}
 	_, err = backup.RestoreChain(ctx, options, dir, lost, nil)
 	must(t, err)
+	mended, err := backup.RestoreChain(ctx, s.options(), dir, other, nil)
+	if must(t, err); len(mended.StillSealed) > 0 {
+		t.Errorf("it says that %v are still sealed", mended.StillSealed)
+	}
 	s.expectNumber(ann, 100)
 }
 
