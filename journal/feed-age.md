@@ -38,12 +38,12 @@ All were judged by reasoning, and only the last was built.
 - **A replay must not revive.** A file can go while the log still has its entries, which a start then applies again. So the last expired entry is saved first, and files go by the saved time.
 - **A node that keeps restarting.** The total is saved after 1, 2, 4 seconds and so on, and then each minute. So each run counts for at least half of its length, from a second on.
 - **No format level.** Format 8 takes the running time for a row like any other. It skips a stamp, which is as long as a label and has the checksum inverted. Labels keep their dates for it.
-- **Old files** have no stamps. Their dates could give them an age, but those are what cannot be trusted. So they count from the next block that has a stamp.
+- **Old files** have no stamps. At first they counted from the next block that has one, since dates cannot be trusted. That brought expired entries back: see the last section.
 
 ## The price
 
 - Erased data stays as much longer as its nodes are stopped.
-- Entries from before the upgrade are served for up to one more retention. That includes expired ones whose files had yet to go.
+- Entries from before the upgrade can be served for up to one more retention, on a replica that copies or replays them, or if a newer one shares their block.
 - An entry may be served for ten minutes too long, where it was exact while the clocks were right.
 - An index has 116 bytes for each block, in place of 58. A node syncs one small file a minute.
 - Left: a node that has only unstamped blocks, and stores no new one, counts them afresh at each start. Its chains must be down all that time, since any entry brings a stamp.
@@ -54,3 +54,29 @@ The four scripts of `test/known` and the one of the former member held unchanged
 which takes two nodes through crashes, lost writes, copies and pauses on a fake clock, and checks both bounds after every event.
 The simulator checks that a chain logs no more time than has passed, and catches both mutants of F4 within its first seeds.
 The feed's own code is not simulated. Eleven mutants of it were tried by hand, such as counting the first stretch, forgetting the total, and taking old files for expired, and its tests caught each.
+
+## Independent testing
+
+On five real nodes, with a retention of 12 or 15 s.
+
+**What broke**
+
+- **An upgrade brought an erased player back.** `f1a3a4a` had stopped serving the entry, and after a clean stop and start all five nodes served it again.
+  That release ends a block only at 64 KiB or at a write-back, so on a quiet chain one block spans weeks, and it judged each entry by its date.
+  Blocks without stamps now keep the ages that their dates give them, and the first may have expired in part. Those ages count back from the newest date or from the node's clock,
+  whichever is earlier, and no entry is older than one before it. So one wrong date or clock ends no entry that the old release would have served.
+- **`picket purge` named too early a time** for a retention of under five hours (reasoned, then shown on a fake clock). A copy serves an entry until the log ends it, up to ten minutes late,
+  and a copy of that copy keeps it for a retention. The time now has those ten minutes.
+
+**Left.** A node of `f1a3a4a` that is killed, and then started on this release, replays its log, and takes those entries for new. On a quiet chain that log may be weeks long.
+Nothing in a replayed entry says which release logged it. A stop by SIGTERM leaves nothing to replay.
+
+**What held**
+
+| Case | Seen |
+|---|---|
+| `ages` torn, overwritten, missing, or not writable, on four nodes at once | All started, and the entry had gone 17 s after it was written, with the stop. Another crash brought nothing back |
+| A node wiped and copied 8 s into the retention | No node served the entry after 12.4 s |
+| A roll-back 5 s into the retention | `f1a3a4a` served the entry until 12.0 s, and none that had expired |
+
+A disk that was really full was not tried; the file that could not be replaced stood in for it.

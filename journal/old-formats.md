@@ -32,3 +32,18 @@ So there are two floors. `Known.Oldest` is 8, and says who may be in the cluster
 `test/releases_test.go` builds four earlier commits. Each writes every type, large keys, deadlines, receipts, an erasure and a pending transfer, half into its tables and half into its log,
 and takes backups and an archive. This release must give the same answers and the same feed from all of those, at format 8, at 9, and after a crash.
 Another test rolls from `f1a3a4a`, back, forward and through `picket upgrade`, under that release's own load generator.
+
+## Independent testing
+
+**Gates.** No reader of stored bytes went with the gates. But `internal/backup` still had five ways around heads and commands of format 5, which no level had guarded. They are gone.
+
+**On real processes,** nothing was lost or misread:
+
+| Case | Seen |
+|---|---|
+| Format 5, and 7, restarted on this release with a node and a manager absent | It rose to 8 and served. The absent ones exited on their old release, naming the step, and rejoined on this one |
+| `f1a3a4a` at format 7, rolled though the manual says not to | The first new manager exited. Once the other two were new, they raised the cluster to 8, and the nodes of `f1a3a4a` served throughout. It then rolled on, and back |
+| The same with nodes that know only format 7 | The new managers found no majority, and whole chains served. Starting everything on this release mended it |
+| TXNs and transfers with both kinds of ID, refusals and erasures, made by this release at format 8 | `f1a3a4a` gave the same replies to repeats and the same feed, from the folders. From this release's backup and archive it gave the same replies |
+| Sorted sets and scripts at format 8: alone, in MULTI, in a TXN and in a transfer | All that were tried were refused |
+| Archives of formats 7 and 8, cut amid thousands of transfers | This release restored them with the sum whole, and a repeat of every transfer moved each amount once |

@@ -45,3 +45,24 @@ Two things must hold, and the constant members give both.
 ## Cost
 
 A write that was in flight on an absent disk is set aside when that disk returns, and status names the file (C7), as after `picket node lost`.
+
+## Independent testing
+
+Five real nodes ran counters, with a reader on every node that checked each value against the last one acknowledged. No run lost a write or gave a stale read.
+
+| Case | Seen |
+|---|---|
+| Three restart, two of them on old disks, while the other two run on behind a cut | Writes after 3.7 s |
+| The other two are paused, and wake behind a cut | Writes after 3.7 s |
+| Two old disks and an empty one | It waited. Writes 3.6 s after a true disk started |
+| A second power cut, after which another three start | It waited for the members of the new view |
+| A second cut as the new view appears; the managers cut too; three replicas; `replicas` lowered or raised just before | Writes after 2 to 4.2 s |
+| The machines stop 0.1 or 0.4 s apart, and the last two stay away | It waited, as it must: the chain had been left to those |
+| The same, and the *first* two stay away | **It waited for good.** Now writes after 3.9 s |
+
+**The fault.** The manager had removed the nodes one by one, in views that never opened, until the newest had fewer than three members. Only members of that view were counted.
+But an absent node can hold nothing newer than the last view that named it, and can have a lease in no later one. So the count now runs to the newest view that names a node which is missing, or a newcomer.
+That takes the view in which each former member joined, which the managers now store. The simulator's power cuts had all been in one instant. Now half are spread out, and 1,500 seeds passed.
+
+**The check of takeovers** counts a restarted node as staying, under this setting only. That is sound: the new run gives no promise for the old view, and waits out those of the earlier one.
+The checks that no deposed member can read as a view opens, or later, are unchanged.
