@@ -52,7 +52,7 @@ Five real nodes ran counters, with a reader on every node that checked each valu
 
 | Case | Seen |
 |---|---|
-| Three restart, two of them on old disks, while the other two run on behind a cut | Writes after 3.7 s |
+| Three restart, two of them on old disks, while the other two run on behind a cut | Writes after 3.7 s in three runs of eight. The others waited until the cut healed. In the one that was read, the manager had removed the true disk first, 15 ms after the kill, and kept the two that went on, so it had to |
 | The other two are paused, and wake behind a cut | Writes after 3.7 s |
 | Two old disks and an empty one | It waited. Writes 3.6 s after a true disk started |
 | A second power cut, after which another three start | It waited for the members of the new view |
