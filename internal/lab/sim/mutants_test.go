@@ -153,6 +153,8 @@ var edits = []edit{
 	{"C1 a learner commits only what has", "chain/learner.go", "min(agreed.Seq, m.Commit)", "r.log.last().Seq"},
 	{"C2 draw a new incarnation on leaving", "chain/views.go", "r.host.NewIncarnation(), 0", "r.incarnation, 0"},
 	{"C3 wait for every member", "plan/recover.go", "if len(missing) > 0 && !partial || len(offers) == 0 {", "if len(missing) > 1 && !partial || len(offers) == 0 {"},
+	{"C8 count no member that was removed first", "plan/mostdisks.go", " && f.Until >= last", " && last >= 0"},
+	{"C8 count members that were removed later", "plan/mostdisks.go", "last := c.Opened", "last := c.View.Number"},
 	{"C8 need most of the disks", "plan/mostdisks.go", "sizes.Replicas/2+1", "sizes.Replicas/2"},
 	{"C8 restart though members may still run", "plan/recover.go", " || c.mostHaveRestarted()", ""},
 	{"C3 wait for former members", "plan/recover.go", "asked = append(asked, f.Node)", "_ = f"},
