@@ -154,6 +154,6 @@ All of this ran on real processes, on three cores of a busy machine.
 - go-redis 9, ioredis 5.8 and redis-py 4.3 sent pipelines of `TXN`s and reads through kills, freezes and a frozen majority. Of 145,000 served commands none was lost or doubled,
   no read was stale, and no refused write was applied. One pipeline of go-redis had the repeat's pattern, which led to the run above.
 - A restarted or wiped node with no map, at format 8, says `INDOUBT` to a `TXN`. The released Go client takes it for unavailable, as before.
-- Both parts of the audit, and `drill moment --chains 128` at 200 operations a second.
+- Both parts of the audit, its first part while rolling from format 8's release, and `drill moment --chains 128` at 200 operations a second.
 
 The `overload` and `greedy` drills want 32 cores, and were not run. Nor were Jedis, Lettuce and redis-py 8.2.
