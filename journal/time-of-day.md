@@ -70,13 +70,15 @@ Real processes had their time of day set two days ahead, with 100 rentals of a d
 
 The objection is a doubt of 1 ns with no trusted time. `f1a3a4a` takes that for one that is over, so it needs no format.
 
+One wrong turn: a node that was alone also stayed a newcomer at first. That hid a former member's stale time from the simulator, so its mutant survived.
+
 **What held,** on real processes:
 
 - A restart of all in doubt with `replicas` 1 and 2.
 - Replacing all five nodes, one by one, in doubt.
 - A pause of every process across the jump.
 - Two new nodes beside three of `f1a3a4a`, with one of each restarted. The new ones kept the old in doubt.
-- 200 transfers on an undecided deadline. All were refunded within 2 s, and a plain one behind them went through.
+- 200 transfers on an undecided deadline. All were refunded within 2 s, and a plain one behind them went through. `TestADoubtHoldsUpNoPlainTransfer` now keeps that.
 - UUIDv7s of either time during the doubt, and of the true time after it. A backup in doubt, and a restore into a cluster in doubt.
 - A jump under `picket dev`.
 - `picket clock accept` with the wrong time, which is refused. With a node cut off from the managers, that node stayed in doubt and status said so, until the command ran again.
