@@ -87,3 +87,10 @@ After the planner stopped taking a node that has just restarted for a survivor (
 No promise was broken. In 4,000 seeds, 36 had reached it before that change and 24 after, so any change had up to one chance in eleven of failing this way.
 Running more seeds would have weakened that check. The seeds and their faults stay as they were, and up to a fifth of the second stories now end with one more fault, which aims at that limit. It is reached by 61 of 4,000.
 A first try, in which a node stayed down while the managers forgot its removal, gave only 29: the other nodes remembered, and raised the alarm.
+
+## A check that missed a late repeat
+
+Seed 51655 on `54b89a0` failed M3's check of floors. One manager's disk was old, a second had lost its notes, and the third was down. Of three witnesses, one was behind, one was down, and one had been emptied.
+A repeated message, two seconds late, then gave the emptied one an old note, so that it counted. That is the limit which the check excuses: most witnesses have an older note.
+But the check looked at each disk only at the manager's start and after each harm, and so saw an empty disk. It now also looks when an empty disk gets its first note. Nothing else changes,
+since between harms a note only rises. Real notes travel over TCP, which delivers nothing to a later process.

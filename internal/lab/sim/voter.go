@@ -164,7 +164,11 @@ func (v *voter) advance() {
 		n := v.byName[name]
 		v.callAcceptor(notes.Acceptor{Name: name}, func(note notes.Note, told bool, answer func(*notes.Note)) {
 			v.transmit(nil, n, func() {
+				hadNone := !n.disk.notes[panel.Group+v.name].told
 				reply := new(n.disk.notes.hold(panel.Group+v.name, note, told))
+				if hadNone && told { // A repeat from an earlier run can give an emptied disk an old note.
+					v.watchSpoiled(name, n.disk.notes)
+				}
 				v.watchHeld(v, name, note)
 				v.transmit(n, nil, func() { answer(reply) })
 			})
