@@ -83,7 +83,7 @@ The first catching seeds of all 174 added up to 28,524, and four made up two thi
 |---|--:|--:|
 | L7 a lost witness is given the longest lease | 9,516 | 26 |
 | V7 a view follows a bar | 6,566 | 18 |
-| V7 views follow the witnesses | 1,959 | not staged |
+| V7 views follow the witnesses | 1,959, and later 3,244 | staged last, and not counted |
 | V7 wait for a lost witness's promises | 1,387 | 29 |
 
 One seed in eight plays that story, so each is now caught about once in 100 seeds. With no rule broken, 10,000 staged stories passed.

@@ -219,7 +219,7 @@ func (g pendingGift) expectDone(t *testing.T, c *cluster.Cluster) {
 
 // The last release's own load generator runs beside this one's client, and neither may lose or repeat a write (U1 to U3).
 //
-//ci:long
+//ci:cores 6
 func TestRollFromTheLastRelease(t *testing.T) {
 	t.Parallel()
 	old, this := clustertest.ReleaseBinary(t, lastRelease), clustertest.Binary(t)

@@ -12,7 +12,7 @@ import (
 func (w *world) operating() {
 	w.boot()
 	if w.chance(0.4) {
-		oneOf(w, (*world).loseWitnessesAmidATakeover, (*world).callOffATakeover)(w)
+		oneOf(w, (*world).loseWitnessesAmidATakeover, (*world).callOffATakeover, (*world).changeWitnessesAtRest)(w)
 	}
 	w.changeLease()
 	w.forgetLostNodes()

@@ -57,3 +57,15 @@ func (w *world) callOffATakeover() {
 		w.fail(Recovers, "chain %d stays in a barred view", barred())
 	}
 }
+
+// changeWitnessesAtRest sees that views come to name the new witnesses, though nothing else calls for a view.
+func (w *world) changeWitnessesAtRest() {
+	w.run(w.leases(1.3))
+	w.appointWitnesses()
+	stale := func() int {
+		return slices.IndexFunc(w.manager.state.Chains, func(c *plan.Chain) bool { return !slices.Equal(c.View.Arbiters.Witnesses, w.panel.witnesses) })
+	}
+	if !w.runUntil(w.leases(mendWithin), func() bool { return stale() < 0 }) {
+		w.fail(Recovers, "chain %d keeps its old witnesses", stale())
+	}
+}
