@@ -29,6 +29,7 @@ type Budget struct {
 	Relays       *wait.Semaphore // likewise, those that come from another node
 	Streams      *wait.Semaphore // what streamed reads keep between their pieces
 	BriefStreams *wait.Semaphore // likewise, for those of a few pieces, while longer ones have used up that part
+	Scripts      *wait.Semaphore // likewise, for those of scripts, which keep their whole reply
 	Queued       Pool            // requests under way, and replies that wait for earlier ones
 	Unread       Pool            // replies that the client has yet to read
 
@@ -44,14 +45,14 @@ type Budget struct {
 // Small is the most that a request or a reply can take without a claim.
 const Small = 64 << 10
 
-// NewBudget returns a budget of 632 MiB.
+// NewBudget returns a budget of 680 MiB.
 func NewBudget(logger *slog.Logger) *Budget {
 	return &Budget{
 		Openings: wait.NewSemaphore(64 << 20), Requests: wait.NewSemaphore(96 << 20),
 		Words:        [...]*wait.Semaphore{wait.NewSemaphore(32 << 20), wait.NewSemaphore(32 << 20), wait.NewSemaphore(32 << 20)},
 		Transactions: wait.NewSemaphore(38 << 20), Overdraft: wait.NewSemaphore(1),
 		Replies: wait.NewSemaphore(48 << 20), Relays: wait.NewSemaphore(48 << 20),
-		Streams: wait.NewSemaphore(32 << 20), BriefStreams: wait.NewSemaphore(8 << 20),
+		Streams: wait.NewSemaphore(32 << 20), BriefStreams: wait.NewSemaphore(8 << 20), Scripts: wait.NewSemaphore(48 << 20),
 		Queued: Pool{size: 64 << 20}, Unread: Pool{size: 128 << 20}, logger: logger,
 	}
 }
@@ -85,7 +86,7 @@ func (p *Pool) Free() int64 { return p.size - p.Used.Load() }
 func (b *Budget) short() bool {
 	return b.Openings.Contended() || b.Requests.Contended() || slices.ContainsFunc(b.Words[:], (*wait.Semaphore).Contended) ||
 		b.Transactions.Contended() || b.Replies.Contended() ||
-		b.Relays.Contended() || b.Streams.Contended() || b.BriefStreams.Contended() ||
+		b.Relays.Contended() || b.Streams.Contended() || b.BriefStreams.Contended() || b.Scripts.Contended() ||
 		b.Queued.Free() < b.Queued.size/4 || b.Unread.Free() < b.Unread.size/4
 }
 

@@ -1,9 +1,12 @@
 package server
 
 import (
+	"io"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/script"
 )
@@ -63,5 +66,32 @@ func TestAReadOnlyUserRunsOnlyReadOnlyScripts(t *testing.T) {
 		}
 		viewer.send(wire("EVAL_RO", del, "1", "b"), wire("EVAL", "#!lua flags=no-writes\n"+del, "1", "b"), "EVAL_RO return(1) 1 b").
 			want("-ERR Write commands are not allowed...", "-ERR Write commands are not allowed...", ":1")
+	})
+}
+
+// A script's reply is whole in memory while it is streamed.
+func TestSlowReadersOfScriptsHoldLittleAndHoldUpNoOtherRead(t *testing.T) {
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		const readers = 40
+		other := c.connect(node).pour(encode("SET", "b", mib)).want("+OK")
+		unread := &c.nodes[node].server.shared.Budget.Unread.Used
+		unread.Add(1 << 30) // So each has only one piece unread.
+		defer unread.Add(-1 << 30)
+		before := liveHeap()
+		var slowly sync.WaitGroup
+		defer slowly.Wait()
+		for range readers {
+			slow := c.connect(node).send(wire("EVAL_RO", "local s, t = ('x'):rep(1e4), {} for i = 1, 800 do t[i] = s end return t", "1", "b"))
+			defer slow.socket.Close()
+			slowly.Go(func() { io.Copy(io.Discard, pace{slow.socket}) })
+			synctest.Wait()
+		}
+		if held := liveHeap() - before; held > readers*4<<20 {
+			t.Errorf("%d readers hold %d MiB", readers, held>>20)
+		}
+		began := time.Now()
+		if other.send("MGET b b").want("*2" + strings.Repeat(" $1048576 "+mib, 2)); time.Since(began) > 0 {
+			t.Errorf("another stream took %v", time.Since(began))
+		}
 	})
 }

@@ -127,11 +127,13 @@ func (c *call) pieces(yield func(step) bool) {
 // keepOpen gets a read whose reply has turned out to need more pieces the memory that it keeps between them.
 // It must not hold its piece while it waits for other streams to end, so then it starts again when they have.
 func (p *Pipeline) keepOpen(c *call) bool {
-	memory := p.shared.Budget.Streams
-	if c.length == brief {
+	memory, size := p.shared.Budget.Streams, c.streamSize()
+	if len(c.request.Sources()) > 0 { // A script's reply is made whole. Measuring it would not shorten its wait.
+		memory, size, c.length = p.shared.Budget.Scripts, size+command.MaxWriteReply, brief
+	} else if c.length == brief {
 		memory = p.shared.Budget.BriefStreams
 	}
-	if p.claim(c, &c.open, memory, c.streamSize()) {
+	if p.claim(c, &c.open, memory, size) {
 		return true
 	}
 	if c.length == unmeasured {
