@@ -61,7 +61,14 @@ func (op operation) membersOf(x *execution, sets []collection) iter.Seq[string] 
 					break
 				}
 				found := set.among(page, from, to, set.count() > visitsPerLookup*total)
-				maps.DeleteFunc(page, func(name string, _ bool) bool { return found[name] != op.inOthers })
+				// Going through the whole page for each set would be work that no visit counts.
+				if op.inOthers {
+					page = found
+					continue
+				}
+				for name := range found {
+					delete(page, name)
+				}
 			}
 			for _, name := range slices.Sorted(maps.Keys(page)) {
 				if x.err != nil || !yield(name) {
@@ -96,7 +103,9 @@ func (c collection) among(names map[string]bool, from, to uint64, lookUp bool) m
 	if lookUp {
 		c.x.visit(visitsPerLookup * len(names))
 		for name := range names {
-			_, found[name] = c.probe([]byte(name))
+			if _, is := c.probe([]byte(name)); is {
+				found[name] = true
+			}
 		}
 		return found
 	}
