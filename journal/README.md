@@ -20,6 +20,10 @@ Each keeps what was measured apart from what was only reasoned.
 - [returning-node](returning-node.md): why a node that came back at peak stalled the others
 - [transfers](transfers.md): trades across slots with an outbox, a refund that cannot fail, and delivering once without a clock
 - [expiry](expiry.md): deadlines as logged deletes, a chain's time from its members' clocks, and a million keys at once
+- [time-of-day](time-of-day.md): one clock for each node, which gives an interval, and who may end a doubt
+- [request-ids](request-ids.md): why an ID belongs to every tag that its request names, at no cost to a purchase
+- [old-formats](old-formats.md): why a release works at two formats and opens five
+- [moving-slots](moving-slots.md): the design of splits and merges, and what its model found
 
 ## The manager
 
@@ -28,6 +32,8 @@ Each keeps what was measured apart from what was only reasoned.
 - [leaving-and-dying](leaving-and-dying.md): what clients see when a node stops on request, or falls silent
 - [restart-latency](restart-latency.md): what each slow second of a planned restart waits for
 - [power-cut](power-cut.md): why a power cut left the heads uneven, and restarting chains whole
+- [restart-from-most](restart-from-most.md): going on after a power cut without the nodes that stay away
+- [names](names.md): stale names and slow resolvers, for every dial
 - [sick-nodes](sick-nodes.md): judging a node that stalls or loses packets once, and keeping it out until it is steady
 - [manager-memory](manager-memory.md): a manager that comes back with an old disk, and all of them with none
 - [election-timers](election-timers.md): why a slow disk deposed one leader after another
@@ -37,6 +43,7 @@ Each keeps what was measured apart from what was only reasoned.
 ## Storage
 
 - [damage](damage.md): mending bad bits in place, from peers that are damaged too
+- [lineage](lineage.md): what a damaged log may give up, decided in one pure package
 - [store](store.md): small keys in memory, and three ways to write them to disk
 - [store-costs](store-costs.md): fewer waits for memory in an apply, and more garbage for fewer writes
 - [cold-start](cold-start.md): why requests waited after a power cut, and what bounds loading
@@ -53,6 +60,9 @@ Each keeps what was measured apart from what was only reasoned.
 ## Clients and operators
 
 - [client-pipeline](client-pipeline.md): running one connection's requests side by side, and answering in order
+- [refusals](refusals.md): a refusal that no library resends, and a slot's order as a pure state machine
+- [scripts](scripts.md): running Lua at the head, and metering an interpreter that counts nothing
+- [sorted-sets](sorted-sets.md): a counted tree of small pages
 - [event-loop](event-loop.md): a goroutine for each connection, `gnet`, or a loop of our own
 - [one-loop](one-loop.md): the peers' links in the clients' event loop, and a leader that keeps its core
 - [scan](scan.md): which keys an address must return, when chains overlap and clients expect shards
@@ -60,6 +70,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [multi](multi.md): MULTI as one entry, and WATCH with no version in any key
 - [redis-commands](redis-commands.md): streams, fair random picks, and set algebra in bounded memory
 - [feed](feed.md): where the change feed is kept, so that it outlasts its replicas and writes no save twice
+- [feed-age](feed-age.md): why the feed ages by running time, and by no date
 - [erasing](erasing.md): finding one player's keys and stored replies, and getting them off the disks
 - [fair-shares](fair-shares.md): backpressure in place of refusals: time, memory, the disks and links
 - [impatient-clients](impatient-clients.md): dropping abandoned work, a write window that adapts, and writes that miss the cache
@@ -78,6 +89,7 @@ Each keeps what was measured apart from what was only reasoned.
 
 - [simulator](simulator.md): the shipped protocol under seeded faults, and what its mutants taught
 - [drills](drills.md): breaking real processes, and checking what their clients saw
+- [ci](ci.md): the same checks in one queue, each on cores of its own
 - [design-limits](design-limits.md): the limits that no fix removes, and why
 - [independent-check](independent-check.md): a verdict on each promise, and on each test that was changed after it failed
 - [reading](reading.md): where a newcomer stopped in tracing a purchase and a dirty read, and the names that changed
