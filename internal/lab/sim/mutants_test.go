@@ -177,6 +177,7 @@ var edits = []edit{
 	{"D4 no log covers one across a gap", "lineage/past.go", "!peer.Lacking && !parted &&", "!peer.Lacking && (!parted || true) &&"},
 	{"D4 a write in flight keeps no log waiting", "lineage/mend.go", "ok && bound.Seq >= committed", "ok && bound.Seq >= committed && false"},
 	{"C8 wait for the log that a cut one gave way to", "plan/damaged.go", "Floor.Compare(offers[0].log) > 0", "Floor.Compare(offers[0].log) > 0 && false"},
+	{"D4 only a node that C3 has kept bounds the views before", "view/map.go", "if s.Node == m.Node && s.Since == m.Since {", "if s.Since == m.Since {"},
 	{"D4 set aside what is cut", "lineage/mend.go", "if floor == own.Tip || isElsewhere(own.Tip) {", "if true {"},
 	{"C5 a damaged log halts its chain only for what has committed", "plan/rivals.go", "(!tells || view.InGap(c.Gaps, sure))", "(!tells || view.InGap(c.Gaps, sure) || true)"},
 	{"M2 remove the silent", "plan/failover.go", "best != 0 && c.heardEnough(best, accused, accusers)", "false"},
