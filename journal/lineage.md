@@ -65,6 +65,7 @@ Chance caught the old cut in 2 of 1,500 runs, so that case is staged. Two rules 
 ## What is left
 
 - A log waits if a lost entry may have committed and has no good copy. It also waits if the only members that could bound it joined after that entry, or the views were rebuilt since.
+  Below format 9, all members of a restart count as having joined then.
 - A damaged log in a gap halts its chain if it cannot tell a marker from a write, as when two entries in a row are lost.
 - If every other answering member is on an old disk, the last second's entries are set aside, as they are for a sound log (C7).
 - `plan` still has its own two lines on who is a rival, and the scrub its own vote (D7).
@@ -84,3 +85,35 @@ The writes now count under a second key while the first is lost, and the sum is 
 | Wait for room | Every reader that meets the block waits too, and Pebble cannot compact. A node that is half alive is worse than one that has stopped |
 | Drop the replicas, and copy them anew | Destroys good copies on the word of mates that may be damaged too, and does nothing for a lone replica |
 | **Write the table's file again without its bad blocks** | Chosen. It takes only the table's size. Pebble's caches know blocks by their offsets, so it costs one restart |
+
+## Independent testing
+
+A script cut the power of three or five real nodes under eight writers, round after round: all at once, with one member frozen, staggered, or a second time just as a restart's view was issued.
+It then spoilt the last one, two or six records of most logs, records further down, or the last frame's whole page, and left one or two members sound. After each start it read every acknowledged key back.
+Some runs also wiped a disk, put two back from copies, left two nodes away under `restart-from=most`, rebuilt the views, or ran the damaged nodes alone on this build, among those of `f1a3a4a`.
+
+No round lost an acknowledged write or halted a chain, and none of 30 rounds without damage left a file in `aside/`. Three faults came to light.
+
+**A restart from most disks took cut logs for true ones** (found by reading, then measured). D4 lets a log give way to a whole one "that C3 will ask for", and C8 does without that one.
+Two of three nodes restarted with the same bad record. The third had trimmed that entry, and was cut off from the managers. Both cut 300 acknowledged writes, the chain served a wallet's old value, and it halted when the third was heard.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| Under C8, give way only to enough whole logs that any majority has one | The chain would wait with every node running, if most were damaged |
+| Count no log that has been cut | A spoilt write in flight would then keep a chain waiting |
+| **A cut log keeps its floor, and reports it while it ends below** | Chosen. C8 waits unless the best log reaches every such floor |
+
+**One bad record kept a chain down after a second power cut** (measured: three runs stopped on it, one of them beside `f1a3a4a`). C3 chooses the longest log, which is the one with writes in flight, and every member joins anew.
+The sound members had never logged that write, but their word counted only from the new view on. The map now says since when each node that C3 has kept has been a member, until a view opens. Forty such rounds then passed.
+We thought of having the manager work out the floor from the logs that it was offered. That would have put the rule in two places, and one old disk would have spoilt it for good.
+Nothing in a log shows whether its node was a member or a learner, so the managers of `f1a3a4a` cannot be helped. Nor can a rebuild. Four rounds waited after one, and the runbook's step 3 ended each with no loss.
+
+**A patched table lost its list of keys,** since it got a new mark. Two bad blocks, one after the other, cost 47 keys in a test that now allows 24.
+
+What held:
+
+- A node on a nearly full disk had bad blocks in a table of records and in one of request IDs. It stopped once for each, was killed five times early in each next start, and was read from throughout.
+  No value was wrong, every repeated ID got its first reply, and `picket verify` passed. So it did when rolled back to `f1a3a4a`, after the first stop or after both.
+- `DBSIZE` was refused while the count was lost everywhere. It was exact once that was mended, and after a copy, `restore --tag` and a restore into a new cluster. Scripts, TXN, sorted sets and expiry had made and removed keys meanwhile.
+
+With `restart-from=most`, a second power cut before the restart's view has opened makes a chain wait for all of its disks, damaged or not. That is safe, and is what C8 says.
