@@ -47,3 +47,6 @@ Another test rolls from `f1a3a4a`, back, forward and through `picket upgrade`, u
 | TXNs and transfers with both kinds of ID, refusals and erasures, made by this release at format 8 | `f1a3a4a` gave the same replies to repeats and the same feed, from the folders. From this release's backup and archive it gave the same replies |
 | Sorted sets and scripts at format 8: alone, in MULTI, in a TXN and in a transfer | All that were tried were refused |
 | Archives of formats 7 and 8, cut amid thousands of transfers | This release restored them with the sum whole, and a repeat of every transfer moved each amount once |
+
+**`picket upgrade` was refused by a new leader,** 12 ms into its term, for a node that "does not answer" and was running. A test met that once on a busy machine.
+For its first two leases a leader now tells the command to try again.

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,7 +15,7 @@ import (
 // upgrade takes the cluster to a format, in the two steps of U2. The caller repeats it until both are done.
 func (m *manager) upgrade(ctx context.Context, request control.UpgradeRequest) (struct{}, error) {
 	err := m.obey(ctx, func(s *state, v sight) (decision, error) {
-		return planned(plan.RequireFormat(s.Plan, request.Format, m.formats(s.Plan, v)))
+		return requireFormat(s.Plan, request.Format, m.formats(s.Plan, v), v)
 	})
 	if err != nil {
 		return struct{}{}, err
@@ -23,6 +24,15 @@ func (m *manager) upgrade(ctx context.Context, request control.UpgradeRequest) (
 		changes, err := plan.UseFormat(s.Plan, m.formats(s.Plan, v))
 		return decision{Changes: changes}, err
 	})
+}
+
+// requireFormat refuses for good only once the leader has had time to hear every process that runs. Until then the caller tries again.
+func requireFormat(s *plan.State, level format.Level, processes plan.Formats, v sight) (decision, error) {
+	changes, err := plan.RequireFormat(s, level, processes)
+	if err != nil && v.seen.IsFresh(s, v.now) {
+		return decision{}, errors.New("the managers' leader is new, and may not have heard from every process yet")
+	}
+	return planned(changes, err)
 }
 
 // formats asks every manager, and every node that is not lost.

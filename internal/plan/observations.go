@@ -148,6 +148,11 @@ func (o *Observations) Reaches(s *State, node string, now time.Time) bool {
 	return h != nil && !h.disconnected && now.Sub(h.at) < cmp.Or(s.Settings.Lease, view.DefaultSettings().Lease)
 }
 
+// IsFresh reports whether the leader is so new that a node which it has not heard may well be running.
+func (o *Observations) IsFresh(s *State, now time.Time) bool {
+	return now.Sub(o.began) < awayAfter.of(s.Settings.Lease)
+}
+
 // quietFor is how long this leader has not heard from the node.
 func (o *Observations) quietFor(node string, now time.Time) time.Duration {
 	if h := o.nodes[node]; h != nil {
