@@ -48,7 +48,7 @@ func parseFloat(word []byte) (f *big.Float, ok bool) {
 
 // float parses an argument or a stored value, or else fails with err.
 func (x *execution) float(text []byte, err error) *big.Float {
-	if x.err == nil {
+	if x.compute(min(len(text), maxFloatText) / 8); x.err == nil {
 		f, ok := parseFloat(text)
 		if f != nil { // A number of thousands of digits takes as long as hundreds of lookups, even if it is out of range.
 			x.compute(1 + abs(f.MantExp(nil))/64)
@@ -69,6 +69,9 @@ func (x *execution) sumOfFloats(a, b *big.Float) []byte {
 	if a.IsInf() || b.IsInf() || sum.Add(a, b).MantExp(nil) > maxFloatExp {
 		x.fail(errInfinite)
 		return nil
+	}
+	if sum.MantExp(nil) < -4*floatDecimals { // It rounds to this. Working out its thousands of zeros would take milliseconds.
+		return []byte("0")
 	}
 	text := strings.TrimSuffix(strings.TrimRight(sum.Text('f', floatDecimals), "0"), ".")
 	if text == "-0" {

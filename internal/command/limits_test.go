@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -110,5 +111,31 @@ func TestRowsThatAreTooShortAreNotValid(t *testing.T) {
 		if rows.Add(op); ValidRows(rows) {
 			t.Errorf("%q is taken for a row", rows)
 		}
+	}
+}
+
+// Such numbers take from ten to a thousand times as long as a lookup. Uncounted, they let a script hold its chain's writes for 12 s.
+func TestNumbersThatAreSlowToReadSpendTheBudget(t *testing.T) {
+	long := "1." + strings.Repeat("1", 5000)
+	for _, words := range [][]string{
+		{"INCRBYFLOAT", "k", long},
+		{"INCRBYFLOAT", "k", long + "x"},
+		{"ZADD", "k", long, "m"},
+		{"ZADD", "k", "5e-324", "m"},
+		{"ZADD", "k", "1e309", "m"},
+		{"ZCOUNT", "k", "5e-324", "1"},
+	} {
+		var r Request
+		if err := r.Parse(toArgs(words...)); err != nil {
+			t.Fatal(err)
+		}
+		budget := kv.Budget(32)
+		if r.Execute(kv.NewMemory(), kv.Turn{Budget: &budget, Format: format.Nine}, RESP2, nil); !budget.Spent() {
+			t.Errorf("%.30q leaves %d", words, budget)
+		}
+	}
+	d := newDB(t)
+	for amount, want := range map[string]string{"1e-4900": "0", "-1e-4900": "0", "4e-18": "0", "6e-18": "0.00000000000000001"} {
+		d.gives(`"`+want+`"`, "INCRBYFLOAT", amount, amount)
 	}
 }

@@ -52,9 +52,22 @@ func strtod(word []byte) (f float64, inRange, ok bool) {
 	return f, err == nil && (f != 0 || strings.Trim(text, "+-.0xX") == ""), true
 }
 
+// strtod counts its work. A number beyond a float's normal range, or a long one near its ends, takes arithmetic on hundreds of digits.
+func (x *execution) strtod(word []byte) (f float64, inRange, ok bool) {
+	const visitsForExtreme, leastNormalExponent, longestShortForm = 64, -1021, 24
+	if x.compute(len(word) / 32); x.err != nil {
+		return 0, false, false
+	}
+	f, inRange, ok = strtod(word)
+	if _, exponent := math.Frexp(f); ok && !inRange || exponent < leastNormalExponent || len(word) > longestShortForm && abs(exponent) > 256 {
+		x.compute(visitsForExtreme)
+	}
+	return f, inRange, ok
+}
+
 // score parses an argument, or else fails with err.
 func (x *execution) score(word []byte, err error) float64 {
-	f, inRange, _ := strtod(word)
+	f, inRange, _ := x.strtod(word)
 	if !inRange {
 		x.fail(err)
 	}

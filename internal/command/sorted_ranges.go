@@ -56,7 +56,7 @@ func (kind rangeKind) open(x *execution, key, low, high []byte) (*sortedSet, spa
 // scoreLimit returns what the entries that come before one end of a range are less than.
 func (x *execution) scoreLimit(word []byte, isHigh bool) []byte {
 	word, excluded := bytes.CutPrefix(word, []byte("("))
-	score, _, ok := strtod(bytes.TrimLeft(word, " \t\n\v\f\r"))
+	score, _, ok := x.strtod(bytes.TrimLeft(word, " \t\n\v\f\r"))
 	if !ok && len(word) > 0 { // Redis takes no digits for 0.
 		x.fail(errScoreRange)
 	}
