@@ -23,7 +23,7 @@ Alone, in an EXEC and as a step it is the same code (`command/eval.go`).
 
 **The seed belongs to the request.** At first each run drew afresh. But the head throws a run away if it spends the event's budget, or its reply outgrows its room.
 A rare prize with a longer reply would so have been drawn twice, and won far less often than the script says. I saw this by reading; no player's test would have.
-`SPOP` in a TXN has the same bias in principle, towards short members. It is not mended.
+`SPOP` and its kin had the same bias, and now share that seed: see [Independent testing](#independent-testing).
 
 ## The interpreter
 
@@ -87,6 +87,46 @@ The interpreter alone takes 3 µs and 22 allocations for that purchase (`Benchma
 - The fuzzer found a panic within seconds of being given reads as steps. On a damaged state a listing announces more members than it writes, and parsing that reply back ran off its end.
 - Members that a command passed over were first charged twice, at a field's price, so one large `LCS` used up a script's steps. The model test found that.
 - A channel as the pool of tokens broke the server's tests: it was made inside one `synctest` bubble, and used in the next.
+
+## Independent testing
+
+By someone who wrote none of it, for scripts and sorted sets together, on a machine with a load of over 100.
+
+**What broke.** Nothing gave a wrong or stale answer, or crashed. Four of the five faults were work or memory that nothing counted.
+
+| Fault | Measured | Mend |
+|---|---|---|
+| Random picks were drawn afresh when a run was thrown away: `SPOP`, `SRANDMEMBER`, `HRANDFIELD` and `ZRANDMEMBER`, alone, in a TXN or in a script | Two runs of one request differed | One seed for the request. A read that needs the disk is run again too, so this also favoured cached members (reasoned) |
+| A streamed `EVAL_RO` claimed 260 KiB, and kept its whole reply | 60 slow readers took a node from 110 to 691 MiB | It claims 8 MiB more, from a part of the budget of its own |
+| The steps for a script's failure never reached the replica's budget | Ten failures of a 128 KiB script spent 62 of 1,024 units, for over 160,000 steps | They are reported. Otherwise an EXEC could wait for a long run's token under the replica's lock (reasoned) |
+| `INCRBYFLOAT` of `1e-4900` worked out thousands of zeros. Long amounts, and scores such as `5e-324`, were not charged | Loops of them took 11.6 s, and 1 to 4 s | Such a sum is 0 at once, and the others are charged. The slowest of 20 loops took 0.4 s |
+| `SDIFF` and `ZDIFF` went through a page of the first set for each other set, at the price of one visit | 160,000 members less 5,000 missing keys held a chain's writes for 7.5 s | They go through what the other set has. Only a time shows this, so it has no test of its own |
+
+For the streams I first sent the reply whole, as a write's is. But some twenty slow readers would then hold up every reply of over 64 KiB, and with the ordinary streams' part five would hold up every stream.
+
+**What is left.**
+
+- The seed fixes the draw, and not the set. If another write changes a set between two runs of an `SPOP`, the second may take another member. So a little bias remains on a contended set, among members so unequal that some replies outgrow their room.
+- 40 clients that each looped on a runaway script changed no view, and small reads took at most 10 ms. But with `EVAL_RO`, which a read-only user may send, a `GET` of 200 KB at that node waited 3.6 s,
+  since they share four piece makers. With `EVAL` the chain's writes waited 4.6 s. A queue for each user would mend the first.
+- `ZUNION` and its kin keep up to 4 MiB of members while they stream, as `SRANDMEMBER` does, and claim none of it (read, not measured).
+
+**What held,** on real processes, each run once:
+
+- Ten clients sent 8,622 TXNs of a script that draws, ranks, expires and sometimes refuses, to any of four nodes, while heads were killed or paused seven times and runaway scripts ran beside them.
+  Each was applied once or not at all, and repeats gave the first reply. 6,676 `EVAL_RO`s saw the board and its total agree, and no older than the last acknowledged write.
+  The feed replayed to the same board. A restore of the tag, and one into a new cluster, gave the same board and replies. After `TAGERASE` every repeat got `IDERASED`.
+- Replies of 8 MB, and each RESP3 type, came whole through a node that is no member.
+- Beside the last release, and before `picket upgrade`, scripts, reads as steps and `ZADD` were refused, and spent no ID.
+- 103 scripts aimed at the rewriting (closures, loops, `pcall`, varargs, metamethods) were compared with Valkey. Five differed: the order of evaluation twice, a key given twice in a constructor,
+  no `arg`, and `;;` is accepted. The docs name the first four.
+- Two tags of a slot shared a request ID, timed and not. Erasing one struck only its receipt, which held data from an undeclared key.
+- While 60,000 keys ran out at one instant, scripts that looked at undeclared ones found none once their `TIME` had passed it, and all before.
+- 150 sorted sets, in about 110 MB against a cache of 64 MiB, gave the right ranks and ranges, alone and in scripts: cold, on a node with damaged tables, and after a restore to a time.
+  A first try of the last restored to before the sets were made, since the test had left `picket archive` at a cut every 30 s.
+- On a nearly full disk, a script that deleted and then added was refused whole, one that only deleted ran, and a refused TXN kept its ID.
+
+Not tried on real processes: a clock in doubt, a read-only user, a rollback after the roll, `picket import`, and moves between chains.
 
 ## Left to do
 

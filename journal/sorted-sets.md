@@ -95,3 +95,7 @@ Backups needed nothing new. A manifest records the cluster's format, and the las
 - Random commands agree with Redis 7.0.15 and with Valkey 9.1, 1,500 sequences of 150 each. Valkey refuses hexadecimal scores and a range's end with a leading space,
   and Picket takes them, as Redis does. Scores beyond a float's range were left out of the run with Valkey.
 - Redis 7.0 writes 17 digits of a score, and later releases the fewest, with an odd rule for exponents: 0.00012345 is `1.2345e-4`. Picket follows the later ones.
+
+## Independent testing
+
+Sorted sets were tested together with [scripts](scripts.md#independent-testing). That found two costs that nothing counted, in `ZDIFF` and in reading scores, and no wrong answer.
