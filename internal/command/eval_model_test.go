@@ -33,9 +33,8 @@ func asInLua(r reply) reply {
 
 // The commands themselves are compared with Redis elsewhere.
 func TestACommandIsTheSameInAScriptAndAsAStep(t *testing.T) {
-	certain := slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return s.name == "spop" || strings.Contains(s.name, "rand") })
-	rapid.Check(t, func(t *rapid.T) {
-		plain, scripted, stepped, specs := newDB(t), newDB(t), newDB(t), drawSpecs(t, certain)
+	checkCommands(t, picksAtRandom, func(t *rapid.T, specs *rapid.Generator[spec]) {
+		plain, scripted, stepped := newDB(t), newDB(t), newDB(t)
 		scripted.now, stepped.now = plain.now, plain.now
 		for id := range 100 {
 			s := specs.Draw(t, "command")

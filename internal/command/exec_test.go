@@ -24,10 +24,9 @@ func execOf(watched []string, commands ...[]string) []string {
 }
 
 func TestExecIsItsCommandsOneAfterAnother(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	checkCommands(t, picksAtRandom, func(t *rapid.T, specs *rapid.Generator[spec]) {
 		together, apart := newDB(t), newDB(t)
 		apart.now = together.now
-		specs := drawSpecs(t, specs).Filter(func(s spec) bool { return !strings.Contains(s.name, "rand") && s.name != "spop" })
 		for id := range 10 {
 			var commands [][]string
 			want := reply{marker: '*'}

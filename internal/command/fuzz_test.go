@@ -22,7 +22,7 @@ import (
 //
 //	go test ./internal/command -run '^$' -fuzz FuzzRequests
 func FuzzRequests(f *testing.F) {
-	for seed := range uint64(len(specs)) {
+	for seed := range uint64(len(specs) + len(firstSpecs)) { // The first commands get two each, since the sorted sets' keys take some of their draws.
 		f.Add(seed, []byte{})
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, choices []byte) {

@@ -152,7 +152,11 @@ func TestAgainstRedis(t *testing.T) {
 		isNew := isFieldExpiry(s.name) || slices.ContainsFunc(conditionalSpecs, func(c spec) bool { return c.name == s.name })
 		return isNew && !server.knows(t, s.name)
 	}
-	known := slices.DeleteFunc(slices.Clone(specs), lacks)
+	known := map[string]bool{}
+	for _, s := range specs {
+		known[s.name] = !lacks(s)
+	}
+	unknown := func(s spec) bool { return !known[s.name] }
 	fresh := func(t *rapid.T) *db {
 		d := newDB(t)
 		d.protocol = rapid.SampledFrom([]Protocol{RESP2, RESP3}).Draw(t, "protocol")
@@ -161,8 +165,8 @@ func TestAgainstRedis(t *testing.T) {
 		return d
 	}
 
-	t.Run("commands", rapid.MakeCheck(func(t *rapid.T) {
-		d, specs := fresh(t), drawSpecs(t, known)
+	checkCommands(t, unknown, func(t *rapid.T, specs *rapid.Generator[spec]) {
+		d := fresh(t)
 		for range 150 {
 			compare(d, drawCommand(t, specs.Draw(t, "command"))...)
 			compare(d, "TTL", rapid.SampledFrom(someKeys).Draw(t, "key"))
@@ -172,7 +176,7 @@ func TestAgainstRedis(t *testing.T) {
 		compare(d, "DBSIZE")
 		compare(d, "SCAN", "0", "COUNT", "1000", "TYPE", rapid.SampledFrom([]string{"string", "HASH", "set", "stream", "zset"}).Draw(t, "type"))
 		compare(d, "NOPE", "a\nb", strings.Repeat("x", 200), "c")
-	}))
+	})
 
 	t.Run("patterns", rapid.MakeCheck(func(t *rapid.T) {
 		d := fresh(t)

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"testing"
 
 	"pgregory.net/rapid"
 )
@@ -120,13 +121,33 @@ func drawShape(t *rapid.T, shapes []string) (args []string) {
 	return args
 }
 
-// drawSpecs often keeps to the commands of one type. With all of them at once, most would only meet a key of another.
-func drawSpecs(t *rapid.T, specs []spec) *rapid.Generator[spec] {
-	family := rapid.SampledFrom([]string{
-		".", "expire|ttl|persist|^set|^getset|^h?incr|^rename|^copy|store", "^[^hsx]|^s(et|tr|ub)", "float|^h?get$", "^h|^rename|^copy", "^s[^etu]|^sun|^rename|^copy", "^x|^rename|^copy",
-		"^z", "^zadd|^z.*(range|count)", "^zadd|^sadd|^z(union|inter|diff)", "^zadd|^zrem$|^zincr|^rename|^copy|^p?expire$|^type",
-	}).Draw(t, "family")
-	pattern := regexp.MustCompile(family)
-	// MOVE is refused only by a Redis in cluster mode.
-	return rapid.SampledFrom(slices.DeleteFunc(slices.Clone(specs), func(s spec) bool { return !pattern.MatchString(s.name) || s.wholeTag || s.name == "move" }))
+// mix is what a run draws its commands from. Each family is a pattern of names, and most keep to one type.
+// With all commands at once, most would only meet a key of another.
+type mix struct {
+	specs    []spec
+	families []string
 }
+
+var (
+	firstMix = mix{firstSpecs, []string{
+		".", "expire|ttl|persist|^set|^getset|^h?incr|^rename|^copy|store", "^[^hsx]|^s(et|tr|ub)", "float|^h?get$", "^h|^rename|^copy", "^s[^etu]|^sun|^rename|^copy", "^x|^rename|^copy",
+	}}
+	wholeMix = mix{specs, slices.Concat(firstMix.families, []string{
+		"^z", "^zadd|^z.*(range|count)", "^zadd|^sadd|^z(union|inter|diff)", "^zadd|^zrem$|^zincr|^rename|^copy|^p?expire$|^type",
+	})}
+)
+
+// checkCommands gives the commands of firstMix a whole check of their own, so that the others take no draws from them.
+func checkCommands(t *testing.T, leaveOut func(spec) bool, property func(*rapid.T, *rapid.Generator[spec])) {
+	for i, m := range []mix{firstMix, wholeMix} {
+		t.Run([]string{"first", "whole"}[i], rapid.MakeCheck(func(t *rapid.T) {
+			pattern := regexp.MustCompile(rapid.SampledFrom(m.families).Draw(t, "family"))
+			property(t, rapid.SampledFrom(slices.DeleteFunc(slices.Clone(m.specs), func(s spec) bool {
+				// MOVE is refused only by a Redis in cluster mode.
+				return !pattern.MatchString(s.name) || s.wholeTag || s.name == "move" || leaveOut(s)
+			})))
+		}))
+	}
+}
+
+func picksAtRandom(s spec) bool { return s.name == "spop" || strings.Contains(s.name, "rand") }
