@@ -10,7 +10,8 @@ import (
 )
 
 // Rule I9. A new process of a name proves that the last has ended only if both had one folder. One on another
-// machine may run on a copy. While any member has stayed put the first processes lack it, and so lose their leases.
+// machine may run on a copy. While any member has stayed put the first processes lack it, and so lose their leases,
+// unless they can do without it (L2, L5). That is left to the assumption that a name has one process.
 
 // movedFrom returns Node.MovedFrom, given the node's record and its latest word.
 func movedFrom(settings view.Settings, n Node, h *heard) string {
@@ -24,24 +25,29 @@ func movedFrom(settings view.Settings, n Node, h *heard) string {
 	return cmp.Or(n.MovedFrom, n.Machine)
 }
 
-// mayRunTwice reports whether every member that is not lost has changed machine.
+// mayRunTwice reports whether every member that is not lost has changed machine, and those
+// that did not stop in order could hold a lease without those that did (L2, L5).
 func (c *draft) mayRunTwice() bool {
 	lost := c.those(func(m *member) bool { return m.node.Lost })
-	moved := c.moves() &^ lost
-	return moved != 0 && moved|lost == c.everyone()
+	moved, ended, sizes := c.moves()&^lost, c.ended(), c.binding()
+	return moved&^ended != 0 && moved|lost == c.everyone() && ended.size() < max(sizes.Quorum(), sizes.MinReplicas)
 }
 
-// moves returns the members whose incarnations may be running on machines that their nodes have left.
+// moves returns the members whose incarnations ran on machines that their nodes have left.
 func (c *draft) moves() group {
+	return c.those(func(m *member) bool { return movedFrom(c.settings, m.node.Node, m.node.heard) != "" }) &^ c.alive()
+}
+
+// ended returns the members whose incarnations stopped in order on another machine.
+func (c *draft) ended() group {
 	return c.those(func(m *member) bool {
-		h := m.node.heard
-		return movedFrom(c.settings, m.node.Node, h) != "" && (h == nil || !slices.Contains(h.report.Ended, m.Incarnation))
-	}) &^ c.alive()
+		return m.node.heard != nil && slices.Contains(m.node.heard.report.Ended, m.Incarnation)
+	})
 }
 
 func (c *draft) diagnoseMove() Diagnosis {
 	return Diagnosis{Health: Down, Problem: "all its members have come back on other machines, and may still be running on the old ones",
-		WaitingFor: c.names(c.moves()), Remedy: "stop those nodes on their old machines, or power these off, and then run `picket node moved`"}
+		WaitingFor: c.names(c.moves() &^ c.ended()), Remedy: "stop those nodes on their old machines, or power these off, and then run `picket node moved`"}
 }
 
 // settleMoves forgets a node's move once no view names an incarnation from before it.

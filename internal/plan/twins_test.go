@@ -21,8 +21,9 @@ func TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent(t *testing.T) 
 		}
 		c.run(10 * time.Second)
 	}
-	stopInOrder := func(c *cluster) {
-		for _, n := range c.nodes {
+	stopInOrder := func(c *cluster, names ...string) {
+		for _, name := range names {
+			n := c.byName[name]
 			for _, r := range n.replicas {
 				n.ended = append(n.ended, r.incarnation)
 			}
@@ -38,11 +39,19 @@ func TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent(t *testing.T) 
 		"one has stayed":   {format.Nine, func(c *cluster) { move(c, all[1:]...) }, false},
 		"none has changed": {format.Nine, func(*cluster) {}, false},
 		"after a planned stop": {format.Nine, func(c *cluster) {
-			stopInOrder(c)
+			stopInOrder(c, all...)
 			move(c, all...)
 		}, false},
+		"three have ended, so the rest can hold no lease": {format.Nine, func(c *cluster) {
+			stopInOrder(c, all[:3]...)
+			move(c, all...)
+		}, false},
+		"two have ended, for whom the arbiters can stand in": {format.Nine, func(c *cluster) {
+			stopInOrder(c, all[:2]...)
+			move(c, all...)
+		}, true},
 		"on copies from an earlier stop": {format.Nine, func(c *cluster) {
-			stopInOrder(c)
+			stopInOrder(c, all...)
 			restart(c, all...)
 			move(c, all...)
 		}, true},
