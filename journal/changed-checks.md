@@ -23,7 +23,7 @@ Run: `CI=true bash .ci/run -list` in a fresh clone, with no standard input, on 3
 and the store replays and warms fewer chains at once. Only `overload`, `greedy` and `hot-key` still have all 32. That is the price of running jobs side by side.
 
 Run, on the shared binary of 216 of the 220 mutants: with none switched on, 200 seeds passed. Then each was switched on for its noted seed alone.
-That caught 197, and each of those seeds passed in the same binary with none on. The other 19 had a stale seed or none, and are left to the search.
+That caught 197, and each of those seeds passed in the same binary with none on. The other 19 had a stale seed or none, and the search caught each within 70 seeds.
 
 ## Tests
 
