@@ -90,6 +90,7 @@ Each keeps what was measured apart from what was only reasoned.
 - [simulator](simulator.md): the shipped protocol under seeded faults, and what its mutants taught
 - [drills](drills.md): breaking real processes, and checking what their clients saw
 - [ci](ci.md): the same checks in one queue, each on cores of its own
+- [changed-checks](changed-checks.md): a second reading of the new CI, and of tests that were changed
 - [design-limits](design-limits.md): the limits that no fix removes, and why
 - [independent-check](independent-check.md): a verdict on each promise, and on each test that was changed after it failed
 - [reading](reading.md): where a newcomer stopped in tracing a purchase and a dirty read, and the names that changed
