@@ -771,3 +771,55 @@ One flaw was left: during an upgrade from 29d0b81, an EXEC with a `PING` or the 
 | Impatient clients at 1,000 writes a second again; 5 s beside idle transactions | Stricter: both undo what the last check found weakened |
 | The simulator's `forgetUnheard` | It adds a fault to a fifth of one story's runs, and changes no check. Those seeds now play out differently |
 | The rest | As strict: they follow renamed code, or add cases |
+
+## 8 January 2027: format 9, with scripts, sorted sets and IDs by hash tag
+
+By a checker who wrote none of the system, from the brief and from promises.md, pipelines.md, commands.md, scripts.md, expiry.md, transfers.md and feed.md.
+The recorder is not part of this repository. It is an earlier tester's, adapted to what changed after `f1a3a4a`.
+
+Seven nodes and three managers ran eight chains, as real processes. About 70 connections sent about 2,500 requests a second: alone and pipelined, forwarded and direct, in RESP2 and RESP3.
+Each request was recorded with its reply and both times. The feed only *proposes* an order of each tag's writes. A model must explain each entry as the effect of exactly one request,
+and each reply at a place that agrees with real time and with its connection's order. A script's draw is read from its entry, and every attempt must have been told that draw.
+
+| Run | Commit | Seeds | Requests | Faults |
+|---|---|---|---|---|
+| 1 | b657ca4 | 9002, 9001 | 406,885 | as in run 2, with the weaker workload that is described below |
+| 2 | d8d92ea | 9002, 9001 | 424,022 | kills of up to three nodes, pauses, cuts, lossy links, resets, planned stops, a wiped manager, a kill of everything, and three losses of the majority: one with six learners at work |
+| 3 | 99f441f | 9003, 9001 | 400,915 | most of those, a drain and a wiped node; two kills of everything; eight losses of the majority, four of them with learners at work |
+
+Each run is 135 s of faults, and a second cluster with 10 s of kills (in run 3, a repair). The machine was overloaded. The seeds fix the draws, but timing decides who gets them. The counts are of runs 2 and 3 together.
+
+| Promise | Checked | Verdict |
+|---|---|---|
+| 1. No acknowledged write is lost | 86,656 plain writes, and every TXN and EXEC; last reads of every tag; `picket verify` | Held |
+| 2. Keys are linearizable, and a request is of one instant | 356,017 reads and 18,493 EXECs | Held |
+| 3. Views are fenced, and a replica without its lease serves nothing | the same reads, also at members that were paused or cut off; 167,180 entries, alike at every replica | No breach seen; clients see no more than that |
+| 4. With no majority, views are frozen, short chains refuse writes, and whole chains and clean reads go on | every node was asked about every chain in 7 outages, of which 5 were amid a repair | Held |
+| 4. Writes resume within 10 s | those 7 returns | Held: 2.6 s at most |
+| 5. An ID is applied once for its tag, and a repeat gets the first reply | 4,732 repeats of answered TXNs; 167 retries of TXNs that had run in doubt; 4,479 TXNs whose ID another tag of the slot used | Held |
+| 5. `OUTCOME` is current, and `IDREUSED` and `IDERASED` say rightly how the first use ended | 5,921 outcomes of TXNs; 1,101 `applied` and 418 `refused`; 224 `IDERASED` | Held |
+| 6. A transfer takes effect on both sides once, or on neither. It is `HELD` exactly if a refund could supply it | 5,080 done, 6,652 refused and 311 `HELD`; the goods add up | Held |
+| `UNAVAILABLE` and `MOVED` have no effect, `TRYAGAIN` is never said, and a pipeline keeps a tag's order | 77,549 and 103,672 such replies | Held |
+| A script is all or nothing, and draws once in a TXN | 3,007 alone and 1,774 in EXECs; 2,516 repeats, and 57 retries of one that had run in doubt. One in eight fails after it has written, and one in 25 runs beside its replica | Held; no two applied draws of a cluster were equal |
+| `EVAL_RO` is current, and of one instant, on any replica | 36,499, of which 11,875 could not be forwarded | Held |
+| Sorted sets, of up to 1,500 members | 38,077 commands, and more in TXNs, EXECs and scripts | Held |
+| An EXEC does not run if its watched key has changed | 7,773 that ran | Held |
+| Expiry is never early or undone, and writes see it | 4,252 entries | Held |
+| The feed has no gap or repeat, and is current | 29,987 pages | Held |
+| A scan gives each key once, and stream IDs rise | 882 scans that moved between nodes; 8,328 IDs | Held |
+| Each request is answered within 25 s, nothing dies, and the cluster heals | | Held |
+
+**Can it fail?** Fifteen forgeries were planted in a good record, one at a time, and runs 2 and 3 caught all. They include a stale read, a lost write, a refusal that was applied, two writes swapped,
+a gap in the feed, a second draw, a stale `EVAL_RO`, another tag's reply, a forgetful `OUTCOME`, and a false `IDREUSED` or `HELD`.
+
+Run 1 found no wrong reply, but its verdict was "broken". The check was changed for it in three ways, and **nobody else had read those changes** when this was written:
+
+- **The feed of a chain whose tail was silent was refused** for a whole outage of the managers, and the probe wanted it served. That is [a known limit](bugs/redis_scan_silent_tail.md):
+  the feed reads every key (F1), and a write was under way. promises.md did not name the feed, and does now. The probe excuses just that case: a silent tail, and a member that reports uncommitted entries.
+- **The forgery of a second draw found nothing to forge.** The workload retried whatever had failed before it repeated anything, and `MOVED`s kept that queue full.
+  So nearly all of its "repeats" were first runs, and its count of them had hidden that. Retries after a doubt now have a queue of their own, and both kinds are counted apart.
+- The summary took the count of `WRONGTYPE` replies for a line that began with "WRONG".
+
+**Not checked:** the loss of unsynced data, since the "power cut" only kills every process; wrong clocks; damaged, old or full disks; format 8, and an upgrade; stock client libraries; TLS and users;
+restores; `SCAN` tours of the masters; order between the tags of one slot; the limits of scripts; the newer conditional commands, and algebra on sorted sets; IDs that expire; throughput; and anything at full size.
+The bounds of 125 ms for expiry, 1.5 s for a reply and 2 s for clean reads were not judged. Nor were needless aborts of an EXEC, or `MOVED`s to plain clients, which were only counted.
