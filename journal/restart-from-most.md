@@ -36,6 +36,8 @@ Two things must hold, and the constant members give both.
   machines stop so far apart that a chain has shrunk to the ones that never return.
 - **Random faults seldom reach the rule:** 172 of 20,000 runs of the story. Faults there mostly end within the three leases that C8 waits. Two thirds of the runs now begin with the case itself.
   Two mutants were not caught in five minutes (counting members of unopened views, and ignoring the setting). The planner's stories in `testdata/mostdisks` and `testdata/recovery` cover those.
+- **A member that was being moved to the end counted as a newcomer** (seed 29530). The power went amid the evening out of tails, and the chain waited with four of five disks back.
+  That member was in the view before too, so it now counts. The story then passed 20,000 seeds.
 
 ## Measured
 

@@ -23,7 +23,11 @@ func (c *draft) constantOffers(missing []string, offers []offer) []offer {
 	for _, m := range c.members {
 		stays = append(stays, Former{Node: m.Node, Since: m.Since, Until: c.View.Number})
 	}
-	fromTheFirst := func(f Former) bool { return 0 < f.Since && f.Since <= c.Opened }
+	fromTheFirst := func(f Former) bool {
+		// A member that was moved to the end joined anew, but was in the view before too.
+		moved := f.Node == c.Moved.Node && f.Since == c.Moved.Since && f.Since == c.Opened+1
+		return 0 < f.Since && f.Since <= c.Opened || moved
+	}
 	last := c.Opened // The newest view that names a node which is missing, or which has joined since.
 	for _, f := range stays {
 		if !fromTheFirst(f) || slices.Contains(missing, f.Node) {
