@@ -786,6 +786,7 @@ and each reply at a place that agrees with real time and with its connection's o
 | 1 | b657ca4 | 9002, 9001 | 406,885 | as in run 2, with the weaker workload that is described below |
 | 2 | d8d92ea | 9002, 9001 | 424,022 | kills of up to three nodes, pauses, cuts, lossy links, resets, planned stops, a wiped manager, a kill of everything, and three losses of the majority: one with six learners at work |
 | 3 | 99f441f | 9003, 9001 | 400,915 | most of those, a drain and a wiped node; two kills of everything; eight losses of the majority, four of them with learners at work |
+| 4 | 6f5bffa | 9002, 9001 | 440,465 | as in run 2, with the same verdicts; it too caught every forgery |
 
 Each run is 135 s of faults, and a second cluster with 10 s of kills (in run 3, a repair). The machine was overloaded. The seeds fix the draws, but timing decides who gets them. The counts are of runs 2 and 3 together.
 
