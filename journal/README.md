@@ -2,7 +2,10 @@
 
 One entry for each design decision: the problem, what was tried, the numbers, and what went wrong.
 Each keeps what was measured apart from what was only reasoned.
-[bugs](bugs) has a file for each bug: how it showed, its cause, its fix and its test. Each is named after the script that first showed it; those of open bugs are in [test/known](../test/known).
+[bugs](bugs) has a file for each bug: how it showed, its cause, its fix and its test. Its first lines say whether it is fixed, open or a limit.
+Each is named after the script that first showed it. [test/known](../test/known) keeps the scripts of open bugs and of the main limits.
+
+Entries use the words of their time: `TRYAGAIN` is today's `UNAVAILABLE`.
 
 ## The protocol
 

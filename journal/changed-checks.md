@@ -1,11 +1,11 @@
 # A second reading of the checks that changed
 
-CI was rebuilt as a queue, and several tests were changed by someone other than their author. A reviewer who wrote none of it read each against `f1a3a4a`.
+CI was rebuilt as a queue, and several tests were changed. Each change was then read against `f1a3a4a`, independently of its making.
 All of this is reasoned from the code, unless it says that something was run.
 
 ## CI
 
-Run: `CI=true bash .ci/run -list` in a fresh clone, with no standard input, on 32 cores. It gave 374 jobs and left none out. The reviewer did not run the whole queue.
+Run: `CI=true bash .ci/run -list` in a fresh clone, with no standard input, on 32 cores. It gave 374 jobs and left none out. The whole queue was not run for this reading.
 
 | Check | Verdict |
 |---|---|

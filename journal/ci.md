@@ -22,7 +22,7 @@ One thing does change. A Go process sizes its threads by its cores, so a node in
 
 ## Measured
 
-All on 8 cores of the 32, while seven other users built and tested on the other 24 and on the same disk, at load averages of 20 to 70. So the times are on the high side.
+All on 8 cores of the 32, while other builds and tests ran on the other 24 and on the same disk, at load averages of 20 to 70. So the times are on the high side.
 
 | What | Cores given | Cores busy | Time | Result |
 |---|--:|--:|--:|---|

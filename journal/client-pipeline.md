@@ -1,7 +1,7 @@
 # The client pipeline
 
 The reply queue and the lanes are as described here, and are now in `internal/server/pipeline`. The two goroutines, the streaks and
-the copied replies have since given way to an [event loop](event-loop.md).
+the copied replies have since given way to an [event loop](event-loop.md), and the lanes' order is now [a pure state machine](refusals.md).
 
 ## The problem
 

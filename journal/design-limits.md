@@ -9,8 +9,8 @@ The command exists to say which. If it is wrong, two histories have been acknowl
 
 **A plain write or an EXEC can apply twice.** A client that sends `INCR` again after a broken connection, and one that means to add two, send the same bytes. Only an ID tells them apart, which is what TXN adds.
 
-**A request ID holds in one slot.** An ID is kept by the chain that applies it, in the same entry as its effects. Refusing it on every other chain would need them all to take part in each purchase,
-so that any chain in trouble stopped the rest, against promise 4. A retry has the same keys, and so the same slot. To pay a receipt to only one player, [claim it by a transfer](../docs/commands.md#request-ids).
+**A request ID holds for one hash tag.** An ID is kept by the chain that applies it, in the same entry as its effects. Refusing it on every other chain would need them all to take part in each purchase,
+so that any chain in trouble stopped the rest, against promise 4. A retry has the same keys, and so the same tag. To pay a receipt to only one player, [claim it by a transfer](../docs/commands.md#request-ids).
 
 **An EXEC after a reconnection is unguarded.** On the new connection, MULTI and EXEC look exactly like those of a client that never sent WATCH. Redis is the same.
 
@@ -46,17 +46,17 @@ every client's patience, nobody is left to hear the reply. A TXN's repeat gets t
 
 **A whole chain's replies wait behind a failing chain's on one connection.** Redis's replies carry no ID, so their order is all that matches them to requests. The wait is bounded, and other connections have none.
 
-**A read of a key that is being written can get `TRYAGAIN` in a failover, and a write `INDOUBT` when its head is dropped or its link is closed,** as by fewer `replicas` or a retired CA. Both answers are true, and a TXN's repeat settles the doubt.
+**A read of a key that is being written can get `UNAVAILABLE` in a failover, and a write `INDOUBT` when its head is dropped or its link is closed,** as by fewer `replicas` or a retired CA. Both answers are true, and a TXN's repeat settles the doubt.
 Only the tail knows that key's fate, and a node that has lost its link or its place is not told the write's. A former head that [never answered at all](bugs/core_former_head_owes_reply.md) was a bug, and is mended.
 
 ## Checks that seemed to excuse a bug
 
 **`TestRandomDamageOnEveryReplica` went by the store's own holes.** It now also compares those with the bits that it flipped, and fails if a store gives up a key whose bytes are sound. What it only logs is what no store has.
 
-**The simulator keeps a leader that has forgotten from using a view's number again.** That is [an open bug](bugs/known_managers_forget_fork.md), which `test/known` shows on real processes, and the excuse has to stay as long as it does: no promise holds after a fork.
+**The simulator keeps a leader that has forgotten from using a view's number again.** That is [an assumption](bugs/known_managers_forget_fork.md), whose failure `test/known` shows on real processes, so the excuse has to stay: no promise holds after a fork.
 The simulator first checks that no node had told the leader better. `TestNeitherOfTwoHistoriesTakesWrites` covers what follows a fork.
 
-**The audit starts each episode on a whole cluster.** It wipes up to four nodes, which is within promise 1 only if every chain has five members. What happens otherwise is [an open bug](bugs/known_removed_member_no_survivor.md) with a script of its own.
+**The audit starts each episode on a whole cluster.** It wipes up to four nodes, which is within promise 1 only if every chain has five members. What happens otherwise is [a limit](bugs/known_removed_member_no_survivor.md) with a script of its own.
 It asks little of whole chains in an outage, but `moment` asks it of every request.
 
 **Four rules were said to have no test that fails without them.** Each was broken in turn, and a test did fail:

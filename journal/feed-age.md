@@ -2,7 +2,7 @@
 
 ## The problem
 
-The feed compared each entry's date with the time of day, and neither rises steadily. Testers set clocks wrong, and found in turn that readers
+The feed compared each entry's date with the time of day, and neither rises steadily. Tests set clocks wrong, and found in turn that readers
 fell off a feed of the last minute, that a gap opened in its middle, and that an erased player came back into it. Each fix added a rule: no entry is older than one before it;
 unless that one is from the future; unless it was the time that was behind; and so on. Four faults were left, and each had a proof that no disk could tell it from a case that needs the opposite:
 "this clock is two days ahead" looks like "this node was down for two days". A fifth came from the node's taking the time of a chain that it had left.

@@ -2,6 +2,7 @@
 
 **Decision.** A cursor is a position in the chain's log. Each replica keeps its applied entries in append-only files beside the log, bounded by age
 and size, and a new replica copies them. Large values are not written again: the feed has hard links to the store's blob files. Readers poll.
+Age has since become [running time](feed-age.md).
 
 ## The problem
 

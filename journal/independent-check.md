@@ -774,8 +774,8 @@ One flaw was left: during an upgrade from 29d0b81, an EXEC with a `PING` or the 
 
 ## 8 January 2027: format 9, with scripts, sorted sets and IDs by hash tag
 
-By a checker who wrote none of the system, from the brief and from promises.md, pipelines.md, commands.md, scripts.md, expiry.md, transfers.md and feed.md.
-The recorder is not part of this repository. It is an earlier tester's, adapted to what changed after `f1a3a4a`.
+An independent check, from the requirements and from promises.md, pipelines.md, commands.md, scripts.md, expiry.md, transfers.md and feed.md.
+The recorder is not part of this repository. It is that of an earlier check, adapted to what changed after `f1a3a4a`.
 
 Seven nodes and three managers ran eight chains, as real processes. About 70 connections sent about 2,500 requests a second: alone and pipelined, forwarded and direct, in RESP2 and RESP3.
 Each request was recorded with its reply and both times. The feed only *proposes* an order of each tag's writes. A model must explain each entry as the effect of exactly one request,

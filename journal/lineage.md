@@ -38,7 +38,7 @@ Failing that, it gives way to a whole log that covers the floor, and that C3 wou
 
 | Option | Verdict |
 |---|---|
-| Ask for one whole log in place of all (a patch of one line) | Mends the first trigger (measured by others). Not the second, the halt or the cut |
+| Ask for one whole log in place of all (a patch of one line) | Mends the first trigger (measured, in an earlier trial). Not the second, the halt or the cut |
 | Have the manager judge, from the damaged logs' reports | It knows the members of every view, and who is lost. But mending must work with no majority (D2), and the entries would still have to be found |
 | Go on waiting for every holder to answer | Guards against old disks beside a damaged and silent true one. But the map does not say who is declared lost, so a dead node meant waiting for ever. C3 still waits for a silent member |
 | Drop a copy whenever it is cut below its floor, so that it is no witness | Needs no file. But its tables may have the only good copy of a key |

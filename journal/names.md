@@ -23,7 +23,7 @@ Answers are not kept on disk, so a process that starts while DNS is wholly down 
 Go's dialer cannot be given addresses, so `dialAny` tries a name's several itself, 150 ms apart.
 
 Measured, one run each on real processes: with the first of two name servers silent, a node and a manager were restarted, and all chains were whole 10.6 s later (two lookups of 5 s in a row: the managers' names, then the nodes').
-The script of the stale name, `dns_stale_name_sticks`, now holds.
+The run with the stale names, which had failed, now holds.
 
 ## Connections that reached the wrong process
 

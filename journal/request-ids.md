@@ -4,7 +4,7 @@
 
 ## The problem
 
-Up to `f1a3a4a` an ID belonged to a slot, which about 2,400 of 40 million players share. Someone who tried the release as a new user found:
+Up to `f1a3a4a` an ID belonged to a slot, which about 2,400 of 40 million players share. A trial of that release, from its manual alone, found:
 
 - One ID, `winter-gift`, granted to 100,000 players reached 16,224. The rest got `IDREUSED`. A test with a few players would have passed.
 - `OUTCOME` said `DONE` for another player's transfer, and a player's first order got `IDERASED applied`.

@@ -13,7 +13,7 @@ The wait is forced by promise 1, which lets four disks of five come back as old 
 
 | | Verdict |
 |---|---|
-| Always go on from three disks | No. Three old disks would then lose purchases, where the brief allows that only for five |
+| Always go on from three disks | No. Three old disks would then lose purchases, where promise 1 allows that only for five |
 | Go on without exactly one member of a whole view that has no former members | A prototype of 14 lines did this. It misses two absent nodes (a zone), and any cut in which the machines stop a moment apart, so that a view has been issued |
 | Count the members that are in every view in question | Built. One count covers all those views, and the managers need not remember their member lists |
 | Each node syncs a counter every second, which the managers store, so that an old disk shows | Not built. It would narrow the risk to snapshots of the last two seconds, but costs each node a sync a second and the managers a commit, which a thousand nodes cannot afford (reasoned) |

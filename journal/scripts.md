@@ -90,7 +90,7 @@ The interpreter alone takes 3 µs and 22 allocations for that purchase (`Benchma
 
 ## Independent testing
 
-By someone who wrote none of it, for scripts and sorted sets together, on a machine with a load of over 100.
+For scripts and sorted sets together, on a machine with a load of over 100.
 
 **What broke.** Nothing gave a wrong or stale answer, or crashed. Four of the five faults were work or memory that nothing counted.
 
@@ -136,7 +136,7 @@ Not tried on real processes: a clock in doubt, a read-only user, a rollback afte
   - `FUNCTION LOAD` is then a write to each chain, which the session sends as `DBSIZE` visits them. It is idempotent, so after an error the caller repeats it. A split must give the rows to both halves.
   - `FCALL` becomes a script whose source is read from the state, and whose digest is the function's name. Run the library's body anew in each call, to keep runs apart.
     `FCALL_RO` must add that row to its keys. The name `txn` is taken.
-- The simulator and the recorded check send no scripts yet.
+- The simulator, the drills and the audit send no scripts yet.
 - Read-only scripts could use their whole tag, as `TAGEXPORT` does.
 - `coroutine`, `loadstring`, and `cjson`'s settings.
 - A TXN's digest could take the cached SHA-1 in place of the source, if long scripts turn out to be common. That changes a stored format, so it has to come before a release.

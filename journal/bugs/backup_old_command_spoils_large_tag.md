@@ -8,3 +8,4 @@ Scripts: `backup_old_command_spoils_large_tag`. **Fixed.**
 - **Fix.** A node takes the old name too. The command asks whether the head knows the new one before it seals.
 - **Test.** `TestAnOldCommandsFillOfATagIsCounted` in `internal/backup`. Only the script shows the other direction.
 - **Cost.** None.
+- **Since then.** Commands and heads of format 5 [are refused](../old-formats.md), so the command no longer asks.

@@ -9,3 +9,4 @@ Script: `clocks_guess_dropped_for_a_jump`. **Fixed.** No release doubted a jump 
 - **Test.** The two stories of `internal/chain/testdata/expiry` from "four members have all restarted" on.
 - **Cost.** If a member has guessed wrong, and the split ends in another way, its chain holds back for as long as the guess had lasted, and an hour at most.
   Where every member has guessed, a fifth clock that is behind like the two wrong ones is believed after two leases. Nothing tells that from a right verdict.
+- **Since then.** Each node has [one clock](../time-of-day.md), in place of the replicas' own. Its rules are E1's, and the same stories run on it.

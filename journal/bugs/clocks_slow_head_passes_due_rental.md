@@ -8,3 +8,4 @@ Script: `clocks_slow_head_passes_due_rental`. **Fixed.**
 - **Fix.** In that state any deadline may have passed. A write that could see one gets TRYAGAIN, and so does a read of the time left.
 - **Test.** The stories of `internal/chain/testdata/expiry` from "while the time may be far behind" on.
 - **Cost.** Keys and fields with deadlines take no writes, deletes included, for as long as new lifetimes are refused: on a sole survivor that has restarted, until a second node runs, and after a jump back, for up to an hour, [if the earlier time has reached them](clocks_doubt_holds_plain_transfers.md).
+- **Since then.** Each node has [one clock](../time-of-day.md), in place of the replicas' own. Its rules are E1's, and the same stories run on it.

@@ -8,3 +8,4 @@ Script: `clocks_step_back_shortens_doubt`. **Fixed.** No release doubted a jump 
 - **Fix.** It counts from the jump, and each further jump starts the doubt anew.
 - **Test.** The two stories of `internal/chain/testdata/expiry` from "a jump that was believed has held since it happened" on.
 - **Cost.** Clocks that keep jumping between new times keep a chain in doubt.
+- **Since then.** Each node has [one clock](../time-of-day.md), in place of the replicas' own. Its rules are E1's, and the same stories run on it.

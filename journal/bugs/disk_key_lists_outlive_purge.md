@@ -6,5 +6,6 @@ Scripts: `disk_key_lists_outlive_purge`. **Fixed.**
 - **How it showed.** An erased player's key names stayed in `.keys` files.
 - **Cause.** The earlier release does not know those files, and so never removes them.
 - **Fix.** They are written only once the folder is marked with format 7, which that release does not open.
-- **Test.** `TestTablesHaveListsOfKeysOnlyOnceNoEarlierReleaseCanRun` in `internal/store`.
 - **Cost.** Until `picket upgrade`, a bad block costs as much as it did before.
+- **Since then.** They are always written, since [every folder is marked with format 8](../old-formats.md) or later.
+- **Test.** `TestAPurgeRemovesTheListsOfKeys` in `internal/store`.

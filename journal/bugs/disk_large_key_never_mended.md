@@ -1,6 +1,6 @@
 # A very large key was never mended
 
-Script: `disk_large_key_never_mended`. **Fixed,** from format 7 on.
+Script: `disk_large_key_never_mended`. **Fixed.**
 
 - **Found by** independent testing of `283f004`, in its `disk` part.
 - **How it showed.** One bit was bad in a hash of 700 MB. Its writes got TRYAGAIN, and the peer that was asked for it grew to 7 GB.

@@ -1,6 +1,6 @@
 # A chain with two live members waits for the arbiters, though every manager runs
 
-Script: `known_arbiters_away`. **Partly fixed.**
+Script: `known_arbiters_away`. **Partly fixed.** The rest is a [limit](../../docs/promises.md#limits).
 
 - **Found by** the project's own documents, and then shown by independent testing of `283f004`.
 - **How it showed.** Seven nodes of twelve lost power. A chain with all its data served nothing, and status said that it would go on once every manager answered, as they all did.

@@ -1,6 +1,6 @@
 # A killed restore of one large player left the whole chain sealed
 
-Scripts: `known_tag_restore_seals_chain`. **Partly fixed.**
+Scripts: `known_tag_restore_seals_chain`. **Partly fixed, and the rest is open.**
 
 - **Found by** the project's own documents, and then shown by independent testing of `283f004`.
 - **How it showed.** Other players got `TRYAGAIN` until someone ran the command again.

@@ -8,3 +8,4 @@ Script: `known_upgrade_multi_ping`. **Fixed.**
 - **Fix.** The session keeps its own replies, and splices them into the chain's as that passes, piece by piece. Heads still understand `PICKET.REPLY`, which `283f004` sends.
 - **Test.** `TestASessionsOwnRepliesAreNotSentToTheHead` in `internal/server`.
 - **Cost.** Such an EXEC's reply is copied once more.
+- **Since then.** `PICKET.REPLY` is gone, with [the builds that sent it](../old-formats.md).

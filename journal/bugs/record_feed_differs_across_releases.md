@@ -1,6 +1,6 @@
 # Two releases show one entry of the feed in different orders
 
-No script. **Kept, as the cost of a fix.**
+No script. **Gone** with the builds before format 8, which can no longer be in a cluster.
 
 - **Found by** the recorded check, in clusters that mixed `283f004` with later builds.
 - **How it showed.** One cursor had the same changes in two orders, by the node that was asked. Either order rebuilt the same data in the cases that were read.

@@ -6,5 +6,6 @@ Script: `redis_busy_connection_reads_stay_refused`. **Fixed.**
 - **How it showed.** One write got TRYAGAIN on a connection whose socket was never empty. Long after its retry had got OK, every read of that key still got the old error.
 - **Cause.** The keys of refused writes were forgotten only when the node caught up with the connection.
 - **Fix.** Each is also forgotten after five seconds, and when a write of it is let through.
-- **Test.** `TestABusyConnectionsReadsAreNotRefusedForGood` in `internal/server`.
 - **Cost.** A read that is over five seconds down its pipeline [can miss the write](redis_read_passes_refused_write.md).
+- **Since then.** That fix and its cost are gone: a refusal now has [a word that no library sends again](../refusals.md).
+- **Test.** `TestNoLibrarySendsARefusedCommandAgain` in `test`, and `TestARefusalHasNoEffectAndIsForgotten` in `internal/server`.

@@ -6,5 +6,6 @@ Script: `redis_busy_outage_stops_clean_reads`. **Fixed.**
 - **How it showed.** A connection kept sending TXNs to a chain that refused them. For 15 s, none of its reads of those players' other keys was served.
 - **Cause.** Each TXN's receipt counted as a refused key, and beyond the limit the first fix refused every read on those keys' slots.
 - **Fix.** A TXN's receipt does not count. Beyond the limit, a Bloom filter tells the refused keys from others.
-- **Test.** `TestManyRefusedKeysStopNoOtherReadsAndAreKeptForFiveSeconds` and `TestRefusedTxnsOfOneKeyTakeNoRoom` in `internal/server`.
 - **Cost.** The filter takes some other keys for refused ones, and changes which every five seconds. By calculation that is one in 1,500 if a connection that never pauses has 20,000 different keys refused each second, and one in 20 at 100,000.
+- **Since then.** That fix and its cost are gone: a refusal now has [a word that no library sends again](../refusals.md).
+- **Test.** `TestNoLibrarySendsARefusedCommandAgain` in `test`, and `TestARefusalHasNoEffectAndIsForgotten` in `internal/server`.

@@ -7,5 +7,6 @@ Script: `redis_old_head_reorders_pipeline`. **Fixed.**
 - **Cause.** The node relies on the head to run nothing [behind a refused request](redis_outage_reorders_pipeline.md), and heads from before format 8 do not know that rule.
 - **Fix.** A node says that it keeps order when a link greets it. Below format 8, one that does not say so gets a lane's requests one by one.
   A client that is connected to an old node is served by the old code until that node is upgraded.
-- **Test.** `TestAHeadOfAnEarlierReleaseGetsASlotsRequestsOneByOne` and `TestForwardedWritesShareASyncBeforeTheFormatIsRaised` in `internal/server`.
 - **Cost.** Until the head is upgraded, such writes each wait for a commit of their own. The greeting's answer has a new field, which earlier releases ignore.
+- **Since then.** That fix is gone, since [no such head can be in a cluster](../old-formats.md).
+- **Test.** None of its own. The simulator's mutants of P2 cover the order.

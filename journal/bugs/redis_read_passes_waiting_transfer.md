@@ -7,5 +7,6 @@ Script: `redis_read_passes_waiting_transfer`. **Fixed.**
 - **Cause.** That TRYAGAIN [held back only writes](redis_write_passes_waiting_transfer.md).
 - **Fix.** It goes to the reads of its keys [as any other does](redis_read_passes_refused_write.md), and with the same limit. One that has run at the head already has its reply thrown away.
   Other transfers may still pass the one that waits, and the read's retry then shows them too.
-- **Test.** `TestNoReadMissesATransferThatWaitsForARefund` in `internal/server`.
 - **Cost.** On a shared connection, another caller's read of the transfer's home keys gets TRYAGAIN if it comes together with it.
+- **Since then.** That fix and its cost are gone: a refusal now has [a word that no library sends again](../refusals.md).
+- **Test.** `TestHeldGoodsRefuseOnlyTheirOwnClaim` in `internal/server`.

@@ -6,4 +6,5 @@ Script: `redis_write_passes_many_claims`. **Fixed.**
 - **How it showed.** In one unbroken pipeline, a SET ran behind some 2,000 TRANSFERs of its slot that got `TRYAGAIN`.
 - **Cause.** Their keys counted toward the limit on refused keys, at which the connection also forgot its waiting claims.
 - **Fix.** The limit leaves those alone. There is at most one for each slot.
-- **Test.** `TestNoWritePassesAClaimBehindMoreKeysThanAreKept` in `internal/server`.
+- **Since then.** That fix and its cost are gone: a refusal now has [a word that no library sends again](../refusals.md).
+- **Test.** `TestHeldGoodsRefuseOnlyTheirOwnClaim` in `internal/server`.
