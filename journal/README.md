@@ -2,10 +2,15 @@
 
 One entry for each design decision: the problem, what was tried, the numbers, and what went wrong.
 Each keeps what was measured apart from what was only reasoned.
+Entries use the words of their time: `TRYAGAIN` is today's `UNAVAILABLE`.
+
+## Bugs
+
 [bugs](bugs) has a file for each bug: how it showed, its cause, its fix and its test. Its first lines say whether it is fixed, open or a limit.
 Each is named after the script that first showed it. [test/known](../test/known) keeps the scripts of open bugs and of the main limits.
 
-Entries use the words of their time: `TRYAGAIN` is today's `UNAVAILABLE`.
+- [first-bugs](first-bugs.md): the earliest bugs, in one table, each with the check that found it
+- [fixes-in-f1a3a4a](fixes-in-f1a3a4a.md): what that release fixed, as its users saw it
 
 ## The protocol
 

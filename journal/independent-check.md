@@ -65,7 +65,7 @@ checker objects. I also broke the system in five ways, with one run of 5 to 32 s
 
 ## Findings
 
-The bugs are in [bugs.md](../docs/bugs.md). Reading the store's cache, spills, rotation, recovery and Install found no wrong answer.
+The bugs are in [first-bugs.md](first-bugs.md). Reading the store's cache, spills, rotation, recovery and Install found no wrong answer.
 
 - **Seed 5 first failed with nine chains gone, and the fault was the audit's.** It saw every chain whole, waited up to 2 s, and wiped four
   nodes. Meanwhile two others had been removed as slow, over a second after their faults had ended, so every member of those views was
@@ -299,7 +299,7 @@ No limit, timing, workload or seed changed. 705c022 only adds checks, so every r
 
 ## The rebuilt store, read by someone who did not write it
 
-The reader found no lost write and no wrong answer, but four costs without a bound, which are now mended and in [the list of bugs](../docs/bugs.md).
+The reader found no lost write and no wrong answer, but four costs without a bound, which are now mended and in [the list of bugs](first-bugs.md).
 The longest wait for a chain's lock, measured once each on a busy machine:
 
 | While the store | Before | After |
@@ -494,7 +494,7 @@ By a reader who wrote none of either. No stale, torn, reordered or repeated answ
 | Forwarded reads avoid silent members | One or two members paused, with no manager's majority | Held: no error, 0.6 s at worst, and under 20 ms after the first 2 s |
 | An answer within 1.5 s | The same faults, beside forwarded writes | Held at 1.4 s. **Missed** at 2.6 s when the head fell silent 1.2 s after the tail. `commands.md` now says so |
 | A greedy client holds up nobody | 30 clients that read 200 MiB each, steadily, at 0.2 or 0.5 MB a second | **Missed.** A GET of 100 KB had no reply in 10 s, and would wait until one of them ends. Small replies were prompt. [Since mended](fair-shares.md#a-turn-must-end) for replies of up to one value's size |
-| The Go client gets no error under load | 25,000 saves at once | **Missed, and mended** ([bugs.md](../docs/bugs.md)). 5,000 saves were sent 6,635 times before the mend, and 5,000 times after it |
+| The Go client gets no error under load | 25,000 saves at once | **Missed, and mended** ([first-bugs.md](first-bugs.md)). 5,000 saves were sent 6,635 times before the mend, and 5,000 times after it |
 
 The episode's first draft watched only one node for standstills, and read too little. It once waited in vain for two minutes, and was stopped. It now watches all, with pipelines four times as long.
 
@@ -513,7 +513,7 @@ Each was compared with `622ca45`, and faults were planted where it seemed weaker
 
 ## Transfers, WATCH, expiry, the feed and erasing
 
-By a reader who wrote none of them. **Two bugs were found, both in erasing, and both are mended** ([bugs.md](../docs/bugs.md)).
+By a reader who wrote none of them. **Two bugs were found, both in erasing, and both are mended** ([first-bugs.md](first-bugs.md)).
 `picket purge` reported success and left erased data in the log of a node that had lately started. And `OUTCOME` showed an erased TXN's refusal.
 
 The audit has a second part, on a cluster of its own, which added 26 s to a run. To run it alone:
@@ -710,7 +710,7 @@ The runs after f455ac7 kept their data in memory (tmpfs). Other promises were tr
 | A lost chain has every write up to the printed time, and each transfer runs once or is listed | One to four chains lost under 32 clients and an archive, 12 times | **Failed once**: three writes from the last 2 ms were missing. It held in the six runs after the mend |
 | No read or cut has half of a large player | Eight restores under 255,000 reads, and 180 cuts, of which 54 were read | Held |
 
-Three bugs are in [bugs.md](../docs/bugs.md): that one, and two that were found by reading. The checker mended them, so **those mends have had no second reader**.
+Three bugs are in [first-bugs.md](first-bugs.md): that one, and two that were found by reading. The checker mended them, so **those mends have had no second reader**.
 One flaw was found by reading, and left: a TRANSFER that has fetched its keys, and must then start again behind a reply that outgrew its room, first waits a second for an outcome that cannot come.
 
 **Not checked:** a real power cut, which a kill is not; stock clients while a node leaves; the Go client's giving up, but by reading; a change of sizes while the managers have no majority;
@@ -758,7 +758,7 @@ A program that is not kept tried the risky changes on the binary that ships, wit
 | Clients cannot starve the links in the event loop | 600 floods of GETs at one member, for 10 s | Held: writes had a p99 of 259 ms, and 268 on 29d0b81 |
 | Load is never a reason to refuse | 300 streamed reads at once | **Failed**: 186 got `TRYAGAIN`. With only that mended, forwarded ones waited for each other for good, as on 29d0b81. All 300 are served since 73c9cff |
 
-Both bugs are in [bugs.md](../docs/bugs.md). The checker mended them, so **that mend has had no independent check**.
+Both bugs are in [first-bugs.md](first-bugs.md). The checker mended them, so **that mend has had no independent check**.
 
 By reading: no client can reach `PICKET.REPLY`; a round of W5 still begins after all who share it have asked; a missing marker in the cache is the same as one that was evicted; and the dry runs change nothing.
 One flaw was left: during an upgrade from 29d0b81, an EXEC with a `PING` or the like should fail with an error at a head that does not yet know `PICKET.REPLY`.

@@ -383,7 +383,7 @@ The peak went on for another 430 s, beside 6,000 operations a second on players 
 | Power cut of a zone, with the leading manager, for 22 s | 239,000 reads failed within 3 s. The slowest write of those seconds took 2.1 s. While 490 replicas were copied, p99 was about 100 ms for reads and 350 ms for writes | 17 chains still lacked a member 86 s after the cut. The zone's nodes loaded their keys in 38 to 86 s |
 | Power cut of all, for 8 s | The median chain took a write 4 s after the restart, and the last after 38 s. **It had not recovered when the load ended,** 108 s after the restart: read p99 was 2 s, and some writes had waited 118 s | The median node loaded its keys in 120 s, and the last in 203 s |
 
-That last failure came in part from the missing cgo, and [is mended](../docs/bugs.md). So the power of all was cut once more, and the nodes were started from an ordinary build of the same commit.
+That last failure came in part from the missing cgo, and [is mended](first-bugs.md). So the power of all was cut once more, and the nodes were started from an ordinary build of the same commit.
 Nine nodes and a manager had been lost for good, unplanned, under a minute before. The load was 90% of the peak, and only the recording clients were checked: their 365,000 requests kept every promise that a record can speak to.
 
 | With cgo | |

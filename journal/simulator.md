@@ -18,7 +18,7 @@ hand-backs or drift. Real processes check those at a few runs a minute, and a fa
 A seed is about 12,000 events and 6.5 simulated seconds, and costs 14 to 16 ms on a busy machine. The profile is flat: allocation
 29%, the planner 15%. A 1 GiB heap took 18 s of CPU for 1,200 seeds, 128 MiB 24 s, and 48 MiB 30 s, so `picket-lab sim` collects at 1 GiB.
 
-It found no safety bug in `chain`, and three bugs in how the planner keeps chains alive ([docs/bugs.md](../docs/bugs.md)). One was
+It found no safety bug in `chain`, and three bugs in how the planner keeps chains alive ([first-bugs.md](first-bugs.md)). One was
 not even a failure: it showed as the slowest seed to resume, 6.7 s where the worst has since been about 3 s. So the summary prints that seed.
 
 ## What the mutants taught

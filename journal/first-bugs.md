@@ -1,6 +1,6 @@
-# Bugs that the checks have found
+# The first bugs that the checks found
 
-Later bugs have a file each in [journal/bugs](../journal/bugs), and the open ones are among the README's [known issues](../README.md#known-issues).
+Later bugs have a file each in [bugs](bugs), and the open ones are among the README's [known issues](../README.md#known-issues).
 
 Each of those below has a test that keeps it mended. A simulator seed replays only on the code that it was found in, since any
 change shifts the random draws, so the scenario is the lasting record.
@@ -24,35 +24,35 @@ change shifts the random draws, so the scenario is the lasting record.
 | Members were removed as slow just after an overload, on evidence from during it (M2) | `overload`, on two cores | Seed 6; `internal/plan/testdata/slow` |
 | Heads stopped shedding writes once lease answers were late, so a real overload gave tens of thousands of INDOUBT | `overload` | Seed 6; `drill overload`, which now allows no error at all |
 | Lease rounds waited for replicas' locks whose holders the scheduler had set aside | `overload`, with each round timed | Seed 6; the drill itself |
-| On a slow disk the managers elected nobody: a candidate gave up before its votes were synced | `moment`: writes resumed after 16.7 s | `TestTimersFollowTheDisk`; [the journal](../journal/election-timers.md) |
+| On a slow disk the managers elected nobody: a candidate gave up before its votes were synced | `moment`: writes resumed after 16.7 s | `TestTimersFollowTheDisk`; [the journal](election-timers.md) |
 | One failure held writes up to three times over (for the view, then the lease, then the manager), so whole chains on the same connection stalled for 4 s and the generator dropped operations. It was first blamed on the generator (7dae0db), which had a real but different fault | `moment` at 16,000 operations/s | Seeds 7001, 7003; `internal/chain/testdata/outage` |
 | A hot slot's writes followed a stale MOVED to a head that was cut off, for a whole outage. Each ended INDOUBT after 1.45 s, and held up the whole chains behind it on its connection | `moment`: the generator dropped operations | Seeds 1, 8004, 8005; `TestADetourEndsWhenItLeadsNowhere`, `TestAHeadThatIsLongGoneHoldsUpNoOtherChain` |
 | A very late promise gave a lease of a few milliseconds, so a read was answered between two sights of no lease (L2) | `moment`, on an overloaded machine | Seed 7010; `TestAVeryLatePromiseStartsNoLease` |
-| A node that returned at peak stalled the others for seconds: they read its missed entries from disk under their replicas' locks | `bench/measure kill` | The measurement itself; [the journal](../journal/returning-node.md) |
+| A node that returned at peak stalled the others for seconds: they read its missed entries from disk under their replicas' locks | `bench/measure kill` | The measurement itself; [the journal](returning-node.md) |
 | Replies that waited for a hot key's read behind them could wait for as long as such reads kept coming | Reading the code | `TestAStreamOfHotReadsDoesNotHoldRepliesBack` |
 | The cache's warm-up could miss a field that was added while it ran. No command could cause that | Reading the code | `TestConcurrentUse` |
 | After two nodes died together, chains that lacked one member took every window for copies, because their places had been emptied 100 ms before those of the chains that lacked two | `repair` | Seed 1; `TestTheShortestChainsGetTheWindowsAlthoughTheirPlacesWereEmptiedLater` |
-| A head that had not yet noticed a death logged a write, and acknowledged it when a half-told short view committed it, although the majority had gone before it arrived (W5) | `moment`: one write in 9,159, in one run | Seed 1; `internal/chain/testdata/outage`; [the journal](../journal/protocol-changes.md) |
+| A head that had not yet noticed a death logged a write, and acknowledged it when a half-told short view committed it, although the majority had gone before it arrived (W5) | `moment`: one write in 9,159, in one run | Seed 1; `internal/chain/testdata/outage`; [the journal](protocol-changes.md) |
 | A node's log could go on after the line that said why it stopped | `full-disk`, about once in 45 rounds | The drill itself |
-| Thousands of connections on a cold cache held lease rounds up for over half a second, and healthy nodes were removed (M2) | What is now `bench/measure shallow-4000` | `TestSlowReadsOverlap`, for the pool that now bounds the misses; [the journal](../journal/overload.md) |
+| Thousands of connections on a cold cache held lease rounds up for over half a second, and healthy nodes were removed (M2) | What is now `bench/measure shallow-4000` | `TestSlowReadsOverlap`, for the pool that now bounds the misses; [the journal](overload.md) |
 | The example shop credited one receipt to every player who presented it, since a request ID is unique only within its slot. Of two drops that shared a slot, the second could not open | Using the example from outside | `TestShop` |
 | A second restore into a cluster that had changed since said "restored", and did nothing | Using the tools from outside | `TestBackupAndRestore`, `TestRestoreOwnsUpToChainsThatItLeftAlone` |
 | Status said "All is well" while an interrupted restore had every chain sealed, and exited with 0 while a chain was down | Using the tools from outside | `TestBackupAndRestore`, `TestStatusOfADyingChain` |
 | Status said "no node holds its data" when a former member did. It said "mends by itself" of any trouble for which it knew no remedy, such as a chain whose members were all dead | Using the tools from outside | `TestStatusOfADyingChain`, `TestAnAlarmOverridesEveryChainsFix`, `internal/plan/testdata/diagnose` |
 | `CLIENT TRACKING ON` said OK and tracked nothing, so a client with a cache of its own went on reading an old wallet | node-redis with `clientSideCache` | `TestWhatIsNotDoneIsRefused` |
-| `SCAN` on a replica covered the chains that its node heads, so a client that scans replicas silently missed keys. The tests had scanned only masters | valkey-glide found 88 keys of 200 | `TestScan`; [the journal](../journal/scan.md) |
+| `SCAN` on a replica covered the chains that its node heads, so a client that scans replicas silently missed keys. The tests had scanned only masters | valkey-glide found 88 keys of 200 | `TestScan`; [the journal](scan.md) |
 | Replies between nodes kept their order, so a write to a stalled chain held up other clients' forwarded writes to healthy chains with the same head | Freezing one tail | `TestAStalledChainHoldsUpNoForwardedWriteToAnother`, `TestAStuckChainHoldsUpNoOtherOnTheSameLink` |
 | The HTTP ports took 1 MiB of headers, bodies of any size or pace, and any number of connections, so a stranger could take a process's memory | Oversized headers on a node's admin port | `TestHTTPPortsAreBounded` |
 | One lost chain kept all the others from being backed up | Using the tools from outside | `TestPartialBackup` |
 | SIGHUP killed a node, a manager or `picket dev` | Sending it | `TestHangupIsHarmless`, `TestDev` |
-| After a refused `MULTI` a connection refused data commands until `EXEC`, which phpredis then never sends. Commands that name no key ran regardless | phpredis | `TestWhatIsNotDoneIsRefused`; [the journal](../journal/multi.md#before-refusing-multi) |
+| After a refused `MULTI` a connection refused data commands until `EXEC`, which phpredis then never sends. Commands that name no key ran regardless | phpredis | `TestWhatIsNotDoneIsRefused`; [the journal](multi.md#before-refusing-multi) |
 | Connections that waited to have a wrong password checked, or never logged in, took every slot and locked the others out | A client that kept retrying | `TestWrongPasswordsDoNotLockOthersOut` |
-| Once a user had logged in, the right password was confirmed at once while wrong ones queued, so a guesser had no need to wait | Trying it from outside | `TestARightGuessWaitsBehindTheWrongOnes`; [the journal](../journal/security.md) |
-| Managers that had all forgotten, and started before the nodes, took each other's word for their floors. They restarted a chain from its former members, lost acknowledged writes, and said that all was well (M3) | Putting old disks back by hand. The simulator's manager could not forget | `TestManagersOnOldDisksLoseNoWrite`, `TestTwoEmptyManagersAndOneThatWasAwayLoseNoWrite`; [the journal](../journal/manager-memory.md) |
+| Once a user had logged in, the right password was confirmed at once while wrong ones queued, so a guesser had no need to wait | Trying it from outside | `TestARightGuessWaitsBehindTheWrongOnes`; [the journal](security.md) |
+| Managers that had all forgotten, and started before the nodes, took each other's word for their floors. They restarted a chain from its former members, lost acknowledged writes, and said that all was well (M3) | Putting old disks back by hand. The simulator's manager could not forget | `TestManagersOnOldDisksLoseNoWrite`, `TestTwoEmptyManagersAndOneThatWasAwayLoseNoWrite`; [the journal](manager-memory.md) |
 | The alarm for forgotten views never came if the nodes had restarted, and ended with the leader or once the view's number was used again (M4) | The same | `TestNodesStopManagersThatNoWitnessCould`, `TestM4WhatARestartedNodeCanShow`, `TestARestartedNodeIgnoresAForkedMap` |
 | One DEL of 16,500 sets killed every replica, and again at each restart. The store deleted their rows one by one, in a single batch of over 4 GB. No test had an entry that was small and stood for much data | From outside | `TestClearingKeysCostsLittleWhateverTheyHold` |
 | One SADD of 300,000 members caused 1,368 view changes. It ran under its replica's lock, for which the node's ticker and links waited. In the simulator a write took no time; now some run for long (W1) | From outside | `TestLargeRequestsCauseNoFailover`, `internal/chain/testdata/writes` |
-| The limits on unread replies were checked only after a reply had been built, and each connection could pass them by one reply of up to 128 MiB. Half-received requests and the replies to writes had no limit over the node | Forty connections that never read | `TestClientsCannotTakeANodesMemory`; [the journal](../journal/client-memory.md) |
+| The limits on unread replies were checked only after a reply had been built, and each connection could pass them by one reply of up to 128 MiB. Half-received requests and the replies to writes had no limit over the node | Forty connections that never read | `TestClientsCannotTakeANodesMemory`; [the journal](client-memory.md) |
 | A large read that followed a write ran at the head, where it held up the chain until other clients' writes were refused | `TestClientsCannotTakeANodesMemory` | `TestRepliesOfAnySizeKeepTheirPlaceAmongWrites`, `TestAStreamedReplyIsOfOneInstantAndHoldsUpNobodyElse` |
 | `picket dev` waited in silence for ever on a cluster whose restore had been interrupted | Restarting it by hand | `TestDevExplainsAnUnfinishedRestore` |
 | A manager took its floor's term onto an empty disk, without the vote that it had cast in that term. If its acceptors then forgot as well, it voted in that term again (M3) | Simulator: a term had two leaders | Seeds 10215, 13127; `TestNoVoteInTheTermOnTheDisk` |
@@ -82,7 +82,7 @@ change shifts the random draws, so the scenario is the lasting record.
 | A leader that was cut off from the nodes, but not from its peers, led for good and repaired nothing (M7) | From outside | `TestALeaderThatIsCutOffFromTheNodesHandsOver` |
 | A node that lost 10% of its packets was seldom silent, so it was never removed, or was released while it still lost them (M6) | Runs on separate machines | `TestRealPacketLoss`; `internal/plan/testdata/quarantine` |
 | With loss on every link, six nodes of eight were quarantined at once: each verdict left fewer peers to outvote (M6) | Packet loss in a network namespace | The same |
-| One greedy client made everyone's purchases fail, and views change. Each of a dozen limits guarded one case by refusing, and they interfered | Six such clients, from outside | `drill greedy`; `internal/server/overload_test.go`; [the journal](../journal/fair-shares.md) |
+| One greedy client made everyone's purchases fail, and views change. Each of a dozen limits guarded one case by refusing, and they interfered | Six such clients, from outside | `drill greedy`; `internal/server/overload_test.go`; [the journal](fair-shares.md) |
 | A stale pointer to one finished request kept all that came after it alive, with their replies: 500 MB after a client had read values of 1 MiB | `drill greedy`, before it was merged | Its limit on memory |
 | A drop of 100 sold 96. Claimants who could not pay kept the last units in the air, so those who could were refused as if it were sold out (T1) | The `sell-out` drill | Seed 1, on a busy machine; `internal/command/testdata/scenarios/transfer` |
 | A rebuild whose answer took over 2 s was sent again, and then failed with "nothing to rebuild" although it had succeeded | A test on an overloaded machine | `TestRebuildAfterEveryManagersDiskIsLost` |
@@ -103,7 +103,7 @@ change shifts the random draws, so the scenario is the lasting record.
 | A node that had been declared lost returned with writes that its chain lacked, and one bad bit in its log. It cut the log back, since the other history's ended higher, and joined with no alarm (C5, D4) | The independent check | `TestALogIsNotCutBackOnTheWordOfAnotherHistory` |
 | Twenty-six clients that read huge replies slowly but steadily held all the memory for large replies, or 13 through a forwarding node. Another client's GET of 100 KB waited until one of them ended | The independent check | `TestSlowReadersOfHugeRepliesHoldUpNoSave` |
 | Idle open transactions held all the memory for large requests, and queued for it ahead of others. Behind 500 of them, a write of 1 MiB waited 50 s | The independent check | `TestOpenTransactionsHoldUpNoSave` |
-| A node that restarted with a compaction due answered only once that had ended, at the pace of background work: up to 15 s. After a power cut every chain waited for its slowest member | Stacks taken during repeated restarts under load | `TestOpenDoesNotWaitForACompaction`; [the journal](../journal/cold-start.md) |
+| A node that restarted with a compaction due answered only once that had ended, at the pace of background work: up to 15 s. After a power cut every chain waited for its slowest member | Stacks taken during repeated restarts under load | `TestOpenDoesNotWaitForACompaction`; [the journal](cold-start.md) |
 | Each connection could have 16 KiB of writes under way, so a head's queue grew with their number. Once it took 2 s, clients timed out and connected again, which added to it: one slow machine had 1,977 connections for 240 clients, and never recovered | Loading 40 million players on 135 machines | `TestManyWritersShareTheirAllowance` |
 | Two `picket archive` commands on one folder could both believe that they had written a cut, and no later cut could be restored. The folder's "only if new" was two steps, and a rival's cut was told by its millisecond alone | The independent check | `TestOnlyOneProcessWritesEachCut`, `TestARivalsCutOfTheSameMillisecondIsNotOurs` |
 | `restore --tag` listed a transfer that was pending at the cut as if its goods now existed twice, so an operator would have taken them from a player wrongly | The independent check | `TestATransferThatWasPendingAtTheCutLosesOnlyItsPayout` |
@@ -117,7 +117,7 @@ change shifts the random draws, so the scenario is the lasting record.
 | After a power cut that took a few seconds to reach all machines, the last to go were alone in their chains, or headed all of them, while they loaded their keys (C3) | Runs on 135 machines | `internal/plan/testdata/recovery` |
 | After a restart of all, a node that had reported but not yet started its replicas passed for a survivor. The others were removed one by one, and the last headed all of its chains (M2) | Cold starts of five nodes | `internal/plan/testdata/recovery` |
 | A slow machine got a healthy peer quarantined for the link between them, again and again, and each was refilled as soon as it was released (M6) | Runs on five machines | `internal/plan/testdata/slow`, `absence` |
-| A node that had just started wrote its replayed changes back before it loaded their chains, with a miss for each key, and the loader waited for that. If the log was due to free a segment, every write waited too | Restarts under load, with chains of the real size | `TestAChainIsLoadedBeforeItIsWrittenBack`, `TestTheLogGrowsWhileTheStoreLoads`; [the journal](../journal/cold-start.md) |
+| A node that had just started wrote its replayed changes back before it loaded their chains, with a miss for each key, and the loader waited for that. If the log was due to free a segment, every write waited too | Restarts under load, with chains of the real size | `TestAChainIsLoadedBeforeItIsWrittenBack`, `TestTheLogGrowsWhileTheStoreLoads`; [the journal](cold-start.md) |
 | A node that loaded its keys under traffic took 1.5 GB more than its cache, since malloc kept Pebble's freed blocks in an arena for each thread | The same | `bench/measure restart-all` shows the peak |
 | `picket status --wait` could say that all was well just after a manager had been stopped, from what the leader had heard a quarter of a second before. A script could then stop a second one too soon | `TestUpgradeAndRollBack` | The same |
 | The status page's Writes tile counted writes that were told to retry, so it rose in an outage | Looking at it | `TestStatsTellWritesThatSucceed` |
