@@ -10,4 +10,4 @@ Script: `redis_goredis_repeat_reorders`. **Fixed.**
   One line of `TestGoRedisIsNotToldToRepeatWritesThatWereApplied` asked for the old answer, and now has its read last.
 - **Cost.** go-redis does not retry such a pipeline by itself.
 - **Since then.** That fix and its cost are gone: a refusal now has [a word that no library sends again](../refusals.md).
-- **Test.** `TestNoLibrarySendsARefusedCommandAgain` in `test`, and `TestARefusalHasNoEffectAndIsForgotten` in `internal/server`.
+- **Test.** `TestNoLibrarySendsARefusedCommandAgain` in `test`, and `TestGoRedisIsNotToldToRepeatAWriteThatWaitsForTheMap` in `internal/server`.
