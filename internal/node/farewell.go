@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/durable"
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -37,16 +38,19 @@ func (n *node) recallEnded() []view.Incarnation {
 	return last.Ended
 }
 
-// bidFarewell takes one of this process's last reports. It must serve nothing afterwards.
-func (n *node) bidFarewell(report view.NodeReport) {
+func (n *node) incarnations() (all []view.Incarnation) {
+	for r := range n.replicas() {
+		r.step(func(logic *chain.Replica) { all = append(all, logic.Report(now()).Incarnation) })
+	}
+	return all
+}
+
+// bidFarewell takes this process's incarnations. It must serve nothing afterwards.
+func (n *node) bidFarewell(ended []view.Incarnation) {
 	if n.Info.Machine == "" || n.store.Format() < format.Nine {
 		return
 	}
-	last := farewell{Machine: n.Info.Machine}
-	for _, r := range report.Replicas {
-		last.Ended = append(last.Ended, r.Incarnation)
-	}
-	encoded, _ := json.Marshal(last) // It is a name and numbers.
+	encoded, _ := json.Marshal(farewell{Machine: n.Info.Machine, Ended: ended}) // It is a name and numbers.
 	if err := durable.ReplaceFile(filepath.Join(n.Dir, farewellFile), durable.Seal(encoded)); err != nil {
 		n.Logger.Warn("cannot store that this process has stopped", "error", err)
 	}

@@ -201,7 +201,7 @@ func Run(ctx context.Context, options Options) error {
 	finish, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
 	n.server.Shutdown(finish)
-	last := n.report()
+	last := n.incarnations()
 	stop()
 	listeners[view.PeerPort].Close()
 	n.workers.Wait()
