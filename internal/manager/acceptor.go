@@ -37,10 +37,8 @@ type acceptor struct {
 	formats format.Range
 	// process is the one that took the note, if it is a manager, and reached the one that took it or could not tell who we are.
 	process, reached uint64
-	// See noteReplicator.ungreeting.
-	ungreeting bool
-	astray     bool               // see control.NoteReply
-	uprooted   *control.Uprooting // likewise, as of its last answer
+	astray           bool               // see control.NoteReply
+	uprooted         *control.Uprooting // likewise, as of its last answer
 }
 
 type holdFunc func(context.Context, control.NoteRequest) (control.NoteReply, error)
@@ -144,10 +142,7 @@ func (n *noteReplicator) record(from notes.Acceptor, a *acceptor, asked time.Tim
 		newFailure = err != nil && (a.err == nil || control.CodeOf(a.err) != control.CodeOf(err))
 		a.asked, a.err, a.nodes, a.formats = asked, err, reply.Nodes, reply.Formats
 		a.astray, a.reached = reply.Astray, cmp.Or(reply.Process, control.ProcessOf(err))
-		// A call that merely failed says nothing of the release.
-		if a.process = reply.Process; err == nil || control.CodeOf(err) != control.Unavailable {
-			a.ungreeting = err == nil && reply.Process == 0
-		}
+		a.process = reply.Process
 		if err == nil {
 			a.uprooted = reply.Uprooted
 		}

@@ -74,16 +74,3 @@ func (n *noteReplicator) heeds(sender control.Sender) bool {
 	}
 	return sender.Process == 0 || sender.Process == n.hub.Process() || n.roster.hasAny([]string{sender.Addr})
 }
-
-// ungreeting reports whether that manager, or with "" any, is of a release that has no greeting on its Raft port.
-// Only its answers to our notes say so, which a manager of another group refuses.
-func (n *noteReplicator) ungreeting(manager string) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for name, a := range n.managers {
-		if a.ungreeting && (manager == "" || manager == name) {
-			return true
-		}
-	}
-	return false
-}

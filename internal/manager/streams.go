@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -72,13 +71,13 @@ func (s *streams) listen() {
 			(*oldest).Close()
 		}
 		go func() {
-			admitted, ok := s.takeGreeting(conn)
+			ok := s.takeGreeting(conn)
 			if !place.CompareAndSwap(&conn, nil) || !ok {
 				conn.Close()
 				return
 			}
 			select {
-			case s.admitted <- admitted:
+			case s.admitted <- conn:
 			case <-s.closed:
 				conn.Close()
 			}
@@ -90,8 +89,8 @@ func (s *streams) Dial(name raft.ServerAddress, _ time.Duration) (net.Conn, erro
 	ctx, cancel := context.WithTimeout(s.ctx, noteTimeout)
 	defer cancel()
 	conn, err := s.own(s.network.Dial(ctx, view.RaftPort.At(s.roster.addr(string(name)))))
-	if err != nil || s.identity.ungreeting(string(name)) {
-		return conn, err
+	if err != nil {
+		return nil, err
 	}
 	if err := greet(conn, s.identity.introduce(string(name))); err != nil {
 		conn.Close()
@@ -118,34 +117,26 @@ func greet(conn net.Conn, self control.Caller) error {
 }
 
 // takeGreeting is the other side of greet. It is for the caller to log a refusal.
-func (s *streams) takeGreeting(conn net.Conn) (_ net.Conn, ok bool) {
+func (s *streams) takeGreeting(conn net.Conn) (ok bool) {
 	first := make([]byte, 1)
 	conn.SetReadDeadline(time.Now().Add(raftTimeout))
 	if _, err := io.ReadFull(conn, first); err != nil {
-		return nil, false
+		return false
 	}
 	conn.SetReadDeadline(time.Time{})
 	if first[0] != greetingMark {
-		return rewoundConn{conn, io.MultiReader(bytes.NewReader(first), conn)}, s.identity.ungreeting("")
+		return false
 	}
 	var caller control.Caller
 	if peer.ReadJSON(conn, &caller) != nil {
-		return nil, false
+		return false
 	}
 	if err := s.identity.admit(caller, false); err != nil {
 		peer.WriteJSON(conn, err.Error())
-		return nil, false
+		return false
 	}
-	return conn, peer.WriteJSON(conn, "") == nil
+	return peer.WriteJSON(conn, "") == nil
 }
-
-// rewoundConn gives its first byte again.
-type rewoundConn struct {
-	net.Conn
-	reader io.Reader
-}
-
-func (c rewoundConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
 // own closes the connection when the manager stops, which the library does not.
 func (s *streams) own(conn net.Conn, err error) (net.Conn, error) {
