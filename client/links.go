@@ -7,12 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/redis/rueidis"
 
 	"github.com/tallow-arcade/picket/internal/dial"
@@ -53,8 +51,6 @@ type links struct {
 	doubledAt atomic.Int64
 	// cluster is that of the first node that named one. No connection to a node of another is ever used.
 	cluster atomic.Pointer[string]
-	// stamp stands in for it if the client was dialled to an earlier release, which names none. It ends the cursors of chain 0.
-	stamp atomic.Pointer[string]
 
 	mu   sync.RWMutex
 	open map[linkID]*link // nil once closed
@@ -331,13 +327,8 @@ func (ls *links) greet(id linkID, conn rueidis.Client) error {
 		requests = append(requests, conn.B().Arbitrary("PICKET", "NOWAIT").Build())
 	}
 	theirs, err := conn.DoMulti(ctx, requests...)[0].ToString()
-	if err != nil && strings.HasPrefix(err.Error(), "unknown subcommand") {
-		return nil // An earlier release, which must stay usable while it is being replaced.
-	} else if err != nil {
+	if err != nil {
 		return err
-	}
-	if stamp := ls.stamp.Load(); stamp != nil && *stamp != fmt.Sprintf("%08x", uint32(xxhash.Sum64String(theirs+"\x00\x00"))) {
-		return fmt.Errorf("%w: %s", errOtherCluster, theirs)
 	}
 	if ls.cluster.CompareAndSwap(nil, &theirs); theirs != *ls.cluster.Load() {
 		return fmt.Errorf("%w: %s, not %s", errOtherCluster, theirs, *ls.cluster.Load())

@@ -17,8 +17,6 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // In a script, hangUp drops the connection instead of answering, and silence leaves it open with no more answers.
@@ -104,18 +102,13 @@ func (n *scriptedNode) answer(words []string) (answer string) {
 		time.Sleep(n.helloTakes)
 		return "%1\r\n+proto\r\n:3"
 	case "PICKET":
-		if slices.Contains(words, "COUNT") {
-			feed, _ := command.ParseFeed([][]byte{[]byte("0"), []byte("NEWEST")}, view.Settings{Cluster: "ours", Chains: 1})
-			page, _ := feed.Page(emptyHistory{}, nil)
-			return strings.TrimSuffix(string(page), "\r\n")
-		}
 		if words[1] == "CHAINS" || words[1] == "FEED" {
 			return n.feed(words)
 		}
 		if cluster := n.cluster.Load(); cluster != nil {
 			return "+" + *cluster
 		}
-		return "-ERR unknown subcommand 'CLUSTER'. Try PICKET HELP."
+		return "+ours"
 	case "CLUSTER":
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -472,22 +465,6 @@ func TestAWriteThatRunsForLongIsWaitedForAtItsNextTry(t *testing.T) {
 	c.links.timeout = node.answerTakes / 2
 	if err := commitWithin(t, c, 15*time.Second); err != nil {
 		t.Error(err)
-	}
-}
-
-type emptyHistory struct{ kv.History }
-
-func (emptyHistory) Newest() view.Position { return view.Position{} }
-func (emptyHistory) GiveUp(view.Seq)       {}
-func (emptyHistory) Oldest() view.Position { return view.Position{} }
-
-func TestAClientOfAnEarlierReleaseKnowsItsClusterOnceThatIsUpgraded(t *testing.T) {
-	c := new(scriptedNode).dial(t)
-	for _, cluster := range []string{"theirs", "ours"} {
-		node := new(scriptedNode).of(cluster).start(t)
-		if _, err := c.layout(t.Context(), node.Addr().String()); (err == nil) != (cluster == "ours") {
-			t.Errorf("a node of %s gave %v", cluster, err)
-		}
 	}
 }
 

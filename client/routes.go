@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/redis/rueidis"
@@ -71,7 +70,6 @@ func (c *Client) firstLayout(ctx context.Context, addrs []string) ([]near.Range,
 	for _, addr := range addrs {
 		ranges, err := c.layout(ctx, addr)
 		if err == nil {
-			c.learnStamp(ctx, addr)
 			return ranges, nil
 		}
 		if denial := judge(err).err; errors.Is(denial, ErrDenied) {
@@ -80,18 +78,6 @@ func (c *Client) firstLayout(ctx context.Context, addrs []string) ([]near.Range,
 		failures = append(failures, fmt.Errorf("%s: %w", addr, err))
 	}
 	return nil, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
-}
-
-// learnStamp is for a node that names no cluster. If it fails too, the first cluster that any node names will have to do.
-func (c *Client) learnStamp(ctx context.Context, addr string) {
-	if c.links.cluster.Load() != nil {
-		return
-	}
-	reply, err := c.links.send(ctx, linkID{addr, read}, append(feedRequest(0, Newest), "COUNT", "0"), unwatched{})
-	if page, err := parsePage(0, reply, err); err == nil {
-		cursor := string(page.Cursor)
-		c.links.stamp.Store(new(cursor[strings.LastIndexByte(cursor, '-')+1:]))
-	}
 }
 
 // checkSeeds asks the given nodes that the first layout does not list. The one that gave it may have merely inherited its address.
