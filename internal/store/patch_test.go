@@ -36,11 +36,13 @@ func withASmallTableAcrossALargeOne(t *testing.T) (log []kv.Entry, sound *vfs.Me
 
 // stopToPatch runs a store that has no room to cut out its bad table, and returns the disk as that leaves it.
 func stopToPatch(t *testing.T, files *vfs.MemFS) *vfs.MemFS {
-	stopping := open(t, testOptions(newToldFS(files, 1<<20)))
-	err := stopping.try(func() {
-		stopping.engine.CheckTables(t.Context(), func(int) {})
-		stopping.engine.CutOutDamage()
-	})
+	stopping, err := tryOpen(t, testOptions(newToldFS(files, 1<<20)))
+	if err == nil { // Loading the keys may meet the bad block first.
+		err = stopping.try(func() {
+			stopping.engine.CheckTables(t.Context(), func(int) {})
+			stopping.engine.CutOutDamage()
+		})
+	}
 	if !strings.Contains(fmt.Sprint(err), "start this node again") {
 		t.Fatalf("the cut ended with %v", err)
 	}
@@ -78,6 +80,19 @@ func TestABadTableIsPatchedIfThereIsNoRoomToCutItOut(t *testing.T) {
 	}
 }
 
+// noTablesUntil holds up the making of tables until the channel is closed.
+type noTablesUntil struct {
+	vfs.FS
+	allowed chan struct{}
+}
+
+func (fs noTablesUntil) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") {
+		<-fs.allowed
+	}
+	return fs.FS.Create(name, category)
+}
+
 // A disk that has spoilt one block is likely to spoil another. That must still cost only the block's own keys.
 func TestAPatchedTableKeepsItsListOfKeys(t *testing.T) {
 	t.Parallel()
@@ -85,7 +100,11 @@ func TestAPatchedTableKeepsItsListOfKeys(t *testing.T) {
 	for n, i := range []int{707, 2107} {
 		flipIn(files, filesWith(t, files, "node/data/state", "recent")[0], noise(patchedKeys+i, 32))
 		files = stopToPatch(t, files)
-		s := open(t, testOptions(newToldFS(files, 1<<20)))
+		compact := make(chan struct{})
+		s := open(t, testOptions(newToldFS(noTablesUntil{files, compact}, 1<<20)))
+		// The second bad block must be in the patched table, which a compaction would merge into the large one.
+		files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		close(compact)
 		if lost := s.expectTruth(1, log); lost <= n || lost > 12*(n+1) {
 			t.Errorf("%d bad blocks have cost %d keys", n+1, lost)
 		}
