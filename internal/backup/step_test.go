@@ -52,7 +52,7 @@ func (h memoryHead) Write(w chain.Write) {
 	w.Done(nil)
 }
 
-func TestAnOldCommandsFillOfATagIsCounted(t *testing.T) {
+func TestAFillOfATagIsCounted(t *testing.T) {
 	set, source := new(command.Request), kv.NewMemory()
 	if err := set.Parse(bytes.Fields([]byte("SET {ann}:coins 1"))); err != nil {
 		t.Fatal(err)
@@ -64,7 +64,7 @@ func TestAnOldCommandsFillOfATagIsCounted(t *testing.T) {
 
 	head := memoryHead{state: kv.NewMemory()}
 	head.state.Apply(kv.RestoreStep(kv.Restoration{Backup: "b"}, nil))
-	_, err := runStep(t.Context(), head, request{Action: actFill, Backup: "b", Tag: []byte("ann"), RequestID: "id", Last: true}, rows)
+	_, err := runStep(t.Context(), head, request{Action: actFillTag, Backup: "b", Tag: []byte("ann"), RequestID: "id", Last: true}, rows)
 	if size := command.Size(head.state); err != nil || size != 1 {
 		t.Errorf("the chain counts %d keys: %v", size, err)
 	}
