@@ -25,12 +25,16 @@ func movedFrom(settings view.Settings, n Node, h *heard) string {
 	return cmp.Or(n.MovedFrom, n.Machine)
 }
 
-// mayRunTwice reports whether every member that is not lost has changed machine, and those
+// mayRunTwice reports whether every member that a restart waits for has changed machine, and those
 // that did not stop in order could hold a lease without those that did (L2, L5).
 func (c *draft) mayRunTwice() bool {
 	lost := c.those(func(m *member) bool { return m.node.Lost })
 	moved, ended, sizes := c.moves()&^lost, c.ended(), c.binding()
-	return moved&^ended != 0 && moved|lost == c.everyone() && ended.size() < max(sizes.Quorum(), sizes.MinReplicas)
+	spared := lost
+	if c.mostHaveRestarted() { // C8 does without the others, which may all be running with the first processes.
+		spared |= c.running()
+	}
+	return moved&^ended != 0 && moved|spared == c.everyone() && ended.size() < max(sizes.Quorum(), sizes.MinReplicas)
 }
 
 // moves returns the members whose incarnations ran on machines that their nodes have left.
@@ -46,7 +50,7 @@ func (c *draft) ended() group {
 }
 
 func (c *draft) diagnoseMove() Diagnosis {
-	return Diagnosis{Health: Down, Problem: "all its members have come back on other machines, and may still be running on the old ones",
+	return Diagnosis{Health: Down, Problem: "its members have come back on other machines, and may still be running on the old ones",
 		WaitingFor: c.names(c.moves() &^ c.ended()), Remedy: "stop those nodes on their old machines, or power these off, and then run `picket node moved`"}
 }
 

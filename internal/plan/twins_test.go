@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -86,5 +87,38 @@ func TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent(t *testing.T) 
 			}
 			expect("in the end", Whole)
 		})
+	}
+}
+
+// The nodes that stay away have not shown that the first processes have stopped.
+func TestI9HoldsForARestartFromMostDisks(t *testing.T) {
+	back := []string{"a", "b", "c"}
+	for moves, waits := range map[int]bool{0: false, 2: false, 3: true} {
+		settings := view.DefaultSettings()
+		settings.Chains, settings.Format, settings.RestartFromMost = 1, format.Nine, true
+		c := newCluster(t)
+		c.create(settings, 5, 5, 3)
+		c.run(3 * time.Second)
+		restarted := func() bool {
+			c.run(10 * time.Second)
+			return len(c.state.Chains[0].Gaps) > 0
+		}
+		c.do("kill", []string{"a", "b", "c", "d", "e"})
+		c.run(2 * time.Second)
+		for _, name := range back[:moves] {
+			c.byName[name].info.Machine += "'"
+		}
+		if c.do("restart", back); restarted() == waits {
+			t.Fatalf("three disks are back, %d of them on other machines: restarted is %t", moves, waits)
+		}
+		if !waits {
+			continue
+		}
+		if d := Diagnose(c.state, c.seen, c.now)[0]; !strings.Contains(d.Remedy, "picket node moved") {
+			t.Errorf("the remedy is %q", d.Remedy)
+		}
+		if c.command(ConfirmMoves(c.state, nil)); !restarted() {
+			t.Error("the operator's word has not restarted the chain")
+		}
 	}
 }
