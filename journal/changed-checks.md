@@ -50,3 +50,36 @@ Some fifty tests went with the rewrites of refusals, of the feed's age and of th
 The file is sound: it names random incarnations, is written after the last reply, and is as true in a copy.
 But the planner took one ended member for proof that the others' first processes had lost their leases, and L5 lets them do without two.
 So a chain could restart beside four running twins where it had waited. A test of the planner showed the restart, and it is mended (`bugs/known_twins_fork.md`).
+
+## The recorded check
+
+Its author changed it after [its first run failed](independent-check.md#8-january-2027-format-9-with-scripts-sorted-sets-and-ids-by-hash-tag). Another reviewer read it against the earlier tester's recorder,
+and read the reports of all four runs. No copy of it as of run 1 was kept, so that step itself could not be compared. The reviewer did not run it.
+
+| Change | Verdict |
+|---|---|
+| A refused feed is excused if the tail is silent and a member has uncommitted entries | **The probe was wrong, and the excuse is justified.** At `f1a3a4a`, promise 4 covered only clean keys, its limits named those being written when the tail fell silent, and F1 called a page a read of every key. [A bug's file](bugs/redis_scan_silent_tail.md) said it in so many words, but feed.md did not. Run 1's six complaints were all of the one chain whose tail was paused. Clean keys of that chain, and the feed of every other, must still be served |
+| How wide that excuse is | A little wider than R1: one member's entry excuses every node, even before the mark has passed it. It is not counted, so no report shows whether runs 2 to 4 used it. A page that is served is checked as before |
+| Retries after a doubt have their own queue | Stricter. Repeats of TXNs rose from 3,534 to 6,237 and 7,387 with the same seed, and a run that sees no true repeat now has no verdict. Retries after a mere refusal fell by up to a quarter |
+| `WRONG:` for `WRONG` | As strict. All three places that report such a fault write the colon |
+| Against the earlier recorder | Stricter: a probe's complaint now fails the run, as do `TRYAGAIN`, `CLUSTERDOWN` and RESP3 on a RESP2 connection. A repeated refusal must match word for word. There are 15 forgeries for 8. The older commands are drawn less often, to make room for the new |
+| Seeds, limits and faults | Runs 2 and 4 kept run 1's seeds and list of faults. Run 3's other seed came on top of those |
+
+## Late changes to the protocol
+
+The same reviewer read these for a lost write, a stale read, a fork, a chain that stays down, and a rollback to `f1a3a4a`. They are reasoned, but for the first.
+
+| Change | Verdict |
+|---|---|
+| C8 together with I9 | **A fork, and mended** ([more](bugs/known_twins_fork.md)). Each rule was sound alone |
+| C8 counts former members | Sound. A view after the last that counts has only constant members, and one that kept fewer than three has had its bar (V7). A removed member keeps the promises that it gave. A manager of format 8 drops `Since`, which only makes C8 wait |
+| C8 counts a moved member | Sound. It counts only if the move came straight after the view that has opened, so it was proven there |
+| C8 goes by floors | Sound. A dropped copy offers no log, and so does not count |
+| D4's stays | Sound. A follower that was not in the view before gets no stay, nor does an emptied disk. A member on an old disk is trusted no further than before the restart: not below what any log knows to have committed |
+| Clients wait out a restore's last step | Nothing waits for good. The step needs no further write to commit, and both reads and writes keep their deadlines |
+| I9's count of ended members | Sound: it takes as many as a lease cannot lack |
+| A newcomer's time of day | No early deletion found. A node that waits for an objector refuses only what needs the time |
+| `MOVED` on the replica port | Such reads are forwarded, so they are current. A slot whose write was moved stays moved |
+| The feed's ages at an upgrade | Sound, but for one case. If a block of format 8 is dated in the future, each restart counts the time since the upgrade twice for those blocks. They then leave early, and a reader is told that it has fallen off |
+| `IDREUSED refused` | Sound. A pending transfer and a lost outcome are not taken for refusals |
+| One seed for each request, and the memory of scripts' replies | Sound. Every parse draws a seed, and an `EXEC`'s commands share one stream. A claim is at most a quarter or so of its part |
