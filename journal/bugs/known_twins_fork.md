@@ -12,7 +12,8 @@ Scripts: `known_twins_fork`. **Partly fixed.** The rest is an assumption in docs
   Now the node stores its incarnations in `farewell.json` as it ends, and reports them from a new machine. A copy's word is as good: those have ended, and if the original has served since, the view names others.
   At first one ended member was enough, as if it had stayed put. A review saw that the other four can then keep their leases through the arbiters (L5), so the chain restarted beside them where it had waited.
   Now all must have ended, or more than a lease may lack: three of five.
-  With `restart-from=most`, three copies were enough to pass the rule by: the two that had yet to start had not moved, and C8 did without them. Now those do not count as having stayed put.
+  With `restart-from=most`, three copies were enough to pass the rule by: the two that had yet to start had not moved, and C8 did without them. On real processes the copies took a write after 5.4 s, while the first five served the old value and took a write of their own.
+  Now the nodes that C8 does without do not count as having stayed put, and the same run waited for `picket node moved`.
   Keeping the stop with the managers' state would not have done, since they may stop first.
   We did not count a new *address* as a move: pods and leases of addresses change at an ordinary power cut, which would then need an operator.
   The mark is kept with the managers' state, so a new leader waits too. The simulator has no twins, so the rule has no mutant there.
