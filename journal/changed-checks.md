@@ -83,3 +83,16 @@ The same reviewer read these for a lost write, a stale read, a fork, a chain tha
 | The feed's ages at an upgrade | Sound, but for one case. If a block of format 8 is dated in the future, each restart counts the time since the upgrade twice for those blocks. They then leave early, and a reader is told that it has fallen off |
 | `IDREUSED refused` | Sound. A pending transfer and a lost outcome are not taken for refusals |
 | One seed for each request, and the memory of scripts' replies | Sound. Every parse draws a seed, and an `EXEC`'s commands share one stream. A claim is at most a quarter or so of its part |
+
+## Changes after the first whole run of CI
+
+Read by the same reviewer, and not run.
+
+| Change | Verdict |
+|---|---|
+| Two bad blocks in a patched table | As strict. The blocks and the bounds on lost keys are the same, and the second block is now sure to be in the patched table, which is the case that the test is for. Its second round starts from a crash, where it had a clean stop |
+| The store may ask for its restart while it opens | As strict: the same words are required, wherever the bad block is met |
+| `fill-tag` for `fill` in the test of a tag's count | The same check. `f1a3a4a` sends `fill-tag`; only format 5 sent the other |
+| `FUNCTION` for `EVAL` as an absent command | As strict |
+| The client of a release that names no cluster; Raft with no greeting | Went with their code. `f1a3a4a` answers `PICKET CLUSTER`, and greets any manager that names its process, as this release does. Three tests still keep a client to its cluster |
+| The farewell's incarnations | The same ones, taken at the same point of the stop |
