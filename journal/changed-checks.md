@@ -80,7 +80,7 @@ The same reviewer read these for a lost write, a stale read, a fork, a chain tha
 | I9's count of ended members | Sound: it takes as many as a lease cannot lack |
 | A newcomer's time of day | No early deletion found. A node that waits for an objector refuses only what needs the time |
 | `MOVED` on the replica port | Such reads are forwarded, so they are current. A slot whose write was moved stays moved |
-| The feed's ages at an upgrade | Sound, but for one case. If a block of format 8 is dated in the future, each restart counts the time since the upgrade twice for those blocks. They then leave early, and a reader is told that it has fallen off |
+| The feed's ages at an upgrade | Sound, but for one case. If a block of format 8 is dated in the future, each restart counts the time since the upgrade twice for those blocks. They then left early, and a reader was told that it had fallen off. Mended since, with `TestF5ARestartCountsTheTimeSinceAnUpgradeOnce` |
 | `IDREUSED refused` | Sound. A pending transfer and a lost outcome are not taken for refusals |
 | One seed for each request, and the memory of scripts' replies | Sound. Every parse draws a seed, and an `EXEC`'s commands share one stream. A claim is at most a quarter or so of its part |
 

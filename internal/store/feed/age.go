@@ -69,11 +69,11 @@ func (s *Store) loadAges() {
 	from := 0
 	for i, b := range s.found {
 		if b.stored != unstamped {
-			stampByDates(s.found[from:i], b.stored)
+			s.stampByDates(s.found[from:i], b.stored)
 			from = i + 1
 		}
 	}
-	stampByDates(s.found[from:], s.ranBefore)
+	s.stampByDates(s.found[from:], s.ranBefore)
 	for _, b := range s.found {
 		s.files.noteStored(b)
 	}
@@ -84,12 +84,13 @@ func (s *Store) loadAges() {
 //
 // Any date may be wrong. So a block is no older than one of its chain before it, and ages count back from the newest date or from this node's
 // clock, whichever is earlier. An entry then goes early only if that release would have dropped it too.
-func stampByDates(blocks []*block, stopped time.Duration) {
+func (s *Store) stampByDates(blocks []*block, stopped time.Duration) {
 	var newest kv.Timestamp
 	for _, b := range blocks {
 		newest = max(newest, b.dated)
 	}
-	newest = min(newest, kv.Timestamp(time.Now().UnixMilli()))
+	stoppedAt := time.Now().Add(stopped - s.ranBefore) // The running time since then is counted by the stamps.
+	newest = min(newest, kv.Timestamp(stoppedAt.UnixMilli()))
 	dates := map[view.ChainID]kv.Timestamp{}
 	for _, b := range blocks {
 		dates[b.chain] = max(dates[b.chain], b.dated)

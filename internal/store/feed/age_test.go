@@ -397,3 +397,28 @@ func TestF5AnUpgradeRevivesNoEntryOfALongBlock(t *testing.T) {
 		}
 	})
 }
+
+func TestF5ARestartCountsTheTimeSinceAnUpgradeOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, new(history))
+		write := func(date time.Time) {
+			n.write("value")
+			n.entries[len(n.entries)-1].Time = kv.Timestamp(date.UnixMilli())
+			n.catchUp()
+			n.writeBack()
+			n.crash(0)
+		}
+		write(time.Now())
+		n.start()
+		write(time.Now().Add(48 * time.Hour))
+		n.dropStamps()
+		n.start()
+		write(time.Now())
+		n.start()
+		time.Sleep(retention * 6 / 10)
+		n.crash(0)
+		if n.start(); n.expired() != 0 {
+			t.Errorf("%d entries have expired within the retention", n.expired())
+		}
+	})
+}
