@@ -67,6 +67,22 @@ That counts each test at its time on two busy cores, a minute for each of 30 tha
 | Keeping the simulator's verdict by the hash of its binary | A fresh clone gains nothing |
 | Caching old commits' binaries ourselves | With `-trimpath`, Go's own cache does it |
 
+## Whole runs
+
+Both were in a fresh clone, on 32 cores, with the dependencies already compiled. The first had one test compiled and repeated beside its drills, at the lowest priority.
+
+| Commit | Time | Result |
+|---|--:|---|
+| `b2ab0a5` | 26 min 42 s | 367 of 374 jobs. Four failed for one data race at a node's stop, two asserted behaviour that had been replaced, and one raced with a compaction |
+| `b75b1ad` | 25 min 37 s | All 374 |
+
+So the aim of 25 minutes is missed by 37 s, and three passes in a row have yet to be seen. All 27 drills passed both times, `greedy` included.
+In the second run the lanes ended at 22:47. The three drills that run alone take 2:37 more, and keep at most 8 of the 32 cores busy.
+A run between those two was stopped after 35 s, to take in a fix of the feed.
+
+The race came from a late fix whose own tests passed under the race detector: it needs a report under way just as the node stops. The test of two bad blocks failed 8 times in at most 40,
+when a compaction merged the patched table between its rounds. It now holds compactions back until it has copied the disk.
+
 ## The mutants
 
 Each took 7 s to build, 174 times. Now a mutant that changes only the bodies of functions becomes a renamed copy of each, in one overlay for all, and the original hands over to it

@@ -824,3 +824,8 @@ Run 1 found no wrong reply, but its verdict was "broken". The check was changed 
 **Not checked:** the loss of unsynced data, since the "power cut" only kills every process; wrong clocks; damaged, old or full disks; format 8, and an upgrade; stock client libraries; TLS and users;
 restores; `SCAN` tours of the masters; order between the tags of one slot; the limits of scripts; the newer conditional commands, and algebra on sorted sets; IDs that expire; throughput; and anything at full size.
 The bounds of 125 ms for expiry, 1.5 s for a reply and 2 s for clean reads were not judged. Nor were needless aborts of an EXEC, or `MOVED`s to plain clients, which were only counted.
+
+### Repeated on `b75b1ad`, after the last fixes
+
+The same recorder, seeds and faults gave 399,113 requests. All 17 verdicts held, writes resumed within 1.3 s, and all 15 forgeries were caught.
+The 15 scripts of wrong answers and the 134 of mended bugs all held on that commit too.

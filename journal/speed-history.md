@@ -222,3 +222,18 @@ The probes' figures are those of their median period, of 20 s for the echo and 5
 The echo alone misses the read limit, and the disks were quick. But the network is not the whole miss: in the first five minutes of `real-saves`, one node's own sample had a tenth of its reads over 5 ms. We have not found why.
 
 The dropped writes were those of three generators that began the peak while the other three were still loading as fast as they could. **Their writes waited up to 7.6 s behind that load.** `231f74a` has since changed how such clients take turns, and has not had this run.
+
+## What ending the wrong answers cost
+
+Nothing that three runs can show. `FOR=15s WARMUP=5s bench/measure small-saves` ran at the peak with 100,000 players, in turn, on one 32-core machine that ran nothing else. Every ledger was correct.
+
+| | Operations per CPU second | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| `f1a3a4a` | 76,500, 66,600, 64,700 | 2.6, 5.1, 6.1 | 12, 18, 21 |
+| `b75b1ad` | 74,700, 86,300, 73,400 | 2.9, 2.1, 2.8 | 13, 14, 12 |
+
+The ranges overlap, and no change aimed at speed, so this is no gain.
+
+`PLAYERS=300000 bench/measure kill` on `b75b1ad` carried 624,900 a second through a killed node, with a correct ledger. The slowest write took 1.07 s.
+The run as a whole was outside the limits: the p99s were 19 ms and 568 ms, and writes missed theirs in 11 of 60 seconds. It was within them again 6.9 s after the node's restart, but for six later seconds.
+An earlier run, on 26 cores beside other tests, missed the write limit in 46 of 60 seconds, and its ledger's verdict was not kept.
