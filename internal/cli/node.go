@@ -39,6 +39,7 @@ type NodeCommand struct {
 	// Zone also lets clients read in their own zone, which gave 1.6 to 1.8 times the rate of reading from all nodes
 	// (journal/scaling.md). It is off since a node cannot find out where it is. Set it on all nodes if there are several zones.
 	Zone     string   `help:"The zone that this node runs in. A chain's replicas are spread over them."`
+	Region   string   `help:"The region that this node runs in, if the cluster spans several. Each chain then has replicas in all of them."`
 	Cache    ByteSize `placeholder:"SIZE" help:"Memory for caching data. The node uses at most about 1 GB more (default: nearly half of the machine's or container's memory)."`
 	CopyRate ByteSize `default:"200MiB" help:"The most that this node sends in a second to new replicas, and to backups, and that it receives. Less while its disk is slow."`
 
@@ -99,7 +100,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	ctx, leave := awaitSignals(signalled)
 
 	return node.Run(ctx, node.Options{
-		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone},
+		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone, Region: c.Region},
 		Listen: c.Listen.String(), Managers: c.Managers, Dir: c.Dir,
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate), ScrubEvery: c.ScrubEvery, WriteWindow: int(c.WriteWindow), Round: c.Round,
 		Feed:    feed.Limits{Retention: max(c.FeedRetention, 0), Bytes: int64(c.FeedSize)},

@@ -86,6 +86,7 @@ type NodeInfo struct {
 	Addr    string `json:"addr"` // advertised host and first port
 	Machine string `json:"machine,omitempty"`
 	Zone    string `json:"zone,omitempty"`
+	Region  string `json:"region,omitempty"`
 }
 
 // Port is one of the ports in a row that a process listens on.
