@@ -161,7 +161,7 @@ func keysByChain(chains int) []string {
 	keys := make([]string, chains)
 	for n, missing := 0, chains; missing > 0; n++ {
 		key := strconv.Itoa(n)
-		if chain := view.SlotOf([]byte(key)).Chain(chains); keys[chain] == "" {
+		if chain := view.EvenChain(view.SlotOf([]byte(key)), chains); keys[chain] == "" {
 			keys[chain] = key
 			missing--
 		}

@@ -157,7 +157,7 @@ func TestFeed(t *testing.T) {
 	})
 
 	t.Run("a large entry comes through any node", func(t *testing.T) {
-		chain := int(view.SlotOf([]byte("large")).Chain(chains))
+		chain := int(view.EvenChain(view.SlotOf([]byte("large")), chains))
 		before, err := store.Cursors(ctx, client.Newest)
 		must(t, err)
 		_, err = store.Commit(ctx, client.NewTxn().Set("{large}", strings.Repeat("x", 300<<10)))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/cli"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // copyFlags are shared by backup and archive.
@@ -113,8 +114,7 @@ func describeBackup(lead string, m *backup.Manifest) error {
 	}
 	fmt.Printf("%s PARTIAL backup %s: only %d of %d chains, %s\n", lead, m.ID(), len(m.Chains)-len(missing), len(m.Chains), content)
 	for _, id := range missing {
-		first, last := id.Slots(len(m.Chains))
-		fmt.Printf("  It lacks chain %d (slots %d-%d): %s\n", id, first, last, m.Chains[id].Missing)
+		fmt.Printf("  It lacks chain %d (slots %v): %s\n", id, view.EvenSlots(id, len(m.Chains)), m.Chains[id].Missing)
 	}
 	fmt.Println("A restore leaves those chains sealed, but for those that --empty names: their keys are then gone, and their request IDs other than UUIDv7s can be applied again.")
 	return exitPartial

@@ -59,7 +59,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	for _, key := range erase {
 		if tag := view.TagOf([]byte(key)); tag == nil {
 			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
-		} else if command.SlotOfTag(tag).Chain(len(s.Chains)) == id {
+		} else if view.EvenChain(command.SlotOfTag(tag), len(s.Chains)) == id {
 			l.Erased = append(l.Erased, key)
 		}
 	}
@@ -388,7 +388,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 			return errors.Join(errors.New("the backup lacks a transfer that was pending at its cut"), err)
 		}
 	}
-	if parcel.Away().Chain(len(l.Chains)) == l.chain {
+	if view.EvenChain(parcel.Away(), len(l.Chains)) == l.chain {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		name := transferName{other, s.Number}
@@ -438,7 +438,7 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 		return nil
 	}
 	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
-	away := parcel.Away().Chain(len(l.Chains))
+	away := view.EvenChain(parcel.Away(), len(l.Chains))
 	if away == l.chain {
 		l.inner = append(l.inner, number)
 		return nil // Both of its halves go back to one instant, so it goes on from there.

@@ -23,7 +23,7 @@ func (o otherHalf) chain(chains int) view.ChainID {
 	if o.delivered != nil {
 		return o.name.home
 	}
-	return o.slot.Chain(chains)
+	return view.EvenChain(o.slot, chains)
 }
 
 func (o otherHalf) isIn(slot view.Slot) bool {

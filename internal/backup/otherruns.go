@@ -86,7 +86,7 @@ func (u *Undone) add(ctx context.Context, s *source, tag []byte, run uuid.UUID) 
 		u.Unknown = true
 		return
 	}
-	id := command.SlotOfTag(tag).Chain(len(s.Chains))
+	id := view.EvenChain(command.SlotOfTag(tag), len(s.Chains))
 	between := slices.DeleteFunc(slices.Clone(s.Chains[id].Changes), func(file File) bool { return file.Position.Seq <= then.Chains[id].end().Seq })
 	if len(between) == 0 || !isRunOf(tag, run) {
 		return

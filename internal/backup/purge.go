@@ -119,7 +119,7 @@ const joinWait = 15 * time.Second
 
 // awaitCopies waits until the node has joined the chains that it is copying. A copy may be of a time before an erasure.
 func awaitCopies(ctx context.Context, disk *store.Store, replicaOf func(view.ChainID) Replica) error {
-	for id := range view.ChainID(view.SlotCount) { // There are no more chains than that.
+	for id := range view.ChainID(view.MaxChainIDs) {
 		replica := replicaOf(id)
 		learning := func() bool { return replica != nil && replica.Status().Role == chain.Learner }
 		if !learning() {

@@ -34,7 +34,7 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	}
 	defer s.close()
 	defer c.close()
-	id := command.SlotOfTag(tag).Chain(len(s.Chains))
+	id := view.EvenChain(command.SlotOfTag(tag), len(s.Chains))
 	excerpt, err := s.excerpt(ctx, options, id, tag)
 	if err != nil {
 		return nil, unchanged(err)
@@ -142,7 +142,7 @@ type tagHistory struct {
 }
 
 func newTagHistory(s *source, tag []byte, excerpt *command.Excerpt, run uuid.UUID) *tagHistory {
-	return &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf()}, chain: command.SlotOfTag(tag).Chain(len(s.Chains)), tag: tag,
+	return &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf()}, chain: view.EvenChain(command.SlotOfTag(tag), len(s.Chains)), tag: tag,
 		excerpt: excerpt, lastBefore: command.LastSerial(excerpt.State()), requestID: run.String()}
 }
 

@@ -41,7 +41,7 @@ func (l *loss) listHalf(t listedTransfer, c Crossing) {
 // endAndList is for a transfer in the restored outbox that is to be neither paid nor refunded.
 func (l *loss) endAndList(number command.Serial, parcel command.Parcel) {
 	l.outcomes[number] = nil
-	t := listedTransfer{Home: l.chain, Away: parcel.Away().Chain(len(l.Chains)), Number: number, Ended: true}
+	t := listedTransfer{Home: l.chain, Away: view.EvenChain(parcel.Away(), len(l.Chains)), Number: number, Ended: true}
 	l.listHalf(t, Crossing{ID: parcel.ID(), Undone: "outcome", Steps: parcel.Steps()})
 }
 

@@ -12,7 +12,7 @@ import (
 // lossOf returns that of a tag's chain, of two, which goes back to being empty.
 func lossOf(tag string) *loss {
 	const chains = 2
-	return &loss{Mended: Mended{Manifest: &Manifest{Chains: make([]ChainFiles, chains)}}, chain: view.SlotOf([]byte(tag)).Chain(chains),
+	return &loss{Mended: Mended{Manifest: &Manifest{Chains: make([]ChainFiles, chains)}}, chain: view.EvenChain(view.SlotOf([]byte(tag)), chains),
 		excerpt: command.NewExcerpt(nil), outcomes: map[command.Serial][]byte{}, listed: map[transferName]bool{}, spent: map[transferName]bool{}}
 }
 

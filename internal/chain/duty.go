@@ -74,7 +74,7 @@ func (r *Replica) clientsTurn() kv.Turn {
 	turn := r.turn()
 	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
 	turn.FullMember, turn.Exhausted = r.fullMember()
-	turn.Chains = r.settings.Chains
+	turn.Chains = r.settings.ChainsAtInit()
 	return turn
 }
 

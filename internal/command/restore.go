@@ -423,8 +423,8 @@ func (d Delivered) IsFrom(slot view.Slot) bool {
 // SpendID adds the effect that gives the home chain the transfer's receipt again, so that a repeat gets the outcome and moves nothing.
 // A delivery does not name the home slot, but its ID has a hash that shows which of that chain's slots it was.
 func (d Delivered) SpendID(effects *kv.Batch, chains int) {
-	first, last := d.Origin.Slots(chains)
-	for slot := first; slot <= last; slot++ {
+	home := view.EvenSlots(d.Origin, chains)
+	for slot := home.First; slot <= home.Last; slot++ {
 		if d.IsFrom(slot) {
 			effects.Add(kv.Op{Kind: kv.Put, Key: appendReceiptKey(nil, slot, []byte(d.ID)), Value: d.receipt})
 		}

@@ -62,7 +62,7 @@ func (x *execution) giveLabel(number Serial, away view.Slot) {
 	if x.turn.Chains == 0 {
 		return
 	}
-	chain := binary.BigEndian.AppendUint16(nil, uint16(away.Chain(x.turn.Chains)))
+	chain := binary.BigEndian.AppendUint16(nil, uint16(view.EvenChain(away, x.turn.Chains)))
 	next := label{uint64(x.turn.Position.View), labelIn(x.state, labelsKey, chain).count + 1}.pack()
 	x.draft.add(kv.Op{Kind: kv.Put, Key: labelsKey, Field: chain, Value: next})
 	x.draft.add(kv.Op{Kind: kv.Put, Key: labelsKey, Field: number.field(), Value: next})

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 
@@ -13,12 +14,14 @@ type update struct {
 	// Map has no chains, and no nodes unless they changed.
 	Map    view.Map                         `json:"map"`
 	Chains map[view.ChainID]view.Assignment `json:"chains"`
+	// IDs is the length of the map's Chains. The release before format 9 leaves it out, and has as many as the settings say.
+	IDs int `json:"ids,omitempty"`
 }
 
 // apply returns the map that follows old, which is nil at first.
 func (u *update) apply(old *view.Map) *view.Map {
 	next := u.Map
-	next.Chains = make([]view.Assignment, next.Settings.Chains)
+	next.Chains = make([]view.Assignment, cmp.Or(u.IDs, next.Settings.Chains))
 	if old != nil {
 		copy(next.Chains, old.Chains)
 		if next.Nodes == nil {
@@ -45,16 +48,17 @@ func (f *feed) advance(next *view.Map) (concerned map[string]bool) {
 	previous := f.latest
 	f.latest = next
 	// A node may hold a version that we skipped, so after a gap all is news.
-	gap := previous == nil || next.Version != previous.Version+1 || len(next.Chains) != len(previous.Chains)
+	gap := previous == nil || next.Version != previous.Version+1 || len(next.Chains) < len(previous.Chains)
 	if gap {
-		f.chainChanged = make([]uint64, len(next.Chains))
+		f.chainChanged = nil
 	}
+	f.chainChanged = append(f.chainChanged, make([]uint64, len(next.Chains)-len(f.chainChanged))...)
 	if gap || !maps.Equal(previous.Nodes, next.Nodes) {
 		f.nodesChanged = next.Version
 	}
 	concerned = make(map[string]bool)
 	for id, assignment := range next.Chains {
-		if !gap {
+		if !gap && id < len(previous.Chains) {
 			if sameAssignment(previous.Chains[id], assignment) {
 				continue
 			}
@@ -82,7 +86,7 @@ func addNodes(set map[string]bool, assignment view.Assignment) {
 
 // since returns the update for a node that has this version.
 func (f *feed) since(version uint64) *update {
-	u := &update{Map: *f.latest, Chains: make(map[view.ChainID]view.Assignment)}
+	u := &update{Map: *f.latest, Chains: make(map[view.ChainID]view.Assignment), IDs: len(f.latest.Chains)}
 	u.Map.Chains = nil
 	if f.nodesChanged <= version {
 		u.Map.Nodes = nil

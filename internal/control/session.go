@@ -273,7 +273,9 @@ func (s *Session) receive(from *link, message fromManager) error {
 			if s.latest == nil {
 				s.doubted = from.intro.Doubted
 			}
-			s.latest = u.apply(s.latest)
+			next := u.apply(s.latest)
+			next.Index(s.latest)
+			s.latest = next
 			s.mapped.Wake()
 		}
 		sent := u.Map.History()

@@ -33,7 +33,10 @@ type Status struct {
 	Settings view.Settings   `json:"settings,omitzero"`
 	Managers []ManagerStatus `json:"managers"`
 	Nodes    []NodeStatus    `json:"nodes"`
-	Chains   []ChainStatus   `json:"chains"`
+	// Chains are those that have slots, in the order of their slots. A chain's place is not its ID: see [Status.Chain].
+	Chains []ChainStatus `json:"chains"`
+	// Slotless are the chains that await their first slots, and the retired ones that still serve their feeds.
+	Slotless []ChainStatus `json:"slotless_chains,omitempty"`
 	// Traffic is the sum over the nodes.
 	Traffic Traffic `json:"traffic"`
 	// Alarm says that a node knows a view which the managers do not (M4), or holds entries that its chain lacks (C5).
@@ -128,6 +131,29 @@ type Copy struct {
 	Node   string `json:"node"`
 	Source string `json:"source"`
 	view.Progress
+}
+
+// Chain returns the chain with this ID, whether it has slots or not, or nil.
+func (s *Status) Chain(id view.ChainID) *ChainStatus {
+	if int(id) < len(s.Chains) && s.Chains[id].ID == id {
+		return &s.Chains[id]
+	}
+	for _, chains := range [][]ChainStatus{s.Chains, s.Slotless} {
+		for i := range chains {
+			if chains[i].ID == id {
+				return &chains[i]
+			}
+		}
+	}
+	return nil
+}
+
+// Layout returns the chains' slots.
+func (s *Status) Layout() (layout view.Layout) {
+	for _, c := range s.Chains {
+		layout = append(layout, view.Share{Chain: c.ID, Range: view.Range{First: c.Slots[0], Last: c.Slots[1]}})
+	}
+	return layout
 }
 
 // Crowded lists the chains that would lose more than one of their replicas with some machine.

@@ -40,13 +40,13 @@ func (m *manager) adminSite() http.Handler {
 		writeJSON(w, chains[id].History)
 	})
 	site.HandleFunc("GET /locate", func(w http.ResponseWriter, r *http.Request) {
-		chains := len(m.machine.state().Plan.Chains)
-		if chains == 0 {
+		layout := m.machine.state().Plan.Layout()
+		if len(layout) == 0 {
 			http.Error(w, "the cluster has no chains yet", http.StatusServiceUnavailable)
 			return
 		}
 		slot := view.SlotOf([]byte(r.FormValue("key")))
-		writeJSON(w, map[string]any{"slot": slot, "chain": slot.Chain(chains)})
+		writeJSON(w, map[string]any{"slot": slot, "chain": layout.ChainOf(slot)})
 	})
 
 	mux := monitor.Handler(m.ready, m.measure)

@@ -182,7 +182,9 @@ func chainStatuses(s *plan.State, v sight, diagnoses []plan.Diagnosis, leading b
 		if !d.Until.IsZero() {
 			chain.Awaited, chain.AwaitedUntil = d.WaitingFor, d.Until
 		}
-		chain.Slots[0], chain.Slots[1] = chain.ID.Slots(len(chains))
+		if slots, ok := s.SlotsOf(chain.ID); ok {
+			chain.Slots = [2]view.Slot{slots.First, slots.Last}
+		}
 		for _, learner := range c.Learners {
 			chain.Learners = append(chain.Learners, learner.Node)
 		}

@@ -36,7 +36,8 @@ func cluster(t *testing.T, size int, zone string) (*Router[*node], []*node) {
 	var ranges []Range
 	for id := range view.ChainID(400) {
 		var chain Range
-		chain.First, chain.Last = id.Slots(400)
+		slots := view.EvenSlots(id, 400)
+		chain.First, chain.Last = slots.First, slots.Last
 		inZone := map[string]int{}
 		for _, i := range random.Perm(size) {
 			if m := (Member{fmt.Sprint(i), fmt.Sprint("z", i%3)}); inZone[m.Zone] < 2 && len(chain.Members) < 5 {

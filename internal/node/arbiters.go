@@ -75,8 +75,8 @@ func (n *node) onPromises(by view.Arbiter, asked, lease chain.Time, promised []v
 
 // newestView is View for a chain that another process has named, perhaps before this one has joined.
 func (n *node) newestView(id view.ChainID) *view.View {
-	if c := n.cluster.Load(); c != nil && int(id) < len(c.views) {
-		return c.views[id].Load()
+	if c := n.cluster.Load(); c != nil {
+		return c.chains.view(id)
 	}
 	return nil
 }

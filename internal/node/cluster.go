@@ -21,10 +21,7 @@ import (
 type cluster struct {
 	mesh   *peer.Mesh
 	latest atomic.Pointer[view.Map]
-	views  []atomic.Pointer[view.View] // the newest from any source, by chain
-	// A replica, once made, stays until the process ends, even without data:
-	// it must remember its promises (L3).
-	replicas []atomic.Pointer[replica]
+	chains chainTable
 	// found lists the chains that were on the disk when it joined.
 	found []view.ChainID
 	// assigning is held while replicas are started, or told of a map.
@@ -45,6 +42,7 @@ func (n *node) onMap(m *view.Map) error {
 	}
 	c.assigning.Lock()
 	defer c.assigning.Unlock()
+	c.chains.grow(len(m.Chains))
 	c.latest.Store(m)
 	for id := range m.Chains {
 		n.assign(c, view.ChainID(id), m)
@@ -63,20 +61,20 @@ func (n *node) assign(c *cluster, id view.ChainID, m *view.Map) {
 	if learns || a.View.Names(n.Info.Name) {
 		n.startReplica(c, id, m.Settings)
 	}
-	if r := c.replicas[id].Load(); r != nil {
+	if r := c.replica(id); r != nil {
 		r.step(func(logic *chain.Replica) {
 			logic.Configure(m.Settings)
 			logic.Assign(now(), a)
 		})
-	} else if a.View.Number > c.views[id].Load().Number {
+	} else if a.View.Number > c.chains.view(id).Number {
 		c.noteView(new(a.View))
 	}
 }
 
 // startReplica does nothing if the chain has one, or while damage has taken part of its log (D4).
 func (n *node) startReplica(c *cluster, id view.ChainID, settings view.Settings) {
-	if c.replicas[id].Load() == nil && !n.store.Chain(id).Lacking() {
-		c.replicas[id].Store(n.newReplica(id, settings))
+	if c.replica(id) == nil && !n.store.Chain(id).Lacking() {
+		c.chains.rows()[id].replica.Store(n.newReplica(id, settings))
 		n.session.Changed()
 	}
 }
@@ -99,10 +97,9 @@ func (n *node) holdLinks(on bool) {
 }
 
 func (n *node) join(m *view.Map) *cluster {
-	c := &cluster{
-		views:    make([]atomic.Pointer[view.View], m.Settings.Chains),
-		replicas: make([]atomic.Pointer[replica], m.Settings.Chains),
-	}
+	c := new(cluster)
+	c.found = n.store.Chains()
+	c.chains.grow(len(m.Chains))
 	c.latest.Store(m)
 	deliver := c.deliver
 	if n.Deaf != nil {
@@ -121,20 +118,19 @@ func (n *node) join(m *view.Map) *cluster {
 		Led: n.session.HasLeader, Marks: n.session.Marks, Believe: n.session.Believe,
 	})
 	// Clients are served from the moment that c is stored, and would take a chain with no view for one that is not ours.
-	for id := range c.views {
-		c.views[id].Store(&view.View{Chain: view.ChainID(id)})
+	for id := range m.Chains {
 		c.noteView(new(m.Chains[id].View))
 	}
 	memo := n.recallJump() // before any replica hears a peer
 	n.background(func() { n.keepJump(memo) })
-	c.found = n.store.Chains()
 	for _, id := range c.found {
+		c.chains.grow(int(id) + 1) // The first map may come from a manager that is behind.
 		n.startReplica(c, id, m.Settings)
 	}
 	n.cluster.Store(c)
 	n.background(func() { n.store.Mend(n.ctx, holders{n, c}) })
 	if n.ScrubEvery > 0 {
-		n.background(func() { n.scrubInTurn(n.ctx, m.Settings.Chains) })
+		n.background(func() { n.scrubInTurn(n.ctx, len(m.Chains)) })
 	}
 	n.session.Changed()
 	n.Logger.Info("joined the cluster", "cluster", m.Settings.Cluster, "chains_on_disk", len(n.store.Chains()))
@@ -155,7 +151,7 @@ func doubted(m *view.Map, node string) bool {
 }
 
 func (c *cluster) noteView(v *view.View) {
-	for newest := &c.views[v.Chain]; ; {
+	for newest := &c.chains.rows()[v.Chain].view; ; {
 		if known := newest.Load(); v.Number <= known.Number || newest.CompareAndSwap(known, v) {
 			return
 		}
@@ -163,10 +159,12 @@ func (c *cluster) noteView(v *view.View) {
 }
 
 func (c *cluster) replica(id view.ChainID) *replica {
-	if c == nil || int(id) >= len(c.replicas) {
-		return nil
+	if c != nil {
+		if rows := c.chains.rows(); int(id) < len(rows) {
+			return rows[id].replica.Load()
+		}
 	}
-	return c.replicas[id].Load()
+	return nil
 }
 
 func (c *cluster) deliver(now chain.Time, from string, m *chain.Message) {
@@ -193,8 +191,8 @@ func (n *node) onRefused(node string) {
 func (n *node) replicas() iter.Seq[*replica] {
 	return func(yield func(*replica) bool) {
 		c := n.cluster.Load()
-		for id := 0; c != nil && id < len(c.replicas); id++ {
-			if r := c.replicas[id].Load(); r != nil && !yield(r) {
+		for id := view.ChainID(0); c != nil && int(id) < len(c.chains.rows()); id++ {
+			if r := c.replica(id); r != nil && !yield(r) {
 				return
 			}
 		}
@@ -210,7 +208,7 @@ func (n *node) Map() *view.Map {
 	return nil
 }
 
-func (n *node) View(id view.ChainID) *view.View { return n.cluster.Load().views[id].Load() }
+func (n *node) View(id view.ChainID) *view.View { return n.cluster.Load().chains.view(id) }
 
 func (n *node) Replica(id view.ChainID) backend.Replica {
 	if r := n.cluster.Load().replica(id); r != nil {

@@ -40,9 +40,9 @@ func (n *node) gossip(ctx context.Context) {
 
 // fetchViews gives up without a word, since many nodes may be down.
 func (n *node) fetchViews(ctx context.Context, c *cluster, from string) {
-	known := make([]view.Number, len(c.views))
+	known := make([]view.Number, len(c.chains.rows()))
 	for id := range known {
-		known[id] = c.views[id].Load().Number
+		known[id] = c.chains.view(view.ChainID(id)).Number
 	}
 	for _, v := range c.mesh.NewerViews(ctx, from, known) {
 		if n.Deaf != nil && n.Deaf(from, v.Chain) {
@@ -59,5 +59,5 @@ func (n *node) fetchViews(ctx context.Context, c *cluster, from string) {
 
 // serveViews is the other side of fetchViews.
 func (c *cluster) serveViews(conn net.Conn) error {
-	return peer.ServeViews(conn, len(c.views), func(id view.ChainID) *view.View { return c.views[id].Load() })
+	return peer.ServeViews(conn, len(c.chains.rows()), c.chains.view)
 }

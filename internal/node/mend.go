@@ -100,7 +100,7 @@ func (n *node) serveSupply(c *cluster, conn net.Conn) error {
 	var need store.Need
 	if err := receiveChecked(conn, &need); err != nil {
 		return err
-	} else if int(need.Chain) >= len(c.replicas) {
+	} else if int(need.Chain) >= len(c.chains.rows()) {
 		return fmt.Errorf("asked about chain %d, which does not exist", need.Chain)
 	}
 	return sendChecked(conn, n.store.Supply(need))

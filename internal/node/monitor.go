@@ -168,7 +168,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 			for _, hot := range stats.HotKeys {
 				const shown = 80
 				traffic.HotKeys = append(traffic.HotKeys, control.HotKey{Key: strings.ToValidUTF8(hot.Key[:min(len(hot.Key), shown)], "?"),
-					Chain: view.SlotOf([]byte(hot.Key)).Chain(m.Settings.Chains), Rate: hot.Rate})
+					Chain: m.ChainOf(view.SlotOf([]byte(hot.Key))), Rate: hot.Rate})
 			}
 		}
 		before, since = stats, time.Now()

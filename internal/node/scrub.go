@@ -36,8 +36,15 @@ type scrubs struct {
 }
 
 // scrubInTurn runs until ctx ends.
-func (n *node) scrubInTurn(ctx context.Context, chains int) {
-	n.loadDifferences(chains)
+func (n *node) scrubInTurn(ctx context.Context, ids int) {
+	n.loadDifferences(ids)
+	for ctx.Err() == nil {
+		n.scrubAmong(ctx, len(n.Map().Layout()))
+	}
+}
+
+// scrubAmong runs for as long as so many chains have slots.
+func (n *node) scrubAmong(ctx context.Context, chains int) {
 	length := max(n.ScrubEvery/time.Duration(chains), time.Millisecond)
 	for turn := time.Now().UnixNano()/int64(length) + 1; ; turn++ {
 		// A turn that has been missed is made up for, unless a whole round has.
@@ -48,7 +55,11 @@ func (n *node) scrubInTurn(ctx context.Context, chains int) {
 		for _, c := range n.scrubs.failures() {
 			n.scrub(ctx, c.Chain)
 		}
-		id := view.ChainID(turn % int64(chains))
+		layout := n.Map().Layout()
+		if len(layout) != chains {
+			return
+		}
+		id := layout[turn%int64(chains)].Chain
 		if members := n.View(id).Members; len(members) > 0 && members[0].Node == n.Info.Name {
 			n.scrub(ctx, id)
 		}

@@ -46,6 +46,7 @@ type Chain struct {
 	Revision uint64    `json:"revision"`
 	View     view.View `json:"view"`
 	Learners []Learner `json:"learners,omitempty"`
+	view.Holding
 
 	// Opened is the newest view that is known to have opened.
 	Opened view.Number `json:"opened,omitempty"`
@@ -122,6 +123,17 @@ type Event struct {
 // Initialized reports whether [Init] has been applied.
 func (s *State) Initialized() bool { return len(s.Chains) > 0 }
 
+// SlotsOf returns a chain's slots, if it has any.
+func (s *State) SlotsOf(id view.ChainID) (view.Range, bool) {
+	if int(id) >= len(s.Chains) {
+		return view.Range{}, false
+	}
+	return s.Chains[id].Range(id, &s.Settings)
+}
+
+// Layout returns the chains' slots.
+func (s *State) Layout() view.Layout { return view.NewLayout(len(s.Chains), s.SlotsOf) }
+
 // History returns the history that ends with this State.
 func (s *State) History() view.History {
 	return view.History{Cluster: s.Settings.Cluster, Version: s.Version, Timelines: s.Timelines}
@@ -141,7 +153,7 @@ func (s *State) Map() *view.Map {
 	}
 	for id, c := range s.Chains {
 		a := view.Assignment{View: c.View, Recovering: c.Recovering, Fallback: len(c.Former) > 0, Gaps: c.Gaps, Forked: max(c.Forked, c.Unchecked), Halted: len(c.Rivals) > 0}
-		a.FormerHeads, a.Stays = c.FormerHeads, c.Stays
+		a.Holding, a.FormerHeads, a.Stays = c.Holding, c.FormerHeads, c.Stays
 		a.Whole = c.open() && !c.View.Provisional && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
 		for _, l := range c.Learners {
 			a.Learners = append(a.Learners, l.Learner)

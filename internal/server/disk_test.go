@@ -90,7 +90,7 @@ func TestSlowReadIsNotAnsweredWithoutALease(t *testing.T) {
 		time.Sleep(diskDelay / 2) // The readers are at the disk.
 		c.chains[0].unconfirm.Store(1 << 30)
 		for i, read := range reads {
-			if slot := view.SlotOf([]byte(read[len("GET "):])); slot.Chain(len(c.chains)) == 0 {
+			if slot := view.SlotOf([]byte(read[len("GET "):])); view.EvenChain(slot, len(c.chains)) == 0 {
 				replies[i] = "-UNAVAILABLE..."
 			}
 		}

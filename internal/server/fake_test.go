@@ -66,7 +66,7 @@ func simulate(t *testing.T, test func(*testing.T, *cluster)) {
 
 // tell gives the nodes a map of the present views.
 func (c *cluster) tell(nodes ...string) {
-	m := &view.Map{Nodes: map[string]view.NodeInfo{}, Settings: view.Settings{Format: format.Known.Newest}}
+	m := &view.Map{Nodes: map[string]view.NodeInfo{}, Settings: view.Settings{Chains: len(c.chains), Format: format.Known.Newest}}
 	for name := range c.nodes {
 		m.Nodes[name] = view.NodeInfo{Name: name, Addr: name + ":7000"}
 	}

@@ -154,7 +154,7 @@ func (c *Courier) outbox(ctx context.Context, id view.ChainID) *outbox {
 	if c.drop(id); !serving {
 		return nil
 	}
-	o := &outbox{replica: replica, ticket: ticket, queue: NewQueue(id, c.node.Chains())}
+	o := &outbox{replica: replica, ticket: ticket, queue: NewQueue(id, c.node.Map().Settings.ChainsAtInit())}
 	o.ctx, o.stop = context.WithCancel(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()

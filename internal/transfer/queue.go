@@ -53,7 +53,7 @@ func (q *Queue) Start(state kv.Reader) (deliveries []Delivery) {
 	if last > q.seen {
 		listed := q.seen
 		command.ScanOutbox(state, q.seen, func(number command.Serial, to view.Slot) bool {
-			l := q.lane(to.Chain(q.chains))
+			l := q.lane(view.EvenChain(to, q.chains))
 			l.waiting, listed = append(l.waiting, number), number
 			return true
 		})

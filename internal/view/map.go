@@ -13,11 +13,13 @@ type Map struct {
 	Version  uint64              `json:"version"`
 	Settings Settings            `json:"settings"`
 	Nodes    map[string]NodeInfo `json:"nodes"`
-	Chains   []Assignment        `json:"chains"` // indexed by ChainID
+	Chains   []Assignment        `json:"chains"` // indexed by ChainID, so it has the retired ones too
 	// Timelines says which leaders made the versions up to this one; see [History].
 	Timelines []Timeline `json:"timelines,omitempty"`
 	// Alarm says that the managers have forgotten views (M4). Every chain is then halted.
 	Alarm bool `json:"alarm,omitempty"`
+
+	index *slotIndex
 }
 
 // Alarmed returns the same map under M4's alarm. Nobody knows then which chains have two histories.
@@ -50,6 +52,7 @@ func FirstView(stays []Stay, m Member) Number {
 type Assignment struct {
 	// View is the newest view. Its number is 0 until the chain's first view is issued.
 	View View `json:"view"`
+	Holding
 	// Learners are the nodes that are to copy the chain. Before the first view,
 	// they are the nodes that are to start a replica and report its incarnation.
 	Learners []Learner `json:"learners,omitempty"`

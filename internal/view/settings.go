@@ -1,19 +1,22 @@
 package view
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
 )
 
-// Settings come from the manager alone. Chains is fixed when the cluster is created.
-// The others may change, and processes hear of that at different times.
+// Settings come from the manager alone. They may change, and processes hear of that at different times.
 type Settings struct {
-	Cluster  string    `json:"cluster"` // a random ID, so that no process joins the wrong cluster
-	Created  time.Time `json:"created"`
-	Chains   int       `json:"chains"`
-	Replicas int       `json:"replicas"`
+	Cluster string    `json:"cluster"` // a random ID, so that no process joins the wrong cluster
+	Created time.Time `json:"created"`
+	// Chains is how many chains are to have slots. The managers split and merge until that many do.
+	Chains int `json:"chains"`
+	// FirstChains is the number that the cluster was created with. It is zero until Chains is changed.
+	FirstChains int `json:"first_chains,omitempty"`
+	Replicas    int `json:"replicas"`
 	// MinReplicas is the fewest proven members that may carry a chain on (V2, L2, C3).
 	MinReplicas int `json:"min_replicas"`
 	// FirstSizes are the Replicas and MinReplicas that the cluster was created with. They are zero until either is changed (L8).
@@ -39,6 +42,9 @@ type Settings struct {
 func DefaultSettings() Settings {
 	return Settings{Chains: 400, Replicas: 5, MinReplicas: 1, Lease: time.Second, RequestRetention: 24 * time.Hour, NodeWait: 5 * time.Minute}
 }
+
+// ChainsAtInit returns the number of chains that the cluster was created with.
+func (s Settings) ChainsAtInit() int { return cmp.Or(s.FirstChains, s.Chains) }
 
 // LongestLease bounds every promise that has been given so far (L7).
 func (s Settings) LongestLease() time.Duration { return max(s.Lease, s.FormerLease) }

@@ -30,15 +30,6 @@ func TagOf(key []byte) []byte {
 	return nil
 }
 
-// Chain returns the chain that owns the slot in a cluster of so many chains.
-func (s Slot) Chain(chains int) ChainID { return ChainID(int(s) * chains / SlotCount) }
-
-// Slots returns the first and last slot of the chain in a cluster of so many chains.
-func (c ChainID) Slots(chains int) (first, last Slot) {
-	start := func(chain int) int { return (chain*SlotCount + chains - 1) / chains }
-	return Slot(start(int(c))), Slot(start(int(c)+1) - 1)
-}
-
 // crc16 is the table for CRC-16/XMODEM.
 var crc16 = func() (table [256]uint16) {
 	for i := range table {

@@ -11,7 +11,7 @@ import (
 )
 
 type (
-	// ChainID names a chain. Chains are numbered from 0.
+	// ChainID names a chain. Chains are numbered from 0, as they are made, and no number is used twice.
 	ChainID uint16
 	// Number orders the views of one chain. The first view is 1.
 	Number uint64

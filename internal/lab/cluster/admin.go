@@ -17,7 +17,7 @@ func (c *Cluster) Init(ctx context.Context) error {
 	return c.unlessCrashed(ctx, func(ctx context.Context) error {
 		err := c.admin.Init(ctx, control.InitRequest{Nodes: c.config.Nodes, Settings: c.config.Settings}, nil)
 		if control.CodeOf(err) == control.Invalid {
-			if status, failed := c.admin.Status(ctx); failed == nil && status.Settings.Chains == c.config.Settings.Chains {
+			if status, failed := c.admin.Status(ctx); failed == nil && status.Settings.ChainsAtInit() == c.config.Settings.Chains {
 				return nil
 			}
 		}
@@ -53,22 +53,25 @@ func (c *Cluster) WaitWhole(ctx context.Context) error {
 	return err
 }
 
-// ChainOf returns the chain that holds a key.
+// ChainOf returns the chain that holds a key, as long as none has been split or merged.
 func (c *Cluster) ChainOf(key string) view.ChainID {
-	return view.SlotOf([]byte(key)).Chain(c.config.Settings.Chains)
+	return view.EvenChain(view.SlotOf([]byte(key)), c.config.Settings.Chains)
 }
 
 // Members returns the members of a key's chain, head first, once it takes writes.
 func (c *Cluster) Members(ctx context.Context, key string) ([]*Process, error) {
-	chain := c.ChainOf(key)
-	status, err := c.Await(ctx, func(s *control.Status) bool {
-		return int(chain) < len(s.Chains) && s.Chains[chain].Writable
+	var chain control.ChainStatus
+	_, err := c.Await(ctx, func(s *control.Status) bool {
+		if len(s.Chains) > 0 {
+			chain = s.Chains[s.Layout().Index(view.SlotOf([]byte(key)))]
+		}
+		return chain.Writable
 	})
 	if err != nil {
-		return nil, fmt.Errorf("waiting for chain %d: %w", chain, err)
+		return nil, fmt.Errorf("waiting for chain %d: %w", chain.ID, err)
 	}
 	var members []*Process
-	for _, name := range status.Chains[chain].Members {
+	for _, name := range chain.Members {
 		members = append(members, c.Process(name))
 	}
 	return members, nil

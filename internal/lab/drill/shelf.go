@@ -60,7 +60,7 @@ func (o *outage) shelfReads(c control.ChainStatus, inDoubt bool) (everywhere []s
 	}
 	// A page may show any key, so it has to wait for a write that a silent tail has left in doubt (R2).
 	if !inDoubt {
-		first, _ := c.ID.Slots(o.settings.Chains)
+		first := view.EvenSlots(c.ID, o.settings.Chains).First
 		everywhere = append(everywhere,
 			shelfRead{"scans", "*2\r\n", []string{"PICKET", "SCAN", strconv.FormatUint(command.CursorAt(first), 10)}},
 			shelfRead{"the feed", "*3\r\n", []string{"PICKET", "FEED", fmt.Sprint(c.ID), "NEWEST"}})

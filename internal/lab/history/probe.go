@@ -113,11 +113,11 @@ func (p *Probe) openAccounts(ctx context.Context) error {
 	p.accounts = make([]*account, len(members))
 	for n, missing := 0, len(members); missing > 0; n++ {
 		tag := fmt.Sprintf("{probe:%s:%d}", p.config.Run, n)
-		chain := view.SlotOf([]byte(tag)).Chain(len(members))
+		chain := view.EvenChain(view.SlotOf([]byte(tag)), len(members))
 		if p.accounts[chain] != nil {
 			continue
 		}
-		first, _ := chain.Slots(len(members))
+		first := view.EvenSlots(chain, len(members)).First
 		if members[first] == nil {
 			return errors.New("some chains have no members yet; wait until `picket status` shows them all")
 		}
@@ -135,7 +135,7 @@ func (p *Probe) openAccounts(ctx context.Context) error {
 
 func (p *Probe) tenantTag(chain view.ChainID) string {
 	for n := 0; ; n++ {
-		if tag := fmt.Sprintf("tenant:%s:%d", p.config.Run, n); view.SlotOf([]byte(tag)).Chain(len(p.accounts)) == chain {
+		if tag := fmt.Sprintf("tenant:%s:%d", p.config.Run, n); view.EvenChain(view.SlotOf([]byte(tag)), len(p.accounts)) == chain {
 			return tag
 		}
 	}

@@ -77,7 +77,7 @@ func (p *Probe) reroute(ctx context.Context) {
 				return
 			}
 		}
-		first, _ := a.chain.Slots(len(p.accounts))
+		first := view.EvenSlots(a.chain, len(p.accounts)).First
 		a.mu.Lock()
 		if sights[i].View > a.route.view && len(members[first]) > 0 {
 			a.route = a.route.succeededBy(sights[i].View, members[first])

@@ -28,7 +28,7 @@ type account struct {
 func (w *world) newAccounts() {
 	for player, missing := 0, len(w.chains); missing > 0; player++ {
 		tag := fmt.Sprintf("{p:%d}", player)
-		if o := w.chains[view.SlotOf([]byte(tag)).Chain(len(w.chains))]; len(o.accounts) == 0 {
+		if o := w.chains[view.EvenChain(view.SlotOf([]byte(tag)), len(w.chains))]; len(o.accounts) == 0 {
 			a, b := o.newAccount(tag), o.newAccount(slotMate(tag))
 			a.mate, b.mate, o.accounts = b, a, []*account{a, b}
 			missing--

@@ -28,7 +28,7 @@ type tenantTxn struct {
 
 func (o *oracle) newTenant() *tenant {
 	for n := 0; ; n++ {
-		if tag := fmt.Sprintf("{tenant:%d}", n); view.SlotOf([]byte(tag)).Chain(len(o.chains)) == o.id {
+		if tag := fmt.Sprintf("{tenant:%d}", n); view.EvenChain(view.SlotOf([]byte(tag)), len(o.chains)) == o.id {
 			return &tenant{oracle: o, tag: tag, names: []string{""}}
 		}
 	}

@@ -41,7 +41,7 @@ func (w *world) openMarket() {
 	}
 	for _, o := range w.chains {
 		t := &trader{oracle: o}
-		for n := 0; t.tag == "" || view.SlotOf([]byte(t.tag)).Chain(len(w.chains)) != o.id; n++ {
+		for n := 0; t.tag == "" || view.EvenChain(view.SlotOf([]byte(t.tag)), len(w.chains)) != o.id; n++ {
 			t.tag = fmt.Sprintf("{t:%d}", n)
 		}
 		w.market.traders = append(w.market.traders, t)

@@ -138,7 +138,8 @@ func (f *fake) answer(c *call, known *bool) {
 func (f *fake) slots() []byte {
 	out := command.AppendArray(nil, 2)
 	for chain := range 2 {
-		first, last := view.ChainID(chain).Slots(2)
+		share := view.EvenSlots(view.ChainID(chain), 2)
+		first, last := share.First, share.Last
 		members := []int{chain, 1 - chain, 2}
 		if f.failover {
 			members = []int{1, 2}

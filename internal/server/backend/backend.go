@@ -126,7 +126,15 @@ func (n *Node) Format() format.Level {
 // Uptime is the server's clock. It only times requests; no lease depends on it.
 func (n *Node) Uptime() time.Duration { return time.Since(n.Started) }
 
-// Chains returns the number of chains, which is 0 until a manager has sent a map, and until picket init.
+// ChainOf returns the chain to which a slot's requests go first, if the node has a map with chains. It takes no lock.
+func (n *Node) ChainOf(slot view.Slot) (view.ChainID, bool) {
+	if m := n.Map(); m != nil && len(m.Chains) > 0 {
+		return m.ChainOf(slot), true
+	}
+	return 0, false
+}
+
+// Chains returns the number of chains' IDs, retired ones too, which is 0 until a manager has sent a map, and until picket init.
 func (n *Node) Chains() int {
 	if m := n.Map(); m != nil {
 		return len(m.Chains)
@@ -171,7 +179,7 @@ func (r Redirection) Error() string { return "MOVED " + string(r) }
 // Redirect returns the error that sends a request to its chain's head.
 // Another node gets the head's name, and a client its address.
 func (n *Node) Redirect(slot view.Slot, toNode bool) error {
-	v := n.View(slot.Chain(n.Chains()))
+	v := n.View(n.Map().ChainOf(slot))
 	if len(v.Members) == 0 {
 		return ErrNoView
 	}

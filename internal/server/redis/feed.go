@@ -39,7 +39,7 @@ func (s *Session) picketFeed(args [][]byte) (any, error) {
 		// Only a node gets one member's verdict, since it asks the others itself. A client would take it for the chain's (F3).
 		return s.feedFrom(s.node.Name, args)
 	case s.Direct && !v.Names(s.node.Name):
-		slot, _ := feed.Chain.Slots(s.node.Chains())
+		slot := view.EvenSlots(feed.Chain, s.node.Chains()).First
 		return nil, s.node.Redirect(slot, s.fromNode())
 	}
 	nodes = s.node.pageLinks.silentLast(nodes)

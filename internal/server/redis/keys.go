@@ -37,7 +37,7 @@ func (s *Session) randomKey([][]byte) (any, error) {
 	cursor, wrapped := command.CursorAt(rand.N[view.Slot](view.SlotCount))|uint64(rand.Uint32()), false
 	listed := func(id view.ChainID) bool { return s.lists(s.node.View(id)) }
 	for s.node.Uptime() < s.deadline {
-		if id := (command.Scan{Cursor: cursor}).Slot().Chain(s.node.Chains()); !listed(id) {
+		if id := s.node.Map().ChainOf((command.Scan{Cursor: cursor}).Slot()); !listed(id) {
 			cursor = s.startOf(id) // From there, a page skips to a listed chain.
 		}
 		next, names, err := s.page(listed, number(cursor))

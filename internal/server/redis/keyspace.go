@@ -121,7 +121,7 @@ func (s *Session) page(covers coverage, args ...[]byte) (next uint64, names [][]
 	if err != nil {
 		return 0, nil, err
 	}
-	id := scan.Slot().Chain(s.node.Chains())
+	id := s.node.Map().ChainOf(scan.Slot())
 	for scan.Cursor == s.startOf(id) && !covers(id) {
 		id++
 		if scan.Cursor = s.startOf(id); scan.Cursor == 0 {
@@ -146,7 +146,7 @@ func (s *Session) startOf(id view.ChainID) uint64 {
 	if int(id) == s.node.Chains() {
 		return 0
 	}
-	first, _ := id.Slots(s.node.Chains())
+	first := view.EvenSlots(id, s.node.Chains()).First
 	return command.CursorAt(first)
 }
 

@@ -1,0 +1,130 @@
+package view
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// MaxChainIDs is how many chains a cluster can make in its life, since no ID is used twice. The store takes an ID's top bit.
+const MaxChainIDs = 1 << 15
+
+// Range is the slots from First to Last, with both.
+type Range struct {
+	First Slot `json:"first"`
+	Last  Slot `json:"last"`
+}
+
+// Has reports whether the slot is in the range.
+func (r Range) Has(s Slot) bool { return r.First <= s && s <= r.Last }
+
+// Len returns the number of slots.
+func (r Range) Len() int { return int(r.Last) - int(r.First) + 1 }
+
+func (r Range) String() string { return fmt.Sprintf("%d-%d", r.First, r.Last) }
+
+// Share is a chain and its slots.
+type Share struct {
+	Chain ChainID `json:"chain"`
+	Range
+}
+
+// Layout lists the chains that have slots, in the order of their slots. It is empty before `picket init`, and otherwise has every slot once.
+type Layout []Share
+
+// NewLayout asks for the slots of each of so many IDs.
+func NewLayout(ids int, slotsOf func(ChainID) (Range, bool)) Layout {
+	layout := make(Layout, 0, ids)
+	for id := range ChainID(ids) {
+		if slots, ok := slotsOf(id); ok {
+			layout = append(layout, Share{id, slots})
+		}
+	}
+	slices.SortFunc(layout, func(a, b Share) int { return cmp.Compare(a.First, b.First) })
+	return layout
+}
+
+// Index returns the place of the share that has the slot.
+func (l Layout) Index(slot Slot) int {
+	i, _ := slices.BinarySearchFunc(l, slot, func(s Share, slot Slot) int { return cmp.Compare(s.Last, slot) })
+	return i
+}
+
+// ChainOf returns the chain that has the slot.
+func (l Layout) ChainOf(slot Slot) ChainID { return l[l.Index(slot)].Chain }
+
+// EvenChain returns the chain that has the slot when a cluster is created with so many.
+func EvenChain(slot Slot, chains int) ChainID { return ChainID(int(slot) * chains / SlotCount) }
+
+// EvenSlots returns the slots that a chain has when a cluster is created with so many.
+func EvenSlots(id ChainID, chains int) Range {
+	start := func(chain int) int { return (chain*SlotCount + chains - 1) / chains }
+	return Range{First: Slot(start(int(id))), Last: Slot(start(int(id)+1) - 1)}
+}
+
+// Holding is the managers' record of a chain's slots. The zero Holding is that of a chain which no move has
+// touched: one that `picket init` made has its even share, and a later one has nothing yet.
+type Holding struct {
+	Slots *Range `json:"slots,omitempty"`
+	// Retired says that the chain has no slots, and will get none. Its members stay for a while, to serve its feed.
+	Retired bool `json:"retired,omitempty"`
+	// Gone says that it has no members any more either, and that every node may forget it.
+	Gone bool `json:"gone,omitempty"`
+}
+
+// Range returns the chain's slots, if it has any.
+func (h Holding) Range(id ChainID, s *Settings) (Range, bool) {
+	switch {
+	case h.Retired:
+	case h.Slots != nil:
+		return *h.Slots, true
+	case int(id) < s.ChainsAtInit():
+		return EvenSlots(id, s.ChainsAtInit()), true
+	}
+	return Range{}, false
+}
+
+// SlotsOf returns a chain's slots, if it has any.
+func (m *Map) SlotsOf(id ChainID) (Range, bool) {
+	if int(id) >= len(m.Chains) {
+		return Range{}, false
+	}
+	return m.Chains[id].Range(id, &m.Settings)
+}
+
+// slotIndex is a layout, and a table that spares each request a search of it.
+type slotIndex struct {
+	layout Layout
+	chains [SlotCount]ChainID
+}
+
+// Index makes Layout and ChainOf cheap. It is the last step in building a map. The map before, which may be nil, lends its table if that still holds.
+func (m *Map) Index(before *Map) {
+	layout := NewLayout(len(m.Chains), m.SlotsOf)
+	if before != nil && before.index != nil && slices.Equal(before.index.layout, layout) {
+		m.index = before.index
+		return
+	}
+	m.index = &slotIndex{layout: layout}
+	for _, share := range layout {
+		for slot := share.First; slot <= share.Last; slot++ {
+			m.index.chains[slot] = share.Chain
+		}
+	}
+}
+
+// Layout returns the chains' slots. The caller must not change it.
+func (m *Map) Layout() Layout {
+	if m.index != nil {
+		return m.index.layout
+	}
+	return NewLayout(len(m.Chains), m.SlotsOf)
+}
+
+// ChainOf returns the chain that has the slot. That is a hint: while slots move, only a chain's own state says what it serves.
+func (m *Map) ChainOf(slot Slot) ChainID {
+	if m.index != nil {
+		return m.index.chains[slot%SlotCount]
+	}
+	return m.Layout().ChainOf(slot)
+}
