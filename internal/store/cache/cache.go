@@ -11,6 +11,7 @@ package cache
 import (
 	"hash/maphash"
 	"math/bits"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -73,17 +74,16 @@ func (c *Cache) hash(chain view.ChainID, key []byte) (shard int, _ name) {
 
 // Get returns a copy of the value, for which it appends to the buffer. A key that is read is evicted later.
 func (c *Cache) Get(buffer *[]byte, chain view.ChainID, key []byte) ([]byte, Result) {
-	s, name := c.locate(chain, key)
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	switch at, value := s.find(buffer, name); {
-	case at >= 0:
-		s.slot(at).noteUse()
-		return value, Found
-	case s.evictions > 0 || s.spoiled.Load():
-		return nil, MaybeEvicted
+	var p Probe
+	p.shard, p.name = c.locate(chain, key)
+	start := len(*buffer)
+	value, result := p.View(buffer)
+	defer p.Done()
+	if result != Found {
+		return nil, result
 	}
-	return nil, Absent
+	*buffer = append((*buffer)[:start], value...)
+	return slices.Clip((*buffer)[start:]), Found
 }
 
 // Put sets the key's value, and evicts others if there is no room.

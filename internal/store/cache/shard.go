@@ -113,21 +113,20 @@ func (s *shard) inFirstPage(slot *slot) []byte {
 	return rest[:min(size, len(rest))]
 }
 
-// find returns the key's slot or -1, and its value, for which it appends to the buffer.
-func (s *shard) find(buffer *[]byte, n name) (at int, value []byte) {
-	for at := s.home(n.hash); s.slots > 0 && !s.slot(at).free(); at = s.after(at) {
+// find returns the key's slot or -1, and its value where it lies. It appends to spare an item that straddles two pages.
+func (s *shard) find(spare *[]byte, n name) (at int, value []byte) {
+	for at := s.home(n.hash); s.slots > 0; at = s.after(at) {
 		slot := s.slot(at)
-		if slot.hash != n.hash || slot.chain() != n.chain {
+		if slot.free() {
+			break
+		} else if slot.hash != n.hash || slot.chain() != n.chain {
 			continue
 		}
-		// One copy of it all lets the processor wait for its lines of memory side by side.
-		start, size := len(*buffer), sizeOf(slot.class())
-		if item := s.inFirstPage(slot); len(item) == size {
-			*buffer = append(*buffer, item...)
-		} else {
-			*buffer = s.pool.read(*buffer, s.classes[slot.class()].items, int(slot.index)*size, size)
+		item, size := s.inFirstPage(slot), sizeOf(slot.class())
+		if len(item) < size {
+			*spare = s.pool.read(*spare, s.classes[slot.class()].items, int(slot.index)*size, size)
+			item = (*spare)[len(*spare)-size:]
 		}
-		item := (*buffer)[start:]
 		keyEnd := headerBytes + int(le.Uint16(item))
 		if end := keyEnd + int(le.Uint16(item[2:])); end > size || crc32.Checksum(item[headerBytes:end], castagnoli) != le.Uint32(item[8:]) {
 			s.spoiled.Store(true)

@@ -1,0 +1,88 @@
+package cache
+
+import (
+	"github.com/tallow-arcade/picket/internal/prefetch"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Probe is a lookup in three steps: Aim, Fetch and View.
+//
+// A lookup waits for memory twice, for the slot and then for the item, and that is most of what it costs.
+// A caller with several keys takes each step for all of them in turn, so that they wait side by side.
+type Probe struct {
+	shard *shard
+	name
+}
+
+// Once it has seen so much of an item read, the processor fetches the rest by itself.
+const maxPrefetchedBytes = 2 << 10
+
+// Aim hashes the key, which it keeps, and asks for its slot.
+func (c *Cache) Aim(p *Probe, chain view.ChainID, key []byte) {
+	p.shard, p.name = c.locate(chain, key)
+	if s := p.shard; s.mu.TryRLock() { // A hint is not worth a wait.
+		s.prefetchSlot(p.hash)
+		s.mu.RUnlock()
+	}
+}
+
+// Fetch asks for the key's item.
+func (p *Probe) Fetch() {
+	if s := p.shard; s.mu.TryRLock() {
+		s.prefetchItem(p.hash)
+		s.mu.RUnlock()
+	}
+}
+
+// View is Get with no copy: it appends to spare only if the item straddles two pages. Done must follow soon,
+// whatever the result. Until then the value is valid, writers to its shard wait, and the caller must not use the cache.
+func (p *Probe) View(spare *[]byte) ([]byte, Result) {
+	s := p.shard
+	s.mu.RLock()
+	switch at, value := s.find(spare, p.name); {
+	case at >= 0:
+		s.slot(at).noteUse()
+		return value, Found
+	case s.evictions > 0 || s.spoiled.Load():
+		return nil, MaybeEvicted
+	}
+	return nil, Absent
+}
+
+// Done ends a View.
+func (p *Probe) Done() { p.shard.mu.RUnlock() }
+
+// Prefetch brings the first few keys into the processor's cache, for a caller that is about
+// to use them one by one. It fetches along with them any other memory that the caller will need.
+func (c *Cache) Prefetch(chain view.ChainID, keys [][]byte, other []byte) {
+	var probes [8]Probe
+	keys = keys[:min(len(keys), len(probes))]
+	for i, key := range keys {
+		c.Aim(&probes[i], chain, key)
+	}
+	prefetch.Bytes(other[:min(len(other), maxPrefetchedBytes)])
+	for i := range keys {
+		probes[i].Fetch()
+	}
+}
+
+// prefetchSlot asks for the slots in which a probe nearly always ends.
+func (s *shard) prefetchSlot(hash uint32) {
+	if s.slots > 0 {
+		slots := s.pool.at(s.table, s.home(hash)*slotBytes)
+		prefetch.Bytes(slots[:min(len(slots), 3*slotBytes)])
+	}
+}
+
+func (s *shard) prefetchItem(hash uint32) {
+	for at := s.home(hash); s.slots > 0; at = s.after(at) {
+		slot := s.slot(at)
+		if slot.free() {
+			return
+		} else if slot.hash == hash {
+			item := s.inFirstPage(slot)
+			prefetch.Bytes(item[:min(len(item), maxPrefetchedBytes)])
+			return
+		}
+	}
+}
