@@ -18,6 +18,7 @@ type settingsCommand struct {
 	NodeWait         *time.Duration `help:"The longest that chains wait for a node that is away before they replace it."`
 	ShortChainWrites *string        `enum:"majority,always" help:"When a chain that lacks a member takes writes: while the managers have a 'majority', or 'always'."`
 	RestartFrom      *string        `enum:"all,most" help:"How many of its disks a chain waits for after all its nodes have stopped: ${enum}. With most, it loses writes if all of those are old copies."`
+	HomeRegion       *string        `help:"The region that the heads go to, so that its writes are quickest. With '' they are spread, as by default."`
 
 	Chains int `hidden:""` // This is here to be refused with a reason.
 }
@@ -31,6 +32,7 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		return errors.New("the number of chains cannot be changed, since it says which chain holds each key; nothing was changed")
 	}
 	request := control.SettingsRequest{Replicas: c.Replicas, MinReplicas: c.MinReplicas, Lease: c.Lease, RequestRetention: c.RequestRetention, NodeWait: c.NodeWait}
+	request.HomeRegion = c.HomeRegion
 	if c.ShortChainWrites != nil {
 		request.ShortChainWrites = new(*c.ShortChainWrites == "always")
 	}
@@ -50,7 +52,11 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		if status.Version == 0 {
 			return errors.New("there is no cluster yet; run `picket init`")
 		}
-		fmt.Println(status.Settings.Flags())
+		flags := status.Settings.Flags()
+		if home := status.Settings.HomeRegion; home != "" {
+			flags += fmt.Sprintf(" --home-region %q", home)
+		}
+		fmt.Println(flags)
 		return nil
 	})
 }

@@ -79,6 +79,7 @@ type SettingsRequest struct {
 	NodeWait         *time.Duration `json:"node_wait,omitempty"`
 	ShortChainWrites *bool          `json:"short_chain_writes,omitempty"`
 	RestartFromMost  *bool          `json:"restart_from_most,omitempty"`
+	HomeRegion       *string        `json:"home_region,omitempty"`
 }
 
 // Apply returns the settings as they would then be.
@@ -93,6 +94,7 @@ func (r SettingsRequest) Apply(s view.Settings) (view.Settings, error) {
 	s.NodeWait = *cmp.Or(r.NodeWait, &s.NodeWait)
 	s.ShortChainWrites = *cmp.Or(r.ShortChainWrites, &s.ShortChainWrites)
 	s.RestartFromMost = *cmp.Or(r.RestartFromMost, &s.RestartFromMost)
+	s.HomeRegion = *cmp.Or(r.HomeRegion, &s.HomeRegion)
 	return s, checkTimes(s)
 }
 

@@ -72,6 +72,9 @@ func (c *draft) mayHaveCopy(n *node) bool {
 // awaited returns the nodes for which the chain keeps all of its empty places, and until when.
 // It returns none if it is to be repaired as soon as its grace is over.
 func (c *draft) awaited() (nodes []*node, until time.Time) {
+	if nodes = c.outWithRegion(); len(nodes) > 0 && len(c.members) >= c.strength() {
+		return nodes, c.regionWaitEnds()
+	}
 	nodes = c.absentees()
 	if len(c.members) <= c.safeSize() || len(c.members)+len(nodes) < c.settings.Replicas {
 		return nil, time.Time{}

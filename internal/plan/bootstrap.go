@@ -59,13 +59,13 @@ func (p *planner) place() {
 }
 
 // order gives the ends of a new chain to the nodes that have the fewest such ends.
-// The middle is shuffled, so that a dead node's heads pass to all of the others.
+// The middle is shuffled, so that a dead node's heads pass to all of the others. Each region is entered once.
 func (c *draft) order(nodes []*node) []*node {
 	if len(nodes) == 0 {
 		return nil
 	}
 	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(c.lot(a), c.lot(b)) })
-	head := slices.MinFunc(nodes, func(a, b *node) int {
+	head := slices.MinFunc(c.atHome(nodes), func(a, b *node) int {
 		return cmp.Or(cmp.Compare(a.heads, b.heads), cmp.Compare(a.machine.heads*b.machine.nodes, b.machine.heads*a.machine.nodes))
 	})
 	head.heads++
@@ -74,7 +74,15 @@ func (c *draft) order(nodes []*node) []*node {
 	if len(rest) == 0 {
 		return nodes
 	}
-	tail := slices.MinFunc(rest, func(a, b *node) int { return cmp.Or(cmp.Compare(a.tails, b.tails), cmp.Compare(a.heads, b.heads)) })
+	ends := without(rest, func(n *node) bool { return n.region == head.region })
+	if len(ends) == 0 {
+		ends = rest
+	}
+	tail := slices.MinFunc(ends, func(a, b *node) int { return cmp.Or(cmp.Compare(a.tails, b.tails), cmp.Compare(a.heads, b.heads)) })
 	tail.tails++
-	return slices.Concat([]*node{head}, without(rest, func(n *node) bool { return n == tail }), []*node{tail})
+	slices.SortStableFunc(rest, func(a, b *node) int {
+		return cmp.Or(compareFlags(a.region == tail.region, b.region == tail.region), compareFlags(a == tail, b == tail),
+			compareFlags(a.region != head.region, b.region != head.region), cmp.Compare(a.Region, b.Region))
+	})
+	return slices.Concat([]*node{head}, rest)
 }

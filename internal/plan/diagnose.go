@@ -204,6 +204,10 @@ func (c *draft) diagnoseShort() Diagnosis {
 	vacancies := c.settings.Replicas - len(c.members)
 	awaited, until := c.awaited()
 	switch {
+	case slices.ContainsFunc(awaited, func(n *node) bool { return n.region.out && !n.reached }):
+		d.Problem, d.WaitingFor, d.Until = "lacks the members of a region that is out, and keeps their places", namesOf(awaited), until
+		d.Remedy = "none needed if the region will return; to replace its nodes now, run `picket node drain NAME`, " +
+			"or if they are powered off or wiped for good, `picket node lost NAME...`"
 	case len(spares) == 0:
 		d.Problem, d.Remedy = "lacks a member, and no node is spare", "restart the missing node, or start a new one"
 	case len(spares) < vacancies:

@@ -11,10 +11,11 @@ import (
 // Observations is what one leader has heard since it took the lead. A new leader
 // starts afresh (M1). It is not safe for concurrent use.
 type Observations struct {
-	began     time.Time
-	scannedAt time.Time // when a node last reported a scan
-	nodes     map[string]*heard
-	histories map[string]view.History
+	began       time.Time
+	scannedAt   time.Time // when a node last reported a scan
+	nodes       map[string]*heard
+	histories   map[string]view.History
+	regionOutAt map[string]time.Time // when most of a region's nodes were last away
 	arbitration
 }
 
@@ -62,7 +63,7 @@ type episode struct {
 
 // NewObservations returns the observations of a manager that takes the lead now.
 func NewObservations(now time.Time) *Observations {
-	o := &Observations{began: now, nodes: map[string]*heard{}, histories: map[string]view.History{}}
+	o := &Observations{began: now, nodes: map[string]*heard{}, histories: map[string]view.History{}, regionOutAt: map[string]time.Time{}}
 	o.released, o.declaredLost = map[view.Arbiter]map[view.ChainID]view.Number{}, map[string]time.Time{}
 	return o
 }

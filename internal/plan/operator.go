@@ -119,6 +119,8 @@ func Configure(s *State, to view.Settings) ([]Change, error) {
 		return nil, errors.New("the number of chains cannot be changed")
 	case to.RestartFromMost && from.Format < format.Nine:
 		return nil, fmt.Errorf("restart-from can be changed from format %d on; run `picket upgrade` first", format.Nine)
+	case s.checkHome(to.HomeRegion) != nil:
+		return nil, s.checkHome(to.HomeRegion)
 	case to.Sizes() == from.Sizes():
 	case checkSizes(to.Sizes()) != nil:
 		return nil, checkSizes(to.Sizes())

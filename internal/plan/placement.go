@@ -28,7 +28,7 @@ func (p *planner) tally() {
 		}
 		if len(c.members) > 0 {
 			c.byName[cmp.Or(c.Heir, c.members[0].Node)].heads++
-			c.members[len(c.members)-1].node.tails++
+			c.tail().tails++
 		}
 		if c.Replaced != "" {
 			p.byName[c.Replaced].addReplicas(-1)
@@ -61,15 +61,21 @@ func (p *planner) count(l Learner, sign int) {
 }
 
 // colocation measures the failure domains that a node shares with the others of a chain.
-// Sharing one machine is worse than sharing a zone with all of them.
+// Sharing one machine is worse than sharing a region with all of them, and one region worse than a zone with all.
 type colocation int
 
-const sharedMachine colocation = 4 * maxReplicas
+const (
+	sharedRegion  colocation = 4 * maxReplicas
+	sharedMachine            = 4 * maxReplicas * sharedRegion
+)
 
 func (n *node) colocation(others []*node) (c colocation) {
 	for _, o := range others {
 		if o != n && o.machine == n.machine {
 			c += sharedMachine
+		}
+		if o != n && o.region == n.region {
+			c += sharedRegion
 		}
 		if o != n && o.zone == n.zone {
 			c++
@@ -145,3 +151,12 @@ func (c *draft) nodesOf(g group) (nodes []*node) {
 	}
 	return nodes
 }
+
+func (c *draft) passHead(from, to *node) {
+	from.heads--
+	to.heads++
+}
+
+func (c *draft) headsBetter(n, head *node) bool { return head.heads > n.heads+1 }
+
+func (c *draft) compareAsHeads(a, b *node) int { return cmp.Compare(a.heads, b.heads) }

@@ -107,7 +107,7 @@ func (c *draft) reviewLearners() {
 			l.Replaces = ""
 		}
 		// A quarantined node follows its old chains even once they are full, to show when it is steady.
-		needed := l.Replaces != "" || len(c.members) < c.settings.Replicas || l.Returning && n.Quarantined
+		needed := l.Replaces != "" || len(c.members) < c.strength() || l.Returning && (len(c.members) < c.settings.Replicas || n.Quarantined)
 		if n.away || n.leaving || n.Drained || n.hung || c.View.Names(l.Node) || !needed {
 			continue
 		}
@@ -116,7 +116,7 @@ func (c *draft) reviewLearners() {
 			continue
 		}
 		if !c.View.Names(l.Source) && c.sources() != 0 {
-			l.Source = c.idlestSource().Name
+			l.Source = n.bestSource(c.nodesOf(c.sources())).Name
 		}
 		c.count(l, 1)
 		learners = append(learners, l)
@@ -136,13 +136,16 @@ func (c *draft) stuck(l Learner) bool {
 	return n.heard != nil && c.exceeds(c.leading, stuckAfter) && c.passed(l.Since, stuckAfter) && c.passed(n.heard.copyingAt, stuckAfter)
 }
 
-// idlestSource prefers, of equals, the one nearest the tail, which commits first.
-func (c *draft) idlestSource() *node {
-	sources := c.nodesOf(c.sources())
-	slices.Reverse(sources)
-	return slices.MinFunc(sources, func(a, b *node) int {
-		return cmp.Or(cmp.Compare(a.copiesOut, b.copiesOut), cmp.Compare(a.feeds, b.feeds))
-	})
+// bestSource returns the idlest of those in the node's own region, if there are any.
+// Of equals it prefers the one nearest the tail, which commits first.
+func (n *node) bestSource(sources []*node) *node {
+	best := sources[0]
+	for _, s := range sources[1:] {
+		if cmp.Or(compareFlags(s.region != n.region, best.region != n.region), cmp.Compare(s.copiesOut, best.copiesOut), cmp.Compare(s.feeds, best.feeds)) <= 0 {
+			best = s
+		}
+	}
+	return best
 }
 
 // holders finds the nodes outside these chains that still have a copy of them (C4).
@@ -190,16 +193,16 @@ func (c *draft) welcomeBack(holders []*node) {
 func (c *draft) findSpares() bool {
 	for {
 		active := without(c.candidates(), c.stuck)
-		if len(c.members)+len(active) >= c.settings.Replicas {
+		if len(c.members)+len(active) >= c.strength() {
 			return true
 		}
 		others := c.nodesOf(c.everyone())
 		for _, l := range c.Learners {
 			others = append(others, c.byName[l.Node])
 		}
-		busy, source := false, c.idlestSource()
+		busy, sources := false, c.nodesOf(c.sources())
 		n := c.bestNode(others, func(n *node) bool {
-			ready := n.mayCopyFrom(source, maxRepairWindow)
+			ready := n.mayCopyFrom(sources, maxRepairWindow)
 			busy = busy || !ready
 			return ready
 		})
@@ -216,13 +219,13 @@ func (c *draft) findSpares() bool {
 	}
 }
 
-func (n *node) mayCopyFrom(source *node, maxWindow int) bool {
+func (n *node) mayCopyFrom(sources []*node, maxWindow int) bool {
 	window := min(minWindow+n.copiesDone, maxWindow)
-	return n.copiesIn < window && source.copiesOut < window
+	return n.copiesIn < window && n.bestSource(sources).copiesOut < window
 }
 
 func (c *draft) addLearner(n *node, l Learner) {
-	l.Node, l.Source, l.Since = n.Name, c.idlestSource().Name, c.now
+	l.Node, l.Source, l.Since = n.Name, n.bestSource(c.nodesOf(c.sources())).Name, c.now
 	c.count(l, 1)
 	c.setLearners(append(slices.Clip(c.Learners), l))
 }

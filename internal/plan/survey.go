@@ -19,6 +19,7 @@ type planner struct {
 	nodes    []*node // sorted by name
 	byName   map[string]*node
 	chains   []*draft
+	regions  map[string]*domain
 
 	// large says that some node has enough data to be waited for (C6). Moving data is then worth avoiding.
 	large bool
@@ -33,9 +34,9 @@ type planner struct {
 type node struct {
 	Node
 	Standing
-	heard         *heard // nil if this leader has not heard from it
-	hash          uint64
-	machine, zone *domain
+	heard                 *heard // nil if this leader has not heard from it
+	hash                  uint64
+	machine, zone, region *domain
 
 	// The degrees of being in touch. A node that is neither reached nor away may be either.
 	present, reporting, reached, away bool
@@ -55,17 +56,19 @@ type node struct {
 type domain struct {
 	nodes           int
 	replicas, heads int
+	out             bool // of a region: see noteOutages
 }
 
 func survey(s *State, seen *Observations, now time.Time) *planner {
 	p := &planner{settings: s.Settings, now: now, leading: now.Sub(seen.began), byName: make(map[string]*node, len(s.Nodes))}
 	machines, zones := map[string]*domain{}, map[string]*domain{}
+	p.regions = map[string]*domain{}
 	nodes := make([]node, len(s.Nodes))
 	for i, name := range slices.Sorted(maps.Keys(s.Nodes)) {
 		n := &nodes[i]
 		n.Node, n.heard, n.hash = s.Nodes[name], seen.nodes[name], xxhash.Sum64String(name)
 		n.Standing = s.Standings[name]
-		n.machine, n.zone = enter(machines, cmp.Or(n.Machine, name)), enter(zones, n.Zone)
+		n.machine, n.zone, n.region = enter(machines, cmp.Or(n.Machine, name)), enter(zones, n.fullZone()), enter(p.regions, n.Region)
 		quiet := seen.quietFor(name, now)
 		n.leaving = n.heard != nil && n.heard.report.Leaving
 		n.reached = seen.Reaches(s, name, now)
@@ -84,11 +87,15 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 			p.byName[members[0].Node].soleMember = true
 		}
 	}
+	p.noteOutages(seen)
 	p.weighAbsences()
 	p.noteHungDisks()
 	p.gatherComplaints()
 	return p
 }
+
+// fullZone tells apart the zones of different regions that have the same name.
+func (n Node) fullZone() string { return n.Region + "\x00" + n.Zone }
 
 func enter(domains map[string]*domain, name string) *domain {
 	d := domains[name]

@@ -59,7 +59,7 @@ func (p *planner) settleMoves(s *State) (changes []Change) {
 	settled := map[string]bool{}
 	for _, n := range p.nodes {
 		// A record that register is changing waits for the next round.
-		if record := s.Nodes[n.Name]; record.MovedFrom != "" && n.reached && record.NodeInfo == n.heard.report.Node && !record.Lost {
+		if record := s.Nodes[n.Name]; record.MovedFrom != "" && n.reached && record.NodeInfo == s.recordable(n.heard.report.Node) && !record.Lost {
 			settled[n.Name] = true
 		}
 	}

@@ -36,7 +36,7 @@ func Witnesses(s *State, seen *Observations, sitting []string, now time.Time) []
 	return sitting
 }
 
-// chooseWitnesses returns up to 15 nodes on different machines, spread over the zones so
+// chooseWitnesses returns up to 15 nodes on different machines, spread over the regions and zones so
 // that the loss of one, with its manager, leaves most of them. Sitting witnesses stay if they can.
 func chooseWitnesses(nodes map[string]Node, sitting []string, eligible func(name string) bool) []string {
 	rank := func(n Node) int {
@@ -49,23 +49,32 @@ func chooseWitnesses(nodes map[string]Node, sitting []string, eligible func(name
 	slices.SortFunc(candidates, func(a, b Node) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.Name, b.Name)) })
 	// Deal the seats to the zones in turn, within each rank.
 	machineOf := func(n Node) string { return cmp.Or(n.Machine, n.Name) }
-	dealt, turn, machines := map[string]int{}, map[string]int{}, map[string]bool{}
-	for _, n := range candidates {
-		if !machines[machineOf(n)] {
-			machines[machineOf(n)] = true
-			dealt[n.Zone]++
-		}
-		turn[n.Name] = dealt[n.Zone]
-	}
+	turn := turns(candidates, machineOf, Node.fullZone)
 	slices.SortStableFunc(candidates, func(a, b Node) int {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(turn[a.Name], turn[b.Name]))
 	})
+	// Regions come before rank, or the one that was started first would keep every seat.
+	turn = turns(candidates, func(n Node) string { return n.Name }, func(n Node) string { return n.Region })
+	slices.SortStableFunc(candidates, func(a, b Node) int { return cmp.Compare(turn[a.Name], turn[b.Name]) })
 	chosen := seat(candidates, machineOf)
 	if len(chosen) < 3 {
 		// No choice survives the loss of a machine, so at least survive that of a node.
 		chosen = seat(candidates, func(n Node) string { return n.Name })
 	}
 	return chosen
+}
+
+// turns numbers each candidate by the places of its domain that have come up so far.
+func turns(candidates []Node, place, domain func(Node) string) map[string]int {
+	dealt, turn, seen := map[string]int{}, map[string]int{}, map[string]bool{}
+	for _, n := range candidates {
+		if !seen[place(n)] {
+			seen[place(n)] = true
+			dealt[domain(n)]++
+		}
+		turn[n.Name] = dealt[domain(n)]
+	}
+	return turn
 }
 
 // seat returns the first candidates, one from each place, sorted.

@@ -30,6 +30,8 @@ type Settings struct {
 	NodeWait time.Duration `json:"node_wait"`
 	// RestartFromMost lets a chain that has stopped as a whole restart from most of its disks, and not only from all (C8).
 	RestartFromMost bool `json:"restart_from_most,omitempty"`
+	// HomeRegion is where the heads go. If it is empty they are spread over all nodes.
+	HomeRegion string `json:"home_region,omitempty"`
 	// FormerLease is the longest that Lease has been before (L7).
 	FormerLease time.Duration `json:"former_lease,omitempty"`
 	// Format is the level that processes write. RequiredFormat is the one that they
