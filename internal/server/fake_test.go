@@ -121,6 +121,8 @@ var clock atomic.Int64
 
 func (n *fakeNode) Now() chain.Time { return chain.Time(clock.Add(1)) }
 
+func (n *fakeNode) NoEarlierThanNow() chain.Time { return chain.Time(clock.Load()) }
+
 // openLinks counts the links that the node has dialled and not closed.
 func (n *fakeNode) openLinks() int64 {
 	synctest.Wait()
@@ -403,6 +405,34 @@ func (r *fakeReplica) Peek(...[]byte) backend.Peek {
 	r.stateMu.RLock()
 	return &evictions{fakeReading: (*fakeReading)(r.fakeChain), peeking: true}
 }
+
+type fakeGlance struct {
+	backend.Peek
+	replica *fakeReplica
+}
+
+func (r *fakeReplica) Aim(spare backend.Glance, _ []byte) backend.Glance {
+	g, ok := spare.(*fakeGlance)
+	if !ok {
+		g = new(fakeGlance)
+	}
+	g.replica = r
+	return g
+}
+
+func (g *fakeGlance) Fetch() {}
+
+func (g *fakeGlance) Open() bool {
+	g.Peek = g.replica.Peek()
+	return true
+}
+
+func (g *fakeGlance) Close() bool {
+	defer g.Peek.Close()
+	return !g.Missed() && g.Err() == nil
+}
+
+func (r *fakeReplica) ConfirmAt(_ chain.Time, ticket chain.Ticket) bool { return r.Confirm(ticket) }
 
 // evictions is a reading that misses the keys in fakeChain.evicted, or else waits for them.
 type evictions struct {

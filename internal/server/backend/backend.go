@@ -33,6 +33,8 @@ type Backend interface {
 	Replica(view.ChainID) Replica
 	// Now reads the clock that the replicas go by.
 	Now() chain.Time
+	// NoEarlierThanNow is a quicker reading of it, for ConfirmAt.
+	NoEarlierThanNow() chain.Time
 	// DialForward connects to the named node, which hands its end of the
 	// connection to Server.ServeForwarded.
 	DialForward(ctx context.Context, node string) (net.Conn, error)
@@ -41,7 +43,7 @@ type Backend interface {
 // Replica is this node's replica of one chain. Nothing here waits for another
 // node, and every Done and Ready comes within 1.4 s of the chain's last progress (W7).
 //
-// A read goes: Admit (or else Await), Peek (or else State), run the command, Confirm, answer.
+// A read goes: Admit (or else Await), a Glance (or else Peek, or else State), run the command, Confirm, answer.
 // If Confirm fails, the reply is thrown away and the read starts again with Await.
 type Replica interface {
 	// Admit lets a read of the kv keys (nil for any key) go ahead at once, if the
@@ -53,10 +55,14 @@ type Replica interface {
 	State(together ...[]byte) kv.Reading
 	// Peek is State for a caller that must not wait for the disk.
 	Peek(together ...[]byte) Peek
+	// Aim returns a glance at a user's key, and asks for its memory. It uses the spare one again, which may be nil.
+	Aim(spare Glance, key []byte) Glance
 	// History returns the applied entries. Like State, it is for a read that has been admitted.
 	History() kv.History
 	// Confirm checks the lease after a read (R1). It takes no lock.
 	Confirm(chain.Ticket) bool
+	// ConfirmAt is Confirm for several reads, with one reading of the clock that was taken after them all.
+	ConfirmAt(chain.Time, chain.Ticket) bool
 	// TailStandsStill reports whether one answer from the tail is about to admit all dirty reads. It takes no lock.
 	TailStandsStill() bool
 	// FailingOver reports whether a waiting read may be in for a long wait. It takes no lock.
@@ -87,6 +93,17 @@ type Peek interface {
 	kv.Reading
 	// Missed reports whether it has needed the disk, so that what it showed is wrong.
 	Missed() bool
+}
+
+// Glance is a reading of one key where it lies in memory, with no copy.
+type Glance interface {
+	kv.Reader
+	// Fetch is a hint that Open will come soon. It is best given a little after Aim.
+	Fetch()
+	// Open reports whether the key is at hand. If so, Close must follow soon, since writes wait for it.
+	Open() bool
+	// Close reports whether the glance had all that it was asked for. If not, what it showed is wrong.
+	Close() (sufficed bool)
 }
 
 const (

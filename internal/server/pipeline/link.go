@@ -20,10 +20,12 @@ func (p *Pipeline) TakeNote(words [][]byte) [][]byte {
 		p.note = forward.Note{Credit: resp.Small}
 		return words
 	}
-	switch c := p.paused[note.ID]; {
-	case note.Kind == forward.Request && len(words) > 1:
+	if note.Kind == forward.Request && len(words) > 1 {
 		p.note = note
 		return words[1:]
+	}
+	p.endGathering()
+	switch c := p.paused[note.ID]; {
 	case note.Kind == forward.Request:
 		if l := p.lanes[laneKey(note.ID, view.Slot(note.Credit))]; l != nil {
 			p.drop(l)

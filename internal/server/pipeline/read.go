@@ -2,10 +2,8 @@ package pipeline
 
 import (
 	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/lane"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // step is what a local read does next. Each read tries the first, and learns from that if it needs another.
@@ -16,31 +14,12 @@ const (
 	readDisk               // by a disk reader
 	readLarge              // by a piece maker, as a stream
 	sendPiece
+	unconfirmed // Its reply is made, and counts only if the lease still holds.
 	awaitRepair // It has met damage, which the node is mending.
 	awaitLease  // The lease turned out to be gone (R1).
 	torn        // It failed after a piece had been sent.
 	answered    // Its reply, or the last piece of that, is ready.
 )
-
-// readAtOnce answers a clean read straight into the output, if it can. Most requests end here.
-// One that it has tried in vain keeps the step that it turned out to need.
-func (p *Pipeline) readAtOnce(c *call, id view.ChainID) bool {
-	c.replica = p.node.Replica(id)
-	if c.replica == nil || !p.admitAtOnce(c) {
-		return false
-	}
-	out := p.Buffer()
-	reply := c.readMemory(out)
-	if c.step != answered {
-		return false
-	}
-	if own := reply[len(out):]; own[0] == '-' {
-		reply = append(out, p.spell(own, false)...)
-	}
-	p.sample(c)
-	p.Reply(reply)
-	return true
-}
 
 // admitAtOnce gets a read its ticket, if the gate lets it through. It looks at
 // the clock only for a batch's first dirty read, so clean reads never do.
@@ -53,12 +32,27 @@ func (p *Pipeline) admitAtOnce(c *call) (ok bool) {
 	return ok
 }
 
-// readMemory appends an admitted read's reply, and sets its next step. The reply counts only if that is answered.
+// aim asks for the memory of a read that has one key.
+func (c *call) aim() {
+	if key := c.request.OnlyKey(); key != nil {
+		c.glance, c.aimed = c.replica.Aim(c.glance, key), true
+	}
+}
+
+// readMemory appends an admitted read's reply, and sets its next step.
 func (c *call) readMemory(out []byte) []byte {
+	if c.aimed && c.glance.Open() {
+		c.outgrown = false
+		reply := c.request.Read(c.glance, c.replica, c.protocol, out)
+		if c.glance.Close() {
+			c.step = c.stepAfter(reply, nil, false)
+			return reply
+		}
+	}
 	state := c.replica.Peek(c.Keys()...)
 	c.outgrown = false
 	out = c.request.Read(state, c.replica, c.protocol, out)
-	c.step = c.stepAfter(out, state, state.Missed())
+	c.step = c.stepAfter(out, state.Err(), state.Missed())
 	state.Close()
 	return out
 }
@@ -68,24 +62,33 @@ func (c *call) readDisk() {
 	state := c.replica.State(c.Keys()...)
 	c.outgrown = false
 	c.reply = c.request.Read(state, c.replica, c.protocol, c.reply[:0])
-	if c.step = c.stepAfter(c.reply, state, false); c.step != answered {
-		c.reply = nil
-	}
+	c.step = c.stepAfter(c.reply, state.Err(), false)
+	c.confirm()
 	state.Close()
 }
 
-func (c *call) stepAfter(reply []byte, state kv.Reading, missed bool) step {
+func (c *call) stepAfter(reply []byte, damage error, missed bool) step {
 	switch {
-	case state.Err() != nil:
+	case damage != nil:
 		return awaitRepair
 	case c.outgrown || len(reply) > resp.Small:
 		return readLarge
 	case missed:
 		return readDisk
-	case !c.replica.Confirm(c.ticket):
-		return awaitLease
 	}
-	return answered
+	return unconfirmed
+}
+
+// confirm follows the run of a queued read, and throws its reply away unless that counts.
+func (c *call) confirm() {
+	switch {
+	case c.step != unconfirmed:
+		c.reply = nil
+	case c.replica.Confirm(c.ticket):
+		c.step = answered
+	default:
+		c.step, c.reply = awaitLease, nil
+	}
 }
 
 // admit gets a local read its ticket, which is the replica's leave to read the committed state.
@@ -129,9 +132,9 @@ func (p *Pipeline) runRead(c *call) bool {
 		if !p.makeRoom(c, p.shared.Budget.Replies) {
 			return false
 		}
-		if c.reply = c.readMemory(c.reply[:0]); c.step != answered {
-			c.reply = nil
-		}
+		c.aim()
+		c.reply = c.readMemory(c.reply[:0])
+		c.confirm()
 	case readLarge:
 		if p.paused[c.number] != nil || c.open != nil && !p.keepOpen(c) {
 			return false

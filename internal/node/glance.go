@@ -1,0 +1,27 @@
+package node
+
+import (
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/leaseclock"
+	"github.com/tallow-arcade/picket/internal/prefetch"
+	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/store"
+)
+
+// These are the parts of backend.Backend and backend.Replica that let reads be answered several at a time.
+
+func (n *node) NoEarlierThanNow() chain.Time { return leaseclock.NoEarlierThanNow() }
+
+func (r *replica) ConfirmAt(now chain.Time, ticket chain.Ticket) bool {
+	return r.gate.Confirm(now, ticket)
+}
+
+func (r *replica) Aim(spare backend.Glance, key []byte) backend.Glance {
+	g, ok := spare.(*store.Glance)
+	if !ok {
+		g = new(store.Glance)
+	}
+	prefetch.Line(r.gate)
+	r.node.store.Aim(g, r.disk, r.id, key)
+	return g
+}
