@@ -84,21 +84,29 @@ func (d *decoder) decode(b []byte, m *chain.Message) error {
 		TrustedTime: time.Duration(w.TrustedTime), DoubtFor: time.Duration(w.DoubtFor),
 		Promised: w.Promised, SlowDisk: w.SlowDisk, NearlyFull: w.NearlyFull, Exhausted: w.Exhausted, Cold: w.Cold, TooFar: w.TooFar,
 	}
-	for i, wire := range w.Entries {
+	for _, wire := range w.Entries {
 		e := kv.Entry{Position: position(wire.View, wire.Seq), PrevView: view.Number(wire.PrevView), Time: kv.Timestamp(wire.Time)}
 		if len(wire.Effects) > 0 {
 			e.Effects, wire.Effects = wire.Effects, nil // The entry outlives this message, so it takes the memory.
 		}
-		if e.Seq == 0 || !e.Effects.Valid() || i > 0 && e.Prev() != m.Entries[i-1].Position {
-			return errMalformed
+		if err := addEntry(m, e); err != nil {
+			return err
 		}
-		m.Entries = append(m.Entries, e)
 	}
 	var err error
 	if w.NewView != nil {
 		m.NewView, err = decodeView(w.NewView, m.Chain, m.View)
 	}
 	return err
+}
+
+// addEntry refuses an entry that is malformed, or does not continue those before it.
+func addEntry(m *chain.Message, e kv.Entry) error {
+	if e.Seq == 0 || !e.Effects.Valid() || len(m.Entries) > 0 && e.Prev() != m.Entries[len(m.Entries)-1].Position {
+		return errMalformed
+	}
+	m.Entries = append(m.Entries, e)
+	return nil
 }
 
 func position(number, seq uint64) view.Position {

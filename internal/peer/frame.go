@@ -2,93 +2,75 @@ package peer
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"hash/crc32"
-	"io"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 )
 
-// A frame is a message's length, its checksum, and the message. TCP's own
-// checksum is too weak for what will be written to five disks.
+// A frame is a body's length, its checksum, and the body: one message as codec.go writes it, or several as
+// packed.go does. TCP's own checksum is too weak for what will be written to five disks.
 const (
 	frameHeader   = 8
 	maxFrameBytes = 32 << 20
-	readBuffer    = 128 << 10
+	// A frame takes no more messages once it has fullFrameBytes, since none is delivered before all have arrived.
+	fullFrameBytes = 16 << 10
 )
 
 // A frame has room for the largest entry, and all that may go with it. Otherwise this does not compile.
-const _ = uint(maxFrameBytes - chain.MaxEffects - 2*chain.MaxMessageBytes)
+const _ = uint(maxFrameBytes - chain.MaxEffects - 2*chain.MaxMessageBytes - fullFrameBytes)
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func (e *encoder) appendFrame(b []byte, m *chain.Message) []byte {
 	start := len(b)
 	b = e.append(append(b, make([]byte, frameHeader)...), m)
-	body := b[start+frameHeader:]
-	binary.LittleEndian.PutUint32(b[start:], uint32(len(body)))
-	binary.LittleEndian.PutUint32(b[start+4:], crc32.Checksum(body, castagnoli))
+	fillHeader(b[start:])
 	return b
 }
 
-// Receiver delivers the messages that one node sends on one connection.
-type Receiver struct {
-	mesh    *Mesh
-	from    string
-	decoder decoder
-	message chain.Message
-	usual   []byte
-	buffer  []byte // usual, or a larger one for a single message
-	filled  int
-}
-
-// NewReceiver is for a connection on which ReadHello has returned from.
-func (m *Mesh) NewReceiver(from string) *Receiver {
-	usual := make([]byte, readBuffer)
-	return &Receiver{mesh: m, from: from, usual: usual, buffer: usual}
-}
-
-// CarriesData reports whether the connection has turned out not to be a link for leases.
-func (r *Receiver) CarriesData() bool { return r.message.Kind != 0 && !isLease(&r.message) }
-
-// Receive reads the connection once, and delivers the messages that are then whole.
-func (r *Receiver) Receive(conn io.Reader) error {
-	n, err := conn.Read(r.buffer[r.filled:])
-	if err != nil {
-		return err
-	}
-	now, rest, needed := r.mesh.Now(), r.buffer[:r.filled+n], 0
-	for len(rest) >= frameHeader {
-		size := binary.LittleEndian.Uint32(rest)
-		if size > maxFrameBytes {
-			return fmt.Errorf("a message of %d bytes is too large", size)
-		}
-		end := frameHeader + int(size)
-		if len(rest) < end {
-			needed = end
-			break
-		}
-		if err := r.decoder.decodeFrame(rest[:end], &r.message); err != nil {
-			return err
-		}
-		r.mesh.Deliver(now, r.from, &r.message)
-		rest = rest[end:]
-	}
-	r.mesh.Flush()
-	if needed <= len(r.usual) {
-		r.buffer = r.usual
-	} else if needed > len(r.buffer) {
-		r.buffer = make([]byte, needed)
-	}
-	r.filled = copy(r.buffer, rest)
-	return nil
-}
-
-func (d *decoder) decodeFrame(frame []byte, m *chain.Message) error {
+func fillHeader(frame []byte) {
 	body := frame[frameHeader:]
-	if binary.LittleEndian.Uint32(frame[4:]) != crc32.Checksum(body, castagnoli) {
-		return errors.New("a message was damaged on its way")
+	binary.LittleEndian.PutUint32(frame, uint32(len(body)))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(body, castagnoli))
+}
+
+// frames is the messages that wait to be sent on a link.
+type frames struct {
+	bytes []byte
+	// open is the length of the last frame, if that can take more messages. Its header is not filled in yet.
+	open    int
+	encoder encoder
+}
+
+// add appends a message. packed says that the receiver knows format 9.
+func (f *frames) add(m *chain.Message, packed bool) {
+	if !packed || m.NewView != nil {
+		f.closeFrame()
+		f.bytes = f.encoder.appendFrame(f.bytes, m)
+		return
 	}
-	return d.decode(body, m)
+	start := len(f.bytes) - f.open
+	if f.open == 0 {
+		f.bytes = append(append(f.bytes, make([]byte, frameHeader)...), packedTag)
+	}
+	f.bytes = appendPacked(f.bytes, m)
+	f.open = len(f.bytes) - start
+	if f.open >= fullFrameBytes {
+		f.closeFrame()
+	}
+}
+
+func (f *frames) closeFrame() {
+	if f.open > 0 {
+		fillHeader(f.bytes[len(f.bytes)-f.open:])
+		f.open = 0
+	}
+}
+
+// take returns all the frames, and goes on in the spare memory.
+func (f *frames) take(spare []byte) []byte {
+	f.closeFrame()
+	taken := f.bytes
+	f.bytes = spare[:0]
+	return taken
 }

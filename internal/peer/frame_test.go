@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -62,6 +63,66 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 			t.Errorf("the %d messages received differ from the %d sent (%v)", len(got), len(sent), err)
 		}
 	}
+}
+
+func TestPackedMessagesSurviveTheWire(t *testing.T) {
+	var sent []chain.Message
+	for _, valueBytes := range []int{1, 3 * readBuffer, readBuffer - 200, 0, fullFrameBytes / 3} {
+		withView, packed := fullMessage(valueBytes), fullMessage(valueBytes)
+		packed.NewView = nil
+		sent = append(sent, packed, packed, withView, packed, packed, packed)
+	}
+	// Each field goes alone too, so that two which have changed places show.
+	for i := range reflect.TypeFor[chain.Message]().NumField() {
+		m := chain.Message{Entries: sent[0].Entries}
+		reflect.ValueOf(&m).Elem().Field(i).Set(reflect.ValueOf(sent[0]).Field(i))
+		sent = append(sent, m)
+	}
+	var queue frames
+	for _, m := range sent {
+		queue.add(&m, true)
+	}
+	stream := queue.take(nil)
+	for _, reader := range []io.Reader{bytes.NewReader(stream), iotest.HalfReader(bytes.NewReader(stream))} {
+		if got, err := receiveAll(reader); err != io.EOF || !reflect.DeepEqual(got, sent) {
+			t.Errorf("the %d messages received differ from the %d sent (%v)", len(got), len(sent), err)
+		}
+	}
+}
+
+func TestBelowFormatNineEachMessageIsAProtobufFrame(t *testing.T) {
+	m := chain.Message{Kind: chain.Commit, Commit: 7}
+	for level, want := range map[format.Level]bool{8: true, format.Nine: false} {
+		l := newLink(NewMesh(t.Context(), Options{}), "n2")
+		l.running = true // so that it does not dial
+		l.mesh.SetFormat(level)
+		l.enqueue(&m)
+		if got := bytes.Equal(l.queue.take(nil), new(encoder).appendFrame(nil, &m)); got != want {
+			t.Errorf("at format %d, protobuf is %v", level, got)
+		}
+	}
+}
+
+func TestAPackedMessageThatIsCutShortIsRefused(t *testing.T) {
+	packed := appendPacked(nil, new(fullMessage(4)))
+	for size := range len(packed) {
+		if _, err := unpack(packed[:size:size], new(chain.Message)); err == nil {
+			t.Fatalf("took %d bytes of %d", size, len(packed))
+		}
+	}
+}
+
+func FuzzUnpack(f *testing.F) {
+	f.Add(appendPacked(nil, new(fullMessage(4))))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		var first, second chain.Message
+		if _, err := unpack(packed, &first); err != nil {
+			return
+		}
+		if rest, err := unpack(appendPacked(nil, &first), &second); err != nil || len(rest) > 0 || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%+v came back as %+v, %v", first, second, err)
+		}
+	})
 }
 
 func TestFlippedBitIsNeverDelivered(t *testing.T) {

@@ -36,11 +36,10 @@ type link struct {
 	used atomic.Bool
 
 	mu      sync.Mutex
-	encoder encoder
-	queue   []byte
 	urgent  bool
 	running bool
 	conn    net.Conn // nil while it has none
+	queue   frames
 
 	writing sync.Mutex          // guards the rest
 	seal    func([]byte) []byte // encrypts
@@ -59,11 +58,11 @@ func (l *link) enqueue(m *chain.Message) {
 	if !mayWait(m) && !l.urgent {
 		l.urgent = true
 		l.mesh.urgent.add(l)
-	} else if len(l.queue) == 0 {
+	} else if len(l.queue.bytes) == 0 {
 		l.mesh.patient.add(l)
 	}
-	if len(l.queue) < maxQueuedBytes {
-		l.queue = l.encoder.appendFrame(l.queue, m)
+	if len(l.queue.bytes) < maxQueuedBytes {
+		l.queue.add(m, l.mesh.packed.Load())
 	}
 	if !l.running {
 		l.running = true
@@ -96,7 +95,7 @@ func (l *link) takeQueue() {
 		l.batch = nil
 	}
 	l.mu.Lock()
-	l.batch, l.queue, l.written = l.queue, l.batch[:0], 0
+	l.batch, l.written = l.queue.take(l.batch), 0
 	l.urgent = false
 	l.mu.Unlock()
 	l.batch = l.seal(l.batch)
@@ -113,7 +112,7 @@ func (l *link) run() {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue, l.urgent, l.running = nil, false, false
+	l.queue, l.urgent, l.running = frames{}, false, false
 }
 
 // serve makes one connection, and uses it until it is idle or breaks.

@@ -39,6 +39,8 @@ type Options struct {
 	// Deliver takes a message, which it must not keep. The time was read after
 	// the message had arrived.
 	Deliver func(now chain.Time, from string, m *chain.Message)
+	// Expect, if set, is first shown each group of messages, so that it can fetch the memory that they will need.
+	Expect func([]chain.Message)
 	// Refused says that nothing listens where a node should.
 	Refused func(node string)
 	Now     func() chain.Time
@@ -59,6 +61,7 @@ type Mesh struct {
 	// These links have messages to flush. A patient link has only such as mayWait.
 	urgent, patient linkSet
 	holding         atomic.Bool
+	packed          atomic.Bool // see SetFormat
 }
 
 // NewMesh returns a Mesh that lasts until ctx ends.
@@ -67,6 +70,9 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 	m.peers.Store(&map[string]links{})
 	return m
 }
+
+// SetFormat gives the level at which the cluster works, and so what every peer can read (U1).
+func (m *Mesh) SetFormat(level format.Level) { m.packed.Store(level >= format.Nine) }
 
 // links are those to one node. Lease messages have their own: behind a long
 // queue of entries they would make a busy node seem dead (M2).

@@ -17,3 +17,10 @@ func Line[T any](p *T) { lines(unsafe.Pointer(p), 1) }
 
 // Bytes asks for all of a slice.
 func Bytes(b []byte) { lines(unsafe.Pointer(unsafe.SliceData(b)), len(b)) }
+
+// Slice asks for all the elements of a slice.
+func Slice[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), len(s)*int(unsafe.Sizeof(s[0])))
+	}
+}
