@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/prefetch"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -40,6 +41,13 @@ func (x *index) span() (base, last view.Seq) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	return x.base, x.base + view.Seq(len(x.places))
+}
+
+// prefetchEnd asks for the memory that add will write.
+func (x *index) prefetchEnd() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	prefetch.Slice(x.places[len(x.places):min(len(x.places)+1, cap(x.places))])
 }
 
 // add makes the record the last of the log, unless that would leave a gap.

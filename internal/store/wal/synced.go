@@ -23,6 +23,30 @@ type syncedNote struct {
 	frame  frame
 	buffer []byte
 	listed bool // its folder has been synced
+	// current says that frame.tips needs only the changes of the last frame. Rotating and cutting back clear it.
+	// Chain.Reset need not: it follows a checkpoint of a newer generation, which makes the chain's old tip void.
+	current bool
+}
+
+// updateNote gives the note the tips of all chains. As a rule it looks only at those of the last frame.
+func (w *writer) updateNote() {
+	n, changed := &w.synced, w.tipped
+	if !n.current {
+		n.current = true
+		n.frame.tips, changed = n.frame.tips[:0], w.log.allChains()
+		for _, c := range changed {
+			c.inNote = 0
+		}
+	}
+	for _, c := range changed {
+		if t := c.tip(); c.inNote > 0 {
+			n.frame.tips[c.inNote-1] = t
+		} else if t.Seq > 0 {
+			n.frame.tips = append(n.frame.tips, t)
+			c.inNote = len(n.frame.tips)
+		}
+	}
+	n.frame.number = w.frame.number + 1
 }
 
 // noteSynced follows the commit of a frame that has records.
@@ -33,12 +57,7 @@ func (w *writer) noteSynced() (err error) {
 			return err
 		}
 	}
-	n.frame.number, n.frame.tips = w.frame.number+1, n.frame.tips[:0]
-	for _, c := range w.log.allChains() {
-		if t := c.tip(); t.Seq > 0 {
-			n.frame.tips = append(n.frame.tips, t)
-		}
-	}
+	w.updateNote()
 	n.buffer = append(n.buffer[:0], make([]byte, n.frame.size())...)
 	n.frame.encode(n.buffer, segmentID{}, 0)
 	if _, err = n.file.WriteAt(n.buffer, 0); err != nil {

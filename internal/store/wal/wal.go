@@ -67,7 +67,7 @@ type Log struct {
 // Open recovers the log, or starts one. Each chain's Applied is then how far it is known to have been applied.
 func Open(opts Options) (*Log, error) {
 	l := &Log{opts: opts, chains: map[view.ChainID]*Chain{}}
-	l.writer = &writer{log: l, queue: newQueue[job](), spare: make(chan spare, 1), tickets: map[*Chain]uint64{}}
+	l.writer = &writer{log: l, queue: newQueue[job](), spare: make(chan spare, 1)}
 	if err := l.recover(); err != nil {
 		return nil, err
 	}
@@ -136,7 +136,12 @@ type Chain struct {
 
 	lacking   atomic.Bool
 	committed view.Seq
-	tippedIn  uint64 // the last frame that has its tip; only the writer uses it
+
+	// Only the writer uses these.
+	tippedIn uint64 // the last frame that has its tip
+	ticket   uint64 // of its last Append
+	untold   bool   // of that ticket
+	inNote   int    // the index of its tip in the writer's syncedNote, plus 1
 }
 
 // Append logs entries, and has Synced called with the ticket once they are on disk. The first
@@ -146,9 +151,12 @@ func (c *Chain) Append(entries []kv.Entry, ticket uint64) {
 	generation := c.index.generation.Load()
 	c.log.writer.queue.push(func(jobs []job) []job {
 		for _, e := range entries {
-			jobs = append(jobs, job{chain: c, entry: e, generation: generation})
+			jobs = append(jobs, job{chain: c, entry: e, ticket: ticket, generation: generation})
 		}
-		return append(jobs, job{chain: c, ticket: ticket})
+		if len(entries) == 0 {
+			jobs = append(jobs, job{chain: c, ticket: ticket})
+		}
+		return jobs
 	})
 }
 

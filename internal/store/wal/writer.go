@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/prefetch"
 )
 
 // sealDelay is how soon an empty frame follows the last one of a burst. Until
@@ -15,7 +16,7 @@ import (
 // One follows an apply as soon, and until then nothing on disk shows that the entry has committed.
 const sealDelay = time.Second
 
-// job is an entry to log; or with none, the end of an Append; or with no chain either, a call to seal or to rotate.
+// job is an entry to log; or with none, an empty Append; or with no chain either, a call to seal or to rotate.
 type job struct {
 	chain      *Chain
 	entry      kv.Entry
@@ -42,12 +43,12 @@ type writer struct {
 	current *openSegment
 	spare   chan spare // the next, which is prepared in the background
 
-	frame   frame
-	chains  []*Chain // of frame.records
-	tipped  []*Chain // whose tips the next frame has
-	buffer  []byte
-	tickets map[*Chain]uint64
-	synced  syncedNote
+	frame  frame
+	chains []*Chain // of frame.records
+	tipped []*Chain // whose tips the next frame has
+	buffer []byte
+	untold []*Chain // of their tickets
+	synced syncedNote
 
 	unsealed bool
 }
@@ -61,19 +62,25 @@ func (w *writer) write(jobs []job) {
 		}
 		l.opts.Check(w.rotate())
 		w.noteOldestFull()
+		w.synced.current = false
 	}
 	var size int64
 	seal := false
-	for _, job := range jobs {
-		switch {
+	for i := range jobs {
+		if i+jobsAhead < len(jobs) {
+			jobs[i+jobsAhead].prefetch()
+		}
+		switch job := &jobs[i]; {
 		case job.rotate:
 		case job.chain == nil:
 			seal = true
 		case job.endAt != nil:
 			job.chain.index.endAt(*job.endAt, w.current.segmentID)
+			w.synced.current = false
 		case job.entry.Seq == 0:
-			w.tickets[job.chain] = job.ticket
+			w.noteTicket(job)
 		default:
+			w.noteTicket(job)
 			w.add(job.chain, job.generation, job.entry)
 			size += int64(job.entry.Size())
 		}
@@ -95,15 +102,32 @@ func (w *writer) write(jobs []job) {
 	}
 
 	l.backlog.Add(-size)
-	for c, ticket := range w.tickets {
-		l.opts.Synced(c.id, ticket)
+	for _, c := range w.untold {
+		c.untold = false
+		l.opts.Synced(c.id, c.ticket)
 	}
-	clear(w.tickets)
+	w.untold = w.untold[:0]
 	if w.unsealed {
 		w.sealSoon()
 	}
 	if l.opts.AfterSync != nil {
 		l.opts.AfterSync(entries)
+	}
+}
+
+// jobsAhead is how far ahead the writer asks for a job's memory, which another core has most likely written.
+const jobsAhead = 8
+
+func (j *job) prefetch() {
+	prefetch.Value(j.chain)
+	prefetch.Bytes(j.entry.Effects[:min(len(j.entry.Effects), 512)])
+}
+
+func (w *writer) noteTicket(j *job) {
+	c := j.chain
+	c.ticket = j.ticket
+	if !c.untold {
+		c.untold, w.untold = true, append(w.untold, c)
 	}
 }
 
@@ -159,6 +183,12 @@ func (w *writer) commit() error {
 	w.current.used += size
 	w.frame.marks = w.frame.marks[:0]
 
+	for _, c := range w.chains { // The goroutine may have woken on another core.
+		prefetch.Value(c)
+	}
+	for _, c := range w.chains {
+		c.index.prefetchEnd()
+	}
 	for i, c := range w.chains {
 		r := &w.frame.records[i]
 		if r.afterGap {
