@@ -5,6 +5,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/prefetch"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -106,7 +108,7 @@ func (g *Gate) newest(keys [][]byte) view.Seq {
 	}
 	var newest uint64
 	for _, key := range keys {
-		place, tag := g.place(key)
+		place, tag := g.place(xxhash.Sum64(key))
 		if t := place.Load(); t&tagMask == tag || t&tagMask == anyTag {
 			newest = max(newest, t>>tagBits)
 		}
@@ -114,13 +116,12 @@ func (g *Gate) newest(keys [][]byte) view.Seq {
 	return view.Seq(newest)
 }
 
-func (g *Gate) place(key []byte) (place *atomic.Uint64, tag uint64) {
-	hash := xxhash.Sum64(key)
+func (g *Gate) place(hash uint64) (place *atomic.Uint64, tag uint64) {
 	return &g.touched[hash%uint64(len(g.touched))], hash >> (64 - tagBits)
 }
 
-func (g *Gate) touch(key []byte, seq view.Seq) {
-	place, tag := g.place(key)
+func (g *Gate) touch(hash uint64, seq view.Seq) {
+	place, tag := g.place(hash)
 	if t := place.Load(); t&tagMask != tag && t>>tagBits > g.applied.Load() {
 		tag = anyTag
 	}
@@ -141,11 +142,24 @@ func (g *Gate) pass(l *log, mark view.Seq) {
 			}
 			continue
 		}
-		for op := range e.Effects.Ops() {
-			g.touch(op.Key, e.Seq)
-		}
+		g.touchKeys(e)
 	}
 	g.passed.Store(uint64(mark))
+}
+
+// touchKeys asks for the places of all of an entry's keys before it changes the first, and so waits for memory once.
+func (g *Gate) touchKeys(e kv.Entry) {
+	hashes := make([]uint64, 0, 16)
+	for op := range e.Effects.Ops() {
+		if hash := xxhash.Sum64(op.Key); len(hashes) == 0 || hash != hashes[len(hashes)-1] {
+			place, _ := g.place(hash)
+			prefetch.Line(place)
+			hashes = append(hashes, hash)
+		}
+	}
+	for _, hash := range hashes {
+		g.touch(hash, e.Seq)
+	}
 }
 
 func (g *Gate) open() {

@@ -138,8 +138,8 @@ func (n *node) later(what string, do func()) {
 
 var kinds = strings.Fields("- news ask grant hand-back append want commit question answer ask-majority majority fetch feed")
 
-func (n *node) Send(to string, m *chain.Message) {
-	sent, receiver := *m, n.world.node(to)
+func (n *node) Send(to string, m chain.Message) {
+	sent, receiver := m, n.world.node(to)
 	sent.Entries = slices.Clone(m.Entries)
 	n.pending = append(n.pending, step{hold{n.name, to, kinds[m.Kind]}, receiver, func() {
 		receiver.Receive(n.now, n.name, &sent)

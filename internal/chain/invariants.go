@@ -28,6 +28,7 @@ func (r *Replica) assertInvariants() {
 func (r *Replica) CheckInvariants() {
 	r.assertInvariants()
 	l := &r.log
+	r.assert(!r.steady || !r.isMember() || !r.hasLease() || r.blockage() == "", "whatever blocks a steady chain is followed by advance")
 
 	previous := l.applied
 	for _, e := range l.entries {

@@ -90,8 +90,10 @@ const ticketSeqBits = 48
 
 func (l *log) ticket(seq view.Seq) uint64 { return l.cuts<<ticketSeqBits | uint64(seq) }
 
+func ticketSeq(ticket uint64) view.Seq { return view.Seq(ticket & (1<<ticketSeqBits - 1)) }
+
 func (l *log) noteSynced(ticket uint64) {
-	if seq := view.Seq(ticket & (1<<ticketSeqBits - 1)); ticket == l.ticket(seq) {
+	if seq := ticketSeq(ticket); ticket == l.ticket(seq) {
 		l.synced = max(l.synced, seq)
 	}
 }
@@ -117,7 +119,7 @@ func (r *Replica) Synced(now Time, ticket uint64) {
 	r.observe(now)
 	r.log.noteSynced(ticket)
 	r.warnHeadIfFull()
-	r.advance()
+	r.flow()
 }
 
 // Applied says that the state shows every entry up to seq.
@@ -135,7 +137,7 @@ func (r *Replica) Applied(now Time, seq view.Seq) {
 		r.reviewSeal()
 	}
 	r.readsMayMove, r.dutiesDue = true, true
-	r.advance()
+	r.flow()
 }
 
 // applyCommitted keeps the state from running ahead of the log on disk, and out

@@ -71,20 +71,18 @@ type Message struct {
 func (m *Message) Room() int { return min(cmp.Or(m.MaxBytes, MaxMessageBytes), MaxMessageBytes) }
 
 func (r *Replica) send(to *mate, m Message) {
-	r.post(to.Node, to.Incarnation, to.knowsView, m)
+	r.post(to.Node, to.Incarnation, to.knowsView, &m)
 }
 
 func (r *Replica) reply(node string, to *Message, m Message) {
-	r.post(node, to.From, to.View, m)
+	r.post(node, to.From, to.View, &m)
 }
 
-func (r *Replica) post(node string, to view.Incarnation, knowsView view.Number, m Message) {
+func (r *Replica) post(node string, to view.Incarnation, knowsView view.Number, m *Message) {
 	m.Chain, m.From, m.To, m.View = r.chain, r.incarnation, to, r.view.Number
 	m.Opening = !r.isOpen()
 	if knowsView < r.view.Number {
 		m.NewView = r.view
 	}
-	r.outgoing = m
-	r.host.Send(node, &r.outgoing)
-	r.outgoing.Entries = nil
+	r.host.Send(node, *m)
 }

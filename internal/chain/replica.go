@@ -36,9 +36,9 @@ const (
 // Host is the world around a replica. No method may block for long, or call
 // back into the Replica before it returns.
 type Host interface {
-	// Send may lose, delay, repeat or reorder the message. It must not keep m or
+	// Send may lose, delay, repeat or reorder the message. It must not keep
 	// m.Entries, though it may keep what they point to.
-	Send(node string, m *Message)
+	Send(node string, m Message)
 
 	// Append logs the entries, replacing any from the first one's Seq on, and
 	// then calls Synced with the ticket, which identifies this append and has nothing
@@ -120,20 +120,17 @@ type Replica struct {
 	host       Host
 	chain      view.ChainID
 	node       string
-	settings   view.Settings
 	standstill Standstill
 	// now never goes back, even if events arrive with their times out of order.
 	now Time
 	// blockedSince is when the chain stopped being able to commit, or never.
 	blockedSince Time
 	// movedAt is when the chain last did work that requests may be waiting for, and movedTo was the commit point then.
-	movedAt Time
-	movedTo view.Seq
-	// outgoing is reused for every message, so that sending allocates nothing.
-	outgoing     Message
-	reported     summary
+	movedAt      Time
+	movedTo      view.Seq
 	answersGiven uint64
-	standstills  uint64
+	// steady says that the chain could commit when advance last looked.
+	steady bool
 	// sealed is set while the chain holds only part of a backup.
 	sealed bool
 	// sealUnknown says that the replica is sealed because damage hides whether it should be (D1).
@@ -141,20 +138,26 @@ type Replica struct {
 
 	// dutiesDue is set by a tick and by an applied entry. Other events are many, and would find no more work.
 	dutiesDue bool
-	newDuties func() []Duty
-	duties    []duty // none unless it is the head
 
-	clock *timeofday.Clock
-	log   log
-	gate  *Gate
+	log  log
+	gate *Gate
 	membership
 	leases
-	arbitration
 	replication
 	writes
 	reads
 	answers
+
+	// The flow of writes needs the fields above on every member. See PrefetchFields.
+	seldomUsed struct{}
+	settings   view.Settings
+	duties     []duty // none unless it is the head
+	clock      *timeofday.Clock
 	majority
+	newDuties   func() []Duty
+	reported    summary
+	standstills uint64
+	arbitration
 	learner
 	doubt
 }
@@ -236,7 +239,12 @@ func (r *Replica) Receive(now Time, from string, m *Message) {
 		r.adopt(m.NewView) // V3
 	}
 	r.dispatch(from, m)
-	if m.Kind != Ask || m.NewView != nil { // Giving a promise makes nothing possible, and is half of an idle node's work.
+	switch {
+	case m.NewView != nil:
+		r.advance()
+	case m.Kind == Append || m.Kind == Commit || m.Kind == Question || m.Kind == Answer:
+		r.flow()
+	case m.Kind != Ask: // Giving a promise makes nothing possible, and is half of an idle node's work.
 		r.advance()
 	}
 }
@@ -297,13 +305,22 @@ func (r *Replica) observe(now Time) { r.now = max(r.now, now) }
 
 // advance does all that the rules now allow.
 func (r *Replica) advance() {
+	r.steady = false
 	r.countAsLearner()
+	r.flow()
+}
+
+// flow is advance after an event of the flow of reads and writes. Such an event cannot change the view,
+// or whether a member is silent. So a chain that could commit before it still can, unless time has ended the lease.
+func (r *Replica) flow() {
 	if r.isMember() {
 		r.appendMarker()
 		r.askForMissing()
 		r.passMark()
 		r.answerQuestions()
-		r.noteBlockage()
+		if !r.steady || !r.hasLease() {
+			r.noteBlockage()
+		}
 		r.noteMovement()
 		r.runWrites()
 		r.forward()
@@ -334,7 +351,8 @@ func (r *Replica) blockage() TryAgain {
 }
 
 func (r *Replica) noteBlockage() {
-	if r.blockage() == "" {
+	r.steady = r.blockage() == ""
+	if r.steady {
 		if r.blockedSince != never && r.isHead() && r.needsMajority() {
 			r.askMajority() // For writes, the trouble lasts until this is answered.
 			r.unconfirmedSince = min(r.unconfirmedSince, r.blockedSince)

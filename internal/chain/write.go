@@ -56,7 +56,7 @@ func (r *Replica) Write(now Time, w Write) {
 	}
 	deadline := min(r.deadline(), r.majorityDeadline())
 	r.held = append(r.held, heldWrite{w, deadline, r.lastMajorityQuestion + 1})
-	r.advance()
+	r.flow()
 	if r.now >= deadline {
 		r.expireWrites()
 	}

@@ -44,6 +44,7 @@ func (n *node) onMap(m *view.Map) error {
 	defer c.assigning.Unlock()
 	c.chains.grow(len(m.Chains))
 	c.latest.Store(m)
+	c.mesh.SetFormat(m.Settings.Format)
 	for id := range m.Chains {
 		n.assign(c, view.ChainID(id), m)
 	}
@@ -114,7 +115,7 @@ func (n *node) join(m *view.Map) *cluster {
 		Lookup:         func(node string) string { return n.locate(c.latest.Load(), node) },
 		Doubted:        func(node string) bool { return doubted(c.latest.Load(), node) },
 		RequiredFormat: func() format.Level { return c.latest.Load().Settings.RequiredFormat },
-		Deliver:        deliver, Refused: n.onRefused, Now: now,
+		Deliver:        deliver, Expect: c.expectMessages, Refused: n.onRefused, Now: now,
 		Led: n.session.HasLeader, Marks: n.session.Marks, Believe: n.session.Believe,
 	})
 	// Clients are served from the moment that c is stored, and would take a chain with no view for one that is not ours.

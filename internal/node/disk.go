@@ -6,11 +6,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -26,7 +28,7 @@ const damagedFile = "DAMAGED"
 // then comes back empty and copies its chains afresh, which the protocol allows of any node at any time (C2).
 func (n *node) openStore() (err error) {
 	options := store.Options{Dir: n.Dir, FS: watchedFS{cmp.Or(n.FS, vfs.Default), &n.reads}, CacheBytes: n.CacheBytes, Feed: n.Feed, Logger: n.Logger,
-		Events: diskEvents{n}, AfterSync: n.rounds.afterSync}
+		Events: diskEvents{n}, AfterSync: n.afterSync}
 	note := filepath.Join(n.Dir, damagedFile)
 	damage, unmarked := os.ReadFile(note)
 	if unmarked != nil {
@@ -70,15 +72,29 @@ func (n *node) check(err error) {
 
 type diskEvents struct{ node *node }
 
-// Synced leaves its messages queued. They go out together, in rounds.afterSync.
+// Synced only takes note. The replicas are told together, in afterSync.
 func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
 	r := e.node.cluster.Load().replica(id)
 	if r == nil { // The store has mended the chain's log.
 		return
 	}
-	if !r.tryStep(func(logic *chain.Replica) { logic.Synced(now(), ticket) }) {
-		r.post(func(logic *chain.Replica) { logic.Synced(now(), ticket) })
+	e.node.synced = append(e.node.synced, upcoming{replica: r, prospect: chain.Prospect{Ticket: ticket}})
+}
+
+// afterSync leaves the replicas' messages queued. They go out together, in rounds.afterSync.
+func (n *node) afterSync(entries int) {
+	for group := range slices.Chunk(n.synced, peer.GroupSize) {
+		expect(group)
+		at := now()
+		for _, u := range group {
+			r, ticket := u.replica, u.prospect.Ticket
+			if !r.tryStep(func(logic *chain.Replica) { logic.Synced(at, ticket) }) {
+				r.post(func(logic *chain.Replica) { logic.Synced(now(), ticket) })
+			}
+		}
 	}
+	n.synced = n.synced[:0]
+	n.rounds.afterSync(entries)
 }
 
 func (e diskEvents) Failed(err error) { e.node.check(err) }

@@ -75,6 +75,7 @@ type node struct {
 
 	store   *store.Store
 	rounds  *rounds
+	synced  []upcoming // by the last sync; only the log's goroutine uses it
 	loop    *eventloop.Loop
 	witness *control.Witness
 	arbiter *control.Arbiter

@@ -25,6 +25,7 @@ type replica struct {
 	id   view.ChainID
 	disk *store.Chain
 	gate *chain.Gate
+	log  store.Appender
 
 	mailbox mailbox
 	applier sync.WaitGroup // applyAside, which must end before the data is replaced
@@ -45,6 +46,7 @@ type replica struct {
 
 func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
+	r.log = r.disk.Appender()
 	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: standstill(), Started: n.started, Learners: &n.learners, Clock: &n.clock}
 	config.Applied, config.Unapplied = r.disk.Recover()
 	config.Duties = func() []chain.Duty {
@@ -103,6 +105,7 @@ func (r *replica) HeadLost() (ago time.Duration, lost bool) {
 }
 
 func (r *replica) Await(read chain.Read) {
+	r.logic.PrefetchFields()
 	r.with(func(logic *chain.Replica) { logic.Await(now(), read) })
 }
 
@@ -118,7 +121,11 @@ func (r *replica) Write(write chain.Write) {
 }
 
 func (r *replica) write(write chain.Write) {
-	r.with(func(logic *chain.Replica) { logic.Write(now(), write) })
+	r.logic.PrefetchFields()
+	r.with(func(logic *chain.Replica) {
+		logic.PrefetchLists()
+		logic.Write(now(), write)
+	})
 }
 
 func (r *replica) Status() (status chain.Status) {
@@ -130,11 +137,11 @@ func (r *replica) Status() (status chain.Status) {
 // Its methods run under the replica's lock.
 type host struct{ *replica }
 
-func (h host) Send(node string, m *chain.Message) { h.node.cluster.Load().mesh.Send(node, m) }
+func (h host) Send(node string, m chain.Message) { h.node.cluster.Load().mesh.Send(node, &m) }
 
 func (h host) State() kv.Reading { return h.disk.Read() }
 
-func (h host) Append(entries []kv.Entry, ticket uint64) { h.disk.Append(entries, ticket) }
+func (h host) Append(entries []kv.Entry, ticket uint64) { h.log.Append(entries, ticket) }
 
 // maxApplyBytes is how much is applied within an event. More could take longer than a lease round, and so could the write-back for a digest.
 const maxApplyBytes = 64 << 10

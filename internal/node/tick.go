@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/footprint"
+	"github.com/tallow-arcade/picket/internal/prefetch"
 )
 
 // tick lets time pass for all replicas at once, so that their lease messages
@@ -62,7 +63,13 @@ func (n *node) noteDelay(due chain.Time) {
 
 // tick returns when the replica wants the next.
 func (r *replica) tick(at chain.Time) (next chain.Time) {
-	if r.tryStep(func(logic *chain.Replica) { next = logic.Tick(at) }) {
+	prefetch.Value(r.logic)
+	tick := func(logic *chain.Replica) {
+		logic.PrefetchLists()
+		logic.PrefetchPromises()
+		next = logic.Tick(at)
+	}
+	if r.tryStep(tick) {
 		return next
 	}
 	if !r.mailbox.full() {

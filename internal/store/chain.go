@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/lineage"
+	"github.com/tallow-arcade/picket/internal/prefetch"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/feed"
@@ -78,6 +79,18 @@ type Chain struct {
 // are on disk. The first replaces any entry with its Seq, and all after that.
 // Append keeps the entries' Effects, and never blocks.
 func (c *Chain) Append(entries []kv.Entry, ticket uint64) { c.log.Append(entries, ticket) }
+
+// Appender is the part of a Chain that logs entries.
+type Appender struct{ log *wal.Chain }
+
+// Appender is for a caller that logs at a high rate, and would otherwise wait for the Chain's memory each time.
+func (c *Chain) Appender() Appender { return Appender{c.log} }
+
+// Append is Chain.Append.
+func (a Appender) Append(entries []kv.Entry, ticket uint64) { a.log.Append(entries, ticket) }
+
+// Prefetch asks for the memory that Append will need.
+func (a Appender) Prefetch() { prefetch.Line(a.log) }
 
 // Applied returns the last entry that Read shows.
 func (c *Chain) Applied() view.Seq { return c.log.Applied() }

@@ -75,7 +75,7 @@ var edits = []edit{
 	{"W1 a new head knows its unapplied entries", "chain/write.go", "for _, e := range r.log.entries {", "for _, e := range r.log.entries[:0] {"},
 	{"W1 a new head knows its unapplied entries", "chain/write.go", "r.lastHuge, r.overlaid = 0, 0", "r.lastHuge, r.overlaid = 0, r.log.last().Seq"},
 	{"W1 look the request ID up", "command/txn.go", "if !seen {", "if !seen || true {"},
-	{"W2 mark keys dirty", "chain/gate.go", "g.touch(op.Key, e.Seq)", "_ = op"},
+	{"W2 mark keys dirty", "chain/gate.go", "g.touch(hash, e.Seq)", "_ = hash"},
 	{"W3 wait for the own disk", "chain/replicate.go", "mark := r.log.synced", "mark := r.log.last().Seq"},
 	{"W3 wait for the disks upstream", "chain/replicate.go", "mark = min(mark, r.upstreamMark)", "_ = mark"},
 	{"W3 no mark short of the marker", "chain/replicate.go", " || mark < r.marker", ""},

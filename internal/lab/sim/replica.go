@@ -53,8 +53,8 @@ func (r *replica) stored() *stored { return r.disk.chains[r.oracle.id] }
 // place is the replica's index in its newest view, or -1.
 func (r *replica) place() int { return r.logic.View().Index(r.info.Name, r.incarnation) }
 
-func (r *replica) Send(name string, m *chain.Message) {
-	sent, to := *m, r.byName[name]
+func (r *replica) Send(name string, m chain.Message) {
+	sent, to := m, r.byName[name]
 	sent.Entries = slices.Clone(m.Entries)
 	if m.Promised && r.logic.View().Index(name, m.To) < 0 {
 		r.fail(OnlyMembers, "%v promises %s, which is not in %v", r, name, r.logic.View())

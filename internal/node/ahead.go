@@ -1,0 +1,62 @@
+package node
+
+import (
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/prefetch"
+)
+
+// upcoming is an event that is about to be run, as one of a group.
+type upcoming struct {
+	replica  *replica
+	prospect chain.Prospect
+	logs     bool // it brings entries
+	lease    bool // it is an Ask or a Grant
+}
+
+func (c *cluster) expectMessages(messages []chain.Message) {
+	group := make([]upcoming, 0, peer.GroupSize)
+	for i := range messages {
+		m := &messages[i]
+		if r := c.replica(m.Chain); r != nil {
+			group = append(group, upcoming{r, chain.Prospect{Mark: m.Mark, Commit: m.Commit}, len(m.Entries) > 0, m.Lease > 0})
+		}
+	}
+	expect(group)
+}
+
+// maxEffectsAhead is how much of an entry is asked for. The processor follows a longer run of bytes by itself.
+const maxEffectsAhead = 512
+
+// expect fetches the memory that a group of events will need. It follows one level of pointers at a time
+// for the whole group, so that the group waits for memory three or four times, and not twenty times for each event.
+func expect(group []upcoming) {
+	for _, u := range group {
+		prefetch.Value(u.replica)
+	}
+	for _, u := range group {
+		u.replica.logic.PrefetchFields()
+		if u.logs {
+			u.replica.log.Prefetch()
+		}
+	}
+	for _, u := range group {
+		if r := u.replica; r.mu.TryLock() {
+			r.logic.PrefetchLists()
+			if u.lease {
+				r.logic.PrefetchPromises()
+			}
+			r.mu.Unlock()
+		}
+	}
+	for _, u := range group {
+		if r := u.replica; !u.lease && r.mu.TryLock() {
+			entries, _ := r.logic.Foresee(u.prospect)
+			for i := range entries {
+				effects := entries[i].Effects
+				prefetch.Bytes(effects[:min(len(effects), maxEffectsAhead)])
+			}
+			r.mu.Unlock()
+		}
+	}
+}
