@@ -91,10 +91,6 @@ func (c *Chain) prefetch(keys [][]byte, entryBytes int) {
 	c.store.small.Prefetch(c.id, keys, recent[len(recent):min(len(recent)+entryBytes, cap(recent))])
 }
 
-// The cache has one of three things for a key: its whole record, a stub if the tables have it as
-// rows, or uncached. That last says only that the key may exist, until the tables are asked.
-var uncached record.Record
-
 // applyTo does not keep the delta.
 func (c *Chain) applyTo(key []byte, delta record.Record, s *scratch) {
 	switch whole := c.applyToCache(key, delta, s); {
@@ -120,6 +116,9 @@ func (c *Chain) applyToCache(key []byte, delta record.Record, s *scratch) (whole
 	}
 	s.buffer = s.buffer[:0]
 	cached, result := c.cached(&s.buffer, key)
+	if !cached.IsWhole() || cached.IsEmpty() {
+		c.enrol(key)
+	}
 	if result == cache.Absent { // A cache that evicts takes no key for absent, and so needs no marker.
 		c.store.small.Put(c.id, key, uncached)
 	}
@@ -129,40 +128,6 @@ func (c *Chain) applyToCache(key []byte, delta record.Record, s *scratch) (whole
 	s.merged = record.Merge(s.merged, cached, delta)
 	c.keep(key, s.merged)
 	return s.merged
-}
-
-// keep puts a key's new record in the cache if it is small.
-func (c *Chain) keep(key []byte, whole record.Record) {
-	switch {
-	case !whole.IsSmall():
-		c.store.small.Put(c.id, key, uncached)
-	case whole.IsEmpty():
-		c.store.small.Delete(c.id, key)
-	default:
-		c.store.small.Put(c.id, key, whole)
-	}
-}
-
-// cached returns what the cache has for a key, or Empty if the cache can tell that there is no such key.
-func (c *Chain) cached(buffer *[]byte, key []byte) (record.Record, cache.Result) {
-	complete := c.complete.Load()
-	value, result := c.store.small.Get(buffer, c.id, key)
-	if result == cache.Absent && complete {
-		return record.Empty, cache.Found
-	}
-	return value, result
-}
-
-// fill caches a key, given its record in the tables. That must still be so, and the key have no frozen change.
-func (c *Chain) fill(key []byte, stored record.Record) {
-	ch, changed := c.changes().keys[string(key)]
-	if !changed || stored.IsStub() {
-		c.store.small.Put(c.id, key, stored)
-		return
-	}
-	whole := record.Merged(stored, ch.delta)
-	c.keep(key, whole)
-	c.setChange(key, changeTo(whole, ch.delta))
 }
 
 // scratch is memory that one Apply borrows.

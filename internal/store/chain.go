@@ -71,6 +71,7 @@ type Chain struct {
 	firstTimed, lastTimed []byte
 	digests               []*digestRequest
 	idRefs                idRefs
+	spare                 []byte // for a look at a roster
 
 	early float64 // how far before its share of changes the next write-back starts
 }

@@ -27,6 +27,9 @@ type changes struct {
 	// newestID is the highest timeOf any key of kv.SpaceTimed in them. Nearly
 	// every request ID is newer, so the head's look for it need not fold anything.
 	newestID uint64
+
+	// enrolled has, by group, the keys that they may have made. See Chain.enrol.
+	enrolled map[kv.Group]roster
 }
 
 // change is the net effect on one key.

@@ -60,7 +60,8 @@ type history struct {
 	saved             atomic.Pointer[savedChain]
 }
 
-var historyKeys = bytes.Fields([]byte("c d d0 d1 d2 d3 d4 d5 d6 d7 d8 d9 r0 r1 t0 t1 t2 t3"))
+// The long ones of historyKeys are in groups, which a miss fetches whole.
+var historyKeys = bytes.Fields([]byte("c d d0 d1 d2 dAAAA3 dAAAA4 dAAAA5 dAAAA6 dAAAB7 dAAAB8 dAAAC9 r0 r1 t0 t1 t2 t3"))
 
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
 

@@ -531,6 +531,7 @@ func (c *Chain) forgetLayout(spans engine.Spans, filled []written) {
 	c.epoch++
 	for _, w := range filled {
 		if w.stored != nil {
+			c.enrol(w.key)
 			c.store.small.Put(c.id, w.key, uncached)
 		}
 	}

@@ -69,7 +69,9 @@ var (
 	// The names are short and full of the bytes that the key encoding treats specially.
 	nameGen = rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 2)
 	keyGen  = rapid.Custom(func(t *rapid.T) []byte {
-		return append([]byte{rapid.SampledFrom([]byte("ddtcr")).Draw(t, "space")}, nameGen.Draw(t, "name")...)
+		// The long starts are groups, which a miss fetches whole.
+		start := rapid.SampledFrom([]string{"d", "d\x00\x00\x00\xff", "d\x00\x00\x01\x00", "d\xff\xff\xff\xff", "t", "c", "r"}).Draw(t, "start")
+		return append([]byte(start), nameGen.Draw(t, "name")...)
 	})
 	effectsGen = rapid.Custom(func(t *rapid.T) (effects kv.Batch) {
 		for range rapid.IntRange(0, 5).Draw(t, "ops") {

@@ -38,7 +38,11 @@ type Reading struct {
 	tables []*engine.Reader // the last was opened in epoch
 	epoch  uint64
 
+	fetched     fetched // by its last miss
+	fetchedFrom *engine.Reader
+
 	onlyTables      bool // see maxKeysUnderLock and Keys
+	sweeping        bool
 	peeking, missed bool
 	badValue        error
 	asked           bool // for Err
@@ -263,12 +267,10 @@ func (r *Reading) base(s *source) (base record.Indexed, lasts bool) {
 	} else if s.base.IsStub() {
 		return s.base, false
 	}
-	stored := s.tables.Record(s.key)
+	stored := r.fetch(s)
 	if s.tables.Err() != nil {
 		return record.Indexed{Record: record.Empty}, true
 	}
-	r.ifStillStored(s, func() { r.chain.fill(s.key, stored) })
-	r.chain.maybeWriteBack() // A fill may add to the changes, and no Apply need follow.
 	if len(r.copies) >= maxCopiedBytes {
 		return record.Indexed{Record: stored}, false
 	}
@@ -281,7 +283,7 @@ func (r *Reading) ifStillStored(s *source, cache func()) {
 	c := r.chain
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, changing := c.frozen.keys[string(s.key)]; c.epoch == s.epoch && !changing {
+	if c.epoch == s.epoch && !c.isFrozen(s.key) {
 		cache()
 	}
 }
@@ -433,10 +435,11 @@ func (r *Reading) Close() {
 			tables.Close()
 		}
 	}
-	if cap(r.copies)+cap(r.values) <= maxPooledBytes && r.byKey == nil {
+	if cap(r.copies)+cap(r.values)+cap(r.fetched.records) <= maxPooledBytes && r.byKey == nil {
 		clear(r.sources)
 		clear(r.tables)
-		*r = Reading{sources: r.sources[:0], copies: r.copies[:0], values: r.values[:0], tables: r.tables[:0], stripe: r.stripe}
+		*r = Reading{sources: r.sources[:0], copies: r.copies[:0], values: r.values[:0], tables: r.tables[:0], stripe: r.stripe,
+			fetched: fetched{records: r.fetched.records}}
 		readings.Put(r)
 	}
 }

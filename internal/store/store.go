@@ -105,6 +105,7 @@ type Store struct {
 	feed   *feed.Store
 	small  *cache.Cache
 	large  *largeKeys
+	misses misses
 
 	writeBacks writeBacks
 	chainCount atomic.Int64

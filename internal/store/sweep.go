@@ -223,6 +223,7 @@ func (c *Chain) replaceValue(key, field []byte, ref blob.Ref, value []byte) bool
 	for settled := false; !settled; {
 		epoch := c.settledEpoch()
 		r := c.Read()
+		r.sweeping = true
 		stored, _ := r.stored(key, field)
 		current, damage := bytes.Equal(stored, ref), r.Err()
 		if r.Close(); damage != nil {

@@ -43,6 +43,7 @@ func New(bytes int64) (*Cache, error) {
 	c := &Cache{seed: maphash.MakeSeed(), arena: arena, shards: make([]shard, count)}
 	for i := range c.shards {
 		c.shards[i].pool = pool{arena: arena, left: pagesEach}
+		c.shards[i].tickBytes = pagesEach * pageBytes / ticksPerFill
 	}
 	return c, nil
 }

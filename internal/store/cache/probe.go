@@ -41,7 +41,7 @@ func (p *Probe) View(spare *[]byte) ([]byte, Result) {
 	s.mu.RLock()
 	switch at, value := s.find(spare, p.name); {
 	case at >= 0:
-		s.slot(at).noteUse()
+		s.noteUse(s.slot(at))
 		return value, Found
 	case s.evictions > 0 || s.spoiled.Load():
 		return nil, MaybeEvicted

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -20,6 +19,9 @@ type shard struct {
 	table array
 	slots int
 	keys  int
+	now   use // the present tick
+
+	admitted, tickBytes int // A tick ends once so many bytes have come in.
 
 	evictions uint64
 	spoiled   atomic.Bool // an item has failed its checksum, and is as good as evicted
@@ -67,27 +69,19 @@ type slot struct {
 	hash  uint32
 	index uint32 // of the item in its class
 	page  page   // in which the item starts, which spares a read two waits for memory
-	// meta is the chain (16 bits), the class (8) and a count of uses (8), or 0 if the slot is free.
-	// Readers raise the count under the shared lock.
+	// meta is the chain (16 bits), the class (8) and the use (8), or 0 if the slot is free.
+	// Readers change the use under the shared lock.
 	meta uint32
 }
 
 const (
 	slotBytes    = int(unsafe.Sizeof(slot{}))
 	slotsPerPage = pageBytes / slotBytes
-	// maxUses is how many times eviction passes over a key that was read often.
-	maxUses = 3
 )
 
 func (s *slot) chain() view.ChainID { return view.ChainID(atomic.LoadUint32(&s.meta) >> 16) }
 func (s *slot) class() uint8        { return uint8(atomic.LoadUint32(&s.meta) >> 8) }
 func (s *slot) free() bool          { return s.class() == 0 }
-
-func (s *slot) noteUse() {
-	if meta := atomic.LoadUint32(&s.meta); uint8(meta) < maxUses {
-		atomic.CompareAndSwapUint32(&s.meta, meta, meta+1)
-	}
-}
 
 func (s *shard) slot(at int) *slot {
 	return (*slot)(unsafe.Pointer(&s.pool.at(s.table, at*slotBytes)[0]))
@@ -151,10 +145,12 @@ func (s *shard) put(n name, value []byte) {
 	class := classOf(headerBytes + len(n.key) + len(value))
 	at := s.locate(n)
 	if at < 0 || s.slot(at).class() != class {
-		var uses uint8
+		var used use
 		if at >= 0 {
-			uses = uint8(s.slot(at).meta)
+			used = s.slot(at).use()
 			s.remove(at)
+		} else {
+			used = s.admit(class)
 		}
 		if !s.makeRoom(class) {
 			s.evictions++
@@ -162,7 +158,7 @@ func (s *shard) put(n name, value []byte) {
 		}
 		c := &s.classes[class]
 		s.pool.resize(&c.items, (c.count+1)*sizeOf(class))
-		at = s.insert(slot{hash: n.hash, meta: uint32(n.chain)<<16 | uint32(class)<<8 | uint32(uses)})
+		at = s.insert(slot{hash: n.hash, meta: uint32(n.chain)<<16 | uint32(class)<<8 | uint32(used)})
 		s.point(s.slot(at), uint32(c.count))
 		s.keys++
 		c.count++
@@ -250,27 +246,6 @@ func (s *shard) spread(oldSlots int) {
 	}
 	for _, slot := range waiting {
 		s.insert(slot)
-	}
-}
-
-// evictOne is CLOCK, but with a hand that jumps at random. One that swept the table
-// would leave it overfull just ahead of itself, where probes would grow long.
-//
-// The hand stops at an item in proportion to its size, up to fullChanceBytes. Any miss
-// costs about the same, and one inventory takes the room of twenty wallets.
-func (s *shard) evictOne() {
-	const fullChanceBytes = 1 << 10
-	for {
-		at := rand.N(s.slots)
-		switch slot := s.slot(at); {
-		case slot.free() || rand.N(fullChanceBytes) >= sizeOf(slot.class()):
-		case uint8(slot.meta) > 0:
-			slot.meta--
-		default:
-			s.evictions++
-			s.remove(at)
-			return
-		}
 	}
 }
 

@@ -159,7 +159,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		Comparer:                comparer,
 		Merger:                  &pebble.Merger{Name: "picket.records", Merge: newMerger},
 		DisableWAL:              true,
-		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector { return marker{} }},
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector { return marker{} }, newSignCollector},
 		// A table that is missing or cut short is cut out like any other that is damaged.
 		DisableConsistencyCheck: true,
 		// Pebble takes its memtables out of the cache's budget.
