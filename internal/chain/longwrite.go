@@ -117,9 +117,7 @@ func (r *Replica) removeFromOverlay(applied []kv.Entry) {
 		r.long.applied = append(r.long.applied, applied...)
 		return
 	}
-	for _, e := range applied {
-		if e.Seq <= r.overlaid && !isHuge(e) {
-			r.overlay.Remove(e.Seq, e.Effects)
-		}
+	if len(applied) > 0 && applied[0].Seq <= r.overlaid {
+		r.overlay.Remove(applied[len(applied)-1].Seq)
 	}
 }

@@ -28,31 +28,24 @@ func (d *draft) add(op kv.Op) {
 // take empties the draft, and returns a copy of the Ops that were not
 // overwritten. Each one that is left out saves a write on every replica.
 func (d *draft) take() kv.Batch {
-	for i, encoded := range d.ops {
-		seq := view.Seq(i + 1)
-		for op := range encoded.Ops() {
-			// An addition that is trimmed at once stays: it is all that the feed can show of a stream that never had an entry.
-			if d.overlay.Overwritten(seq, op) && (!addsToStream(op) || d.overlay.ClearedAfter(seq, op.Key)) {
-				d.ops[i] = nil
-			}
+	d.overlay.Overwritten(func(seq view.Seq, op kv.Op, cleared bool) {
+		// An addition that is trimmed at once stays: it is all that the feed can show of a stream that never had an entry.
+		if cleared || !addsToStream(op) {
+			d.ops[seq-1] = nil
 		}
-		d.overlay.Remove(seq, encoded)
-	}
+	})
+	d.overlay.Remove(view.Seq(len(d.ops)))
 	effects := slices.Concat(d.ops...)
 	d.encoded, d.ops = d.encoded[:0], d.ops[:0]
 	return effects
 }
 
-// truncate drops all but the first n Ops. The overlay keeps only the newest change
-// to each field, so it is emptied and then given those Ops again.
+// truncate drops all but the first n Ops.
 func (d *draft) truncate(n int) {
-	for i, encoded := range d.ops {
-		d.overlay.Remove(view.Seq(i+1), encoded)
-	}
-	size := 0
-	for i, encoded := range d.ops[:n] {
-		d.overlay.Add(view.Seq(i+1), encoded)
-		size += len(encoded)
+	d.overlay.Truncate(view.Seq(n))
+	size := len(d.encoded)
+	for _, encoded := range d.ops[n:] {
+		size -= len(encoded)
 	}
 	d.encoded, d.ops = d.encoded[:size], d.ops[:n]
 }

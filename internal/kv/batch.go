@@ -3,6 +3,7 @@ package kv
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 )
 
 // Kind says what an Op does. The values are part of the disk and wire formats.
@@ -38,41 +39,72 @@ func (b *Batch) Add(op Op) {
 func (b Batch) Ops() iter.Seq[Op] {
 	return func(yield func(Op) bool) {
 		for rest := b; len(rest) > 0; {
-			var op Op
-			if !rest.next(&op) {
-				panic("kv: malformed batch")
-			}
-			if !yield(op) {
+			key, field, value := rest.parts()
+			if !yield(Op{Kind(rest[0]), key.in(rest), field.in(rest), value.in(rest)}) {
 				return
 			}
+			rest = rest[value.end:]
 		}
 	}
+}
+
+// First returns the first Op of a Valid batch.
+func (b Batch) First() Op {
+	key, field, value := b.parts()
+	return Op{Kind(b[0]), key.in(b), field.in(b), value.in(b)}
 }
 
 // Valid reports whether bytes from outside this process form a Batch.
 func (b Batch) Valid() bool {
-	var op Op
 	for len(b) > 0 {
-		if !b.next(&op) {
+		_, _, value := b.parts()
+		if value == malformed {
 			return false
 		}
+		b = b[value.end:]
 	}
 	return true
 }
 
-// next moves the first Op out of the batch.
-func (b *Batch) next(op *Op) bool {
-	op.Kind, *b = Kind((*b)[0]), (*b)[1:]
-	return op.Kind >= Put && op.Kind <= Forget &&
-		b.part(&op.Key) && len(op.Key) > 0 && b.part(&op.Field) && b.part(&op.Value)
+// part is where an Op's key, field or value lies in a batch. Every replica goes through
+// each Op several times, and unlike slices, three of these are returned in registers.
+type part struct{ start, end int }
+
+// malformed is a part that lies in no batch, so to use it panics.
+var malformed = part{math.MaxInt, math.MaxInt}
+
+func (p part) in(b Batch) []byte { return b[p.start:p.end:p.end] }
+
+// parts returns those of the first Op. If anything is wrong with it, the value is malformed.
+func (b Batch) parts() (key, field, value part) {
+	key = b.shortPart(1)
+	field = b.shortPart(key.end)
+	if value = b.shortPart(field.end); value.end > len(b) {
+		key = b.part(1)
+		field = b.part(key.end)
+		value = b.part(field.end)
+	}
+	if kind := Kind(b[0]); kind < Put || kind > Forget || key.start == key.end {
+		value = malformed
+	}
+	return key, field, value
 }
 
-func (b *Batch) part(part *[]byte) bool {
-	size, n := binary.Uvarint(*b)
-	if n <= 0 || size > uint64(len(*b)-n) {
-		return false
+// shortPart reads a length of one byte, as nearly all are. Any other part ends beyond the batch.
+func (b Batch) shortPart(at int) part {
+	if at >= len(b) || b[at] >= 0x80 {
+		return malformed
 	}
-	end := n + int(size)
-	*part, *b = (*b)[n:end:end], (*b)[end:]
-	return true
+	return part{at + 1, at + 1 + int(b[at])}
+}
+
+func (b Batch) part(at int) part {
+	if at >= len(b) {
+		return malformed
+	}
+	size, n := binary.Uvarint(b[at:])
+	if n <= 0 || size > uint64(len(b)-at-n) {
+		return malformed
+	}
+	return part{at + n, at + n + int(size)}
 }

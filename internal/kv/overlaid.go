@@ -1,6 +1,11 @@
 package kv
 
-import "sort"
+import (
+	"slices"
+	"sort"
+	"strings"
+	"unsafe"
+)
 
 // overlaid is an Overlay together with its base.
 type overlaid struct {
@@ -10,13 +15,21 @@ type overlaid struct {
 
 // pending returns what the overlay says of a field, if it hides the base there.
 func (v *overlaid) pending(key, field []byte) (value []byte, ok, hides bool) {
-	pending := v.overlay.keys[string(key)]
-	if pending == nil {
+	o := v.overlay
+	last := o.find(key)
+	if last == 0 {
 		return nil, false, false
 	}
-	f, changed := pending.fields[string(field)]
-	return f.value, changed && !f.deleted, changed || pending.cleared != 0
+	cleared := o.op(last).cleared
+	if n := o.newestOfField(key, field, hashField(o.op(last).keyHash, field)); n > cleared {
+		op := o.op(n).encoded.First()
+		return op.Value, op.Kind == Put, true
+	}
+	return nil, false, cleared > o.removed
 }
+
+// Lost is for IsLost.
+func (v *overlaid) Lost(key []byte) bool { return IsLost(v.base, key) }
 
 func (v *overlaid) Get(key, field []byte) ([]byte, bool) {
 	if value, ok, hides := v.pending(key, field); hides {
@@ -33,31 +46,73 @@ func (v *overlaid) FirstByte(key, field []byte) (byte, bool) {
 }
 
 func (v *overlaid) Fields(key, from []byte, yield func(field, value []byte) bool) {
-	pending := v.overlay.keys[string(key)]
-	if pending == nil {
+	o := v.overlay
+	last := o.find(key)
+	if last == 0 {
 		v.base.Fields(key, from, yield)
 		return
 	}
-	if pending.sorted == nil {
-		for _, name := range sortedFrom(pending.fields, nil) {
-			f := pending.fields[name]
-			pending.sorted = append(pending.sorted, change{name, f.value, f.deleted})
-		}
-		v.overlay.effort += len(pending.sorted)
-	}
-	first := sort.Search(len(pending.sorted), func(i int) bool { return pending.sorted[i].name >= string(from) })
-	v.overlay.effort += merge(pending.sorted[first:], yield, func(yield func(field, value []byte) bool) {
-		if pending.cleared == 0 {
+	sorted := o.list(last)
+	first := sort.Search(len(sorted), func(i int) bool { return sorted[i].name >= string(from) })
+	o.effort += merge(sorted[first:], yield, func(yield func(field, value []byte) bool) {
+		if o.op(last).cleared <= o.removed {
 			v.base.Fields(key, from, yield)
 		}
 	})
 }
 
+// listing is the changes to a key's fields in order, as of one of its Ops.
+type listing struct {
+	upTo   number
+	sorted []change
+}
+
+// list returns the changes to a key in order, given its last Op.
+func (o *Overlay) list(last number) []change {
+	key, hidden := borrow(o.op(last).encoded.First().Key), max(o.removed, o.op(last).cleared)
+	known := o.listings[key]
+	if known.upTo == last {
+		return known.sorted
+	} else if known.upTo < hidden {
+		known = listing{upTo: hidden}
+	}
+	var added []change
+	for n := last; n > known.upTo; n = o.op(n).sameKey {
+		if op := o.op(n).encoded.First(); o.newestOfField(op.Key, op.Field, o.op(n).fieldHash) == n {
+			added = append(added, change{borrow(op.Field), op.Value, op.Kind == Delete})
+		}
+	}
+	slices.SortFunc(added, func(a, b change) int { return strings.Compare(a.name, b.name) })
+	sorted, older := make([]change, 0, len(known.sorted)+len(added)), known.sorted
+	for _, c := range added {
+		for ; len(older) > 0 && older[0].name <= c.name; older = older[1:] {
+			if older[0].name != c.name {
+				sorted = append(sorted, older[0])
+			}
+		}
+		sorted = append(sorted, c)
+	}
+	sorted = append(sorted, older...)
+	if o.listings == nil {
+		o.listings = map[string]listing{}
+	}
+	o.listings[key] = listing{last, sorted}
+	o.effort += len(sorted)
+	return sorted
+}
+
+// borrow makes a string of bytes that do not change, without copying them.
+func borrow(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
 func (v *overlaid) Keys(from []byte, yield func(key []byte) bool) {
 	// Whether a pending key exists may depend on the base, which cannot be
 	// asked while it yields. So that is settled first.
 	var changes []change
-	for _, name := range sortedFrom(v.overlay.keys, from) {
+	keys := map[string]bool{}
+	for _, op := range v.overlay.ops[v.overlay.removed:] {
+		keys[borrow(op.encoded.First().Key)] = true
+	}
+	for _, name := range sortedFrom(keys, from) {
 		if name[0] != from[0] {
 			break
 		}

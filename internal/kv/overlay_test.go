@@ -68,6 +68,18 @@ func TestOverlayShowsTheNewestStateOverAnyPrefix(t *testing.T) {
 				overlay.Add(view.Seq(len(log)), b)
 				newest.Apply(b)
 			},
+			"add many": func(t *rapid.T) {
+				for range 8 {
+					log = append(log, drawBatch(t))
+					overlay.Add(view.Seq(len(log)), log[len(log)-1])
+					newest.Apply(log[len(log)-1])
+				}
+			},
+			"truncate": func(t *rapid.T) {
+				log, newest = log[:rapid.IntRange(applied, len(log)).Draw(t, "kept")], NewMemory()
+				overlay.Truncate(view.Seq(len(log)))
+				newest.Apply(slices.Concat(log...))
+			},
 			"apply": func(*rapid.T) {
 				if applied < len(log) {
 					base.Apply(log[applied])
@@ -76,7 +88,7 @@ func TestOverlayShowsTheNewestStateOverAnyPrefix(t *testing.T) {
 			},
 			"remove": func(*rapid.T) {
 				if removed < applied {
-					overlay.Remove(view.Seq(removed+1), log[removed])
+					overlay.Remove(view.Seq(removed + 1))
 					removed++
 				}
 			},
@@ -85,8 +97,8 @@ func TestOverlayShowsTheNewestStateOverAnyPrefix(t *testing.T) {
 				if got, want := observe(overlay.Over(base), limit), observe(newest, limit); !slices.Equal(got, want) {
 					t.Fatalf("got %q\nwant %q", got, want)
 				}
-				if removed == len(log) && len(overlay.keys) > 0 {
-					t.Fatalf("%d keys outlived their entries", len(overlay.keys))
+				if removed == len(log) && !overlay.isEmpty() {
+					t.Fatalf("%d ops outlived their entries", len(overlay.ops)-int(overlay.removed))
 				}
 			},
 		})
@@ -104,7 +116,7 @@ func TestOverlayAllocatesNothingInSteadyState(t *testing.T) {
 	if n := testing.AllocsPerRun(100, func() {
 		overlay.Add(1, b)
 		overlay.Over(base).Get(key, field)
-		overlay.Remove(1, b)
+		overlay.Remove(1)
 	}); n > 0 {
 		t.Errorf("%v allocations for each entry", n)
 	}
