@@ -16,8 +16,14 @@ import (
 // Apply makes entries part of what Read shows. They must be committed, synced, and the
 // next in order. It does no I/O, unless DigestWaits. Calls for one chain must not overlap.
 func (c *Chain) Apply(entries []kv.Entry) {
-	for _, e := range entries {
-		digestsWait := c.apply(e)
+	s := scratches.Get().(*scratch)
+	defer s.release()
+	for i, e := range entries {
+		if uint64(e.Seq) > c.fetchedUpTo.Load() {
+			s.ahead.Add(c, entries[i:])
+			s.ahead.Fetch()
+		}
+		digestsWait := c.apply(e, s)
 		c.log.SetApplied(e.Seq)
 		if digestsWait {
 			c.serveDigests()
@@ -32,14 +38,13 @@ func (c *Chain) Apply(entries []kv.Entry) {
 
 // apply takes mu for one key at a time. An entry of 8 MiB takes a second,
 // and a head that reads meanwhile does so under its replica's lock.
-func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
+func (c *Chain) apply(e kv.Entry, s *scratch) (digestsWait bool) {
 	c.applying.Lock()
 	defer c.applying.Unlock()
 	if e.Seq != c.applied.Seq+1 {
 		panic(fmt.Sprintf("store: chain %d applies entry %d after %d", c.id, e.Seq, c.applied.Seq))
 	}
-	s := scratches.Get().(*scratch)
-	defer s.release()
+	defer s.dropOps()
 	var forgotten []byte
 	var refs []blob.Ref
 	for op := range e.Effects.Ops() {
@@ -57,10 +62,8 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 			s.timed = append(s.timed, op)
 		default:
 			s.ops = append(s.ops, op)
-			s.noteKey(op.Key)
 		}
 	}
-	c.prefetch(s.keys, len(e.Effects))
 	c.feed.Add(e, refs)
 	c.midEntry.Store(true)
 	defer c.midEntry.Store(false)
@@ -74,7 +77,7 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if forgotten != nil {
-		c.changes().forget(forgotten)
+		c.active.forget(forgotten)
 	}
 	for key, delta := range record.Deltas(&s.delta, s.timed) {
 		c.applyTo(key, delta, s)
@@ -83,30 +86,50 @@ func (c *Chain) apply(e kv.Entry) (digestsWait bool) {
 	return len(c.digests) > 0
 }
 
-// prefetch fetches side by side the keys that an entry changes, and the memory in which its changes will be noted.
-func (c *Chain) prefetch(keys [][]byte, entryBytes int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	recent := c.active.recent
-	c.store.small.Prefetch(c.id, keys, recent[len(recent):min(len(recent)+entryBytes, cap(recent))])
-}
-
 // applyTo does not keep the delta.
 func (c *Chain) applyTo(key []byte, delta record.Record, s *scratch) {
-	switch whole := c.applyToCache(key, delta, s); {
-	case key[0] == kv.SpaceTimed:
+	if key[0] == kv.SpaceTimed {
 		c.active.newestID = max(c.active.newestID, timeOf(key))
-		c.addRecent(key, delta, len(delta))
-	case whole != nil && whole.IsSmall():
-		c.addRecent(key, record.Shorter(whole, delta), len(whole))
-	default:
-		earlier := c.changes().keys[string(key)]
-		next := change{delta: record.Merged(earlier.delta, bytes.Clone(delta)), blind: earlier.blind && earlier.delta.IsWhole()}
-		if whole != nil {
-			next = changeTo(whole, next.delta)
-		}
-		c.setChange(key, next)
+		c.addRecent(noteBlind, key, delta)
+		return
 	}
+	if shorter := c.applyInPlace(key, delta, s); shorter != nil {
+		c.addRecent(noteBlind, key, shorter)
+		return
+	}
+	switch whole := c.applyToCache(key, delta, s); {
+	case whole == nil:
+		c.addRecent(noteUnread, key, delta)
+	case whole.IsSmall():
+		c.addRecent(noteBlind, key, record.Shorter(whole, delta))
+	default:
+		c.setChange(key, changeTo(whole, record.Merged(c.changeOf(key).delta, bytes.Clone(delta))))
+	}
+}
+
+// applyInPlace changes a key that exists in the cache, and is sure to stay small.
+// It returns record.Shorter of the new record and the delta, or nil for any other key.
+func (c *Chain) applyInPlace(key []byte, delta record.Record, s *scratch) (shorter record.Record) {
+	if !engine.HasRecord(key) {
+		return nil
+	}
+	s.buffer = s.buffer[:0]
+	c.store.small.Modify(&s.buffer, c.id, key, func(cached []byte) []byte {
+		whole := record.Record(cached)
+		if !whole.IsWhole() || whole.IsEmpty() || len(whole)+len(delta) > record.MaxSmallBytes {
+			return nil
+		}
+		whole = record.Patch(&s.merged, whole, delta)
+		if shorter = record.Shorter(whole, delta); shorter.IsWhole() {
+			s.merged = append(s.merged[:0], whole...)
+			shorter = s.merged
+		}
+		return whole
+	})
+	if shorter.IsEmpty() {
+		c.keep(key, shorter)
+	}
+	return shorter
 }
 
 // applyToCache returns the key's new record, if the cache had the old one.
@@ -133,7 +156,7 @@ func (c *Chain) applyToCache(key []byte, delta record.Record, s *scratch) (whole
 // scratch is memory that one Apply borrows.
 type scratch struct {
 	ops, timed    []kv.Op
-	keys          [][]byte // of ops, to be prefetched
+	ahead         Ahead
 	buffer        []byte
 	delta, merged record.Record
 }
@@ -143,19 +166,14 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // maxPooledOps keeps one large entry from pinning memory.
 const maxPooledOps = 4096
 
-// noteKey leaves out most repeats, since the ops of one key tend to come in a row.
-func (s *scratch) noteKey(key []byte) {
-	if last := len(s.keys) - 1; last < 0 || !bytes.Equal(s.keys[last], key) {
-		s.keys = append(s.keys, key)
-	}
+func (s *scratch) dropOps() {
+	clear(s.ops)
+	clear(s.timed)
+	s.ops, s.timed = s.ops[:0], s.timed[:0]
 }
 
 func (s *scratch) release() {
-	if len(s.ops)+len(s.timed) <= maxPooledOps && cap(s.delta)+cap(s.merged) <= maxPooledBytes {
-		clear(s.ops)
-		clear(s.timed)
-		clear(s.keys)
-		s.ops, s.timed, s.keys = s.ops[:0], s.timed[:0], s.keys[:0]
+	if cap(s.ops)+cap(s.timed) <= maxPooledOps && cap(s.delta)+cap(s.merged) <= maxPooledBytes {
 		scratches.Put(s)
 	}
 }

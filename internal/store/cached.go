@@ -33,8 +33,8 @@ func (c *Chain) cached(buffer *[]byte, key []byte) (record.Record, cache.Result)
 
 // fill caches a key, given its record in the tables. That must still be so, and the key have no frozen change.
 func (c *Chain) fill(key []byte, stored record.Record) {
-	ch, changed := c.changes().keys[string(key)]
-	if !changed || stored.IsStub() {
+	ch := c.changeOf(key)
+	if ch.delta == nil || stored.IsStub() {
 		c.store.small.Put(c.id, key, stored)
 		return
 	}

@@ -62,7 +62,12 @@ func (s *testStore) stallWriteBack(id view.ChainID, keysLeft int) (finish func()
 	go func() { defer close(done); c.writeBack() }()
 	for left := 0; left != keysLeft; runtime.Gosched() {
 		c.mu.Lock()
-		left = len(c.frozen.keys)
+		left = 0
+		for key := range c.frozen.inOrder() {
+			if c.frozen.has(key) {
+				left++
+			}
+		}
 		c.mu.Unlock()
 	}
 	return func() { s.large.mu.Unlock(); <-done }
@@ -360,7 +365,7 @@ func TestAnIDThatFollowsAForgetShowsAmidASplitWriteBack(t *testing.T) {
 	c.freezeChanges()
 	w := writeBack{Chain: c, batch: s.engine.NewBatch(1)}
 	w.forget(c.frozen.forgotten)
-	w.write([]byte("t2"), c.frozen.keys["t2"])
+	w.write([]byte("t2"), c.frozen.folded["t2"].followedBy(c.frozen.notesOf([]byte("t2"))))
 	w.commit(c.checkpoint)
 	if got := []string{s.get(1, "t1", ""), s.get(1, "t2", ""), s.get(1, "t3", "")}; !slices.Equal(got, []string{"", "new", "new"}) {
 		t.Fatalf("the IDs hold %q", got)
@@ -398,12 +403,12 @@ func TestPowerCutAmidASplitWriteBack(t *testing.T) {
 	log := []kv.Entry{entry(1, first...)}
 	log = append(log, entry(2, bulk("da", 1<<20)...))
 	for i := range maxCopyingBytes >> 20 {
-		log = append(log, entry(view.Seq(i+3), put("da", fmt.Sprint(i), nil), put("dz", "", noise(i, 8))))
+		log = append(log, entry(view.Seq(i+3), append(bulk("da", 1<<20), put("da", fmt.Sprint(i), nil), put("dz", "", noise(i, 8)))...))
 	}
 	log = append(log, entry(view.Seq(len(log)+1), kv.Op{Kind: kv.Forget, Key: []byte("t5")}, put("t2", "", nil), put("da", "last", nil)))
 	must(t, s.append(1, log[1:]...))
 	for _, e := range log[1:] {
-		s.Chain(1).apply(e) // which starts no write-back
+		s.Chain(1).apply(e, new(scratch)) // which starts no write-back
 	}
 	finish := s.stallWriteBack(1, 2)
 	s.engine.Flush()

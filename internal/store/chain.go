@@ -56,12 +56,16 @@ type Chain struct {
 	// applying is held while an entry is applied, and by whoever must not see a part of one. It comes between
 	// writing and mu. Changing applied takes both this and mu.
 	applying sync.Mutex
+	// fetchedUpTo is the last entry that an Ahead has taken.
+	fetchedUpTo atomic.Uint64
 
 	// mu guards the rest, and every change to the chain's keys in the caches. It is held only briefly,
 	// and never during I/O, since its callers may hold their replica's lock.
 	mu      sync.Mutex
 	applied view.Position
-	active  changes // since the last write-back began; look at them through changes
+	digests []*digestRequest
+	early   float64 // how far before its share of changes the next write-back starts
+	active  changes // since the last write-back began
 	frozen  changes // those that the present write-back has not finished with
 	// epoch counts the times that changes were frozen or left for the tables. What was
 	// read from the tables fits together with the changes only within one epoch.
@@ -69,11 +73,8 @@ type Chain struct {
 	// The tables have no key of kv.SpaceTimed above lastTimed, which spares most new request
 	// IDs a lookup. Nor have they any below firstTimed, which spares Forget a walk over tombstones.
 	firstTimed, lastTimed []byte
-	digests               []*digestRequest
 	idRefs                idRefs
 	spare                 []byte // for a look at a roster
-
-	early float64 // how far before its share of changes the next write-back starts
 }
 
 // Append logs entries, and has Events.Synced called with the ticket once they
@@ -131,6 +132,7 @@ func (c *Chain) startAt(at disk.Checkpoint) {
 	c.checkpoint, c.applied = at, at.Position
 	c.firstTimed, c.lastTimed = nil, lastTimed
 	c.idRefs = idRefs{}
+	c.fetchedUpTo.Store(0)
 	c.epoch++
 }
 
@@ -166,12 +168,13 @@ func (c *Chain) replay(flushed disk.Checkpoint) error {
 func (c *Chain) applyLogged(entries []kv.Entry, flushed disk.Checkpoint) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	s := new(scratch)
 	for _, e := range entries {
 		if e.Seq > c.log.Applied() {
 			break
 		}
 		// The tables have some effects up to flushed.Committed, so no earlier checkpoint would be true.
-		if c.apply(e); c.mustWriteBackCold() && e.Seq >= flushed.Committed {
+		if c.apply(e, s); c.mustWriteBackCold() && e.Seq >= flushed.Committed {
 			c.writeBackLocked()
 		}
 	}

@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"maps"
+	"slices"
 	"unsafe"
 
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -12,20 +14,22 @@ import (
 
 // changes are the effects of some entries, which the tables do not have yet.
 type changes struct {
-	// forgotten comes first: it removes the keys of kv.SpaceTimed below it.
-	forgotten []byte
-	keys      map[string]change
-	bytes     int64 // that were allocated for them
-	due       bool  // a write-back is on its way
+	bytes   int64 // that were allocated for them
+	counted int64 // those of them that are in writeBacks.bytes
+	due     bool  // a write-back is on its way
 
-	// recent are blind changes that keys does not have yet, oldest first, each as a Put of its delta. Most changes are
-	// never looked up before their write-back. One by one, each would wait for memory several times to find its place in
-	// the map of one among hundreds of chains. So they are folded in together, by Chain.changes.
-	recent    kv.Batch
-	foldBytes int // about how much that will copy
+	// They take effect in this order: forgotten, folded, recent.
+	recent recent
+	// folded has the net effect on each key that has been looked up, as of then.
+	folded      map[string]change
+	foldedNotes int // how many of the recent ones have gone into that
+	// forgotten removes the keys of kv.SpaceTimed below it.
+	forgotten []byte
+	// writtenUpTo is the last key that the tables have got, if the changes take several batches.
+	writtenUpTo []byte
 
 	// newestID is the highest timeOf any key of kv.SpaceTimed in them. Nearly
-	// every request ID is newer, so the head's look for it need not fold anything.
+	// every request ID is newer, so the head's look for it needs no index.
 	newestID uint64
 
 	// enrolled has, by group, the keys that they may have made. See Chain.enrol.
@@ -45,8 +49,6 @@ type change struct {
 const (
 	// changeOverhead is roughly what a change takes besides its key and delta.
 	changeOverhead = 64
-	// maxFoldBytes keeps a fold, which holds the chain's lock, to a fraction of a millisecond.
-	maxFoldBytes = 256 << 10
 	// A delta of up to maxWalkedBytes takes about a microsecond to search without an index.
 	maxWalkedBytes = 4 << 10
 )
@@ -61,59 +63,161 @@ func changeTo(whole, delta record.Record) change {
 	return change{delta: delta, blind: whole.IsSmall()}
 }
 
-// deltaOf returns what the changes do to a key, or nil.
-func (ch *changes) deltaOf(key []byte) record.Record {
-	delta := ch.keys[string(key)].delta
-	if key[0] == kv.SpaceTimed && bytes.Compare(key, ch.forgotten) < 0 {
+// followedBy returns the net effect of the change and then the notes.
+func (ch change) followedBy(notes []note) change {
+	if len(notes) == 0 {
+		return ch
+	}
+	blind, whole, first := ch.blind, ch.delta.IsWhole(), 0
+	for i, n := range notes {
+		blind = n.isBlind() || blind && whole
+		if n.delta().IsWhole() {
+			whole, first = true, i
+		}
+	}
+	return change{delta: record.Merged(ch.delta, mergeNotes(notes[first:])), blind: blind}
+}
+
+// mergeNotes merges by halves. One by one would take quadratic time for a key that keeps gaining fields.
+func mergeNotes(notes []note) record.Record {
+	if len(notes) == 1 {
+		return notes[0].delta()
+	}
+	return record.Merged(mergeNotes(notes[:len(notes)/2]), mergeNotes(notes[len(notes)/2:]))
+}
+
+// cannotHave spares most request IDs a lookup, and leaves out the keys that have been written back.
+func (ch *changes) cannotHave(key []byte) bool {
+	return key[0] == kv.SpaceTimed && timeOf(key) > ch.newestID || ch.writtenUpTo != nil && bytes.Compare(key, ch.writtenUpTo) <= 0
+}
+
+// has reports whether the changes name the key.
+func (ch *changes) has(key []byte) bool {
+	if ch.cannotHave(key) {
+		return false
+	}
+	for range ch.recent.of(key) {
+		return true
+	}
+	_, found := ch.folded[string(key)]
+	return found
+}
+
+// notesOf returns the key's recent changes, oldest first.
+func (ch *changes) notesOf(key []byte) (notes []note) {
+	for n := range ch.recent.of(key) {
+		notes = append(notes, n)
+	}
+	slices.Reverse(notes)
+	return notes
+}
+
+// deltaOf returns what frozen changes do to a key, or nil. It folds nothing, since a write-back is reading them.
+func (ch *changes) deltaOf(key []byte) (delta record.Record) {
+	if !ch.cannotHave(key) {
+		delta = ch.folded[string(key)].followedBy(ch.notesOf(key)).delta
+	}
+	if ch.forgets(key) {
 		return record.Merged(record.Empty, delta)
 	}
 	return delta
 }
 
+func (ch *changes) forgets(key []byte) bool {
+	return key[0] == kv.SpaceTimed && bytes.Compare(key, ch.forgotten) < 0
+}
+
 // forget removes the keys of kv.SpaceTimed below this one.
 func (ch *changes) forget(below []byte) {
-	maps.DeleteFunc(ch.keys, func(key string, _ change) bool { return key[0] == kv.SpaceTimed && key < string(below) })
+	maps.DeleteFunc(ch.folded, func(key string, _ change) bool { return key[0] == kv.SpaceTimed && key < string(below) })
+	for _, n := range ch.recent.all() {
+		if key := n.key(); key[0] == kv.SpaceTimed && bytes.Compare(key, below) < 0 {
+			n.finish()
+		}
+	}
 	if bytes.Compare(below, ch.forgotten) > 0 {
 		ch.forgotten = bytes.Clone(below)
 	}
 }
 
+// inOrder yields the net effect on each key. For frozen changes it needs no lock.
+func (ch *changes) inOrder() iter.Seq2[[]byte, change] {
+	return func(yield func([]byte, change) bool) {
+		folded, places := slices.Sorted(maps.Keys(ch.folded)), ch.recent.sorted()
+		var notes []note
+		for len(folded)+len(places) > 0 {
+			var key []byte
+			var earlier change
+			if len(places) > 0 {
+				key = ch.recent.at(places[0].offset).key()
+			}
+			if len(folded) > 0 && (key == nil || folded[0] <= string(key)) {
+				key, earlier, folded = []byte(folded[0]), ch.folded[folded[0]], folded[1:]
+			}
+			for notes = notes[:0]; len(places) > 0; places = places[1:] {
+				n := ch.recent.at(places[0].offset)
+				if !bytes.Equal(n.key(), key) {
+					break
+				}
+				notes = append(notes, n)
+			}
+			if !yield(key, earlier.followedBy(notes)) {
+				return
+			}
+		}
+	}
+}
+
 // The methods below need the chain's mu.
 
-// changes returns the active changes, with all of them in keys.
-func (c *Chain) changes() *changes {
-	ch := &c.active
-	if ch.keys == nil {
-		ch.keys = map[string]change{}
+// changeOf returns the net effect of the active changes on a key, whose delta is nil if there is none. It leaves out forgotten.
+func (c *Chain) changeOf(key []byte) change {
+	if c.active.cannotHave(key) {
+		return change{}
 	}
-	if len(ch.recent) == 0 {
+	ch, notes := c.active.folded[string(key)], c.active.notesOf(key)
+	if len(notes) == 0 {
 		return ch
 	}
-	copied := 0
-	for op := range ch.recent.Ops() {
-		key := unsafe.String(&op.Key[0], len(op.Key)) // Bytes in recent are never overwritten.
-		merged := record.Merged(ch.keys[key].delta, op.Value)
-		ch.keys[key] = change{delta: merged, blind: true}
-		copied += len(merged) - len(op.Value)
+	for _, n := range notes {
+		n.finish()
 	}
-	ch.recent, ch.foldBytes = ch.recent[len(ch.recent):], 0
-	c.countChange(copied)
-	return ch
+	c.active.foldedNotes += len(notes)
+	copies := ch.delta != nil || len(notes) > 1
+	if ch = ch.followedBy(notes); copies {
+		c.countChange(len(ch.delta))
+	}
+	return c.active.setFolded(unsafe.String(&notes[0].key()[0], len(key)), ch)
+}
+
+func (ch *changes) setFolded(key string, net change) change {
+	if len(net.delta) > maxWalkedBytes {
+		net.indexed = record.Index(net.delta)
+	}
+	if ch.folded == nil {
+		ch.folded = map[string]change{}
+	}
+	ch.folded[key] = net
+	return net
+}
+
+// foldAll leaves no active change among the recent ones.
+func (c *Chain) foldAll() {
+	for _, n := range c.active.recent.all() {
+		c.changeOf(n.key())
+	}
 }
 
 // activeDeltaOf returns what the active changes do to a key, or nil.
 func (c *Chain) activeDeltaOf(key []byte) record.Indexed {
-	if key[0] != kv.SpaceTimed {
-		ch := c.changes().keys[string(key)]
-		if ch.indexed.HasIndex() {
-			return ch.indexed
-		}
+	switch ch := c.changeOf(key); {
+	case c.active.forgets(key):
+		return record.Indexed{Record: record.Merged(record.Empty, ch.delta)}
+	case ch.indexed.HasIndex():
+		return ch.indexed
+	default:
 		return record.Indexed{Record: ch.delta}
 	}
-	if timeOf(key) > c.active.newestID && c.active.forgotten == nil {
-		return record.Indexed{}
-	}
-	return record.Indexed{Record: c.changes().deltaOf(key)}
 }
 
 // timeOf returns the start of a key of kv.SpaceTimed, as a number.
@@ -123,25 +227,24 @@ func timeOf(key []byte) uint64 {
 	return binary.BigEndian.Uint64(start[:])
 }
 
-// addRecent copies a blind change to a key, whose record has so many bytes.
-func (c *Chain) addRecent(key []byte, delta record.Record, recordBytes int) {
-	c.active.recent.Add(kv.Op{Kind: kv.Put, Key: key, Value: delta})
+// addRecent copies a change to a key.
+func (c *Chain) addRecent(state byte, key []byte, delta record.Record) {
+	c.active.recent.add(state, key, delta)
 	c.countChange(changeOverhead + len(key) + len(delta))
-	if c.active.foldBytes += changeOverhead + recordBytes; c.active.foldBytes > maxFoldBytes {
-		c.changes()
-	}
 }
 
+// setChange replaces what changeOf has just returned.
 func (c *Chain) setChange(key []byte, ch change) {
-	if len(ch.delta) > maxWalkedBytes {
-		ch.indexed = record.Index(ch.delta)
-	}
-	c.changes().keys[string(key)] = ch
+	c.active.setFolded(string(key), ch)
 	c.countChange(changeOverhead + len(key) + len(ch.delta))
 }
 
 // countChange follows every new copy of a delta, so a large one that keeps changing is soon written back.
 func (c *Chain) countChange(bytes int) {
-	c.active.bytes += int64(bytes)
-	c.store.writeBacks.bytes.Add(int64(bytes))
+	const step = 2 << 10 // All cores share the store's count.
+	ch := &c.active
+	if ch.bytes += int64(bytes); ch.bytes-ch.counted >= step {
+		c.store.writeBacks.bytes.Add(ch.bytes - ch.counted)
+		ch.counted = ch.bytes
+	}
 }

@@ -135,7 +135,7 @@ func (c *Chain) fillGroup(f *fetched) {
 }
 
 // isFrozen reports whether the key is being written back. The caller holds mu.
-func (c *Chain) isFrozen(key []byte) bool { return c.frozen.deltaOf(key) != nil }
+func (c *Chain) isFrozen(key []byte) bool { return c.frozen.has(key) }
 
 // fetch returns the source's record in its tables, and offers it to the cache. The record is valid until the next fetch.
 func (r *Reading) fetch(s *source) record.Record {

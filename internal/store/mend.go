@@ -432,7 +432,7 @@ func (c *Chain) fillGap(gap engine.Gap, state *kv.Memory) bool {
 		}
 		fields = fields.Add(op.Field, op.Value)
 	}
-	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}
+	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id), finished: true}
 	ok := w.batch.FillGap(gap, fields)
 	w.commit(c.checkpoint)
 	c.store.large.deleteChain(c.id)
@@ -500,13 +500,13 @@ func (c *Chain) fillHoles(spans engine.Spans, rest *engine.Gap, state *kv.Memory
 			ops[i].Value = c.putValue(op)
 		}
 	}
-	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}
+	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id), finished: true}
 	w.batch.Fill(spans)
 	for key, fields := range record.Deltas(new(record.Record), ops) {
 		whole := record.Merge(nil, record.Empty, fields)
 		if !engine.HasRecord(key) {
 			w.batch.ChangeRows(key, fields)
-			w.written = append(w.written, written{key: key})
+			w.wrote(key, nil)
 			continue
 		}
 		if isSplit(key) {
@@ -515,7 +515,7 @@ func (c *Chain) fillHoles(spans engine.Spans, rest *engine.Gap, state *kv.Memory
 		} else if w.batch.ChangeRecord(key, whole); !whole.IsSmall() {
 			whole = record.Stub
 		}
-		w.written = append(w.written, written{key, whole})
+		w.wrote(key, whole)
 	}
 	c.forgetLayout(spans, w.written)
 	w.commit(c.checkpoint)
@@ -535,9 +535,10 @@ func (c *Chain) forgetLayout(spans engine.Spans, filled []written) {
 			c.store.small.Put(c.id, w.key, uncached)
 		}
 	}
-	for key, ch := range c.changes().keys {
+	c.foldAll()
+	for key, ch := range c.active.folded {
 		if spans.Has([]byte(key)) && engine.HasRecord([]byte(key)) {
-			c.active.keys[key] = change{delta: ch.delta}
+			c.active.folded[key] = change{delta: ch.delta}
 			c.store.small.Put(c.id, []byte(key), uncached)
 		}
 	}

@@ -102,7 +102,7 @@ func (c *Chain) read(peeking bool, together [][]byte) *Reading {
 func (c *Chain) hasChanged(key []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.changes().deltaOf(key) != nil
+	return c.active.has(key) || c.active.forgets(key)
 }
 
 // maxPeekBytes is how much a Peek copies from the page cache. More would take long enough to count as waiting.

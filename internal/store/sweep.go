@@ -231,7 +231,7 @@ func (c *Chain) replaceValue(key, field []byte, ref blob.Ref, value []byte) bool
 		}
 		settled = c.inEpoch(epoch, func() {
 			// Any change since the reading is an active one. A whole record also has the fields that have not changed.
-			newer := record.Indexed{Record: c.changes().deltaOf(key)}
+			newer := c.activeDeltaOf(key)
 			if f, found := newer.Find(field); current && (found && bytes.Equal(f.Value, ref) || !found && !newer.IsWhole()) {
 				c.store.movedBytes.Add(int64(len(value)))
 				c.applyTo(key, record.NewDelta().Add(field, c.store.blobs.Put(value)), new(scratch))

@@ -162,7 +162,7 @@ func (l *loader) cacheBatch() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.batch.Put(func(key, stored []byte) bool {
-		_, changed := l.changes().keys[string(key)]
+		changed := l.active.has(key)
 		if changed {
 			l.fill(key, stored)
 		}

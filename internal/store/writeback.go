@@ -2,9 +2,7 @@ package store
 
 import (
 	"bytes"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -72,13 +70,13 @@ func (c *Chain) maybeWriteBack() {
 }
 
 // mustWriteBackCold reports whether the changes cannot wait until the chain is loaded, although each key then costs a miss.
-// Either memory is short, or a delta keeps growing: each change to a key copies that, which would take quadratic time.
+// Either memory is short, or a delta keeps growing: each read that follows a change to a key copies that, which would take quadratic time.
 func (c *Chain) mustWriteBackCold() bool {
 	if c.store.writeBacks.bytes.Load() > maxColdChangeBytes {
 		return c.active.bytes >= c.store.changeShare()
 	}
 	const missBytes = 4 << 10 // the least that a miss copies
-	return c.active.bytes > max(maxCopyingBytes, int64(len(c.active.keys))*missBytes)
+	return c.active.bytes > max(maxCopyingBytes, int64(len(c.active.folded)+c.active.recent.count-c.active.foldedNotes)*missBytes)
 }
 
 // writeBack gives the tables all that has been applied.
@@ -96,11 +94,11 @@ func (c *Chain) freezeChanges() (upTo view.Position, needed bool) {
 	c.feed.Seal()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	keys := len(c.changes().keys)
-	if needed = c.applied != c.checkpoint.Position || keys > 0; needed {
-		// The next changes will be much like these.
-		next := changes{keys: make(map[string]change, min(keys, 1024)), recent: make(kv.Batch, 0, min(c.active.bytes/2, 64<<10))}
-		c.frozen, c.active = c.active, next
+	if needed = c.applied != c.checkpoint.Position || c.active.bytes > 0; needed {
+		c.frozen, c.active = c.active, changes{}
+		if c.frozen.due { // The next changes will be much like these.
+			c.active.recent.notes = make([]byte, 0, min(2*len(c.frozen.recent.notes), int(c.store.changeShare()/2)))
+		}
 		c.epoch++
 	}
 	return c.applied, needed
@@ -119,14 +117,15 @@ func (c *Chain) writeBackLocked() {
 	// Only this goroutine changes c.frozen, so it may look without the lock.
 	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}
 	w.forget(c.frozen.forgotten)
-	for _, key := range slices.Sorted(maps.Keys(c.frozen.keys)) {
-		if w.write([]byte(key), c.frozen.keys[key]); w.batch.Full() || w.reads >= maxBatchReads {
+	for key, ch := range c.frozen.inOrder() {
+		if w.write(key, ch); w.batch.Full() || w.reads >= maxBatchReads {
 			// One entry can rewrite gigabytes, which no single batch could hold.
 			w.commit(disk.Checkpoint{Position: c.checkpoint.Position, Committed: max(upTo.Seq, committed), Generation: c.checkpoint.Generation})
 			w.batch = c.store.engine.NewBatch(c.id)
 		}
 	}
 	c.checkpoint = disk.Checkpoint{Position: upTo, Committed: committed, Generation: c.checkpoint.Generation}
+	w.finished = true
 	w.commit(c.checkpoint)
 }
 
@@ -136,9 +135,12 @@ type writeBack struct {
 	batch   *engine.Batch
 	written []written // by the batch
 	reads   int
+
+	last, firstID, lastID []byte // of the batch's keys, and of those in kv.SpaceTimed
+	finished              bool   // The batch is the last.
 }
 
-// written is a key, and its new record in the tables if the cache may not know that.
+// written is a key with its new record in the tables, which the cache may not know.
 type written struct {
 	key    []byte
 	stored record.Record
@@ -179,7 +181,21 @@ func (w *writeBack) write(key []byte, ch change) {
 		w.store.large.change(w.id, key, ch.delta, stored.IsStub())
 		w.reads++
 	}
-	w.written = append(w.written, written{key, stored})
+	w.wrote(key, stored)
+}
+
+// wrote must follow each key of the batch, in order.
+func (w *writeBack) wrote(key []byte, stored record.Record) {
+	w.last = key
+	switch {
+	case stored != nil:
+		w.written = append(w.written, written{key, stored})
+	case key[0] != kv.SpaceTimed:
+	case w.firstID == nil:
+		w.firstID, w.lastID = key, key
+	default:
+		w.lastID = key
+	}
 }
 
 // commit moves the batch's changes from memory to the tables. For a moment they are
@@ -189,20 +205,20 @@ func (w *writeBack) commit(at disk.Checkpoint) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.epoch++
-	w.frozen.forgotten = nil
+	w.frozen.forgotten, w.frozen.writtenUpTo = nil, w.last
 	for _, done := range w.written {
-		delete(w.frozen.keys, string(done.key))
-		if done.stored.IsEmpty() && w.changes().deltaOf(done.key) == nil {
+		if done.stored.IsEmpty() && !w.active.has(done.key) {
 			w.store.small.Delete(w.id, done.key)
-		} else if done.stored != nil {
+		} else {
 			w.refresh(done.key, done.stored)
-		} else if done.key[0] == kv.SpaceTimed {
-			w.noteTimed(done.key)
 		}
 	}
-	w.written, w.reads = w.written[:0], 0
-	if len(w.frozen.keys) == 0 {
-		w.store.writeBacks.bytes.Add(-w.frozen.bytes)
+	if w.firstID != nil {
+		w.noteTimed(w.firstID, w.lastID)
+	}
+	w.written, w.reads, w.firstID = w.written[:0], 0, nil
+	if w.finished {
+		w.store.writeBacks.bytes.Add(-w.frozen.counted)
 		w.frozen = changes{}
 	}
 }
@@ -215,11 +231,11 @@ func (w *writeBack) refresh(key []byte, stored record.Record) {
 	}
 }
 
-func (c *Chain) noteTimed(key []byte) {
-	if bytes.Compare(key, c.lastTimed) > 0 {
-		c.lastTimed = key
+func (c *Chain) noteTimed(first, last []byte) {
+	if bytes.Compare(last, c.lastTimed) > 0 {
+		c.lastTimed = bytes.Clone(last)
 	}
-	if bytes.Compare(key, c.firstTimed) < 0 {
-		c.firstTimed = key
+	if bytes.Compare(first, c.firstTimed) < 0 {
+		c.firstTimed = bytes.Clone(first)
 	}
 }

@@ -138,12 +138,14 @@ func (s *shard) locate(n name) int {
 	return at
 }
 
-func (s *shard) put(n name, value []byte) {
+func (s *shard) put(n name, value []byte) { s.putAt(s.locate(n), n, value) }
+
+// putAt takes the key's slot, or -1 if it has none.
+func (s *shard) putAt(at int, n name, value []byte) {
 	if len(n.key)+len(value) > MaxBytes {
 		panic("cache: an item is too large")
 	}
 	class := classOf(headerBytes + len(n.key) + len(value))
-	at := s.locate(n)
 	if at < 0 || s.slot(at).class() != class {
 		var used use
 		if at >= 0 {

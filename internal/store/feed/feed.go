@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/prefetch"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -301,6 +302,19 @@ type Chain struct {
 	open       *block        // the last of those, if it takes more entries
 	openSince  time.Duration // the node's running time at its first entry
 	expired    view.Position // the last entry that has
+	room       []kv.Entry    // that is left in the open block, so that Prefetch need not wait for the block
+	lastCount  int           // of the entries in the block before
+}
+
+// Prefetch asks for the memory that Add will need.
+func (c *Chain) Prefetch() {
+	if c.mu.TryLock() {
+		if cap(c.room) > 0 {
+			prefetch.Value(c.open)
+			prefetch.Value(&c.room[:1][0])
+		}
+		c.mu.Unlock()
+	}
 }
 
 // Add takes the entry that is being applied, with a reference for each value that
@@ -319,13 +333,14 @@ func (c *Chain) Add(e kv.Entry, refs []blob.Ref) {
 		c.seal()
 	}
 	if c.open == nil {
-		c.open = &block{chain: c.id, generation: c.generation, entries: make([]kv.Entry, 0, usualEntries)}
+		c.open = &block{chain: c.id, generation: c.generation, entries: make([]kv.Entry, 0, max(usualEntries, c.lastCount+c.lastCount/8))}
 		c.blocks, c.openSince = append(c.blocks, c.open), now
 	}
 	for _, ref := range refs {
 		c.open.refs = append(c.open.refs, reference{e.Seq, ref})
 	}
 	c.open.add(e, now)
+	c.room = c.open.entries[len(c.open.entries):]
 	if c.open.ran > 0 {
 		c.seal()
 		c.expireByLog()
@@ -344,8 +359,9 @@ func (c *Chain) Seal() {
 
 func (c *Chain) seal() {
 	if c.open != nil {
+		c.lastCount = len(c.open.entries)
 		c.store.enqueue(c.open)
-		c.open = nil
+		c.open, c.room = nil, nil
 	}
 }
 

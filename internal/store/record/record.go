@@ -154,6 +154,39 @@ func Merge(buffer []byte, older, newer Record) Record {
 	return append(merged, kept...)
 }
 
+// maxShifts is how often Patch moves the rest of a record, before one pass over it costs less.
+const maxShifts = 4
+
+// Patch is Merge into the whole record's own place, up to its capacity. If that does not do,
+// the result is in the buffer's place, and the record may have got some of the changes.
+func Patch(buffer *Record, whole, delta Record) Record {
+	at, shifts := 1, 0
+	for c := delta.Fields(); !delta.IsWhole(); {
+		field := c.rest
+		if !c.Next() {
+			return whole
+		}
+		if field = field[:len(field)-len(c.rest)]; c.Deleted {
+			field = nil
+		}
+		at = len(whole) - len(skipBelow(whole[at:], c.Name))
+		rest := []byte(whole[at:])
+		if old := (Cursor{rest: rest}); old.Next() && bytes.Equal(old.Name, c.Name) {
+			rest = old.rest
+		}
+		if size := at + len(field) + len(rest); size != len(whole) {
+			if shifts++; size > cap(whole) || shifts > maxShifts {
+				break
+			}
+			whole = whole[:size]
+			copy(whole[at+len(field):], rest)
+		}
+		at += copy(whole[at:], field)
+	}
+	*buffer = Merge(*buffer, whole, delta)
+	return *buffer
+}
+
 // Merged is Merge into new memory. It may return newer or older itself.
 func Merged(older, newer Record) Record {
 	switch {

@@ -49,10 +49,12 @@ func TestMergeAgainstModel(t *testing.T) {
 				effects.Add(op)
 			}
 			state.Apply(effects)
+			var patched Record
 			for _, delta := range Deltas(new(Record), ops) {
-				whole, folded = Merge(nil, whole, delta), Merged(folded, delta)
+				roomy := append(make(Record, 0, len(whole)+rapid.SampledFrom([]int{0, 5, 200, 9000}).Draw(t, "room")), whole...)
+				whole, folded, patched = Merge(nil, whole, delta), Merged(folded, delta), Patch(new(Record), roomy, delta)
 			}
-			for how, got := range map[string]Record{"one by one": whole, "folded": Merged(Empty, folded), "twice": Merged(whole, folded)} {
+			for how, got := range map[string]Record{"one by one": whole, "in place": patched, "folded": Merged(Empty, folded), "twice": Merged(whole, folded)} {
 				if want := wholeOf(state); !bytes.Equal(got, want) {
 					t.Fatalf("merged %s: got %q, want %q", how, got, want)
 				}
@@ -109,7 +111,7 @@ func TestTheFormatOnDisk(t *testing.T) {
 	if got := NewWhole(nil).Add([]byte("a"), []byte("xy")).Add([]byte("b"), nil); string(got) != "w\x01\x03axy\x01\x01b" {
 		t.Errorf("a whole record is %q", got)
 	}
-	if got := deltaOf(nil, []kv.Op{{Kind: kv.Delete, Field: []byte("a")}}); string(got) != "d\x01\x00a" || string(Stub) != "s" {
+	if got := deltaOf(nil, []kv.Op{{Kind: kv.Delete, Field: []byte("a")}}, []int{0}); string(got) != "d\x01\x00a" || string(Stub) != "s" {
 		t.Errorf("a tombstone is %q, and a stub %q", got, Stub)
 	}
 }
