@@ -124,6 +124,12 @@ type ChainStatus struct {
 	// Awaited lists the absent nodes whose places are kept, until AwaitedUntil by the manager's clock (C6).
 	Awaited      []string  `json:"awaited,omitempty"`
 	AwaitedUntil time.Time `json:"awaited_until,omitzero"`
+
+	// Bytes is about what one replica takes of a disk. The rates are sampled over the last few seconds.
+	Keys            int64 `json:"keys"`
+	Bytes           int64 `json:"bytes"`
+	ReadsPerSecond  int64 `json:"reads_per_second"`
+	WritesPerSecond int64 `json:"writes_per_second"`
 }
 
 // Copy is the progress of one learner's snapshot.

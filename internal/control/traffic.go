@@ -11,8 +11,8 @@ import (
 
 const hotKeysShown = 10
 
-// Traffic is what clients did in about the last second. It is for people to look
-// at; no decision rests on it. Rates are per second.
+// Traffic is what clients did in about the last second. But for Usage it is
+// for people to look at, and no decision rests on it. Rates are per second.
 type Traffic struct {
 	Reads float64 `json:"reads,omitempty"`
 	// Writes leaves out those that got an error, such as UNAVAILABLE or REFUSED.
@@ -27,9 +27,10 @@ type Traffic struct {
 	WriteLatency Latency  `json:"write_latency,omitempty"`
 	HotKeys      []HotKey `json:"hot_keys,omitempty"` // hottest first
 	// These are left out of sums.
-	Memory     Memory `json:"memory,omitzero"`
-	Disk       Disk   `json:"disk,omitzero"`
-	NearlyFull bool   `json:"disk_nearly_full,omitempty"`
+	Usage      *view.Usage `json:"usage,omitempty"`
+	Memory     Memory      `json:"memory,omitzero"`
+	Disk       Disk        `json:"disk,omitzero"`
+	NearlyFull bool        `json:"disk_nearly_full,omitempty"`
 	// Damaged lists the chains of which damage to the node's disk has taken something that is not back yet.
 	// After a restart it has them all, until the node has found which lack a value.
 	Damaged []view.ChainID `json:"damaged,omitempty"`

@@ -69,6 +69,9 @@ func (o *observer) look(use func(*state, sight)) {
 		}
 		o.heard[name] = heard
 		o.seen.Hear(heard.Report, heard.At)
+		if heard.Traffic != nil {
+			o.seen.HearUsage(name, heard.Traffic.Usage)
+		}
 		if heard.History != nil {
 			o.seen.HearHistory(name, *heard.History)
 		}

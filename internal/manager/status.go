@@ -179,6 +179,7 @@ func chainStatuses(s *plan.State, v sight, diagnoses []plan.Diagnosis, leading b
 		chain := control.ChainStatus{ID: c.View.Chain, View: c.View.Number, Members: c.View.Nodes(), Learners: []string{},
 			Writable: d.Writable && permitted, Health: string(d.Health), Problem: d.Problem, Lost: d.Lost, Keepers: d.Keepers,
 			Open: c.View.Number > 0 && c.Opened == c.View.Number, Recovering: c.Recovering, FormerHeads: c.FormerHeads}
+		chain.Keys, chain.Bytes, chain.ReadsPerSecond, chain.WritesPerSecond = d.Keys, d.Bytes, d.Reads, d.Writes
 		if !d.Until.IsZero() {
 			chain.Awaited, chain.AwaitedUntil = d.WaitingFor, d.Until
 		}

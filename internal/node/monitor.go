@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // ready does not depend on the managers once there is a map: whole chains need none.
@@ -118,24 +116,6 @@ func (n *node) measureTransfers(m monitor.Metrics) {
 	m.Counter("transfers_unclaimed_total", "Settlements that had to put some goods, or a ledger line, into a key beside their own.", stats.Unclaimed)
 }
 
-// countKeys keeps n.keys up to date. It may have to wait for the disk, which a report must not.
-func (n *node) countKeys() {
-	for wait.Sleep(n.ctx, time.Second) {
-		var total int64
-		for r := range n.replicas() {
-			if r.Status().Role != chain.Head {
-				continue
-			}
-			state := r.State()
-			if size := command.Size(state); state.Err() == nil {
-				total += size
-			}
-			state.Close()
-		}
-		n.keys.Store(total)
-	}
-}
-
 // trafficMeter returns a function that tells what clients did since its last call.
 func (n *node) trafficMeter() func() control.Traffic {
 	var before traffic.Stats
@@ -150,6 +130,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 			Memory:       control.Memory{Bytes: memory.Bytes, Capacity: memory.Capacity, Full: memory.Full()},
 			Disk:         control.Disk{FreeBytes: space.Free, SizeBytes: space.Size},
 			Keys:         n.keys.Load(),
+			Usage:        n.usage.Load(),
 			NearlyFull:   n.store.NearlyFull(),
 			ClockDoubted: clock.Jump != 0,
 			ClockJump:    clock.Jump.Seconds(),

@@ -102,7 +102,8 @@ type node struct {
 	probedAt                atomic.Int64 // when the probe of the disk began, while it is under way
 	loaded                  atomic.Bool  // its small keys
 	busyUntil               atomic.Int64 // a chain.Time
-	keys                    atomic.Int64 // see countKeys
+	keys                    atomic.Int64 // see measureUsage
+	usage                   atomic.Pointer[view.Usage]
 	archivedAt              atomic.Int64 // in seconds since 1970
 	stalls                  atomic.Uint64
 	scannedAt               atomic.Pointer[time.Time]
@@ -186,7 +187,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { n.probeDisk(n.ctx) })
 	n.background(func() { cutAtDeadDisk(n.ctx, n.diskStall, n.server.Cut) })
 	n.background(n.warm)
-	n.background(n.countKeys)
+	n.background(n.measureUsage)
 	n.background(func() {
 		connections := min(monitor.AdminConnections, footprint.OpenFiles().Strangers)
 		monitor.Serve(n.ctx, admin, connections, monitor.Handler(n.ready, n.measure), n.Logger)
@@ -233,7 +234,7 @@ func (n *node) report() view.NodeReport {
 	}
 	report.CopyTime, report.DiskStall = n.copyTime(), n.diskStall()
 	report.StallsInReads = report.DiskStall > 0 && n.writeStall() == 0
-	report.Room, report.ReplicaBytes = n.room(), roughly(n.store.ChainBytes())
+	report.Room = n.room()
 	return report
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 // Balancing cannot oscillate. Every move lowers, in this order of precedence:
-// the replicas on drained nodes, the chains' colocation, the replicas on full nodes, and the sums of the squares
-// of the nodes' replicas, heads and tails. A move may upset only what comes later.
+// the replicas on drained nodes, the chains' colocation, the unevenness of bytes, of work and
+// of the count of replicas, and then that of the heads' work, of heads and of tails. A move may upset only what comes later.
 
 // healthy reports whether the chain is whole, and every member has just said so.
 func (c *draft) healthy() bool { return len(c.members) >= c.settings.Replicas && c.untroubled() }
@@ -40,19 +40,16 @@ func (p *planner) moveReplicas() {
 		members := c.nodesOf(c.everyone())
 		slices.SortStableFunc(members, func(a, b *node) int { return -compareMisplaced(a, b, members) })
 		if len(members) > p.settings.Replicas {
-			members[0].addReplicas(-1)
+			c.addReplica(members[0], -1)
 			c.issue(c.everyone()&^c.named([]string{members[0].Name}), nil, members[0].Name+" was replaced")
 			continue
 		}
 		for _, from := range members {
-			if !steady && !from.Drained && !from.full() {
+			if !steady && !from.Drained && !from.filling() {
 				continue
 			}
 			if to := c.betterThan(from, members, room); to != nil {
 				c.addLearner(to, Learner{Replaces: from.Name})
-				if from.full() {
-					from.Overdue = c.now // The room that this frees must not draw the next replica at once.
-				}
 				break
 			}
 		}
@@ -91,7 +88,7 @@ func compareFlags(a, b bool) int {
 // of nodes is not searched once for every replica.
 type room struct {
 	fewestReplicas int
-	free           bool // some node is not full
+	leastExcess    amounts
 	machines       map[*domain]bool
 	zones          map[*domain]bool
 	regions        map[*domain]bool
@@ -102,7 +99,9 @@ func (p *planner) room() room {
 	for _, n := range p.nodes {
 		if n.usable() && !p.suspect(n) && n.copiesIn < min(minWindow+n.copiesDone, maxMoveWindow) {
 			r.fewestReplicas = min(r.fewestReplicas, n.replicas)
-			r.free = r.free || !n.full()
+			for _, g := range replicaGauges {
+				r.leastExcess[g] = min(r.leastExcess[g], p.norms[g].excess(n, g, 0))
+			}
 			r.machines[n.machine], r.zones[n.zone], r.regions[n.region] = true, true, true
 		}
 	}
@@ -110,7 +109,7 @@ func (p *planner) room() room {
 }
 
 // mayImprove is false only if no node would be a better place than from.
-func (r room) mayImprove(from *node, members []*node) bool {
+func (c *draft) mayImprove(from *node, members []*node, r room) bool {
 	if len(r.machines) == 0 {
 		return false
 	}
@@ -132,7 +131,7 @@ func (r room) mayImprove(from *node, members []*node) bool {
 		}
 		return false
 	}
-	return from.Drained || from.full() && r.free || from.replicas > r.fewestReplicas+1 ||
+	return from.Drained || c.mayEven(from, r.leastExcess) || from.replicas > r.fewestReplicas+1 ||
 		emptier(r.machines, func(n *node) *domain { return n.machine }) ||
 		emptier(r.zones, func(n *node) *domain { return n.zone }) ||
 		emptier(r.regions, func(n *node) *domain { return n.region })
@@ -140,19 +139,16 @@ func (r room) mayImprove(from *node, members []*node) bool {
 
 // betterThan returns a node that should take from's place now, or nil.
 func (c *draft) betterThan(from *node, members []*node, r room) *node {
-	if !r.mayImprove(from, members) {
+	if !c.mayImprove(from, members, r) {
 		return nil
 	}
 	others, sources := without(members, func(n *node) bool { return n == from }), c.nodesOf(c.sources())
-	to := c.bestNode(others, func(n *node) bool {
-		return n != from && !c.suspect(n) && (from.Drained || !c.cramped(n)) && n.mayCopyFrom(sources, maxMoveWindow)
+	was := from.colocation(others)
+	return c.bestNode(others, func(n *node) bool {
+		if n == from || c.suspect(n) || !n.mayCopyFrom(sources, maxMoveWindow) {
+			return false
+		}
+		will := n.colocation(others)
+		return from.Drained || !c.cramped(n) && (will < was || will == was && c.evens(replicaGauges, from, n, from.replicas, n.replicas))
 	})
-	if to == nil {
-		return nil
-	}
-	was, will := from.colocation(others), to.colocation(others)
-	if from.Drained || will < was || will == was && (from.full() || from.replicas > to.replicas+1) {
-		return to
-	}
-	return nil
 }

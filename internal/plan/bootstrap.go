@@ -46,7 +46,7 @@ func (p *planner) place() {
 		var chosen []*node
 		for range p.settings.Replicas {
 			if n := c.bestNode(chosen, func(*node) bool { return true }); n != nil {
-				n.addReplicas(1)
+				c.addReplica(n, 1)
 				chosen = append(chosen, n)
 			}
 		}
@@ -68,7 +68,7 @@ func (c *draft) order(nodes []*node) []*node {
 	head := slices.MinFunc(c.atHome(nodes), func(a, b *node) int {
 		return cmp.Or(cmp.Compare(a.heads, b.heads), cmp.Compare(a.machine.heads*b.machine.nodes, b.machine.heads*a.machine.nodes))
 	})
-	head.heads++
+	c.addHead(head, 1)
 	head.machine.heads++
 	rest := without(nodes, func(n *node) bool { return n == head })
 	if len(rest) == 0 {

@@ -27,6 +27,7 @@ type cluster struct {
 	copyTime     time.Duration
 	weight       time.Duration // what the nodes say a copy would take
 	witnesses    []string
+	usage        func(view.ChainID) view.ChainUsage // of a whole chain, if it is not 100 idle bytes
 	story        []string
 	views        int
 }
@@ -52,6 +53,7 @@ type fakeNode struct {
 	copiesFrom          string    // in place of the manager's choice
 	hungInReads         bool
 	room                int64
+	disk                int64         // its capacity, if room is to follow from that
 	lag                 time.Duration // how much later than the others it notices a silence
 	replicas            map[view.ChainID]*fakeReplica
 }
@@ -162,7 +164,7 @@ func (c *cluster) report() {
 		}
 		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Scanning: n.scanning, Lossy: n.lossy,
 			Ended: n.ended, Loading: n.loading, CopyTime: c.weight, Undecided: n.undecided}
-		if report.Room, report.ReplicaBytes = n.room, 100; !n.hungAt.IsZero() {
+		if report.Room = c.roomOf(n); !n.hungAt.IsZero() {
 			report.DiskStall, report.StallsInReads = c.now.Sub(n.hungAt).Truncate(time.Second), n.hungInReads
 		}
 		n.trails -= min(n.gains, n.trails)
@@ -185,6 +187,7 @@ func (c *cluster) report() {
 		}
 		if !n.mute {
 			c.seen.Hear(report, c.now)
+			c.seen.HearUsage(n.info.Name, c.usageOf(n))
 		}
 	}
 }

@@ -44,6 +44,7 @@ type Diagnosis struct {
 	Keepers []string
 	// Lost says that only a backup, or a disk that was given up, can bring the chain back.
 	Lost bool
+	Weight
 }
 
 // Copy is a learner's progress. Progress is nil unless it is receiving a snapshot.
@@ -60,6 +61,7 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 	keepers := p.keepers()
 	for id, c := range p.chains {
 		d := c.diagnose()
+		d.Weight = c.weight.Weight
 		if d.Health == Whole {
 			d.Keepers = keepers[c.View.Chain]
 		}

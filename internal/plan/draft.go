@@ -16,6 +16,7 @@ type draft struct {
 	*planner
 	Chain
 	members   []member // of View
+	weight    *history
 	changedAt time.Time
 	changed   bool
 	issued    bool     // View is new in this batch

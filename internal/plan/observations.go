@@ -17,6 +17,7 @@ type Observations struct {
 	histories   map[string]view.History
 	regionOutAt map[string]time.Time // when most of a region's nodes were last away
 	arbitration
+	weights
 }
 
 // longestGap is more than ever passes between two hearings of a node that runs, whatever the
@@ -65,6 +66,7 @@ type episode struct {
 func NewObservations(now time.Time) *Observations {
 	o := &Observations{began: now, nodes: map[string]*heard{}, histories: map[string]view.History{}, regionOutAt: map[string]time.Time{}}
 	o.released, o.declaredLost = map[view.Arbiter]map[view.ChainID]view.Number{}, map[string]time.Time{}
+	o.usages = map[string]*view.Usage{}
 	return o
 }
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/view"
@@ -132,6 +133,11 @@ func (c *draft) relieveHead(limit int) bool {
 	return true
 }
 
+func (c *draft) passHead(from, to *node) {
+	c.addHead(from, -1)
+	c.addHead(to, 1)
+}
+
 // unfit reports whether a node should be given no further head or tail.
 func (c *draft) unfit(n *node) bool { return n.Drained || c.onProbation(n) }
 
@@ -139,12 +145,12 @@ func (c *draft) chooseHeir() bool {
 	head, home := c.members[0].node, c.settings.HomeRegion
 	heirs := without(c.atHome(c.nodesOf(c.everyone())), func(n *node) bool {
 		homeward := home != "" && n.Region == home && head.Region != home
-		return c.unfit(n) || !homeward && !c.headsBetter(n, head)
+		return n == head || c.unfit(n) || !homeward && !c.evens(headGauges, head, n, head.heads, n.heads)
 	})
 	if len(heirs) == 0 {
 		return false
 	}
-	heir := slices.MinFunc(heirs, c.compareAsHeads)
+	heir := slices.MinFunc(heirs, func(a, b *node) int { return cmp.Or(c.compareCosts(headGauges, a, b), cmp.Compare(a.heads, b.heads)) })
 	c.passHead(head, heir)
 	c.Heir = heir.Name
 	c.makeWayForHeir()

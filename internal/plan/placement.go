@@ -10,51 +10,61 @@ type load struct {
 	replicas, heads, tails int
 	// The snapshots that it has been told to take or give, and those it has just taken.
 	copiesIn, copiesOut, copiesDone int
-	feeds                           int // the learners that it is the source of
+	feeds                           int   // the learners that it is the source of
+	arriving                        int64 // the bytes of copiesIn
+	amounts, capacity               amounts
 }
 
-func (n *node) addReplicas(count int) {
-	n.replicas += count
-	n.machine.replicas += count
+// addReplica counts a replica of this chain on the node, or with -1 takes it off.
+func (c *draft) addReplica(n *node, sign int) {
+	n.replicas += sign
+	n.machine.replicas += sign
+	c.burden(n, replicaGauges, sign)
+}
+
+func (c *draft) addHead(n *node, sign int) {
+	n.heads += sign
+	c.burden(n, headGauges, sign)
 }
 
 func (p *planner) tally() {
 	for _, c := range p.chains {
 		for _, m := range c.members {
-			m.node.addReplicas(1)
+			c.addReplica(m.node, 1)
 			if m.Since == c.View.Number && m.Since > c.members[0].Since && !c.passed(c.changedAt, creditFor) {
 				m.node.copiesDone++
 			}
 		}
 		if len(c.members) > 0 {
-			c.byName[cmp.Or(c.Heir, c.members[0].Node)].heads++
+			c.addHead(c.byName[cmp.Or(c.Heir, c.members[0].Node)], 1)
 			c.tail().tails++
 		}
 		if c.Replaced != "" {
-			p.byName[c.Replaced].addReplicas(-1)
+			c.addReplica(p.byName[c.Replaced], -1)
 		}
 		for _, l := range c.Learners {
-			p.count(l, 1)
+			c.count(l, 1)
 		}
 		// A node that has just returned must not look empty, or other chains would be moved to it.
 		awaited, _ := c.awaited()
 		for _, n := range without(awaited, c.hasLearner) {
-			n.addReplicas(1)
+			c.addReplica(n, 1)
 		}
 	}
 }
 
 // count adds a learner to the loads, or with -1 takes it off.
-func (p *planner) count(l Learner, sign int) {
-	n := p.byName[l.Node]
-	n.addReplicas(sign)
+func (c *draft) count(l Learner, sign int) {
+	n := c.byName[l.Node]
+	c.addReplica(n, sign)
 	if l.Replaces != "" {
-		p.byName[l.Replaces].addReplicas(-sign)
+		c.addReplica(c.byName[l.Replaces], -sign)
 	}
-	if source := p.byName[l.Source]; source != nil {
+	if source := c.byName[l.Source]; source != nil {
 		source.feeds += sign
 		if !l.Returning {
 			n.copiesIn += sign
+			n.arriving += int64(sign) * c.weight.Bytes
 			source.copiesOut += sign
 		}
 	}
@@ -114,6 +124,9 @@ func (c *draft) emptier(a, b *node) bool {
 	if suspect := c.suspect(b); suspect != c.suspect(a) {
 		return suspect
 	}
+	if order := c.compareCosts(replicaGauges, a, b); order != 0 {
+		return order < 0
+	}
 	if a.replicas != b.replicas {
 		return a.replicas < b.replicas
 	}
@@ -127,14 +140,8 @@ func (c *draft) emptier(a, b *node) bool {
 // cramped reports whether this chain, on top of the copies that the node has been given, would take its disk into the reserve.
 // All of that node's chains would then refuse writes (W8).
 func (c *draft) cramped(n *node) bool {
-	var size int64
-	for _, m := range c.members {
-		if m.node.heard != nil {
-			size = max(size, m.node.heard.report.ReplicaBytes)
-		}
-	}
 	room := n.heard.report.Room
-	return n.full() || room > 0 && room <= int64(n.copiesIn+1)*(size+size/4) // The size is rounded down.
+	return n.full() || room > 0 && room <= n.arriving+c.weight.Bytes
 }
 
 // lot breaks ties differently in each chain, so that a node shares its chains with many others.
@@ -151,12 +158,3 @@ func (c *draft) nodesOf(g group) (nodes []*node) {
 	}
 	return nodes
 }
-
-func (c *draft) passHead(from, to *node) {
-	from.heads--
-	to.heads++
-}
-
-func (c *draft) headsBetter(n, head *node) bool { return head.heads > n.heads+1 }
-
-func (c *draft) compareAsHeads(a, b *node) int { return cmp.Compare(a.heads, b.heads) }

@@ -135,6 +135,7 @@ func TestReplicasLieTwoTwoOneAndAreRepairedFromNearby(t *testing.T) {
 }
 
 func TestC6ARegionThatIsOutKeepsItsPlaces(t *testing.T) {
+	t.Parallel()
 	c := inRegions(t, 18, 3, 3, 3)
 	c.run(20 * time.Second)
 	before := c.holdings()

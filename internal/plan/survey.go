@@ -26,6 +26,9 @@ type planner struct {
 	// absentCopyTime is how long it would take to copy the replicas of all the absent nodes.
 	absentCopyTime time.Duration
 
+	norms         [gauges]norm
+	newChainBytes float64 // what a chain that is still empty is taken to weigh
+
 	arbitration *arbitration
 	arbiters    view.Arbiters // for new views
 }
@@ -87,6 +90,8 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 			p.byName[members[0].Node].soleMember = true
 		}
 	}
+	p.weigh(&seen.weights, len(s.Chains))
+	p.setNorms(&seen.weights)
 	p.noteOutages(seen)
 	p.weighAbsences()
 	p.noteHungDisks()
@@ -111,6 +116,11 @@ func enter(domains map[string]*domain, name string) *domain {
 func (n *node) usable() bool { return n.reached && !n.leaving && !n.Drained && !n.hung }
 
 func (n *node) full() bool { return n.reached && n.heard.report.Room == view.NoRoom }
+
+// filling reports whether the node's disk is too full to wait for calm.
+func (n *node) filling() bool {
+	return n.capacity[diskGauge] > 0 && n.amounts[diskGauge] > 0.7*n.capacity[diskGauge]
+}
 
 func (n *node) loading() bool { return n.reached && n.heard.report.Loading }
 

@@ -252,3 +252,8 @@ func (s *Server) forEachConn(do func(*conn)) {
 		do(c)
 	}
 }
+
+// TrafficByChain returns what this node's clients have lately asked of each chain.
+func (s *Server) TrafficByChain(m *view.Map) map[view.ChainID]view.ChainUsage {
+	return s.shared.Sampler.ByChain(m.ChainOf, s.node.Uptime())
+}

@@ -30,9 +30,8 @@ type NodeReport struct {
 	Loading bool `json:"loading,omitempty"`
 	// CopyTime is about how long one of its replicas takes to copy (C6).
 	CopyTime time.Duration `json:"copy_time,omitempty"`
-	// ReplicaBytes is about the size of one, and Room what its disk has free beyond the reserve, or 0 if that is unknown.
-	ReplicaBytes int64 `json:"replica_bytes,omitempty"`
-	Room         int64 `json:"room,omitempty"`
+	// Room is what its disk has free beyond the reserve, or 0 if that is unknown.
+	Room int64 `json:"room,omitempty"`
 	// DiskStall is how long a write or a read has been waiting for its disk.
 	DiskStall time.Duration `json:"disk_stall,omitempty"`
 	// StallsInReads says that no write has, so that its chains may still commit.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Stats counts what a Server has done since it started.
@@ -117,6 +118,7 @@ const (
 type Sampler struct {
 	mu            sync.Mutex
 	reads, writes Histogram
+	heat          heat
 	// keys is a Misra-Gries summary of the present window: a key that makes up more
 	// than 1/hotKeysKept of it is certain to be there, and no count is too high.
 	keys        map[string]int
@@ -139,6 +141,7 @@ func (s *Sampler) Add(words [][]byte, write bool, arrived, now time.Duration) {
 	bucket, _ := slices.BinarySearch(LatencyBounds[:], now-arrived)
 	h.Buckets[bucket]++
 	h.Sum += now - arrived
+	s.heat.add(view.SlotOf(key), write, now)
 
 	s.roll(now)
 	if len(s.keys) < hotKeysKept || s.keys[string(key)] > 0 {

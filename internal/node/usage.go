@@ -1,0 +1,44 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// measureUsage keeps n.usage and n.keys up to date. It may have to wait for the disk, which a report must not.
+func (n *node) measureUsage() {
+	for wait.Sleep(n.ctx, time.Second) {
+		m := n.Map()
+		if m == nil {
+			continue
+		}
+		chains, keys := n.server.TrafficByChain(m), int64(0)
+		for r := range n.replicas() {
+			if r.Status().Role != chain.Head {
+				continue
+			}
+			usage := chains[r.id]
+			usage.Chain, usage.Keys, usage.Bytes = r.id, r.countKeys(), max(r.disk.Bytes(), 1)
+			chains[r.id], keys = usage, keys+usage.Keys
+		}
+		space := n.store.Space()
+		n.keys.Store(keys)
+		n.usage.Store(&view.Usage{Capacity: max(n.store.DataBytes()+space.Free-space.Reserve, 1), Chains: slices.Collect(maps.Values(chains))})
+	}
+}
+
+// countKeys returns 0 while damage hides the count.
+func (r *replica) countKeys() int64 {
+	state := r.State()
+	defer state.Close()
+	if keys := command.Size(state); state.Err() == nil {
+		return keys
+	}
+	return 0
+}
