@@ -87,14 +87,14 @@ func (c *statusCommand) print(out io.Writer, s *control.Status) {
 	var copies []string
 	for _, chain := range s.Chains {
 		if c.All || !chain.Writable || chain.Problem != "" {
-			rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%s\t%s", chain.ID, chain.View, cmp.Or(strings.Join(chain.Members, " > "), "-"),
-				cmp.Or(strings.Join(chain.Learners, ", "), "-"), chainState(chain)))
+			rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%s\t%d\t%.1f\t%d\t%d\t%s", chain.ID, chain.View, cmp.Or(strings.Join(chain.Members, " > "), "-"),
+				cmp.Or(strings.Join(chain.Learners, ", "), "-"), chain.Keys, float64(chain.Bytes)/1e6, chain.ReadsPerSecond, chain.WritesPerSecond, chainState(chain)))
 		}
 		for _, copying := range chain.Copies {
 			copies = append(copies, fmt.Sprintf("%d\t%s\t%s\t%s", chain.ID, copying.Source, copying.Node, copyProgress(copying)))
 		}
 	}
-	c.table(out, "CHAIN\tVIEW\tMEMBERS\tLEARNERS\tSTATE", rows)
+	c.table(out, "CHAIN\tVIEW\tMEMBERS\tLEARNERS\tKEYS\tMB\tREADS/S\tWRITES/S\tSTATE", rows)
 	c.table(out, "COPY OF CHAIN\tFROM\tTO\tPROGRESS", copies)
 }
 

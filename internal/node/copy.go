@@ -46,7 +46,7 @@ type copies struct {
 func (n *node) newCopies() copies { return copies{make(chan struct{}, maxCopies), n.newCopyStream()} }
 
 func (n *node) newCopyStream() *pacer.Stream {
-	return n.store.Pacer().Stream(pacer.Fixed(float64(n.CopyBytesPerSecond)))
+	return n.store.Pacer().Stream(n.yield.Rate(n.store.Pacer(), float64(n.CopyBytesPerSecond)))
 }
 
 // copyTime is how long an average replica of this node takes to copy, at best.

@@ -104,6 +104,7 @@ type node struct {
 	busyUntil               atomic.Int64 // a chain.Time
 	keys                    atomic.Int64 // see measureUsage
 	usage                   atomic.Pointer[view.Usage]
+	yield                   pacer.Yield
 	archivedAt              atomic.Int64 // in seconds since 1970
 	stalls                  atomic.Uint64
 	scannedAt               atomic.Pointer[time.Time]
@@ -188,6 +189,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { cutAtDeadDisk(n.ctx, n.diskStall, n.server.Cut) })
 	n.background(n.warm)
 	n.background(n.measureUsage)
+	n.background(n.yieldToClients)
 	n.background(func() {
 		connections := min(monitor.AdminConnections, footprint.OpenFiles().Strangers)
 		monitor.Serve(n.ctx, admin, connections, monitor.Handler(n.ready, n.measure), n.Logger)

@@ -42,3 +42,14 @@ func (r *replica) countKeys() int64 {
 	}
 	return 0
 }
+
+// yieldToClients tells the copies how many requests miss the limits of latency: 5 ms for a read, and 25 for a write.
+func (n *node) yieldToClients() {
+	var requests, late uint64
+	for wait.Sleep(n.ctx, 250*time.Millisecond) {
+		reads, writes := n.server.Latencies()
+		all, slow := reads.Over(0)+writes.Over(0), reads.Over(5*time.Millisecond)+writes.Over(25*time.Millisecond)
+		n.yield.Note(all-requests, slow-late)
+		requests, late = all, slow
+	}
+}

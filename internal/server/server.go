@@ -257,3 +257,6 @@ func (s *Server) forEachConn(do func(*conn)) {
 func (s *Server) TrafficByChain(m *view.Map) map[view.ChainID]view.ChainUsage {
 	return s.shared.Sampler.ByChain(m.ChainOf, s.node.Uptime())
 }
+
+// Latencies is the part of Stats that takes no look at each connection.
+func (s *Server) Latencies() (reads, writes traffic.Histogram) { return s.shared.Sampler.Latencies() }

@@ -131,7 +131,8 @@ async function drawDetail({chains}) {
   if (!chain) return;
   const history = await ask(`history/${chain.id}`) ?? [];
   $("chain-title").textContent = `Chain ${chain.id}`;
-  $("chain-facts").textContent = `view ${chain.view} · slots ${chain.slots.join("–")}`;
+  $("chain-facts").textContent = `view ${chain.view} · slots ${chain.slots.join("–")} · ${chain.keys.toLocaleString("en")} keys · ` +
+    `${(chain.bytes / 1e6).toFixed(1)} MB · ${chain.reads_per_second.toLocaleString("en")} reads and ${chain.writes_per_second.toLocaleString("en")} writes a second`;
   const members = chain.members.map(m => span(`chip dot ${chain.silent?.includes(m) ? "bad" : "good"}`, m));
   $("members").replaceChildren(...members.flatMap((m, i) => i ? [span("faint", "→"), m] : [m]),
     ...chain.learners.map(l => span("chip dot busy", `${l} learns`)));

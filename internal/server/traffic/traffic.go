@@ -56,6 +56,14 @@ type Histogram struct {
 	Sum     time.Duration
 }
 
+// Over counts the requests that took longer than one of the LatencyBounds, or than 0.
+func (h *Histogram) Over(bound time.Duration) (count uint64) {
+	for _, requests := range h.Buckets[slices.Index(LatencyBounds[:], bound)+1:] {
+		count += requests
+	}
+	return count
+}
+
 // HotKey is a key with its estimated requests a second on this node.
 type HotKey struct {
 	Key  string
@@ -177,4 +185,11 @@ func (s *Sampler) AddTo(stats *Stats, now time.Duration) {
 	defer s.mu.Unlock()
 	s.roll(now)
 	stats.ReadLatency, stats.WriteLatency, stats.HotKeys = s.reads, s.writes, slices.Clone(s.hottest)
+}
+
+// Latencies returns those of all the requests that have been sampled.
+func (s *Sampler) Latencies() (reads, writes Histogram) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reads, s.writes
 }
