@@ -92,6 +92,7 @@ func (r *replica) Confirm(ticket chain.Ticket) bool {
 func (r *replica) TailStandsStill() bool                { return r.gate.TailStandsStill() }
 func (r *replica) FailingOver() bool                    { return r.gate.FailingOver() }
 func (r *replica) WarmMate() string                     { return r.gate.WarmMate() }
+func (r *replica) Holds(keys [][]byte) bool             { return r.disk.Holds(keys) }
 func (r *replica) History() kv.History                  { return r.disk.History() }
 func (r *replica) State(together ...[]byte) kv.Reading  { return r.disk.Read(together...) }
 func (r *replica) Peek(together ...[]byte) backend.Peek { return r.disk.Peek(together...) }

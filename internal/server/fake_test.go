@@ -398,6 +398,17 @@ func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
 	return (*fakeReading)(snapshot)
 }
 
+func (r *fakeReplica) Holds(keys [][]byte) bool {
+	state := r.Peek()
+	defer state.Close()
+	for _, key := range keys {
+		if state.FirstByte(key, nil); state.Missed() {
+			return false
+		}
+	}
+	return true
+}
+
 func (r *fakeReplica) Peek(...[]byte) backend.Peek {
 	if r.diskDelay.Load() > 0 {
 		return miss{kv.NewMemory()}

@@ -84,7 +84,7 @@ func (p *Pipeline) sendToDisk(c *call) {
 // sendToHead gives a call to the local head, by way of a disk reader if its keys are not in memory.
 // The head runs one write at a time, under its lock, so a wait for the disk there would be everyone's.
 func (p *Pipeline) sendToHead(c *call) {
-	if c.missesCache() {
+	if !c.replica.Holds(c.Keys()) {
 		p.sendToDisk(c)
 	}
 	if l := c.lane; c.atDisk || len(l.unsent) > 0 {
@@ -100,15 +100,4 @@ func (l *slotLane) sendFetched() {
 		l.unsent = l.unsent[1:]
 		c.replica.Write(c)
 	}
-}
-
-func (c *call) missesCache() bool {
-	state := c.replica.Peek()
-	defer state.Close()
-	for _, key := range c.Keys() {
-		if state.FirstByte(key, nil); state.Missed() {
-			return true
-		}
-	}
-	return false
 }

@@ -52,18 +52,20 @@ func (p *Probe) View(spare *[]byte) ([]byte, Result) {
 // Done ends a View.
 func (p *Probe) Done() { p.shard.mu.RUnlock() }
 
-// Prefetch brings the first few keys into the processor's cache, for a caller that is about
-// to use them one by one. It fetches along with them any other memory that the caller will need.
-func (c *Cache) Prefetch(chain view.ChainID, keys [][]byte, other []byte) {
-	var probes [8]Probe
-	keys = keys[:min(len(keys), len(probes))]
-	for i, key := range keys {
-		c.Aim(&probes[i], chain, key)
+// FetchLonger is Fetch, and reports whether the key seems to have a value of more than so many bytes.
+// It checks neither the key nor the checksum, so it waits for the item only if the item's class does not tell.
+func (p *Probe) FetchLonger(bytes int) bool {
+	s := p.shard
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for at := s.home(p.hash); s.slots > 0 && !s.slot(at).free(); at = s.after(at) {
+		if slot := s.slot(at); slot.hash == p.hash && slot.chain() == p.chain {
+			item := s.inFirstPage(slot)
+			prefetch.Bytes(item[:min(len(item), maxPrefetchedBytes)])
+			return slot.class() > classOf(headerBytes+len(p.key)+bytes) || int(le.Uint16(item[2:])) > bytes
+		}
 	}
-	prefetch.Bytes(other[:min(len(other), maxPrefetchedBytes)])
-	for i := range keys {
-		probes[i].Fetch()
-	}
+	return false
 }
 
 // prefetchSlot asks for the slots in which a probe nearly always ends.
