@@ -142,6 +142,12 @@ type listing struct {
 func (c collection) appendAll(out []byte, show parts) []byte {
 	x := c.x
 	x.field = append(x.field[:0], byte(c.keyType))
+	if state, ok := x.state.(packedReader); ok && x.err == nil {
+		if fields, ok := state.Packed(c.key, x.field); ok {
+			x.countRead(len(fields))
+			return x.spill(show.appendPacked(out, fields, c.keyType))
+		}
+	}
 	x.listing.of, x.listing.parts, x.listing.out = c.keyType, show, out
 	x.state.Fields(c.key, x.field, x.listing.visit)
 	out, x.listing.out = x.listing.out, nil

@@ -36,9 +36,9 @@ func init() {
 	for i := range scriptSpecs {
 		s := &scriptSpecs[i]
 		s.args, s.more, s.script, s.list = "vv", "v", true, eval
-		specByName[s.name] = s
+		specByName.add(s)
 	}
-	readOnlyEval = *specByName["eval"]
+	readOnlyEval = *lookup([]byte("eval"))
 	readOnlyEval.write = false
 }
 

@@ -95,8 +95,12 @@ const (
 )
 
 func appendKey(out []byte, slot view.Slot, name []byte) []byte {
+	return appendTaggedKey(out, slot, view.TagOf(name), name)
+}
+
+func appendTaggedKey(out []byte, slot view.Slot, tag, name []byte) []byte {
 	first, last := CursorAt(slot), CursorAt(slot+1)-1
-	if tag := view.TagOf(name); tag != nil {
+	if tag != nil {
 		first, last = tagPlaces(slot, tag)
 	}
 	return append(appendKeyPlace(out, first|xxhash.Sum64(name)>>(64-keyHashBits)&(last-first)), name...)

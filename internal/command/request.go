@@ -126,7 +126,7 @@ func (r *Request) addKey(name []byte) error {
 	if len(name) > MaxKey {
 		return errKeyTooLong
 	}
-	slot := view.SlotOf(name)
+	slot, tag := view.SlotAndTagOf(name)
 	if len(r.keys) > 0 && slot != r.slot {
 		return errCrossSlot
 	}
@@ -135,7 +135,7 @@ func (r *Request) addKey(name []byte) error {
 		r.arena = make([]byte, 0, max(size, min(2*cap(r.arena), 2*maxKeptArena)))
 	}
 	start := len(r.arena)
-	r.slot, r.arena = slot, appendKey(r.arena, slot, name)
+	r.slot, r.arena = slot, appendTaggedKey(r.arena, slot, tag, name)
 	r.keys = append(r.keys, r.arena[start:])
 	return nil
 }
@@ -177,22 +177,23 @@ func (r *Request) Read(state kv.Reader, clock kv.Clock, p Protocol, out []byte) 
 	if r.IsWrite() {
 		panic("command: Read of a write")
 	}
-	return r.read(state, kv.Turn{}, clock, p, out)
+	return r.read(state, nil, clock, p, out)
 }
 
-func (r *Request) read(state kv.Reader, turn kv.Turn, clock kv.Clock, p Protocol, out []byte) []byte {
+// read has a turn if it has followed a write to the head, and otherwise a clock.
+func (r *Request) read(state kv.Reader, turn *kv.Turn, clock kv.Clock, p Protocol, out []byte) []byte {
 	if r.execution == nil {
 		r.execution = newExecution()
 	}
 	x := r.execution
-	x.begin(state, turn, clock)
+	x.begin(state, kv.Turn{}, clock)
 	x.sink, x.spilled, x.torn = r.sink, 0, false
 	x.source.Seed(r.seed, r.seed)
-	if clock == nil { // It has followed a write to the head.
-		x.workLimit = maxWork
+	if turn != nil {
+		x.turn, x.workLimit = *turn, maxWork
 	}
 	out = r.body.run(x, p, out)
-	x.begin(nil, kv.Turn{}, nil)
+	x.state, x.clock, x.turn.Watches = nil, nil, nil
 	return out
 }
 
@@ -207,7 +208,7 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 	if r.IsWrite() {
 		effects, reply = r.write(state, turn, p, out)
 	} else {
-		reply = r.read(state, turn, nil, p, out)
+		reply = r.read(state, &turn, nil, p, out)
 	}
 	if turn.Budget.Spent() {
 		r.putOff = nil

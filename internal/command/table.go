@@ -131,24 +131,41 @@ var firstSpecs = []spec{
 	{name: "tagerase", args: "k", wholeTag: true, write: true, growth: deletes, single: tagErase},
 }
 
-var specByName = func() map[string]*spec {
-	byName := map[string]*spec{}
+// specTable is a hash table with linear probing. Go's map would need the name folded to lower case first, and hashed whole.
+type specTable [1 << 10]*spec
+
+var specByName = func() (table specTable) {
 	for i := range specs {
-		byName[specs[i].name] = &specs[i]
+		table.add(&specs[i])
 	}
-	return byName
+	return table
 }()
+
+func (t *specTable) add(s *spec) {
+	at := specHash([]byte(s.name))
+	for t[at%len(t)] != nil {
+		at++
+	}
+	t[at%len(t)] = s
+}
+
+// specHash is the same for a name in any case.
+func specHash(name []byte) int {
+	const golden, caseBits = 0x9e3779b1, 0x202020
+	n := len(name)
+	return int((uint32(name[0]) | uint32(name[n/2])<<8 | uint32(name[n-1])<<16 | caseBits | uint32(n)<<24) * golden >> 22)
+}
 
 // lookup finds a command by its name in any case, or returns nil.
 func lookup(name []byte) *spec {
-	var folded [16]byte
-	if len(name) > len(folded) {
+	if len(name) == 0 {
 		return nil
 	}
-	for i, c := range name {
-		folded[i] = lower(c)
+	for at := specHash(name); ; at++ {
+		if s := specByName[at%len(specByName)]; s == nil || Is(name, s.name) {
+			return s
+		}
 	}
-	return specByName[string(folded[:len(name)])]
 }
 
 // takes reports whether the command can have n arguments.

@@ -72,10 +72,7 @@ func (g *Glance) stored(key, field []byte) ([]byte, bool) {
 	if !g.use(key) {
 		return nil, false
 	}
-	if c, found := g.record.Find(field); found {
-		return c.Value, true
-	}
-	return nil, false
+	return g.record.Value(field)
 }
 
 // Get implements kv.Reader.
@@ -110,6 +107,12 @@ func (g *Glance) Fields(key, from []byte, yield func(field, value []byte) bool) 
 			return
 		}
 	}
+}
+
+// Packed returns the fields that Fields would yield, unless some value may lie in a blob.
+func (g *Glance) Packed(key, from []byte) (record.Packed, bool) {
+	fields := g.record.From(from).Packed()
+	return fields, g.use(key) && !blob.MayHaveRef(fields)
 }
 
 // Keys implements kv.Reader.

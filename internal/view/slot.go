@@ -1,6 +1,9 @@
 package view
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // SlotCount is Redis Cluster's number of hash slots.
 const SlotCount = 16384
@@ -10,14 +13,17 @@ type Slot uint16
 
 // SlotOf returns the slot of a key. Only a {hash tag} counts, if the key has one.
 func SlotOf(key []byte) Slot {
-	if tag := TagOf(key); tag != nil {
+	slot, _ := SlotAndTagOf(key)
+	return slot
+}
+
+// SlotAndTagOf is SlotOf and TagOf in one.
+func SlotAndTagOf(key []byte) (Slot, []byte) {
+	tag := TagOf(key)
+	if tag != nil {
 		key = tag
 	}
-	var crc uint16
-	for _, b := range key {
-		crc = crc<<8 ^ crc16[byte(crc>>8)^b]
-	}
-	return Slot(crc % SlotCount)
+	return Slot(crc16(key) % SlotCount), tag
 }
 
 // TagOf returns what is between the braces of a key's {hash tag}, or nil if it has none.
@@ -30,14 +36,30 @@ func TagOf(key []byte) []byte {
 	return nil
 }
 
-// crc16 is the table for CRC-16/XMODEM.
-var crc16 = func() (table [256]uint16) {
-	for i := range table {
-		crc := uint16(i) << 8
-		for range 8 {
-			crc = crc<<1 ^ 0x1021*(crc>>15)
+// crc16 is CRC-16/XMODEM, taken eight bytes at a time. Zeros in front change nothing, so the odd bytes go first.
+func crc16(data []byte) uint16 {
+	odd := len(data) % 8
+	var first uint64
+	if len(data) >= 8 {
+		first = binary.BigEndian.Uint64(data) >> (64 - 8*odd)
+	} else {
+		for _, b := range data {
+			first = first<<8 | uint64(b)
 		}
-		table[i] = crc
 	}
-	return table
-}()
+	crc := remainder(first)
+	for data = data[odd:]; len(data) >= 8; data = data[8:] {
+		crc = remainder(binary.BigEndian.Uint64(data) ^ uint64(crc)<<48)
+	}
+	return crc
+}
+
+// remainder divides the bits, times x¹⁶, by x¹⁶+x¹²+x⁵+1. With u for shifts by 4, 11 and 16 added together,
+// the quotient is the bits over 1+u, which in 64 bits is the same as times (1+u)(1+u²)(1+u⁴)(1+u⁸).
+func remainder(q uint64) uint16 {
+	q ^= q>>4 ^ q>>11 ^ q>>16
+	q ^= q>>8 ^ q>>22 ^ q>>32
+	q ^= q>>16 ^ q>>44
+	q ^= q >> 32
+	return uint16(q ^ q<<5 ^ q<<12)
+}

@@ -3,17 +3,18 @@ package pipeline
 import (
 	"sync"
 
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
 )
 
 // gathering holds reads that follow each other in the input, and have not begun.
 //
-// Most of a read's time goes on waiting for memory, and the processor can wait for many places at once. So reads go in steps:
+// Most of a read's time goes on waiting for memory, and the processor can wait for many places at once. So all take each step together:
 //
-//	gather        each asks for its key's place in the cache's table, and for its gate
-//	AnswerReads   each asks for its item;
-//	              each is admitted, and runs where its item lies, straight into the output;
-//	              one reading of the clock confirms them all (R1)
+//  1. Each asks for its key's place in the cache's table, and for its gate.
+//  2. Each asks for its item.
+//  3. Each is admitted, and runs where its item lies, straight into the output.
+//  4. One reading of the clock confirms them all (R1).
 //
 // They run in the order in which they came, and before any later request starts, so no client can tell (P1).
 // One that cannot be answered at once is queued like a write.
@@ -23,6 +24,7 @@ type gathering struct {
 	bytes       int
 	due         bool // it takes no more
 	fetched     bool
+	scratch     command.Scratch
 }
 
 const (
@@ -40,19 +42,21 @@ func (p *Pipeline) MayGather(request Request) bool {
 	return !request.IsWrite() && !p.note.Behind && len(request.call.words) <= resp.FewWords
 }
 
-// gather takes the present request, which is a read.
-func (p *Pipeline) gather(c *call) {
+// gathering borrows one if need be, until the next Flush.
+func (p *Pipeline) gathering() *gathering {
 	if p.gathered == nil {
 		p.gathered = gatherings.Get().(*gathering)
 	}
-	g := p.gathered
+	return p.gathered
+}
+
+// gather takes the present request, which is a read.
+func (p *Pipeline) gather(c *call) {
+	g := p.gathering()
 	g.calls[g.count], p.spare = c, g.calls[g.count]
 	g.count++
 	g.bytes += c.requestSize()
 	g.due = g.count == maxGathered || g.bytes >= 2*minQueue || !p.hasRoom(g.bytes) // All may have to be queued.
-	if c.replica = p.node.Replica(c.chain); c.replica != nil {
-		c.aim()
-	}
 }
 
 // HasReads reports whether any reads have been gathered. They must be answered before the connection waits for input.
@@ -65,16 +69,25 @@ func (p *Pipeline) ReadsDue() bool { return p.gathered != nil && p.gathered.due 
 func (p *Pipeline) AnswerReads() {
 	g := p.gathered
 	if !g.fetched {
-		for _, c := range g.calls[g.next:g.count] {
-			if c.aimed {
-				c.glance.Fetch()
-			}
-		}
+		p.fetch(g.calls[:g.count])
 		g.due, g.fetched = true, true
 	}
 	count, stuck := p.answerAtOnce(g.calls[g.next:g.count])
 	if g.skip(count); stuck {
 		p.queueFirstRead()
+	}
+}
+
+func (p *Pipeline) fetch(reads []*call) {
+	for _, c := range reads {
+		if c.replica = p.node.Replica(c.chain); c.replica != nil {
+			c.aim()
+		}
+	}
+	for _, c := range reads {
+		if c.aimed {
+			c.glance.Fetch()
+		}
 	}
 }
 
@@ -115,8 +128,12 @@ func (p *Pipeline) endGathering() {
 // releaseGathering keeps only the reads that wait, so that an idle connection holds nothing.
 func (p *Pipeline) releaseGathering() {
 	if g := p.gathered; p.HasReads() {
-		clear(g.calls[:g.next])
-		clear(g.calls[g.count:])
+		for i, c := range g.calls {
+			if c != nil && (i < g.next || i >= g.count) {
+				c.recycle()
+				g.calls[i] = nil
+			}
+		}
 	} else if g != nil {
 		gatherings.Put(g)
 		p.gathered = nil
@@ -135,7 +152,7 @@ func (p *Pipeline) answerAtOnce(reads []*call) (count int, stuck bool) {
 			break
 		}
 		label := p.label(out.AvailableBuffer(), p.number+uint64(count))
-		reply := c.readMemory(label)
+		reply := c.readMemory(&p.gathered.scratch, label)
 		if stuck = c.step != unconfirmed; stuck {
 			break
 		}

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/lane"
 )
@@ -40,10 +41,10 @@ func (c *call) aim() {
 }
 
 // readMemory appends an admitted read's reply, and sets its next step.
-func (c *call) readMemory(out []byte) []byte {
+func (c *call) readMemory(scratch *command.Scratch, out []byte) []byte {
 	if c.aimed && c.glance.Open() {
 		c.outgrown = false
-		reply := c.request.Read(c.glance, c.replica, c.protocol, out)
+		reply := c.request.ReadIn(scratch, c.glance, c.replica, c.protocol, out)
 		if c.glance.Close() {
 			c.step = c.stepAfter(reply, nil, false)
 			return reply
@@ -51,7 +52,7 @@ func (c *call) readMemory(out []byte) []byte {
 	}
 	state := c.replica.Peek(c.Keys()...)
 	c.outgrown = false
-	out = c.request.Read(state, c.replica, c.protocol, out)
+	out = c.request.ReadIn(scratch, state, c.replica, c.protocol, out)
 	c.step = c.stepAfter(out, state.Err(), state.Missed())
 	state.Close()
 	return out
@@ -133,7 +134,7 @@ func (p *Pipeline) runRead(c *call) bool {
 			return false
 		}
 		c.aim()
-		c.reply = c.readMemory(c.reply[:0])
+		c.reply = c.readMemory(&p.gathering().scratch, c.reply[:0])
 		c.confirm()
 	case readLarge:
 		if p.paused[c.number] != nil || c.open != nil && !p.keepOpen(c) {

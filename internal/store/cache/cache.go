@@ -12,6 +12,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -30,6 +31,8 @@ type Cache struct {
 	seed   maphash.Seed
 	arena  *arena
 	shards []shard // a power of two of them
+	// tables has a copy of each shard's list of its table's pages, by which a slot can be asked for with no lock.
+	tables [maxShards]atomic.Pointer[array]
 }
 
 // New reserves the memory. The system supplies it as it is first used.
@@ -43,6 +46,7 @@ func New(bytes int64) (*Cache, error) {
 	c := &Cache{seed: maphash.MakeSeed(), arena: arena, shards: make([]shard, count)}
 	for i := range c.shards {
 		c.shards[i].pool = pool{arena: arena, left: pagesEach}
+		c.shards[i].published = &c.tables[i]
 		c.shards[i].tickBytes = pagesEach * pageBytes / ticksPerFill
 	}
 	return c, nil

@@ -19,16 +19,19 @@ const maxPrefetchedBytes = 2 << 10
 
 // Aim hashes the key, which it keeps, and asks for its slot.
 func (c *Cache) Aim(p *Probe, chain view.ChainID, key []byte) {
-	p.shard, p.name = c.locate(chain, key)
-	if s := p.shard; s.mu.TryRLock() { // A hint is not worth a wait.
-		s.prefetchSlot(p.hash)
-		s.mu.RUnlock()
+	shard, name := c.hash(chain, key)
+	p.shard, p.chain, p.key, p.hash = &c.shards[shard], chain, key, name.hash
+	prefetch.Line(p.shard)
+	if t := c.tables[shard].Load(); t != nil {
+		at := int(uint64(p.hash)*uint64(len(*t)*slotsPerPage)>>32) * slotBytes
+		slots := c.arena.bytes((*t)[at/pageBytes])[at%pageBytes:]
+		prefetch.Bytes(slots[:min(len(slots), 3*slotBytes)]) // A probe nearly always ends in these.
 	}
 }
 
 // Fetch asks for the key's item.
 func (p *Probe) Fetch() {
-	if s := p.shard; s.mu.TryRLock() {
+	if s := p.shard; s.mu.TryRLock() { // A hint is not worth a wait.
 		s.prefetchItem(p.hash)
 		s.mu.RUnlock()
 	}
@@ -68,11 +71,9 @@ func (p *Probe) FetchLonger(bytes int) bool {
 	return false
 }
 
-// prefetchSlot asks for the slots in which a probe nearly always ends.
 func (s *shard) prefetchSlot(hash uint32) {
 	if s.slots > 0 {
-		slots := s.pool.at(s.table, s.home(hash)*slotBytes)
-		prefetch.Bytes(slots[:min(len(slots), 3*slotBytes)])
+		prefetch.Line(s.slot(s.home(hash)))
 	}
 }
 

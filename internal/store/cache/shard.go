@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -27,6 +28,7 @@ type shard struct {
 	spoiled   atomic.Bool // an item has failed its checksum, and is as good as evicted
 	classes   [classCount]class
 	scratch   []byte
+	published *atomic.Pointer[array] // see Cache.tables
 }
 
 // name is a key that is being looked for.
@@ -220,6 +222,7 @@ func (s *shard) growTable() bool {
 		clear(s.pool.at(s.table, page*pageBytes))
 	}
 	s.spread(oldSlots)
+	s.published.Store(new(slices.Clone(s.table)))
 	return true
 }
 
