@@ -23,7 +23,7 @@ type copyFlags struct {
 	EncryptTo string        `type:"existingfile" placeholder:"FILE" help:"Encrypt to the public keys in this file, from 'age-keygen -y'."`
 	Rate      cli.ByteSize  `default:"200MiB" help:"The most to copy in a second, from all nodes together."`
 	Parallel  int           `default:"4" help:"Chains to copy at a time."`
-	Hold      time.Duration `default:"50ms" help:"The longest that writes may be held for a cut. One that takes longer is given up, and tried again."`
+	Hold      time.Duration `default:"50ms" help:"The longest that writes may be held for a cut, beyond what the distance between regions needs. One that takes longer is given up, and tried again."`
 }
 
 func (f copyFlags) run(work func(backup.Options) (*backup.Manifest, error)) (*backup.Manifest, error) {

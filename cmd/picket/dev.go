@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 )
 
 type devCommand struct {
-	Nodes    int    `default:"5" help:"How many nodes to run."`
+	Nodes    int    `placeholder:"N" help:"How many nodes to run (default: 5, or 6 with --regions)."`
 	Managers int    `default:"3" env:"-" help:"How many managers to run."` // Elsewhere PICKET_MANAGERS holds addresses.
 	Zones    int    `placeholder:"N" help:"Deal the nodes out to this many zones, named zone1 and so on."`
 	Dir      string `default:"picket-data" help:"The folder for data, logs and cluster.json."`
@@ -27,6 +28,7 @@ type devCommand struct {
 	Cache    string `placeholder:"SIZE" help:"Each node's cache, such as 1GiB (default: an equal share of up to half of the machine's or container's memory)."`
 	TLS      bool   `help:"Make certificates and a password, and require them."`
 	Traffic  bool   `help:"Run a light store workload, and check every answer."`
+	regionFlags
 	settingsFlags
 }
 
@@ -40,8 +42,8 @@ func (c *devCommand) Run(ctx context.Context) error {
 	signal.Ignore(syscall.SIGHUP) // A closed terminal is no reason to stop.
 	began := time.Now()
 	local, err := startExplaining(ctx, cluster.Config{
-		Dir: c.Dir, Host: c.Host, Port: c.Port, Nodes: c.Nodes, Zones: c.Zones, Managers: c.Managers,
-		Settings: c.settings(), Cache: c.Cache, TLS: c.TLS,
+		Dir: c.Dir, Host: c.Host, Port: c.Port, Nodes: cmp.Or(c.Nodes, c.usualNodes()), Zones: c.Zones, Managers: c.Managers,
+		Settings: c.settings(), Cache: c.Cache, TLS: c.TLS, Geography: c.geography(),
 	})
 	switch {
 	case errors.Is(err, cluster.ErrPortTaken):
@@ -86,6 +88,7 @@ func welcome(local *cluster.Cluster, took time.Duration) {
 
 `, took.Seconds(), config.Settings.Chains, config.Settings.Replicas, config.Nodes, config.Managers,
 		connect, status, scheme, view.ManagerAdminPort.At(local.ManagerAddrs()[0]), filepath.Join(config.Dir, "cluster.json"))
+	printRegions(local)
 }
 
 // adminArgs returns the flags that point an operator's command at the cluster.

@@ -22,7 +22,7 @@ import (
 // No clock has a part in that. A timer only keeps a slow node, or a dead command, from holding up the others.
 
 const (
-	// DefaultHold is far more than the two round trips that a cut needs.
+	// DefaultHold is far more than the two round trips that a cut needs in one region.
 	DefaultHold = 50 * time.Millisecond
 	// maxHold is well below the time after which a held write would fail.
 	maxHold = 500 * time.Millisecond
@@ -52,7 +52,7 @@ func (c *cluster) findCut(ctx context.Context, chains []view.ChainID) ([]view.Po
 				} else if err := allReady.pass(ctx); err != nil {
 					return err
 				}
-				held, err := l.call(request{Action: actHold, Chains: ids, Hold: cmp.Or(c.Hold, DefaultHold)}, nil)
+				held, err := l.call(request{Action: actHold, Chains: ids, Hold: c.status.Load().Settings.Timing().Cut(cmp.Or(c.Hold, DefaultHold))}, nil)
 				if err != nil {
 					return err
 				} else if err := allHold.pass(ctx); err != nil {

@@ -20,12 +20,13 @@ func (r *Replica) reviewWarmMate() {
 }
 
 // chooseWarmMate searches onward from this member's place, so that the cold members do not all turn to the same one.
+// A disk is nearer than another region.
 func (r *Replica) chooseWarmMate() string {
 	if !r.isMember() || r.host.Warm() {
 		return ""
 	}
 	for i := range r.mates {
-		if m := &r.mates[(r.place+i)%len(r.mates)]; m.heard && !m.cold && !r.isSilent(*m) {
+		if m := &r.mates[(r.place+i)%len(r.mates)]; m.heard && !m.cold && m.trip == 0 && !r.isSilent(*m) {
 			return m.Node
 		}
 	}

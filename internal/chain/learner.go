@@ -107,10 +107,12 @@ func (r *Replica) fetch() {
 // repeatFetch turns to another member if the source has stopped answering. The
 // manager may have no majority with which to choose one.
 func (r *Replica) repeatFetch() {
-	r.fetching = false
+	timing := r.settings.Timing()
+	underWay := int(timing.BeatsUnderWay(timing.Trip))
+	r.fetching = r.fetching && r.isLearner() && !r.isBusy() && r.unfedFor < underWay
 	if !r.isLearner() || r.isBusy() {
 		r.unfedFor = 0
-	} else if r.unfedFor++; r.unfedFor > silentAfter {
+	} else if r.unfedFor++; r.unfedFor > silentAfter+2*underWay {
 		r.unfedFor, r.level = 0, false
 		r.skipped++
 	}

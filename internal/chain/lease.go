@@ -12,8 +12,7 @@ import (
 const MaxDrift = 0.01
 
 const (
-	// beatsPerLease is how often a member asks for promises (L1).
-	beatsPerLease = 8
+	beatsPerLease = view.BeatsPerLease
 	// marginDivisor takes 1/32 off a held promise, which is more than twice MaxDrift (L2).
 	marginDivisor = 32
 	// silentAfter unanswered asks, a mate is reported. That leaves a third of the
@@ -51,12 +50,13 @@ type contact struct {
 	promisedUntil Time
 	answered      uint64 // the last beat that it answered
 	lateness      int
-	heard         bool
-	slowDisk      bool
-	nearlyFull    bool
-	exhausted     bool
-	cold          bool
-	refused       bool // its node has refused a connection since it last answered
+	distance
+	heard      bool
+	slowDisk   bool
+	nearlyFull bool
+	exhausted  bool
+	cold       bool
+	refused    bool // its node has refused a connection since it last answered
 }
 
 func (r *Replica) beatEvery() Time { return r.settings.Lease / beatsPerLease }
@@ -67,8 +67,10 @@ func (r *Replica) isSilent(m mate) bool { return m.silent(r.beats) }
 
 func (c *contact) silent(beats uint64) bool { return c.refused || c.unanswered(beats) >= silentAfter }
 
-// unanswered leaves out the newest beat, whose answers are still on their way.
-func (c *contact) unanswered(beats uint64) uint64 { return max(beats-c.answered, 1) - 1 }
+// unanswered leaves out the newest beats, whose answers are still on their way.
+func (c *contact) unanswered(beats uint64) uint64 {
+	return max(beats-c.answered, 1+c.underWay) - 1 - c.underWay
+}
 
 func (r *Replica) renewLease() {
 	r.given = slices.DeleteFunc(r.given, func(p promise) bool { return p.until <= r.now })
@@ -76,6 +78,7 @@ func (r *Replica) renewLease() {
 		return
 	}
 	r.beats++
+	r.reviewDistances()
 	for i := range r.mates {
 		switch m := &r.mates[i]; {
 		case m.unanswered(r.beats) == 0:
@@ -161,6 +164,7 @@ func (r *Replica) onGrant(sender *mate, m *Message) {
 	sender.answered, sender.heard, sender.slowDisk = max(sender.answered, m.ID), true, m.SlowDisk
 	sender.refused, sender.nearlyFull, sender.exhausted = false, m.NearlyFull, m.Exhausted
 	sender.cold = m.Cold
+	sender.measure(r.now - m.Asked)
 	if r.anySilent {
 		r.noteSilence()
 	}

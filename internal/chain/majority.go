@@ -53,7 +53,7 @@ func (r *Replica) majorityDeadline() Time {
 	if !r.needsMajority() {
 		return never
 	}
-	return min(r.now, r.unconfirmedSince) + patience
+	return min(r.now, r.unconfirmedSince) + r.patience
 }
 
 // askMajority keeps one question in flight, which later writes cannot share (R3).

@@ -23,6 +23,7 @@ type reads struct {
 	lastQuestion uint64 // IDs never repeat within an incarnation (R3)
 	lastAnswer   uint64
 	writtenOff   uint64 // the questions up to this one may have been lost
+	questionDue  Time   // when the Tick that isQuestionDue has asked for comes
 	askedAt      Time   // no later than the last question was sent
 
 	// answered is the answer that reaches furthest. Once its commit point
@@ -65,7 +66,7 @@ func (r *Replica) Await(now Time, read Read) {
 // long been blocked for writes: it may still hold its lease (L2, L5).
 func (r *Replica) readDeadline() Time {
 	if r.isMember() && r.hasLease() && !r.isTail() && !r.isSilent(*r.tail()) {
-		return r.now + patience
+		return r.now + r.patience
 	}
 	return r.deadline()
 }
@@ -168,7 +169,17 @@ func (r *Replica) newestExactly(read Read) (newest view.Seq) {
 func (r *Replica) shouldAsk(w *waitingRead) bool {
 	inFlight := r.lastQuestion - max(r.lastAnswer, r.writtenOff)
 	needsOwn := w.question > r.lastQuestion && !r.gate.TailStandsStill()
-	return !r.isTail() && (inFlight == 0 || needsOwn && inFlight < maxQuestions)
+	return !r.isTail() && (inFlight == 0 || needsOwn && inFlight < maxQuestions && r.isQuestionDue())
+}
+
+// isQuestionDue spreads the questions over the trip to a distant tail. If a burst of reads used them all up, the next would wait for two trips.
+func (r *Replica) isQuestionDue() bool {
+	due := r.askedAt + r.tail().trip/maxQuestions
+	if r.now < due && r.questionDue != due {
+		r.questionDue = due
+		r.host.TickAfter(due - r.now)
+	}
+	return r.now >= due
 }
 
 func (r *Replica) askTail() {
@@ -189,7 +200,8 @@ func (r *Replica) onAnswer(m *Message) {
 	if until := m.Asked + lessDrift(m.Still); until > r.answered.until { // R3, R6
 		r.answered.until, r.answered.commit = until, m.Commit
 	}
-	r.gate.tailStandsStill.Store(m.Still > 0)
+	// From another region, word of a standstill comes when it is over.
+	r.gate.tailStandsStill.Store(m.Still > 0 && r.tail().trip < r.standstill.Period)
 	r.readsMayMove = true
 }
 

@@ -113,6 +113,8 @@ type Config struct {
 	Learners *Learners
 	// Clock is shared by them too. The node must have given it a Tick.
 	Clock *timeofday.Clock
+	// RoundTrip returns the map's round trip to a node. It is called only in a cluster that spans regions.
+	RoundTrip func(node string) Time
 }
 
 // Replica is not safe for concurrent use, but its Gate is.
@@ -125,6 +127,8 @@ type Replica struct {
 	now Time
 	// blockedSince is when the chain stopped being able to commit, or never.
 	blockedSince Time
+	// patience is how long a request may wait for a chain in trouble.
+	patience Time
 	// movedAt is when the chain last did work that requests may be waiting for, and movedTo was the commit point then.
 	movedAt      Time
 	movedTo      view.Seq
@@ -153,6 +157,7 @@ type Replica struct {
 	settings   view.Settings
 	duties     []duty // none unless it is the head
 	clock      *timeofday.Clock
+	roundTrip  func(node string) Time
 	majority
 	newDuties   func() []Duty
 	reported    summary
@@ -173,6 +178,7 @@ func New(config Config, host Host) *Replica {
 	r.learners = cmp.Or(config.Learners, new(Learners))
 	r.incarnation = host.NewIncarnation()
 	r.started, r.clock = config.Started, config.Clock
+	r.roundTrip, r.patience = config.RoundTrip, r.settings.Timing().Patience()
 	r.clock.Configure(r.settings)
 	r.unconfirmedSince, r.overlay = never, new(kv.Overlay)
 	r.reviewSeal()
@@ -184,7 +190,7 @@ func (r *Replica) Configure(settings view.Settings) {
 	if settings.Lease != r.settings.Lease {
 		r.host.Changed() // for an early Tick, since the next beat may now be due sooner
 	}
-	r.settings = settings
+	r.settings, r.patience = settings, settings.Timing().Patience()
 	r.clock.Configure(settings)
 }
 
@@ -366,14 +372,10 @@ func (r *Replica) noteBlockage() {
 	}
 }
 
-// patience is how long a request may wait for a chain in trouble. It outlasts a failover, and leaves
-// time to answer within 1.5 s.
-const patience = 1300 * time.Millisecond
-
 // deadline is when a request that arrives now gives up. Once a chain has been
 // blocked for longer than a failover takes, requests fail at once: replies keep
 // their order, so waiting would stall a connection's other chains as well.
-func (r *Replica) deadline() Time { return min(r.now, r.blockedSince) + patience }
+func (r *Replica) deadline() Time { return min(r.now, r.blockedSince) + r.patience }
 
 // noteMovement counts a commit as work done, and a long write or a large entry's apply as work under way.
 func (r *Replica) noteMovement() {
@@ -387,7 +389,7 @@ func (r *Replica) noteMovement() {
 func (r *Replica) moving() bool { return r.isMember() && r.now < r.movingUntil() }
 
 func (r *Replica) movingUntil() Time {
-	return min(r.movedAt+patience, r.deadline(), r.majorityDeadline())
+	return min(r.movedAt+r.patience, r.deadline(), r.majorityDeadline())
 }
 
 // trouble says why a request has run out of time.

@@ -171,6 +171,7 @@ func (r *Replica) meetMates() {
 		mates = append(mates, next)
 	}
 	r.mates = mates
+	r.reviewDistances()
 	r.noteSilence()
 }
 

@@ -15,7 +15,9 @@ type ManagerCommand struct {
 	Listen    listenAddr        `required:"" placeholder:"HOST:PORT" help:"First of three ports in a row: control, Raft and the status page."`
 	Peers     map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every manager, this one included: one, three or five. Default: this one alone."`
 	Advertise string            `placeholder:"HOST" help:"The host by which others reach this manager. Default: as in --peers."`
+	Region    string            `help:"The region that this manager runs in, if the cluster spans several. Nodes there ask it before any other."`
 	serverSecurity
+	relayFlag
 }
 
 // Run runs the manager on this machine's own network.
@@ -32,12 +34,12 @@ func (c *ManagerCommand) RunOn(ctx context.Context, plain transport.Network) (er
 			return err
 		}
 	}
-	network, err := c.secure(c.Listen, c.Peers[c.Name], plain)
+	network, err := c.secure(c.Listen, c.Peers[c.Name], c.relayed(plain))
 	if err != nil {
 		return err
 	}
 	logger := slog.With("manager", c.Name)
 	go hangups.reload(network, nil, logger)
-	return manager.Run(ctx, manager.Options{Name: c.Name, Dir: c.Dir, Listen: c.Listen.String(), Peers: c.Peers,
+	return manager.Run(ctx, manager.Options{Name: c.Name, Dir: c.Dir, Listen: c.Listen.String(), Peers: c.Peers, Region: c.Region,
 		Network: network, Logger: logger})
 }

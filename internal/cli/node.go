@@ -57,6 +57,7 @@ type NodeCommand struct {
 	// The default is long since no player notices 9 ms. Shorten it if clients wait for one write after another, and there is CPU to spare.
 	Round time.Duration `default:"2.5ms" help:"How often a busy node syncs its log and passes writes on; 0 for at once. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
 	nodeSecurity
+	relayFlag
 }
 
 // Validate is called by the parser of the command line.
@@ -85,7 +86,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	if err != nil {
 		return err
 	}
-	network, err := c.secure(c.Listen, addr, env.Network)
+	network, err := c.secure(c.Listen, addr, c.relayed(env.Network))
 	if err != nil {
 		return err
 	}

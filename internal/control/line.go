@@ -39,9 +39,7 @@ type line struct {
 
 func newLine(network transport.Network) *line {
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
-		return network.Dial(ctx, addr)
+		return transport.DialWithin(ctx, dialTimeout, network, addr)
 	}
 	return &line{http: &http.Transport{DialContext: dial, IdleConnTimeout: 10 * time.Second}}
 }

@@ -161,9 +161,7 @@ func (l *link) open(ctx context.Context) (*stream, error) {
 	if err := transport.AwaitName(ctx, l.session.options.Network, l.addr); err != nil {
 		return nil, err
 	}
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	conn, err := l.session.options.Network.Dial(dialing, l.addr)
+	conn, err := transport.DialWithin(ctx, dialTimeout, l.session.options.Network, l.addr)
 	if err != nil {
 		return nil, err
 	}

@@ -67,9 +67,7 @@ func (c *peerCaller) call(ctx context.Context, request, reply any) (err error) {
 		}
 	}()
 	if c.stream == nil {
-		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
-		conn, err := c.network.Dial(dialing, view.PeerPort.At(c.addr))
+		conn, err := transport.DialWithin(ctx, dialTimeout, c.network, view.PeerPort.At(c.addr))
 		if err != nil {
 			return err
 		}

@@ -101,7 +101,7 @@ func (n *noteReplicator) followPanel(ctx context.Context, senders *sync.WaitGrou
 // awaitAddress gives a witness time to call a manager that has just started. Without
 // an address its one try would fail at once, though it runs and may know more than the other managers (M3).
 func (n *noteReplicator) awaitAddress(ctx context.Context, witness string) {
-	ctx, cancel := context.WithTimeout(ctx, noteTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.timing().Dial(noteTimeout))
 	defer cancel()
 	for n.locate(witness) == "" && wait.Sleep(ctx, noteRetry/10) {
 	}
@@ -115,7 +115,7 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 			Placed: self.Placed, Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
 		n.mu.Unlock()
 		asked := time.Now()
-		call, cancel := context.WithTimeout(ctx, noteTimeout)
+		call, cancel := context.WithTimeout(ctx, n.timing().Dial(noteTimeout))
 		held, err := hold(call, request)
 		cancel()
 		if ctx.Err() != nil {

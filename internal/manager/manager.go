@@ -35,6 +35,8 @@ import (
 type Options struct {
 	Name string
 	Dir  string
+	// Region is where it runs, if the cluster spans several.
+	Region string
 	// Listen is the host and first port to listen on.
 	Listen string
 	// Peers has every manager's address by name, this one's included.
@@ -63,6 +65,7 @@ type manager struct {
 	failed         chan error  // the manager cannot go on
 
 	writes   writesUnderWay
+	timers   timers
 	diskFull atomic.Bool
 
 	// raft is nil until the floor is known.
@@ -196,6 +199,11 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor no
 	config.LeaderLeaseTimeout = raftTimer
 	// Only followers' copies of the map wait for this, and each round wakes all three managers.
 	config.CommitTimeout = 200 * time.Millisecond
+	if m.Region != "" {
+		// A leader steps down after raftTimer without an answer, which one lost packet between regions outlasts.
+		// These rounds take another connection than heartbeats do, so as frequent ones cover for that.
+		config.CommitTimeout = raftTimer / 10
+	}
 	// Part of a batch could cut a follower's log back below its floor (M3), so
 	// batches are as long as the library allows, and the log is kept shorter.
 	config.MaxAppendEntries = 1024
@@ -203,7 +211,7 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor no
 	config.SnapshotThreshold = 256
 	config.TrailingLogs = 256
 
-	store := notedStore{m.folder.log, m.noteReplicator, new(timers), &m.writes}
+	store := notedStore{m.folder.log, m.noteReplicator, &m.timers, &m.writes}
 	gate := newGate(ctx, m, listener, floor, config.Logger)
 	// Every manager writes the same first entry, so an empty disk can do no harm by it.
 	err := raft.BootstrapCluster(config, store, store, m.folder.snapshots, gate, m.roster.configuration())
@@ -237,6 +245,7 @@ func (m *manager) applied(s *state) {
 		return
 	}
 	m.followMoves(s)
+	m.timers.measured(m.timing())
 	if m.raft.Load() == nil {
 		return
 	}

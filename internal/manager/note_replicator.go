@@ -13,6 +13,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/notes"
 	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -26,6 +27,7 @@ type noteReplicator struct {
 	client       *control.Client
 	network      transport.Network
 	locate       func(node string) (addr string)
+	timing       func() view.Timing
 	logger       *slog.Logger
 	panelChanged wait.Signal // the panel has changed
 
@@ -43,7 +45,7 @@ func newNoteReplicator(m *manager) (*noteReplicator, error) {
 		return nil, folder.damaged(err)
 	}
 	own, err := folder.notes.Hold(control.NoteRequest{Manager: roster.self})
-	n := &noteReplicator{roster: roster, held: folder.notes, hub: m.hub, client: m.client, network: m.Network, locate: m.locate, logger: m.Logger,
+	n := &noteReplicator{roster: roster, held: folder.notes, hub: m.hub, client: m.client, network: m.Network, locate: m.locate, timing: m.timing, logger: m.Logger,
 		panelChanged: wait.NewSignal(), keeper: notes.NewKeeper(roster.others(), term, own.Panel),
 		managers: map[string]*acceptor{}, witnesses: map[string]*acceptor{}, news: make(chan struct{})}
 	for _, name := range roster.others() {

@@ -41,7 +41,7 @@ func (m *manager) status(ctx context.Context, request control.StatusRequest) (*c
 }
 
 func (m *manager) askLeader(ctx context.Context, leader string, status *control.Status) error {
-	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.timing().Dial(relayTimeout))
 	defer cancel()
 	return m.client.Call(ctx, m.roster.addr(leader), control.StatusPath, control.StatusRequest{Relayed: true}, status)
 }
@@ -60,7 +60,7 @@ func (m *manager) showNodesViews(ctx context.Context, status *control.Status) {
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.timing().Dial(relayTimeout))
 	defer cancel()
 	mesh := peer.NewMesh(ctx, peer.Options{Network: m.Network, Cluster: status.Settings.Cluster, Lookup: m.locate})
 	nodes := slices.Compact(slices.Sorted(maps.Values(holders)))

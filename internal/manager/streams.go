@@ -86,7 +86,7 @@ func (s *streams) listen() {
 }
 
 func (s *streams) Dial(name raft.ServerAddress, _ time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, noteTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, s.identity.timing().Dial(noteTimeout))
 	defer cancel()
 	conn, err := s.own(s.network.Dial(ctx, view.RaftPort.At(s.roster.addr(string(name)))))
 	if err != nil {

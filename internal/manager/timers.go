@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 const (
@@ -23,13 +25,14 @@ const (
 	rememberSlowWrite = 30 * time.Second
 )
 
-// timers stretches Raft's waits to suit the disk. A candidate that gives up
+// timers stretches Raft's waits to suit the disk and the distance. A candidate that gives up
 // before its votes are synced starts another term, which costs as many syncs
 // again, so with fixed timers a slow disk elects nobody.
 type timers struct {
 	mu      sync.Mutex
 	slowest time.Duration
 	at      time.Time
+	timing  view.Timing
 	raft    *raft.Raft // nil until it has started
 }
 
@@ -43,6 +46,24 @@ func (t *timers) wrote(began, ended time.Time) {
 	}
 }
 
+// measured is told of each state's Timing.
+func (t *timers) measured(timing view.Timing) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if timing.Distance != t.timing.Distance {
+		t.timing = timing
+		t.apply()
+	}
+}
+
+// timing returns the cluster's waits. Until there is a cluster to measure them, a manager that names a region takes the others to be far away.
+func (m *manager) timing() view.Timing {
+	if s := m.machine.state().Plan; s.Initialized() || m.Region == "" {
+		return s.Settings.Timing()
+	}
+	return view.Unmeasured
+}
+
 func (t *timers) govern(r *raft.Raft) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -52,7 +73,7 @@ func (t *timers) govern(r *raft.Raft) {
 
 func (t *timers) waits() (follower, candidate time.Duration) {
 	election := max(raftTimer, writesPerElection*t.slowest)
-	return min(election, longestFollowerWait), min(election, longestCandidateWait)
+	return min(election, longestFollowerWait), min(election, longestCandidateWait) + t.timing.Election()
 }
 
 func (t *timers) apply() {

@@ -232,6 +232,11 @@ func (n *node) report() view.NodeReport {
 		floor := r.disk.Scar().Floor
 		r.step(func(logic *chain.Replica) {
 			report.Replicas = append(report.Replicas, logic.Report(at).WithFloor(floor))
+			if m := n.Map(); n.Info.Region != "" {
+				for mate, trip := range logic.RoundTrips() {
+					report.NoteRoundTrip(m.Nodes[mate].Region, trip)
+				}
+			}
 		})
 	}
 	report.CopyTime, report.DiskStall = n.copyTime(), n.diskStall()

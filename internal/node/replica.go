@@ -48,6 +48,7 @@ func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
 	r.log = r.disk.Appender()
 	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: standstill(), Started: n.started, Learners: &n.learners, Clock: &n.clock}
+	config.RoundTrip = func(mate string) chain.Time { return n.Map().RoundTrip(n.Info.Name, mate) }
 	config.Applied, config.Unapplied = r.disk.Recover()
 	config.Duties = func() []chain.Duty {
 		return append(duty.All(r.logic.Settings, &n.expiryPacer, r.fetch), duty.Recount(&n.recountPacer, r.fetch))

@@ -48,7 +48,7 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 			changes = append(changes, Change{Chain: &record})
 		}
 	}
-	return changes
+	return append(changes, measure(s, seen, now)...)
 }
 
 // mend takes the one most urgent step that concerns this chain alone.

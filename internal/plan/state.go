@@ -22,6 +22,8 @@ type State struct {
 	Chains   []*Chain        `json:"chains"` // indexed by view.ChainID
 	// Standings has the nodes that have failed, or been given up on, at some time.
 	Standings map[string]Standing `json:"standings,omitempty"`
+	// RoundTrips are those between the regions (M9).
+	RoundTrips view.RoundTrips `json:"round_trips,omitempty"`
 	// Timelines says which leaders made the latest versions; see [view.History].
 	Timelines []view.Timeline `json:"timelines,omitempty"`
 	// Forgotten is the text of M4's alarm, once it has been raised. Only a rebuild ends it.
@@ -142,11 +144,12 @@ func (s *State) History() view.History {
 // Map returns what the nodes are to be told.
 func (s *State) Map() *view.Map {
 	m := &view.Map{
-		Version:   s.Version,
-		Settings:  s.Settings,
-		Nodes:     make(map[string]view.NodeInfo, len(s.Nodes)),
-		Chains:    make([]view.Assignment, len(s.Chains)),
-		Timelines: s.Timelines,
+		Version:    s.Version,
+		Settings:   s.Settings,
+		Nodes:      make(map[string]view.NodeInfo, len(s.Nodes)),
+		Chains:     make([]view.Assignment, len(s.Chains)),
+		Timelines:  s.Timelines,
+		RoundTrips: s.RoundTrips,
 	}
 	for name, n := range s.Nodes {
 		m.Nodes[name] = n.NodeInfo

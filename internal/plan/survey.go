@@ -75,8 +75,9 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 		quiet := seen.quietFor(name, now)
 		n.leaving = n.heard != nil && n.heard.report.Leaving
 		n.reached = seen.Reaches(s, name, now)
-		n.present = n.reached && !p.exceeds(quiet, presentFor)
-		n.reporting = n.reached && !p.exceeds(quiet, presentFor+hearing)
+		timing := s.Settings.Timing()
+		n.present = n.reached && !p.exceeds(quiet-timing.Resend(), presentFor)
+		n.reporting = n.reached && !p.exceeds(quiet-timing.Resend(), presentFor+hearing)
 		n.Lost = n.Lost && !n.reached
 		n.away = n.Lost || p.exceeds(quiet, awayAfter)
 		n.connected = !n.away && (n.heard != nil && !n.heard.disconnected || n.heard == nil && !p.exceeds(p.leading, findLeader))

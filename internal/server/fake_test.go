@@ -352,7 +352,7 @@ func (r *fakeReplica) run(write chain.Write) bool {
 // giveUp fails a request if the chain commits nothing for as long as a real one would wait (W7).
 func giveUp[T comparable](f *fakeChain, waiting *[]T, request T, fail func()) {
 	commits := f.commits
-	time.AfterFunc(backend.StartWithin, func() {
+	time.AfterFunc((view.Timing{}).Patience(), func() {
 		f.locked(func() {
 			if i := slices.Index(*waiting, request); i >= 0 && f.commits == commits && !f.moving.Load() {
 				*waiting = slices.Delete(*waiting, i, i+1)
@@ -518,7 +518,7 @@ func (r *fakeReplica) HeadLost() (time.Duration, bool) {
 func (r *fakeReplica) Status() chain.Status {
 	status := chain.Status{View: uint64(r.view.Load().Number), Role: chain.Middle, Lease: true, Committed: 9, Answered: 3}
 	if r.moving.Load() {
-		status.Patience = backend.StartWithin
+		status.Patience = (view.Timing{}).Patience()
 	}
 	return status
 }

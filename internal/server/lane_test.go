@@ -13,6 +13,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 	"github.com/tallow-arcade/picket/internal/server/redis"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func TestWritesAndReadsOfASlotShareOneCommit(t *testing.T) {
@@ -198,7 +199,7 @@ func TestAHeadThatIsLongGoneHoldsUpNoOtherChain(t *testing.T) {
 		simulate(t, func(t *testing.T, c *cluster) {
 			c.nodes["a"].cut(true)
 			c.chains[0].headLostAt.Store(new(time.Now()))
-			time.Sleep(backend.StartWithin)
+			time.Sleep((view.Timing{}).Patience())
 			began := time.Now()
 			c.connect(node).send("INCR b").want("-UNAVAILABLE...")
 			if waited := time.Since(began); waited > 0 {
@@ -234,7 +235,7 @@ func TestAForwardedWriteIsGivenUpOnceItsSilentHeadIsReplaced(t *testing.T) {
 }
 
 func TestAForwardedWriteWaitsNoLongerBecauseItsStuckHeadFallsSilent(t *testing.T) {
-	for after := 50 * time.Millisecond; after < backend.StartWithin; after += 120 * time.Millisecond {
+	for after := 50 * time.Millisecond; after < (view.Timing{}).Patience(); after += 120 * time.Millisecond {
 		simulate(t, func(t *testing.T, c *cluster) {
 			c.chains[0].hold()
 			began, client := time.Now(), c.connect("d").send("INCR b", "INCR b")
@@ -270,7 +271,7 @@ func TestADetourEndsWhenItLeadsNowhere(t *testing.T) {
 		client := c.connect("b").send("INCR b")
 		time.Sleep(time.Second)
 		client.send("INCR b") // It keeps the lane alive.
-		time.Sleep(backend.AnswerWithin - time.Second)
+		time.Sleep((view.Timing{}).AnswerWithin() - time.Second)
 		client.send("INCR b").want("-INDOUBT...", "-INDOUBT...", ":1")
 	})
 }
@@ -551,7 +552,7 @@ func TestAStuckChainHoldsUpNoOtherOnTheSameLink(t *testing.T) {
 			t.Errorf("the healthy chain's replies took %v", waited)
 		}
 		c.connect("d").send("SET a " + strings.Repeat("x", 60_000)).want("+OK")
-		if waited := time.Since(began); waited > backend.StartWithin/4 {
+		if waited := time.Since(began); waited > (view.Timing{}).Patience()/4 {
 			t.Errorf("a save on the healthy chain took %v", waited)
 		}
 		c.chains[0].commit()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/redis"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -221,7 +220,7 @@ func TestABusyConnectionWaitsForTheMapOnlyOnce(t *testing.T) {
 		const saves = 1000
 		began := time.Now()
 		c.connect("a").pour([]byte(strings.Repeat(longSave+"\r\n", saves))).want(slices.Repeat([]string{refused}, saves)...)
-		if took := time.Since(began); took < backend.StartWithin || took > backend.AnswerWithin {
+		if took := time.Since(began); took < (view.Timing{}).Patience() || took > (view.Timing{}).AnswerWithin() {
 			t.Errorf("the pipeline was refused after %v", took)
 		}
 	})

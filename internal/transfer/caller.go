@@ -11,7 +11,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// outcomeWithin is how long a caller waits. It leaves time to answer within 1.5 s.
+// outcomeWithin is how long a caller waits in one region. It leaves time to answer within 1.5 s.
 const outcomeWithin = time.Second
 
 // Write hands a client's TRANSFER to a chain's head, which is submit. w must run the request.
@@ -65,7 +65,7 @@ func (c *caller) Done(err error) {
 // awaitOutcome returns nil once the client's write has the outcome as its reply. The goods have been
 // taken, so any other end is a doubt (W4), whatever the second run said: its ID may have just expired.
 func (c *caller) awaitOutcome() error {
-	late := time.NewTimer(outcomeWithin - time.Since(c.began))
+	late := time.NewTimer(c.courier.latest.Load().Timing().Transfer(outcomeWithin) - time.Since(c.began))
 	defer late.Stop()
 	select {
 	case <-c.settled:

@@ -45,7 +45,8 @@ type Courier struct {
 	running sync.WaitGroup
 
 	done, refunded, unclaimed atomic.Uint64
-	complainedAt              atomic.Int64 // an uptime
+	latest                    atomic.Pointer[view.Map] // as of the last look at all chains
+	complainedAt              atomic.Int64             // an uptime
 
 	mu       sync.Mutex
 	due      map[view.ChainID]bool // chains whose outbox is worth a look now
@@ -85,6 +86,7 @@ func (c *Courier) Run(ctx context.Context) {
 		select {
 		case <-all.C:
 			c.wanted.forgetOld()
+			c.latest.Store(c.node.Map())
 			for id := range c.node.Chains() {
 				c.look(ctx, view.ChainID(id))
 			}

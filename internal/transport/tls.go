@@ -25,6 +25,27 @@ func (t TLS) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	return t.secure(ctx, socket, addr)
+}
+
+// DialWithin gives each of a dial's round trips the limit: TCP's, and that of TLS. It is for callers that cannot know how far they dial.
+func DialWithin(ctx context.Context, limit time.Duration, network Network, addr string) (net.Conn, error) {
+	t, secure := network.(TLS)
+	if secure {
+		network = t.Inner
+	}
+	connecting, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	socket, err := network.Dial(connecting, addr)
+	if err != nil || !secure {
+		return socket, err
+	}
+	securing, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return t.secure(securing, socket, addr)
+}
+
+func (t TLS) secure(ctx context.Context, socket net.Conn, addr string) (net.Conn, error) {
 	config := t.Credentials.current.Load().mutual(Server)
 	config.ServerName, _, _ = net.SplitHostPort(addr)
 	tracked := t.Credentials.track(socket)

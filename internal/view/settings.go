@@ -32,6 +32,8 @@ type Settings struct {
 	RestartFromMost bool `json:"restart_from_most,omitempty"`
 	// HomeRegion is where the heads go. If it is empty they are spread over all nodes.
 	HomeRegion string `json:"home_region,omitempty"`
+	// Distance is no choice of the operator's: the managers keep it as the nodes measure it. See Timing.
+	Distance Distance `json:"distance,omitzero"`
 	// FormerLease is the longest that Lease has been before (L7).
 	FormerLease time.Duration `json:"former_lease,omitempty"`
 	// Format is the level that processes write. RequiredFormat is the one that they

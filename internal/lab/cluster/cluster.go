@@ -16,6 +16,8 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/footprint"
+	"github.com/tallow-arcade/picket/internal/lab/wan"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Cluster is a set of local processes. Its methods are safe for concurrent use.
@@ -24,6 +26,7 @@ type Cluster struct {
 	hostClaim net.Listener // nil if Config chose the host
 	managers  []*Process
 	access    Access
+	wan       *wan.Network
 	admin     *control.Client
 
 	mu    sync.Mutex
@@ -83,6 +86,9 @@ func (c *Cluster) launch() (err error) {
 	if c.access, err = c.config.openAccess(); err != nil {
 		return err
 	}
+	if c.wan, err = wan.Start(c.config.Host, c.config.Geography); err != nil {
+		return err
+	}
 	for i := range c.config.Managers {
 		c.managers = append(c.managers, c.newManager(i))
 	}
@@ -136,6 +142,9 @@ func (c *Cluster) Close() error {
 	if c.admin != nil {
 		c.admin.Close()
 	}
+	if c.wan != nil {
+		c.wan.Close()
+	}
 	if c.hostClaim != nil {
 		c.hostClaim.Close()
 	}
@@ -153,6 +162,9 @@ func (c *Cluster) Crashed() error {
 
 // Config returns the configuration, with its defaults filled in.
 func (c *Cluster) Config() Config { return c.config }
+
+// WAN returns what lies between the regions.
+func (c *Cluster) WAN() *wan.Network { return c.wan }
 
 // Managers returns m1, m2 and so on, running or not.
 func (c *Cluster) Managers() []*Process { return slices.Clone(c.managers) }
@@ -209,6 +221,13 @@ func (c *Cluster) newProcess(role Role, i int, args ...string) *Process {
 	p.Argv = append([]string{c.config.Binary, string(role), "--name", name, "--dir", p.Dir, "--listen", p.Addr}, args...)
 	if c.config.TLS {
 		p.Argv = append(p.Argv, "--certs", c.config.secret("server"))
+	}
+	if regions := c.config.Geography.Regions; len(regions) > 0 {
+		p.Region = regions[i%len(regions)]
+		p.Argv = append(p.Argv, "--region", p.Region, "--relay", c.wan.Relay(p.Region))
+		for port := range view.Port(portsPerProcess) {
+			c.wan.Place(port.At(p.Addr), p.Region)
+		}
 	}
 	if c.config.Prepare != nil {
 		c.config.Prepare(p)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tallow-arcade/picket/internal/lab/wan"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -28,6 +29,8 @@ type Config struct {
 	Managers int // by default 3
 	// Zones is how many zones the nodes are dealt out to; by default none. Each node counts as a machine.
 	Zones int
+	// Geography, if it has regions, is where the nodes and the managers are dealt out to. See Cluster.WAN.
+	Geography wan.Geography
 
 	// Settings are those of a new cluster. A zero field takes its default.
 	Settings view.Settings

@@ -31,6 +31,8 @@ type Process struct {
 	Role Role
 	Addr string // the first of its ports
 	Dir  string // its data folder
+	// Region is empty unless the cluster has a Geography.
+	Region string
 	// Argv is its command line, and Env is added to this process's environment.
 	// A change to either takes effect at the next start.
 	Argv []string

@@ -38,7 +38,8 @@ func (n *node) startReplica(id view.ChainID) *replica {
 	r.inherited = r.oracle.pledgeOf(n).asMember
 	r.logic = chain.New(chain.Config{
 		Chain: id, Node: n.info.Name, Settings: n.latest.Settings, Standstill: n.shape.standstill, Started: n.started, Clock: n.day,
-		Applied: positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
+		RoundTrip: func(mate string) chain.Time { return n.latest.RoundTrip(n.info.Name, mate) },
+		Applied:   positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
 		Duties: func() []chain.Duty { return duty.All(r.logic.Settings, new(duty.Pacer), duty.InMemory) },
 	}, r)
 	n.replicas, r.oracle.replicas = append(n.replicas, r), append(r.oracle.replicas, r)

@@ -109,14 +109,6 @@ type Glance interface {
 }
 
 const (
-	// AnswerWithin leaves a little of the promised 1.5 s for the way back.
-	AnswerWithin = 1450 * time.Millisecond
-	// StartWithin is how long a request may be held. A write that started later
-	// would likely end INDOUBT, where it can still get a clean UNAVAILABLE.
-	StartWithin = 1300 * time.Millisecond
-)
-
-const (
 	ErrNoMap     chain.TryAgain = "this node has not heard from a manager yet, or the cluster awaits picket init"
 	ErrNoView    chain.TryAgain = "the chain has no members yet"
 	ErrNotPlaced chain.TryAgain = "the chain is changing its view, or its members cannot be reached"
@@ -141,6 +133,9 @@ func (n *Node) Format() format.Level {
 	}
 	return 0
 }
+
+// Timing returns the cluster's waits. It takes no lock.
+func (n *Node) Timing() view.Timing { return n.Map().Timing() }
 
 // Uptime is the server's clock. It only times requests; no lease depends on it.
 func (n *Node) Uptime() time.Duration { return time.Since(n.Started) }
@@ -187,7 +182,7 @@ func (n *Node) HeadSilent(id view.ChainID) (silent, overdue bool) {
 		return false, false
 	}
 	ago, silent := replica.HeadLost()
-	return silent, silent && ago >= StartWithin
+	return silent, silent && ago >= n.Timing().Patience()
 }
 
 // Redirection is a slot, and where to send its requests.

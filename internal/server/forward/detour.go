@@ -56,16 +56,18 @@ func (d *Detour) Learn(v *view.View, self, failed string, write bool, err error)
 // MemberToRead returns a node for the key. It prefers a member that answers, and then one in the zone of node self.
 // Connections start their search at different members.
 func (ls *Links) MemberToRead(key Key, v *view.View, nodes map[string]view.NodeInfo, self string, start int) string {
-	far := ""
+	near, far := "", ""
 	for i := range v.Members {
 		key.Node = v.Members[(start+i)%len(v.Members)].Node
 		switch {
 		case !ls.Answers(key):
+		case nodes[key.Node].Region != nodes[self].Region:
+			far = cmp.Or(far, key.Node)
 		case nodes[key.Node].Zone == nodes[self].Zone:
 			return key.Node
-		case far == "":
-			far = key.Node
+		case near == "":
+			near = key.Node
 		}
 	}
-	return cmp.Or(far, key.Node)
+	return cmp.Or(near, far, key.Node)
 }

@@ -66,6 +66,7 @@ type Cluster interface {
 	DialForward(ctx context.Context, node string) (net.Conn, error)
 	// IsMember reports whether the node is in any chain.
 	IsMember(node string) bool
+	Timing() view.Timing
 }
 
 // Key says which requests share a link. Reads stay apart from
@@ -126,7 +127,7 @@ func (ls *Links) Answers(key Key) bool {
 }
 
 func (ls *Links) run(l *Link) {
-	ctx, cancel := context.WithTimeout(ls.ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ls.ctx, ls.cluster.Timing().Dial(dialTimeout))
 	greetBy, _ := ctx.Deadline()
 	socket, err := ls.cluster.DialForward(ctx, l.Node)
 	cancel()
@@ -334,7 +335,7 @@ func (l *Link) notePatience(pong []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if call, found := l.calls[number]; found {
-		call.dueAt = time.Now().Add(time.Duration(milliseconds) * time.Millisecond)
+		call.dueAt = time.Now().Add(time.Duration(milliseconds)*time.Millisecond + l.links.cluster.Timing().Resend())
 		l.calls[number] = call
 	}
 }
@@ -353,6 +354,8 @@ type watched struct {
 // Read gives up on a node that is silent while it owes a reply, and on an idle link.
 func (l watched) Read(p []byte) (int, error) {
 	var silent, idle time.Duration
+	timing := l.links.cluster.Timing()
+	linkSilence, readSilence := timing.Exchange(linkSilence), timing.Exchange(readSilence)
 	for {
 		l.socket.SetReadDeadline(time.Now().Add(PingEvery))
 		if n, err := l.socket.Read(p); n > 0 || silent >= linkSilence || !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -165,6 +165,7 @@ func (p *Pipeline) endTurn(c *call) {
 	if state := c.State(); state != lane.Held && state != lane.Running && c.ran {
 		write.Queued = c.ranAt - c.started
 	}
+	write.Timing = p.node.Timing()
 	p.writer.End(write, p.now)
 }
 

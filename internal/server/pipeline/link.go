@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
-	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/server/lane"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -51,7 +50,7 @@ func (p *Pipeline) tellPatience(c *call) {
 	const every = forward.PingEvery / 2 // So the link never falls silent while this node runs.
 	if p.now >= max(c.started, c.toldAt)+every {
 		c.toldAt = p.now
-		p.send(forward.AppendPatience(nil, c.number, max(c.started+backend.StartWithin-p.now, c.replica.Status().Patience)))
+		p.send(forward.AppendPatience(nil, c.number, max(c.started+p.node.Timing().Patience()-p.now, c.replica.Status().Patience)))
 	}
 	p.wakeBy(max(c.started, c.toldAt) + every)
 }

@@ -47,9 +47,6 @@ func (s *Session) dbSize([][]byte) (any, error) {
 // coverage says which chains a scan takes in.
 type coverage func(view.ChainID) bool
 
-// confirmWithin leaves most of a request's time for its page.
-const confirmWithin = backend.AnswerWithin / 4
-
 // mastersOf returns each node that a client may take for a chain's master. Its map may be older than this node's.
 // Unless that is known to be the newest, the client's may also be newer, and have any member or learner at the head.
 func (s *Session) mastersOf(m *view.Map, id view.ChainID, newest bool) []string {
@@ -82,7 +79,7 @@ func (s *Session) covered() coverage {
 
 // headed is the part of that which goes by the views.
 func (s *Session) headed() coverage {
-	ctx, cancel := context.WithTimeout(context.Background(), confirmWithin)
+	ctx, cancel := context.WithTimeout(context.Background(), s.node.Timing().Preliminary())
 	defer cancel()
 	newest := s.node.AwaitNewestMap(ctx)
 	m, standsFor := s.node.Map(), map[string]bool{}

@@ -15,9 +15,8 @@ const (
 	// A node keeps up to idleLinks links between their pages, each for linkIdle.
 	idleLinks = 64
 	linkIdle  = 2 * time.Second
-	// A member has pingWithin to show that it runs. Otherwise it is asked after the others for silentFor.
-	pingWithin = backend.AnswerWithin / 4
-	silentFor  = 5 * time.Second
+	// A member that does not show in time that it runs is asked after the others for silentFor.
+	silentFor = 5 * time.Second
 )
 
 // pageLinks are the connections on which other nodes serve scans and the feed. A page holds up the connection that
@@ -113,7 +112,7 @@ func (s *Session) ask(node, subcommand string, args [][]byte) ([]byte, error) {
 
 // reach returns a link on which the node has just answered.
 func (s *Session) reach(node string) (*pageLink, error) {
-	deadline := s.node.Started.Add(min(s.deadline, s.node.Uptime()+pingWithin))
+	deadline := s.node.Started.Add(min(s.deadline, s.node.Uptime()+s.node.Timing().Preliminary()))
 	if s.node.pageLinks.wasSilent(node) { // The others have had their turn, and it may only be slow.
 		deadline = s.node.Started.Add(s.deadline)
 	}

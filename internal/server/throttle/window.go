@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -12,6 +13,8 @@ const (
 	// WriteWindow is the usual size of a Window by default. It may become windowRange times larger, or smaller.
 	WriteWindow = 512 << 10
 	windowRange = 8
+	// Between regions, one more usual window is on its way for each lateAfter that a write travels, up to so many.
+	mostInFlight = 24
 	// A write that is all that its client has asked for is late after lateAfter. Any write is very late after ten times that.
 	lateAfter = 25 * time.Millisecond
 
@@ -27,7 +30,7 @@ const (
 // let in, the more share each sync and packet. So the window is as large as purchases can afford:
 // as in TCP, it grows slowly while it is well used, and halves when a write is late.
 //
-// A slow disk or a distant member makes writes late too, so that takes it no lower than its usual size. It goes lower only
+// A slow disk makes writes late too, so that takes it no lower than its usual size. It goes lower only
 // for a slow head, whose queue must stay shorter than its clients' patience: that is, while all writes are very late
 // to be run here, or any that was forwarded is very late to come back, since many nodes may be feeding that head.
 type Window struct {
@@ -62,9 +65,13 @@ type Write struct {
 	Took, Queued time.Duration
 	Alone        bool // it is light, and was all that its client had asked for
 	Forwarded    bool
+	Timing       view.Timing
 }
 
 func (w *Window) note(write Write) {
+	// Neither the way between regions nor a packet lost on it says anything of the disks.
+	travel := write.Timing.Write() + write.Timing.Resend()
+	write.Took, write.Queued = write.Took-travel, write.Queued-travel
 	if write.Took > 10*lateAfter || write.Alone && write.Took > lateAfter {
 		w.sawLate.Store(true)
 	}
@@ -76,20 +83,21 @@ func (w *Window) note(write Write) {
 }
 
 // adapt resizes the window if a period has ended.
-func (w *Window) adapt(now time.Duration) {
+func (w *Window) adapt(timing view.Timing, now time.Duration) {
 	if end := w.periodEnd.Load(); int64(now) <= end || !w.periodEnd.CompareAndSwap(end, int64(now+lateAfter)) {
 		return
 	}
 	size, late, timely := w.Size(), w.sawLate.Swap(false), w.sawTimely.Swap(false)
 	slowHead := w.sawSlowHead.Swap(false) || !timely
+	usual := w.usual * (1 + int(min(timing.Write()/lateAfter, mostInFlight)))
 	// It moves by a sixteenth toward a size that leaves most of it free.
-	goal := min(max(4*(size-w.Free()), w.usual), w.usual*windowRange)
+	goal := min(max(4*(size-w.Free()), usual), usual+w.usual*(windowRange-1))
 	if slowHead {
 		goal = w.usual / windowRange
 	}
 	next := min(max(goal, size-size/16), size+size/16)
 	if late || slowHead {
-		next = min(next, max(size/2, w.usual))
+		next = min(next, max(size/2, usual))
 	}
 	if w.size.CompareAndSwap(int64(size), int64(next)) {
 		w.Grow(next - size)
@@ -145,7 +153,7 @@ func (w *Writer) cover(bytes int, now time.Duration) bool {
 // End must follow each write that has begun.
 func (w *Writer) End(write Write, now time.Duration) {
 	w.window.note(write)
-	w.window.adapt(now)
+	w.window.adapt(write.Timing, now)
 	w.writing -= write.Bytes
 	if w.writing == 0 {
 		w.window.writers.Add(-1)

@@ -1,0 +1,50 @@
+package chain
+
+import "iter"
+
+// slowerBy is the part of a slower answer's excess that counts. A longer route thus shows within a
+// minute, and a queue or a lost packet hardly at all, since the next quick answer undoes it.
+const slowerBy = 64
+
+// distance is how far away a mate is (M9).
+type distance struct {
+	// measured follows the quickest of its recent answers.
+	measured Time
+	// trip is the managers' figure for its region. A mate is held to that and not to its own past, or a sick one would set its own standard.
+	trip Time
+	// underWay is how many asks that trip leaves unanswered.
+	underWay uint64
+}
+
+func (d *distance) measure(took Time) {
+	if d.measured == 0 || took < d.measured {
+		d.measured = took
+	} else {
+		d.measured += min(took-d.measured, d.measured) / slowerBy
+	}
+}
+
+func (r *Replica) reviewDistances() {
+	timing := r.settings.Timing()
+	for i := range r.mates {
+		m := &r.mates[i]
+		m.trip, m.underWay = 0, 0
+		if timing.Distant() {
+			m.trip = r.roundTrip(m.Node)
+			m.underWay = timing.BeatsUnderWay(m.trip)
+		}
+	}
+}
+
+// RoundTrips yields how long each mate that answers takes to do so.
+func (r *Replica) RoundTrips() iter.Seq2[string, Time] {
+	return func(yield func(string, Time) bool) {
+		for i := range r.mates {
+			m := &r.mates[i]
+			current := (r.isMember() || r.learning) && r.beats-m.answered <= 2*beatsPerLease+r.settings.Timing().BeatsUnderWay(m.measured)
+			if current && m.measured > 0 && !yield(m.Node, m.measured) {
+				return
+			}
+		}
+	}
+}
