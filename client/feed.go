@@ -1,11 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/redis/rueidis"
@@ -18,20 +23,25 @@ import (
 // Cursor is a place in one chain's change feed. It holds on every replica, through failovers and restarts.
 type Cursor string
 
-// These two stand for a Cursor, until the first page gives a real one.
+// These words are cursors too.
 const (
 	Oldest Cursor = "OLDEST" // before the oldest change that is kept
 	Newest Cursor = "NEWEST" // after every change that has been acknowledged
+	First  Cursor = "FIRST"  // before all of a chain that a split has made
+	End    Cursor = "END"    // after all of a chain that a merge has retired
 )
 
 // Page is the next part of one chain's feed.
 type Page struct {
+	// Chain may be beyond the cursors that Follow was given, after a split.
 	Chain   int
 	Entries []Entry
 	// Cursor is where to go on. It may move even if there are no entries, and should then be saved too.
 	Cursor Cursor
 	// Behind is how many entries the chain has logged after that.
 	Behind int64
+	// Chains is how many chains the cluster has made so far. Their IDs are below that, and a split adds one.
+	Chains int
 }
 
 // Entry is what a chain committed at one instant.
@@ -67,8 +77,7 @@ func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
 	group.SetLimit(maxOpenPages)
 	for chain, key := range keysByChain(len(cursors)) {
 		group.Go(func() error {
-			reply, err := c.do(ctx, read, key, append(feedRequest(chain, from), "COUNT", "0")...)
-			page, err := parsePage(chain, reply, err)
+			page, err := c.page(ctx, math.MaxInt, read, key, chain, from, "COUNT", "0")
 			cursors[chain] = page.Cursor
 			return err
 		})
@@ -87,24 +96,39 @@ const (
 // pages come in order, with no gap and no repeat. Its first always comes, and later ones if the cursor has moved.
 // To resume exactly, save each page's Cursor together with whatever handle makes of it.
 //
+// It goes on through splits and merges, and each key's changes come once and in order. A chain that a split has made
+// since the cursors were taken is read from its start, if its cursor is missing or empty.
+//
 // Follow waits out any outage. It ends with ctx, with handle's error, or with one such as [ErrFellOff].
 // Its pages share connections with the Client's other reads, so give it a Client of its own if those are urgent.
 func (c *Client) Follow(ctx context.Context, cursors []Cursor, handle func(Page) error) error {
 	reply, err := c.do(ctx, read, "", "PICKET", "CHAINS")
-	if chains, _ := reply.AsInt64(); err != nil {
+	if err != nil {
 		return err
-	} else if int(chains) != len(cursors) {
-		return fmt.Errorf("%w: there are %d cursors for %d chains", ErrBadCursor, len(cursors), chains)
+	}
+	if chains, _ := reply.AsInt64(); int(chains) != len(cursors) { // Only a split may be the reason.
+		_, err := c.page(ctx, 1, read, "", min(int(chains), len(cursors)), First, "COUNT", "0")
+		if errors.Is(err, ErrFellOff) {
+			return err
+		} else if err != nil && !errors.Is(err, ErrUnavailable) {
+			return fmt.Errorf("%w: there are %d cursors for %d chains", ErrBadCursor, len(cursors), chains)
+		}
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	f := &follower{Client: c, open: make(chan struct{}, maxOpenPages), troubled: make(chan struct{}, maxOpenPages), pages: make(chan Page)}
-	var readers errgroup.Group
-	for chain, key := range keysByChain(len(cursors)) {
-		readers.Go(func() error { stop(f.follow(ctx, chain, key, cursors[chain])); return nil })
+	var readers sync.WaitGroup
+	start := func(chain int, key string, cursor Cursor) {
+		readers.Go(func() { stop(f.follow(ctx, chain, key, cmp.Or(cursor, First))) })
 	}
-	for ctx.Err() == nil {
+	for chain, key := range keysByChain(len(cursors)) {
+		start(chain, key, cursors[chain])
+	}
+	for chains := len(cursors); ctx.Err() == nil; {
 		select {
 		case page := <-f.pages:
+			for ; chains < page.Chains; chains++ {
+				start(chains, strconv.Itoa(chains), First)
+			}
 			if err := handle(page); err != nil {
 				stop(err)
 			}
@@ -121,6 +145,7 @@ type follower struct {
 	// These are semaphores. Chains whose last read failed take turns among themselves, so that they hold up no others.
 	open, troubled chan struct{}
 	pages          chan Page
+	passed         sync.Map // by chain, the Cursor of the last page that was passed on
 }
 
 func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cursor) error {
@@ -128,11 +153,12 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 	for rest := time.Duration(0); rest == 0 && ctx.Err() == nil || wait.Sleep(ctx, rest); {
 		turns <- struct{}{}
 		// A page has no deadline. On a slow link it would still be sent, only to be thrown away.
-		reply, err := f.doUpTo(ctx, 1, via, key, feedRequest(chain, cursor))
-		page, err := parsePage(chain, reply, err)
-		if err == nil && (first || page.Cursor != cursor) {
+		page, err := f.page(ctx, 1, via, key, chain, cursor)
+		early := err == nil && !f.hasPassed(page.after)
+		if err == nil && !early && (first || page.Cursor != cursor) {
 			select {
-			case f.pages <- page:
+			case f.pages <- page.Page:
+				f.passed.Store(chain, page.Cursor)
 			case <-ctx.Done():
 			}
 		}
@@ -140,10 +166,18 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 
 		switch {
 		case errors.Is(err, ErrUnavailable):
+			if first { // The key was a guess, and may be of another chain that is down. Any node will do.
+				key = strconv.Itoa(rand.Int())
+			}
 			rest, turns, via = min(max(2*rest, minPoll), maxPoll), f.troubled, troubledRead
 			continue
 		case err != nil:
 			return err
+		case early:
+			rest = min(max(2*rest, minPoll), maxPoll)
+			continue
+		case page.Cursor == End:
+			<-ctx.Done()
 		case page.Behind > 0:
 			rest = 0
 		case page.Cursor != cursor:
@@ -151,12 +185,46 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 		default:
 			rest = min(max(2*rest, minPoll), maxPoll)
 		}
-		cursor, first, turns, via = page.Cursor, false, f.open, read
+		cursor, key, first, turns, via = page.Cursor, cmp.Or(page.key, key), false, f.open, read
 	}
 	return ctx.Err()
 }
 
-// keysByChain returns a key of each chain, by which to route its requests.
+// entryRef is an entry of some chain's feed. The zero value is none.
+type entryRef struct {
+	chain int
+	seq   uint64
+}
+
+func (f *follower) hasPassed(entry entryRef) bool {
+	stored, _ := f.passed.Load(entry.chain)
+	cursor, _ := stored.(Cursor)
+	var seq uint64
+	fmt.Sscanf(string(cursor), "%d-%d-", new(uint64), &seq)
+	return cursor == End || seq >= entry.seq
+}
+
+// routedPage is a Page, with what only Follow needs.
+type routedPage struct {
+	Page
+	key   string   // routes a request to the chain's members
+	after entryRef // must be handled before this page, since slots have come from that chain
+}
+
+// page gives up after so many failed attempts.
+func (c *Client) page(ctx context.Context, failures int, via kind, key string, chain int, cursor Cursor, options ...string) (routedPage, error) {
+	request := append([]string{"PICKET", "FEED", strconv.Itoa(chain), string(cursor)}, options...)
+	reply, err := c.doUpTo(ctx, failures, via, key, append(request, "MOVES"))
+	if err != nil && strings.Contains(err.Error(), "syntax error") { // A node of the last release, amid a rolling upgrade. No slot moves then.
+		reply, err = c.doUpTo(ctx, failures, via, key, request)
+	}
+	return parsePage(chain, reply, err)
+}
+
+// slotKeys has a short key of each slot.
+var slotKeys = sync.OnceValue(func() []string { return keysByChain(view.SlotCount) })
+
+// keysByChain returns a key of each chain, by which to route its requests. After a split that is only a guess.
 func keysByChain(chains int) []string {
 	keys := make([]string, chains)
 	for n, missing := 0, chains; missing > 0; n++ {
@@ -169,17 +237,19 @@ func keysByChain(chains int) []string {
 	return keys
 }
 
-func feedRequest(chain int, cursor Cursor) []string {
-	return []string{"PICKET", "FEED", strconv.Itoa(chain), string(cursor)}
-}
-
-func parsePage(chain int, reply rueidis.RedisMessage, err error) (Page, error) {
+func parsePage(chain int, reply rueidis.RedisMessage, err error) (routedPage, error) {
 	if err != nil {
-		return Page{}, fmt.Errorf("chain %d: %w", chain, err)
+		return routedPage{}, fmt.Errorf("chain %d: %w", chain, err)
 	}
 	var p parser
 	parts := p.array(reply, 3)
-	page := Page{Chain: chain, Cursor: Cursor(p.text(parts[0])), Behind: p.number(parts[2])}
+	page := routedPage{Page: Page{Chain: chain, Cursor: Cursor(p.text(parts[0])), Behind: p.number(parts[2]), Chains: chain + 1}}
+	if len(parts) >= 6 {
+		page.Chains, page.key = int(min(p.number(parts[3]), view.MaxChainIDs)), slotKeys()[uint64(p.number(parts[5]))%view.SlotCount]
+		if after := p.array(parts[4], 0); len(after) == 2 {
+			page.after = entryRef{int(p.number(after[0])), uint64(p.number(after[1]))}
+		}
+	}
 	for _, entry := range p.array(parts[1], 0) {
 		parts := p.array(entry, 4)
 		e := Entry{Cursor: Cursor(p.text(parts[0])), Time: time.UnixMilli(p.number(parts[1])), Changes: p.changes(parts[3])}

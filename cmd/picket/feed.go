@@ -28,7 +28,7 @@ type feedCommand struct {
 }
 
 func (c *feedCommand) Help() string {
-	return "Each line is what one chain committed at one instant, and a chain's lines come in order. With --cursors, a run that follows " +
+	return "Each line is what one chain committed at one instant, and each chain's and each key's lines come in order. With --cursors, a run that follows " +
 		"Ctrl-C or SIGTERM goes on with the very next line. After a crash it repeats about the last second's lines, which have the same chain and cursor. " +
 		"On SIGHUP it reloads --tls-ca."
 }
@@ -71,6 +71,9 @@ func (c *feedCommand) Run(ctx context.Context) error {
 	handle := func(page client.Page) error {
 		if err := printPage(out, page); err != nil {
 			return err
+		}
+		for len(cursors) < page.Chains {
+			cursors = append(cursors, client.First)
 		}
 		if cursors[page.Chain] = page.Cursor; page.Behind == 0 {
 			caughtUp[page.Chain] = true

@@ -22,7 +22,7 @@ type initCommand struct {
 
 // settingsFlags are a new cluster's settings.
 type settingsFlags struct {
-	Chains   int `default:"400" help:"Number of chains. It cannot be changed later."`
+	Chains   int `default:"400" help:"Number of chains to start with."`
 	Replicas int `default:"5" help:"Replicas of each chain."`
 	// With a MinReplicas of 2, no write ever rests on one disk, and it sends no extra message (journal/outage-settings.md). It is 1 since
 	// a chain is promised to outlive all but one replica. Choose 2 if you would rather have an operator restart a lone survivor.

@@ -17,6 +17,7 @@ type commands struct {
 	Init     initCommand     `cmd:"" help:"Create the cluster once its nodes are running."`
 	Status   statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`
 	Settings settingsCommand `cmd:"" help:"Print the cluster's settings, or change them."`
+	Chain    chainCommands   `cmd:"" help:"Split one chain."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Start to use a new release's formats, once every process runs it."`
 	Clock    clockCommands   `cmd:"" help:"Accept a time of day that the cluster doubts."`
 	Backup   backupCommand   `cmd:"" help:"Copy the cluster as of one instant to a folder or S3, while it serves."`

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/format"
 )
 
 type settingsCommand struct {
 	adminFlags
+	Chains           *int           `help:"Number of chains. They are split or merged in the background, while they serve, until there are so many."`
 	Replicas         *int           `help:"Members of each chain. Chains are copied to more nodes, or dropped from some, in the background."`
 	MinReplicas      *int           `help:"Fewest replicas that may carry a chain on."`
 	Lease            *time.Duration `help:"Lease period, up to 10s. From then on, a restarted node waits out the longest that the cluster has ever had."`
@@ -19,19 +21,14 @@ type settingsCommand struct {
 	ShortChainWrites *string        `enum:"majority,always" help:"When a chain that lacks a member takes writes: while the managers have a 'majority', or 'always'."`
 	RestartFrom      *string        `enum:"all,most" help:"How many of its disks a chain waits for after all its nodes have stopped: ${enum}. With most, it loses writes if all of those are old copies."`
 	HomeRegion       *string        `help:"The region that the heads go to, so that its writes are quickest. With '' they are spread, as by default."`
-
-	Chains int `hidden:""` // This is here to be refused with a reason.
 }
 
 func (c *settingsCommand) Help() string {
-	return "Changes the settings that are given, while the cluster serves, and prints them all. --chains cannot be changed."
+	return "Changes the settings that are given, while the cluster serves, and prints them all."
 }
 
 func (c *settingsCommand) Run(ctx context.Context) error {
-	if c.Chains != 0 {
-		return errors.New("the number of chains cannot be changed, since it says which chain holds each key; nothing was changed")
-	}
-	request := control.SettingsRequest{Replicas: c.Replicas, MinReplicas: c.MinReplicas, Lease: c.Lease, RequestRetention: c.RequestRetention, NodeWait: c.NodeWait}
+	request := control.SettingsRequest{Chains: c.Chains, Replicas: c.Replicas, MinReplicas: c.MinReplicas, Lease: c.Lease, RequestRetention: c.RequestRetention, NodeWait: c.NodeWait}
 	request.HomeRegion = c.HomeRegion
 	if c.ShortChainWrites != nil {
 		request.ShortChainWrites = new(*c.ShortChainWrites == "always")
@@ -51,6 +48,9 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		}
 		if status.Version == 0 {
 			return errors.New("there is no cluster yet; run `picket init`")
+		}
+		if c.Chains != nil && *c.Chains != status.Settings.Chains && status.Settings.Format < format.Nine { // An older manager passes over the field.
+			return fmt.Errorf("the number of chains was not changed; that needs format %d, so run `picket upgrade` first", format.Nine)
 		}
 		flags := status.Settings.Flags()
 		if home := status.Settings.HomeRegion; home != "" {

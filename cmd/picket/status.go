@@ -96,6 +96,16 @@ func (c *statusCommand) print(out io.Writer, s *control.Status) {
 	}
 	c.table(out, "CHAIN\tVIEW\tMEMBERS\tLEARNERS\tKEYS\tMB\tREADS/S\tWRITES/S\tSTATE", rows)
 	c.table(out, "COPY OF CHAIN\tFROM\tTO\tPROGRESS", copies)
+
+	rows = nil
+	for _, move := range s.Moves {
+		progress := "waits for both chains to be whole"
+		if move.Ordered {
+			progress = copyProgress(control.Copy{Progress: move.Progress})
+		}
+		rows = append(rows, fmt.Sprintf("%d-%d\t%d\t%d\t%s", move.Slots[0], move.Slots[1], move.From, move.To, progress))
+	}
+	c.table(out, "MOVING SLOTS\tFROM CHAIN\tTO CHAIN\tPROGRESS", rows)
 }
 
 func printVerdict(out io.Writer, s *control.Status) {

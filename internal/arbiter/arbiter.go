@@ -77,9 +77,13 @@ func (a *Arbiter) Bar(now time.Duration, views []view.Ref) (released []view.Ref)
 	return released
 }
 
+// record starts afresh for a chain that has been made since the briefing. No earlier process can have promised for it, or been barred.
 func (a *Arbiter) record(v view.Ref) *record {
-	if int(v.Chain) >= len(a.chains) {
+	if v.Chain >= view.MaxChainIDs {
 		return nil
+	}
+	for int(v.Chain) >= len(a.chains) {
+		a.chains = append(a.chains, record{})
 	}
 	return &a.chains[v.Chain]
 }

@@ -30,7 +30,8 @@ var (
 	ErrBadCursor = errors.New("BADCURSOR this cursor is not from this chain's history: it may be of another chain, " +
 		"or of the cluster from before a restore")
 
-	errNoSuchChain = errors.New("ERR no such chain; they are numbered from 0, and PICKET CHAINS says how many there are")
+	// ErrNoSuchChain is for an ID that the cluster has not given out.
+	ErrNoSuchChain = errors.New("ERR no such chain; they are numbered from 0, and PICKET CHAINS says how many there are")
 )
 
 // Feed is a parsed request for a page of a chain's change feed.
@@ -38,11 +39,14 @@ type Feed struct {
 	Chain view.ChainID
 	// FromOldest says that the request has no cursor, and each replica would start at its own oldest entry.
 	FromOldest bool
+	// Life is for the caller to set.
+	Life Life
 
+	from string // the word that stands for a cursor, if any
 	// start finds the position to read from.
-	start func(kv.History) view.Position
-	count int
-	raw   bool
+	start      func(kv.History) view.Position
+	count      int
+	raw, moves bool
 	// stamp is in each cursor, and ties it to one chain of one cluster.
 	stamp uint32
 }
@@ -51,16 +55,20 @@ type Feed struct {
 // There must be at least the first two words.
 func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 	id, ok := parseInt(args[0])
-	if !ok || id < 0 || id >= int64(cluster.Chains) {
-		return Feed{}, errNoSuchChain
+	if !ok || id < 0 || id >= view.MaxChainIDs || cluster.FirstChains == 0 && id >= int64(cluster.Chains) {
+		return Feed{}, ErrNoSuchChain
 	}
 	f := Feed{Chain: view.ChainID(id), count: defaultFeedPage}
 	f.stamp = uint32(xxhash.Sum64(binary.BigEndian.AppendUint16([]byte(cluster.Cluster), uint16(id))))
 	switch cursor := args[1]; {
 	case Is(cursor, "oldest"):
-		f.start, f.FromOldest = kv.History.Oldest, true
+		f.from, f.start, f.FromOldest = "OLDEST", kv.History.Oldest, true
 	case Is(cursor, "newest"):
-		f.start = kv.History.Newest
+		f.from, f.start = "NEWEST", kv.History.Newest
+	case Is(cursor, "first") && id >= int64(cluster.ChainsAtInit()):
+		f.from, f.start = firstCursor, func(kv.History) view.Position { return view.Position{} }
+	case Is(cursor, "end"):
+		f.from = endCursor
 	default:
 		at := CursorPosition(cursor)
 		if f.cursor(at) != string(cursor) {
@@ -72,6 +80,8 @@ func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 		switch {
 		case Is(options[0], "raw"):
 			f.raw = true
+		case Is(options[0], "moves"):
+			f.moves = true
 		case Is(options[0], "count") && len(options) > 1:
 			options = options[1:]
 			count, ok := parseInt(options[0])
@@ -99,13 +109,20 @@ func CursorPosition(cursor []byte) (at view.Position) {
 // Page appends the reply: the next cursor, the entries up to it, and how many more the chain has logged.
 // The History must have every entry that had committed when the request arrived.
 func (f Feed) Page(history kv.History, out []byte) ([]byte, error) {
+	if page, answered, err := f.PageOfNoHistory(out); answered {
+		return page, err
+	}
 	from := f.start(history)
+	if from.Seq < f.Life.Born.Seq && !f.raw { // The rows that it copied are no changes, and may well have left the feed.
+		from = f.Life.Born
+	}
 	newest := history.Newest()
 	if from.Seq >= newest.Seq && from != newest {
 		return out, ErrBadCursor
 	}
 	start, at, shown, bytesRead := len(out), from, 0, 0
 	var entries []kv.Entry
+	var begins handOver
 	for at.Seq < newest.Seq && shown < f.count && bytesRead < feedPageBytes {
 		if len(entries) == 0 {
 			entries = history.Entries(at.Seq + 1)
@@ -119,13 +136,24 @@ func (f Feed) Page(history kv.History, out []byte) ([]byte, error) {
 		if e.Prev() != at {
 			return out[:start], ErrBadCursor
 		}
+		if h, is := handOverIn(e.Effects); is && at != from {
+			break
+		} else if is && !f.moves {
+			return out[:start], ErrResharded
+		} else if is {
+			begins = h
+		}
 		if extended, any := f.appendEntry(out, e); any {
 			out, shown = extended, shown+1
 		}
 		at, entries, bytesRead = e.Position, entries[1:], bytesRead+e.Size()
 	}
-	out = slices.Insert(out, start, AppendArray(AppendBulk(AppendArray(nil, 3), f.cursor(at)), shown)...)
-	return AppendInt(out, int64(newest.Seq-at.Seq)), nil
+	next := f.cursor(at)
+	if f.Life.Retired && at == newest {
+		next = endCursor
+	}
+	out = slices.Insert(out, start, f.appendHeader(nil, next, shown)...)
+	return f.appendFooter(out, newest.Seq-at.Seq, begins), nil
 }
 
 // appendEntry appends an entry's cursor, time, requests and changes, and reports whether it has

@@ -26,6 +26,8 @@ const (
 type Scan struct {
 	// Cursor is where Page starts. The caller moves it on, from chain to chain.
 	Cursor uint64
+	// End, unless it is 0, is the cursor before which Page stops. A chain may hold rows beyond the slots that it serves.
+	End uint64
 
 	count    int
 	pattern  []byte // nil for any
@@ -93,7 +95,7 @@ func (s Scan) Page(state kv.Reader) (names [][]byte, next uint64) {
 	var keys [][]byte
 	pager := pager{left: s.count}
 	state.Keys(appendKeyPlace(nil, s.Cursor), func(key []byte) bool {
-		if !pager.admit(keyPlace(key)) {
+		if place := keyPlace(key); s.End != 0 && place >= s.End || !pager.admit(place) {
 			return false
 		}
 		if matched, _ := s.match(key[keyPrefixLen:], &pager); matched {

@@ -72,6 +72,7 @@ func checkTimes(s view.Settings) error {
 
 // SettingsRequest changes those of the settings that it has.
 type SettingsRequest struct {
+	Chains           *int           `json:"chains,omitempty"`
 	Replicas         *int           `json:"replicas,omitempty"`
 	MinReplicas      *int           `json:"min_replicas,omitempty"`
 	Lease            *time.Duration `json:"lease,omitempty"`
@@ -87,6 +88,7 @@ func (r SettingsRequest) Apply(s view.Settings) (view.Settings, error) {
 	if longest := max(longestNewLease, s.LongestLease()); r.Lease != nil && *r.Lease > longest {
 		return s, Errorf(Invalid, "--lease can be raised to %v at most, not %v", longest, *r.Lease)
 	}
+	s.Chains = *cmp.Or(r.Chains, &s.Chains)
 	s.Replicas = *cmp.Or(r.Replicas, &s.Replicas)
 	s.MinReplicas = *cmp.Or(r.MinReplicas, &s.MinReplicas)
 	s.Lease = *cmp.Or(r.Lease, &s.Lease)
@@ -96,6 +98,12 @@ func (r SettingsRequest) Apply(s view.Settings) (view.Settings, error) {
 	s.RestartFromMost = *cmp.Or(r.RestartFromMost, &s.RestartFromMost)
 	s.HomeRegion = *cmp.Or(r.HomeRegion, &s.HomeRegion)
 	return s, checkTimes(s)
+}
+
+// SplitRequest has a chain give its slots from At onward to a new chain.
+type SplitRequest struct {
+	Chain view.ChainID `json:"chain"`
+	At    view.Slot    `json:"at"`
 }
 
 // ForgetRequest names a lost node that is to leave the cluster's records.
@@ -174,6 +182,11 @@ func (c *Client) Forget(ctx context.Context, node string, waiting func(reason st
 // Configure changes settings. Each process follows as it hears of them.
 func (c *Client) Configure(ctx context.Context, request SettingsRequest) error {
 	return c.command(ctx, SettingsPath, request, nil)
+}
+
+// Split orders a split, and does not wait for it. A repeat changes nothing.
+func (c *Client) Split(ctx context.Context, request SplitRequest) error {
+	return c.command(ctx, SplitPath, request, nil)
 }
 
 // Drain starts to move every replica off a node.

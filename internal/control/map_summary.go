@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/durable"
@@ -24,7 +25,11 @@ func (s *Session) loadSaved() (err error) {
 func (s *Session) saveMapSummary(m *view.Map) error {
 	gaps := map[view.ChainID][]view.Gap{}
 	var recovering []view.ChainID
+	var holdings []view.Holding
 	for _, a := range m.Chains {
+		if m.Settings.FirstChains != 0 {
+			holdings = append(holdings, a.Holding)
+		}
 		if a.Recovering {
 			recovering = append(recovering, a.View.Chain)
 		}
@@ -35,10 +40,10 @@ func (s *Session) saveMapSummary(m *view.Map) error {
 	nodes := slices.Sorted(maps.Keys(m.Nodes))
 	if kept := s.mapSummary; s.options.Dir == "" || kept != nil && kept.Settings == m.Settings &&
 		slices.Equal(kept.Nodes, nodes) && m.Version < kept.Version+view.MapSummaryLag && maps.EqualFunc(gaps, kept.Gaps, slices.Equal) &&
-		slices.Equal(recovering, kept.Recovering) {
+		slices.Equal(recovering, kept.Recovering) && reflect.DeepEqual(holdings, kept.Holdings) {
 		return nil
 	}
-	next := &view.MapSummary{Settings: m.Settings, Nodes: nodes, Version: m.Version, Gaps: gaps, Recovering: recovering}
+	next := &view.MapSummary{Settings: m.Settings, Nodes: nodes, Version: m.Version, Gaps: gaps, Recovering: recovering, Holdings: holdings}
 	if err := durable.ReplaceFile(filepath.Join(s.options.Dir, mapSummaryFile), durable.Seal(encodeLine(next))); err != nil {
 		return fmt.Errorf("storing the cluster's settings: %w", err)
 	}

@@ -37,6 +37,10 @@ type Status struct {
 	Chains []ChainStatus `json:"chains"`
 	// Slotless are the chains that await their first slots, and the retired ones that still serve their feeds.
 	Slotless []ChainStatus `json:"slotless_chains,omitempty"`
+	// Moves are the splits and merges under way. More follow until there are as many chains as the settings say.
+	Moves []MoveStatus `json:"moves,omitempty"`
+	// MovesSecondsLeft is an estimate for all of them, or 0 if there is none yet.
+	MovesSecondsLeft float64 `json:"moves_seconds_left,omitempty"`
 	// Traffic is the sum over the nodes.
 	Traffic Traffic `json:"traffic"`
 	// Alarm says that a node knows a view which the managers do not (M4), or holds entries that its chain lacks (C5).
@@ -105,6 +109,8 @@ type ChainStatus struct {
 	Members  []string     `json:"members"` // head first
 	Learners []string     `json:"learners"`
 	Writable bool         `json:"writable"`
+	// Retired says that it has given its slots away, and only serves its feed.
+	Retired bool `json:"retired,omitempty"`
 	// FormerHeads are the other nodes whose SCAN still covers it.
 	FormerHeads []string `json:"former_heads,omitempty"`
 	// Health is a plan.Health, and Problem says in a few words why it is not "whole".
@@ -137,6 +143,21 @@ type Copy struct {
 	Node   string `json:"node"`
 	Source string `json:"source"`
 	view.Progress
+}
+
+// MoveStatus describes a range of slots on its way from one chain to another.
+type MoveStatus struct {
+	From  view.ChainID `json:"from"`
+	To    view.ChainID `json:"to"`
+	Slots [2]view.Slot `json:"slots"`
+	// Ordered is false while a split waits for both chains to be whole.
+	Ordered bool `json:"ordered"`
+	view.Progress
+}
+
+// Reshaped reports whether no split or merge is left to do.
+func (s *Status) Reshaped() bool {
+	return s.Settings.FirstChains == 0 || len(s.Moves) == 0 && len(s.Chains) == s.Settings.Chains
 }
 
 // Chain returns the chain with this ID, whether it has slots or not, or nil.

@@ -46,6 +46,7 @@ const (
 	DrainPath    = "/drain"
 	ReplacePath  = "/replace"
 	UpgradePath  = "/upgrade"
+	SplitPath    = "/split"
 	SettingsPath = "/settings"
 	ForgetPath   = "/forget"
 	RebuildPath  = "/rebuild"

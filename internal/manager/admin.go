@@ -34,6 +34,7 @@ func (m *manager) controlAPI() http.Handler {
 	mux.Handle(control.RebuildPath, command(m, m.rebuild))
 	mux.Handle(control.UpgradePath, control.HandleAction(m.Logger, m.upgrade))
 	mux.Handle(control.SettingsPath, command(m, configure))
+	mux.Handle(control.SplitPath, command(m, split))
 	mux.Handle(control.ForgetPath, command(m, m.forget))
 	return control.ForCluster(m.cluster, mux)
 }
@@ -92,6 +93,9 @@ func (m *manager) initialize(request control.InitRequest, s *state, v sight) (de
 		return decision{}, err
 	}
 	if existing := s.Plan.Settings; s.Plan.Initialized() {
+		if settings.Chains == existing.ChainsAtInit() { // Chains also split by themselves, and a script that runs init at each start must go on working.
+			settings.Chains = existing.Chains
+		}
 		if settings.Flags() != existing.Flags() {
 			return decision{}, control.Errorf(control.Invalid, "the cluster exists already, with %s; nothing was changed; see `picket settings`", existing.Flags())
 		}
@@ -145,12 +149,21 @@ func drain(request control.DrainRequest, s *state, _ sight) (decision, error) {
 }
 
 func configure(request control.SettingsRequest, s *state, _ sight) (decision, error) {
+	if request.Chains != nil {
+		return planned(nil, errNoMover)
+	}
 	settings, err := request.Apply(s.Plan.Settings)
 	if err != nil {
 		return decision{}, err
 	}
 	return planned(plan.Configure(s.Plan, settings))
 }
+
+func split(request control.SplitRequest, s *state, _ sight) (decision, error) {
+	return planned(nil, errNoMover)
+}
+
+var errNoMover = errors.New("the number of chains cannot be changed yet")
 
 // forget waits for the node to be replaced wherever it has a part, which follows by itself once it is lost (M8).
 func (m *manager) forget(request control.ForgetRequest, s *state, v sight) (decision, error) {

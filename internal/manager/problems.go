@@ -61,6 +61,7 @@ func problems(s *control.Status, f findings) []control.Problem {
 		add(fmt.Sprintf("The cluster has no chains yet; %s reported.", counted(len(s.Nodes), "node")), "Run `picket init --nodes N`.")
 	}
 	found = append(found, chainProblems(s, f)...)
+	found = append(found, reshaping(s)...)
 	for _, n := range s.Nodes {
 		if q := n.Quarantine; q != nil && !n.Draining {
 			add(fmt.Sprintf("Node %s is quarantined: %s (strike %d).", n.Name, q.Reason, q.Strikes),
@@ -181,8 +182,15 @@ func chainProblems(s *control.Status, f findings) (found []control.Problem) {
 	}
 	var troubles []trouble
 	chains, awaited := map[trouble][]int{}, map[trouble][]string{}
-	for id, d := range diagnoses {
-		t := trouble{s.Chains[id].Writable, d.Problem, fixFor(s, f, d)}
+	// That a split's new chain is being created is no trouble.
+	slotless := slices.DeleteFunc(slices.Clone(s.Slotless), func(c control.ChainStatus) bool { return c.Health == string(plan.Starting) })
+	for _, chain := range slices.Concat(s.Chains, slotless) {
+		id := int(chain.ID)
+		if id >= len(diagnoses) {
+			continue
+		}
+		d := diagnoses[id]
+		t := trouble{chain.Writable, d.Problem, fixFor(s, f, d)}
 		if t.writable && d.Health == plan.Whole {
 			continue
 		}

@@ -48,9 +48,9 @@ func (m *manager) askLeader(ctx context.Context, leader string, status *control.
 
 // showNodesViews fetches the views that this manager has missed from nodes that report them. They are only shown: it learns views from a leader alone.
 func (m *manager) showNodesViews(ctx context.Context, status *control.Status) {
-	known := make([]view.Number, len(status.Chains))
-	for id, chain := range status.Chains {
-		known[id] = chain.View
+	var known []view.Number
+	for _, chain := range m.machine.state().Plan.Chains {
+		known = append(known, chain.View.Number)
 	}
 	newest, holders := slices.Clone(known), map[view.ChainID]string{}
 	for _, heard := range m.hub.Heard() {
@@ -70,7 +70,7 @@ func (m *manager) showNodesViews(ctx context.Context, status *control.Status) {
 	}
 	for range nodes {
 		for _, v := range <-answers {
-			if chain := &status.Chains[v.Chain]; v.Number > chain.View {
+			if chain := status.Chain(v.Chain); chain != nil && v.Number > chain.View {
 				chain.View, chain.Members = v.Number, v.Nodes()
 				chain.Learners = slices.DeleteFunc(chain.Learners, v.Names)
 			}
@@ -104,6 +104,8 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 		f.alarm = s.Forgotten // Only a committed alarm is sure to outlast this leader.
 		status.Nodes = nodeStatuses(s, v)
 		status.Chains = chainStatuses(s, v, f.diagnoses, leading)
+		status.Moves = moveStatuses(s, v)
+		listBySlots(status, s)
 		var traffic []*control.Traffic
 		for name, heard := range v.heard {
 			f.nodesHoldData = f.nodesHoldData || heard.Report.Cluster != ""

@@ -43,7 +43,7 @@ func (n *node) onMap(m *view.Map) error {
 	c.assigning.Lock()
 	defer c.assigning.Unlock()
 	c.chains.grow(len(m.Chains))
-	c.latest.Store(m)
+	c.changeMap(func(old *view.Map) *view.Map { return m.WithReleased(old.Released()...) })
 	c.mesh.SetFormat(m.Settings.Format)
 	for id := range m.Chains {
 		n.assign(c, view.ChainID(id), m)
@@ -151,6 +151,15 @@ func doubted(m *view.Map, node string) bool {
 	return known && info.Addr == ""
 }
 
+func (c *cluster) changeMap(change func(*view.Map) *view.Map) {
+	for {
+		old := c.latest.Load()
+		if next := change(old); next == old || c.latest.CompareAndSwap(old, next) {
+			return
+		}
+	}
+}
+
 func (c *cluster) noteView(v *view.View) {
 	for newest := &c.chains.rows()[v.Chain].view; ; {
 		if known := newest.Load(); v.Number <= known.Number || newest.CompareAndSwap(known, v) {
@@ -207,6 +216,10 @@ func (n *node) Map() *view.Map {
 		return c.latest.Load()
 	}
 	return nil
+}
+
+func (n *node) NoteReleased(move view.Move) {
+	n.cluster.Load().changeMap(func(m *view.Map) *view.Map { return m.WithReleased(move) })
 }
 
 func (n *node) View(id view.ChainID) *view.View { return n.cluster.Load().chains.view(id) }

@@ -33,6 +33,7 @@ func (n *node) tick(ctx context.Context) {
 		next = at + time.Second
 		for r := range n.replicas() {
 			next = min(next, r.tick(at))
+			n.freeIfGone(r)
 		}
 		n.flush()
 		n.askArbiters()

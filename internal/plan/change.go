@@ -26,7 +26,7 @@ type Change struct {
 	Forget string `json:"forget,omitempty"`
 	// Standing replaces what is held against a node.
 	Standing *StandingChange `json:"standing,omitempty"`
-	// Chain replaces the record whose Revision is one less (V1). Its History
+	// Chain replaces the record whose Revision is one less (V1), or adds the next chain. Its History
 	// holds only what is to be added, which keeps a failover's batch small.
 	Chain *Chain `json:"chain,omitempty"`
 	// Measurement replaces the round trips between regions.
@@ -118,6 +118,9 @@ func (s *State) apply(c Change) error {
 		s.Standings[c.Standing.Node] = c.Standing.To
 	case c.Chain != nil:
 		id := int(c.Chain.View.Chain)
+		if id == len(s.Chains) && c.Chain.Awaits != nil {
+			s.Chains = append(s.Chains, new(Chain))
+		}
 		if id >= len(s.Chains) || s.Chains[id].Revision+1 != c.Chain.Revision {
 			return fmt.Errorf("%w: chain %d", ErrConflict, id)
 		}

@@ -113,6 +113,8 @@ func (c *draft) diagnose() Diagnosis {
 	unheard := c.running() & c.those(func(m *member) bool { return !m.node.reached })
 	accused, accusers := c.silences()
 	switch {
+	case c.Gone:
+		return Diagnosis{Health: Whole}
 	case c.bootstrapping():
 		d := Diagnosis{Health: Starting, Problem: "is being created", WaitingFor: c.names(unheard)}
 		for _, l := range c.Learners {

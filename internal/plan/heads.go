@@ -14,7 +14,7 @@ func (c *draft) rememberHeads(stored *Chain, seen *Observations) {
 		c.FormerHeads = without(heads, func(node string) bool { return node == c.View.Members[0].Node || c.byName[node] == nil })
 	case len(c.FormerHeads) == 0:
 	// A new leader knows nothing of earlier scans, and its clock may differ from the one that dated the view.
-	case c.now.Sub(seen.began) > view.HeadsKept && c.now.Sub(c.changedAt) > view.HeadsKept && c.now.Sub(seen.scannedAt) > view.ScanPause:
+	case c.now.Sub(seen.began) > view.HeadsKept && c.now.Sub(later(c.changedAt, c.Grown)) > view.HeadsKept && c.now.Sub(seen.scannedAt) > view.ScanPause:
 		c.FormerHeads, c.changed = nil, true
 	}
 }

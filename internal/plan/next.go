@@ -25,9 +25,12 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 	p.judge()
 	p.noteSuspects()
 	for _, c := range p.chains {
-		c.reviewRivals()
-		c.mend()
+		if !c.Gone {
+			c.reviewRivals()
+			c.mend()
+		}
 	}
+	changes = append(changes, p.reshape(s)...)
 	p.tally()
 	p.place()
 	if p.repair() {

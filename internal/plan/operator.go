@@ -115,8 +115,8 @@ func Configure(s *State, to view.Settings) ([]Change, error) {
 	switch {
 	case !s.Initialized():
 		return nil, errUninitialized
-	case to.Chains != from.Chains:
-		return nil, errors.New("the number of chains cannot be changed")
+	case to.Chains != from.Chains && checkChains(s, to.Chains) != nil:
+		return nil, checkChains(s, to.Chains)
 	case to.RestartFromMost && from.Format < format.Nine:
 		return nil, fmt.Errorf("restart-from can be changed from format %d on; run `picket upgrade` first", format.Nine)
 	case s.checkHome(to.HomeRegion) != nil:
@@ -128,6 +128,9 @@ func Configure(s *State, to view.Settings) ([]Change, error) {
 		return nil, fmt.Errorf("%d replicas need as many nodes, and there are %d; start more nodes first", to.Replicas, s.hostsBut(""))
 	default:
 		to.FirstSizes = cmp.Or(from.FirstSizes, from.Sizes())
+	}
+	if to.Chains != from.Chains {
+		to.FirstChains = from.ChainsAtInit()
 	}
 	if to.Lease != from.Lease {
 		to.FormerLease = from.LongestLease()

@@ -58,7 +58,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		}
 	}
 	var missing, wiped []string
-	holders := make([][]string, next.Settings.Chains)
+	holders := make([][]string, cmp.Or(len(newest.Holdings), next.Settings.Chains))
 	for _, name := range slices.Sorted(maps.Keys(expected)) {
 		_, registered := s.Nodes[name]
 		switch {
@@ -86,6 +86,10 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 	line := seen.newestHistory()
 	for id, nodes := range holders {
 		c := fenced(next, view.ChainID(id), nodes, absent, now)
+		if c.Holding = holdingIn(newest, c.View.Chain); c.Gone {
+			next.Chains = append(next.Chains, &Chain{View: view.View{Chain: c.View.Chain, Number: c.View.Number}, Holding: c.Holding})
+			continue
+		}
 		c.Gaps = newest.Gaps[c.View.Chain]
 		if slices.ContainsFunc(nodes, func(name string) bool { return seen.histories[name].Forked(line) }) {
 			c.Forked = c.View.Number
@@ -96,6 +100,13 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		next.Chains = append(next.Chains, c)
 	}
 	return []Change{{Rebuild: next}}, nil
+}
+
+func holdingIn(summary *view.MapSummary, id view.ChainID) view.Holding {
+	if summary.Holdings == nil {
+		return view.Holding{}
+	}
+	return summary.Holdings[id]
 }
 
 // checkConsent returns an error that names the chains which may lose writes, unless the operator has accepted them all.
@@ -115,7 +126,9 @@ func checkConsent(last *view.MapSummary, seen *Observations, holders [][]string,
 				forked++
 			}
 		}
-		switch {
+		switch h := holdingIn(last, id); {
+		case h.Retired, h.Awaits != nil && h.Move == nil && len(absent) == 0: // It has no writes to lose.
+			continue
 		case forked > 0 && forked < len(nodes):
 			reasons["the nodes have followed two lines of managers, and of two histories only the one with the higher view is kept"] = true
 		case writable:

@@ -93,6 +93,8 @@ type Chain struct {
 	Heir string `json:"heir,omitempty"`
 	// FormerHeads are the other nodes that have lately headed any of the chain's slots; see [view.Assignment].
 	FormerHeads []string `json:"former_heads,omitempty"`
+	// Grown is when it last took slots over, and their former heads with them.
+	Grown time.Time `json:"grown,omitzero"`
 	// History holds the last few views, oldest first.
 	History []Event `json:"history,omitempty"`
 }

@@ -598,3 +598,5 @@ func (c *client) want(replies ...string) *client {
 	}
 	return c
 }
+
+func (n *fakeNode) NoteReleased(view.Move) {}

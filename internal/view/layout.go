@@ -66,7 +66,12 @@ func EvenSlots(id ChainID, chains int) Range {
 // touched: one that `picket init` made has its even share, and a later one has nothing yet.
 type Holding struct {
 	Slots *Range `json:"slots,omitempty"`
-	// Retired says that the chain has no slots, and will get none. Its members stay for a while, to serve its feed.
+	// Move is the one that the chain is in, if any, and Epoch that of the last decision about its slots.
+	Move  *Move `json:"move,omitempty"`
+	Epoch Epoch `json:"epoch,omitempty"`
+	// Awaits is set while a new chain waits for its first slots. It names the chain that has them.
+	Awaits *Share `json:"awaits,omitempty"`
+	// Retired says that the chain has no slots, and will get none. Slots are then its last. Its members stay for a while, to serve its feed.
 	Retired bool `json:"retired,omitempty"`
 	// Gone says that it has no members any more either, and that every node may forget it.
 	Gone bool `json:"gone,omitempty"`
@@ -101,15 +106,24 @@ type slotIndex struct {
 // Index makes Layout and ChainOf cheap. It is the last step in building a map. The map before, which may be nil, lends its table if that still holds.
 func (m *Map) Index(before *Map) {
 	layout := NewLayout(len(m.Chains), m.SlotsOf)
-	if before != nil && before.index != nil && slices.Equal(before.index.layout, layout) {
+	if before != nil && before.index != nil && len(before.released) == 0 && slices.Equal(before.index.layout, layout) {
 		m.index = before.index
 		return
 	}
 	m.index = &slotIndex{layout: layout}
 	for _, share := range layout {
-		for slot := share.First; slot <= share.Last; slot++ {
-			m.index.chains[slot] = share.Chain
+		m.index.route(share.Range, share.Chain)
+	}
+	for _, move := range m.released {
+		if int(move.To) < len(m.Chains) && len(m.Chains[move.To].View.Members) > 0 { // If not, the source's members will name its head.
+			m.index.route(move.Slots, move.To)
 		}
+	}
+}
+
+func (x *slotIndex) route(slots Range, to ChainID) {
+	for slot := slots.First; slot <= slots.Last; slot++ {
+		x.chains[slot] = to
 	}
 }
 

@@ -21,7 +21,8 @@ type Map struct {
 	// Alarm says that the managers have forgotten views (M4). Every chain is then halted.
 	Alarm bool `json:"alarm,omitempty"`
 
-	index *slotIndex
+	index    *slotIndex
+	released []Move
 }
 
 // Alarmed returns the same map under M4's alarm. Nobody knows then which chains have two histories.

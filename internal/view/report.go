@@ -65,6 +65,8 @@ type MapSummary struct {
 	Gaps map[ChainID][]Gap `json:"gaps,omitempty"`
 	// Recovering lists the chains that were waiting for logs (C3). Nor is the version behind a change to these.
 	Recovering []ChainID `json:"recovering,omitempty"`
+	// Holdings are by chain, and nil until the number of chains has been changed. Nor is the version behind a change to these.
+	Holdings []Holding `json:"holdings,omitempty"`
 }
 
 // MapSummaryLag spares a node a disk write for each new map.
@@ -93,6 +95,8 @@ type Report struct {
 	Writable bool `json:"writable,omitempty"`
 	// Restoring says that this member holds only part of a backup, and so serves no client.
 	Restoring bool `json:"restoring,omitempty"`
+	// Spent says that the chain is retired, and that its last change has left this replica's feed.
+	Spent bool `json:"spent,omitempty"`
 
 	// Log is where the log ends. Only a replica that is not a member sets it, and
 	// only while all of that log is on its disk (C3).

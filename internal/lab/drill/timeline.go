@@ -111,13 +111,13 @@ func (t *timeline) addSample(status *control.Status) {
 	defer t.mu.Unlock()
 	s := sample{at: history.Now(), majority: status != nil && status.Leader != ""}
 	if s.majority {
-		for i, was := range t.newest {
+		for _, was := range t.newest {
 			var now control.ChainStatus
-			if i < len(status.Chains) {
-				now = status.Chains[i]
+			if c := status.Chain(was.ID); c != nil { // A retired chain is listed for longer than a drill lasts.
+				now = *c
 			}
 			t.views.Case(now.View > was.View || now.View == was.View && slices.Equal(now.Members, was.Members),
-				"chain %d had view %d %v, and at %v %s gave view %d %v", i, was.View, was.Members, s.at, status.Leader, now.View, now.Members)
+				"chain %d had view %d %v, and at %v %s gave view %d %v", was.ID, was.View, was.Members, s.at, status.Leader, now.View, now.Members)
 		}
 		t.newest = status.Chains
 	}

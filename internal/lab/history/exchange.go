@@ -71,7 +71,8 @@ func parseSight(c *conn, reply any) *Sight {
 	if err != nil {
 		return nil
 	}
-	return &Sight{Process: c.process, View: view.Number(number), Role: f["role"], Lease: f["lease"] == "1"}
+	chain, _ := strconv.ParseUint(f["chain"], 10, 16)
+	return &Sight{Process: c.process, Chain: view.ChainID(chain), View: view.Number(number), Role: f["role"], Lease: f["lease"] == "1"}
 }
 
 func (a *account) command(op *Op) []string {

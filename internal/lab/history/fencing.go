@@ -21,16 +21,22 @@ func checkFencing(findings *Findings, ops []*Op) {
 	)
 	watched := slices.DeleteFunc(slices.Clone(ops), func(op *Op) bool { return op.Before == nil || op.After == nil })
 	byReturn := slices.SortedFunc(slices.Values(watched), func(a, b *Op) int { return cmp.Compare(a.Return, b.Return) })
-	newest := map[string]view.Number{} // by process, among the ops that have returned
+	type replica struct {
+		process string
+		chain   view.ChainID
+	}
+	newest := map[replica]view.Number{} // among the ops that have returned
 
 	for _, op := range watched {
 		for ; byReturn[0].Return < op.Call; byReturn = byReturn[1:] {
 			seen := byReturn[0].After
-			newest[seen.Process] = max(newest[seen.Process], seen.View)
+			at := replica{seen.Process, seen.Chain}
+			newest[at] = max(newest[at], seen.View)
 		}
 		before, after := *op.Before, *op.After
-		forward.Case(newest[before.Process] <= before.View && before.View <= after.View,
-			"%v: views %d, %d and then %d", op, newest[before.Process], before.View, after.View)
+		earlier := newest[replica{before.Process, before.Chain}]
+		forward.Case(earlier <= before.View && (before.View <= after.View || before.Chain != after.Chain),
+			"%v: views %d, %d and then %d", op, earlier, before.View, after.View)
 
 		switch {
 		case before != after || !op.Outcome.Final():

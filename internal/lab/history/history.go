@@ -112,10 +112,11 @@ func (o Outcome) Void() bool { return o == TryAgain || o == Moved || o == NoSpac
 
 // Sight is a node's answer to PICKET VIEW.
 type Sight struct {
-	Process string      `json:"process"` // differs after a restart
-	View    view.Number `json:"view"`
-	Role    string      `json:"role"`
-	Lease   bool        `json:"lease"`
+	Process string       `json:"process"`         // differs after a restart
+	Chain   view.ChainID `json:"chain,omitempty"` // that has the account now
+	View    view.Number  `json:"view"`
+	Role    string       `json:"role"`
+	Lease   bool         `json:"lease"`
 }
 
 func (op Op) String() string {

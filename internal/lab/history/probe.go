@@ -122,7 +122,7 @@ func (p *Probe) openAccounts(ctx context.Context) error {
 			return errors.New("some chains have no members yet; wait until `picket status` shows them all")
 		}
 		a := &account{chain: chain, tag: tag, balanceKey: tag + ":balance", receiptsKey: tag + ":receipts",
-			tenantTag: p.tenantTag(chain), cursor: oldest, pace: p.config.Pace, stir: make(chan struct{}), route: route{members: members[first]}}
+			tenantTag: p.tenantTag(chain), cursor: oldest, pace: p.config.Pace, stir: make(chan struct{}), route: route{chain: chain, members: members[first]}}
 		a.namesakeKey = sync.OnceValue(func() string { return keyInSlotOf(tag) })
 		if chain%hotEvery == 0 {
 			a.pace /= hotFactor

@@ -12,6 +12,8 @@ import (
 
 // route is where a chain is, and where it was.
 type route struct {
+	chain   view.ChainID // differs from the account's own once its slot has moved
+	moved   bool         // it has, and CLUSTER SLOTS may have been behind the chain's number
 	view    view.Number
 	members []string // head first
 	deposed []string // its last few heads before this one
@@ -20,12 +22,16 @@ type route struct {
 
 const remembered = 2
 
-func (r route) succeededBy(number view.Number, members []string) route {
+func (r route) succeededBy(seen *Sight, members []string) route {
 	remember := func(old, candidates, current []string) []string {
 		gone := slices.DeleteFunc(slices.Concat(old, candidates), func(node string) bool { return slices.Contains(current, node) })
 		return gone[max(0, len(gone)-remembered):]
 	}
-	return route{number, members, remember(r.deposed, r.members[:1], members[:1]), remember(r.former, r.members, members)}
+	return route{seen.Chain, r.moved || seen.Chain != r.chain, seen.View, members, remember(r.deposed, r.members[:1], members[:1]), remember(r.former, r.members, members)}
+}
+
+func (r route) isOverruledBy(seen *Sight) bool {
+	return seen.Chain != r.chain || seen.View > r.view || r.moved && seen.View == r.view
 }
 
 // doubtRoute lets the next node that is asked overrule the route, if the head has disowned it.
@@ -69,7 +75,7 @@ func (p *Probe) reroute(ctx context.Context) {
 	}
 	var members map[view.Slot][]string
 	for i, a := range p.accounts {
-		if sights[i] == nil || sights[i].View <= a.currentRoute().view {
+		if sights[i] == nil || !a.currentRoute().isOverruledBy(sights[i]) {
 			continue
 		}
 		if members == nil {
@@ -78,9 +84,14 @@ func (p *Probe) reroute(ctx context.Context) {
 			}
 		}
 		first := view.EvenSlots(a.chain, len(p.accounts)).First
+		if r := a.currentRoute(); r.moved || sights[i].Chain != r.chain {
+			for first = view.SlotOf([]byte(a.tag)); first > 0 && members[first] == nil; {
+				first--
+			}
+		}
 		a.mu.Lock()
-		if sights[i].View > a.route.view && len(members[first]) > 0 {
-			a.route = a.route.succeededBy(sights[i].View, members[first])
+		if a.route.isOverruledBy(sights[i]) && len(members[first]) > 0 {
+			a.route = a.route.succeededBy(sights[i], members[first])
 		}
 		a.mu.Unlock()
 	}

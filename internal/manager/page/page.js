@@ -98,13 +98,14 @@ function toneOf(chain) {
   return ["short", "restoring"].includes(chain.health) ? "warn" : "bad";
 }
 
-function drawChains({chains, settings}) {
+function drawChains({chains, settings, moves = []}) {
   const fences = $("chains");
-  if (fences.children.length !== chains.length) fences.replaceChildren(...chains.map(c => el("a", {href: `#${c.id}`})));
+  if (fences.children.length !== chains.length) fences.replaceChildren(...chains.map(() => el("a", {})));
   const counts = {};
-  for (const chain of chains) {
-    const fence = fences.children[chain.id], tone = toneOf(chain);
+  for (const [place, chain] of chains.entries()) {
+    const fence = fences.children[place], tone = toneOf(chain);
     counts[tone] = (counts[tone] ?? 0) + 1;
+    fence.setAttribute("href", `#${chain.id}`);
     fence.className = tone;
     fence.title = `Chain ${chain.id}, view ${chain.view}: ${chain.problem ?? chain.health}`;
     fence.ariaCurrent = chain.id === chosen() ? "true" : null;
@@ -122,12 +123,16 @@ function drawChains({chains, settings}) {
     chainLink(chain.id), `${c.source} → ${c.node}`, el("progress", {value: c.done, max: Math.max(c.total, c.done, 1)}),
     `${(c.done / 1e6).toFixed(1)} of ${(c.total / 1e6).toFixed(1)}`,
   ])), "No snapshot is being copied.");
+
+  $("moves-card").hidden = moves.length === 0;
+  drawTable("moves", ["Slots", "From chain", "To chain", "Progress"], moves.map(m => [m.slots.join("–"), chainLink(m.from), m.to,
+    m.ordered ? el("progress", {value: m.done, max: Math.max(m.total, m.done, 1)}) : span("faint", "waits for both to be whole")]), "");
 }
 
 const chosen = () => Number(location.hash.slice(1)) || 0;
 
 async function drawDetail({chains}) {
-  const chain = chains[chosen()];
+  const chain = chains.find(c => c.id === chosen());
   if (!chain) return;
   const history = await ask(`history/${chain.id}`) ?? [];
   $("chain-title").textContent = `Chain ${chain.id}`;

@@ -3,6 +3,7 @@
 package backend
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -23,6 +24,8 @@ type Backend interface {
 	Map() *view.Map
 	// AwaitNewestMap waits until Map is as new as the leading manager's was at the call, and reports whether it is.
 	AwaitNewestMap(context.Context) bool
+	// NoteReleased has Map route a move's slots to its target, whose source has given them up. It takes no lock.
+	NoteReleased(view.Move)
 	// NoteScan has the managers keep the chains' former heads, since a client may be touring the masters.
 	NoteScan()
 	// View returns the newest view of the chain that this node knows, which may be
@@ -156,6 +159,14 @@ func (n *Node) Chains() int {
 	return 0
 }
 
+// Layout returns the chains' slots, as the managers last told them. It is empty until then.
+func (n *Node) Layout() view.Layout {
+	if m := n.Map(); m != nil {
+		return m.Layout()
+	}
+	return nil
+}
+
 // View never returns nil. The view has no members if the chain has had none yet.
 func (n *Node) View(id view.ChainID) *view.View {
 	if v := n.Backend.View(id); v != nil {
@@ -193,12 +204,16 @@ func (r Redirection) Error() string { return "MOVED " + string(r) }
 // Redirect returns the error that sends a request to its chain's head.
 // Another node gets the head's name, and a client its address.
 func (n *Node) Redirect(slot view.Slot, toNode bool) error {
-	v := n.View(n.Map().ChainOf(slot))
+	m := n.Map()
+	v := n.View(m.ChainOf(slot))
 	if len(v.Members) == 0 {
 		return ErrNoView
 	}
 	head := v.Members[0].Node
 	if toNode {
+		if move := m.ReleaseOf(slot); move != nil {
+			return Redirection(fmt.Sprintf("%d "+releaseFormat+" %s", slot, move.Slots.First, move.Slots.Last, move.From, move.To, move.Epoch, head))
+		}
 		if _, overdue := n.HeadSilent(v.Chain); overdue {
 			return chain.ErrMemberMissing
 		}
@@ -210,6 +225,21 @@ func (n *Node) Redirect(slot view.Slot, toNode bool) error {
 	}
 	host, port := Address(info, view.HeadPort)
 	return Redirection(fmt.Sprintf("%d %s:%d", slot, host, port))
+}
+
+// releaseFormat is how one node tells another of a move that the map does not show yet.
+const releaseFormat = "slots %d-%d left %d for %d in %d"
+
+// Heed takes another node's error reply, and notes the move that it tells of, if any.
+func (n *Node) Heed(reply []byte) {
+	if !bytes.HasPrefix(reply, []byte("-MOVED ")) {
+		return
+	}
+	var move view.Move
+	_, err := fmt.Sscanf(string(reply), "-MOVED %d "+releaseFormat, new(int), &move.Slots.First, &move.Slots.Last, &move.From, &move.To, &move.Epoch)
+	if err == nil && move.Slots.Last < view.SlotCount {
+		n.NoteReleased(move)
+	}
 }
 
 // Address returns one of a node's ports. As in Redis, an IPv6 host has no brackets.

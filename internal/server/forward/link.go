@@ -67,6 +67,8 @@ type Cluster interface {
 	// IsMember reports whether the node is in any chain.
 	IsMember(node string) bool
 	Timing() view.Timing
+	// Heed takes each error reply, which may tell that slots have moved.
+	Heed(reply []byte)
 }
 
 // Key says which requests share a link. Reads stay apart from
@@ -431,6 +433,7 @@ func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {
 	case call.inPieces:
 		call.Done(ErrUnreachable)
 	case value[0] == '-':
+		l.links.cluster.Heed(value)
 		deliverError(call, value)
 	default:
 		call.Deliver(value)

@@ -25,10 +25,13 @@ func (m *Moved) Add(slot view.Slot, write bool) {
 	}
 }
 
+// Has reports whether the slot has been given MOVED.
+func (m *Moved) Has(slot view.Slot) bool { return m.commands != nil && m.commands.has(slot) }
+
 // Stays reports whether a command must get MOVED for the sake of an earlier one, given this node's place in the slot's chain.
 // A member that is not the head may serve reads again, unless they could miss a write that it has sent elsewhere.
 func (m *Moved) Stays(slot view.Slot, write, head, member bool) bool {
-	if m.commands == nil || !m.commands.has(slot) {
+	if !m.Has(slot) {
 		return false
 	}
 	if head {

@@ -23,6 +23,10 @@ var errNotYet = errors.New("the call has no route yet")
 // route returns the link that a call should take, or nil for the local replica.
 func (p *Pipeline) route(c *call) (*forward.Link, error) {
 	l, follows := c.lane, c.Way() == lane.Follow
+	if c == l.First() && p.changedChain(l) { // No call is under way, so the lane may follow its slot (P1).
+		l.chain, _ = p.node.ChainOf(l.slot)
+		l.detour, l.retries, l.pauseUntil = forward.Detour{}, 0, 0
+	}
 	if p.pausing(l) {
 		return nil, errNotYet
 	}
@@ -60,6 +64,12 @@ func (p *Pipeline) route(c *call) (*forward.Link, error) {
 		return nil, nil
 	}
 	return p.shared.links.Get(key), nil
+}
+
+// changedChain reports whether the lane's slot has moved.
+func (p *Pipeline) changedChain(l *slotLane) bool {
+	id, _ := p.node.ChainOf(l.slot)
+	return id != l.chain
 }
 
 // selfUnlessCold spares a member the reads that would miss its cache while it loads, if another member has the keys in memory.

@@ -14,7 +14,28 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-func (s *Session) picketChains([][]byte) (any, error) { return s.node.Chains(), nil }
+// picketChains counts the IDs that have been given out. A reader that took an old count would never hear of the newest chains.
+func (s *Session) picketChains([][]byte) (any, error) {
+	s.confirmMap()
+	return s.node.Chains(), nil
+}
+
+// parseFeed also fills in what the map knows of the chain's life.
+func (s *Session) parseFeed(args [][]byte) (command.Feed, error) {
+	m := s.node.Map()
+	feed, err := command.ParseFeed(args, m.Settings)
+	if err != nil {
+		return feed, err
+	} else if int(feed.Chain) >= len(m.Chains) {
+		return feed, command.ErrNoSuchChain
+	}
+	a := &m.Chains[feed.Chain]
+	slots, _ := m.SlotsOf(feed.Chain)
+	feed.Life = command.Life{IDs: len(m.Chains), Slot: cmp.Or(a.Slots, &slots).First, Retired: a.Retired, Gone: a.Gone, Unborn: a.Retired && a.Slots == nil}
+	return feed, nil
+}
+
+const errChainUnheardOf chain.TryAgain = "this node has not heard of that chain, and no manager can say whether it exists"
 
 // picketFeed replies with a page of one chain's change feed. That is a read of every key (R1, R2),
 // so an empty page means that the reader has had every write that was acknowledged before it asked.
@@ -23,9 +44,18 @@ func (s *Session) picketFeed(args [][]byte) (any, error) {
 	if lost {
 		args = args[:2]
 	}
-	feed, err := command.ParseFeed(args, s.node.Map().Settings)
+	feed, err := s.parseFeed(args)
+	if err == command.ErrNoSuchChain {
+		newest := s.confirmMap()
+		knowsMoves := slices.ContainsFunc(args, func(arg []byte) bool { return command.Is(arg, "moves") })
+		if feed, err = s.parseFeed(args); err == command.ErrNoSuchChain && !newest && knowsMoves { // Another node may have told it of the chain.
+			err = errChainUnheardOf
+		}
+	}
 	if err != nil {
 		return nil, err
+	} else if page, answered, err := feed.PageOfNoHistory(nil); answered {
+		return encoded(page), err
 	} else if lost {
 		s.giveUpFeed(s.node.Name, args)
 		return nil, command.ErrFellOff
@@ -38,9 +68,10 @@ func (s *Session) picketFeed(args [][]byte) (any, error) {
 	case s.fromNode() && v.Names(s.node.Name):
 		// Only a node gets one member's verdict, since it asks the others itself. A client would take it for the chain's (F3).
 		return s.feedFrom(s.node.Name, args)
-	case s.Direct && !v.Names(s.node.Name):
-		slot := view.EvenSlots(feed.Chain, s.node.Chains()).First
-		return nil, s.node.Redirect(slot, s.fromNode())
+	case s.Direct && !v.Names(s.node.Name) && s.node.Map().ChainOf(feed.Life.Slot) == feed.Chain:
+		return nil, s.node.Redirect(feed.Life.Slot, s.fromNode())
+	case s.fromNode():
+		return nil, backend.ErrNotPlaced
 	}
 	nodes = s.node.pageLinks.silentLast(nodes)
 	if i := slices.Index(nodes, s.node.Name); i > 0 { // This node is the cheapest to ask.
@@ -114,8 +145,11 @@ const errOldestGone chain.TryAgain = "the feed's oldest entry went while it was 
 // feedFrom returns one member's page. The caller has parsed the arguments once already.
 func (s *Session) feedFrom(node string, args [][]byte) (page encoded, refusal error) {
 	if node == s.node.Name {
-		feed, _ := command.ParseFeed(args, s.node.Map().Settings)
-		err := s.readChain(feed.Chain, chain.AwaitAnyKey, func(kv.Reader) {
+		feed, _ := s.parseFeed(args)
+		err := s.readChain(feed.Chain, chain.AwaitAnyKey, func(state kv.Reader) {
+			if int(feed.Chain) >= s.node.Map().Settings.ChainsAtInit() {
+				feed.Life.Born, feed.Life.Unborn = command.Birth(state)
+			}
 			if replica := s.node.Replica(feed.Chain); replica != nil {
 				page, refusal = feed.Page(replica.History(), nil)
 			} else {

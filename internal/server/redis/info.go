@@ -111,7 +111,7 @@ func picketInfo(s *Session) string {
 		}
 	}
 	stats := s.node.Stats()
-	return infoLines("picket_node", s.node.Name, "picket_map_version", m.Version, "picket_chains", len(m.Chains),
+	return infoLines("picket_node", s.node.Name, "picket_map_version", m.Version, "picket_chains", len(m.Layout()),
 		"picket_heads", roles[chain.Head], "picket_middles", roles[chain.Middle], "picket_tails", roles[chain.Tail],
 		"picket_learners", roles[chain.Learner], "picket_leases", leases, "picket_uncommitted", uncommitted,
 		"picket_reads", stats.Reads, "picket_writes", stats.Writes, "picket_reads_awaited", stats.Awaited,

@@ -35,10 +35,11 @@ func (s *Session) keys(args [][]byte) (any, error) {
 // randomKey returns one of the first keys that a scan of the chains which DBSIZE counts meets from a random cursor.
 func (s *Session) randomKey([][]byte) (any, error) {
 	cursor, wrapped := command.CursorAt(rand.N[view.Slot](view.SlotCount))|uint64(rand.Uint32()), false
-	listed := func(id view.ChainID) bool { return s.lists(s.node.View(id)) }
 	for s.node.Uptime() < s.deadline {
-		if id := s.node.Map().ChainOf((command.Scan{Cursor: cursor}).Slot()); !listed(id) {
-			cursor = s.startOf(id) // From there, a page skips to a listed chain.
+		m := s.node.Map()
+		listed := coverageOf(m, func(id view.ChainID) bool { return s.lists(s.node.View(id)) })
+		if share := m.Layout()[m.Layout().Index(command.Scan{Cursor: cursor}.Slot())]; !listed(share.Range) {
+			cursor = command.CursorAt(share.First) // From there, a page skips to a listed chain.
 		}
 		next, names, err := s.page(listed, number(cursor))
 		switch {
@@ -66,8 +67,8 @@ func (s *Session) wait(args [][]byte) (any, error) {
 		return nil, redisError("ERR timeout is negative")
 	}
 	members := math.MaxInt
-	for id := range view.ChainID(s.node.Chains()) {
-		members = min(members, len(s.node.View(id).Members))
+	for _, share := range s.node.Layout() {
+		members = min(members, len(s.node.View(share.Chain).Members))
 	}
 	replicas := max(0, members-1)
 	if len(args) == 3 { // WAITAOF counts the master's disk first.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -31,21 +32,62 @@ func (s *Session) dbSize([][]byte) (any, error) {
 	if t := s.node.currentTopology(); t != nil && len(t.standsIn) > 0 { // The masters' sizes would not add up.
 		return nil, chain.ErrChanging
 	}
-	var total, size int64
-	for id := range view.ChainID(s.node.Chains()) {
-		if !s.lists(s.node.View(id)) {
+	for {
+		total, err := s.countListed()
+		if err != errSlotsMoving || !s.pauseForMove() {
+			return total, err
+		}
+	}
+}
+
+const errSlotsMoving chain.TryAgain = "slots are moving between two chains, and the map does not show that yet"
+
+// pauseForMove waits a moment for news of a hand-over, unless the request has no time left.
+func (s *Session) pauseForMove() bool {
+	const pause = 5 * time.Millisecond
+	if s.node.Uptime()+s.node.Timing().Preliminary() >= s.deadline {
+		return false
+	}
+	time.Sleep(pause)
+	return true
+}
+
+// countListed fails while a chain serves other slots than clients are told, since the masters' sizes would not add up.
+func (s *Session) countListed() (total int64, err error) {
+	for _, share := range s.node.Map().Layout() {
+		if !s.lists(s.node.View(share.Chain)) {
 			continue
 		}
-		if err := s.readChain(id, chain.AwaitScan, func(state kv.Reader) { size = command.Size(state) }); err != nil {
-			return nil, err
+		var size int64
+		var counted view.Range
+		err := s.readSlots(share.Chain, share.First, func(state kv.Reader, served view.Range) { size, counted = command.Size(state), served })
+		if err != nil {
+			return 0, err
+		} else if counted != share.Range {
+			return 0, errSlotsMoving
 		}
 		total += size
 	}
 	return total, nil
 }
 
-// coverage says which chains a scan takes in.
-type coverage func(view.ChainID) bool
+// coverage says whether a scan takes in any of a range. It goes by slots, since it may outlast a split or a merge.
+type coverage func(view.Range) bool
+
+// coverageOf takes in the slots of some of a map's chains.
+func coverageOf(m *view.Map, covers func(view.ChainID) bool) coverage {
+	layout := m.Layout()
+	return func(slots view.Range) bool {
+		return slices.ContainsFunc(layout[layout.Index(slots.First):layout.Index(slots.Last)+1], func(s view.Share) bool { return covers(s.Chain) })
+	}
+}
+
+// confirmMap reports whether the node's map is now known to be the newest.
+func (s *Session) confirmMap() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), s.node.Timing().Preliminary())
+	defer cancel()
+	return s.node.AwaitNewestMap(ctx)
+}
 
 // mastersOf returns each node that a client may take for a chain's master. Its map may be older than this node's.
 // Unless that is known to be the newest, the client's may also be newer, and have any member or learner at the head.
@@ -63,6 +105,9 @@ func (s *Session) mastersOf(m *view.Map, id view.ChainID, newest bool) []string 
 		for _, learner := range a.Learners {
 			masters = append(masters, learner.Node)
 		}
+		if a.Move != nil && a.Move.From == id {
+			masters = append(masters, s.mastersOf(m, a.Move.To, false)...)
+		}
 	}
 	return masters
 }
@@ -74,18 +119,16 @@ func (s *Session) covered() coverage {
 	stoodIn := s.node.standIns.scan(s.node.Uptime())
 	// That asks a manager, which a page in the middle of a chain need not.
 	headed := sync.OnceValue(s.headed)
-	return func(id view.ChainID) bool { return stoodIn[id] || headed()(id) }
+	return func(slots view.Range) bool { return stoodIn(slots) || headed()(slots) }
 }
 
 // headed is the part of that which goes by the views.
 func (s *Session) headed() coverage {
-	ctx, cancel := context.WithTimeout(context.Background(), s.node.Timing().Preliminary())
-	defer cancel()
-	newest := s.node.AwaitNewestMap(ctx)
+	newest := s.confirmMap()
 	m, standsFor := s.node.Map(), map[string]bool{}
 	if s.conn.Port == view.ReplicaPort {
 		for id := range view.ChainID(len(m.Chains)) {
-			if s.lists(s.node.View(id)) {
+			if _, listed := m.SlotsOf(id); (listed || !newest || m.Chains[id].Retired) && s.lists(s.node.View(id)) {
 				for _, master := range s.mastersOf(m, id, newest) {
 					standsFor[master] = true
 				}
@@ -94,9 +137,9 @@ func (s *Session) headed() coverage {
 	} else {
 		standsFor[s.node.Name] = true
 	}
-	return func(id view.ChainID) bool {
+	return coverageOf(m, func(id view.ChainID) bool {
 		return slices.ContainsFunc(s.mastersOf(m, id, newest), func(master string) bool { return standsFor[master] })
-	}
+	})
 }
 
 func (s *Session) scan(args [][]byte) (any, error) {
@@ -107,7 +150,7 @@ func (s *Session) scan(args [][]byte) (any, error) {
 
 // picketScan covers every chain, so it misses nothing however the heads move meanwhile.
 func (s *Session) picketScan(args [][]byte) (any, error) {
-	next, names, err := s.page(func(view.ChainID) bool { return true }, args...)
+	next, names, err := s.page(func(view.Range) bool { return true }, args...)
 	return encoded(command.AppendScan(nil, next, names)), err
 }
 
@@ -118,34 +161,44 @@ func (s *Session) page(covers coverage, args ...[]byte) (next uint64, names [][]
 	if err != nil {
 		return 0, nil, err
 	}
-	id := s.node.Map().ChainOf(scan.Slot())
-	for scan.Cursor == s.startOf(id) && !covers(id) {
-		id++
-		if scan.Cursor = s.startOf(id); scan.Cursor == 0 {
+	layout := s.node.Map().Layout()
+	for i := layout.Index(scan.Slot()); scan.Cursor == command.CursorAt(layout[i].First) && !covers(layout[i].Range); i++ {
+		if scan.Cursor = cursorAfter(layout[i].Range); scan.Cursor == 0 {
 			return 0, nil, nil
 		}
 	}
+	for {
+		id := s.node.Map().ChainOf(scan.Slot())
+		next, names, err = s.pageOf(id, scan, args[1:])
+		_, redirected := err.(backend.Redirection)
+		m := s.node.Map()
+		moving := err == errSlotsMoving || m.ChainOf(scan.Slot()) != id || m.MoveOf(scan.Slot()) != nil
+		if err == nil || redirected || !moving || !s.pauseForMove() {
+			return next, names, err
+		}
+	}
+}
+
+// pageOf returns a page of one chain, from this node or from a member.
+func (s *Session) pageOf(id view.ChainID, scan command.Scan, options [][]byte) (next uint64, names [][]byte, err error) {
 	v := s.node.View(id)
 	switch {
 	case v.Names(s.node.Name):
-		err = s.readChain(id, chain.AwaitScan, func(state kv.Reader) { names, next = scan.Page(state) })
+		err = s.readSlots(id, scan.Slot(), func(state kv.Reader, served view.Range) {
+			scan.End = cursorAfter(served)
+			names, next = scan.Page(state)
+		})
 		if err != chain.ErrChanging || s.Direct { // A node that has restarted is named until the managers can say otherwise.
-			return cmp.Or(next, s.startOf(id+1)), names, err
+			return cmp.Or(next, scan.End), names, err
 		}
 	case s.Direct:
 		return 0, nil, s.node.Redirect(scan.Slot(), s.fromNode())
 	}
-	return s.pageFromMember(v, append([][]byte{number(scan.Cursor)}, args[1:]...))
+	return s.pageFromMember(v, append([][]byte{number(scan.Cursor)}, options...))
 }
 
-// startOf returns the cursor that starts a chain. After the last chain comes 0, which ends a scan.
-func (s *Session) startOf(id view.ChainID) uint64 {
-	if int(id) == s.node.Chains() {
-		return 0
-	}
-	first := view.EvenSlots(id, s.node.Chains()).First
-	return command.CursorAt(first)
-}
+// cursorAfter returns the cursor that follows a range. After the last slot comes 0, which ends a scan.
+func cursorAfter(slots view.Range) uint64 { return command.CursorAt((slots.Last + 1) % view.SlotCount) }
 
 // pageFromMember returns the page of the first member that gives one.
 // It starts at the tail, which never has to ask what is committed.
@@ -157,9 +210,26 @@ func (s *Session) pageFromMember(v *view.View, args [][]byte) (next uint64, name
 			page := resp.Strings(reply) // the cursor, and then the names
 			next, err = strconv.ParseUint(string(page[0]), 10, 64)
 			return next, page[1:], err
+		} else if err == nil {
+			s.node.Heed(reply)
 		}
 	}
 	return 0, nil, backend.ErrNotPlaced
+}
+
+// readSlots is readChain for a read that needs the chain to serve a slot. It is told all that the chain serves.
+func (s *Session) readSlots(id view.ChainID, slot view.Slot, read func(kv.Reader, view.Range)) error {
+	var moved error
+	err := s.readChain(id, chain.AwaitScan, func(state kv.Reader) {
+		moved = errSlotsMoving
+		if served, any := s.served(id); any && served.Has(slot) {
+			read(state, served)
+			if still, any := s.served(id); any && still == served { // If not, rows may have been dropped meanwhile.
+				moved = nil
+			}
+		}
+	})
+	return cmp.Or(err, moved)
 }
 
 // readChain runs a read that may touch any key, perhaps more than once.
@@ -194,3 +264,6 @@ func (s *Session) readChain(id view.ChainID, await func(context.Context, chain.A
 		ticket, admitted = next, true
 	}
 }
+
+// served returns the slots that this node's replica may show.
+func (s *Session) served(id view.ChainID) (view.Range, bool) { return s.node.Map().SlotsOf(id) }

@@ -14,12 +14,12 @@ import (
 // standIns are the chains for which the node has lately stood in. No manager knows of them, so it keeps them as those do former heads.
 type standIns struct {
 	mu                  sync.Mutex
-	chains              map[view.ChainID]bool // replaced, never changed
+	chains              map[view.Range]bool // by their slots; replaced, never changed
 	listedAt, scannedAt time.Duration
 }
 
 // list notes the chains of a map that a client is given.
-func (s *standIns) list(chains map[view.ChainID]bool, now time.Duration) {
+func (s *standIns) list(chains map[view.Range]bool, now time.Duration) {
 	if len(chains) == 0 {
 		return
 	}
@@ -31,12 +31,20 @@ func (s *standIns) list(chains map[view.ChainID]bool, now time.Duration) {
 }
 
 // scan returns the chains that a page must cover.
-func (s *standIns) scan(now time.Duration) map[view.ChainID]bool {
+func (s *standIns) scan(now time.Duration) coverage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now-s.listedAt > view.HeadsKept && now-s.scannedAt > view.ScanPause {
 		s.chains = nil
 	}
 	s.scannedAt = now
-	return s.chains
+	chains := s.chains
+	return func(slots view.Range) bool {
+		for stoodIn := range chains {
+			if stoodIn.First <= slots.Last && slots.First <= stoodIn.Last {
+				return true
+			}
+		}
+		return false
+	}
 }

@@ -1,0 +1,81 @@
+package command
+
+import (
+	"errors"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// When slots move, their changes go on in another chain's feed. A reader must then find that chain, and must not
+// read on there until it has had the slots' last change here (F6). One that says MOVES is told what it needs for both.
+// Any other is stopped at the hand-over.
+
+// ErrResharded stops a reader that knows nothing of moves.
+var ErrResharded = errors.New("RESHARDED slots have moved to or from this chain, and this reader would miss changes or get them out of order; " +
+	"go on from the same cursor with MOVES, as docs/feed.md describes")
+
+// These cursors are before the first change of a chain that a split has made, and after the last of a retired one.
+const firstCursor, endCursor = "FIRST", "END"
+
+// Life says where a chain stands in its life. The zero value is for one that `picket init` made, and that has slots.
+type Life struct {
+	IDs  int       // how many chains the cluster has made
+	Slot view.Slot // by which a client finds its members
+	// Unborn says that it has never had slots. Otherwise Born is a position from before its first change, and after the rows that it began with.
+	Unborn bool
+	Born   view.Position
+	// Retired must be from before the read was admitted, so that the History has every change.
+	Retired, Gone bool
+}
+
+// PageOfNoHistory is Page for the requests that need no replica. It reports whether this is one.
+func (f Feed) PageOfNoHistory(out []byte) (_ []byte, answered bool, err error) {
+	switch {
+	case f.from == endCursor, f.Life.Gone && (f.Life.Unborn || f.from == "OLDEST" || f.from == "NEWEST"), f.Life.Unborn && f.Life.Retired:
+		return f.emptyPage(out, endCursor), true, nil
+	case f.Life.Gone:
+		return out, true, ErrFellOff
+	case f.Life.Unborn && (f.moves || f.from == firstCursor):
+		return f.emptyPage(out, firstCursor), true, nil
+	}
+	return out, false, nil
+}
+
+func (f Feed) emptyPage(out []byte, cursor string) []byte {
+	return f.appendFooter(f.appendHeader(out, cursor, 0), 0, handOver{})
+}
+
+func (f Feed) appendHeader(out []byte, cursor string, entries int) []byte {
+	parts := 3
+	if f.moves {
+		parts = 6
+	}
+	return AppendArray(AppendBulk(AppendArray(out, parts), cursor), entries)
+}
+
+// appendFooter takes the hand-over with which the page begins, if any.
+func (f Feed) appendFooter(out []byte, behind view.Seq, h handOver) []byte {
+	if out = AppendInt(out, int64(behind)); !f.moves {
+		return out
+	}
+	out = AppendInt(out, int64(max(f.Life.IDs, int(h.other)+1))) // The map may be behind the log.
+	if h.after == 0 {
+		out = AppendArray(out, 0)
+	} else {
+		out = AppendInt(AppendInt(AppendArray(out, 2), int64(h.other)), int64(h.after))
+	}
+	return AppendInt(out, int64(f.Life.Slot))
+}
+
+// handOver is an entry with which slots leave a chain, or come to it.
+type handOver struct {
+	other view.ChainID
+	after view.Seq // For slots that come, the other chain has no change to them beyond this.
+}
+
+// handOverIn finds none, since no entry moves slots yet.
+func handOverIn(kv.Batch) (handOver, bool) { return handOver{}, false }
+
+// Birth returns what Life needs to know of a chain that a split has made.
+func Birth(kv.Reader) (born view.Position, unborn bool) { return view.Position{}, true }

@@ -1,0 +1,21 @@
+package node
+
+import (
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// freeIfGone forgets the replica of a chain that has gone, once it has dropped its copy.
+func (n *node) freeIfGone(r *replica) {
+	c := n.cluster.Load()
+	if !isGone(c.latest.Load(), r.id) {
+		return
+	}
+	r.step(func(logic *chain.Replica) {
+		if logic.Dissolve(now()) {
+			c.chains.rows()[r.id].replica.Store(nil)
+		}
+	})
+}
+
+func isGone(m *view.Map, id view.ChainID) bool { return int(id) < len(m.Chains) && m.Chains[id].Gone }

@@ -1,0 +1,193 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A chain's life, as its view.Holding tells it:
+//
+//	made by a split ──► Awaits ── a move ──► has slots ── a merge ──► Retired ── its feed runs out ──► Gone
+//	                       └──── fewer chains are wanted after all ──────┘
+
+// maxMoves bounds the splits and merges that the managers start at a time.
+const maxMoves = 32
+
+// Split returns the changes that have a chain give its slots from one onward to a new chain. A repeat changes nothing.
+func Split(s *State, id view.ChainID, at view.Slot) ([]Change, error) {
+	slots, exists := s.SlotsOf(id)
+	if !exists {
+		return nil, fmt.Errorf("there is no chain %d with slots", id)
+	}
+	ahead := lookAhead(s)
+	switch share := ahead.layout[ahead.layout.Index(slots.First)]; {
+	case share.Chain == id && share.Last+1 == at && at < view.SlotCount:
+		return nil, nil
+	case at <= slots.First || at > slots.Last:
+		return nil, fmt.Errorf("chain %d has slots %v, so it cannot be split at %d", id, slots, at)
+	case ahead.busy[id] || len(ahead.layout) != s.Settings.Chains:
+		return nil, fmt.Errorf("chain %d must wait for other splits or merges to end; run `picket status --wait 1h` first", id)
+	}
+	to := s.Settings
+	to.Chains++
+	changes, err := Configure(s, to)
+	if err != nil {
+		return nil, err
+	}
+	slots.First = at
+	return append(changes, newChain(len(s.Chains), view.Share{Chain: id, Range: slots})), nil
+}
+
+func newChain(id int, awaits view.Share) Change {
+	return Change{Chain: &Chain{Revision: 1, View: view.View{Chain: view.ChainID(id)}, Holding: view.Holding{Awaits: &awaits}}}
+}
+
+// checkChains returns an error unless the cluster can go to so many chains.
+func checkChains(s *State, chains int) error {
+	switch needed, left := chains-len(lookAhead(s).layout), view.MaxChainIDs-len(s.Chains); {
+	case s.Settings.Format < format.Nine:
+		return fmt.Errorf("chains split and merge from format %d on; run `picket upgrade` first", format.Nine)
+	case chains < 1 || chains > view.SlotCount:
+		return fmt.Errorf("a cluster has 1 to %d chains, not %d", view.SlotCount, chains)
+	case needed > left:
+		return fmt.Errorf("that needs %d new chains, and only %d are left of the %d that a cluster can make in its life; "+
+			"ask for fewer, or restore a backup into a new cluster", needed, left, view.MaxChainIDs)
+	}
+	return nil
+}
+
+// outlook is how things will stand once the splits and merges that have been started are done.
+type outlook struct {
+	layout view.Layout
+	busy   map[view.ChainID]bool // both chains of each
+}
+
+func lookAhead(s *State) outlook {
+	busy, changed := map[view.ChainID]bool{}, map[view.ChainID]view.Holding{}
+	for _, move := range s.Moves() {
+		busy[move.From], busy[move.To] = true, true
+		changed[move.From], changed[move.To] = handOver(&s.Settings, s.Chains[move.From].Holding, s.Chains[move.To].Holding, move)
+	}
+	return outlook{busy: busy, layout: view.NewLayout(len(s.Chains), func(id view.ChainID) (view.Range, bool) {
+		if busy[id] {
+			return changed[id].Range(id, &s.Settings)
+		}
+		return s.SlotsOf(id)
+	})}
+}
+
+// Moves returns the splits and merges that have been started. A split whose new chain has yet to open has no epoch.
+func (s *State) Moves() (moves []view.Move) {
+	for _, c := range s.Chains {
+		if id := c.View.Chain; c.Move != nil && c.Move.To == id {
+			moves = append(moves, *c.Move)
+		} else if c.Awaits != nil {
+			moves = append(moves, view.Move{From: c.Awaits.Chain, To: id, Slots: c.Awaits.Range})
+		}
+	}
+	return moves
+}
+
+// handOver returns the records of two chains' slots after a move between them.
+func handOver(settings *view.Settings, source, target view.Holding, move view.Move) (_, _ view.Holding) {
+	kept, _ := source.Range(move.From, settings)
+	switch {
+	case kept == move.Slots:
+		source.Retired = true
+	case kept.First == move.Slots.First:
+		kept.First = move.Slots.Last + 1
+	default:
+		kept.Last = move.Slots.First - 1
+	}
+	grown := move.Slots
+	if had, any := target.Range(move.To, settings); any {
+		grown = view.Range{First: min(had.First, grown.First), Last: max(had.Last, grown.Last)}
+	}
+	source.Slots, target.Slots, target.Awaits = &kept, &grown, nil
+	return source, target
+}
+
+// takeOver records that a move to this chain is done. The source's heads come along, since a client may be touring the masters of an older map.
+func (c *draft) takeOver(source *draft, move view.Move) {
+	source.Holding, c.Holding = handOver(&c.settings, source.Holding, c.Holding, move)
+	heads := slices.Concat(c.FormerHeads, source.FormerHeads, source.names(1))
+	slices.Sort(heads)
+	c.FormerHeads, c.Grown = slices.Compact(heads), c.now
+	source.changed, c.changed = true, true
+}
+
+// reshape takes the next steps toward the number of chains in the settings. It returns the changes that make new chains.
+// It goes by the stored state, so a chain whose move ends in this batch is still busy.
+func (p *planner) reshape(s *State) (made []Change) {
+	if s.Settings.FirstChains == 0 {
+		return nil
+	}
+	ahead := lookAhead(s)
+	surplus, room := len(ahead.layout)-p.settings.Chains, maxMoves-len(ahead.busy)/2
+	for _, c := range p.chains {
+		switch {
+		case c.Move != nil || s.Chains[c.View.Chain].Move != nil:
+		case c.Retired:
+			c.dissolve(ahead.layout)
+		case c.Awaits == nil:
+		case surplus > 0 || c.lost():
+			c.Awaits, c.Retired, c.changed = nil, true, true
+			surplus, room = surplus-1, 0 // The outlook is out of date now.
+		case c.mayMove() && p.chains[c.Awaits.Chain].mayMove():
+			p.orderMove(p.chains[c.Awaits.Chain], c, c.Awaits.Range)
+		}
+	}
+	switch {
+	case room <= 0:
+	case surplus < 0:
+		for _, split := range splitsToward(ahead.layout, p.settings.Chains) {
+			if id := len(s.Chains) + len(made); !ahead.busy[split.Chain] && len(made) < room && id < view.MaxChainIDs {
+				made = append(made, newChain(id, split))
+			}
+		}
+	case surplus > 0:
+		for _, i := range mergesToward(ahead.layout, p.settings.Chains) {
+			from, to := ahead.layout[i].Chain, ahead.layout[i-1].Chain
+			if room > 0 && !ahead.busy[from] && !ahead.busy[to] && p.chains[from].mayMove() && p.chains[to].mayMove() {
+				p.orderMove(p.chains[from], p.chains[to], ahead.layout[i].Range)
+				ahead.busy[from], ahead.busy[to], room = true, true, room-1
+			}
+		}
+	}
+	return made
+}
+
+// mayMove lets repairs and restores go first.
+func (c *draft) mayMove() bool {
+	return c.Move == nil && c.healthy() && len(c.Rivals) == 0 && c.members[0].says.Writable
+}
+
+func (c *draft) lost() bool { return c.Recovering && c.diagnose().Lost }
+
+// dissolve gives a retired chain a last view, with no members, once nobody can need it:
+// its feed has run out, and the chain that has its slots is whole.
+func (c *draft) dissolve(layout view.Layout) {
+	if c.Gone || c.issued || len(c.Rivals) > 0 {
+		return
+	}
+	if c.Slots != nil {
+		spent := c.healthy() && c.everyone() == c.those(func(m *member) bool { return m.says.Spent })
+		if !spent && !c.lost() || !c.chains[layout.ChainOf(c.Slots.First)].healthy() {
+			return
+		}
+	}
+	last := view.View{Chain: c.View.Chain, Number: c.View.Number + 1}
+	c.Chain = Chain{Revision: c.Revision, View: last, Bar: c.View.Number, Holding: c.Holding,
+		History: []Event{{View: last.Number, At: c.now, Members: []string{}, Reason: "retired"}}}
+	c.Gone, c.members, c.changed = true, nil, true
+}
+
+func (p *planner) orderMove(source, target *draft, slots view.Range) {
+	move := &view.Move{Epoch: max(source.Epoch, target.Epoch) + 1, From: source.View.Chain, To: target.View.Chain, Slots: slots}
+	for _, c := range []*draft{source, target} {
+		c.Move, c.Epoch, c.changed = move, move.Epoch, true
+	}
+}
