@@ -73,7 +73,7 @@ const (
 )
 
 var (
-	horizonKey    = []byte{kv.SpaceChain, 'h'}
+	horizonKey    = kv.HorizonKey
 	escrowKey     = []byte{kv.SpaceChain, 'e'}
 	labelsKey     = []byte{kv.SpaceChain, 'm'}
 	recountKey    = []byte{kv.SpaceChain, 'c'}

@@ -22,6 +22,9 @@ const (
 	SpaceTimed byte = 't'
 )
 
+// HorizonKey has what every request with an ID reads: the horizon (W6), and the count of erasures.
+var HorizonKey = []byte{SpaceChain, 'h'}
+
 // Reader reads one chain's state. It returns no errors: see Reading.Err.
 // No method keeps its arguments. A slice that Get returns
 // stays valid until the Reader is closed, and one passed to yield until yield

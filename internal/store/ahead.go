@@ -41,6 +41,7 @@ func (a *Ahead) Add(c *Chain, entries []kv.Entry) {
 	for _, e := range entries[:min(len(entries), maxKeysAhead/2)] {
 		prefetch.Bytes(e.Effects[:min(len(e.Effects), maxBytesAhead)])
 	}
+	prefetch.Value(c.feed)
 	chain, lastProbe, ops := aheadChain{Chain: c}, len(a.probes)+maxKeysAhead, 0
 	var last []byte // The ops of one key tend to come in a row.
 	for i := 0; i < len(entries) && len(a.probes) < lastProbe && ops < maxOpsAhead; i++ {
@@ -55,7 +56,6 @@ func (a *Ahead) Add(c *Chain, entries []kv.Entry) {
 			}
 		}
 	}
-	prefetch.Value(c.feed)
 	a.chains = append(a.chains, chain)
 }
 

@@ -18,13 +18,14 @@ func (c *Chain) Holds(keys [][]byte) bool {
 	var probes [8]cache.Probe
 	for some := range slices.Chunk(keys, len(probes)) {
 		for i, key := range some {
-			if engine.HasRecord(key) {
-				c.store.small.Aim(&probes[i], c.id, key)
+			if !engine.HasRecord(key) { // It is a request ID.
+				key = kv.HorizonKey
 			}
+			c.store.small.Aim(&probes[i], c.id, key)
 		}
 		for i, key := range some {
-			switch {
-			case engine.HasRecord(key) && probes[i].FetchLonger(len(record.Stub)):
+			switch cached := probes[i].FetchLonger(len(record.Stub)); {
+			case cached && engine.HasRecord(key):
 			case key[0] == kv.SpaceTimed && c.isAboveTables(key):
 			case !c.peeksAt(key):
 				return false

@@ -142,11 +142,40 @@ func (r *recent) sorted() []sortedNote {
 		copy(start[:], n.key())
 		places = append(places, sortedNote{binary.BigEndian.Uint64(start[:]), offset})
 	}
-	slices.SortFunc(places, func(a, b sortedNote) int {
-		if a.start != b.start {
-			return cmp.Compare(a.start, b.start)
+	places = sortByStart(places)
+	for rest := places; len(rest) > 1; {
+		n := 1
+		for n < len(rest) && rest[n].start == rest[0].start {
+			n++
 		}
-		return cmp.Or(bytes.Compare(r.at(a.offset).key(), r.at(b.offset).key()), a.offset-b.offset)
-	})
+		if n > 1 { // They are nearly always of one key, and so in order already.
+			slices.SortFunc(rest[:n], func(a, b sortedNote) int {
+				return cmp.Or(bytes.Compare(r.at(a.offset).key(), r.at(b.offset).key()), a.offset-b.offset)
+			})
+		}
+		rest = rest[n:]
+	}
 	return places
+}
+
+// sortByStart is a stable radix sort. Keys start with hashes, so a sort by comparisons would guess half of its branches wrong.
+func sortByStart(notes []sortedNote) []sortedNote {
+	spare := make([]sortedNote, len(notes))
+	for shift := uint(0); shift < 64; shift += 8 {
+		var next [256]int32
+		for _, n := range notes {
+			next[byte(n.start>>shift)]++
+		}
+		sum := int32(0)
+		for digit, count := range &next {
+			next[digit], sum = sum, sum+count
+		}
+		for _, n := range notes {
+			place := &next[byte(n.start>>shift)]
+			spare[*place] = n
+			*place++
+		}
+		notes, spare = spare, notes
+	}
+	return notes
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/prefetch"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -62,7 +63,10 @@ func appendBlock(out []byte, entries []kv.Entry, refs []reference) []byte {
 	start := len(out)
 	out = append(disk.AppendPosition(be.AppendUint32(out, 0), entries[0].Prev()), byte(min(len(refs), 1)))
 	var shortened kv.Batch
-	for _, e := range entries {
+	for i, e := range entries {
+		if next := i + 4; next < len(entries) { // They lie all over memory, and were last used seconds ago.
+			prefetch.Bytes(entries[next].Effects[:min(len(entries[next].Effects), 512)])
+		}
 		if len(refs) > 0 && refs[0].seq == e.Seq {
 			shortened, refs = withRefs(shortened[:0], e.Effects, refs)
 			e.Effects = shortened
