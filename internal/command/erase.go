@@ -145,6 +145,8 @@ func (x *execution) listReceipt(t *txn) {
 // erased returns the error that a repeat gets in place of a reply that has been erased, or nil.
 func (r receipt) erased(state kv.Reader) error {
 	switch {
+	case !r.isEmptied() && !r.precedesAnErasure(state): // Tombstones are only in the tables.
+		return nil
 	case !r.isEmptied() && !r.struckOut(func(key []byte) uint64 { return storedNumber(state.Get(key, nil)) }):
 		return nil
 	case r.applied():
@@ -152,6 +154,11 @@ func (r receipt) erased(state kv.Reader) error {
 	default:
 		return errErasedRefused
 	}
+}
+
+func (r receipt) precedesAnErasure(state kv.Reader) bool {
+	before, _, _ := r.parts()
+	return before != erasures(state)
 }
 
 // struckOut reports whether one of the receipt's tags has been erased since it was made.
