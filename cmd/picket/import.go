@@ -22,7 +22,7 @@ type importCommand struct {
 	clientFlags
 	Dir      string `env:"PICKET_IMPORT_DIR" type:"path" default:"picket-import" help:"Where to keep the progress, and the list of keys that were left out."`
 	Replace  bool   `help:"Overwrite the keys that Picket has already, in place of leaving them alone."`
-	Parallel int    `default:"256" help:"Keys to copy at a time."`
+	Parallel int    `default:"4096" help:"Keys to copy at a time."`
 }
 
 func (c *importCommand) Help() string {

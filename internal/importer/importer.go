@@ -12,6 +12,7 @@ import (
 
 	"github.com/redis/rueidis"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallow-arcade/picket/client"
 )
@@ -56,8 +57,14 @@ type Result struct {
 	OtherDatabases []string
 }
 
-// scanCount is about how many keys lie between two checkpoints.
-const scanCount = "1000"
+const (
+	// pageKeys is about how many keys lie between two checkpoints.
+	pageKeys = 1000
+	// keysReadTogether share two round trips to the source.
+	keysReadTogether = 64
+	// At most maxBulky of the keys under way are being read, or have over bulkyBytes. That bounds the command's memory.
+	maxBulky, bulkyBytes = 256, 32 << 10
+)
 
 // Run copies every key. After an error, or if ctx ends, another Run with the same options carries on.
 func Run(ctx context.Context, o Options) (*Result, error) {
@@ -79,7 +86,7 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	}
 	defer saved.close()
 
-	r := &run{Options: o, checkpoint: saved, total: source.keys, turns: make(chan struct{}, o.Parallel)}
+	r := newRun(o, saved, source.keys)
 	if err := r.forgetUnsent(ctx); err != nil {
 		return nil, fmt.Errorf("reaching Picket: %w", err)
 	}
@@ -164,61 +171,16 @@ type run struct {
 	Options
 	checkpoint *checkpoint
 	total      int64
-	turns      chan struct{} // a semaphore for Parallel
-	huge       sync.Mutex    // held by the one key of over hugeBytes that is in memory
+	turns      *semaphore.Weighted // for Parallel
+	bulky      *semaphore.Weighted // for maxBulky
+	huge       sync.Mutex          // held by the one key of over hugeBytes that is in memory
 	sortedSets sortedSetSupport
+}
+
+func newRun(o Options, saved *checkpoint, total int64) *run {
+	return &run{Options: o, checkpoint: saved, total: total, turns: semaphore.NewWeighted(int64(o.Parallel)), bulky: semaphore.NewWeighted(maxBulky)}
 }
 
 func (r *run) report(c Counts) {
 	r.Progress(c.Copied+c.Present+c.Unfit+c.Vanished, r.total)
-}
-
-func (r *run) copyShard(ctx context.Context, s *shard) error {
-	for cursor, done := r.checkpoint.cursor(s.addr); !done; done = cursor == 0 {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		request := []string{"SCAN", fmt.Sprint(cursor), "COUNT", scanCount}
-		if s.isPicket {
-			request = slices.Insert(request, 0, "PICKET")
-		}
-		page, _, err := s.scan(ctx, request)
-		if err != nil {
-			return fmt.Errorf("scanning %s: %w", s.addr, err)
-		}
-		outcomes, err := r.copyPage(ctx, s, page.Elements)
-		if err != nil {
-			return err
-		}
-		counts, err := r.checkpoint.advance(s.addr, page.Cursor, outcomes)
-		if err != nil {
-			return err
-		}
-		r.report(counts)
-		cursor = page.Cursor
-	}
-	return nil
-}
-
-// copyPage goes on when ctx ends, unless it meets a large key. The next run
-// would otherwise find half of the page in the target, and list it as present.
-func (r *run) copyPage(ctx context.Context, s *shard, keys []string) ([]outcome, error) {
-	outcomes := make([]outcome, len(keys))
-	group, healthy := errgroup.WithContext(context.WithoutCancel(ctx))
-	seen := map[string]bool{}
-	for i, key := range keys {
-		if seen[key] || healthy.Err() != nil { // SCAN may name a key twice.
-			continue
-		}
-		seen[key] = true
-		r.turns <- struct{}{}
-		group.Go(func() (err error) {
-			defer func() { <-r.turns }()
-			if outcomes[i], err = r.copyKey(ctx, s, key); err != nil {
-				return fmt.Errorf("copying %.100q from %s: %w", key, s.addr, err)
-			}
-			return nil
-		})
-	}
-	return outcomes, group.Wait()
 }

@@ -306,7 +306,7 @@ func TestAKeyOfAnotherTypeIsReplacedAtOneInstantOrNotAtAll(t *testing.T) {
 	defer source.close()
 	saved, _, err := openCheckpoint(s.Dir, job{Target: s.TargetName})
 	must(t, err)
-	_, err = (&run{Options: s.Options, checkpoint: saved}).copyKey(untilAPart{ctx, saved}, source.shards[0], "owners")
+	_, err = newRun(s.Options, saved, 1).copyPage(untilAPart{ctx, saved}, source.shards[0], []string{"owners"})
 	saved.close()
 	if held := s.picket.SCard(ctx, "owners").Val(); err != nil || held != fits {
 		t.Fatalf("Picket has %d of %d members (%v)", held, fits, err)
@@ -355,7 +355,7 @@ func TestCarryingOnUndoesNoSwapOfMembers(t *testing.T) {
 	defer source.close()
 	saved, _, err := openCheckpoint(s.Dir, job{Target: s.TargetName})
 	must(t, err)
-	_, err = (&run{Options: s.Options, checkpoint: saved}).copyKey(untilAPart{ctx, saved}, source.shards[0], "owned")
+	_, err = newRun(s.Options, saved, 1).copyPage(untilAPart{ctx, saved}, source.shards[0], []string{"owned"})
 	if saved.close(); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the first run ended with %v", err)
 	}
@@ -504,13 +504,13 @@ func TestAPicketIsReadThroughALoadBalancer(t *testing.T) {
 	defer opened.close()
 	shard, scan := opened.shards[0], []string{"PICKET", "SCAN", "0"}
 	shard.runID = "that of another node"
-	_, _, err = shard.scan(t.Context(), scan)
+	_, err = shard.scan(t.Context(), scan)
 	must(t, err)
 	shard.conn.Close()
 	stranger, err := dialShard(t.Context(), s.Source, s.picket.Options().Addr)
 	must(t, err)
 	shard.conn = stranger.conn
-	if _, _, err = shard.scan(t.Context(), scan); !errors.Is(err, errSourceChanged) {
+	if _, err = shard.scan(t.Context(), scan); !errors.Is(err, errSourceChanged) {
 		t.Errorf("a page from another cluster gives %v", err)
 	}
 }

@@ -34,9 +34,10 @@ var (
 )
 
 // copyKey reads a key whole, and then writes it. The end of interrupted stops only a key that takes several TXNs.
-func (r *run) copyKey(interrupted context.Context, s *shard, key string) (outcome, error) {
-	ctx, huge := context.WithoutCancel(interrupted), false
-	c, err := s.read(ctx, key, func(bytes int) error {
+// It takes over one of the places for bulky keys.
+func (r *run) copyKey(interrupted context.Context, s *shard, first beginning) (outcome, error) {
+	ctx, key, huge := context.WithoutCancel(interrupted), first.key, false
+	c, err := s.read(ctx, first, func(bytes int) error {
 		if bytes > hugeBytes && !huge {
 			r.huge.Lock()
 			huge = true
@@ -48,6 +49,11 @@ func (r *run) copyKey(interrupted context.Context, s *shard, key string) (outcom
 	})
 	if huge {
 		defer r.huge.Unlock()
+	}
+	if err != nil || len(c.value)+c.bytes <= bulkyBytes {
+		r.bulky.Release(1)
+	} else {
+		defer r.bulky.Release(1)
 	}
 	if err == nil && c.kind == collectionKinds["zset"] {
 		err = r.sortedSets.check(ctx, r.Target, key)

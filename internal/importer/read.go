@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,25 +44,69 @@ func (c *contents) size(name, value string) int {
 	return len(c.key) + len(name) + len(value) + memberOverhead
 }
 
+// beginning is the start of a key's read, and for most keys all of it.
+type beginning struct {
+	key     string
+	kind    *collectionKind       // nil for a string
+	replies []rueidis.RedisResult // to askContents
+	err     error
+}
+
+// beginReads takes two round trips for all the keys.
+func (s *shard) beginReads(ctx context.Context, keys []string) []beginning {
+	all, ends := make([]beginning, len(keys)), make([]int, len(keys))
+	var types, requests [][]string
+	for _, key := range keys {
+		types = append(types, []string{"TYPE", key[:min(len(key), command.MaxKey)]})
+	}
+	for i, reply := range s.pipeline(ctx, types...) {
+		name, err := reply.ToString()
+		b := beginning{key: keys[i], kind: collectionKinds[name]}
+		switch {
+		case len(b.key) > command.MaxKey:
+			b.err = unfit("has a name of over 1 KiB")
+		case err != nil:
+			b.err = err
+		case name == "none":
+			b.err = errVanished
+		case name != "string" && b.kind == nil:
+			b.err = unfit("is of type " + name)
+		default:
+			requests = append(requests, s.askContents(b.key, b.kind, 0)...)
+		}
+		all[i], ends[i] = b, len(requests)
+	}
+	replies, err := s.scan(ctx, requests...)
+	for i, start := 0, 0; i < len(all); i, start = i+1, ends[i] {
+		if err != nil {
+			all[i].err = cmp.Or(all[i].err, err)
+		} else { // It is a copy, so that a small key which is slow to commit keeps no large one in memory.
+			all[i].replies = slices.Clone(replies[start:ends[i]])
+		}
+	}
+	return all
+}
+
+// askContents returns the requests for a string, or for a page of a collection, and then for its deadline.
+func (s *shard) askContents(key string, kind *collectionKind, cursor uint64) [][]string {
+	// A byte more than fits shows that a string is too long, without reading up to 512 MB.
+	request := []string{"GETRANGE", key, "0", strconv.Itoa(command.MaxValue)}
+	if kind != nil {
+		request = []string{kind.scan, key, strconv.FormatUint(cursor, 10), "COUNT", "256"}
+	}
+	return append([][]string{request}, s.askDeadline(key)...)
+}
+
 // read calls more before each page of a collection but the first, with the bytes so far.
-func (s *shard) read(ctx context.Context, key string, more func(bytes int) error) (c *contents, err error) {
-	if len(key) > command.MaxKey {
-		return nil, unfit("has a name of over 1 KiB")
-	}
-	name, err := s.do(ctx, "TYPE", key).ToString()
-	if err != nil {
-		return nil, err
-	}
-	c = &contents{key: key, kind: collectionKinds[name]}
+func (s *shard) read(ctx context.Context, first beginning, more func(bytes int) error) (c *contents, err error) {
+	c = &contents{key: first.key, kind: first.kind}
 	switch {
-	case name == "none":
-		return nil, errVanished
-	case name == "string":
-		err = s.readString(ctx, c)
-	case c.kind != nil:
-		err = s.readMembers(ctx, c, more)
+	case first.err != nil:
+		return nil, first.err
+	case c.kind == nil:
+		err = s.takeString(c, first.replies)
 	default:
-		return nil, unfit("is of type " + name)
+		err = s.readMembers(ctx, c, first.replies, more)
 	}
 	if reply, ok := rueidis.IsRedisErr(err); ok && strings.HasPrefix(reply.Error(), "WRONGTYPE") {
 		return nil, unfit("changed its type while it was read")
@@ -69,9 +114,7 @@ func (s *shard) read(ctx context.Context, key string, more func(bytes int) error
 	return c, err
 }
 
-func (s *shard) readString(ctx context.Context, c *contents) (err error) {
-	// A byte more than fits shows that it is too long, without reading up to 512 MB.
-	replies := s.pipeline(ctx, append([][]string{{"GETRANGE", c.key, "0", strconv.Itoa(command.MaxValue)}}, s.askDeadline(c.key)...)...)
+func (s *shard) takeString(c *contents, replies []rueidis.RedisResult) (err error) {
 	if c.value, err = replies[0].ToString(); err != nil {
 		return err
 	} else if len(c.value) > command.MaxValue {
@@ -81,23 +124,26 @@ func (s *shard) readString(ctx context.Context, c *contents) (err error) {
 	return err
 }
 
-func (s *shard) readMembers(ctx context.Context, c *contents, more func(bytes int) error) error {
+func (s *shard) readMembers(ctx context.Context, c *contents, replies []rueidis.RedisResult, more func(bytes int) error) error {
 	c.members = map[string]member{}
-	for cursor := uint64(0); ; {
-		page, replies, err := s.scan(ctx, []string{c.kind.scan, c.key, fmt.Sprint(cursor), "COUNT", "256"}, s.askDeadline(c.key)...)
+	for {
+		page, err := replies[0].AsScanEntry()
 		if err != nil {
 			return err
 		}
-		if c.deadline, err = s.deadline(replies); err != nil {
+		if c.deadline, err = s.deadline(replies[1:]); err != nil {
 			return err
 		}
 		if err := c.kind.take(s, ctx, c, page.Elements); err != nil {
 			return err
 		}
-		if cursor = page.Cursor; cursor == 0 {
+		if page.Cursor == 0 {
 			break
 		}
 		if err := more(c.bytes); err != nil {
+			return err
+		}
+		if replies, err = s.scan(ctx, s.askContents(c.key, c.kind, page.Cursor)...); err != nil {
 			return err
 		}
 	}

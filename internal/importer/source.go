@@ -305,16 +305,13 @@ func (s *shard) moves(ctx context.Context) (moves string, _ error) {
 	return moves, err
 }
 
-// scan returns a page, and the replies to the requests behind it. A Redis's cursor means nothing to another
+// scan is pipeline for requests that take or return cursors. A Redis's cursor means nothing to another
 // process, and a connection may be made anew at any time, so each page must show whose it is.
-func (s *shard) scan(ctx context.Context, request []string, behind ...[]string) (page rueidis.ScanEntry, _ []rueidis.RedisResult, err error) {
-	replies := s.pipeline(ctx, append([][]string{{"INFO", "server"}, request}, behind...)...)
+func (s *shard) scan(ctx context.Context, requests ...[]string) ([]rueidis.RedisResult, error) {
+	replies := s.pipeline(ctx, append([][]string{{"INFO", "server"}}, requests...)...)
 	info, err := parseInfo(replies[0])
 	if err == nil && info["run_id"] != s.runID {
 		err = s.expectCluster(ctx)
 	}
-	if err == nil {
-		page, err = replies[1].AsScanEntry()
-	}
-	return page, replies[2:], err
+	return replies[1:], err
 }
