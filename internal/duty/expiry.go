@@ -37,6 +37,7 @@ type expiry struct {
 	batch    int
 	booked   bool          // the pacer has given the batch a time
 	startsAt time.Duration // on the steady clock
+	began    time.Duration // when the latest batch did
 
 	fetch    Fetch
 	fetching bool          // the batch's dry run has been started
@@ -63,12 +64,16 @@ func (e *expiry) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 		e.next, e.passed = earlier(e.next, e.passed), nil
 	}
 	if !e.booked {
+		if e.batch > firstBatch { // The batch before it has left keys over, and has just been applied.
+			e.pacer.noteBatch(turn.Steady - e.began)
+		}
 		e.booked, e.startsAt = true, e.pacer.book(turn.Steady, e.batch)
 	}
 	if turn.Steady < e.startsAt {
 		return nil
 	}
 	if !e.fetching {
+		e.began = turn.Steady
 		e.startFetch(turn.Earliest())
 	}
 	if !e.fetched.Load() {
@@ -136,14 +141,21 @@ func (e *expiry) Logged(entry kv.Entry) {
 	}
 }
 
-// timePerKey lets a node's heads expire 10,000 keys a second between them. Each is deleted on every replica.
-const timePerKey = 100 * time.Microsecond
+// A node's heads expire 10,000 keys a second between them, and up to 40,000 while batches are applied quickly,
+// which shows that the members have time to spare. Each key is deleted on every replica.
+const (
+	timePerKey      = 100 * time.Microsecond
+	leastTimePerKey = 25 * time.Microsecond
+	// Between the two, about keysUnderWay are being deleted at any time.
+	keysUnderWay = 512
+)
 
 // Pacer shares out the time that a node's heads spend on expiry. Each alarm that
 // a client sets earns one more key, so a backlog cannot grow from steady traffic. The zero Pacer is ready.
 type Pacer struct {
 	mu         sync.Mutex
 	bookedUpTo time.Duration
+	saved      time.Duration // how much less than timePerKey a key takes at present
 }
 
 // book returns when the caller may delete so many keys. Callers take turns, in the order in which they booked.
@@ -152,12 +164,20 @@ func (p *Pacer) book(now time.Duration, keys int) (start time.Duration) {
 	defer p.mu.Unlock()
 	// An idle head gets its next turn at a tick, so it may use the time since the last one.
 	start = max(p.bookedUpTo, now-chain.TickEvery)
-	p.bookedUpTo = start + time.Duration(keys)*timePerKey
+	p.bookedUpTo = start + time.Duration(keys)*(timePerKey-p.saved)
 	return start
+}
+
+// noteBatch takes the time from the start of a batch until its entry was applied.
+func (p *Pacer) noteBatch(took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	suits := min(max(took/keysUnderWay, leastTimePerKey), timePerKey)
+	p.saved += (timePerKey - suits - p.saved) / 8
 }
 
 func (p *Pacer) earn() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.bookedUpTo -= timePerKey
+	p.bookedUpTo -= timePerKey - p.saved
 }

@@ -52,14 +52,14 @@ func TestHeadsShareTheRateOfExpiry(t *testing.T) {
 	crowded, other := newHead(&pacer), newHead(&pacer)
 	crowded.step(1)
 	other.step(1)
-	crowded.set(t, 2000, 1000)
+	crowded.set(t, 6000, 1000)
 	other.set(t, 1, 1050)
 	for now := range kv.Timestamp(100) {
 		crowded.step(1000 + now)
 		other.step(1000 + now)
 	}
-	// 100 ms, and the 25 before them, are worth 1,250 keys.
-	if gone := 2000 - command.Size(crowded.state); gone < 1250-largestBatch || gone > 1250+largestBatch || command.Size(other.state) > 0 {
+	// 100 ms, and the 25 before them, are worth 5,000 keys at the fastest pace. The climb to that costs about 1,900.
+	if gone := 6000 - command.Size(crowded.state); gone < 3100-largestBatch || gone > 3100+largestBatch || command.Size(other.state) > 0 {
 		t.Errorf("%d keys have gone from the crowded chain, and %d are left in the other", gone, command.Size(other.state))
 	}
 }
@@ -145,5 +145,22 @@ func TestExpiryPassesOverAKeyThatItCannotRead(t *testing.T) {
 	damaged = "mended"
 	if runUntil(6000); command.Size(h.state) != 0 || h.Due(h.turn) {
 		t.Errorf("%d keys are left once the damage is mended", command.Size(h.state))
+	}
+}
+
+func TestExpirySlowsDownWhenItsBatchesDo(t *testing.T) {
+	var pacer Pacer
+	for _, c := range []struct{ took, perKey time.Duration }{
+		{time.Millisecond, leastTimePerKey},
+		{keysUnderWay * 60 * time.Microsecond, 60 * time.Microsecond},
+		{time.Second, timePerKey},
+	} {
+		for range 64 {
+			pacer.noteBatch(c.took)
+		}
+		start := pacer.book(0, 1)
+		if got := pacer.book(0, 1) - start; (got - c.perKey).Abs() > time.Microsecond {
+			t.Errorf("after batches of %v, a key takes %v", c.took, got)
+		}
 	}
 }
