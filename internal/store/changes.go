@@ -32,8 +32,8 @@ type changes struct {
 	// every request ID is newer, so the head's look for it needs no index.
 	newestID uint64
 
-	// enrolled has, by group, the keys that they may have made. See Chain.enrol.
-	enrolled map[kv.Group]roster
+	// enrolled has the keys that they may have made. See Chain.enrol.
+	enrolled enrolments
 }
 
 // change is the net effect on one key.
@@ -49,6 +49,8 @@ type change struct {
 const (
 	// changeOverhead is roughly what a change takes besides its key and delta.
 	changeOverhead = 64
+	// To copy a byte copiesPerWrite times costs about as much as to write it back.
+	copiesPerWrite = 16
 	// A delta of up to maxWalkedBytes takes about a microsecond to search without an index.
 	maxWalkedBytes = 4 << 10
 )
@@ -183,9 +185,9 @@ func (c *Chain) changeOf(key []byte) change {
 		n.finish()
 	}
 	c.active.foldedNotes += len(notes)
-	copies := ch.delta != nil || len(notes) > 1
-	if ch = ch.followedBy(notes); copies {
-		c.countChange(len(ch.delta))
+	before := len(ch.delta)
+	if ch = ch.followedBy(notes); before > 0 || len(notes) > 1 {
+		c.countChange(max(len(ch.delta)-before, 0) + before/copiesPerWrite)
 	}
 	return c.active.setFolded(unsafe.String(&notes[0].key()[0], len(key)), ch)
 }

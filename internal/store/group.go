@@ -30,8 +30,11 @@ var (
 	fullRoster = roster(bytes.Repeat([]byte{0xff}, len(roster{})))
 )
 
-func (r roster) with(key []byte) roster {
-	hash := maphash.Bytes(rosterSeed, key)
+func rosterHash(key []byte) uint32 { return uint32(maphash.Bytes(rosterSeed, key)) }
+
+func (r roster) with(key []byte) roster { return r.withHash(rosterHash(key)) }
+
+func (r roster) withHash(hash uint32) roster {
 	for _, bit := range [...]uint8{uint8(hash), uint8(hash >> 8), uint8(hash >> 16)} {
 		r[bit/8] |= 1 << (bit % 8)
 	}
@@ -77,14 +80,46 @@ func (c *Chain) enrol(key []byte) {
 		return
 	}
 	g := kv.GroupOf(key)
-	if c.active.enrolled == nil {
-		c.active.enrolled = map[kv.Group]roster{}
-	}
-	c.active.enrolled[g] = c.active.enrolled[g].with(key)
+	c.active.enrolled.add(g, key)
 	c.spare = c.spare[:0]
 	if r, _ := c.roster(&c.spare, g); !r.mayHave(key) {
 		c.putRoster(g, r.with(key))
 	}
+}
+
+// enrolments are the keys that some changes may have made. They are a list until a miss asks for a group's.
+type enrolments struct {
+	recent  []enrolment
+	byGroup map[kv.Group]roster
+}
+
+type enrolment struct {
+	group kv.Group
+	hash  uint32
+}
+
+// maxRecentEnrolments take a miss about 0.1 ms to sort into groups, under the chain's lock.
+const maxRecentEnrolments = 2048
+
+func (e *enrolments) add(g kv.Group, key []byte) {
+	if e.recent = append(e.recent, enrolment{g, rosterHash(key)}); len(e.recent) == maxRecentEnrolments {
+		e.fold()
+	}
+}
+
+func (e *enrolments) of(g kv.Group) roster {
+	e.fold()
+	return e.byGroup[g]
+}
+
+func (e *enrolments) fold() {
+	if e.byGroup == nil && len(e.recent) > 0 {
+		e.byGroup = make(map[kv.Group]roster, len(e.recent))
+	}
+	for _, key := range e.recent {
+		e.byGroup[key.group] = e.byGroup[key.group].withHash(key.hash)
+	}
+	e.recent = e.recent[:0]
 }
 
 // fetched is what the tables have of a group.
@@ -118,8 +153,8 @@ func (f *fetched) record(key []byte) record.Record {
 func (c *Chain) fillGroup(f *fetched) {
 	r := fullRoster
 	if f.whole {
-		r = c.active.enrolled[f.group]
-		for i, bits := range c.frozen.enrolled[f.group] {
+		r = c.active.enrolled.of(f.group)
+		for i, bits := range c.frozen.enrolled.of(f.group) {
 			r[i] |= bits
 		}
 		for op := range f.records.Ops() {
