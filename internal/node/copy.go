@@ -35,6 +35,8 @@ type copyRequest struct {
 	Chain view.ChainID `json:"chain"`
 	// WithLost is left out by a release that cannot take a copy which lacks some values or keys.
 	WithLost bool `json:"with_lost,omitempty"`
+	// InUse asks for a list of the keys that are in use, at the end. A release of format 8 neither asks nor answers.
+	InUse bool `json:"in_use,omitempty"`
 }
 
 // copies holds a node's limits on snapshots in one direction.
@@ -79,7 +81,7 @@ func (r *replica) copyFrom(source string) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if err := peer.WriteJSON(conn, copyRequest{Chain: r.id, WithLost: true}); err != nil {
+	if err := peer.WriteJSON(conn, copyRequest{Chain: r.id, WithLost: true, InUse: true}); err != nil {
 		return err
 	}
 	stream := bufio.NewReaderSize(paced{ctx, conn, n.copiesIn.rate}, copyChunk)
@@ -91,6 +93,7 @@ func (r *replica) copyFrom(source string) error {
 	if err != nil {
 		return err
 	}
+	snapshot.ReceiveInUse(stream)
 
 	var wanted bool
 	r.with(func(logic *chain.Replica) { wanted = logic.Install(now(), snapshot.Position) })
@@ -162,7 +165,10 @@ func (n *node) serveCopy(conn net.Conn) error {
 	if _, err := stream.Write([]byte{copyBegins}); err != nil {
 		return err
 	}
-	return r.disk.WriteCopy(stream, request.WithLost)
+	if err := r.disk.WriteCopy(stream, request.WithLost); err != nil || !request.InUse {
+		return err
+	}
+	return r.disk.WriteInUse(stream)
 }
 
 // paced holds a connection to the pacer's rate, and gives up on it when it falls silent.

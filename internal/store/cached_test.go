@@ -131,11 +131,11 @@ func TestALargeKeyIsCachedWhenItIsReadOftenAndNeverGoesStale(t *testing.T) {
 
 	var late []*Reading
 	for range 20 * admitOneIn {
-		late = append(late, s.Chain(1).Read())
-		late[len(late)-1].Fields(key, nil, func(_, _ []byte) bool { return true })
+		late = append(late, s.Chain(1).Read(key, key))
 	}
 	change(put("dk", "5", nil))
 	for _, r := range late {
+		r.Fields(key, nil, func(_, _ []byte) bool { return true })
 		r.Close()
 	}
 	check("after late readings offered their rows")
@@ -153,25 +153,11 @@ func TestALargeKeyIsCachedWhenItIsReadOftenAndNeverGoesStale(t *testing.T) {
 
 	readOften("")
 	change(kv.Op{Kind: kv.Clear, Key: key})
-	if s.large.bytes != 0 {
-		t.Errorf("%d bytes of large keys are left", s.large.bytes)
+	if left := s.large.bytes.Load(); left != 0 {
+		t.Errorf("%d bytes of large keys are left", left)
 	}
 	change(asRows("dk")...)
 	check("after it was cleared and grew again")
-}
-
-func TestLargeKeysStayWithinTheirRoom(t *testing.T) {
-	large := newLargeKeys(10_000)
-	for i := range 100 {
-		large.put(1, fmt.Append(nil, i), record.Indexed{Record: make([]byte, 100*i)})
-		held := 0
-		for _, rows := range large.keys {
-			held += cap(rows.Record)
-		}
-		if _, kept := large.get(1, fmt.Append(nil, i)); held > 10_000 || held != int(large.bytes) || kept != (i <= 25) {
-			t.Fatalf("after %d keys, %d bytes are held and %d counted; the last was kept: %v", i+1, held, large.bytes, kept)
-		}
-	}
 }
 
 func TestAKeyOutgrowsTheCacheAndComesBack(t *testing.T) {
@@ -181,7 +167,7 @@ func TestAKeyOutgrowsTheCacheAndComesBack(t *testing.T) {
 		value := noise(i, 1000)
 		s.commit(1, entry(view.Seq(i+1), put("dk", fmt.Sprint(i), value)))
 		s.Chain(1).writeBack()
-		if small := i < 32; s.misses(1, "dk") == small || s.get(1, "dk", fmt.Sprint(i)) != string(value) {
+		if small := i < 32; s.cached(1, "dk").IsWhole() != small || small && s.misses(1, "dk") || s.get(1, "dk", fmt.Sprint(i)) != string(value) {
 			t.Fatalf("with %d fields, the cache has %d bytes", i+1, len(s.cached(1, "dk")))
 		}
 	}

@@ -35,6 +35,8 @@ type Chain struct {
 	// loadUrgency is set by SetUrgency.
 	loadUrgency atomic.Int32
 
+	valueBytes atomic.Int64 // in blob files: what the last sweep found, and all that has been put since
+
 	beingMended atomic.Bool
 	// sought has the holes and gaps that every holder has been asked for. What is left of them, none could fill.
 	sought atomic.Pointer[engine.Loss]
@@ -52,6 +54,7 @@ type Chain struct {
 	checkpoint disk.Checkpoint
 	// completeButForHoles says that the cache will be complete once the tables' holes are filled.
 	completeButForHoles bool
+	toLoad              *loadList // nil for all small keys
 
 	// applying is held while an entry is applied, and by whoever must not see a part of one. It comes between
 	// writing and mu. Changing applied takes both this and mu.

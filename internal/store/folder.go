@@ -23,7 +23,8 @@ const (
 	dataDir      = "data"    // holds the following, so that one rename takes them all
 	labelFile    = "cluster.json"
 	ballastFile  = "ballast"
-	reachDir     = "reach" // holds where each log ended that was cut for damage
+	inUseFile    = "in-use" // see inUse
+	reachDir     = "reach"  // holds where each log ended that was cut for damage
 	stateDir     = "state"
 	blobDir      = "blobs"
 	feedDir      = "feed"

@@ -59,8 +59,11 @@ type source struct {
 	tables *engine.Reader
 	epoch  uint64 // in which tables were opened
 
-	lookups   int
-	rowsBytes int // that have been read
+	lookups int
+
+	pagesVersion uint64 // of largeKeys, when the key was fixed
+	pagesLoaded  int64
+	paging       paging
 }
 
 var readings = sync.Pool{New: func() any { return &Reading{stripe: rand.Int()} }}
@@ -215,12 +218,8 @@ func (r *Reading) fix(s *source) {
 		return
 	case !engine.HasRecord(s.key):
 		s.base.Record = record.Stub
-	case s.base.IsStub():
-		if rows, found := c.store.large.get(c.id, s.key); found {
-			s.base = rows
-			return
-		}
 	}
+	s.pagesVersion = c.store.large.version.Load()
 	if r.peeking { // It never reads the tables.
 		return
 	}
@@ -262,10 +261,10 @@ func (c *Chain) readApplied() (tables *engine.Reader, epoch uint64) {
 func (r *Reading) base(s *source) (base record.Indexed, lasts bool) {
 	if s.base.IsWhole() {
 		return s.base, true
-	} else if !r.mayWait() {
-		return record.Indexed{Record: record.Empty}, true
 	} else if s.base.IsStub() {
 		return s.base, false
+	} else if !r.mayWait() {
+		return record.Indexed{Record: record.Empty}, true
 	}
 	stored := r.fetch(s)
 	if s.tables.Err() != nil {
@@ -345,8 +344,7 @@ func (r *Reading) stored(key, field []byte) ([]byte, bool) {
 	base, lasts := r.base(s)
 	c, found := base.Find(field)
 	if base.IsStub() {
-		c.Value, found = s.tables.Row(key, field)
-		s.rowsBytes += len(c.Value)
+		c.Value, found, lasts = r.row(s, field)
 	}
 	if !found {
 		return nil, false
@@ -401,10 +399,7 @@ func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool)
 	}
 
 	if base.IsStub() {
-		s.tables.Rows(key, from, func(field, value []byte) bool {
-			s.rowsBytes += len(field) + len(value)
-			return yieldStored(field, value)
-		})
+		r.rows(s, from, yieldStored)
 	}
 	for c := base.From(from); c.Next() && yieldStored(c.Name, c.Value); {
 	}
@@ -427,13 +422,8 @@ func (r *Reading) Close() {
 	if !r.asked && r.Err() != nil { // Its caller may be about to act on what it showed.
 		r.chain.store.check(fmt.Errorf("a reading was closed with no call of Err, which is a bug: %v", r.Err()))
 	}
-	if len(r.tables) > 0 {
-		for i := range r.sources {
-			r.maybeCacheRows(&r.sources[i])
-		}
-		for _, tables := range r.tables {
-			tables.Close()
-		}
+	for _, tables := range r.tables {
+		tables.Close()
 	}
 	if cap(r.copies)+cap(r.values)+cap(r.fetched.records) <= maxPooledBytes && r.byKey == nil {
 		clear(r.sources)

@@ -25,6 +25,7 @@ type idRefs struct {
 // putValue puts an op's value in a blob file. The caller holds applying or writing until the reference is in place.
 func (c *Chain) putValue(op kv.Op) blob.Ref {
 	c.noteRef(op.Key) // First, since the value's file may be finished and swept at once.
+	c.valueBytes.Add(int64(len(op.Value)))
 	return c.store.blobs.Put(op.Value)
 }
 
@@ -47,6 +48,8 @@ func (c *Chain) walkRefs(ctx context.Context, pace *pacer.Stream, visit func(kv.
 	listed := c.idRefs
 	c.idRefs = idRefs{complete: true} // The walk lists again those that it finds.
 	c.mu.Unlock()
+	before, found := c.valueBytes.Load(), int64(0)
+	generation := c.generation()
 	c.writeBack()
 
 	spans := []engine.Span{engine.AllKeys}
@@ -59,6 +62,7 @@ func (c *Chain) walkRefs(ctx context.Context, pace *pacer.Stream, visit func(kv.
 	for _, span := range spans {
 		c.walkSpan(ctx, span, pace, func(op kv.Op, ref blob.Ref) {
 			c.noteRef(op.Key)
+			found += int64(ref.Size())
 			visit(op, ref)
 		}, afterStep)
 	}
@@ -66,6 +70,12 @@ func (c *Chain) walkRefs(ctx context.Context, pace *pacer.Stream, visit func(kv.
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.idRefs.complete = false
+		return
+	}
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.checkpoint.Generation == generation {
+		c.valueBytes.Add(found - before)
 	}
 }
 

@@ -155,6 +155,8 @@ type Snapshot struct {
 	closed       func()
 	feed         feed.Copy
 	lost         []badValue
+	toLoad       *loadList
+	valueBytes   int64
 }
 
 func (c *Chain) emptySnapshot() *Snapshot {
@@ -201,6 +203,7 @@ func (s *Snapshot) receive(r io.Reader, progress func(view.Progress)) error {
 				}
 				s.lost = append(s.lost, newBadValue(op.Key, op.Field, op.Value))
 			} else if blob.Wanted(op) {
+				s.valueBytes += int64(len(op.Value))
 				op.Value = blobs.Put(op.Value)
 			}
 			if err := s.tables.Add(op); err != nil {
@@ -283,7 +286,8 @@ func (c *Chain) replace(s *Snapshot) error {
 		return err
 	}
 	c.sought.Store(nil)
-	c.completeButForHoles = false
+	c.store.replacedValues.Add(c.valueBytes.Swap(s.valueBytes))
+	c.completeButForHoles, c.toLoad = false, s.toLoad
 	c.complete.Store(false)
 	c.warm.Store(false)
 	c.startAt(at)

@@ -1,8 +1,8 @@
 // Package store is one node's data: the log and the committed state of all its chains.
 //
 // An entry is first synced to the write-ahead log (package wal). Once it has committed, Apply
-// shows it to readers, which changes only memory: the cache, which has every small key that
-// fits (package cache), and the chain's changes. Once enough of those have gathered, they are
+// shows it to readers, which changes only memory: the cache, which has the small keys that
+// are in use (package cache), and the chain's changes. Once enough of those have gathered, they are
 // written back to the tables (package engine). Large values go to files of their own (package blob).
 // Applied entries are kept for the change feed (package feed).
 // What a crash takes from memory is applied again from the log.
@@ -68,11 +68,11 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-// Small keys get nearly all of CacheBytes, and nothing else can take it from them.
-// Pebble's blocks need less, since the kernel's cache is behind them.
-func (o Options) smallKeyBytes() int64 { return o.CacheBytes / 32 * 29 }
-func (o Options) blockBytes() int64    { return o.CacheBytes/32*2 + 128<<20 }
-func (o Options) largeKeyBytes() int64 { return o.CacheBytes / 32 }
+// Small keys get most of CacheBytes, and nothing else can take it from them. Pebble's share holds the
+// indexes and filters of tables that are ten times the cache. The kernel's cache is behind its other blocks.
+func (o Options) smallKeyBytes() int64 { return o.CacheBytes / 32 * 27 }
+func (o Options) blockBytes() int64    { return o.CacheBytes/32*3 + 128<<20 }
+func (o Options) largeKeyBytes() int64 { return o.CacheBytes / 32 * 2 }
 
 // HeapLimit is the value for debug.SetMemoryLimit that keeps a process with one Store within
 // 1 GB more than its cache. The small keys are not on Go's heap. Nor is Pebble's memory,
@@ -110,6 +110,8 @@ type Store struct {
 	writeBacks writeBacks
 	chainCount atomic.Int64
 	loading    atomic.Bool // Warm has begun, and has not got through all chains
+	warmed     atomic.Bool // It has got through them.
+	leftOut    atomic.Bool // Some chain has been loaded only in part.
 
 	pacer       pacer.Pacer
 	digests     *pacer.Stream
@@ -125,6 +127,7 @@ type Store struct {
 	changedSinceSweep atomic.Bool
 	movedBytes        atomic.Int64 // by sweeps
 	replacedBytes     atomic.Int64 // of the tables, by Install and Drop, since they were last compacted
+	replacedValues    atomic.Int64 // of the blob files likewise, since the last sweep for that
 	stopUpkeep        func()       // and wait for that
 
 	purging sync.Mutex
@@ -155,12 +158,17 @@ func Open(opts Options) (*Store, error) {
 		return nil, s.explain(err)
 	}
 	s.opts.keepBallast()
+	s.readInUse()
+	for _, c := range s.chains {
+		c.valueBytes.Store(s.blobs.Size() / int64(len(s.chains)))
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var upkeep sync.WaitGroup
 	upkeep.Go(func() { s.sweepWhenDue(ctx) })
 	upkeep.Go(func() { s.watchSpace(ctx) })
 	upkeep.Go(func() { s.reclaimWhenDue(ctx) })
 	upkeep.Go(func() { s.scrubWhenDue(ctx) })
+	upkeep.Go(func() { s.saveInUseWhenDue(ctx) })
 	s.stopUpkeep = func() { cancel(); upkeep.Wait() }
 	return s, nil
 }
@@ -268,6 +276,7 @@ func (s *Store) writeBackAll() {
 // Every Reading, snapshot and digest must have ended.
 func (s *Store) Close() error {
 	s.stopUpkeep()
+	s.saveInUse()
 	s.log.Drain()
 	if !s.loading.Load() { // Otherwise it is quicker to leave the changes to the next start, which finds them in the log.
 		s.flush()

@@ -23,9 +23,10 @@ import (
 const (
 	// A sweep leaves at most this share of the files as garbage. The more it leaves, the emptier are the files
 	// that it takes: at a quarter it moves 1.3 bytes for each new one, and at two fifths 0.6. See allowedGarbage.
-	maxGarbage         = 1.0 / 4
-	maxGarbageWithRoom = 2.0 / 5
-	maxGarbageWhenFull = 1.0 / 32
+	maxGarbage          = 1.0 / 4
+	maxGarbageWithRoom  = 2.0 / 5
+	maxGarbageAfterDrop = 1.0 / 8
+	maxGarbageWhenFull  = 1.0 / 32
 	// In bytes a second: how fast the tables are walked, and values are moved when no new ones press.
 	walkRate    = 128 << 20
 	minMoveRate = 16 << 20
@@ -55,10 +56,16 @@ func (s *Store) sweepWhenDue(ctx context.Context) {
 	for wait.Sleep(ctx, 250*time.Millisecond) {
 		since, grown := time.Since(last), s.newValueBytes()-putBefore
 		rested := since > 25*walk+10*time.Second || s.NearlyFull() && since > time.Second
-		if due := grown > s.growthPerSweep() || rested && s.changedSinceSweep.Load(); due && !s.loading.Load() {
+		// A node often loses replicas because its disk is filling, so their room must come back soon.
+		dropped := s.replacedValues.Load() > s.blobs.Size()/16 && since > walk+time.Second
+		if due := grown > s.growthPerSweep() || dropped || rested && s.changedSinceSweep.Load(); due && !s.loading.Load() {
 			last, putBefore = time.Now(), s.newValueBytes()
 			plan := s.planSweep(float64(grown) / since.Seconds())
 			plan.recent = grown > s.growthPerSweep() && !s.NearlyFull()
+			if dropped {
+				s.replacedValues.Store(0)
+				plan.recent, plan.garbage = false, min(plan.garbage, maxGarbageAfterDrop)
+			}
 			walk = cmp.Or(s.sweep(ctx, plan), walk)
 		}
 		s.removeRetired()

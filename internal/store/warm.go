@@ -22,8 +22,8 @@ const (
 	maxLoaders = 16
 )
 
-// Warm loads the small keys of all chains into the cache, several chains at
-// a time, until it is full or ctx ends. In one pass a key costs a small part of what a miss does.
+// Warm loads the cache, several chains at a time, unless ctx ends. It loads the groups that were in use (see inUse), or with
+// no list of those, all small keys until the cache is full. In one pass a key costs a small part of what a miss does.
 //
 // Until a chain is loaded, writing its changes back takes a miss for each key. So while
 // Warm runs, the store puts off whatever would do that: write-backs, flushes and sweeps.
@@ -37,6 +37,7 @@ func (s *Store) Warm(ctx context.Context) {
 	loaders.Wait()
 	if ctx.Err() == nil {
 		s.loading.Store(false)
+		s.warmed.Store(true)
 		s.flush() // so that the next start need not replay it all again
 	}
 	s.changedSinceSweep.Store(true)
@@ -89,7 +90,7 @@ func (q *loadQueue) take(least Urgency) *Chain {
 	return next
 }
 
-// Warm reports whether the chain's small keys are in the cache, or as many of them as fit.
+// Warm reports whether the chain has been loaded.
 func (c *Chain) Warm() bool { return c.warm.Load() }
 
 func (c *Chain) setLoaded(complete bool) {
@@ -105,7 +106,11 @@ func (c *Chain) load(ctx context.Context, betweenSteps func()) {
 	generation := c.checkpoint.Generation
 	// If the data is replaced meanwhile, Install loads it.
 	for next := []byte{0}; !c.Warm() && ctx.Err() == nil && generation == c.checkpoint.Generation; {
-		if c.store.small.Usage().Full() {
+		if c.toLoad != nil && len(c.toLoad.groups) > 0 {
+			l.stepInList()
+		} else if c.toLoad != nil || c.store.small.Usage().Full() {
+			c.toLoad = nil
+			c.store.leftOut.Store(true)
 			c.setLoaded(false)
 		} else if next = l.step(next); next == nil {
 			c.completeButForHoles = true
@@ -120,7 +125,8 @@ func (c *Chain) load(ctx context.Context, betweenSteps func()) {
 // loader is one pass over a chain's records.
 type loader struct {
 	*Chain
-	batch *cache.Batch
+	batch  *cache.Batch
+	groups [128]fetched // of one step
 	// tables stay open from step to step, for as long as they are current. The disk reads ahead only for a reader that has gone on for a while.
 	tables   *engine.Reader
 	openedIn uint64 // an epoch
@@ -129,21 +135,48 @@ type loader struct {
 // step loads some keys from this one on, and returns the first that it left out, if any. The caller holds writing.
 // A key that is created meanwhile is not missed, since Apply notes every key in the cache.
 func (l *loader) step(from []byte) (next []byte) {
-	if l.tables == nil || l.openedIn != l.epoch {
-		l.closeTables()
-		l.tables, l.openedIn = l.store.engine.Read(l.id), l.epoch
-	}
-	if l.store.loading.Load() && l.urgency() == NobodyWaits {
-		footprint.RunAtLowPriority(func() { next = l.readBatch(from) })
-	} else {
-		next = l.readBatch(from)
-	}
+	l.read(func() { next = l.readBatch(from) })
 	l.cacheBatch() // This takes locks that requests need, so it must never have to wait for a core.
 	err := l.tables.Err()
 	if err != nil {
 		l.closeTables()
 	}
 	return l.goOnAfter(err, kv.Op{Key: from}, kv.Op{Key: next}).Key
+}
+
+// read calls use with l.tables open and current.
+func (l *loader) read(use func()) {
+	if l.tables == nil || l.openedIn != l.epoch {
+		l.closeTables()
+		l.tables, l.openedIn = l.store.engine.Read(l.id), l.epoch
+	}
+	if l.store.loading.Load() && l.urgency() == NobodyWaits {
+		footprint.RunAtLowPriority(use)
+	} else {
+		use()
+	}
+}
+
+// loadList is the groups that a chain has yet to load, in order.
+type loadList struct{ groups []groupID }
+
+// stepInList loads the next few of toLoad. The caller holds writing.
+func (l *loader) stepInList() {
+	ids := l.toLoad.groups[:min(len(l.toLoad.groups), len(l.groups))]
+	l.toLoad.groups = l.toLoad.groups[len(ids):]
+	l.read(func() {
+		for i, id := range ids {
+			l.groups[i].read(id.group(), l.tables.NextGroup)
+		}
+	})
+	for i := range ids {
+		l.mu.Lock()
+		l.fillGroup(&l.groups[i])
+		l.mu.Unlock()
+	}
+	if l.tables.Err() != nil { // They were opened amid a cut.
+		l.closeTables()
+	}
 }
 
 func (l *loader) readBatch(from []byte) (next []byte) {

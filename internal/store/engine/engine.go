@@ -132,6 +132,13 @@ func (e *Engine) Size(chain view.ChainID) (bytes int64) {
 	return bytes
 }
 
+// RecordBytes estimates what the records of all chains take on disk.
+func (e *Engine) RecordBytes() int64 {
+	size, err := e.db.EstimateDiskUsage([]byte{sectionRecords}, []byte{sectionRecords + 1})
+	e.isDamage(err)
+	return int64(size)
+}
+
 var dataSections = []byte{sectionIDs, sectionRecords, sectionRows}
 
 // Metrics describes Pebble's files and work, for people.

@@ -27,17 +27,24 @@ func (r *Reader) Group(g kv.Group, yield func(key []byte, stored record.Record) 
 
 // NextGroup is Group for a caller that reads many in ascending order. They share the blocks of the upper levels.
 func (r *Reader) NextGroup(g kv.Group, yield func(key []byte, stored record.Record) bool) bool {
+	more := true
+	sound := r.Try(func() {
+		r.records(groupSpan(g), func(key []byte, stored record.Record) bool {
+			more = yield(key, stored)
+			return more
+		})
+	})
+	return sound && more
+}
+
+// Try is for reading more than the caller needs. It reports whether read met no damage, and leaves Err as it was.
+func (r *Reader) Try(read func()) (sound bool) {
 	if r.err != nil {
 		return false
 	}
-	more := true
-	r.records(groupSpan(g), func(key []byte, stored record.Record) bool {
-		more = yield(key, stored)
-		return more
-	})
-	whole := more && r.err == nil
-	r.err = nil
-	return whole
+	read()
+	sound, r.err = r.err == nil, nil
+	return sound
 }
 
 func groupSpan(g kv.Group) Span {
