@@ -57,7 +57,7 @@ func TestStatusOfADyingChain(t *testing.T) {
 func TestDataLargerThanTheCache(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Cache: "1MiB", Settings: view.Settings{Replicas: 1}})
-	const notice, players = "small keys no longer fit", 3000
+	const notice, players = "active players do not fit", 3000
 	await(t, c, "the node reports its memory", func(s *control.Status) bool { return s.Nodes[0].Memory.Capacity > 0 && len(s.Problems) == 0 })
 	if out := picket(t, c, "status"); strings.Contains(out, notice) {
 		t.Errorf("with no data:\n%s", out)
@@ -73,14 +73,18 @@ func TestDataLargerThanTheCache(t *testing.T) {
 		return nil
 	})
 	must(t, err)
+	await(t, c, "the cache is partial", func(s *control.Status) bool { return s.Nodes[0].Memory.Full })
+	if out := picket(t, c, "status"); strings.Contains(out, notice) || !strings.Contains(out, "active keys") {
+		t.Errorf("with twice the cache's size, all idle:\n%s", out)
+	}
+	for i := range 2 * players {
+		if got, err := node.Get(ctx, player(i%players)).Result(); got != value(i%players) {
+			t.Fatalf("player %d has %.20q (%v)", i%players, got, err)
+		}
+	}
 	await(t, c, "there is a notice", func(s *control.Status) bool { return len(s.Notices) > 0 })
 	if out := picket(t, c, "status"); !strings.Contains(out, notice) || !strings.Contains(out, "All is well") {
-		t.Errorf("with twice the cache's size:\n%s", out)
-	}
-	for n := range players {
-		if got, err := node.Get(ctx, player(n)).Result(); got != value(n) {
-			t.Fatalf("player %d has %.20q (%v)", n, got, err)
-		}
+		t.Errorf("with twice the cache's size in use:\n%s", out)
 	}
 	await(t, c, "the keys are counted", func(s *control.Status) bool { return s.Traffic.Keys == players && s.Nodes[0].Disk.FreeBytes > 0 })
 }

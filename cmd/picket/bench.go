@@ -44,6 +44,7 @@ type benchRunCommand struct {
 
 	Players         int           `group:"Workload" default:"20000" help:"Fresh players to load, about 50 KB each."`
 	ReadsPerWrite   float64       `group:"Workload" default:"24" help:"Reads for each write."`
+	IdlePercent     int           `group:"Workload" help:"Give this share of the players no traffic but that of --job."`
 	Zipf            float64       `group:"Workload" default:"0.8" help:"The skew of the players' popularity; 0 for none."`
 	HotShift        time.Duration `group:"Workload" placeholder:"10s" help:"Make other players the popular ones this often."`
 	InventoryMedian int           `group:"Workload" default:"60" help:"Items in the median inventory."`
@@ -169,7 +170,7 @@ func deferCollection() (resume func()) {
 
 func (b *benchRunCommand) config() (workload.Config, error) {
 	c := workload.Config{
-		Seed: b.Seed, Players: b.Players, Zipf: b.Zipf, HotShift: b.HotShift, ReadsPerWrite: b.ReadsPerWrite,
+		Seed: b.Seed, Players: b.Players, IdlePercent: b.IdlePercent, Zipf: b.Zipf, HotShift: b.HotShift, ReadsPerWrite: b.ReadsPerWrite,
 		InventoryMedian: b.InventoryMedian, InventoryMax: b.InventoryMax, SaveBytes: b.SaveBytes,
 		RepeatPercent: b.RepeatPercent, LateRepeat: b.LateRepeat, Job: b.Job, JobRate: b.JobRate, JobAgain: b.JobAgain,
 		Rate: b.Rate, Shape: b.Shape, InFlight: b.InFlight, Lanes: b.Lanes, Tick: b.Tick,

@@ -58,6 +58,9 @@ func (c *statusCommand) print(out io.Writer, s *control.Status) {
 	if s.Settings.Format != 0 {
 		fmt.Fprintf(out, "Format %d is in use.\n", s.Settings.Format)
 	}
+	if partial := count(s.Nodes, func(n control.NodeStatus) bool { return n.Memory.Full && !n.Memory.TooSmall }); partial > 0 {
+		fmt.Fprintf(out, "On %d of %d nodes the active keys fit in the cache, and idle ones are on the disk.\n", partial, len(s.Nodes))
+	}
 	for _, notice := range s.Notices {
 		fmt.Fprintf(out, "\nNote: %s\n      %s\n", notice.What, notice.Fix)
 	}

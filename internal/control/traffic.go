@@ -50,8 +50,10 @@ type Traffic struct {
 type Memory struct {
 	Bytes    int64 `json:"bytes"`
 	Capacity int64 `json:"capacity"`
-	// Full says that they no longer fit, so that some are read from the disk.
+	// Full says that some of them are only on the disk. That is normal, since most players are idle.
 	Full bool `json:"full,omitempty"`
+	// TooSmall says that those in use do not fit: over 1% of recent requests fetched a key for the second time in five minutes.
+	TooSmall bool `json:"too_small,omitempty"`
 }
 
 // Disk describes the file system of a node's folder, which others may use too.

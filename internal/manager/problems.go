@@ -122,9 +122,9 @@ func notices(s *control.Status) (found []control.Problem) {
 	if !hasHadMachines(s) {
 		found = crowding(s)
 	}
-	if full := nodesThat(s, func(n control.NodeStatus) bool { return n.Memory.Full }); len(full) > 0 {
+	if short := nodesThat(s, func(n control.NodeStatus) bool { return n.Memory.TooSmall }); len(short) > 0 {
 		found = append(found, control.Problem{
-			What: fmt.Sprintf("The small keys no longer fit in the memory of %s (%s), so some reads wait for the disk.", counted(len(full), "node"), abridge(full)),
+			What: fmt.Sprintf("The active players do not fit in the cache of %s (%s), so their keys are read from the disk again and again.", counted(len(short), "node"), abridge(short)),
 			Fix:  "If reads are too slow, restart each with a larger --cache, or add nodes.",
 		})
 	}

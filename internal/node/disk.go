@@ -53,7 +53,7 @@ func (n *node) warm() {
 	n.store.Warm(n.ctx)
 	n.loaded.Store(true)
 	if memory := n.store.Memory(); memory.Keys > 0 {
-		n.Logger.Info("loaded the small keys", "keys", memory.Keys, "bytes", memory.Bytes, "all_fit", !memory.Full(), "took", time.Since(began))
+		n.Logger.Info("loaded the small keys", "keys", memory.Keys, "bytes", memory.Bytes, "all", !n.store.Partial(), "took", time.Since(began))
 	}
 }
 

@@ -40,6 +40,9 @@ func (n *node) measure(m monitor.Metrics) {
 	m.Gauge("small_keys_bytes", "Memory that they take.", float64(memory.Bytes))
 	m.Gauge("small_keys_capacity_bytes", "Memory that they may take.", float64(memory.Capacity))
 	m.Counter("small_keys_evicted_total", "Keys that were put out of memory for lack of room.", memory.Evictions)
+	missed, repeated := n.store.Misses()
+	m.Counter("small_keys_missed_total", "Keys that requests had to fetch from the disk, most of them along with their hash tag's others.", missed)
+	m.Counter("small_keys_missed_again_total", "An estimate of those that had also been fetched in the five minutes before.", repeated)
 
 	damage := n.store.Damage()
 	for part, count := range damage.Found {
@@ -119,6 +122,7 @@ func (n *node) measureTransfers(m monitor.Metrics) {
 // trafficMeter returns a function that tells what clients did since its last call.
 func (n *node) trafficMeter() func() control.Traffic {
 	var before traffic.Stats
+	var fit store.Fit
 	since := time.Now()
 	return func() control.Traffic {
 		stats, seconds := n.server.Stats(), time.Since(since).Seconds()
@@ -126,8 +130,10 @@ func (n *node) trafficMeter() func() control.Traffic {
 			return s.Errors["UNAVAILABLE"] + s.Errors["TRYAGAIN"] + s.Errors["INDOUBT"]
 		}
 		memory, space, clock := n.store.Memory(), n.store.Space(), n.clock.Read().Status
+		_, repeated := n.store.Misses()
+		fit.Note(time.Since(since), stats.Reads+stats.Written, repeated)
 		traffic := control.Traffic{
-			Memory:       control.Memory{Bytes: memory.Bytes, Capacity: memory.Capacity, Full: memory.Full()},
+			Memory:       control.Memory{Bytes: memory.Bytes, Capacity: memory.Capacity, Full: n.store.Partial(), TooSmall: fit.TooSmall()},
 			Disk:         control.Disk{FreeBytes: space.Free, SizeBytes: space.Size},
 			Keys:         n.keys.Load(),
 			Usage:        n.usage.Load(),

@@ -77,8 +77,8 @@ func decodeInUse(data []byte) inUse {
 	return list
 }
 
-// partial reports whether the cache lacks some small keys for good.
-func (s *Store) partial() bool { return s.leftOut.Load() || s.small.Usage().Evictions > 0 }
+// Partial reports whether the cache lacks some small keys for good.
+func (s *Store) Partial() bool { return s.leftOut.Load() || s.small.Usage().Evictions > 0 }
 
 // readInUse tells each chain what to load, unless all small keys surely fit.
 func (s *Store) readInUse() {
@@ -119,7 +119,7 @@ func (s *Store) saveInUse() {
 
 func (s *Store) replaceInUse() error {
 	path := s.opts.path(dataDir, inUseFile)
-	if !s.partial() {
+	if !s.Partial() {
 		return errors.Join(disk.Remove(s.opts.FS, path), disk.Remove(s.opts.FS, path+".new"))
 	}
 	return disk.ReplaceFile(s.opts.FS, path, s.groupsInUse(func(view.ChainID) bool { return true }).encode())
@@ -127,7 +127,7 @@ func (s *Store) replaceInUse() error {
 
 // WriteInUse may end a stream that WriteCopy began. It writes nothing if all small keys are cached.
 func (c *Chain) WriteInUse(w io.Writer) error {
-	if !c.store.partial() || !c.Warm() {
+	if !c.store.Partial() || !c.Warm() {
 		return nil
 	}
 	_, err := w.Write(c.store.groupsInUse(func(id view.ChainID) bool { return id == c.id }).encode())

@@ -45,7 +45,7 @@ func (p *page) bytes() int64 {
 // since the reading has that write-back's changes too.
 type largeKeys struct {
 	capacity int64
-	version  atomic.Uint64 // raised before the tables' rows change
+	version  atomic.Uint64 // raised before any page is put or changed
 	bytes    atomic.Int64
 
 	mu    sync.RWMutex
@@ -117,7 +117,9 @@ func (l *largeKeys) get(chain view.ChainID, key, field []byte, version uint64) *
 }
 
 // put caches as much of a page as comes before the next. Its rows must be those of the tables, with no write-back of the key under way.
+// It sets the page's version, since a reading that is already open may belong to other rows.
 func (l *largeKeys) put(chain view.ChainID, key []byte, p *page) {
+	p.since = l.version.Add(1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	k := l.keys[largeKey{chain, string(key)}]

@@ -2,6 +2,7 @@ package store
 
 import (
 	"hash/maphash"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -41,3 +42,27 @@ func (m *misses) noteAt(now time.Duration, chain view.ChainID, key []byte) {
 // Misses counts the keys that reads have had to fetch from the tables,
 // and estimates how many of them had been fetched in the five minutes before.
 func (s *Store) Misses() (all, repeated uint64) { return s.misses.all.Load(), s.misses.repeated.Load() }
+
+// Fit judges whether the keys that are in use fit the cache, by about the last half minute.
+type Fit struct{ requests, repeated fading }
+
+// fading is how much a count has grown lately.
+type fading struct {
+	count  uint64
+	lately float64
+}
+
+func (f *fading) note(after time.Duration, count uint64) {
+	const fadeSeconds = 30
+	f.lately = f.lately*math.Exp(-after.Seconds()/fadeSeconds) + float64(count-f.count)
+	f.count = count
+}
+
+// Note takes the time since its last call, and the counts so far of requests and of repeated Misses.
+func (f *Fit) Note(after time.Duration, requests, repeated uint64) {
+	f.requests.note(after, requests)
+	f.repeated.note(after, repeated)
+}
+
+// TooSmall reports whether over 1% of the requests were repeated misses, and enough of them that sampling cannot explain it.
+func (f *Fit) TooSmall() bool { return f.repeated.lately > max(f.requests.lately/100, 20*missSample) }

@@ -93,6 +93,9 @@ func (r *Reading) loadPage(s *source, from []byte) *page {
 	}
 	s.pagesLoaded++
 	p := newPage(rows, bytes.Clone(from), to, s.pagesVersion)
-	r.ifStillStored(s, func() { r.chain.store.large.put(r.chain.id, s.key, p) })
+	r.ifStillStored(s, func() {
+		r.chain.store.large.put(r.chain.id, s.key, p)
+		s.pagesVersion = p.since // The key's rows are still those that the source was fixed with.
+	})
 	return p
 }

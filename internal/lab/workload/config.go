@@ -18,6 +18,8 @@ type Config struct {
 	// Seed names the players and decides their data. With 0, Load draws a new one.
 	Seed    uint64 `json:"seed"`
 	Players int    `json:"players"`
+	// IdlePercent of the players get no ordinary traffic. They are loaded and checked, and a Job reaches them.
+	IdlePercent int `json:"idle_percent,omitempty"`
 	// Zipf is the skew of the players' popularity; 0 makes them all alike.
 	Zipf float64 `json:"zipf"`
 	// HotShift, if set, is how often other players become the popular ones.
@@ -99,8 +101,10 @@ func (c Config) Validate() error {
 		return errors.New("the part must be one of the parts")
 	case c.Parts > 1 && c.Seed == 0:
 		return errors.New("the parts of one run need a shared seed")
-	case c.Players < c.Parts:
-		return errors.New("there must be at least one player for each part")
+	case c.IdlePercent < 0 || c.IdlePercent > 99:
+		return errors.New("the share of idle players must be between 0 and 99 percent")
+	case c.activePlayers() < c.Parts:
+		return errors.New("there must be at least one active player for each part")
 	case c.InventoryMedian < 1 || c.InventoryMax < c.InventoryMedian:
 		return errors.New("the median inventory must be between 1 and the largest")
 	case c.SaveBytes != 0 && (c.SaveBytes < minSaveBytes || c.SaveBytes > maxSaveBytes):
@@ -122,6 +126,8 @@ func (c Config) Validate() error {
 	}
 	return nil
 }
+
+func (c Config) activePlayers() int { return c.Players - c.Players*c.IdlePercent/100 }
 
 // factor returns what Shape multiplies the rate by, so long after the end of the warm-up.
 func (c *Config) factor(elapsed time.Duration) float64 {

@@ -18,7 +18,7 @@ type popularity struct {
 func newPopularity(c Config) popularity {
 	p := popularity{shift: c.HotShift}
 	var mine, all float64
-	for rank := range c.Players {
+	for rank := range c.activePlayers() {
 		weight := math.Pow(float64(rank+1), -c.Zipf)
 		all += weight
 		if rank%c.Parts == c.Part {

@@ -92,3 +92,15 @@ func TestHotSetMoves(t *testing.T) {
 		t.Errorf("the hot player went from %d to %d within a period, and to %d after it", first, same, next)
 	}
 }
+
+func TestIdlePlayersGetNoTraffic(t *testing.T) {
+	c := DefaultConfig()
+	c.Players, c.IdlePercent, c.HotShift = 1000, 90, time.Second
+	draw, random, seen := newPopularity(c), rand.New(rand.NewPCG(1, 2)), map[int]bool{}
+	for i := range time.Duration(100_000) {
+		seen[draw.player(random, i*time.Millisecond)] = true
+	}
+	if len(seen) != 100 {
+		t.Errorf("%d of 1000 players are active", len(seen))
+	}
+}
