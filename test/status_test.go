@@ -77,7 +77,11 @@ func TestDataLargerThanTheCache(t *testing.T) {
 	if out := picket(t, c, "status"); strings.Contains(out, notice) || !strings.Contains(out, "active keys") {
 		t.Errorf("with twice the cache's size, all idle:\n%s", out)
 	}
-	for i := range 2 * players {
+	// Until it is written back, all of so little data is in memory as changes.
+	must(t, c.Nodes()[0].Stop())
+	must(t, c.Nodes()[0].Restart())
+	await(t, c, "the node serves again", func(s *control.Status) bool { return s.Writable() && node.DBSize(ctx).Val() == players })
+	for i := range 3 * players {
 		if got, err := node.Get(ctx, player(i%players)).Result(); got != value(i%players) {
 			t.Fatalf("player %d has %.20q (%v)", i%players, got, err)
 		}
