@@ -24,10 +24,10 @@ import (
 const smallDiskBytes = 128 << 20
 
 // shrinkDisk gives a node an empty file system that is really small, or skips the test.
-func shrinkDisk(t *testing.T, node *cluster.Process) {
+func shrinkDisk(t *testing.T, node *cluster.Process, bytes int64) {
 	node.Kill()
 	must(t, os.MkdirAll(node.Dir, 0o700))
-	if err := syscall.Mount("tmpfs", node.Dir, "tmpfs", 0, fmt.Sprint("size=", smallDiskBytes)); err != nil {
+	if err := syscall.Mount("tmpfs", node.Dir, "tmpfs", 0, fmt.Sprint("size=", bytes)); err != nil {
 		t.Skipf("cannot mount a small file system: %v", err)
 	}
 	t.Cleanup(func() { must(t, syscall.Unmount(node.Dir, syscall.MNT_DETACH)) })
@@ -52,7 +52,7 @@ func TestANearlyFullDiskRefusesOnlyNewData(t *testing.T) {
 			t.Parallel()
 			c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 3, Settings: view.Settings{Replicas: 3, Chains: 6}})
 			small, ctx := c.Nodes()[1], clustertest.Context(t)
-			shrinkDisk(t, small)
+			shrinkDisk(t, small, smallDiskBytes)
 			awaitRemoval(t, c, small)
 			awaitWhole(t, c)
 			store := redis.NewClient(&redis.Options{Addr: c.NodeAddrs()[0], MaxRetries: -1, ReadTimeout: clustertest.Patience})

@@ -102,13 +102,14 @@ func RaceDetector() bool {
 func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
 	config.Binary = Binary(t)
-	c := launch(t, config)
+	c := Launch(t, config)
 	Must(t, c.Init(Context(t)))
 	Must(t, c.WaitWritable(Context(t)))
 	return c
 }
 
-func launch(t testing.TB, config cluster.Config) *cluster.Cluster {
+// Launch is Start without `picket init`.
+func Launch(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
 	config.Dir = t.TempDir()
 	config.Cache = cmp.Or(config.Cache, "32MiB")

@@ -40,7 +40,7 @@ func buildRelease(commit string) (string, error) {
 func StartRelease(t testing.TB, commit string, config cluster.Config) *cluster.Cluster {
 	t.Helper()
 	config.Binary = ReleaseBinary(t, commit)
-	c := launch(t, config)
+	c := Launch(t, config)
 	s := c.Config().Settings
 	for _, command := range []string{
 		fmt.Sprintf("init --nodes=%d --chains=%d --replicas=%d --lease=%v --request-retention=%v",
