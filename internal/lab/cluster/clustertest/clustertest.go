@@ -111,6 +111,9 @@ func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 // Launch is Start without `picket init`.
 func Launch(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
+	if config.Binary == "" {
+		config.Binary = Binary(t)
+	}
 	config.Dir = t.TempDir()
 	config.Cache = cmp.Or(config.Cache, "32MiB")
 	config.Settings.Chains = cmp.Or(config.Settings.Chains, 8)
