@@ -30,7 +30,11 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 			c.mend()
 		}
 	}
-	changes = append(changes, p.reshape(s)...)
+	made := p.reshape(s)
+	if len(made) == 0 {
+		made = p.splitOutgrown(s)
+	}
+	changes = append(changes, made...)
 	p.tally()
 	p.place()
 	if p.repair() {

@@ -30,6 +30,8 @@ type Weight struct {
 type history struct {
 	Weight
 	requests, work, heading samples
+	slots                   view.Range
+	reshapedAt              time.Time // when this leader last saw those change
 }
 
 // samples gives the median of the latest values.
@@ -48,10 +50,12 @@ func (s *samples) add(value int64) {
 	s.median = float64(sorted[s.count/2])
 }
 
+func (s *samples) enough() bool { return s.count > loadSamples/2 }
+
 // lasting is the median, once that rests on enough samples to act on.
 // Before that it only keeps a new leader from undoing what the last one did.
 func (s *samples) lasting() float64 {
-	if s.count <= loadSamples/2 {
+	if !s.enough() {
 		return 0
 	}
 	return s.median
@@ -72,6 +76,12 @@ func (p *planner) weigh(w *weights, ids int) {
 	w.weighed = append(w.weighed, make([]history, max(ids-len(w.weighed), 0))...)
 	for _, c := range p.chains {
 		c.weight = &w.weighed[c.View.Chain]
+		if slots, _ := c.Range(c.View.Chain, &p.settings); slots != c.weight.slots {
+			if c.weight.requests.count > 0 {
+				c.weight.reshapedAt = p.now
+			}
+			c.weight.slots, c.weight.requests = slots, samples{}
+		}
 	}
 	if p.now.Sub(w.weighedAt).Abs() < weighEvery {
 		return
