@@ -10,7 +10,7 @@
 //		HIncrBy("{p:42}:inventory", "sword", 1)
 //	replies, err := c.Commit(ctx, buy)
 //
-// Every replica of a key is current. So reads go to a few nodes that are in [Options.Zone] and
+// Every replica of a key is current. So reads go to a few nodes of the nearest region that are in [Options.Zone] and
 // answer promptly, and a read that has to wait, or is large, never holds up one that does not.
 //
 // Each call retries until it has a final answer or its context ends, so give

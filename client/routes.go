@@ -151,7 +151,7 @@ func parseRange(row rueidis.RedisMessage) (chain near.Range, ok bool) {
 			facts, _ = node[3].AsStrMap()
 		}
 		addr := net.JoinHostPort(host, strconv.FormatInt(port, 10))
-		chain.Members = append(chain.Members, near.Member{Addr: addr, Zone: facts["availability-zone"]})
+		chain.Members = append(chain.Members, near.Member{Addr: addr, Zone: facts["availability-zone"], Region: facts["region"]})
 	}
 	return chain, true
 }

@@ -76,7 +76,15 @@ func opened(s *control.Status) bool {
 
 func awaitChains(ctx context.Context, client *control.Client) error {
 	printWaiting("the chains are opening")
-	status, err := client.Await(ctx, func(s *control.Status) bool { return opened(s) || s.Alarm })
+	status, err := client.Await(ctx, func(s *control.Status) bool {
+		_, short := s.ShortLease()
+		return opened(s) || s.Alarm || short
+	})
+	if err == nil {
+		if problem, short := status.ShortLease(); short {
+			return fmt.Errorf("the cluster exists, but is not fit for use. %s %s", problem.What, problem.Fix)
+		}
+	}
 	if err == nil && status.Alarm {
 		err = errors.New(status.Problems[0].What)
 	} else if err == nil && !status.Writable() {

@@ -85,6 +85,7 @@ func (c *statusCommand) print(out io.Writer, s *control.Status) {
 		}
 	}
 	c.table(out, "NODE\tADDRESS\tZONE\tMACHINE\tREPLICAS\tHEADS\tSTATE", rows)
+	c.table(out, "REGION\tNODES\tUP\tHEADS\tROUND TRIPS", regionRows(s))
 
 	rows = nil
 	var copies []string

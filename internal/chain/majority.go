@@ -72,13 +72,21 @@ func (r *Replica) askMajority() {
 	}
 }
 
+// askAhead gives a write that has just arrived a question of its own, if waiting for the one in flight would cost it a trip between regions.
+func (r *Replica) askAhead() {
+	if r.settings.Timing().Distant() && r.steady && !r.relaying {
+		r.majorityInFlight = false
+		r.askMajority()
+	}
+}
+
 // repeatMajorityQuestion asks whether or not there are writes, so that the head
 // knows at once when the majority is gone, and when it is back.
 func (r *Replica) repeatMajorityQuestion() {
 	switch {
 	case !r.isHead() && len(r.owed) == 0 || !r.needsMajority(): // A former head may still owe replies.
 		r.majorityInFlight, r.unconfirmedSince = false, never
-	case r.now-r.unconfirmedSince >= r.beatEvery():
+	case r.now-r.unconfirmedSince >= r.settings.Timing().Exchange(r.beatEvery()):
 		r.majorityInFlight, r.relaying = false, true
 		fallthrough
 	default:
@@ -104,5 +112,8 @@ func (r *Replica) onMajority(id uint64) {
 	if id > r.lastMajorityAnswer {
 		r.lastMajorityAnswer = id
 		r.majorityInFlight, r.unconfirmedSince = false, never
+		if id < r.lastMajorityQuestion && r.settings.Timing().Distant() {
+			r.majorityInFlight, r.unconfirmedSince = true, r.now
+		}
 	}
 }

@@ -56,6 +56,9 @@ func (r *Replica) Write(now Time, w Write) {
 	}
 	deadline := min(r.deadline(), r.majorityDeadline())
 	r.held = append(r.held, heldWrite{w, deadline, r.lastMajorityQuestion + 1})
+	if r.needsMajority() {
+		r.askAhead()
+	}
 	r.flow()
 	if r.now >= deadline {
 		r.expireWrites()

@@ -23,7 +23,8 @@ type HubOptions struct {
 	// Confirm returns nil if this manager led a majority at some time after the call began.
 	Confirm func(context.Context) error
 	// Peers has the managers' addresses, as this one was given them.
-	Peers []string
+	Peers  []string
+	Region string
 }
 
 // Hub is a manager's side of every node's Session.
@@ -37,6 +38,7 @@ type Hub struct {
 	updates            map[uint64][]byte // encoded messages, by the version that they follow
 	subscribers        map[string]*subscriber
 	heard              map[string]Heard
+	askedAt            time.Time // of the last nearbyQuestion
 	flushDue           bool
 	doubting, introDue bool
 }
@@ -58,7 +60,7 @@ type Heard struct {
 
 // NewHub returns a hub that has no map and does not lead.
 func NewHub(options HubOptions) *Hub {
-	return &Hub{options: options, intro: intro{Process: rand.Uint64(), Blank: true, Peers: options.Peers},
+	return &Hub{options: options, intro: intro{Process: rand.Uint64(), Blank: true, Peers: options.Peers, Region: options.Region},
 		updates: map[uint64][]byte{}, subscribers: map[string]*subscriber{}, heard: map[string]Heard{}}
 }
 

@@ -1,16 +1,13 @@
 package control
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -152,46 +149,23 @@ func (l *link) converse(ctx context.Context) (greeted bool, err error) {
 
 // open returns a stream that is closed when ctx ends.
 func (l *link) open(ctx context.Context) (*stream, error) {
-	request, err := newRequest(ctx, l.addr, SessionPath, nil)
+	stream, err := openStream(ctx, l.session.options.Network, l.addr, SessionPath)
 	if err != nil {
 		return nil, err
-	}
-	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", "picket")
-	if err := transport.AwaitName(ctx, l.session.options.Network, l.addr); err != nil {
-		return nil, err
-	}
-	conn, err := transport.DialWithin(ctx, dialTimeout, l.session.options.Network, l.addr)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(silenceLimit / 2))
-	if err := request.Write(conn); err != nil {
-		return nil, err
-	}
-	reader := bufio.NewReader(conn)
-	response, err := http.ReadResponse(reader, request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode != http.StatusSwitchingProtocols {
-		return nil, readError(response)
 	}
 	l.session.mu.Lock()
 	hello := l.session.hello
 	hello.Doubtless = l.session.latest != nil && len(l.session.doubted) == 0
 	l.session.mu.Unlock()
-	stream := newStream(conn, reader)
 	return stream, stream.send(hello)
 }
 
 // told is what one stream has carried so far.
 type told struct {
-	term, beats, question uint64
-	watch                 bool
-	report                []byte
-	traffic               *Traffic
+	term, beats, question, nearby uint64
+	watch                         bool
+	report                        []byte
+	traffic                       *Traffic
 }
 
 func (l *link) speak(ctx context.Context, stream *stream) {
@@ -204,7 +178,7 @@ func (l *link) speak(ctx context.Context, stream *stream) {
 			if stream.send(message) != nil {
 				return
 			}
-			if message.Question == 0 {
+			if message.Question == 0 && message.Nearby == 0 {
 				idle.Reset(silenceLimit / 2)
 			}
 		}
@@ -226,6 +200,10 @@ func (l *link) compose(told *told, overdue bool) (messages []fromNode) {
 	if s.leader == l && s.asked > max(told.question, s.confirmed, s.denied) {
 		told.question = s.asked
 		messages = append(messages, fromNode{Question: s.asked})
+	}
+	if s.askedNearby > told.nearby && l.isNearby() {
+		told.nearby = s.askedNearby
+		messages = append(messages, fromNode{Nearby: s.askedNearby})
 	}
 	turned := told.term != l.term || told.watch != l.watched()
 	if !turned && !overdue && told.beats == s.beats {

@@ -39,6 +39,8 @@ type SessionOptions struct {
 	Report func() view.NodeReport
 	// OnMap is called with one map at a time. Versions never fall. An error ends Run.
 	OnMap func(*view.Map) error
+	// OnNearby answers AskNearby. It must not block.
+	OnNearby func(question uint64)
 	// Dir, if set, is where the node's view.MapSummary and view.History are kept.
 	Dir string
 	// Traffic, if set, is called about once a second.
@@ -74,7 +76,8 @@ type Session struct {
 	// Calls of ConfirmMajority are numbered, and an answer covers all up to its number.
 	asked, confirmed, denied uint64
 	answered                 chan struct{} // closed and replaced at each answer
-	confirmedVersion         uint64        // of the leader's map, at the last confirmation
+	askedNearby              uint64
+	confirmedVersion         uint64 // of the leader's map, at the last confirmation
 }
 
 // NewSession returns a session that does nothing until Run.
@@ -131,9 +134,9 @@ func (s *Session) HasLeader() bool {
 // ConfirmMajority returns nil once the leader, asked after this call began, has
 // confirmed its majority (W5). It fails at once while no manager claims to lead.
 func (s *Session) ConfirmMajority(ctx context.Context) error {
-	timeout := time.NewTimer(questionTimeout)
-	defer timeout.Stop()
 	s.mu.Lock()
+	timeout := time.NewTimer(s.latest.Timing().Confirmation(questionTimeout))
+	defer timeout.Stop()
 	if s.leader == nil {
 		s.mu.Unlock()
 		return ErrNoMajority
@@ -285,6 +288,9 @@ func (s *Session) receive(from *link, message fromManager) error {
 	if !from.stranger() {
 		s.confirmedVersion = cmp.Or(message.Version, s.confirmedVersion)
 		s.answer(message.Confirmed, message.Denied)
+	}
+	if message.Stood > 0 && from.isNearby() {
+		s.options.OnNearby(message.Stood)
 	}
 	s.setTerm(from, message.Term)
 	// The managers that raised the alarm are gone, and those that lead now know all that this node does.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
@@ -41,6 +42,8 @@ type Status struct {
 	Moves []MoveStatus `json:"moves,omitempty"`
 	// MovesSecondsLeft is an estimate for all of them, or 0 if there is none yet.
 	MovesSecondsLeft float64 `json:"moves_seconds_left,omitempty"`
+	// RoundTrips are those between the regions, as the nodes have measured them.
+	RoundTrips view.RoundTrips `json:"round_trips,omitempty"`
 	// Traffic is the sum over the nodes.
 	Traffic Traffic `json:"traffic"`
 	// Alarm says that a node knows a view which the managers do not (M4), or holds entries that its chain lacks (C5).
@@ -51,6 +54,15 @@ type Status struct {
 type Problem struct {
 	What string `json:"what"`
 	Fix  string `json:"fix"`
+}
+
+// ShortLease returns the problem of a lease that is too short for the measured round trips, if it is.
+func (s *Status) ShortLease() (problem Problem, short bool) {
+	timing := s.Settings.Timing()
+	return Problem{
+		What: fmt.Sprintf("The lease of %v is too short for a round trip of %v between regions, so chains may refuse requests or lose members.", timing.Lease, timing.Trip),
+		Fix:  fmt.Sprintf("Run `picket settings --lease %v`.", timing.LeastLease()),
+	}, len(s.RoundTrips) > 0 && timing.Lease < timing.LeastLease()
 }
 
 // ManagerStatus describes one manager.

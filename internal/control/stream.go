@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/transport"
@@ -22,6 +23,57 @@ func newStream(conn net.Conn, reader io.Reader) *stream {
 	lines := bufio.NewScanner(reader)
 	lines.Buffer(nil, maxMessage)
 	return &stream{Conn: conn, lines: lines}
+}
+
+// openStream turns a request to a manager into a stream, which is closed when ctx ends.
+func openStream(ctx context.Context, network transport.Network, addr, path string) (*stream, error) {
+	request, err := newRequest(ctx, addr, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", "picket")
+	if err := transport.AwaitName(ctx, network, addr); err != nil {
+		return nil, err
+	}
+	conn, err := transport.DialWithin(ctx, dialTimeout, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(silenceLimit / 2))
+	if err := request.Write(conn); err != nil {
+		return nil, err
+	}
+	reader := bufio.NewReader(conn)
+	response, err := http.ReadResponse(reader, request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		return nil, readError(response)
+	}
+	return newStream(conn, reader), nil
+}
+
+// serveStream is the other side of openStream. The caller may send maxHello bytes, until serve allows it more.
+func serveStream(w http.ResponseWriter, r *http.Request, serve func(s *stream, input *io.LimitedReader)) {
+	if !checkVersion(w, r) {
+		return
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(r.Context(), func() { conn.Close() })()
+	input := &io.LimitedReader{R: buffered, N: maxHello}
+	s := newStream(conn, input)
+	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: picket\r\n\r\n"
+	if s.sendLine([]byte(accepted)) == nil {
+		serve(s, input)
+	}
 }
 
 func (s *stream) send(message any) error { return s.sendLine(encodeLine(message)) }

@@ -28,28 +28,22 @@ type subscriber struct {
 	watch, introduced, reported bool
 	version                     uint64 // the newest map that the node has or was sent
 	question, confirmed, denied uint64
+	nearby                      []nearbyQuestion // unanswered, oldest first
+	stood                       uint64           // the answer to those that is still to be sent
 }
 
 // ServeHTTP turns a request for SessionPath into a stream, and serves it
 // until it fails or the request's context ends.
 func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if !checkVersion(w, r) {
+	serveStream(w, r, func(s *stream, input *io.LimitedReader) { h.serve(r.Context(), s, input) })
+}
+
+func (h *Hub) serve(ctx context.Context, s *stream, input *io.LimitedReader) {
+	sub := &subscriber{stream: s, due: wait.NewSignal(), asking: wait.NewSignal(), spoke: time.Now()}
+	if s.receive(&sub.hello, silenceLimit) != nil {
 		return
 	}
-	conn, buffered, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		writeError(w, err)
-		return
-	}
-	defer conn.Close()
-	defer context.AfterFunc(r.Context(), func() { conn.Close() })()
-	input := &io.LimitedReader{R: buffered, N: maxHello}
-	sub := &subscriber{stream: newStream(conn, input), due: wait.NewSignal(), asking: wait.NewSignal(), spoke: time.Now()}
-	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: picket\r\n\r\n"
-	if sub.stream.sendLine([]byte(accepted)) != nil || sub.stream.receive(&sub.hello, silenceLimit) != nil {
-		return
-	}
-	ctx, cancel := context.WithCancel(r.Context())
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := h.admit(ctx, sub); err != nil {
 		sub.stream.send(fromManager{Refusal: Errorf(CodeOf(err), "%v", err)})
@@ -152,6 +146,10 @@ func (h *Hub) receive(sub *subscriber, message fromNode) error {
 		sub.asking.Wake()
 		return nil
 	}
+	if message.Nearby > 0 {
+		h.askNearby(sub, message.Nearby)
+		return nil
+	}
 	if !sub.reported {
 		sub.reported = true
 		h.believe(sub.Node.Addr)
@@ -200,8 +198,8 @@ func (h *Hub) speak(ctx context.Context, sub *subscriber) {
 func (h *Hub) compose(sub *subscriber) (lines [][]byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if sub.confirmed > 0 || sub.denied > 0 || !sub.introduced || !h.behind(sub) {
-		message := fromManager{Term: h.term, Confirmed: sub.confirmed, Denied: sub.denied}
+	if sub.confirmed > 0 || sub.denied > 0 || sub.stood > 0 || !sub.introduced || !h.behind(sub) {
+		message := fromManager{Term: h.term, Confirmed: sub.confirmed, Denied: sub.denied, Stood: sub.stood}
 		if sub.confirmed > 0 && h.feed.latest != nil {
 			message.Version = h.feed.latest.Version
 		}
@@ -212,7 +210,7 @@ func (h *Hub) compose(sub *subscriber) (lines [][]byte) {
 			}
 		}
 		lines = append(lines, encodeLine(message))
-		sub.confirmed, sub.denied, sub.introduced = 0, 0, true
+		sub.confirmed, sub.denied, sub.stood, sub.introduced = 0, 0, 0, true
 	}
 	if h.behind(sub) {
 		if h.updates[sub.version] == nil {

@@ -36,6 +36,7 @@ const (
 // The paths on a manager's control port.
 const (
 	SessionPath  = "/session"
+	PulsePath    = "/pulse"
 	NotesPath    = "/notes"
 	ArbiterPath  = "/arbiter"
 	BriefingPath = "/briefing"
@@ -83,6 +84,8 @@ type fromNode struct {
 	// Question stands for every call of ConfirmMajority up to this number. A
 	// message that has one has nothing else.
 	Question uint64 `json:"question,omitempty"`
+	// Nearby is the same for AskNearby.
+	Nearby uint64 `json:"nearby,omitempty"`
 }
 
 // fromManager is every message in the other direction.
@@ -92,6 +95,7 @@ type fromManager struct {
 	Confirmed uint64  `json:"confirmed,omitempty"` // a question, answered yes
 	Denied    uint64  `json:"denied,omitempty"`    // a question, answered no
 	Version   uint64  `json:"version,omitempty"`   // of the sender's newest map, with Confirmed
+	Stood     uint64  `json:"stood,omitempty"`     // a question of AskNearby, answered yes
 	Refusal   *Error  `json:"refusal,omitempty"`   // ends the stream
 	Intro     *intro  `json:"intro,omitempty"`     // in the first message, and when it changes
 }
@@ -106,6 +110,8 @@ type intro struct {
 	// in its --peers. A release before rule I1 gives neither.
 	Cluster string   `json:"cluster,omitempty"`
 	Peers   []string `json:"peers,omitempty"`
+	// Region is its --region.
+	Region string `json:"region,omitempty"`
 	// Doubted lists, in order, the addresses in its map that may be another cluster's (I8).
 	Doubted []string `json:"doubted,omitempty"`
 

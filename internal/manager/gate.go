@@ -38,6 +38,7 @@ type gate struct {
 	incoming chan raft.RPC
 	// snapshotEnd is the last entry of the snapshot that this manager has started from, or been sent since.
 	snapshotEnd atomic.Pointer[notes.LogPosition]
+	candidacy   candidacy
 
 	closing sync.RWMutex
 	closed  bool
@@ -96,6 +97,10 @@ func (g *gate) receive() {
 				rpc.Respond(nil, err)
 				continue
 			}
+			if _, isPreVote := rpc.Command.(*raft.RequestPreVoteRequest); isPreVote && !g.candidacy.mayBack(g.manager.timing(), time.Now()) {
+				rpc.Respond(nil, errCampaigning)
+				continue
+			}
 			select {
 			case g.incoming <- g.pastSnapshot(g.holdReply(rpc)):
 			case <-g.ctx.Done():
@@ -152,6 +157,9 @@ func (g *gate) holdReply(rpc raft.RPC) raft.RPC {
 			end := notes.LogPosition{Term: request.LastLogTerm, Index: request.LastLogIndex}
 			g.snapshotEnd.Store(&end)
 			g.manager.noteReplicator.stored(notes.Note{Log: end})
+		}
+		if r, ok := reply.Response.(*raft.RequestPreVoteResponse); ok && r.Granted && string(rpc.Command.(*raft.RequestPreVoteRequest).ID) < g.manager.Name {
+			g.candidacy.giveWay(time.Now())
 		}
 		if err := g.vouch(rpc.Command); err != nil {
 			reply = raft.RPCResponse{Error: err}
@@ -231,7 +239,10 @@ func (g *gate) RequestVote(id raft.ServerID, to raft.ServerAddress, request *raf
 }
 
 func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
-	return g.attempt(request, func() error { return g.NetworkTransport.RequestPreVote(id, to, request, reply) })
+	asked := time.Now()
+	err := g.attempt(request, func() error { return g.NetworkTransport.RequestPreVote(id, to, request, reply) })
+	reply.Granted = reply.Granted && g.candidacy.accepts(g.manager.timing(), asked, time.Now())
+	return err
 }
 
 func (g *gate) TimeoutNow(id raft.ServerID, to raft.ServerAddress, request *raft.TimeoutNowRequest, reply *raft.TimeoutNowResponse) error {

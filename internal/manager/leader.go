@@ -54,7 +54,7 @@ func inBackground(ctx context.Context, work func(context.Context)) (stop func())
 func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 	term := r.CurrentTerm()
 	// The planner must start from all that earlier leaders committed.
-	for await(ctx, r.Barrier(0)) != nil {
+	for !m.maySkipBarrier(r) && await(ctx, r.Barrier(0)) != nil {
 		if !wait.Sleep(ctx, planTick) {
 			return
 		}
@@ -92,6 +92,23 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 		// However many reports come, planning takes at most a third of a core.
 		wait.Sleep(ctx, max(planGap, 3*thought)-time.Since(began))
 	}
+}
+
+// maySkipBarrier reports whether the state has every decision in the log already. A leader's log has all that
+// were committed, so a barrier would add nothing. That matters between regions, where it takes up to six round trips.
+func (m *manager) maySkipBarrier(r *raft.Raft) bool {
+	s := m.machine.state()
+	if !m.timing().Distant() || !m.noteReplicator.atFloor() {
+		return false
+	}
+	for index := r.LastIndex(); index > s.Applied.Index; index-- {
+		var entry raft.Log
+		if m.folder.log.GetLog(index, &entry) != nil || entry.Type == raft.LogCommand {
+			return false
+		}
+	}
+	m.publish(s) // It may have been applied a moment ago, and confirmations name the newest map.
+	return true
 }
 
 // chooseWitnesses returns nil if they stay as they are. A lone manager has none.

@@ -108,7 +108,7 @@ func Run(ctx context.Context, options Options) error {
 	m.client = control.NewClient(nil, options.Network)
 	defer m.client.Close()
 	m.majority = newMajority(len(options.Peers))
-	m.hub = control.NewHub(control.HubOptions{OnReport: m.reported.Wake, Confirm: m.majority.confirm,
+	m.hub = control.NewHub(control.HubOptions{OnReport: m.reported.Wake, Confirm: m.majority.confirm, Region: options.Region,
 		Peers: slices.Sorted(maps.Values(options.Peers))})
 	if m.noteReplicator, err = newNoteReplicator(m); err != nil {
 		return err
@@ -175,6 +175,7 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	})
 	parts.Go(func() { m.majority.run(alive, func() { r.VerifyLeader() }) })
 	parts.Go(func() { m.followLeadership(alive, r) })
+	parts.Go(func() { m.followStances(alive) })
 	parts.Go(func() { m.awaitBriefing(alive) })
 
 	select {

@@ -60,6 +60,9 @@ func problems(s *control.Status, f findings) []control.Problem {
 	case len(s.Chains) == 0:
 		add(fmt.Sprintf("The cluster has no chains yet; %s reported.", counted(len(s.Nodes), "node")), "Run `picket init --nodes N`.")
 	}
+	if problem, short := s.ShortLease(); short {
+		found = append(found, problem)
+	}
 	found = append(found, chainProblems(s, f)...)
 	found = append(found, reshaping(s)...)
 	for _, n := range s.Nodes {

@@ -41,7 +41,7 @@ func (m *manager) status(ctx context.Context, request control.StatusRequest) (*c
 }
 
 func (m *manager) askLeader(ctx context.Context, leader string, status *control.Status) error {
-	ctx, cancel := context.WithTimeout(ctx, m.timing().Dial(relayTimeout))
+	ctx, cancel := context.WithTimeout(ctx, m.timing().Confirmation(relayTimeout))
 	defer cancel()
 	return m.client.Call(ctx, m.roster.addr(leader), control.StatusPath, control.StatusRequest{Relayed: true}, status)
 }
@@ -97,7 +97,7 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 			status.Leader = m.Name
 		}
 		if s.Initialized() {
-			status.Version, status.Settings = s.Version, s.Settings
+			status.Version, status.Settings, status.RoundTrips = s.Version, s.Settings, s.RoundTrips
 		}
 		f.diagnoses = plan.Diagnose(s, v.seen, v.now)
 		markOutdated(s, v, f.diagnoses)

@@ -29,6 +29,7 @@ type streams struct {
 	identity *noteReplicator
 	admitted chan net.Conn
 	closed   chan struct{}
+	spares   map[string]chan net.Conn // by manager
 }
 
 // maxUngreeted bounds what strangers can hold of the Raft port.
@@ -37,6 +38,11 @@ const maxUngreeted = 1024
 func newStreams(ctx context.Context, m *manager, listener net.Listener) *streams {
 	s := &streams{Listener: listener, ctx: ctx, roster: m.roster, network: m.Network, identity: m.noteReplicator,
 		admitted: make(chan net.Conn), closed: make(chan struct{})}
+	s.spares = map[string]chan net.Conn{}
+	for _, name := range m.roster.others() {
+		s.spares[name] = make(chan net.Conn)
+		go s.keepSpare(name, s.spares[name])
+	}
 	go s.listen()
 	return s
 }
@@ -85,7 +91,37 @@ func (s *streams) listen() {
 	}
 }
 
+// keepSpare has a fresh connection ready for a manager in another region. Followers have none to each other, and an election would wait three trips for one.
+func (s *streams) keepSpare(name string, offer chan<- net.Conn) {
+	for wait.Sleep(s.ctx, managerRefresh) {
+		if !s.identity.timing().Distant() {
+			continue
+		}
+		conn, err := s.dial(raft.ServerAddress(name))
+		if err != nil {
+			continue
+		}
+		go func() {
+			select {
+			case offer <- conn:
+			case <-time.After(raftTimeout):
+				conn.Close()
+			}
+		}()
+		wait.Sleep(s.ctx, raftTimeout*2/3) // The next is ready before this one goes.
+	}
+}
+
 func (s *streams) Dial(name raft.ServerAddress, _ time.Duration) (net.Conn, error) {
+	select {
+	case conn := <-s.spares[string(name)]:
+		return conn, nil
+	default:
+		return s.dial(name)
+	}
+}
+
+func (s *streams) dial(name raft.ServerAddress) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, s.identity.timing().Dial(noteTimeout))
 	defer cancel()
 	conn, err := s.own(s.network.Dial(ctx, view.RaftPort.At(s.roster.addr(string(name)))))

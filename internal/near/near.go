@@ -1,7 +1,7 @@
 // Package near is a client's knowledge of a cluster: where each slot is (router.go), and which nodes
 // are slow or down (health.go). The Go client and `picket bench` both route by it.
 //
-// A Reader chooses the replicas to read from: those in the client's own zone, that
+// A Reader chooses the replicas to read from: those in the client's own region and zone, that
 // answer promptly, and no more of them than it needs. Every replica is current, so the choice
 // is only about cost: bytes between zones are paid for, and fewer nodes mean fuller packets.
 package near
@@ -61,7 +61,7 @@ func (r *Reader[N]) choose(chains [][]N) [][]N {
 	zone := r.router.options.Zone
 	for i, members := range chains {
 		up := preferably(members, func(n N) bool { return !n.health().Down() })
-		quick := preferably(up, func(n N) bool { return n.health().state.Load() == prompt })
+		quick := preferably(nearest(&r.router.regions, up), func(n N) bool { return n.health().state.Load() == prompt })
 		eligible[i] = preferably(quick, func(n N) bool { return n.health().Zone == zone || zone == "" })
 	}
 	all := slices.Concat(eligible...)

@@ -40,7 +40,7 @@ func cluster(t *testing.T, size int, zone string) (*Router[*node], []*node) {
 		chain.First, chain.Last = slots.First, slots.Last
 		inZone := map[string]int{}
 		for _, i := range random.Perm(size) {
-			if m := (Member{fmt.Sprint(i), fmt.Sprint("z", i%3)}); inZone[m.Zone] < 2 && len(chain.Members) < 5 {
+			if m := (Member{Addr: fmt.Sprint(i), Zone: fmt.Sprint("z", i%3)}); inZone[m.Zone] < 2 && len(chain.Members) < 5 {
 				inZone[m.Zone]++
 				chain.Members = append(chain.Members, m)
 			}

@@ -29,7 +29,7 @@ const (
 )
 
 // Member is a node as CLUSTER SLOTS lists it.
-type Member struct{ Addr, Zone string }
+type Member struct{ Addr, Zone, Region string }
 
 // Range is the slots of one chain, and its members, head first. It has at least one.
 type Range struct {
@@ -60,6 +60,7 @@ type Router[N Node] struct {
 	adopting sync.Mutex
 	layout   atomic.Pointer[layout[N]]
 	stale    wait.Signal
+	regions  regions
 	median   atomic.Int64 // of the nodes' delays
 }
 
@@ -78,6 +79,8 @@ func NewRouter[N Node](ranges []Range, options Options[N]) *Router[N] {
 	r.ctx, r.Close = context.WithCancel(context.Background())
 	r.layout.Store(new(layout[N]))
 	r.adopt(ranges)
+	r.measureRegions()
+	go r.watchRegions()
 	go r.followLayout()
 	go r.watchDelays()
 	return r

@@ -19,6 +19,9 @@ type majorityQuestion struct {
 
 // askMajority may drop the question. The head asks again.
 func (n *node) askMajority(asker *replica, q chain.MajorityQuestion) {
+	if n.Map().Timing().Distant() {
+		n.nearby.add(majorityQuestion{asker, q})
+	}
 	select {
 	case n.majorityQuestions <- majorityQuestion{asker, q}:
 	default:
@@ -39,15 +42,18 @@ func (n *node) confirmMajorities(ctx context.Context) {
 		for range len(n.majorityQuestions) {
 			asked = append(asked, <-n.majorityQuestions)
 		}
-		call, cancel := context.WithTimeout(ctx, majorityTimeout)
+		call, cancel := context.WithTimeout(ctx, n.Map().Timing().Confirmation(majorityTimeout))
 		err := n.session.ConfirmMajority(call)
 		cancel()
-		if err != nil {
-			continue
+		if err == nil {
+			n.tellMajority(asked)
 		}
-		for _, q := range asked {
-			q.asker.step(func(logic *chain.Replica) { logic.MajorityConfirmed(now(), q.MajorityQuestion) })
-		}
-		n.flush()
 	}
+}
+
+func (n *node) tellMajority(asked []majorityQuestion) {
+	for _, q := range asked {
+		q.asker.step(func(logic *chain.Replica) { logic.MajorityConfirmed(now(), q.MajorityQuestion) })
+	}
+	n.flush()
 }

@@ -86,6 +86,7 @@ type node struct {
 
 	changed                 wait.Signal // a replica wants a tick soon
 	majorityQuestions       chan majorityQuestion
+	nearby                  nearbyQuestions
 	loss                    lossWatch
 	reads                   readWatch
 	asks                    arbiterAsks
@@ -117,6 +118,7 @@ func Run(ctx context.Context, options Options) error {
 		scrubs:            scrubs{failed: map[view.ChainID]backup.Comparison{}},
 		changed:           wait.NewSignal(),
 		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
+		nearby:            nearbyQuestions{news: wait.NewSignal()},
 		lookups:           lookups{semaphore: make(chan struct{}, maxLookups)},
 	}
 	n.rounds = newRounds(n.Round, n.holdLinks, func() bool { return n.store.Backlog() > 0 })
@@ -162,7 +164,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	n.session = control.NewSession(control.SessionOptions{
 		Managers: n.Managers, Network: n.Network, Logger: n.Logger, Report: n.report, OnMap: n.onMap,
-		Dir: n.Dir, Traffic: n.trafficMeter(),
+		OnNearby: n.nearby.answer, Dir: n.Dir, Traffic: n.trafficMeter(),
 	})
 	n.courier = transfer.NewCourier(n.Info.Name, n, n.Logger)
 	n.loop = eventloop.New()
@@ -180,6 +182,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { failed <- n.server.Serve(listeners[view.ReplicaPort], view.ReplicaPort) })
 	n.background(func() { n.acceptPeers(listeners[view.PeerPort]) })
 	n.background(func() { n.confirmMajorities(n.ctx) })
+	n.background(func() { n.confirmNearby(n.ctx) })
 	n.background(func() { n.tick(n.ctx) })
 	n.background(func() { n.arbiter.AwaitBriefing(n.ctx, n.Network, n.session.Whereabouts) })
 	n.background(n.asks.client.Wait)

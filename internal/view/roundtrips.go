@@ -14,7 +14,7 @@ type RoundTrips []RoundTrip
 
 // Between returns the round trip between two regions, in either order. It is 0 inside a region, and for a node that names none.
 func (trips RoundTrips) Between(a, b string) (trip time.Duration, known bool) {
-	if a == b || a == "" || b == "" {
+	if SameRegion(a, b) {
 		return 0, true
 	}
 	for _, t := range trips {
@@ -35,7 +35,7 @@ func (m *Map) RoundTrip(a, b string) time.Duration {
 
 // NoteRoundTrip takes what one replica has measured to a node of a region. The quickest counts, so that no sick node passes for distance.
 func (r *NodeReport) NoteRoundTrip(region string, trip time.Duration) {
-	if region == "" || r.Node.Region == "" || region == r.Node.Region {
+	if SameRegion(region, r.Node.Region) {
 		return
 	}
 	if r.RoundTrips == nil {
@@ -45,4 +45,17 @@ func (r *NodeReport) NoteRoundTrip(region string, trip time.Duration) {
 	if least, known := r.RoundTrips[region]; !known || trip < least {
 		r.RoundTrips[region] = trip
 	}
+}
+
+// SameRegion reports whether two regions are one. A node that names none is near to all.
+func SameRegion(a, b string) bool { return a == b || a == "" || b == "" }
+
+// Front returns the view's first member in a region, or "" if it has none there. That region's clients are told that it is the master.
+func (m *Map) Front(v *View, region string) string {
+	for i := range v.Members {
+		if node := v.Members[i].Node; region == "" || SameRegion(m.Nodes[node].Region, region) {
+			return node
+		}
+	}
+	return ""
 }

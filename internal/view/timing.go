@@ -92,3 +92,6 @@ func (t Timing) Election() time.Duration { return t.Commit() + 2*t.Trip }
 // Cut returns how long a head may hold its log for a backup's cut (B1), given what one region needs. The
 // nearest head waits for a trip to the farthest, and each for a trip of its own.
 func (t Timing) Cut(local time.Duration) time.Duration { return local + t.Trip*3/2 }
+
+// Confirmation returns the wait for the leader to confirm its majority (W5), given what one region needs. It may have to finish a round first.
+func (t Timing) Confirmation(local time.Duration) time.Duration { return t.Exchange(local) + 3*t.Trip }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/lab/wan"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -31,6 +32,7 @@ type Drill struct {
 	// The cluster that it needs. Zero takes the default.
 	nodes, chains int
 	rate          float64
+	geography     wan.Geography
 	prepare       func(*cluster.Process)
 	threads       func(loadOf int) int // gives every process its GOMAXPROCS
 	follows       bool                 // see history.Config
@@ -48,7 +50,7 @@ const (
 
 // All returns every drill.
 func All() []Drill {
-	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, rot, slow, stutter, lossy, cutLink, clock, overload, greedy, hotKey, sellOut, catchUp, repair, feed, chaos}
+	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, rot, slow, stutter, lossy, cutLink, clock, overload, greedy, hotKey, sellOut, catchUp, repair, feed, regions, chaos}
 }
 
 // Find returns the drill of that name.

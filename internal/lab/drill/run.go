@@ -58,7 +58,7 @@ func (r *run) open(d Drill) (err error) {
 	r.onClose(r.board.Close)
 	r.cluster, err = cluster.Start(ctx, cluster.Config{
 		Dir: r.options.Dir, Binary: r.options.Binary, Nodes: cmp.Or(d.nodes, defaultNodes), Settings: r.options.Settings,
-		Cache: fmt.Sprint(cacheMiB, "MiB"),
+		Cache: fmt.Sprint(cacheMiB, "MiB"), Geography: d.geography,
 		Prepare: func(p *cluster.Process) {
 			p.Argv = append(p.Argv, "--faults", r.board.Addr())
 			if d.prepare != nil {

@@ -148,6 +148,17 @@ async function drawDetail({chains}) {
     span("faint", new Date(event.at).toLocaleTimeString("en-GB")), span("faint", event.reason))));
 }
 
+function drawRegions({nodes, round_trips: trips = []}) {
+  const regions = [...new Set(nodes.map(n => n.region).filter(Boolean))].sort();
+  $("regions-card").hidden = regions.length === 0;
+  drawTable("regions", ["Region", "Nodes up", "Heads", ...regions.map(to => `To ${to}`)], regions.map(region => {
+    const own = nodes.filter(n => n.region === region);
+    const tripTo = other => trips.find(t => t.from === region && t.to === other || t.from === other && t.to === region);
+    return [region, `${own.filter(n => n.up).length} of ${own.length}`, own.reduce((sum, n) => sum + n.heads, 0),
+      ...regions.map(tripTo).map(trip => trip ? `${Math.round(trip.takes / 1e6)} ms` : "–")];
+  }), "");
+}
+
 function drawNodes({nodes}) {
   const state = n => n.lost ? ["unknown", "lost"] : n.draining ? ["busy", n.replicas ? "draining" : "drained"]
     : n.quarantine ? ["bad", "quarantined"] : n.up ? ["good", ""] : ["bad", "not reporting"];
@@ -155,7 +166,7 @@ function drawNodes({nodes}) {
     `${(n.disk.free_bytes / 1e9).toFixed(1)} GB`);
   drawTable("nodes", ["Node", "Replicas", "Heads", "Requests/s", "Cache used", "Disk free"], nodes.toSorted((a, b) => a.up - b.up).map(n => {
     const [tone, word] = state(n);
-    return [el("span", {class: `dot ${tone}`, title: n.addr}, n.name, " ", span("faint", word)), n.replicas, n.heads, number(n.requests ?? 0),
+    return [el("span", {class: `dot ${tone}`, title: n.addr}, n.name, " ", span("faint", [n.region, word].filter(Boolean).join(", "))), n.replicas, n.heads, number(n.requests ?? 0),
       percent(n.memory?.bytes, n.memory?.capacity), disk(n)];
   }), "No node has reported.");
 }
@@ -172,6 +183,7 @@ async function poll() {
     drawSummary(status);
     drawTraffic(status.traffic);
     drawChains(status);
+    drawRegions(status);
     drawNodes(status);
     await drawDetail(status);
     document.body.className = "";

@@ -1,0 +1,113 @@
+package drill
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/lab/wan"
+)
+
+// What a region's loss may cost the others, on a machine with cores to spare.
+const (
+	regionWritesAim = 5 * time.Second
+	slowerWritesAim = 1.5
+)
+
+var regions = Drill{
+	Name:      "regions",
+	Summary:   "three regions, 80, 160 and 220 ms apart: cut off the leading manager's, and then kill one and the managers' majority",
+	nodes:     6,
+	chains:    12,
+	geography: wan.Continents(),
+	script: func(r *run) {
+		before := r.status()
+		usual := r.timeWrites()
+		r.figure("A write takes", "%v", usual)
+		r.expectNoRemoval("distance costs no node its place", before)
+
+		lost := r.region(r.leader().Region)
+		r.note("cutting off %v", lost)
+		r.cluster.WAN().CutOff(lost[0].Region)
+		since := history.Now()
+		r.goOnWithout(lost, since, usual)
+		for _, p := range lost.without(r.managers()...) {
+			r.expectFenced(p, since)
+		}
+		r.cluster.WAN().CutOff()
+		r.expectReturn(lost)
+
+		lost = r.region(r.anyNode().Region)
+		r.kill(lost...)
+		r.goOnWithout(lost, history.Now(), usual)
+		r.expectFreeze(r.shuffled(r.managers().without(lost...))[0])
+		r.start(lost...)
+		r.expectReturn(lost)
+	},
+}
+
+func (r *run) region(name string) group {
+	return slices.DeleteFunc(r.everyone(), func(p *cluster.Process) bool { return p.Region != name })
+}
+
+// timeWrites returns the median of the next few seconds.
+func (r *run) timeWrites() time.Duration {
+	since := history.Now()
+	r.sleep(3)
+	r.awaitWrites(since)
+	var took []time.Duration
+	for op := range r.opsSince(since) {
+		if isNewWrite(op) && op.Outcome.Final() {
+			took = append(took, op.Return.Sub(op.Call))
+		}
+	}
+	slices.Sort(took)
+	return took[len(took)/2].Round(time.Millisecond)
+}
+
+// goOnWithout measures what the loss of a region costs the other two.
+func (r *run) goOnWithout(lost group, since history.Time, usual time.Duration) {
+	resumed := r.awaitWrites(since)
+	r.awaitRemoval(lost...)
+	writesTake := r.timeWrites()
+	var readsStop time.Duration
+	for op := range r.opsSince(since) {
+		elsewhere := !slices.ContainsFunc(lost, func(p *cluster.Process) bool { return p.Addr == op.Node })
+		if op.Kind == history.Read && elsewhere && op.After != nil && !op.After.Lease && op.Outcome == history.TryAgain {
+			readsStop = max(readsStop, op.Return.Sub(since))
+		}
+	}
+	r.claim(history.Recovers, "no read of a clean key is refused in the regions that are left").Case(readsStop == 0, "one was, after %v", readsStop)
+	r.figure("Without "+lost[0].Region, "writes resume after %v, and take %v", resumed, writesTake)
+	if r.options.Aims {
+		r.claim(history.Recovers, "writes resume within %v of a region's loss", regionWritesAim).Case(resumed <= regionWritesAim, "it took %v", resumed)
+		r.claim(history.Recovers, "writes then take at most %v times as long", slowerWritesAim).
+			Case(writesTake.Seconds() <= slowerWritesAim*usual.Seconds(), "%v against %v", writesTake, usual)
+	}
+}
+
+// expectFreeze takes the managers' majority while every chain lacks a region's members.
+func (r *run) expectFreeze(manager *cluster.Process) {
+	r.kill(manager)
+	since := history.Now()
+	r.sleep(5)
+	claim := r.claim(history.Frozen, "no replica of a chain that lacks a region takes a write")
+	for op := range r.opsSince(since) {
+		if isNewWrite(op) {
+			claim.Case(!op.Outcome.Final(), "%v", op)
+		}
+	}
+	r.restoreMajority(manager)
+}
+
+func (r *run) expectReturn(returning group) {
+	began := time.Now()
+	r.awaitWhole()
+	r.figure("With "+returning[0].Region+" back", "every chain is whole after %v", time.Since(began).Round(100*time.Millisecond))
+	r.await("every chain to have a member among "+returning.String(), func(s *control.Status) bool {
+		return !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return !returning.anyIn(c.Members) })
+	})
+	r.settle()
+}
