@@ -37,7 +37,7 @@ func (m *manager) create() {
 		m.runUntil(resumeWithin, func() bool { return len(m.state.Nodes) == len(m.nodes) })
 	} else {
 		m.elect()
-		m.runUntil(time.Second, func() bool { return len(m.state.Nodes) == len(m.nodes) && m.proposed == nil })
+		m.runUntil(time.Second+2*m.geography.commit(), func() bool { return len(m.state.Nodes) == len(m.nodes) && m.proposed == nil })
 	}
 	changes, err := plan.Init(m.state, m.shape.settings)
 	if err != nil {
@@ -118,7 +118,7 @@ func (m *manager) plan() {
 		m.group.checkPlan(changes)
 		m.group.propose(changes)
 	} else if m.proposed = changes; m.proposed != nil {
-		m.later(2*m.about(m.shape.latency+m.shape.syncTime), func() {
+		m.later(m.geography.commit()+2*m.about(m.shape.latency+m.shape.syncTime), func() {
 			proposed := m.proposed
 			m.proposed = nil
 			m.commit(proposed)

@@ -34,6 +34,7 @@ var edits = []edit{
 	{"V7 a view follows a bar", "plan/bar.go", "case c.barred():\n\t\tc.issue", "case false:\n\t\tc.issue"},
 	{"V7 views follow the witnesses", "plan/bar.go", "case !c.arbiters.Equal(c.View.Arbiters):", "case false:"},
 	{"V7 a small cluster names its managers", "plan/bar.go", "a.Managers = p.arbitration.managers\n", "\n"},
+	{"M9 allow for the round trip", "chain/distance.go", "m.underWay = timing.BeatsUnderWay(m.trip)", ""},
 	{"L1 promise only to members", "chain/lease.go", "if sender != nil {\n\t\tgrant.Promised = true", "if grant.Promised = true; sender != nil {"},
 	{"L2 count from the asking", "chain/lease.go", "promiseEnds(m.Asked,", "promiseEnds(r.now,"},
 	{"L2 allow for drift", "chain/lease.go", "lessDrift(lease)", "lease"},

@@ -86,7 +86,7 @@ func (n *node) String() string { return n.info.Name }
 
 func (w *world) addNode(machine int) {
 	name := fmt.Sprint("n", len(w.nodes)+1)
-	n := &node{world: w, info: view.NodeInfo{Name: name, Machine: fmt.Sprint("m", machine)}}
+	n := &node{world: w, info: view.NodeInfo{Name: name, Machine: fmt.Sprint("m", machine), Region: w.geography.regionOf(machine)}}
 	n.disk.node, n.disk.chains = n, map[view.ChainID]*stored{}
 	n.clock.reading = w.upTo(time.Hour)
 	n.drift()
@@ -236,6 +236,11 @@ func (n *node) report() {
 	report.CopyTime = n.shape.claimedCopyTime()
 	for i, r := range n.replicas {
 		report.Replicas[i] = r.logic.Report(n.time())
+		if n.info.Region != "" {
+			for mate, trip := range r.logic.RoundTrips() {
+				report.NoteRoundTrip(n.byName[mate].info.Region, trip)
+			}
+		}
 	}
 	if n.mapVersion == 0 {
 		report.Stored = slices.Sorted(maps.Keys(n.disk.chains))

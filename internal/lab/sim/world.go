@@ -15,16 +15,17 @@ type world struct {
 	queue   queue
 	result  Result
 
-	nodes   []*node
-	byName  map[string]*node
-	network network
-	manager manager
-	panel   panel
-	group   *group // nil unless the managers have disks
-	chains  []*oracle
-	clients clients
-	market  market
-	nemesis nemesis
+	nodes     []*node
+	byName    map[string]*node
+	network   network
+	geography geography
+	manager   manager
+	panel     panel
+	group     *group // nil unless the managers have disks
+	chains    []*oracle
+	clients   clients
+	market    market
+	nemesis   nemesis
 	// dayShift is how far every machine's time of day is ahead of the true time, beside its own error.
 	dayShift time.Duration
 	// relapsed says that promise 1 no longer holds; see relapsing.
