@@ -10,7 +10,7 @@ import (
 // TestLinksNothingThatInjectsFaults names the parts of the lab that `dev` and
 // `bench` need, so that a new part stays out of production unless it is added here.
 func TestLinksNothingThatInjectsFaults(t *testing.T) {
-	allowed := []string{"cluster", "workload"}
+	allowed := []string{"cluster", "wan", "workload"} // wan delays only the processes that `picket dev --regions` has started.
 	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
 	if err != nil {
 		t.Fatal(err)

@@ -50,7 +50,7 @@ func newGate(ctx context.Context, m *manager, listener net.Listener, floor notes
 		g.snapshotEnd.Store(&notes.LogPosition{Term: taken[0].Term, Index: taken[0].Index})
 	}
 	g.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream:  newStreams(ctx, m, listener),
+		Stream:  newStreams(ctx, m, listener).withSpares(),
 		MaxPool: raftPoolSize,
 		Timeout: raftTimeout,
 		Logger:  logger,

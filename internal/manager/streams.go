@@ -38,11 +38,6 @@ const maxUngreeted = 1024
 func newStreams(ctx context.Context, m *manager, listener net.Listener) *streams {
 	s := &streams{Listener: listener, ctx: ctx, roster: m.roster, network: m.Network, identity: m.noteReplicator,
 		admitted: make(chan net.Conn), closed: make(chan struct{})}
-	s.spares = map[string]chan net.Conn{}
-	for _, name := range m.roster.others() {
-		s.spares[name] = make(chan net.Conn)
-		go s.keepSpare(name, s.spares[name])
-	}
 	go s.listen()
 	return s
 }
@@ -89,6 +84,16 @@ func (s *streams) listen() {
 			}
 		}()
 	}
+}
+
+// withSpares must come before the first Dial.
+func (s *streams) withSpares() *streams {
+	s.spares = map[string]chan net.Conn{}
+	for _, name := range s.roster.others() {
+		s.spares[name] = make(chan net.Conn)
+		go s.keepSpare(name, s.spares[name])
+	}
+	return s
 }
 
 // keepSpare has a fresh connection ready for a manager in another region. Followers have none to each other, and an election would wait three trips for one.

@@ -113,7 +113,7 @@ func handOver(settings *view.Settings, source, target view.Holding, move view.Mo
 // takeOver records that a move to this chain is done. The source's heads come along, since a client may be touring the masters of an older map.
 func (c *draft) takeOver(source *draft, move view.Move) {
 	source.Holding, c.Holding = handOver(&c.settings, source.Holding, c.Holding, move)
-	heads := slices.Concat(c.FormerHeads, source.FormerHeads, source.names(1))
+	heads := slices.Concat(c.FormerHeads, source.FormerHeads, c.frontsOf(source.View))
 	slices.Sort(heads)
 	c.FormerHeads, c.Grown = slices.Compact(heads), c.now
 	source.changed, c.changed = true, true

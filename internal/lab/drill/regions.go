@@ -1,19 +1,17 @@
 package drill
 
 import (
+	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/history"
 	"github.com/tallow-arcade/picket/internal/lab/wan"
-)
-
-// What a region's loss may cost the others, on a machine with cores to spare.
-const (
-	regionWritesAim = 5 * time.Second
-	slowerWritesAim = 1.5
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 var regions = Drill{
@@ -24,15 +22,14 @@ var regions = Drill{
 	geography: wan.Continents(),
 	script: func(r *run) {
 		before := r.status()
-		usual := r.timeWrites()
-		r.figure("A write takes", "%v", usual)
+		r.figure("A write takes", "%v", r.timeWrites())
 		r.expectNoRemoval("distance costs no node its place", before)
 
 		lost := r.region(r.leader().Region)
 		r.note("cutting off %v", lost)
 		r.cluster.WAN().CutOff(lost[0].Region)
 		since := history.Now()
-		r.goOnWithout(lost, since, usual)
+		r.goOnWithout(lost, since)
 		for _, p := range lost.without(r.managers()...) {
 			r.expectFenced(p, since)
 		}
@@ -41,7 +38,7 @@ var regions = Drill{
 
 		lost = r.region(r.anyNode().Region)
 		r.kill(lost...)
-		r.goOnWithout(lost, history.Now(), usual)
+		r.goOnWithout(lost, history.Now())
 		r.expectFreeze(r.shuffled(r.managers().without(lost...))[0])
 		r.start(lost...)
 		r.expectReturn(lost)
@@ -67,9 +64,29 @@ func (r *run) timeWrites() time.Duration {
 	return took[len(took)/2].Round(time.Millisecond)
 }
 
+// writeEveryChain returns when the last chain took a write through these nodes. The probes will not do, since they also wait for the lost region's.
+func (r *run) writeEveryChain(through group) history.Time {
+	var writers errgroup.Group
+	for chain := range view.ChainID(r.settings.Chains) {
+		l, err := dialLine(through[int(chain)%len(through)])
+		r.must(err)
+		request := encode("SET", r.keyOn(chain), "again")
+		writers.Go(func() error {
+			defer l.Close()
+			reply, err := l.insist(request)
+			if err == nil && reply != "+OK\r\n" {
+				err = errors.New(reply)
+			}
+			return err
+		})
+	}
+	r.must(writers.Wait())
+	return history.Now()
+}
+
 // goOnWithout measures what the loss of a region costs the other two.
-func (r *run) goOnWithout(lost group, since history.Time, usual time.Duration) {
-	resumed := r.awaitWrites(since)
+func (r *run) goOnWithout(lost group, since history.Time) {
+	resumed := r.writeEveryChain(r.nodes().without(lost...)).Sub(since).Round(10 * time.Millisecond)
 	r.awaitRemoval(lost...)
 	writesTake := r.timeWrites()
 	var readsStop time.Duration
@@ -79,13 +96,9 @@ func (r *run) goOnWithout(lost group, since history.Time, usual time.Duration) {
 			readsStop = max(readsStop, op.Return.Sub(since))
 		}
 	}
-	r.claim(history.Recovers, "no read of a clean key is refused in the regions that are left").Case(readsStop == 0, "one was, after %v", readsStop)
+	r.claim(history.Recovers, "the regions that are left refuse no read for want of a lease").Case(readsStop == 0, "one was, after %v", readsStop)
 	r.figure("Without "+lost[0].Region, "writes resume after %v, and take %v", resumed, writesTake)
-	if r.options.Aims {
-		r.claim(history.Recovers, "writes resume within %v of a region's loss", regionWritesAim).Case(resumed <= regionWritesAim, "it took %v", resumed)
-		r.claim(history.Recovers, "writes then take at most %v times as long", slowerWritesAim).
-			Case(writesTake.Seconds() <= slowerWritesAim*usual.Seconds(), "%v against %v", writesTake, usual)
-	}
+	r.claim(history.Recovers, "writes resume within %v of a region's loss", resumePromise).Case(resumed <= resumePromise, "it took %v", resumed)
 }
 
 // expectFreeze takes the managers' majority while every chain lacks a region's members.

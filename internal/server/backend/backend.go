@@ -219,8 +219,13 @@ func (n *Node) Redirect(slot view.Slot, toNode bool) error {
 		}
 		return Redirection(fmt.Sprintf("%d %s", slot, head))
 	}
-	info := n.Map().Nodes[head]
-	if info.Addr == "" || head == n.Name {
+	return n.RedirectTo(head, slot)
+}
+
+// RedirectTo returns the error that sends a client to another node.
+func (n *Node) RedirectTo(node string, slot view.Slot) error {
+	info := n.Map().Nodes[node]
+	if info.Addr == "" || node == n.Name {
 		return chain.ErrChanging
 	}
 	host, port := Address(info, view.HeadPort)

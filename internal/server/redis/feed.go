@@ -69,7 +69,7 @@ func (s *Session) picketFeed(args [][]byte) (any, error) {
 		// Only a node gets one member's verdict, since it asks the others itself. A client would take it for the chain's (F3).
 		return s.feedFrom(s.node.Name, args)
 	case s.Direct && !v.Names(s.node.Name) && s.node.Map().ChainOf(feed.Life.Slot) == feed.Chain:
-		return nil, s.node.Redirect(feed.Life.Slot, s.fromNode())
+		return nil, s.redirect(feed.Life.Slot)
 	case s.fromNode():
 		return nil, backend.ErrNotPlaced
 	}

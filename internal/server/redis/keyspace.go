@@ -21,15 +21,15 @@ import (
 
 // lists reports whether CLUSTER SLOTS lists this connection's port for a chain.
 func (s *Session) lists(v *view.View) bool {
-	place := slices.IndexFunc(v.Members, func(m view.Member) bool { return m.Node == s.node.Name })
+	masters := s.masterOf(v) == s.node.Name
 	if s.conn.Port == view.ReplicaPort {
-		return place > 0
+		return !masters && v.Names(s.node.Name)
 	}
-	return place == 0
+	return masters
 }
 
 func (s *Session) dbSize([][]byte) (any, error) {
-	if t := s.node.currentTopology(); t != nil && len(t.standsIn) > 0 { // The masters' sizes would not add up.
+	if t := s.node.currentTopology(s.region()); t != nil && len(t.standsIn) > 0 { // The masters' sizes would not add up.
 		return nil, chain.ErrChanging
 	}
 	for {
@@ -95,8 +95,9 @@ func (s *Session) mastersOf(m *view.Map, id view.ChainID, newest bool) []string 
 	a := &m.Chains[id]
 	masters := slices.Clone(a.FormerHeads)
 	for _, v := range []*view.View{&a.View, s.node.View(id)} {
-		for place, member := range v.Members {
-			if place == 0 || !newest {
+		master := s.masterOf(v)
+		for _, member := range v.Members {
+			if member.Node == master || !newest {
 				masters = append(masters, member.Node)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 // A node may give no client the address of a head that it doubts (I8). If it left that chain out of the cluster map, a tour of
 // the masters would miss its keys and get no error. So it stands in: it lists itself as that chain's master, and its SCAN covers it.
+// It does the same for a chain that has no member in its region.
 
 // standIns are the chains for which the node has lately stood in. No manager knows of them, so it keeps them as those do former heads.
 type standIns struct {

@@ -1,0 +1,29 @@
+package redis
+
+import (
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A stock client reads from masters, or from any replica, and asks whichever node it knows for the next map. So in a cluster that spans
+// regions it is told only of the region that it has connected to. A chain's first member there is its master, and forwards its writes.
+
+// region returns the one that this session is told of, or "" for all. A client that picks nodes by itself sees every member, head first.
+func (s *Session) region() string {
+	m := s.node.Map()
+	if m == nil || s.PicksNodes() {
+		return ""
+	}
+	return m.Nodes[s.node.Name].Region
+}
+
+// masterOf returns the member that this session is told to be the master, or "" if its region has none.
+func (s *Session) masterOf(v *view.View) string { return s.node.Map().Front(v, s.region()) }
+
+// redirect returns the error that sends a request to its slot's master, or failing that to its head.
+func (s *Session) redirect(slot view.Slot) error {
+	master := s.masterOf(s.node.View(s.node.Map().ChainOf(slot)))
+	if master == "" || s.fromNode() {
+		return s.node.Redirect(slot, s.fromNode())
+	}
+	return s.node.RedirectTo(master, slot)
+}
