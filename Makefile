@@ -36,8 +36,6 @@ generate:
 
 # Picket beside etcd and Redis Cluster; see compare/README.md. Flags go in ARGS.
 compare: build
-	@command -v redis-server >/dev/null || { $(SUDO) apt-get update -qq && \
-		$(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends redis-server; }
 	go -C compare build -o ../bin/etcd go.etcd.io/etcd/server/v3
 	go -C compare run . $(ARGS)
 

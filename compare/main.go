@@ -1,4 +1,4 @@
-// Compare runs the store workload against Picket, Redis Cluster and etcd in
+// Compare runs the store workload against Picket, Valkey and etcd in
 // turn, each with five synced copies, and finds each one's highest rate within
 // the latency limits. README.md describes the set-ups.
 package main
@@ -24,24 +24,27 @@ import (
 const copies = 5
 
 type comparison struct {
-	Systems   []string           `enum:"picket,redis,etcd" default:"picket,redis,etcd" help:"The systems to run."`
-	Repeats   int                `default:"3" help:"Rounds. Each runs every system once, on a new cluster with new players."`
-	Duration  time.Duration      `default:"5s" help:"How long each rate is measured."`
-	Warmup    time.Duration      `default:"1s" help:"How long each rate runs before that."`
-	Steps     int                `default:"7" help:"The most rates to try in one run."`
-	Rate      map[string]float64 `placeholder:"SYSTEM=RATE;..." help:"The first rate to try. Later rounds start from the last one's result."`
-	Players   int                `default:"20000" help:"Players to load, about 50 KB each."`
-	SaveBytes int                `default:"10500" help:"The mean size of a saved game."`
-	HotShift  time.Duration      `help:"Make other players the popular ones this often."`
-	Lanes     int                `help:"Pipelined connections to each server, for reads and again for writes (default: to suit the rate)."`
-	Clients   int                `help:"For Picket and Redis, use so many connections with one request in flight each."`
+	Systems       []string           `enum:"picket,valkey,etcd" default:"picket,valkey,etcd" help:"The systems to run."`
+	Repeats       int                `default:"3" help:"Rounds. Each runs every system once, on a new cluster with new players."`
+	Duration      time.Duration      `default:"5s" help:"How long each rate is measured."`
+	Warmup        time.Duration      `default:"1s" help:"How long each rate runs before that."`
+	Steps         int                `default:"7" help:"The most rates to try in one run."`
+	Rate          map[string]float64 `placeholder:"SYSTEM=RATE;..." help:"The first rate to try. Later rounds start from the last one's result."`
+	Players       int                `default:"20000" help:"Players to load, about 50 KB each."`
+	SaveBytes     int                `default:"10500" help:"The mean size of a saved game."`
+	ReadsPerWrite float64            `default:"24" help:"The mix. With 0 there are only writes."`
+	HotShift      time.Duration      `help:"Make other players the popular ones this often."`
+	Lanes         int                `help:"Pipelined connections to each server, for reads and again for writes (default: to suit the rate)."`
+	Clients       int                `help:"For Picket and Valkey, use so many connections with one request in flight each."`
 
-	Picket      string `type:"path" default:"../bin/picket" help:"The picket executable."`
-	Etcd        string `type:"path" default:"../bin/etcd" help:"The etcd executable."`
-	RedisShards int    `default:"${shards}" help:"Redis primaries, each with four replicas."`
-	Host        string `default:"127.0.0.1" help:"The loopback address for every server. They use ports 16900 to 17999 and 27000 to 27999."`
-	Dir         string `type:"path" help:"Where the data goes while a system runs; it needs a real disk (default: the temporary folder)."`
-	Out         string `type:"path" default:"results" help:"The folder for table.md, chart.svg and runs.json."`
+	Picket        string `type:"path" default:"../bin/picket" help:"The picket executable."`
+	Etcd          string `type:"path" default:"../bin/etcd" help:"The etcd executable."`
+	Valkey        string `default:"valkey-server" help:"The Valkey executable. Redis's will do too."`
+	ValkeyShards  int    `default:"${shards}" help:"Valkey's primaries, each with four replicas."`
+	ValkeyThreads int    `default:"1" help:"The io-threads of each of those servers."`
+	Host          string `default:"127.0.0.1" help:"The loopback address for every server. They use ports 16900 to 17999 and 27000 to 27999."`
+	Dir           string `type:"path" help:"Where the data goes while a system runs; it needs a real disk (default: the temporary folder)."`
+	Out           string `type:"path" default:"results" help:"The folder for table.md, chart.svg and runs.json."`
 }
 
 // A system is one contestant.
@@ -53,7 +56,7 @@ type system struct {
 
 var systems = map[string]system{
 	"picket": {"Picket", "linearizable from every replica; on five disks before the reply", 625_000, startPicket},
-	"redis":  {"Redis Cluster", "not linearizable: a pause or failover can serve stale reads and lose writes", 140_000, startRedis},
+	"valkey": {"Valkey", "not linearizable: a pause or failover can serve stale reads and lose writes", 140_000, startValkey},
 	"etcd":   {"etcd", "linearizable; on three of five disks before the reply; one group, no shards", 12_000, startEtcd},
 }
 
@@ -63,7 +66,7 @@ func main() {
 	log.SetFlags(log.Ltime)
 	var c comparison
 	cli := kong.Parse(&c, kong.Name("compare"), kong.Vars{"shards": strconv.Itoa(max(3, runtime.NumCPU()/2))},
-		kong.Description("Find the highest rate within the store workload's limits for Picket, Redis Cluster and etcd."))
+		kong.Description("Find the highest rate within the store workload's limits for Picket, Valkey and etcd."))
 	cli.FatalIfErrorf(c.run(ctx))
 }
 
@@ -114,7 +117,7 @@ func (c *comparison) measure(ctx context.Context, s system, rate float64) (*work
 
 	config := workload.DefaultConfig()
 	config.Players, config.Rate, config.Warmup, config.Duration = c.Players, rate, c.Warmup, c.Duration
-	config.SaveBytes, config.HotShift, config.Lanes = c.SaveBytes, c.HotShift, c.Lanes
+	config.SaveBytes, config.HotShift, config.Lanes, config.ReadsPerWrite = c.SaveBytes, c.HotShift, c.Lanes, c.ReadsPerWrite
 	log.Printf("loading %s players", workload.Grouped(c.Players))
 	w, err := workload.Load(starting, store, config)
 	if err != nil {

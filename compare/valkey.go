@@ -22,13 +22,13 @@ import (
 //go:embed txn.lua
 var txnFunction string
 
-// redisSettings sync every write, and turn off all else that would cost Redis time.
-const redisSettings = `--cluster-enabled yes --appendonly yes --appendfsync always
+// valkeySettings sync every write, and turn off all else that would cost Valkey time.
+const valkeySettings = `--cluster-enabled yes --appendonly yes --appendfsync always
 	--auto-aof-rewrite-percentage 0 --latency-tracking no --repl-diskless-sync-delay 0 --cluster-allow-replica-migration no`
 
-func startRedis(ctx context.Context, c *comparison, dir string) (_ workload.Store, _ func(), err error) {
-	if _, err := exec.LookPath("redis-server"); err != nil {
-		return nil, nil, fmt.Errorf("%w; install Redis 7, as with: apt-get install redis-server", err)
+func startValkey(ctx context.Context, c *comparison, dir string) (_ workload.Store, _ func(), err error) {
+	if _, err := exec.LookPath(c.Valkey); err != nil {
+		return nil, nil, fmt.Errorf("%w; install Valkey 9, such as conda-forge's valkey-server, and name it with --valkey", err)
 	}
 	servers := newProcesses()
 	defer func() {
@@ -37,16 +37,16 @@ func startRedis(ctx context.Context, c *comparison, dir string) (_ workload.Stor
 		}
 	}()
 	var addrs []string
-	for i := range c.RedisShards * copies {
+	for i := range c.ValkeyShards * copies {
 		port := strconv.Itoa(firstPort + i)
 		addrs = append(addrs, net.JoinHostPort(c.Host, port))
-		args := append(strings.Fields(redisSettings), "--save", "", "--port", port,
+		args := append(strings.Fields(valkeySettings), "--save", "", "--port", port, "--io-threads", strconv.Itoa(c.ValkeyThreads),
 			"--bind", c.Host, "--bind-source-addr", c.Host, "--cluster-announce-ip", c.Host, "--protected-mode", "no")
-		if err := servers.start(filepath.Join(dir, port), "redis-server", args...); err != nil {
+		if err := servers.start(filepath.Join(dir, port), c.Valkey, args...); err != nil {
 			return nil, nil, err
 		}
 	}
-	if err := formRedisCluster(ctx, servers, addrs); err != nil {
+	if err := formValkeyCluster(ctx, servers, addrs); err != nil {
 		return nil, nil, err
 	}
 	store, err := wire.Dial(ctx, wire.Options{Addrs: addrs[:1], ReadFrom: wire.Head, Clients: c.Clients, RedisReplicas: copies - 1})
@@ -56,15 +56,15 @@ func startRedis(ctx context.Context, c *comparison, dir string) (_ workload.Stor
 	return store, func() { store.Close(); servers.kill() }, nil
 }
 
-// redisCluster is servers being made into a cluster. The first fifth of them are the primaries.
-type redisCluster struct {
+// valkeyCluster is servers being made into a cluster. The first fifth of them are the primaries.
+type valkeyCluster struct {
 	ctx     context.Context
 	shards  int
 	servers []*redis.Client
 }
 
-func formRedisCluster(ctx context.Context, running *processes, addrs []string) error {
-	c := redisCluster{ctx: ctx, shards: len(addrs) / copies}
+func formValkeyCluster(ctx context.Context, running *processes, addrs []string) error {
+	c := valkeyCluster{ctx: ctx, shards: len(addrs) / copies}
 	for _, addr := range addrs {
 		server := redis.NewClient(&redis.Options{Addr: addr, Protocol: 2, DisableIdentity: true})
 		defer server.Close()
@@ -80,7 +80,7 @@ func formRedisCluster(ctx context.Context, running *processes, addrs []string) e
 	return nil
 }
 
-func (c redisCluster) listening(i int) error {
+func (c valkeyCluster) listening(i int) error {
 	conn, err := net.Dial("tcp", c.servers[i].Options().Addr)
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func (c redisCluster) listening(i int) error {
 	return conn.Close()
 }
 
-func (c redisCluster) takeSlots(i int) error {
+func (c valkeyCluster) takeSlots(i int) error {
 	if i >= c.shards {
 		return nil
 	}
@@ -96,19 +96,19 @@ func (c redisCluster) takeSlots(i int) error {
 }
 
 // meetPrimaries is faster than gossip.
-func (c redisCluster) meetPrimaries(i int) (err error) {
+func (c valkeyCluster) meetPrimaries(i int) (err error) {
 	for primary := range min(i, c.shards) {
 		err = errors.Join(err, c.meet(i, primary))
 	}
 	return err
 }
 
-func (c redisCluster) meet(i, other int) error {
+func (c valkeyCluster) meet(i, other int) error {
 	host, port, _ := net.SplitHostPort(c.servers[other].Options().Addr)
 	return c.servers[i].ClusterMeet(c.ctx, host, port).Err()
 }
 
-func (c redisCluster) follow(i int) error {
+func (c valkeyCluster) follow(i int) error {
 	if i < c.shards {
 		return nil
 	}
@@ -121,7 +121,7 @@ func (c redisCluster) follow(i int) error {
 
 // ready says whether a primary serves and has all its replicas, or a replica is
 // listed by the first server, which is how its CPU time comes to be counted.
-func (c redisCluster) ready(i int) error {
+func (c valkeyCluster) ready(i int) error {
 	server, addr := c.servers[i], c.servers[i].Options().Addr
 	if i < c.shards {
 		if strings.Count(server.Info(c.ctx, "replication").Val(), "state=online") < copies-1 ||
