@@ -373,7 +373,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 		l.noteDelivery(other, d)
 	}
 	s, found := command.SettlementIn(effects)
-	if !found || l.excerpt.HasDelivered(other, s.Number) {
+	if !found || l.excerpt.HasDelivered(l.routeFrom(other), s.Number) {
 		return nil
 	}
 	parcel, found := command.ParcelIn(since.State(), s.Number)
@@ -394,7 +394,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 		name := transferName{other, s.Number}
 		if !l.spent[name] {
 			l.spent[name] = true
-			s.Remember(&l.receipts, other, parcel)
+			s.Remember(&l.receipts, l.routeFrom(other), parcel)
 		}
 		if !s.Refunded {
 			t := listedTransfer{Home: other, Away: l.chain, Number: s.Number, Receipt: parcel.DoneReceipt()}
@@ -403,6 +403,10 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 		}
 	}
 	return nil
+}
+
+func (l *loss) routeFrom(home view.ChainID) command.Route {
+	return command.Route{Origin: home, District: command.District(l.chain), Holder: l.chain}
 }
 
 func (l *loss) list(name transferName, c Crossing) {

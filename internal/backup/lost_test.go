@@ -368,7 +368,7 @@ func (s *shop) takePending(dir string, away view.ChainID) (delivered map[string]
 	inbox.Apply(states[away].Dump())
 	command.ScanOutbox(states[lost], 0, func(number command.Serial, _ view.Slot) bool {
 		parcel, _ := command.ParcelIn(states[lost], number)
-		delivered[parcel.ID()] = inbox.HasDelivered(lost, number)
+		delivered[parcel.ID()] = inbox.HasDelivered(command.Route{Origin: lost}, number)
 		return true
 	})
 	return delivered

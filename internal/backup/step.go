@@ -107,7 +107,7 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 	case s.Action == actReport:
 		return s.rows, nil
 	case s.Action == actRecall:
-		s.answer.Outcome, s.answer.Forgotten, err = command.Recall(state, s.Origin, s.Transfer, s.Label, s.rows)
+		s.answer.Outcome, s.answer.Forgotten, err = command.Recall(state, turn, s.Origin, s.Transfer, s.Label, s.rows)
 		return nil, err
 	case s.Action == actRestoreTag:
 		return command.RestoreTag(state, turn, s.Tag, s.RequestID, s.rows)

@@ -74,7 +74,7 @@ func (l *loss) noteLines(lines []listedTransfer, dropped bool) {
 		}
 		// The other chain may be lost again, and its list with it. Of a half that this one keeps, it then learns as it did before.
 		switch {
-		case lacksTake || t.Away == l.chain && !t.Ended && !l.excerpt.HasDelivered(t.Home, t.Number):
+		case lacksTake || t.Away == l.chain && !t.Ended && !l.excerpt.HasDelivered(l.routeFrom(t.Home), t.Number):
 			l.listHalf(t, Crossing{ID: string(t.ID), Undone: "both"})
 		case dropped:
 		case t.Ended:

@@ -104,7 +104,7 @@ func TestASecondLostChainLearnsTheOutcomesThatTheFirstHasPutBack(t *testing.T) {
 	for word, refunded := range map[string]bool{"DONE": false, "REFUSED": true} {
 		home, _, number, parcel := pendingSwap(t)
 		var step kv.Batch
-		command.Settled{Number: number, Refunded: refunded}.Remember(&step, home.chain, parcel)
+		command.Settled{Number: number, Refunded: refunded}.Remember(&step, command.Route{Origin: home.chain}, parcel)
 		home.noteListed(step)
 		if outcome := home.outcomes[number]; !bytes.Contains(outcome, []byte(word)) {
 			t.Errorf("a transfer that was %s is settled as %q", word, outcome)

@@ -224,7 +224,7 @@ func TestARestoredChainKnowsWhatOthersHaveSettled(t *testing.T) {
 		for _, word := range words {
 			parcel = append(append(parcel, byte(len(word))), word...)
 		}
-		if outcome, _, err := command.Recall(restored, other, number, nil, parcel); outcome == nil || (id == "done") != (string(outcome[2:]) == "DONE") {
+		if outcome, _, err := command.Recall(restored, kv.Turn{}, other, number, nil, parcel); outcome == nil || (id == "done") != (string(outcome[2:]) == "DONE") {
 			t.Errorf("a late delivery of %q finds %q (%v)", id, outcome, err)
 		}
 	}

@@ -66,7 +66,8 @@ func (r *Replica) doDuties() {
 func (r *Replica) turn() kv.Turn {
 	next := view.Position{View: r.view.Number, Seq: r.log.last().Seq + 1}
 	at, doubt := r.clock.Read().At(r.now)
-	return kv.Turn{Position: next, Time: at, Doubt: doubt, Steady: r.now, Budget: &r.budget, Format: r.settings.Format}
+	return kv.Turn{Position: next, Time: at, Doubt: doubt, Steady: r.now, Budget: &r.budget, Format: r.settings.Format,
+		Chain: r.chain, Chains: r.settings.ChainsAtInit()}
 }
 
 // clientsTurn also says whether a duty has work left, and whether a disk is nearly full.
@@ -74,7 +75,6 @@ func (r *Replica) clientsTurn() kv.Turn {
 	turn := r.turn()
 	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
 	turn.FullMember, turn.Exhausted = r.fullMember()
-	turn.Chains = r.settings.ChainsAtInit()
 	return turn
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // A deadline does nothing by itself: a key is there until an entry deletes it (E3). So reads never
@@ -141,16 +142,18 @@ func PlaceAfter(state kv.Reader, from Alarm) (place Alarm) {
 	return place
 }
 
-// AlarmSetBy returns the alarm that the Op sets, or nil.
+// AlarmSetBy returns the alarm that the Op sets, or nil. Opening a range may set any, since Expire has passed over its alarms.
 func AlarmSetBy(op kv.Op) Alarm {
 	if op.Kind == kv.Put && op.Key[0] == kv.SpaceExpiry {
 		return op.Field
+	} else if op.Kind == kv.Delete && bytes.Equal(op.Key, closedKey) {
+		return FirstAlarm()
 	}
 	return nil
 }
 
 // Expire returns the effects that delete at most so many keys and members whose time is up.
-// The schedule must have no alarm before from. It then has none before next, or none at all if that is nil.
+// The schedule must have no alarm before from. It then has none before next, or none at all if that is nil. Alarms in closed ranges do not count.
 func Expire(state kv.Reader, now kv.Timestamp, from Alarm, most int) (effects kv.Batch, next Alarm) {
 	var due []Alarm
 	state.Fields(scheduleKey, from, func(field, _ []byte) bool {
@@ -163,7 +166,14 @@ func Expire(state kv.Reader, now kv.Timestamp, from Alarm, most int) (effects kv
 		return true
 	})
 	x, done := beginWrite(state, kv.Turn{Time: now}), 0
+	var closed []view.Range
+	if len(due) > 0 {
+		closed = ClosedRanges(state)
+	}
 	for _, alarm := range due {
+		if isIn(closed, alarm.key()) {
+			continue
+		}
 		if done >= most {
 			next = alarm
 			break

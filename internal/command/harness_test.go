@@ -27,6 +27,7 @@ type db struct {
 	now      kv.Timestamp
 	overdue  bool
 	doubt    kv.Doubt
+	chain    view.ChainID
 	chains   int
 	format   format.Level
 	view     view.Number
@@ -76,7 +77,7 @@ func (d *db) append(out []byte, args [][]byte) []byte {
 	if err := d.request.Parse(args); err != nil {
 		return AppendError(out, err.Error())
 	}
-	turn := kv.Turn{Position: view.Position{View: d.view, Seq: d.last + 1}, Time: d.now, Doubt: d.doubt, Overdue: d.overdue, Chains: d.chains, Format: d.format, Watches: &d.watches}
+	turn := kv.Turn{Position: view.Position{View: d.view, Seq: d.last + 1}, Time: d.now, Doubt: d.doubt, Overdue: d.overdue, Chain: d.chain, Chains: d.chains, Format: d.format, Watches: &d.watches}
 	d.effects, out = d.request.Execute(d.state, turn, d.protocol, out)
 	if d.state.Apply(d.effects); len(d.effects) > 0 {
 		d.last++

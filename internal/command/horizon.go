@@ -15,6 +15,10 @@ func Horizon(state kv.Reader) time.Time {
 	if !found {
 		return time.Time{}
 	}
+	return parseHorizon(stored)
+}
+
+func parseHorizon(stored []byte) time.Time {
 	seconds, nanoseconds := binary.BigEndian.Uint64(stored), binary.BigEndian.Uint32(stored[8:])
 	return time.Unix(int64(seconds), int64(nanoseconds))
 }

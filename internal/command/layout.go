@@ -35,15 +35,16 @@ import (
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	'c' 'h'                       (empty)               the horizon (W6)
 //	                              'e'                   count of erasures
-//	'c' 'i' chain(2)              (empty)               the floor(8) of the inbox for that chain's transfers (T6), and see inboxHeader
+//	'c' 'i' route                 (empty)               the floor(8) of the inbox for that route (T6), and see inboxHeader
 //	                              serial(8) hash(8)     a delivery's outcome, and its request ID
-//	'c' 'f' chain(2)              serial(8)             the rest of a run that ends with this one (T7)
+//	'c' 'f' route                 serial(8)             the rest of a run that ends with this one (T7)
 //	                              (empty)               the end(8) of the newest run that was deleted
-//	'c' 'p' chain(2)              serial(8) hash(8)     the label of a delivery in that inbox
+//	'c' 'p' route                 serial(8) hash(8)     the label of a delivery in that inbox
 //	'c' 'm'                       chain(2)              the label of the newest transfer to that chain
 //	                              serial(8)             that of an unsettled one
 //	'c' 'o'                       (empty)               the serial of the newest transfer
 //	                              serial(8)             an unsettled one: the other slot(2), and its words
+//	'c' 'k'                       first(2) last(2)      count of users' keys in that closed range: see closed.go
 //	'c' 'n'                       (empty)               count of users' keys
 //	'c' 'N'                       (empty)               what has been added to that count while it was lost
 //	'c' 's'                       a UUIDv7's text       never stored: see noteSpelling
@@ -51,6 +52,8 @@ import (
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
 //	'c' 'w'                       (empty)               the lost chains for which a restored one stays sealed (B4)
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
+//
+// A route is the home chain(2), and then the district(2) unless that has this chain's number: see route.go.
 //
 // The hashes give every key and member a place that fits in a number, which is
 // all that a scan's cursor may be. A member's field starts with its key's type,
@@ -74,6 +77,7 @@ const (
 
 var (
 	horizonKey    = kv.HorizonKey
+	closedKey     = []byte{kv.SpaceChain, 'k'}
 	escrowKey     = []byte{kv.SpaceChain, 'e'}
 	labelsKey     = []byte{kv.SpaceChain, 'm'}
 	recountKey    = []byte{kv.SpaceChain, 'c'}

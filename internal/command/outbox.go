@@ -39,7 +39,7 @@ func (x *execution) post(t *transfer) {
 	parcel := packWords(binary.BigEndian.AppendUint16(nil, uint16(t.away.slot)), t.args)
 	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Value: number.field()})
 	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Field: number.field(), Value: parcel})
-	x.giveLabel(number, t.away.slot)
+	x.giveLabel(number, t)
 }
 
 // LastSerial returns the number of the chain's newest transfer, settled or not.
@@ -154,14 +154,10 @@ func unpackOutcome(packed []byte) (result, error) {
 	return null, errors.New("ERR malformed outcome of a transfer")
 }
 
-// An inbox remembers the outcomes of the transfers that one chain has delivered to this one. Those below
+// An inbox remembers the outcomes of one route's transfers. Those below
 // its floor are settled, and forgotten. So it stays small, and no clock decides when a repeat is still known (T6).
 
-func inboxKey(origin view.ChainID) []byte {
-	return binary.BigEndian.AppendUint16([]byte{kv.SpaceChain, 'i'}, uint16(origin))
-}
-
-func isInbox(key []byte) bool { return bytes.HasPrefix(key, []byte{kv.SpaceChain, 'i'}) }
+func isInbox(key []byte) bool { return bytes.HasPrefix(key, []byte{kv.SpaceChain, partOutcomes}) }
 
 func inboxFloor(state kv.Reader, inbox []byte) Serial {
 	stored, _ := state.Get(inbox, nil)
@@ -169,9 +165,9 @@ func inboxFloor(state kv.Reader, inbox []byte) Serial {
 }
 
 // raiseFloor forgets a few outcomes at a time. Each delivery adds just one, so it keeps up.
-func (x *execution) raiseFloor(origin view.ChainID, to Serial) {
+func (x *execution) raiseFloor(of Route, to Serial) {
 	const few = 32
-	inbox, h := inboxKey(origin), inboxHeaderOf(x.state, origin)
+	inbox, h := of.key(partOutcomes), inboxHeaderOf(x.state, of)
 	if to <= h.floor {
 		return
 	}
@@ -193,7 +189,7 @@ func (x *execution) raiseFloor(origin view.ChainID, to Serial) {
 	})
 	for _, d := range settled {
 		x.draft.add(kv.Op{Kind: kv.Delete, Key: inbox, Field: d.id})
-		x.noteForgotten(&h, origin, d.id, d.done)
+		x.noteForgotten(&h, of, d.id, d.done)
 	}
 	h.floor = to
 	x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Value: h.pack()})

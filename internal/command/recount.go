@@ -18,6 +18,8 @@ import (
 // recountPage is how many keys a page has at most, and about how many fields or KiB.
 const recountPage = 1000
 
+const recountStampLen = 8
+
 // Recount is how far that has got.
 type Recount struct {
 	// Next is the kv key to go on from. It is empty at the end.
@@ -94,9 +96,12 @@ func (r Recount) Page(state kv.Reader, most int) (c Counted) {
 		}
 		return Counted{Next: nextSlotsKey(r.Next), Unread: r.Next, Work: recountPage}
 	}
+	closed := ClosedRanges(state)
 	for _, key := range keys {
 		if c.Work >= recountPage {
 			return c
+		} else if isIn(closed, key) { // It may be half copied, so the recount waits until it is opened or dropped.
+			return Counted{Next: key, Work: recountPage}
 		}
 		wrong := c.count(state, key)
 		switch c.Next = append(bytes.Clone(key), 0); {
@@ -156,6 +161,9 @@ func passedOver(state kv.Reader, key []byte) (first []byte) {
 
 // Mend returns the effects that put the wrong hash right. It must not have been removed since the page was read.
 func (c Counted) Mend(state kv.Reader) kv.Batch {
+	if isIn(ClosedRanges(state), c.Next) {
+		return nil
+	}
 	x, key := beginWrite(state, kv.Turn{}), c.Next
 	if first := passedOver(x.state, key); first != nil {
 		member := first[1+timeLen:]

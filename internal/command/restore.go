@@ -49,19 +49,29 @@ func (e *Excerpt) State() kv.Reader { return e.state }
 
 // Outcome returns that of a transfer which the inbox still has, or nil.
 func (e *Excerpt) Outcome(origin view.ChainID, number Serial) (outcome []byte) {
-	e.state.Fields(inboxKey(origin), number.field(), func(id, stored []byte) bool {
-		if serialIn(id) == number {
-			first, _ := unpack(stored)
-			outcome = first.pack(nil)
+	var inboxes [][]byte
+	prefix := Route{Origin: origin}.key(partOutcomes)
+	e.state.Keys(prefix, func(key []byte) bool {
+		if bytes.HasPrefix(key, prefix) {
+			inboxes = append(inboxes, bytes.Clone(key))
 		}
-		return false
+		return bytes.HasPrefix(key, prefix)
 	})
+	for _, inbox := range inboxes {
+		e.state.Fields(inbox, number.field(), func(id, stored []byte) bool {
+			if serialIn(id) == number {
+				first, _ := unpack(stored)
+				outcome = first.pack(nil)
+			}
+			return false
+		})
+	}
 	return outcome
 }
 
-// HasDelivered reports whether a transfer, if it was for this chain, has run here.
-func (e *Excerpt) HasDelivered(origin view.ChainID, number Serial) bool {
-	return number < inboxFloor(e.state, inboxKey(origin)) || e.Outcome(origin, number) != nil
+// HasDelivered reports whether a transfer, if it took that route to this chain, has run here.
+func (e *Excerpt) HasDelivered(route Route, number Serial) bool {
+	return number < inboxFloor(e.state, route.key(partOutcomes)) || e.Outcome(route.Origin, number) != nil
 }
 
 // Tag returns the rows of the tag's keys, and how many keys they make. The tombstone is the row, if any, that says when it was last erased.
@@ -208,15 +218,15 @@ func (x *execution) spend(t tag, requestID string) {
 
 // Recall returns what the away chain still knows of a transfer from origin, given as Parcel.Label and Parcel.Pack. It changes nothing.
 // If the outcome is nil, the transfer has either not been delivered, or been settled and forgotten.
-func Recall(state kv.Reader, origin view.ChainID, number Serial, label, parcel []byte) (outcome []byte, forgotten bool, err error) {
+func Recall(state kv.Reader, turn kv.Turn, origin view.ChainID, number Serial, label, parcel []byte) (outcome []byte, forgotten bool, err error) {
 	t, err := newTransfer(unpackWords(parcel))
 	if err != nil {
 		return nil, false, err
 	}
 	t.origin, t.number = origin, number
 	t.label, _ = cutLabel(label)
-	if outcome, _, forgotten = (&execution{state: state}).recall(t); forgotten {
-		if earlier, known := outcomeSaid(settledAs(state, t).Error()); known {
+	if outcome, _, forgotten = (&execution{state: state, turn: turn}).recall(t); forgotten {
+		if earlier, known := outcomeSaid(settledAs(state, t.route(&turn), t).Error()); known {
 			return earlier.pack(nil), false, nil
 		}
 	}
@@ -361,12 +371,12 @@ func SettlementIn(effects kv.Batch) (s Settled, found bool) {
 }
 
 // Remember adds the effect that has the away chain's inbox know the transfer again, so that a delivery which is still on its way moves nothing.
-func (s Settled) Remember(effects *kv.Batch, origin view.ChainID, p Parcel) {
+func (s Settled) Remember(effects *kv.Batch, route Route, p Parcel) {
 	t, outcome := transfer{number: s.Number, claim: claim{receiptKey: appendReceiptKey(nil, view.SlotOf(p.args[0]), p.args[1])}}, outcomeDone
 	if s.Refunded {
 		outcome = outcomeWasRefused
 	}
-	effects.Add(kv.Op{Kind: kv.Put, Key: inboxKey(origin), Field: t.deliveryID(), Value: append(outcome.pack(nil), p.args[1]...)})
+	effects.Add(kv.Op{Kind: kv.Put, Key: route.key(partOutcomes), Field: t.deliveryID(), Value: append(outcome.pack(nil), p.args[1]...)})
 }
 
 // Delivered is the middle stage of a transfer, as its away chain's entry shows it.

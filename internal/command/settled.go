@@ -57,15 +57,29 @@ func labelIn(state kv.Reader, key, field []byte) label {
 	return l
 }
 
-// giveLabel is for a transfer that enters the outbox.
-func (x *execution) giveLabel(number Serial, away view.Slot) {
+// seriesBits is how much of a label's count is left for counting, below the number of its series.
+const seriesBits = 47
+
+// giveLabel is for a transfer that enters the outbox. Each chain in a district has a series of its own, or none would get two labels in a row.
+func (x *execution) giveLabel(number Serial, t *transfer) {
 	if x.turn.Chains == 0 {
 		return
 	}
-	chain := binary.BigEndian.AppendUint16(nil, uint16(view.EvenChain(away, x.turn.Chains)))
-	next := label{uint64(x.turn.Position.View), labelIn(x.state, labelsKey, chain).count + 1}.pack()
-	x.draft.add(kv.Op{Kind: kv.Put, Key: labelsKey, Field: chain, Value: next})
+	district := DistrictOf(t.away.slot, x.turn.Chains)
+	series, start := binary.BigEndian.AppendUint16(nil, uint16(district)), uint64(0)
+	if t.awayChain != nil && District(*t.awayChain) != district {
+		series, start = binary.BigEndian.AppendUint16(series, uint16(*t.awayChain)), (uint64(*t.awayChain)+1)<<seriesBits
+	}
+	next := label{uint64(x.turn.Position.View), max(start, labelIn(x.state, labelsKey, series).count) + 1}.pack()
+	x.draft.add(kv.Op{Kind: kv.Put, Key: labelsKey, Field: series, Value: next})
 	x.draft.add(kv.Op{Kind: kv.Put, Key: labelsKey, Field: number.field(), Value: next})
+}
+
+// Aim tells a TRANSFER which chain has its other half. A wrong answer costs that chain's inbox only a run.
+func (r *Request) Aim(chainOf func(view.Slot) view.ChainID) {
+	if t := r.asTransfer(); t != nil {
+		t.awayChain = new(chainOf(t.away.slot))
+	}
 }
 
 // takeLabel removes one, and returns it.
@@ -75,15 +89,6 @@ func (x *execution) takeLabel(key, field []byte) label {
 		x.draft.add(kv.Op{Kind: kv.Delete, Key: key, Field: field})
 	}
 	return l
-}
-
-// inboxLabelsKey is apart from the inbox, which the restores of earlier releases read too.
-func inboxLabelsKey(origin view.ChainID) []byte {
-	return binary.BigEndian.AppendUint16([]byte{kv.SpaceChain, 'p'}, uint16(origin))
-}
-
-func runsKey(origin view.ChainID) []byte {
-	return binary.BigEndian.AppendUint16([]byte{kv.SpaceChain, 'f'}, uint16(origin))
 }
 
 // A run is of transfers with consecutive labels, which all ended alike.
@@ -124,19 +129,23 @@ type inboxHeader struct {
 	newest run
 }
 
-func inboxHeaderOf(state kv.Reader, origin view.ChainID) inboxHeader {
-	stored, found := state.Get(inboxKey(origin), nil)
+func inboxHeaderOf(state kv.Reader, of Route) inboxHeader {
+	stored, found := state.Get(of.key(partOutcomes), nil)
 	if !found {
 		return inboxHeader{}
 	}
+	return parseInboxHeader(stored)
+}
+
+func parseInboxHeader(stored []byte) inboxHeader {
 	return inboxHeader{serialIn(stored), unpackRun(stored[serialSize:])}
 }
 
 func (h inboxHeader) pack() []byte { return append(h.floor.field(), h.newest.pack()...) }
 
 // noteForgotten takes each outcome that leaves an inbox, in order.
-func (x *execution) noteForgotten(h *inboxHeader, origin view.ChainID, id []byte, done bool) {
-	l, r := x.takeLabel(inboxLabelsKey(origin), id), &h.newest
+func (x *execution) noteForgotten(h *inboxHeader, of Route, id []byte, done bool) {
+	l, r := x.takeLabel(of.key(partLabels), id), &h.newest
 	switch {
 	case l == label{}:
 		return
@@ -144,17 +153,21 @@ func (x *execution) noteForgotten(h *inboxHeader, origin view.ChainID, id []byte
 		r.end, r.last = serialIn(id), l
 		return
 	case *r != run{}:
-		x.forgetRuns(origin, r.end)
-		x.draft.add(kv.Op{Kind: kv.Put, Key: runsKey(origin), Field: r.end.field(), Value: r.pack()[serialSize:]})
+		x.storeRun(of, *r)
 	}
 	*r = run{serialIn(id), l, l, done}
 }
 
+func (x *execution) storeRun(of Route, r run) {
+	x.forgetRuns(of, r.end)
+	x.draft.add(kv.Op{Kind: kv.Put, Key: of.key(partRuns), Field: r.end.field(), Value: r.pack()[serialSize:]})
+}
+
 // forgetRuns comes before each new one, and takes two, so it keeps up. The key's own row says where to look, past all that it has deleted.
-func (x *execution) forgetRuns(origin view.ChainID, newest Serial) {
+func (x *execution) forgetRuns(of Route, newest Serial) {
 	var old [][]byte
-	since, _ := x.state.Get(runsKey(origin), nil)
-	x.state.Fields(runsKey(origin), (serialIn(since) + 1).field(), func(end, _ []byte) bool {
+	since, _ := x.state.Get(of.key(partRuns), nil)
+	x.state.Fields(of.key(partRuns), (serialIn(since) + 1).field(), func(end, _ []byte) bool {
 		if int64(newest.Taken()-serialIn(end).Taken()) <= keepRuns.Milliseconds() {
 			return false
 		}
@@ -162,17 +175,21 @@ func (x *execution) forgetRuns(origin view.ChainID, newest Serial) {
 		return len(old) < 2
 	})
 	for _, end := range old {
-		x.draft.add(kv.Op{Kind: kv.Delete, Key: runsKey(origin), Field: end})
-		x.draft.add(kv.Op{Kind: kv.Put, Key: runsKey(origin), Value: end})
+		x.draft.add(kv.Op{Kind: kv.Delete, Key: of.key(partRuns), Field: end})
+		x.draft.add(kv.Op{Kind: kv.Put, Key: of.key(partRuns), Value: end})
 	}
 }
 
 // settledAs says how a transfer below the floor ended, or errForgotten.
-func settledAs(state kv.Reader, t *transfer) error {
-	r := inboxHeaderOf(state, t.origin).newest
-	state.Fields(runsKey(t.origin), t.number.field(), func(end, rest []byte) bool {
-		r = unpackRun(slices.Concat(end, rest))
-		return false
+func settledAs(state kv.Reader, of Route, t *transfer) error {
+	// The first run that ends late enough is the one, unless a merge has put another chain's between.
+	r, left := inboxHeaderOf(state, of).newest, 10_000
+	state.Fields(of.key(partRuns), t.number.field(), func(end, rest []byte) bool {
+		if stored := unpackRun(slices.Concat(end, rest)); stored.has(t.number, t.label) {
+			r = stored
+		}
+		left--
+		return left > 0 && !r.has(t.number, t.label)
 	})
 	switch {
 	case t.label == label{} || !r.has(t.number, t.label):

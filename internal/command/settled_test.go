@@ -59,7 +59,7 @@ func (p pair) ending(backup kv.Batch, id string) string {
 	p.home.restore(backup)
 	number := LastSerial(p.home.state)
 	parcel, _ := ParcelIn(p.home.state, number)
-	recalled, forgotten, _ := Recall(p.away.state, 0, number, parcel.Label(), parcel.Pack())
+	recalled, forgotten, _ := Recall(p.away.state, kv.Turn{}, 0, number, parcel.Label(), parcel.Pack())
 	if p.carry(number); len(p.away.effects) > 0 {
 		p.home.t.Fatalf("%s ran again", id)
 	}
@@ -84,7 +84,7 @@ func TestAnOutcomeOutlastsTheFloorAndTheHorizon(t *testing.T) {
 		}
 	}
 	runs := 0
-	p.away.state.Fields(runsKey(0), nil, func(_, _ []byte) bool { runs++; return true })
+	p.away.state.Fields(Route{}.key(partRuns), nil, func(_, _ []byte) bool { runs++; return true })
 	if runs != 5 { // The sixth may yet grow.
 		t.Errorf("%d runs are stored", runs)
 	}
@@ -96,8 +96,8 @@ func TestNoOutcomeIsGuessed(t *testing.T) {
 		"an earlier release raises the floor": func(p pair) kv.Batch {
 			backup := p.swap("it", false)
 			var effects kv.Batch
-			effects.Add(kv.Op{Kind: kv.Clear, Key: inboxKey(0)})
-			effects.Add(kv.Op{Kind: kv.Put, Key: inboxKey(0), Value: (LastSerial(p.home.state) + 1).field()})
+			effects.Add(kv.Op{Kind: kv.Clear, Key: Route{}.key(partOutcomes)})
+			effects.Add(kv.Op{Kind: kv.Put, Key: Route{}.key(partOutcomes), Value: (LastSerial(p.home.state) + 1).field()})
 			p.away.state.Apply(effects)
 			return backup
 		},

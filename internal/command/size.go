@@ -28,3 +28,10 @@ func (x *execution) storeSize() {
 	x.value = binary.AppendVarint(x.value[:0], countIn(x.state, key)+x.keysAdded)
 	x.draft.add(kv.Op{Kind: kv.Put, Key: key, Value: x.value})
 }
+
+// addToSize returns the effect that changes the count, for an entry that makes and removes no key of the chain's own.
+func addToSize(state kv.Reader, keys int64) kv.Batch {
+	x := beginWrite(state, kv.Turn{Format: format.Nine})
+	x.keysAdded = keys
+	return x.finishWrite()
+}

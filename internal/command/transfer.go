@@ -179,34 +179,35 @@ func (x *execution) runLeg(l *leg) error {
 // no error that arises on the way can be mistaken for a refusal.
 func (x *execution) deliver(t *transfer) result {
 	t.lacking = nil
+	route := t.route(&x.turn)
 	outcome, decided, forgotten := x.recall(t)
 	if forgotten {
-		return failure(settledAs(x.state, t))
+		return failure(settledAs(x.state, route, t))
 	}
 	if !decided {
 		first := x.runHalf(func() error { return x.runAway(t) }, outcomeDone)
 		if first.is(failure(ErrInEscrow)) { // The courier will try again.
 			return first
 		}
-		inbox, copyKey := inboxKey(t.origin), t.copyKey()
+		inbox, copyKey := route.key(partOutcomes), t.copyKey()
 		outcome = first.pack(nil)
 		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: t.deliveryID(), Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.
 		if t.label != (label{}) {
-			x.draft.add(kv.Op{Kind: kv.Put, Key: inboxLabelsKey(t.origin), Field: t.deliveryID(), Value: t.label.pack()})
+			x.draft.add(kv.Op{Kind: kv.Put, Key: route.key(partLabels), Field: t.deliveryID(), Value: t.label.pack()})
 		}
 		if !expired(x.state, copyKey) {
 			x.draft.add(kv.Op{Kind: kv.Put, Key: copyKey, Value: t.receipt(first)})
 		} else { // A restore of the home makes its receipt from this entry.
 			x.draft.add(kv.Op{Kind: kv.Delete, Key: digestKey, Field: slices.Concat(t.digest[:], t.owners[0].field())})
 		}
-		x.raiseFloor(t.origin, t.floor)
+		x.raiseFloor(route, t.floor)
 	}
 	return result{kind: resultBulk, text: outcome}
 }
 
 // recall returns the packed outcome of a delivery that has run before.
 func (x *execution) recall(t *transfer) (outcome []byte, decided, forgotten bool) {
-	inbox := inboxKey(t.origin)
+	inbox := t.route(&x.turn).key(partOutcomes)
 	if stored, found := x.state.Get(inbox, t.deliveryID()); found {
 		first, _ := unpack(stored)
 		return first.pack(nil), true, false

@@ -51,6 +51,8 @@ type transfer struct {
 	patient       bool // see Patient
 	mayGiveUp     bool // it is a courier's delivery, which a doubt of the time may end (T3)
 	lacking       *leg // see Request.HeldGoods
+
+	awayChain *view.ChainID // see Request.Aim
 }
 
 // finding is what a run of take has learned of its transfer.

@@ -44,7 +44,7 @@ func (p *post) run(t *testing.T, d *db, td *datadriven.TestData) string {
 		}
 		p.replies[n] = d.append(nil, words)
 		outcomes := 0
-		d.state.Fields(inboxKey(0), []byte{0}, func(_, _ []byte) bool { outcomes++; return true })
+		d.state.Fields(Route{}.key(partOutcomes), []byte{0}, func(_, _ []byte) bool { outcomes++; return true })
 		return fmt.Sprintf("%q\nchanged: %t; outcomes in the inbox: %d", strings.TrimSpace(string(p.replies[n])), len(d.effects) > 0, outcomes)
 	}
 	request, err := p.parcels[n-1].Settlement(p.replies[n])
@@ -145,7 +145,7 @@ func TestAMalformedParcelOrOutcomeIsAnError(t *testing.T) {
 	number := LastSerial(d.state)
 	parcel, _ := ParcelIn(d.state, number)
 	for _, bad := range []string{"\x05", "\x80", "\x05\x09no", "\x04\x02OK", "\x05\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"} {
-		if _, _, err := Recall(d.state, 0, number, nil, []byte(bad)); err == nil {
+		if _, _, err := Recall(d.state, kv.Turn{}, 0, number, nil, []byte(bad)); err == nil {
 			t.Errorf("%q is taken for a parcel", bad)
 		}
 		if _, err := SettleRestored(d.state, kv.Turn{}, number, []byte(bad)); err == nil {

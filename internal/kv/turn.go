@@ -56,7 +56,9 @@ type Turn struct {
 	Exhausted bool
 	// Format is the level that the cluster uses, as far as this head has heard (U1).
 	Format format.Level
-	// Chains is how many the cluster has, for the labels of transfers (T7).
+	// Chain is the head's own.
+	Chain view.ChainID
+	// Chains is how many the cluster was created with, which fixes the routes of transfers (T8).
 	Chains  int
 	Budget  *Budget
 	Watches *Watches

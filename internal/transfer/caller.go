@@ -19,6 +19,9 @@ const outcomeWithin = time.Second
 // If the caller wants the outcome, the request runs twice: now, to take the goods, and again as a
 // repeat, just behind its settlement. The second reply replaces the first, so it is what any later repeat will get.
 func (c *Courier) Write(id view.ChainID, request *command.Request, w chain.Write, submit func(chain.Write)) {
+	if m := c.latest.Load(); m != nil && len(m.Chains) > 0 {
+		request.Aim(m.ChainOf)
+	}
 	submit(&caller{Write: w, request: request, courier: c, chain: id, submit: submit, began: time.Now()})
 }
 

@@ -104,6 +104,8 @@ func (c *Courier) Run(ctx context.Context) {
 	}
 }
 
+func (c *Courier) chainOf(slot view.Slot) view.ChainID { return c.node.Map().ChainOf(slot) }
+
 func (c *Courier) lookSoon(id view.ChainID) {
 	c.mu.Lock()
 	c.due[id] = true
@@ -157,6 +159,7 @@ func (c *Courier) outbox(ctx context.Context, id view.ChainID) *outbox {
 		return nil
 	}
 	o := &outbox{replica: replica, ticket: ticket, queue: NewQueue(id, c.node.Map().Settings.ChainsAtInit())}
+	o.queue.ChainOf = c.chainOf
 	o.ctx, o.stop = context.WithCancel(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -245,7 +248,7 @@ func (c *Courier) try(o *outbox, d Delivery, patient bool) error {
 		words = command.Patient(words)
 	}
 	o.mu.Unlock()
-	reply, err := c.send(o.ctx, d.To, words)
+	reply, err := c.send(o.ctx, c.chainOf(d.Parcel.Away()), words)
 	if err != nil {
 		return err
 	}

@@ -19,32 +19,38 @@ const window = 64
 // Queue is what a head knows of its chain's outbox. It is only a cache: a new head starts
 // with an empty one, and two that work at once do no harm. It is not safe for concurrent use.
 type Queue struct {
-	chain  view.ChainID
-	chains int
-	seen   command.Serial // the newest transfer that it has heard of
-	lanes  []*lane        // one for each destination that has unsettled transfers
+	// ChainOf says which chain has a slot now. It only shares out the windows, so it may be wrong.
+	ChainOf func(view.Slot) view.ChainID
+
+	chain     view.ChainID
+	districts int
+	seen      command.Serial // the newest transfer that it has heard of
+	lanes     []*lane        // one for each destination that has unsettled transfers
 	// partial is set once damage may have hidden a transfer from it. The others go on, but none may raise a floor (T6).
 	partial bool
 }
 
-// lane has the unsettled transfers to one chain. Both lists ascend, and started is all below waiting.
+// lane has the unsettled transfers to one chain in one district. Both lists ascend, and started is all below waiting.
 type lane struct {
 	to               view.ChainID
+	district         command.District
 	started, waiting []command.Serial
 	// waitedUpTo is the newest transfer that has had its time to wait for a refund (T3). Those that
 	// are queued together spend it together, or goods that stay held would cost each window that time again.
 	waitedUpTo command.Serial
 }
 
-// Delivery is a transfer that is under way. It must be sent until it is settled.
+// Delivery is a transfer that is under way. It must be sent to whichever chain has Parcel.Away, until it is settled.
 type Delivery struct {
-	To     view.ChainID
+	To     view.ChainID // as of when it was queued
 	Number command.Serial
 	Parcel command.Parcel
 }
 
-// NewQueue returns an empty queue for one of so many chains.
-func NewQueue(id view.ChainID, chains int) *Queue { return &Queue{chain: id, chains: chains} }
+// NewQueue returns an empty queue for a chain of a cluster that was created with so many.
+func NewQueue(id view.ChainID, districts int) *Queue {
+	return &Queue{chain: id, districts: districts, ChainOf: func(slot view.Slot) view.ChainID { return view.EvenChain(slot, districts) }}
+}
 
 // Start learns of new transfers, and returns those that are to set out now.
 // The state must be a committed one (T2), and no older than at the last call.
@@ -53,7 +59,7 @@ func (q *Queue) Start(state kv.Reader) (deliveries []Delivery) {
 	if last > q.seen {
 		listed := q.seen
 		command.ScanOutbox(state, q.seen, func(number command.Serial, to view.Slot) bool {
-			l := q.lane(view.EvenChain(to, q.chains))
+			l := q.lane(q.ChainOf(to), to)
 			l.waiting, listed = append(l.waiting, number), number
 			return true
 		})
@@ -102,41 +108,60 @@ func isReadable(state kv.Reading, after command.Serial, most int) bool {
 	return state.Err() == nil
 }
 
-func (q *Queue) lane(to view.ChainID) *lane {
-	i := slices.IndexFunc(q.lanes, func(l *lane) bool { return l.to == to })
+func (q *Queue) laneOf(d Delivery) *lane { return q.lane(d.To, d.Parcel.Away()) }
+
+func (q *Queue) lane(to view.ChainID, away view.Slot) *lane {
+	district := command.DistrictOf(away, q.districts)
+	i := slices.IndexFunc(q.lanes, func(l *lane) bool { return l.to == to && l.district == district })
 	if i < 0 {
-		i, q.lanes = len(q.lanes), append(q.lanes, &lane{to: to})
+		i, q.lanes = len(q.lanes), append(q.lanes, &lane{to: to, district: district})
 	}
 	return q.lanes[i]
 }
 
 // Request returns what to send for a delivery that is not settled yet.
 func (q *Queue) Request(d Delivery) [][]byte {
-	floor := q.lane(d.To).started[0] // T6
+	floor := q.floor(d)
 	if q.partial {
 		floor = 0
 	}
 	return d.Parcel.Delivery(q.chain, floor)
 }
 
+// floor returns the oldest unsettled transfer on the delivery's route (T6). That may be for another chain, with whose inbox this one's may yet merge.
+func (q *Queue) floor(d Delivery) command.Serial {
+	own := q.laneOf(d)
+	floor := own.started[0]
+	for _, l := range q.lanes {
+		switch {
+		case l.district != own.district:
+		case len(l.started) > 0:
+			floor = min(floor, l.started[0])
+		case len(l.waiting) > 0:
+			floor = min(floor, l.waiting[0])
+		}
+	}
+	return floor
+}
+
 // IsPatient reports whether a delivery that finds its goods held should wait for them.
-func (q *Queue) IsPatient(d Delivery) bool { return d.Number > q.lane(d.To).waitedUpTo }
+func (q *Queue) IsPatient(d Delivery) bool { return d.Number > q.laneOf(d).waitedUpTo }
 
 // IsCrowded reports whether other transfers are waiting for a delivery's place in the window.
-func (q *Queue) IsCrowded(d Delivery) bool { return len(q.lane(d.To).waiting) > 0 }
+func (q *Queue) IsCrowded(d Delivery) bool { return len(q.laneOf(d).waiting) > 0 }
 
 // Newest returns the last transfer that it has heard of.
 func (q *Queue) Newest() command.Serial { return q.seen }
 
 // EndWait ends the patience of a delivery, and of those to the same chain up to a number.
 func (q *Queue) EndWait(d Delivery, upTo command.Serial) {
-	l := q.lane(d.To)
+	l := q.laneOf(d)
 	l.waitedUpTo = max(l.waitedUpTo, upTo)
 }
 
 // Settled says that the delivery's settlement has committed. That may make room for Start.
 func (q *Queue) Settled(d Delivery) {
-	l := q.lane(d.To)
+	l := q.laneOf(d)
 	l.started = slices.DeleteFunc(l.started, func(number command.Serial) bool { return number == d.Number })
 }
 

@@ -149,7 +149,7 @@ var edits = []edit{
 	{"T4 settle once", "command/transfer.go", "; !waiting {", "; !waiting && false {"},
 	{"T5 pay beside a key that has no room", "command/transfer.go", "for try := 1; x.err == nil; try++ {", "for try := 1; try == 0; try++ {"},
 	{"T6 apply nothing below the floor", "command/transfer.go", "t.number < inboxFloor(x.state, inbox)", "false"},
-	{"T6 the floor is the oldest unsettled transfer", "transfer/queue.go", "q.lane(d.To).started[0]", "d.Number"},
+	{"T6 the floor is the oldest unsettled transfer", "transfer/queue.go", "q.floor(d)", "d.Number"},
 	{"C1 a member takes no snapshot", "chain/learner.go", "if r.isMember() || r.replacing || p.Compare(r.log.last()) <= 0 ||", "if r.replacing ||"},
 	{"C1 a learner commits only what has", "chain/learner.go", "min(agreed.Seq, m.Commit)", "r.log.last().Seq"},
 	{"C2 draw a new incarnation on leaving", "chain/views.go", "r.host.NewIncarnation(), 0", "r.incarnation, 0"},

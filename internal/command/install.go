@@ -1,0 +1,124 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Install returns the effects that add a Portion's rows, or its filtered entries, to a chain that may be serving other slots.
+// It closes the range. Before the first call the chain must hold no row of it.
+//
+// The slots' own rows are taken as they are. Each shared row holds a fact that stays true, or a bound that only rises, so it merges with the chain's.
+func Install(state kv.Reader, turn kv.Turn, slots view.Range, rows kv.Batch) kv.Batch {
+	x := beginWrite(state, turn) // for the shared rows
+	own, keys := make(kv.Batch, 0, len(rows)), keyTally{state: state, exists: map[string]bool{}}
+	oldest := oldestKept(Horizon(state))
+	for op := range rows.Ops() {
+		if !turn.Budget.Take(1 + len(op.Value)>>10) {
+			x.finishWrite()
+			return nil
+		}
+		switch slot, hasSlot := slotOfRow(op.Key, op.Field); {
+		case !hasSlot:
+			x.mergeShared(op)
+		case !slots.Has(slot):
+		case op.Key[0] == kv.SpaceTimed && bytes.Compare(op.Key, oldest[:]) < 0: // This chain refuses the ID anyway (W6).
+		default:
+			keys.note(op)
+			own.Add(op)
+		}
+	}
+	return slices.Concat(putClosed(slots, ClosedKeys(state, slots)+keys.added), own, x.finishWrite())
+}
+
+// keyTally counts the users' keys that some Ops add to a state, less those that they remove.
+type keyTally struct {
+	state  kv.Reader
+	exists map[string]bool // of the keys that the Ops have touched
+	added  int64
+}
+
+func (c *keyTally) note(op kv.Op) {
+	if op.Key[0] != kv.SpaceData || len(op.Field) > 0 {
+		return
+	}
+	existed, known := c.exists[string(op.Key)]
+	if !known {
+		_, existed = c.state.FirstByte(op.Key, nil)
+	}
+	c.exists[string(op.Key)] = op.Kind == kv.Put
+	c.added += boolean(op.Kind == kv.Put).number - boolean(existed).number
+}
+
+func (x *execution) mergeShared(op kv.Op) {
+	switch r, isOfRoute := routeOfKey(op.Key, x.turn.Chain); {
+	case isOfRoute:
+		x.mergeInbox(r, op)
+	case bytes.Equal(op.Key, recountKey):
+		if len(op.Value) != recountStampLen { // The other chain has yet to count some of its hashes (E5).
+			x.draft.add(kv.Op{Kind: kv.Delete, Key: recountKey})
+		}
+	case op.Kind != kv.Put:
+	case op.Key[0] == kv.SpaceTombstone:
+		x.raiseNumber(op.Key, nil, op.Value)
+		x.raiseNumber(horizonKey, erasuresField, op.Value)
+	case !bytes.Equal(op.Key, horizonKey):
+	case bytes.Equal(op.Field, erasuresField):
+		// A receipt is compared only with the tombstones of its own slot. So it is enough that the count never falls for any slot (X2).
+		x.raiseNumber(horizonKey, erasuresField, op.Value)
+	case parseHorizon(op.Value).After(Horizon(x.state)):
+		for op := range RaiseHorizon(parseHorizon(op.Value)).Ops() {
+			x.draft.add(op)
+		}
+	}
+}
+
+func (x *execution) raiseNumber(key, field, to []byte) {
+	if n := storedNumber(to, true); n > storedNumber(x.state.Get(key, field)) {
+		x.draft.add(kv.Op{Kind: kv.Put, Key: key, Field: field, Value: binary.AppendUvarint(nil, n)})
+	}
+}
+
+// Drop returns the effects that remove the next of a range's own rows. With the last of them the range is no longer closed.
+// The shared rows stay, since they are still true.
+func Drop(state kv.Reader, slots view.Range, from Bookmark) (effects kv.Batch, next Bookmark) {
+	const maxBytes = 256 << 10
+	var removals kv.Batch
+	keys, alarms := ClosedKeys(state, slots), 0
+	next = walk(state, slots, from, func(key, first []byte) (rest []byte, stop bool) {
+		if len(removals) >= maxBytes {
+			return first, true
+		}
+		if key[0] == kv.SpaceExpiry {
+			state.Fields(key, first, func(field, _ []byte) bool {
+				alarms++
+				if stop = alarms > walkKeys || len(removals) >= maxBytes; stop {
+					rest = bytes.Clone(field)
+				} else if slot, _ := slotOfRow(key, field); slots.Has(slot) {
+					removals.Add(kv.Op{Kind: kv.Delete, Key: key, Field: field})
+				}
+				return !stop
+			})
+			return rest, stop
+		}
+		if key[0] == kv.SpaceData {
+			_, counted := state.FirstByte(key, nil) // A copy that was cut short may have fields with no header.
+			keys -= boolean(counted).number
+		}
+		if _, hasSlot := slotOfKey(key); hasSlot {
+			removals.Add(kv.Op{Kind: kv.Clear, Key: key})
+		}
+		return nil, false
+	})
+	switch {
+	case next == nil:
+		return append(endClosure(state, slots, keys), removals...), nil
+	case len(removals) == 0:
+		return nil, next
+	}
+	return append(putClosed(slots, keys), removals...), next
+}
