@@ -20,6 +20,7 @@ type coalescer struct {
 	spacing  time.Duration // the mean time between two batches of any
 	inputAt  time.Duration
 	polledAt time.Duration
+	more     bool // that poll had no room for all
 }
 
 // noteInput counts a batch, given the time of its connection's previous one, which it updates.
@@ -32,7 +33,7 @@ func (c *coalescer) noteInput(now time.Duration, previous *time.Duration) {
 // rest returns how long to sleep before the next poll, if that is above 0.
 func (c *coalescer) rest(now time.Duration) time.Duration {
 	period := min(c.gap/periodDivisor, longestPeriod)
-	if period < shortestPeriod || period < 3*c.spacing || c.inputAt != c.polledAt {
+	if period < shortestPeriod || period < 3*c.spacing || c.inputAt != c.polledAt || c.more {
 		return 0
 	}
 	return c.polledAt + period - now

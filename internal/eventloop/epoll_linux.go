@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,23 +29,49 @@ type poller struct {
 	sockets int
 	bell    int // is among the sockets, and ends a wait
 	urgent  int // another instance, with those of the sockets whose input ends a sleep
-	// gate is a third, which Go's poller watches, and which watches the first during park alone.
+	// patient is a third, with sockets that the first does not have. The first watches it, except between beats.
+	patient int
+	// gate is a fourth, which Go's poller watches, and which watches the first during park alone.
 	// If Go watched the sockets itself, every packet would wake a thread, even while the leader was at work.
 	gate     int
 	gateFile *os.File
 	gateConn syscall.RawConn
 
-	conns  map[int32]*socket
-	events [256]unix.EpollEvent
+	polling sync.RWMutex // keeps the instances from being closed, and their numbers reused, during a poll
+	closed  bool
+
+	// An event names its socket by a serial number, since the descriptor may be another's by the time that it is looked at.
+	conns      map[uint64]*socket
+	lastSerial uint64
 }
 
+// These serial numbers are no socket's.
+const (
+	noSerial = iota
+	patientSerial
+)
+
+// events is what one poll has found.
+type events struct {
+	found []unix.EpollEvent
+	room  [2 * mostEvents]unix.EpollEvent
+}
+
+// mostEvents are taken from an instance at a time.
+const mostEvents = 256
+
+func (e *events) full() bool { return len(e.found) >= mostEvents }
+
+func serialOf(event unix.EpollEvent) uint64 { return uint64(uint32(event.Fd)) | uint64(event.Pad)<<32 }
+
 func newPoller() (*poller, error) {
-	p, errs := &poller{conns: map[int32]*socket{}}, [6]error{}
+	p, errs := &poller{conns: map[uint64]*socket{}, lastSerial: patientSerial}, [7]error{}
+	p.patient, errs[6] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.sockets, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.bell, errs[1] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	p.gate, errs[2] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	errs[3] = errors.Join(unix.SetNonblock(p.gate, true), control(p.gate, unix.EPOLL_CTL_ADD, p.sockets, 0),
-		control(p.sockets, unix.EPOLL_CTL_ADD, p.bell, unix.EPOLLIN))
+		control(p.sockets, unix.EPOLL_CTL_ADD, p.bell, unix.EPOLLIN), controlAs(patientSerial, p.sockets, unix.EPOLL_CTL_ADD, p.patient, unix.EPOLLIN))
 	p.urgent, errs[5] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.gateFile = os.NewFile(uintptr(p.gate), "epoll")
 	p.gateConn, errs[4] = p.gateFile.SyscallConn()
@@ -56,14 +84,31 @@ func newPoller() (*poller, error) {
 }
 
 func (p *poller) close() {
+	p.polling.Lock()
+	defer p.polling.Unlock()
+	p.closed = true
 	p.gateFile.Close()
+	unix.Close(p.patient)
 	unix.Close(p.sockets)
 	unix.Close(p.bell)
 	unix.Close(p.urgent)
 }
 
 func control(epoll, op, fd int, events uint32) error {
-	return unix.EpollCtl(epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
+	return controlAs(noSerial, epoll, op, fd, events)
+}
+
+func controlAs(serial uint64, epoll, op, fd int, events uint32) error {
+	return unix.EpollCtl(epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(serial), Pad: int32(serial >> 32)})
+}
+
+// heedPatient says whether input on the patient sockets ends a wait, and shows in every poll.
+func (p *poller) heedPatient(heed bool) {
+	var events uint32
+	if heed {
+		events = unix.EPOLLIN
+	}
+	controlAs(patientSerial, p.sockets, unix.EPOLL_CTL_MOD, p.patient, events)
 }
 
 // epollNow returns the events that there are, without waiting for any.
@@ -87,6 +132,9 @@ func (p *poller) await(keepCore bool) {
 		runtime.Gosched() // This thread was the one that watched Go's timers and sockets. That wakes another to do so.
 	}
 }
+
+// awaitFor is await with a time limit.
+func (p *poller) awaitFor(d time.Duration) { block(p.sockets, d) }
 
 // sleep does not use Go's timers, which round up to a millisecond.
 func (p *poller) sleep(d time.Duration) { block(p.urgent, d) }
@@ -122,34 +170,64 @@ func (p *poller) useBell(call uintptr) {
 	unix.RawSyscall(call, uintptr(p.bell), uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
 }
 
-// poll yields the tasks of the sockets that have had input since the last poll.
-func (p *poller) poll(yield func(*Task) bool) {
-	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
-	for _, event := range epollNow(p.sockets, p.events[:]) {
-		s := p.conns[event.Fd]
-		if s == nil {
-			continue
-		}
-		if event.Events&(unix.EPOLLHUP|unix.EPOLLERR) != 0 {
-			s.task.broken.Store(true)
-		}
-		if event.Events&(unix.EPOLLOUT|ended) != 0 {
-			s.writable.Wake()
-		}
-		if event.Events&(unix.EPOLLPRI|ended) != 0 {
-			s.alwaysRead.Store(true)
-		}
-		if event.Events&(unix.EPOLLIN|ended) != 0 {
-			s.readable.Store(true)
-			yield(s.task)
+// poll finds the sockets that have had input since the last poll. It needs no lock of the loop's.
+func (p *poller) poll(e *events, patientToo bool) {
+	p.polling.RLock()
+	defer p.polling.RUnlock()
+	if p.closed {
+		e.found = nil
+		return
+	}
+	e.found = epollNow(p.sockets, e.room[:mostEvents])
+	if patientToo || slices.ContainsFunc(e.found, func(event unix.EpollEvent) bool { return serialOf(event) == patientSerial }) {
+		n := len(e.found)
+		e.found = e.room[:n+len(epollNow(p.patient, e.room[n:]))]
+	}
+}
+
+// tasks yields those of the sockets that have input. The urgent come first, since what they bring may let the others answer more.
+func (p *poller) tasks(e *events) iter.Seq[*Task] {
+	return func(yield func(*Task) bool) {
+		for _, urgent := range [...]bool{true, false} {
+			for _, event := range e.found {
+				if serial := serialOf(event); (serial&urgentBit != 0) == urgent {
+					if s := p.conns[serial]; s != nil && s.take(event.Events) {
+						yield(s.task)
+					}
+				}
+			}
 		}
 	}
+}
+
+// urgentBit is set in the serial number of an urgent socket.
+const urgentBit = 1 << 62
+
+// take acts on a socket's events, and reports whether its task has to run.
+func (s *socket) take(events uint32) bool {
+	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	if events&(unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		s.task.broken.Store(true)
+	}
+	if events&(unix.EPOLLOUT|ended) != 0 {
+		s.writable.Wake()
+	}
+	if events&(unix.EPOLLPRI|ended) != 0 {
+		s.alwaysRead.Store(true)
+	}
+	if events&(unix.EPOLLIN|ended) == 0 {
+		return false
+	}
+	s.readable.Store(true)
+	return true
 }
 
 // socket is a TCP connection that has been taken out of Go's poller and put in ours.
 type socket struct {
 	net.Conn // closed, and kept for its addresses
 	task     *Task
+	poller   *poller
+	serial   uint64
 
 	// Events are edge-triggered. A read that does not fill its buffer has taken all the input,
 	// so no second one is needed to find that out. There are two exceptions, which bring no further edge:
@@ -179,6 +257,7 @@ func (t *Task) attachToPoller(conn net.Conn) net.Conn {
 		return nil
 	}
 	conn.Close()
+	t.socket = s
 	return s
 }
 
@@ -191,13 +270,36 @@ func (l *Loop) add(s *socket) (err error) {
 			return err
 		}
 	}
+	p := l.poller
+	p.lastSerial++
+	s.poller, s.serial = p, p.lastSerial
 	if s.task.urgent {
-		control(l.poller.urgent, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN) // Should that fail, its input only waits a little.
+		s.serial |= urgentBit
+		control(p.urgent, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN) // Should that fail, its input only waits a little.
 	}
-	if err = control(l.poller.sockets, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN|unix.EPOLLPRI|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err == nil {
-		l.poller.conns[int32(s.fd)] = s
+	if err = s.join(p.sockets); err == nil {
+		p.conns[s.serial] = s
 	}
 	return err
+}
+
+// join has an instance watch the socket. That reports at once any input that is waiting.
+func (s *socket) join(epoll int) error {
+	return controlAs(s.serial, epoll, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN|unix.EPOLLPRI|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
+}
+
+// setPatient moves the socket to the other instance. If that fails, it stays where it was.
+func (s *socket) setPatient(patient bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	from, to := s.poller.sockets, s.poller.patient
+	if !patient {
+		from, to = to, from
+	}
+	if err := s.join(to); err != nil {
+		return err
+	}
+	return control(from, unix.EPOLL_CTL_DEL, s.fd, 0)
 }
 
 // maxTransfer keeps a system call short, since nothing can preempt it.
@@ -271,7 +373,7 @@ func (s *socket) Close() error {
 	}
 	l := s.task.loop
 	l.mu.Lock()
-	delete(l.poller.conns, int32(s.fd))
+	delete(s.poller.conns, s.serial)
 	l.mu.Unlock()
 	err := unix.Close(s.fd)
 	s.fd = -1

@@ -3,18 +3,29 @@
 package eventloop
 
 import (
+	"iter"
 	"net"
 	"time"
 )
 
 // poller is never made here, so every connection is a readAhead.
-type poller struct{}
+type (
+	poller struct{}
+	events struct{}
+	socket struct{}
+)
 
 func (*Task) attachToPoller(net.Conn) net.Conn { return nil }
 
-func (*poller) poll(func(*Task) bool) {}
-func (*poller) await(bool)            {}
-func (*poller) ring()                 {}
-func (*poller) silence()              {}
-func (*poller) sleep(time.Duration)   {}
-func (*poller) close()                {}
+func (*socket) setPatient(bool) error         { return nil }
+func (*events) full() bool                    { return false }
+func (*poller) tasks(*events) iter.Seq[*Task] { return func(func(*Task) bool) {} }
+
+func (*poller) poll(*events, bool)     {}
+func (*poller) heedPatient(bool)       {}
+func (*poller) awaitFor(time.Duration) {}
+func (*poller) await(bool)             {}
+func (*poller) ring()                  {}
+func (*poller) silence()               {}
+func (*poller) sleep(time.Duration)    {}
+func (*poller) close()                 {}

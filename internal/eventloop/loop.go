@@ -5,7 +5,8 @@
 // the leader, polls all the sockets and runs a Task for each that has work:
 //
 //   - When there is more work than the leader can do, helpers take tasks from the same
-//     queue, up to one worker for each core. They stop as soon as it is empty.
+//     queue, up to one worker for each core. They rest while it is empty (crew.go).
+//   - Busy connections whose clients do not wait for each reply are polled on a beat (cadence.go).
 //   - When many connections each send a little, the leader polls at intervals, so that one
 //     wake-up serves several of them (coalesce.go). Input on an urgent connection cuts an interval short.
 //   - A task that has to wait, or to do something slow, first detaches from the loop. It keeps
@@ -18,6 +19,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -26,8 +28,6 @@ import (
 const (
 	// timeSlice is how long a task runs before others get their turn, and how long a worker's turn lasts.
 	timeSlice = 250 * time.Microsecond
-	// helpAfter is how long the workers may be busy without a break before another joins them.
-	helpAfter = 2 * timeSlice
 	// stallAfter is the watchdog's period, and how long a task may run before the watchdog detaches it.
 	stallAfter = 5 * time.Millisecond
 	// spareCores is how many the workers must leave to other goroutines, if the leader is to keep its own. See pause.
@@ -39,18 +39,26 @@ type Loop struct {
 	epoch time.Time
 	bell  wait.Signal // wakes a leader that has no poller
 
-	mu        sync.Mutex
-	ready     queues
-	running   []*Task // those that have not detached
-	helpers   int
-	asleep    bool    // the leader waits for input, and must be interrupted for anything else
-	poller    *poller // nil until a connection needs one
-	coalescer coalescer
-	watchdog  *time.Timer // nil while nothing has run for a whole period
-	closed    bool
+	mu       sync.Mutex
+	now      time.Duration
+	ready    queues
+	running  []*Task     // those that have not detached
+	asleep   bool        // the leader waits for input, and must be interrupted for anything else
+	poller   *poller     // nil until a connection needs one
+	watchdog *time.Timer // nil while nothing has run for a whole period
+	closed   bool
 
-	now       time.Duration
-	busySince time.Duration // when a worker last had nothing to do, or one joined
+	crew             crew
+	helpers, resting int // those at work, and the others
+	called           sync.Cond
+
+	coalescer coalescer
+	cadence   cadence
+	onBeat    bool // the patient connections wait for nextBeat
+	nextBeat  time.Duration
+	// waiterAt is about when a client that waits for each reply last sent anything.
+	waiterAt  atomic.Int64
+	unhurried atomic.Bool
 }
 
 // role is what kind of goroutine runs a task.
@@ -63,9 +71,16 @@ const (
 	detached
 )
 
+// worker is a goroutine that runs tasks.
+type worker struct {
+	role   role
+	events events
+}
+
 // New starts a loop.
 func New() *Loop {
-	l := &Loop{epoch: time.Now(), bell: wait.NewSignal()}
+	l := &Loop{epoch: time.Now(), bell: wait.NewSignal(), crew: newCrew()}
+	l.called.L = &l.mu
 	go l.lead()
 	return l
 }
@@ -75,36 +90,48 @@ func (l *Loop) Close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closed = true
+	l.called.Broadcast()
 	l.interrupt()
 }
+
+// Unhurried reports whether the loop keeps a beat, and no client that waits for each reply has sent anything lately.
+func (l *Loop) Unhurried() bool { return l.unhurried.Load() }
 
 // The functions below are called with l.mu held, except those that start a goroutine's life.
 
 func (l *Loop) lead() {
+	w := &worker{role: leader}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for !l.closed {
 		l.pause(l.ready.empty())
-		if !l.work(leader) {
+		l.poll(w)
+		if !l.work(w) {
 			return
 		}
 	}
 	if l.poller != nil {
-		l.poller.close()
+		l.unlocked(l.poller.close)
 	}
 }
 
 func (l *Loop) help() {
+	w := &worker{role: helper}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.work(helper) {
-		if l.ready.empty() {
+	for !l.closed && l.work(w) {
+		if l.ready.empty() && !l.closed {
 			l.helpers--
-			return
+			l.resting++
+			l.called.Wait() // It keeps its stack, which a new goroutine would have to grow again.
+		} else if l.freeCores() < spareCores {
+			l.unlocked(runtime.Gosched)
 		}
-		l.unlocked(runtime.Gosched)
+		l.readClock()
 	}
 }
+
+func (l *Loop) readClock() { l.now = time.Since(l.epoch) }
 
 func (l *Loop) unlocked(do func()) {
 	l.mu.Unlock()
@@ -113,7 +140,7 @@ func (l *Loop) unlocked(do func()) {
 }
 
 // freeCores is how many of the process's cores have no worker.
-func (l *Loop) freeCores() int { return runtime.GOMAXPROCS(0) - 1 - l.helpers }
+func (l *Loop) freeCores() int { return l.crew.cores - 1 - l.helpers }
 
 // pause comes between the leader's turns at work. If it is idle, that lasts until there may be more.
 //
@@ -129,6 +156,13 @@ func (l *Loop) pause(idle bool) {
 		l.unlocked(func() { <-l.bell })
 	case p == nil:
 		l.unlocked(runtime.Gosched)
+	case l.asleep && l.onBeat:
+		if left := l.nextBeat - l.now; left > 0 {
+			l.unlocked(func() { p.awaitFor(left) })
+		}
+		if !l.asleep {
+			p.silence()
+		}
 	case l.asleep || !keepCore:
 		if !l.asleep {
 			p.ring() // so that it only passes through
@@ -143,9 +177,8 @@ func (l *Loop) pause(idle bool) {
 	}
 	l.asleep, l.now = false, time.Since(l.epoch)
 	if idle {
-		l.busySince = l.now
+		l.crew.noteIdle(l.now)
 	}
-	l.poll()
 }
 
 func (l *Loop) interrupt() {
@@ -161,33 +194,53 @@ func (l *Loop) interrupt() {
 }
 
 // poll queues the tasks whose sockets have input, and reports whether any task is ready.
-func (l *Loop) poll() bool {
-	if l.poller != nil && !l.closed {
-		l.coalescer.polledAt = l.now
-		for t := range l.poller.poll {
-			l.coalescer.noteInput(l.now, &t.inputAt)
-			l.schedule(t)
-		}
+// It lets go of the lock while it asks the kernel, which for hundreds of sockets takes as long as several tasks do.
+func (l *Loop) poll(w *worker) bool {
+	p := l.poller
+	if p == nil || l.closed {
+		return !l.ready.empty()
 	}
+	patientToo := l.keepBeat()
+	l.unlocked(func() { p.poll(&w.events, patientToo) })
+	l.coalescer.polledAt = l.now
+	for t := range p.tasks(&w.events) {
+		l.coalescer.noteInput(l.now, &t.inputAt)
+		l.schedule(t)
+	}
+	l.coalescer.more = w.events.full()
 	return !l.ready.empty()
+}
+
+// keepBeat follows the cadence, and reports whether a beat has come. The leader keeps its core between beats, so there are none without cores to spare.
+func (l *Loop) keepBeat() bool {
+	l.cadence.advance(time.Duration(l.epoch.UnixNano()) + l.now)
+	if on := l.cadence.on && l.crew.cores-l.crew.size >= spareCores; on != l.onBeat {
+		l.onBeat = on
+		l.poller.heedPatient(!on)
+		l.interrupt() // The leader may be waiting with no time limit.
+	}
+	if is := l.onBeat && l.now > time.Duration(l.waiterAt.Load())+waiterStays; is != l.unhurried.Load() {
+		l.unhurried.Store(is)
+	}
+	if !l.onBeat || l.now < l.nextBeat {
+		return false
+	}
+	l.nextBeat = l.now + beat
+	return true
 }
 
 // work is a worker's turn. It runs tasks for a time slice, or until none is ready and no socket has input.
 // It returns false if a task has detached, and taken the goroutine with it.
-func (l *Loop) work(as role) (stillWorker bool) {
-	l.now = time.Since(l.epoch)
-	for end := l.now + timeSlice; !l.ready.empty() || l.coalescer.rest(l.now) <= 0 && l.poll(); {
+func (l *Loop) work(w *worker) (stillWorker bool) {
+	for end := l.now + timeSlice; !l.ready.empty() || l.coalescer.rest(l.now) <= 0 && l.poll(w); {
 		if l.now >= end {
 			return true
 		}
-		t := l.take(as)
-		l.unlocked(t.run)
-		l.now = time.Since(l.epoch)
-		if l.finish(t) == detached {
+		if l.run(l.take(w.role)) == detached {
 			return false
 		}
 	}
-	l.busySince = l.now
+	l.crew.noteIdle(l.now)
 	return true
 }
 
@@ -203,7 +256,7 @@ func (l *Loop) schedule(t *Task) {
 	l.ready.push(t)
 }
 
-// take starts the first task of the queue, and finds help for the rest if they need it.
+// take starts the first task of the queue.
 func (l *Loop) take(as role) *Task {
 	t := l.ready.pop()
 	t.woken, t.role, t.started = false, as, l.now
@@ -211,20 +264,49 @@ func (l *Loop) take(as role) *Task {
 	if l.watchdog == nil {
 		l.watchdog = time.AfterFunc(stallAfter, l.watch)
 	}
-	if !l.ready.empty() && l.now-l.busySince >= helpAfter {
-		l.busySince = l.now
-		if l.freeCores() > 0 {
-			l.helpers++
-			go l.help()
-		}
-	}
 	return t
 }
 
-// finish ends a task's run, and returns the role in which it ended.
-func (l *Loop) finish(t *Task) role {
+// findHelp has one more worker join, if the tasks that are left need it. It reports whether the caller must wake a helper that rests.
+func (l *Loop) findHelp() (wake bool) {
+	busy := l.helpers + 1
+	if l.asleep {
+		busy--
+	}
+	switch {
+	case l.ready.empty() || !l.crew.wantsAnother(l.now, busy, l.ready.work):
+	case l.asleep:
+		l.interrupt()
+	case l.resting > 0:
+		l.helpers++
+		l.resting--
+		return true
+	default:
+		l.helpers++
+		go l.help()
+	}
+	return false
+}
+
+// run runs a task that has been taken, and returns the role in which it ended.
+func (l *Loop) run(t *Task) role {
+	run, wake := t.run, l.findHelp()
+	l.mu.Unlock()
+	if wake {
+		l.called.Signal()
+	}
+	run()
+	ended := time.Since(l.epoch)
+	l.mu.Lock()
+	l.now = max(l.now, ended)
+
 	as := t.role
 	l.ready.charge(t, l.now-t.started)
+	if as != detached {
+		l.crew.noteWork(l.now, l.now-t.started)
+	}
+	l.cadence.requests += t.requests
+	t.requests, t.waitsForBeat = 0, t.patient
 	l.running = slices.DeleteFunc(l.running, func(other *Task) bool { return other == t })
 	t.role = notRunning
 	if t.woken {

@@ -82,7 +82,7 @@ func TestNoWakeIsLostToAHelpersPoll(t *testing.T) {
 		l.mu.Lock()
 		task.run = func() { ran <- struct{}{} }
 		l.interrupt()
-		l.poll() // as a helper does
+		l.poll(&worker{role: helper}) // as a helper does
 		l.mu.Unlock()
 		task.Wake()
 		select {

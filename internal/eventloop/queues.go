@@ -8,6 +8,7 @@ import "time"
 type queues struct {
 	light, heavy queue
 	lightTime    time.Duration // used since a heavy task last started
+	work         time.Duration // what the tasks in both took when they last ran
 }
 
 type queue struct{ first, last *Task }
@@ -15,8 +16,9 @@ type queue struct{ first, last *Task }
 func (q *queues) empty() bool { return q.light.first == nil && q.heavy.first == nil }
 
 func (q *queues) push(t *Task) {
+	q.work += t.took
 	queue := &q.light
-	if t.heavy {
+	if t.heavy() {
 		queue = &q.heavy
 	}
 	if queue.first == nil {
@@ -35,13 +37,16 @@ func (q *queues) pop() *Task {
 	}
 	t := queue.first
 	queue.first, t.next = t.next, nil
+	q.work -= t.took
 	return t
 }
 
 // charge follows each run of a task.
 func (q *queues) charge(t *Task, took time.Duration) {
-	if !t.heavy {
+	if !t.heavy() {
 		q.lightTime += took
 	}
-	t.heavy = took >= timeSlice
+	t.took = took
 }
+
+func (t *Task) heavy() bool { return t.took >= timeSlice }

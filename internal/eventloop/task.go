@@ -11,16 +11,23 @@ type Task struct {
 	loop   *Loop
 	urgent bool
 	broken atomic.Bool
+	socket *socket // or nil, if its connection is not polled
+
+	// These belong to the task's function.
+	patience patience
+	patient  bool
+	requests int // in this run, while it was patient
 
 	// The loop's lock guards these.
-	run       func() // nil before Start and after End
-	woken     bool   // since its last run began
-	wokenCond sync.Cond
-	role      role
-	heavy     bool // see queues
-	next      *Task
-	started   time.Duration
-	inputAt   time.Duration
+	run          func() // nil before Start and after End
+	woken        bool   // since its last run began
+	wokenCond    sync.Cond
+	role         role
+	took         time.Duration // its last run
+	waitsForBeat bool          // it was patient when that ended
+	next         *Task
+	started      time.Duration
+	inputAt      time.Duration
 }
 
 // NewTask returns a task that does nothing until Start.
@@ -45,7 +52,7 @@ func (t *Task) Wake() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.schedule(t)
-	if !l.ready.empty() {
+	if !l.ready.empty() && !(l.onBeat && t.waitsForBeat) {
 		l.interrupt()
 	}
 }
@@ -58,6 +65,31 @@ func (t *Task) Broken() bool { return t.broken.Load() }
 
 // SliceUsed reports whether the task should wake itself and return, so that others can run.
 func (t *Task) SliceUsed() bool { return time.Since(t.loop.epoch)-t.started >= timeSlice }
+
+// NoteBatch follows each read of a client's input. It says whether the client sent that while it was owed replies.
+func (t *Task) NoteBatch(overlapped bool) {
+	t.setPatient(t.patience.note(overlapped))
+	// All workers share that time, so it is not stored for each batch.
+	if at := &t.loop.waiterAt; !t.patient && t.started > time.Duration(at.Load())+time.Millisecond {
+		at.Store(int64(t.started))
+	}
+}
+
+// NoteRequest counts one of that client's requests.
+func (t *Task) NoteRequest() {
+	if t.patient {
+		t.requests++
+	}
+}
+
+// MayWait says whether the input of a connection that is no client's may wait for a beat.
+func (t *Task) MayWait(may bool) { t.setPatient(may) }
+
+func (t *Task) setPatient(patient bool) {
+	if patient != t.patient && t.socket != nil && t.socket.setPatient(patient) == nil {
+		t.patient = patient
+	}
+}
 
 // Detach lets the rest of this run block, or take long, without holding up other tasks.
 func (t *Task) Detach() {

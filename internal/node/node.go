@@ -77,6 +77,7 @@ type node struct {
 	rounds  *rounds
 	synced  []upcoming // by the last sync; only the log's goroutine uses it
 	loop    *eventloop.Loop
+	flusher *eventloop.Task
 	witness *control.Witness
 	arbiter *control.Arbiter
 	session *control.Session
@@ -169,6 +170,8 @@ func Run(ctx context.Context, options Options) error {
 	n.courier = transfer.NewCourier(n.Info.Name, n, n.Logger)
 	n.loop = eventloop.New()
 	defer n.loop.Close()
+	n.flusher = n.loop.NewTask()
+	n.flusher.Start(n.flush)
 	n.server = server.New(server.Options{Name: n.Info.Name, Zone: n.Info.Zone, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users,
 		FolderFormat: n.store.Format,
 		Loop:         n.loop, WriteWindow: n.WriteWindow})

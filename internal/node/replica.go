@@ -108,7 +108,8 @@ func (r *replica) HeadLost() (ago time.Duration, lost bool) {
 
 func (r *replica) Await(read chain.Read) {
 	r.logic.PrefetchFields()
-	r.with(func(logic *chain.Replica) { logic.Await(now(), read) })
+	r.step(func(logic *chain.Replica) { logic.Await(now(), read) })
+	r.node.flushSoon()
 }
 
 func (r *replica) Write(write chain.Write) {

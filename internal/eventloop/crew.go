@@ -1,0 +1,62 @@
+package eventloop
+
+import (
+	"runtime"
+	"time"
+)
+
+const (
+	// crewWindow is the time over which the workers' load is measured.
+	crewWindow = 10 * time.Millisecond
+	// The leader works alone until it is saturated, since the second worker is the dearest. A larger crew is kept comfortable.
+	saturated, comfortable = 0.90, 0.75
+	// worthAWake is the work that must be waiting for each busy worker before another of the crew is woken, which costs about half of it.
+	worthAWake = 40 * time.Microsecond
+	// helpAfter is how long the workers may be busy without a break before one joins them whom their load did not call for.
+	helpAfter = 2 * time.Millisecond
+)
+
+// crew decides how many workers run tasks. Each one more costs wake-ups, and passes the
+// tasks' memory from core to core, so it is the load that calls for them, and not each short queue.
+type crew struct {
+	cores int // of the process
+	size  int // the workers that the load calls for, the leader among them
+
+	windowStart time.Duration
+	worked      time.Duration // in this window, by all together
+	helpAt      time.Duration // when another joins, unless a worker has had nothing to do by then
+}
+
+func newCrew() crew { return crew{cores: runtime.GOMAXPROCS(0), size: 1} }
+
+// noteIdle says that a worker has had nothing to do until now.
+func (c *crew) noteIdle(now time.Duration) { c.helpAt = now + helpAfter }
+
+// noteWork follows each run of a task.
+func (c *crew) noteWork(now, took time.Duration) {
+	c.worked += took
+	if window := now - c.windowStart; window >= crewWindow {
+		c.cores = runtime.GOMAXPROCS(0)
+		c.resize(float64(c.worked) / float64(window))
+		c.windowStart, c.worked = now, 0
+	}
+}
+
+// resize is given how many workers were busy on average.
+func (c *crew) resize(busy float64) {
+	if busy > saturated*float64(c.size) || busy > float64(c.size)*comfortable && c.size > 1 {
+		c.size += (c.size + 1) / 2
+	} else {
+		c.size = min(c.size, int(busy/comfortable)+1)
+	}
+	c.size = min(c.size, c.cores)
+}
+
+// wantsAnother reports whether one more should join so many busy workers, while so much work waits.
+func (c *crew) wantsAnother(now time.Duration, busy int, waiting time.Duration) bool {
+	if now >= c.helpAt {
+		c.helpAt = now + 2*timeSlice
+		return busy < c.cores
+	}
+	return busy < c.size && waiting >= worthAWake*time.Duration(busy)
+}
