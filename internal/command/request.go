@@ -17,28 +17,27 @@ import (
 // Request is a parsed command on one slot. The zero Request is ready for Parse,
 // and reusing one saves every allocation. It must not be copied, and is not safe for concurrent use.
 type Request struct {
-	slot  view.Slot
-	keys  [][]byte // kv keys, which point into arena
-	arena []byte
-	words int
-
-	body  body
-	plain plain // the body, if the request is one command
-	txn   txn   // the body, if the request is a TXN
+	slot      view.Slot
+	needsNine bool
+	excused   bool     // it has been put off for visiting too many members: see runWhenOverdue
+	keys      [][]byte // kv keys, which point into arena
+	arena     []byte
+	words     int
 
 	// seed decides all of the request's random draws. A run may be thrown away, as when its reply outgrows its room
 	// or it needs the disk. If the next drew afresh, long members and cold ones would come up too seldom.
 	seed uint64
 
 	sources   [][]byte
-	needsNine bool
-
-	putOff  error
-	excused bool // it has been put off for visiting too many members: see runWhenOverdue
-
-	hasher    hash.Hash
 	execution *execution
 	sink      Sink
+
+	body  body
+	plain plain // the body, if the request is one command
+	txn   txn   // the body, if the request is a TXN
+
+	putOff error
+	hasher hash.Hash
 }
 
 // call is a command with its arguments, the name left out.

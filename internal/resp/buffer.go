@@ -27,6 +27,9 @@ func (b *buffer) unread() []byte { return b.data[b.start:] }
 // Buffered returns the number of bytes that are read but not consumed.
 func (b *buffer) Buffered() int { return len(b.data) - b.start }
 
+// Continues reports whether the next Fill may bring the rest of what the last one began.
+func (b *buffer) Continues() bool { return b.filled || b.Buffered() > 0 }
+
 // LastRead returns the number of bytes that the latest Fill has brought.
 func (b *buffer) LastRead() int { return b.lastRead }
 

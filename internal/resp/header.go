@@ -1,9 +1,6 @@
 package resp
 
-import (
-	"bytes"
-	"fmt"
-)
+import "fmt"
 
 // maxHeader is the longest line that can hold a type byte and a length.
 const maxHeader = len("$-2147483648\r\n")
@@ -29,7 +26,19 @@ func header(in []byte) (n, size int, ok bool) {
 	return n, i + 2, i > first && endsLine(in[i:])
 }
 
-func endsLine(in []byte) bool { return bytes.HasPrefix(in, []byte("\r\n")) }
+func endsLine(in []byte) bool { return len(in) >= 2 && in[0] == '\r' && in[1] == '\n' }
+
+// shortBulkHeader is bulkHeader for a length of one or two digits. The size is 0 for anything else.
+func shortBulkHeader(in []byte) (n, size int) {
+	switch {
+	case len(in) < 5 || in[0] != '$' || in[1]-'0' > 9:
+	case string(in[2:4]) == "\r\n":
+		return int(in[1] - '0'), 4
+	case string(in[3:5]) == "\r\n" && in[2]-'0' <= 9:
+		return int((in[1]-'0')*10 + in[2] - '0'), 5
+	}
+	return 0, 0
+}
 
 func bulkHeader(in []byte) (n, size int, err error) {
 	if len(in) > 0 && in[0] != '$' {

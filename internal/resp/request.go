@@ -175,12 +175,12 @@ func (r *RequestReader) Next() ([][]byte, error) {
 			clear(r.words[:cap(r.words)]) // They would keep an outgrown buffer alive.
 			return nil, nil
 		}
-		parse := r.inline
+		parse := (*RequestReader).inline
 		if r.data[r.start] == '*' {
-			parse = r.array
+			parse = (*RequestReader).array
 		}
 		r.words = r.words[:0]
-		if whole, err := parse(); !whole {
+		if whole, err := parse(r); !whole {
 			return nil, err
 		}
 		if len(r.words) > 0 {
@@ -246,9 +246,11 @@ func (r *RequestReader) array() (whole bool, err error) {
 func (r *RequestReader) walk(at, missing int, split bool) (whole bool, err error) {
 	in := r.unread()
 	for ; missing > 0; missing-- {
-		n, size, err := bulkHeader(in[at:])
-		if err != nil {
-			return false, err
+		n, size := shortBulkHeader(in[at:])
+		if size == 0 {
+			if n, size, err = bulkHeader(in[at:]); err != nil {
+				return false, err
+			}
 		}
 		end := at + size + n
 		if size > 0 && end+2 > r.Limit {
