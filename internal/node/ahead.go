@@ -1,9 +1,12 @@
 package node
 
 import (
+	"sync"
+
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/prefetch"
+	"github.com/tallow-arcade/picket/internal/store"
 )
 
 // upcoming is an event that is about to be run, as one of a group.
@@ -49,9 +52,13 @@ func expect(group []upcoming) {
 			r.mu.Unlock()
 		}
 	}
+	applying := make([]upcoming, 0, peer.GroupSize)
 	for _, u := range group {
 		if r := u.replica; !u.lease && r.mu.TryLock() {
-			entries, _ := r.logic.Foresee(u.prospect)
+			entries, applied := r.logic.Foresee(u.prospect)
+			if applied {
+				applying = append(applying, u)
+			}
 			for i := range entries {
 				effects := entries[i].Effects
 				prefetch.Bytes(effects[:min(len(effects), maxEffectsAhead)])
@@ -59,4 +66,24 @@ func expect(group []upcoming) {
 			r.mu.Unlock()
 		}
 	}
+	if len(applying) > 1 {
+		expectApplies(applying)
+	}
+}
+
+var aheads = sync.Pool{New: func() any { return new(store.Ahead) }}
+
+// expectApplies shows the store all the entries that a group will apply, so that it fetches their keys together.
+func expectApplies(group []upcoming) {
+	ahead := aheads.Get().(*store.Ahead)
+	defer aheads.Put(ahead)
+	for _, u := range group {
+		if r := u.replica; r.mu.TryLock() {
+			if entries, applied := r.logic.Foresee(u.prospect); applied {
+				ahead.Add(r.disk, entries)
+			}
+			r.mu.Unlock()
+		}
+	}
+	ahead.Fetch()
 }
