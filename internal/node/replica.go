@@ -125,10 +125,13 @@ func (r *replica) Write(write chain.Write) {
 
 func (r *replica) write(write chain.Write) {
 	r.logic.PrefetchFields()
-	r.with(func(logic *chain.Replica) {
+	r.step(func(logic *chain.Replica) {
 		logic.PrefetchLists()
 		logic.Write(now(), write)
 	})
+	if r.node.cluster.Load().mesh.FlushDue() {
+		r.node.flusher.Wake() // so that a pipeline's writes share packets, even while the node does not work in rounds
+	}
 }
 
 func (r *replica) Status() (status chain.Status) {

@@ -87,7 +87,7 @@ func TestABusyNodeWorksInRounds(t *testing.T) {
 		r.run(gap, fastSync, 2*time.Second)
 		r.run(gap, fastSync, time.Second)
 		rounds := int(time.Second/roundPeriod) + 2
-		if r.syncs > rounds || r.sends > 2*rounds || r.longestWait > roundPeriod {
+		if r.syncs > rounds/2+1 || r.sends > 3*rounds/2+3 || r.longestWait > roundPeriod {
 			t.Errorf("%d rounds had %d syncs and %d sends, and a message waited for %v", rounds, r.syncs, r.sends, r.longestWait)
 		}
 

@@ -113,6 +113,11 @@ func (m *Mesh) Flush() {
 	}
 }
 
+// FlushDue reports whether Flush would send anything.
+func (m *Mesh) FlushDue() bool {
+	return m.urgent.size.Load() > 0 || !m.holding.Load() && m.patient.size.Load() > 0
+}
+
 // Hold sends all that is queued, and says whether to hold messages back from now on. While it is on, Flush
 // leaves entries, durable marks and commit points in their queues, unless an urgent message goes the same way.
 func (m *Mesh) Hold(on bool) {

@@ -146,5 +146,16 @@ func TestOnlyTheFlowOfWritesIsHeldBack(t *testing.T) {
 		send(chain.Append)
 		mesh.Hold(false)
 		expect("as the hold ended", chain.Append)
+
+		for _, holding := range []bool{false, true} {
+			for _, kind := range []chain.Kind{chain.Append, chain.Question} {
+				mesh.Hold(holding)
+				synctest.Wait()
+				mesh.Send("n1", &chain.Message{Kind: kind})
+				if want := !holding || kind == chain.Question; mesh.FlushDue() != want {
+					t.Errorf("with kind %d queued and the hold %v, a flush is due is not %v", kind, holding, want)
+				}
+			}
+		}
 	})
 }
