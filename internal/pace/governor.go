@@ -8,6 +8,8 @@ const (
 	// The rate is measured in windows, and a trial of batching starts on a whole second.
 	window           = 100 * time.Millisecond
 	windowsPerSecond = int64(time.Second / window)
+	// Batching that has kept the rate up for so many windows is given as many again to recover from a fall.
+	provenWindows = 5
 )
 
 // Governor decides whether a node should batch its writes, which saves CPU and costs each write
@@ -19,6 +21,9 @@ const (
 // been frequent for half a second it turns batching on, and if their rate then falls by a quarter
 // it turns batching off again. Clients that wait thus lose part of one window in each second.
 //
+// A later fall is most likely a stall, of a disk say, and the burst that follows needs batching most of all.
+// So once batching has lasted for half a second, it ends only if the rate stays low for as long.
+//
 // A write passes through several nodes, and any one's batching slows it. So the windows are counted
 // on the time of day, which makes all nodes try at once. Clocks that disagree cost only speed.
 //
@@ -29,6 +34,8 @@ type Governor struct {
 	count    int   // the writes in it
 	// The run of busy windows, without batching, that led up to now or to the present batching.
 	freeWindows, freeWrites int
+	// The windows of the present batching that kept the rate up, and those since the last that did.
+	goodWindows, lowWindows int64
 }
 
 // Observe counts writes, and reports whether to batch.
@@ -42,14 +49,19 @@ func (g *Governor) Observe(timeOfDay time.Time, writes int) (batch bool) {
 }
 
 func (g *Governor) endWindow(next int64) {
+	empty := next - g.window - 1 // the windows that had no write; negative if the clock has stepped back
 	switch {
-	case next != g.window+1: // A whole window had no write.
-		*g = Governor{}
-	case g.batching:
+	case g.batching && empty >= 0:
 		if usual := g.freeWrites / g.freeWindows; g.count < usual*3/4 {
+			g.lowWindows++
+		} else {
+			g.goodWindows, g.lowWindows = g.goodWindows+1, 0
+		}
+		g.lowWindows += empty
+		if g.lowWindows >= provenWindows || g.lowWindows > 0 && g.goodWindows < provenWindows {
 			*g = Governor{}
 		}
-	case g.count*int(windowsPerSecond) < busyRate:
+	case empty != 0 || g.count*int(windowsPerSecond) < busyRate:
 		*g = Governor{}
 	default:
 		g.freeWindows++

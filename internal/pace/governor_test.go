@@ -49,6 +49,18 @@ func TestClientsThatWaitKeepTheirThroughput(t *testing.T) {
 	}
 }
 
+func TestBatchingOutlastsAShortStall(t *testing.T) {
+	_, batched := govern(func(elapsed time.Duration, _ bool) float64 {
+		if elapsed%(2*time.Second) > 1800*time.Millisecond {
+			return 100
+		}
+		return 25_000
+	})
+	if batched < 0.95 {
+		t.Errorf("with a stall of 0.2 s in every 2 s, writes were batched %.0f%% of the time", 100*batched)
+	}
+}
+
 func TestBatchingEndsWithTheLoad(t *testing.T) {
 	for _, after := range []float64{2, 500} {
 		_, batched := govern(func(elapsed time.Duration, _ bool) float64 {
