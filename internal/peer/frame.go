@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/prefetch"
 )
 
 // A frame is a body's length, its checksum, and the body: one message as codec.go writes it, or several as
@@ -13,7 +14,8 @@ const (
 	frameHeader   = 8
 	maxFrameBytes = 32 << 20
 	// A frame takes no more messages once it has fullFrameBytes, since none is delivered before all have arrived.
-	fullFrameBytes = 16 << 10
+	fullFrameBytes  = 16 << 10
+	usualEntryBytes = 320
 )
 
 // A frame has room for the largest entry, and all that may go with it. Otherwise this does not compile.
@@ -55,6 +57,8 @@ func (f *frames) add(m *chain.Message, packed bool) {
 	}
 	f.bytes = appendPacked(f.bytes, m)
 	f.open = len(f.bytes) - start
+	// Unlocking waits for all stores, so the next message's place is asked for now.
+	prefetch.Slice(f.bytes[len(f.bytes):min(len(f.bytes)+usualEntryBytes, cap(f.bytes))])
 	if f.open >= fullFrameBytes {
 		f.closeFrame()
 	}

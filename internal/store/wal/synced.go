@@ -56,9 +56,12 @@ func (w *writer) noteSynced() (err error) {
 		if n.file, err = o.FS.OpenReadWrite(o.syncedPath(), vfs.WriteCategoryUnspecified); err != nil {
 			return err
 		}
+		bypassPageCache(n.file)
 	}
 	w.updateNote()
-	n.buffer = append(n.buffer[:0], make([]byte, n.frame.size())...)
+	if size := roundToPage(n.frame.size()); len(n.buffer) != size {
+		n.buffer = alignedBuffer(size)
+	}
 	n.frame.encode(n.buffer, segmentID{}, 0)
 	if _, err = n.file.WriteAt(n.buffer, 0); err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/prefetch"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -156,6 +157,7 @@ func (c *Chain) Append(entries []kv.Entry, ticket uint64) {
 		if len(entries) == 0 {
 			jobs = append(jobs, job{chain: c, ticket: ticket})
 		}
+		prefetch.Slice(jobs[len(jobs):min(len(jobs)+2, cap(jobs))]) // for the next Append
 		return jobs
 	})
 }
