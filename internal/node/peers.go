@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -110,9 +109,6 @@ func (n *node) receive(receiver *peer.Receiver, conn net.Conn) error {
 		var err error
 		for err == nil && !task.SliceUsed() {
 			err = receiver.Receive(conn)
-		}
-		if !n.cluster.Load().mesh.Holding() && n.store.Backlog() > 0 && n.store.SyncAge() == 0 {
-			runtime.Gosched() // The log's goroutine then runs on this thread, which is awake.
 		}
 		if err == nil {
 			task.Wake()
