@@ -58,6 +58,7 @@ type Engine struct {
 	demand *demand
 
 	usage    usage
+	fresh    freshKeys
 	incoming atomic.Uint64 // names the tables that are being received
 	watched  atomic.Int64  // when watchDepth last looked, in Unix seconds
 
@@ -166,7 +167,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		Comparer:                comparer,
 		Merger:                  &pebble.Merger{Name: "picket.records", Merge: newMerger},
 		DisableWAL:              true,
-		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector { return marker{} }, newSignCollector},
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector { return &lister{fresh: &e.fresh} }, newSignCollector},
 		// A table that is missing or cut short is cut out like any other that is damaged.
 		DisableConsistencyCheck: true,
 		// Pebble takes its memtables out of the cache's budget.

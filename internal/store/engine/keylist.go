@@ -73,7 +73,7 @@ func (w without) Intersects(mark []byte) (bool, error) { return !slices.Contains
 
 func (w without) SyntheticSuffixIntersects(mark, _ []byte) (bool, error) { return w.Intersects(mark) }
 
-// writeKeyList reads a table that has just been written. It makes no good list of one that was left unfinished.
+// writeKeyList is for a table that has just been written. It makes no good list of one that was left unfinished.
 func (e *Engine) writeKeyList(path string) error {
 	err := e.withTable(path, func(table *sstable.Reader, in sstable.ReadableFile) error {
 		// A list can be as large as its table. It must not take the room that is kept for compacting that.
@@ -90,7 +90,7 @@ func (e *Engine) writeKeyList(path string) error {
 			return err
 		}
 		out := newSteadyFile(file)
-		if err := listKeys(table, seal, out); err != nil {
+		if err := e.listKeys(table, seal, out); err != nil {
 			out.Abort()
 			return err
 		}
@@ -145,38 +145,41 @@ func deletesRanges(table *sstable.Reader) (bool, error) {
 	return deletions != nil, err
 }
 
-func listKeys(table *sstable.Reader, seal []byte, out *steadyFile) error {
+func (e *Engine) listKeys(table *sstable.Reader, seal []byte, out *steadyFile) error {
+	var sum uint32
+	write := func(piece []byte) error {
+		sum = crc32.Update(sum, crc32.IEEETable, piece)
+		return out.Write(piece)
+	}
+	err := write([]byte(markOf(table)))
+	if keys, found := e.fresh.take(markOf(table)); found {
+		err = errors.Join(err, write(keys))
+	} else {
+		err = errors.Join(err, readKeys(table, write))
+	}
+	if err = errors.Join(err, write(seal)); err != nil {
+		return err
+	}
+	return out.Write(binary.BigEndian.AppendUint32(nil, sum))
+}
+
+// readKeys passes a table's packed keys to write, in pieces.
+func readKeys(table *sstable.Reader, write func([]byte) error) error {
 	it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
 		return err
 	}
 	defer it.Close()
-	var sum uint32
-	var last []byte
-	piece := []byte(markOf(table))
+	var keys keyPacker
 	for row := it.First(); row != nil; row = it.Next() {
-		key := row.K.UserKey[:comparer.Split(row.K.UserKey)]
-		if bytes.Equal(key, last) {
-			continue
-		}
-		shared := 0
-		for shared < min(len(key), len(last)) && key[shared] == last[shared] {
-			shared++
-		}
-		piece = binary.AppendUvarint(binary.AppendUvarint(piece, uint64(shared)), uint64(len(key)-shared))
-		piece, last = append(piece, key[shared:]...), append(last[:0], key...)
-		if len(piece) >= 64<<10 {
-			if err := out.Write(piece); err != nil {
+		if keys.add(row.K.UserKey); len(keys.packed) >= 64<<10 {
+			if err := write(keys.packed); err != nil {
 				return err
 			}
-			sum, piece = crc32.Update(sum, crc32.IEEETable, piece), piece[:0]
+			keys.packed = keys.packed[:0]
 		}
 	}
-	if err := it.Error(); err != nil {
-		return err
-	}
-	piece = append(piece, seal...)
-	return out.Write(binary.BigEndian.AppendUint32(piece, crc32.Update(sum, crc32.IEEETable, piece)))
+	return errors.Join(it.Error(), write(keys.packed))
 }
 
 // keyList is a table's list. It has no mark if there is no good one.
