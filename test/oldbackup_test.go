@@ -98,11 +98,16 @@ func oldRequests() (requests []oldRequest) {
 }
 
 //ci:long
-func TestRestoreAnOldReleasesBackup(t *testing.T) {
+func TestRestoreAnOldReleasesBackup(t *testing.T) { restoreOldBackup(t, oldChains) }
+
+//ci:long
+func TestRestoreAnOldReleasesBackupIntoOtherChains(t *testing.T) { restoreOldBackup(t, oldChains-1) }
+
+func restoreOldBackup(t *testing.T, chains int) {
 	t.Parallel()
 	// The retention reaches back to before the backup, so no ID expires however late this runs.
 	retention := max(time.Since(oldTime), 0).Round(time.Hour) + 30*24*time.Hour
-	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Chains: oldChains, Replicas: 3, RequestRetention: retention}})
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Chains: chains, Replicas: 3, RequestRetention: retention}})
 	picket(t, c, "restore", oldBackup)
 	conn := redis.NewClient(&redis.Options{Addr: c.NodeAddrs()[0]})
 	defer conn.Close()
@@ -174,9 +179,13 @@ func expectOldData(t *testing.T, c *cluster.Cluster, conn *redis.Client) {
 
 // Format 2 added deadlines, streams and transfers. Its backup has the effects of the first two requests
 // below, on a wallet of 9, and a bonus that ran out five seconds after it was taken. Never write it again either.
-func TestRestoreABackupOfFormat2(t *testing.T) {
+func TestRestoreABackupOfFormat2(t *testing.T) { restoreFormat2(t, 1) }
+
+func TestRestoreABackupOfFormat2IntoMoreChains(t *testing.T) { restoreFormat2(t, 3) }
+
+func restoreFormat2(t *testing.T, chains int) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 3}})
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Settings: view.Settings{Chains: chains, Replicas: 3}})
 	picket(t, c, "restore", "testdata/backup-format-2")
 	conn := plain(t, c)
 	const far = "64060588800000"

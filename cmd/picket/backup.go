@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/cli"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // copyFlags are shared by backup and archive.
@@ -109,12 +108,13 @@ func describeBackup(lead string, m *backup.Manifest) error {
 	}
 	missing := m.Missing()
 	if len(missing) == 0 {
-		fmt.Printf("%s backup %s: %d chains, %s\n", lead, m.ID(), len(m.Chains), content)
+		fmt.Printf("%s backup %s: %d chains, %s\n", lead, m.ID(), m.ChainCount(), content)
 		return nil
 	}
-	fmt.Printf("%s PARTIAL backup %s: only %d of %d chains, %s\n", lead, m.ID(), len(m.Chains)-len(missing), len(m.Chains), content)
+	fmt.Printf("%s PARTIAL backup %s: only %d of %d chains, %s\n", lead, m.ID(), m.ChainCount()-len(missing), m.ChainCount(), content)
 	for _, id := range missing {
-		fmt.Printf("  It lacks chain %d (slots %v): %s\n", id, view.EvenSlots(id, len(m.Chains)), m.Chains[id].Missing)
+		slots, _ := m.SlotsOf(id)
+		fmt.Printf("  It lacks chain %d (slots %v): %s\n", id, slots, m.Chains[id].Missing)
 	}
 	fmt.Println("A restore leaves those chains sealed, but for those that --empty names: their keys are then gone, and their request IDs other than UUIDv7s can be applied again.")
 	return exitPartial

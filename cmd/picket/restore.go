@@ -32,7 +32,7 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Help() string {
-	return "Without --tag or --chain, the cluster must be empty, and have as many chains as the backup. A chain refuses clients " +
+	return "Without --tag or --chain, the cluster must be empty. It may have any number of chains. A chain refuses clients " +
 		"until all of it is there. If this command is interrupted, run it again: it carries on."
 }
 
@@ -67,7 +67,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	err = describeBackup("restored", restored.Manifest)
 	if len(restored.Sealed) > 0 {
 		fmt.Printf("Chains %v stay SEALED, and refuse clients. To have them serve as empty ones, run this again with --empty %s\n",
-			restored.Sealed, strings.ReplaceAll(strings.Trim(fmt.Sprint(restored.Sealed), "[]"), " ", ","))
+			restored.Sealed, strings.ReplaceAll(strings.Trim(fmt.Sprint(restored.Lacking), "[]"), " ", ","))
 	}
 	if printDoubt(restored.Doubt); restored.Unlisted != nil || restored.Doubt != nil {
 		return exitPartial

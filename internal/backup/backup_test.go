@@ -257,10 +257,13 @@ func TestForgottenIDsStayRefused(t *testing.T) {
 	}
 	old.KillAll()
 
-	wrong := start(t, cluster.Config{Settings: view.Settings{Chains: chains + 1}})
-	_, err = backup.Restore(ctx, wrong.options(), dir)
-	expectError(t, err, "picket init --chains 2", "nothing was changed")
-	wrong.KillAll()
+	wider := start(t, cluster.Config{Settings: view.Settings{Chains: chains + 1}})
+	_, err = backup.Restore(ctx, wider.options(), dir)
+	must(t, err)
+	if _, err := wider.store.Commit(ctx, gift); !errors.Is(err, client.ErrIDExpired) {
+		t.Errorf("among more chains, an ID that the backup had forgotten gives %v", err)
+	}
+	wider.KillAll()
 
 	fresh := start(t, cluster.Config{TLS: true})
 	if out, err := fresh.picket("restore", dir); err != nil {

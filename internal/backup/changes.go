@@ -191,7 +191,7 @@ func (f *follower) filesOf(id view.ChainID) *ChainFiles {
 // A chain that fails does not stop the others, whose feeds would run out meanwhile.
 func (f *follower) advance(ctx context.Context, cut []view.Position) error {
 	failures := make([]error, f.settings.Chains)
-	err := eachChain(ctx, f.settings.Chains, f.Parallel, func(ctx context.Context, id view.ChainID) error {
+	err := eachChain(ctx, chainsBelow(f.settings.Chains), f.Parallel, func(ctx context.Context, id view.ChainID) error {
 		var to view.Position
 		if cut != nil {
 			to = cut[id]

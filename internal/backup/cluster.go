@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,10 +82,14 @@ const (
 // errGaveUp marks a chain that could not be reached, as opposed to a failure on the command's own side.
 var errGaveUp = errors.New("gave up")
 
+var errGone = &refusal{Why: "it has been merged into another chain, and its feed has run out", Final: true}
+
 // cluster is a command's handle on a running cluster.
 type cluster struct {
 	Options
+	// settings and layout are as of when it connected.
 	settings  view.Settings
+	layout    view.Layout
 	admin     atomic.Pointer[control.Client]
 	mesh      *peer.Mesh
 	status    atomic.Pointer[control.Status]
@@ -106,7 +111,7 @@ func connect(ctx context.Context, options Options) (*cluster, error) {
 		return nil, err
 	}
 	c.status.Store(status)
-	c.settings = status.Settings
+	c.settings, c.layout = status.Settings, status.Layout()
 	c.followManagers(status)
 	c.mesh = peer.NewMesh(ctx, peer.Options{Network: options.Network, Cluster: c.settings.Cluster, Lookup: c.addressOf,
 		Marks: func() []string { return c.status.Load().Marks }})
@@ -137,13 +142,47 @@ func (c *cluster) addressOf(name string) string {
 	return ""
 }
 
+// chain returns what the newest status says of one.
+func (c *cluster) chain(id view.ChainID) *control.ChainStatus { return chainIn(c.status.Load(), id) }
+
+// chainIn takes a chain that the status lacks for a retired one with no members.
+func chainIn(status *control.Status, id view.ChainID) *control.ChainStatus {
+	return cmp.Or(status.Chain(id), &control.ChainStatus{ID: id, Retired: true})
+}
+
+// ids is above the number of every chain in the newest status.
+func (c *cluster) ids() (ids int) {
+	status := c.status.Load()
+	for _, chain := range slices.Concat(status.Chains, status.Slotless) {
+		ids = max(ids, int(chain.ID)+1)
+	}
+	return ids
+}
+
+func chainsIn(layout view.Layout) (chains []view.ChainID) {
+	for _, share := range layout {
+		chains = append(chains, share.Chain)
+	}
+	return chains
+}
+
+func chainsBelow(ids int) (chains []view.ChainID) {
+	for id := range view.ChainID(ids) {
+		chains = append(chains, id)
+	}
+	return chains
+}
+
 // eachChain stops at the first error.
-func eachChain(ctx context.Context, chains, parallel int, work func(context.Context, view.ChainID) error) error {
+func eachChain(ctx context.Context, chains []view.ChainID, parallel int, work func(context.Context, view.ChainID) error) error {
 	group, failed := errgroup.WithContext(ctx)
 	group.SetLimit(max(parallel, 1))
-	for id := 0; id < chains && failed.Err() == nil; id++ {
+	for _, id := range chains {
+		if failed.Err() != nil {
+			break
+		}
 		group.Go(func() error {
-			if err := work(failed, view.ChainID(id)); err != nil {
+			if err := work(failed, id); err != nil {
 				return fmt.Errorf("chain %d: %w", id, err)
 			}
 			return nil
@@ -156,10 +195,10 @@ func eachChain(ctx context.Context, chains, parallel int, work func(context.Cont
 }
 
 // stage works through the chains, and counts them as progress.
-func (c *cluster) stage(ctx context.Context, name string, work func(context.Context, view.ChainID) error) error {
-	total := int64(c.settings.Chains)
+func (c *cluster) stage(ctx context.Context, name string, chains []view.ChainID, work func(context.Context, view.ChainID) error) error {
+	total := int64(len(chains))
 	c.report(Progress{Stage: name, Total: total})
-	return eachChain(ctx, c.settings.Chains, c.Parallel, func(ctx context.Context, id view.ChainID) error {
+	return eachChain(ctx, chains, c.Parallel, func(ctx context.Context, id view.ChainID) error {
 		err := work(ctx, id)
 		if err == nil {
 			c.report(Progress{Stage: name, Done: 1, Total: total})
@@ -171,8 +210,10 @@ func (c *cluster) stage(ctx context.Context, name string, work func(context.Cont
 // retry calls try with the chain's newest members, head first, until it succeeds or fails for good.
 func (c *cluster) retry(ctx context.Context, id view.ChainID, try func(members []string, attempt int) error) error {
 	return c.persist(ctx, func(attempt int) error {
-		members := c.status.Load().Chains[id].Members
-		if len(members) == 0 {
+		members := c.chain(id).Members
+		if len(members) == 0 && c.chain(id).Retired {
+			return errGone
+		} else if len(members) == 0 {
 			return errors.New("it has no members")
 		}
 		return try(members, attempt)

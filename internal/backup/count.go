@@ -111,7 +111,7 @@ func (s *storage) wasArchived(ctx context.Context, m *Manifest) (bool, error) {
 		return len(rounds) > 0, err
 	}
 	const listings = 16
-	err := eachChain(ctx, len(m.Chains), listings, func(ctx context.Context, id view.ChainID) error {
+	err := eachChain(ctx, chainsBelow(len(m.Chains)), listings, func(ctx context.Context, id view.ChainID) error {
 		files, err := s.list(ctx, changesFolder(id))
 		for _, file := range files {
 			from, _, _ := strings.Cut(file.Key, "-")

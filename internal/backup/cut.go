@@ -34,7 +34,7 @@ var errCutTooSlow = errors.New("some head was too slow for a cut across all chai
 func (c *cluster) findCut(ctx context.Context, chains []view.ChainID) ([]view.Position, error) {
 	headed := map[string][]view.ChainID{}
 	for _, id := range chains {
-		members := c.status.Load().Chains[id].Members
+		members := c.chain(id).Members
 		if len(members) == 0 {
 			return nil, fmt.Errorf("chain %d has no members", id)
 		}

@@ -30,7 +30,7 @@ var errHalfDone = &refusal{Why: "only a part of its keys is in", Final: true}
 func checkRoom(status *control.Status, id view.ChainID, bytes int) error {
 	need := 4 * int64(bytes)
 	for _, node := range status.Nodes {
-		if node.Disk.SizeBytes > 0 && node.Disk.FreeBytes < need && slices.Contains(status.Chains[id].Members, node.Name) {
+		if node.Disk.SizeBytes > 0 && node.Disk.FreeBytes < need && slices.Contains(chainIn(status, id).Members, node.Name) {
 			return final(fmt.Errorf("node %s has %d MiB free, and needs %d for it", node.Name, node.Disk.FreeBytes>>20, need>>20))
 		}
 	}

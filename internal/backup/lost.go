@@ -50,7 +50,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	if err := c.expectLost(ctx, id); err != nil {
 		return nil, unchanged(err)
 	}
-	if chain := c.status.Load().Chains[id]; chain.Lost && len(chain.Keepers) > 0 { // C5 would halt it while it is sealed.
+	if chain := c.chain(id); chain.Lost && len(chain.Keepers) > 0 { // C5 would halt it while it is sealed.
 		return nil, unchanged(fmt.Errorf("an older copy of chain %d is on %s, and the restored chain would have two histories; "+
 			"take those nodes one at a time, since their folders hold other chains too: stop it, move its folder aside, start it again, and wait until it has rejoined those", id, strings.Join(chain.Keepers, ", ")))
 	}
@@ -80,7 +80,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	}
 
 	err = c.persist(ctx, func(attempt int) error {
-		chain := c.status.Load().Chains[id]
+		chain := c.chain(id)
 		if !chain.Lost {
 			return nil
 		}
@@ -100,7 +100,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	if err == errOtherBackup {
 		return nil, unchanged(err)
 	} else if err == nil {
-		err = c.fill(ctx, s, request{Chain: id, Backup: s.nameOfLost(), AfterLoss: true}, l.finish, s.size(id))
+		err = c.fill(ctx, filling{s.chunks, s.size, s.size(id), l.finish}, request{Chain: id, Backup: s.nameOfLost(), AfterLoss: true})
 	}
 	if l.Waits = errors.Is(err, errWaits); err != nil && !l.Waits {
 		return nil, unfinished(err, "")
@@ -111,11 +111,11 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	return &l.Mended, nil
 }
 
-func (c *cluster) isLost(id view.ChainID) bool { return c.status.Load().Chains[id].Lost }
+func (c *cluster) isLost(id view.ChainID) bool { return c.chain(id).Lost }
 
 // expectLost accepts a sealed chain too. The status shows none as such while it lags or a member joins, so the chain is asked.
 func (c *cluster) expectLost(ctx context.Context, id view.ChainID) error {
-	if c.isLost(id) || c.status.Load().Chains[id].Health == string(plan.Restoring) {
+	if c.isLost(id) || c.chain(id).Health == string(plan.Restoring) {
 		return nil
 	}
 	at, err := c.restorationOf(ctx, id)
@@ -270,7 +270,7 @@ func (l *loss) survey(ctx context.Context) error {
 		return err
 	}
 	l.archived, l.since, l.idle, l.begun = at, since, make([]bool, len(at)), make([]bool, len(at))
-	return l.cluster.stage(ctx, "listing transfers", l.surveyFeed)
+	return l.cluster.stage(ctx, "listing transfers", chainsBelow(len(at)), l.surveyFeed)
 }
 
 func (l *loss) surveyFeed(ctx context.Context, other view.ChainID) error {
@@ -321,7 +321,7 @@ func (l *loss) readRest(ctx context.Context, other view.ChainID, use func(effect
 
 // hasOnlyTheArchive reports whether another chain is known to be lost too, and to have served nobody since.
 func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
-	chain := l.cluster.status.Load().Chains[other]
+	chain := l.cluster.chain(other)
 	if chain.Lost || chain.Writable || len(chain.Members) == 0 {
 		return chain.Lost
 	}

@@ -50,6 +50,8 @@ type Manifest struct {
 	Keys     []string      `json:"keys,omitempty"`
 	Settings view.Settings `json:"settings"`
 	Chains   []ChainFiles  `json:"chains"` // indexed by ChainID
+	// Layout has the chains' slots at the cut. It is nil if none had ever moved. A chain's files may have rows of other slots too.
+	Layout view.Layout `json:"layout,omitempty"`
 }
 
 // keyNames hashes the keys, which are long.

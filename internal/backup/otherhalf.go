@@ -43,7 +43,7 @@ func (h *tagHistory) readOthers(ctx context.Context, s *source, c *cluster) erro
 		}
 		crossings[id][other.name] = i
 	}
-	err := eachChain(ctx, len(s.Chains), c.Parallel, func(ctx context.Context, id view.ChainID) error {
+	err := eachChain(ctx, chainsBelow(len(s.Chains)), c.Parallel, func(ctx context.Context, id view.ChainID) error {
 		if crossings[id] == nil {
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,9 +40,10 @@ func Purge(ctx context.Context, options Options) (*Purged, error) {
 		return nil, err
 	}
 	defer c.close()
-	for id, chain := range c.status.Load().Chains {
+	status := c.status.Load()
+	for _, chain := range slices.Concat(status.Chains, status.Slotless) {
 		if chain.Health == string(plan.Down) {
-			return nil, fmt.Errorf("chain %d is down, and a purge could delete the last good copy of its data; nothing was changed; see `picket status`", id)
+			return nil, fmt.Errorf("chain %d is down, and a purge could delete the last good copy of its data; nothing was changed; see `picket status`", chain.ID)
 		}
 	}
 	nodes, result := c.status.Load().Nodes, &Purged{Began: began, Horizon: began}
@@ -102,9 +104,11 @@ func purge(ctx context.Context, conn net.Conn, disk *store.Store, replicaOf func
 				return fmt.Errorf("its copy of chain %d may be out of date (%w)", id, err)
 			}
 			state := replica.Disk().Read()
-			horizon, damage := command.Horizon(state), state.Err()
+			horizon, closed, damage := command.Horizon(state), command.ClosedRanges(state), state.Err()
 			if state.Close(); damage != nil {
 				return damage
+			} else if len(closed) > 0 {
+				return fmt.Errorf("chain %d has a second copy of slots %v, which are moving, and it may have erased data; purge again after `picket status --wait`", id, closed[0])
 			} else if horizon.Before(done.Horizon) {
 				done.Horizon = horizon
 			}

@@ -227,7 +227,7 @@ func Check(ctx context.Context, options Options, location string) (*Manifest, er
 		return nil, err
 	}
 	defer s.close()
-	if err := s.check(ctx, options); err != nil {
+	if err := s.check(ctx, options, nil); err != nil {
 		return nil, err
 	}
 	if err := s.doubt(ctx, false); err != nil {
@@ -243,10 +243,14 @@ func Check(ctx context.Context, options Options, location string) (*Manifest, er
 	return s.Manifest, nil
 }
 
-func (s *source) check(ctx context.Context, options Options) error {
+// check reads every chain. If see is set, it gets each chain's chunks in order.
+func (s *source) check(ctx context.Context, options Options, see func(view.ChainID, kv.Batch)) error {
 	total, _ := s.Bytes()
-	return eachChain(ctx, len(s.Chains), options.Parallel, func(ctx context.Context, id view.ChainID) error {
-		return s.scan(ctx, id, func(_ kv.Batch, fileBytes int64) error {
+	return eachChain(ctx, chainsBelow(len(s.Chains)), options.Parallel, func(ctx context.Context, id view.ChainID) error {
+		return s.scan(ctx, id, func(effects kv.Batch, fileBytes int64) error {
+			if see != nil {
+				see(id, effects)
+			}
 			options.report(Progress{Stage: "checking the backup", Done: fileBytes, Total: total, InBytes: true})
 			return ctx.Err()
 		})
@@ -294,7 +298,7 @@ func (s *source) erasedLater(ctx context.Context, options Options) ([]string, er
 			tags[id] = append(tags[id], "{"+string(tag)+"}")
 		}
 	}
-	err = eachChain(ctx, len(later), options.Parallel, func(ctx context.Context, id view.ChainID) error {
+	err = eachChain(ctx, chainsBelow(len(later)), options.Parallel, func(ctx context.Context, id view.ChainID) error {
 		for _, file := range later[id] {
 			err := s.scanFile(ctx, id, file, func(effects kv.Batch) error {
 				note(id, effects)

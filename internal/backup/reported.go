@@ -35,7 +35,7 @@ func (h *tagHistory) report(ctx context.Context, c *cluster) error {
 	}
 	h.reported = len(h.others)
 	failures := make([]error, len(reports)) // One chain's trouble must not keep the rest from hearing.
-	err := eachChain(ctx, len(reports), c.Parallel, func(ctx context.Context, id view.ChainID) error {
+	err := eachChain(ctx, chainsBelow(len(reports)), c.Parallel, func(ctx context.Context, id view.ChainID) error {
 		if err := c.sendReports(ctx, id, reports[id]); err != nil {
 			failures[id] = fmt.Errorf("noting them in chain %d, for a later restore of this player's chain: %w", id, err)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -28,8 +29,10 @@ type Restored struct {
 	Unlisted error
 	// Doubt says why the archive may have had newer cuts.
 	Doubt error
-	// Sealed are the chains that the backup lacks, and that do not serve.
+	// Sealed are the cluster's chains that do not serve, since the backup lacks some of their slots.
 	Sealed []view.ChainID
+	// Lacking are the backup's chains for want of which those are sealed.
+	Lacking []view.ChainID
 }
 
 // Restore fills an empty cluster from a backup, or carries on where an earlier call stopped.
@@ -44,6 +47,11 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 		return nil, unchanged(fmt.Errorf("this backup is partial, and lacks chains %v; give --partial to restore the rest and leave those sealed", missing))
 	} else if slices.ContainsFunc(options.Empty, func(id view.ChainID) bool { return !slices.Contains(missing, id) }) {
 		return nil, unchanged(fmt.Errorf("--empty is only for the chains that the backup lacks, which are %v", missing))
+	}
+	if !c.status.Load().Reshaped() {
+		return nil, unchanged(errors.New("the cluster's chains are being split or merged; run `picket status --wait 1h` first"))
+	} else if !c.fits(s.Manifest) && c.settings.Format < format.Nine {
+		return nil, unchanged(fmt.Errorf("the backup has %d chains and the cluster has %d; run `picket upgrade` first", s.ChainCount(), len(c.layout)))
 	}
 	held, err := c.restorations(ctx)
 	if err != nil {
@@ -70,21 +78,23 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 		}
 	}
 	restored.Doubt = s.doubt(ctx, false)
-	for id, at := range held {
-		if at.Backup == name && at.Done {
+	for _, share := range c.layout {
+		lacking := slices.DeleteFunc(s.lacking(share.Range), func(id view.ChainID) bool { return slices.Contains(options.Empty, id) })
+		if at := held[share.Chain]; at.Backup == name && at.Done {
 			restored.Earlier++
-		} else if s.Chains[id].Missing != "" && !slices.Contains(options.Empty, view.ChainID(id)) {
-			restored.Sealed = append(restored.Sealed, view.ChainID(id))
+		} else if len(lacking) > 0 {
+			restored.Sealed, restored.Lacking = append(restored.Sealed, share.Chain), slices.Compact(append(restored.Lacking, s.lacking(share.Range)...))
 		}
 	}
 
-	if err = c.tellHeads(ctx, "checking the cluster", actInspect, name); err == nil && restored.Earlier == len(s.Chains) {
+	if err = c.tellHeads(ctx, "checking the cluster", actInspect, name); err == nil && restored.Earlier == len(c.layout) {
 		err = final(errors.New("this backup has been restored here already, and clients may have changed the data since"))
 	}
 	if err != nil {
 		return nil, c.refuse(ctx, name, err)
 	}
-	if err := s.check(ctx, options); err != nil && slices.ContainsFunc(held, kv.Restoration.UnderWay) {
+	filling, err := c.prepare(ctx, s)
+	if err != nil && slices.ContainsFunc(held, kv.Restoration.UnderWay) {
 		return nil, unfinished(err, "")
 	} else if err != nil {
 		return nil, unchanged(err)
@@ -99,18 +109,48 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	if err = c.tellHeads(ctx, "sealing", actSeal, name); isFinal(err) { // A client has written since the first look.
 		return nil, c.refuse(ctx, name, err)
 	} else if err == nil {
-		total, _ := s.Bytes()
-		err = eachChain(ctx, len(s.Chains), c.Parallel, func(ctx context.Context, id view.ChainID) error {
+		err = eachChain(ctx, chainsIn(c.layout), c.Parallel, func(ctx context.Context, id view.ChainID) error {
 			if slices.Contains(restored.Sealed, id) { // Its wallets would read as nil, and its request IDs apply again.
 				return nil
 			}
-			return c.fill(ctx, s, request{Chain: id, Backup: name, AfterLoss: s.Chains[id].Missing != ""}, nil, total)
+			slots, _ := slotsIn(c.layout, id)
+			return c.fill(ctx, filling, request{Chain: id, Backup: name, AfterLoss: len(s.lacking(slots)) > 0})
 		})
 	}
 	if err != nil {
 		return nil, unfinished(err, "")
 	}
 	return restored, nil
+}
+
+// filling is what a restore has for its chains.
+type filling struct {
+	supply supply
+	// size is the sum of the fileBytes of one chain's chunks, and total that of every chain's.
+	size  func(view.ChainID) int64
+	total int64
+	// finish, if it is set, comes just before a chain opens.
+	finish func(context.Context, *filler) error
+}
+
+// prepare reads the whole backup, so that no chain is sealed for one that is damaged.
+func (c *cluster) prepare(ctx context.Context, s *source) (filling, error) {
+	if c.fits(s.Manifest) {
+		total, _ := s.Bytes()
+		return filling{supply: s.chunks, size: s.size, total: total}, s.check(ctx, c.Options, nil)
+	}
+	g, err := s.regroup(ctx, c)
+	if err != nil {
+		return filling{}, err
+	}
+	if len(g.crossings) > 0 && c.Listed != nil {
+		c.Listed(&Mended{Manifest: s.Manifest, Crossings: g.crossings})
+	}
+	with := filling{supply: g.chunks, size: g.size, finish: g.finish}
+	for _, share := range c.layout {
+		with.total += g.size(share.Chain)
+	}
+	return with, nil
 }
 
 // A whole cluster is sealed under the backup's ID and the number of its cut, so that a later call finds that cut in an archive that has grown.
@@ -138,10 +178,10 @@ func begunIn(held []kv.Restoration) (name string, found bool) {
 	return name, found
 }
 
-// restorations returns what each chain holds.
+// restorations returns what each chain holds, by its number.
 func (c *cluster) restorations(ctx context.Context) ([]kv.Restoration, error) {
-	held := make([]kv.Restoration, c.settings.Chains)
-	return held, eachChain(ctx, len(held), c.Parallel, func(ctx context.Context, id view.ChainID) (err error) {
+	held := make([]kv.Restoration, c.ids())
+	return held, eachChain(ctx, chainsIn(c.layout), c.Parallel, func(ctx context.Context, id view.ChainID) (err error) {
 		held[id], err = c.restorationOf(ctx, id)
 		return err
 	})
@@ -196,10 +236,7 @@ func openBoth(ctx context.Context, options Options, location string) (*source, *
 }
 
 func (c *cluster) canTake(m *Manifest) error {
-	switch {
-	case len(m.Chains) != c.settings.Chains:
-		return fmt.Errorf("the backup has %d chains and the cluster has %d; create a cluster with `picket init --chains %[1]d`", len(m.Chains), c.settings.Chains)
-	case m.Settings.RequiredFormat > c.settings.Format:
+	if m.Settings.RequiredFormat > c.settings.Format {
 		return fmt.Errorf("the backup may have data of format %d, and the cluster uses format %d; run `picket upgrade` on a release that knows it",
 			m.Settings.RequiredFormat, c.settings.Format)
 	}
@@ -214,7 +251,7 @@ func unfinished(err error, how string) error {
 
 // tellHeads sends every head the same request.
 func (c *cluster) tellHeads(ctx context.Context, stage string, act action, name string) error {
-	return c.stage(ctx, stage, func(ctx context.Context, id view.ChainID) error {
+	return c.stage(ctx, stage, chainsIn(c.layout), func(ctx context.Context, id view.ChainID) error {
 		_, err := c.askHead(ctx, request{Action: act, Chain: id, Backup: name}, nil)
 		return err
 	})
@@ -235,10 +272,14 @@ func (f *filler) step(ctx context.Context, r request, rows []byte) (reply, error
 
 // add sends the next chunk that the chain lacks.
 func (f *filler) add(ctx context.Context, effects kv.Batch, last bool) error {
+	return f.send(ctx, actFill, effects, last)
+}
+
+func (f *filler) send(ctx context.Context, act action, effects kv.Batch, last bool) error {
 	if err := f.head.cluster.rate.WaitN(ctx, len(effects)); err != nil {
 		return err
 	}
-	f.r.Action, f.r.Chunk, f.r.Last = actFill, f.at.Chunks, last
+	f.r.Action, f.r.Chunk, f.r.Last = act, f.at.Chunks, last
 	answer, err := f.head.ask(ctx, f.r, effects)
 	if err == nil {
 		f.at = answer.Restoration
@@ -246,12 +287,12 @@ func (f *filler) add(ctx context.Context, effects kv.Batch, last bool) error {
 	return err
 }
 
-// fill sends a sealed chain the chunks that it lacks, and opens it. If finish is set, it comes just before that.
-func (c *cluster) fill(ctx context.Context, s *source, r request, finish func(context.Context, *filler) error, total int64) error {
+// fill sends a sealed chain the chunks that it lacks, and opens it.
+func (c *cluster) fill(ctx context.Context, with filling, r request) error {
 	f, shown := &filler{head: headLink{cluster: c}, r: r}, int64(0)
 	defer f.head.close()
 	progress := func(reached int64) { // A new attempt reads the files from their start.
-		c.report(Progress{Stage: "restoring", Done: max(reached-shown, 0), Total: total, InBytes: true})
+		c.report(Progress{Stage: "restoring", Done: max(reached-shown, 0), Total: with.total, InBytes: true})
 		shown = max(shown, reached)
 	}
 	answer, err := f.step(ctx, request{Action: actInspect}, nil)
@@ -260,16 +301,17 @@ func (c *cluster) fill(ctx context.Context, s *source, r request, finish func(co
 	}
 	f.at = answer.Restoration
 	send := func(int) error {
-		chunk, reached := uint64(0), int64(0)
-		return s.scan(ctx, r.Chain, func(effects kv.Batch, fileBytes int64) error {
-			if len(effects) == 0 {
-				return nil
-			} else if chunk == f.at.Chunks && !f.at.Done {
-				if err := f.add(ctx, effects, false); err != nil {
-					return err
+		number, reached := uint64(0), int64(0)
+		return with.supply(ctx, r.Chain, func(next chunk) error {
+			if len(next.effects) > 0 {
+				if number == f.at.Chunks && !f.at.Done {
+					if err := f.send(ctx, next.action, next.effects, false); err != nil {
+						return err
+					}
 				}
+				number++
 			}
-			chunk, reached = chunk+1, reached+fileBytes
+			reached += next.fileBytes
 			progress(reached)
 			return ctx.Err()
 		})
@@ -284,15 +326,15 @@ func (c *cluster) fill(ctx context.Context, s *source, r request, finish func(co
 		}
 	}
 	f.r.Extra = true
-	if finish != nil && !f.at.Done {
-		if err := finish(ctx, f); err != nil {
+	if with.finish != nil && !f.at.Done {
+		if err := with.finish(ctx, f); err != nil {
 			return err
 		}
 	}
 	if err := f.open(ctx); err != nil {
 		return err
 	}
-	progress(s.size(r.Chain))
+	progress(with.size(r.Chain))
 	return nil
 }
 

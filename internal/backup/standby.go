@@ -22,7 +22,7 @@ const (
 
 // standBy is the command's side. The restore works without them, so it takes no notice of a failure.
 func (c *cluster) standBy(ctx context.Context, r request, chunks []kv.Batch, tombstone kv.Batch) {
-	members := c.status.Load().Chains[r.Chain].Members
+	members := c.chain(r.Chain).Members
 	for i := 1; i <= standbys && i < len(members); i++ {
 		c.talk(ctx, members[i], func(l link) error {
 			err := stageChunks(l, r, chunks, func(uint64) {})

@@ -24,7 +24,7 @@ type step struct {
 	done    chan error
 }
 
-var steps = []action{actInspect, actSeal, actUnseal, actStartOver, actFill, actRestoreTag, actSealTag, actFillTag, actReport, actRecall, actDeliver, actSettle, actErase}
+var steps = []action{actInspect, actSeal, actUnseal, actStartOver, actFill, actInstall, actRestoreTag, actSealTag, actFillTag, actReport, actRecall, actDeliver, actSettle, actErase}
 
 var errNearlyFull = errors.New("nearly full")
 
@@ -32,7 +32,7 @@ var errNearlyFull = errors.New("nearly full")
 // it has, no client can delete anything to make room, so it may use half of the reserve.
 func (s *step) lacksRoom(sealed bool, turn kv.Turn) bool {
 	switch s.Action {
-	case actFill, actRestoreTag:
+	case actFill, actInstall, actRestoreTag:
 		return turn.FullMember != ""
 	case actSealTag:
 		return turn.FullMember != "" && !sealed
@@ -131,7 +131,7 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 		return nil, fmt.Errorf("it holds another backup, %q", at.Backup)
 	case at.Done:
 		return nil, nil
-	case s.Action == actFill, s.Action == actFillTag:
+	case s.Action == actFill, s.Action == actInstall, s.Action == actFillTag:
 		return s.fill(state, turn)
 	case s.Action == actDeliver:
 		effects, s.answer.Outcome, err = command.DeliverRestored(state, turn, s.Chain, s.Transfer)
@@ -152,6 +152,10 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 		return nil, nil
 	case s.Chunk > at.Chunks:
 		return nil, fmt.Errorf("it was sent chunk %d but needs %d", s.Chunk, at.Chunks)
+	case s.Action == actInstall:
+		rows = command.InstallRestored(state, turn, rows)
+	case s.Action == actFill && !s.AfterLoss && command.MovesRows(rows):
+		return nil, errors.New("slots have moved in this archive, and this command is of a release that knows no moves; restore it into a new cluster with the new release")
 	case s.Action == actFillTag:
 		var err error
 		if rows, err = command.FillTag(state, turn, s.Tag, s.RequestID, s.rows, s.Last); err != nil {

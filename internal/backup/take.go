@@ -73,7 +73,7 @@ func (f *follower) copyChains(ctx context.Context, m *Manifest) error {
 	copying, done := context.WithCancel(ctx)
 	group.Go(func() error {
 		defer done()
-		return f.stage(ctx, "copying", func(ctx context.Context, id view.ChainID) (err error) {
+		return f.stage(ctx, "copying", chainsIn(f.layout), func(ctx context.Context, id view.ChainID) (err error) {
 			if m.Chains[id], err = f.copyChain(ctx, id); err == nil && m.Chains[id].Missing == "" {
 				f.add(id, &m.Chains[id])
 			}
@@ -126,7 +126,7 @@ func (f *follower) copyChain(ctx context.Context, id view.ChainID) (saved ChainF
 
 func (c *cluster) isDown(id view.ChainID) bool {
 	status := c.status.Load()
-	health := plan.Health(status.Chains[id].Health)
+	health := plan.Health(chainIn(status, id).Health)
 	return status.Leader != "" && (health == plan.Down || health == plan.Unheard)
 }
 

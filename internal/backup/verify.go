@@ -91,8 +91,8 @@ func Verify(ctx context.Context, options Options) ([]Comparison, error) {
 		return nil, err
 	}
 	defer c.close()
-	found := make([]Comparison, c.settings.Chains)
-	err = c.stage(ctx, "comparing", func(ctx context.Context, id view.ChainID) error {
+	found := make([]Comparison, c.ids()) // by chain, until the end
+	err = c.stage(ctx, "comparing", chainsIn(c.layout), func(ctx context.Context, id view.ChainID) error {
 		found[id] = c.verify(ctx, id)
 		return ctx.Err()
 	})
@@ -101,14 +101,20 @@ func Verify(ctx context.Context, options Options) ([]Comparison, error) {
 	for until := time.Now().Add(awayPatience); err == nil && slices.ContainsFunc(found, isShort) && time.Now().Before(until); {
 		wait.Sleep(ctx, maxPause)
 		c.refresh(ctx)
-		err = eachChain(ctx, len(found), c.Parallel, func(ctx context.Context, id view.ChainID) error {
-			if status := c.status.Load(); isShort(found[id]) && len(status.Chains[id].Members) >= status.Settings.Replicas {
+		err = eachChain(ctx, chainsIn(c.layout), c.Parallel, func(ctx context.Context, id view.ChainID) error {
+			if status := c.status.Load(); isShort(found[id]) && len(chainIn(status, id).Members) >= status.Settings.Replicas {
 				found[id] = c.verify(ctx, id)
 			}
 			return ctx.Err()
 		})
 	}
-	return found, err
+	var compared []Comparison
+	for _, id := range chainsIn(c.layout) {
+		if !errors.Is(found[id].Err, errGone) {
+			compared = append(compared, found[id])
+		}
+	}
+	return compared, err
 }
 
 // awayPatience outlasts a node's restart.

@@ -60,6 +60,8 @@ const (
 	actStartOver action = "start-over"
 	// actFill is followed by Size bytes of effects. The Last one ends the restore.
 	actFill action = "fill"
+	// actInstall is actFill for the rows of a command.Portion, which merge with those of other chains.
+	actInstall action = "install"
 	// actRestoreTag is followed by Size bytes of rows, which are to replace the Tag's.
 	actRestoreTag action = "restore-tag"
 	// actSealTag begins that for a tag which is too large for one entry, and is followed by its tombstone.

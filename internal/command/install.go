@@ -3,7 +3,6 @@ package command
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -14,13 +13,30 @@ import (
 //
 // The slots' own rows are taken as they are. Each shared row holds a fact that stays true, or a bound that only rises, so it merges with the chain's.
 func Install(state kv.Reader, turn kv.Turn, slots view.Range, rows kv.Batch) kv.Batch {
+	effects, keys := install(state, turn, slots, rows)
+	if turn.Budget.Spent() {
+		return nil
+	}
+	return append(putClosed(slots, ClosedKeys(state, slots)+keys), effects...)
+}
+
+// InstallRestored is Install for a chain that a restore has sealed. It needs no closed range, and its feed shows the rows.
+func InstallRestored(state kv.Reader, turn kv.Turn, rows kv.Batch) kv.Batch {
+	effects, keys := install(state, turn, view.Range{Last: view.SlotCount - 1}, rows)
+	return append(effects, addToSize(state, keys)...)
+}
+
+// install also returns how many users' keys the effects add.
+func install(state kv.Reader, turn kv.Turn, slots view.Range, rows kv.Batch) (kv.Batch, int64) {
 	x := beginWrite(state, turn) // for the shared rows
 	own, keys := make(kv.Batch, 0, len(rows)), keyTally{state: state, exists: map[string]bool{}}
 	oldest := oldestKept(Horizon(state))
 	for op := range rows.Ops() {
 		if !turn.Budget.Take(1 + len(op.Value)>>10) {
 			x.finishWrite()
-			return nil
+			return nil, 0
+		} else if op.Kind == kv.Forget {
+			continue
 		}
 		switch slot, hasSlot := slotOfRow(op.Key, op.Field); {
 		case !hasSlot:
@@ -32,7 +48,7 @@ func Install(state kv.Reader, turn kv.Turn, slots view.Range, rows kv.Batch) kv.
 			own.Add(op)
 		}
 	}
-	return slices.Concat(putClosed(slots, ClosedKeys(state, slots)+keys.added), own, x.finishWrite())
+	return append(own, x.finishWrite()...), keys.added
 }
 
 // keyTally counts the users' keys that some Ops add to a state, less those that they remove.
@@ -70,7 +86,7 @@ func (x *execution) mergeShared(op kv.Op) {
 	case bytes.Equal(op.Field, erasuresField):
 		// A receipt is compared only with the tombstones of its own slot. So it is enough that the count never falls for any slot (X2).
 		x.raiseNumber(horizonKey, erasuresField, op.Value)
-	case parseHorizon(op.Value).After(Horizon(x.state)):
+	case len(op.Field) == 0 && parseHorizon(op.Value).After(Horizon(x.state)):
 		for op := range RaiseHorizon(parseHorizon(op.Value)).Ops() {
 			x.draft.add(op)
 		}
@@ -88,15 +104,15 @@ func (x *execution) raiseNumber(key, field, to []byte) {
 func Drop(state kv.Reader, slots view.Range, from Bookmark) (effects kv.Batch, next Bookmark) {
 	const maxBytes = 256 << 10
 	var removals kv.Batch
-	keys, alarms := ClosedKeys(state, slots), 0
+	keys, fields := ClosedKeys(state, slots), 0
 	next = walk(state, slots, from, func(key, first []byte) (rest []byte, stop bool) {
 		if len(removals) >= maxBytes {
 			return first, true
 		}
-		if key[0] == kv.SpaceExpiry {
+		if key[0] == kv.SpaceExpiry || key[0] == kv.SpaceIDList { // A Clear of a tag's list is the sign of an erasure.
 			state.Fields(key, first, func(field, _ []byte) bool {
-				alarms++
-				if stop = alarms > walkKeys || len(removals) >= maxBytes; stop {
+				fields++
+				if stop = fields > walkKeys || len(removals) >= maxBytes; stop {
 					rest = bytes.Clone(field)
 				} else if slot, _ := slotOfRow(key, field); slots.Has(slot) {
 					removals.Add(kv.Op{Kind: kv.Delete, Key: key, Field: field})

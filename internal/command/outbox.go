@@ -36,10 +36,14 @@ func serialIn(b []byte) Serial {
 // post puts a transfer in the outbox.
 func (x *execution) post(t *transfer) {
 	number := max(LastSerial(x.state)+1, Serial(max(x.now(), 0))<<serialCounterBits)
+	x.putParcel(t, number)
+	x.giveLabel(number, t)
+}
+
+func (x *execution) putParcel(t *transfer, number Serial) {
 	parcel := packWords(binary.BigEndian.AppendUint16(nil, uint16(t.away.slot)), t.args)
 	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Value: number.field()})
 	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Field: number.field(), Value: parcel})
-	x.giveLabel(number, t)
 }
 
 // LastSerial returns the number of the chain's newest transfer, settled or not.

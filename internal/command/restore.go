@@ -21,19 +21,20 @@ import (
 
 // Excerpt follows part of a chain's state: its outbox and inboxes, and one tag if it is given one.
 type Excerpt struct {
-	tag   []byte
-	state *kv.Memory
+	tag    []byte
+	state  *kv.Memory
+	sought map[string]bool // other kv keys to keep
 }
 
 // NewExcerpt returns that of an empty chain.
-func NewExcerpt(tag []byte) *Excerpt { return &Excerpt{tag, kv.NewMemory()} }
+func NewExcerpt(tag []byte) *Excerpt { return &Excerpt{tag, kv.NewMemory(), map[string]bool{}} }
 
 // Apply takes the chain's next rows, or an entry's effects.
 func (e *Excerpt) Apply(effects kv.Batch) {
 	var kept kv.Batch
 	tombstone := tombstoneKey(xxhash.Sum64(e.tag))
 	for op := range effects.Ops() {
-		if bytes.Equal(op.Key, outboxKey) || bytes.Equal(op.Key, labelsKey) || isInbox(op.Key) || bytes.Equal(op.Key, tombstone) || isOfTag(op.Key, e.tag) {
+		if bytes.Equal(op.Key, outboxKey) || bytes.Equal(op.Key, labelsKey) || isInbox(op.Key) || bytes.Equal(op.Key, tombstone) || isOfTag(op.Key, e.tag) || e.sought[string(op.Key)] {
 			kept.Add(op)
 		}
 	}
@@ -291,12 +292,14 @@ func ValidRows(rows kv.Batch) bool {
 
 func leastLengths(op kv.Op) (key, field, value int) {
 	switch space := op.Key[0]; {
-	case space == kv.SpaceReceipt && op.Kind == kv.Put:
+	case space == kv.SpaceReceipt:
 		return receiptPrefixLen, 0, digestLen + 1
-	case space == kv.SpaceTimed && op.Kind == kv.Put:
+	case space == kv.SpaceTimed && op.Kind != kv.Forget:
 		return 1 + 16, 0, digestLen + 1
-	case space == kv.SpaceExpiry && op.Kind == kv.Put:
+	case space == kv.SpaceExpiry && (op.Kind == kv.Put || len(op.Field) > 0):
 		return 0, timeLen + keyPrefixLen, 0
+	case bytes.Equal(op.Key, horizonKey) && len(op.Field) == 0:
+		return 0, 0, 8 + 4
 	case space != kv.SpaceData:
 		return 0, 0, 0
 	case len(op.Field) == 0 && len(op.Value) > 0:
@@ -320,6 +323,9 @@ func leastLengths(op kv.Op) (key, field, value int) {
 func ErasureIn(effects kv.Batch) []byte {
 	for op := range effects.Ops() {
 		if op.Key[0] == kv.SpaceIDList && op.Kind == kv.Clear {
+			if MovesRows(effects) {
+				return nil
+			}
 			return op.Key[1:]
 		}
 	}
@@ -331,7 +337,7 @@ func RestoresTag(effects kv.Batch, name []byte, requestID string) bool {
 	receiptKey := appendReceiptKey(nil, SlotOfTag(name), []byte(requestID))
 	for op := range effects.Ops() {
 		if bytes.Equal(op.Key, receiptKey) {
-			return true
+			return !MovesRows(effects)
 		}
 	}
 	return false
@@ -343,7 +349,7 @@ func RestoredSlotIn(effects kv.Batch) (_ view.Slot, id uuid.UUID, found bool) {
 	for op := range effects.Ops() {
 		if op.Kind == kv.Put && op.Key[0] == kv.SpaceTimed && bytes.Equal(op.Value, spent) {
 			copy(id[:], op.Key[1:])
-			return view.Slot(binary.BigEndian.Uint16(op.Key[len(op.Key)-2:])), id, true
+			return view.Slot(binary.BigEndian.Uint16(op.Key[len(op.Key)-2:])), id, !MovesRows(effects)
 		}
 	}
 	return 0, id, false
@@ -411,7 +417,7 @@ func DeliveryIn(effects kv.Batch) (d Delivered, found bool) {
 			d.receipt = transferReceipt(op.Field[:digestLen], d.receipt.first(), op.Field[digestLen:])
 		}
 	}
-	if !found || kv.IsRestoreStep(effects) {
+	if !found || kv.IsRestoreStep(effects) || MovesRows(effects) {
 		return Delivered{}, false
 	}
 	for _, key := range keys {
