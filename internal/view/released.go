@@ -57,6 +57,8 @@ type Move struct {
 	From  ChainID `json:"from"`
 	To    ChainID `json:"to"`
 	Slots Range   `json:"slots"`
+	// Cancel asks the target to give the move up, unless it has acquired the slots already (S8).
+	Cancel bool `json:"cancel,omitempty"`
 }
 
 // Epoch counts the managers' decisions about moves.

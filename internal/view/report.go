@@ -95,6 +95,8 @@ type Report struct {
 	Writable bool `json:"writable,omitempty"`
 	// Restoring says that this member holds only part of a backup, and so serves no client.
 	Restoring bool `json:"restoring,omitempty"`
+	// Moves is set by a proven member.
+	Moves MoveReport `json:"moves,omitzero"`
 	// Spent says that the chain is retired, and that its last change has left this replica's feed.
 	Spent bool `json:"spent,omitempty"`
 

@@ -58,6 +58,8 @@ type View struct {
 	LongestLease time.Duration `json:"longest_lease,omitempty"`
 	// Sizes are zero while they are those that the cluster was created with. Read them with Settings.SizesOf.
 	Sizes Sizes `json:"sizes,omitzero"`
+	// Owed is the chain's Epoch when it last restarted from its disks, which may have forgotten a move (S7).
+	Owed Epoch `json:"owed,omitempty"`
 }
 
 // Index returns the place of that very incarnation, or -1.

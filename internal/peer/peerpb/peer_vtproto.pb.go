@@ -355,6 +355,11 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Owed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Owed))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.WitnessesAlone != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessesAlone))
 		i--
@@ -679,6 +684,9 @@ func (m *View) SizeVT() (n int) {
 	}
 	if m.WitnessesAlone != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessesAlone))
+	}
+	if m.Owed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Owed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1676,6 +1684,25 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WitnessesAlone |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Owed", wireType)
+			}
+			m.Owed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Owed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
