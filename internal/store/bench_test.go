@@ -16,6 +16,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/tallow-arcade/picket/internal/footprint"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -27,6 +28,7 @@ var (
 	profileFlag = flag.String("profile", "", "a file for a CPU profile of what is measured")
 	itemsFlag   = flag.Int("items", 60, "median size of an inventory")
 	cacheFlag   = flag.Int64("cache", 1024, "CacheBytes in MiB")
+	formatFlag  = flag.Int("format", int(format.Known.Newest), "the folder's level in the benchmarks")
 	writesFlag  = flag.Int("writes", 25000, "entries a second in BenchmarkPeak")
 	readsFlag   = flag.Int("reads", 120000, "reads a second in BenchmarkPeak")
 )
@@ -185,6 +187,7 @@ func newBenchNode(b *testing.B, chains int) *benchNode {
 	n.store, err = Open(Options{Dir: cmp.Or(*dirFlag, b.TempDir()), CacheBytes: *cacheFlag << 20, Events: n,
 		AfterSync: func(int) { time.Sleep(2500 * time.Microsecond) }}) // as on a busy node
 	must(b, err)
+	must(b, n.store.RequireFormat(format.Level(*formatFlag)))
 	b.Cleanup(func() { n.store.Close() })
 	for id := range chains {
 		c := n.store.Chain(view.ChainID(id))

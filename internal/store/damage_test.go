@@ -441,12 +441,12 @@ func TestRandomDamageOnEveryReplica(t *testing.T) {
 	for seed := range uint64(*damageRuns) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			damageEveryReplica(t, rand.New(rand.NewPCG(seed, 0)))
+			damageEveryReplica(t, rand.New(rand.NewPCG(seed, 0)), randomEntry)
 		})
 	}
 }
 
-func damageEveryReplica(t *testing.T, random *rand.Rand) {
+func damageEveryReplica(t *testing.T, random *rand.Rand, randomEntry func(*rand.Rand, view.Seq) kv.Entry) {
 	logs, stores, disks := make([][]kv.Entry, 3), make(group, 5), make([]*vfs.MemFS, 5)
 	start := func(i int) {
 		opts := testOptions(disks[i])

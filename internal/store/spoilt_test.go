@@ -40,6 +40,15 @@ func keyOfRow(row []byte) []byte {
 	return slices.Concat(row[1:3], bytes.ReplaceAll(key, []byte{0, 0xff}, []byte{0}))
 }
 
+// keysOfRow returns the row's key, or for a bundle the IDs from its first to its last.
+func keysOfRow(row []byte) engine.Span {
+	key, idLen := keyOfRow(row), len(requestID(0))
+	if row[0] != 'i' || len(key) != 3+2*idLen || key[2] != 0xff {
+		return engine.SpanOf(key)
+	}
+	return engine.Span{From: slices.Concat(key[:2], key[3+idLen:]), To: slices.Concat(key[:2], key[3:3+idLen], []byte{0})}
+}
+
 // add notes the keys of a table that cannot be read, or lie next to one that cannot: a read looks a row ahead.
 // If the table cannot be opened, that is all its keys. If it deletes ranges or has the rows of large keys, it is then all within its bounds.
 func (s *spoiltRows) add(sound, damaged []byte) {
@@ -71,7 +80,7 @@ func (s *spoiltRows) add(sound, damaged []byte) {
 	for i, row := range rows {
 		if badIndex != nil || !canRead(after, row) {
 			for _, near := range rows[max(i-1, 0):min(i+2, len(rows))] {
-				*s = append(*s, engine.SpanOf(keyOfRow(near)))
+				*s = append(*s, keysOfRow(near))
 			}
 		}
 	}
@@ -90,7 +99,7 @@ func (s *spoiltRows) addAll(table *sstable.Reader, rows [][]byte) {
 		*s = append(*s, engine.Span{From: keyOfRow(rows[0]), To: engine.SpanOf(keyOfRow(rows[len(rows)-1])).To})
 	}
 	for _, row := range rows {
-		*s = append(*s, engine.SpanOf(keyOfRow(row)))
+		*s = append(*s, keysOfRow(row))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/cache"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -115,7 +116,7 @@ func (c *Chain) writeBackLocked() {
 		committed = 0
 	}
 	// Only this goroutine changes c.frozen, so it may look without the lock.
-	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}
+	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id), bundles: c.store.Format() >= format.Nine}
 	w.forget(c.frozen.forgotten)
 	for key, ch := range c.frozen.inOrder() {
 		if w.write(key, ch); w.batch.Full() || w.reads >= maxBatchReads {
@@ -135,6 +136,7 @@ type writeBack struct {
 	batch   *engine.Batch
 	written []written // by the batch
 	reads   int
+	bundles bool // New request IDs may go into those.
 
 	last, firstID, lastID []byte // of the batch's keys, and of those in kv.SpaceTimed
 	finished              bool   // The batch is the last.
@@ -163,6 +165,7 @@ func (w *writeBack) forget(below []byte) {
 func (w *writeBack) write(key []byte, ch change) {
 	var stored record.Record
 	switch {
+	case w.bundles && key[0] == kv.SpaceTimed && bytes.Compare(key, w.lastTimed) > 0 && w.batch.Bundle(key, ch.delta):
 	case !engine.HasRecord(key):
 		w.batch.ChangeRows(key, ch.delta)
 	case ch.blind:

@@ -378,6 +378,9 @@ func (s *salvage) lose(bad Span) {
 			if part.IsEmpty() {
 				continue
 			}
+			if ids := idsIn(chain, part); !ids.IsEmpty() {
+				s.lost[chain] = append(s.lost[chain], ids)
+			}
 			keys := keysIn(section, chain, part)
 			if keys.IsEmpty() {
 				continue

@@ -245,6 +245,7 @@ func (b *Batch) Fill(spans Spans) {
 		}
 		if s := span.within(Span{RecordKeys.To, AllKeys.To}); !s.IsEmpty() {
 			remove(rowIn(sectionIDs, b.chain, s.From), rowIn(sectionIDs, b.chain, s.To))
+			b.strike(s)
 		}
 	}
 	b.fills = spans

@@ -14,6 +14,7 @@ import (
 //
 //	'c' chain                      the chain's checkpoint
 //	'i' chain key 0x00 0x01 field  a field of a request ID
+//	'i' chain 0xff ...             a bundle of request IDs: see bundles.go
 //	'p' chain key                  a key's record, or a stub
 //	'r' chain key 0x00 0x01 field  a field of a key whose record is a stub
 //

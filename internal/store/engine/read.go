@@ -139,13 +139,22 @@ func (r *Reader) Record(key []byte) record.Record {
 // Row returns a field of a key that is stored as rows.
 func (r *Reader) Row(key, field []byte) ([]byte, bool) {
 	r.lower = appendRow(r.lower[:0], r.chain, key, field)
-	return r.get(key)
+	value, found := r.get(key)
+	if !found && r.err == nil && len(field) == 0 && isID(key) {
+		return r.bundled(key)
+	}
+	return value, found
 }
 
 // Rows yields such a key's fields that are at least from.
 func (r *Reader) Rows(key, from []byte, yield func(field, value []byte) bool) {
 	if r.inHole(key) {
 		return
+	}
+	if len(from) == 0 && isID(key) {
+		if value, found := r.bundled(key); found && !yield(nil, value) {
+			return
+		}
 	}
 	r.lower, r.upper = appendRow(r.lower[:0], r.chain, key, from), appendRowsEnd(r.upper[:0], r.chain, key)
 	rows, stopped := Span{r.lower, r.upper}, false
@@ -185,26 +194,33 @@ func (r *Reader) Keys(from []byte, yield func(key []byte) bool) {
 	}
 	r.untilHole(space, func(keys Span) bool {
 		var key []byte
+		ids := r.unbundle(keys)
+		defer ids.close()
+		yieldID := func(id, _ []byte) bool { return bytes.Equal(id, key) || yield(id) }
 		r.it.SetBounds(appendRow(nil, r.chain, keys.From, nil), appendRow(nil, r.chain, keys.To, nil))
 		for r.it.First(); r.it.Valid(); r.it.SeekGE(appendRowsEnd(r.lower[:0], r.chain, key)) {
-			if key, _ = splitRow(key[:0], r.it.Key()); !yield(key) {
+			if key, _ = splitRow(key[:0], r.it.Key()); !ids.upTo(key, yieldID) || !yield(key) {
 				return true
 			}
 		}
-		return !r.ok(r.it.Error())
+		return !r.ok(r.it.Error()) || !ids.upTo(keys.To, yieldID)
 	})
 }
 
 // AboveTimed is above every key of kv.SpaceTimed.
 var AboveTimed = []byte{kv.SpaceTimed + 1}
 
-// LastTimed returns the highest key of kv.SpaceTimed, or nil, or AboveTimed if damage may hide it.
+// LastTimed returns the highest key of kv.SpaceTimed that a row or a bundle stands for, or nil, or AboveTimed if damage may hide it.
 func (r *Reader) LastTimed() (key []byte) {
 	ids := prefix(sectionIDs, r.chain)
 	if r.it.SetBounds(append(ids[:prefixLen:prefixLen], kv.SpaceTimed), append(ids, AboveTimed...)); r.it.Last() {
 		key, _ = splitRow(nil, r.it.Key())
 	}
-	if _, hidden := firstIn(r.holes, Span{[]byte{kv.SpaceTimed}, AboveTimed}); !r.ok(r.it.Error()) || r.err != nil || hidden {
+	r.ok(r.it.Error())
+	if bundled := r.lastBundled(); bytes.Compare(bundled, key) > 0 {
+		key = bundled
+	}
+	if _, hidden := firstIn(r.holes, timedKeys); r.err != nil || hidden {
 		return AboveTimed
 	}
 	return key
@@ -313,7 +329,15 @@ func (s *Snapshot) fields(records, rows *Reader, keys Span, firstField []byte, s
 		end := appendRow(nil, s.chain, keys.To, nil)
 		rows.it.SetBounds(start, end)
 		rows.it.First()
+		if len(firstField) > 0 {
+			keys.From = after(keys.From)
+		}
+		ids, yieldAny := rows.unbundle(keys), yield
+		defer ids.close()
+		yieldID := func(id, value []byte) bool { return yieldAny(kv.Op{Kind: kv.Put, Key: id, Value: value}) }
+		yield = func(row kv.Op) bool { return ids.upTo(row.Key, yieldID) && yieldAny(row) }
 		yieldRows(end)
+		stopped = stopped || !ids.upTo(keys.To, yieldID)
 	}
 	return stopped
 }

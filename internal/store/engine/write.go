@@ -19,13 +19,18 @@ const (
 )
 
 // Batch is changes to one chain that take effect together. It reads the tables to work them
-// out, so a chain has one Batch at a time, which changes a key once. Sorted keys are cheapest.
+// out, so a chain has one Batch at a time, which changes a key once. Sorted keys are cheapest,
+// and those of kv.SpaceTimed must come in order, after any Forget or Fill.
 type Batch struct {
 	engine *Engine
 	chain  view.ChainID
 	pebble *pebble.Batch
 	reader *Reader // nil until it is needed
 	key    []byte  // scratch
+
+	newBundle newBundle
+	oldBundle oldBundle
+
 	// What it fills: keys, and the rows of a Gap.
 	fills, filledRows Spans
 	leaves            holes // within fills
@@ -42,6 +47,8 @@ func (b *Batch) Full() bool { return b.pebble.Len() >= batchBytes }
 
 // Commit shows the changes and the checkpoint to new Readers. They outlast a crash only once they are flushed.
 func (b *Batch) Commit(at disk.Checkpoint) {
+	b.finishOldBundle()
+	b.finishNewBundle()
 	e, now := b.engine, time.Now()
 	if b.reader != nil {
 		b.reader.Close()
@@ -138,6 +145,9 @@ func (b *Batch) lookUp(key []byte, delta record.Record, stub bool) (stored recor
 
 // ChangeRows changes a key that is stored as rows.
 func (b *Batch) ChangeRows(key []byte, delta record.Record) {
+	if first := delta.Fields(); isID(key) && b.fills == nil && (delta.IsWhole() || first.Next() && len(first.Name) == 0) {
+		b.strike(SpanOf(bytes.Clone(key)))
+	}
 	if delta.IsWhole() {
 		b.deleteRows(appendRow(nil, b.chain, key, nil), appendRowsEnd(nil, b.chain, key))
 	}
@@ -186,6 +196,7 @@ func (b *Batch) keepsRows(key []byte, delta record.Record) (keeps bool) {
 // Forget removes the keys of kv.SpaceTimed from one key up to another. Changes that follow it in the Batch stand.
 func (b *Batch) Forget(from, below []byte) {
 	b.deleteRows(appendRow(nil, b.chain, from, nil), appendRow(nil, b.chain, below, nil))
+	b.forgetBundled(from, below)
 }
 
 func (b *Batch) deleteRange(start, end []byte) { b.engine.check(b.pebble.DeleteRange(start, end, nil)) }
