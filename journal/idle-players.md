@@ -1,0 +1,80 @@
+# Idle players stay on the disk
+
+## The problem
+
+About a tenth of a platform's accounts are active, and the sizing kept all of them in memory, five times over. A smaller cache worked, but badly:
+
+- A login of seven keys was seven misses, one after another, each with its own trip to a disk reader. It took about 1,200 µs of CPU, and a warm one 60.
+- A cache that had evicted anything could no longer say that a key does not exist.
+- Eviction chose by size, so an idle player's wallet outlasted an active one's inventory. Scans and sweeps filled the cache with what they passed.
+
+## A miss fetches the group
+
+A tag's keys lie together, so one range read gets them all. The reads of one slot in a pipeline already run in turn, so the first fetches and the rest hit.
+I had expected to need a table of fetches under way, and did not.
+
+But Pebble's bloom filters serve only single keys, so a range reads a block of every level and sublevel.
+
+| Option | |
+|---|---|
+| A plain range read | 2.6 to 3.8 disk reads a login, where seven single lookups took 1.5 to 1.7. Measured on tables that `f1a3a4a` wrote |
+| Filters of groups, by changing the comparer's `Split` | Not built. The layout of blocks depends on that too, so `f1a3a4a` could not read new tables |
+| **Two bytes for each of a block's groups, in the table's index** | **1.2 to 1.3 reads.** `f1a3a4a` ignores the property, and a table without it is read in the plain way |
+
+So after an upgrade, cold logins read the disk more than before, until compactions have rewritten the upper levels.
+
+## Knowing what is absent
+
+| Option | |
+|---|---|
+| A mark that says "all of this group is cached" | Not built. Every eviction must then clear a mark in another shard, before any reader sees the gap. A slip there shows an empty wallet |
+| One item for the whole group | Not built. Each hit would checksum the whole player |
+| **A roster: a bloom filter of the keys that exist** | It says nothing of what is cached, so no eviction can make it wrong, and tags that share a hash simply share one |
+
+Only the making of a key can falsify a roster. So Apply enrols the key first, in the roster if there is one, and also in the chain's changes, for a roster that is made before the tables have the key.
+A group that meets damage or is over the bounds gets a roster with all bits set. A group that has a roster is not fetched whole again, which bounds what a large tag wastes.
+
+## Eviction
+
+A segmented LRU, by samples of 24 neighbouring slots, replaced CLOCK. It needs the same one byte of each slot. Time is counted in bytes that have come in, so a hit writes to its slot at most 32 times for each
+turnover of the cache. A count of uses could not tell a login, which reads a key twice in a moment, from a player who stays. **Its gain was not measured alone.**
+
+## Measured
+
+**Logins alone.** One node with 400,000 players (1.2 GB of tables) and a cache of 100 MiB, on four busy cores. One login at a time, so each pays for waking idle threads.
+The tables were dropped from the page cache every 2,000 logins. Three rounds of 3,000 on one process; the disk's reads include other programs'.
+
+| | CPU a login, µs | Disk reads | p99, ms |
+|---|---|---|---|
+| `f1a3a4a` | 1,380, 1,277, 933 | 1.68, 1.57, 1.46 | 9.5, 9.0, 7.5 |
+| Groups, on that build's tables | 623, 497, 627 | 3.77, 2.93, 2.55 | 5.4, 2.8, 5.4 |
+| Groups, on tables with the property | 453, 363, 440 | 1.30, 1.29, 1.24 | 2.1, 1.4, 2.4 |
+| Warm, in each of the three | 60, 57, 77 | 0 | |
+
+The aim of 1.5 reads is met, and **that of 250 µs is missed.** Fetching the group is 39% of the profile: 14 points are `pread`, 17 the rest of Pebble, and 8 caching.
+So the floor on this machine is about 130 µs, for a warm login and the `pread`. Most of the remainder is the event loop, and passing the request between threads.
+
+**Five replicas.** `bench/measure cold-logins` on a quiet machine of 32 cores: 150,000 players of whom 90% idle, 200,000 operations and 1,600 logins a second, 6 s of warm-up and 10 of measuring.
+The two sizes of cache ran side by side on 16 cores each and shared the disk; the builds took turns. The host made the cores wait for 0.8 to 13.8 s a run. The new build is `7656ea4`, which has other speed work too.
+
+| Cache | Build | Thousands of operations a CPU second | Read p99, ms | Write p99 | Logins' p99 |
+|---|---|---|---|---|---|
+| 56 MiB | `f1a3a4a` | 22.2, 23.1, 23.9 | 7.0, 7.3, 5.6 | 37, 43, 40 | 10.8, 14.7, 13.7 |
+| 56 MiB | New | 25.8, 25.4, 23.4 | 4.5, 6.9, 7.9 | 20, 40, 41 | 4.5, 14.0, 11.6 |
+| 2 GiB | `f1a3a4a` | 35.1, 35.7, 36.3 | 4.4, 3.7, 3.6 | 18, 20, 24 | 3.0, 2.6, 2.6 |
+| 2 GiB | New | 36.2, 40.4, 39.8 | 4.4, 3.4, 3.6 | 273, 20, 17 | 3.1, 2.5, 2.6 |
+
+**That misses the aim:** 59 to 71% of the work for each core, against 75%, and within the limits once in three. It is hardly better than `f1a3a4a`.
+The device did 4.1 to 4.3 reads for each login, all other misses included, and with `f1a3a4a` 3.3; the bytes read fell by a fifth. I do not know why the count rose.
+
+I set this run up badly in three ways. With saves of 256 bytes the active players need about 57 MB (calculated), and the cache had 50. Each replica was still meeting them for the first time.
+And the time limit stopped the final check of the ledger in all six runs with the small cache.
+
+One more pair had a cache that does hold them: 25,000 players, 18 MiB against 512, 30,000 operations and 240 logins a second, and 15 s of warm-up.
+It did 22,100 and 26,300 operations a CPU second, which is **84%**, and both ledgers were correct. But the data was only about five times the cache,
+and both clusters shared four overloaded cores, so its latencies say nothing. The aim is therefore not yet shown at any size.
+
+## Not done: members that write a cold key without reading it
+
+A member must know whether a key is a record or rows before it writes a delta. The head cannot tell it: a key that has shrunk stays rows, except on a replica that was copied since.
+So that needs layouts that are the same on all replicas, or a merge that can land on a stub. The read is in the background, once for each key and write-back.
