@@ -45,8 +45,8 @@ type Gate struct {
 
 	// touched is the dirty set, as a hash table without locks. Each place holds the sequence number of
 	// the newest passed entry that touches a key, above a tag made of tagBits more of that key's hash.
-	// Nothing needs clearing, since a key is clean once applied has reached that number. While two dirty
-	// keys share a place its tag is anyTag, which matches every key: a clean key may wait, but no dirty key gets through.
+	// Nothing needs clearing, since a key is clean once applied has reached that number. A key may take any place
+	// of its bucket. If those are all dirty, one gets anyTag, which matches every key: a clean key may wait, but no dirty key gets through.
 	touched [512]atomic.Uint64
 }
 
@@ -54,6 +54,8 @@ const (
 	tagBits = 16
 	tagMask = 1<<tagBits - 1
 	anyTag  = 0
+	// With one place to a bucket, the writes that are on their way between regions would hold up over 1% of clean reads.
+	bucketSize = 4
 )
 
 // FailingOver reports whether the chain has lost a member, so that a read which
@@ -108,24 +110,29 @@ func (g *Gate) newest(keys [][]byte) view.Seq {
 	}
 	var newest uint64
 	for _, key := range keys {
-		place, tag := g.place(xxhash.Sum64(key))
-		if t := place.Load(); t&tagMask == tag || t&tagMask == anyTag {
-			newest = max(newest, t>>tagBits)
+		bucket, tag := g.bucket(xxhash.Sum64(key))
+		for i := range bucket {
+			if t := bucket[i].Load(); t&tagMask == tag || t&tagMask == anyTag {
+				newest = max(newest, t>>tagBits)
+			}
 		}
 	}
 	return view.Seq(newest)
 }
 
-func (g *Gate) place(hash uint64) (place *atomic.Uint64, tag uint64) {
-	return &g.touched[hash%uint64(len(g.touched))], hash >> (64 - tagBits)
+func (g *Gate) bucket(hash uint64) (bucket *[bucketSize]atomic.Uint64, tag uint64) {
+	return (*[bucketSize]atomic.Uint64)(g.touched[hash*bucketSize%uint64(len(g.touched)):]), hash >> (64 - tagBits)
 }
 
 func (g *Gate) touch(hash uint64, seq view.Seq) {
-	place, tag := g.place(hash)
-	if t := place.Load(); t&tagMask != tag && t>>tagBits > g.applied.Load() {
-		tag = anyTag
+	bucket, tag := g.bucket(hash)
+	for i := range bucket {
+		if t := bucket[i].Load(); t&tagMask == tag || t>>tagBits <= g.applied.Load() {
+			bucket[i].Store(uint64(seq)<<tagBits | tag)
+			return
+		}
 	}
-	place.Store(uint64(seq)<<tagBits | tag)
+	bucket[0].Store(uint64(seq)<<tagBits | anyTag)
 }
 
 // pass makes dirty the keys of the entries up to the durable mark. It must come before
@@ -152,8 +159,8 @@ func (g *Gate) touchKeys(e kv.Entry) {
 	hashes := make([]uint64, 0, 16)
 	for op := range e.Effects.Ops() {
 		if hash := xxhash.Sum64(op.Key); len(hashes) == 0 || hash != hashes[len(hashes)-1] {
-			place, _ := g.place(hash)
-			prefetch.Line(place)
+			bucket, _ := g.bucket(hash)
+			prefetch.Line(&bucket[0])
 			hashes = append(hashes, hash)
 		}
 	}

@@ -64,7 +64,7 @@ func Pulse(ctx context.Context, network transport.Network, addr string, gap func
 		}
 		quickest = min(quickest, time.Since(began)-p.Sent)
 		if answers >= pulsesToMeasure {
-			p.Sent += quickest / 2
+			p.Sent += quickest/2 - quickest/64 // The two ways are never quite alike.
 		}
 		heard(p.Stance, began.Add(p.Sent))
 	}

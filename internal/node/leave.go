@@ -23,7 +23,9 @@ func (n *node) leave(ctx context.Context) {
 	n.Logger.Info("leaving its chains before it stops")
 	n.leaving.Store(true)
 	n.session.Changed()
-	left, giveUp := n.memberships(), time.Now().Add(leavePatience)
+	timing := n.Map().Timing()
+	patience := leavePatience + 2*(timing.Commit()+timing.Write()) // A head takes two views to leave (C6).
+	left, giveUp := n.memberships(), time.Now().Add(patience)
 	for left > 0 && ctx.Err() == nil {
 		if time.Now().After(giveUp) {
 			n.Logger.Warn("stopping although it is still a member; those chains will treat it as failed", "chains", left)
@@ -31,7 +33,7 @@ func (n *node) leave(ctx context.Context) {
 		}
 		time.Sleep(chain.TickEvery)
 		if still := n.memberships(); still < left {
-			left, giveUp = still, time.Now().Add(leavePatience)
+			left, giveUp = still, time.Now().Add(patience)
 		}
 	}
 	time.Sleep(2 * chain.TickEvery) // for the last hand-backs to leave

@@ -208,7 +208,7 @@ func Run(ctx context.Context, options Options) error {
 	case <-n.Leave:
 		n.leave(ctx)
 	}
-	finish, cancel := context.WithTimeout(ctx, finishTimeout)
+	finish, cancel := context.WithTimeout(ctx, n.Map().Timing().Transfer(finishTimeout))
 	defer cancel()
 	n.server.Shutdown(finish)
 	last := n.incarnations()

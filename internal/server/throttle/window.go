@@ -40,7 +40,7 @@ type Window struct {
 	movedAt atomic.Int64 // the uptime at which a client last had a turn
 
 	// It changes once in each period of lateAfter.
-	size, periodEnd                 atomic.Int64
+	size, lastUsual, periodEnd      atomic.Int64
 	sawLate, sawTimely, sawSlowHead atomic.Bool
 }
 
@@ -98,6 +98,9 @@ func (w *Window) adapt(timing view.Timing, now time.Duration) {
 	next := min(max(goal, size-size/16), size+size/16)
 	if late || slowHead {
 		next = min(next, max(size/2, usual))
+	}
+	if int64(usual) > w.lastUsual.Swap(int64(usual)) && usual > w.usual { // Growing into a new distance by sixteenths would take seconds.
+		next = max(next, usual)
 	}
 	if w.size.CompareAndSwap(int64(size), int64(next)) {
 		w.Grow(next - size)
