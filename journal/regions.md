@@ -1,0 +1,97 @@
+# Waits that follow distance
+
+**Decision.** Members time their own asks, the managers store one round trip for each pair of regions, and `view.Timing` adds to each wait the trips that its work takes.
+In one region every sum has a zero in it, so those waits are what they were.
+
+Every figure here is from one run on three cores of a busy machine, with data folders in memory, unless it says otherwise. Trust the counts of trips over the milliseconds.
+
+## The problem
+
+With the default lease, an answer later than 125 ms was sickness. At 70, 140 and 200 ms, two of the far site's three nodes were quarantined by the end of `init`.
+With a lease of 2 s, a site's loss stopped writes for up to 14 s, short chains' writes took 760 to 960 ms, and the window of writes passed 9,200 a second.
+
+## The rig
+
+`lab/wan` has a relay for each region, and a process dials through its own. The relay delays each read by half a trip, and a dial by a whole one.
+
+| Option | Why not |
+|---|---|
+| Network namespaces and netem | They need root |
+| The drills' injector, inside each process | It would put a remote control for faults into the deployed binary, and its pipes bypass the sockets' fast paths |
+| A proxy in front of each process | It cannot tell where a caller is, since all come from 127.0.0.1 |
+
+What it leaves out: TCP's slow start and its smaller window after a loss, any limit on bandwidth, and the time-out of a connection that is cut. **So it says nothing about the rate of one real TCP stream at 0.1% loss**,
+which with a loss-based congestion control is well under 1 MB/s at 220 ms (reasoned). Clients and commands reach every node at once. To try a backup from afar, a throw-away build dialled through a relay.
+
+## Measuring
+
+A grant already returns the time of its ask, so no message was added. A replica keeps a minimum that drifts upward, a node reports the least for each region, and the planner stores the median.
+
+- **Not each link's own minimum,** which was the first idea. A node that is slow from its start would set its own standard. Against its region's figure it is judged as before.
+- **Not the kernel's figure,** which ends at a proxy.
+- **Before the first measurement** there must be views, and nobody may be quarantined meanwhile. So the planner assumes 280 ms as soon as it sees two regions.
+- **The least lease** is 3.5 trips (reasoned): a promise is a trip old when it comes, a resend costs another and 200 ms, and a beat and the drift take a sixth of the lease.
+
+## A short chain's writes
+
+W5 wants word of a majority that is newer than the write. With the survivors 220 ms apart, the write itself takes 220, and the aim is 1.5 times 234.
+
+| Option | A write takes (reasoned) | |
+|---|--:|---|
+| As it was: head to leader to follower, one question at a time at each step | 660 and more | |
+| Ask all managers directly, then write | 440 | Misses the aim |
+| Write at once, and hold only the reply | 220 | After the majority has gone, some writes are applied that promise 4 says are refused |
+| A lease on the majority | 220 | The same, and they are acknowledged too |
+| **The managers keep asking each other, and a node asks its own region's** | 335 | The answer that a write needs is already half way. **Measured: 337,** and 248 with survivors 160 ms apart |
+
+The price is an assumption: an answer is dated half a trip after its question. It affects only promise 4, by the route's asymmetry, and a margin of 1/64 of a trip was added after those runs.
+The old path still runs beside it, for a region with no manager.
+
+## Losing a region
+
+A commit of the managers is three trips, because of the notes (M3), and a failover needs two. The first design's estimate for the worst case was 7.2 s. These were made together, so each one's gain is reasoned, but for the last:
+
+| Change | Gain |
+|---|---|
+| A new leader whose state has its whole log skips the barrier | 1 to 1.5 s |
+| Followers keep a spare connection to each other | 0.44 s, and 0.66 with TLS |
+| Of two that pass each other's pre-vote, one gives way | A split vote, of 1.6 s or more, in about half of the elections |
+| The leader lets a trip's reports gather | Measured: 5.3 and 5.5 s became 4.7 and 5.0, and with the leader elsewhere 4.3 became 3.5. The first chain to open had taken a commit for itself |
+
+A region's processes were frozen, and clients elsewhere tried every chain:
+
+| Lost | The others are apart | Leader | Reads again | Writes again |
+|---|--:|---|--:|--:|
+| us | 220 ms | lost | 1.2 s | 4.7 and **5.02 s** |
+| us | 220 ms | elsewhere | 1.2 s | 3.5 s |
+| eu | 160 ms | lost | 1.1 s | 4.6 s |
+| asia | 80 ms | lost | 1.1 s | 2.7 s |
+
+So the aim of 5 s is met with no room in the worst case, and missed now and then. What is left is Raft's random wait of 0.5 to 1.5 s, and the notes.
+The drill therefore prints these times, and holds the cluster only to 10 s. Its first draft showed 6.95 s, by probes that also wait for the nodes which are cut off. It now writes through the survivors.
+
+The library cannot change how long a leader waits for its followers, 500 ms, and one lost packet outlasts that. Its rounds that carry the commit index take a second connection, so with `--region` they come every 50 ms.
+
+## Clients
+
+Stock clients read from masters, or from any replica. Listing the near replicas first would have helped few of them. So a node lists only its own region, and a write pays one local hop more.
+Scans made that harder: each region's first member is now a master, and is remembered as a former head.
+
+## Reads and writes
+
+| Median and p99, ms | 80, 160 and 220 | 12, 50 and 60 |
+|---|--:|--:|
+| A clean read, in each region | 0.4 / **6.3 to 7.4** | 0.3 / 3.0 to 3.8 |
+| A TXN from the head's region | 237 / 246 | 66 / 72 |
+| From the other two | 320 / 334, and 460 / 469 | 80 / 85, and 128 / 133 |
+| A transfer, least and most of nine | 940 to 1,490 | 240 to 420 |
+| The hot key, with 840 writes and 30,000 reads a second: a read beside the tail | 0.5 / 4.9 | 0.3 / 2.9 |
+| The same, 80 and 160 ms from the tail, or 12 and 50 | 83 / 92, and 166 / 176 | 13 / 19, and 53 / 58 |
+
+Three clusters shared the three cores in that run. No read of the hot key was older than a write that had been acknowledged.
+
+- **A standstill (R6) is useless from afar,** and harmful: a member that had heard of one kept a single question in flight, so a read waited for up to two trips. A longer standstill would give local reads, and add over 110 ms to the chain's writes. It was not built.
+- **Clean keys passed for dirty.** At the peak a chain has about 90 dirty keys, in a table of 512 places, and 122 of 10,000 clean keys waited for the tail. With buckets of four places, under 20 do.
+- **25,200 TXNs a second** from three regions, with five replicas, were carried with no error: medians of 450 to 510 ms, where replies wait in order behind the farthest head, and the cores were 96% busy.
+  With IDs that are not UUIDv7 the cores were full and the queues grew. The store's full purchases reached 19,000 a second on those cores.
+  A first try reached 6,700, and the window was wrongly suspected. It had two connections, and each may queue 4 MiB.
