@@ -1,0 +1,71 @@
+# One queue, a crew that follows the load, and a beat
+
+**The decision:** the loop keeps its one queue. Its helpers are called by measured load and rest in between, and it polls without its lock.
+Clients that keep sending while they are owed replies are polled every 0.75 ms.
+
+**The price** is about 0.5 ms on those clients' median read, and 1 to 2 ms on their writes.
+
+## The problem
+
+One node served 130,000 unpipelined reads a second at most, on under 3 of its 11 cores. At the peak, the scheduler and the packets were a quarter of a node. Reading the code showed why:
+
+- The loop's lock was held through every `epoll_wait`, so the other workers parked on it.
+- A helper was a new goroutine. It came after 0.5 ms of work, and ended the first time that the queue was empty.
+  So a node that was half busy called helpers all the time, and a saturated one kept losing them.
+- Every packet woke the loop, and every dirty read sent a packet of its own.
+
+## A loop for each core, or one queue (reasoned)
+
+A loop for each core shares nothing. But a node's load is often ten busy connections and four links, which would have to be balanced between loops by
+measurement, and a light client would wait behind whichever heavy one shared its loop. One queue needs no balancing, and keeps [fair shares](fair-shares.md) as they are.
+So I mended the queue first. Its lock was then 2% of a saturated node's profile, and the other design was not built.
+
+`crew` measures the workers' busy time every 10 ms. The leader works alone up to 90%, and a larger crew is kept under 75%. Within the crew, a helper is
+woken once the waiting tasks' last runs add up to 40 µs for each busy worker. Beyond it, one joins after 2 ms without a break.
+
+Polling without the lock means that a descriptor may be closed and reused before its event is looked at. So events name their sockets by serial numbers.
+
+## Who may wait
+
+A fixed cadence would cut a client that waits for each reply from 14,000 requests a second to 1,300. Three rules prevent that:
+
+1. **A connection must show that it is patient,** by sending again and again while it is owed replies. It then moves to another epoll instance. All others are served at once.
+2. **A trial.** A patient connection may carry just a few callers who each wait. For 25 ms in each second the loop does the opposite of what it has chosen,
+   and it keeps the beat only if that brings nine tenths of the requests. Such callers lose up to 2.5% to the trials.
+3. **Links follow the beat** only while writes go in rounds anyway, and no waiting client has sent anything for 30 ms. Questions and answers then leave once a turn.
+
+The trial judges a node's patient connections together. So a few multiplexed callers amid much independent traffic do wait for the beat. And a waiting client's
+write or dirty read may wait for a beat on another member that has no such client of its own.
+
+**What failed.** The first governor dropped the beat for just one window when the traffic fell away, so a lone caller was on the beat half of the time. Its test found that.
+
+## What each part gains (measured)
+
+Five nodes and the load on five cores of a busy machine, at 180,000 a second, in turn. The p99s were the machine's, and are left out.
+
+| | Thousands per CPU second | Median read, ms | Median write, ms |
+|---|---|---|---|
+| Resting helpers, called after 0.5 ms | 68.1, 66.4 | 0.9, 1.2 | 10.3, 11.2 |
+| Called after 2 ms | 67.4, 69.0 | 1.2, 1.3 | 11.5, 11.7 |
+| And a beat of 0.5 ms | 70.7, 70.2 | 1.4, 1.7 | 11.5, 12.3 |
+| A beat of 1 ms | 71.8, 85.2 | 2.1, 1.5 | 13.2, 11.9 |
+| The same, but links are served at once | 72.1, 76.5 | 1.4, 1.2 | 10.7, 10.4 |
+
+Side by side, at 70,000 a second each, a beat of 0.75 ms gave **1.21** times the work of none, and the links' part of that was 1.13.
+A node at the peak sleeps less, so it gains less. A dirty read may wait for three beats, which is why 1 ms was not taken.
+
+| Against `f1a3a4a`, with that day's other changes too; one run each | Old | New |
+|---|--:|--:|
+| 32 callers who wait, on shared connections: operations a second | 146,000 | 154,000 |
+| TLS at 60,000 a second, side by side: per CPU second | 33,700 | 46,600 |
+| `light`, side by side: per CPU second | 3,260 | 2,980 |
+| `light`: the median read, ms | 0.16 | 0.16 |
+
+`drill greedy` and `drill overload` passed on five cores, where they do not insist on their time limits.
+
+RESULTS
+
+## Left
+
+With 1,000 connections, the kernel is 59% of a node, and sending the replies is 26% by itself. On loopback that includes delivering the packet and waking the client.
+Sending a turn's replies back to back might spare some of those wake-ups. It was not tried.
