@@ -1,7 +1,7 @@
 # One queue, a crew that follows the load, and a beat
 
 **The decision:** the loop keeps its one queue. Its helpers are called by measured load and rest in between, and it polls without its lock.
-Clients that keep sending while they are owed replies are polled every 0.75 ms.
+Clients that keep sending while they are owed replies are polled every 0.5 ms.
 
 **The price** is about 0.5 ms on those clients' median read, and 1 to 2 ms on their writes.
 
@@ -21,7 +21,7 @@ measurement, and a light client would wait behind whichever heavy one shared its
 So I mended the queue first. Its lock was then 2% of a saturated node's profile, and the other design was not built.
 
 `crew` measures the workers' busy time every 10 ms. The leader works alone up to 90%, and a larger crew is kept under 75%. Within the crew, a helper is
-woken once the waiting tasks' last runs add up to 40 µs for each busy worker. Beyond it, one joins after 2 ms without a break.
+woken once the waiting tasks' last runs add up to 40 µs for each busy worker. Beyond it, one joins after 1 ms without a break.
 
 Polling without the lock means that a descriptor may be closed and reused before its event is looked at. So events name their sockets by serial numbers.
 
@@ -52,7 +52,11 @@ Five nodes and the load on five cores of a busy machine, at 180,000 a second, in
 | The same, but links are served at once | 72.1, 76.5 | 1.4, 1.2 | 10.7, 10.4 |
 
 Side by side, at 70,000 a second each, a beat of 0.75 ms gave **1.21** times the work of none, and the links' part of that was 1.13.
-A node at the peak sleeps less, so it gains less. A dirty read may wait for three beats, which is why 1 ms was not taken.
+A node at the peak sleeps less, so it gains less.
+
+**My wrong guess** was that 0.75 ms would fit the limit. On a quiet machine of 32 cores, at the peak, reads then had a p99 of 4.75, 4.95 and 5.30 ms,
+against 4.4, 4.6 and 5.6 for `f1a3a4a`, and a median of 2.4 against 1.4. A dirty read waits for up to four beats, and the replies behind it wait too.
+So the beat is 0.5 ms, and a helper joins after 1 ms and not 2.
 
 | Against `f1a3a4a`, with that day's other changes too; one run each | Old | New |
 |---|--:|--:|
@@ -62,8 +66,6 @@ A node at the peak sleeps less, so it gains less. A dirty read may wait for thre
 | `light`: the median read, ms | 0.16 | 0.16 |
 
 `drill greedy` and `drill overload` passed on five cores, where they do not insist on their time limits.
-
-RESULTS
 
 ## Left
 

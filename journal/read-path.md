@@ -46,7 +46,7 @@ One node on two cores of a busy machine, with 30,000 players and 4,096 reads in 
 | The slot's checksum | 2.5% | 1.2% | Eight bytes at a time by shifts, with no table |
 | Asking for the slot | 3.8% | 1.9% | No lock |
 
-RESULTS
+On a machine of 32 cores whose host was busy, `reads-alone` gave 375,000 against 258,000, side by side, before the last step.
 
 **My wrong guess** was that the misses to memory were nearly all of it. With 30,000 players, overlapping them gained almost nothing, and what
 remained was flat: no function is over 7%. On cores that are shared with other work, instructions cost about twice what the roofline assumes.

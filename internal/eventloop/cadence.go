@@ -3,8 +3,8 @@ package eventloop
 import "time"
 
 const (
-	// beat is the time between two polls of the patient connections. A dirty read may wait for three, and has 5 ms.
-	beat = 750 * time.Microsecond
+	// beat is the time between two polls of the patient connections. A dirty read may wait for four, and has 5 ms.
+	beat = 500 * time.Microsecond
 	// The patient connections' requests are counted in windows. One in each second is a trial.
 	cadenceWindow  = 25 * time.Millisecond
 	windowsInCycle = 40

@@ -13,7 +13,7 @@ const (
 	// worthAWake is the work that must be waiting for each busy worker before another of the crew is woken, which costs about half of it.
 	worthAWake = 40 * time.Microsecond
 	// helpAfter is how long the workers may be busy without a break before one joins them whom their load did not call for.
-	helpAfter = 2 * time.Millisecond
+	helpAfter = 2 * beat
 )
 
 // crew decides how many workers run tasks. Each one more costs wake-ups, and passes the
