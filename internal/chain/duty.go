@@ -67,7 +67,7 @@ func (r *Replica) turn() kv.Turn {
 	next := view.Position{View: r.view.Number, Seq: r.log.last().Seq + 1}
 	at, doubt := r.clock.Read().At(r.now)
 	return kv.Turn{Position: next, Time: at, Doubt: doubt, Steady: r.now, Budget: &r.budget, Format: r.settings.Format,
-		Chain: r.chain, Chains: r.settings.ChainsAtInit()}
+		Restart: r.view.Restart, Chain: r.chain, Chains: r.settings.ChainsAtInit()}
 }
 
 // clientsTurn also says whether a duty has work left, and whether a disk is nearly full.

@@ -27,6 +27,7 @@ type Gate struct {
 	// generation numbers the periods in which this replica has served reads, and is 0 between them.
 	// A read's Ticket is the generation that admitted it, so Confirm can tell if that period has ended (R5).
 	generation atomic.Uint64
+	served     atomic.Uint32 // see Served
 	leaseEnds  atomic.Int64
 	applied    atomic.Uint64
 	passed     atomic.Uint64 // the highest mark passed in any view of this generation
@@ -143,7 +144,7 @@ func (g *Gate) pass(l *log, mark view.Seq) {
 		return
 	}
 	for _, e := range l.between(passed, mark) {
-		if isHuge(e) {
+		if isHuge(e) || releases(e) {
 			for i := range g.touched {
 				g.touched[i].Store(uint64(e.Seq)<<tagBits | anyTag)
 			}
@@ -171,6 +172,14 @@ func (g *Gate) touchKeys(e kv.Entry) {
 
 func (g *Gate) open() {
 	if g.generation.Load() == 0 {
+		g.generations++
+		g.generation.Store(g.generations)
+	}
+}
+
+// renew voids every ticket, and leaves the gate open if it was.
+func (g *Gate) renew() {
+	if g.generation.Load() != 0 {
 		g.generations++
 		g.generation.Store(g.generations)
 	}

@@ -131,6 +131,7 @@ func (r *Replica) Applied(now Time, seq view.Seq) {
 	if r.isHead() {
 		r.removeFromOverlay(r.log.between(r.log.applied.Seq, seq))
 	}
+	r.followApplied(seq)
 	r.log.forget(seq)
 	r.gate.applied.Store(uint64(seq))
 	if r.sealed {
@@ -144,6 +145,7 @@ func (r *Replica) Applied(now Time, seq view.Seq) {
 // of provisional views, whose commits may yet be undone (V6).
 func (r *Replica) applyCommitted() {
 	upTo := min(r.log.committed, r.log.synced)
+	upTo = r.upToStep(upTo)
 	if upTo > r.log.applying && !r.view.Provisional {
 		r.host.Apply(r.log.between(r.log.applying, upTo))
 		r.log.applying = upTo
@@ -155,6 +157,7 @@ func (r *Replica) persist(entries ...kv.Entry) {
 	if hasRestoreStep(entries) {
 		r.seal()
 	}
+	r.noteSteps(entries)
 	before := r.log.last().Seq
 	r.log.add(entries)
 	last := r.log.last().Seq

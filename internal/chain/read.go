@@ -36,10 +36,11 @@ type reads struct {
 
 // dirtyKeys has, by the hash of a key, the newest entry that touches it, of those that are not applied and no later than upTo.
 type dirtyKeys struct {
-	keys   map[uint64]view.Seq
-	groups map[kv.Group]view.Seq
-	anyKey view.Seq // the newest of them all
-	upTo   view.Seq
+	keys    map[uint64]view.Seq
+	groups  map[kv.Group]view.Seq
+	anyKey  view.Seq // the newest of them all
+	release view.Seq // which touches every key of its slots
+	upTo    view.Seq
 }
 
 type waitingRead struct {
@@ -98,7 +99,7 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 	case r.sealed:
 		w.Ready(0, r.whySealed())
 	case r.Proven() && r.isCurrentFor(w) && r.hasLease(): // R1
-		w.Ready(Ticket(r.gate.generation.Load()), nil)
+		return r.admit(w)
 	case r.waitsInVain():
 		w.Ready(0, ErrElsewhere)
 	case r.now >= w.deadline && !r.moving():
@@ -147,9 +148,15 @@ func (r *Replica) newestExactly(read Read) (newest view.Seq) {
 	}
 	for ; r.dirty.upTo < passed; r.dirty.upTo++ {
 		e := r.log.between(r.dirty.upTo, passed)[0]
+		if releases(e) {
+			r.dirty.release = e.Seq
+		}
 		for op := range e.Effects.Ops() {
 			r.dirty.keys[xxhash.Sum64(op.Key)], r.dirty.groups[kv.GroupOf(op.Key)], r.dirty.anyKey = e.Seq, e.Seq, e.Seq
 		}
+	}
+	if slotted, ok := read.(Slotted); ok && r.dirty.release > r.log.applied.Seq && r.hasStep(func(t view.Tenure) bool { return t.Move.Slots.Has(slotted.Slot()) }) {
+		return r.dirty.anyKey
 	}
 	if group, ok := groupOf(read); ok {
 		return r.dirty.groups[group]

@@ -140,6 +140,10 @@ type Replica struct {
 	// sealUnknown says that the replica is sealed because damage hides whether it should be (D1).
 	sealUnknown bool
 
+	// lastStep is no less than the newest entry that is a step of a move, and tapped says that Tap has a function.
+	lastStep view.Seq
+	tapped   bool
+
 	// dutiesDue is set by a tick and by an applied entry. Other events are many, and would find no more work.
 	dutiesDue bool
 
@@ -165,6 +169,7 @@ type Replica struct {
 	arbitration
 	learner
 	doubt
+	tenancy
 }
 
 // New starts a replica as a new incarnation, which is in no view (C2).

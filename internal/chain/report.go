@@ -61,6 +61,9 @@ func (r *Replica) Report(now Time) view.Report {
 		Chain: r.chain, Incarnation: r.incarnation, View: r.view.Number, Opened: r.opened,
 		Writable: s.writable, Restoring: s.restoring, Level: s.level, Copy: r.copying, CopyFrom: r.copyingFrom, Diverged: r.diverged(),
 	}
+	if r.tenure.Move.Epoch != 0 || r.tenure.Settled != 0 {
+		report.Tenure = new(r.tenure)
+	}
 	if !r.isMember() && r.mayOfferLog() {
 		report.Log = new(r.log.last())
 	}

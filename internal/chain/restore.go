@@ -59,6 +59,7 @@ func (r *Replica) seal() {
 func (r *Replica) reviewSeal() {
 	state := r.host.State()
 	underWay := kv.RestorationOf(state).UnderWay()
+	r.readTenure(state)
 	r.sealUnknown = !finishReading(state)
 	if underWay || r.sealUnknown || hasRestoreStep(r.log.entries) {
 		r.seal()

@@ -65,6 +65,7 @@ func TestScenarios(t *testing.T) {
 
 func start(t *testing.T, d *datadriven.TestData) *world {
 	w := &world{settings: view.DefaultSettings()}
+	w.settings.Chains = 1
 	w.settings.Created = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	d.MaybeScanArgs(t, "min-replicas", &w.settings.MinReplicas)
 	d.MaybeScanArgs(t, "short-chain-writes", &w.settings.ShortChainWrites)

@@ -122,6 +122,7 @@ func (r *Replica) enter(v *view.View, place int) {
 	wasHead, since, wasProvisional := r.isHead(), r.since(), r.view.Provisional
 	leaving := r.isMember() && place < 0
 	r.view, r.place, r.marker = v, place, 0
+	r.publishSlots()
 	r.meetMates()
 	r.clock.SetMember(r.chain, r.isMember())
 

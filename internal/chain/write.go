@@ -92,6 +92,9 @@ func (r *Replica) execute(w heldWrite) {
 		w.Done(r.whySealed())
 		return
 	}
+	if !r.mayRun(w) {
+		return
+	}
 	r.updateOverlay()
 	state, turn := r.host.State(), r.clientsTurn()
 	effects := w.Execute(r.overlay.Over(state), turn)
@@ -165,6 +168,7 @@ func (r *Replica) releaseReplies() {
 
 // expireWrites gives up on the writes whose time has run out, unless their queue is moving.
 func (r *Replica) expireWrites() {
+	r.expireParked()
 	if r.moving() {
 		return
 	}
@@ -208,6 +212,7 @@ func (r *Replica) failReplies(replies []owedReply, then Time) []owedReply {
 // entry commit before that entry is cut, the write happened as it said.
 func (r *Replica) changeHead() {
 	r.abandonLong(ErrElsewhere)
+	r.Tap(nil)
 	for _, w := range r.held {
 		w.Done(ErrElsewhere)
 	}

@@ -30,7 +30,12 @@ func watch(x *execution, c call) result {
 	if x.draft.size() > 0 { // It has found a key expired. That was before the WATCH, and must not trip it.
 		last++
 	}
-	return integer(int64(last))
+	return integer(int64(last + x.versionBase()))
+}
+
+// versionBase keeps each chain's versions far from any other's, so that a WATCH from before a move aborts its EXEC.
+func (x *execution) versionBase() kv.Version {
+	return kv.Version(uint64(x.turn.Chain) * 0x9e3779b97f4a7c15 >> 2)
 }
 
 // transaction is a parsed PICKET.EXEC.
@@ -126,6 +131,7 @@ func (t *transaction) isWrite() bool { return t.write }
 // But the limits on a request bind them all together, and beyond one of those nothing is applied.
 func (t *transaction) run(x *execution, p Protocol, out []byte) []byte {
 	for i, version := range t.versions {
+		version -= x.versionBase()
 		if version >= x.turn.Watches.VersionOf(x.turn.Position) { // It is not of this log.
 			return AppendNullArray(out, p)
 		}

@@ -164,13 +164,17 @@ func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
 		parts++
 	}
 	out = AppendInt(AppendBulk(AppendArray(out, parts), f.cursor(e.Position)), int64(e.Time))
-	requests := requestsIn(e.Effects)
+	shown := e.Effects
+	if MovesRows(shown) {
+		shown = nil
+	}
+	requests := requestsIn(shown)
 	out = AppendArray(out, len(requests))
 	for _, r := range requests {
 		out = AppendBulk(AppendBulk(AppendArray(out, 2), r.id), r.outcome)
 	}
 	changes := changeList{out: out}
-	inReplayOrder(e.Effects, changes.add)
+	inReplayOrder(shown, changes.add)
 	if out = changes.finish(len(out)); f.raw {
 		out = AppendBulk(out, []byte(e.Effects))
 	}

@@ -74,8 +74,19 @@ type handOver struct {
 	after view.Seq // For slots that come, the other chain has no change to them beyond this.
 }
 
-// handOverIn finds none, since no entry moves slots yet.
-func handOverIn(kv.Batch) (handOver, bool) { return handOver{}, false }
+func handOverIn(effects kv.Batch) (handOver, bool) {
+	if !kv.IsMoveStep(effects) {
+		return handOver{}, false
+	}
+	t, _ := kv.TenureIn(effects)
+	if t.Stage == view.Acquired {
+		return handOver{other: t.Move.From, after: t.Freeze.Seq}, true
+	}
+	return handOver{other: t.Move.To}, t.Stage == view.Released
+}
 
 // Birth returns what Life needs to know of a chain that a split has made.
-func Birth(kv.Reader) (born view.Position, unborn bool) { return view.Position{}, true }
+func Birth(state kv.Reader) (born view.Position, unborn bool) {
+	t, found := kv.TenureOf(state)
+	return t.Born, t.Unborn || !found
+}

@@ -56,6 +56,8 @@ type Turn struct {
 	Exhausted bool
 	// Format is the level that the cluster uses, as far as this head has heard (U1).
 	Format format.Level
+	// Restart is that of the head's view.
+	Restart view.Restart
 	// Chain is the head's own.
 	Chain view.ChainID
 	// Chains is how many the cluster was created with, which fixes the routes of transfers (T8).

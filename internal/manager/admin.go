@@ -150,9 +150,6 @@ func drain(request control.DrainRequest, s *state, _ sight) (decision, error) {
 }
 
 func configure(request control.SettingsRequest, s *state, _ sight) (decision, error) {
-	if request.Chains != nil {
-		return planned(nil, errNoMover)
-	}
 	settings, err := request.Apply(s.Plan.Settings)
 	if err != nil {
 		return decision{}, err
@@ -161,10 +158,8 @@ func configure(request control.SettingsRequest, s *state, _ sight) (decision, er
 }
 
 func split(request control.SplitRequest, s *state, _ sight) (decision, error) {
-	return planned(nil, errNoMover)
+	return planned(plan.Split(s.Plan, request.Chain, request.At))
 }
-
-var errNoMover = errors.New("the number of chains cannot be changed yet")
 
 // forget waits for the node to be replaced wherever it has a part, which follows by itself once it is lost (M8).
 func (m *manager) forget(request control.ForgetRequest, s *state, v sight) (decision, error) {

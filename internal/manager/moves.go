@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // listBySlots takes a status whose chains are indexed by ID, and lists them as users see them.
@@ -24,13 +25,32 @@ func listBySlots(status *control.Status, s *plan.State) {
 	}
 }
 
-func moveStatuses(s *plan.State, v sight) (moves []control.MoveStatus) {
-	for _, move := range s.Moves() {
-		status := control.MoveStatus{From: move.From, To: move.To, Ordered: move.Epoch != 0}
-		status.Slots[0], status.Slots[1] = move.Slots.First, move.Slots.Last
-		moves = append(moves, status)
+// describeMoves takes a status whose chains are indexed by ID. The estimate supposes that keys are spread evenly over
+// a chain's slots, and that the moves to come are like those under way.
+func describeMoves(status *control.Status, s *plan.State, v sight) {
+	copying := map[view.ChainID]view.Report{}
+	for _, heard := range v.heard {
+		for _, report := range heard.Report.Replicas {
+			if heard.Connected && report.Moved > 0 {
+				copying[report.Chain] = report
+			}
+		}
 	}
-	return moves
+	var done, total, rate float64
+	for _, move := range s.Moves() {
+		m, report := control.MoveStatus{From: move.From, To: move.To, Slots: [2]view.Slot{move.Slots.First, move.Slots.Last}, Ordered: move.Epoch != 0}, copying[move.To]
+		all, _ := s.SlotsOf(move.From)
+		m.Done = report.Moved
+		m.Total = max(m.Done, status.Chains[move.From].Bytes*int64(move.Slots.Len())/int64(all.Len()))
+		if report.MovingFor > 0 {
+			rate += float64(m.Done) / report.MovingFor.Seconds()
+		}
+		status.Moves, done, total = append(status.Moves, m), done+float64(m.Done), total+float64(m.Total)
+	}
+	if rate > 0 {
+		left := math.Abs(float64(s.Settings.Chains - len(s.Layout())))
+		status.MovesSecondsLeft = (total*max(left/float64(len(status.Moves)), 1) - done) / rate
+	}
 }
 
 // reshaping tells of the splits and merges that are left.

@@ -104,7 +104,7 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 		f.alarm = s.Forgotten // Only a committed alarm is sure to outlast this leader.
 		status.Nodes = nodeStatuses(s, v)
 		status.Chains = chainStatuses(s, v, f.diagnoses, leading)
-		status.Moves = moveStatuses(s, v)
+		describeMoves(status, s, v)
 		listBySlots(status, s)
 		var traffic []*control.Traffic
 		for name, heard := range v.heard {

@@ -48,6 +48,7 @@ func (n *node) onMap(m *view.Map) error {
 	for id := range m.Chains {
 		n.assign(c, view.ChainID(id), m)
 	}
+	n.movesChanged.Wake()
 	n.store.KeepMissed(slices.ContainsFunc(m.Chains, func(a view.Assignment) bool {
 		return len(a.View.Members) < m.Settings.Replicas && a.View.Names(n.Info.Name)
 	}))

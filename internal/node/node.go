@@ -86,6 +86,8 @@ type node struct {
 	cluster atomic.Pointer[cluster]
 
 	changed                 wait.Signal // a replica wants a tick soon
+	movesChanged            wait.Signal // a mover may have work
+	movesIn                 *pacer.Stream
 	majorityQuestions       chan majorityQuestion
 	nearby                  nearbyQuestions
 	loss                    lossWatch
@@ -118,6 +120,7 @@ func Run(ctx context.Context, options Options) error {
 		Options:           options,
 		scrubs:            scrubs{failed: map[view.ChainID]backup.Comparison{}},
 		changed:           wait.NewSignal(),
+		movesChanged:      wait.NewSignal(),
 		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
 		nearby:            nearbyQuestions{news: wait.NewSignal()},
 		lookups:           lookups{semaphore: make(chan struct{}, maxLookups)},
@@ -148,6 +151,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer n.store.Close()
 	n.copiesIn, n.copiesOut, n.backups = n.newCopies(), n.newCopies(), n.newCopyStream()
+	n.movesIn = n.newCopyStream()
 	// Only now, holding the folder's lock, is it certain that the last process has ended (L3).
 	n.started, n.ended = now(), n.recallEnded()
 	n.readTimeOfDay()
@@ -193,6 +197,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { n.courier.Run(n.ctx) })
 	n.background(func() { n.probeDisk(n.ctx) })
 	n.background(func() { cutAtDeadDisk(n.ctx, n.diskStall, n.server.Cut) })
+	n.background(func() { n.runMovers(n.ctx) })
 	n.background(n.warm)
 	n.background(n.measureUsage)
 	n.background(n.yieldToClients)
@@ -237,7 +242,7 @@ func (n *node) report() view.NodeReport {
 	for r := range n.replicas() {
 		floor := r.disk.Scar().Floor
 		r.step(func(logic *chain.Replica) {
-			report.Replicas = append(report.Replicas, logic.Report(at).WithFloor(floor))
+			report.Replicas = append(report.Replicas, r.withMoves(logic.Report(at)).WithFloor(floor))
 			if m := n.Map(); n.Info.Region != "" {
 				for mate, trip := range logic.RoundTrips() {
 					report.NoteRoundTrip(m.Nodes[mate].Region, trip)

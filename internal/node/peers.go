@@ -78,6 +78,8 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 		return n.serveCopy(conn)
 	case transport.Supply:
 		return n.serveSupply(c, conn)
+	case transport.Move:
+		return n.serveMove(c, conn)
 	case transport.Views:
 		return c.serveViews(conn)
 	case transport.Operator:

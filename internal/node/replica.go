@@ -32,6 +32,7 @@ type replica struct {
 
 	// surplus has when each node last asked whether it may drop its copy, while this one was damaged.
 	surplus sync.Map
+	mover   mover
 
 	mu      sync.Mutex
 	logic   *chain.Replica
@@ -90,6 +91,7 @@ func (r *replica) Admit(keys [][]byte, arrived chain.Time) (chain.Ticket, bool) 
 func (r *replica) Confirm(ticket chain.Ticket) bool {
 	return r.gate.Confirm(leaseclock.NoEarlierThanNow(), ticket)
 }
+func (r *replica) Served() view.Range                   { return r.gate.Served() }
 func (r *replica) TailStandsStill() bool                { return r.gate.TailStandsStill() }
 func (r *replica) FailingOver() bool                    { return r.gate.FailingOver() }
 func (r *replica) WarmMate() string                     { return r.gate.WarmMate() }
@@ -115,9 +117,13 @@ func (r *replica) Await(read chain.Read) {
 func (r *replica) Write(write chain.Write) {
 	switch client, ok := write.(interface{ Request() *command.Request }); {
 	case ok && client.Request().IsTransfer():
-		r.node.courier.Write(r.id, client.Request(), write, r.write)
+		slot, runs := client.Request().Slot(), 0
+		r.node.courier.Write(r.id, client.Request(), write, func(w chain.Write) {
+			runs++ // The second is for its outcome.
+			r.write(chain.TransferWrite{Write: w, At: slot, Begins: runs == 1})
+		})
 	case ok && client.Request().IsDelivery():
-		r.write(r.node.courier.Receive(client.Request(), write))
+		r.write(chain.TransferWrite{Write: r.node.courier.Receive(client.Request(), write), At: client.Request().Slot()})
 	default:
 		r.write(write)
 	}
@@ -248,6 +254,11 @@ func (h host) replace(work func()) {
 func (h host) ConfirmMajority(q chain.MajorityQuestion) { h.node.askMajority(h.replica, q) }
 
 func (h host) Changed() {
+	if t := h.logic.Tenure(); t.HandedOver() {
+		h.node.NoteReleased(t.Move)
+	} else if t.Leftover {
+		h.node.movesChanged.Wake()
+	}
 	h.disk.SetUrgency(h.urgency())
 	h.node.cluster.Load().noteView(h.logic.View())
 	h.node.noteChange()

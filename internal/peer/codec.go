@@ -56,7 +56,8 @@ func encodeView(v *view.View) *peerpb.View {
 		return nil
 	}
 	wire := &peerpb.View{Provisional: v.Provisional, Witnesses: v.Arbiters.Witnesses, Managers: v.Arbiters.Managers, LongestLease: int64(v.LongestLease),
-		Replicas: uint32(v.Sizes.Replicas), MinReplicas: uint32(v.Sizes.MinReplicas), WitnessesAlone: uint32(v.Arbiters.Alone), Owed: uint64(v.Owed)}
+		Replicas: uint32(v.Sizes.Replicas), MinReplicas: uint32(v.Sizes.MinReplicas), WitnessesAlone: uint32(v.Arbiters.Alone),
+		RestartEpoch: uint64(v.Restart.Epoch), SureFirst: uint32(v.Restart.Sure.First), SureLast: uint32(v.Restart.Sure.Last)}
 	for _, m := range v.Members {
 		wire.Members = append(wire.Members, &peerpb.Member{Node: m.Node, Incarnation: uint64(m.Incarnation), Since: uint64(m.Since)})
 	}
@@ -118,7 +119,8 @@ func decodeView(wire *peerpb.View, id view.ChainID, number view.Number) (*view.V
 	if len(wire.Members) == 0 || len(wire.Members) > maxMembers {
 		return nil, errMalformed
 	}
-	v := &view.View{Chain: id, Number: number, Provisional: wire.Provisional, LongestLease: time.Duration(wire.LongestLease), Owed: view.Epoch(wire.Owed)}
+	v := &view.View{Chain: id, Number: number, Provisional: wire.Provisional, LongestLease: time.Duration(wire.LongestLease)}
+	v.Restart = view.Restart{Epoch: view.Epoch(wire.RestartEpoch), Sure: view.Range{First: view.Slot(wire.SureFirst), Last: view.Slot(wire.SureLast)}}
 	v.Sizes = view.Sizes{Replicas: int(wire.Replicas), MinReplicas: int(wire.MinReplicas)}
 	v.Arbiters = view.Arbiters{Witnesses: slices.Clone(wire.Witnesses), Managers: slices.Clone(wire.Managers), Alone: int(wire.WitnessesAlone)}
 	for _, m := range wire.Members {

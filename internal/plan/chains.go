@@ -94,17 +94,12 @@ func (s *State) Moves() (moves []view.Move) {
 // handOver returns the records of two chains' slots after a move between them.
 func handOver(settings *view.Settings, source, target view.Holding, move view.Move) (_, _ view.Holding) {
 	kept, _ := source.Range(move.From, settings)
-	switch {
-	case kept == move.Slots:
-		source.Retired = true
-	case kept.First == move.Slots.First:
-		kept.First = move.Slots.Last + 1
-	default:
-		kept.Last = move.Slots.First - 1
+	if source.Retired = kept == move.Slots; !source.Retired {
+		kept = kept.Without(move.Slots)
 	}
 	grown := move.Slots
 	if had, any := target.Range(move.To, settings); any {
-		grown = view.Range{First: min(had.First, grown.First), Last: max(had.Last, grown.Last)}
+		grown = had.Join(grown)
 	}
 	source.Slots, target.Slots, target.Awaits = &kept, &grown, nil
 	return source, target
@@ -122,7 +117,7 @@ func (c *draft) takeOver(source *draft, move view.Move) {
 // reshape takes the next steps toward the number of chains in the settings. It returns the changes that make new chains.
 // It goes by the stored state, so a chain whose move ends in this batch is still busy.
 func (p *planner) reshape(s *State) (made []Change) {
-	if s.Settings.FirstChains == 0 {
+	if s.Settings.FirstChains == 0 || slices.ContainsFunc(p.chains, (*draft).restoring) { // A restore that is run again goes by the layout.
 		return nil
 	}
 	ahead := lookAhead(s)
@@ -160,9 +155,13 @@ func (p *planner) reshape(s *State) (made []Change) {
 	return made
 }
 
-// mayMove lets repairs and restores go first.
+// mayMove lets repairs go first.
 func (c *draft) mayMove() bool {
-	return c.Move == nil && c.healthy() && len(c.Rivals) == 0 && c.members[0].says.Writable
+	return c.Move == nil && c.healthy() && len(c.Rivals) == 0 && c.members[0].says.Writable && c.tidy()
+}
+
+func (c *draft) restoring() bool {
+	return c.those(func(m *member) bool { return m.says != nil && m.says.Restoring }) != 0
 }
 
 func (c *draft) lost() bool { return c.Recovering && c.diagnose().Lost }
@@ -183,11 +182,4 @@ func (c *draft) dissolve(layout view.Layout) {
 	c.Chain = Chain{Revision: c.Revision, View: last, Bar: c.View.Number, Holding: c.Holding,
 		History: []Event{{View: last.Number, At: c.now, Members: []string{}, Reason: "retired"}}}
 	c.Gone, c.members, c.changed = true, nil, true
-}
-
-func (p *planner) orderMove(source, target *draft, slots view.Range) {
-	move := &view.Move{Epoch: max(source.Epoch, target.Epoch) + 1, From: source.View.Chain, To: target.View.Chain, Slots: slots}
-	for _, c := range []*draft{source, target} {
-		c.Move, c.Epoch, c.changed = move, move.Epoch, true
-	}
 }

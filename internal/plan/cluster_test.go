@@ -208,6 +208,12 @@ func (c *cluster) silentSince(n *fakeNode, chain view.ChainID, m view.Member) (t
 func (c *cluster) asMember(n *fakeNode, r *fakeReplica, a *view.Assignment) view.Report {
 	r.member = true
 	report := view.Report{Chain: a.View.Chain, Incarnation: r.incarnation, View: a.View.Number}
+	if a.Epoch != 0 && a.Move == nil { // It settles at once.
+		report.Tenure = &view.Tenure{Settled: a.Epoch, Slots: view.NoSlots}
+		if slots, any := c.state.SlotsOf(a.View.Chain); any {
+			report.Tenure.Slots = slots
+		}
+	}
 	open := true
 	for i, m := range a.View.Members {
 		open = open && (!c.byName[m.Node].promised || r.opened == a.View.Number)

@@ -65,7 +65,7 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 		if d.Health == Whole {
 			d.Keepers = keepers[c.View.Chain]
 		}
-		d.Writable = len(c.members) > 0 && c.members[0].says != nil && c.members[0].says.Writable && c.hungInWrites() == 0
+		d.Writable = len(c.members) > 0 && c.members[0].says != nil && c.members[0].says.Writable && c.hungInWrites() == 0 && !c.lacksRows()
 		for _, l := range c.Learners {
 			if l.Source == "" {
 				continue
@@ -151,9 +151,12 @@ func (c *draft) diagnose() Diagnosis {
 	case !c.open():
 		behind := c.those(func(m *member) bool { return m.says == nil || m.node.blamed }) | c.stranded()
 		return Diagnosis{Health: Changing, Problem: "its newest view has not opened yet", WaitingFor: c.names(behind)}
-	case c.those(func(m *member) bool { return m.says != nil && m.says.Restoring }) != 0:
+	case c.restoring():
 		return Diagnosis{Health: Restoring, Problem: "holds only part of a backup, and refuses clients",
 			Remedy: "wait for the restore to finish; if it was interrupted, run `picket restore` again"}
+	case c.lacksRows():
+		return Diagnosis{Health: Down, Problem: "has restarted from disks that are older than a move, and lacks the keys of some of its slots",
+			Remedy: "bring back its newer disks, or restore a backup into a new cluster"}
 	case len(c.members) < c.settings.Replicas:
 		return c.diagnoseShort()
 	case !c.resized():

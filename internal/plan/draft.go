@@ -207,6 +207,9 @@ func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
 		m.Since = next.Number
 		next.Members = append(next.Members, m)
 	}
+	if next.Restart = c.View.Restart; keep == 0 {
+		next.Restart = c.restart()
+	}
 	next.Provisional = c.bootstrapping() && (keep == 0 || !c.keepsEnoughProven(keep))
 	if keep != 0 && c.awaitsBar(keep, &next) { // A view that keeps nobody follows C3, by which every member has stopped, C8 or V6.
 		return

@@ -35,6 +35,7 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 		made = p.splitOutgrown(s)
 	}
 	changes = append(changes, made...)
+	p.endMoves()
 	p.tally()
 	p.place()
 	if p.repair() {

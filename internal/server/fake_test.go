@@ -39,6 +39,7 @@ func newCluster(t testing.TB, options Options) *cluster {
 	c := &cluster{t: t, nodes: map[string]*fakeNode{}}
 	for i := range c.chains {
 		c.chains[i] = &fakeChain{committed: kv.NewMemory(), newest: kv.NewMemory(), next: view.Position{Seq: 1}, dirty: map[string]bool{}}
+		c.chains[i].slots = view.EvenSlots(view.ChainID(i), len(c.chains))
 		c.chains[i].damaged = new(atomic.Bool)
 	}
 	for _, name := range []string{"a", "b", "c", "d"} {
@@ -190,6 +191,7 @@ func (n *fakeNode) cut(down bool) {
 
 // fakeChain is all the replicas of a chain in one. It commits at once unless it is held.
 type fakeChain struct {
+	slots       view.Range
 	view        atomic.Pointer[view.View]
 	unconfirm   atomic.Int32 // so many Confirms will fail
 	standsStill atomic.Bool
@@ -600,3 +602,5 @@ func (c *client) want(replies ...string) *client {
 }
 
 func (n *fakeNode) NoteReleased(view.Move) {}
+
+func (c *fakeChain) Served() view.Range { return c.slots }

@@ -20,6 +20,7 @@ const (
 	Witness  Purpose = 'w' // a manager's notes (M3)
 	Arbiter  Purpose = 'a' // asks for promises, and bars (L6)
 	Views    Purpose = 'v' // a request for the views that are newer than the caller's (V3)
+	Move     Purpose = 'r' // a target's requests for a range of slots
 	Operator Purpose = 'o' // backup, restore and verify; the only purpose open to an admin
 )
 

@@ -23,6 +23,38 @@ func (r Range) Len() int { return int(r.Last) - int(r.First) + 1 }
 
 func (r Range) String() string { return fmt.Sprintf("%d-%d", r.First, r.Last) }
 
+// NoSlots is the empty Range.
+var NoSlots = Range{First: 1, Last: 0}
+
+// Intersect returns the slots that are in both ranges.
+func (r Range) Intersect(o Range) Range {
+	if both := (Range{max(r.First, o.First), min(r.Last, o.Last)}); both.Len() > 0 {
+		return both
+	}
+	return NoSlots
+}
+
+// Join returns the slots of two ranges that touch. The first may be empty.
+func (r Range) Join(o Range) Range {
+	if r == NoSlots {
+		return o
+	}
+	return Range{min(r.First, o.First), max(r.Last, o.Last)}
+}
+
+// Without returns what is left once one end of the range is taken away.
+func (r Range) Without(end Range) Range {
+	switch end = r.Intersect(end); {
+	case end == NoSlots:
+		return r
+	case end == r:
+		return NoSlots
+	case end.First == r.First:
+		return Range{end.Last + 1, r.Last}
+	}
+	return Range{r.First, end.First - 1}
+}
+
 // Share is a chain and its slots.
 type Share struct {
 	Chain ChainID `json:"chain"`
@@ -69,6 +101,8 @@ type Holding struct {
 	// Move is the one that the chain is in, if any, and Epoch that of the last decision about its slots.
 	Move  *Move `json:"move,omitempty"`
 	Epoch Epoch `json:"epoch,omitempty"`
+	// Cancel asks both chains to call the move off, if they still can.
+	Cancel bool `json:"cancel,omitempty"`
 	// Awaits is set while a new chain waits for its first slots. It names the chain that has them.
 	Awaits *Share `json:"awaits,omitempty"`
 	// Retired says that the chain has no slots, and will get none. Slots are then its last. Its members stay for a while, to serve its feed.

@@ -1,13 +1,78 @@
 package view
 
-// MoveReport is what a proven member's applied state says of its chain's slots. Like the
-// rest of a Report, it is evidence only about the view in which it was made (S8).
-type MoveReport struct {
-	// Settled is the last of the manager's decisions that the state accounts for.
-	Settled Epoch `json:"settled,omitempty"`
-	// Slots are those whose rows the chain holds as their owner, if any. Once a target is settled
-	// to its move's own epoch, it has acquired the move's slots if they are among these, and has cancelled otherwise.
-	Slots *Range `json:"slots,omitempty"`
-	// Clean says that the chain holds no rows of other slots.
-	Clean bool `json:"clean,omitempty"`
+// Epoch counts the managers' decisions about a chain's slots. One orders a move, and the next ends it.
+type Epoch uint64
+
+// Move is the managers' order that a range of slots go from one chain, the source, to another, the target.
+type Move struct {
+	Epoch Epoch   `json:"epoch"`
+	From  ChainID `json:"from"`
+	To    ChainID `json:"to"`
+	Slots Range   `json:"slots"`
+}
+
+// Stage is how far a chain has got with a move.
+type Stage string
+
+const (
+	Idle      Stage = ""
+	Frozen    Stage = "frozen"    // The source holds the slots' writes. It may still go back to Idle by itself.
+	Released  Stage = "released"  // The source serves them no more.
+	Copying   Stage = "copying"   // The target takes in their rows.
+	Ready     Stage = "ready"     // The target has every row up to a freeze.
+	Acquired  Stage = "acquired"  // The target serves them.
+	Cancelled Stage = "cancelled" // The chain will never release them, or never acquire them.
+)
+
+// Tenure is what a chain's replicated state says of its slots (S1).
+type Tenure struct {
+	Slots   Range `json:"slots"`
+	Settled Epoch `json:"settled,omitempty"` // the last end of a move that it accounts for
+	Move    Move  `json:"move,omitzero"`     // its latest
+	Stage   Stage `json:"stage,omitempty"`
+	// Freeze names an entry of the source's log, after which that has no change to the moving slots.
+	Freeze Position `json:"freeze,omitzero"`
+	// Copy tells one attempt at copying from another.
+	Copy Position `json:"copy,omitzero"`
+	// Leftover says that it has rows to drop, of slots that it does not own.
+	Leftover bool `json:"leftover,omitempty"`
+	// Unborn says that it has never had slots. Born is where its feed begins, if a split made it.
+	Unborn bool     `json:"unborn,omitempty"`
+	Born   Position `json:"born,omitzero"`
+}
+
+// FirstTenure returns that of a chain which has logged none, in a cluster that was created with so many.
+func FirstTenure(id ChainID, chains int) Tenure {
+	if int(id) >= chains {
+		return Tenure{Slots: NoSlots, Unborn: true}
+	}
+	return Tenure{Slots: EvenSlots(id, chains)}
+}
+
+// StageOf returns how far the chain has got with a move that the managers have yet to end.
+func (t *Tenure) StageOf(move Move) Stage {
+	if t.Move != move {
+		return Idle
+	}
+	return t.Stage
+}
+
+// HandedOver reports whether its latest move is past its release.
+func (t *Tenure) HandedOver() bool { return t.Stage == Released || t.Stage == Acquired }
+
+// Restart is what the managers knew of a chain's slots when it last restarted from its disks, which may have been old (S6).
+type Restart struct {
+	Epoch Epoch `json:"epoch"`
+	Sure  Range `json:"sure"` // the slots that it had, and that were not moving
+}
+
+// Doubts reports whether the disks may have forgotten a step of a move.
+func (r Restart) Doubts(t *Tenure) bool { return t.Settled < r.Epoch }
+
+// Served returns the slots that the chain may serve.
+func (r Restart) Served(t *Tenure) Range {
+	if r.Doubts(t) {
+		return t.Slots.Intersect(r.Sure)
+	}
+	return t.Slots
 }

@@ -50,16 +50,3 @@ func (m *Map) MoveOf(slot Slot) *Move {
 	}
 	return m.ReleaseOf(slot)
 }
-
-// Move is the managers' order that a range of slots go from one chain to another.
-type Move struct {
-	Epoch Epoch   `json:"epoch"`
-	From  ChainID `json:"from"`
-	To    ChainID `json:"to"`
-	Slots Range   `json:"slots"`
-	// Cancel asks the target to give the move up, unless it has acquired the slots already (S8).
-	Cancel bool `json:"cancel,omitempty"`
-}
-
-// Epoch counts the managers' decisions about moves.
-type Epoch uint64

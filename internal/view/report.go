@@ -95,8 +95,11 @@ type Report struct {
 	Writable bool `json:"writable,omitempty"`
 	// Restoring says that this member holds only part of a backup, and so serves no client.
 	Restoring bool `json:"restoring,omitempty"`
-	// Moves is set by a proven member.
-	Moves MoveReport `json:"moves,omitzero"`
+	// Tenure is as applied, once a move has touched the chain.
+	Tenure *Tenure `json:"tenure,omitempty"`
+	// Moved is how many bytes of a move this head has copied, in MovingFor.
+	Moved     int64         `json:"moved,omitempty"`
+	MovingFor time.Duration `json:"moving_for,omitempty"`
 	// Spent says that the chain is retired, and that its last change has left this replica's feed.
 	Spent bool `json:"spent,omitempty"`
 

@@ -58,8 +58,8 @@ type View struct {
 	LongestLease time.Duration `json:"longest_lease,omitempty"`
 	// Sizes are zero while they are those that the cluster was created with. Read them with Settings.SizesOf.
 	Sizes Sizes `json:"sizes,omitzero"`
-	// Owed is the chain's Epoch when it last restarted from its disks, which may have forgotten a move (S7).
-	Owed Epoch `json:"owed,omitempty"`
+	// Restart is zero until the chain restarts after a move has been ordered. Each later view inherits it.
+	Restart Restart `json:"restart,omitzero"`
 }
 
 // Index returns the place of that very incarnation, or -1.

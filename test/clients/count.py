@@ -5,7 +5,8 @@ import sys
 from redis.cluster import RedisCluster
 
 host, port = sys.argv[1:]
-store = RedisCluster(host=host, port=int(port), read_from_replicas=True)
+# After a MOVED to a new master, redis-py 4 forgets the slot's replicas but not their number, unless it reloads its map.
+store = RedisCluster(host=host, port=int(port), read_from_replicas=True, reinitialize_steps=1)
 keys = [f"py:{n}" for n in range(50)]
 rounds = 0
 while not store.exists("stop"):

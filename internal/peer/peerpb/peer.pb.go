@@ -374,7 +374,9 @@ type View struct {
 	Replicas       uint32                 `protobuf:"varint,6,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	MinReplicas    uint32                 `protobuf:"varint,7,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
 	WitnessesAlone uint32                 `protobuf:"varint,8,opt,name=witnesses_alone,json=witnessesAlone,proto3" json:"witnesses_alone,omitempty"`
-	Owed           uint64                 `protobuf:"varint,9,opt,name=owed,proto3" json:"owed,omitempty"`
+	RestartEpoch   uint64                 `protobuf:"varint,9,opt,name=restart_epoch,json=restartEpoch,proto3" json:"restart_epoch,omitempty"`
+	SureFirst      uint32                 `protobuf:"varint,10,opt,name=sure_first,json=sureFirst,proto3" json:"sure_first,omitempty"`
+	SureLast       uint32                 `protobuf:"varint,11,opt,name=sure_last,json=sureLast,proto3" json:"sure_last,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -465,9 +467,23 @@ func (x *View) GetWitnessesAlone() uint32 {
 	return 0
 }
 
-func (x *View) GetOwed() uint64 {
+func (x *View) GetRestartEpoch() uint64 {
 	if x != nil {
-		return x.Owed
+		return x.RestartEpoch
+	}
+	return 0
+}
+
+func (x *View) GetSureFirst() uint32 {
+	if x != nil {
+		return x.SureFirst
+	}
+	return 0
+}
+
+func (x *View) GetSureLast() uint32 {
+	if x != nil {
+		return x.SureLast
 	}
 	return 0
 }
@@ -574,7 +590,7 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tprev_view\x18\x03 \x01(\x04R\bprevView\x12\x18\n" +
 	"\aeffects\x18\x04 \x01(\fR\aeffects\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\xb2\x02\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\xff\x02\n" +
 	"\x04View\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.picket.peer.MemberR\amembers\x12 \n" +
 	"\vprovisional\x18\x02 \x01(\bR\vprovisional\x12\x1c\n" +
@@ -583,8 +599,12 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\rlongest_lease\x18\x05 \x01(\x03R\flongestLease\x12\x1a\n" +
 	"\breplicas\x18\x06 \x01(\rR\breplicas\x12!\n" +
 	"\fmin_replicas\x18\a \x01(\rR\vminReplicas\x12'\n" +
-	"\x0fwitnesses_alone\x18\b \x01(\rR\x0ewitnessesAlone\x12\x12\n" +
-	"\x04owed\x18\t \x01(\x04R\x04owed\"T\n" +
+	"\x0fwitnesses_alone\x18\b \x01(\rR\x0ewitnessesAlone\x12#\n" +
+	"\rrestart_epoch\x18\t \x01(\x04R\frestartEpoch\x12\x1d\n" +
+	"\n" +
+	"sure_first\x18\n" +
+	" \x01(\rR\tsureFirst\x12\x1b\n" +
+	"\tsure_last\x18\v \x01(\rR\bsureLast\"T\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +

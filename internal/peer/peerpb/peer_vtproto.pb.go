@@ -355,8 +355,18 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Owed != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Owed))
+	if m.SureLast != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SureLast))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.SureFirst != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SureFirst))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.RestartEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartEpoch))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -685,8 +695,14 @@ func (m *View) SizeVT() (n int) {
 	if m.WitnessesAlone != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessesAlone))
 	}
-	if m.Owed != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Owed))
+	if m.RestartEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestartEpoch))
+	}
+	if m.SureFirst != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SureFirst))
+	}
+	if m.SureLast != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SureLast))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1690,9 +1706,9 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartEpoch", wireType)
 			}
-			m.Owed = 0
+			m.RestartEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1702,7 +1718,45 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Owed |= uint64(b&0x7F) << shift
+				m.RestartEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SureFirst", wireType)
+			}
+			m.SureFirst = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SureFirst |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SureLast", wireType)
+			}
+			m.SureLast = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SureLast |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

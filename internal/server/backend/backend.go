@@ -52,6 +52,8 @@ type Replica interface {
 	// Admit lets a read of the kv keys (nil for any key) go ahead at once, if the
 	// state is current for it and the replica serves. It takes no lock.
 	Admit(keys [][]byte, arrived chain.Time) (chain.Ticket, bool)
+	// Served returns the slots that an admitted read may show. It comes after Admit, and takes no lock.
+	Served() view.Range
 	// Await admits the read as soon as the rules allow.
 	Await(chain.Read)
 	// State opens the committed state, with the given keys as of one instant.

@@ -30,7 +30,7 @@ func (p *Pipeline) admitAtOnce(c *call) (ok bool) {
 		p.readsArrived = p.node.Now()
 		c.ticket, ok = c.replica.Admit(c.Keys(), p.readsArrived)
 	}
-	return ok
+	return ok && c.replica.Served().Has(c.Slot())
 }
 
 // aim asks for the memory of a read that has one key.

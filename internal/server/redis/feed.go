@@ -93,7 +93,7 @@ func (s *Session) feedFromAny(id view.ChainID, nodes []string, args [][]byte) (e
 			continue
 		}
 		switch page, err := s.feedFrom(node, args); err {
-		case nil, command.ErrBadCursor:
+		case nil, command.ErrBadCursor, command.ErrResharded:
 			return page, err
 		case command.ErrFellOff:
 		default:
@@ -164,6 +164,8 @@ func (s *Session) feedFrom(node string, args [][]byte) (page encoded, refusal er
 		return reply, nil
 	case bytes.HasPrefix(reply, []byte("-BADCURSOR")):
 		return nil, command.ErrBadCursor
+	case bytes.HasPrefix(reply, []byte("-RESHARDED")):
+		return nil, command.ErrResharded
 	case bytes.HasPrefix(reply, []byte("-FELLOFF")):
 		return nil, command.ErrFellOff
 	}

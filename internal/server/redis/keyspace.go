@@ -223,9 +223,9 @@ func (s *Session) readSlots(id view.ChainID, slot view.Slot, read func(kv.Reader
 	var moved error
 	err := s.readChain(id, chain.AwaitScan, func(state kv.Reader) {
 		moved = errSlotsMoving
-		if served, any := s.served(id); any && served.Has(slot) {
+		if served := s.served(id); served.Has(slot) {
 			read(state, served)
-			if still, any := s.served(id); any && still == served { // If not, rows may have been dropped meanwhile.
+			if s.served(id) == served { // If not, rows may have been dropped meanwhile.
 				moved = nil
 			}
 		}
@@ -267,4 +267,9 @@ func (s *Session) readChain(id view.ChainID, await func(context.Context, chain.A
 }
 
 // served returns the slots that this node's replica may show.
-func (s *Session) served(id view.ChainID) (view.Range, bool) { return s.node.Map().SlotsOf(id) }
+func (s *Session) served(id view.ChainID) view.Range {
+	if replica := s.node.Replica(id); replica != nil {
+		return replica.Served()
+	}
+	return view.NoSlots
+}

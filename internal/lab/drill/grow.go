@@ -1,0 +1,167 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+var grow = Drill{
+	Name:    "grow",
+	Summary: "Double the nodes and the chains, and go back; then again under kills, and with no manager majority amid 30 moves.",
+	nodes:   5,
+	chains:  32,
+	rate:    4000,
+	script: func(r *run) {
+		chains := r.settings.Chains
+		r.calmly("as usual", func() { r.sleep(3) })
+		var added group
+		r.calmly("while the cluster doubles", func() {
+			for range r.nodes() {
+				p, err := r.cluster.AddNode()
+				r.must(err)
+				added = append(added, p)
+			}
+			r.await("the new nodes", func(s *control.Status) bool { return len(s.Nodes) == 2*len(added) })
+			r.setChains(2 * chains)
+			r.awaitReshaped()
+			r.settle()
+		})
+		r.loseMajorityAmidMerges(chains)
+
+		r.setChains(2 * chains)
+		for _, p := range r.shuffled(r.nodes())[:3] {
+			r.await("a move", func(s *control.Status) bool { return len(ordered(s)) > 0 || s.Reshaped() })
+			r.restart(p)
+			r.sleep(1)
+		}
+		r.awaitReshaped()
+		r.settle()
+
+		r.calmly("while the cluster halves", func() {
+			r.setChains(chains)
+			r.awaitReshaped()
+			for _, p := range added {
+				r.must(r.cluster.Admin().Drain(r.ctx, p.Name))
+			}
+			r.awaitRemoval(added...)
+		})
+	},
+}
+
+func (r *run) setChains(chains int) {
+	r.note("ask for %d chains", chains)
+	r.must(r.cluster.Admin().Configure(r.ctx, control.SettingsRequest{Chains: &chains}))
+}
+
+func (r *run) awaitReshaped() {
+	status := r.await("the moves to end", func(s *control.Status) bool { return s.Reshaped() && s.Whole() })
+	r.note("there are %d chains", len(status.Chains))
+}
+
+func ordered(s *control.Status) []control.MoveStatus {
+	return slices.DeleteFunc(slices.Clone(s.Moves), func(m control.MoveStatus) bool { return !m.Ordered })
+}
+
+// calmly holds a stretch with no fault to failing no request, and measures its latency.
+func (r *run) calmly(when string, events func()) {
+	r.wait(tick)
+	since := history.Now()
+	events()
+	r.wait(tick)
+	r.timeline.mu.Lock()
+	intervals := slices.DeleteFunc(slices.Clone(r.timeline.intervals), func(i interval) bool { return i.at < since })
+	r.timeline.mu.Unlock()
+	var reads, writes []float64
+	var longest float64
+	for _, i := range intervals {
+		r.claim(history.Recovers, "no request fails %s", when).Case(i.Reads.Failed+i.Writes.Failed == 0, "at %v: %v", i.at, i.Errors)
+		if len(i.Errors) > 0 {
+			r.note("clients were told %v", i.Errors)
+		}
+		reads, writes, longest = append(reads, i.Reads.P99Ms), append(writes, i.Writes.P99Ms), max(longest, i.Writes.MaxMs)
+	}
+	if n := len(intervals); n > 0 {
+		slices.Sort(reads)
+		slices.Sort(writes)
+		r.figure("The p99 of the median and the worst half second, "+when, "reads %.1f and %.1f ms, writes %.1f and %.1f ms; the longest write %.0f ms",
+			reads[n/2], reads[n-1], writes[n/2], writes[n-1], longest)
+	}
+}
+
+// loseMajorityAmidMerges halves the chains. As soon as the merges are ordered, two managers and a node die.
+func (r *run) loseMajorityAmidMerges(chains int) {
+	before, victim, leader := r.status(), r.anyNode(), r.leader()
+	dead := group{leader, r.shuffled(r.managers().without(leader))[0]}
+	keys := r.markChains(before.Layout())
+
+	r.setChains(chains)
+	var moves []control.MoveStatus
+	r.poll("the merges to be ordered", 5*time.Millisecond, func() error {
+		if moves = ordered(r.status()); len(moves) == 0 {
+			return fmt.Errorf("none is")
+		}
+		return nil
+	})
+	r.wait(time.Duration(r.random.IntN(50)) * time.Millisecond)
+	r.kill(append(group{victim}, dead...)...)
+	r.claim(history.Tested, "30 moves, or one for each chain, were under way").Case(len(moves) >= min(30, chains), "only %d were", len(moves))
+
+	r.sleep(spreadLeases + 1)
+	for _, c := range before.Chains {
+		involved := c.Members
+		if i := slices.IndexFunc(moves, func(m control.MoveStatus) bool { return m.From == c.ID }); i >= 0 {
+			involved = slices.Concat(involved, before.Chain(moves[i].To).Members)
+		}
+		mayBeInDoubt := c.Members[len(c.Members)-1] == victim.Name // A step of the move may have been on its way to that tail (R2).
+		for _, node := range r.nodes().without(victim) {
+			r.expectMarkServed(node, keys[c.ID], mayBeInDoubt, !slices.Contains(involved, victim.Name))
+		}
+	}
+	r.figure("Writes resume after the majority's return", "%v", r.restoreMajority(dead...))
+	r.start(victim)
+	r.awaitReshaped()
+}
+
+// markChains writes a key in each chain's slots, whose value is its name.
+func (r *run) markChains(layout view.Layout) map[view.ChainID]string {
+	l, err := dialLine(r.nodes()[0])
+	r.must(err)
+	defer l.Close()
+	keys := map[view.ChainID]string{}
+	for n := 0; len(keys) < len(layout); n++ {
+		key := fmt.Sprintf("{mark:%d}", n)
+		if id := layout.ChainOf(view.SlotOf([]byte(key))); keys[id] == "" {
+			keys[id] = key
+			_, err := l.insist(encode("SET", key, key))
+			r.must(err)
+		}
+	}
+	return keys
+}
+
+func (r *run) expectMarkServed(node *cluster.Process, key string, mayBeInDoubt, whole bool) {
+	l, err := dialLine(node)
+	r.must(err)
+	defer l.Close()
+	if mayBeInDoubt {
+		reply, err := l.ask(encode("GET", key))
+		r.claim(history.Frozen, "amid moves, slots with a silent tail give the right value or UNAVAILABLE").
+			Case(err == nil && (strings.Contains(reply, key) || retryable(reply)), "%s at %s: %q, %v", key, node.Name, reply, err)
+		return
+	}
+	err = l.expect(shelfRead{want: string(command.AppendBulk(nil, key)), words: []string{"GET", key}})
+	r.claim(history.Frozen, "amid moves, every node serves reads of every other slot").Case(err == nil, "%s at %s: %v", key, node.Name, err)
+	if whole {
+		reply, err := l.ask(encode("SET", key, key))
+		r.claim(history.Frozen, "amid moves, every node takes writes for slots that move between whole chains").
+			Case(reply == "+OK\r\n", "%s at %s: %q, %v", key, node.Name, reply, err)
+	}
+}

@@ -1,0 +1,184 @@
+// Package move has the steps by which a range of slots goes from one chain to another: rules S1 to S8 of docs/protocol.md.
+//
+//	target:  Begin ─ Install ... ─────── Ready ─────────── Acquire ─┐
+//	source:                      Freeze ─┴─────── Release ─┘        ├─ the managers end the move ─ Settle ─ Drop ...
+//	                               └─ Thaw        either: Cancel ───┘
+//
+// A step runs at a chain's head, against its newest state, and checks all that it relies on. So it does no harm if it
+// comes late, twice, or from a mover that has been replaced. The package does no I/O and reads no clock.
+package move
+
+import (
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Step changes a chain's tenure, and returns the other effects of its entry. It reports whether it applies.
+type Step func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool)
+
+// Execute returns the entry's effects, and the tenure that holds once it has committed.
+func (s Step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch, after view.Tenure, applies bool) {
+	before, found := kv.TenureOf(state)
+	if !found {
+		before = view.FirstTenure(turn.Chain, turn.Chains)
+	}
+	after = before
+	if effects, applies = s(&after, state, turn); !applies {
+		return nil, before, false
+	} else if after != before {
+		effects = kv.MoveStep(after, effects)
+	}
+	return effects, after, true
+}
+
+// isOpen reports whether a chain may take a move further. One that has restarted waits for the managers to end it (S6).
+func isOpen(t *view.Tenure, turn kv.Turn, move view.Move) bool {
+	return t.Settled < move.Epoch && !turn.Restart.Doubts(t)
+}
+
+// Begin starts a copy afresh. If the target was Ready, the caller must have seen Thaw leave the source Idle since.
+func Begin(move view.Move, was view.Tenure) Step {
+	return func(t *view.Tenure, _ kv.Reader, turn kv.Turn) (kv.Batch, bool) {
+		stage := t.StageOf(move)
+		applies := *t == was && isOpen(t, turn, move) && stage != view.Acquired && stage != view.Cancelled
+		t.Move, t.Stage, t.Copy = move, view.Copying, turn.Position
+		return nil, applies
+	}
+}
+
+// Install adds some of the source's rows, or of its later changes.
+func Install(was view.Tenure, rows kv.Batch) Step {
+	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
+		if *t != was || turn.FullMember != "" { // W8
+			return nil, false
+		}
+		return command.Install(state, turn, t.Move.Slots, rows), true
+	}
+}
+
+// Freeze stops the slots' writes at the source (S2). The outbox never moves, so none of their transfers may be pending.
+func Freeze(move view.Move) Step {
+	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
+		if !isOpen(t, turn, move) || t.Stage != view.Idle || t.Slots.Intersect(move.Slots) != move.Slots || command.HasTransfersFrom(state, move.Slots) {
+			return nil, false
+		}
+		t.Move, t.Stage, t.Freeze = move, view.Frozen, turn.Position
+		return command.CloseRange(state, move.Slots, 0), true
+	}
+}
+
+// Thaw lets the writes go on, if the source is frozen at this freeze or an earlier one.
+func Thaw(move view.Move, freeze view.Position) Step {
+	return func(t *view.Tenure, state kv.Reader, _ kv.Turn) (kv.Batch, bool) {
+		if t.StageOf(move) != view.Frozen || t.Freeze.Compare(freeze) > 0 {
+			return nil, false
+		}
+		t.Stage = view.Idle
+		return command.OpenRange(state, move.Slots), true
+	}
+}
+
+// Ready installs the last changes before a freeze, and names it (S3). It counts the keys that have come.
+func Ready(was view.Tenure, rows kv.Batch, freeze view.Position, keys *int64) Step {
+	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
+		effects, applies := Install(was, rows)(t, state, turn)
+		installed := kv.NewMemory()
+		installed.Apply(effects)
+		t.Stage, t.Freeze, *keys = view.Ready, freeze, command.ClosedKeys(installed, t.Move.Slots)
+		return effects, applies
+	}
+}
+
+// Release gives the slots up (S4). The target must have committed that it is Ready for this freeze.
+func Release(move view.Move, freeze view.Position, keys int64) Step {
+	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
+		if !isOpen(t, turn, move) || t.StageOf(move) != view.Frozen || t.Freeze != freeze {
+			return nil, false
+		}
+		t.Stage, t.Slots = view.Released, t.Slots.Without(move.Slots)
+		return command.CloseRange(state, move.Slots, keys), true
+	}
+}
+
+// Acquire opens the slots at the target (S5). The source's Release must have committed. applied is any entry from Ready on.
+func Acquire(move view.Move, applied view.Position) Step {
+	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
+		if !isOpen(t, turn, move) || t.StageOf(move) != view.Ready {
+			return nil, false
+		}
+		if t.Unborn {
+			t.Unborn, t.Born = false, applied
+		}
+		t.Stage, t.Slots = view.Acquired, t.Slots.Join(move.Slots)
+		return command.OpenRange(state, move.Slots), true
+	}
+}
+
+// Cancel is either chain's word that it will not hand the slots over (S7).
+func Cancel(move view.Move) Step {
+	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
+		if t.Settled > move.Epoch || t.Move == move && t.HandedOver() {
+			return nil, false
+		}
+		effects, _ := Thaw(move, t.Freeze)(t, state, turn)
+		t.Move, t.Stage = move, view.Cancelled
+		return effects, true
+	}
+}
+
+// Settle brings a chain in line with the managers' end of a move, by which it has these slots (S7).
+// If old disks lack the rows of some, those stay closed until the chain is restored.
+func Settle(epoch view.Epoch, slots view.Range) Step {
+	return func(t *view.Tenure, state kv.Reader, _ kv.Turn) (effects kv.Batch, applies bool) {
+		if t.Settled >= epoch || t.Move.Epoch > epoch {
+			return nil, false
+		}
+		held := t.Slots
+		if t.Stage == view.Released && t.Move.Epoch+1 == epoch {
+			held = held.Join(t.Move.Slots)
+		}
+		if _, recorded := kv.TenureOf(state); !recorded && kv.RestorationOf(state).Done { // A lost chain has been restored to the managers' slots.
+			held = slots
+		}
+		kept := held.Intersect(slots)
+		given := held.Without(kept)
+		t.Leftover = given != view.NoSlots
+		var opened kv.Batch
+		for _, closed := range command.ClosedRanges(state) {
+			if closed.Intersect(kept) != view.NoSlots {
+				opened = append(opened, command.OpenRange(state, closed)...)
+				continue
+			}
+			if t.Leftover = true; closed == given {
+				given = view.NoSlots
+			}
+		}
+		if given != view.NoSlots {
+			effects = command.CloseRange(state, given, 0)
+		}
+		t.Settled, t.Stage, t.Slots, t.Unborn = epoch, view.Idle, kept, t.Unborn && kept == view.NoSlots
+		return append(effects, opened...), true
+	}
+}
+
+// Dropping is how far a chain has got with removing the rows of slots that it does not own (S8).
+type Dropping struct {
+	from command.Bookmark
+	Done bool
+}
+
+// Drop removes the next of those rows, and says in next where to go on. It is for a chain that has settled, or has just begun a copy.
+func Drop(was view.Tenure, at Dropping, next *Dropping) Step {
+	return func(t *view.Tenure, state kv.Reader, _ kv.Turn) (effects kv.Batch, applies bool) {
+		if *t != was || t.Stage != view.Idle && t.Stage != view.Copying {
+			return nil, false
+		}
+		if closed := command.ClosedRanges(state); len(closed) > 0 {
+			effects, next.from = command.Drop(state, closed[0], at.from)
+		} else {
+			t.Leftover, next.Done = false, true
+		}
+		return effects, true
+	}
+}

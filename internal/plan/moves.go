@@ -1,0 +1,88 @@
+package plan
+
+import "github.com/tallow-arcade/picket/internal/view"
+
+// The managers order a move, and record how it has ended. The two chains do all between (S7).
+
+func (p *planner) orderMove(source, target *draft, slots view.Range) {
+	move := &view.Move{Epoch: max(source.Epoch, target.Epoch) + 1, From: source.View.Chain, To: target.View.Chain, Slots: slots}
+	for _, c := range []*draft{source, target} {
+		c.Move, c.Epoch, c.changed = move, move.Epoch, true
+	}
+}
+
+func (p *planner) endMoves() {
+	for _, target := range p.chains {
+		if target.Move != nil && target.Move.To == target.View.Chain {
+			endMove(p.chains[target.Move.From], target, *target.Move)
+		}
+	}
+}
+
+// endMove goes by the target's word. The source's will do if it cannot have forgotten a release, or if the target's disks are lost.
+func endMove(source, target *draft, move view.Move) {
+	gave, took := source.stageOf(move), target.stageOf(move)
+	done := took == view.Acquired
+	calledOff := took == view.Cancelled || gave == view.Cancelled && (!source.restartedIn(move) || target.lost())
+	if !done && gave == view.Released && target.lost() { // It may have taken writes, so the source's rows must not pass for current.
+		done = true
+	}
+	if done {
+		target.takeOver(source, move)
+	}
+	hopeless := source.restartedIn(move) || target.restartedIn(move) || source.lost() || target.lost()
+	for _, c := range []*draft{source, target} {
+		if done || calledOff {
+			c.Move, c.Cancel, c.Epoch, c.changed = nil, false, move.Epoch+1, true
+		} else if hopeless && !c.Cancel {
+			c.Cancel, c.changed = true, true
+		}
+	}
+}
+
+func (c *draft) restartedIn(move view.Move) bool { return c.View.Restart.Epoch >= move.Epoch }
+
+// tenure returns the head's word, if that is from the newest view and this has opened. So it is from after any restart.
+func (c *draft) tenure() *view.Tenure {
+	if len(c.members) == 0 || c.Recovering || len(c.Rivals) > 0 || c.members[0].says == nil || c.members[0].says.Opened != c.View.Number {
+		return nil
+	}
+	return c.members[0].says.Tenure
+}
+
+func (c *draft) stageOf(move view.Move) view.Stage {
+	if t := c.tenure(); t != nil {
+		return t.StageOf(move)
+	}
+	return view.Idle
+}
+
+func (c *draft) slots() view.Range {
+	if slots, any := c.Range(c.View.Chain, &c.settings); any {
+		return slots
+	}
+	return view.NoSlots
+}
+
+// tidy reports whether the chain has nothing left to do about its last move.
+func (c *draft) tidy() bool {
+	t := c.tenure()
+	return c.Epoch == 0 || t != nil && t.Settled == c.Epoch && !t.Leftover && t.Slots == c.slots()
+}
+
+// lacksRows reports whether the chain has restarted from disks that are older than a move to it.
+func (c *draft) lacksRows() bool {
+	t := c.tenure()
+	return t != nil && t.Settled == c.Epoch && t.Slots != c.slots()
+}
+
+// restart returns what a view from C3 must carry (S6).
+func (c *draft) restart() view.Restart {
+	switch {
+	case c.Epoch == 0:
+		return view.Restart{}
+	case c.Move != nil:
+		return view.Restart{Epoch: c.Epoch, Sure: c.slots().Without(c.Move.Slots)}
+	}
+	return view.Restart{Epoch: c.Epoch, Sure: c.slots()}
+}
