@@ -3,7 +3,7 @@
 **Decision.** A split and a merge are the same step: a range of slots moves from one chain (the *source*) to another (the *target*), through the target's log.
 Each chain's replicated state says what it serves. The source decides the moment, in two phases, and needs no manager for it. The manager only orders a move, and sorts out one that a restart has cut short.
 
-**State.** This is a design, with a model that tries every order of its steps (`internal/lab/movemodel`). The product does not move slots yet. All that is not marked as found by the model is reasoned.
+**State.** The design came first, with a model that tries every order of its steps (`internal/lab/movemodel`). [The last section](#as-it-was-built) says where the product departs from it. All that is not marked as found by the model is reasoned.
 
 ## The problem
 
@@ -98,10 +98,15 @@ Each rule was then taken out, and the shortest story that breaks a promise is:
 | SCAN | Covers a chain's former heads | A split copies that list, and a merge unites both |
 | Backups | One map for an archive | The ranges are stored with each cut, and no cut falls between Release and Acquire |
 
-## Order of work
+## As it was built
 
-1. Put the ranges in the map, and delete `Slot.Chain` and `ChainID.Slots`. Let the nodes' tables grow.
-2. Record events in entries, and add the installing of a range. Restore into any number of chains with it, which tests the filter for every kind of key.
-3. Key the inboxes by slot.
-4. The move, as duties of the two heads, with the model's rules as the simulator's mutants.
-5. The planner: by command, and then by bytes and load.
+The rules are S1 to S8 in `docs/protocol.md`. [slot-map.md](slot-map.md) has the measurements. These departures are reasoned, and the model does not have them:
+
+- **A chain in doubt serves the slots that were not moving.** The view carries those with the epoch. Otherwise a power cut would close all of a source until its target was back too.
+- **The source's Cancel can end a move,** if it has not restarted, or if the target's disks are lost. With the target's word alone, a lost target would block its source for ever.
+- **The copy follows the source head's applied entries in memory, not its feed.** A node may keep no feed, and a large copy can outlast it. The price is that a change of head starts the copy again.
+- **Rows are read from the live state, piece by piece.** A snapshot would pin tables for the whole copy. Each reply has the changes first and the rows after, so no row overwrites a later change.
+- **Held writes wait for Acquire to be applied,** not only logged. That is one commit more, and spares the head a second tenure, that of its log.
+- **Each step compares the whole tenure with the one that its mover last saw.** So movers need no fence of their own.
+
+Not built: a halt of the target (C5) does not reach slots that its source has taken back. Those go on from the source's rows, without the writes that only the target's returned disk has.

@@ -3,7 +3,7 @@ package drill
 import (
 	"fmt"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -115,6 +115,8 @@ func (r *run) loseMajorityAmidMerges(chains int) {
 	r.claim(history.Tested, "30 moves, or one for each chain, were under way").Case(len(moves) >= min(30, chains), "only %d were", len(moves))
 
 	r.sleep(spreadLeases + 1)
+	var checks sync.WaitGroup
+	var mu sync.Mutex
 	for _, c := range before.Chains {
 		involved := c.Members
 		if i := slices.IndexFunc(moves, func(m control.MoveStatus) bool { return m.From == c.ID }); i >= 0 {
@@ -122,9 +124,17 @@ func (r *run) loseMajorityAmidMerges(chains int) {
 		}
 		mayBeInDoubt := c.Members[len(c.Members)-1] == victim.Name // A step of the move may have been on its way to that tail (R2).
 		for _, node := range r.nodes().without(victim) {
-			r.expectMarkServed(node, keys[c.ID], mayBeInDoubt, !slices.Contains(involved, victim.Name))
+			checks.Go(func() {
+				checkMark(node, keys[c.ID], mayBeInDoubt, !slices.Contains(involved, victim.Name), func(claim string, err error) {
+					mu.Lock()
+					defer mu.Unlock()
+					r.claim(history.Frozen, "amid moves, %s", claim).Case(err == nil, "%s of chain %d at %s: %v", keys[c.ID], c.ID, node.Name, err)
+				})
+			})
 		}
+		r.wait(20 * time.Millisecond)
 	}
+	checks.Wait()
 	r.figure("Writes resume after the majority's return", "%v", r.restoreMajority(dead...))
 	r.start(victim)
 	r.awaitReshaped()
@@ -147,21 +157,28 @@ func (r *run) markChains(layout view.Layout) map[view.ChainID]string {
 	return keys
 }
 
-func (r *run) expectMarkServed(node *cluster.Process, key string, mayBeInDoubt, whole bool) {
+func checkMark(node *cluster.Process, key string, mayBeInDoubt, whole bool, record func(claim string, err error)) {
+	const reads = "every node serves reads of every slot whose tail runs"
 	l, err := dialLine(node)
-	r.must(err)
-	defer l.Close()
-	if mayBeInDoubt {
-		reply, err := l.ask(encode("GET", key))
-		r.claim(history.Frozen, "amid moves, slots with a silent tail give the right value or UNAVAILABLE").
-			Case(err == nil && (strings.Contains(reply, key) || retryable(reply)), "%s at %s: %q, %v", key, node.Name, reply, err)
+	if err != nil {
+		record(reads, err)
 		return
 	}
-	err = l.expect(shelfRead{want: string(command.AppendBulk(nil, key)), words: []string{"GET", key}})
-	r.claim(history.Frozen, "amid moves, every node serves reads of every other slot").Case(err == nil, "%s at %s: %v", key, node.Name, err)
+	defer l.Close()
+	once := func(good func(reply string) bool, words ...string) error {
+		reply, err := l.ask(encode(words...))
+		if err == nil && !good(reply) {
+			err = fmt.Errorf("%q", reply)
+		}
+		return err
+	}
+	value := string(command.AppendBulk(nil, key))
+	if mayBeInDoubt {
+		record("slots with a silent tail give the right value or UNAVAILABLE", once(func(reply string) bool { return reply == value || retryable(reply) }, "GET", key))
+		return
+	}
+	record(reads, l.expect(shelfRead{want: value, words: []string{"GET", key}}))
 	if whole {
-		reply, err := l.ask(encode("SET", key, key))
-		r.claim(history.Frozen, "amid moves, every node takes writes for slots that move between whole chains").
-			Case(reply == "+OK\r\n", "%s at %s: %q, %v", key, node.Name, reply, err)
+		record("every node takes writes for slots that move between whole chains", once(func(reply string) bool { return reply == "+OK\r\n" }, "SET", key, key))
 	}
 }

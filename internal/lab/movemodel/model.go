@@ -1,5 +1,5 @@
-// Package movemodel is a model of the protocol by which a range of slots is to move from one chain to another.
-// Its test tries every order of the steps. journal/moving-slots.md has the design; the product does not move slots yet.
+// Package movemodel is a model of the protocol by which a range of slots moves from one chain to another.
+// Its test tries every order of the steps. journal/moving-slots.md has the design, and says where package move departs from it.
 //
 // A chain is one atomic state here, since the simulator shows that its log is linearizable and its views are fenced.
 // Whatever a process has once said stays in the network, and may arrive at any later time, any number of times.
