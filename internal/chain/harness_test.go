@@ -17,6 +17,8 @@ import (
 // world is one chain's replicas with nothing left to chance: whatever is not
 // held back happens at once, in order.
 type world struct {
+	id           view.ChainID
+	restart      view.Restart
 	settings     view.Settings
 	standstill   chain.Standstill
 	now          chain.Time
@@ -119,7 +121,7 @@ func (n *node) start() {
 	n.paused, n.clock = false, new(timeofday.Clock)
 	n.tickClock()
 	n.Replica = chain.New(chain.Config{
-		Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now, Learners: &n.learners, Clock: n.clock,
+		Chain: n.id, Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now, Learners: &n.learners, Clock: n.clock,
 		Applied: n.applied, Unapplied: n.log[n.applied.Seq-n.floor:],
 		Duties: func() []chain.Duty { return duty.All(n.Settings, new(duty.Pacer), duty.InMemory) },
 	}, n)

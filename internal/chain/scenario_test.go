@@ -92,7 +92,7 @@ func start(t *testing.T, d *datadriven.TestData) *world {
 }
 
 func (w *world) issue(words []string) {
-	next := view.View{Number: w.newest.Number + 1, Provisional: words[0] == "provisional", Arbiters: w.arbiters}
+	next := view.View{Chain: w.id, Number: w.newest.Number + 1, Restart: w.restart, Provisional: words[0] == "provisional", Arbiters: w.arbiters}
 	if next.Provisional {
 		words = words[1:]
 	}
