@@ -67,6 +67,7 @@ func TestAClusterOfTheLastReleaseGrowsAfterItsUpgrade(t *testing.T) {
 	expectRefusal(t, "picket upgrade", "settings", "--chains=8", "--managers", managers(c))
 	expectRefusal(t, "picket upgrade", "chain", "split", "0", "--managers", managers(c))
 	picket(t, c, "upgrade")
+	c.UseBinary(clustertest.Binary(t))
 	doubleAndHalve(t, c, func() { k.expectIn(t, c) })
 }
 

@@ -117,6 +117,9 @@ func (c *Cluster) StartAll() error {
 	return c.WriteManifest()
 }
 
+// UseBinary sets the executable of the nodes that are added from now on.
+func (c *Cluster) UseBinary(path string) { c.config.Binary = path }
+
 // AddNode starts one more node, on an empty disk.
 func (c *Cluster) AddNode() (*Process, error) {
 	c.mu.Lock()
