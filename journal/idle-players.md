@@ -37,7 +37,21 @@ A group that meets damage or is over the bounds gets a roster with all bits set.
 ## Eviction
 
 A segmented LRU, by samples of 24 neighbouring slots, replaced CLOCK. It needs the same one byte of each slot. Time is counted in bytes that have come in, so a hit writes to its slot at most 32 times for each
-turnover of the cache. A count of uses could not tell a login, which reads a key twice in a moment, from a player who stays. **Its gain was not measured alone.**
+turnover of the cache. A count of uses could not tell a login, which reads a key twice in a moment, from a player who stays. It was not measured against CLOCK alone.
+
+**The first version lost active players' seldom-read keys.** They came in with the group, and logins pushed them out before their first read. I found that only after the runs with five replicas below.
+`TestLoginsDoNotPushOutTheSeldomReadKeysOfActivePlayers` counts the misses of 40,000 reads by players who take about 70% of the cache. Each row adds to those above it, but for the fourth:
+
+| | Misses, over 3 to 30 runs |
+|---|--:|
+| The first version | 923 to 955 |
+| A group that is fetched while one of its keys is proven becomes proven whole | 184 to 204 |
+| An unproven key goes if the sample has two, where it took three | 143 to 195 |
+| (The last row's rule, tried at this point: no gain) | 134 to 191 |
+| A first read never proves a key. Logins that crossed a tick had been proving theirs | 65 to 168 |
+| A key that is fetched alone is proven if its roster is | 52 to 103 |
+
+I had hoped for under 100 in every run. The test allows 400, the 1% at which status calls a cache too small.
 
 ## Measured
 
@@ -65,12 +79,12 @@ The two sizes of cache ran side by side on 16 cores each and shared the disk; th
 | 2 GiB | New | 36.2, 40.4, 39.8 | 4.4, 3.4, 3.6 | 273, 20, 17 | 3.1, 2.5, 2.6 |
 
 **That misses the aim:** 59 to 71% of the work for each core, against 75%, and within the limits once in three. It is hardly better than `f1a3a4a`.
-The device did 4.1 to 4.3 reads for each login, all other misses included, and with `f1a3a4a` 3.3; the bytes read fell by a fifth. I do not know why the count rose.
+The device did 4.1 to 4.3 reads for each login, all other misses included, and with `f1a3a4a` 3.3; the bytes read fell by a fifth. This was before the mends to eviction above, which probably explains the count.
 
 I set this run up badly in three ways. With saves of 256 bytes the active players need about 57 MB (calculated), and the cache had 50. Each replica was still meeting them for the first time.
 And the time limit stopped the final check of the ledger in all six runs with the small cache.
 
-One more pair had a cache that does hold them: 25,000 players, 18 MiB against 512, 30,000 operations and 240 logins a second, and 15 s of warm-up.
+One more pair, also before those mends, had a cache that does hold them: 25,000 players, 18 MiB against 512, 30,000 operations and 240 logins a second, and 15 s of warm-up.
 It did 22,100 and 26,300 operations a CPU second, which is **84%**, and both ledgers were correct. But the data was only about five times the cache,
 and both clusters shared four overloaded cores, so its latencies say nothing. The aim is therefore not yet shown at any size.
 

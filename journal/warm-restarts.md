@@ -34,3 +34,6 @@ and 3,000 of those players logged in again once it had loaded. One run each.
 
 That is 15,000 players a second, with four loaders that each wait for the disk. A node with a million active players and 13 loaders would take about 20 s at that rate (extrapolated).
 Its players lie closer together, which should help, but **10 s is not shown at the real size.**
+
+`restart-all-idle` and `restart-one-idle` ran once each, with 25,000 players, a cache of 18 MiB and 30,000 operations a second. Five nodes and the generator shared four busy cores. Both ledgers were correct.
+After the kill of all, the full rate was back in 5 s, with a read p99 of 5 to 10 ms from a second later. **Neither came back within the limits,** which both had only just kept before.

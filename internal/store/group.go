@@ -167,6 +167,22 @@ func (c *Chain) fillGroup(f *fetched) {
 	c.putRoster(f.group, r)
 	c.spare = c.spare[:0]
 	c.roster(&c.spare, f.group) // which marks the group as in use
+	if f.whole && c.hasProven(f) {
+		for op := range f.records.Ops() {
+			c.store.small.Prove(c.id, op.Key)
+		}
+	}
+}
+
+// hasProven reports whether the group is an active player's. All its keys are then worth keeping:
+// those that are seldom read would never prove themselves, and each read of them would be a miss.
+func (c *Chain) hasProven(f *fetched) bool {
+	for op := range f.records.Ops() {
+		if c.store.small.IsProven(c.id, op.Key) {
+			return true
+		}
+	}
+	return false
 }
 
 // isFrozen reports whether the key is being written back. The caller holds mu.
@@ -192,7 +208,20 @@ func (r *Reading) fetch(s *source) record.Record {
 	if s.tables.Err() == nil {
 		r.ifStillStored(s, func() { c.fill(s.key, stored) })
 	}
+	if !stored.IsEmpty() && c.hasProvenRoster(&r.copies, s.key) {
+		c.store.small.Prove(c.id, s.key)
+	}
 	return stored
+}
+
+// hasProvenRoster is hasProven for a key that is fetched alone. A group over the limits has too many keys to keep them all.
+func (c *Chain) hasProvenRoster(buffer *[]byte, key []byte) bool {
+	g := kv.GroupOf(key)
+	if name := rosterName(g); !hasGroup(key) || !c.store.small.IsProven(c.id, name[:]) {
+		return false
+	}
+	r, _ := c.roster(buffer, g)
+	return r != fullRoster
 }
 
 // fetchGroup reports whether r.fetched has all of the source's group. A group that has a roster has been fetched before.

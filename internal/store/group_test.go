@@ -189,3 +189,31 @@ func TestOnlyAKeyThatMissesAgainSoonCountsAsRepeated(t *testing.T) {
 		t.Errorf("of %d keys, %d count at first, %d an hour later, and %d a minute after that", keys, first, late, soon)
 	}
 }
+
+// Most of an active player's keys are read seldom, and logins of idle players pass through the cache far sooner.
+func TestLoginsDoNotPushOutTheSeldomReadKeysOfActivePlayers(t *testing.T) {
+	t.Parallel()
+	const players, active, keys, reads, readsPerLogin = 2500, 250, 7, 40_000, 50
+	s := warmStore(t, testOptions(vfs.NewMem()))
+	s.commit(1, entry(1, groupsOf(players, keys, 280)...))
+	must(t, s.flush())
+	random, missed := rand.New(rand.NewPCG(1, 2)), 0
+	for i := range 2 * reads {
+		if i%readsPerLogin == 0 {
+			for k := range keys {
+				s.get(1, inGroup(active+i/readsPerLogin, k), "")
+			}
+		}
+		key := inGroup(random.IntN(active), 0)
+		if random.IntN(10) == 0 {
+			key = inGroup(random.IntN(active), 1+random.IntN(keys-1))
+		}
+		if i >= reads && s.misses(1, key) {
+			missed++
+		}
+		s.get(1, key, "")
+	}
+	if missed > reads/100 { // Status would then call the cache too small.
+		t.Errorf("%d of %d reads missed", missed, reads)
+	}
+}

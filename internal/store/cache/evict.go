@@ -7,8 +7,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// Eviction is a segmented LRU, by sampling. A key is proven once it is read a while after it came in, or after it
-// was last read. Proven keys go only when they take most of the cache. So a flood of keys that are
+// Eviction is a segmented LRU, by sampling. A key is proven once it has been read twice, a while
+// apart. Proven keys go only when they take most of the cache. So a flood of keys that are
 // each used for a moment, as by an export or by logins, replaces only itself.
 //
 // A shard's time is counted in ticks, which pass as new keys come in. So a read writes to its slot at most once a tick.
@@ -16,7 +16,7 @@ const (
 	ticksPerFill = 32
 	// Of so many keys in a row, an unproven one goes if there are at least minUnproven.
 	sampleKeys  = 24
-	minUnproven = 3
+	minUnproven = 2
 	// Ticks wrap around, so eviction holds the keys that it passes over at this age.
 	maxAge = 48
 )
@@ -40,10 +40,27 @@ func (s *slot) setUse(u use) { atomic.StoreUint32(&s.meta, atomic.LoadUint32(&s.
 
 // noteUse needs only the shared lock. Readers that race differ in nothing but the use.
 func (s *shard) noteUse(slot *slot) {
-	if u := slot.use(); u.tick() != s.now {
-		slot.setUse(s.now | proven)
-	} else if u.rank() == unread {
-		slot.setUse(s.now | read)
+	if u := slot.use(); u.tick() != s.now || u.rank() == unread {
+		slot.setUse(s.now | min(u.rank()+1, proven))
+	}
+}
+
+// IsProven reports whether the key is there and proven. That does not count as a read.
+func (c *Cache) IsProven(chain view.ChainID, key []byte) bool {
+	s, name := c.locate(chain, key)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	at, _ := s.find(new([]byte), name)
+	return at >= 0 && s.slot(at).use().rank() == proven
+}
+
+// Prove makes the key proven, if it is there.
+func (c *Cache) Prove(chain view.ChainID, key []byte) {
+	s, name := c.locate(chain, key)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if at, _ := s.find(new([]byte), name); at >= 0 {
+		s.slot(at).setUse(s.now | proven)
 	}
 }
 
