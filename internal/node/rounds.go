@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/pace"
@@ -61,6 +62,9 @@ func (r *rounds) afterSync(entries int) {
 		}
 	}
 	time.Sleep(time.Duration(r.spanned)*r.period - time.Since(r.began))
+	// A goroutine that a timer wakes inherits an old time slice. Go's monitor thread would then take its processor away
+	// during the sync, and go on to poll every 20 µs. Yielding starts a new slice (journal/write-path.md).
+	runtime.Gosched()
 	r.began = time.Now()
 	r.send()
 }
