@@ -38,6 +38,7 @@ type gate struct {
 	incoming chan raft.RPC
 	// snapshotEnd is the last entry of the snapshot that this manager has started from, or been sent since.
 	snapshotEnd atomic.Pointer[notes.LogPosition]
+	preVotes    sync.Map // the newest request to each manager
 	candidacy   candidacy
 
 	closing sync.RWMutex
@@ -239,10 +240,25 @@ func (g *gate) RequestVote(id raft.ServerID, to raft.ServerAddress, request *raf
 }
 
 func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
-	asked := time.Now()
-	err := g.attempt(request, func() error { return g.NetworkTransport.RequestPreVote(id, to, request, reply) })
-	reply.Granted = reply.Granted && g.candidacy.accepts(g.manager.timing(), asked, time.Now())
-	return err
+	g.preVotes.Store(id, request)
+	for {
+		asked := time.Now()
+		err := g.attempt(request, func() error { return g.NetworkTransport.RequestPreVote(id, to, request, reply) })
+		if _, unreachable := errors.AsType[*net.OpError](err); !unreachable || !g.asksAgain(id, request) {
+			reply.Granted = reply.Granted && g.candidacy.accepts(g.manager.timing(), asked, time.Now())
+			return err
+		}
+	}
+}
+
+// asksAgain pauses, and reports whether a pre-vote's round still runs. Between regions a round lasts seconds, and a manager that returns should not wait for the next.
+func (g *gate) asksAgain(id raft.ServerID, request *raft.RequestPreVoteRequest) bool {
+	if !g.manager.timing().Distant() || !wait.Sleep(g.ctx, raftRedial) {
+		return false
+	}
+	newest, _ := g.preVotes.Load(id)
+	r := g.manager.raft.Load()
+	return newest == request && r != nil && r.State() == raft.Candidate
 }
 
 func (g *gate) TimeoutNow(id raft.ServerID, to raft.ServerAddress, request *raft.TimeoutNowRequest, reply *raft.TimeoutNowResponse) error {
