@@ -9,7 +9,7 @@ under heavy writes. The aims were 2 and 2.5. A lone write is a sixth quicker, an
 ## The problem, and how we knew
 
 A write cost about 180 µs of CPU on five replicas, against a floor of 33. It is five events on each: entry, sync, mark, commit and apply.
-In a profile at two reads to a write, the chain's logic and its wiring were 24% of a node, without running and applying the entry.
+In a profile at two reads to a write, the chain's logic and its wiring were 22% of a node, without running and applying the entry.
 The hottest of its functions hardly compute: `tryStep`, which takes a lock, had 1.7% to itself, `dispatch` 1.7%, and `Gate.touch`, one load and one store, 1.5%.
 So they were waiting for memory (reasoned; the machine has no hardware counters). 400 replicas do not fit in a core's cache.
 
@@ -21,7 +21,7 @@ Shares are of single profiles at 75,000 operations a second, two reads to a writ
 | Change | By itself (measured) |
 |---|---|
 | One frame and checksum for a link's messages, in a fixed layout (d348a9b) | Encoding fell from 2.0% to 0.5, and decoding from 3.0 to 1.9. What is left is mostly the copy of each entry, and its check |
-| Fetching a group's replicas ahead, with the usual fields together; `flow` in place of `advance` (d533985) | The logic and its wiring fell from 24% to 14, and the fetching takes 2.5 |
+| Fetching a group's replicas ahead, with the usual fields together; `flow` in place of `advance` (d533985) | The logic and its wiring fell from 22% to 12, and the fetching takes 2.5 |
 | The log's note keeps its tips (73160f2) | From 2.2% to 0.5 |
 | Those three together | Pairs of 1.17 at two reads to a write, and 1.05 at 24 to a write |
 | Showing the store a group's committed entries together (da519a5) | Not measured alone. It landed with the store's own changes, and applying fell from 17% to 13.5 with its fetching |
@@ -60,8 +60,8 @@ So the median write of a busy node takes 3.5 ms longer, and reads' p99 sits at i
 |---|---|
 | Questions that wait for a round (4822c06) | 1.02 in one pair on an overloaded host; in a second pair that cluster collapsed. Every dirty read waits longer. Removed |
 | Yielding the loop's thread to the log, for a lone write (4822c06) | No gain could be seen: 1.5 and 1.6 ms against 0.8 and 0.6, in memory on a noisy machine. Removed |
-| Four variants at the peak, two clusters at once on 32 cores | The CPUs waited for the host a fifth of the time or more, and five of eight results were lost or useless |
-| A second, dense copy of each chain's steady state (reasoned) | It would be the protocol written twice. After fetching ahead, all the logic is 14%, so it could gain under a tenth |
+| Four variants at the peak, two clusters at once on 32 cores | The CPUs waited for the host 15% of the time. Two of eight results were lost to a slip in my script, and no cluster came near the limits |
+| A second, dense copy of each chain's steady state (reasoned) | It would be the protocol written twice. After fetching ahead, all the logic is 12%, so it could gain under a tenth |
 | Tails that commit on one beat for all chains, and promise so (reasoned) | It would spare about 60% of the questions, or 4% of a node, and cost each write another 2.5 ms |
 | The head sends an entry to all members at once (reasoned) | A lone write gains nothing, since the mark still takes four hops after the head's sync |
 | Leases | Their messages are packed and fetched ahead like the others. Receiving them fell from 2.6% to 2.0 |
