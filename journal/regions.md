@@ -67,8 +67,12 @@ A region's processes were frozen, and clients elsewhere tried every chain:
 | eu | 160 ms | lost | 1.1 s | 4.6 s |
 | asia | 80 ms | lost | 1.1 s | 2.7 s |
 
-So the aim of 5 s is met with no room in the worst case, and missed now and then. What is left is Raft's random wait of 0.5 to 1.5 s, and the notes.
-The drill therefore prints these times, and holds the cluster only to 10 s. Its first draft showed 6.95 s, by probes that also wait for the nodes which are cut off. It now writes through the survivors.
+Under the drill's 16,000 operations a second, the worst case took **6.25 s, and then 5.3.** Between those runs, status stopped calling distant managers: the drill polls it, and every note had queued behind such a call.
+**So the aim of 5 s is missed in the worst case.** What is left is Raft's random wait of 0.5 to 1.5 s, and the notes.
+The drill prints these times, and holds the cluster only to 10 s. Its first draft had the aims as limits, and showed 6.95 s before reports were gathered, by probes that also wait for the nodes which are cut off. It now writes through the survivors.
+
+The drill failed once at full load: after the majority's return, the last chain took a write in 3.44 s, where drills aim at 3. The survivor sat out a long round of pre-votes, and the returning manager waited for its own timer.
+A candidate now keeps trying a manager that is down. That gave 2.73 and 2.89 s, of which the probes' own pace is about 0.7.
 
 The library cannot change how long a leader waits for its followers, 500 ms, and one lost packet outlasts that. Its rounds that carry the commit index take a second connection, so with `--region` they come every 50 ms.
 
@@ -95,3 +99,8 @@ Three clusters shared the three cores in that run. No read of the hot key was ol
 - **25,200 TXNs a second** from three regions, with five replicas, were carried with no error: medians of 450 to 510 ms, where replies wait in order behind the farthest head, and the cores were 96% busy.
   With IDs that are not UUIDv7 the cores were full and the queues grew. The store's full purchases reached 19,000 a second on those cores.
   A first try reached 6,700, and the window was wrongly suspected. It had two connections, and each may queue 4 MiB.
+
+## A long run
+
+Thirty chains on six nodes carried 500 operations a second for 25 minutes, with 10 ms of jitter and 0.1% loss, on the cores that the runs above were filling.
+There was no quarantine, no view change, no election and no INDOUBT. In one second, 17 requests got UNAVAILABLE. The cause was not found; two losses in a row on one link would make a member silent for a moment.

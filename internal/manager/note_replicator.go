@@ -211,6 +211,9 @@ func (n *noteReplicator) await(ctx context.Context, done func() bool) error {
 // recheck calls the managers that seem to be up, and waits briefly for the outcome. Otherwise a script that
 // has just restarted one would be told that all is well, and would go on to stop the next.
 func (n *noteReplicator) recheck(ctx context.Context) {
+	if n.timing().Trip > noteRetry { // The outcome would come too late, and a commit's note would queue behind the call.
+		return
+	}
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, noteRetry)
 	defer cancel()
