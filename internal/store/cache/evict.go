@@ -64,13 +64,13 @@ func (c *Cache) Prove(chain view.ChainID, key []byte) {
 	}
 }
 
-// admit returns the use of a key that comes in.
+// admit returns the use of a key that comes in, which is unread.
 func (s *shard) admit(class uint8) use {
 	s.admitted += sizeOf(class) + slotBytes
 	if s.admitted >= s.tickBytes {
 		s.now, s.admitted = s.now+oneTick, 0
 	}
-	return s.now | unread
+	return s.now
 }
 
 // evictOne takes its sample from slots in a row, which costs few waits for memory. Their keys have nothing in common.
