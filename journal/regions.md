@@ -102,5 +102,5 @@ Three clusters shared the three cores in that run. No read of the hot key was ol
 
 ## A long run
 
-Thirty chains on six nodes carried 500 operations a second for 25 minutes, with 10 ms of jitter and 0.1% loss, on the cores that the runs above were filling.
-There was no quarantine, no view change, no election and no INDOUBT. In one second, 17 requests got UNAVAILABLE. The cause was not found; two losses in a row on one link would make a member silent for a moment.
+Thirty chains on six nodes carried 500 operations a second for 28 minutes, with 10 ms of jitter and 0.1% loss, on the cores that the runs above were filling.
+There was no quarantine, no view change, no election and no INDOUBT. In one second, 17 reads of dirty keys got UNAVAILABLE, because a member counted as silent. Two losses in a row on one link would do that (reasoned). The ledger was correct.
