@@ -79,14 +79,19 @@ The two sizes of cache ran side by side on 16 cores each and shared the disk; th
 | 2 GiB | New | 36.2, 40.4, 39.8 | 4.4, 3.4, 3.6 | 273, 20, 17 | 3.1, 2.5, 2.6 |
 
 **That misses the aim:** 59 to 71% of the work for each core, against 75%, and within the limits once in three. It is hardly better than `f1a3a4a`.
-The device did 4.1 to 4.3 reads for each login, all other misses included, and with `f1a3a4a` 3.3; the bytes read fell by a fifth. This was before the mends to eviction above, which probably explains the count.
+The device did 4.1 to 4.3 reads for each login, all other misses included, and with `f1a3a4a` 3.3; the bytes read fell by a fifth. This was before the mends to eviction above, which may explain the count.
 
 I set this run up badly in three ways. With saves of 256 bytes the active players need about 57 MB (calculated), and the cache had 50. Each replica was still meeting them for the first time.
 And the time limit stopped the final check of the ledger in all six runs with the small cache.
 
-One more pair, also before those mends, had a cache that does hold them: 25,000 players, 18 MiB against 512, 30,000 operations and 240 logins a second, and 15 s of warm-up.
-It did 22,100 and 26,300 operations a CPU second, which is **84%**, and both ledgers were correct. But the data was only about five times the cache,
-and both clusters shared four overloaded cores, so its latencies say nothing. The aim is therefore not yet shown at any size.
+Two more pairs had caches that do hold the active players. In each, both clusters ran at once on four overloaded cores, so the latencies say nothing. Each ran once, and all ledgers were correct.
+
+| Eviction | Players | Operations and logins a second | Cache, against 512 MiB | Data over cache, about | Operations a CPU second | Share |
+|---|--:|---|--:|--:|---|--:|
+| First version | 25,000 | 30,000 and 240 | 18 MiB | 5 | 22,100 against 26,300 | 84% |
+| Mended | 40,000 | 25,000 and 200 | 24 MiB | 6 | 15,600 against 21,300 | 73% |
+
+They differ too much to compare the versions. The nodes still read 29 and 33 KB for each login, where a login alone takes 10, and that is unexplained. **The aim is not shown at ten times the cache.**
 
 ## Not done: members that write a cold key without reading it
 
