@@ -76,7 +76,9 @@ func number(reply []byte) int {
 // checkLedgers compares what clients were told with the chains' final state.
 func (w *world) checkLedgers() {
 	for _, o := range w.chains {
-		o.book.check()
+		if o.book != nil {
+			o.book.check()
+		}
 		for _, a := range o.accounts {
 			for _, order := range a.orders {
 				a.checkOrder(order)

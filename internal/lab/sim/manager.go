@@ -157,6 +157,9 @@ func (m *manager) adopt(next *plan.State) {
 	if m.state = next; m.state == before || !m.state.Initialized() {
 		return // A conflict with an operator's command is planned again.
 	}
+	for id := len(m.chains); id < len(next.Chains); id++ { // A split has made it.
+		m.chains = append(m.chains, newOracle(m.world, id))
+	}
 	var issued []*view.View
 	for id, was := range before.Chains {
 		is := m.state.Chains[id]

@@ -113,7 +113,9 @@ func (n *node) start() {
 	n.process = process{up: true, started: n.time(), day: new(timeofday.Clock), memory: n.disk.memory}
 	n.tick()
 	n.after(n.upTo(n.leases(1)/3), n.keepReporting)
-	n.every(100*ms, n.readSomething)
+	if n.moves == nil {
+		n.every(100*ms, n.readSomething)
+	}
 	n.every(250*ms, n.gossip)
 	n.askForBriefing()
 	n.changed()

@@ -101,6 +101,9 @@ func (o *oracle) checkCommit(r *replica, p view.Position) {
 		o.state.Apply(e.Effects)
 		o.checkRentals(e)
 		o.checkRunningTime(e)
+		if o.moves != nil {
+			o.moves.noteCommit(o, e)
+		}
 	}
 	o.checkHorizon()
 }

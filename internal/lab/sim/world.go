@@ -25,6 +25,7 @@ type world struct {
 	chains    []*oracle
 	clients   clients
 	market    market
+	moves     *moves // nil unless chains split and merge
 	nemesis   nemesis
 	// dayShift is how far every machine's time of day is ahead of the true time, beside its own error.
 	dayShift time.Duration
@@ -54,6 +55,10 @@ func (w *world) boot() {
 	}
 	w.startManagersArbiters()
 	w.appointWitnesses()
+	if w.moves != nil { // That story brings its own clients.
+		w.manager.create()
+		return
+	}
 	w.newAccounts()
 	w.manager.create()
 	w.startClients()

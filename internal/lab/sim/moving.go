@@ -1,0 +1,282 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// moves is the part of a world in which chains split and merge. Its clients follow slots, where the others' keep to one chain.
+type moves struct {
+	*world
+	counters []*counter
+	movers   map[*replica]*mover
+	tenures  map[view.ChainID]view.Tenure // as committed
+}
+
+// movingStory numbers the stream of random draws for moving.
+const movingStory = 140
+
+// moving is the story of an operator who keeps changing the number of chains amid the faults (S1 to S8).
+func (w *world) moving() {
+	m := &moves{world: w, movers: map[*replica]*mover{}, tenures: map[view.ChainID]view.Tenure{}}
+	w.moves = m
+	w.boot()
+	for i := range 12 {
+		key := fmt.Sprint("counter:", i*i*i)
+		c := &counter{key: key, get: parse("GET " + key), incr: parse("INCR " + key), told: map[int]bool{}}
+		m.counters = append(m.counters, c)
+		m.keepAsking(c)
+	}
+	m.keepMoving()
+	w.run(w.upTo(w.leases(5)))
+	w.injectFaults(faults)
+	w.endFaults()
+	m.checkMovesEnd()
+	if s := w.shape.settings; s.Replicas > s.MinReplicas {
+		m.checkTheMoment()
+		m.checkMovesEnd()
+	}
+}
+
+func (m *moves) keepMoving() {
+	if !m.nemesis.over {
+		m.reshape()
+	}
+	for _, o := range m.chains {
+		for _, r := range o.replicas {
+			if m.movers[r] == nil {
+				m.movers[r] = &mover{replica: r}
+			}
+			r.after(m.upTo(50*ms), m.movers[r].work)
+		}
+	}
+	m.after(50*ms, m.keepMoving)
+}
+
+// reshape asks for another number of chains, once the last has been reached. A retired chain's members stay, so it makes only a few.
+func (m *moves) reshape() {
+	state := m.manager.state
+	if !state.Initialized() || len(state.Layout()) != state.Settings.Chains {
+		return
+	}
+	settings := state.Settings
+	if settings.Chains > 1 && m.chance(0.5) {
+		settings.Chains--
+	} else if len(state.Chains) < 6 || m.nemesis.over {
+		settings.Chains += oneOf(m.world, 1, 2)
+	} else {
+		return
+	}
+	if m.manager.command(func() ([]plan.Change, error) { return plan.Configure(state, settings) }) {
+		m.tracef("the operator asks for %d chains", settings.Chains)
+	}
+}
+
+func (m *moves) tenureOf(id view.ChainID) view.Tenure {
+	if t, found := m.tenures[id]; found {
+		return t
+	}
+	return view.FirstTenure(id, m.shape.settings.Chains)
+}
+
+// noteCommit follows each entry's commit. It tries a read at every replica of the other chains, so a wrong gate needs no client to show.
+func (m *moves) noteCommit(o *oracle, e kv.Entry) {
+	if t, isStep := kv.TenureIn(e.Effects); isStep {
+		m.noteStep(o, t)
+	}
+	for _, c := range m.counters {
+		slot := c.get.Slot()
+		if !m.tenureOf(o.id).Slots.Has(slot) {
+			continue
+		}
+		if count := c.countIn(o.state); count < c.seen {
+			m.fail(NothingLost, "chain %d has %s at %d, and a client has seen %d", o.id, c.key, count, c.seen)
+		}
+		for _, other := range m.chains {
+			if other != o && (m.tenureOf(other.id).Slots.Has(slot) || slices.ContainsFunc(other.replicas, c.isReadableAt)) {
+				m.fail(OneOwner, "chains %d and %d both serve slot %d", o.id, other.id, slot)
+			}
+		}
+	}
+}
+
+// noteStep may strike just then, since a hand-over is too short for chance to hit often.
+func (m *moves) noteStep(o *oracle, t view.Tenure) {
+	m.tracef("chain %d commits %+v", o.id, t)
+	m.tenures[o.id] = t
+	if target := m.tenureOf(t.Move.To); t.Stage == view.Released && target.Settled < t.Move.Epoch {
+		if stage := target.StageOf(t.Move); stage != view.Cancelled && (stage != view.Ready || target.Freeze != t.Freeze) {
+			m.fail(ReadyFirst, "chain %d releases at freeze %v, and its target has %+v", o.id, t.Freeze, target)
+		}
+	}
+	if m.chance(m.nemesis.trap / 5) {
+		m.after(m.upTo(10*m.shape.latency), func() {
+			if m.nemesis.trap > 0 {
+				oneOf(m.world, m.nemesis.mix...)(m.world, m.victims(m.nodes))
+			}
+		})
+	}
+}
+
+// checkMovesEnd waits until every chain is whole, and has just the slots and the rows that the map gives it.
+func (m *moves) checkMovesEnd() {
+	unfinished := func(o *oracle) bool {
+		state, t := m.manager.state, m.tenureOf(o.id)
+		slots, any := state.SlotsOf(o.id)
+		if !any {
+			slots = view.NoSlots
+		}
+		return len(state.Layout()) != state.Settings.Chains || t.Settled != state.Chains[o.id].Epoch || t.Slots != slots || t.Leftover || !o.isWhole()
+	}
+	if !m.runUntil(m.leases(mendWithin)+resumeWithin, func() bool { return !slices.ContainsFunc(m.chains, unfinished) }) {
+		m.fail(MovesEnd, "the moves are %+v, the tenures %+v, and the chains %+v", m.manager.state.Moves(), m.tenures, m.diagnose())
+	}
+	for _, c := range m.counters {
+		for _, o := range m.chains {
+			if !m.tenureOf(o.id).Slots.Has(c.get.Slot()) && c.countIn(o.state) > 0 {
+				m.fail(MovesEnd, "chain %d still has %s", o.id, c.key)
+			}
+		}
+	}
+	m.checkServed(Resumes, func(*counter) bool { return true })
+}
+
+func (m *moves) checkServed(check Check, promised func(*counter) bool) {
+	since := m.now
+	idle := func(c *counter) bool { return min(c.lastRead, c.lastWrite) <= since && promised(c) }
+	if !m.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(m.counters, idle) }) {
+		m.fail(check, "slot %d is not served, and the tenures are %+v", m.counters[slices.IndexFunc(m.counters, idle)].get.Slot(), m.tenures)
+	}
+}
+
+// checkTheMoment takes the managers' majority and a node in the middle of a hand-over.
+func (m *moves) checkTheMoment() {
+	m.reshape()
+	frozen := func(o *oracle) bool { return m.tenureOf(o.id).Stage == view.Frozen }
+	for end := m.now + resumeWithin; m.now < end && !slices.ContainsFunc(m.chains, frozen); {
+		m.run(ms)
+	}
+	m.run(m.upTo(15 * m.shape.latency))
+	m.manager.loseMajority()
+	victim := m.byName[oneOf(m.world, m.chains[0].current.Members...).Node]
+	m.tracef("%v dies", victim)
+	victim.crash()
+	m.checkServed(WholeServes, m.needsNoManager)
+	victim.start()
+	m.manager.elect()
+}
+
+// needsNoManager reports whether a whole chain has the counter's slot, or can learn that it has been released to it.
+func (m *moves) needsNoManager(c *counter) bool {
+	return slices.ContainsFunc(m.chains, func(o *oracle) bool {
+		t := m.tenureOf(o.id)
+		released := t.Stage == view.Ready && slices.ContainsFunc(m.chains[t.Move.From].replicas, func(r *replica) bool {
+			source := r.logic.Tenure()
+			return source.StageOf(t.Move) == view.Released
+		})
+		return (t.Slots.Has(c.get.Slot()) || released && t.Move.Slots.Has(c.get.Slot())) && o.needsNoManager()
+	})
+}
+
+// counter is a key that only rises. So each reply must be at least what any client had seen when its request was sent.
+type counter struct {
+	key                 string
+	get, incr           *command.Request
+	seen                int
+	told                map[int]bool  // the replies to INCR
+	lastRead, lastWrite time.Duration // when the newest that were answered had been sent
+}
+
+func (c *counter) countIn(state kv.Reader) int {
+	return number(c.get.Read(state, nil, command.RESP2, nil))
+}
+
+func (c *counter) admitAt(r *replica) (chain.Ticket, bool) {
+	ticket, ok := r.logic.Gate().Admit(c.get.Keys(), r.time())
+	return ticket, ok && r.logic.Gate().Served().Has(c.get.Slot())
+}
+
+func (c *counter) isReadableAt(r *replica) bool {
+	ticket, ok := c.admitAt(r)
+	return ok && r.logic.Gate().Confirm(r.time(), ticket)
+}
+
+// keepAsking sends each request to every chain, as routers with maps of all ages would.
+func (m *moves) keepAsking(c *counter) {
+	request := oneOf(m.world, c.get, c.get, c.incr)
+	for _, o := range m.chains {
+		for _, r := range o.replicas {
+			if request == c.incr && r.place() == 0 || request == c.get && m.chance(0.3) {
+				q := &counting{counter: c, at: r, request: request}
+				r.after(r.hop(), q.start)
+			}
+		}
+	}
+	m.after(m.upTo(2*m.shape.thinkTime), func() { m.keepAsking(c) })
+}
+
+// counting is one GET or INCR of a counter. It is a chain.Read or a chain.Write, and chain.Slotted.
+type counting struct {
+	*counter
+	at           *replica
+	request      *command.Request
+	began        time.Duration
+	least, count int
+}
+
+func (q *counting) Slot() view.Slot     { return q.request.Slot() }
+func (q *counting) Keys() [][]byte      { return q.request.Keys() }
+func (q *counting) Arrived() chain.Time { return chain.JustNow }
+
+func (q *counting) start() {
+	q.began, q.least = q.at.now, q.seen
+	if q.request.IsWrite() {
+		q.least++
+		q.at.logic.Write(q.at.time(), q)
+	} else if ticket, ok := q.admitAt(q.at); ok {
+		q.Ready(ticket, nil)
+	} else {
+		q.at.logic.Await(q.at.time(), q)
+	}
+	q.at.inspect()
+}
+
+func (q *counting) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
+	effects, reply := q.request.Execute(state, turn, command.RESP2, nil)
+	q.count = number(reply)
+	return effects
+}
+
+// Ready may be slow to read, so that the rows have been dropped by then.
+func (q *counting) Ready(ticket chain.Ticket, err error) {
+	if err != nil {
+		return
+	}
+	q.at.after(q.at.upTo(oneOf(q.at.world, ms, ms, ms, time.Second)), func() {
+		q.count = q.countIn(q.at.State())
+		if q.at.logic.Gate().Confirm(q.at.time(), ticket) {
+			q.Done(nil)
+		}
+	})
+}
+
+func (q *counting) Done(err error) {
+	switch writes := q.request.IsWrite(); {
+	case err != nil:
+		return
+	case q.count < q.least || writes && q.told[q.count]:
+		q.at.fail(Linearizable, "%v shows %s at %d, where at least %d was due; a write: %t", q.at, q.key, q.count, q.least, writes)
+	case writes:
+		q.told[q.count], q.lastWrite = true, max(q.lastWrite, q.began)
+	default:
+		q.lastRead = max(q.lastRead, q.began)
+	}
+	q.seen = max(q.seen, q.count)
+}
