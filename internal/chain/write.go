@@ -219,7 +219,7 @@ func (r *Replica) changeHead() {
 	r.held = nil
 	r.lastHuge, r.overlaid = 0, 0
 	r.overlay = new(kv.Overlay) // A long write may still be reading the old one.
-	r.watches = new(kv.Watches)
+	r.watches = watchesFor(r.tenure)
 	r.takeUpDuties()
 	r.majorityInFlight, r.unconfirmedSince = false, never
 	if r.isHead() {

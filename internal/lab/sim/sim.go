@@ -56,7 +56,7 @@ func Run(seed uint64, options Options) Result {
 		w.injectFaults(faults)
 		w.calm()
 	})
-	if first.Failure == nil && seed%64 == 11 {
+	if first.Failure == nil && seed%64 == 43 {
 		w = newWorld(seed, movingStory, options)
 		w.tracef("the story of splits and merges begins")
 		w.result = first
