@@ -160,7 +160,7 @@ func (n *node) newestView(id view.ChainID) *view.View {
 	if r := n.replica(id); r != nil {
 		return r.logic.View()
 	}
-	if n.latest == nil {
+	if n.latest == nil || int(id) >= len(n.latest.Chains) {
 		return &view.View{}
 	}
 	return &n.latest.Chains[id].View

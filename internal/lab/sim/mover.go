@@ -150,7 +150,7 @@ func (m *mover) startCopy(order view.Move, was view.Tenure) {
 	}
 	c.ask(func() {
 		source.try(move.Thaw(order, was.Freeze), func(t view.Tenure, _ bool) {
-			if t.Stage == view.Idle && t.Settled < order.Epoch {
+			if t.StageOf(order) != view.Released {
 				c.answer(begin)
 			}
 		})

@@ -20,8 +20,11 @@ type moves struct {
 	tenures  map[view.ChainID]view.Tenure // as committed
 }
 
-// movingStory numbers the stream of random draws for moving.
-const movingStory = 140
+const (
+	movingStory = 140 // its stream of random draws
+	// The story is long, so few seeds have it.
+	firstMovingSeed, movingEvery = 43, 128
+)
 
 // moving is the story of an operator who keeps changing the number of chains amid the faults (S1 to S8).
 func (w *world) moving() {

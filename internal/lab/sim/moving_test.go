@@ -13,7 +13,8 @@ var (
 
 // TestMoves plays only the story of splits and merges, which few of the ordinary seeds have.
 func TestMoves(t *testing.T) {
-	for seed := range *moveSeeds {
+	for i := range *moveSeeds {
+		seed := firstMovingSeed + i*movingEvery
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var options Options

@@ -98,7 +98,7 @@ var edits = []edit{
 	{"W6 limit the horizon's speed", "duty/horizon.go", "2*elapsed", "1e6*elapsed"},
 	{"W6 the horizon never falls", "duty/horizon.go", "step > 0", "step != 0"},
 	{"W9 note each entry", "chain/longwrite.go", "r.watches.Note(e)", ""},
-	{"W9 a head starts with no watches", "chain/write.go", "r.watches = new(kv.Watches)", "if r.watches == nil {\nr.watches = new(kv.Watches)\n}"},
+	{"W9 a head starts with no watches", "chain/write.go", "r.watches = watchesFor(r.tenure)", "if r.watches == nil {\nr.watches = new(kv.Watches)\n}"},
 	{"W9 abort what cannot be vouched for", "kv/watches.go", "listed && changed <= since", "!listed || changed <= since"},
 	{"W9 a later WATCH vouches for no earlier one", "kv/watches.go", "	w.recent[hash] = last", "	w.recent[hash] = 0 * last"},
 	{"W9 a stream's IDs outlast a step of the clock", "command/streams.go", "case id.compare(s.last) > 0:", "case id != s.last:"},

@@ -47,7 +47,7 @@ func (f *Failure) Error() string {
 // and one in four of the others to one whose managers have their majority while nodes are gone for good, and then to one of old disks.
 // Half of the others go on to the stories of the feed and of damaged logs, and the rest to two of an operator.
 // One in eight ends with the story of restarts from most disks.
-// One seed in 16 also has the story of the time of day, and one in 64 that of splits and merges, and one in 64 that of three regions.
+// One seed in 16 also has the story of the time of day, and one in 128 that of splits and merges, and one in 64 that of three regions.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
@@ -56,7 +56,7 @@ func Run(seed uint64, options Options) Result {
 		w.injectFaults(faults)
 		w.calm()
 	})
-	if first.Failure == nil && seed%64 == 43 {
+	if first.Failure == nil && seed%movingEvery == firstMovingSeed {
 		w = newWorld(seed, movingStory, options)
 		w.tracef("the story of splits and merges begins")
 		w.result = first
