@@ -94,9 +94,7 @@ func (r *Replica) awaitsHuge() bool { return r.log.applied.Seq < r.lastHuge }
 func (r *Replica) noteLogged(e kv.Entry) {
 	if isHuge(e) {
 		r.lastHuge = e.Seq
-		r.watches = &kv.Watches{Offset: r.watches.Offset}
-	} else if t, ok := acquisitionIn(e); ok { // W9: no WATCH from before can be vouched for.
-		r.watches = watchesFor(t)
+		r.watches = new(kv.Watches)
 	} else {
 		r.watches.Note(e)
 	}

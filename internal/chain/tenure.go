@@ -87,16 +87,6 @@ func releases(e kv.Entry) bool {
 	return t.Stage == view.Released
 }
 
-// acquisitionIn returns the tenure that follows an entry, if that takes slots over.
-func acquisitionIn(e kv.Entry) (t view.Tenure, ok bool) {
-	if isStep(e) {
-		t, _ = kv.TenureIn(e.Effects)
-	}
-	return t, t.Stage == view.Acquired
-}
-
-func watchesFor(t view.Tenure) *kv.Watches { return &kv.Watches{Offset: kv.Version(t.VersionOffset)} }
-
 // upToStep has each step applied, and its tickets voided, before any later entry can drop rows.
 func (r *Replica) upToStep(upTo view.Seq) view.Seq {
 	if r.lastStep > r.log.applied.Seq {

@@ -197,7 +197,7 @@ func (m *moving) freeze(order view.Move, was view.Tenure) {
 	}
 	m.take(order.From, step, func(frozen view.Tenure) {
 		m.said = append(m.said, func() { m.take(order.From, move.Thaw(order, frozen.Freeze), func(view.Tenure) {}) })
-		m.take(order.To, move.Ready(was, rows, frozen, new(int64)), func(view.Tenure) {
+		m.take(order.To, move.Ready(was, rows, frozen.Freeze, new(int64)), func(view.Tenure) {
 			m.say(func() {
 				m.take(order.From, move.Release(order, frozen.Freeze, 1), func(view.Tenure) { m.released(order) })
 			})

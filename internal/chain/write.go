@@ -219,7 +219,7 @@ func (r *Replica) changeHead() {
 	r.held = nil
 	r.lastHuge, r.overlaid = 0, 0
 	r.overlay = new(kv.Overlay) // A long write may still be reading the old one.
-	r.watches = watchesFor(r.tenure)
+	r.watches = new(kv.Watches)
 	r.takeUpDuties()
 	r.majorityInFlight, r.unconfirmedSince = false, never
 	if r.isHead() {

@@ -18,9 +18,6 @@ const WatchesKept = 8192
 //
 // The zero Watches is empty. It is not safe for concurrent use.
 type Watches struct {
-	// Offset is added to every version: see view.Tenure.VersionOffset. It must not change.
-	Offset Version
-
 	recent, older map[uint64]Version // a key is in at most one
 }
 
@@ -30,7 +27,7 @@ type Version uint64
 // VersionOf returns a position's. A chain that is restored counts its entries afresh, but not its views.
 // So all that it then does is later than a WATCH from before.
 func (w *Watches) VersionOf(p view.Position) Version {
-	return w.Offset + Version(p.View)<<36 + Version(p.Seq) // A Seq that outgrows its bits keeps the order.
+	return Version(p.View)<<36 + Version(p.Seq) // A Seq that outgrows its bits keeps the order.
 }
 
 // Add starts to follow a key, if need be. last is the newest entry that Note has seen or need not see.

@@ -80,23 +80,14 @@ func Thaw(move view.Move, freeze view.Position) Step {
 }
 
 // Ready installs the last changes before a freeze, and names it (S3). It counts the keys that have come.
-func Ready(was view.Tenure, rows kv.Batch, frozen view.Tenure, keys *int64) Step {
+func Ready(was view.Tenure, rows kv.Batch, freeze view.Position, keys *int64) Step {
 	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
 		effects, applies := Install(was, rows)(t, state, turn)
 		installed := kv.NewMemory()
 		installed.Apply(effects)
-		t.Stage, t.Freeze, *keys = view.Ready, frozen.Freeze, command.ClosedKeys(installed, t.Move.Slots)
-		if theirs, ours := versionAt(&frozen, frozen.Freeze), versionAt(t, turn.Position); theirs > ours {
-			t.VersionOffset += uint64(theirs - ours)
-		}
+		t.Stage, t.Freeze, *keys = view.Ready, freeze, command.ClosedKeys(installed, t.Move.Slots)
 		return effects, applies
 	}
-}
-
-// versionAt is above every version that a WATCH has had from a chain before this position (W9).
-func versionAt(t *view.Tenure, p view.Position) kv.Version {
-	watches := kv.Watches{Offset: kv.Version(t.VersionOffset)}
-	return watches.VersionOf(p)
 }
 
 // Release gives the slots up (S4). The target must have committed that it is Ready for this freeze.

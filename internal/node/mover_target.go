@@ -175,7 +175,7 @@ func (c *rangeCopy) handOver(ctx context.Context) (released bool, err error) {
 	if err := c.install(ctx, frozen.Batches[:last]); err != nil {
 		return false, err
 	}
-	if c.at, err = c.take(ctx, move.Ready(c.at, slices.Concat(frozen.Batches[last:]...), frozen.Tenure, keys)); err != nil {
+	if c.at, err = c.take(ctx, move.Ready(c.at, slices.Concat(frozen.Batches[last:]...), frozen.Tenure.Freeze, keys)); err != nil {
 		return false, err
 	}
 	reply, err := c.source.ask(moveRequest{Ask: askRelease, Freeze: c.at.Freeze, Keys: *keys})

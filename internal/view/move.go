@@ -34,8 +34,6 @@ type Tenure struct {
 	Freeze Position `json:"freeze,omitzero"`
 	// Copy tells one attempt at copying from another.
 	Copy Position `json:"copy,omitzero"`
-	// VersionOffset puts the versions of the chain's WATCHes above all that any source gave for its slots (W9).
-	VersionOffset uint64 `json:"version_offset,omitempty"`
 	// Leftover says that it has rows to drop, of slots that it does not own.
 	Leftover bool `json:"leftover,omitempty"`
 	// Unborn says that it has never had slots. Born is where its feed begins, if a split made it.

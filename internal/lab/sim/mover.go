@@ -201,22 +201,22 @@ func (c *rangeCopy) sendRows(from command.Bookmark) {
 }
 
 func (c *rangeCopy) freeze() {
-	c.source.take(move.Freeze(c.order), c.sendLastChanges)
+	c.source.take(move.Freeze(c.order), func(t view.Tenure) { c.sendLastChanges(t.Freeze) })
 }
 
-func (c *rangeCopy) sendLastChanges(frozen view.Tenure) {
+func (c *rangeCopy) sendLastChanges(freeze view.Position) {
 	if !c.tapping {
 		return
 	}
-	if c.source.stored().applied < frozen.Freeze.Seq {
-		c.source.after(ms, func() { c.sendLastChanges(frozen) })
+	if c.source.stored().applied < freeze.Seq {
+		c.source.after(ms, func() { c.sendLastChanges(freeze) })
 		return
 	}
 	changes, keys := c.takeChanges(), new(int64)
 	c.answer(func() {
-		c.target.take(move.Ready(c.at, changes, frozen, keys), func(t view.Tenure) {
+		c.target.take(move.Ready(c.at, changes, freeze, keys), func(t view.Tenure) {
 			c.at = t
-			c.ask(func() { c.release(move.Release(c.order, frozen.Freeze, *keys)) })
+			c.ask(func() { c.release(move.Release(c.order, freeze, *keys)) })
 		})
 	})
 }

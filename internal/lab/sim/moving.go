@@ -194,7 +194,6 @@ type counter struct {
 	get, incr           *command.Request
 	seen                int
 	told                map[int]bool  // the replies to INCR
-	highest             kv.Version    // of the writes that have been answered, as a WATCH would have got it
 	lastRead, lastWrite time.Duration // when the newest that were answered had been sent
 }
 
@@ -229,11 +228,10 @@ func (m *moves) keepAsking(c *counter) {
 // counting is one GET or INCR of a counter. It is a chain.Read or a chain.Write, and chain.Slotted.
 type counting struct {
 	*counter
-	at               *replica
-	request          *command.Request
-	began            time.Duration
-	least, count     int
-	version, earlier kv.Version // its own, and the highest that had been answered when it began
+	at           *replica
+	request      *command.Request
+	began        time.Duration
+	least, count int
 }
 
 func (q *counting) Slot() view.Slot     { return q.request.Slot() }
@@ -241,7 +239,7 @@ func (q *counting) Keys() [][]byte      { return q.request.Keys() }
 func (q *counting) Arrived() chain.Time { return chain.JustNow }
 
 func (q *counting) start() {
-	q.began, q.least, q.earlier = q.at.now, q.seen, q.highest
+	q.began, q.least = q.at.now, q.seen
 	if q.request.IsWrite() {
 		q.least++
 		q.at.logic.Write(q.at.time(), q)
@@ -255,7 +253,7 @@ func (q *counting) start() {
 
 func (q *counting) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	effects, reply := q.request.Execute(state, turn, command.RESP2, nil)
-	q.count, q.version = number(reply), turn.Watches.VersionOf(turn.Position)
+	q.count = number(reply)
 	return effects
 }
 
@@ -278,10 +276,7 @@ func (q *counting) Done(err error) {
 		return
 	case q.count < q.least || writes && q.told[q.count]:
 		q.at.fail(Linearizable, "%v shows %s at %d, where at least %d was due; a write: %t", q.at, q.key, q.count, q.least, writes)
-	case writes && q.version <= q.earlier: // A WATCH that the source answered would not notice this write.
-		q.at.fail(WatchHolds, "%v writes %s at version %d, after %d", q.at, q.key, q.version, q.earlier)
 	case writes:
-		q.highest = max(q.highest, q.version)
 		q.told[q.count], q.lastWrite = true, max(q.lastWrite, q.began)
 	default:
 		q.lastRead = max(q.lastRead, q.began)
