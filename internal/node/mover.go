@@ -66,8 +66,14 @@ func (r *replica) dueWork(m *view.Map) func(context.Context) error {
 	switch members := r.node.View(r.id).Members; {
 	case len(members) == 0 || members[0].Node != r.node.Info.Name:
 		if t.Stage == view.Ready && a.Epoch <= t.Move.Epoch && a.View.Names(r.node.Info.Name) {
-			return func(ctx context.Context) error { r.learnOfRelease(ctx, t.Move); return nil }
+			return func(ctx context.Context) error {
+				if wait.Sleep(ctx, moverTick) && r.tenure() == t { // As a rule, Acquire has come by now.
+					r.learnOfRelease(ctx, t.Move)
+				}
+				return nil
+			}
 		}
+	case r.FailingOver() && t.Stage != view.Ready: // It can commit nothing, and would only hold up other chains' batches.
 	case a.Move == nil && t.Settled < a.Epoch:
 		slots, any := m.SlotsOf(r.id)
 		if !any {
@@ -107,13 +113,33 @@ func (r *replica) thawWhenOverdue(ctx context.Context, frozen view.Tenure) error
 func (r *replica) dropLeftovers(ctx context.Context, t view.Tenure) (_ view.Tenure, err error) {
 	for at := (move.Dropping{}); !at.Done; {
 		next := new(move.Dropping)
-		if t, err = r.take(ctx, move.Drop(t, at, next)); err != nil {
+		drop := func() (err error) {
+			t, err = r.take(ctx, move.Drop(t, at, next))
+			return err
+		}
+		if err := r.node.paceMove(ctx, 0, drop); err != nil {
 			return t, err
 		}
 		at = *next
-		wait.Sleep(ctx, time.Millisecond) // A step that finds nothing to drop waits for no commit, and must not keep the lock from clients.
 	}
 	return t, nil
+}
+
+// paceMove commits a batch of rows, one at a time on this node, and then rests for as long as that took. So moves slow down
+// as soon as commits do, whatever the cause. Across regions a commit's time is distance, and only the rate counts.
+func (n *node) paceMove(ctx context.Context, bytes int, commit func() error) error {
+	m := n.Map()
+	if err := n.movesIn.Wait(ctx, 2*m.Settings.Replicas*bytes); err != nil { // Each member writes them to its log, and to its tables.
+		return err
+	} else if m.Timing().Distant() {
+		return commit()
+	}
+	n.moveTurn.Lock()
+	defer n.moveTurn.Unlock()
+	began := now()
+	err := commit()
+	wait.Sleep(ctx, min(now()-began, moverTick))
+	return err
 }
 
 var errStepRefused = errors.New("the step does not apply to the chain as it is now, or a member's disk is nearly full")

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"net"
@@ -43,9 +44,13 @@ type moveReply struct {
 
 const (
 	// moveBatchBytes is about the size of a target's entries, behind which its own clients' writes wait.
-	moveBatchBytes = 256 << 10
+	moveBatchBytes = 64 << 10
+	// changeBatchBytes is larger, so that a copy gains on the busiest source.
+	changeBatchBytes = 1 << 20
 	// maxTappedBytes of changes may wait for a target. Its copy then starts again.
 	maxTappedBytes = 32 << 20
+	// longestMovePause is how long a target may be silent.
+	longestMovePause = 5 * time.Minute
 	// longestDrain is how long new transfers wait for the pending ones to end, before a freeze is put off.
 	longestDrain = 100 * time.Millisecond
 )
@@ -69,9 +74,14 @@ type giving struct {
 
 func (n *node) serveMove(c *cluster, conn net.Conn) error {
 	var g *giving
+	requests := bufio.NewReader(conn)
 	for {
 		var request moveRequest
-		if err := receiveChecked(conn, &request); err != nil {
+		// The target may wait long for its turn at the pacer, and hangs up when it likes.
+		conn.SetReadDeadline(time.Now().Add(longestMovePause))
+		if _, err := requests.Peek(1); err != nil {
+			return nil
+		} else if err := receiveChecked(peeked{conn, requests}, &request); err != nil {
 			return err
 		}
 		if g == nil {
@@ -89,6 +99,14 @@ func (n *node) serveMove(c *cluster, conn net.Conn) error {
 		}
 	}
 }
+
+// peeked is a connection whose input goes through a buffer.
+type peeked struct {
+	net.Conn
+	input *bufio.Reader
+}
+
+func (p peeked) Read(b []byte) (int, error) { return p.input.Read(b) }
 
 func (g *giving) answer(request moveRequest) (reply moveReply, err error) {
 	switch request.Ask {
@@ -156,7 +174,7 @@ func (g *giving) takeChanges() (batches []kv.Batch, err error) {
 }
 
 func addToBatches(batches []kv.Batch, rows kv.Batch) []kv.Batch {
-	if last := len(batches) - 1; last >= 0 && len(batches[last]) < moveBatchBytes && len(rows) <= 2*moveBatchBytes {
+	if last := len(batches) - 1; last >= 0 && len(batches[last])+len(rows) <= changeBatchBytes {
 		batches[last] = append(batches[last], rows...)
 	} else if len(rows) > 0 {
 		batches = append(batches, rows)
@@ -170,8 +188,12 @@ func (g *giving) rows() (reply moveReply, err error) {
 		reply.Walked = true
 		return reply, err
 	}
+	size := moveBatchBytes
+	if g.node.Map().Timing().Distant() { // Each batch takes a lap of the regions.
+		size *= 16
+	}
 	state := g.State()
-	rows, next := g.portion.Rows(state, g.next, moveBatchBytes)
+	rows, next := g.portion.Rows(state, g.next, size)
 	err = state.Err()
 	state.Close()
 	g.next, g.walked = next, next == nil

@@ -143,16 +143,19 @@ func (c *rangeCopy) catchUp(ctx context.Context) error {
 			return errMoveEnded
 		}
 		reply, err := c.source.ask(moveRequest{Ask: askRows})
-		if err == nil {
-			err = c.install(ctx, reply.Batches)
+		if err != nil {
+			return err
+		}
+		install := func() error { return c.install(ctx, reply.Batches) }
+		if reply.RowBytes == 0 { // Changes alone are not paced, or the copy might never catch up.
+			err = install()
+		} else {
+			err = c.node.paceMove(ctx, reply.RowBytes, install)
 		}
 		if err != nil || reply.Walked && len(reply.Batches) <= 1 {
 			return err
 		}
 		c.mover.copied.Add(int64(reply.RowBytes))
-		if err := c.node.movesIn.Wait(ctx, reply.RowBytes); err != nil {
-			return err
-		}
 	}
 }
 

@@ -87,6 +87,7 @@ type node struct {
 
 	changed                 wait.Signal // a replica wants a tick soon
 	movesChanged            wait.Signal // a mover may have work
+	moveTurn                sync.Mutex  // see paceMove
 	movesIn                 *pacer.Stream
 	majorityQuestions       chan majorityQuestion
 	nearby                  nearbyQuestions
