@@ -60,3 +60,26 @@ A reader must find new chains, and must not pass an Acquire before it has had th
 
 A hand-over always begins a page, so no saved cursor can be past a wait that is still owed. `FIRST` skips the rows that a new chain copied: they may be larger than the feed, and would make every reader fall off.
 A reader that does not say `MOVES` gets `RESHARDED` at the hand-over, on both chains.
+
+## What a move costs clients
+
+Five nodes, a manager and the load generator shared four cores of a noisy machine, with their data in memory. They carried 20,000 operations a second for 20,000 players,
+at a p99 of about 5 ms for reads and 10 ms for writes. Then 32 chains became 64, which moved about 240 MB. Each row is one run, with the range of most seconds' p99.
+
+| Pacing | It took | Reads, ms | Writes, ms |
+|---|---|---|---|
+| Batches of 256 KiB, at the rate of a replica's copy | 7 s | 130 to 310 | 280 to 410 |
+| 64 KiB, and each byte charged twice for each member | 8 s | 35 to 100 | 80 to 290 |
+| **Also one batch at a time on a node, and a rest as long as its commit** | 31 s | 10 to 30 | 25 to 70 |
+
+No request failed in any run, and the ledger was right. In the last, the longest write of the split and of the start of a merge took 131 ms.
+**That misses the aim of twice the usual p99:** it is about three or four times. The wait of the moved slots alone was not measured, and nor was a cluster with a core or more for each node.
+
+**A wrong guess:** that the copies' pacer would do. It has a floor of an eighth of `--copy-rate`, and a moved byte costs ten writes where a snapshot's costs one. The cores were simply full.
+A profile showed no hot spot but one: listing 512 keys for each batch of a few takes 8% of a node. That is still there.
+
+## What the first runs found
+
+- A node turned another member's `RESHARDED` into `UNAVAILABLE`, so an old reader would have retried for ever.
+- redis-py 4 with `read_from_replicas` raises `IndexError` after a `MOVED` to a node that it does not list for the slot: it keeps its turn among replicas that it has just forgotten.
+  Only never sending `MOVED` would avoid that. `reinitialize_steps=1` mends it, so the test and the manual use that.

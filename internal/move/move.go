@@ -138,7 +138,8 @@ func Settle(epoch view.Epoch, slots view.Range) Step {
 		if t.Stage == view.Released && t.Move.Epoch+1 == epoch {
 			held = held.Join(t.Move.Slots)
 		}
-		if _, recorded := kv.TenureOf(state); !recorded && kv.RestorationOf(state).Done { // A lost chain has been restored to the managers' slots.
+		// A chain that a split made has rows and no tenure only if it was lost, and has been restored to the managers' slots.
+		if _, recorded := kv.TenureOf(state); !recorded && t.Unborn && kv.RestorationOf(state).Done {
 			held = slots
 		}
 		kept := held.Intersect(slots)

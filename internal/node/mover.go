@@ -74,6 +74,8 @@ func (r *replica) dueWork(m *view.Map) func(context.Context) error {
 			}
 		}
 	case r.FailingOver() && t.Stage != view.Ready: // It can commit nothing, and would only hold up other chains' batches.
+	case t.Stage == view.Frozen:
+		return func(ctx context.Context) error { return r.thawWhenOverdue(ctx, t) }
 	case a.Move == nil && t.Settled < a.Epoch:
 		slots, any := m.SlotsOf(r.id)
 		if !any {
@@ -83,8 +85,6 @@ func (r *replica) dueWork(m *view.Map) func(context.Context) error {
 	case a.Move != nil && (t.Settled > a.Epoch || t.Move == *a.Move && (t.HandedOver() || t.Stage == view.Cancelled)):
 	case a.Cancel:
 		return taking(move.Cancel(*a.Move))
-	case t.Stage == view.Frozen:
-		return func(ctx context.Context) error { return r.thawWhenOverdue(ctx, t) }
 	case a.Move != nil && a.Move.To == r.id:
 		return func(ctx context.Context) error { return r.takeSlots(ctx, *a.Move) }
 	case t.Leftover && t.Settled == a.Epoch && m.Chains[m.ChainOf(t.Move.Slots.First)].Whole: // S8
