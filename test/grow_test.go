@@ -216,8 +216,8 @@ func TestScansAndCountsAcrossMoves(t *testing.T) {
 		toured := map[string]bool{}
 		for _, chain := range before.Chains { // the masters of a client whose map is old
 			scan := conns[chain.Members[0]].Scan(ctx, 0, "", 100).Iterator()
-			for scan.Next(ctx) {
-				toured[scan.Val()] = true
+			for key := range scan.Vals(ctx) {
+				toured[key] = true
 			}
 			must(t, scan.Err())
 		}

@@ -3,6 +3,7 @@ package drill
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -140,7 +141,7 @@ func (r *run) loseMajorityAmidMerges(chains int) {
 	r.awaitReshaped()
 }
 
-// markChains writes a key in each chain's slots, whose value is its name.
+// markChains writes a key in each chain's slots, whose value is its name. Beside it goes enough that no move ends at once.
 func (r *run) markChains(layout view.Layout) map[view.ChainID]string {
 	l, err := dialLine(r.nodes()[0])
 	r.must(err)
@@ -150,7 +151,11 @@ func (r *run) markChains(layout view.Layout) map[view.ChainID]string {
 		key := fmt.Sprintf("{mark:%d}", n)
 		if id := layout.ChainOf(view.SlotOf([]byte(key))); keys[id] == "" {
 			keys[id] = key
-			_, err := l.insist(encode("SET", key, key))
+			words := []string{"MSET", key, key}
+			for i := range 6 {
+				words = append(words, fmt.Sprint(key, i), strings.Repeat("x", 64<<10))
+			}
+			_, err := l.insist(encode(words...))
 			r.must(err)
 		}
 	}
