@@ -9,11 +9,11 @@ const (
 	// crewWindow is the time over which the workers' load is measured.
 	crewWindow = 10 * time.Millisecond
 	// The leader works alone until it is saturated, since the second worker is the dearest. A larger crew is kept comfortable.
-	saturated, comfortable = 0.90, 0.75
+	saturated, comfortable = 0.70, 0.65
 	// worthAWake is the work that must be waiting for each busy worker before another of the crew is woken, which costs about half of it.
 	worthAWake = 40 * time.Microsecond
 	// helpAfter is how long the workers may be busy without a break before one joins them whom their load did not call for.
-	helpAfter = 2 * beat
+	helpAfter = beat
 )
 
 // crew decides how many workers run tasks. Each one more costs wake-ups, and passes the
