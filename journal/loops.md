@@ -3,7 +3,7 @@
 **The decision:** the loop keeps its one queue. Its helpers are called by measured load and rest in between, and it polls without its lock.
 Clients that keep sending while they are owed replies are polled every 0.5 ms.
 
-**The price** is about 0.5 ms on those clients' median read, and 1 to 2 ms on their writes.
+**The aims are missed:** with 1,000 connections, the mix does 1.35 times the work for each CPU second, against an aim of 1.5, and one node's highest rate is 1.5 times the old, against 3.
 
 ## The problem
 
@@ -20,28 +20,27 @@ A loop for each core shares nothing. But a node's load is often ten busy connect
 measurement, and a light client would wait behind whichever heavy one shared its loop. One queue needs no balancing, and keeps [fair shares](fair-shares.md) as they are.
 So I mended the queue first. Its lock was then 2% of a saturated node's profile, and the other design was not built.
 
-`crew` measures the workers' busy time every 10 ms. The leader works alone up to 90%, and a larger crew is kept under 75%. Within the crew, a helper is
-woken once the waiting tasks' last runs add up to 40 µs for each busy worker. Beyond it, one joins after 1 ms without a break.
+`crew` measures the workers' busy time every 10 ms. The leader works alone up to 70%, and a larger crew is kept under 65%. Within the crew, a helper is
+woken once the waiting tasks' last runs add up to 40 µs for each busy worker. Beyond it, one joins after 0.5 ms without a break.
 
 Polling without the lock means that a descriptor may be closed and reused before its event is looked at. So events name their sockets by serial numbers.
 
 ## Who may wait
 
-A fixed cadence would cut a client that waits for each reply from 14,000 requests a second to 1,300. Three rules prevent that:
+A fixed cadence would cut a client that waits for each reply from 14,000 requests a second to 1,300. Two rules prevent that:
 
 1. **A connection must show that it is patient,** by sending again and again while it is owed replies. It then moves to another epoll instance. All others are served at once.
 2. **A trial.** A patient connection may carry just a few callers who each wait. For 25 ms in each second the loop does the opposite of what it has chosen,
    and it keeps the beat only if that brings nine tenths of the requests. Such callers lose up to 2.5% to the trials.
-3. **Links follow the beat** only while writes go in rounds anyway, and no waiting client has sent anything for 30 ms. Questions and answers then leave once a turn.
 
-The trial judges a node's patient connections together. So a few multiplexed callers amid much independent traffic do wait for the beat. And a waiting client's
-write or dirty read may wait for a beat on another member that has no such client of its own.
+The trial judges a node's patient connections together. So a few multiplexed callers amid much independent traffic do wait for the beat.
 
 **What failed.** The first governor dropped the beat for just one window when the traffic fell away, so a lone caller was on the beat half of the time. Its test found that.
 
 ## What each part gains (measured)
 
 Five nodes and the load on five cores of a busy machine, at 180,000 a second, in turn. The p99s were the machine's, and are left out.
+In these builds the peers' links kept the beat too, and questions left once a turn, unless a waiting client was about.
 
 | | Thousands per CPU second | Median read, ms | Median write, ms |
 |---|---|---|---|
@@ -56,9 +55,27 @@ A node at the peak sleeps less, so it gains less.
 
 **My wrong guess** was that 0.75 ms would fit the limit. On a quiet machine of 32 cores, at the peak, reads then had a p99 of 4.75, 4.95 and 5.30 ms,
 against 4.4, 4.6 and 5.6 for `f1a3a4a`, and a median of 2.4 against 1.4. A dirty read waits for up to four beats, and the replies behind it wait too.
-So the beat is 0.5 ms, and a helper joins after 1 ms and not 2.
+So latency was bought back with CPU, in three steps. These are runs of 5 s in turn on that kind of machine, at the peak with 20,000 players.
+The machine waited for its host for 1% of its CPU time or less in the first two of each, and for 1.3 to 2.4% in the third.
 
-| Against `f1a3a4a`, with that day's other changes too; one run each | Old | New |
+| | Thousands per CPU second | Read p99, ms | Median read, ms |
+|---|---|---|---|
+| `f1a3a4a` | 50.6, 53.3, 52.5 | 5.3, 4.7, 4.8 | 1.6, 1.5, 1.5 |
+| A beat of 0.5 ms; the leader alone up to 90%, and help after 1 ms (`21c528d`) | 75.0, 76.0, 69.1 | 5.0, 5.1, 5.7 | 2.2, 2.2, 2.3 |
+| Alone up to 70%, and help after 0.5 ms | 64.7, 64.0, 67.2 | 4.4, 4.3, 4.3 | 1.5, 1.5, 1.7 |
+| And links outside the beat (**kept**) | 60.6, 63.7, 58.2 | 4.1, 3.5, 5.2 | 1.3, 1.2, 1.7 |
+
+The last has the most room when the host is quiet, and only with it does a waiting client never wait for another node's beat.
+The beat of 0.75 ms (`a517ac1`) had done 88,000 to 96,000, against 52,000 to 60,000 for `f1a3a4a`.
+
+| On that machine, one run each, with `21c528d` | `f1a3a4a` | New |
+|---|--:|--:|
+| `thousand-clients`: per CPU second | 18,000 | 24,300 |
+| Its p99 of reads and of writes, ms | 4.1, 15.5 | 4.1, 24.0 |
+| `thousand-clients-one-node`: reads a second | 102,000 | 156,000 |
+| The cores that it used, of 11 | 3.3 | 4.3 |
+
+| On five busy cores, against `f1a3a4a`, with the beat of 0.75 ms; one run each | Old | New |
 |---|--:|--:|
 | 32 callers who wait, on shared connections: operations a second | 146,000 | 154,000 |
 | TLS at 60,000 a second, side by side: per CPU second | 33,700 | 46,600 |

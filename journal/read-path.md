@@ -47,6 +47,7 @@ One node on two cores of a busy machine, with 30,000 players and 4,096 reads in 
 | Asking for the slot | 3.8% | 1.9% | No lock |
 
 On a machine of 32 cores whose host was busy, `reads-alone` gave 375,000 against 258,000, side by side, before the last step.
+After it, in turn on a quieter one, it gave **428,000 against 247,000**, and 5.2 million reads a second against 3.6. That is one run each.
 
 **My wrong guess** was that the misses to memory were nearly all of it. With 30,000 players, overlapping them gained almost nothing, and what
 remained was flat: no function is over 7%. On cores that are shared with other work, instructions cost about twice what the roofline assumes.

@@ -3,15 +3,13 @@ package eventloop
 import "time"
 
 const (
-	// beat is the time between two polls of the patient connections. A dirty read may wait for four, and has 5 ms.
+	// beat is the time between two polls of the patient connections. A dirty read may wait for two, and has 5 ms.
 	beat = 500 * time.Microsecond
 	// The patient connections' requests are counted in windows. One in each second is a trial.
 	cadenceWindow  = 25 * time.Millisecond
 	windowsInCycle = 40
 	// With fewer requests in a window, too few would share a beat to be worth the wait.
 	leastInWindow = 250
-	// waiterStays is how long a client that waits for each reply is remembered. It outlasts a write.
-	waiterStays = 30 * time.Millisecond
 )
 
 // cadence decides whether patient connections are polled only on a beat. One wake-up then serves them all,

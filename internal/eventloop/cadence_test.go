@@ -83,7 +83,7 @@ func TestNothingIsStrandedBetweenBeats(t *testing.T) {
 		}
 		n, err := server.Read(input)
 		for ; n > 0; n, err = server.Read(input) {
-			task.MayWait(input[0]%3 != 0)
+			task.setPatient(input[0]%3 != 0)
 			go func(b byte) {
 				held <- b
 				task.Wake()

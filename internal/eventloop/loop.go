@@ -19,7 +19,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -56,9 +55,6 @@ type Loop struct {
 	cadence   cadence
 	onBeat    bool // the patient connections wait for nextBeat
 	nextBeat  time.Duration
-	// waiterAt is about when a client that waits for each reply last sent anything.
-	waiterAt  atomic.Int64
-	unhurried atomic.Bool
 }
 
 // role is what kind of goroutine runs a task.
@@ -93,9 +89,6 @@ func (l *Loop) Close() {
 	l.called.Broadcast()
 	l.interrupt()
 }
-
-// Unhurried reports whether the loop keeps a beat, and no client that waits for each reply has sent anything lately.
-func (l *Loop) Unhurried() bool { return l.unhurried.Load() }
 
 // The functions below are called with l.mu held, except those that start a goroutine's life.
 
@@ -218,9 +211,6 @@ func (l *Loop) keepBeat() bool {
 		l.onBeat = on
 		l.poller.heedPatient(!on)
 		l.interrupt() // The leader may be waiting with no time limit.
-	}
-	if is := l.onBeat && l.now > time.Duration(l.waiterAt.Load())+waiterStays; is != l.unhurried.Load() {
-		l.unhurried.Store(is)
 	}
 	if !l.onBeat || l.now < l.nextBeat {
 		return false

@@ -69,10 +69,6 @@ func (t *Task) SliceUsed() bool { return time.Since(t.loop.epoch)-t.started >= t
 // NoteBatch follows each read of a client's input. It says whether the client sent that while it was owed replies.
 func (t *Task) NoteBatch(overlapped bool) {
 	t.setPatient(t.patience.note(overlapped))
-	// All workers share that time, so it is not stored for each batch.
-	if at := &t.loop.waiterAt; !t.patient && t.started > time.Duration(at.Load())+time.Millisecond {
-		at.Store(int64(t.started))
-	}
 }
 
 // NoteRequest counts one of that client's requests.
@@ -81,9 +77,6 @@ func (t *Task) NoteRequest() {
 		t.requests++
 	}
 }
-
-// MayWait says whether the input of a connection that is no client's may wait for a beat.
-func (t *Task) MayWait(may bool) { t.setPatient(may) }
 
 func (t *Task) setPatient(patient bool) {
 	if patient != t.patient && t.socket != nil && t.socket.setPatient(patient) == nil {

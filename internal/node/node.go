@@ -77,7 +77,7 @@ type node struct {
 	rounds  *rounds
 	synced  []upcoming // by the last sync; only the log's goroutine uses it
 	loop    *eventloop.Loop
-	flusher *eventloop.Task
+	flusher *eventloop.Task // flushes the links, after the tasks that are ready
 	witness *control.Witness
 	arbiter *control.Arbiter
 	session *control.Session

@@ -105,9 +105,7 @@ func (n *node) receive(receiver *peer.Receiver, conn net.Conn) error {
 	conn = transport.ReplaceSocket(conn, task.AttachUrgent) // A write crosses six links, and would wait at each.
 	defer conn.Close()
 	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
-	receiver.Flush = n.flushSoon
 	task.Start(func() {
-		task.MayWait(n.loop.Unhurried() && n.cluster.Load().mesh.Holding()) // Then writes wait for rounds anyway.
 		var err error
 		for err == nil && !task.SliceUsed() {
 			err = receiver.Receive(conn)
@@ -120,13 +118,4 @@ func (n *node) receive(receiver *peer.Receiver, conn net.Conn) error {
 		}
 	})
 	return <-ended
-}
-
-// flushSoon is flush for a task of the loop. If no client is in a hurry, the questions and answers of all the tasks that are ready share packets.
-func (n *node) flushSoon() {
-	if n.loop.Unhurried() {
-		n.flusher.Wake()
-	} else {
-		n.flush()
-	}
 }

@@ -110,8 +110,7 @@ func (r *replica) HeadLost() (ago time.Duration, lost bool) {
 
 func (r *replica) Await(read chain.Read) {
 	r.logic.PrefetchFields()
-	r.step(func(logic *chain.Replica) { logic.Await(now(), read) })
-	r.node.flushSoon()
+	r.with(func(logic *chain.Replica) { logic.Await(now(), read) })
 }
 
 func (r *replica) Write(write chain.Write) {

@@ -126,9 +126,6 @@ func (m *Mesh) Hold(on bool) {
 	m.patient.flush()
 }
 
-// Holding reports whether Hold is on.
-func (m *Mesh) Holding() bool { return m.holding.Load() }
-
 // mayWait reports whether a message is part of the steady flow of writes. Reads, leases and
 // changes of view wait for the other messages, so those are never held back.
 func mayWait(m *chain.Message) bool {

@@ -17,9 +17,6 @@ const GroupSize = 16
 
 // Receiver delivers the messages that one node sends on one connection.
 type Receiver struct {
-	// Flush follows the messages of each read. At first it is the mesh's.
-	Flush func()
-
 	mesh        *Mesh
 	from        string
 	carriesData bool
@@ -34,7 +31,7 @@ type Receiver struct {
 // NewReceiver is for a connection on which ReadHello has returned from.
 func (m *Mesh) NewReceiver(from string) *Receiver {
 	usual := make([]byte, readBuffer)
-	return &Receiver{Flush: m.Flush, mesh: m, from: from, usual: usual, buffer: usual, group: make([]chain.Message, 0, GroupSize)}
+	return &Receiver{mesh: m, from: from, usual: usual, buffer: usual, group: make([]chain.Message, 0, GroupSize)}
 }
 
 // CarriesData reports whether the connection has turned out not to be a link for leases.
@@ -64,7 +61,7 @@ func (r *Receiver) Receive(conn io.Reader) error {
 		rest = rest[end:]
 	}
 	r.deliverGroup()
-	r.Flush()
+	r.mesh.Flush()
 	if needed <= len(r.usual) {
 		r.buffer = r.usual
 	} else if needed > len(r.buffer) {
