@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"iter"
 	"net"
 	"os"
 	"runtime"
@@ -18,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallow-arcade/picket/internal/prefetch"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -37,7 +37,7 @@ type poller struct {
 	gateFile *os.File
 	gateConn syscall.RawConn
 
-	polling sync.RWMutex // keeps the instances from being closed, and their numbers reused, during a poll
+	polling sync.RWMutex // guards the rest, and keeps the instances from being closed, and their numbers reused, during a poll
 	closed  bool
 
 	// An event names its socket by a serial number, since the descriptor may be another's by the time that it is looked at.
@@ -53,6 +53,7 @@ const (
 
 // events is what one poll has found.
 type events struct {
+	tasks []*Task // that have input
 	found []unix.EpollEvent
 	room  [2 * mostEvents]unix.EpollEvent
 }
@@ -183,17 +184,13 @@ func (p *poller) poll(e *events, patientToo bool) {
 		n := len(e.found)
 		e.found = e.room[:n+len(epollNow(p.patient, e.room[n:]))]
 	}
-}
-
-// tasks yields those of the sockets that have input. The urgent come first, since what they bring may let the others answer more.
-func (p *poller) tasks(e *events) iter.Seq[*Task] {
-	return func(yield func(*Task) bool) {
-		for _, urgent := range [...]bool{true, false} {
-			for _, event := range e.found {
-				if serial := serialOf(event); (serial&urgentBit != 0) == urgent {
-					if s := p.conns[serial]; s != nil && s.take(event.Events) {
-						yield(s.task)
-					}
+	// The urgent come first, since what they bring may let the others answer more.
+	for _, urgent := range [...]bool{true, false} {
+		for _, event := range e.found {
+			if serial := serialOf(event); (serial&urgentBit != 0) == urgent {
+				if s := p.conns[serial]; s != nil && s.take(event.Events) {
+					prefetch.Value(s.task)
+					e.tasks = append(e.tasks, s.task)
 				}
 			}
 		}
@@ -271,6 +268,8 @@ func (l *Loop) add(s *socket) (err error) {
 		}
 	}
 	p := l.poller
+	p.polling.Lock()
+	defer p.polling.Unlock()
 	p.lastSerial++
 	s.poller, s.serial = p, p.lastSerial
 	if s.task.urgent {
@@ -371,10 +370,9 @@ func (s *socket) Close() error {
 	if s.fd < 0 {
 		return net.ErrClosed
 	}
-	l := s.task.loop
-	l.mu.Lock()
+	s.poller.polling.Lock()
 	delete(s.poller.conns, s.serial)
-	l.mu.Unlock()
+	s.poller.polling.Unlock()
 	err := unix.Close(s.fd)
 	s.fd = -1
 	s.alwaysRead.Store(true)

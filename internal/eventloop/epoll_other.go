@@ -3,7 +3,6 @@
 package eventloop
 
 import (
-	"iter"
 	"net"
 	"time"
 )
@@ -11,15 +10,14 @@ import (
 // poller is never made here, so every connection is a readAhead.
 type (
 	poller struct{}
-	events struct{}
+	events struct{ tasks []*Task }
 	socket struct{}
 )
 
 func (*Task) attachToPoller(net.Conn) net.Conn { return nil }
 
-func (*socket) setPatient(bool) error         { return nil }
-func (*events) full() bool                    { return false }
-func (*poller) tasks(*events) iter.Seq[*Task] { return func(func(*Task) bool) {} }
+func (*socket) setPatient(bool) error { return nil }
+func (*events) full() bool            { return false }
 
 func (*poller) poll(*events, bool)     {}
 func (*poller) heedPatient(bool)       {}

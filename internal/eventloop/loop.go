@@ -124,6 +124,17 @@ func (l *Loop) help() {
 	}
 }
 
+// relock tries for some microseconds before it sleeps. The lock is held only briefly, and waking a worker takes as long as several tasks.
+func (l *Loop) relock() {
+	const tries = 10_000
+	for range tries {
+		if l.mu.TryLock() {
+			return
+		}
+	}
+	l.mu.Lock()
+}
+
 func (l *Loop) readClock() { l.now = time.Since(l.epoch) }
 
 func (l *Loop) unlocked(do func()) {
@@ -194,12 +205,16 @@ func (l *Loop) poll(w *worker) bool {
 		return !l.ready.empty()
 	}
 	patientToo := l.keepBeat()
-	l.unlocked(func() { p.poll(&w.events, patientToo) })
+	l.mu.Unlock()
+	p.poll(&w.events, patientToo)
+	l.relock()
 	l.coalescer.polledAt = l.now
-	for t := range p.tasks(&w.events) {
+	for _, t := range w.events.tasks {
 		l.coalescer.noteInput(l.now, &t.inputAt)
 		l.schedule(t)
 	}
+	clear(w.events.tasks)
+	w.events.tasks = w.events.tasks[:0]
 	l.coalescer.more = w.events.full()
 	return !l.ready.empty()
 }
@@ -287,7 +302,7 @@ func (l *Loop) run(t *Task) role {
 	}
 	run()
 	ended := time.Since(l.epoch)
-	l.mu.Lock()
+	l.relock()
 	l.now = max(l.now, ended)
 
 	as := t.role
