@@ -3,7 +3,7 @@
 **The decision:** the loop keeps its one queue. Its helpers are called by measured load and rest in between, and it polls without its lock.
 Clients that keep sending while they are owed replies are polled every 0.5 ms.
 
-**The aims are missed:** with 1,000 connections, the mix does 1.35 times the work for each CPU second, against an aim of 1.5, and one node's highest rate is 1.5 times the old, against 3.
+**The aims are missed:** with 1,000 connections, the mix does 1.35 times the work for each CPU second, against an aim of 1.5, and one node's highest rate was 1.5 times the old, against 3, before [the last change](#the-lock-again).
 
 ## The problem
 
@@ -18,7 +18,7 @@ One node served 130,000 unpipelined reads a second at most, on under 3 of its 11
 
 A loop for each core shares nothing. But a node's load is often ten busy connections and four links, which would have to be balanced between loops by
 measurement, and a light client would wait behind whichever heavy one shared its loop. One queue needs no balancing, and keeps [fair shares](fair-shares.md) as they are.
-So I mended the queue first. Its lock was then 2% of a saturated node's profile, and the other design was not built.
+So I mended the queue first. The other design was not built.
 
 `crew` measures the workers' busy time every 10 ms. The leader works alone up to 70%, and a larger crew is kept under 65%. Within the crew, a helper is
 woken once the waiting tasks' last runs add up to 40 µs for each busy worker. Beyond it, one joins after 0.5 ms without a break.
@@ -83,6 +83,14 @@ The beat of 0.75 ms (`a517ac1`) had done 88,000 to 96,000, against 52,000 to 60,
 | `light`: the median read, ms | 0.16 | 0.16 |
 
 `drill greedy` and `drill overload` passed on five cores, where they do not insist on their time limits.
+
+## The lock again
+
+The lock was only 2% of a saturated node's profile, and I took it for mended. But a profile does not show sleep, and that node used 4.3 cores of 11.
+A worker still looked up 256 sockets under the lock, for long enough that the others would go to sleep, to be woken one by one (reasoned).
+Now it does that outside the lock, and a worker tries the lock for some microseconds before it sleeps.
+
+On two cores, one run each, `thousand-clients-one-node` went from 85,000 reads a second on 1.2 cores to 122,000 on 1.9. That includes calling helpers sooner.
 
 ## Left
 
