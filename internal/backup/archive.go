@@ -14,7 +14,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // An archive is a backup that goes on: each further cut adds the changes since the last.
@@ -25,6 +24,10 @@ type Cut struct {
 	Began   time.Time               `json:"began,omitzero"`
 	At      time.Time               `json:"at"`
 	Changes map[view.ChainID][]File `json:"changes"`
+	// Snapshots take the place of all the earlier files of some chains, whose feeds had lost entries. One with no content is of a chain that has gone.
+	Snapshots map[view.ChainID]File `json:"snapshots,omitempty"`
+	// Layout is as in a Manifest.
+	Layout view.Layout `json:"layout,omitempty"`
 	// RequiredFormat is the cluster's, which may have been upgraded since the backup.
 	RequiredFormat format.Level `json:"required_format"`
 	// NextRound is the first of the recent changes that the cut may lack. Earlier releases do not say, and count no rounds.
@@ -33,6 +36,9 @@ type Cut struct {
 
 // Stored is the size of the changes.
 func (c Cut) Stored() (total int64) {
+	for _, file := range c.Snapshots {
+		total += file.Stored
+	}
 	for _, files := range c.Changes {
 		for _, file := range files {
 			total += file.Stored
@@ -68,13 +74,21 @@ func (s *storage) eachCut(ctx context.Context, use func(Cut) (more bool, err err
 
 // extend makes the manifest that of a backup at the next cut.
 func (m *Manifest) extend(cut Cut) error {
+	for id, file := range cut.Snapshots {
+		m.widen(int(id) + 1)
+		m.Chains[id] = ChainFiles{File: file}
+	}
 	for id, files := range cut.Changes {
+		m.widen(int(id) + 1)
 		for _, file := range files {
-			if int(id) >= len(m.Chains) || file.From != m.Chains[id].end() {
+			if file.From != m.Chains[id].end() {
 				return fmt.Errorf("the archive is damaged: its cut at %s does not continue chain %d", formatTime(cut.At), id)
 			}
 			m.Chains[id].Changes = append(m.Chains[id].Changes, file)
 		}
+	}
+	if m.Layout = cut.Layout; !isWhole(m.layout(), len(m.Chains)) {
+		return fmt.Errorf("the archive is damaged: its cut at %s does not give every slot to one chain", formatTime(cut.At))
 	}
 	m.Began = cmp.Or(cut.Began, m.Began) // An earlier release's cut does not say.
 	m.CutAt, m.Settings.RequiredFormat = cut.At, max(m.Settings.RequiredFormat, cut.RequiredFormat)
@@ -140,9 +154,11 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	}
 	a.Began(m)
 
-	r := &archiver{Archiving: a, cuts: cuts, follower: follower{cluster: c, storage: s, chains: map[view.ChainID]*ChainFiles{}}}
+	r := &archiver{Archiving: a, cuts: cuts, follower: newFollower(c, s)}
 	for id, files := range m.Chains {
-		r.add(view.ChainID(id), &ChainFiles{File: File{Position: files.end()}})
+		if len(files.files()) > 0 || files.Retired {
+			r.add(view.ChainID(id), &followed{ChainFiles: ChainFiles{File: File{Position: files.end()}, Retired: files.Retired}, tenure: m.tenureOf(view.ChainID(id))})
+		}
 	}
 	if r.tailer, err = newTailer(ctx, c, s, r.ends(), nextRound); err != nil {
 		return err
@@ -160,13 +176,16 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 		defer stop()
 		running.Go(func() { r.tailer.run(tailing, a.RecentEvery) })
 	}
-	for next := time.Now(); wait.Sleep(ctx, time.Until(next)); {
+	for next := time.Now(); r.tailer.moved.Wait(ctx, time.Until(next)); {
 		next = time.Now().Add(a.Every)
 		err := r.addCut(ctx)
 		if err != nil && ctx.Err() == nil && !endsArchive(err) {
 			a.Missed(err)
+			if errors.Is(err, errMoving) {
+				next = time.Now().Add(min(a.Every, time.Second))
+			}
 			if r.unwritten == nil {
-				err = r.advance(ctx, nil) // The chains that work must not fall off their feeds.
+				err = r.advance(ctx, r.active(), nil) // The chains that work must not fall off their feeds.
 			}
 		} else if err == nil {
 			r.tailer.forget(ctx, r.ends(), r.covered)
@@ -187,7 +206,7 @@ var errRival = errors.New("another command has added to this archive")
 
 type archiver struct {
 	Archiving
-	follower
+	*follower
 	cuts int64
 	// unwritten is a cut whose changes are stored, while it may or may not be.
 	unwritten *Cut
@@ -209,7 +228,7 @@ func (r *archiver) announce(ctx context.Context) {
 }
 
 func (r *archiver) ends() []view.Position {
-	ends := make([]view.Position, len(r.chains))
+	ends := make([]view.Position, r.idsFollowed())
 	for id, files := range r.chains {
 		ends[id] = files.end()
 	}
@@ -224,10 +243,10 @@ func (r *archiver) addCut(ctx context.Context) error {
 		return r.write(ctx)
 	}
 	r.covered = r.tailer.written.Load()
-	cut := Cut{Changes: map[view.ChainID][]File{}, NextRound: r.covered + 1}
+	cut := Cut{Changes: map[view.ChainID][]File{}, Snapshots: map[view.ChainID]File{}, NextRound: r.covered + 1}
 	err := r.persist(ctx, func(attempt int) (err error) {
 		cut.Began = time.Now().UTC()
-		if cut.At, err = r.advanceToCut(ctx); err != nil && attempt+1 == attemptsPerCut {
+		if cut.At, cut.Layout, err = r.advanceToCut(ctx); err != nil && attempt+1 == attemptsPerCut {
 			return fmt.Errorf("%w; %w", err, errGaveUp)
 		}
 		return err
@@ -238,8 +257,11 @@ func (r *archiver) addCut(ctx context.Context) error {
 	for id, files := range r.chains {
 		if len(files.Changes) > 0 {
 			cut.Changes[id] = files.Changes
-			*files = ChainFiles{File: File{Position: files.end()}}
 		}
+		if files.renewed {
+			cut.Snapshots[id] = files.File
+		}
+		files.File, files.Changes, files.renewed = File{Position: files.end()}, nil, false
 	}
 	cut.RequiredFormat = r.requiredFormat(ctx)
 	r.unwritten = &cut

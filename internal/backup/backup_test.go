@@ -142,7 +142,7 @@ func refusesBadBackups(t *testing.T, s *shop, good string) {
 		{"manifest.json", "data of format 99", func(b []byte) []byte {
 			return backup.Resum(regexp.MustCompile(`"required_format":\d+`).ReplaceAll(b, []byte(`"required_format":99`)))
 		}},
-		{"manifest.json", "version 4", func(b []byte) []byte { return bytes.Replace(b, []byte(`"version":3`), []byte(`"version":4`), 1) }},
+		{"manifest.json", "version 5", func(b []byte) []byte { return bytes.Replace(b, []byte(`"version":3`), []byte(`"version":5`), 1) }},
 	} {
 		dir := t.TempDir()
 		must(t, os.CopyFS(dir, os.DirFS(good)))

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -164,89 +162,4 @@ func appliedEntries(replica Replica, from view.Seq) []kv.Entry {
 		return entries
 	}
 	return replica.Disk().Entries(from, snapshot.ChunkBytes)
-}
-
-// follower stores the changes of the chains whose snapshots have been stored.
-type follower struct {
-	*cluster
-	storage *storage
-
-	mu     sync.Mutex
-	chains map[view.ChainID]*ChainFiles
-}
-
-func (f *follower) add(id view.ChainID, files *ChainFiles) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.chains[id] = files
-}
-
-func (f *follower) filesOf(id view.ChainID) *ChainFiles {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.chains[id]
-}
-
-// advance brings each chain to its place in the cut, or with none to its newest entry.
-// A chain that fails does not stop the others, whose feeds would run out meanwhile.
-func (f *follower) advance(ctx context.Context, cut []view.Position) error {
-	failures := make([]error, f.settings.Chains)
-	err := eachChain(ctx, chainsBelow(f.settings.Chains), f.Parallel, func(ctx context.Context, id view.ChainID) error {
-		var to view.Position
-		if cut != nil {
-			to = cut[id]
-		}
-		if files := f.filesOf(id); files != nil {
-			failures[id] = f.advanceChain(ctx, id, files, to)
-		}
-		return nil
-	})
-	for id, failure := range failures {
-		if failure != nil && err == nil {
-			err = fmt.Errorf("chain %d: %w", id, failure)
-		}
-	}
-	return err
-}
-
-func (f *follower) advanceChain(ctx context.Context, id view.ChainID, files *ChainFiles, to view.Position) error {
-	if files.end() == to {
-		return nil
-	}
-	taken := map[string]bool{}
-	return f.readChanges(ctx, id, files.end(), to, func(entries *snapshot.Reader) (err error) {
-		file := File{From: files.end(), Position: entries.Position}
-		for taken[changesName(id, file)] {
-			file.Try++
-		}
-		file.Content, err = f.storage.putStream(ctx, changesName(id, file), f.Recipients, func(w io.Writer) error {
-			return f.copyStream(ctx, w, entries, func(effects kv.Batch) kv.Batch { return effects })
-		})
-		if err == nil {
-			files.Changes = append(files.Changes, file)
-		} else if errors.Is(err, errExists) {
-			taken[changesName(id, file)] = true
-			return errors.New(err.Error()) // The next attempt uses another name.
-		}
-		return err
-	})
-}
-
-// advanceToCut makes one attempt to bring all chains to one instant, and returns a time just after that.
-func (f *follower) advanceToCut(ctx context.Context) (time.Time, error) {
-	var chains []view.ChainID
-	for id := range view.ChainID(f.settings.Chains) {
-		if f.filesOf(id) != nil {
-			chains = append(chains, id)
-		}
-	}
-	cut, err := f.findCut(ctx, chains)
-	if err != nil {
-		return time.Time{}, err
-	}
-	at := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
-	if err = f.advance(ctx, cut); errors.Is(err, errCutUndone) {
-		err = errors.New(err.Error()) // That is the end of this cut only.
-	}
-	return at, err
 }

@@ -40,7 +40,7 @@ func (c *cluster) findCut(ctx context.Context, chains []view.ChainID) ([]view.Po
 		}
 		headed[members[0]] = append(headed[members[0]], id)
 	}
-	cut := make([]view.Position, c.settings.Chains)
+	cut := make([]view.Position, slices.Max(chains)+1)
 	allReady, allHold := newBarrier(len(headed)), newBarrier(len(headed))
 	group, ctx := errgroup.WithContext(ctx)
 	for node, ids := range headed {

@@ -3,6 +3,7 @@ package backup
 import (
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -11,7 +12,7 @@ func (m *Manifest) layout() view.Layout {
 	if m.Layout != nil {
 		return m.Layout
 	}
-	chains := m.Settings.ChainsAtInit()
+	chains := len(m.Chains)
 	return view.NewLayout(chains, func(id view.ChainID) (view.Range, bool) { return view.EvenSlots(id, chains), true })
 }
 
@@ -39,4 +40,15 @@ func isWhole(layout view.Layout, ids int) bool {
 		next += share.Len()
 	}
 	return next == view.SlotCount
+}
+
+// mayHaveServed reports whether a chain still has a feed, and that may have clients' writes from after a backup began.
+func (c *cluster) mayHaveServed(id view.ChainID, m *Manifest) bool {
+	status := c.status.Load()
+	return status.Chain(id) != nil && !awaitsOrder(status, id) && !(int(id) < len(m.Chains) && m.Chains[id].Retired)
+}
+
+// awaitsOrder reports whether a chain has been made for a split that has yet to begin.
+func awaitsOrder(status *control.Status, id view.ChainID) bool {
+	return slices.ContainsFunc(status.Moves, func(m control.MoveStatus) bool { return m.To == id && !m.Ordered })
 }

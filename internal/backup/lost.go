@@ -42,8 +42,8 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	defer s.close()
 	defer c.close()
 	switch {
-	case int(id) >= len(s.Chains):
-		return nil, unchanged(fmt.Errorf("the chains are numbered from 0 to %d", len(s.Chains)-1))
+	case !slices.Contains(chainsIn(c.layout), id):
+		return nil, unchanged(fmt.Errorf("there is no chain %d with slots; `picket status` shows how the chains are numbered", id))
 	case s.Settings.Cluster != c.settings.Cluster:
 		return nil, unchanged(errOtherCluster)
 	}
@@ -54,12 +54,13 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 		return nil, unchanged(fmt.Errorf("an older copy of chain %d is on %s, and the restored chain would have two histories; "+
 			"take those nodes one at a time, since their folders hold other chains too: stop it, move its folder aside, start it again, and wait until it has rejoined those", id, strings.Join(chain.Keepers, ", ")))
 	}
-	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, outcomes: map[command.Serial][]byte{},
+	s.widen(c.ids())
+	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, now: c.layout, outcomes: map[command.Serial][]byte{},
 		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}}
 	for _, key := range erase {
 		if tag := view.TagOf([]byte(key)); tag == nil {
 			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
-		} else if view.EvenChain(command.SlotOfTag(tag), len(s.Chains)) == id {
+		} else if l.slots().Has(command.SlotOfTag(tag)) {
 			l.Erased = append(l.Erased, key)
 		}
 	}
@@ -169,6 +170,7 @@ type loss struct {
 	source  *source
 	cluster *cluster
 	chain   view.ChainID
+	now     view.Layout      // the cluster's, which may not be that of the cut
 	excerpt *command.Excerpt // of the lost chain, as it will be restored
 
 	mu sync.Mutex
@@ -208,6 +210,9 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 		}
 		return fmt.Errorf("%w; if that lasts, you can go on without that file by moving it and the later ones out of its folder", err)
 	}
+	if err := l.expectItsSlots(); err != nil {
+		return err
+	}
 	l.Doubt = s.doubt(ctx, true)
 	if l.excerpt, err = s.excerpt(ctx, c.Options, l.chain, nil); err != nil {
 		return err
@@ -226,6 +231,10 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 		return true
 	})
 	for _, number := range pending {
+		if parcel, _ := command.ParcelIn(l.excerpt.State(), number); !l.slots().Has(parcel.Home()) {
+			l.outcomes[number] = nil // It was settled before its home moved away. This ends it in rows that the chain will drop.
+			continue
+		}
 		if err := l.tolerate(l.findOutcome(ctx, number), c.Options); err != nil {
 			return err
 		}
@@ -255,7 +264,7 @@ func (l *loss) survey(ctx context.Context) error {
 		at[id], since[id] = files.end(), command.NewExcerpt(nil)
 	}
 	err := l.source.eachSpan(ctx, func(s *span) error {
-		if s.Chain == l.chain || !s.continues(at[s.Chain]) {
+		if s.Chain == l.chain || int(s.Chain) >= len(at) || !s.continues(at[s.Chain]) {
 			return nil
 		}
 		for _, effects := range s.Entries {
@@ -295,6 +304,9 @@ func (l *loss) readFeed(ctx context.Context, other view.ChainID, use func(effect
 			l.readRest(ctx, other, use)
 		}
 		return fmt.Errorf("this backup is PARTIAL, and lacks chain %d: %s", other, why)
+	}
+	if !l.cluster.mayHaveServed(other, l.Manifest) && !l.tenureOf(other).any {
+		return nil
 	}
 	if l.idle[other] = l.hasOnlyTheArchive(ctx, other); l.idle[other] {
 		return nil
@@ -373,7 +385,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 		l.noteDelivery(other, d)
 	}
 	s, found := command.SettlementIn(effects)
-	if !found || l.excerpt.HasDelivered(l.routeFrom(other), s.Number) {
+	if !found || l.keepsHalf(transferName{other, s.Number}, l.slots()) {
 		return nil
 	}
 	parcel, found := command.ParcelIn(since.State(), s.Number)
@@ -388,16 +400,16 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 			return errors.Join(errors.New("the backup lacks a transfer that was pending at its cut"), err)
 		}
 	}
-	if view.EvenChain(parcel.Away(), len(l.Chains)) == l.chain {
+	name, away := transferName{other, s.Number}, parcel.Away()
+	if l.slots().Has(away) && !l.keepsHalf(name, view.Range{First: away, Last: away}) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		name := transferName{other, s.Number}
 		if !l.spent[name] {
 			l.spent[name] = true
-			s.Remember(&l.receipts, l.routeFrom(other), parcel)
+			s.Remember(&l.receipts, l.routeTo(away, other), parcel)
 		}
 		if !s.Refunded {
-			t := listedTransfer{Home: other, Away: l.chain, Number: s.Number, Receipt: parcel.DoneReceipt()}
+			t := listedTransfer{Home: other, Away: l.chain, Slot: &away, Number: s.Number, Receipt: parcel.DoneReceipt()}
 			l.expectStanding(otherHalf{name: name, slot: command.SlotOfTag(parcel.HomeTag())})
 			l.listHalf(t, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
 		}
@@ -405,8 +417,45 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 	return nil
 }
 
-func (l *loss) routeFrom(home view.ChainID) command.Route {
-	return command.Route{Origin: home, District: command.District(l.chain), Holder: l.chain}
+// routeTo returns that of a transfer to one of the lost chain's slots.
+func (l *loss) routeTo(away view.Slot, home view.ChainID) command.Route {
+	return command.Route{Origin: home, District: command.DistrictOf(away, l.Settings.ChainsAtInit()), Holder: l.chain}
+}
+
+// keepsHalf reports whether the restored chain has had a transfer, if that was for any of the slots.
+func (l *loss) keepsHalf(name transferName, away view.Range) bool {
+	route := l.routeTo(away.First, name.home)
+	for ; route.District <= l.routeTo(away.Last, name.home).District; route.District++ {
+		if !l.excerpt.HasDelivered(route, name.number) {
+			return false
+		}
+	}
+	return true
+}
+
+// slots are those that the lost chain has now.
+func (l *loss) slots() view.Range {
+	slots, _ := slotsIn(l.now, l.chain)
+	return slots
+}
+
+// expectItsSlots fails unless the archive has all the rows that the chain is to serve.
+func (l *loss) expectItsSlots() error {
+	archived := l.tenureOf(l.chain)
+	for _, effects := range l.source.recentOf(l.chain) {
+		archived.note(effects)
+	}
+	needed := l.slots()
+	for _, move := range l.cluster.status.Load().Moves {
+		if move.To == l.chain {
+			return l.tolerate(fmt.Errorf("it was being given slots %d-%d, and may have served them", move.Slots[0], move.Slots[1]), l.cluster.Options)
+		}
+	}
+	if !archived.has(needed.First) || !archived.has(needed.Last) {
+		return fmt.Errorf("chain %d has slots %v, and this backup is from before it had them all; use an archive that ran through the split or merge, "+
+			"or restore the whole backup into a new cluster", l.chain, needed)
+	}
+	return nil
 }
 
 func (l *loss) list(name transferName, c Crossing) {
@@ -420,8 +469,13 @@ func (l *loss) noteDelivery(away view.ChainID, d command.Delivered) {
 	defer l.mu.Unlock()
 	if d.Number > command.LastSerial(l.excerpt.State()) {
 		t := listedTransfer{Home: l.chain, Away: away, Number: d.Number}
+		if !d.SpendID(&t.Receipt, l.slots()) { // Its home has moved to another chain, with all that it had done.
+			return
+		}
+		if len(d.Keys) > 0 {
+			t.Slot = new(view.SlotOf([]byte(d.Keys[0])))
+		}
 		if name := (transferName{l.chain, d.Number}); !l.spent[name] {
-			d.SpendID(&t.Receipt, len(l.Chains))
 			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}
 		if !d.Refused {
@@ -442,7 +496,7 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 		return nil
 	}
 	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
-	away := view.EvenChain(parcel.Away(), len(l.Chains))
+	away := l.now.ChainOf(parcel.Away())
 	if away == l.chain {
 		l.inner = append(l.inner, number)
 		return nil // Both of its halves go back to one instant, so it goes on from there.

@@ -28,7 +28,10 @@ import (
 // The second and third are both streams of package snapshot. In a file of changes, each chunk is one entry's effects.
 
 // FormatVersion changes when a release could misread an older one's backup.
-const FormatVersion = 3
+const FormatVersion = 4
+
+// unmovedFormat is that of a backup with no Layout, which format 4 added.
+const unmovedFormat = 3
 
 // oldestFormat is the first that this release restores. Format 2 added new kinds of rows, and 3 cuts and compression.
 const oldestFormat = 1
@@ -67,7 +70,9 @@ func keyNames(recipients []age.Recipient) (names []string) {
 type File struct {
 	From     view.Position `json:"from,omitzero"`
 	Position view.Position `json:"position"`
-	// Try counts the files with the same ends that were there before it, such as a killed archive leaves.
+	// FromStart marks the first changes of a chain that a split has made. It needs no snapshot.
+	FromStart bool `json:"from_start,omitempty"`
+	// Try counts the files with the same ends that were there before it, such as a killed archive leaves. In a later snapshot it is a time.
 	Try int `json:"try,omitempty"`
 	Content
 }
@@ -78,24 +83,33 @@ type ChainFiles struct {
 	Changes []File `json:"changes,omitempty"`
 	// Missing says why a partial backup has no file for this chain.
 	Missing string `json:"missing,omitempty"`
+	// Retired says that it had given its slots away before the backup began.
+	Retired bool `json:"retired,omitempty"`
 }
 
-func snapshotName(id view.ChainID) string { return fmt.Sprintf("chain-%05d.snapshot", id) }
+func snapshotName(id view.ChainID, f File) string {
+	return f.numbered(fmt.Sprintf("chain-%05d.snapshot", id))
+}
 
 func changesFolder(id view.ChainID) string { return fmt.Sprintf("changes/%05d/", id) }
 
 func changesName(id view.ChainID, f File) string {
-	name := fmt.Sprintf("%s%d-%d", changesFolder(id), f.From.Seq, f.Position.Seq)
+	return f.numbered(fmt.Sprintf("%s%d-%d", changesFolder(id), f.From.Seq, f.Position.Seq))
+}
+
+func (f File) isSnapshot() bool { return f.From == view.Position{} && !f.FromStart }
+
+func (f File) numbered(name string) string {
 	if f.Try > 0 {
 		return fmt.Sprint(name, ".", f.Try)
 	}
 	return name
 }
 
-// files returns the snapshot, and then the changes.
+// files returns the snapshot, if there is one, and then the changes.
 func (c ChainFiles) files() []File {
-	if c.Missing != "" {
-		return nil
+	if c.SHA256 == "" {
+		return c.Changes
 	}
 	return slices.Concat([]File{c.File}, c.Changes)
 }
@@ -105,6 +119,22 @@ func (c ChainFiles) end() view.Position {
 		return c.Position
 	}
 	return c.Changes[len(c.Changes)-1].Position
+}
+
+// end returns where a chain is at the backup's cut. One that was made later is at its start.
+func (m *Manifest) end(id view.ChainID) view.Position {
+	if int(id) >= len(m.Chains) {
+		return view.Position{}
+	}
+	return m.Chains[id].end()
+}
+
+// widen lists so many chains at least. Those that it adds have no files.
+func (m *Manifest) widen(ids int) {
+	if more := ids - len(m.Chains); more > 0 {
+		m.Layout = m.layout()
+		m.Chains = append(m.Chains, make([]ChainFiles, more)...)
+	}
 }
 
 // Size is that of all the chain's files, before compression.
@@ -170,7 +200,9 @@ func (s *storage) manifest(ctx context.Context) (*Manifest, error) {
 		return nil, err
 	case m.Version < oldestFormat || m.Version > FormatVersion:
 		return nil, fmt.Errorf("%s has version %d and this release reads %d to %d; use the release that wrote it", manifestName, m.Version, oldestFormat, FormatVersion)
-	case len(m.Chains) != m.Settings.Chains:
+	case m.Layout != nil && !isWhole(m.Layout, len(m.Chains)):
+		return nil, fmt.Errorf("%s is damaged: it does not give every slot to one chain", manifestName)
+	case m.Layout == nil && (len(m.Chains) != m.Settings.Chains || len(m.Chains) == 0):
 		return nil, fmt.Errorf("%s is damaged: it lists %d of %d chains", manifestName, len(m.Chains), m.Settings.Chains)
 	}
 	return m, nil

@@ -3,6 +3,9 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -19,11 +22,18 @@ type otherHalf struct {
 	slot      view.Slot
 }
 
-func (o otherHalf) chain(chains int) view.ChainID {
-	if o.delivered != nil {
-		return o.name.home
+// chain returns the one that has the half's slot.
+func (o otherHalf) chain(layout view.Layout) view.ChainID {
+	if o.delivered == nil {
+		return layout.ChainOf(o.slot)
 	}
-	return view.EvenChain(o.slot, chains)
+	slots, _ := slotsIn(layout, o.name.home) // It is nearly always still there.
+	for _, slots := range []view.Range{slots, {Last: view.SlotCount - 1}} {
+		if slot, found := o.delivered.HomeAmong(slots); found {
+			return layout.ChainOf(slot)
+		}
+	}
+	return o.name.home
 }
 
 func (o otherHalf) isIn(slot view.Slot) bool {
@@ -35,25 +45,36 @@ func (o otherHalf) isIn(slot view.Slot) bool {
 
 // readOthers sets each crossing's OtherRestored.
 func (h *tagHistory) readOthers(ctx context.Context, s *source, c *cluster) error {
-	crossings := make([]map[transferName]int, len(s.Chains)) // their indexes, by the chain of the other half
+	now := c.status.Load().Layout()
+	crossings := map[view.ChainID]map[transferName]int{} // their indexes, by each chain that may have had the other half's slot
 	for i, other := range h.others {
-		id := other.chain(len(s.Chains))
-		if crossings[id] == nil {
-			crossings[id] = map[transferName]int{}
+		chains := []view.ChainID{other.chain(now)}
+		if c.settings.FirstChains != 0 { // It may have passed through any, between two cuts.
+			chains = chainsBelow(max(c.ids(), len(h.later)))
 		}
-		crossings[id][other.name] = i
+		for _, id := range chains {
+			if crossings[id] == nil {
+				crossings[id] = map[transferName]int{}
+			}
+			crossings[id][other.name] = i
+		}
+		h.Crossings[i].OtherRestored = false
 	}
-	err := eachChain(ctx, chainsBelow(len(s.Chains)), c.Parallel, func(ctx context.Context, id view.ChainID) error {
-		if crossings[id] == nil {
-			return nil
-		}
+	var mu sync.Mutex
+	err := eachChain(ctx, slices.Sorted(maps.Keys(crossings)), c.Parallel, func(ctx context.Context, id view.ChainID) error {
+		restored := map[int]bool{}
 		note := func(effects kv.Batch) error {
-			h.noteOther(id, crossings[id], effects)
+			h.noteOther(id, crossings[id], restored, effects)
 			return nil
 		}
-		at, err := s.scanLater(ctx, id, h.later[id], note)
-		if err == nil {
+		at, err := s.scanFrom(ctx, id, s.end(id), h.laterOf(id), note)
+		if err == nil && c.mayHaveServed(id, s.Manifest) {
 			_, err = c.replay(ctx, id, at, note)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for i := range restored {
+			h.Crossings[i].OtherRestored = true
 		}
 		return err
 	})
@@ -63,21 +84,24 @@ func (h *tagHistory) readOthers(ctx context.Context, s *source, c *cluster) erro
 	return nil
 }
 
-// noteOther takes the next entry of a chain that has the other halves of some crossings. A restore that came before a half has not undone it.
-func (h *tagHistory) noteOther(id view.ChainID, crossings map[transferName]int, effects kv.Batch) {
+// noteOther takes the next entry of a chain that has the other halves of some crossings, and keeps
+// in restored the indexes of those whose slot has had a restore. One that came before a half has not undone it.
+func (h *tagHistory) noteOther(id view.ChainID, crossings map[transferName]int, restored map[int]bool, effects kv.Batch) {
 	if slot, _, found := command.RestoredSlotIn(effects); found && !command.RestoresTag(effects, h.tag, h.requestID) {
 		for _, i := range crossings {
-			h.Crossings[i].OtherRestored = h.Crossings[i].OtherRestored || h.others[i].isIn(slot)
+			if h.others[i].isIn(slot) {
+				restored[i] = true
+			}
 		}
 	}
 	if d, found := command.DeliveryIn(effects); found {
 		if i, listed := crossings[transferName{d.Origin, d.Number}]; listed && h.others[i].delivered == nil {
-			h.Crossings[i].OtherRestored = false
+			delete(restored, i)
 		}
 	}
 	if s, found := command.SettlementIn(effects); found { // No home is restored while its transfer is pending.
 		if i, listed := crossings[transferName{id, s.Number}]; listed && h.others[i].delivered != nil {
-			h.Crossings[i].OtherRestored = false
+			delete(restored, i)
 		}
 	}
 }

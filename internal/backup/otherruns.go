@@ -56,13 +56,24 @@ func (h *tagHistory) readRuns(ctx context.Context, s *source, newest bool) {
 
 func (h *tagHistory) readRunBefore(ctx context.Context, s *source) {
 	var runs []uuid.UUID
-	_, err := s.scanLater(ctx, h.chain, s.Chains[h.chain].Changes, func(effects kv.Batch) error {
-		if slot, run, found := command.RestoredSlotIn(effects); found && slot == command.SlotOfTag(h.tag) {
-			runs = append(runs, run)
+	var read []view.ChainID
+	for _, layout := range s.layouts {
+		id := layout.ChainOf(command.SlotOfTag(h.tag))
+		if slices.Contains(read, id) {
+			continue
 		}
-		return ctx.Err()
-	})
-	h.StillUndone.Unknown = err != nil
+		read = append(read, id)
+		_, err := s.scanFrom(ctx, id, view.Position{}, s.Chains[id].Changes, func(effects kv.Batch) error {
+			if slot, run, found := command.RestoredSlotIn(effects); found && slot == command.SlotOfTag(h.tag) {
+				runs = append(runs, run)
+			}
+			return ctx.Err()
+		})
+		h.StillUndone.Unknown = h.StillUndone.Unknown || err != nil
+	}
+	if len(read) > 1 {
+		slices.SortFunc(runs, func(a, b uuid.UUID) int { return bytes.Compare(a[:], b[:]) })
+	}
 	for _, run := range slices.Backward(runs) {
 		if h.StillUndone.add(ctx, s, h.tag, run); isRunOf(h.tag, run) {
 			return
@@ -86,9 +97,8 @@ func (u *Undone) add(ctx context.Context, s *source, tag []byte, run uuid.UUID) 
 		u.Unknown = true
 		return
 	}
-	id := view.EvenChain(command.SlotOfTag(tag), len(s.Chains))
-	between := slices.DeleteFunc(slices.Clone(s.Chains[id].Changes), func(file File) bool { return file.Position.Seq <= then.Chains[id].end().Seq })
-	if len(between) == 0 || !isRunOf(tag, run) {
+	id := then.layout().ChainOf(command.SlotOfTag(tag))
+	if s.end(id).Seq <= then.end(id).Seq || !isRunOf(tag, run) {
 		return
 	}
 	excerpt, err := then.excerpt(ctx, Options{}, id, tag)
@@ -97,7 +107,10 @@ func (u *Undone) add(ctx context.Context, s *source, tag []byte, run uuid.UUID) 
 		return
 	}
 	h := newTagHistory(then, tag, excerpt, run)
-	_, err = s.scanLater(ctx, id, between, h.note)
+	for _, chain := range s.Chains {
+		h.later = append(h.later, chain.files())
+	}
+	err = h.trace(ctx, then, nil)
 	u.Unknown = u.Unknown || err != nil
 	u.Crossings = append(u.Crossings, slices.DeleteFunc(append(h.Crossings, h.pending()...), u.has)...)
 }

@@ -32,6 +32,8 @@ type source struct {
 	// These are of the last of those cuts.
 	nextRound int64
 	newest    map[view.ChainID][]File
+	// layouts are those of the backup and of the cuts that have been added, with no repeats.
+	layouts []view.Layout
 	// recent leads one lost chain on from the cut.
 	recent span
 
@@ -115,6 +117,7 @@ func openSourceWithin(ctx context.Context, options Options, location string, cut
 	if s.Manifest, err = s.storage.manifest(ctx); err != nil {
 		return nil, err
 	}
+	s.layouts = []view.Layout{s.layout()}
 	to := options.To
 	switch {
 	case s.Encrypted && len(options.Identities) == 0:
@@ -141,6 +144,9 @@ func openSourceWithin(ctx context.Context, options Options, location string, cut
 			return false, err
 		}
 		s.cuts, s.nextRound, s.newest, sound = s.cuts+1, cut.NextRound, cut.Changes, cut.At
+		if s.Layout != nil && !slices.Equal(s.Layout, s.layouts[len(s.layouts)-1]) {
+			s.layouts = append(s.layouts, s.Layout)
+		}
 		s.ranOut = wantsMore()
 		return s.ranOut, nil
 	})
@@ -154,8 +160,8 @@ func (s *source) close() { s.storage.Close() }
 
 // scanFile passes use each chunk, before it knows that the file is the right one.
 func (s *source) scanFile(ctx context.Context, id view.ChainID, file File, use func(kv.Batch) error) error {
-	name := snapshotName(id)
-	if file.From != (view.Position{}) {
+	name := snapshotName(id, file)
+	if !file.isSnapshot() {
 		name = changesName(id, file)
 	}
 	return s.storage.getStream(ctx, name, file.Content, s.identities, func(stream io.Reader) error {
@@ -196,9 +202,9 @@ func (s *source) scan(ctx context.Context, id view.ChainID, use func(effects kv.
 		}
 		return add(rest)
 	}
-	for i, file := range s.Chains[id].files() {
+	for _, file := range s.Chains[id].files() {
 		var err error
-		if i == 0 { // the snapshot
+		if file.isSnapshot() {
 			err = addRows(file)
 		} else {
 			err = s.scanFile(ctx, id, file, add)
@@ -270,20 +276,31 @@ func (s *source) excerpt(ctx context.Context, options Options, id view.ChainID, 
 	})
 }
 
-// laterFiles returns each chain's changes that the archive has after the chosen cut, and a source that can only be asked for its doubt of the archive's end.
+// laterFiles returns each chain's files that the archive has after the chosen cut, and a source that can only be asked for its doubt of the archive's end.
 func (s *source) laterFiles(ctx context.Context) (later [][]File, end *source, _ error) {
 	later, end = make([][]File, len(s.Chains)), &source{Manifest: s.Manifest, storage: s.storage, ranOut: true}
-	return later, end, s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
+	add := func(id view.ChainID, files ...File) {
+		later = append(later, make([][]File, max(int(id)+1-len(later), 0))...)
+		later[id] = append(later[id], files...)
+	}
+	err := s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
 		end.cuts, end.nextRound = end.cuts+1, cut.NextRound
-		for id, chain := range s.Chains {
-			for _, file := range cut.Changes[view.ChainID(id)] {
-				if file.Position.Seq > chain.end().Seq {
-					later[id] = append(later[id], file)
-				}
-			}
+		if end.cuts <= s.cuts {
+			return true, nil
+		}
+		for id, file := range cut.Snapshots {
+			add(id, file)
+		}
+		for id, files := range cut.Changes {
+			add(id, files...)
 		}
 		return true, nil
 	})
+	return later, end, err
+}
+
+func errSkipped(id view.ChainID) error {
+	return fmt.Errorf("the archive lacks some of chain %d's changes, which had left its feed, and goes on from a later snapshot", id)
 }
 
 // erasedLater returns the tags that the archive shows to have been erased after the chosen cut.
@@ -292,7 +309,7 @@ func (s *source) erasedLater(ctx context.Context, options Options) ([]string, er
 	if err != nil {
 		return nil, err
 	}
-	tags := make([][]string, len(later))
+	tags, skipped := make([][]string, len(later)), make([]error, len(later))
 	note := func(id view.ChainID, effects kv.Batch) {
 		if tag := command.ErasureIn(effects); tag != nil {
 			tags[id] = append(tags[id], "{"+string(tag)+"}")
@@ -300,6 +317,10 @@ func (s *source) erasedLater(ctx context.Context, options Options) ([]string, er
 	}
 	err = eachChain(ctx, chainsBelow(len(later)), options.Parallel, func(ctx context.Context, id view.ChainID) error {
 		for _, file := range later[id] {
+			if file.isSnapshot() {
+				skipped[id] = errSkipped(id)
+				continue
+			}
 			err := s.scanFile(ctx, id, file, func(effects kv.Batch) error {
 				note(id, effects)
 				return nil
@@ -312,7 +333,7 @@ func (s *source) erasedLater(ctx context.Context, options Options) ([]string, er
 	})
 	if err == nil {
 		err = s.eachSpan(ctx, func(recent *span) error {
-			if recent.To.Compare(s.Chains[recent.Chain].end()) > 0 {
+			if int(recent.Chain) < len(tags) && recent.To.Compare(s.end(recent.Chain)) > 0 {
 				for _, effects := range recent.Entries {
 					note(recent.Chain, effects)
 				}
@@ -321,7 +342,7 @@ func (s *source) erasedLater(ctx context.Context, options Options) ([]string, er
 		})
 	}
 	if err == nil {
-		err = end.doubt(ctx, true)
+		err = cmp.Or(errors.Join(skipped...), end.doubt(ctx, true))
 	}
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(tags...)))), err
 }

@@ -59,7 +59,7 @@ func (s *source) eachSpan(ctx context.Context, use func(*span) error) error {
 				var next span
 				if err := decoder.Decode(&next); err == io.EOF {
 					return nil
-				} else if err != nil || int(next.Chain) >= len(s.Chains) || slices.ContainsFunc(next.Entries, func(b kv.Batch) bool { return !b.Valid() }) {
+				} else if err != nil || slices.ContainsFunc(next.Entries, func(b kv.Batch) bool { return !b.Valid() }) {
 					return errors.Join(snapshot.ErrBad, err)
 				} else if err := use(&next); err != nil {
 					return err
@@ -108,7 +108,9 @@ func (s *source) checkRecent(ctx context.Context) error {
 		trails[id].at = files.end()
 	}
 	err := s.eachSpan(ctx, func(next *span) error {
-		trails[next.Chain].follow(next)
+		if int(next.Chain) < len(trails) { // Otherwise a newer cut has brought the chain.
+			trails[next.Chain].follow(next)
+		}
 		return nil
 	})
 	var gap error
@@ -135,6 +137,9 @@ type tailer struct {
 	// lastCut has where each chain was at the archive's newest cut.
 	lastCut atomic.Pointer[[]view.Position]
 
+	// moved asks for a cut, since a chain has gained or lost slots. The rounds take in a new chain only after its first cut.
+	moved wait.Signal
+
 	at       []view.Position
 	failures []int // which picks each chain's member
 	// silent has the nodes that have failed a round, and not answered since. A frozen one would hold up every round for all chains.
@@ -143,7 +148,7 @@ type tailer struct {
 }
 
 func newTailer(ctx context.Context, c *cluster, s *storage, cut []view.Position, nextRound int64) (*tailer, error) {
-	t := &tailer{cluster: c, storage: s, at: slices.Clone(cut), failures: make([]int, len(cut))}
+	t := &tailer{cluster: c, storage: s, moved: wait.NewSignal(), at: slices.Clone(cut), failures: make([]int, len(cut))}
 	t.lastCut.Store(&cut)
 	earlier, err := s.rounds(ctx)
 	if err == nil {
@@ -171,7 +176,9 @@ func (t *tailer) run(ctx context.Context, every time.Duration) {
 	for next := time.Now(); wait.Sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(every)
 		for id, cut := range *t.lastCut.Load() {
-			if cut.Compare(t.at[id]) > 0 {
+			if id == len(t.at) {
+				t.at, t.failures = append(t.at, cut), append(t.failures, 0)
+			} else if cut.Compare(t.at[id]) > 0 {
 				t.at[id] = cut
 			}
 		}
@@ -202,6 +209,9 @@ func (t *tailer) addRound(ctx context.Context) error {
 			mu.Lock()
 			defer mu.Unlock()
 			reached[s.Chain] = s.To
+			if slices.ContainsFunc(s.Entries, handsOver) {
+				t.moved.Wake()
+			}
 			return encoder.Encode(s)
 		})
 		if err == nil && slices.Equal(reached, t.at) {
@@ -227,7 +237,11 @@ const tailedNodes = 16
 // fetchAll asks for each chain once, over one connection to each node. A chain that fails waits for the next round, and another member.
 func (t *tailer) fetchAll(ctx context.Context, keep func(*span) error) error {
 	asked := map[string][]view.ChainID{}
-	for id, chain := range t.status.Load().Chains {
+	for id, at := range t.at {
+		chain := t.chain(view.ChainID(id))
+		if chain.Retired || at == (view.Position{}) {
+			continue
+		}
 		answering := slices.DeleteFunc(slices.Clone(chain.Members), t.isSilent)
 		if len(answering) == 0 {
 			t.failures[id]++

@@ -62,6 +62,9 @@ func (s *source) regroup(ctx context.Context, c *cluster) (*regrouping, error) {
 	layout, deeper := s.layout(), map[view.ChainID]*command.Excerpt{}
 	for home, excerpt := range excerpts {
 		for _, parcel := range excerpt.Pending() {
+			if layout.ChainOf(parcel.Home()) != view.ChainID(home) { // With no cut, another chain may have a later copy of its home.
+				continue
+			}
 			t := pending{parcel, view.ChainID(home), kv.Turn{Chain: layout.ChainOf(parcel.Away()), Chains: s.Settings.ChainsAtInit()}}
 			transfers = append(transfers, t)
 			if _, forgotten, _ := excerpts[t.away.Chain].Recall(t.away, t.home, parcel); forgotten {

@@ -26,9 +26,10 @@ type report struct {
 
 // report tells the other chains of the crossings that they have not yet been told of.
 func (h *tagHistory) report(ctx context.Context, c *cluster) error {
-	reports := make([]kv.Batch, c.settings.Chains)
+	now := c.status.Load().Layout()
+	reports := make([]kv.Batch, c.ids())
 	for _, other := range h.others[h.reported:] {
-		if id := other.chain(len(reports)); id != h.chain {
+		if id := other.chain(now); id != now.ChainOf(command.SlotOfTag(h.tag)) && int(id) < len(reports) {
 			line, _ := json.Marshal(report{other.name.home, other.name.number})
 			reports[id].Add(kv.Op{Kind: kv.Delete, Key: reportedKey, Field: line})
 		}

@@ -34,14 +34,15 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	}
 	defer s.close()
 	defer c.close()
-	id := view.EvenChain(command.SlotOfTag(tag), len(s.Chains))
-	excerpt, err := s.excerpt(ctx, options, id, tag)
+	slot := command.SlotOfTag(tag)
+	excerpt, err := s.excerpt(ctx, options, s.layout().ChainOf(slot), tag)
 	if err != nil {
 		return nil, unchanged(err)
 	}
 	rows, tombstone, keys := excerpt.Tag()
 	h := newTagHistory(s, tag, excerpt, newRun(tag, s.asOf()))
 	h.Keys = keys
+	id := c.layout.ChainOf(slot)
 
 	h.Doubt = s.doubt(ctx, false)
 	sealed := false // by an earlier run, which was interrupted. The chain's feed can then be read only once this one has finished.
@@ -50,11 +51,11 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 			return nil, unchanged(fmt.Errorf("%s was not restored: %w", key, err))
 		}
 	}
-	at, err := h.readArchive(ctx, s)
+	err = h.readArchive(ctx, s)
 	if err == nil && s.Settings.Cluster != c.settings.Cluster {
 		err = errOtherCluster
 	} else if err == nil && !sealed {
-		at, err = c.replay(ctx, id, at, h.note)
+		err = h.trace(ctx, s, c)
 	}
 	readAll := err == nil
 	if readAll && !sealed {
@@ -94,7 +95,7 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		return nil, fmt.Errorf("%w; %s may or may not be restored, and its chain may refuse clients; run this again with --to %s", err, key, formatTime(h.AsOf))
 	}
 	if readAll { // More may have crossed meanwhile, or have been restored.
-		if _, h.Unlisted = c.replay(ctx, id, at, h.note); h.Unlisted == nil {
+		if h.Unlisted = h.trace(ctx, s, c); h.Unlisted == nil {
 			h.Unlisted = h.readOthers(ctx, s, c)
 		}
 		h.Unlisted = cmp.Or(h.Unlisted, h.report(ctx, c))
@@ -124,45 +125,32 @@ func restoreOf(tag []byte) string { return fmt.Sprintf("tag %x ", xxhash.Sum64(t
 
 func isRestoreOf(tag []byte, name string) bool { return strings.HasPrefix(name, restoreOf(tag)) }
 
-// tagHistory finds a tag's transfers in its chain's entries, from the cut up to the restore.
+// tagHistory finds a tag's transfers in its chains' entries, from the cut up to the restore.
 type tagHistory struct {
 	Mended
-	chain      view.ChainID
-	tag        []byte
-	requestID  string // of the restore
-	excerpt    *command.Excerpt
-	lastBefore command.Serial // the chain's newest transfer at the cut
-	restored   bool
-	others     []otherHalf // one for each crossing
-	reported   int         // how many of those the other chains have been told of
-	later      [][]File
-	runsSince  []uuid.UUID // the slot's restores since the cut, until readRuns has taken them
+	stay                            // in the chain that has the tag, as far as has been read
+	stays     map[view.ChainID]stay // in those that it has left
+	tag       []byte
+	requestID string // of the restore
+	restored  bool
+	others    []otherHalf // one for each crossing
+	reported  int         // how many of those the other chains have been told of
+	later     [][]File
+	runsSince []uuid.UUID // the slot's restores since the cut, until readRuns has taken them
 
 	hasReadBefore bool
 }
 
 func newTagHistory(s *source, tag []byte, excerpt *command.Excerpt, run uuid.UUID) *tagHistory {
-	return &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf()}, chain: view.EvenChain(command.SlotOfTag(tag), len(s.Chains)), tag: tag,
-		excerpt: excerpt, lastBefore: command.LastSerial(excerpt.State()), requestID: run.String()}
+	id := s.layout().ChainOf(command.SlotOfTag(tag))
+	return &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf()}, tag: tag, requestID: run.String(), stays: map[view.ChainID]stay{},
+		stay: stay{chain: id, excerpt: excerpt, lastBefore: command.LastSerial(excerpt.State()), tenure: s.tenureOf(id), at: s.end(id)}}
 }
 
-// readArchive notes the entries after the cut that the archive has, and returns where those end.
-func (h *tagHistory) readArchive(ctx context.Context, s *source) (_ view.Position, unread error) {
+// readArchive notes the entries after the cut that the archive has.
+func (h *tagHistory) readArchive(ctx context.Context, s *source) (unread error) {
 	h.later, _, unread = s.laterFiles(ctx)
-	at, err := s.scanLater(ctx, h.chain, h.later[h.chain], h.note)
-	return at, cmp.Or(err, unread)
-}
-
-// scanLater passes use the entries of some files that lead on from the cut, and returns how far it got.
-func (s *source) scanLater(ctx context.Context, id view.ChainID, files []File, use func(kv.Batch) error) (view.Position, error) {
-	at := s.Chains[id].end()
-	for _, file := range files {
-		if err := s.scanFile(ctx, id, file, use); err != nil {
-			return at, err
-		}
-		at = file.Position
-	}
-	return at, nil
+	return cmp.Or(h.trace(ctx, s, nil), unread)
 }
 
 func (h *tagHistory) list(c Crossing, other otherHalf) {

@@ -47,7 +47,7 @@ func TestOnlyAHalfThatMovedSomethingIsListed(t *testing.T) {
 
 		got := ""
 		for _, tag := range []string{"ann", "bob"} {
-			h := &tagHistory{tag: []byte(tag), excerpt: command.NewExcerpt([]byte(tag)), lastBefore: command.LastSerial(state)}
+			h := &tagHistory{tag: []byte(tag), stay: stay{excerpt: command.NewExcerpt([]byte(tag)), lastBefore: command.LastSerial(state)}}
 			h.excerpt.Apply(cut)
 			for _, effects := range entries {
 				h.note(effects)

@@ -44,15 +44,26 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 	}
 	defer release()
 
-	m := &Manifest{Version: FormatVersion, Began: began, Archived: forArchive, Encrypted: len(c.Recipients) > 0, Keys: keyNames(c.Recipients),
-		Settings: c.settings, Chains: make([]ChainFiles, c.settings.Chains)}
-	f := &follower{cluster: c, storage: s, chains: map[view.ChainID]*ChainFiles{}}
-	err = f.copyChains(ctx, m)
-	if err == nil && len(m.Missing()) == len(m.Chains) {
-		err = fmt.Errorf("no chain could be read; chain 0: %s", m.Chains[0].Missing)
+	m := &Manifest{Version: unmovedFormat, Began: began, Archived: forArchive, Encrypted: len(c.Recipients) > 0, Keys: keyNames(c.Recipients), Settings: c.settings}
+	f := newFollower(c, s)
+	for _, chain := range c.status.Load().Slotless {
+		if chain.Retired {
+			f.add(chain.ID, &followed{ChainFiles: ChainFiles{Retired: true}})
+		}
+	}
+	err = f.copyChains(ctx)
+	if first := c.layout[0].Chain; err == nil && len(f.active()) == 0 {
+		err = fmt.Errorf("no chain could be read; chain %d: %s", first, f.filesOf(first).Missing)
 	}
 	if err == nil {
-		m.CutAt, err = f.finishAtCut(ctx)
+		m.CutAt, m.Layout, err = f.finishAtCut(ctx)
+	}
+	m.Chains = make([]ChainFiles, f.idsFollowed())
+	for id, chain := range f.chains {
+		m.Chains[id] = chain.ChainFiles
+	}
+	if m.Layout != nil {
+		m.Version = FormatVersion
 	}
 	if err == nil && forArchive {
 		err = s.count(ctx, "", 0, 0)
@@ -68,21 +79,22 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 }
 
 // copyChains stores the snapshots, and meanwhile the changes that follow them.
-func (f *follower) copyChains(ctx context.Context, m *Manifest) error {
+func (f *follower) copyChains(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	copying, done := context.WithCancel(ctx)
 	group.Go(func() error {
 		defer done()
 		return f.stage(ctx, "copying", chainsIn(f.layout), func(ctx context.Context, id view.ChainID) (err error) {
-			if m.Chains[id], err = f.copyChain(ctx, id); err == nil && m.Chains[id].Missing == "" {
-				f.add(id, &m.Chains[id])
+			chain, err := f.copyChain(ctx, id)
+			if err == nil {
+				f.add(id, chain)
 			}
 			return err
 		})
 	})
 	group.Go(func() error {
 		for wait.Sleep(copying, followEvery) {
-			if err := f.advance(copying, nil); errors.Is(err, errFellOff) && !f.Partial {
+			if err := f.advance(copying, f.active(), nil); errors.Is(err, errFellOff) && !f.Partial {
 				return err // Any other failure may pass, or else shows again at the cut.
 			}
 		}
@@ -91,24 +103,25 @@ func (f *follower) copyChains(ctx context.Context, m *Manifest) error {
 	return group.Wait()
 }
 
-func (f *follower) finishAtCut(ctx context.Context) (at time.Time, err error) {
+func (f *follower) finishAtCut(ctx context.Context) (at time.Time, layout view.Layout, err error) {
 	err = f.persist(ctx, func(int) (err error) {
-		at, err = f.advanceToCut(ctx)
+		at, layout, err = f.advanceToCut(ctx)
 		return err
 	})
 	switch {
 	case !errors.Is(err, errGaveUp):
-		return at, err
+		return at, layout, err
 	case !f.Partial:
-		return at, fmt.Errorf("%w; to accept a backup whose chains are not at one instant, give --partial", err)
+		return at, nil, fmt.Errorf("%w; to accept a backup whose chains are not at one instant, give --partial", err)
 	}
-	return time.Time{}, nil
+	layout, err = f.likelyLayout()
+	return time.Time{}, layout, err
 }
 
 // copyChain tries each member in turn.
-func (f *follower) copyChain(ctx context.Context, id view.ChainID) (saved ChainFiles, err error) {
+func (f *follower) copyChain(ctx context.Context, id view.ChainID) (saved *followed, err error) {
 	err = f.retry(ctx, id, func(members []string, attempt int) (err error) {
-		saved.File, err = f.save(ctx, members[(int(id)+attempt)%len(members)], id)
+		saved, err = f.save(ctx, members[(int(id)+attempt)%len(members)], id, 0)
 		// Waiting out every attempt on each of many lost chains would delay the rescue of the others.
 		if err != nil && !isFinal(err) && f.Partial && attempt+1 >= len(members) && f.isDown(id) {
 			return fmt.Errorf("%w; %w, since the managers too say that the chain is down", err, errGaveUp)
@@ -121,7 +134,7 @@ func (f *follower) copyChain(ctx context.Context, id view.ChainID) (saved ChainF
 	case !f.Partial:
 		return saved, fmt.Errorf("%w; to back up the other chains without it, give --partial", err)
 	}
-	return ChainFiles{Missing: err.Error()}, nil
+	return &followed{ChainFiles: ChainFiles{Missing: err.Error()}}, nil
 }
 
 func (c *cluster) isDown(id view.ChainID) bool {
@@ -131,7 +144,8 @@ func (c *cluster) isDown(id view.ChainID) bool {
 }
 
 // save stores a snapshot, less the TXN replies that have been erased but not yet forgotten (X3).
-func (f *follower) save(ctx context.Context, source string, id view.ChainID) (saved File, err error) {
+func (f *follower) save(ctx context.Context, source string, id view.ChainID, try int) (saved *followed, err error) {
+	saved = &followed{ChainFiles: ChainFiles{File: File{Try: try}}, tenure: firstTenure(id, f.settings)}
 	err = f.talk(ctx, source, func(l link) error {
 		if _, err := l.call(request{Action: actSnapshot, Chain: id}, nil); err != nil {
 			return err
@@ -141,8 +155,12 @@ func (f *follower) save(ctx context.Context, source string, id view.ChainID) (sa
 			return err
 		}
 		saved.Position = rows.Position
-		saved.Content, err = f.storage.putStream(ctx, snapshotName(id), f.Recipients, func(w io.Writer) error {
-			return f.copyStream(ctx, w, rows, new(command.Redactor).Redact)
+		saved.Content, err = f.storage.putStream(ctx, snapshotName(id, saved.File), f.Recipients, func(w io.Writer) error {
+			var redactor command.Redactor
+			return f.copyStream(ctx, w, rows, func(rows kv.Batch) kv.Batch {
+				saved.tenure.note(rows)
+				return redactor.Redact(rows)
+			})
 		})
 		return err
 	})

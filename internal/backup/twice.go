@@ -21,6 +21,8 @@ type listedTransfer struct {
 	Away   view.ChainID   `json:"away"`
 	Number command.Serial `json:"number"`
 	ID     []byte         `json:"id"`
+	// Slot is that of the away half, if it is known.
+	Slot *view.Slot `json:"slot,omitempty"`
 	// Receipt is the row that spends the ID at home.
 	Receipt kv.Batch `json:"receipt,omitempty"`
 	// Ended says that its home has kept its half, and has ended it with no outcome.
@@ -41,7 +43,7 @@ func (l *loss) listHalf(t listedTransfer, c Crossing) {
 // endAndList is for a transfer in the restored outbox that is to be neither paid nor refunded.
 func (l *loss) endAndList(number command.Serial, parcel command.Parcel) {
 	l.outcomes[number] = nil
-	t := listedTransfer{Home: l.chain, Away: view.EvenChain(parcel.Away(), len(l.Chains)), Number: number, Ended: true}
+	t := listedTransfer{Home: l.chain, Away: l.now.ChainOf(parcel.Away()), Number: number, Ended: true}
 	l.listHalf(t, Crossing{ID: parcel.ID(), Undone: "outcome", Steps: parcel.Steps()})
 }
 
@@ -68,13 +70,17 @@ func (l *loss) noteLines(lines []listedTransfer, dropped bool) {
 	defer l.mu.Unlock()
 	for _, t := range lines {
 		name := transferName{t.Home, t.Number}
+		away := l.slots()
+		if t.Slot != nil {
+			away = view.Range{First: *t.Slot, Last: *t.Slot}
+		}
 		lacksTake := t.Home == l.chain && t.Number > command.LastSerial(l.excerpt.State())
 		if lacksTake && !l.spent[name] {
 			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}
 		// The other chain may be lost again, and its list with it. Of a half that this one keeps, it then learns as it did before.
 		switch {
-		case lacksTake || t.Away == l.chain && !t.Ended && !l.excerpt.HasDelivered(l.routeFrom(t.Home), t.Number):
+		case lacksTake || t.Away == l.chain && !t.Ended && !l.keepsHalf(name, away):
 			l.listHalf(t, Crossing{ID: string(t.ID), Undone: "both"})
 		case dropped:
 		case t.Ended:

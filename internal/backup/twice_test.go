@@ -12,7 +12,8 @@ import (
 // lossOf returns that of a tag's chain, of two, which goes back to being empty.
 func lossOf(tag string) *loss {
 	const chains = 2
-	return &loss{Mended: Mended{Manifest: &Manifest{Chains: make([]ChainFiles, chains)}}, chain: view.EvenChain(view.SlotOf([]byte(tag)), chains),
+	m := &Manifest{Chains: make([]ChainFiles, chains)}
+	return &loss{Mended: Mended{Manifest: m}, now: m.layout(), chain: view.EvenChain(view.SlotOf([]byte(tag)), chains),
 		excerpt: command.NewExcerpt(nil), outcomes: map[command.Serial][]byte{}, listed: map[transferName]bool{}, spent: map[transferName]bool{}}
 }
 
@@ -63,7 +64,7 @@ func TestADroppedAttemptsListCountsOnlyForAHalfThatIsLost(t *testing.T) {
 func TestATransferThatIsPendingAtALaterCutHasItsHalfThere(t *testing.T) {
 	home, _, number, _ := pendingSwap(t)
 	count := func(tag string, lastBefore command.Serial) int {
-		return len((&tagHistory{tag: []byte(tag), excerpt: home.excerpt, lastBefore: lastBefore}).pending())
+		return len((&tagHistory{tag: []byte(tag), stay: stay{excerpt: home.excerpt, lastBefore: lastBefore}}).pending())
 	}
 	if own, others, older := count("a", 0), count("b", 0), count("a", number); own != 1 || others != 0 || older != 0 {
 		t.Errorf("it finds %d of its own, %d of another tag's, and %d from before the cut", own, others, older)
@@ -84,7 +85,7 @@ func TestTwoChainsThatAreLostByTurnsKeepListingATransfer(t *testing.T) {
 		t.Fatalf("the delivery is %+v", delivered)
 	}
 	var spent kv.Batch
-	delivered.SpendID(&spent, 2)
+	delivered.SpendID(&spent, view.EvenSlots(home.chain, 2))
 
 	last := lossOf("{a}")
 	last.noteDelivery(away.chain, delivered)

@@ -145,7 +145,7 @@ func TestARestoredChainSpendsIDsAgainBesideThoseThatItHas(t *testing.T) {
 		if !hasOwner {
 			delivered.receipt = transferReceipt(delivered.receipt[:digestLen], outcomeDone, nil)
 		}
-		delivered.SpendID(&rows, 1)
+		delivered.SpendID(&rows, allSlots)
 		return rows
 	}
 	for _, rows := range []kv.Batch{slices.Concat(receiptOf(1, true), receiptOf(2, false)), slices.Concat(receiptOf(2, false), receiptOf(1, true))} {

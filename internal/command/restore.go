@@ -436,15 +436,24 @@ func (d Delivered) IsFrom(slot view.Slot) bool {
 	return xxhash.Sum64(appendReceiptKey(nil, slot, []byte(d.ID))) == d.receiptHash
 }
 
-// SpendID adds the effect that gives the home chain the transfer's receipt again, so that a repeat gets the outcome and moves nothing.
-// A delivery does not name the home slot, but its ID has a hash that shows which of that chain's slots it was.
-func (d Delivered) SpendID(effects *kv.Batch, chains int) {
-	home := view.EvenSlots(d.Origin, chains)
-	for slot := home.First; slot <= home.Last; slot++ {
+// HomeAmong looks for the slot of its home. A delivery does not name that, but its ID has a hash that shows which it was.
+func (d Delivered) HomeAmong(slots view.Range) (view.Slot, bool) {
+	for slot := slots.First; slot <= slots.Last; slot++ {
 		if d.IsFrom(slot) {
-			effects.Add(kv.Op{Kind: kv.Put, Key: appendReceiptKey(nil, slot, []byte(d.ID)), Value: d.receipt})
+			return slot, true
 		}
 	}
+	return 0, false
+}
+
+// SpendID adds the effect that gives the chain of those slots the transfer's receipt again, so that a repeat gets the outcome and moves nothing.
+// It reports whether the transfer's home is among them.
+func (d Delivered) SpendID(effects *kv.Batch, slots view.Range) bool {
+	slot, found := d.HomeAmong(slots)
+	if found {
+		effects.Add(kv.Op{Kind: kv.Put, Key: appendReceiptKey(nil, slot, []byte(d.ID)), Value: d.receipt})
+	}
+	return found
 }
 
 // ID returns the transfer's request ID.
@@ -478,6 +487,9 @@ func (p Parcel) HomeLegs() (gives, gets bool) {
 	}
 	return gives, gets
 }
+
+// Home returns the slot of its home.
+func (p Parcel) Home() view.Slot { return view.SlotOf(p.args[0]) }
 
 // Away returns the slot of its other half.
 func (p Parcel) Away() view.Slot { return p.away }

@@ -191,7 +191,7 @@ func TestARestoredHomeKnowsARepeatOfALateDelivery(t *testing.T) {
 	p.expire()
 	p.carry(number)
 	delivered, _ := DeliveryIn(p.away.effects)
-	delivered.SpendID(&backup, 1)
+	delivered.SpendID(&backup, allSlots)
 	p.home.restore(backup)
 	p.home.want("TRANSFER {a} late 4 GIVE {a}coins {b}coins 1 4 GIVE {b}gems {a}gems 1", "+DONE",
 		"TRANSFER {a} late 4 GIVE {a}coins {b}coins 2", "-"+errReusedApplied.Error())

@@ -1,0 +1,226 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/snapshot"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// follower stores the changes of the chains whose snapshots have been stored, and of those that splits make later.
+type follower struct {
+	*cluster
+	storage *storage
+
+	mu     sync.Mutex
+	chains map[view.ChainID]*followed
+}
+
+// followed is one chain's files since the last cut, and its tenure at their end.
+type followed struct {
+	ChainFiles
+	tenure tenure
+	// renewed says that the files do not go on from the last cut.
+	renewed bool
+}
+
+func newFollower(c *cluster, s *storage) *follower {
+	return &follower{cluster: c, storage: s, chains: map[view.ChainID]*followed{}}
+}
+
+func (f *follower) add(id view.ChainID, chain *followed) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.chains[id] = chain
+}
+
+func (f *follower) filesOf(id view.ChainID) *followed {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.chains[id]
+}
+
+// active returns the chains that are to be read. A retired one holds up no cut once it is seen to have given its slots away.
+func (f *follower) active() []view.ChainID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.chains)), func(id view.ChainID) bool {
+		files, chain := f.chains[id], f.chain(id)
+		return files.Missing != "" || files.Retired || chain.Retired && !chain.Writable && !files.tenure.any
+	})
+}
+
+// admit follows each new chain from its first entry, and ends the files of one that has gone before it could be read to its end.
+func (f *follower) admit() {
+	status := f.status.Load()
+	for _, chain := range slices.Concat(status.Chains, status.Slotless) {
+		if f.filesOf(chain.ID) == nil && !awaitsOrder(status, chain.ID) {
+			f.add(chain.ID, new(followed))
+		}
+	}
+	for _, id := range f.active() {
+		// A manager that does not lead may only have yet to hear of the chain.
+		if status.Chain(id) == nil && status.Leader != "" {
+			f.add(id, &followed{ChainFiles: ChainFiles{File: File{Position: f.filesOf(id).end()}}, tenure: tenure{moved: true}, renewed: true})
+		}
+	}
+}
+
+// advance brings each chain to its place in the cut, or with none to its newest entry.
+// A chain that fails does not stop the others, whose feeds would run out meanwhile.
+func (f *follower) advance(ctx context.Context, chains []view.ChainID, cut []view.Position) error {
+	failures := make([]error, len(chains))
+	err := eachChain(ctx, chains, f.Parallel, func(ctx context.Context, id view.ChainID) error {
+		var to view.Position
+		if cut != nil {
+			to = cut[id]
+		}
+		i, _ := slices.BinarySearch(chains, id)
+		failures[i] = f.advanceChain(ctx, id, to)
+		return nil
+	})
+	for i, failure := range failures {
+		if failure != nil && err == nil {
+			err = fmt.Errorf("chain %d: %w", chains[i], failure)
+		}
+	}
+	return err
+}
+
+// errMoving ends only one attempt at a cut.
+var errMoving = errors.New("slots were moving between chains")
+
+// advanceChain takes a new snapshot where the feed will not do, since the rows of a move may be more than any feed holds.
+func (f *follower) advanceChain(ctx context.Context, id view.ChainID, to view.Position) error {
+	err := f.storeChanges(ctx, id, f.filesOf(id), to)
+	if !errors.Is(err, errFellOff) || f.status.Load().Settings.FirstChains == 0 {
+		return err
+	}
+	err = f.retry(ctx, id, func(members []string, attempt int) error {
+		saved, err := f.save(ctx, members[attempt%len(members)], id, int(time.Now().UnixMilli()))
+		if err == nil {
+			saved.renewed = true
+			f.add(id, saved)
+		}
+		return err
+	})
+	if err == nil && to != (view.Position{}) {
+		return errMoving
+	}
+	return err
+}
+
+func (f *follower) storeChanges(ctx context.Context, id view.ChainID, files *followed, to view.Position) error {
+	if files.end() == to && to != (view.Position{}) {
+		return nil
+	}
+	taken := map[string]bool{}
+	return f.readChanges(ctx, id, files.end(), to, func(entries *snapshot.Reader) (err error) {
+		file := File{From: files.end(), FromStart: files.end() == view.Position{}, Position: entries.Position}
+		for taken[changesName(id, file)] {
+			file.Try++
+		}
+		tenure := files.tenure
+		file.Content, err = f.storage.putStream(ctx, changesName(id, file), f.Recipients, func(w io.Writer) error {
+			return f.copyStream(ctx, w, entries, func(effects kv.Batch) kv.Batch {
+				tenure.note(effects)
+				return effects
+			})
+		})
+		if err == nil {
+			files.Changes, files.tenure = append(files.Changes, file), tenure
+		} else if errors.Is(err, errExists) {
+			taken[changesName(id, file)] = true
+			return errors.New(err.Error()) // The next attempt uses another name.
+		}
+		return err
+	})
+}
+
+// advanceToCut makes one attempt to bring all chains to one instant. It returns a time just after that, and a Manifest's Layout.
+func (f *follower) advanceToCut(ctx context.Context) (time.Time, view.Layout, error) {
+	f.admit()
+	chains := f.active()
+	cut, err := f.findCut(ctx, chains)
+	if err != nil {
+		return time.Time{}, nil, err
+	}
+	at := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
+	if err = f.advance(ctx, chains, cut); errors.Is(err, errCutUndone) || errors.Is(err, errGone) {
+		err = errors.New(err.Error()) // That is the end of this cut only.
+	}
+	if err != nil {
+		return at, nil, err
+	}
+	layout, err := f.claimedLayout()
+	return at, layout, err
+}
+
+// claimedLayout returns errMoving unless the files give every slot to just one chain. A chain that a partial backup lacks has what the map says.
+func (f *follower) claimedLayout() (view.Layout, error) {
+	ids, moved := f.idsFollowed(), f.status.Load().Settings.FirstChains != 0
+	layout := view.NewLayout(ids, func(id view.ChainID) (view.Range, bool) {
+		files := f.filesOf(id)
+		if files == nil {
+			return view.Range{}, false
+		} else if files.Missing != "" {
+			return slotsIn(f.status.Load().Layout(), id)
+		}
+		moved = moved || files.tenure.moved
+		return files.tenure.slots, files.tenure.any
+	})
+	switch {
+	case !moved:
+		return nil, nil
+	case !isWhole(layout, ids):
+		return nil, errMoving
+	}
+	return layout, nil
+}
+
+// likelyLayout is for a partial backup with no cut, amid moves that may be stuck. A slot goes to a chain that claims it.
+// If none does, it stays with the chain that the map names, if that is missing or has yet to drop its rows.
+func (f *follower) likelyLayout() (layout view.Layout, _ error) {
+	if claimed, err := f.claimedLayout(); err == nil {
+		return claimed, nil
+	}
+	status := f.status.Load()
+	mapped, chains := status.Layout(), f.active()
+	for slot := range view.Slot(view.SlotCount) {
+		id := mapped.ChainOf(slot)
+		claims := func(id view.ChainID) bool { return f.filesOf(id) != nil && f.filesOf(id).tenure.has(slot) }
+		leaves := func(m control.MoveStatus) bool { return m.From == id && m.Slots[0] <= slot && slot <= m.Slots[1] }
+		switch {
+		case claims(id):
+		case slices.ContainsFunc(chains, claims):
+			id = chains[slices.IndexFunc(chains, claims)]
+		case id != f.layout.ChainOf(slot) || f.filesOf(id).Missing == "" && !slices.ContainsFunc(status.Moves, leaves):
+			return nil, fmt.Errorf("%w, and no chain's files have slot %d; take the backup again", errMoving, slot)
+		}
+		if last := len(layout) - 1; last >= 0 && layout[last].Chain == id {
+			layout[last].Last = slot
+		} else {
+			layout = append(layout, view.Share{Chain: id, Range: view.Range{First: slot, Last: slot}})
+		}
+	}
+	return layout, nil
+}
+
+// idsFollowed is above the number of every chain that has been added.
+func (f *follower) idsFollowed() (ids int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for id := range f.chains {
+		ids = max(ids, int(id)+1)
+	}
+	return ids
+}

@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// tenure is what a chain's own rows and entries say of its slots. The map would not do for a cut, since it lags behind a move (B6).
+type tenure struct {
+	slots view.Range
+	any   bool
+	// moved says that the chain has had a part in some move, and heir is the target of the last.
+	moved bool
+	heir  view.ChainID
+}
+
+func (t tenure) has(slot view.Slot) bool { return t.any && t.slots.Has(slot) }
+
+// firstTenure is that of a chain whose state says nothing of its slots.
+func firstTenure(id view.ChainID, settings view.Settings) (t tenure) {
+	t.slots, t.any = view.Holding{}.Range(id, &settings)
+	return t
+}
+
+// tenureOf returns a chain's at the backup's cut.
+func (m *Manifest) tenureOf(id view.ChainID) (t tenure) {
+	t.slots, t.any = m.SlotsOf(id)
+	t.moved = m.Layout != nil
+	return t
+}
+
+// note takes the chain's next rows, or its next entry.
+func (t *tenure) note(effects kv.Batch) {
+}
+
+func handsOver(kv.Batch) bool { return false }
