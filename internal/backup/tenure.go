@@ -31,6 +31,12 @@ func (m *Manifest) tenureOf(id view.ChainID) (t tenure) {
 
 // note takes the chain's next rows, or its next entry.
 func (t *tenure) note(effects kv.Batch) {
+	if logged, found := kv.TenureIn(effects); found {
+		*t = tenure{slots: logged.Slots, any: logged.Slots != view.NoSlots, moved: true, heir: logged.Move.To}
+	}
 }
 
-func handsOver(kv.Batch) bool { return false }
+func handsOver(effects kv.Batch) bool {
+	logged, _ := kv.TenureIn(effects)
+	return logged.HandedOver()
+}
