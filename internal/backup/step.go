@@ -11,6 +11,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // step is a request that a head runs as a chain.Write. One that was taken
@@ -45,11 +46,26 @@ type sealedStep struct{ *step }
 
 func (sealedStep) Restores() {}
 
+// tagStep begins to restore a hash tag, so the chain must own that (S1).
+type tagStep struct{ *step }
+
+func (s tagStep) Slot() view.Slot { return command.SlotOfTag(s.Tag) }
+
+type sealedTagStep struct{ tagStep }
+
+func (sealedTagStep) Restores() {}
+
 func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (reply, error) {
 	s := &step{request: r, rows: rows, done: make(chan error, 1)}
 	var write chain.Write = s
 	if r.Backup != "" {
 		write = sealedStep{s}
+	}
+	switch r.Action {
+	case actRestoreTag:
+		write = tagStep{s}
+	case actSealTag:
+		write = sealedTagStep{tagStep{s}}
 	}
 	if !s.isWellFormed() {
 		return reply{}, errMalformed
