@@ -54,6 +54,23 @@ The CPUs waited for their host 3.5% of the time in the first old run, and under 
 
 So the median write of a busy node takes 3.5 ms longer, and reads' p99 sits at its limit of 5 ms.
 
+### A killed node, and a hot key
+
+The same machine, `f1a3a4a` and 83c063c in turn, but only two runs each. The CPUs waited for their host 5% of the time in the first old run, and 0.5% or less in the others.
+
+| | `f1a3a4a` | 83c063c | Aim |
+|---|---|---|---|
+| `kill`: the worst write, s | 1.08, 1.06 | 1.03, 1.13 | Under 1.3 |
+| The worst second's read p99, ms | 78, 48 | 33, 31 | |
+| Refusals during the failover | 22,095 and 24,585 `TRYAGAIN` | 12,944 and 39,007 `UNAVAILABLE` | |
+| `hot-key`, 4 x 128 on loopback: share of the clean rate | 88%, 88% | 87%, 88% | **95%, missed** |
+| Millions of hot reads a second | 3.5, 4.0 | 5.4, 5.4 | |
+
+With five nodes every chain has the killed one, so this does not show whether other chains keep the limits. The runs with 1 ms between nodes did not start, since that machine has no `nft`.
+
+Nothing was built for hot keys. Their 833 writes a second are too few for rounds, so each has its own syncs although the tail stands still. Batching those is the next thing to try.
+With 1 ms between nodes, a round trip and the allowance for drift take 1.3 ms of each standstill of 10, so 90% needs a longer one (reasoned).
+
 ## What failed, or was not built
 
 | | Found |

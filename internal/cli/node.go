@@ -54,7 +54,7 @@ type NodeCommand struct {
 	WriteWindow ByteSize `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
 	// Round trades a write's latency for CPU: it waits for up to seven rounds on its way down a chain of five and back, and has 25 ms.
 	// With 0, the median write fell from 9 ms to between 2 and 5, and a node did 20 to 35% less for its CPU (journal/switches.md).
-	// The default is long since no player notices 9 ms. Shorten it if clients wait for one write after another, and there is CPU to spare.
+	// The default is long since no player notices 12 ms. Shorten it if clients wait for one write after another, and there is CPU to spare.
 	Round time.Duration `default:"2.5ms" help:"How often a busy node passes writes on; 0 for at once. It syncs its log in every other round. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
 	nodeSecurity
 	relayFlag
