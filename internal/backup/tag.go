@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -121,7 +120,7 @@ var errOtherRestore = errors.New("another restore of its chain is unfinished")
 var errTagTooLarge = final(command.ErrTagTooLarge)
 
 // restoreOf starts the name under which a tag's restore seals its chain. That name stays there, so it has only a hash of the tag.
-func restoreOf(tag []byte) string { return fmt.Sprintf("tag %x ", xxhash.Sum64(tag)) }
+func restoreOf(tag []byte) string { return kv.HashTag(tag).Backup() }
 
 func isRestoreOf(tag []byte, name string) bool { return strings.HasPrefix(name, restoreOf(tag)) }
 

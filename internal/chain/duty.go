@@ -40,7 +40,7 @@ func (r *Replica) takeUpDuties() {
 
 // doDuties gives each duty one entry at a time, so that clients' writes never queue behind much of its work.
 func (r *Replica) doDuties() {
-	if !r.dutiesDue && len(r.held) == 0 || r.sealed { // A sealed chain holds half a backup.
+	if !r.dutiesDue && len(r.held) == 0 || r.sealedWhole() { // A sealed chain holds half a backup.
 		return
 	}
 	r.dutiesDue = false
@@ -74,10 +74,11 @@ func (r *Replica) turn() kv.Turn {
 func (r *Replica) clientsTurn() kv.Turn {
 	turn := r.turn()
 	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
+	turn.Restoring = r.sealed
 	turn.FullMember, turn.Exhausted = r.fullMember()
 	return turn
 }
 
 func (r *Replica) isBehind(turn kv.Turn) bool {
-	return !r.sealed && slices.ContainsFunc(r.duties, func(d duty) bool { return d.Due(turn) })
+	return !r.sealedWhole() && slices.ContainsFunc(r.duties, func(d duty) bool { return d.Due(turn) })
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -37,6 +38,9 @@ type Gate struct {
 	// dirtyReads counts those since the last question, for the tail to decide on a standstill.
 	dirtyReads      atomic.Uint32
 	tailStandsStill atomic.Bool
+
+	// sealedTag is set while that hash tag alone is being restored (B3).
+	sealedTag atomic.Pointer[kv.TagHash]
 
 	failingOver atomic.Bool
 	headLostAt  atomic.Int64 // 0 unless another member is the head, and is silent
@@ -76,6 +80,8 @@ func (g *Gate) HeadLost() (at Time, lost bool) {
 func (g *Gate) Admit(keys [][]byte, arrived Time) (Ticket, bool) {
 	generation := g.generation.Load()
 	switch {
+	case g.isSealedTo(keys):
+		return Ticket(generation), false
 	case g.passed.Load() <= g.applied.Load(): // No key is dirty.
 	case uint64(g.newest(keys)) <= g.applied.Load(): // These keys are clean.
 	case int64(arrived) < g.currentAsOf.Load(): // An answer from the tail covers the read (R3, R6).
@@ -84,6 +90,11 @@ func (g *Gate) Admit(keys [][]byte, arrived Time) (Ticket, bool) {
 		return Ticket(generation), false
 	}
 	return Ticket(generation), generation != 0
+}
+
+func (g *Gate) isSealedTo(keys [][]byte) bool {
+	tag := g.sealedTag.Load()
+	return tag != nil && (keys == nil || slices.ContainsFunc(keys, tag.Has))
 }
 
 // countDirtyRead stops at a count that is plenty, so that the cores which serve a hot key do not contend for it.

@@ -53,7 +53,7 @@ func (r *Replica) CheckInvariants() {
 // checkOpenGate checks what a clean read relies on, since it never enters the Replica.
 func (r *Replica) checkOpenGate() {
 	l := &r.log
-	r.assert(r.Proven() && !r.sealed && !r.halted, "only a proven member that is neither halted nor being restored admits reads (R1)")
+	r.assert(r.Proven() && !r.sealedWhole() && !r.halted, "only a proven member that is neither halted nor being restored admits reads (R1)")
 	r.assert(r.gate.applied.Load() == uint64(l.applied.Seq), "the gate knows what is applied")
 	for _, e := range l.between(l.applied.Seq, max(l.applied.Seq, r.mark)) {
 		dirty := r.gate.newest(nil) >= e.Seq

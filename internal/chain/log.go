@@ -154,9 +154,7 @@ func (r *Replica) applyCommitted() {
 
 // persist adds entries to the end of the log.
 func (r *Replica) persist(entries ...kv.Entry) {
-	if hasRestoreStep(entries) {
-		r.seal()
-	}
+	r.widenSeal(entries)
 	r.noteSteps(entries)
 	before := r.log.last().Seq
 	r.log.add(entries)

@@ -94,9 +94,9 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 		w.Ready(0, ErrElsewhere)
 	case r.halted:
 		w.Ready(0, ErrHalted)
-	case r.aboutToUnseal() && r.now < w.deadline:
+	case r.aboutToUnseal() && r.sealedToRead(w.Read) && r.now < w.deadline:
 		return false
-	case r.sealed:
+	case r.sealedToRead(w.Read):
 		w.Ready(0, r.whySealed())
 	case r.Proven() && r.isCurrentFor(w) && r.hasLease(): // R1
 		return r.admit(w)

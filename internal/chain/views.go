@@ -223,7 +223,7 @@ func (r *Replica) learnCommit(point view.Seq) {
 }
 
 func (r *Replica) openGate() {
-	if r.Proven() && !r.sealed && !r.halted {
+	if r.Proven() && !r.sealedWhole() && !r.halted {
 		r.gate.open()
 		r.readsMayMove = true
 	}

@@ -25,10 +25,14 @@ func ClosedRanges(state kv.Reader) (closed []view.Range) {
 	return closed
 }
 
-// isIn reports whether a user's key is in any of the ranges.
-func isIn(ranges []view.Range, key []byte) bool {
-	slot, _ := slotOfKey(key)
-	return slices.ContainsFunc(ranges, func(r view.Range) bool { return r.Has(slot) })
+// offLimits returns a test for the users' keys that a head's duties must leave alone: those of closed ranges, and of a sealed tag.
+func offLimits(state kv.Reader) func(key []byte) bool {
+	closed := ClosedRanges(state)
+	tag, sealed := sealedTag(state)
+	return func(key []byte) bool {
+		slot, _ := slotOfKey(key)
+		return sealed && tag.Has(key) || slices.ContainsFunc(closed, func(r view.Range) bool { return r.Has(slot) })
+	}
 }
 
 // ClosedKeys returns how many users' keys are counted for a closed range.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 
 	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // A deadline does nothing by itself: a key is there until an entry deletes it (E3). So reads never
@@ -142,11 +141,11 @@ func PlaceAfter(state kv.Reader, from Alarm) (place Alarm) {
 	return place
 }
 
-// AlarmSetBy returns the alarm that the Op sets, or nil. Opening a range may set any, since Expire has passed over its alarms.
+// AlarmSetBy returns the alarm that the Op sets, or nil. Opening a range or a tag may set any, since Expire has passed over its alarms.
 func AlarmSetBy(op kv.Op) Alarm {
 	if op.Kind == kv.Put && op.Key[0] == kv.SpaceExpiry {
 		return op.Field
-	} else if op.Kind == kv.Delete && bytes.Equal(op.Key, closedKey) {
+	} else if op.Kind == kv.Delete && bytes.Equal(op.Key, closedKey) || kv.EndsRestore(op) {
 		return FirstAlarm()
 	}
 	return nil
@@ -166,12 +165,12 @@ func Expire(state kv.Reader, now kv.Timestamp, from Alarm, most int) (effects kv
 		return true
 	})
 	x, done := beginWrite(state, kv.Turn{Time: now}), 0
-	var closed []view.Range
+	var isOffLimits func(key []byte) bool
 	if len(due) > 0 {
-		closed = ClosedRanges(state)
+		isOffLimits = offLimits(state)
 	}
 	for _, alarm := range due {
-		if isIn(closed, alarm.key()) {
+		if isOffLimits(alarm.key()) {
 			continue
 		}
 		if done >= most {

@@ -20,7 +20,7 @@ var ErrStillExpiring = errors.New("UNAVAILABLE very many of this request's field
 // ErrMayBeDue answers a write that could see what is due by a clock which may be wrong. It may take it neither for gone nor for there.
 var ErrMayBeDue = errors.New("UNAVAILABLE a deadline would have to be set or checked, but the chain cannot trust its clock: it has too few members, or their clocks disagree or have just jumped")
 
-// PutOff returns whichever of those two, or ErrTransferPending, the last Execute replied with, or nil. The client's later writes must then not pass this one.
+// PutOff returns whichever of those two, ErrTransferPending or ErrTagSealed the last Execute replied with, or nil. The client's later writes must then not pass this one.
 func (r *Request) PutOff() error { return r.putOff }
 
 // seesUndecided reports whether the request could see a deadline that may have passed, once all that surely has is gone (E3).

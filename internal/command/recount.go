@@ -96,11 +96,11 @@ func (r Recount) Page(state kv.Reader, most int) (c Counted) {
 		}
 		return Counted{Next: nextSlotsKey(r.Next), Unread: r.Next, Work: recountPage}
 	}
-	closed := ClosedRanges(state)
+	isOffLimits := offLimits(state)
 	for _, key := range keys {
 		if c.Work >= recountPage {
 			return c
-		} else if isIn(closed, key) { // It may be half copied, so the recount waits until it is opened or dropped.
+		} else if isOffLimits(key) { // It may be half copied, so the recount waits until it is opened or dropped.
 			return Counted{Next: key, Work: recountPage}
 		}
 		wrong := c.count(state, key)
@@ -161,7 +161,7 @@ func passedOver(state kv.Reader, key []byte) (first []byte) {
 
 // Mend returns the effects that put the wrong hash right. It must not have been removed since the page was read.
 func (c Counted) Mend(state kv.Reader) kv.Batch {
-	if isIn(ClosedRanges(state), c.Next) {
+	if offLimits(state)(c.Next) {
 		return nil
 	}
 	x, key := beginWrite(state, kv.Turn{}), c.Next

@@ -204,6 +204,11 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 	if !turn.Budget.Take(r.words) {
 		return nil, out
 	}
+	if turn.Restoring && !r.isSettlement() { // No transfer from a sealed tag is pending.
+		if tag, sealed := sealedTag(state); sealed {
+			return r.executeBeside(tag, state, turn, p, out)
+		}
+	}
 	if r.IsWrite() {
 		effects, reply = r.write(state, turn, p, out)
 	} else {

@@ -3,6 +3,11 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 var restorationKey = []byte{SpaceChain, 'r'}
@@ -65,4 +70,41 @@ func IsRestoreStep(effects Batch) bool {
 		return bytes.Equal(first.Key, restorationKey)
 	}
 	return false
+}
+
+// EndsRestore reports whether the Op is the one with which a restore is done.
+func EndsRestore(op Op) bool {
+	return op.Kind == Put && bytes.Equal(op.Key, restorationKey) && parseRestoration(op.Value).Done
+}
+
+// TagHash stands for a hash tag where its name must not stay.
+type TagHash uint64
+
+// HashTag takes a tag without its braces.
+func HashTag(tag []byte) TagHash { return TagHash(xxhash.Sum64(tag)) }
+
+// Has reports whether a kv key is one of the tag's users' keys, or its list of request IDs.
+func (h TagHash) Has(key []byte) bool {
+	const nameAt = 1 + 2 + 4
+	switch key[0] {
+	case SpaceData:
+		return len(key) > nameAt && HashTag(view.TagOf(key[nameAt:])) == h
+	case SpaceIDList:
+		return HashTag(key[1:]) == h
+	}
+	return false
+}
+
+// MayBeIn reports whether the tag's keys may be among a group's.
+func (h TagHash) MayBeIn(g Group) bool { return binary.BigEndian.Uint16(g[len(g)-2:]) == uint16(h>>48) }
+
+const tagRestoration = "tag %x "
+
+// Backup starts the Backup of each Restoration that is of this tag alone.
+func (h TagHash) Backup() string { return fmt.Sprintf(tagRestoration, h) }
+
+// Tag returns the one that is restored, unless the whole chain is.
+func (r Restoration) Tag() (tag TagHash, ok bool) {
+	_, err := fmt.Sscanf(r.Backup, tagRestoration, &tag)
+	return tag, err == nil
 }

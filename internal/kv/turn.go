@@ -50,6 +50,8 @@ type Turn struct {
 	Steady time.Duration
 	// Overdue says that the head is behind with its own duties, so the state may hold things whose time is up.
 	Overdue bool
+	// Restoring says that the state may hold part of a hash tag, which no request may see (B3).
+	Restoring bool
 	// FullMember names a member whose disk is nearly full, if there is one. The write must then add no data (W8).
 	FullMember string
 	// Exhausted says that half of its reserve is gone too. The write may then only delete.

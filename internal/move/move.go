@@ -63,6 +63,9 @@ func Freeze(move view.Move) Step {
 		if !isOpen(t, turn, move) || t.Stage != view.Idle || t.Slots.Intersect(move.Slots) != move.Slots || command.HasTransfersFrom(state, move.Slots) {
 			return nil, false
 		}
+		if kv.RestorationOf(state).UnderWay() { // The target would serve half of a player (B3).
+			return nil, false
+		}
 		t.Move, t.Stage, t.Freeze = move, view.Frozen, turn.Position
 		return command.CloseRange(state, move.Slots, 0), true
 	}
