@@ -82,6 +82,8 @@ const (
 // errGaveUp marks a chain that could not be reached, as opposed to a failure on the command's own side.
 var errGaveUp = errors.New("gave up")
 
+var errNoMembers = errors.New("it has no members")
+
 var errGone = &refusal{Why: "it has been merged into another chain, and its feed has run out", Final: true}
 
 // cluster is a command's handle on a running cluster.
@@ -214,7 +216,7 @@ func (c *cluster) retry(ctx context.Context, id view.ChainID, try func(members [
 		if len(members) == 0 && c.chain(id).Retired {
 			return errGone
 		} else if len(members) == 0 {
-			return errors.New("it has no members")
+			return errNoMembers
 		}
 		return try(members, attempt)
 	})

@@ -82,3 +82,28 @@ func DeleteRounds(ctx context.Context, location string) error {
 	}
 	return err
 }
+
+// CutAmidAMove returns the time of a cut at which some chain is in a move, or has yet to drop its rows. It is zero if there is none.
+func CutAmidAMove(ctx context.Context, location string) (at time.Time, _ error) {
+	s, err := openSourceWithin(ctx, Options{}, location, 0)
+	if err != nil {
+		return at, err
+	}
+	defer s.close()
+	tenures := map[view.ChainID]view.Tenure{}
+	err = s.storage.eachCut(ctx, func(cut Cut) (_ bool, err error) {
+		for id, files := range cut.Changes {
+			_, unread := s.scanFrom(ctx, id, view.Position{}, files, func(effects kv.Batch) error {
+				if stored, found := kv.TenureIn(effects); found {
+					tenures[id] = stored
+				}
+				return nil
+			})
+			if err = errors.Join(err, unread); tenures[id].Stage != view.Idle || tenures[id].Leftover {
+				at = cut.At
+			}
+		}
+		return at.IsZero(), err
+	})
+	return at, err
+}

@@ -104,7 +104,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 		err = c.fill(ctx, filling{s.chunks, s.size, s.size(id), l.finish}, request{Chain: id, Backup: s.nameOfLost(), AfterLoss: true})
 	}
 	if l.Waits = errors.Is(err, errWaits); err != nil && !l.Waits {
-		return nil, unfinished(err, "")
+		return nil, unfinished(err)
 	} else if len(l.Erased) > 0 && !l.hasErased {
 		return nil, fmt.Errorf("chain %d is restored, but another run has opened it, so these may NOT be erased: %s; erase them now with TAGERASE",
 			id, strings.Join(l.Erased, " "))

@@ -137,7 +137,7 @@ type tailer struct {
 	// lastCut has where each chain was at the archive's newest cut.
 	lastCut atomic.Pointer[[]view.Position]
 
-	// moved asks for a cut, since a chain has gained or lost slots. The rounds take in a new chain only after its first cut.
+	// moved asks for a cut, since a chain has gained slots. The rounds take in a new chain only after its first cut.
 	moved wait.Signal
 
 	at       []view.Position
@@ -209,7 +209,7 @@ func (t *tailer) addRound(ctx context.Context) error {
 			mu.Lock()
 			defer mu.Unlock()
 			reached[s.Chain] = s.To
-			if slices.ContainsFunc(s.Entries, handsOver) {
+			if slices.ContainsFunc(s.Entries, acquires) {
 				t.moved.Wake()
 			}
 			return encoder.Encode(s)

@@ -95,7 +95,7 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	}
 	filling, err := c.prepare(ctx, s)
 	if err != nil && slices.ContainsFunc(held, kv.Restoration.UnderWay) {
-		return nil, unfinished(err, "")
+		return nil, unfinished(err)
 	} else if err != nil {
 		return nil, unchanged(err)
 	}
@@ -118,7 +118,7 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 		})
 	}
 	if err != nil {
-		return nil, unfinished(err, "")
+		return nil, unfinished(err)
 	}
 	return restored, nil
 }
@@ -245,8 +245,8 @@ func (c *cluster) canTake(m *Manifest) error {
 
 func unchanged(err error) error { return fmt.Errorf("%w; nothing was changed", err) }
 
-func unfinished(err error, how string) error {
-	return fmt.Errorf("%w; the restore is unfinished, and the chains that it has begun refuse clients; run it again%s to carry on", err, how)
+func unfinished(err error) error {
+	return fmt.Errorf("%w; the restore is unfinished, and the chains that it has begun refuse clients; run it again to carry on", err)
 }
 
 // tellHeads sends every head the same request.
@@ -303,15 +303,15 @@ func (c *cluster) fill(ctx context.Context, with filling, r request) error {
 	send := func(int) error {
 		number, reached := uint64(0), int64(0)
 		return with.supply(ctx, r.Chain, func(next chunk) error {
-			if len(next.effects) > 0 {
-				if number == f.at.Chunks && !f.at.Done {
-					if err := f.send(ctx, next.action, next.effects, false); err != nil {
-						return err
-					}
-				}
-				number++
-			}
 			reached += next.fileBytes
+			if len(next.effects) == 0 { // The last of the progress comes once the chain is open.
+				return ctx.Err()
+			} else if number == f.at.Chunks && !f.at.Done {
+				if err := f.send(ctx, next.action, next.effects, false); err != nil {
+					return err
+				}
+			}
+			number++
 			progress(reached)
 			return ctx.Err()
 		})

@@ -20,7 +20,7 @@ import (
 )
 
 // RestoreTag puts the keys of one hash tag back as they were at a cut, in a running cluster (B3).
-// That is one entry if they fit. Otherwise their chain is sealed meanwhile, so that no client sees a part of them.
+// That is one entry if they fit. Otherwise the tag is sealed meanwhile, so that no client sees a part of them.
 // With [Options.DryRun] it only says what that would undo.
 func RestoreTag(ctx context.Context, options Options, location, key string) (*Mended, error) {
 	tag := view.TagOf([]byte(key))
@@ -77,7 +77,18 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 
 	r := request{Action: actRestoreTag, Chain: id, Tag: tag, RequestID: h.requestID}
 	if err = errTagTooLarge; !sealed && len(rows)+len(tombstone) <= snapshot.MaxChunkBytes {
-		_, err = c.askHead(ctx, r, append(rows, tombstone...))
+		err = c.persist(ctx, func(int) error { // The slot may move meanwhile, and the request ID with it.
+			id = c.status.Load().Layout().ChainOf(slot)
+			r.Chain = id
+			members := c.chain(id).Members
+			if len(members) == 0 {
+				return errNoMembers
+			}
+			return c.talk(ctx, members[0], func(l link) error {
+				_, err := l.call(r, slices.Concat(rows, tombstone))
+				return err
+			})
+		})
 	}
 	if errors.Is(err, errTagTooLarge) && !sealed {
 		err = cmp.Or(checkRoom(c.status.Load(), id, len(rows)), err)
@@ -85,13 +96,13 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	if errors.Is(err, errTagTooLarge) {
 		r.Backup = restoreOf(tag) + h.requestID
 		if err = c.replaceTag(ctx, r, rows, tombstone); errors.Is(err, errHalfDone) {
-			return nil, unfinished(err, " with --to "+formatTime(h.AsOf))
+			return nil, fmt.Errorf("%w; the restore is unfinished, and %s is closed to clients; run it again with --to %s to carry on", err, key, formatTime(h.AsOf))
 		}
 	}
 	if isFinal(err) {
 		return nil, unchanged(fmt.Errorf("%s was not restored: %w", key, err))
 	} else if err != nil {
-		return nil, fmt.Errorf("%w; %s may or may not be restored, and its chain may refuse clients; run this again with --to %s", err, key, formatTime(h.AsOf))
+		return nil, fmt.Errorf("%w; %s may or may not be restored, and may be closed to clients; run this again with --to %s", err, key, formatTime(h.AsOf))
 	}
 	if readAll { // More may have crossed meanwhile, or have been restored.
 		if h.Unlisted = h.trace(ctx, s, c); h.Unlisted == nil {

@@ -1,6 +1,10 @@
 package backup
 
 import (
+	"errors"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -31,12 +35,32 @@ func (m *Manifest) tenureOf(id view.ChainID) (t tenure) {
 
 // note takes the chain's next rows, or its next entry.
 func (t *tenure) note(effects kv.Batch) {
-	if logged, found := kv.TenureIn(effects); found {
-		*t = tenure{slots: logged.Slots, any: logged.Slots != view.NoSlots, moved: true, heir: logged.Move.To}
+	if stored, found := kv.TenureIn(effects); found {
+		*t = tenure{slots: stored.Slots, any: stored.Slots != view.NoSlots, moved: true, heir: stored.Move.To}
 	}
 }
 
-func handsOver(effects kv.Batch) bool {
-	logged, _ := kv.TenureIn(effects)
-	return logged.HandedOver()
+// acquires reports whether an entry opens slots that have come from another chain.
+func acquires(effects kv.Batch) bool {
+	if !kv.IsMoveStep(effects) {
+		return false
+	}
+	stored, _ := kv.TenureIn(effects)
+	return stored.Stage == view.Acquired
+}
+
+var errSlotMoves = errors.New("its slot is moving to another chain, or just has")
+
+// expectTag fails unless the chain takes writes to a tag.
+func expectTag(state kv.Reader, turn kv.Turn, tag []byte) error {
+	stored, found := kv.TenureOf(state)
+	if !found {
+		stored = view.FirstTenure(turn.Chain, turn.Chains)
+	}
+	slot := command.SlotOfTag(tag)
+	closed := slices.ContainsFunc(command.ClosedRanges(state), func(r view.Range) bool { return r.Has(slot) })
+	if closed || !stored.Slots.Has(slot) || turn.Restart.Doubts(&stored) {
+		return errSlotMoves
+	}
+	return nil
 }

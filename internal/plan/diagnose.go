@@ -152,7 +152,7 @@ func (c *draft) diagnose() Diagnosis {
 		behind := c.those(func(m *member) bool { return m.says == nil || m.node.blamed }) | c.stranded()
 		return Diagnosis{Health: Changing, Problem: "its newest view has not opened yet", WaitingFor: c.names(behind)}
 	case c.restoring():
-		return Diagnosis{Health: Restoring, Problem: "holds only part of a backup, and refuses clients",
+		return Diagnosis{Health: Restoring, Problem: "holds only part of a backup, and refuses clients (with --tag, only those of that player)",
 			Remedy: "wait for the restore to finish; if it was interrupted, run `picket restore` again"}
 	case c.lacksRows():
 		return Diagnosis{Health: Down, Problem: "has restarted from disks that are older than a move, and lacks the keys of some of its slots",
