@@ -17,7 +17,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-// A tag that is too large for one entry is restored while its chain is sealed. The other players must not
+// A tag that is too large for one entry is restored while it is sealed. The player must not
 // depend on the command for the end of that, so the head is given all the rows first, and takes the steps by itself.
 
 // maxStaged bounds what a node holds of such rows. For a larger tag, the command takes the steps.

@@ -1,0 +1,45 @@
+# What a move or a restore carries
+
+**Decision.** A range's own rows are filtered by slot. Every row that names no slot is a fact that stays true or a bound that only rises, so it is copied whole and merged. One installer does that for moves and for restores into other chains.
+Nothing here was timed. The costs are reasoned.
+
+## Erasures: no renumbering
+
+Erasures are numbered for each chain, so [the design](moving-slots.md) meant to renumber receipts on the way. That was a wrong guess. A receipt is compared only with tombstones of its own slot.
+So it is enough that the count never falls for any slot, and the target takes the maximum of the counts and of each tombstone. The price is that tombstones, which have no slot, are copied to both halves of a split.
+
+## Inboxes
+
+| Option | Why not, or why |
+|---|---|
+| By home chain and away slot, as designed | Up to 16,384 floors and label counters for each home chain, each a cold read. Stored inboxes do not name their slots, so they could not be migrated |
+| By pair of chains, copied at a move | A floor that was true for one chain's slots would pass pending transfers to the slots that it gains |
+| **By home chain and district** (T8) | Districts never change, so a floor means the same in every chain. Stored inboxes already are of this kind |
+
+Two things followed. A floor is the lowest over all chains of a district, while each keeps its own window. And labels count for each destination, or two chains of a district would each get every other label, and store a run for each transfer.
+An outcome that a merge leaves below the higher floor is never deleted.
+
+## Closed ranges
+
+The design missed that a head's duties write too. Expiry at the target would delete a key whose deadline the source has just put off, and the recount would "mend" a hash that is half copied.
+So the state lists the ranges that it holds but must leave alone, each with its own count of keys.
+
+## Backups
+
+The map lags behind a move, so a cut's layout comes from the chains' own entries, as the command stores them. A cut between Release and Acquire, or one that lacks a new chain, shows as a hole and is taken again.
+An archive follows a new chain from its first entry, and so has each player's history with no gap. A restore into other chains reads each old chain once for each new one that overlaps it; dealing one pass out to many heads would be faster from few chains to many.
+
+## Sealing one player
+
+Staging a large player's rows in the state would still need many entries, and room, to put them in place. So the seal was narrowed instead. The gate refuses reads of that tag, for one atomic load on every read.
+A write is run behind a reader that notes what it touches, since a script need not declare its keys. The entries are the same as before, so it needs no new format.
+Reads of the whole chain still wait, and so does every cut. Transfers to the sealed player keep their places in the courier's window, and 64 of them from one chain hold up that chain's others to the same destination.
+
+## Not done
+
+Entries still record no events, and restores still match patterns in them. A lost chain and a single player keep their own ways of adding rows, and no file of `backup` has gone.
+
+## Tests
+
+`TestChainsThatTradeSlotsAnswerAsOneChainDoes` and `TestADeliveryFindsItsOutcomeWhereverItsSlotHasGone` in `internal/command` move slots at random. `regroup_test.go` and `moves_test.go` in `internal/backup` use real processes.
+No test covers an archive's new snapshot after its feed has run out, or a partial backup that is taken amid a move or restored into other chains.
