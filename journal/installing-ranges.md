@@ -32,7 +32,7 @@ An archive follows a new chain from its first entry, and so has each player's hi
 ## Sealing one player
 
 Staging a large player's rows in the state would still need many entries, and room, to put them in place. So the seal was narrowed instead. The gate refuses reads of that tag, for one atomic load on every read.
-A write is run behind a reader that notes what it touches, since a script need not declare its keys. The entries are the same as before, so it needs no new format.
+A write is run behind a reader that notes what it touches, so that no kind of request needs a check of its own. The entries are the same as before, so it needs no new format.
 Reads of the whole chain still wait, and so does every cut. Transfers to the sealed player keep their places in the courier's window, and 64 of them from one chain hold up that chain's others to the same destination.
 
 ## Not done

@@ -198,7 +198,7 @@ func TestAStuckRestoreClosesOnlyItsPlayer(t *testing.T) {
 	})
 	const peek = "return redis.pcall('EXISTS', ARGV[1])"
 	for _, command := range [][]any{{"EXISTS", ann + "save0"}, {"SET", ann + "new", 1}, {"TAGEXPORT", ann}, {"TAGERASE", ann},
-		{"MGET", bob + "coins", ann + "coins"}, {"EVAL", peek, 1, bob, ann + "save0"}, {"EVAL_RO", peek, 1, bob, ann + "save0"}} {
+		{"MGET", bob + "coins", ann + "coins"}, {"EVAL", peek, 1, ann, ann + "save0"}, {"EVAL_RO", peek, 1, ann, ann + "save0"}} {
 		eventually(t, fmt.Sprint(command, " is refused"), func() bool {
 			reply, err := direct(t, s.headOf(0), command...)
 			if err == nil {

@@ -76,8 +76,6 @@ func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (reply
 		switch {
 		case err != nil:
 			return reply{}, err
-		case s.refused == errSlotMoves: // It is not final, since an earlier attempt may have been applied.
-			return s.answer, s.refused
 		case s.refused == nil || s.Action != actErase && errors.Is(s.refused, command.ErrTagBusy):
 			return s.answer, s.refused
 		case s.Action == actFillTag && errors.Is(s.refused, errNearlyFull): // The keys that it replaces will soon free some room.
@@ -121,11 +119,6 @@ func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
 }
 
 func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) {
-	if s.Action == actRestoreTag || s.Action == actSealTag {
-		if err := expectTag(state, turn, s.Tag); err != nil {
-			return nil, err
-		}
-	}
 	switch at := &s.answer.Restoration; {
 	case s.Action == actReport:
 		return s.rows, nil

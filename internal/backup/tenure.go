@@ -1,10 +1,6 @@
 package backup
 
 import (
-	"errors"
-	"slices"
-
-	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -47,20 +43,4 @@ func acquires(effects kv.Batch) bool {
 	}
 	stored, _ := kv.TenureIn(effects)
 	return stored.Stage == view.Acquired
-}
-
-var errSlotMoves = errors.New("its slot is moving to another chain, or just has")
-
-// expectTag fails unless the chain takes writes to a tag.
-func expectTag(state kv.Reader, turn kv.Turn, tag []byte) error {
-	stored, found := kv.TenureOf(state)
-	if !found {
-		stored = view.FirstTenure(turn.Chain, turn.Chains)
-	}
-	slot := command.SlotOfTag(tag)
-	closed := slices.ContainsFunc(command.ClosedRanges(state), func(r view.Range) bool { return r.Has(slot) })
-	if closed || !stored.Slots.Has(slot) || turn.Restart.Doubts(&stored) {
-		return errSlotMoves
-	}
-	return nil
 }

@@ -19,7 +19,7 @@ func sealedTag(state kv.Reader) (kv.TagHash, bool) {
 	return 0, false
 }
 
-// executeBeside is Execute while a tag is sealed. A script may use keys that it has not declared, so only running it shows what it sees.
+// executeBeside is Execute while a tag is sealed. Not every kind of request lists all its keys, so it also watches what the request touches.
 func (r *Request) executeBeside(tag kv.TagHash, state kv.Reader, turn kv.Turn, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
 	guard := &tagGuard{Reader: state, tag: tag, touched: slices.ContainsFunc(r.keys, tag.Has)}
 	if !guard.touched {

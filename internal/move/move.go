@@ -41,7 +41,7 @@ func isOpen(t *view.Tenure, turn kv.Turn, move view.Move) bool {
 func Begin(move view.Move, was view.Tenure) Step {
 	return func(t *view.Tenure, _ kv.Reader, turn kv.Turn) (kv.Batch, bool) {
 		stage := t.StageOf(move)
-		applies := *t == was && isOpen(t, turn, move) && stage != view.Acquired && stage != view.Cancelled
+		applies := *t == was && !turn.Restoring && isOpen(t, turn, move) && stage != view.Acquired && stage != view.Cancelled
 		t.Move, t.Stage, t.Copy = move, view.Copying, turn.Position
 		return nil, applies
 	}
@@ -50,7 +50,7 @@ func Begin(move view.Move, was view.Tenure) Step {
 // Install adds some of the source's rows, or of its later changes.
 func Install(was view.Tenure, rows kv.Batch) Step {
 	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
-		if *t != was || turn.FullMember != "" { // W8
+		if *t != was || turn.Restoring || turn.FullMember != "" { // W8
 			return nil, false
 		}
 		return command.Install(state, turn, t.Move.Slots, rows), true
@@ -63,7 +63,7 @@ func Freeze(move view.Move) Step {
 		if !isOpen(t, turn, move) || t.Stage != view.Idle || t.Slots.Intersect(move.Slots) != move.Slots || command.HasTransfersFrom(state, move.Slots) {
 			return nil, false
 		}
-		if kv.RestorationOf(state).UnderWay() { // The target would serve half of a player (B3).
+		if turn.Restoring { // The target would serve half of a player (B3).
 			return nil, false
 		}
 		t.Move, t.Stage, t.Freeze = move, view.Frozen, turn.Position
