@@ -172,20 +172,44 @@ func (m *moves) checkTheMoment() {
 	m.tracef("%v dies", victim)
 	victim.crash()
 	m.checkServed(WholeServes, m.needsNoManager)
+	m.checkReadsGoOn()
 	victim.start()
 	m.manager.elect()
 }
 
-// needsNoManager reports whether a whole chain has the counter's slot, or can learn that it has been released to it.
-func (m *moves) needsNoManager(c *counter) bool {
-	return slices.ContainsFunc(m.chains, func(o *oracle) bool {
+// heirOf returns the chain that has the counter's slot, or that can learn that the slot has been released to it. There may be none.
+func (m *moves) heirOf(c *counter) *oracle {
+	for _, o := range m.chains {
 		t := m.tenureOf(o.id)
 		released := t.Stage == view.Ready && slices.ContainsFunc(m.chains[t.Move.From].replicas, func(r *replica) bool {
 			source := r.logic.Tenure()
 			return source.StageOf(t.Move) == view.Released
 		})
-		return (t.Slots.Has(c.get.Slot()) || released && t.Move.Slots.Has(c.get.Slot())) && o.needsNoManager()
-	})
+		if t.Slots.Has(c.get.Slot()) || released && t.Move.Slots.Has(c.get.Slot()) {
+			return o
+		}
+	}
+	return nil
+}
+
+func (m *moves) needsNoManager(c *counter) bool {
+	heir := m.heirOf(c)
+	return heir != nil && heir.needsNoManager()
+}
+
+// checkReadsGoOn sees that a member with a lease serves a clean key, though its chain may be unable to commit Acquire (S5).
+func (m *moves) checkReadsGoOn() {
+	since := m.now
+	unread := func(c *counter) bool {
+		heir := m.heirOf(c)
+		return c.lastRead <= since && heir != nil && slices.ContainsFunc(heir.replicas, func(r *replica) bool {
+			ticket, clean := r.logic.Gate().Admit(c.get.Keys(), chain.JustNow)
+			return clean && r.logic.Gate().Confirm(r.time(), ticket)
+		})
+	}
+	if !m.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(m.counters, unread) }) {
+		m.fail(ReadsGoOn, "%s is not read, and the tenures are %+v", m.counters[slices.IndexFunc(m.counters, unread)].key, m.tenures)
+	}
 }
 
 // counter is a key that only rises. So each reply must be at least what any client had seen when its request was sent.

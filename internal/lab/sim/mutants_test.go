@@ -187,6 +187,7 @@ var edits = []edit{
 	{"S4 release only the freeze that is named", "move/move.go", " || t.Freeze != freeze", ""},
 	{"S4 a release makes every key dirty", "chain/gate.go", " || releases(e)", ""},
 	{"S5 a target serves reads only after the release", "chain/tenure.go", "r.released == r.tenure.Move && ", ""},
+	{"S5 a target serves reads before it acquires", "chain/tenure.go", "r.released == r.tenure.Move && ", "false && "},
 	{"S7 cancel a move that a restart has cut short", "plan/moves.go", "hopeless && !c.Cancel", "hopeless && false"},
 	{"S7 only a chain's word calls a move off", "plan/moves.go", "if done || calledOff {", "if done || calledOff || hopeless {"},
 	{"M2 remove the silent", "plan/failover.go", "best != 0 && c.heardEnough(best, accused, accusers)", "false"},
