@@ -20,9 +20,10 @@ const (
 	Conserved    Check = "transfers neither make nor lose goods"
 	TransfersEnd Check = "every transfer is settled"
 
-	OneOwner   Check = "no slot has two chains that serve it"
-	ReadyFirst Check = "a source releases only the freeze for which its target is ready"
-	MovesEnd   Check = "every move ends by itself, and leaves no row behind"
+	OneOwner     Check = "no slot has two chains that serve it"
+	ReadyFirst   Check = "a source releases only the freeze for which its target is ready"
+	ChainsDecide Check = "the managers end a move only on a chain's word"
+	MovesEnd     Check = "every move ends by itself, and leaves no row behind"
 
 	FeedWhole       Check = "the feed gives every committed entry, in order and once"
 	FeedCurrent     Check = "a feed ends no earlier than what had committed when it was read"

@@ -28,6 +28,10 @@ func (m *mover) work() {
 	}
 	switch {
 	case m.place() != 0:
+	case t.Stage == view.Frozen:
+		if m.chance(0.25) {
+			m.take(move.Thaw(t.Move, t.Freeze), nil)
+		}
 	case a.Move == nil && t.Settled < a.Epoch:
 		slots, any := m.latest.SlotsOf(id)
 		if !any {
@@ -37,10 +41,6 @@ func (m *mover) work() {
 	case a.Move != nil && (t.Settled > a.Epoch || t.Move == *a.Move && (t.HandedOver() || t.Stage == view.Cancelled)):
 	case a.Cancel:
 		m.take(move.Cancel(*a.Move), nil)
-	case t.Stage == view.Frozen:
-		if m.chance(0.25) {
-			m.take(move.Thaw(t.Move, t.Freeze), nil)
-		}
 	case m.now < m.busyUntil:
 	case a.Move != nil && a.Move.To == id:
 		m.startCopy(*a.Move, t)

@@ -18,6 +18,7 @@ type moves struct {
 	counters []*counter
 	movers   map[*replica]*mover
 	tenures  map[view.ChainID]view.Tenure // as committed
+	decided  map[view.Move]bool           // a chain has committed Acquire or Cancel
 }
 
 const (
@@ -28,7 +29,7 @@ const (
 
 // moving is the story of an operator who keeps changing the number of chains amid the faults (S1 to S8).
 func (w *world) moving() {
-	m := &moves{world: w, movers: map[*replica]*mover{}, tenures: map[view.ChainID]view.Tenure{}}
+	m := &moves{world: w, movers: map[*replica]*mover{}, tenures: map[view.ChainID]view.Tenure{}, decided: map[view.Move]bool{}}
 	w.moves = m
 	w.boot()
 	for i := range 12 {
@@ -118,6 +119,16 @@ func (m *moves) noteStep(o *oracle, t view.Tenure) {
 		if stage := target.StageOf(t.Move); stage != view.Cancelled && (stage != view.Ready || target.Freeze != t.Freeze) {
 			m.fail(ReadyFirst, "chain %d releases at freeze %v, and its target has %+v", o.id, t.Freeze, target)
 		}
+	}
+	for _, c := range m.counters {
+		if t.Stage == view.Released && t.Move.Slots.Has(c.get.Slot()) && slices.ContainsFunc(o.replicas, c.isReadableAt) {
+			m.fail(OneOwner, "chain %d has released slot %d, and would still read it", o.id, c.get.Slot())
+		}
+	}
+	if t.Stage == view.Acquired || t.Stage == view.Cancelled {
+		m.decided[t.Move] = true
+	} else if t.Settled == t.Move.Epoch+1 && !m.decided[t.Move] {
+		m.fail(ChainsDecide, "%+v has ended", t.Move)
 	}
 	if m.chance(m.nemesis.trap / 5) {
 		m.after(m.upTo(10*m.shape.latency), func() {
