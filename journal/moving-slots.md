@@ -110,3 +110,29 @@ The rules are S1 to S8 in `docs/protocol.md`. [slot-map.md](slot-map.md) has the
 - **Each step compares the whole tenure with the one that its mover last saw.** So movers need no fence of their own.
 
 Not built: a halt of the target (C5) does not reach slots that its source has taken back. Those go on from the source's rows, without the writes that only the target's returned disk has.
+
+## What the simulator found
+
+Its story of splits and merges found no fault in the product in 4,000 runs, of about 0.2 s each. It runs the shipped planner, steps, filter and installer. The node's mover has goroutines and sockets, so the story has a stand-in.
+A pure mover for both would be better, and was not built: a mistake in the order in which the real one sends rows and changes shows only on real processes.
+
+| Without this rule | Runs that fail, of 234 |
+|---|---|
+| The head checks each write's slot (S1) | 234 |
+| A freeze holds writes (S2) | 202 |
+| The source may thaw (S2) | 127 |
+| Release only the freeze that is named (S4) | 60 |
+| A release makes every key dirty (S4) | 234 |
+| The target serves reads only after the release (S5) | 80 |
+| The target serves reads before it acquires (S5) | 22 |
+| A restart cancels the move (S7) | 40 |
+| Only a chain's word calls a move off (S7) | 33 |
+
+The fifth and the last were at first caught in only 2 and 5 runs, when their effects happened to show. Each now has a check at its own step.
+
+**Wrong guesses.**
+
+- The first check for lost writes raised false alarms. A head can answer several writes in one event, and the oracle hears of their commits only after it. A reply now counts from the end of its event, at the same simulated instant, as in the other stories.
+- A second reading took it that a `WATCH` from the source could pass at the target, and put an offset for versions into the tenure. Each chain's versions were far apart already. The offset also aborted watches on the target's other slots, so it is gone.
+
+The story leaves out transfers, deadlines, request IDs, a rebuild, and a chain whose disks are all old. So the model stays: it alone has disks that go back and then forward again.
