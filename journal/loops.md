@@ -3,7 +3,8 @@
 **The decision:** the loop keeps its one queue. Its helpers are called by measured load and rest in between, and it polls without its lock.
 Clients that keep sending while they are owed replies are polled every 0.5 ms.
 
-**The aims are missed:** with 1,000 connections, the mix does 1.35 times the work for each CPU second, against an aim of 1.5, and one node's highest rate was 1.5 times the old, against 3, before [the last change](#the-lock-again).
+With 1,000 connections, one node's highest rate is [4.3 times the old](#the-lock-again), against an aim of 3.
+**The other aim is missed:** their mix does 1.35 times the work for each CPU second, against 1.5.
 
 ## The problem
 
@@ -91,6 +92,14 @@ A worker still looked up 256 sockets under the lock, for long enough that the ot
 Now it does that outside the lock, and a worker tries the lock for some microseconds before it sleeps.
 
 On two cores, one run each, `thousand-clients-one-node` went from 85,000 reads a second on 1.2 cores to 122,000 on 1.9. That includes calling helpers sooner.
+These runs are in turn on a quiet machine of 32 cores, where the node had 11:
+
+| | Thousands of reads a second | Thousands per CPU second | p99, ms |
+|---|---|---|---|
+| `f1a3a4a` | 112, 109, 106 | 32.8, 33.2, 32.1 | 11.3, 11.9, 12.1 |
+| `e80ae45` | 464, 470, 459 | 45.1, 45.9, 45.0 | 3.1, 3.4, 3.4 |
+
+At the peak, `e80ae45` did 62,700, 62,200 and 61,500 per CPU second, with p99s of 3.7 to 3.8 ms for reads and about 14 for writes.
 
 ## Left
 
