@@ -31,7 +31,7 @@ var nextRelease = []clustertest.Edit{
 			if _, again := seen.LoadOrStore(what, true); !again { println("read the next format's", what) }
 			return true
 		}`},
-	{File: "node/cluster.go", From: "defer c.assigning.Unlock()\n\tc.latest.Store(m)", To: "defer c.assigning.Unlock(); c.latest.Store(m); format.InUse.Store(uint32(m.Settings.Format))"},
+	{File: "node/cluster.go", From: "c.chains.grow(len(m.Chains))\n\tc.changeMap(", To: "c.chains.grow(len(m.Chains)); format.InUse.Store(uint32(m.Settings.Format)); c.changeMap("},
 	{File: "peer/frame.go", From: `"hash/crc32"`, To: `"hash/crc32"; ` + formatPackage},
 	{File: "peer/frame.go", From: "b[start+4:], crc32.Checksum(body, castagnoli)", To: "b[start+4:], format.Seal(crc32.Checksum(body, castagnoli))"},
 	{File: "peer/frame.go", From: "binary.LittleEndian.Uint32(frame[4:]) != crc32.Checksum(body, castagnoli)",
