@@ -8,3 +8,4 @@ Scripts: `backup_full_disk_holds_tag_restore`. **Fixed.** It was what [an earlie
 - **What was considered.** With that half, a restore could stop a node, and all its chains. To open the chain would show half a player.
 - **Fix.** [Only that player is sealed](../installing-ranges.md#sealing-one-player), so the others read and delete as on any full disk.
 - **Test.** `TestAStuckRestoreClosesOnlyItsPlayer` in `internal/backup`, where the restore is stuck for another reason.
+- **The script** waited for another player to be refused before it struck, which no longer happens. A copy that waits for the restored player's refusal held.

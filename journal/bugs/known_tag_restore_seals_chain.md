@@ -9,3 +9,4 @@ Scripts: `known_tag_restore_seals_chain`. **Fixed.**
   If all three fail as well as the command, or the player has over 256 MiB, the restore waits for another run. [Only that player is sealed](../installing-ranges.md#sealing-one-player) meanwhile.
 - **Test.** `TestTheHeadFinishesALargePlayerAlone` and `TestTheNextHeadFinishesALargePlayer` in `internal/backup`. `TestAStuckRestoreClosesOnlyItsPlayer` kills the command and every node.
 - **Cost.** The rows are sent three times. A node holds up to 256 MiB more as a head, and as much again for another head, for up to two minutes if the restore never begins. New requests, `stage-tag` and `stand-by`; with earlier nodes the command takes the steps as before.
+- **The script** waited for another player to be refused before it struck, which no longer happens. A copy that waits for the restored player's refusal held.
