@@ -42,4 +42,4 @@ Entries still record no events, and restores still match patterns in them. A los
 ## Tests
 
 `TestChainsThatTradeSlotsAnswerAsOneChainDoes` and `TestADeliveryFindsItsOutcomeWhereverItsSlotHasGone` in `internal/command` move slots at random. `regroup_test.go` and `moves_test.go` in `internal/backup` use real processes.
-No test covers an archive's new snapshot after its feed has run out, or a partial backup that is taken amid a move or restored into other chains.
+No test covers a partial backup that is taken amid a move, a chain that is lost amid one, or an outcome that a backup with no cut has lost.

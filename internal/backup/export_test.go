@@ -107,3 +107,14 @@ func CutAmidAMove(ctx context.Context, location string) (at time.Time, _ error) 
 	})
 	return at, err
 }
+
+// FellOff reports whether no member has a chain's next entry after a backup.
+func FellOff(ctx context.Context, options Options, id view.ChainID, m *Manifest) bool {
+	c, err := connect(ctx, options)
+	if err != nil {
+		return false
+	}
+	defer c.close()
+	_, err = c.replay(ctx, id, m.end(id), func(kv.Batch) error { return nil })
+	return errors.Is(err, errFellOff)
+}

@@ -213,3 +213,38 @@ func TestAStuckRestoreClosesOnlyItsPlayer(t *testing.T) {
 	must(t, s.store.Transfer(ctx, waiting))
 	s.expectNumber(ann+"coins", 2)
 }
+
+//ci:long
+func TestAnArchiveThatHasMissedAMergeGoesOnFromANewSnapshot(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Prepare: func(p *cluster.Process) {
+		if strings.HasPrefix(p.Name, "n") {
+			p.Argv = append(p.Argv, "--feed-retention=2s")
+		}
+	}})
+	expectKeepsakes := s.keepsakes()
+	first, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	saves := s.fill()
+	s.reshape(1, func() {})
+	_, err = s.Await(ctx, func(s *control.Status) bool { return len(s.Slotless) == 0 })
+	must(t, err)
+	eventually(t, "neither the feed nor the log goes back to the backup", func() bool {
+		s.picket("purge") // It fails until the merge has been tidied up.
+		return backup.FellOff(ctx, s.options(), 0, first)
+	})
+	a := s.startArchive(s.options(), dir)
+	a.await(2)
+	a.stop()
+	s.KillAll()
+
+	fresh := start(t, cluster.Config{})
+	options := fresh.options()
+	var unlisted error
+	options.To, options.Revived = first.CutAt, func(_ []string, why error) { unlisted = why }
+	_, err = backup.Check(ctx, options, dir)
+	must(t, err)
+	expectError(t, unlisted, "lacks some of chain 0's changes", "lacks some of chain 1's changes")
+	fresh.expectOutput([]string{"1 chains"}, "restore", dir)
+	expectKeepsakes(fresh)
+	fresh.expectSaves(saves)
+}

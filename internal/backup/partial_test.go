@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"maps"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,8 @@ import (
 )
 
 // TestPartialBackup saves the chain that is left after the other is lost, and is told so at every step.
+//
+//ci:long
 func TestPartialBackup(t *testing.T) {
 	ctx, dir := clustertest.Context(t), filepath.Join(t.TempDir(), "backup")
 	old := start(t, cluster.Config{Nodes: 6})
@@ -55,6 +58,17 @@ func TestPartialBackup(t *testing.T) {
 	expect(old, 3, warning, "backup", dir, "--partial")
 	expect(old, 3, warning, "restore", dir, "--check")
 	old.KillAll()
+
+	wider := start(t, withChains(3))
+	expect(wider, 3, "Chains [0 1] stay SEALED", "restore", dir, "--partial")
+	expect(wider, 3, warning, "restore", dir, "--partial", "--empty=0")
+	kept := maps.Clone(written)
+	maps.DeleteFunc(kept, func(name, _ string) bool { return old.ChainOf(name) == lost })
+	wider.expectSaves(kept)
+	if _, err := wider.store.Commit(ctx, spent); !errors.Is(err, client.ErrIDExpired) {
+		t.Errorf("among more chains, a UUIDv7 that the missing one had spent gives %v", err)
+	}
+	wider.KillAll()
 
 	fresh := start(t, cluster.Config{})
 	expect(fresh, 1, "nothing was changed", "restore", dir)
