@@ -44,7 +44,8 @@ func TestDisksThatDifferFourfoldFillTogether(t *testing.T) {
 			for i, node := range c.Nodes() {
 				used = append(used, 100-100*freeBytes(t, node)/sizes[i])
 			}
-			if slices.Max(used)-slices.Min(used) > 10 {
+			// The small disk's log and feed reach their eighth of it long before the others' do.
+			if least := max(slices.Min(used), 25); slices.Max(used)-least > 10 {
 				return fmt.Errorf("after step %d the disks are %v%% full", step, used)
 			}
 			t.Log(used)
