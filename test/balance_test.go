@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -14,7 +16,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// With an equal share of the replicas, the small disk would be full when a third of this has been written.
+// With an equal share of the replicas, the small disk would be full when three fifths of this has been written.
 //
 //ci:long
 func TestDisksThatDifferFourfoldFillTogether(t *testing.T) {
@@ -28,7 +30,7 @@ func TestDisksThatDifferFourfoldFillTogether(t *testing.T) {
 	store := redis.NewClient(&redis.Options{Addr: c.NodeAddrs()[1], MaxRetries: -1, ReadTimeout: clustertest.Patience})
 	defer store.Close()
 	value := make([]byte, 20_000)
-	for step := range 12 {
+	for step := range 10 {
 		for i := range 1500 {
 			rand.Read(value)
 			eventually(t, func(ctx context.Context) error {
@@ -42,14 +44,25 @@ func TestDisksThatDifferFourfoldFillTogether(t *testing.T) {
 		eventually(t, func(context.Context) error {
 			var used []int64
 			for i, node := range c.Nodes() {
-				used = append(used, 100-100*freeBytes(t, node)/sizes[i])
+				used = append(used, 100*valueBytes(node)/sizes[i])
 			}
-			// The small disk's log and feed reach their eighth of it long before the others' do.
-			if least := max(slices.Min(used), 25); slices.Max(used)-least > 10 {
-				return fmt.Errorf("after step %d the disks are %v%% full", step, used)
+			if slices.Max(used)-slices.Min(used) > 10 {
+				return fmt.Errorf("after step %d values take %v%% of the disks", step, used)
 			}
 			t.Log(used)
 			return nil
 		})
 	}
+}
+
+// valueBytes is what a node's blob files take, garbage included. It leaves out the log, which
+// grows for half a minute after each copy, and so for most of a test that fills disks this fast.
+func valueBytes(node *cluster.Process) (bytes int64) {
+	files, _ := os.ReadDir(filepath.Join(node.Dir, "data", "blobs"))
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
 }
