@@ -27,9 +27,8 @@ func (n *node) measureUsage() {
 			usage.Chain, usage.Keys, usage.Bytes = r.id, r.countKeys(), max(r.disk.Bytes(), 1)
 			chains[r.id], keys = usage, keys+usage.Keys
 		}
-		space := n.store.Space()
 		n.keys.Store(keys)
-		n.usage.Store(&view.Usage{Capacity: max(n.store.DataBytes()+space.Free-space.Reserve, 1), Chains: slices.Collect(maps.Values(chains))})
+		n.usage.Store(&view.Usage{Capacity: n.store.Capacity(), Chains: slices.Collect(maps.Values(chains))})
 	}
 }
 

@@ -107,8 +107,10 @@ func (s *Store) planSweep(arrivalRate float64) sweepPlan {
 
 // allowedGarbage spends room that nothing else wants on fewer writes: garbage may take a sixth of what is free.
 // So the share falls gradually as the disk fills, and no sweep has to catch up all at once.
+// It never takes over half of the room beyond the reserve, or writes would be refused with a quarter of the disk unused.
 func allowedGarbage(blobBytes int64, space Space) float64 {
-	return min(max(float64(space.Free/6)/float64(blobBytes+1), maxGarbage), maxGarbageWithRoom)
+	share := func(bytes int64) float64 { return float64(bytes) / float64(blobBytes+1) }
+	return min(max(share(space.Free/6), maxGarbage), maxGarbageWithRoom, max(share((space.Free-space.Reserve)/2), maxGarbageWhenFull))
 }
 
 // sweep frees the space of garbage. It returns how long it took to find that, if it had to look.

@@ -43,3 +43,6 @@ func (h *holds) need(seq view.Seq) bool {
 	defer h.mu.Unlock()
 	return len(h.after) > 0 && slices.Min(h.after) < seq
 }
+
+// Surplus is by how much the log has outgrown its usual size for now.
+func (l *Log) Surplus() int64 { return max(l.writer.fullBytes.Load()-l.opts.Bytes, 0) }

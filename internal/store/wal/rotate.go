@@ -98,6 +98,11 @@ func isVoid(segment uint32, chains []*Chain) bool {
 
 func (w *writer) noteOldestFull() {
 	w.currentNumber.Store(w.current.number)
+	var bytes int64
+	for _, s := range w.full {
+		bytes += int64(s.size)
+	}
+	w.fullBytes.Store(bytes)
 	if len(w.full) > 0 {
 		w.oldestFull.Store(w.full[0].number)
 	} else {

@@ -34,6 +34,7 @@ type writer struct {
 	timer syncTimer
 	// oldestFull is the number of the oldest full segment, or 0.
 	oldestFull, currentNumber atomic.Uint32
+	fullBytes                 atomic.Int64 // of the full segments
 	// The segments up to these are not to be recycled, and not to be kept for anyone: see purge.go.
 	unrecycled, purged atomic.Uint32
 	// sealDue says that a call to seal is on its way.
