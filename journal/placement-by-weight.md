@@ -38,6 +38,15 @@ The rule for full nodes, and the timer that kept them from being refilled, are g
 - Any chain could at first be moved for work. The planner took chains in order of ID, so it copied idle ones off the busy nodes, and counts then moved others back: 71 copies. Now a chain must weigh a quarter of the band to be moved for work: 11.
 - A new leader took every load for 0 until it had a minute of samples. Two seconds after an election it began to even out the counts, undoing the last leader's work. Now a short history may forbid a move, though it cannot cause one.
 
+**On real processes** (`test/balance_test.go`): four nodes, one on a file system of 128 MiB and three on 512, took 300 MB of saves in two copies within 20 s. The small disk would hold three fifths of an equal share.
+The first runs found two things that the idealized nodes lack:
+
+- A copy holds its source's log for 30 s, and the log may grow fourfold meanwhile: here from 32 to 75 MiB. That lowered the source's capacity, which caused more copies. The surplus now counts as room.
+- A quarter of the blob files could stay garbage right up to the reserve. One run ended with values taking 47, 40, 34 and 34% of the disks. Garbage may now take only half of the room that is left.
+
+Two runs after both fixes refused no write, and ended at 39, 34, 34, 34% and 40, 35, 35, 34%. Garbage is in those figures, and may add up to an eighth after a drop, so the test holds only live bytes to ten points.
+By `df` an almost empty small disk is 13 to 15 points ahead, since its log reaches its sixteenth first. And a disk of under 2 GiB keeps a quarter in reserve, so there 80% full has to mean 80% of the rest: before the fixes, a longer run was refused at about 72% by `df`.
+
 Rates come from the samples that already time one request in 64, so the request path gained nothing. The price is rough rates for quiet chains, on which no decision rests.
 
 ## Order
@@ -53,3 +62,8 @@ With four regions or more the laps of different orders differ, and the planner d
 C6 waits for at most `node-wait`, and not at all for a chain that is down to three. So a region's loss began at once to copy two fifths of most chains onto the nodes that had just taken its clients, and its return copied them back over the ocean.
 Now a region is out while most of its nodes are, and for `node-wait` afterwards. Its members' places are kept for a day, while other places are filled as usual. A chain is still never left under three.
 The price is three copies in two regions for that time. `picket node lost` or `drain` ends it.
+
+## Splitting by size and heat
+
+A hot chain is cut at the slot where its sampled requests divide most evenly. Halving its range instead would take six splits to find that all of the heat is one key, and would gain nothing by any of them.
+"Most of the traffic" is 55% and not half, or noise would split one of two equal chains. A chain that has just given rows away still looks large, so it is not split for size again within ten minutes.

@@ -4,13 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -41,28 +40,17 @@ func TestDisksThatDifferFourfoldFillTogether(t *testing.T) {
 				return err
 			})
 		}
-		eventually(t, func(context.Context) error {
-			var used []int64
+		await(t, c, fmt.Sprint("the disks are within ten points after step ", step), func(s *control.Status) bool {
+			used := make([]float64, len(sizes))
 			for i, node := range c.Nodes() {
-				used = append(used, 100*valueBytes(node)/sizes[i])
+				for _, chain := range s.Chains {
+					if slices.Contains(chain.Members, node.Name) {
+						used[i] += float64(chain.Bytes) / float64(sizes[i])
+					}
+				}
 			}
-			if slices.Max(used)-slices.Min(used) > 10 {
-				return fmt.Errorf("after step %d values take %v%% of the disks", step, used)
-			}
-			t.Log(used)
-			return nil
+			counted := s.Traffic.Keys == int64(1500*(step+1))
+			return counted && slices.Min(used) > 0 && slices.Max(used)-slices.Min(used) <= 0.1
 		})
 	}
-}
-
-// valueBytes is what a node's blob files take, garbage included. It leaves out the log, which
-// grows for half a minute after each copy, and so for most of a test that fills disks this fast.
-func valueBytes(node *cluster.Process) (bytes int64) {
-	files, _ := os.ReadDir(filepath.Join(node.Dir, "data", "blobs"))
-	for _, file := range files {
-		if info, err := file.Info(); err == nil {
-			bytes += info.Size()
-		}
-	}
-	return bytes
 }
