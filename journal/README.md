@@ -17,6 +17,8 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [protocol-changes](protocol-changes.md): where the rules depart from their first design, and why
 - [replication](replication.md): syncing side by side or hop by hop; a goroutine for each chain, or none
 - [links](links.md): three designs for the links between replicas, when to batch, and which tricks earn their place
+- [write-path](write-path.md): packed frames, groups of events fetched ahead, and the aims that were missed
+- [second-sync](second-sync.md): half as many group commits, and why the next frame cannot be the note
 - [lease](lease.md): how long a failover takes, and keeping reads going through it
 - [arbiters](arbiters.md): keeping reads through the moment, while a lone survivor can still take over
 - [upgrades](upgrades.md): one format level that rises in two steps, and a lease and sizes that can change
@@ -32,10 +34,14 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [request-ids](request-ids.md): why an ID belongs to every tag that its request names, at no cost to a purchase
 - [old-formats](old-formats.md): why a release works at two formats and opens five
 - [moving-slots](moving-slots.md): the design of splits and merges, and what its model found
+- [slot-map](slot-map.md): which splits and merges, routing while the map is behind, scans and the feed
+- [installing-ranges](installing-ranges.md): what a move or a restore carries, and sealing one player
+- [regions](regions.md): waits that follow distance, a region's loss, and clients that read nearby
 
 ## The manager
 
 - [planner](planner.md): whom to remove, where to copy, and how fast
+- [placement-by-weight](placement-by-weight.md): placing by region, bytes and load without oscillation
 - [waiting-for-a-node](waiting-for-a-node.md): a restart that costs what was missed, and not what is held
 - [leaving-and-dying](leaving-and-dying.md): what clients see when a node stops on request, or falls silent
 - [restart-latency](restart-latency.md): what each slow second of a planned restart waits for
@@ -54,6 +60,12 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [lineage](lineage.md): what a damaged log may give up, decided in one pure package
 - [store](store.md): small keys in memory, and three ways to write them to disk
 - [store-costs](store-costs.md): fewer waits for memory in an apply, and more garbage for fewer writes
+- [head-and-apply](head-and-apply.md): a flat overlay, merging in place, and changes that are folded only when looked up
+- [request-id-bundles](request-id-bundles.md): what the tables cost, and request IDs many to a row
+- [idle-players](idle-players.md): a miss that fetches the player, and knowing what is absent
+- [warm-restarts](warm-restarts.md): a restart that loads what was in use
+- [pages](pages.md): large keys by the page
+- [fewer-bytes](fewer-bytes.md): compression measured and left off, and why saves are still written twice
 - [cold-start](cold-start.md): why requests waited after a power cut, and what bounds loading
 - [warm-mates](warm-mates.md): after a power cut, reading from whichever member has loaded the chain
 - [large-values](large-values.md): saves in Pebble, or in blob files of our own
@@ -73,6 +85,9 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [sorted-sets](sorted-sets.md): a counted tree of small pages
 - [event-loop](event-loop.md): a goroutine for each connection, `gnet`, or a loop of our own
 - [one-loop](one-loop.md): the peers' links in the clients' event loop, and a leader that keeps its core
+- [loops](loops.md): a crew that follows the load, and polling on a beat
+- [read-path](read-path.md): reads that are gathered, and answered from the cache in place
+- [import-and-expiry-rates](import-and-expiry-rates.md): overlapped pages, and a pace of expiry that follows the load
 - [scan](scan.md): which keys an address must return, when chains overlap and clients expect shards
 - [own-commands](own-commands.md): HELLO, SCAN and their kin return their replies, and what else was weighed to make the server smaller
 - [multi](multi.md): MULTI as one entry, and WATCH with no version in any key
