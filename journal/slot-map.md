@@ -75,6 +75,9 @@ at a p99 of about 5 ms for reads and 10 ms for writes. Then 32 chains became 64,
 No request failed in any run, and the ledger was right. In the last, the longest write of the split and of the start of a merge took 131 ms.
 **That misses the aim of twice the usual p99:** it is about three or four times. The wait of the moved slots alone was not measured, and nor was a cluster with a core or more for each node.
 
+The `grow` drill has ten nodes and three managers on those four cores, and adds and drains nodes too. In its last run, the writes' p99 of the median half second was 2.6 ms as usual,
+11 ms while the cluster doubled, and 58 ms while it halved. The longest write took 293 ms.
+
 **A wrong guess:** that the copies' pacer would do. It has a floor of an eighth of `--copy-rate`, and a moved byte costs ten writes where a snapshot's costs one. The cores were simply full.
 A profile showed no hot spot but one: listing 512 keys for each batch of a few takes 8% of a node. That is still there.
 
