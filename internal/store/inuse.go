@@ -80,20 +80,21 @@ func decodeInUse(data []byte) inUse {
 // Partial reports whether the cache lacks some small keys for good.
 func (s *Store) Partial() bool { return s.leftOut.Load() || s.small.Usage().Evictions > 0 }
 
-// readInUse tells each chain what to load, unless all small keys surely fit.
+// readInUse tells each chain what to load first, and whether to go on to its other keys.
+// Only loading shows whether all fit, since the tables' size includes garbage.
 func (s *Store) readInUse() {
-	const cachedPerStored = 2 // is more than a byte of records takes in the cache
 	path := s.opts.path(dataDir, inUseFile)
 	data, err := disk.ReadFile(s.opts.FS, path)
-	if errors.Is(err, fs.ErrNotExist) || cachedPerStored*s.engine.RecordBytes() < s.opts.smallKeyBytes() {
+	if errors.Is(err, fs.ErrNotExist) {
 		return
 	}
 	list := decodeInUse(data)
 	if list == nil {
 		s.opts.Logger.Warn("the list of keys in use is unreadable, so each will be fetched when it is first read; nothing is lost", "path", path, "error", err)
 	}
+	mayAllFit := s.engine.RecordBytes() < s.opts.smallKeyBytes()*5/4
 	for id, c := range s.chains {
-		c.toLoad = &loadList{list[id]}
+		c.toLoad = &loadList{groups: list[id], thenAll: mayAllFit}
 	}
 }
 
@@ -139,6 +140,6 @@ func (s *Snapshot) ReceiveInUse(r io.Reader) {
 	const maxBytes = 64 << 20
 	data, _ := io.ReadAll(io.LimitReader(r, maxBytes)) // The checksum decides.
 	if list := decodeInUse(data); list != nil {
-		s.toLoad = &loadList{list[s.chain.id]}
+		s.toLoad = &loadList{groups: list[s.chain.id]}
 	}
 }

@@ -77,10 +77,12 @@ func TestARestartLoadsWhatWasInUseAndNothingElse(t *testing.T) {
 func TestARestartWithRoomForAllLoadsAll(t *testing.T) {
 	t.Parallel()
 	s, fs := mostlyIdle(t)
-	opts := testOptions(s.saveAndCutPower(fs))
-	opts.CacheBytes = 16 << 20
-	if s = warmStore(t, opts); s.misses(1, inGroup(1, 0)) || s.misses(1, inGroup(idleGroups, 0)) {
-		t.Error("an idle key or an absent one needs the tables")
+	for _, cacheBytes := range []int64{16 << 20, 3 << 20} { // with much to spare, and with little
+		opts := testOptions(s.saveAndCutPower(fs))
+		opts.CacheBytes = cacheBytes
+		if after := warmStore(t, opts); after.misses(1, inGroup(1, 0)) || after.misses(1, inGroup(idleGroups, 0)) || after.Partial() {
+			t.Errorf("with a cache of %d bytes, an idle key or an absent one needs the tables", cacheBytes)
+		}
 	}
 }
 

@@ -108,6 +108,8 @@ func (c *Chain) load(ctx context.Context, betweenSteps func()) {
 	for next := []byte{0}; !c.Warm() && ctx.Err() == nil && generation == c.checkpoint.Generation; {
 		if c.toLoad != nil && len(c.toLoad.groups) > 0 {
 			l.stepInList()
+		} else if c.toLoad != nil && c.toLoad.thenAll {
+			c.toLoad = nil
 		} else if c.toLoad != nil || c.store.small.Usage().Full() {
 			c.toLoad = nil
 			c.store.leftOut.Store(true)
@@ -158,7 +160,10 @@ func (l *loader) read(use func()) {
 }
 
 // loadList is the groups that a chain has yet to load, in order.
-type loadList struct{ groups []groupID }
+type loadList struct {
+	groups  []groupID
+	thenAll bool // The chain's other small keys follow, until the cache is full.
+}
 
 // stepInList loads the next few of toLoad. The caller holds writing.
 func (l *loader) stepInList() {
