@@ -403,6 +403,9 @@ func TestPowerCutAmidASplitWriteBack(t *testing.T) {
 
 	after := roomyStore(t, left)
 	after.engine.Flush()
+	if after.engine.Flushed()[1].Seq <= 1 {
+		t.Fatal("the replay did not write back")
+	}
 	for cut, s := range []*testStore{after, roomyStore(t, left.CrashClone(vfs.CrashCloneCfg{}))} {
 		if n, ok := s.wholeLog(1, log); !ok || n != len(log) {
 			t.Errorf("cut %d left %d entries; sound: %v", cut+1, n, ok)
