@@ -193,6 +193,17 @@ func TestOnlyAKeyThatMissesAgainSoonCountsAsRepeated(t *testing.T) {
 // Most of an active player's keys are read seldom, and logins of idle players pass through the cache far sooner.
 func TestLoginsDoNotPushOutTheSeldomReadKeysOfActivePlayers(t *testing.T) {
 	t.Parallel()
+	const runs, allowed = 5, 70 // Eviction samples at random, so one run's count varies by half.
+	missed := 0
+	for range runs {
+		missed += missesAmidLogins(t)
+	}
+	if missed > runs*allowed {
+		t.Errorf("on average, %d reads of a run missed", missed/runs)
+	}
+}
+
+func missesAmidLogins(t *testing.T) int {
 	const players, active, keys, reads, readsPerLogin = 2500, 250, 7, 40_000, 50
 	s := warmStore(t, testOptions(vfs.NewMem()))
 	s.commit(1, entry(1, groupsOf(players, keys, 280)...))
@@ -213,7 +224,5 @@ func TestLoginsDoNotPushOutTheSeldomReadKeysOfActivePlayers(t *testing.T) {
 		}
 		s.get(1, key, "")
 	}
-	if missed > reads/100 { // Status would then call the cache too small.
-		t.Errorf("%d of %d reads missed", missed, reads)
-	}
+	return missed
 }

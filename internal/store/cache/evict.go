@@ -15,7 +15,7 @@ import (
 const (
 	ticksPerFill = 32
 	// Of so many keys in a row, an unproven one goes if there are at least minUnproven.
-	sampleKeys  = 24
+	sampleKeys  = 32
 	minUnproven = 2
 	// Ticks wrap around, so eviction holds the keys that it passes over at this age.
 	maxAge = 48
