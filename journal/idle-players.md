@@ -36,7 +36,7 @@ A group that meets damage or is over the bounds gets a roster with all bits set.
 
 ## Eviction
 
-A segmented LRU, by samples of 24 neighbouring slots, replaced CLOCK. It needs the same one byte of each slot. Time is counted in bytes that have come in, so a hit writes to its slot at most 32 times for each
+A segmented LRU, by samples of 32 neighbouring slots, replaced CLOCK. It needs the same one byte of each slot. Time is counted in bytes that have come in, so a hit writes to its slot at most 32 times for each
 turnover of the cache. A count of uses could not tell a login, which reads a key twice in a moment, from a player who stays. It was not measured against CLOCK alone.
 
 **The first version lost active players' seldom-read keys.** They came in with the group, and logins pushed them out before their first read. I found that only after the runs with five replicas below.
@@ -50,8 +50,13 @@ turnover of the cache. A count of uses could not tell a login, which reads a key
 | (The last row's rule, tried at this point: no gain) | 134 to 191 |
 | A first read never proves a key. Logins that crossed a tick had been proving theirs | 65 to 168 |
 | A key that is fetched alone is proven if its roster is | 52 to 103 |
+| Samples of 32 slots, where they had 24 (300 runs) | 5 to 90 |
 
-I had hoped for under 100 in every run. The test allows 400, the 1% at which status calls a cache too small.
+I had hoped for under 100 in every run. The last row came from independent testing, which found that the test had been given a limit of 400 instead.
+A proven key went whenever a sample had fewer than two unproven ones, and a larger sample makes that rarer. The test now allows 70 on average over five runs; samples of 24 averaged 75 to 107.
+
+A larger sample leaves new keys less room to prove themselves. With active players who keep changing, 60,000 reads missed about 2,050 times with 24 slots, 2,090 with 32 and 2,240 with 40
+(means of four runs). Each eviction also looks at a third more slots; that cost was not measured.
 
 ## Measured
 
@@ -97,3 +102,12 @@ They differ too much to compare the versions. The nodes still read 29 and 33 KB 
 
 A member must know whether a key is a record or rows before it writes a delta. The head cannot tell it: a key that has shrunk stays rows, except on a replica that was copied since.
 So that needs layouts that are the same on all replicas, or a merge that can land on a stub. The read is in the background, once for each key and write-back.
+
+## Independent testing
+
+Three clients kept a model of 7,500 players, whose strings and hashes they made and deleted, and of three large hashes. Three of the four nodes had a cache of 1 MiB.
+Under that load the cluster was rolled from `f1a3a4a`, back and forward again, with copies in both directions. It was then upgraded, killed whole, split, damaged in its tables and in `data/in-use`,
+and merged while a node restarted. Last it was backed up and restored. In that one run, all 938,000 reads matched the model after 274,500 TXNs.
+
+Apart from that, 867,000 reads of four hashes, on all replicas, met no torn value while 152,000 writes changed their lengths in place.
+Tags that share a group's hash were covered only by the store's own tests.

@@ -39,3 +39,19 @@ Each build ran three times, in turn, with 500,000 keys and five replicas on the 
 
 At that rate a million keys expire in about 6.2 s, within the aim of 7. **The import misses its aim of 150,000.** The nodes took about 9 of the 20 cores, so something else limits it:
 the keys under way, the nodes' windows of writes, or the checkpoint's syncs after each page. Which of them was not found out.
+
+## Independent testing
+
+An import of 120,000 strings and 30 large hashes was killed six times, interrupted once, and then lost a node. Every string was right at the end, and every hash had all its fields.
+
+**An import now delays other clients more, for half as long.** One client read and one wrote, a request at a time, while five nodes, Redis and the import shared three cores. There were 120,000 keys, and two runs each, in turn.
+
+| | Took, s | Read p99, ms | Write p50 | Write p99 |
+|---|---|---|---|---|
+| Import, `f1a3a4a` | 12.6, 13.5 | 8.7, 7.8 | 12, 14 | 41, 46 |
+| Import | 6.4, 6.4 | 11.7, 13.1 | 23, 20 | 62, 56 |
+| Import with `--parallel 1024` | 5.2, 5.8 | 7.1, 9.6 | 13, 24 | 42, 50 |
+| Expiry, `f1a3a4a` | 3.1, 3.1 | 13.2, 13.3 | 9, 9 | 89, 86 |
+| Expiry (four runs) | 1.1 to 1.4 | 10.2 to 14.4 | 15 to 24 | 37 to 51 |
+
+No request was refused. With so few cores both builds use all of them, so this does not show what clients of a large cluster would see.

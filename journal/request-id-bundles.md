@@ -43,3 +43,19 @@ The price: bloom filters cannot tell that no bundle has an ID. So a repeat or a 
 
 The run with bundles ended with 200 MB more in L0, so its compactions are flattered. **Bytes were hardly saved:** both flushed 1.5 GB, and the trial wrote 7% less in all.
 An ID and its receipt are mostly random. To halve what a purchase writes would take fewer rewrites, as with time before chain.
+
+## Independent testing
+
+The run in [idle-players](idle-players.md#independent-testing) sent 661,500 repeats, across the upgrade, the rollback, kills, copies, moves, damage and a restore.
+An eighth of its IDs were 0.5 to 3,000 s late, and a few were 2 s early. Every repeat got its first reply, and none ran twice.
+Bundled IDs of erased tags answered `IDERASED` after a split, a merge, a purge and damage. `TestBundledIDsAgainstModel` passed 60 seeds.
+
+What a lookup costs, in µs of CPU, among 200,000 IDs of ten minutes with the files in memory. Three runs on busy cores. The disk's reads were not measured.
+
+| | Rows | Bundles |
+|---|---|---|
+| A new ID that is up to 6 s late | 3.4 to 4.6 | 3.2 to 4.0 |
+| ... up to ten minutes late | 4.5 to 5.8 | 8.4 to 10.6 |
+| ... and to log, apply and write that back | 1.5 to 3.2 | 11 to 15 |
+| A repeat of the last 6 s | 2.3 to 2.9 | 3.5 to 4.2 |
+| ... of the ten minutes | 6.0 to 9.5 | 6.8 to 12.4 |

@@ -17,7 +17,7 @@ The list comes from the cache's own marks of use, so a hit pays nothing for it. 
 A loaded group counts as used, or a second restart would forget those that nobody had read in between.
 
 A node whose keys all fit keeps no list, and loads them all as before. That keeps what only a complete cache knows: that a key of a tag which it has never seen does not exist.
-It also means that **such a node restarts no sooner than it did.** The list is ignored once the cache is twice the size of the records.
+It also means that **such a node restarts no sooner than it did.**
 
 A copy of a chain ends with the source's list, if the learner asks. `f1a3a4a` neither asks nor answers, and ignores the file.
 The file has 30 bits of hashes for each tag. An erasure keeps 64 for good, so a purge need not touch it.
@@ -37,3 +37,12 @@ Its players lie closer together, which should help, but **10 s is not shown at t
 
 `restart-all-idle` and `restart-one-idle` ran once each, with 25,000 players, a cache of 18 MiB and 30,000 operations a second. Five nodes and the generator shared four busy cores. Both ledgers were correct.
 After the kill of all, the full rate was back in 5 s, with a read p99 of 5 to 10 ms from a second later. **Neither came back within the limits,** which both had only just kept before.
+
+## Independent testing
+
+**A node that had once evicted a key stayed partial for good,** unless its cache was twice its records: it loaded only the list, so it kept a list. Raising `--cache` until all fitted changed nothing.
+The tables' size cannot settle whether all fit, since it includes garbage. So the loader now goes on after the list, until the cache is full, if the records take under 1¼ times the cache.
+
+A new replica still loads only its source's list, until its next start. It cannot know how much is still to come, and idle players of its first chains would push out active ones (reasoned).
+
+A list with flipped bytes, and a folder in its place, each cost a warning and no answer. After an erasure and a purge, no file outside the feed had an erased tag or value.
