@@ -191,6 +191,8 @@ func TestOnlyAKeyThatMissesAgainSoonCountsAsRepeated(t *testing.T) {
 }
 
 // Most of an active player's keys are read seldom, and logins of idle players pass through the cache far sooner.
+//
+//ci:long
 func TestLoginsDoNotPushOutTheSeldomReadKeysOfActivePlayers(t *testing.T) {
 	t.Parallel()
 	const runs, allowed = 5, 70 // Eviction samples at random, so one run's count varies by half.
