@@ -76,9 +76,9 @@ func scanMasters(t *testing.T, stock *redis.ClusterClient) int {
 	eventually(t, func(ctx context.Context) error {
 		return stock.ForEachMaster(ctx, func(ctx context.Context, master *redis.Client) error {
 			keys := master.Scan(ctx, 0, "", 1000).Iterator()
-			for keys.Next(ctx) {
+			for key := range keys.Vals(ctx) {
 				mu.Lock()
-				found[keys.Val()] = true
+				found[key] = true
 				mu.Unlock()
 			}
 			return keys.Err()
