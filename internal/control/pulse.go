@@ -28,8 +28,28 @@ type pulse struct {
 	Stance Stance        `json:"stance,omitzero"`
 }
 
-// pulsesToMeasure is how many answers it takes to know the quickest.
-const pulsesToMeasure = 8
+// tripsToMeasure is how many round trips it takes to know the quickest. They must not overlap, or one stall would lengthen them all.
+const tripsToMeasure = 4
+
+// wayOut learns how long a question takes to reach the other manager, at least.
+type wayOut struct {
+	quickest, lastEnded time.Duration
+	trips               int
+}
+
+// after takes one round trip, and returns zero until there have been enough.
+func (w *wayOut) after(sent, answered time.Duration) time.Duration {
+	if took := answered - sent; w.trips == 0 || took < w.quickest {
+		w.quickest = took
+	}
+	if sent >= w.lastEnded {
+		w.trips, w.lastEnded = w.trips+1, answered
+	}
+	if w.trips < tripsToMeasure {
+		return 0
+	}
+	return w.quickest/2 - w.quickest/64 // The two ways are never quite alike.
+}
 
 // AnswerPulses serves PulsePath.
 func AnswerPulses(stance func() Stance) http.Handler {
@@ -56,17 +76,13 @@ func Pulse(ctx context.Context, network transport.Network, addr string, gap func
 		for s.send(pulse{Sent: time.Since(began)}) == nil && wait.Sleep(ctx, gap()) {
 		}
 	}()
-	quickest := silenceLimit
-	for answers := 0; ; answers++ {
+	var way wayOut
+	for {
 		var p pulse
 		if err := s.receive(&p, silenceLimit); err != nil {
 			return err
 		}
-		quickest = min(quickest, time.Since(began)-p.Sent)
-		if answers >= pulsesToMeasure {
-			p.Sent += quickest/2 - quickest/64 // The two ways are never quite alike.
-		}
-		heard(p.Stance, began.Add(p.Sent))
+		heard(p.Stance, began.Add(p.Sent+way.after(p.Sent, time.Since(began))))
 	}
 }
 
