@@ -65,6 +65,7 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 	defer m.announce(0)
 	defer inBackground(ctx, func(ctx context.Context) { m.watchReach(ctx, r) })()
 	defer inBackground(ctx, m.spreadBars)()
+	reports := gathering{elected: time.Now()}
 	for lastNews := time.Now(); ; {
 		select {
 		case <-m.reported:
@@ -73,12 +74,14 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 		case <-ctx.Done():
 			return
 		}
-		m.gatherReports(ctx)
 		began := time.Now()
 		var thought time.Duration
 		err := m.decide(ctx, func(s *state, v sight) (decision, error) {
 			defer func() { thought = time.Since(v.now) }()
 			d := decision{Changes: plan.Next(s.Plan, v.seen, v.now)}
+			if reports.holdsBack(m.timing(), s.Plan.Chains, d.Changes, v.now) {
+				return decision{}, nil
+			}
 			if s.Plan.Initialized() {
 				d.Witnesses = m.chooseWitnesses(s, v)
 			}
@@ -92,18 +95,6 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 		}
 		// However many reports come, planning takes at most a third of a core.
 		wait.Sleep(ctx, max(planGap, 3*thought)-time.Since(began))
-	}
-}
-
-// gatherReports waits for the rest of an event's reports, if the first call for a change. Between regions they come up to
-// a round trip apart, and those that missed this round would wait for its commit, which takes three.
-func (m *manager) gatherReports(ctx context.Context) {
-	if timing := m.timing(); timing.Distant() {
-		var due bool
-		m.observer.look(func(s *state, v sight) { due = v.leading && len(plan.Next(s.Plan, v.seen, v.now)) > 0 })
-		if due {
-			wait.Sleep(ctx, timing.Trip+planGap)
-		}
 	}
 }
 
