@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
@@ -29,7 +30,9 @@ type acceptor struct {
 	due  wait.Signal
 	stop context.CancelFunc
 	err  error // of the last call
-	// asked is when that call began.
+	// calls counts those that are under way.
+	calls atomic.Int32
+	// asked is when the last call began.
 	asked time.Time
 	// nodes counts those that have a stream open to it, if it is a manager that answers (M7).
 	nodes int
@@ -48,7 +51,7 @@ func (n *noteReplicator) run(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	for name, a := range n.managers {
-		senders.Go(func() {
+		n.startSenders(ctx, &senders, func() {
 			n.replicateTo(ctx, notes.Acceptor{Name: name, Manager: true}, a, managerRefresh, func(ctx context.Context, request control.NoteRequest) (held control.NoteReply, err error) {
 				err = n.client.Call(ctx, n.roster.addr(name), control.NotesPath, request, &held)
 				return held, err
@@ -70,6 +73,18 @@ func (n *noteReplicator) run(ctx context.Context) {
 	}
 }
 
+// startSenders runs one acceptor's sender, and between regions a second, so that a new note need not wait for a refresh to come back.
+func (n *noteReplicator) startSenders(ctx context.Context, senders *sync.WaitGroup, sender func()) {
+	senders.Go(sender)
+	senders.Go(func() {
+		for wait.Sleep(ctx, managerRefresh) {
+			if n.timing().Distant() {
+				sender()
+			}
+		}
+	})
+}
+
 func (n *noteReplicator) followPanel(ctx context.Context, senders *sync.WaitGroup) notes.Panel {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -88,7 +103,7 @@ func (n *noteReplicator) followPanel(ctx context.Context, senders *sync.WaitGrou
 		ctx, stop := context.WithCancel(ctx)
 		a := &acceptor{due: wait.NewSignal(), stop: stop}
 		n.witnesses[name] = a
-		senders.Go(func() {
+		n.startSenders(ctx, senders, func() {
 			witness := control.NewWitnessClient(n.network, name, n.locate)
 			defer witness.Close()
 			n.awaitAddress(ctx, name)
@@ -113,10 +128,13 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 		n.mu.Lock()
 		request := control.NoteRequest{Manager: self.Manager, Sender: self.Sender, Managers: self.Managers, To: self.To, Peers: self.Peers,
 			Placed: self.Placed, Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
-		n.mu.Unlock()
+		request.Note.Term = max(request.Note.Term, n.foreseen)
 		asked := time.Now()
+		n.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, n.timing().Dial(noteTimeout))
+		a.calls.Add(1)
 		held, err := hold(call, request)
+		a.calls.Add(-1)
 		cancel()
 		if ctx.Err() != nil {
 			return
@@ -125,10 +143,25 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 			n.logger.Warn("a holder of this manager's note does not take it; still trying", "holder", to.Name, "error", err)
 		}
 		if err == nil {
-			a.due.Wait(ctx, refresh)
+			a.rest(ctx, refresh)
 		} else if wait.Sleep(ctx, noteRetry/4) { // Two managers that refuse each other must not spin.
 			a.due.Wait(ctx, noteRetry)
 		}
+	}
+}
+
+// rest waits for a new note, or until a refresh is due. It leaves one sender free, by skipping a refresh while the other calls.
+func (a *acceptor) rest(ctx context.Context, refresh time.Duration) {
+	for {
+		select {
+		case <-time.After(refresh):
+			if a.calls.Load() > 0 {
+				continue
+			}
+		case <-a.due:
+		case <-ctx.Done():
+		}
+		return
 	}
 }
 
@@ -139,6 +172,9 @@ func (n *noteReplicator) record(from notes.Acceptor, a *acceptor, asked time.Tim
 		held = nil
 	}
 	n.update(func() {
+		if asked.Before(a.asked) { // The other sender's call has overtaken it.
+			return
+		}
 		newFailure = err != nil && (a.err == nil || control.CodeOf(a.err) != control.CodeOf(err))
 		a.asked, a.err, a.nodes, a.formats = asked, err, reply.Nodes, reply.Formats
 		a.astray, a.reached = reply.Astray, cmp.Or(reply.Process, control.ProcessOf(err))

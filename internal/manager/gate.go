@@ -25,6 +25,7 @@ const (
 
 var (
 	errBelowFloor = errors.New("the candidate knows less than this manager once did (M3)")
+	errOvertaken  = errors.New("the entry will go with a later one")
 	errDiskHangs  = errors.New("this manager's disk does not answer")
 )
 
@@ -159,8 +160,12 @@ func (g *gate) holdReply(rpc raft.RPC) raft.RPC {
 			g.snapshotEnd.Store(&end)
 			g.manager.noteReplicator.stored(notes.Note{Log: end})
 		}
-		if r, ok := reply.Response.(*raft.RequestPreVoteResponse); ok && r.Granted && string(rpc.Command.(*raft.RequestPreVoteRequest).ID) < g.manager.Name {
-			g.candidacy.giveWay(time.Now())
+		if r, ok := reply.Response.(*raft.RequestPreVoteResponse); ok && r.Granted {
+			request := rpc.Command.(*raft.RequestPreVoteRequest)
+			g.manager.noteReplicator.foresee(request.Term)
+			if string(request.ID) < g.manager.Name {
+				g.candidacy.giveWay(time.Now())
+			}
 		}
 		if err := g.vouch(rpc.Command); err != nil {
 			reply = raft.RPCResponse{Error: err}
@@ -206,6 +211,9 @@ func (g *gate) attempt(request any, call func() error) (err error) {
 }
 
 func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+	if g.isOvertaken(request) {
+		return errOvertaken
+	}
 	return g.insist(request.Term, request, func() error {
 		// Heartbeats need no disk, and would keep a leader in place that can commit nothing.
 		if g.manager.writes.hung() {
@@ -218,6 +226,16 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 		}
 		return err
 	})
+}
+
+// isOvertaken reports whether a distant leader has decided something while its first, empty entry waited for the note.
+// If that append fails, the library sends the two together, which saves the decision over a round trip.
+func (g *gate) isOvertaken(request *raft.AppendEntriesRequest) bool {
+	if !g.manager.timing().Distant() || len(request.Entries) != 1 || request.Entries[0].Type != raft.LogNoop {
+		return false
+	}
+	r := g.manager.raft.Load()
+	return r != nil && r.LastIndex() == request.Entries[0].Index && g.vouch(request) == nil && r.LastIndex() > request.Entries[0].Index
 }
 
 // AppendEntriesPipeline declines: a leader has one decision in flight at a time.
@@ -243,15 +261,17 @@ func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *
 	g.preVotes.Store(id, request)
 	for {
 		asked := time.Now()
+		*reply = raft.RequestPreVoteResponse{}
 		err := g.attempt(request, func() error { return g.NetworkTransport.RequestPreVote(id, to, request, reply) })
-		if _, unreachable := errors.AsType[*net.OpError](err); !unreachable || !g.asksAgain(id, request) {
+		if reply.Granted || reply.Term > request.Term || !g.asksAgain(id, request) {
 			reply.Granted = reply.Granted && g.candidacy.accepts(g.manager.timing(), asked, time.Now())
 			return err
 		}
 	}
 }
 
-// asksAgain pauses, and reports whether a pre-vote's round still runs. Between regions a round lasts seconds, and a manager that returns should not wait for the next.
+// asksAgain pauses, and reports whether a pre-vote's round still runs. Between regions a round lasts seconds.
+// A manager that returns, or that gives up on the old leader a moment later, should not wait for the next.
 func (g *gate) asksAgain(id raft.ServerID, request *raft.RequestPreVoteRequest) bool {
 	if !g.manager.timing().Distant() || !wait.Sleep(g.ctx, raftRedial) {
 		return false

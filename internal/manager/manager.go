@@ -175,6 +175,7 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	})
 	parts.Go(func() { m.majority.run(alive, func() { r.VerifyLeader() }) })
 	parts.Go(func() { m.followLeadership(alive, r) })
+	parts.Go(func() { m.timers.watchLeader(alive) })
 	parts.Go(func() { m.followStances(alive) })
 	parts.Go(func() { m.awaitBriefing(alive) })
 

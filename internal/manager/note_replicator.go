@@ -33,6 +33,7 @@ type noteReplicator struct {
 
 	mu        sync.Mutex
 	keeper    *notes.Keeper
+	foreseen  uint64 // see foresee
 	managers  map[string]*acceptor
 	witnesses map[string]*acceptor
 	news      chan struct{} // closed and replaced when an acceptor answers or fails
@@ -161,6 +162,24 @@ func (n *noteReplicator) update(change func()) {
 	} else if sent.Covers(n.keeper.Outgoing()) {
 		return
 	}
+	n.send()
+}
+
+// foresee has distant acceptors store the term of a pre-vote that this manager has granted, so that the vote need not wait for them.
+// A note that says too much is safe: at worst the next run starts a term later, which costs an election.
+// So a candidate does not foresee its own term, which most often never comes.
+func (n *noteReplicator) foresee(term uint64) {
+	distant := n.timing().Distant()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if distant && term > n.foreseen {
+		n.foreseen = term
+		n.send()
+	}
+}
+
+// send has the note go to every acceptor. The caller holds the lock.
+func (n *noteReplicator) send() {
 	for _, a := range n.managers {
 		a.due.Wake()
 	}

@@ -1,12 +1,14 @@
 package manager
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
 
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -69,6 +71,31 @@ func (t *timers) govern(r *raft.Raft) {
 	defer t.mu.Unlock()
 	t.raft = r
 	t.apply()
+}
+
+// watchLeader has a distant follower stand as soon as its wait is over, until ctx ends. The library looks only at random times,
+// up to two waits apart, to keep candidates from meeting. Between regions, candidacy does that.
+func (t *timers) watchLeader(ctx context.Context) {
+	for wait.Sleep(ctx, t.checkLeader()) {
+	}
+}
+
+// checkLeader returns how soon to check again.
+func (t *timers) checkLeader() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	config, heard := t.raft.ReloadableConfig(), t.raft.LastContact()
+	if !t.timing.Distant() || heard.IsZero() || t.raft.State() != raft.Follower {
+		return raftTimer
+	}
+	if left := config.HeartbeatTimeout - time.Since(heard); left > 0 {
+		return left
+	}
+	// The library looks at once when its wait is shortened.
+	config.HeartbeatTimeout++
+	_ = t.raft.ReloadConfig(config)
+	t.apply()
+	return raftTimer
 }
 
 func (t *timers) waits() (follower, candidate time.Duration) {
