@@ -86,10 +86,19 @@ const (
 func (r *run) restoreMajority(managers ...*cluster.Process) time.Duration {
 	returned := history.Now()
 	r.start(managers...)
-	took, limit := r.awaitWrites(returned), resumePromise
+	return r.expectResumed(r.awaitWrites(returned))
+}
+
+// resumeLimit returns the aim if the run insists on it, and otherwise the promise.
+func (r *run) resumeLimit(aim time.Duration) time.Duration {
 	if r.options.Aims {
-		limit = resumeAim
+		return aim
 	}
+	return resumePromise
+}
+
+func (r *run) expectResumed(took time.Duration) time.Duration {
+	limit := r.resumeLimit(resumeAim)
 	r.claim(history.Frozen, "every chain takes a write within %v of the majority's return", limit).Case(took <= limit, "it took %v", took)
 	return took
 }

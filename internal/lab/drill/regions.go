@@ -14,6 +14,9 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+// regionLossAim is the time from a region's loss until every chain has taken a write.
+const regionLossAim = 5 * time.Second
+
 var regions = Drill{
 	Name:      "regions",
 	Summary:   "three regions, 80, 160 and 220 ms apart: cut off the leading manager's, and then kill one and the managers' majority",
@@ -39,7 +42,7 @@ var regions = Drill{
 		lost = r.region(r.anyNode().Region)
 		r.kill(lost...)
 		r.goOnWithout(lost, history.Now())
-		r.expectFreeze(r.shuffled(r.managers().without(lost...))[0])
+		r.expectFreeze(r.shuffled(r.managers().without(lost...))[0], r.nodes().without(lost...))
 		r.start(lost...)
 		r.expectReturn(lost)
 	},
@@ -64,7 +67,8 @@ func (r *run) timeWrites() time.Duration {
 	return took[len(took)/2].Round(time.Millisecond)
 }
 
-// writeEveryChain returns when the last chain took a write through these nodes. The probes will not do, since they also wait for the lost region's.
+// writeEveryChain returns when the last chain took a write through these nodes. The probes will not do: they also wait for the lost region's,
+// and they repeat old requests at random, each of which takes a write's time.
 func (r *run) writeEveryChain(through group) history.Time {
 	var writers errgroup.Group
 	for chain := range view.ChainID(r.settings.Chains) {
@@ -98,11 +102,12 @@ func (r *run) goOnWithout(lost group, since history.Time) {
 	}
 	r.claim(history.Recovers, "the regions that are left refuse no read for want of a lease").Case(readsStop == 0, "one was, after %v", readsStop)
 	r.figure("Without "+lost[0].Region, "writes resume after %v, and take %v", resumed, writesTake)
-	r.claim(history.Recovers, "writes resume within %v of a region's loss", resumePromise).Case(resumed <= resumePromise, "it took %v", resumed)
+	limit := r.resumeLimit(regionLossAim)
+	r.claim(history.Recovers, "writes resume within %v of a region's loss", limit).Case(resumed <= limit, "it took %v", resumed)
 }
 
 // expectFreeze takes the managers' majority while every chain lacks a region's members.
-func (r *run) expectFreeze(manager *cluster.Process) {
+func (r *run) expectFreeze(manager *cluster.Process, survivors group) {
 	r.kill(manager)
 	since := history.Now()
 	r.sleep(5)
@@ -112,7 +117,11 @@ func (r *run) expectFreeze(manager *cluster.Process) {
 			claim.Case(!op.Outcome.Final(), "%v", op)
 		}
 	}
-	r.restoreMajority(manager)
+	returned := history.Now()
+	r.start(manager)
+	resumed := r.expectResumed(r.writeEveryChain(survivors).Sub(returned).Round(10 * time.Millisecond))
+	r.figure("With the majority back", "writes resume after %v", resumed)
+	r.awaitWrites(returned)
 }
 
 func (r *run) expectReturn(returning group) {
