@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -117,4 +118,22 @@ func FellOff(ctx context.Context, options Options, id view.ChainID, m *Manifest)
 	defer c.close()
 	_, err = c.replay(ctx, id, m.end(id), func(kv.Batch) error { return nil })
 	return errors.Is(err, errFellOff)
+}
+
+// PendingWithin says of each pending transfer in a backup of one chain whether it has been delivered.
+func PendingWithin(ctx context.Context, location string) (map[string]bool, error) {
+	states, err := States(ctx, Options{}, location)
+	if err != nil {
+		return nil, err
+	}
+	chain, delivered := command.NewExcerpt(nil), map[string]bool{}
+	chain.Apply(states[0].Dump())
+	for _, parcel := range chain.Pending() {
+		outcome, _, err := chain.Recall(kv.Turn{Chains: 1}, 0, parcel)
+		if err != nil {
+			return nil, err
+		}
+		delivered[parcel.ID()] = outcome != nil
+	}
+	return delivered, nil
 }

@@ -101,7 +101,11 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	if err == errOtherBackup {
 		return nil, unchanged(err)
 	} else if err == nil {
-		err = c.fill(ctx, filling{s.chunks, s.size, s.size(id), l.finish}, request{Chain: id, Backup: s.nameOfLost(), AfterLoss: true})
+		with := filling{s.chunks, s.size, s.size(id), l.finish}
+		if g := l.gathered; g != nil {
+			with = filling{g.chunks, g.size, g.size(id), l.finish}
+		}
+		err = c.fill(ctx, with, request{Chain: id, Backup: s.nameOfLost(), AfterLoss: true})
 	}
 	if l.Waits = errors.Is(err, errWaits); err != nil && !l.Waits {
 		return nil, unfinished(err)
@@ -172,6 +176,10 @@ type loss struct {
 	chain   view.ChainID
 	now     view.Layout      // the cluster's, which may not be that of the cut
 	excerpt *command.Excerpt // of the lost chain, as it will be restored
+	// gathered is set if the chain's own files lack some of its slots.
+	gathered *gathering
+	// strayed says that if other chains have served any of its slots since the cut, what they did there is lost too.
+	strayed bool
 
 	mu sync.Mutex
 	Mended
@@ -193,6 +201,8 @@ type loss struct {
 	inner []command.Serial
 	// outcomes are those of the transfers in its outbox that have been delivered. An empty one is known to nobody.
 	outcomes map[command.Serial][]byte
+	// unknowable says why no chain can tell of some transfers.
+	unknowable error
 	// hasErased is set once this run has seen to that, in a chain that was still sealed.
 	hasErased bool
 }
@@ -210,12 +220,21 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 		}
 		return fmt.Errorf("%w; if that lasts, you can go on without that file by moving it and the later ones out of its folder", err)
 	}
-	if err := l.expectItsSlots(); err != nil {
+	scattered, err := l.lacksSlots()
+	if err != nil {
 		return err
+	} else if scattered { // Recent changes are not of one instant, and a chain's rows must be.
+		s.recent, l.AsOf = span{Chain: l.chain, To: s.end(l.chain)}, s.Began
 	}
+	l.strayed = c.settings.FirstChains != 0 && !slices.ContainsFunc(s.recentOf(l.chain), acquires)
 	l.Doubt = s.doubt(ctx, true)
 	if l.excerpt, err = s.excerpt(ctx, c.Options, l.chain, nil); err != nil {
 		return err
+	}
+	if scattered {
+		if l.gathered, err = l.gather(ctx); err != nil {
+			return err
+		}
 	}
 	if s.CutAt.IsZero() {
 		if err := l.tolerate(errors.New("the backup is not of one instant"), c.Options); err != nil {
@@ -224,6 +243,14 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 	}
 	if err := l.survey(ctx); err != nil {
 		return err
+	}
+	if err := l.tolerate(l.unknowable, c.Options); err != nil {
+		return err
+	}
+	if scattered {
+		if err := l.settleAdopted(ctx); err != nil {
+			return err
+		}
 	}
 	var pending []command.Serial
 	command.ScanOutbox(l.excerpt.State(), 0, func(number command.Serial, _ view.Slot) bool {
@@ -378,10 +405,11 @@ func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(ef
 func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, since *command.Excerpt) error {
 	defer since.Apply(effects)
 	l.noteReports(effects)
+	l.noteMove(effects)
 	if slot, _, found := command.RestoredSlotIn(effects); found {
 		l.noteRestored(slot)
 	}
-	if d, found := command.DeliveryIn(effects); found && d.Origin == l.chain {
+	if d, found := command.DeliveryIn(effects); found && (d.Origin == l.chain || l.strayed) {
 		l.noteDelivery(other, d)
 	}
 	s, found := command.SettlementIn(effects)
@@ -401,7 +429,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 		}
 	}
 	name, away := transferName{other, s.Number}, parcel.Away()
-	if l.slots().Has(away) && !l.keepsHalf(name, view.Range{First: away, Last: away}) {
+	if l.slots().Has(away) && !l.loses(parcel.Home()) && !l.keepsHalf(name, view.Range{First: away, Last: away}) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if !l.spent[name] {
@@ -424,14 +452,23 @@ func (l *loss) routeTo(away view.Slot, home view.ChainID) command.Route {
 
 // keepsHalf reports whether the restored chain has had a transfer, if that was for any of the slots.
 func (l *loss) keepsHalf(name transferName, away view.Range) bool {
-	route := l.routeTo(away.First, name.home)
-	for ; route.District <= l.routeTo(away.Last, name.home).District; route.District++ {
-		if !l.excerpt.HasDelivered(route, name.number) {
-			return false
+	for _, p := range l.parts() {
+		common := p.Slots.Intersect(away)
+		if common == view.NoSlots {
+			continue
+		}
+		route := l.routeTo(common.First, name.home)
+		for route.Holder = p.Chain; route.District <= l.routeTo(common.Last, name.home).District; route.District++ {
+			if !p.excerpt.HasDelivered(route, name.number) {
+				return false
+			}
 		}
 	}
 	return true
 }
+
+// loses reports whether the restore undoes what another chain has done in a slot since the cut.
+func (l *loss) loses(slot view.Slot) bool { return l.strayed && l.slots().Has(slot) }
 
 // slots are those that the lost chain has now.
 func (l *loss) slots() view.Range {
@@ -439,23 +476,24 @@ func (l *loss) slots() view.Range {
 	return slots
 }
 
-// expectItsSlots fails unless the archive has all the rows that the chain is to serve.
-func (l *loss) expectItsSlots() error {
+// lacksSlots reports whether the chain's own files end before it had all the rows that it is to serve.
+func (l *loss) lacksSlots() (bool, error) {
 	archived := l.tenureOf(l.chain)
 	for _, effects := range l.source.recentOf(l.chain) {
 		archived.note(effects)
 	}
 	needed := l.slots()
+	lacks := !archived.has(needed.First) || !archived.has(needed.Last)
 	for _, move := range l.cluster.status.Load().Moves {
-		if move.To == l.chain {
-			return l.tolerate(fmt.Errorf("it was being given slots %d-%d, and may have served them", move.Slots[0], move.Slots[1]), l.cluster.Options)
+		switch {
+		case lacks && (move.To == l.chain || move.From == l.chain):
+			return false, fmt.Errorf("slots %d-%d were moving from chain %d to chain %d; restore the other chain if that is lost too, "+
+				"and run this again once `picket status` shows no such move", move.Slots[0], move.Slots[1], move.From, move.To)
+		case move.To == l.chain:
+			return false, l.tolerate(fmt.Errorf("it was being given slots %d-%d, and may have served them", move.Slots[0], move.Slots[1]), l.cluster.Options)
 		}
 	}
-	if !archived.has(needed.First) || !archived.has(needed.Last) {
-		return fmt.Errorf("chain %d has slots %v, and this backup is from before it had them all; use an archive that ran through the split or merge, "+
-			"or restore the whole backup into a new cluster", l.chain, needed)
-	}
-	return nil
+	return lacks, nil
 }
 
 func (l *loss) list(name transferName, c Crossing) {
@@ -467,20 +505,26 @@ func (l *loss) list(name transferName, c Crossing) {
 func (l *loss) noteDelivery(away view.ChainID, d command.Delivered) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if d.Number > command.LastSerial(l.excerpt.State()) {
-		t := listedTransfer{Home: l.chain, Away: away, Number: d.Number}
-		if !d.SpendID(&t.Receipt, l.slots()) { // Its home has moved to another chain, with all that it had done.
+	name := transferName{d.Origin, d.Number}
+	if adopted := l.adoptionOf(name); adopted != nil {
+		adopted.outcome = d.Outcome()
+	} else if d.Origin != l.chain || d.Number > command.LastSerial(l.excerpt.State()) {
+		if len(d.Keys) > 0 && l.loses(view.SlotOf([]byte(d.Keys[0]))) { // No half stands.
+			return
+		}
+		t := listedTransfer{Home: d.Origin, Away: away, Number: d.Number}
+		if !d.SpendID(&t.Receipt, l.slots()) { // Another chain has its home, with all that it had done.
 			return
 		}
 		if len(d.Keys) > 0 {
 			t.Slot = new(view.SlotOf([]byte(d.Keys[0])))
 		}
-		if name := (transferName{l.chain, d.Number}); !l.spent[name] {
+		if !l.spent[name] {
 			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}
 		if !d.Refused {
 			if len(d.Keys) > 0 {
-				l.expectStanding(otherHalf{name: transferName{l.chain, d.Number}, slot: view.SlotOf([]byte(d.Keys[0]))})
+				l.expectStanding(otherHalf{name: name, slot: view.SlotOf([]byte(d.Keys[0]))})
 			}
 			l.listHalf(t, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
 		}
@@ -492,32 +536,20 @@ func (l *loss) noteDelivery(away view.ChainID, d command.Delivered) {
 // findOutcome is for a transfer in the restored outbox. If the lost chain went on to settle it,
 // the other chain may have forgotten the outcome by now (T6), and no repeat of the delivery would end it.
 func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
-	if l.outcomes[number] != nil {
-		return nil
-	}
 	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
-	away := l.now.ChainOf(parcel.Away())
-	if away == l.chain {
+	if l.slots().Has(parcel.Away()) {
+		delete(l.outcomes, number)
 		l.inner = append(l.inner, number)
 		return nil // Both of its halves go back to one instant, so it goes on from there.
+	} else if l.outcomes[number] != nil {
+		return nil
 	}
-	var answer reply
-	var unasked error
-	awayLost := l.idle[away] || l.cluster.isLost(away)
-	if !awayLost {
-		answer, unasked = l.cluster.askHead(ctx, request{Action: actRecall, Chain: away, Origin: l.chain, Transfer: number, Label: parcel.Label()}, parcel.Pack())
-	}
-	if answer.Outcome == nil && (awayLost || unasked != nil || answer.Forgotten) {
-		err := l.searchBack(ctx, away, func(before *command.Excerpt) bool {
-			answer.Outcome = before.Outcome(l.chain, number)
-			return answer.Outcome != nil
-		})
-		if err = errors.Join(unasked, err); answer.Outcome == nil && err != nil {
-			if !l.isErased(parcel) {
-				l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "unasked", Steps: parcel.Steps()})
-			}
-			return err
+	answer, err := l.recall(ctx, transferName{l.chain, number}, parcel)
+	if err != nil {
+		if !l.isErased(parcel) {
+			l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "unasked", Steps: parcel.Steps()})
 		}
+		return err
 	}
 	if answer.Outcome == nil && !answer.Forgotten {
 		return nil // It was never delivered, and will be now.
@@ -526,6 +558,26 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 		l.endAndList(number, parcel)
 	}
 	return nil
+}
+
+// recall asks the chain that has a transfer's other half how it ended, and then searches the files of the chain that had it at the cut.
+func (l *loss) recall(ctx context.Context, name transferName, parcel command.Parcel) (answer reply, unasked error) {
+	away := l.now.ChainOf(parcel.Away())
+	awayLost := l.idle[away] || l.cluster.isLost(away)
+	if !awayLost {
+		answer, unasked = l.cluster.askHead(ctx, request{Action: actRecall, Chain: away, Origin: name.home, Transfer: name.number, Label: parcel.Label()}, parcel.Pack())
+	}
+	if answer.Outcome != nil || !awayLost && unasked == nil && !answer.Forgotten {
+		return answer, nil
+	}
+	err := l.searchBack(ctx, l.layout().ChainOf(parcel.Away()), func(before *command.Excerpt) bool {
+		answer.Outcome = before.Outcome(name.home, name.number)
+		return answer.Outcome != nil
+	})
+	if answer.Outcome != nil {
+		return answer, nil
+	}
+	return answer, errors.Join(unasked, err)
 }
 
 var errFound = errors.New("found")

@@ -152,8 +152,7 @@ func TestAChainThatASplitMadeIsRestoredAfterItsLoss(t *testing.T) {
 	must(t, s.store.Transfer(ctx, got))
 	s.lose(1)
 
-	_, err = backup.RestoreChain(ctx, s.options(), early, 1, nil)
-	expectError(t, err, "from before it had them", "nothing was changed")
+	s.expectOutput([]string{"2 transfers cross"}, "restore", early, "--chain", "1", "--check")
 	s.expectOutput([]string{"2 transfers cross", `"sent": its home half is undone`, `"got": its away half is undone`}, "restore", dir, "--chain", "1")
 	for _, transfer := range []*client.Transfer{before, sent, got, gift("new", bob, ann, 1)} {
 		must(t, s.store.Transfer(ctx, transfer))

@@ -108,16 +108,21 @@ func (g *regrouping) size(id view.ChainID) (total int64) {
 
 // chunks is a supply.
 func (g *regrouping) chunks(ctx context.Context, id view.ChainID, use func(chunk) error) error {
-	first, err := inChunks(g.transfers.Rows(id))
+	slots, _ := slotsIn(g.to, id)
+	return g.install(ctx, g.transfers.Rows(id), g.portions(slots), use)
+}
+
+// install passes use the chunks that give a chain some rows as they are, and then some portions of the backup.
+func (s *source) install(ctx context.Context, rows kv.Batch, portions []command.Portion, use func(chunk) error) error {
+	first, err := inChunks(rows)
 	for i := 0; err == nil && i < len(first); i++ {
 		err = use(chunk{action: actFill, effects: first[i]})
 	}
 	if err != nil {
 		return err
 	}
-	slots, _ := slotsIn(g.to, id)
-	for _, portion := range g.portions(slots) {
-		err := g.scan(ctx, portion.Chain, func(effects kv.Batch, fileBytes int64) error {
+	for _, portion := range portions {
+		err := s.scan(ctx, portion.Chain, func(effects kv.Batch, fileBytes int64) error {
 			if !command.ValidRows(effects) {
 				return errMalformed
 			}

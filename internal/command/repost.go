@@ -48,6 +48,13 @@ func (r *Reposting) Add(p Parcel, outcome []byte) (view.ChainID, Serial, error) 
 	return t.origin, t.number, nil
 }
 
+// SkipTo has a chain's further transfers posted above a serial.
+func (r *Reposting) SkipTo(id view.ChainID, last Serial) {
+	var row kv.Batch
+	row.Add(kv.Op{Kind: kv.Put, Key: outboxKey, Value: max(last, LastSerial(r.chains[id])).field()})
+	r.chains[id].Apply(row)
+}
+
 // Rows returns the first effects for one of the new chains. They also remove its own horizon, so that it gets the backup's (W6).
 func (r *Reposting) Rows(id view.ChainID) (rows kv.Batch) {
 	rows.Add(kv.Op{Kind: kv.Delete, Key: horizonKey})

@@ -459,6 +459,9 @@ func (d Delivered) SpendID(effects *kv.Batch, slots view.Range) bool {
 // ID returns the transfer's request ID.
 func (p Parcel) ID() string { return string(p.args[1]) }
 
+// Serial returns its number in the outbox.
+func (p Parcel) Serial() Serial { return p.number }
+
 // Label returns its label as Recall takes it.
 func (p Parcel) Label() []byte { return p.label.pack() }
 
