@@ -42,6 +42,8 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	defer s.close()
 	defer c.close()
 	switch {
+	case !slices.Contains(chainsIn(c.layout), id) && c.isLost(id):
+		return nil, unchanged(fmt.Errorf("chain %d has no slots, and so nothing to restore; if its disks will not come back, give --partial to the restore that waits for it", id))
 	case !slices.Contains(chainsIn(c.layout), id):
 		return nil, unchanged(fmt.Errorf("there is no chain %d with slots; `picket status` shows how the chains are numbered", id))
 	case s.Settings.Cluster != c.settings.Cluster:
