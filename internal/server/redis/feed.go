@@ -40,6 +40,24 @@ const errChainUnheardOf chain.TryAgain = "this node has not heard of that chain,
 // picketFeed replies with a page of one chain's change feed. That is a read of every key (R1, R2),
 // so an empty page means that the reader has had every write that was acknowledged before it asked.
 func (s *Session) picketFeed(args [][]byte) (any, error) {
+	for managed := false; ; managed = true {
+		page, err := s.feedPage(args)
+		// Readers hear of a split's new chain before its members do. Without the managers they would wait in vain.
+		unplaced := err == backend.ErrNoView || err == backend.ErrNotPlaced || err == chain.ErrChanging
+		if !unplaced || s.fromNode() || !s.awaitsItsSlots(args) || !managed && !s.confirmMap() || !s.pauseForMove() {
+			return page, err
+		}
+	}
+}
+
+// awaitsItsSlots reports whether a request for a feed names the new chain of a split.
+func (s *Session) awaitsItsSlots(args [][]byte) bool {
+	feed, _ := s.parseFeed(args)
+	_, hasSlots := s.node.Map().SlotsOf(feed.Chain)
+	return !hasSlots && !feed.Life.Retired
+}
+
+func (s *Session) feedPage(args [][]byte) (any, error) {
 	lost := s.fromNode() && len(args) == 3 && command.Is(args[2], "lost")
 	if lost {
 		args = args[:2]
