@@ -42,4 +42,29 @@ Entries still record no events, and restores still match patterns in them. A los
 ## Tests
 
 `TestChainsThatTradeSlotsAnswerAsOneChainDoes` and `TestADeliveryFindsItsOutcomeWhereverItsSlotHasGone` in `internal/command` move slots at random. `regroup_test.go` and `moves_test.go` in `internal/backup` use real processes.
-No test covers a partial backup that is taken amid a move, a chain that is lost amid one, or an outcome that a backup with no cut has lost.
+No test in CI covers a partial backup that is taken amid a move, a chain that is lost amid one, or an outcome that a backup with no cut has lost.
+
+## Independent testing
+
+All that broke was in `restore --chain` from a backup older than a move. Chains split by themselves, so anyone with daily backups and no archive could meet it.
+
+| What broke | Found by | Mend |
+|---|---|---|
+| A chain that had got slots since could not be restored, short of taking the whole cluster back | Reading | It gathers its rows from the chains that had them (B8) |
+| Slots had left the chain and come back. A transfer that the other chain took meanwhile was not listed, and its ID was free again | Reading, then a failing test | Deliveries are matched by their home's slot, whatever their origin |
+| The chain had given slots away. A transfer between its two halves was in no other log, so one half stood, the ID could be free, and the list passed for complete | Reading | The list is called incomplete, which takes `--partial` |
+| A source was lost with its split's new chain, and was told to wait for that one's restore, which cannot be run | Wiping a node amid a split | The error and the manual say to give `--partial` |
+
+The third is flagged, not cured. The new chain has the source's recent receipts and outcomes, from which part of that list could be made.
+A gathered chain leaves out the recent changes: its parts would be of different instants, and one part's floor would hide deliveries that another lacks.
+
+What held, on real processes, in scripts that are not in CI:
+
+- An archive begun by `f1a3a4a` went on through a rolling upgrade, and 3, 7 and then 1 chains, with a node killed twice. It was paused through the splits, so it took new snapshots.
+  Four of its cuts were restored into 5, 2, 4 and 3 chains. Each time, all 10,504 transfers were sent again, with both kinds of ID, and every wallet was exact. No erased player came back unlisted, and deadlines stayed.
+- The source or the target of a merge was wiped amid the copy, and both chains of a split. So was every node after a merge and after a split. `--chain` brought every key back, and the moves ended.
+- A partial backup amid a merge whose target was down went into three chains.
+- A player of 10 MB was restored while their slots were being copied.
+
+**Speed.** 400,000 keys of 100 bytes (51 MB) went into three nodes, all on three busy cores. `f1a3a4a` took 2.1, 4.1 and 4.1 s. This build took 2.8, 3.1 and 3.4 s, and 3.9, 3.1 and 4.0 s from 8 chains into 5.
+That is no gain beyond the noise. The nodes used about 5 CPU seconds, or 4 microseconds for each key and replica. Nothing was changed for speed.
