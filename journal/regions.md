@@ -68,8 +68,8 @@ A region's processes were frozen, and clients elsewhere tried every chain:
 | asia | 80 ms | lost | 1.1 s | 2.7 s |
 
 Under the drill's 16,000 operations a second, the worst case took **6.25 s, and then 5.3.** Between those runs, status stopped calling distant managers: the drill polls it, and every note had queued behind such a call.
-**So the aim of 5 s is missed in the worst case.** What is left is Raft's random wait of 0.5 to 1.5 s, and the notes.
-The drill prints these times, and holds the cluster only to 10 s. Its first draft had the aims as limits, and showed 6.95 s before reports were gathered, by probes that also wait for the nodes which are cut off. It now writes through the survivors.
+**So the aim of 5 s was missed in the worst case,** until the [changes below](#independent-testing). What was left was Raft's random wait of 0.5 to 1.5 s, and the notes.
+For a while the drill printed these times, and held the cluster only to 10 s. Its first draft had the aims as limits, and showed 6.95 s before reports were gathered, by probes that also wait for the nodes which are cut off. It now writes through the survivors.
 
 The drill failed once at full load: after the majority's return, the last chain took a write in 3.44 s, where drills aim at 3. The survivor sat out a long round of pre-votes, and the returning manager waited for its own timer.
 A candidate now keeps trying a manager that is down. That gave 2.73 and 2.89 s, of which the probes' own pace is about 0.7.
@@ -104,3 +104,47 @@ Three clusters shared the three cores in that run. No read of the hot key was ol
 
 Thirty chains on six nodes carried 500 operations a second for 28 minutes, with 10 ms of jitter and 0.1% loss, on the cores that the runs above were filling.
 There was no quarantine, no view change, no election and no INDOUBT. In one second, 17 reads of dirty keys got UNAVAILABLE, because a member counted as silent. Two losses in a row on one link would do that (reasoned). The ledger was correct.
+
+## Independent testing
+
+### The worst case
+
+The drill holds a region's loss to 5 s again. To find the time, `us` was frozen with the leader, under light load, while 60 writers tried every chain. Up to six clusters shared three cores.
+
+| Where the time went | Change | Measured |
+|---|---|---|
+| The library looks at a follower's timer at random, and a refused pre-vote waited for the next round | Look when the wait ends, and ask again | Followers stand after 0.4 to 0.6 s |
+| A note queued behind a refresh, and a voter's note took a trip | A second sender; the voter notes the term at the pre-vote | A leader after 0.9 to 1.25 s. **But the last write still came at 4.8 to 5.2 s** |
+| Views open up to three trips apart, so the last chains needed a third commit | A round waits for them, four trips at most | 4.3 to 4.4 s |
+| The first decision waited for the empty entry's commit | They go together | That commit fell from 0.97 to about 0.7 s. Five runs: **4.1 to 4.4 s** |
+
+At the drill's full load the same case took 4.03 and 4.04 s, and writes then took 1.42 times the usual. The majority's return took 1.55 to 1.76 s, with survivors 160 ms apart.
+A write that ends INDOUBT at 3.5 s and is repeated comes to about 4.1 s, so quicker managers would now gain little.
+
+- **Still over the aim:** a leader that is lost during a commit. Its successor needs the barrier, and led after 2.2 to 2.4 s. Writes took 5.05 s, and 5.8 and 6.3 s with six clusters on the cores, before the race below was mended.
+  Sending an entry while the leader's note travels, and holding only the reply, would save a trip in each commit (reasoned). It changes M3 and the simulator, and was not built.
+- **Failed: the candidate noted its term at the pre-vote too.** That term never came, the manager restarted with it as its floor, and it refused the next vote. The drill caught that, at 3.19 s against 3.
+- **Failed: gathering before the round.** A report could come between the look and the round, and take a commit for itself (reasoned from two slow runs). The round now judges its own changes.
+- **The probes were the wrong clock for the majority's return.** They repeat old requests at random, and took 0.8 to 2.1 s to cover chains that took writes. The drill now writes to every chain, with the same 3 s.
+
+### Promise 4
+
+With a region dead, the other two managers were cut from each other alone, by a relay for each process. A write left every 2 ms.
+
+| The cut | Writes taken that left after it | The last |
+|---|--:|--:|
+| Both ways | 0 | |
+| One way, and then the other | 11 and 9 | 82 and 97 ms |
+| Both ways, on a route of 22 ms out and 198 back | 3 | 20 ms |
+
+One region never uses this path. Asking only after the write has come would close the window, and take 440 ms where the aim is 350, so it is now a stated limit.
+One fault was mended: eight answers in 40 ms counted as a measurement, so one stall at a connection's start could widen the window by half its length.
+
+### What held
+
+- ioredis in each region, through a region's freeze and return, `--home-region` and a node's death: no stale read in 2,901, and no fault in 1,789 pipelines, 931 WATCH rounds or 14 tours.
+  `DBSIZE` was off in 14 of 185 sums, all while masters moved, as the manual allows.
+- A roll from `f1a3a4a` with `--region`, then `picket upgrade` at 24, 48 and 66 ms, and a region's return after 50 s with `--feed-retention 1s`: no stale read, and each chain entered each region once.
+- The status page, in Chromium.
+
+The kernel had no netem, so real TCP under loss is still unmeasured. Nor was redis-py tried.
