@@ -118,7 +118,7 @@ The drill holds a region's loss to 5 s again. To find the time, `us` was frozen 
 | Views open up to three trips apart, so the last chains needed a third commit | A round waits for them, four trips at most | 4.3 to 4.4 s |
 | The first decision waited for the empty entry's commit | They go together | That commit fell from 0.97 to about 0.7 s. Five runs: **4.1 to 4.4 s** |
 
-At the drill's full load the same case took 4.03 and 4.04 s, and writes then took 1.42 times the usual. The majority's return took 1.55 to 1.76 s, with survivors 160 ms apart.
+At the drill's full load the same case took 4.03, 4.04 and 4.27 s, and writes then took 1.41 to 1.45 times the usual. The majority's return took 1.52 to 1.76 s, with survivors 160 ms apart.
 A write that ends INDOUBT at 3.5 s and is repeated comes to about 4.1 s, so quicker managers would now gain little.
 
 - **Still over the aim:** a leader that is lost during a commit. Its successor needs the barrier, and led after 2.2 to 2.4 s. Writes took 5.05 s, and 5.8 and 6.3 s with six clusters on the cores, before the race below was mended.
@@ -145,6 +145,7 @@ One fault was mended: eight answers in 40 ms counted as a measurement, so one st
 - ioredis in each region, through a region's freeze and return, `--home-region` and a node's death: no stale read in 2,901, and no fault in 1,789 pipelines, 931 WATCH rounds or 14 tours.
   `DBSIZE` was off in 14 of 185 sums, all while masters moved, as the manual allows.
 - A roll from `f1a3a4a` with `--region`, then `picket upgrade` at 24, 48 and 66 ms, and a region's return after 50 s with `--feed-retention 1s`: no stale read, and each chain entered each region once.
+- Three minutes with 10 ms of jitter and 0.3% loss: no follower gave up on its leader.
 - The status page, in Chromium.
 
 The kernel had no netem, so real TCP under loss is still unmeasured. Nor was redis-py tried.
