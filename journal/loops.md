@@ -105,3 +105,27 @@ At the peak, `e80ae45` did 62,700, 62,200 and 61,500 per CPU second, with p99s o
 
 With 1,000 connections, the kernel is 59% of a node, and sending the replies is 26% by itself. On loopback that includes delivering the packet and waking the client.
 Sending a turn's replies back to back might spare some of those wake-ups. It was not tried.
+
+## Independent testing
+
+**Putting the watchdog off crashed a node,** in a build with the race detector, before that change had landed. A timer that is reset just as it fires
+calls its function twice. The first call found the loop idle and dropped the timer, and the second used it.
+
+`TestHotKey` once lost members on overloaded cores. The build from before this work does so too. Each passed on five shared cores and on two, and both failed when they ran at once on the same two.
+
+A client that waits for each reply had these medians, in µs. The load was 50,000 pipelined requests a second, 2,000 of them writes, on chains of three.
+It is one run of each, on five cores of a busy machine.
+
+| | Before this work | After |
+|---|--:|--:|
+| A read, with no load | 73 | 68 |
+| A read, beside the load | 66 to 72 | 79 to 95 |
+| A forwarded read, beside the load | 283 to 303 | 326 to 407 |
+| A write, with no load | 691 | 628 |
+| A write, beside the load | 3,300 | **8,700** |
+| A write, in the 0.4 s after the load | 716 | **4,900** |
+
+The last two are the price of [a sync in every other round](second-sync.md), and of [batching that outlasts a stall](write-path.md) (reasoned).
+At 25,000 operations a second with TLS, side by side, the median write took 8.5 ms against 2.5, for 1.3 times the work per CPU second.
+
+A link that forwards requests can turn patient, so a waiting client's forwarded request may wait for another node's beat after all (reasoned). Keeping such links off the beat showed no gain above, so they were left as they are.

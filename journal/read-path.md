@@ -66,3 +66,21 @@ This is a profile of `reads-alone` on five nodes, from before the last step abov
 The prototype would pay about 60% of that too (reasoned). The rest is the price of one general path: a `Request`, an `execution`, and calls through interfaces.
 
 Not tried: a checksum for each part of a record, so that HGET need not read a whole inventory; an index in the record; gathering across connections, for clients that do not pipeline.
+
+## Independent testing
+
+A second reader wrote a client that checks each reply as it comes. Its 24 connections send pipelines of 1 to 400 requests, cut at random bytes.
+They mix reads of one key and of several, writes of up to 90 KB, TXNs, MULTI, inline commands, malformed ones, and changes between RESP2 and RESP3.
+A read must show its connection's last write, be no older than any reply that came before it was sent, never go back in time, and show all of a TXN or none.
+
+Each run had four nodes, three replicas, and 5,000 to 8,000 writes a second.
+
+| Faults | Millions of replies | Wrong |
+|---|--:|--:|
+| Pauses and cuts of 2.5 s, all nodes killed at once, and orders to split and merge | 3.5 | 0 |
+| A roll from `f1a3a4a` by SIGKILL, one node rolled back, `picket upgrade`, and then those faults | 2.8 | 0 |
+| Those faults on ramfs, which has no direct I/O | 3.6 | 0 |
+| Eight power cuts: the cluster's ext4 was shut down without flushing its journal | 3.2 | 0 |
+| None, but a mutant lets a gathered read pass its lane | 0.2 | 19,002 |
+
+Not tried on real processes: expiry, damaged cache items, a cache that is too small, and read-only users.
