@@ -203,3 +203,33 @@ func TestADeliveryFindsItsOutcomeWhereverItsSlotHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyEndsThoughReceiptsComeFasterThanItReads(t *testing.T) {
+	from, to := newDB(t), newDB(t)
+	to.chain, to.now = from.chain+1, from.now
+	portion, turn := Portion{allSlots, from.chain, from.chains}, kv.Turn{Chain: to.chain, Chains: to.chains}
+	var sent []string
+	buy := func() kv.Batch {
+		ms := time.Now().UnixMilli() + int64(len(sent))
+		sent = append(sent, fmt.Sprintf("TXN {a} %08x-%04x-7000-8000-000000000000 2 INCR {a}n", ms>>16, ms&0xffff))
+		from.say(sent[len(sent)-1])
+		return portion.Filter(from.effects)
+	}
+	for range 50 {
+		buy()
+	}
+	var rows kv.Batch
+	for next, more := Bookmark(nil), true; more; more = next != nil {
+		if len(sent) > 500 {
+			t.Fatal("the walk follows the new receipts")
+		}
+		rows, next = portion.Rows(from.state, next, 1)
+		to.state.Apply(Install(to.state, turn, allSlots, slices.Concat(rows, buy(), buy())))
+	}
+	to.state.Apply(OpenRange(to.state, allSlots))
+	for _, line := range append(sent, "GET {a}n") {
+		if got, want := to.say(line), from.say(line); got != want {
+			t.Fatalf("%s gets %s, and at the source %s", line, got, want)
+		}
+	}
+}

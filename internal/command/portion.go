@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sort"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -74,8 +76,11 @@ func (p Portion) shares(key []byte) bool {
 //
 // Each call may have a later state than the last. The copy is then right once it has also had the Filter of every entry since the first.
 func (p Portion) Rows(state kv.Reader, from Bookmark, maxBytes int) (rows kv.Batch, next Bookmark) {
-	work := 0
-	next = walk(state, p.Slots, from, func(key, first []byte) (rest []byte, stop bool) {
+	if from == nil {
+		from = pastTimed(state)
+	}
+	end, work := from[:timedBoundLen], 0
+	next = walk(state, p.Slots, from[timedBoundLen:], func(key, first []byte) (rest []byte, stop bool) {
 		if _, hasSlot := slotOfKey(key); !hasSlot && key[0] != kv.SpaceExpiry && !p.shares(key) {
 			return nil, false
 		}
@@ -90,7 +95,29 @@ func (p Portion) Rows(state kv.Reader, from Bookmark, maxBytes int) (rows kv.Bat
 		})
 		return rest, stop
 	})
-	return rows, next
+	if next == nil || bytes.Compare(unpackWords(next)[0], end) >= 0 {
+		return rows, nil
+	}
+	return rows, slices.Concat(end, next)
+}
+
+const timedBoundLen = 1 + 6
+
+// pastTimed returns a key just above the state's UUIDv7 receipts, where a copy's walk ends. New receipts go at the end
+// of that space, so a walk that followed them would never finish on a chain that makes them faster than it reads.
+func pastTimed(state kv.Reader) []byte {
+	at := func(milliseconds int) []byte {
+		key := oldestKept(time.UnixMilli(int64(milliseconds)))
+		return key[:]
+	}
+	return at(sort.Search(1<<48-1, func(milliseconds int) bool {
+		none := true
+		state.Keys(at(milliseconds), func([]byte) bool {
+			none = false
+			return false
+		})
+		return none
+	}))
 }
 
 // Bookmark is the row at which a walk through a range goes on. A walk starts with nil, and has ended when it returns nil.
