@@ -136,3 +136,27 @@ The fifth and the last were at first caught in only 2 and 5 runs, when their eff
 - A second reading took it that a `WATCH` from the source could pass at the target, and put an offset for versions into the tenure. Each chain's versions were far apart already. The offset also aborted watches on the target's other slots, so it is gone.
 
 The story leaves out transfers, deadlines, request IDs, a rebuild, and a chain whose disks are all old. So the model stays: it alone has disks that go back and then forward again.
+
+## Independent testing
+
+On real processes: four nodes, three replicas. Clients checked each reply against a model: purchases with both kinds of ID and their repeats, transfers,
+pipelines, and hashes and sorted sets of thousands of fields that changed during copies. Keys expired throughout.
+
+**What broke.** The walk ends with the UUIDv7 receipts, in the order of their times, and it followed the new ones. At 60,000 `TXN`s a second it read fewer than were made,
+so the split fell further behind for as long as the load lasted. It now ends at the newest receipt that it began with, since later ones come with the changes.
+An ID dated ahead moves that end ahead by as much.
+
+| What held | |
+|---|---|
+| Kills, pauses, cuts and kills of all nodes, within 0.7 s of an order, for 95 s | No wrong answer; counts and `verify` agreed |
+| 17 rebuilds just after an order, half of them with all nodes restarted | The same |
+| 9 times, no majority and a dead node just after an order for 16 moves | The same, and all 200 reads were served each time |
+| With one replica: old disks of a source, a target or both after a move, and then the true ones | No slot had two owners. Slots with no rows stayed closed, and opened with the true disks |
+| 80 `WATCH`es of keys that changed before or after a move | All aborted |
+| 132,000 repeats after a restart, a split and a merge | All got their first replies |
+| About 4,500 requests a second to one of four chains | Split once, within 80 s. With all on one slot, not in 155 s |
+
+**Open.** With no fault, the longest request in each of 11 reshapings took 38 to 97 ms, and once 127 ms, where 100 is the aim. It was 33 ms with no move.
+A step lists 512 keys at most, so under those 60,000 `TXN`s a second the copy read only 0.5 MB of rows a second.
+
+Not tried: a nearly full disk, scripts, old cursors of the feed, regions, and old disks in the midst of a move.
