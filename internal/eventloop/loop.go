@@ -126,13 +126,9 @@ func (l *Loop) help() {
 
 // relock tries for some microseconds before it sleeps. The lock is held only briefly, and waking a worker takes as long as several tasks.
 func (l *Loop) relock() {
-	const tries = 10_000
-	for range tries {
-		if l.mu.TryLock() {
-			return
-		}
+	if !l.mu.TryLock() && !wait.Spin(l.mu.TryLock) {
+		l.mu.Lock()
 	}
-	l.mu.Lock()
 }
 
 func (l *Loop) readClock() { l.now = time.Since(l.epoch) }

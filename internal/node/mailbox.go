@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // maxMail bounds the messages and ticks that wait for one replica. The protocol allows for their loss.
@@ -22,9 +23,12 @@ type mailbox struct {
 
 func (m *mailbox) full() bool { return m.waiting.Load() >= maxMail }
 
+// lockSoon takes the lock unless it is held for longer than an ordinary event, which is far less than mail or a sleep costs.
+func (r *replica) lockSoon() bool { return r.mu.TryLock() || wait.Spin(r.mu.TryLock) }
+
 // tryStep is step, unless that would mean waiting for the lock, or overtaking mail.
 func (r *replica) tryStep(event func(*chain.Replica)) bool {
-	if r.mailbox.waiting.Load() > 0 || !r.mu.TryLock() {
+	if r.mailbox.waiting.Load() > 0 || !r.lockSoon() {
 		return false
 	}
 	r.run(event)

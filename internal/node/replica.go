@@ -67,7 +67,9 @@ func (r *replica) with(event func(*chain.Replica)) {
 
 // step runs one event of a batch. The caller flushes after the last.
 func (r *replica) step(event func(*chain.Replica)) {
-	r.mu.Lock()
+	if !r.lockSoon() {
+		r.mu.Lock()
+	}
 	r.run(event)
 	r.mu.Unlock()
 }

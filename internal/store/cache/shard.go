@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -15,7 +14,7 @@ import (
 
 // shard is a hash table with linear probing, whose slots point to items.
 type shard struct {
-	mu    sync.RWMutex
+	mu    briefLock
 	pool  pool
 	table array
 	slots int
