@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 )
 
@@ -131,10 +132,13 @@ func (m *Map) SlotsOf(id ChainID) (Range, bool) {
 	return m.Chains[id].Range(id, &m.Settings)
 }
 
-// slotIndex is a layout, and a table that spares each request a search of it.
+// slotIndex is a layout, and a table that spares each request a search of it. With an entry for each slot, that would not stay in the processor's cache.
 type slotIndex struct {
 	layout Layout
-	chains [SlotCount]ChainID
+	// A run is neighbouring slots of one chain.
+	starts [SlotCount / 64]uint64 // a bit for the first slot of each run
+	before [SlotCount / 64]uint16 // how many bits the earlier words have
+	chains []ChainID              // by run
 }
 
 // Index makes Layout and ChainOf cheap. It is the last step in building a map. The map before, which may be nil, lends its table if that still holds.
@@ -145,19 +149,39 @@ func (m *Map) Index(before *Map) {
 		return
 	}
 	m.index = &slotIndex{layout: layout}
+	var table slotTable
 	for _, share := range layout {
-		m.index.route(share.Range, share.Chain)
+		table.route(share.Range, share.Chain)
 	}
 	for _, move := range m.released {
 		if int(move.To) < len(m.Chains) && len(m.Chains[move.To].View.Members) > 0 { // If not, the source's members will name its head.
-			m.index.route(move.Slots, move.To)
+			table.route(move.Slots, move.To)
+		}
+	}
+	m.index.fill(&table)
+}
+
+func (x *slotIndex) fill(table *slotTable) {
+	for slot, id := range table {
+		if slot%64 == 0 {
+			x.before[slot/64] = uint16(len(x.chains))
+		}
+		if slot == 0 || id != table[slot-1] {
+			x.starts[slot/64] |= 1 << (slot % 64)
+			x.chains = append(x.chains, id)
 		}
 	}
 }
 
-func (x *slotIndex) route(slots Range, to ChainID) {
+func (x *slotIndex) chainOf(slot Slot) ChainID {
+	return x.chains[int(x.before[slot/64])+bits.OnesCount64(x.starts[slot/64]<<(63-slot%64))-1]
+}
+
+type slotTable [SlotCount]ChainID
+
+func (t *slotTable) route(slots Range, to ChainID) {
 	for slot := slots.First; slot <= slots.Last; slot++ {
-		x.chains[slot] = to
+		t[slot] = to
 	}
 }
 
@@ -172,7 +196,7 @@ func (m *Map) Layout() Layout {
 // ChainOf returns the chain that has the slot. That is a hint: while slots move, only a chain's own state says what it serves.
 func (m *Map) ChainOf(slot Slot) ChainID {
 	if m.index != nil {
-		return m.index.chains[slot%SlotCount]
+		return m.index.chainOf(slot % SlotCount)
 	}
 	return m.Layout().ChainOf(slot)
 }
