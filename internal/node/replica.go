@@ -112,7 +112,8 @@ func (r *replica) HeadLost() (ago time.Duration, lost bool) {
 
 func (r *replica) Await(read chain.Read) {
 	r.logic.PrefetchFields()
-	r.with(func(logic *chain.Replica) { logic.Await(now(), read) })
+	r.step(func(logic *chain.Replica) { logic.Await(now(), read) })
+	r.node.flushSoon()
 }
 
 func (r *replica) Write(write chain.Write) {
@@ -136,8 +137,13 @@ func (r *replica) write(write chain.Write) {
 		logic.PrefetchLists()
 		logic.Write(now(), write)
 	})
-	if r.node.cluster.Load().mesh.FlushDue() {
-		r.node.flusher.Wake() // so that a pipeline's writes share packets, even while the node does not work in rounds
+	r.node.flushSoon()
+}
+
+// flushSoon flushes the links after the loop's tasks that are ready, so that their questions and writes share packets.
+func (n *node) flushSoon() {
+	if n.cluster.Load().mesh.FlushDue() {
+		n.flusher.Wake()
 	}
 }
 
