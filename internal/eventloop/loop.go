@@ -27,6 +27,8 @@ import (
 const (
 	// timeSlice is how long a task runs before others get their turn, and how long a worker's turn lasts.
 	timeSlice = 250 * time.Microsecond
+	// pollAmidBeat is how often the other sockets are polled while a beat's tasks run.
+	pollAmidBeat = 100 * time.Microsecond
 	// stallAfter is the watchdog's period, and how long a task may run before the watchdog detaches it.
 	stallAfter = 5 * time.Millisecond
 	// spareCores is how many the workers must leave to other goroutines, if the leader is to keep its own. See pause.
@@ -240,6 +242,9 @@ func (l *Loop) work(w *worker) (stillWorker bool) {
 		}
 		if l.run(l.take(w.role)) == detached {
 			return false
+		}
+		if l.onBeat && !l.ready.empty() && l.now-l.coalescer.polledAt >= pollAmidBeat {
+			l.poll(w)
 		}
 	}
 	l.crew.noteIdle(l.now)

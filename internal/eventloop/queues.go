@@ -5,21 +5,29 @@ import "time"
 // queues holds the tasks that are ready. A task whose last run used a whole time slice is heavy, and
 // waits in a queue of its own. The two queues share the time equally, so a client that asks for
 // little waits for about one heavy task, however many there are.
+//
+// An urgent task that is not heavy goes before both for up to a time slice, since other nodes' reads wait for it.
 type queues struct {
+	urgent       queue
 	light, heavy queue
 	lightTime    time.Duration // used since a heavy task last started
-	work         time.Duration // what the tasks in both took when they last ran
+	urgentTime   time.Duration // used since any other last ended
+	work         time.Duration // what the tasks in all took when they last ran
 }
 
 type queue struct{ first, last *Task }
 
-func (q *queues) empty() bool { return q.light.first == nil && q.heavy.first == nil }
+func (q *queues) empty() bool {
+	return q.urgent.first == nil && q.light.first == nil && q.heavy.first == nil
+}
 
 func (q *queues) push(t *Task) {
 	q.work += t.took
 	queue := &q.light
 	if t.heavy() {
 		queue = &q.heavy
+	} else if t.urgent {
+		queue = &q.urgent
 	}
 	if queue.first == nil {
 		queue.first = t
@@ -32,7 +40,9 @@ func (q *queues) push(t *Task) {
 // pop needs a task in one of the queues.
 func (q *queues) pop() *Task {
 	queue := &q.light
-	if q.light.first == nil || q.heavy.first != nil && q.lightTime >= timeSlice {
+	if q.urgent.first != nil && q.urgentTime < timeSlice || q.light.first == nil && q.heavy.first == nil {
+		queue = &q.urgent
+	} else if q.light.first == nil || q.heavy.first != nil && q.lightTime >= timeSlice {
 		queue, q.lightTime = &q.heavy, 0
 	}
 	t := queue.first
@@ -45,6 +55,11 @@ func (q *queues) pop() *Task {
 func (q *queues) charge(t *Task, took time.Duration) {
 	if !t.heavy() {
 		q.lightTime += took
+	}
+	if t.urgent {
+		q.urgentTime += took
+	} else {
+		q.urgentTime = 0
 	}
 	t.took = took
 }
