@@ -51,8 +51,9 @@ func (t *Task) Wake() {
 	l := t.loop
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.schedule(t)
-	if !l.ready.empty() && !(l.onBeat && t.waitsForBeat) {
+	if l.onBeat && t.waitsForBeat && t.role == notRunning {
+		l.holdForBeat(t)
+	} else if l.schedule(t); !l.ready.empty() {
 		l.interrupt()
 	}
 }
