@@ -58,7 +58,6 @@ type Loop struct {
 	cadence   cadence
 	onBeat    bool // the patient connections wait for nextBeat
 	nextBeat  time.Duration
-	held      []*Task // until then
 }
 
 // role is what kind of goroutine runs a task.
@@ -224,7 +223,6 @@ func (l *Loop) keepBeat() bool {
 	l.cadence.advance(time.Duration(l.epoch.UnixNano()) + l.now)
 	if on := l.cadence.on && l.crew.cores-l.crew.size >= spareCores; on != l.onBeat {
 		l.onBeat = on
-		l.releaseHeld()
 		l.poller.heedPatient(!on)
 		l.interrupt() // The leader may be waiting with no time limit.
 	}
@@ -232,22 +230,7 @@ func (l *Loop) keepBeat() bool {
 		return false
 	}
 	l.nextBeat = l.now + beat
-	l.releaseHeld()
 	return true
-}
-
-// holdForBeat wakes a patient connection's task at the next beat. The replies that it is woken for then share a packet with those to its next input.
-func (l *Loop) holdForBeat(t *Task) {
-	if !t.woken && t.run != nil {
-		t.woken, l.held = true, append(l.held, t)
-	}
-}
-
-func (l *Loop) releaseHeld() {
-	for _, t := range l.held {
-		l.ready.push(t)
-	}
-	l.held = slices.Delete(l.held, 0, len(l.held))
 }
 
 // work is a worker's turn. It runs tasks for a time slice, or until none is ready and no socket has input.

@@ -51,9 +51,8 @@ func (t *Task) Wake() {
 	l := t.loop
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.onBeat && t.waitsForBeat && t.role == notRunning {
-		l.holdForBeat(t)
-	} else if l.schedule(t); !l.ready.empty() {
+	l.schedule(t)
+	if !l.ready.empty() && !(l.onBeat && t.waitsForBeat) {
 		l.interrupt()
 	}
 }
