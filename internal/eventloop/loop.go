@@ -47,7 +47,6 @@ type Loop struct {
 	asleep   bool        // the leader waits for input, and must be interrupted for anything else
 	poller   *poller     // nil until a connection needs one
 	watchdog *time.Timer // nil while nothing has run for a whole period
-	putOffAt time.Duration
 	closed   bool
 
 	crew             crew
@@ -270,10 +269,6 @@ func (l *Loop) take(as role) *Task {
 	l.running = append(l.running, t)
 	if l.watchdog == nil {
 		l.watchdog = time.AfterFunc(stallAfter, l.watch)
-	} else if len(l.running) == 1 && l.now-l.putOffAt >= stallAfter/2 {
-		// No task has stalled, so the watchdog need not wake two threads to find that out.
-		l.putOffAt = l.now
-		l.watchdog.Reset(stallAfter * 3 / 2)
 	}
 	return t
 }
