@@ -8,8 +8,10 @@ import (
 const (
 	// crewWindow is the time over which the workers' load is measured.
 	crewWindow = 10 * time.Millisecond
-	// The leader works alone until it is saturated, since the second worker is the dearest. A larger crew is kept comfortable.
-	saturated, comfortable = 0.70, 0.65
+	// A small crew works until it is saturated: the second worker is the dearest, and on four
+	// cores a third leaves too few to spare for the beat (journal/peak.md). A larger crew is kept comfortable.
+	smallCrew              = 2
+	saturated, comfortable = 0.80, 0.65
 	// worthAWake is the work that must be waiting for each busy worker before another of the crew is woken, which costs about half of it.
 	worthAWake = 40 * time.Microsecond
 	// helpAfter is how long the workers may be busy without a break before one joins them whom their load did not call for.
@@ -44,10 +46,14 @@ func (c *crew) noteWork(now, took time.Duration) {
 
 // resize is given how many workers were busy on average.
 func (c *crew) resize(busy float64) {
-	if busy > saturated*float64(c.size) || busy > float64(c.size)*comfortable && c.size > 1 {
+	enough := int(busy/saturated) + 1
+	if enough > smallCrew {
+		enough = int(busy/comfortable) + 1
+	}
+	if enough > c.size {
 		c.size += (c.size + 1) / 2
 	} else {
-		c.size = min(c.size, int(busy/comfortable)+1)
+		c.size = enough
 	}
 	c.size = min(c.size, c.cores)
 }
