@@ -53,7 +53,7 @@ func (q *queues) pop() *Task {
 
 // charge follows each run of a task.
 func (q *queues) charge(t *Task, took time.Duration) {
-	if !t.heavy() {
+	if !t.heavy() && !t.urgent {
 		q.lightTime += took
 	}
 	if t.urgent {

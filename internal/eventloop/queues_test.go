@@ -1,0 +1,24 @@
+package eventloop
+
+import "testing"
+
+func TestAnUrgentTaskGoesFirstButStarvesNobody(t *testing.T) {
+	var q queues
+	link, light, heavy := &Task{urgent: true}, &Task{}, &Task{took: timeSlice}
+	q.push(heavy)
+	q.push(light)
+	q.push(link)
+	runs := map[*Task]int{}
+	for turn := range 100 {
+		task := q.pop()
+		if turn == 0 && task != link {
+			t.Fatal("the urgent task waited for another")
+		}
+		runs[task]++
+		q.charge(task, max(task.took, timeSlice/2))
+		q.push(task)
+	}
+	if runs[light] < 10 || runs[heavy] < 10 {
+		t.Errorf("of 100 turns, the light task had %d, and the heavy one %d", runs[light], runs[heavy])
+	}
+}
