@@ -2,6 +2,48 @@
 
 What the hardware allows, against what a node takes.
 
+## The whole node at the peak
+
+**An operation takes about 14 µs of CPU, against 17 to 20 for `f1a3a4a` on the same kind of machine, and the hardware needs about 3.2** (reasoned). The aim of half the old cost is missed.
+The sections after this one are older than `f1a3a4a`, and their prices still hold.
+
+What each change since `f1a3a4a` gained by itself is below. The loads and the methods differ, so the gains do not multiply. Each entry has its runs.
+
+| Change | By itself (measured) | Entry |
+|---|---|---|
+| Packed frames between peers | The codec from 5.0% of a node to 2.4, at two reads to a write | [write-path](write-path.md) |
+| Fetching a group's replicas ahead | The logic from 22% to 14.5, likewise | |
+| The log's note keeps its tips | From 2.2% to 0.5. These three together give 1.05 at 24 reads to a write | |
+| Yielding before a sync | 1.02 and 1.04 | |
+| A group commit in every other round | 1.04 | [second-sync](second-sync.md) |
+| The head's overlay as a list; merging in place; changes in a list | Their shares from 6.4 to 1, from 9.6 to 5.0, and from 3.2 to 0.6 | [head-and-apply](head-and-apply.md) |
+| Request IDs in bundles | The store's write from 13.4 µs to 10.5 | [request-id-bundles](request-id-bundles.md) |
+| Gathering reads; then fewer instructions | 1.07 and 1.20, for reads alone | [read-path](read-path.md) |
+| A beat of 0.5 ms | 1.03 | [loops](loops.md) |
+| Earlier helpers; then links off the beat, both for the p99 | 0.89 and 0.93 | |
+| Spinning at a shard or a replica | 1.06 and 1.11 | [peak](peak.md) |
+| Shared packets for questions; the links first | 0.99 and 1.03, which is within the noise | |
+| Two workers, which keeps the beat on | 1.05 to 1.16 | |
+
+Where the time goes is below. It is from 9 s of one node's profile, with a beat of 1 ms, on a busy host, and before the spinning. A second profile, of all five nodes, agreed within about 2 points.
+
+| | Share of a node |
+|---|--:|
+| Answering reads, with fetching their memory and queueing the dirty ones | 17% |
+| Parsing requests | 7% |
+| Running writes at the head | 8% |
+| Peers' messages and leases, of which applying is 5.5 and fetching ahead 5 | 16% |
+| Receiving from sockets | 6.5% |
+| Sending to peers | 7% |
+| Sending to clients | 5% |
+| The log, without its sends | 5.5% |
+| Write-backs, and the feed | 4% |
+| Go's scheduler | 4% |
+| The rest: lanes and replies, decoding, polling, ticks, counting usage, the collector | about 20% |
+
+The profile is flat. System calls are a quarter of it, and waiting for memory that was asked for ahead is 5%. No other function of Picket's is over 2%.
+Runs so short have no deep compactions.
+
 ## The kernel and Go's scheduler
 
 **Sleeping and waking cost more than all the packets, and were the part that could be saved.** A node at the peak slept 10,000 times a second, now sleeps about 6,700, and needs about 3,800.
