@@ -829,3 +829,44 @@ The bounds of 125 ms for expiry, 1.5 s for a reply and 2 s for clean reads were 
 
 The same recorder, seeds and faults gave 399,113 requests. All 17 verdicts held, writes resumed within 1.3 s, and all 15 forgeries were caught.
 The 15 scripts of wrong answers and the 134 of mended bugs all held on that commit too.
+
+## 8 January 2027: splits and merges, a small cache, and regions
+
+By another reader who wrote none of the system, with the recorder of the last section. It now follows every chain that is ever made, and joins their feeds by the rule in
+[feed.md](../docs/feed.md#splits-and-merges) alone. It also makes `SCAN` tours of the masters. In the new scenarios a node has some 15 MB of data, and a cache of 2 MiB.
+The machine was overloaded: up to three clusters shared five cores.
+
+| Scenario | Requests at `fbfe39b9` | Again, with the fix below |
+|---|--:|--:|
+| 4, 8 and 16 chains in turn, and two new nodes, under kills, pauses, cuts, resets, outages of the managers and a kill of everything | 218,178 | 143,721 |
+| The managers lose their majority amid 32 moves, and a node dies: 8 times, and then 4 | 314,911 | 167,039 |
+| Moves and two new nodes, with no fault | 109,184 | 93,307 |
+| Neither moves nor faults | 141,404 | |
+| A cluster that `f1a3a4a` made and filled, upgraded while idle, and then moves under faults | 133,374 | 102,356 |
+| A region is killed or frozen amid moves: 4 times, and then 8 | 83,599 | 150,212 |
+| Across regions, the majority is lost amid 16 moves, and a node dies: twice | 89,918 | |
+| The last section's two runs | | 310,736 |
+
+**No reply was wrong.** Promises 1, 2, 3, 5 and 6 held, and so did those on scripts, `WATCH`, deadlines, erasures, scans and the feed. What broke was availability:
+
+| Finding | |
+|---|---|
+| Against promise 4, [clean reads of one moving range stopped](bugs/record_release_stops_clean_reads.md) for a whole outage, in 1 of the 14 | Open |
+| With no fault, [about 1% of transfers got `INDOUBT`](bugs/record_moves_put_transfers_in_doubt.md) | Open |
+| With no fault, [a new chain's feed was refused](bugs/record_new_chain_feed_refused.md) | Fixed |
+| With no fault, [a new node refused its first requests](bugs/record_new_node_refuses.md) | Open |
+| [A read of 10 MB across regions](bugs/record_slow_stream_across_regions.md) had not ended after 25 s | Open |
+
+In one region, writes resumed within 3.4 s of the majority's return. After a region's loss, every chain took a write at every other node within 2.5 to 4.9 s in eight cases of twelve.
+**The other four took 7.1 to 9.1 s,** where regions.md says 3 to 5. Three of those shared their cores with other clusters and tests. The cause was not established.
+The two returns of a majority across regions read 8.7 and 9.9 s, with a probe that itself needed several seconds there.
+
+**Can it fail?** All 21 forgeries were caught: the fifteen of before, and six in a record of moves. One of those removes what the feed says of hand-overs.
+
+The check was changed after it had failed, and **nobody else had read these changes** when this was written:
+
+- The first upgraded run, which is not in the table, sent the old release TXNs with reads as steps. It refuses those, and the checker took the refusals for outcomes. They are now sent only after the upgrade.
+- The four open bugs still count as broken, but under their names, so that a new fault stands out.
+- Across regions, the probe that times a recovery asks all chains at once.
+
+**Not checked:** all that the last section lists, but for an upgrade and `SCAN` tours; load during the upgrade itself; `DBSIZE`; a region that is cut off and runs on; backups amid moves.
