@@ -108,8 +108,8 @@ Sending a turn's replies back to back might spare some of those wake-ups. It was
 
 ## Independent testing
 
-**Putting the watchdog off crashed a node,** in a build with the race detector, before that change had landed. A timer that is reset just as it fires
-calls its function twice. The first call found the loop idle and dropped the timer, and the second used it.
+**Putting the watchdog off crashed a node,** in a build with the race detector (d744826). A timer that is reset just as it fires
+calls its function twice. By my reading, the first call found the loop idle and dropped the timer, and the second used it. 5e0e41f took the change out again.
 
 `TestHotKey` once lost members on overloaded cores. The build from before this work does so too. Each passed on five shared cores and on two, and both failed when they ran at once on the same two.
 

@@ -81,6 +81,7 @@ Each run had four nodes, three replicas, and 5,000 to 8,000 writes a second.
 | A roll from `f1a3a4a` by SIGKILL, one node rolled back, `picket upgrade`, and then those faults | 2.8 | 0 |
 | Those faults on ramfs, which has no direct I/O | 3.6 | 0 |
 | Eight power cuts: the cluster's ext4 was shut down without flushing its journal | 3.2 | 0 |
+| The roll and the power cuts again, with `33e1ee3`, after [the last tuning](peak.md) | 4.0, 2.3 | 0 |
 | None, but a mutant lets a gathered read pass its lane | 0.2 | 19,002 |
 
 Not tried on real processes: expiry, damaged cache items, a cache that is too small, and read-only users.
