@@ -3,7 +3,7 @@
 **The decision.** A node carries the peak with two workers, and so keeps [the beat](loops.md). Its links go before its clients, a turn's questions share packets,
 and a worker spins for a briefly held lock before it sleeps.
 
-**The aim of twice the work of `f1a3a4a` is missed.** These changes won back about a sixth, from 60,000 operations per CPU second to 70,000, with no worse a p99.
+**The aim of twice the work of `f1a3a4a` is missed.** A node does 1.24 times as much. **With real saves, the reads' p99 was 5.2 ms in the one run made, which is over the limit.**
 
 ## The problem, and how we knew
 
@@ -31,11 +31,27 @@ Five clusters on a machine of 32 cores, at 625,000 a second with 20,000 players.
 | The links go first. The median fell by 0.1 to 0.2 ms | 63.4, 62.3 | 5.8, 4.3 |
 | *Three others:* before | 58.3, 60.7, 62.3 | 4.5, 4.6, 5.6 |
 | Those three changes | 60.7, 64.7, 65.3 | 4.5, 4.1, 6.3 |
-| **Two workers, up to 80% busy** | 70.3, 70.7, 68.6 | 4.2, 4.3, 5.0 |
+| **Two workers, up to 80% busy** (the trial let a lone one reach 85%) | 70.3, 70.7, 68.6 | 4.2, 4.3, 5.0 |
 
 The table from slots to chains also shrank from 32 KB to 3. Looking in it had been 1.1 to 1.3% of a profile. Its gain was not measured.
 
 At 80,000 a second on five crowded cores, where one worker does, pairs showed no gain from any of this: 1.00 and 0.96 for all but the crew's size, with the first two failures below.
+
+## Against the last release (measured)
+
+A quiet machine of 32 cores, with a wait for its host of under 2% of its CPU time. The two builds ran in turn under the same generator, for 4 to 6 s each.
+There were 20,000 players, or 10,000 with real saves. Every ledger was correct. `many-players` was not run.
+
+| `bench/measure` | | `f1a3a4a` | 39468fa |
+|---|---|---|---|
+| `small-saves` | Thousands per CPU second | 55.1, 54.5, 52.8 | 68.6, 67.4, 66.1 |
+| | Read p99, ms | 4.82, 4.95, 4.66 | 4.19, 4.27, 4.30 |
+| | Write p99, ms | 13.9, 14.6, 13.7 | 14.3, 14.1, 14.7 |
+| `real-saves`, once | Thousands per CPU second; p99s | 44.8; **6.42** and 17.7 | 56.3; **5.19** and 18.7 |
+| `write-heavy` at 150,000 a second, once | The same | 14.1; **5.32** and 18.7 | 18.8; 3.50 and 16.1 |
+| `thousand-clients-one-node`, once | Thousands of reads a second | | 475, [as before](loops.md#the-lock-again) |
+
+On another quiet machine, the build before these changes had done 62,000 with a read p99 of 3.8 ms. So on a quiet host they may gain only 9%, and the beat may cost the p99 0.5 ms.
 
 ## What failed
 

@@ -4,7 +4,7 @@ What the hardware allows, against what a node takes.
 
 ## The whole node at the peak
 
-**An operation takes about 14 µs of CPU, against 17 to 20 for `f1a3a4a` on the same kind of machine, and the hardware needs about 3.2** (reasoned). The aim of half the old cost is missed.
+**An operation takes 15 µs of CPU, against 18.5 for `f1a3a4a`** ([measured](peak.md#against-the-last-release-measured)). The hardware needs about 3.2 (reasoned). The aim of half the old cost is missed.
 The sections after this one are older than `f1a3a4a`, and their prices still hold.
 
 What each change since `f1a3a4a` gained by itself is below. The loads and the methods differ, so the gains do not multiply. Each entry has its runs.

@@ -5,6 +5,7 @@ a group's memory before it runs any of them. [The second sync](second-sync.md) h
 
 **The aims were missed.** Together with the work on reads, the loop and the store, a node does 1.6 times the work of `f1a3a4a` at the peak, and 1.5 times
 under heavy writes. The aims were 2 and 2.5. A lone write is a sixth quicker, and the aim was a half.
+Part of that gain was later given up for the reads' p99: [peak](peak.md) has the newer figures.
 
 ## The problem, and how we knew
 
