@@ -65,7 +65,10 @@ type jump struct {
 }
 
 // needsOperator is true of a jump that would delete what has over an hour to run.
-func (b *belief) needsOperator() bool { return b.jump != nil && b.jump.to-b.trusted > LongestDoubt }
+// Clocks often jump by exactly an hour, and without the margin, noise would decide that case anew at each review.
+func (b *belief) needsOperator() bool {
+	return b.jump != nil && b.jump.to-b.trusted > LongestDoubt+SmallestJump
+}
 
 // Memo is what a node keeps on disk of a jump that waits for the operator. The zero Memo is none.
 type Memo struct {

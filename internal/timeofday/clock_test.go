@@ -190,3 +190,16 @@ func TestOnlyTheTimeThatTheClocksShowIsAccepted(t *testing.T) {
 		w.expect(t, jump, jump, time.Millisecond)
 	}
 }
+
+func TestAJumpOfExactlyAnHourNeverAsksForTheOperator(t *testing.T) {
+	w := newWorld(5, time.Millisecond)
+	for i := range 10 {
+		w.skewAll(time.Hour + time.Duration(i%2*2-1)*20*time.Millisecond)
+		w.run(beat, beat)
+		for _, m := range w.machines {
+			if m.Read().NeedsOperator {
+				t.Fatalf("it does for a jump of %v", m.Read().Jump)
+			}
+		}
+	}
+}

@@ -104,7 +104,7 @@ var edits = []edit{
 	{"W9 a stream's IDs outlast a step of the clock", "command/streams.go", "case id.compare(s.last) > 0:", "case id != s.last:"},
 	{"E1 hold the own clock to the median", "timeofday/peers.go", "clamp(t, v.lows[(v.clocks()-1)/2], v.highs[v.clocks()/2])", "t"},
 	{"E1 one clock proves nothing", "timeofday/clock.go", "return // One clock proves nothing.", "b.trusted, b.jump = c.own, nil\n\t\treturn"},
-	{"E1 a long jump ahead waits for the operator", "timeofday/clock.go", "b.jump.to-b.trusted > LongestDoubt", "false"},
+	{"E1 a long jump ahead waits for the operator", "timeofday/clock.go", "b.jump.to-b.trusted > LongestDoubt+SmallestJump", "false"},
 	{"E1 a newcomer takes its peers' time", "timeofday/clock.go", "\tc.inherit()\n", ""},
 	{"E1 a long jump outlasts a restart of all", "timeofday/start.go", "shown - c.memo.left(c.now+shown)", "shown"},
 	{"E1 those with a memo go first", "timeofday/start.go", " && c.peers.anyObjects()", " && false"},
