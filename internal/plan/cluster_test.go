@@ -28,6 +28,7 @@ type cluster struct {
 	weight       time.Duration // what the nodes say a copy would take
 	witnesses    []string
 	usage        func(view.ChainID) view.ChainUsage // of a whole chain, if it is not 100 idle bytes
+	sealed       map[view.ChainID]bool
 	story        []string
 	views        int
 }
@@ -207,7 +208,7 @@ func (c *cluster) silentSince(n *fakeNode, chain view.ChainID, m view.Member) (t
 
 func (c *cluster) asMember(n *fakeNode, r *fakeReplica, a *view.Assignment) view.Report {
 	r.member = true
-	report := view.Report{Chain: a.View.Chain, Incarnation: r.incarnation, View: a.View.Number}
+	report := view.Report{Chain: a.View.Chain, Incarnation: r.incarnation, View: a.View.Number, Restoring: c.sealed[a.View.Chain]}
 	if a.Epoch != 0 && a.Move == nil { // It settles at once.
 		report.Tenure = &view.Tenure{Settled: a.Epoch, Slots: view.NoSlots}
 		if slots, any := c.state.SlotsOf(a.View.Chain); any {
@@ -235,7 +236,7 @@ func (c *cluster) asMember(n *fakeNode, r *fakeReplica, a *view.Assignment) view
 	if open && r.opened != a.View.Number {
 		r.opened, r.log = a.View.Number, view.Position{View: a.View.Number, Seq: 100}
 	}
-	report.Opened, report.Writable = r.opened, open && !a.View.Provisional && a.View.Members[0].Node == n.info.Name
+	report.Opened, report.Writable = r.opened, open && !report.Restoring && !a.View.Provisional && a.View.Members[0].Node == n.info.Name
 	return report
 }
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/view"
@@ -31,7 +32,7 @@ func (p *planner) splitOutgrown(s *State) []Change {
 			disks, nodes = disks+capacity, nodes+1
 		}
 	}
-	if nodes == 0 || p.norms[diskGauge].mean > fullestToSplit {
+	if nodes == 0 || p.norms[diskGauge].mean > fullestToSplit || slices.ContainsFunc(p.chains, (*draft).restoring) {
 		return nil
 	}
 	for _, c := range p.chains {

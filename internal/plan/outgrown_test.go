@@ -41,3 +41,20 @@ func TestAChainIsSplitOnceForItsHeatOrItsSize(t *testing.T) {
 		})
 	}
 }
+
+// A split waits for a restore, and an interrupted restore refuses to go on while a split is pending.
+func TestNoChainIsSplitAmidARestore(t *testing.T) {
+	c := growable(t, 4)
+	for _, n := range c.nodes {
+		n.disk = 1 << 40
+	}
+	c.usage = func(view.ChainID) view.ChainUsage { return view.ChainUsage{Bytes: 9 << 30} }
+	c.sealed = map[view.ChainID]bool{3: true}
+	if c.run(2 * time.Minute); len(c.state.Chains) != 4 {
+		t.Fatalf("amid a restore, there are the moves %v", c.state.Moves())
+	}
+	c.sealed = nil
+	if c.run(10 * time.Second); len(c.state.Chains) == 4 {
+		t.Error("none is split afterwards")
+	}
+}
