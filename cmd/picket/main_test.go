@@ -27,3 +27,17 @@ func TestLinksNothingThatInjectsFaults(t *testing.T) {
 		t.Errorf("picket links %v of internal/lab, want only %v; the rest belongs in picket-lab", linked, allowed)
 	}
 }
+
+// wan can lose and cut as well as delay, so no part of a node or a manager may reach it.
+func TestOnlyDevLinksTheRelays(t *testing.T) {
+	const module = "github.com/tallow-arcade/picket/"
+	const users = `{{range .Deps}}{{if eq . "` + module + `internal/lab/wan"}}{{$.ImportPath}}{{end}}{{end}}`
+	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", users, ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := strings.Fields(strings.ReplaceAll(string(out), module, ""))
+	if want := []string{"internal/lab/cluster", "cmd/picket"}; !slices.Equal(got, want) {
+		t.Errorf("%v link the relays, want only %v", got, want)
+	}
+}
