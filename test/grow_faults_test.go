@@ -24,15 +24,15 @@ func TestPowerCutsAmidMoves(t *testing.T) {
 	config.Settings.Lease = time.Second
 	c := clustertest.Start(t, config)
 	ledger, conn := newLedger(t, c), plain(t, c)
-	const saves = 100
+	const saves = 400
 	save := func(n int) string { return strings.Repeat(fmt.Sprint(n, " "), 10_000) }
 	for n := range saves {
 		eventually(t, func(ctx context.Context) error { return conn.Set(ctx, fmt.Sprint("save:", n), save(n), 0).Err() })
 	}
 	ledger.payEveryone()
-	for round := range 4 {
+	for round := range 6 {
 		ledger.during(func() {
-			must(t, c.Admin().Configure(clustertest.Context(t), control.SettingsRequest{Chains: new(12 - round%2*9)}))
+			must(t, c.Admin().Configure(clustertest.Context(t), control.SettingsRequest{Chains: new(24 - round%2*21)}))
 			time.Sleep(time.Duration(1+round) * 70 * time.Millisecond)
 			c.KillAll()
 			must(t, c.StartAll())
