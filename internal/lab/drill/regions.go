@@ -121,7 +121,8 @@ func (r *run) expectFreeze(manager *cluster.Process, survivors group) {
 	r.start(manager)
 	resumed := r.expectResumed(r.writeEveryChain(survivors).Sub(returned).Round(10 * time.Millisecond))
 	r.figure("With the majority back", "writes resume after %v", resumed)
-	r.awaitWrites(returned)
+	probed := r.awaitWrites(returned)
+	r.claim(history.Frozen, "the probes write to every chain within %v of the majority's return", resumePromise).Case(probed <= resumePromise, "it took %v", probed)
 }
 
 func (r *run) expectReturn(returning group) {
