@@ -17,7 +17,7 @@ func clockProblems(s *control.Status, add func(what, remedy string)) {
 		if math.Abs(n.ClockJump) > jump.Abs().Seconds() {
 			jump = time.Duration(math.Round(n.ClockJump)) * time.Second
 		}
-		needsOperator = needsOperator || n.ClockJump > timeofday.LongestDoubt.Seconds()
+		needsOperator = needsOperator || n.ClockJump > (timeofday.LongestDoubt+timeofday.SmallestJump).Seconds()
 	}
 	if doubting := nodesThat(s, func(n control.NodeStatus) bool { return n.ClockDoubted }); len(doubting) > 0 {
 		how := "disagree or have jumped" // The previous release says no more.
