@@ -96,3 +96,39 @@ Read by the same reviewer, and not run.
 | `FUNCTION` for `EVAL` as an absent command | As strict |
 | The client of a release that names no cluster; Raft with no greeting | Went with their code. `f1a3a4a` answers `PICKET CLUSTER`, and greets any manager that names its process, as this release does. Three tests still keep a client to its cluster |
 | The farewell's incarnations | The same ones, taken at the same point of the stop |
+
+## Tests that changed with splits, regions and the partial cache
+
+A reviewer who wrote none of them read each test that was changed or deleted after `673ba3a`. Those not listed only follow a signature, a fixture or a moved line, or only gained checks.
+
+| Change | Verdict |
+|---|---|
+| `TestDisksThatDifferFourfoldFillTogether`: from `df` to the status's bytes, and from 12 steps to 10 | **Looser, and partly mended.** It compared the planner's own figures. It now counts the bytes itself, takes 12 steps, and ends by holding the blob files to ten points. **By `df` the disks are not within ten points:** two runs were up to 19 apart, while the blob files were within 4. Logs that copies hold are the likely cause |
+| `TestPowerCutsAmidMoves`: 4 cuts, 12 chains and 100 saves, for 6, 24 and 400 | **Looser, and restored.** The large one had never been seen to end under `-race`. It passed in 158 s on three busy cores |
+| The `regions` drill times writes of its own, and not the probes' | The same claims and limits: 3 s, and 5 s. It drops only the probes' pace. But the probes had no limit left, so they now have promise 4's 10 s. One run took 4.44 and 3.01 s for a region, and 1.64 s for the majority. **The first draft's aim for a write's time without a region, 1.5 times the usual, is still only printed** |
+| `TestLinksNothingThatInjectsFaults` allows `wan` | **Looser,** as `picket dev --regions` needs. The relays dial only that command's processes. `TestOnlyDevLinksTheRelays` now keeps them out of nodes and managers |
+| The story of moves raises `seen` after the event | As strict, but for a request that begins in the same instant. `attempt.Done` does the same |
+| `TestALostHalfOfASplitIsRestored`, `TestAChainThatASplitMadeIsRestoredAfterItsLoss` | As strict. The checks of data are the same, and a refusal became a restore that another test does in full |
+| `count.py` reloads its map after each `MOVED` | The same checks. It avoids a fault of redis-py 4, which `docs/growing.md` names |
+| The upgraded cluster adds nodes of the new release | The test was wrong: the old one cannot join at format 9 |
+| `TestPowerCutAmidASplitWriteBack` rewrites 1 MiB in each entry | Stricter, since it now asserts that it reaches its case |
+| The tests of logins, of a restart with room for all, and of rounds | Stricter |
+| Two scripts of a tag's restore became Go tests | As strict, and they allow the other player no wait. The full disk is one node's, where it was all three's |
+| Damage to a bundle may cost the IDs in it | Wider by the row's own span, and only for bundles |
+| `TestLargeKeysStayWithinTheirRoom`; the late readings; the notice of a small cache; the rate of expiry; a forgotten ID among more chains | Each follows a change of the product, with the same check or tolerance |
+
+## Late changes to splits, regions and the loop
+
+The same reviewer read these for lost data, wrong answers, crashes and hangs. They are reasoned, unless a run is named.
+
+| Change | Verdict |
+|---|---|
+| A note foresees a term; a second sender (M3) | Sound. A floor can only rise by it, and an acceptor syncs under one lock, so an overtaking call is not answered early. On real processes in three regions, 34 times the leader was killed or cut off, and a follower then killed amid the election, a third of them wiped. There was always a leader again, no view went back, and none of 14,500 purchases was lost or doubled |
+| Views share a commit (M9) | Sound. A round is held for four trips and a tick at most |
+| A lost chain is gathered from a cut (B8) | No fault found |
+| All small keys are loaded after the list | Sound. To the full pass, the list's keys are like those that reads have fetched |
+| A copy's walk ends at the receipts that it began with | Sound, as long as those are the last space of keys |
+| Spinning locks, the urgent queue, shared questions, the slot index and the crew | No fault found |
+| Chains that split by themselves | **A hang, and mended.** A large chain that a restore had opened could be split while others were sealed. The split waited for the restore, which, once interrupted, refused to go on. `TestNoChainIsSplitAmidARestore` shows the split. An operator's `picket chain split` at that moment can still do it |
+| The rest of placement by region, bytes and load | No fault found |
+| A jump of exactly an hour (E1) | Sound, but the status kept the old threshold, and could say that the cluster waits when it does not. Mended |
