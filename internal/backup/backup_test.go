@@ -177,6 +177,7 @@ func interruptRestore(t *testing.T, s *shop, dir string) {
 	s.KillAll()
 	must(t, s.StartAll())
 	expectSealed(t, s)
+	expectNoSplits(t, s)
 }
 
 func expectSealed(t *testing.T, s *shop) {

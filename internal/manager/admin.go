@@ -149,15 +149,28 @@ func drain(request control.DrainRequest, s *state, _ sight) (decision, error) {
 	return planned(plan.Drain(s.Plan, request.Node, !request.Undo))
 }
 
-func configure(request control.SettingsRequest, s *state, _ sight) (decision, error) {
+// errRestoring keeps a move from waiting for a restore that would in turn wait for it.
+var errRestoring = control.Errorf(control.Invalid, "chains cannot split or merge while one is being restored; let `picket restore` finish, or run it again")
+
+func restoring(s *state, v sight) bool {
+	return slices.ContainsFunc(plan.Diagnose(s.Plan, v.seen, v.now), func(d plan.Diagnosis) bool { return d.Health == plan.Restoring })
+}
+
+func configure(request control.SettingsRequest, s *state, v sight) (decision, error) {
 	settings, err := request.Apply(s.Plan.Settings)
 	if err != nil {
 		return decision{}, err
 	}
+	if n := settings.Chains; n != s.Plan.Settings.Chains && n != len(s.Plan.Layout()) && restoring(s, v) {
+		return decision{}, errRestoring
+	}
 	return planned(plan.Configure(s.Plan, settings))
 }
 
-func split(request control.SplitRequest, s *state, _ sight) (decision, error) {
+func split(request control.SplitRequest, s *state, v sight) (decision, error) {
+	if restoring(s, v) {
+		return decision{}, errRestoring
+	}
 	return planned(plan.Split(s.Plan, request.Chain, request.At))
 }
 
