@@ -237,3 +237,67 @@ The ranges overlap, and no change aimed at speed, so this is no gain.
 `PLAYERS=300000 bench/measure kill` on `b75b1ad` carried 624,900 a second through a killed node, with a correct ledger. The slowest write took 1.07 s.
 The run as a whole was outside the limits: the p99s were 19 ms and 568 ms, and writes missed theirs in 11 of 60 seconds. It was within them again 6.9 s after the node's restart, but for six later seconds.
 An earlier run, on 26 cores beside other tests, missed the write limit in 46 of 60 seconds, and its ledger's verdict was not kept.
+
+## 88b7957 against 622ca45
+
+"New" is `88b7957`, or where marked ‡ `9610f8a`, whose event loop let a link's input wait for its next poll. "Old" is `622ca45`, from before fair shares, expiry, transfers and the change feed.
+They ran in turn, and every run is listed in its order. To reproduce a row, run `make build && bench/measure NAME` with the settings shown.
+
+**At the peak the new build does 17 to 27% more for each CPU second, refuses nothing for load, and keeps far more of a hot key's reads. Its writes mostly take 1 to 4 ms longer at the p99, it holds the limits at the peak only in short runs, and two bulk jobs run slower.**
+
+### The main job
+
+Each run delivered its rate, with no error and no view change. The first four names are the peak: 600,000 reads and 25,000 writes a second. Warm-ups were 1 to 10 s.
+The old waited for the host for 0.5, 2 and 0.1% of their CPU time, and the new for 0.2, 0.2 and 5%. `many-players` is of `677bd37`, which waited for 1%, and the old for 13%.
+
+| `NAME`, `PLAYERS`, `FOR` | Build | Thousands per CPU second | At the median | Read p99, ms | Write p99 | Runs within the limits |
+|---|---|---|--:|---|---|--:|
+| `many-players`, 2,000,000, 60 s | `677bd37` | 47.6 | −1% | 4.9 | 38 | 0 |
+| | Old | 47.9 | | 5.3 | 53 | 0 |
+| `real-saves`, 50,000, 45 s | New | 56.9, 53.5, 49.7 | +17% | 4.5, 4.8, 9.5 | 13, 14, 32 | 2 |
+| | Old | 44.3, 45.6, 46.6 | | 5.4, 7.0, 3.9 | 21, 17, 12 | 1 |
+| `small-saves`, 50,000, 12 s | New | 68.5, 65.0, 59.8 | +27% | 4.0, 4.1, 4.6 | 12, 12, 13 | 3 |
+| | Old | 53.8, 51.3, 50.1 | | 3.4, 3.7, 3.6 | 10, 11, 10 | 3 |
+| `small-saves`, 20,000, 5 s, `ROUND_TRIP=1ms` | New | 57.2, 56.2, 55.5 | +6% | 7.6, 7.9, 10 | 20, 20, 26 | 0 |
+| | Old | 54.3, 53.2, 53.0 | | 13, 14, 13 | 16, 17, 17 | 0 |
+| `shallow`, 20,000, 5 s: `-35k` | New | 14.0, 12.8, 13.0 | −1% | 2.4, 2.9, 2.8 | 14, 15, 16 | 3 |
+| | Old | 13.7, 12.8, 13.1 | | 2.7, 2.8, 2.7 | 14, 14, 14 | 3 |
+| `-100k` | New | 24.2, 21.1, 19.7 | +16% | 3.2, 3.4, 3.7 | 17, 15, 17 | 3 |
+| | Old | 18.2, 18.0, 18.4 | | 3.5, 3.7, 3.4 | 13, 13, 13 | 3 |
+| `-300k` | New | 33.8, 33.3, 32.7 | +7% | 4.5, 4.6, 6.1 | 17, 17, 23 | 2 |
+| | Old | 31.6, 31.2, 31.1 | | 4.5, 4.8, 4.5 | 15, 17, 15 | 3 |
+| `-4000` | New | 23.8, 24.4, 20.4 | +13% | 4.5, 4.4, 5.3 | 17, 17, 18 | 2 |
+| | Old | 21.0, 20.5, 21.2 | | 4.6, 4.9, 4.7 | 14, 14, 14 | 3 |
+| `write-heavy`, 30,000, 7 s | New | 18.8, 17.5, 16.7 | +10% | 6.6, 7.0, 8.7 | 19, 25, 29 | 0 |
+| | Old | 16.6, 15.6, 15.9 | | 5.1, 7.9, 6.4 | 16, 28, 25 | 0 |
+| `light`, 1,000, 7 s | New | 3.08, 2.71, 2.74 | +16% | 0.8, 1.1, 0.9 | 3.9, 4.5, 3.7 | 3 |
+| | Old | 2.64, 2.32, 2.37 | | 0.9, 1.0, 1.0 | 3.4, 4.3, 4.2 | 3 |
+| `starved`, 200,000, 12 s, `CACHE=51MiB RATE=150000` | New ‡ | 11.6, 10.5, 10.5 | +2% | 4.6, 4.7, 4.9 | 14, 15, 16 | 3 |
+| | Old | 10.6, 10.1, 10.3 | | 5.2, 4.8, 5.1 | 14, 13, 14 | 1 |
+
+**With small saves, the new build's p99s are a little higher:** 0.6 ms for reads and 2 ms for writes. [On a busier host](speed-history.md#on-a-busier-host), a build just before it missed the limits in all three runs of `real-saves`.
+
+**It also writes more:** 13 to 46% with small saves, mostly the change feed, and about the same with real ones, of which it loaded 50,000 in 21 to 26 s against 14 to 21. At light load a node takes 0.38 GB against 0.19.
+In `real-saves`, a bare `fdatasync` took over 10 ms in 8 of the 15 seconds whose writes were slow; [longer runs](speed-history.md#the-slow-seconds-are-mostly-the-disks) blame the disk for most.
+
+### Against the aims
+
+| Aim | Measured | |
+|---|---|---|
+| The main job costs no more CPU than before the new features | +2 to +27% of work per CPU second; −1% in `shallow-35k`, which is within the noise | met |
+| 65,000 operations per CPU second | 60,000 to 68,000 with small saves and few players; 50,000 to 57,000 with real saves. On a quicker host, for thirty minutes, 68,000 with two million players and 60,000 with real saves | **missed** with real saves |
+| The peak for 30 minutes within the limits, with no refusal | No refusal, and memory and disk level. A read p99 of 4.7 and 6.4 ms; a write p99 of 56 and 293, on a shared disk that stalls | **missed** |
+| A planned restart fails no request, and keeps the limits | None failed. Within the limits in two runs of three | **missed** once on the limits |
+| A node of 16 cores loads at 2 s a GB | 1.4 to 1.5 with no traffic, and [far slower](../docs/scaling.md#after-the-power-cut) on small, busy machines | met when quiet |
+| A hot key keeps 90% of its reads on loopback | 87 to 89% | **missed** |
+| And 75% with 1 ms between nodes | 70 to 73% | **missed** |
+| Its writes stay within their limit | A p99 of 14 to 21 ms | met |
+| Its median read takes at most the tail's and one round trip | [3.5 to 3.8 ms against 1.2 to 1.3](hot-keys.md#measured), on an earlier build | **missed** |
+| Over 95% of reads stay in their zone | [All](../docs/scaling.md#the-highest-rate) | met |
+| 60% of linear growth from 10 machines to 100 | [43%](../docs/scaling.md#the-highest-rate) | **missed** |
+| Beside greedy clients and jobs, no ordinary client gets an error, and no view changes | None in any run | met |
+| The greedy get no error either | None from a node. In `overload` the flood's generator timed out | met |
+| Ordinary clients stay within twice the limits | Beside the three jobs, and seven greedy clients of eight | **missed** narrowly beside writes that miss the cache, and under overload |
+| Twice overloaded, 90% of the best rate | 113 to 141% of a best that was found too low | met, as far as the drill can tell |
+
+Not measured against the old on this build: `many-players`. Not measured on it at all: `starved` at full size, `highest`, `real-saves-disk`, `bench/expiry` and the cost of TLS.
