@@ -127,6 +127,14 @@ A write that ends INDOUBT at 3.5 s and is repeated comes to about 4.1 s, so quic
 - **Failed: gathering before the round.** A report could come between the look and the round, and take a commit for itself (reasoned from two slow runs). The round now judges its own changes.
 - **The probes were the wrong clock for the majority's return.** They repeat old requests at random, and took 0.8 to 2.1 s to cover chains that took writes. The drill now writes to every chain, with the same 3 s.
 
+### A second connection
+
+In the first whole run of CI, the drill took 5.89 s against its 5. Its logs were gone, and I guessed at a leader that was lost during a commit. Six more runs showed something else.
+In one, the new leader stepped down after 0.73 s, and led again 2 s later. In the other five, its first commit took 0.70, 0.76, 0.90, 0.90 and 1.33 s.
+
+A leader needs two connections to a follower at once, for heartbeats and for entries, and it had one spare. Whichever came second waited two trips for a dial. If that was a heartbeat, it could outlast the library's 500 ms.
+With three spares, five runs that lost `us` took 0.69 to 0.74 s for that commit, and 4.03 to 4.06 s in all. The drill was not changed. That this was also the cause in CI is inferred.
+
 ### Promise 4
 
 With a region dead, the other two managers were cut from each other alone, by a relay for each process. A write left every 2 ms.

@@ -86,12 +86,18 @@ func (s *streams) listen() {
 	}
 }
 
+// sparesEach is for a new leader's heartbeats, its entries, and a vote that is still under way.
+// A heartbeat that had to wait for a new connection could outlast raftTimer, and cost it the lead.
+const sparesEach = 3
+
 // withSpares must come before the first Dial.
 func (s *streams) withSpares() *streams {
 	s.spares = map[string]chan net.Conn{}
 	for _, name := range s.roster.others() {
 		s.spares[name] = make(chan net.Conn)
-		go s.keepSpare(name, s.spares[name])
+		for range sparesEach {
+			go s.keepSpare(name, s.spares[name])
+		}
 	}
 	return s
 }
