@@ -152,8 +152,13 @@ func drain(request control.DrainRequest, s *state, _ sight) (decision, error) {
 // errRestoring keeps a move from waiting for a restore that would in turn wait for it.
 var errRestoring = control.Errorf(control.Invalid, "chains cannot split or merge while one is being restored; let `picket restore` finish, or run it again")
 
-func restoring(s *state, v sight) bool {
-	return slices.ContainsFunc(plan.Diagnose(s.Plan, v.seen, v.now), func(d plan.Diagnosis) bool { return d.Health == plan.Restoring })
+func (v sight) restoring(s *state) bool {
+	for name, heard := range v.heard {
+		if v.seen.Reaches(s.Plan, name, v.now) && slices.ContainsFunc(heard.Report.Replicas, func(r view.Report) bool { return r.Restoring }) {
+			return true
+		}
+	}
+	return false
 }
 
 func configure(request control.SettingsRequest, s *state, v sight) (decision, error) {
@@ -161,14 +166,14 @@ func configure(request control.SettingsRequest, s *state, v sight) (decision, er
 	if err != nil {
 		return decision{}, err
 	}
-	if n := settings.Chains; n != s.Plan.Settings.Chains && n != len(s.Plan.Layout()) && restoring(s, v) {
+	if n := settings.Chains; n != s.Plan.Settings.Chains && n != len(s.Plan.Layout()) && v.restoring(s) {
 		return decision{}, errRestoring
 	}
 	return planned(plan.Configure(s.Plan, settings))
 }
 
 func split(request control.SplitRequest, s *state, v sight) (decision, error) {
-	if restoring(s, v) {
+	if v.restoring(s) {
 		return decision{}, errRestoring
 	}
 	return planned(plan.Split(s.Plan, request.Chain, request.At))
