@@ -106,3 +106,11 @@ One seed in eight plays that story, so each is now caught about once in 100 seed
 The first try caught nothing: it raised the lease at the start, so no view had opened when it looked for one.
 
 A mutant of W10, which settles a transfer onto another tag's receipt, had not been caught after some minutes. Nothing ever asked for that receipt again. Now the other tag repeats its TXN, and seed 0 catches it.
+
+## With splits and regions
+
+A whole run of `c567f870` had 407 jobs, and took 32 min 8 s, which is over the 30 allowed. Tests of moves on real processes, and two more drills, were added; nothing was tuned.
+Two jobs failed, and both were faults of the product: [a seed](bugs/clocks_hour_jump_flickers.md), and [the drill of regions](regions.md#a-second-connection).
+After the fixes, all 96,000 seeds and the 47 jobs nearest to the changes passed. The whole was not run again.
+
+The runner removes a failed drill's logs along with its temporary folder, though its error names them. They had to be made again.

@@ -870,3 +870,17 @@ The check was changed after it had failed, and **nobody else had read these chan
 - Across regions, the probe that times a recovery asks all chains at once.
 
 **Not checked:** all that the last section lists, but for an upgrade and `SCAN` tours; load during the upgrade itself; `DBSIZE`; a region that is cut off and runs on; backups amid moves.
+
+## Repeated after the last fixes to splits and regions
+
+Neither run had a wrong answer, and each caught all 21 planted faults. Both ended as broken.
+
+| Build | Requests | What broke |
+|---|--:|---|
+| `24550767` | 964,940 | 37 probes of promise 4 had neither a reply nor an error. Their threads had started after the window closed, so they were never sent |
+| `9c921fb0` | 1,028,609 | One read of 10 MB in three regions had [no answer in 25 s](bugs/record_slow_stream_across_regions.md). That is open |
+
+The first mend of the probe let a late thread ask once. A second reader agreed with the cause, but found that looser: an outage of the whole window could pass.
+As that reader proposed, the threads now start together within the same window, and one that is late fails the run.
+
+Both runs also showed the two open bugs of requests that fail with no fault. Writes resumed after up to 6.3 s. In the second run, four losses of a region took 2.7, 4.1, 4.4 and 6.0 s, all while chains were moving.
