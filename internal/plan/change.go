@@ -29,6 +29,8 @@ type Change struct {
 	// Chain replaces the record whose Revision is one less (V1), or adds the next chain. Its History
 	// holds only what is to be added, which keeps a failover's batch small.
 	Chain *Chain `json:"chain,omitempty"`
+	// Cells replaces the cells. Only the planner does that.
+	Cells *view.Cells `json:"cells,omitempty"`
 	// Measurement replaces the round trips between regions.
 	Measurement *Measurement `json:"measurement,omitempty"`
 	// Timeline credits this version, and those that follow, to a new leader; see [Sign].
@@ -65,7 +67,7 @@ type StandingChange struct {
 // it returns s itself, and an error that wraps [ErrConflict].
 func (s *State) Apply(changes []Change) (*State, error) {
 	next := &State{Version: s.Version + 1, Settings: s.Settings, Nodes: s.Nodes, Chains: slices.Clone(s.Chains),
-		Standings: s.Standings, RoundTrips: s.RoundTrips, Timelines: s.Timelines, Forgotten: s.Forgotten}
+		Standings: s.Standings, Cells: s.Cells, RoundTrips: s.RoundTrips, Timelines: s.Timelines, Forgotten: s.Forgotten}
 	if slices.ContainsFunc(changes, func(c Change) bool { return c.Node != nil || c.Forget != "" }) {
 		next.Nodes = make(map[string]Node, len(s.Nodes)+1)
 		maps.Copy(next.Nodes, s.Nodes)
@@ -128,6 +130,8 @@ func (s *State) apply(c Change) error {
 		next.History = slices.Concat(s.Chains[id].History, next.History)
 		next.History = next.History[max(0, len(next.History)-historyLength):]
 		s.Chains[id] = &next
+	case c.Cells != nil:
+		s.Cells = append(view.Cells(nil), *c.Cells...)
 	case c.Measurement != nil:
 		s.RoundTrips, s.Settings.Distance = c.Measurement.RoundTrips, c.Measurement.Distance
 	case c.Timeline != 0:

@@ -22,6 +22,8 @@ type State struct {
 	Chains   []*Chain        `json:"chains"` // indexed by view.ChainID
 	// Standings has the nodes that have failed, or been given up on, at some time.
 	Standings map[string]Standing `json:"standings,omitempty"`
+	// Cells is empty while the cluster is one cell, and below format 9.
+	Cells view.Cells `json:"cells,omitempty"`
 	// RoundTrips are those between the regions (M9).
 	RoundTrips view.RoundTrips `json:"round_trips,omitempty"`
 	// Timelines says which leaders made the latest versions; see [view.History].
@@ -150,6 +152,7 @@ func (s *State) Map() *view.Map {
 		Settings:   s.Settings,
 		Nodes:      make(map[string]view.NodeInfo, len(s.Nodes)),
 		Chains:     make([]view.Assignment, len(s.Chains)),
+		Cells:      s.Cells,
 		Timelines:  s.Timelines,
 		RoundTrips: s.RoundTrips,
 	}

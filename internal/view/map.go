@@ -14,6 +14,8 @@ type Map struct {
 	Settings Settings            `json:"settings"`
 	Nodes    map[string]NodeInfo `json:"nodes"`
 	Chains   []Assignment        `json:"chains"` // indexed by ChainID, so it has the retired ones too
+	// Cells is empty while the cluster is one cell, and below format 9.
+	Cells Cells `json:"cells,omitempty"`
 	// RoundTrips are those between the regions (M9).
 	RoundTrips RoundTrips `json:"round_trips,omitempty"`
 	// Timelines says which leaders made the versions up to this one; see [History].
