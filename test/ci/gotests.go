@@ -24,6 +24,9 @@ import (
 // The packages in sequential share no state between goroutines, and the race detector would make their tests ten times slower.
 var sequential = []string{"internal/lab/sim", "internal/plan", "internal/command"}
 
+// shards says into how many jobs a package's other tests are dealt, where one job would outlast all the rest of its stage.
+var shards = map[string]int{"internal/store": 4, "internal/backup": 2}
+
 // fullSizeTest skips without -long, and has a job among the simulator's.
 const fullSizeTest = "TestTheMomentAtFullSize"
 
@@ -95,8 +98,16 @@ func (p *plan) addPackage(pkg goPackage) {
 			}
 		}
 	}
+	dealt := make([][]string, max(1, shards[pkg.dir]))
+	for i, test := range short {
+		dealt[i%len(dealt)] = append(dealt[i%len(dealt)], test)
+	}
+	for i, tests := range dealt[1:] {
+		others = append(others, tests...)
+		run(job{name: fmt.Sprintf("test/%s-%d", name, i+2), cores: testCores, tests: tests}, "-test.run ^("+strings.Join(tests, "|")+")$")
+	}
 	// This job leaves out only what is named, so it runs examples, fuzz seeds and whatever else the listing has missed.
-	run(job{name: "test/" + name, cores: testCores, tests: short}, "-test.skip ^("+strings.Join(others, "|")+")$")
+	run(job{name: "test/" + name, cores: testCores, tests: dealt[0]}, "-test.skip ^("+strings.Join(others, "|")+")$")
 }
 
 func listPackages() ([]goPackage, error) {

@@ -64,7 +64,7 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 	reminder := time.NewTicker(time.Minute)
 	defer reminder.Stop()
 	started, times := map[*job]time.Time{}, map[string]time.Duration{}
-	var failed []string
+	var failed []outcome
 	now := building
 	for !q.empty() {
 		for j, cores := q.start(); j != nil; j, cores = q.start() {
@@ -81,7 +81,7 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 			if o.err == nil {
 				times[o.name] = o.took
 			} else if ctx.Err() == nil {
-				failed = append(failed, o.name)
+				failed = append(failed, o)
 			}
 			if o.err == nil || ctx.Err() == nil {
 				r.tell(o, len(doomed))
@@ -95,8 +95,11 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 		}
 	}
 
-	for _, name := range failed {
-		fmt.Fprintln(r.out, "failed:", name)
+	for _, o := range failed { // A service may keep only the end of the output.
+		fmt.Fprintf(r.out, "failed: %s\n      %.200s; %v\n", o.name, o.err, o.waits)
+		for _, line := range causes(o.output) {
+			fmt.Fprintf(r.out, "      | %.200s\n", strings.TrimSpace(line))
+		}
 	}
 	r.say("the end; each job's output is in %s/", r.logs)
 	summary := fmt.Sprintf("%d passed, %d failed\n", len(times), len(jobs)-len(times))
@@ -143,7 +146,7 @@ func (r *runner) tell(o outcome, doomed int) {
 	r.say("%s %-56s %6.1fs  %v", word, o.name, o.took.Seconds(), o.waits)
 	const first, last = 80, 120
 	if cut := len(o.output) - first - last; cut > 0 {
-		o.output = slices.Replace(o.output, first, first+cut, fmt.Sprintf("... %d more lines ...", cut))
+		o.output = slices.Replace(slices.Clone(o.output), first, first+cut, fmt.Sprintf("... %d more lines ...", cut))
 	}
 	for _, line := range o.output {
 		fmt.Fprintf(r.out, "      | %.1000s\n", line)

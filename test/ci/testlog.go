@@ -53,3 +53,15 @@ func missing(tests, lines []string) []string {
 		return strings.Contains(output, "--- PASS: "+name+" ") || strings.Contains(output, "--- SKIP: "+name+" ")
 	})
 }
+
+// firstCause begins what a drill, the runtime or the race detector has to say.
+var firstCause = regexp.MustCompile(`✗|^panic:|^fatal error:|DATA RACE`)
+
+// causes returns the few lines of a failed job's output that are likeliest to say why.
+func causes(lines []string) []string {
+	const few = 8
+	if first := slices.IndexFunc(lines, firstCause.MatchString); first >= 0 {
+		return lines[first:min(first+few, len(lines))]
+	}
+	return lines[max(len(lines)-few, 0):]
+}
