@@ -8,8 +8,9 @@ import (
 )
 
 // Balancing cannot oscillate. Every move lowers, in this order of precedence:
-// the replicas on drained nodes, the chains' colocation, the unevenness of bytes, of work and
-// of the count of replicas, and then that of the heads' work, of heads and of tails. A move may upset only what comes later.
+// the replicas on drained nodes, the chains' colocation, the unevenness of disks that are filling, the replicas outside their cells,
+// the unevenness of bytes, of work and of the count of replicas, and then that of the heads' work, of heads and of tails.
+// A move may upset only what comes later.
 
 // healthy reports whether the chain is whole, and every member has just said so.
 func (c *draft) healthy() bool { return len(c.members) >= c.settings.Replicas && c.untroubled() }
@@ -31,24 +32,34 @@ func (c *draft) quiet() bool {
 
 // moveReplicas starts copies that will replace badly placed members.
 func (p *planner) moveReplicas() {
-	room, steady := p.room(), p.steady()
+	anywhere, steady := p.room(p.nodes), p.steady()
 	undecided := p.undecided()
+	rooms := map[*cell]*room{}
+	for _, k := range p.cells {
+		rooms[k] = p.room(k.nodes)
+	}
 	for _, c := range p.chains {
-		if !c.quiet() || undecided[c.View.Chain] {
+		if c.strays() != 0 && !c.Recovering && c.sources() != 0 && !undecided[c.View.Chain] {
+			c.noteShifts()
+		}
+	}
+	for _, c := range p.chains {
+		restless := c.restless(rooms[c.cell], anywhere)
+		if restless == 0 && len(c.members) <= p.settings.Replicas || !c.quiet() || undecided[c.View.Chain] {
 			continue
 		}
 		members := c.nodesOf(c.everyone())
-		slices.SortStableFunc(members, func(a, b *node) int { return -compareMisplaced(a, b, members) })
+		slices.SortStableFunc(members, func(a, b *node) int { return -c.compareMisplaced(a, b, members) })
 		if len(members) > p.settings.Replicas {
 			c.addReplica(members[0], -1)
 			c.issue(c.everyone()&^c.named([]string{members[0].Name}), nil, members[0].Name+" was replaced")
 			continue
 		}
 		for _, from := range members {
-			if !steady && !from.Drained && !from.filling() {
+			if restless&c.named([]string{from.Name}) == 0 || !steady && !from.Drained && !from.filling() {
 				continue
 			}
-			if to := c.betterThan(from, members, room); to != nil {
+			if to := c.betterThan(from, members); to != nil {
 				c.addLearner(to, Learner{Replaces: from.Name})
 				break
 			}
@@ -69,9 +80,9 @@ func (p *planner) undecided() map[view.ChainID]bool {
 	return chains
 }
 
-func compareMisplaced(a, b *node, members []*node) int {
+func (c *draft) compareMisplaced(a, b *node, members []*node) int {
 	return cmp.Or(compareFlags(a.Drained, b.Drained), cmp.Compare(a.colocation(members), b.colocation(members)),
-		compareFlags(a.full(), b.full()), cmp.Compare(a.replicas, b.replicas))
+		compareFlags(a.full(), b.full()), compareFlags(a.cell != c.cell, b.cell != c.cell), cmp.Compare(a.replicas, b.replicas))
 }
 
 func compareFlags(a, b bool) int {
@@ -87,68 +98,111 @@ func compareFlags(a, b bool) int {
 // room sums up where replicas could go, so that a settled cluster of thousands
 // of nodes is not searched once for every replica.
 type room struct {
-	fewestReplicas int
-	leastExcess    amounts
-	machines       map[*domain]bool
-	zones          map[*domain]bool
-	regions        map[*domain]bool
+	fewestReplicas           int
+	leastExcess              amounts
+	machines, zones, regions []*domain
 }
 
-func (p *planner) room() room {
-	r := room{fewestReplicas: 1 << 30, machines: map[*domain]bool{}, zones: map[*domain]bool{}, regions: map[*domain]bool{}}
-	for _, n := range p.nodes {
-		if n.usable() && !p.suspect(n) && n.copiesIn < min(minWindow+n.copiesDone, maxMoveWindow) {
+func (p *planner) room(nodes []*node) *room {
+	r, listed := &room{fewestReplicas: 1 << 30}, map[*domain]bool{}
+	list := func(domains *[]*domain, d *domain) {
+		if !listed[d] {
+			*domains, listed[d] = append(*domains, d), true
+		}
+	}
+	for _, n := range nodes {
+		if n.usable() && !p.suspect(n) && n.copiesIn < n.window(maxMoveWindow) {
 			r.fewestReplicas = min(r.fewestReplicas, n.replicas)
 			for _, g := range replicaGauges {
-				r.leastExcess[g] = min(r.leastExcess[g], p.norms[g].excess(n, g, 0))
+				r.leastExcess[g] = min(r.leastExcess[g], p.norms[g].excess(&n.gauged, g, 0))
 			}
-			r.machines[n.machine], r.zones[n.zone], r.regions[n.region] = true, true, true
+			list(&r.machines, n.machine)
+			list(&r.zones, n.zone)
+			list(&r.regions, n.region)
 		}
 	}
 	return r
 }
 
-// mayImprove is false only if no node would be a better place than from.
-func (c *draft) mayImprove(from *node, members []*node, r room) bool {
-	if len(r.machines) == 0 {
-		return false
+// restless leaves out only members for which no node would be a better place, given the room in the chain's cell and in all.
+func (c *draft) restless(home, anywhere *room) group {
+	if len(anywhere.machines) == 0 {
+		return 0
 	}
-	emptier := func(domains map[*domain]bool, of func(*node) *domain) bool {
-		holds := func(d *domain) (count int) {
-			for _, m := range members {
-				if of(m) == d {
-					count++
-				}
-			}
-			return count
-		}
-		if here := holds(of(from)); here > 1 {
-			for d := range domains {
-				if holds(d) < here-1 {
-					return true
-				}
-			}
-		}
-		return false
+	holds := func(d *domain) int { return c.those(func(m *member) bool { return d.has(m.node) }).size() }
+	crowds := func(own *domain, others []*domain) bool {
+		here := holds(own)
+		return here > 1 && slices.ContainsFunc(others, func(d *domain) bool { return d != own && holds(d) < here-1 })
 	}
-	return from.Drained || c.mayEven(from, r.leastExcess) || from.replicas > r.fewestReplicas+1 ||
-		emptier(r.machines, func(n *node) *domain { return n.machine }) ||
-		emptier(r.zones, func(n *node) *domain { return n.zone }) ||
-		emptier(r.regions, func(n *node) *domain { return n.region })
+	return c.strays() | c.those(func(m *member) bool {
+		from, r := m.node, home
+		if from.filling() {
+			r = anywhere
+		}
+		return from.Drained || from.replicas > home.fewestReplicas+1 || c.mayEven(from, r.leastExcess) ||
+			crowds(from.machine, anywhere.machines) || crowds(from.zone, anywhere.zones) || crowds(from.region, anywhere.regions)
+	})
 }
 
-// betterThan returns a node that should take from's place now, or nil.
-func (c *draft) betterThan(from *node, members []*node, r room) *node {
-	if !c.mayImprove(from, members, r) {
-		return nil
-	}
-	others, sources := without(members, func(n *node) bool { return n == from }), c.nodesOf(c.sources())
-	was := from.colocation(others)
-	return c.bestNode(others, func(n *node) bool {
-		if n == from || c.suspect(n) || !n.mayCopyFrom(sources, maxMoveWindow) {
-			return false
+// strays returns the members that are outside the chain's cell. A retired chain is not worth bringing home.
+func (c *draft) strays() group {
+	return c.those(func(m *member) bool { return m.node.cell != c.cell && !c.Retired })
+}
+
+// noteShifts marks the cells that one of the chain's replicas is about to leave or enter.
+func (c *draft) noteShifts() {
+	for _, m := range c.among(c.strays()) {
+		from, left := m.node, cmp.Or(m.node.cell, c.cell)
+		if c.cell.shifting && left.shifting {
+			continue
 		}
-		will := n.colocation(others)
-		return from.Drained || !c.cramped(n) && (will < was || will == was && c.evens(replicaGauges, from, n, from.replicas, n.replicas))
-	})
+		if c.replacing(from, c.nodesOf(c.everyone())).fitsInCell() {
+			c.cell.shifting, left.shifting = true, true
+		}
+	}
+}
+
+// replacement is the place that a member would leave.
+type replacement struct {
+	vacancy
+	from *node
+}
+
+func (c *draft) replacing(from *node, members []*node) replacement {
+	return replacement{c.vacancy(without(members, func(n *node) bool { return n == from })), from}
+}
+
+// gains reports whether a node that suits the place would be better in it than the member.
+func (r replacement) gains(to *node) bool {
+	switch from, was := r.from, r.from.colocation(r.others); {
+	case to == from || r.suspect(to):
+		return false
+	case from.Drained:
+		return true
+	case r.cramped(to):
+		return false
+	case r.least != was:
+		return r.least < was
+	case from.cell != r.cell && to.cell == r.cell:
+		return !r.overfills(from, to)
+	case from.cell == r.cell && to.cell != r.cell:
+		return from.filling() && r.norms[diskGauge].excess(&from.gauged, diskGauge, 0) > 0 && (!r.cell.shifting || from.full()) && r.relieves(from, to)
+	default:
+		return (!r.cell.shifting || from.filling()) && r.evens(replicaGauges, from, to, from.replicas, to.replicas)
+	}
+}
+
+// fitsInCell reports whether the chain's cell has a better node, though that may have to wait for a window.
+func (r replacement) fitsInCell() bool {
+	return slices.ContainsFunc(r.cell.nodes, func(n *node) bool { return r.suits(n) && !r.cramped(n) && r.gains(n) })
+}
+
+// betterThan returns a node that should take from's place now, or nil. Unlike a repair, a move waits for one in the cell.
+func (c *draft) betterThan(from *node, members []*node) *node {
+	r, nodes, sources := c.replacing(from, members), c.cell.nodes, c.nodesOf(c.sources())
+	mayStray := from.Drained || from.cell != c.cell || from.filling() || r.least < from.colocation(r.others)
+	if len(c.cells) > 1 && mayStray && !r.fitsInCell() {
+		nodes = r.anywhere(sources)
+	}
+	return r.best(nodes, func(n *node) bool { return n.mayCopyFrom(sources, maxMoveWindow) && r.gains(n) })
 }

@@ -36,38 +36,73 @@ func (c *draft) issueFirstView() {
 
 // place chooses the nodes of each chain that has none, and lists them as its learners.
 func (p *planner) place() {
-	if slices.ContainsFunc(p.nodes, func(n *node) bool { return !n.reached && !n.away }) {
-		return // Placing now might leave a healthy node empty.
+	for _, k := range p.cells {
+		// Placing while a node is neither might leave a healthy one empty.
+		if !slices.ContainsFunc(k.nodes, func(n *node) bool { return !n.reached && !n.away }) {
+			p.placeIn(k)
+		}
 	}
-	for _, c := range p.chains {
+}
+
+// runsToHead is how many runs of neighbouring chains with the same members a node heads in a new cluster of several cells.
+// Clients are told of a run as one range. With fewer, a node would share its chains with too few of its cell.
+const runsToHead = 2
+
+func (p *planner) placeIn(k *cell) {
+	nodes := max(count(k.nodes, (*node).usable), 1)
+	heads, replicas := len(k.chains)/nodes, len(k.chains)*p.settings.Replicas/nodes
+	var run []*node // the last chain's nodes, from its head on
+	length := 0
+	for _, c := range k.chains {
 		if c.issued || len(c.Learners) > 0 || !c.needsFirstView() {
 			continue
 		}
-		var chosen []*node
-		for range p.settings.Replicas {
-			if n := c.bestNode(chosen, func(*node) bool { return true }); n != nil {
+		// The last of each node's share is placed a chain at a time, so that the shares come out even.
+		goesOn := len(p.cells) > 1 && c.Awaits == nil && len(run) > 0 && length < heads/runsToHead && run[0].heads < heads &&
+			!slices.ContainsFunc(run, func(n *node) bool { return n.replicas >= replicas-heads/runsToHead })
+		if goesOn {
+			for _, n := range run {
 				c.addReplica(n, 1)
-				chosen = append(chosen, n)
 			}
+			run, length = c.order(run, run[0]), length+1
+		} else {
+			run, length = c.order(c.chooseNodes(), nil), 1
 		}
 		var learners []Learner
-		for _, n := range c.order(chosen) {
+		for _, n := range run {
 			learners = append(learners, Learner{Learner: view.Learner{Node: n.Name}, Since: p.now})
 		}
 		c.setLearners(learners)
 	}
 }
 
-// order gives the ends of a new chain to the nodes that have the fewest such ends.
+func (c *draft) chooseNodes() (chosen []*node) {
+	for range c.settings.Replicas {
+		v := c.vacancy(chosen)
+		n := v.best(c.cell.nodes, c.sound)
+		if n == nil {
+			n = v.best(c.nodes, func(*node) bool { return true })
+		}
+		if n != nil {
+			c.addReplica(n, 1)
+			chosen = append(chosen, n)
+		}
+	}
+	return chosen
+}
+
+// order gives the ends of a new chain to the nodes that have the fewest such ends, unless the head is given.
 // The middle is shuffled, so that a dead node's heads pass to all of the others. Each region is entered once.
-func (c *draft) order(nodes []*node) []*node {
+func (c *draft) order(nodes []*node, head *node) []*node {
 	if len(nodes) == 0 {
 		return nil
 	}
 	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(c.lot(a), c.lot(b)) })
-	head := slices.MinFunc(c.atHome(nodes), func(a, b *node) int {
-		return cmp.Or(cmp.Compare(a.heads, b.heads), cmp.Compare(a.machine.heads*b.machine.nodes, b.machine.heads*a.machine.nodes))
-	})
+	if head == nil {
+		head = slices.MinFunc(c.atHome(nodes), func(a, b *node) int {
+			return cmp.Or(cmp.Compare(a.heads, b.heads), cmp.Compare(a.machine.heads*b.machine.nodes, b.machine.heads*a.machine.nodes))
+		})
+	}
 	c.addHead(head, 1)
 	head.machine.heads++
 	rest := without(nodes, func(n *node) bool { return n == head })

@@ -16,21 +16,21 @@ const step = 50 * time.Millisecond
 // cluster runs the planner against idealized nodes. The real replicas meet the
 // planner in internal/lab/sim.
 type cluster struct {
-	t            testing.TB
-	state        *State
-	seen         *Observations
-	now, began   time.Time
-	nodes        []*fakeNode
-	byName       map[string]*fakeNode
-	cuts         map[[2]string]time.Time // since when the first has not heard the second
-	incarnations view.Incarnation
-	copyTime     time.Duration
-	weight       time.Duration // what the nodes say a copy would take
-	witnesses    []string
-	usage        func(view.ChainID) view.ChainUsage // of a whole chain, if it is not 100 idle bytes
-	sealed       map[view.ChainID]bool
-	story        []string
-	views        int
+	t              testing.TB
+	state          *State
+	seen           *Observations
+	now, began     time.Time
+	nodes          []*fakeNode
+	byName         map[string]*fakeNode
+	cuts           map[[2]string]time.Time // since when the first has not heard the second
+	incarnations   view.Incarnation
+	step, copyTime time.Duration
+	weight         time.Duration // what the nodes say a copy would take
+	witnesses      []string
+	usage          func(view.ChainID) view.ChainUsage // of a whole chain, if it is not 100 idle bytes
+	sealed         map[view.ChainID]bool
+	story          []string
+	views          int
 }
 
 type fakeNode struct {
@@ -70,7 +70,7 @@ type fakeReplica struct {
 func newCluster(t testing.TB) *cluster {
 	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	return &cluster{t: t, state: &State{}, seen: NewObservations(now), now: now, began: now,
-		byName: map[string]*fakeNode{}, cuts: map[[2]string]time.Time{}, copyTime: 2 * step}
+		byName: map[string]*fakeNode{}, cuts: map[[2]string]time.Time{}, step: step, copyTime: 2 * step}
 }
 
 func (c *cluster) add(info view.NodeInfo) {
@@ -126,7 +126,7 @@ func (c *cluster) tell(was, is *Chain) {
 
 func (c *cluster) run(d time.Duration) {
 	for end := c.now.Add(d); c.now.Before(end); {
-		c.now = c.now.Add(step)
+		c.now = c.now.Add(c.step)
 		c.report()
 		c.spreadBars()
 		if changes := Next(c.state, c.seen, c.now); len(changes) > 0 {
@@ -249,7 +249,7 @@ func (c *cluster) asOutsider(n *fakeNode, r *fakeReplica, a *view.Assignment) vi
 	if !learns(n, a) || a.Recovering {
 		return report
 	}
-	if r.learning += step; r.log.Seq == 0 && r.learning < c.copyTime {
+	if r.learning += c.step; r.log.Seq == 0 && r.learning < c.copyTime {
 		report.Copy, report.CopyFrom = &view.Progress{Done: int64(r.learning), Total: int64(c.copyTime)}, n.copiesFrom
 		return report
 	}

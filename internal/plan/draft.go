@@ -17,6 +17,7 @@ type draft struct {
 	Chain
 	members   []member // of View
 	weight    *history
+	cell      *cell
 	changedAt time.Time
 	changed   bool
 	issued    bool     // View is new in this batch

@@ -33,6 +33,11 @@ const (
 // amounts has a value for each gauge.
 type amounts [gauges]float64
 
+// gauged is what a node or a cell bears, and what it could.
+type gauged struct{ amounts, capacity amounts }
+
+func (n *gauged) level(g gauge, more float64) float64 { return (n.amounts[g] + more) / n.capacity[g] }
+
 // norm is the level that all nodes would have if they were even, and how far from it a node may be.
 type norm struct{ mean, band float64 }
 
@@ -90,16 +95,16 @@ func (p *planner) setNorms(w *weights) {
 }
 
 // excess is how far the node would be above the band with so much more, or with a minus sign how far below it.
-func (m norm) excess(n *node, g gauge, more float64) float64 {
+func (m norm) excess(n *gauged, g gauge, more float64) float64 {
 	if n.capacity[g] == 0 {
 		return 0
 	}
-	off := (n.amounts[g]+more)/n.capacity[g] - m.mean
+	off := n.level(g, more) - m.mean
 	return math.Copysign(max(math.Abs(off)-m.band, 0), off)
 }
 
 // cost is what so much more on the node adds to the cluster's unevenness: the sum of the squares of the excesses, by capacity.
-func (m norm) cost(n *node, g gauge, more float64) float64 {
+func (m norm) cost(n *gauged, g gauge, more float64) float64 {
 	before, after := m.excess(n, g, 0), m.excess(n, g, more)
 	return n.capacity[g] * (after*after - before*before)
 }
@@ -112,20 +117,29 @@ func (m norm) inner() norm { return norm{m.mean, m.band / 2} }
 func (c *draft) evens(of []gauge, from, to *node, fromHas, toHas int) bool {
 	for _, g := range of {
 		m, amount := c.norms[g], c.amounts()[g]
-		if grounds := c.grounds(g); m.cost(from, g, -grounds)+m.cost(to, g, grounds) < 0 {
+		if grounds := c.grounds(g); m.cost(&from.gauged, g, -grounds)+m.cost(&to.gauged, g, grounds) < 0 {
 			return true
 		}
-		if m = m.inner(); m.cost(from, g, -amount)+m.cost(to, g, amount) > 0 {
+		if m = m.inner(); m.cost(&from.gauged, g, -amount)+m.cost(&to.gauged, g, amount) > 0 {
 			return false
 		}
 	}
 	return fromHas > toHas+1
 }
 
+// relieves reports whether the disks are better off with the chain on to than on from.
+func (c *draft) relieves(from, to *node) bool { return c.evens([]gauge{diskGauge}, from, to, 0, 0) }
+
+// overfills reports whether the move would make the disks less even, and leave to with one that is filling.
+func (c *draft) overfills(from, to *node) bool {
+	m, bytes := c.norms[diskGauge].inner(), c.amounts()[diskGauge]
+	return to.fillingWith(doubt*bytes) && m.cost(&from.gauged, diskGauge, -bytes)+m.cost(&to.gauged, diskGauge, bytes) > 0
+}
+
 // mayEven is false only if no gauge would have the replica leave from, given the least excess of any node that could take it.
 func (c *draft) mayEven(from *node, least amounts) bool {
 	for _, g := range replicaGauges {
-		if amount := c.grounds(g); c.norms[g].cost(from, g, -amount)+2*least[g]*amount < 0 {
+		if amount := c.grounds(g); c.norms[g].cost(&from.gauged, g, -amount)+2*least[g]*amount < 0 {
 			return true
 		}
 	}
@@ -136,7 +150,7 @@ func (c *draft) mayEven(from *node, least amounts) bool {
 func (c *draft) compareCosts(of []gauge, a, b *node) int {
 	for _, g := range of {
 		m, amount := c.norms[g].inner(), c.amounts()[g]
-		if order := cmp.Compare(m.cost(a, g, amount), m.cost(b, g, amount)); order != 0 {
+		if order := cmp.Compare(m.cost(&a.gauged, g, amount), m.cost(&b.gauged, g, amount)); order != 0 {
 			return order
 		}
 	}

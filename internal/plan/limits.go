@@ -72,6 +72,8 @@ const (
 	// In a large cluster nothing is evened out until no chain has lost or regained a member for this long.
 	// A node that has been released is given nothing for as long, doubled for each further strike.
 	steadyAfter leases = 60
+	// The cells are reviewed only once no node has started for this long.
+	gatherFor leases = 3
 	// A change of view counts against maxRearranging for this long.
 	settleFor leases = 0.25
 	// A finished copy widens its node's window for this long.
@@ -100,7 +102,7 @@ const (
 	maxRepairWindow = 64
 	maxMoveWindow   = 16
 
-	// maxRearranging bounds the chains that change their order at one time. Each holds up its
+	// maxRearranging bounds the chains of a cell that change their order at one time. Each holds up its
 	// writes for a moment, so a large cluster takes one at a time.
 	maxRearranging = 16
 

@@ -37,6 +37,7 @@ func Next(s *State, seen *Observations, now time.Time) []Change {
 	changes = append(changes, made...)
 	p.endMoves()
 	p.tally()
+	changes = append(changes, p.reviewCells(s, seen)...)
 	p.place()
 	if p.repair() {
 		p.moveReplicas()

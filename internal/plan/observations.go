@@ -11,11 +11,12 @@ import (
 // Observations is what one leader has heard since it took the lead. A new leader
 // starts afresh (M1). It is not safe for concurrent use.
 type Observations struct {
-	began       time.Time
-	scannedAt   time.Time // when a node last reported a scan
-	nodes       map[string]*heard
-	histories   map[string]view.History
-	regionOutAt map[string]time.Time // when most of a region's nodes were last away
+	began           time.Time
+	scannedAt       time.Time // when a node last reported a scan
+	nodes           map[string]*heard
+	histories       map[string]view.History
+	regionOutAt     map[string]time.Time // when most of a region's nodes were last away
+	cellsReviewedAt time.Time
 	arbitration
 	weights
 }

@@ -19,8 +19,16 @@ func (p *planner) rearrange() {
 		}
 		return
 	}
+	share, steady := len(p.chains)/max(count(p.nodes, (*node).usable), 1)+1, p.steady()
+	for _, k := range p.cells {
+		p.rearrangeIn(k, share, steady)
+	}
+}
+
+// rearrangeIn is told how many chains a node would head if all were even.
+func (p *planner) rearrangeIn(k *cell, share int, steady bool) {
 	busy, heirs := 0, 0
-	for _, c := range p.chains {
+	for _, c := range k.chains {
 		c.advanceHeir()
 		if c.Heir != "" {
 			heirs++
@@ -29,26 +37,25 @@ func (p *planner) rearrange() {
 			busy++
 		}
 	}
-	share := len(p.chains)/max(len(without(p.nodes, func(n *node) bool { return !n.usable() })), 1) + 1
-	for _, c := range p.chains {
+	for _, c := range k.chains {
 		if busy < maxRearranging && (c.relieveHead(2*share) || c.gatherRegions()) {
 			busy++
 		}
 	}
-	if !p.steady() {
+	if !steady {
 		return
 	}
-	limit := maxRearranging
+	limit := max(maxRearranging/len(p.cells), 2)
 	if p.large {
 		limit = 1
 	}
-	for _, c := range p.chains {
+	for _, c := range k.chains {
 		if busy < limit && c.Heir == "" && c.quiet() && c.chooseHeir() {
 			busy, heirs = busy+1, heirs+1
 		}
 	}
-	for _, c := range p.chains {
-		if busy < limit && heirs == 0 && c.quiet() && c.moveTail() {
+	for _, c := range k.chains {
+		if busy < limit && heirs == 0 && !k.shifting && c.quiet() && c.moveTail() {
 			busy++
 		}
 	}

@@ -12,7 +12,7 @@ type load struct {
 	copiesIn, copiesOut, copiesDone int
 	feeds                           int   // the learners that it is the source of
 	arriving                        int64 // the bytes of copiesIn
-	amounts, capacity               amounts
+	gauged
 }
 
 // addReplica counts a replica of this chain on the node, or with -1 takes it off.
@@ -77,6 +77,7 @@ type colocation int
 const (
 	sharedRegion  colocation = 4 * maxReplicas
 	sharedMachine            = 4 * maxReplicas * sharedRegion
+	nowhere       colocation = 1 << 30
 )
 
 func (n *node) colocation(others []*node) (c colocation) {
@@ -94,28 +95,71 @@ func (n *node) colocation(others []*node) (c colocation) {
 	return c
 }
 
-// bestNode returns the node that should join the others in this chain: one of
-// those that are least colocated with them, and of these the emptiest. It returns nil rather
-// than settle for more colocation because no better one is ready.
-func (c *draft) bestNode(others []*node, ready func(*node) bool) (best *node) {
-	least := colocation(1 << 30)
-	for _, n := range c.nodes {
-		if !n.usable() {
-			continue
+// floor is the least colocation that a node of this zone can have, if it is not one of the others.
+func (zone *domain) floor(others []*node) (c colocation) {
+	for _, o := range others {
+		if o.region == zone.usable[0].region {
+			c += sharedRegion
 		}
-		colocation := n.colocation(others)
-		if colocation > least || slices.Contains(others, n) || c.keepsOut(n) {
-			continue
+		if o.zone == zone {
+			c++
 		}
-		if colocation < least {
-			least, best = colocation, nil
+	}
+	return c
+}
+
+// vacancy is a place beside the others of a chain. Only the nodes that are least colocated with them, of all
+// in the cluster, may fill it: a chain does not settle for more because no better one is ready, or in its cell.
+type vacancy struct {
+	*draft
+	others []*node
+	least  colocation
+}
+
+func (c *draft) vacancy(others []*node) vacancy {
+	v := vacancy{c, others, nowhere}
+	for _, zone := range c.zones {
+		for _, n := range zone.usable {
+			if zone.floor(others) >= v.least {
+				break
+			}
+			if v.admits(n) {
+				v.least = min(v.least, n.colocation(others))
+			}
 		}
-		if ready(n) && (best == nil || c.emptier(n, best)) {
+	}
+	return v
+}
+
+func (v vacancy) admits(n *node) bool {
+	return n.usable() && !slices.Contains(v.others, n) && !v.keepsOut(n)
+}
+func (v vacancy) suits(n *node) bool { return v.admits(n) && n.colocation(v.others) == v.least }
+
+// best returns the emptiest of the nodes that suit the place and are ready, or nil.
+func (v vacancy) best(nodes []*node, ready func(*node) bool) (best *node) {
+	for _, n := range nodes {
+		if v.suits(n) && ready(n) && (best == nil || v.emptier(n, best)) {
 			best = n
 		}
 	}
 	return best
 }
+
+// anywhere returns the nodes of all cells that might start a copy for this place now. It goes by
+// zones, so that thousands of chains which wait for a window do not each search every node.
+func (v vacancy) anywhere(sources []*node) (nodes []*node) {
+	for _, zone := range v.zones {
+		if len(zone.free) > 0 && zone.floor(v.others) <= v.least && zone.free[0].bestSource(sources).copiesOut < minWindow {
+			zone.free = slices.DeleteFunc(zone.free, func(n *node) bool { return n.copiesIn >= n.window(maxRepairWindow) })
+			nodes = append(nodes, zone.free...)
+		}
+	}
+	return nodes
+}
+
+// sound reports whether nothing speaks against giving the node this chain.
+func (c *draft) sound(n *node) bool { return !c.cramped(n) && !c.suspect(n) }
 
 func (c *draft) emptier(a, b *node) bool {
 	if cramped := c.cramped(b); cramped != c.cramped(a) {
@@ -123,6 +167,9 @@ func (c *draft) emptier(a, b *node) bool {
 	}
 	if suspect := c.suspect(b); suspect != c.suspect(a) {
 		return suspect
+	}
+	if home := a.cell == c.cell; home != (b.cell == c.cell) {
+		return home
 	}
 	if order := c.compareCosts(replicaGauges, a, b); order != 0 {
 		return order < 0
@@ -144,7 +191,7 @@ func (c *draft) cramped(n *node) bool {
 	return n.full() || room > 0 && room <= n.arriving+c.weight.Bytes
 }
 
-// lot breaks ties differently in each chain, so that a node shares its chains with many others.
+// lot breaks ties differently in each chain, so that a node shares its chains with all of its cell.
 func (c *draft) lot(n *node) uint64 {
 	x := n.hash + uint64(c.View.Chain)*0x9e3779b97f4a7c15 // SplitMix64
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9

@@ -72,7 +72,18 @@ func (p *planner) repair() (done bool) {
 	holders := p.holders(short)
 	done = true
 	inGrace := p.settings.Replicas // the fewest members of a chain that still keeps a place open
+	// Chains that are equally short all try their own cells before any takes a window in another.
+	var unserved []*draft
+	lookFurther := func() {
+		for _, c := range unserved {
+			done = len(p.cells) > 1 && c.findSpares(true) && done
+		}
+		unserved = nil
+	}
 	for _, c := range short {
+		if len(unserved) > 0 && len(unserved[0].members) < len(c.members) {
+			lookFurther()
+		}
 		c.welcomeBack(holders[c.View.Chain])
 		switch size := len(c.members); {
 		case c.waits():
@@ -80,10 +91,11 @@ func (p *planner) repair() (done bool) {
 			inGrace = min(inGrace, size)
 		case size > inGrace && !c.passed(c.Vacated, grace+yieldFor):
 			done = false
-		default:
-			done = c.findSpares() && done
+		case !c.findSpares(false):
+			unserved = append(unserved, c)
 		}
 	}
+	lookFurther()
 	return done
 }
 
@@ -189,8 +201,8 @@ func (c *draft) welcomeBack(holders []*node) {
 	}
 }
 
-// findSpares starts a copy for each empty place, and reports whether none has to wait for a window.
-func (c *draft) findSpares() bool {
+// findSpares starts a copy for each empty place, and reports whether none has to wait for a window or look beyond the cell.
+func (c *draft) findSpares(anywhere bool) bool {
 	for {
 		active := without(c.candidates(), c.stuck)
 		if len(c.members)+len(active) >= c.strength() {
@@ -200,12 +212,7 @@ func (c *draft) findSpares() bool {
 		for _, l := range c.Learners {
 			others = append(others, c.byName[l.Node])
 		}
-		busy, sources := false, c.nodesOf(c.sources())
-		n := c.bestNode(others, func(n *node) bool {
-			ready := n.mayCopyFrom(sources, maxRepairWindow)
-			busy = busy || !ready
-			return ready
-		})
+		n, busy := c.vacancy(others).spare(anywhere)
 		if n == nil {
 			return !busy
 		}
@@ -219,8 +226,20 @@ func (c *draft) findSpares() bool {
 	}
 }
 
+// spare returns the node to repair with. If there is none, it reports whether there may be one later or elsewhere.
+func (v vacancy) spare(anywhere bool) (_ *node, busy bool) {
+	nodes, sources := v.cell.nodes, v.nodesOf(v.sources())
+	if anywhere {
+		nodes = v.anywhere(sources)
+	}
+	lastResort := anywhere || len(v.cells) == 1
+	return v.best(nodes, func(n *node) bool { return n.mayCopyFrom(sources, maxRepairWindow) && (lastResort || v.sound(n)) }), v.least < nowhere
+}
+
+func (n *node) window(most int) int { return min(minWindow+n.copiesDone, most) }
+
 func (n *node) mayCopyFrom(sources []*node, maxWindow int) bool {
-	window := min(minWindow+n.copiesDone, maxWindow)
+	window := n.window(maxWindow)
 	return n.copiesIn < window && n.bestSource(sources).copiesOut < window
 }
 

@@ -20,6 +20,8 @@ type planner struct {
 	byName   map[string]*node
 	chains   []*draft
 	regions  map[string]*domain
+	zones    []*domain
+	cells    []*cell
 
 	// large says that some node has enough data to be waited for (C6). Moving data is then worth avoiding.
 	large bool
@@ -40,12 +42,13 @@ type node struct {
 	heard                 *heard // nil if this leader has not heard from it
 	hash                  uint64
 	machine, zone, region *domain
+	cell                  *cell // nil if it has none yet, or none any more
 
 	// The degrees of being in touch. A node that is neither reached nor away may be either.
-	present, reporting, reached, away bool
-	leaving                           bool
-	hung                              bool // it runs, but its disk does not answer
-	soleMember                        bool // of some chain
+	present, reporting, reached, away, longAway bool
+	leaving                                     bool
+	hung                                        bool // it runs, but its disk does not answer
+	soleMember                                  bool // of some chain
 	// connected is more patient than reached, since a busy node's reports are late too.
 	connected bool
 	// copyTime is about how long it would take to copy all of its replicas.
@@ -60,7 +63,12 @@ type domain struct {
 	nodes           int
 	replicas, heads int
 	out             bool // of a region: see noteOutages
+	index           int  // among the domains of its kind
+	// Of a zone: its usable nodes, and those of them that may still have a window for a copy.
+	usable, free []*node
 }
+
+func (d *domain) has(n *node) bool { return n.machine == d || n.zone == d || n.region == d }
 
 func survey(s *State, seen *Observations, now time.Time) *planner {
 	p := &planner{settings: s.Settings, now: now, leading: now.Sub(seen.began), byName: make(map[string]*node, len(s.Nodes))}
@@ -80,6 +88,7 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 		n.reporting = n.reached && !p.exceeds(quiet-timing.Resend(), presentFor+hearing)
 		n.Lost = n.Lost && !n.reached
 		n.away = n.Lost || p.exceeds(quiet, awayAfter)
+		n.longAway = quiet >= p.cellWait()
 		n.connected = !n.away && (n.heard != nil && !n.heard.disconnected || n.heard == nil && !p.exceeds(p.leading, findLeader))
 		p.nodes, p.byName[name] = append(p.nodes, n), n
 	}
@@ -97,7 +106,19 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 	p.weighAbsences()
 	p.noteHungDisks()
 	p.gatherComplaints()
+	p.listZones(len(zones))
+	p.readCells(s.Cells)
 	return p
+}
+
+func (p *planner) listZones(zones int) {
+	p.zones = make([]*domain, zones)
+	for _, n := range p.nodes {
+		p.zones[n.zone.index] = n.zone
+		if n.usable() {
+			n.zone.usable, n.zone.free = append(n.zone.usable, n), append(n.zone.free, n)
+		}
+	}
 }
 
 // fullZone tells apart the zones of different regions that have the same name.
@@ -106,7 +127,7 @@ func (n Node) fullZone() string { return n.Region + "\x00" + n.Zone }
 func enter(domains map[string]*domain, name string) *domain {
 	d := domains[name]
 	if d == nil {
-		d = &domain{}
+		d = &domain{index: len(domains)}
 		domains[name] = d
 	}
 	d.nodes++
@@ -119,8 +140,10 @@ func (n *node) usable() bool { return n.reached && !n.leaving && !n.Drained && !
 func (n *node) full() bool { return n.reached && n.heard.report.Room == view.NoRoom }
 
 // filling reports whether the node's disk is too full to wait for calm.
-func (n *node) filling() bool {
-	return n.capacity[diskGauge] > 0 && n.amounts[diskGauge] > 0.7*n.capacity[diskGauge]
+func (n *node) filling() bool { return n.fillingWith(0) }
+
+func (n *node) fillingWith(bytes float64) bool {
+	return n.capacity[diskGauge] > 0 && n.level(diskGauge, bytes) > 0.7
 }
 
 func (n *node) loading() bool { return n.reached && n.heard.report.Loading }

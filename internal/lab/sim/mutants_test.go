@@ -222,5 +222,5 @@ var edits = []edit{
 	{"M5 wait for every node", "plan/rebuild.go", "if len(missing) > 0 {", "if len(missing) > len(expected)-2 {"},
 	{"M6 release a steady node", "plan/quarantine.go", "n.Quarantined, n.Since = false, p.now", "_ = n"},
 	{"M7 hand the lead over", "plan/handover.go", "return best\n", "return \"\"\n"},
-	{"C1 find a spare", "plan/repair.go", "done = c.findSpares() && done", "done = false"},
+	{"C1 find a spare", "plan/repair.go", "case !c.findSpares(false):", "case true:"},
 }

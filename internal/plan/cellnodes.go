@@ -1,0 +1,211 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// This file decides which nodes make a cell. Each cell should be the cluster in small, with its share of every zone.
+
+func (p *planner) addCell(nodes []*node) *cell {
+	var last view.CellID
+	for _, k := range p.cells {
+		last = max(last, k.id)
+	}
+	p.cells = append(p.cells, newCell(last+1, nodes, nil))
+	return p.cells[len(p.cells)-1]
+}
+
+func (p *planner) merge(from, into *cell) {
+	into.add(from.nodes, from.chains...)
+	p.cells = slices.DeleteFunc(p.cells, func(k *cell) bool { return k == from })
+}
+
+// discoverCells replaces the one cell by the groups of nodes that share chains. So a rebuild (M5) finds the cells that there were.
+func (p *planner) discoverCells() {
+	whole := p.cells[0]
+	holders := func(c *draft) []*node {
+		return without(c.nodesOf(c.everyone()), func(n *node) bool { return n.Drained || n.Lost })
+	}
+	if slices.ContainsFunc(whole.chains, func(c *draft) bool { return len(holders(c)) == 0 }) {
+		return
+	}
+	p.cells = nil
+	for _, c := range whole.chains {
+		k := p.addCell(nil)
+		k.add(without(holders(c), func(n *node) bool { return n.cell != whole }), c)
+		for _, n := range holders(c) {
+			if n.cell.id < c.cell.id {
+				p.merge(c.cell, n.cell)
+			} else if n.cell != c.cell {
+				p.merge(n.cell, c.cell)
+			}
+		}
+	}
+	for i, k := range p.cells {
+		k.id = view.CellID(i + 1)
+	}
+}
+
+// enrol finds cells for the nodes that have none. Enough of them make a cell of their own, which costs no needless copy.
+// Otherwise each joins the cell that has most chains for each node of its kind.
+func (p *planner) enrol() {
+	newcomers := without(p.nodes, func(n *node) bool { return !n.usable() || slices.Contains(p.cells, n.cell) })
+	if len(newcomers) > p.smallestCell() && p.wellMixed(newcomers) {
+		p.addCell(newcomers)
+		return
+	}
+	for _, n := range newcomers {
+		crowding := func(k *cell) []float64 {
+			nodes := living(k.nodes)
+			sharing := func(d *domain) float64 { return float64(count(nodes, d.has)) }
+			chains := float64(len(k.chains) + 1)
+			return []float64{sharing(n.machine), (sharing(n.zone) + 0.5) / chains, (sharing(n.region) + 0.5) / chains, float64(len(nodes)) / chains}
+		}
+		slices.MinFunc(p.cells, func(a, b *cell) int { return slices.Compare(crowding(a), crowding(b)) }).add([]*node{n})
+	}
+}
+
+// wellMixed reports whether the nodes have about their share of each zone, and enough machines to spread a chain over.
+func (p *planner) wellMixed(nodes []*node) bool {
+	shares := p.zoneShares()
+	for zone, surplus := range surpluses(nodes, shares) {
+		if math.Abs(surplus) > 1+shares[zone]*float64(len(nodes))/10 {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(nodes, func(n *node) bool {
+		return count(nodes, n.machine.has) > max(len(nodes)/p.settings.Replicas, 1+len(nodes)*n.machine.nodes/len(p.nodes))
+	})
+}
+
+// zoneShares returns each zone's part of the living nodes.
+func (p *planner) zoneShares() []float64 {
+	shares, nodes := make([]float64, len(p.zones)), living(p.nodes)
+	for _, n := range nodes {
+		shares[n.zone.index] += 1 / float64(len(nodes))
+	}
+	return shares
+}
+
+// surpluses returns how many of the nodes each zone has beyond its share.
+func surpluses(nodes []*node, shares []float64) []float64 {
+	surplus := make([]float64, len(shares))
+	for zone, share := range shares {
+		surplus[zone] = -share * float64(len(nodes))
+	}
+	for _, n := range nodes {
+		surplus[n.zone.index]++
+	}
+	return surplus
+}
+
+// mergeCells joins each cell that is too small to the smallest other, which copies nothing.
+func (p *planner) mergeCells() {
+	few := count(p.nodes, func(n *node) bool { return !n.Drained && !n.Lost }) <= p.largestCell()
+	tooSmall := func(k *cell) bool {
+		return few || len(k.nodes) < p.smallestCell() || countLiving(k.nodes) < p.settings.Replicas
+	}
+	for len(p.cells) > 1 && slices.ContainsFunc(p.cells, tooSmall) {
+		small := p.cells[slices.IndexFunc(p.cells, tooSmall)]
+		others := without(p.cells, func(k *cell) bool { return k == small })
+		p.merge(small, slices.MinFunc(others, func(a, b *cell) int { return cmp.Compare(countLiving(a.nodes), countLiving(b.nodes)) }))
+	}
+}
+
+// splitCell deals the nodes out to cells of the usual size, and gives each a run of the chains.
+// Among nodes that are alike in their domains the fullest stay together, since their chains then need not move.
+func (p *planner) splitCell(k *cell) {
+	nodes, chains, size := k.nodes, k.chains, countLiving(k.nodes)
+	k.nodes, k.chains = nil, nil
+	parts := []*cell{k}
+	for len(parts) < (size+p.usualCell()/2)/p.usualCell() || len(parts)*p.largestCell() < size {
+		parts = append(parts, p.addCell(nil))
+	}
+	slices.SortFunc(nodes, func(a, b *node) int {
+		return cmp.Or(compareKinds(a, b), cmp.Compare(b.replicas, a.replicas), cmp.Compare(a.Name, b.Name))
+	})
+	for first := 0; first < len(nodes); {
+		var turns []int
+		for i := first; i < len(nodes) && compareKinds(nodes[first], nodes[i]) == 0; i++ {
+			turns = append(turns, i%len(parts))
+		}
+		slices.Sort(turns)
+		for _, turn := range turns {
+			parts[turn].add(nodes[first : first+1])
+			first++
+		}
+	}
+	sortBySlot(chains)
+	served := 0
+	for _, part := range parts {
+		from := len(chains) * served / size
+		served += countLiving(part.nodes)
+		part.add(nil, chains[from:len(chains)*served/size]...)
+	}
+}
+
+// compareKinds finds two nodes equal if either would do as well for a cell's spread.
+func compareKinds(a, b *node) int {
+	shared := func(n *node) string {
+		if n.machine.nodes == 1 {
+			return ""
+		}
+		return n.Machine
+	}
+	return cmp.Or(compareFlags(b.living(), a.living()), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Zone, b.Zone), cmp.Compare(shared(a), shared(b)))
+}
+
+// leastMixing is by how much a node's change of cell must lower the sum of the squares of the zones' surpluses.
+// It has all of its replicas replaced for that, which a zone that is only one node over or under is not worth.
+const leastMixing = 1.8
+
+// mixCells moves one node from a cell that has too many of its zone to one that has too few.
+// It waits until no node has come or gone for a while, since a zone fails and returns a node at a time.
+func (p *planner) mixCells() {
+	unsteady := func(n *node) bool {
+		return n.living() && (!n.reached || !p.passed(later(n.heard.startedAt, n.heard.stalledAt), steadyAfter))
+	}
+	if slices.ContainsFunc(p.nodes, unsteady) {
+		return
+	}
+	shares := p.zoneShares()
+	weighted := func(values []float64) (sum float64) {
+		for zone, share := range shares {
+			sum += share * values[zone]
+		}
+		return sum
+	}
+	// A node that leaves also raises the other zones' surpluses, each by its share.
+	pressures, neediest := map[*cell][]float64{}, make([]*cell, len(shares))
+	for _, k := range p.cells {
+		pressure := surpluses(living(k.nodes), shares)
+		pressures[k] = pressure
+		others, hasRoom := weighted(pressure), countLiving(k.nodes) < p.largestCell()
+		for zone := range pressure {
+			pressure[zone] -= others
+			if hasRoom && (neediest[zone] == nil || pressure[zone] < pressures[neediest[zone]][zone]) {
+				neediest[zone] = k
+			}
+		}
+	}
+	var mover *node
+	best, squares := leastMixing, weighted(shares)
+	for _, k := range without(p.cells, func(k *cell) bool { return countLiving(k.nodes) <= p.smallestCell() }) {
+		for _, n := range living(k.nodes) {
+			if zone := n.zone.index; neediest[zone] != nil {
+				gain := 2 * (pressures[k][zone] - pressures[neediest[zone]][zone] - (1 - 2*shares[zone] + squares))
+				if gain > best {
+					best, mover = gain, n
+				}
+			}
+		}
+	}
+	if mover != nil {
+		mover.cell.nodes = without(mover.cell.nodes, func(n *node) bool { return n == mover })
+		neediest[mover.zone.index].add([]*node{mover})
+	}
+}
