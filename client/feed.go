@@ -48,6 +48,7 @@ type Page struct {
 type Entry struct {
 	Cursor   Cursor // just after it
 	Time     time.Time
+	User     string    // who sent the request; empty for the cluster's own changes, such as expiry, or if it has no users
 	Requests []Request // none for a write without a request ID, or an expiry
 	Changes  []Change  // none if the request was refused
 }
@@ -214,7 +215,7 @@ type routedPage struct {
 // page gives up after so many failed attempts.
 func (c *Client) page(ctx context.Context, failures int, via kind, key string, chain int, cursor Cursor, options ...string) (routedPage, error) {
 	request := append([]string{"PICKET", "FEED", strconv.Itoa(chain), string(cursor)}, options...)
-	reply, err := c.doUpTo(ctx, failures, via, key, append(request, "MOVES"))
+	reply, err := c.doUpTo(ctx, failures, via, key, append(request, "MOVES", "USERS"))
 	if err != nil && strings.Contains(err.Error(), "syntax error") { // A node of the last release, amid a rolling upgrade. No slot moves then.
 		reply, err = c.doUpTo(ctx, failures, via, key, request)
 	}
@@ -253,6 +254,9 @@ func parsePage(chain int, reply rueidis.RedisMessage, err error) (routedPage, er
 	for _, entry := range p.array(parts[1], 0) {
 		parts := p.array(entry, 4)
 		e := Entry{Cursor: Cursor(p.text(parts[0])), Time: time.UnixMilli(p.number(parts[1])), Changes: p.changes(parts[3])}
+		if len(parts) > 4 {
+			e.User = p.text(parts[4])
+		}
 		for _, request := range p.array(parts[2], 0) {
 			pair := p.array(request, 2)
 			e.Requests = append(e.Requests, Request{p.text(pair[0]), p.text(pair[1])})

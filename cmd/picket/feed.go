@@ -38,6 +38,7 @@ type feedLine struct {
 	Chain    int           `json:"chain"`
 	Cursor   client.Cursor `json:"cursor"`
 	Time     string        `json:"time"`
+	User     word          `json:"user,omitempty"`
 	Requests []feedRequest `json:"requests"`
 	Changes  [][]word      `json:"changes"`
 }
@@ -197,7 +198,7 @@ func (c *feedCommand) save(cursors []client.Cursor, output syncable) error {
 func printPage(out *bufio.Writer, page client.Page) error {
 	for _, e := range page.Entries {
 		line := feedLine{Chain: page.Chain, Cursor: e.Cursor, Time: e.Time.UTC().Format("2006-01-02T15:04:05.000Z"),
-			Requests: []feedRequest{}, Changes: [][]word{}}
+			User: word(e.User), Requests: []feedRequest{}, Changes: [][]word{}}
 		for _, r := range e.Requests {
 			line.Requests = append(line.Requests, feedRequest{word(r.ID), r.Outcome})
 		}

@@ -3,8 +3,11 @@ package main
 import (
 	"bufio"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/tallow-arcade/picket/internal/auth"
 )
@@ -12,12 +15,36 @@ import (
 // There is no --password: other users of a machine can read its command lines.
 type userCommand struct {
 	Name          string      `arg:"" help:"The user's name. A client that sends only a password is 'default'."`
-	Access        auth.Access `arg:"" enum:"read-only,read-write" help:"read-only or read-write."`
+	Access        auth.Access `arg:"" optional:"" help:"read-only or read-write, for every key."`
+	Rules         *rules      `placeholder:"RULES" help:"Allow only what these ACL rules of Redis do, such as '~t2:* +@all -tagerase'."`
 	PasswordStdin bool        `help:"Read the password from standard input, rather than make one up."`
 }
 
+// rules often start with -@all, which the parser of an ordinary string would take for a flag.
+type rules string
+
+func (r *rules) Decode(ctx *kong.DecodeContext) error {
+	if word := ctx.Scan.Pop(); !word.IsEOL() {
+		*r = rules(fmt.Sprint(word.Value))
+	}
+	return nil
+}
+
 func (c *userCommand) Help() string {
-	return "Append the line to the file that each node's --users names:\n\n    picket user shop read-write >> users"
+	return "Append the line to the file that each node's --users names:\n\n    picket user shop read-write >> users\n" +
+		"    picket user title2 --rules '~t2:* +@all -tagerase' >> users"
+}
+
+func (c *userCommand) line(password string) (string, error) {
+	switch known := c.Access == auth.ReadOnly || c.Access == auth.ReadWrite; {
+	case !known && (c.Access != "" || c.Rules == nil):
+		return "", errors.New("say what the user may do: read-only, read-write, or --rules")
+	case c.Rules == nil:
+		return auth.UserLine(c.Name, c.Access, password)
+	case c.Access == auth.ReadOnly:
+		return auth.RulesLine(c.Name, string(*c.Rules)+" -@write -@admin -script|flush", password)
+	}
+	return auth.RulesLine(c.Name, string(*c.Rules), password)
 }
 
 func (c *userCommand) Run() error {
@@ -27,7 +54,7 @@ func (c *userCommand) Run() error {
 		lines.Scan() // With no line the password is empty, and refused below.
 		password = lines.Text()
 	}
-	line, err := auth.UserLine(c.Name, c.Access, password)
+	line, err := c.line(password)
 	if err != nil {
 		return err
 	}

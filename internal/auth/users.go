@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"unicode"
+
+	"github.com/tallow-arcade/picket/internal/acl"
 )
 
 // Access is what a user may do.
@@ -24,6 +26,8 @@ type Access string
 const (
 	ReadOnly  Access = "read-only"
 	ReadWrite Access = "read-write"
+	// ByRules has a word of its own, so that a line which has lost its end does not allow everything.
+	ByRules Access = "rules"
 )
 
 const (
@@ -42,6 +46,7 @@ type Users struct {
 // User is one line of the file.
 type User struct {
 	Access Access
+	ACL    *acl.User
 	// Valid ends when a reload finds the line changed or gone.
 	Valid  context.Context
 	revoke context.CancelFunc
@@ -72,9 +77,19 @@ func UserLine(name string, access Access, password string) (string, error) {
 	return fmt.Sprintf("%s %s %s:%d:%x:%x", name, access, hashScheme, hashRounds, salt, hash), err
 }
 
+// RulesLine is UserLine for a user who may do only what Redis's ACL rules allow.
+func RulesLine(name, rules, password string) (string, error) {
+	rules = strings.Join(strings.Fields(rules), " ")
+	if _, err := acl.Limited(name, rules); err != nil {
+		return "", err
+	}
+	line, err := UserLine(name, ByRules, password)
+	return line + " " + rules, err
+}
+
 func (a Access) check() error {
-	if a != ReadOnly && a != ReadWrite {
-		return fmt.Errorf("the access %q must be %s or %s", a, ReadOnly, ReadWrite)
+	if a != ReadOnly && a != ReadWrite && a != ByRules {
+		return fmt.Errorf("the access %q must be %s, %s or %s", a, ReadOnly, ReadWrite, ByRules)
 	}
 	return nil
 }
@@ -127,8 +142,8 @@ func readUsers(path string) (map[string]*User, error) {
 }
 
 func addUser(byName map[string]*User, fields []string) error {
-	malformed := errors.New("want NAME ACCESS " + hashScheme + ":ROUNDS:SALT:HASH")
-	if len(fields) != 3 {
+	malformed := errors.New("want NAME ACCESS " + hashScheme + ":ROUNDS:SALT:HASH, and then rules only if ACCESS is `rules`")
+	if len(fields) < 3 || len(fields) > 3 && Access(fields[1]) != ByRules {
 		return malformed
 	}
 	name, access, parts := fields[0], Access(fields[1]), strings.Split(fields[2], ":")
@@ -144,7 +159,13 @@ func addUser(byName map[string]*User, fields []string) error {
 	if byName[name] != nil {
 		return fmt.Errorf("the user %s is named twice", name)
 	}
-	u := &User{Access: access, line: strings.Join(fields, " "), rounds: rounds, salt: salt, hash: hash}
+	u := &User{Access: access, ACL: acl.Unlimited(name), line: strings.Join(fields, " "), rounds: rounds, salt: salt, hash: hash}
+	if access == ByRules {
+		var err error
+		if u.ACL, err = acl.Limited(name, strings.Join(fields[3:], " ")); err != nil {
+			return err
+		}
+	}
 	u.Valid, u.revoke = context.WithCancel(context.Background())
 	byName[name] = u
 	return access.check()

@@ -1,9 +1,15 @@
 package command
 
+import (
+	"github.com/tallow-arcade/picket/internal/acl"
+)
+
 // body is what a Request asks for: one command, a TXN, an EXEC, or a stage of a transfer.
 // A new kind of request is a new body, and a case in Parse.
 type body interface {
 	isWrite() bool
+	// permit checks every command and key that the request names against a user's rules.
+	permit(user *acl.User, sent [][]byte) error
 	// run appends the reply.
 	run(x *execution, p Protocol, out []byte) []byte
 	// sights yields all that run could see, so that what is overdue can be deleted first (E4).

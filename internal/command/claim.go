@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -52,6 +53,16 @@ func (m mark) owner() mark { return min(m, ^m) }
 
 func (m mark) field() []byte { return binary.BigEndian.AppendUint64(nil, uint64(m.owner())) }
 
+// nthField counts from 0. An owner has several uses of one ID only if tenants share it: see scope.go.
+func (m mark) nthField(n int) []byte {
+	if n == 0 {
+		return m.field()
+	}
+	return binary.BigEndian.AppendUint32(m.field(), uint32(n))
+}
+
+const maxUseField = markSize + 4
+
 func compareOwners(a, b mark) int { return cmp.Compare(a.owner(), b.owner()) }
 
 // claim is a request's use of an ID.
@@ -63,6 +74,9 @@ type claim struct {
 	fixed  int
 	// twin, unless it is 0, is another owner from which the very same steps could have been sent.
 	twin mark
+	// The request names these: a user's key, and kv keys. They decide which tenants' uses of the ID concern it.
+	routingKey []byte
+	keys       [][]byte
 }
 
 func claimFor(receiptKey []byte, owner mark) claim {
@@ -111,33 +125,34 @@ func (x *execution) lookUp(c *claim) use {
 		return first
 	}
 	if c.twin != 0 {
-		if later := x.useAt(c.receiptKey, c.twin.field()); later.isOf(c) {
-			return later
+		for later := range x.laterUses(c.receiptKey, c.twin, map[string]bool{}) {
+			if later.isOf(c) {
+				return later
+			}
 		}
 	}
 	var refusal use
-	refused := map[mark]bool{} // by owner, so that no receipt is read twice
 	decides := func(u use) bool {
-		if u.receipt == nil {
-			return false
-		} else if u.isOf(c) || !u.receipt.isRefusal() {
+		if u.isOf(c) {
 			return true
-		}
-		for owner := range u.receipt.owners() {
-			refused[owner.owner()] = true
+		} else if !x.concerns(c, u) {
+			return false
+		} else if !u.receipt.isRefusal() {
+			return true
 		}
 		refusal = u
 		return false
 	}
+	read := map[string]bool{}
 	for _, owners := range [...][]mark{c.owners[:c.fixed], c.owners[c.fixed:]} {
 		if first.receipt.listsAny(owners) && decides(first) {
 			return first
 		}
 		for _, owner := range owners {
-			if refused[owner.owner()] {
-				continue
-			} else if later := x.useAt(c.receiptKey, owner.field()); decides(later) {
-				return later
+			for later := range x.laterUses(c.receiptKey, owner, read) {
+				if decides(later) {
+					return later
+				}
 			}
 		}
 	}
@@ -147,7 +162,38 @@ func (x *execution) lookUp(c *claim) use {
 	if len(first.receipt.marks()) == 0 {
 		return first
 	}
-	return use{field: c.owners[0].field()}
+	return use{field: x.freeField(c.receiptKey, c.owners[0])}
+}
+
+// laterUses yields an owner's uses of an ID, but for the slot's first. It notes their fields, and reads none that is noted already.
+func (x *execution) laterUses(key []byte, owner mark, read map[string]bool) iter.Seq[use] {
+	return func(yield func(use) bool) {
+		for n := 0; ; n++ {
+			field := owner.nthField(n)
+			stored, found := x.state.Get(key, field)
+			if x.spendOnField(0); !found {
+				return
+			} else if target := receipt(stored).pointsTo(); target != nil {
+				field = target
+			}
+			if read[string(field)] {
+				continue
+			}
+			read[string(field)] = true
+			if u := x.useAt(key, field); u.receipt != nil && !yield(u) {
+				return
+			}
+		}
+	}
+}
+
+// freeField returns the place for an owner's next use of an ID.
+func (x *execution) freeField(key []byte, owner mark) []byte {
+	for n := 0; ; n++ {
+		if _, taken := x.state.Get(key, owner.nthField(n)); !taken {
+			return owner.nthField(n)
+		}
+	}
 }
 
 func (x *execution) useAt(key, field []byte) use {
@@ -179,8 +225,8 @@ func (x *execution) keep(key []byte, u use) {
 		return
 	}
 	for owner := range u.receipt.owners() {
-		if field := owner.field(); !bytes.Equal(field, u.field) {
-			x.draft.add(kv.Op{Kind: kv.Put, Key: key, Field: field, Value: pointerTo(u.field)})
+		if !bytes.HasPrefix(u.field, owner.field()) {
+			x.draft.add(kv.Op{Kind: kv.Put, Key: key, Field: x.freeField(key, owner), Value: pointerTo(u.field)})
 		}
 	}
 }
@@ -191,7 +237,7 @@ func (c *claim) keepingSize(u use) int {
 	if u.field == nil {
 		return 0
 	}
-	return len(c.owners) * (overhead + len(c.receiptKey) + markSize + pointerSize)
+	return len(c.owners) * (overhead + len(c.receiptKey) + maxUseField + pointerSize)
 }
 
 // isRefusal is false for one that has been emptied, which may be the claim's own.
@@ -255,7 +301,7 @@ func (x *execution) spendAgain(key []byte, r receipt) {
 		c.digest = r.digest()
 		u := x.lookUp(&c)
 		if u.receipt != nil && !u.isOf(&c) && len(u.receipt.marks()) == 0 {
-			u = use{field: owners[0].field()}
+			u = use{field: x.freeField(key, owners[0])}
 		}
 		if u.receipt == nil || u.isOf(&c) {
 			x.keep(key, use{r, u.field})
@@ -265,7 +311,12 @@ func (x *execution) spendAgain(key []byte, r receipt) {
 	// One with no owner is found only in the first place, so another that has taken that gives way.
 	if first := x.useAt(key, nil); first.receipt != nil && first.receipt.digest() != r.digest() {
 		if owners := slices.Collect(first.receipt.owners()); len(owners) > 0 {
-			x.keep(key, use{bytes.Clone(first.receipt), owners[0].field()})
+			moved := use{bytes.Clone(first.receipt), x.freeField(key, owners[0])}
+			x.keep(key, moved)
+			if scope := x.scopeOf(key, first); scope != nil {
+				x.keepScope(key, moved, scope)
+				x.draft.add(kv.Op{Kind: kv.Delete, Key: key, Field: scopeField(nil)})
+			}
 		}
 	}
 	x.keep(key, use{receipt: r})

@@ -27,7 +27,7 @@ func (d *draft) add(op kv.Op) {
 
 // take empties the draft, and returns a copy of the Ops that were not
 // overwritten. Each one that is left out saves a write on every replica.
-func (d *draft) take() kv.Batch {
+func (d *draft) take(by signature) kv.Batch {
 	d.overlay.Overwritten(func(seq view.Seq, op kv.Op, cleared bool) {
 		// An addition that is trimmed at once stays: it is all that the feed can show of a stream that never had an entry.
 		if cleared || !addsToStream(op) {
@@ -35,6 +35,10 @@ func (d *draft) take() kv.Batch {
 		}
 	})
 	d.overlay.Remove(view.Seq(len(d.ops)))
+	if end := len(d.encoded); by != "" && len(d.ops) > 0 {
+		d.encoded.Sign(string(by))
+		d.ops = append(d.ops, d.encoded[end:])
+	}
 	effects := slices.Concat(d.ops...)
 	d.encoded, d.ops = d.encoded[:0], d.ops[:0]
 	return effects

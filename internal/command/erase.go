@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tallow-arcade/picket/internal/acl"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
@@ -56,6 +57,10 @@ func (x *execution) erase(t tag) (removed int, more bool) {
 	if x.tagKeys(t, 0, func(key []byte) bool { return collect(&keys, key) }); x.err != nil {
 		return 0, false
 	}
+	if slices.ContainsFunc(keys, func(key []byte) bool { return !x.user.Keys().Allow(key[keyPrefixLen:], acl.Write) }) {
+		x.fail(errSharedTag)
+		return 0, false
+	}
 	list := appendIDListKey(nil, t.name)
 	x.state.Fields(list, nil, func(id, _ []byte) bool { return collect(&ids, id) })
 
@@ -69,9 +74,9 @@ func (x *execution) erase(t tag) (removed int, more bool) {
 			ids, more = ids[:i], true
 			break
 		}
-		c := claimFor(appendReceiptKey(nil, t.slot, id), markOfTag(t.name))
-		if u := x.lookUp(&c); u.receipt != nil { // A damaged reading finds nothing, and the head then drops the effects (D1).
-			x.change(kv.Put, c.receiptKey, u.field, u.receipt.emptied())
+		key := appendReceiptKey(nil, t.slot, id)
+		for _, u := range x.usesBy(key, markOfTag(t.name)) { // A damaged reading finds nothing, and the head then drops the effects (D1).
+			x.change(kv.Put, key, u.field, u.receipt.emptied())
 		}
 	}
 	if more {
@@ -85,6 +90,19 @@ func (x *execution) erase(t tag) (removed int, more bool) {
 	x.change(kv.Put, horizonKey, erasuresField, number)
 	x.change(kv.Put, tombstoneKey(xxhash.Sum64(t.name)), nil, number)
 	return len(keys), more
+}
+
+// usesBy returns every tenant's use of an ID under one owner.
+func (x *execution) usesBy(key []byte, owner mark) []use {
+	first := x.useAt(key, nil)
+	if first.receipt == nil {
+		return nil
+	}
+	uses := slices.Collect(x.laterUses(key, owner, map[string]bool{}))
+	if first.receipt.listsAny([]mark{owner}) || len(uses) == 0 && len(first.receipt.marks()) == 0 {
+		uses = append(uses, first)
+	}
+	return uses
 }
 
 // erasures returns how many the chain has had.

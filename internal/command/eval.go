@@ -102,14 +102,7 @@ func WithSources(words [][]byte, find func(sha []byte) ([]byte, bool)) error {
 		}
 		return nil
 	}
-	var steps [][]byte
-	switch {
-	case Is(words[0], "txn"):
-		steps = words[3:]
-	case Is(words[0], "fcall"):
-		steps = words[5:]
-	}
-	for len(steps) > 0 {
+	for steps := stepWords(words); len(steps) > 0; {
 		step, rest, err := cutStep(steps)
 		if err != nil { // Parse will say so.
 			break
@@ -121,12 +114,23 @@ func WithSources(words [][]byte, find func(sha []byte) ([]byte, bool)) error {
 	return replace(words)
 }
 
-func eval(x *execution, c call, p Protocol, out []byte) []byte {
-	return x.emit(x.runScript(c), p, out)
+// stepWords returns the end of a TXN that holds its steps, and nothing of any other request.
+func stepWords(words [][]byte) [][]byte {
+	switch {
+	case Is(words[0], "txn"):
+		return words[3:]
+	case Is(words[0], "fcall"):
+		return words[5:]
+	}
+	return nil
 }
 
-// runScript returns a reply that is valid until the next script runs.
-func (x *execution) runScript(c call) result {
+func eval(x *execution, c call, p Protocol, out []byte) []byte {
+	return x.emit(x.runScript(c, ""), p, out)
+}
+
+// runScript returns a reply that is valid until the next script runs. The carrier is "txn" if the script is a step.
+func (x *execution) runScript(c call, carrier string) result {
 	if x.err != nil {
 		return null
 	}
@@ -134,7 +138,7 @@ func (x *execution) runScript(c call) result {
 		x.scripts = &scriptHost{x: x}
 	}
 	h := x.scripts
-	h.script, h.stopped, h.declared, h.tags = c, nil, nil, nil
+	h.script, h.carrier, h.stopped, h.declared, h.tags = c, carrier, nil, nil, nil
 	keys, args := c.args[2:][:len(c.keys)], c.args[2+len(c.keys):]
 	x.inScript = true
 	encoded, err := script.Invocation{Source: c.args[0], Keys: keys, Args: args, Seed: x.random.Uint64()}.Run(h, &x.scriptSteps, h.result[:0])

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/tallow-arcade/picket/internal/acl"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
@@ -28,6 +29,9 @@ type execution struct {
 	overworked      bool     // visits has passed its limit, even if the execution then recovered
 	turn            kv.Turn  // of a write, or of a read that has followed one to the head
 	clock           kv.Clock // of any other read
+
+	user      *acl.User // who has sent the request
+	signature signature // for its effects
 
 	draft     draft
 	keysAdded int64    // less those removed
@@ -79,7 +83,8 @@ func (x *execution) finishWrite() kv.Batch {
 		x.storeSize()
 		x.keysAdded = 0
 	}
-	effects := x.draft.take()
+	effects := x.draft.take(x.signature)
+	x.user, x.signature = nil, ""
 	const maxPooled = 256 << 10
 	if cap(x.draft.encoded)+cap(x.value)+cap(x.outcome) <= maxPooled {
 		x.begin(x.draft.over(nil), kv.Turn{}, nil)

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
 
+	"github.com/tallow-arcade/picket/internal/acl"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -47,11 +48,13 @@ type Feed struct {
 	start      func(kv.History) view.Position
 	count      int
 	raw, moves bool
+	users      bool
+	keys       *acl.Keys // that the reader may see
 	// stamp is in each cursor, and ties it to one chain of one cluster.
 	stamp uint32
 }
 
-// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [RAW]
+// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [MOVES] [RAW] [USERS] [KEYS patterns]
 // There must be at least the first two words.
 func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 	id, ok := parseInt(args[0])
@@ -82,6 +85,14 @@ func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 			f.raw = true
 		case Is(options[0], "moves"):
 			f.moves = true
+		case Is(options[0], "users"):
+			f.users = true
+		case Is(options[0], "keys") && len(options) > 1 && len(options[1]) <= acl.MaxRules && f.keys == nil:
+			options = options[1:]
+			var err error
+			if f.keys, err = acl.ParseKeys(string(options[0])); err != nil {
+				return Feed{}, errSyntax
+			}
 		case Is(options[0], "count") && len(options) > 1:
 			options = options[1:]
 			count, ok := parseInt(options[0])
@@ -93,7 +104,18 @@ func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 			return Feed{}, errSyntax
 		}
 	}
+	if f.raw && f.keys != nil {
+		return Feed{}, acl.ErrKey
+	}
 	return f, nil
+}
+
+// FeedOf returns ParseFeed's arguments for a reader who may see only some keys. No later option can widen them.
+func FeedOf(keys *acl.Keys, args [][]byte) [][]byte {
+	if keys.AllowAll("", acl.Read) {
+		return args
+	}
+	return slices.Concat(args[:2], [][]byte{[]byte("keys"), []byte(keys.String())}, args[2:])
 }
 
 func (f Feed) cursor(at view.Position) string {
@@ -157,18 +179,26 @@ func (f Feed) Page(history kv.History, out []byte) ([]byte, error) {
 }
 
 // appendEntry appends an entry's cursor, time, requests and changes, and reports whether it has
-// any of the last two. A raw entry has its effects as well, as the log holds them, and always counts.
+// any of the last two. A raw entry has its effects as well, as the log holds them, and always counts. Its user comes last.
 func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
-	parts := 4
-	if f.raw {
-		parts++
-	}
+	parts := 4 + int(boolean(f.raw).number+boolean(f.users).number)
 	out = AppendInt(AppendBulk(AppendArray(out, parts), f.cursor(e.Position)), int64(e.Time))
 	shown := e.Effects
 	if MovesRows(shown) {
 		shown = nil
 	}
+	var by signature
+	if (f.users || f.keys != nil) && !kv.IsRestoreStep(shown) {
+		by = signature(shown.Signature())
+	}
 	requests := requestsIn(shown)
+	if f.keys != nil {
+		var whole bool
+		shown, whole = readableChanges(shown, f.keys)
+		if !whole && !f.keys.SeeAllOf(by.scope()) {
+			requests = nil
+		}
+	}
 	out = AppendArray(out, len(requests))
 	for _, r := range requests {
 		out = AppendBulk(AppendBulk(AppendArray(out, 2), r.id), r.outcome)
@@ -178,7 +208,25 @@ func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
 	if out = changes.finish(len(out)); f.raw {
 		out = AppendBulk(out, []byte(e.Effects))
 	}
+	if f.users {
+		out = AppendBulk(out, by.user())
+	}
 	return out, f.raw || len(requests) > 0 || changes.count > 0
+}
+
+// readableChanges returns the Ops that a tenant may see. whole says that it has some, and that the entry changes no other key.
+func readableChanges(effects kv.Batch, keys *acl.Keys) (readable kv.Batch, whole bool) {
+	whole = true
+	for op := range effects.Ops() {
+		switch {
+		case op.Key[0] == kv.SpaceIDList && op.Kind == kv.Clear && (readable != nil || ownsTag(keys, op.Key[1:], acl.Read)),
+			op.Key[0] == kv.SpaceData && keys.Allow(op.Key[keyPrefixLen:], acl.Read):
+			readable.Add(op)
+		case op.Key[0] == kv.SpaceData:
+			whole = false
+		}
+	}
+	return readable, whole && readable != nil
 }
 
 // request is a request ID, and what an entry made of it: OK, an error, or the state of a transfer.

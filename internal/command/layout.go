@@ -30,7 +30,9 @@ import (
 //	'i' tag                       a request ID of 'r'   (empty)
 //	'r' slot(2) request ID        (empty)               the receipt of its first use in the slot
 //	                              owner(8)              that of a later one, by another hash tag: see claim.go
-//	't' UUIDv7(16) slot(2)        the same two
+//	                              owner(8) count(4)     that of a further one, by another tenant of that tag
+//	                              's' one of those      the key patterns of the tenant whose receipt that is: see scope.go
+//	't' UUIDv7(16) slot(2)        the same four
 //	'c' 'c'                       (empty)               a stamp(8), and the kv key that the recount has got to (E5)
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	'c' 'h'                       (empty)               the horizon (W6)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -36,12 +37,15 @@ func serialIn(b []byte) Serial {
 // post puts a transfer in the outbox.
 func (x *execution) post(t *transfer) {
 	number := max(LastSerial(x.state)+1, Serial(max(x.now(), 0))<<serialCounterBits)
+	if x.turn.Format >= format.Nine {
+		t.signature = scopedSignature(x.user)
+	}
 	x.putParcel(t, number)
 	x.giveLabel(number, t)
 }
 
 func (x *execution) putParcel(t *transfer, number Serial) {
-	parcel := packWords(binary.BigEndian.AppendUint16(nil, uint16(t.away.slot)), t.args)
+	parcel := packWords(binary.BigEndian.AppendUint16(nil, uint16(t.away.slot)), t.signature.insertIn(t.args))
 	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Value: number.field()})
 	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Field: number.field(), Value: parcel})
 }

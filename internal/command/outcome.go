@@ -21,9 +21,13 @@ func outcomeOf(x *execution, c call) result {
 		return failure(errIDExpired)
 	}
 	asked := claimFor(c.key(), markOfKey(c.args[0]))
-	stored := x.lookUp(&asked).receipt
+	asked.routingKey = nonNil(c.args[0])
+	u := x.lookUp(&asked)
+	stored := u.receipt
 	if stored == nil {
 		return null
+	} else if x.hides(c.key(), u) {
+		return failure(errOthersID)
 	}
 	if err := stored.erased(x.state); err != nil {
 		return failure(err)

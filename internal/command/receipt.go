@@ -19,9 +19,10 @@ import (
 //	digest, outcome, tagged, mark                                         for a transfer
 //	zeros, emptied, applied, marks                                        once it has been erased
 //	zeros, pointer, field                                                 in place of one that is in another field
+//	zeros, scope, key patterns                                            beside a tenant's: see scope.go
 //
 // The outcome is each step's packed result, or else one error, or a transfer's status. The marks are those of its owners:
-// see claim.go. A release of format 8 reads all but the last form. It wrote marks only for the tags in a TXN's steps,
+// see claim.go. A release of format 8 reads all but the last two forms. It wrote marks only for the tags in a TXN's steps,
 // and a TXN that had none as its digest and outcome.
 type receipt []byte
 
@@ -30,9 +31,10 @@ const (
 	receiptTagged  = 0xff
 	receiptEmptied = 0xfe
 	receiptPointer = 0xfd
+	receiptScope   = 0xfc
 )
 
-const pointerSize = digestLen + 1 + markSize
+const pointerSize = digestLen + 1 + maxUseField
 
 // digest is the first half of a SHA-256 of the steps.
 type digest [digestLen]byte
@@ -76,9 +78,10 @@ func (r receipt) pointsTo() []byte {
 	return r[digestLen+1:]
 }
 
-// isReceipt reports whether the Op stores one, and not merely a pointer.
+// isReceipt reports whether the Op stores one, and not merely a pointer or a scope.
 func isReceipt(op kv.Op) bool {
-	return op.Kind == kv.Put && (op.Key[0] == kv.SpaceReceipt || op.Key[0] == kv.SpaceTimed) && receipt(op.Value).pointsTo() == nil
+	return op.Kind == kv.Put && (op.Key[0] == kv.SpaceReceipt || op.Key[0] == kv.SpaceTimed) &&
+		receipt(op.Value).pointsTo() == nil && !receipt(op.Value).isScope()
 }
 
 // marks returns those of its owners, packed.

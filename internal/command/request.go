@@ -10,6 +10,8 @@ import (
 	"hash"
 	"math/rand/v2"
 
+	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -23,6 +25,7 @@ type Request struct {
 	keys      [][]byte // kv keys, which point into arena
 	arena     []byte
 	words     int
+	user      *acl.User
 
 	// seed decides all of the request's random draws. A run may be thrown away, as when its reply outgrows its room
 	// or it needs the disk. If the next drew afresh, long members and cold ones would come up too seldom.
@@ -64,6 +67,7 @@ func (r *Request) Parse(args [][]byte) error {
 
 	r.words, r.body, r.sink, r.excused, r.seed = len(args), nil, nil, false, rand.Uint64()
 	r.slot, r.sources, r.needsNine = 0, r.sources[:0], false // A script may have no key.
+	r.user = nil
 	size := 0
 	for _, arg := range args {
 		size += len(arg)
@@ -186,7 +190,7 @@ func (r *Request) read(state kv.Reader, turn *kv.Turn, clock kv.Clock, p Protoco
 	}
 	x := r.execution
 	x.begin(state, kv.Turn{}, clock)
-	x.sink, x.spilled, x.torn = r.sink, 0, false
+	x.sink, x.spilled, x.torn, x.user = r.sink, 0, false, r.user
 	x.source.Seed(r.seed, r.seed)
 	if turn != nil {
 		x.turn, x.workLimit = *turn, maxWork
@@ -223,6 +227,7 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 
 func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (effects kv.Batch, reply []byte) {
 	x := beginWrite(state, turn)
+	x.user = r.user
 	if turn.Overdue || turn.Doubt != (kv.Doubt{}) {
 		out = x.runAfterExpiry(r, p, out)
 	} else {
@@ -230,6 +235,9 @@ func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (
 	}
 	if x.err == ErrTransferPending && r.putOff == nil {
 		r.putOff = x.err
+	}
+	if turn.Format >= format.Nine && r.putOff == nil && !r.isWatch() { // Otherwise the effects are only expiry's.
+		x.signature = r.signature()
 	}
 	return x.finishWrite(), out
 }

@@ -500,7 +500,8 @@ func (p Parcel) Away() view.Slot { return p.away }
 // Steps returns them as a client would type them.
 func (p Parcel) Steps() string {
 	var words []string
-	for _, arg := range p.args[2:] {
+	_, args := cutSignature(p.args)
+	for _, arg := range args[2:] {
 		word := strconv.Quote(string(arg))
 		if word[1:len(word)-1] == string(arg) && len(arg) > 0 && !bytes.ContainsRune(arg, ' ') {
 			word = string(arg)

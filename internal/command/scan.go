@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tallow-arcade/picket/internal/glob"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -119,7 +120,7 @@ func (s Scan) match(name []byte, page *pager) (matched bool, work int) {
 	if s.pattern == nil {
 		return true, 0
 	}
-	matched, steps := globMatch(s.pattern, name)
+	matched, steps := glob.Match(s.pattern, name)
 	page.fill(steps)
 	return matched, steps / 128
 }

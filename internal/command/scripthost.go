@@ -33,7 +33,8 @@ var (
 type scriptHost struct {
 	x       *execution
 	script  call
-	stopped error // what it has ended the script with
+	carrier string // see runScript
+	stopped error  // what it has ended the script with
 	// These index the script's keys, if a search of them will not do.
 	declared, tags map[string]bool
 
@@ -115,6 +116,9 @@ func (h *scriptHost) parse(words [][]byte) (c call, err error) {
 	}
 	h.parser.keys, h.parser.arena = h.parser.keys[:0], h.parser.arena[:0]
 	if c, err = h.parser.parseCall(s, words[1:]); err != nil {
+		return c, err
+	}
+	if err := h.permit(c); err != nil {
 		return c, err
 	}
 	for _, key := range c.keys {

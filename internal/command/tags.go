@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tallow-arcade/picket/internal/acl"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -52,6 +53,10 @@ func (x *execution) tagKeys(t tag, from uint64, yield func(key []byte) bool) {
 	})
 }
 
+func (x *execution) mayRead(key []byte) bool {
+	return x.user.Keys().Allow(key[keyPrefixLen:], acl.Read)
+}
+
 // tagScan is SCAN for one tag: TAGSCAN key cursor [MATCH pattern] [COUNT n]
 func tagScan(x *execution, c call, _ Protocol, out []byte) []byte {
 	from, err := strconv.ParseUint(string(c.args[1]), 10, 64)
@@ -67,6 +72,8 @@ func tagScan(x *execution, c call, _ Protocol, out []byte) []byte {
 	x.tagKeys(tagOf(c.key()), from, func(key []byte) bool {
 		if !pager.admit(keyPlace(key)) {
 			return false
+		} else if !x.mayRead(key) {
+			return true
 		}
 		matched, work := s.match(key[keyPrefixLen:], &pager)
 		if x.compute(work); matched {
@@ -82,7 +89,9 @@ func tagExport(x *execution, c call, _ Protocol, out []byte) []byte {
 	var keys [][]byte
 	size := 0
 	x.tagKeys(tagOf(c.key()), 0, func(key []byte) bool {
-		keys = append(keys, bytes.Clone(key))
+		if x.mayRead(key) {
+			keys = append(keys, bytes.Clone(key))
+		}
 		if size += len(key); size > maxPageSize {
 			x.fail(errTooManyKeys)
 		}

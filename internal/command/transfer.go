@@ -55,7 +55,7 @@ func (x *execution) take(t *transfer) result {
 		return failure(errSlotHasID)
 	}
 	stored, known := u.receipt, u.receipt != nil
-	if !known && x.turn.Format < t.needsFormat() {
+	if !known && (x.turn.Format < t.needsFormat() || x.cannotKeepScope()) {
 		return failure(errNeedsNine)
 	} else if !known {
 		outcome := x.runHalf(func() error { return waitIfHeld(x.takeAtHome(t)) }, outcomePending)
@@ -66,8 +66,11 @@ func (x *execution) take(t *transfer) result {
 			x.changeEscrow(t, +1)
 		}
 		stored = x.putOutcome(t, u.field, outcome)
+		x.keepScope(t.receiptKey, u, x.user.Keys())
 	}
-	if stored.digest() != t.digest {
+	if stored.digest() != t.digest && x.hides(t.receiptKey, u) {
+		return failure(errOthersID)
+	} else if stored.digest() != t.digest {
 		return failure(stored.reused())
 	}
 	outcome := stored.first()

@@ -32,7 +32,8 @@ var (
 // transfer is a parsed TRANSFER. It runs in three stages, each a write of its own, and each parses it anew.
 type transfer struct {
 	claim
-	args [][]byte // the key, the request ID and the steps
+	args      [][]byte  // the key, the request ID and the steps
+	signature signature // of its first stage, for the others
 	// home has the keys under the TRANSFER's own hash tag, and away the others. Going by the tag
 	// rather than the slot means that two players who happen to share a slot are no special case.
 	home, away half
@@ -88,7 +89,7 @@ func (r *Request) parseTransfer(args [][]byte) error {
 	if !waits {
 		args = append(args[:2:2], args[3:]...)
 	}
-	t, err := newTransfer(args)
+	t, err := newUnsigned(args)
 	if err == nil {
 		t.waits = waits
 		r.stage(t, (*execution).take, &t.home)
@@ -101,7 +102,18 @@ func (r *Request) stage(t *transfer, run func(*execution, *transfer) result, h *
 	t.stage, t.here, r.body, r.slot, r.keys = run, h, t, h.slot, append(r.keys[:0], h.keys...)
 }
 
-func newTransfer(args [][]byte) (*transfer, error) {
+// newTransfer parses a parcel's words.
+func newTransfer(words [][]byte) (*transfer, error) {
+	by, args := cutSignature(words)
+	t, err := newUnsigned(args)
+	if err == nil {
+		t.signature = by
+	}
+	return t, err
+}
+
+// newUnsigned parses a client's words, which cannot say whose they are.
+func newUnsigned(args [][]byte) (*transfer, error) {
 	if len(args) < 4 {
 		return nil, WrongArity("transfer")
 	}
@@ -144,6 +156,7 @@ func newTransfer(args [][]byte) (*transfer, error) {
 	if !gives {
 		return nil, errNothingGiven
 	}
+	t.routingKey, t.keys = key, t.home.keys
 	return t, nil
 }
 

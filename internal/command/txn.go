@@ -3,6 +3,7 @@ package command
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // txn is a parsed TXN.
@@ -72,6 +73,7 @@ func (r *Request) parseTxn(args [][]byte) error {
 		return err
 	}
 	r.txn.findOwners(key)
+	r.txn.routingKey, r.txn.keys = key, r.keys[1:]
 	return nil
 }
 
@@ -110,6 +112,10 @@ func (r *Request) parseStep(words [][]byte) (s step, err error) {
 // inStep keeps the error's start, which is what clients match on. Steps count from 1.
 func inStep(number int, err error) error { return fmt.Errorf("%w (TXN step %d)", err, number) }
 
+func (t *txn) hasScript() bool {
+	return slices.ContainsFunc(t.steps, func(s step) bool { return s.script })
+}
+
 func (t *txn) isWrite() bool { return true }
 
 func (t *txn) run(x *execution, p Protocol, out []byte) []byte { return x.runTxn(t, p, out) }
@@ -126,14 +132,20 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 		return AppendError(out, errSlotHasID.Error())
 	}
 	seen := u.receipt != nil
+	if !seen && x.cannotKeepScope() {
+		return AppendError(out, errNeedsNine.Error())
+	} else if seen && x.hides(t.receiptKey, u) && (!u.isOf(&t.claim) || t.hasScript()) { // Other steps tell only of the keys that they name.
+		return AppendError(out, errOthersID.Error())
+	}
 	if !seen {
 		x.protocol = p
-		u.receipt = x.runSteps(t, t.keepingSize(u)+t.listingSize())
+		u.receipt = x.runSteps(t, t.keepingSize(u)+t.listingSize()+x.scopeSize(&t.claim))
 		// A transfer passes, and so does an old format, so they must not spend the ID. And with too many tags, not even a refusal can be listed.
 		if x.err == ErrTransferPending || x.err == errNeedsNine || u.receipt == nil {
 			return AppendError(out, x.err.Error())
 		}
 		x.keep(t.receiptKey, u)
+		x.keepScope(t.receiptKey, u, x.user.Keys())
 		x.noteSpelling(t.receiptKey, t.id)
 		x.listReceipt(t)
 	} else if err := u.receipt.erased(x.state); err != nil {
@@ -171,7 +183,7 @@ func (x *execution) runStep(number int, s *step) error {
 	var reply result
 	switch {
 	case s.script:
-		reply = x.runScript(s.call)
+		reply = x.runScript(s.call, "txn")
 	case s.single != nil:
 		reply = s.single(x, s.call)
 	default: // The reply keeps the shape that it has in the protocol of the first to ask.

@@ -14,6 +14,9 @@ const (
 	Delete                 // removes Key's Field
 	Clear                  // removes all of Key's fields
 	Forget                 // removes every key of SpaceTimed that is below Key
+
+	// signed is no change, so Ops leaves it out. Its Key says who made the others. It exists from format 9 on.
+	signed
 )
 
 // Op is one change to the state.
@@ -40,12 +43,29 @@ func (b Batch) Ops() iter.Seq[Op] {
 	return func(yield func(Op) bool) {
 		for rest := b; len(rest) > 0; {
 			key, field, value := rest.parts()
-			if !yield(Op{Kind(rest[0]), key.in(rest), field.in(rest), value.in(rest)}) {
+			if Kind(rest[0]) != signed && !yield(Op{Kind(rest[0]), key.in(rest), field.in(rest), value.in(rest)}) {
 				return
 			}
 			rest = rest[value.end:]
 		}
 	}
+}
+
+// Sign says who has made the Ops, and must follow the last of them.
+func (b *Batch) Sign(signature string) {
+	*b = append(append(binary.AppendUvarint(append(*b, byte(signed)), uint64(len(signature))), signature...), 0, 0)
+}
+
+// Signature returns what a Valid batch was signed with, or "".
+func (b Batch) Signature() string {
+	for len(b) > 0 {
+		key, _, value := b.parts()
+		if Kind(b[0]) == signed {
+			return string(key.in(b))
+		}
+		b = b[value.end:]
+	}
+	return ""
 }
 
 // First returns the first Op of a Valid batch.
@@ -84,7 +104,7 @@ func (b Batch) parts() (key, field, value part) {
 		field = b.part(key.end)
 		value = b.part(field.end)
 	}
-	if kind := Kind(b[0]); kind < Put || kind > Forget || key.start == key.end {
+	if kind := Kind(b[0]); kind < Put || kind > signed || key.start == key.end {
 		value = malformed
 	}
 	return key, field, value

@@ -191,6 +191,8 @@ func (n *fakeNode) cut(down bool) {
 
 // fakeChain is all the replicas of a chain in one. It commits at once unless it is held.
 type fakeChain struct {
+	format format.Level // that its head has heard of
+
 	slots       view.Range
 	view        atomic.Pointer[view.View]
 	unconfirm   atomic.Int32 // so many Confirms will fail
@@ -330,7 +332,7 @@ func (f *fakeChain) runBacklog(writes int) {
 // run reports whether the write had any effect.
 func (r *fakeReplica) run(write chain.Write) bool {
 	now, doubt := fakeTime(r.loneClock)
-	effects := write.Execute(r.newest, kv.Turn{Position: r.next, Time: now, Doubt: doubt, Watches: &r.watches, Overdue: r.overdue})
+	effects := write.Execute(r.newest, kv.Turn{Position: r.next, Time: now, Doubt: doubt, Watches: &r.watches, Overdue: r.overdue, Format: r.format})
 	if r.damagedWrites > 0 {
 		r.damagedWrites--
 		write.Done(chain.ErrDamaged)

@@ -91,7 +91,7 @@ var edits = []edit{
 	{"W5 ask after the write arrived", "chain/write.go", "r.lastMajorityQuestion + 1", "max(r.lastMajorityQuestion, 1)"},
 	{"W5 a whole chain does not ask", "chain/majority.go", "len(r.view.Members) < r.sizes().Replicas }", "len(r.view.Members) <= r.sizes().Replicas }"},
 	{"W10 an ID belongs to its tag", "command/claim.go", "if len(first.receipt.marks()) == 0 {", "if true {"},
-	{"W10 a later use of an ID leaves the first", "command/claim.go", "return use{field: c.owners[0].field()}", "return use{}"},
+	{"W10 a later use of an ID leaves the first", "command/claim.go", "return use{field: x.freeField(c.receiptKey, c.owners[0])}", "return use{}"},
 	{"W10 the steps' tags come before the routing key", "command/claim.go", "{c.owners[:c.fixed], c.owners[c.fixed:]}", "{c.owners[c.fixed:], c.owners[:c.fixed]}"},
 	{"W10 settle where the take has put its receipt", "command/transfer.go", "x.putOutcome(t, x.lookUp(&t.claim).field, t.outcome)", "x.putOutcome(t, nil, t.outcome)"},
 	{"W6 refuse forgotten IDs", "command/txn.go", "if expired(x.state, t.receiptKey) {", "if false {"},

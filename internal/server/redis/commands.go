@@ -20,6 +20,7 @@ type Command struct {
 	// sub replaces run if the command is given any argument.
 	sub        []Command
 	beforeAuth bool
+	changes    bool // what all users share, so it is only for those who may write every key
 	needsMap   bool
 	inMulti    inMulti
 	needs      Needs
@@ -88,10 +89,14 @@ func init() {
 			{name: "list", arity: 2, run: (*Session).commandList},
 			{name: "getkeys", arity: -3, run: (*Session).commandGetKeys},
 		}},
+		{name: "acl", arity: -2, sub: []Command{
+			{name: "whoami", arity: 2, run: (*Session).aclWhoAmI},
+			{name: "cat", arity: -2, run: (*Session).aclCat},
+		}},
 		{name: "script", arity: -2, sub: []Command{
 			{name: "load", arity: 3, run: (*Session).scriptLoad, needs: Time},
 			{name: "exists", arity: -3, run: (*Session).scriptExists},
-			{name: "flush", arity: -2, run: (*Session).scriptFlush},
+			{name: "flush", arity: -2, run: (*Session).scriptFlush, changes: true},
 			{name: "kill", arity: 2, run: (*Session).scriptKill},
 		}},
 		{name: "cluster", arity: -2, sub: []Command{
@@ -156,7 +161,11 @@ func (s *Session) run(c *Command, words [][]byte) (any, error) {
 		return nil, command.WrongArity(c.name)
 	case !s.LoggedIn() && !c.beforeAuth:
 		return nil, ErrNoAuth
-	case s.InMulti() && c.inMulti != atOnce:
+	}
+	if err := s.permitOwn(c, words); err != nil {
+		s.NotParsed(words[0])
+		return nil, err
+	} else if s.InMulti() && c.inMulti != atOnce {
 		return s.queueOwn(c, words)
 	}
 	return s.runNow(c, words)

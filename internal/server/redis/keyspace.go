@@ -175,7 +175,7 @@ func (s *Session) page(covers coverage, args ...[]byte) (next uint64, names [][]
 		m := s.node.Map()
 		moving := err == errSlotsMoving || m.ChainOf(scan.Slot()) != id || m.MoveOf(scan.Slot()) != nil
 		if err == nil || redirected || !moving || !s.pauseForMove() {
-			return next, names, err
+			return next, s.readable(names), err
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/script"
 )
 
@@ -17,17 +16,6 @@ func (s *Session) WithSources(words [][]byte) ([][]byte, error) {
 		return words, err
 	}
 	return replaced, nil
-}
-
-// AdmitScripts is for a client's request that NeedsNine. It keeps the request's scripts, since clients send EVALSHA after one EVAL.
-func (s *Session) AdmitScripts(request *command.Request) error {
-	if s.node.Format() < format.Nine {
-		return errScriptsNeedUpgrade
-	}
-	for _, source := range request.Sources() {
-		s.node.scripts.Note(source)
-	}
-	return nil
 }
 
 func (s *Session) scriptLoad(args [][]byte) (any, error) {
@@ -50,8 +38,6 @@ func (s *Session) scriptExists(names [][]byte) (any, error) {
 func (s *Session) scriptFlush(args [][]byte) (any, error) {
 	if len(args) > 1 || len(args) == 1 && !command.Is(args[0], "sync") && !command.Is(args[0], "async") {
 		return nil, redisError("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
-	} else if err := s.Permit([]byte("script|flush"), true); err != nil {
-		return nil, err
 	}
 	s.node.scripts.Flush()
 	return ok, nil

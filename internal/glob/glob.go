@@ -1,9 +1,10 @@
-package command
+// Package glob matches names against Redis's patterns.
+package glob
 
-// globMatch matches as Redis does: bytewise, with *, ?, [a-z], [^a] and \x.
+// Match matches as Redis does: bytewise, with *, ?, [a-z], [^a] and \x.
 // It goes back only to the latest star, so no pattern takes exponential time.
 // But one may take its length times the name's, so it also returns its steps.
-func globMatch(pattern, name []byte) (matched bool, steps int) {
+func Match(pattern, name []byte) (matched bool, steps int) {
 	var afterStar, retry []byte
 	starred := false
 	for len(name) > 0 {

@@ -1,0 +1,49 @@
+package acl
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestUnsupportedRulesAreRefused(t *testing.T) {
+	for rules, cause := range map[string]string{
+		"": "no rules", "&news": "channels", "(~a +get)": "selectors", ">secret": "password", "nopass": "password", "+lpush": "no such command",
+		"+@nothing": "no such category", "+get|x": "no such command", "+txn|nothing": "no such command", "%X~a": "must follow", "%~a": "must follow",
+		"t2:*": "starts with", "~* ~a": "no effect", "~a\u200b": "does not show", "+": "no such command", strings.Repeat("~a ", MaxRules): "at most",
+	} {
+		if _, err := Limited("u", rules); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%.20q: got %v, want %q", rules, err, cause)
+		}
+	}
+}
+
+func TestSteps(t *testing.T) {
+	for rules, want := range map[string]string{
+		"+@all":                    "set del hset get eval tagerase",
+		"+@all -@dangerous -@hash": "set del get eval",
+		"+@all -txn":               "",
+		"+@all -txn|del":           "set hset get eval tagerase",
+		"+@all -@write +txn":       "set del hset get eval",
+		"+@write -del +txn":        "set hset tagerase",
+		"+txn":                     "set del hset",
+		"+txn -del":                "set hset",
+		"+txn +set":                "set",
+		"+txn|set +txn|@hash":      "set hset",
+		"+txn|set +txn|del -del":   "set",
+		"+txn|set -@all":           "",
+	} {
+		u, err := Limited("u", rules)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var allowed []string
+		for step := range strings.FieldsSeq("set del hset get eval tagerase unlisted") {
+			if u.Permit("", "txn") == nil && u.Permit("txn", step) == nil {
+				allowed = append(allowed, step)
+			}
+		}
+		if got := strings.Join(allowed, " "); got != want {
+			t.Errorf("%s allows the steps %q, want %q", rules, got, want)
+		}
+	}
+}

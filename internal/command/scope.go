@@ -1,0 +1,125 @@
+package command
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// Two tenants may share a hash tag, as t1:{p:1} and t2:{p:1} do, and neither may spend the other's request IDs or read its replies.
+// So a tenant's receipt has a scope: the key patterns that its user had (W10). Another user finds the ID used only if its request names a key
+// which the scope may write. That goes by keys, so it outlasts a new user name or new rules. The same steps are always a repeat.
+
+//lint:ignore ST1005 It starts as Valkey's.
+var errOthersID = errors.New("NOPERM No permissions to access a key: this request ID has been used by a user with other keys, so its outcome is not shown")
+
+// scopeField holds the scope of the receipt in another field.
+func scopeField(field []byte) []byte { return append([]byte{'s'}, field...) }
+
+func (r receipt) isScope() bool { return r[digestLen] == receiptScope }
+
+// scopeOf returns nil for the receipt of a user who had every key.
+func (x *execution) scopeOf(key []byte, u use) *acl.Keys {
+	stored, found := x.state.Get(key, scopeField(u.field))
+	if !found {
+		return nil
+	}
+	x.spendOnField(len(stored))
+	scope, _ := acl.ParseKeys(string(stored[digestLen+1:])) // It was made by Keys.String.
+	return scope
+}
+
+func (x *execution) keepScope(key []byte, u use, scope *acl.Keys) {
+	if scope != nil {
+		x.draft.add(kv.Op{Kind: kv.Put, Key: key, Field: scopeField(u.field), Value: append(append(make([]byte, digestLen), receiptScope), scope.String()...)})
+	}
+}
+
+// scopeSize is no less than what a scope and a signature add to the effects of a request with an ID.
+func (x *execution) scopeSize(c *claim) int {
+	const overhead = 48 // kinds and lengths, the field, and the value's start
+	if x.user.Keys() == nil {
+		return 0
+	}
+	return overhead + len(c.receiptKey) + 2*len(x.user.Keys().String())
+}
+
+// cannotKeepScope reports whether a release of format 8 may yet read the rows, and would take a scope for a receipt.
+func (x *execution) cannotKeepScope() bool {
+	return x.user.Keys() != nil && x.turn.Format < format.Nine
+}
+
+// concerns reports whether a use of the claim's ID with other steps has spent the ID for the claim.
+func (x *execution) concerns(c *claim, u use) bool {
+	scope := x.scopeOf(c.receiptKey, u)
+	return scope == nil || c.namesWritable(scope) || scope.String() == x.user.Keys().String()
+}
+
+func (c *claim) namesWritable(scope *acl.Keys) bool {
+	return c.routingKey != nil && scope.Allow(c.routingKey, acl.Write) ||
+		slices.ContainsFunc(c.keys, func(key []byte) bool { return scope.Allow(key[keyPrefixLen:], acl.Write) })
+}
+
+// hides reports whether a receipt may tell of keys that the present user may not read.
+func (x *execution) hides(key []byte, u use) bool {
+	return x.user.Keys() != nil && !x.user.Keys().SeeAllOf(x.scopeOf(key, u))
+}
+
+// signature is what an entry says of who made it: a user's name, and if it has a tenant's request ID, a space and the scope.
+type signature string
+
+func (r *Request) signature() signature {
+	if t := r.asTransfer(); t != nil && t.internal {
+		return t.signature
+	} else if r.user.Keys() != nil && (r.HasID() || r.hasQueuedTxns()) {
+		return scopedSignature(r.user)
+	}
+	return signature(r.user.Name())
+}
+
+func (r *Request) hasQueuedTxns() bool {
+	t, is := r.body.(*transaction)
+	return is && t.txns > 0
+}
+
+func scopedSignature(user *acl.User) signature {
+	if user.Keys() == nil {
+		return signature(user.Name())
+	}
+	return signature(user.Name() + " " + user.Keys().String())
+}
+
+func (s signature) user() string {
+	name, _, _ := strings.Cut(string(s), " ")
+	return name
+}
+
+func (s signature) scope() *acl.Keys {
+	_, text, scoped := strings.Cut(string(s), " ")
+	if !scoped {
+		return nil
+	}
+	scope, _ := acl.ParseKeys(text) // It was made by Keys.String.
+	return scope
+}
+
+// signatureMark starts a word between a parcel's request ID and its steps, which carries the signature to the later stages.
+const signatureMark = "@"
+
+func (s signature) insertIn(args [][]byte) [][]byte {
+	if s == "" {
+		return args
+	}
+	return slices.Concat(args[:2], [][]byte{[]byte(signatureMark + s)}, args[2:])
+}
+
+func cutSignature(args [][]byte) (signature, [][]byte) {
+	if len(args) < 3 || len(args[2]) == 0 || args[2][0] != signatureMark[0] {
+		return "", args
+	}
+	return signature(args[2][1:]), slices.Concat(args[:2], args[3:])
+}

@@ -1,0 +1,106 @@
+package redis
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/auth"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
+)
+
+// Every request of a client passes Permit or permitOwn.
+
+// User returns who has logged in, or nil if the node has no users.
+func (s *Session) User() *acl.User { return s.rules }
+
+// Permit returns the error that a data command gets in place of running, if any. A read uses up a CLIENT CACHING YES.
+func (s *Session) Permit(request *command.Request, sent [][]byte) error {
+	switch write := request.IsWrite(); {
+	case !s.LoggedIn():
+		return ErrNoAuth
+	case write && s.access == auth.ReadOnly:
+		return acl.ErrCommand(s.user, string(bytes.ToLower(sent[0])))
+	case s.caching && !write:
+		s.caching = false
+		return errNoCaching
+	case !s.rules.HasRules():
+		return nil
+	}
+	return request.Permit(sent)
+}
+
+// NeedsNine reports whether a client's request must pass AdmitNine, since a release of format 8 would not run it rightly.
+func (s *Session) NeedsNine(request *command.Request) bool {
+	return request.NeedsNine() || s.rules.Keys() != nil && request.HasIDOrTag()
+}
+
+const errTenantsNeedUpgrade redisError = "ERR request IDs and the TAG commands need format 9 for a user with rules for keys; " +
+	"run `picket upgrade` once every node has this release"
+
+// AdmitNine also keeps the request's scripts, since clients send EVALSHA after one EVAL.
+func (s *Session) AdmitNine(request *command.Request) error {
+	if early := s.node.Format() < format.Nine; early && request.NeedsNine() {
+		return errScriptsNeedUpgrade
+	} else if early {
+		return errTenantsNeedUpgrade
+	}
+	for _, source := range request.Sources() {
+		s.node.scripts.Note(source)
+	}
+	return nil
+}
+
+// permitOwn is Permit for one of the session's commands. It lets an unknown subcommand pass, to get its own error.
+func (s *Session) permitOwn(c *Command, words [][]byte) error {
+	name, changes := c.name, c.changes
+	if c.sub != nil && len(words) > 1 {
+		if sub := find(c.sub, words[1]); sub != nil {
+			name, changes = name+"|"+sub.name, sub.changes
+		} else if command.Is(words[1], "help") {
+			name += "|help"
+		} else {
+			return nil
+		}
+	}
+	if c.beforeAuth {
+		return nil
+	} else if err := s.rules.Permit("", name); err != nil {
+		return err
+	}
+	switch keys := s.rules.Keys(); {
+	case changes && !s.writesAll():
+		return acl.ErrCommand(s.user, name)
+	case name == "dbsize" && !s.readsAll():
+		return acl.ErrKey
+	case name == "watch" && slices.ContainsFunc(words[1:], func(key []byte) bool { return !keys.Allow(key, 0) }):
+		return acl.ErrKey
+	}
+	return nil
+}
+
+func (s *Session) readsAll() bool { return s.rules.Keys().AllowAll("", acl.Read) }
+
+func (s *Session) writesAll() bool { return s.access != auth.ReadOnly && s.rules.Keys() == nil }
+
+// readable removes the names that the user may not read.
+func (s *Session) readable(names [][]byte) [][]byte {
+	return slices.DeleteFunc(names, func(name []byte) bool { return !s.rules.Keys().Allow(name, acl.Read) })
+}
+
+func (s *Session) aclWhoAmI([][]byte) (any, error) { return s.user, nil }
+
+func (s *Session) aclCat(args [][]byte) (any, error) {
+	names, exists := acl.Categories, true
+	if len(args) > 1 {
+		return nil, command.WrongArity("acl|cat")
+	} else if len(args) == 1 {
+		names, exists = acl.InCategory(string(bytes.ToLower(args[0])))
+	}
+	if !exists {
+		return nil, fmt.Errorf("ERR Unknown category '%.128s'", args[0])
+	}
+	return arrayOf(names, func(name string) any { return name }), nil
+}

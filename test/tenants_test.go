@@ -1,0 +1,95 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+)
+
+// addTenants gives each the cluster's one password.
+func addTenants(t *testing.T, c *cluster.Cluster, rules map[string]string) {
+	path := filepath.Join(filepath.Dir(c.Access().AdminCerts), "users")
+	users := readFile(t, path)
+	for name, rules := range rules {
+		user := exec.Command(clustertest.Binary(t), "user", name, "--rules", rules, "--password-stdin")
+		user.Stdin = strings.NewReader(c.Access().Password)
+		line, err := user.Output()
+		must(t, err)
+		users += string(line)
+	}
+	must(t, os.WriteFile(path, []byte(users), 0o600))
+	hangUp(t, "reloaded the users", c.Nodes()...)
+}
+
+func dialAs(t *testing.T, c *cluster.Cluster, user string) (store *client.Client) {
+	eventually(t, func(context.Context) (err error) {
+		store, err = client.Dial(clustertest.Context(t), c.NodeAddrs(), client.Options{TLS: c.Access().TLS, Username: user, Password: c.Access().Password})
+		return err
+	})
+	t.Cleanup(store.Close)
+	return store
+}
+
+func TestTwoTitlesShareACluster(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{TLS: true})
+	addTenants(t, c, map[string]string{"t1": "~t1:* +@all -tagerase", "t2": "-@all ~t2:* +txn +transfer +@read +@connection +cluster"})
+	expectRefusal(t, "no channels", "user", "t3", "--rules", "~t3:* &news")
+	ctx := clustertest.Context(t)
+	stores := map[string]*client.Client{"t1": dialAs(t, c, "t1"), "t2": dialAs(t, c, "t2")}
+	for range 2 {
+		for title, store := range stores {
+			ann, bob := title+":{p:1}:wallet", title+":{p:2}:wallet"
+			_, err := store.Commit(ctx, client.NewTxnWithID("pay").IncrBy(ann, 10))
+			must(t, err)
+			must(t, store.Transfer(ctx, client.NewTransferWithID(ann, "gift").Give(ann, bob, 3)))
+			if left, err := store.GetInt(ctx, ann); left != 7 {
+				t.Errorf("%s has %d, %v", ann, left, err)
+			}
+		}
+	}
+	theft := client.NewTransfer("t2:{p:1}").Give("t1:{p:2}:wallet", "t2:{p:1}:wallet", 1)
+	if err := stores["t2"].Transfer(ctx, theft); !strings.Contains(fmt.Sprint(err), "NOPERM") {
+		t.Errorf("taking from the other title gave %v", err)
+	}
+
+	// feed returns each entry's user and outcome.
+	feed := func(user string) (entries []string) {
+		cmd := exec.CommandContext(ctx, clustertest.Binary(t), "feed", "--once", "--from", "oldest", "--addr", c.NodeAddrs()[0], "--tls-ca", c.Access().CAFile, "--user", user)
+		cmd.Env = append(os.Environ(), "PICKET_PASSWORD="+c.Access().Password)
+		out, err := cmd.Output()
+		must(t, err)
+		for line := range strings.Lines(string(out)) {
+			var entry struct {
+				User     string
+				Requests []struct{ Outcome string }
+			}
+			must(t, json.Unmarshal([]byte(line), &entry))
+			entries = append(entries, fmt.Sprint(entry.User, entry.Requests))
+		}
+		slices.Sort(entries)
+		return entries
+	}
+	var all []string
+	for _, title := range []string{"t1", "t2"} {
+		own := []string{title + "[{DELIVERED}]", title + "[{DONE}]", title + "[{OK}]", title + "[{PENDING}]"}
+		if got := feed(title); !slices.Equal(got, own) {
+			t.Errorf("%s's feed has %v, want %v", title, got, own)
+		}
+		all = append(all, own...)
+	}
+	if got := feed(cluster.Reader); !slices.Equal(got, all) {
+		t.Errorf("the whole feed has %v, want %v", got, all)
+	}
+	picket(t, c, "verify")
+}
