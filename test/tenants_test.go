@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -59,7 +60,7 @@ func TestTwoTitlesShareACluster(t *testing.T) {
 		}
 	}
 	theft := client.NewTransfer("t2:{p:1}").Give("t1:{p:2}:wallet", "t2:{p:1}:wallet", 1)
-	if err := stores["t2"].Transfer(ctx, theft); !strings.Contains(fmt.Sprint(err), "NOPERM") {
+	if err := stores["t2"].Transfer(ctx, theft); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("taking from the other title gave %v", err)
 	}
 

@@ -89,7 +89,7 @@ func RulesLine(name, rules, password string) (string, error) {
 
 func (a Access) check() error {
 	if a != ReadOnly && a != ReadWrite && a != ByRules {
-		return fmt.Errorf("the access %q must be %s, %s or %s", a, ReadOnly, ReadWrite, ByRules)
+		return fmt.Errorf("the access %q must be %s or %s, or else %s", a, ReadOnly, ReadWrite, ByRules)
 	}
 	return nil
 }

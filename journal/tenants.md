@@ -1,0 +1,66 @@
+# Tenants
+
+## The problem
+
+A trial gave a second title its own user. That user added a million coins to `t1:{p:1}:wallet`, and `TAGERASE {p:1}` erased both titles' player 1.
+A read-only analyst could read the whole feed, and no record said who had made a change. A second title meant a second cluster.
+
+## Where the rules are checked
+
+| Option | For | Against |
+|---|---|---|
+| Only at the node that the client reached | One place, and nothing new between nodes | It cannot see a script's commands, a tag's keys, or whose receipt an ID has |
+| Only where the request runs | It sees everything | `MULTI` must refuse while queueing, and a transfer's other half runs after the goods are taken |
+| **Both: the words at the door, and the rest in the run** | A refusal costs no write | The user has to travel with a forwarded request |
+
+A forwarded request carries the rules, and not only the name. Each node has its own users file, and during a change a head may not know the user at all.
+
+It is closed in three ways. A new kind of request does not compile without a `permit` method. A command that is not in `acl`'s catalog is refused even under `+@all`.
+And `TestRulesCoverEveryCommand` walks `COMMAND LIST` and every subcommand.
+Reading the parser showed that any client could send the internal `PICKET.EXEC` with commands inside it. It is not in the catalog, so users with rules cannot.
+
+The users file says `rules` in place of `read-write`, so a line that has lost its rules is refused, and does not allow everything.
+
+## Steps
+
+A shop should be able to write only under request IDs. If each step needed its own command, `+txn +incrby` would allow a plain `INCRBY` too.
+
+My first design let `+txn` bring every step that no rule had taken away. On paper that failed twice: `+@write` could read through `TXN ... GET`, and `+txn +incrby` could `DEL`.
+Now a step needs its command, with one exception: if the rules allow no other write, `TXN` and `TRANSFER` would be useless, so they bring the ordinary writes and `REQUIRE`.
+That is not monotonic, since adding `+set` takes the other steps away. It errs toward refusing, and `+txn|incrby` says exactly what is meant.
+
+## Request IDs
+
+An ID belongs to a hash tag, and `t1:{p:1}` and `t2:{p:1}` share one. So one title could read the other's replies with `OUTCOME`. Worse, it could spend `order-1` first,
+and the other's purchase would get `IDREUSED applied` and never be paid. Two titles that both count their orders would do that by accident. These options were reasoned, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| IDs for each user | A password is changed by adding a second user. A retry across that change would pay twice |
+| IDs for each set of rules | The same, whenever a pattern is added |
+| IDs for each prefix before the tag | `wallet:{p}` and `bag:{p}` of one program would stop sharing IDs, and `OUTCOME` would call a paid order unknown |
+| Only a user who has the whole tag may use its IDs | `~t2:*` could send no TXN |
+| Shared IDs, and `NOPERM` on another's | Nothing leaks, but one title can still block the other's orders |
+| **The receipt records its maker's patterns** | It costs a tenant one more row for each ID |
+
+The same steps are found by their digest, whoever sends them, so nothing is applied twice. Other steps meet a receipt only if they name a key that its patterns may write.
+An owner's uses lie in numbered fields, and a lookup stops at the first that is missing. A new ID, which nearly every request has, still takes one lookup.
+A receipt of a user with every key has no patterns and counts for all: it may be a tenant's own, from before it had rules.
+
+An erasure strikes out all of a tag's replies, and tells the feed's readers and later restores to drop the player. That cannot be done for half a tag, so it is refused unless the rules cover the tag itself.
+
+## The user in the feed
+
+| Option | Cost |
+|---|---|
+| A field of the entry | New frames in the log, the feed's files, both wire formats and archives |
+| The removal of a key that never exists, as for a UUID's spelling | Every replica looks it up and writes it back, and it is dirty all the time |
+| **A new kind of Op, which `Batch.Ops` leaves out** | The name and four bytes in each entry, and one comparison for each Op |
+
+A transfer's parcel carries the signature, so its delivery and settlement name the sender, also after a failover. A client's own words are parsed by a function that knows no signature, so it cannot forge one.
+Programs unpack a feed entry into four parts, as the released docs show, so the fifth comes only with `USERS`.
+
+## Checked against the real thing
+
+`TestRulesMeanWhatTheyDoInRedis` asks a real server's `ACL DRYRUN` about each data command, under 41 sets of rules. All 5,125 verdicts equal Valkey 9.1.0's.
+One command is left out on purpose: Valkey's key specification lets a user who may only read a key change its deadlines with `HGETEX`.
