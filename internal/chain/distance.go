@@ -41,6 +41,9 @@ func (r *Replica) RoundTrips() iter.Seq2[string, Time] {
 	return func(yield func(string, Time) bool) {
 		for i := range r.mates {
 			m := &r.mates[i]
+			if renewed, stands := r.pairs.renewed(m.standing); stands && renewed.measured > 0 {
+				m.measured = renewed.measured
+			}
 			current := (r.isMember() || r.learning) && r.beats-m.answered <= 2*beatsPerLease+r.settings.Timing().BeatsUnderWay(m.measured)
 			if current && m.measured > 0 && !yield(m.Node, m.measured) {
 				return

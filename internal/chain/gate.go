@@ -30,6 +30,7 @@ type Gate struct {
 	generation atomic.Uint64
 	served     atomic.Uint32 // see Served
 	leaseEnds  atomic.Int64
+	paired     atomic.Pointer[pairedLease] // may outlast leaseEnds
 	applied    atomic.Uint64
 	passed     atomic.Uint64 // the highest mark passed in any view of this generation
 	// currentAsOf is a time such that all that commits before it is applied here. In a standstill it is in the future.
@@ -112,7 +113,8 @@ func (g *Gate) TailStandsStill() bool { return g.tailStandsStill.Load() }
 // Confirm reports whether an admitted read may be answered: the lease must still hold, and the replica
 // must have served throughout. It comes after the read, with a fresh reading of the clock (R1).
 func (g *Gate) Confirm(now Time, ticket Ticket) bool {
-	return int64(now) < g.leaseEnds.Load() && g.generation.Load() == uint64(ticket)
+	leased := int64(now) < g.leaseEnds.Load() || g.paired.Load().holds(now)
+	return leased && g.generation.Load() == uint64(ticket)
 }
 
 // newest returns the last entry that touches the keys and may have committed.

@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/timeofday"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -27,10 +28,8 @@ const (
 )
 
 type leases struct {
-	// beats counts rounds of asking. Silence is measured in these rather than in
-	// time, so a process that wakes from a pause accuses nobody.
-	beats  uint64
-	period Time // which beatEvery the last round fell in
+	beats            uint64 // the last of the node's beats that this replica took part in
+	loggedByLastBeat view.Seq
 
 	leaseEnds Time // L2
 	anySilent bool // set by noteSilence
@@ -43,12 +42,14 @@ type promise struct {
 	node        string
 	incarnation view.Incarnation
 	until       Time
+	standsTo    *asker // set while Pairs renews it, and until does not tell its end (L9)
 }
 
 // contact is how a mate has been answering.
 type contact struct {
 	promisedUntil Time
-	answered      uint64 // the last beat that it answered
+	standing      *standing // nil unless Pairs renews its promise
+	answered      uint64    // the last beat that it answered
 	lateness      int
 	distance
 	heard      bool
@@ -61,7 +62,7 @@ type contact struct {
 
 func (r *Replica) beatEvery() Time { return r.settings.Lease / beatsPerLease }
 
-func (r *Replica) hasLease() bool { return r.now < r.leaseEnds }
+func (r *Replica) hasLease() bool { return r.now < r.leaseEnds || r.gate.paired.Load().holds(r.now) }
 
 func (r *Replica) isSilent(m mate) bool { return m.silent(r.beats) }
 
@@ -72,12 +73,31 @@ func (c *contact) unanswered(beats uint64) uint64 {
 	return max(beats-c.answered, 1+c.underWay) - 1 - c.underWay
 }
 
+func (r *Replica) asks() bool { return r.isMember() || r.learning }
+
+// joinBeat reports whether the node has begun a new beat. Those in which a mate was not asked are not held against it.
+func (r *Replica) joinBeat(beats uint64) bool {
+	if beats == r.beats {
+		return false
+	}
+	unasked := beats - r.beats
+	if r.asks() {
+		unasked--
+	}
+	for i := 0; i < len(r.mates) && unasked > 0; i++ {
+		if _, stands := r.pairs.renewed(r.mates[i].standing); !stands {
+			r.mates[i].answered += unasked
+		}
+	}
+	r.beats = beats
+	return true
+}
+
 func (r *Replica) renewLease() {
-	r.given = slices.DeleteFunc(r.given, func(p promise) bool { return p.until <= r.now })
-	if !r.isMember() && !r.learning {
+	r.given = slices.DeleteFunc(r.given, func(p promise) bool { return p.until <= r.now && p.standsTo == nil })
+	if !r.asks() {
 		return
 	}
-	r.beats++
 	r.reviewDistances()
 	for i := range r.mates {
 		switch m := &r.mates[i]; {
@@ -88,8 +108,10 @@ func (r *Replica) renewLease() {
 		}
 	}
 	r.noteSilence()
+	r.withdrawPromises(r.seemsStuck)
 	r.askForPromises()
 	r.askArbiters()
+	r.loggedByLastBeat = r.log.last().Seq
 }
 
 // noteSilence follows whatever may have made a mate silent, or heard again.
@@ -107,16 +129,31 @@ func (r *Replica) noteSilence() {
 // askForPromises is L1. A learner asks too, to find out whether every member
 // hears it: if not, it would only be removed again as soon as it had joined.
 func (r *Replica) askForPromises() {
-	if !r.isMember() && !r.learning {
+	if !r.asks() {
 		return
 	}
 	ask := Message{Kind: Ask, ID: r.beats, Asked: r.now, Lease: r.settings.Lease}
 	if len(r.view.Members) < timeofday.ClocksNeeded { // E1
 		ask.TimeOfDay = r.clock.Read().Tell(r.now).TimeOfDay
 	}
-	for i := range r.mates {
-		r.send(&r.mates[i], ask)
+	if r.settings.Format >= format.Nine {
+		ask.Term = uint64(r.pairs.process)
 	}
+	for i := range r.mates {
+		if m := &r.mates[i]; !r.leavesToPair(m) {
+			r.send(m, ask)
+		}
+	}
+}
+
+// answerTo returns a Grant that promises nothing yet.
+func answerTo(ask *Message, host PairHost, word timeofday.Word) Message {
+	return Message{Kind: Grant, ID: ask.ID, Asked: ask.Asked, Lease: ask.Lease, SlowDisk: host.SlowDisk(), NearlyFull: host.NearlyFull(), Exhausted: host.Exhausted(),
+		TimeOfDay: word.TimeOfDay, TrustedTime: word.Trusted, DoubtFor: word.DoubtFor}
+}
+
+func (m *Message) word() timeofday.Word {
+	return timeofday.Word{TimeOfDay: m.TimeOfDay, Trusted: m.TrustedTime, DoubtFor: m.DoubtFor}
 }
 
 // onAsk promises only to a member of the newest view (L1), and for as long as that one asks (L7).
@@ -124,13 +161,14 @@ func (r *Replica) onAsk(from string, sender *mate, m *Message) {
 	if m.TimeOfDay != 0 { // A sole member asks nobody, so it hears no other clock than its learners'.
 		r.clock.Overhear(from, m.TimeOfDay, r.now)
 	}
-	word := r.clock.Read().Tell(r.now)
-	grant := Message{Kind: Grant, ID: m.ID, Asked: m.Asked, Lease: m.Lease, SlowDisk: r.host.SlowDisk(), NearlyFull: r.host.NearlyFull(), Exhausted: r.host.Exhausted(),
-		TimeOfDay: word.TimeOfDay, TrustedTime: word.Trusted, DoubtFor: word.DoubtFor}
+	grant := answerTo(m, r.host, r.clock.Read().Tell(r.now))
 	grant.Cold = !r.host.Warm()
 	if sender != nil {
 		grant.Promised = true
-		r.promise(from, m.From, r.now+m.Lease)
+		p := r.promise(from, m.From, r.now+m.Lease)
+		if m.Term != 0 && r.isMember() {
+			p.standsTo, grant.Term = r.pairs.offer(r.chain, from, view.Incarnation(m.Term))
+		}
 	}
 	if asksToDrop := m.Lease == 0; r.isOpen() && (!asksToDrop || !r.host.MayNeed(from)) {
 		grant.Commit = r.log.committed // in case the tail's own word was lost
@@ -138,14 +176,15 @@ func (r *Replica) onAsk(from string, sender *mate, m *Message) {
 	r.reply(from, m, grant)
 }
 
-func (r *Replica) promise(node string, incarnation view.Incarnation, until Time) {
+func (r *Replica) promise(node string, incarnation view.Incarnation, until Time) *promise {
 	for i := range r.given {
 		if p := &r.given[i]; p.incarnation == incarnation && p.node == node {
 			p.until = max(p.until, until)
-			return
+			return p
 		}
 	}
-	r.given = append(r.given, promise{node, incarnation, until})
+	r.given = append(r.given, promise{node: node, incarnation: incarnation, until: until})
+	return &r.given[len(r.given)-1]
 }
 
 // promiseEnds counts a promise from when it was asked for (L2).
@@ -168,11 +207,13 @@ func (r *Replica) onGrant(sender *mate, m *Message) {
 	if r.anySilent {
 		r.noteSilence()
 	}
-	word := timeofday.Word{TimeOfDay: m.TimeOfDay, Trusted: m.TrustedTime, DoubtFor: m.DoubtFor}
-	r.clock.Hear(sender.Node, word, m.Asked, r.now, len(r.view.Members))
+	r.clock.Hear(sender.Node, m.word(), m.Asked, r.now, len(r.view.Members))
 	if m.Promised {
 		sender.promisedUntil = max(sender.promisedUntil, promiseEnds(m.Asked, m.Lease))
 		r.publishLease()
+	}
+	if m.Term != 0 && r.isMember() {
+		r.holdStanding(sender, m.Term)
 	}
 	if m.View == r.view.Number {
 		r.learnCommit(m.Commit)
@@ -195,7 +236,9 @@ func (r *Replica) Refused(now Time, node string) {
 }
 
 func (r *Replica) onHandBack(from string, m *Message) {
-	r.given = slices.DeleteFunc(r.given, func(p promise) bool { return p.node == from && p.incarnation == m.From })
+	handedBack := func(p promise) bool { return p.node == from && p.incarnation == m.From }
+	r.withdrawPromises(handedBack)
+	r.given = slices.DeleteFunc(r.given, handedBack)
 }
 
 // publishLease works out when the view lease ends. The next view keeps MinReplicas members, so
@@ -203,8 +246,9 @@ func (r *Replica) onHandBack(from string, m *Message) {
 func (r *Replica) publishLease() {
 	had := r.hasLease()
 	ends := make([]Time, 0, 8)
-	for _, m := range r.mates {
-		ends = append(ends, m.promisedUntil)
+	for i := range r.mates {
+		renewed, _ := r.pairs.renewed(r.mates[i].standing)
+		ends = append(ends, max(r.mates[i].promisedUntil, renewed.until))
 	}
 	slices.Sort(ends)
 	byMates := allBut(r.sizes().MinReplicas-1, ends)

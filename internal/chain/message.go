@@ -14,8 +14,8 @@ type Kind uint8
 // The kinds of message, with the fields that each uses.
 const (
 	News        Kind = iota + 1 // the view (V3), NearlyFull and Exhausted (W8)
-	Ask                         // for a promise (L1): ID, Asked, Lease, perhaps TimeOfDay; with no Lease, only for the Commit (C7)
-	Grant                       // ID, Asked, Lease, Promised, SlowDisk, NearlyFull, Exhausted, Cold, Commit, TimeOfDay, TrustedTime, DoubtFor
+	Ask                         // for a promise (L1): ID, Asked, Lease, Term, perhaps TimeOfDay; with no Lease, only for the Commit (C7)
+	Grant                       // ID, Asked, Lease, Promised, Term, SlowDisk, NearlyFull, Exhausted, Cold, Commit, TimeOfDay, TrustedTime, DoubtFor
 	HandBack                    // the sender's incarnation is over (L3)
 	Append                      // to the successor (W2, W3): Entries, Last, Mark
 	Want                        // to the predecessor, for what the sender lacks (V4): Last, Matched
@@ -26,7 +26,13 @@ const (
 	Majority                    // ID
 	Fetch                       // from a learner (C1): Last, Matched, MaxBytes
 	Feed                        // Entries, Last, Matched, Commit, TooFar
+	PairAsk                     // for all standing promises (L9): ID, Asked, Lease; From is the process
+	PairGrant                   // as a Grant, without Promised, Cold and Commit
+	Withdraw                    // Chain's promise no longer stands (L10): ID is the term that ends, and Term the next
 )
+
+// IsForPair reports whether the message is for the node's Pairs, and not for a replica.
+func (m *Message) IsForPair() bool { return m.Kind >= PairAsk && m.Kind <= Withdraw }
 
 // Message goes from one replica to another of the same chain.
 type Message struct {
@@ -41,6 +47,7 @@ type Message struct {
 	ID    uint64 // pairs an answer with its question
 	Asked Time   // on the asker's clock, and only the asker reads it
 	Lease Time   // how long the promise is to last (L7)
+	Term  uint64 // in which the promise stands (L9); in an Ask, the process that it is to stand to; else 0
 	Reads uint32 // the dirty reads that the asker has had since its last question
 	Still Time   // the tail commits nothing more until this long after the question came (R6)
 

@@ -113,6 +113,8 @@ type Config struct {
 	Learners *Learners
 	// Clock is shared by them too. The node must have given it a Tick.
 	Clock *timeofday.Clock
+	// Pairs is shared too, and says when the replica wants a Tick. If it is nil, the replica asks for every promise itself.
+	Pairs *Pairs
 	// RoundTrip returns the map's round trip to a node. It is called only in a cluster that spans regions.
 	RoundTrip func(node string) Time
 }
@@ -135,6 +137,8 @@ type Replica struct {
 	answersGiven uint64
 	// steady says that the chain could commit when advance last looked.
 	steady bool
+	// resting says that the replica has asked for no more ticks.
+	resting bool
 	// sealed is set while the chain holds only part of a backup.
 	sealed bool
 	// sealUnknown says that the replica is sealed because damage hides whether it should be (D1).
@@ -161,6 +165,7 @@ type Replica struct {
 	settings   view.Settings
 	duties     []duty // none unless it is the head
 	clock      *timeofday.Clock
+	pairs      *Pairs
 	roundTrip  func(node string) Time
 	majority
 	newDuties   func() []Duty
@@ -185,6 +190,11 @@ func New(config Config, host Host) *Replica {
 	r.started, r.clock = config.Started, config.Clock
 	r.roundTrip, r.patience = config.RoundTrip, r.settings.Timing().Patience()
 	r.clock.Configure(r.settings)
+	if r.pairs = config.Pairs; r.pairs == nil {
+		r.pairs = NewPairs(host, r.clock, 0)
+	}
+	r.pairs.configure(r.settings.Lease)
+	r.resting = true // until its first event, before which the Host may not be able to find it
 	r.unconfirmedSince, r.overlay = never, new(kv.Overlay)
 	r.reviewSeal()
 	return r
@@ -197,6 +207,7 @@ func (r *Replica) Configure(settings view.Settings) {
 	}
 	r.settings, r.patience = settings, settings.Timing().Patience()
 	r.clock.Configure(settings)
+	r.pairs.configure(settings.Lease)
 }
 
 // Settings returns the newest that the replica has been given.
@@ -205,12 +216,14 @@ func (r *Replica) Settings() view.Settings { return r.settings }
 // Gate returns the part of the replica that clean reads use.
 func (r *Replica) Gate() *Gate { return r.gate }
 
-// Tick lets time pass, and returns when the replica wants the next. It wants
-// one within TickEvery of calling Host.Changed, too. Extra ones do no harm.
+// Tick lets time pass. It must follow each Pairs.Tick that names the chain, and returns when the replica wants the
+// next of those. It wants one within TickEvery of calling Host.Changed, too. Extra ones do no harm.
 func (r *Replica) Tick(now Time) (next Time) {
-	r.observe(now)
-	if period := r.now / r.beatEvery(); period != r.period {
-		r.period = period
+	r.glance(now)
+	beats, next := r.pairs.beat(r.now)
+	isNew := r.joinBeat(beats)
+	r.hearPairs()
+	if isNew {
 		r.beat()
 	}
 	r.fetchDue, r.dutiesDue = true, true
@@ -221,10 +234,11 @@ func (r *Replica) Tick(now Time) (next Time) {
 	if invariants.Enabled {
 		r.CheckInvariants()
 	}
+	r.restIfQuiet()
 	if r.isLearner() || r.isMember() && !r.isOpen() || r.isBehind(r.turn()) {
 		return r.now + TickEvery
 	}
-	return min((r.period+1)*r.beatEvery(), r.now+quietTickEvery)
+	return next
 }
 
 // beat is the heartbeat: it renews the lease, and sends again whatever may have been lost.
@@ -312,7 +326,16 @@ func (r *Replica) fromMate(sender *mate, m *Message) {
 	}
 }
 
-func (r *Replica) observe(now Time) { r.now = max(r.now, now) }
+// observe begins an event that may leave work for a Tick.
+func (r *Replica) observe(now Time) {
+	r.glance(now)
+	if r.resting {
+		r.wake()
+	}
+}
+
+// glance begins one that leaves none.
+func (r *Replica) glance(now Time) { r.now = max(r.now, now) }
 
 // advance does all that the rules now allow.
 func (r *Replica) advance() {

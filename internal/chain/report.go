@@ -55,8 +55,12 @@ func (r *Replica) reportChanges() {
 
 // Report is the replica's evidence for the manager (M2).
 func (r *Replica) Report(now Time) view.Report {
-	r.observe(now)
+	r.glance(now)
 	s := r.summarize()
+	if r.resting && s != r.reported { // A pause has ended its lease. The manager must hear when that is back.
+		r.reported = s
+		r.wake()
+	}
 	report := view.Report{
 		Chain: r.chain, Incarnation: r.incarnation, View: r.view.Number, Opened: r.opened,
 		Writable: s.writable, Restoring: s.restoring, Level: s.level, Copy: r.copying, CopyFrom: r.copyingFrom, Diverged: r.diverged(),
@@ -89,7 +93,7 @@ func (r *Replica) Report(now Time) view.Report {
 
 // Status describes the replica to people and tools.
 func (r *Replica) Status(now Time) Status {
-	r.observe(now)
+	r.glance(now)
 	return Status{
 		View: uint64(r.view.Number), Role: r.role(), Lease: r.hasLease(),
 		Committed: uint64(r.log.committed), Uncommitted: int(r.log.last().Seq - r.log.committed),

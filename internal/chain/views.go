@@ -124,6 +124,7 @@ func (r *Replica) enter(v *view.View, place int) {
 	r.view, r.place, r.marker = v, place, 0
 	r.publishSlots()
 	r.meetMates()
+	r.withdrawPromises(r.mayNotRepeat)
 	r.clock.SetMember(r.chain, r.isMember())
 
 	if wasProvisional {
@@ -151,6 +152,7 @@ func (r *Replica) enter(v *view.View, place int) {
 		r.blockedSince = never // A new view alone does not end the trouble, or renew anyone's patience.
 	}
 	r.publishLease()
+	r.publishStanding()
 	r.openGate()
 	r.askForPromises()
 	r.host.Changed()
@@ -171,6 +173,11 @@ func (r *Replica) meetMates() {
 		next.Node = unique.Make(next.Node).Value() // Every message reads it. One copy for all chains stays in the processor's cache.
 		mates = append(mates, next)
 	}
+	for _, m := range r.mates {
+		if r.view.Index(m.Node, m.Incarnation) < 0 {
+			r.pairs.release(m.standing)
+		}
+	}
 	r.mates = mates
 	r.reviewDistances()
 	r.noteSilence()
@@ -181,6 +188,7 @@ func (r *Replica) meetMates() {
 func (r *Replica) retire() {
 	for i := range r.mates {
 		r.send(&r.mates[i], Message{Kind: HandBack})
+		r.pairs.release(r.mates[i].standing)
 		r.mates[i].knowsView, r.mates[i].contact = 0, contact{answered: r.beats}
 	}
 	r.incarnation, r.opened = r.host.NewIncarnation(), 0

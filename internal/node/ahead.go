@@ -21,7 +21,7 @@ func (c *cluster) expectMessages(messages []chain.Message) {
 	group := make([]upcoming, 0, peer.GroupSize)
 	for i := range messages {
 		m := &messages[i]
-		if r := c.replica(m.Chain); r != nil {
+		if r := c.replica(m.Chain); r != nil && !m.IsForPair() {
 			group = append(group, upcoming{r, chain.Prospect{Mark: m.Mark, Commit: m.Commit}, len(m.Entries) > 0, m.Lease > 0})
 		}
 	}

@@ -103,12 +103,11 @@ func (n *node) join(m *view.Map) *cluster {
 	c.found = n.store.Chains()
 	c.chains.grow(len(m.Chains))
 	c.latest.Store(m)
-	deliver := c.deliver
-	if n.Deaf != nil {
-		deliver = func(now chain.Time, from string, m *chain.Message) {
-			if !n.Deaf(from, m.Chain) {
-				c.deliver(now, from, m)
-			}
+	deliver := func(now chain.Time, from string, m *chain.Message) {
+		if m.IsForPair() {
+			n.deliverToPairs(now, from, m)
+		} else if n.Deaf == nil || !n.Deaf(from, m.Chain) {
+			c.deliver(now, from, m)
 		}
 	}
 	c.mesh = peer.NewMesh(n.ctx, peer.Options{

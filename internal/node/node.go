@@ -86,6 +86,7 @@ type node struct {
 	cluster atomic.Pointer[cluster]
 
 	changed                 wait.Signal // a replica wants a tick soon
+	pairNews                wait.Signal // some want one at once
 	movesChanged            wait.Signal // a mover may have work
 	moveTurn                sync.Mutex  // see paceMove
 	movesIn                 *pacer.Stream
@@ -99,6 +100,7 @@ type node struct {
 	lookups                 lookups
 	learners                chain.Learners
 	clock                   timeofday.Clock
+	pairs                   *chain.Pairs
 	scrubs                  scrubs
 	expiryPacer             duty.Pacer
 	recountPacer            duty.Pacer
@@ -121,11 +123,13 @@ func Run(ctx context.Context, options Options) error {
 		Options:           options,
 		scrubs:            scrubs{failed: map[view.ChainID]backup.Comparison{}},
 		changed:           wait.NewSignal(),
+		pairNews:          wait.NewSignal(),
 		movesChanged:      wait.NewSignal(),
 		majorityQuestions: make(chan majorityQuestion, maxMajorityQuestions),
 		nearby:            nearbyQuestions{news: wait.NewSignal()},
 		lookups:           lookups{semaphore: make(chan struct{}, maxLookups)},
 	}
+	n.pairs = chain.NewPairs(pairHost{n}, &n.clock, newIncarnation())
 	n.rounds = newRounds(n.Round, n.holdLinks, func() bool { return n.store.Backlog() > 0 })
 	var listeners [view.PeerPort + 1]net.Listener
 	for port := range view.PeerPort + 1 {

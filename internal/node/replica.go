@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -27,8 +28,9 @@ type replica struct {
 	gate *chain.Gate
 	log  store.Appender
 
-	mailbox mailbox
-	applier sync.WaitGroup // applyAside, which must end before the data is replaced
+	mailbox    mailbox
+	tickPosted atomic.Int64   // when the tick that waits in the mailbox was put there, or 0
+	applier    sync.WaitGroup // applyAside, which must end before the data is replaced
 
 	// surplus has when each node last asked whether it may drop its copy, while this one was damaged.
 	surplus sync.Map
@@ -48,7 +50,7 @@ type replica struct {
 func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
 	r := &replica{node: n, id: id, disk: n.store.Chain(id)}
 	r.log = r.disk.Appender()
-	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: standstill(), Started: n.started, Learners: &n.learners, Clock: &n.clock}
+	config := chain.Config{Chain: id, Node: n.Info.Name, Settings: settings, Standstill: standstill(), Started: n.started, Learners: &n.learners, Clock: &n.clock, Pairs: n.pairs}
 	config.RoundTrip = func(mate string) chain.Time { return n.Map().RoundTrip(n.Info.Name, mate) }
 	config.Applied, config.Unapplied = r.disk.Recover()
 	config.Duties = func() []chain.Duty {
@@ -319,6 +321,8 @@ func (r *replica) fetch(dryRun func(kv.Reader)) {
 	})
 }
 
-// NewIncarnation draws from the runtime's generator, which the system seeds.
+func (h host) NewIncarnation() view.Incarnation { return newIncarnation() }
+
+// newIncarnation draws from the runtime's generator, which the system seeds.
 // Tools read incarnations from JSON, where only 53 bits are exact.
-func (h host) NewIncarnation() view.Incarnation { return view.Incarnation(rand.Uint64N(1<<53-1) + 1) }
+func newIncarnation() view.Incarnation { return view.Incarnation(rand.Uint64N(1<<53-1) + 1) }

@@ -9,7 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/prefetch"
 )
 
-// tick lets time pass for all replicas at once, so that their lease messages
+// tick lets time pass for all replicas that are awake at once, so that their messages
 // travel together, and as seldom as they allow, so that an idle node sleeps.
 func (n *node) tick(ctx context.Context) {
 	timer := time.NewTimer(0)
@@ -21,6 +21,7 @@ func (n *node) tick(ctx context.Context) {
 	for {
 		select {
 		case <-timer.C:
+		case <-n.pairNews:
 		case <-n.changed:
 			timer.Reset(min(next-now(), chain.TickEvery))
 			next = min(next, now()+chain.TickEvery)
@@ -30,10 +31,13 @@ func (n *node) tick(ctx context.Context) {
 		}
 		n.readTimeOfDay()
 		at, due := now(), next
-		next = at + time.Second
-		for r := range n.replicas() {
-			next = min(next, r.tick(at))
-			n.freeIfGone(r)
+		awake, nextBeat := n.pairs.Tick(at)
+		next = min(nextBeat, at+time.Second)
+		for _, id := range awake {
+			if r := n.cluster.Load().replica(id); r != nil {
+				next = min(next, r.tick(at))
+				n.freeIfGone(r)
+			}
 		}
 		n.flush()
 		n.askArbiters()
@@ -62,6 +66,9 @@ func (n *node) noteDelay(due chain.Time) {
 	}
 }
 
+// stuckAfter is how long a replica may leave a tick waiting before the node stops answering for it (L10).
+const stuckAfter = 2 * chain.TickEvery
+
 // tick returns when the replica wants the next.
 func (r *replica) tick(at chain.Time) (next chain.Time) {
 	prefetch.Value(r.logic)
@@ -73,9 +80,15 @@ func (r *replica) tick(at chain.Time) (next chain.Time) {
 	if r.tryStep(tick) {
 		return next
 	}
-	if !r.mailbox.full() {
-		r.post(func(logic *chain.Replica) { logic.Tick(now()) })
+	if r.tickPosted.CompareAndSwap(0, int64(at)) {
+		r.post(func(logic *chain.Replica) {
+			logic.Tick(now())
+			r.tickPosted.Store(0)
+		})
+	} else if posted := r.tickPosted.Load(); posted != 0 && at-chain.Time(posted) > stuckAfter {
+		r.node.pairs.Disown(r.id)
 	}
+	r.node.pairs.Wake(r.id)
 	return at + chain.TickEvery
 }
 

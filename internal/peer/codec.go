@@ -39,7 +39,7 @@ func (e *encoder) append(b []byte, m *chain.Message) []byte {
 		LastView: uint64(m.Last.View), LastSeq: uint64(m.Last.Seq),
 		MatchedView: uint64(m.Matched.View), MatchedSeq: uint64(m.Matched.Seq),
 		Mark: uint64(m.Mark), Commit: uint64(m.Commit), MaxBytes: uint32(m.MaxBytes),
-		TrustedTime: int64(m.TrustedTime), DoubtFor: int64(m.DoubtFor),
+		TrustedTime: int64(m.TrustedTime), DoubtFor: int64(m.DoubtFor), Term: m.Term,
 		Promised: m.Promised, SlowDisk: m.SlowDisk, NearlyFull: m.NearlyFull, Exhausted: m.Exhausted, Cold: m.Cold, TooFar: m.TooFar,
 	}
 	start, size := len(b), e.wire.SizeVT()
@@ -82,7 +82,7 @@ func (d *decoder) decode(b []byte, m *chain.Message) error {
 		Entries: m.Entries[:0],
 		Last:    position(w.LastView, w.LastSeq), Matched: position(w.MatchedView, w.MatchedSeq),
 		Mark: view.Seq(w.Mark), Commit: view.Seq(w.Commit), MaxBytes: int(w.MaxBytes),
-		TrustedTime: time.Duration(w.TrustedTime), DoubtFor: time.Duration(w.DoubtFor),
+		TrustedTime: time.Duration(w.TrustedTime), DoubtFor: time.Duration(w.DoubtFor), Term: w.Term,
 		Promised: w.Promised, SlowDisk: w.SlowDisk, NearlyFull: w.NearlyFull, Exhausted: w.Exhausted, Cold: w.Cold, TooFar: w.TooFar,
 	}
 	for _, wire := range w.Entries {

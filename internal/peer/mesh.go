@@ -78,7 +78,9 @@ func (m *Mesh) SetFormat(level format.Level) { m.packed.Store(level >= format.Ni
 // queue of entries they would make a busy node seem dead (M2).
 type links struct{ leases, rest *link }
 
-func isLease(m *chain.Message) bool { return m.Kind == chain.Ask || m.Kind == chain.Grant }
+func isLease(m *chain.Message) bool {
+	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair()
+}
 
 // Send queues a message until the next Flush. It never blocks.
 func (m *Mesh) Send(node string, message *chain.Message) {

@@ -43,6 +43,7 @@ const (
 	wordMatchedView
 	wordMatchedSeq
 	wordMaxBytes
+	wordTerm
 	knownWords
 )
 
@@ -71,6 +72,7 @@ func appendPacked(b []byte, m *chain.Message) []byte {
 		wordID: m.ID, wordAsked: uint64(m.Asked), wordLease: uint64(m.Lease), wordReads: uint64(m.Reads), wordStill: uint64(m.Still),
 		wordTimeOfDay: uint64(m.TimeOfDay), wordTrustedTime: uint64(m.TrustedTime), wordDoubtFor: uint64(m.DoubtFor),
 		wordMatchedView: uint64(m.Matched.View), wordMatchedSeq: uint64(m.Matched.Seq), wordMaxBytes: uint64(m.MaxBytes),
+		wordTerm: m.Term,
 	}
 	var present uint32
 	for place, word := range &words {
@@ -124,6 +126,7 @@ func unpack(b []byte, m *chain.Message) (rest []byte, err error) {
 	m.Reads, m.Still = uint32(w[wordReads]), chain.Time(w[wordStill])
 	m.TimeOfDay, m.TrustedTime, m.DoubtFor = time.Duration(w[wordTimeOfDay]), time.Duration(w[wordTrustedTime]), time.Duration(w[wordDoubtFor])
 	m.Matched, m.MaxBytes = position(w[wordMatchedView], w[wordMatchedSeq]), int(uint32(w[wordMaxBytes]))
+	m.Term = w[wordTerm]
 	m.Promised, m.SlowDisk, m.NearlyFull = flags&flagPromised != 0, flags&flagSlowDisk != 0, flags&flagNearlyFull != 0
 	m.Exhausted, m.Cold, m.TooFar = flags&flagExhausted != 0, flags&flagCold != 0, flags&flagTooFar != 0
 	m.Entries = entries

@@ -24,6 +24,8 @@ const (
 	OneMemberLeft
 	HeadMoved
 	HandedBack
+	Rested
+	Withdrawn
 	Joined
 	PlaceKept
 	SnapshotInstalled
@@ -106,6 +108,8 @@ var stateNames = [states]string{
 	UnopenedReplaced:         "a view was replaced before it opened",
 	OneMemberLeft:            "a chain was down to one member",
 	HeadMoved:                "a head moved to the end of its chain",
+	Rested:                   "a replica rested (L12)",
+	Withdrawn:                "a standing promise was withdrawn from a member that had not heard of its removal (L10)",
 	HandedBack:               "promises were handed back (L3)",
 	Joined:                   "a learner joined (C1)",
 	PlaceKept:                "a chain kept the place of a node with large replicas (C6)",

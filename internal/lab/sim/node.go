@@ -36,6 +36,7 @@ type process struct {
 	deferred            []event
 	started             chain.Time
 	day                 *timeofday.Clock
+	pairs               *chain.Pairs
 	mapVersion          uint64
 	latest              *view.Map
 	arbiter             *arbiter.Arbiter // nil until it is briefed
@@ -111,6 +112,7 @@ func (n *node) every(period time.Duration, run func()) {
 func (n *node) start() {
 	n.life++
 	n.process = process{up: true, started: n.time(), day: new(timeofday.Clock), memory: n.disk.memory}
+	n.pairs = chain.NewPairs(pairHost{n}, n.day, view.Incarnation(1+n.rand.Uint64N(1<<53)))
 	n.tick()
 	n.after(n.upTo(n.leases(1)/3), n.keepReporting)
 	if n.moves == nil {
@@ -125,8 +127,12 @@ func (n *node) start() {
 func (n *node) tick() {
 	now := n.time()
 	n.day.Tick(now, n.timeOfDay())
-	next := now + time.Second
-	for _, r := range n.replicas {
+	awake, next := n.pairs.Tick(now)
+	next = min(next, now+time.Second)
+	n.reachIf(len(awake) < len(n.replicas), Rested)
+	n.work.ticks += len(awake)
+	for _, id := range awake {
+		r := n.replica(id)
 		next = min(next, r.logic.Tick(now))
 		r.inspect()
 	}

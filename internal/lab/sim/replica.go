@@ -37,7 +37,7 @@ func (n *node) startReplica(id view.ChainID) *replica {
 	r := &replica{node: n, oracle: n.chains[id], log: slices.Clone(s.entries), executed: map[*byte]*attempt{}}
 	r.inherited = r.oracle.pledgeOf(n).asMember
 	r.logic = chain.New(chain.Config{
-		Chain: id, Node: n.info.Name, Settings: n.latest.Settings, Standstill: n.shape.standstill, Started: n.started, Clock: n.day,
+		Chain: id, Node: n.info.Name, Settings: n.latest.Settings, Standstill: n.shape.standstill, Started: n.started, Clock: n.day, Pairs: n.pairs,
 		RoundTrip: func(mate string) chain.Time { return n.latest.RoundTrip(n.info.Name, mate) },
 		Applied:   positionAt(s.entries, s.applied), Unapplied: s.entries[s.applied:],
 		Duties: func() []chain.Duty { return duty.All(r.logic.Settings, new(duty.Pacer), duty.InMemory) },
@@ -57,6 +57,10 @@ func (r *replica) place() int { return r.logic.View().Index(r.info.Name, r.incar
 func (r *replica) Send(name string, m chain.Message) {
 	sent, to := m, r.byName[name]
 	sent.Entries = slices.Clone(m.Entries)
+	if r.now < r.pairsFrom {
+		sent.Term = 0
+	}
+	r.work.chainMessages++
 	if m.Promised && r.logic.View().Index(name, m.To) < 0 {
 		r.fail(OnlyMembers, "%v promises %s, which is not in %v", r, name, r.logic.View())
 	}
@@ -100,7 +104,8 @@ func (r *replica) receive(from string, m *chain.Message) {
 }
 
 func describe(m *chain.Message) string {
-	kinds := []string{"", "News", "Ask", "Grant", "HandBack", "Append", "Want", "Commit", "Question", "Answer", "AskMajority", "Majority", "Fetch", "Feed"}
+	kinds := []string{"", "News", "Ask", "Grant", "HandBack", "Append", "Want", "Commit", "Question", "Answer", "AskMajority", "Majority", "Fetch", "Feed",
+		"PairAsk", "PairGrant", "Withdraw"}
 	return fmt.Sprintf("%s view=%d id=%d entries=%d last=%v matched=%v mark=%d commit=%d promised=%t too-far=%t",
 		kinds[m.Kind], m.View, m.ID, len(m.Entries), m.Last, m.Matched, m.Mark, m.Commit, m.Promised, m.TooFar)
 }

@@ -33,6 +33,9 @@ type world struct {
 	relapsed bool
 	// forgetsGaps has the nodes told of no gap, as if the chains had restarted many times since.
 	forgetsGaps bool
+	// pairsFrom is when promises may begin to stand, as after `picket upgrade`.
+	pairsFrom time.Duration
+	work      work
 }
 
 // newWorld gives each story of a seed its own stream of random draws.
@@ -40,11 +43,11 @@ func newWorld(seed, story uint64, options Options) *world {
 	w := &world{options: options, rand: rand.New(rand.NewPCG(seed, story)), byName: map[string]*node{}}
 	w.result.Seed = seed
 	w.shape = w.drawShape(options)
+	w.pairsFrom = [...]time.Duration{0, 0, 0, 3 * time.Second, time.Hour}[seed%5]
 	return w
 }
 
-// boot starts the processes and the clients.
-func (w *world) boot() {
+func (w *world) startProcesses() {
 	w.tracef("%v", w.shape)
 	w.manager.world = w
 	for id := range w.shape.settings.Chains {
@@ -55,6 +58,11 @@ func (w *world) boot() {
 	}
 	w.startManagersArbiters()
 	w.appointWitnesses()
+}
+
+// boot starts the processes and the clients.
+func (w *world) boot() {
+	w.startProcesses()
 	if w.moves != nil { // That story brings its own clients.
 		w.manager.create()
 		return

@@ -57,6 +57,7 @@ type Message struct {
 	MaxBytes      uint32                 `protobuf:"varint,23,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	Lease         int64                  `protobuf:"varint,24,opt,name=lease,proto3" json:"lease,omitempty"`
 	Cold          bool                   `protobuf:"varint,25,opt,name=cold,proto3" json:"cold,omitempty"`
+	Term          uint64                 `protobuf:"fixed64,39,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +286,13 @@ func (x *Message) GetCold() bool {
 		return x.Cold
 	}
 	return false
+}
+
+func (x *Message) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type Entry struct {
@@ -552,7 +560,7 @@ var File_internal_peer_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\xf9\x05\n" +
+	"\x1finternal/peer/peerpb/peer.proto\x12\vpicket.peer\"\x8d\x06\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -584,7 +592,8 @@ const file_internal_peer_peerpb_peer_proto_rawDesc = "" +
 	"\texhausted\x18# \x01(\bR\texhausted\x12\x1b\n" +
 	"\tmax_bytes\x18\x17 \x01(\rR\bmaxBytes\x12\x14\n" +
 	"\x05lease\x18\x18 \x01(\x03R\x05lease\x12\x12\n" +
-	"\x04cold\x18\x19 \x01(\bR\x04cold\"x\n" +
+	"\x04cold\x18\x19 \x01(\bR\x04cold\x12\x12\n" +
+	"\x04term\x18' \x01(\x06R\x04term\"x\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +

@@ -50,6 +50,14 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Term != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Term))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.DoubtFor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtFor))
 		i--
@@ -625,6 +633,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.DoubtFor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtFor))
+	}
+	if m.Term != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1298,6 +1309,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 39:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Term = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

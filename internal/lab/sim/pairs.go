@@ -1,0 +1,29 @@
+package sim
+
+import "github.com/tallow-arcade/picket/internal/chain"
+
+// work counts the replicas' ticks, and the messages between nodes.
+type work struct{ ticks, chainMessages, pairMessages int }
+
+// pairHost is the chain.PairHost of one node.
+type pairHost struct{ *node }
+
+func (h pairHost) SlowDisk() bool   { return h.disk.slow }
+func (h pairHost) NearlyFull() bool { return false }
+func (h pairHost) Exhausted() bool  { return false }
+
+func (h pairHost) Send(name string, m chain.Message) {
+	to := h.byName[name]
+	h.work.pairMessages++
+	if r := to.replica(m.Chain); m.Kind == chain.Withdraw && r != nil {
+		h.reachIf(r.place() >= 0 && !h.replica(m.Chain).logic.View().Names(name), Withdrawn)
+	}
+	h.transmit(h.node, to, func() {
+		if h.options.Verbose {
+			h.tracef("    %v <- %v: %s chain=%d term=%d", to, h.node, describe(&m), m.Chain, m.Term)
+		}
+		if to.pairs.Receive(to.time(), h.info.Name, &m) {
+			to.tickWithin(to.upTo(2 * ms))
+		}
+	})
+}
