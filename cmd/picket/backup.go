@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/cli"
+	"github.com/tallow-arcade/picket/internal/textfile"
 )
 
 // copyFlags are shared by backup and archive.
@@ -40,12 +42,11 @@ func readKeys[Key any](path string, parse func(io.Reader) ([]Key, error)) ([]Key
 	if path == "" {
 		return nil, nil
 	}
-	file, err := os.Open(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	return parse(file)
+	return parse(bytes.NewReader(text))
 }
 
 type backupCommand struct {
@@ -54,7 +55,7 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Help() string {
-	return "The location must be new or empty. The backup is the whole cluster at one instant, with its request IDs. The cluster serves meanwhile."
+	return "The location must be new or empty, or have a backup that was stopped, which is then carried on. The backup is the whole cluster at one instant, with its request IDs. The cluster serves meanwhile."
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {

@@ -117,8 +117,8 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	}
 	defer s.Close()
 	s.giveUpAfter(archivingSilence)
-	empty, err := s.isEmpty(ctx, "")
-	if err == nil && empty {
+	free, err := s.isFree(ctx)
+	if err == nil && free {
 		_, err = take(ctx, options, location, true)
 	}
 	if err != nil {

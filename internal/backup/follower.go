@@ -20,6 +20,8 @@ import (
 type follower struct {
 	*cluster
 	storage *storage
+	// earlier is nil, unless an unfinished backup is being carried on.
+	earlier map[view.ChainID]snapshotNote
 
 	mu     sync.Mutex
 	chains map[view.ChainID]*followed

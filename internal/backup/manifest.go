@@ -24,6 +24,8 @@ import (
 //	count/0000000001-recent        the same for the next
 //	recent/000000000001            all chains' changes in a second or so, until a cut has them
 //	backup-under-way               the claim of the command that is yet to write the manifest
+//	unfinished                     empty, and says that the next backup here may carry this one on
+//	chain-00007.snapshot.json      a snapshotNote, until there is a manifest
 //
 // The second and third are both streams of package snapshot. In a file of changes, each chunk is one entry's effects.
 

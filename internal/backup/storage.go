@@ -21,9 +21,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"filippo.io/age"
+	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/klauspost/compress/zstd"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
@@ -32,6 +34,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/durable"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // storage is the folder, or the part of a bucket, that holds one backup and its archive.
@@ -43,12 +46,12 @@ type storage struct {
 
 // openStorage takes a folder's path, or s3://bucket/prefix?options.
 func openStorage(ctx context.Context, location string, create bool) (*storage, error) {
-	if !strings.Contains(location, "://") {
+	if !strings.Contains(location, "://") && !strings.HasPrefix(strings.ToLower(location), "s3:") {
 		bucket, err := fileblob.OpenBucket(location, &fileblob.Options{CreateDir: create, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
 		return &storage{bucket, location, true}, err
 	}
 	u, err := url.Parse(location)
-	if err != nil || u.Scheme != "s3" {
+	if err != nil || u.Scheme != "s3" || u.Host == "" || u.Fragment != "" {
 		return nil, fmt.Errorf("%s is neither a folder nor like s3://bucket/prefix", location)
 	}
 	prefix := strings.Trim(u.Path, "/")
@@ -63,7 +66,9 @@ func openStorage(ctx context.Context, location string, create bool) (*storage, e
 	if create {
 		silence = writingSilence
 	}
-	s.giveUpAfter(silence)
+	if s.giveUpAfter(silence); !create {
+		s.rideOutTrouble()
+	}
 	return s, nil
 }
 
@@ -133,18 +138,18 @@ func (s *storage) isEmpty(ctx context.Context, folder string) (bool, error) {
 	return true, nil
 }
 
-const claimName = "backup-under-way"
+const claimName, claimLasts = "backup-under-way", time.Minute
 
-// claim keeps an empty location from every other backup, until release is called.
+// claim keeps a free location from every other backup, until release is called.
 func (s *storage) claim(ctx context.Context) (release func(), _ error) {
-	expectEmpty := func() error {
-		empty, err := s.isEmpty(ctx, "")
-		if err == nil && !empty {
+	expectFree := func() error {
+		free, err := s.isFree(ctx)
+		if err == nil && !free {
 			err = fmt.Errorf("%s is not empty, and a backup never overwrites; choose a new folder", s.location)
 		}
 		return err
 	}
-	if err := expectEmpty(); err != nil {
+	if err := expectFree(); err != nil {
 		return nil, err
 	}
 	token := rand.Text()
@@ -157,25 +162,38 @@ func (s *storage) claim(ctx context.Context) (release func(), _ error) {
 	}
 	holder, unread := s.ReadAll(ctx, claimName) // Not every storage refuses to overwrite, and not every writer may read.
 	if taken := err != nil || unread == nil && string(holder) != token; taken && !s.claimIsOld(ctx) {
-		return nil, fmt.Errorf("another backup is being written to %s, or was killed there a moment ago, and a backup never overwrites; choose a new folder", s.location)
+		return nil, fmt.Errorf("another backup is being written to %s, or was killed there a moment ago, and a backup never overwrites; choose a new folder, or carry that one on in a minute", s.location)
 	}
+	holding, stop := context.WithCancel(ctx)
+	var renewal sync.WaitGroup
+	renew := func() { s.WriteAll(holding, claimName, []byte(token), nil) }
+	if err != nil { // It has taken an old claim over.
+		renew()
+	}
+	renewal.Go(func() {
+		for wait.Sleep(holding, claimLasts/4) {
+			renew()
+		}
+	})
 	release = func() {
+		stop()
+		renewal.Wait()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 		defer cancel()
 		s.Delete(ctx, claimName) // One that stays does a finished backup no harm.
 	}
-	if err := expectEmpty(); err != nil { // Another may have come and gone since the first look.
+	if err := expectFree(); err != nil { // Another may have come and gone since the first look.
 		release()
 		return nil, err
 	}
 	return release, nil
 }
 
-// claimIsOld lets a service start again that was killed before it had stored anything. If its holder is only slow,
+// claimIsOld lets a backup that was killed be carried on. If its holder is only slow,
 // one of the two will find a name taken, and fail.
 func (s *storage) claimIsOld(ctx context.Context) bool {
 	claim, err := s.Attributes(ctx, claimName)
-	return err == nil && time.Since(claim.ModTime) > time.Minute
+	return err == nil && time.Since(claim.ModTime) > claimLasts
 }
 
 var errExists = &refusal{Why: "it exists, and no file of a backup is ever overwritten", Final: true}
@@ -190,6 +208,8 @@ func (s *storage) put(ctx context.Context, name string, fill func(io.Writer) err
 		BeforeWrite: func(as func(any) bool) error {
 			if as(&file) {
 				return file.Chmod(0o600)
+			} else if uploader := (*transfermanager.Client)(nil); as(&uploader) {
+				*uploader = *s.uploader()
 			}
 			return nil
 		}})

@@ -20,7 +20,7 @@ import (
 // followEvery is how often a backup fetches the changes of the chains that it has copied. So the feed need not last as long as the backup.
 const followEvery = 15 * time.Second
 
-// Take copies every chain of a running cluster to a location that is new or empty, and brings them all to one cut (B2).
+// Take copies every chain of a running cluster to a location that is new, empty or has an unfinished backup, and brings them all to one cut (B2).
 // With [Options.Partial], it copies every chain that it can read, and does without a cut if it must.
 func Take(ctx context.Context, options Options, location string) (*Manifest, error) {
 	return take(ctx, options, location, false)
@@ -38,6 +38,7 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 		return nil, err
 	}
 	defer s.Close()
+	s.rideOutTrouble()
 	release, err := s.claim(ctx)
 	if err != nil {
 		return nil, err
@@ -46,6 +47,9 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 
 	m := &Manifest{Version: unmovedFormat, Began: began, Archived: forArchive, Encrypted: len(c.Recipients) > 0, Keys: keyNames(c.Recipients), Settings: c.settings}
 	f := newFollower(c, s)
+	if err := f.begin(ctx); err != nil {
+		return nil, err
+	}
 	for _, chain := range c.status.Load().Slotless {
 		if chain.Retired {
 			f.add(chain.ID, &followed{ChainFiles: ChainFiles{Retired: true}})
@@ -62,7 +66,7 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 	for id, chain := range f.chains {
 		m.Chains[id] = chain.ChainFiles
 	}
-	if m.Layout != nil {
+	if m.Layout != nil || f.earlier != nil { // Format 3 has only one name for a snapshot.
 		m.Version = FormatVersion
 	}
 	if err == nil && forArchive {
@@ -73,8 +77,9 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 		err = s.putJSON(ctx, manifestName, m)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w; the cluster is unchanged, and %s holds no usable backup", err, location)
+		return nil, fmt.Errorf("%w; the cluster is unchanged, and %s holds no usable backup; run the same command again to carry on", err, location)
 	}
+	f.tidy(ctx, m)
 	return m, nil
 }
 
@@ -120,8 +125,14 @@ func (f *follower) finishAtCut(ctx context.Context) (at time.Time, layout view.L
 
 // copyChain tries each member in turn.
 func (f *follower) copyChain(ctx context.Context, id view.ChainID) (saved *followed, err error) {
+	try := 0
+	if saved = f.carryOn(ctx, id); saved != nil {
+		return saved, nil
+	} else if f.earlier != nil {
+		try = int(time.Now().UnixMilli())
+	}
 	err = f.retry(ctx, id, func(members []string, attempt int) (err error) {
-		saved, err = f.save(ctx, members[(int(id)+attempt)%len(members)], id, 0)
+		saved, err = f.save(ctx, members[(int(id)+attempt)%len(members)], id, try)
 		// Waiting out every attempt on each of many lost chains would delay the rescue of the others.
 		if err != nil && !isFinal(err) && f.Partial && attempt+1 >= len(members) && f.isDown(id) {
 			return fmt.Errorf("%w; %w, since the managers too say that the chain is down", err, errGaveUp)
@@ -129,6 +140,8 @@ func (f *follower) copyChain(ctx context.Context, id view.ChainID) (saved *follo
 		return err
 	})
 	switch {
+	case err == nil:
+		return saved, f.writeNote(ctx, id, saved)
 	case !errors.Is(err, errGaveUp):
 		return saved, err
 	case !f.Partial:

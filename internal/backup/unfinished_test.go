@@ -1,0 +1,61 @@
+package backup_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+)
+
+func TestABackupThatWasStoppedIsCarriedOn(t *testing.T) {
+	ctx, dir := clustertest.Context(t), t.TempDir()
+	old := start(t, cluster.Config{})
+	pay := func(n int64) {
+		for player := range players {
+			_, err := old.store.Commit(ctx, coin(player, n))
+			must(t, err)
+		}
+	}
+	pay(1)
+	stopped, stop := context.WithCancel(ctx)
+	defer stop()
+	options := old.options()
+	options.Progress = func(p backup.Progress) {
+		if p.Done > 0 {
+			stop()
+		}
+	}
+	_, err := backup.Take(stopped, options, dir)
+	expectError(t, err, "carry on")
+	first, err := os.Stat(filepath.Join(dir, "chain-00000.snapshot"))
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, "chain-00001.snapshot"), []byte("as if it had been killed before the note"), 0o600))
+
+	pay(2)
+	m, err := backup.Take(ctx, old.options(), dir)
+	must(t, err)
+	if kept, err := os.Stat(filepath.Join(dir, first.Name())); err != nil || !os.SameFile(first, kept) || m.Chains[0].Try != 0 {
+		t.Errorf("the first chain was copied again: %v", err)
+	}
+	entries, err := os.ReadDir(dir)
+	if must(t, err); len(slices.DeleteFunc(entries, os.DirEntry.IsDir)) != chains+1 {
+		t.Errorf("more than the snapshots and the manifest are left: %v", entries)
+	}
+	_, err = backup.Take(ctx, old.options(), dir)
+	expectError(t, err, "never overwrites")
+	old.KillAll()
+
+	fresh := start(t, cluster.Config{})
+	_, err = backup.Restore(ctx, fresh.options(), dir)
+	must(t, err)
+	for player := range players {
+		if wallet, err := fresh.store.Get(ctx, key(player, "wallet")); err != nil || wallet != "2" {
+			t.Errorf("player %d has %q: %v", player, wallet, err)
+		}
+	}
+}
