@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -18,9 +17,9 @@ import (
 const (
 	lockFile     = "lock"
 	identityFile = "identity.json"
-	damagedDir   = "damaged" // holds each dataDir that Quarantine set aside
+	damagedDir   = "damaged" // holds what Quarantine took out of dataDir
 	asideDir     = "aside"   // holds the entries that SetAside kept
-	dataDir      = "data"    // holds the following, so that one rename takes them all
+	dataDir      = "data"    // holds the following
 	labelFile    = "cluster.json"
 	ballastFile  = "ballast"
 	inUseFile    = "in-use" // see inUse
@@ -48,33 +47,6 @@ func lockFolder(o Options) (io.Closer, error) {
 			"stop the process that has it, or choose another --dir", o.Dir, err)
 	}
 	return lock, nil
-}
-
-// Quarantine sets a store's data aside, beside any that was set aside before. It is for damage that leaves
-// nothing to go on from, such as that to both copies of the list of tables. The next Open finds the same identity and no chains.
-func Quarantine(opts Options) error {
-	o := opts.withDefaults()
-	lock, err := lockFolder(o)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if _, err := o.FS.Stat(o.path(dataDir)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	aside := o.path(damagedDir, time.Now().UTC().Format("20060102T150405.000000000"))
-	if err := disk.MakeDir(o.FS, o.path(damagedDir)); err != nil {
-		return err
-	}
-	if err := o.FS.Rename(o.path(dataDir), aside); err != nil {
-		return err
-	}
-	o.Logger.Warn("set the data aside; keep it until every chain is whole again and `picket verify` passes, "+
-		"since it may hold the only good copy of something", "path", aside)
-	if err := disk.SyncDir(o.FS, o.path(damagedDir)); err != nil {
-		return err
-	}
-	return disk.SyncDir(o.FS, o.Dir)
 }
 
 type identity struct {

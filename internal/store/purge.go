@@ -49,8 +49,10 @@ func (s *Store) Purge(ctx context.Context) error {
 	if !maps.Equal(s.Damage().Found, damage.Found) {
 		return errDamagedInPurge
 	}
-	if aside, _ := s.opts.FS.List(s.opts.path(damagedDir)); len(aside) > 0 {
-		return fmt.Errorf("%s has data that was set aside; delete it once every chain is whole", s.opts.path(damagedDir))
+	for _, dir := range s.opts.damagedDirs() {
+		if aside, _ := s.opts.FS.List(dir); len(aside) > 0 {
+			return fmt.Errorf("%s has data that was set aside; delete it once every chain is whole", dir)
+		}
 	}
 	if len(s.Aside()) > 0 {
 		return fmt.Errorf("%s has writes that were set aside; delete it once you have dealt with them", s.opts.path(asideDir))

@@ -174,7 +174,7 @@ func Open(opts Options) (*Store, error) {
 }
 
 func (s *Store) open() (err error) {
-	if err := s.opts.dropBallast(); err != nil {
+	if err := cmp.Or(s.opts.dropBallast(), checkNotLeaving(s.opts)); err != nil {
 		return err
 	}
 	size := s.opts.measureSpace().Size
