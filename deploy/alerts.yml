@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes do not report to the managers."
           runbook: docs/runbook.md#picketnodedown
+      - alert: PicketNotScraped
+        expr: up{job="picket"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} gives no metrics, so its own alerts cannot fire."
+          runbook: docs/runbook.md#picketnotscraped
       - alert: PicketLeasesExpired
         expr: picket_members_without_lease > 0
         for: 30s

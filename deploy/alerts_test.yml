@@ -176,6 +176,18 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "2 nodes do not report to the managers.", runbook: "docs/runbook.md#picketnodedown"}
 
+  - name: a node cannot be scraped
+    interval: 1m
+    input_series:
+      - {series: "up{job='picket',instance='n1'}", values: 0x9} # Prometheus makes this one itself.
+    alert_rule_test:
+      - {alertname: PicketNotScraped, eval_time: 4m}
+      - alertname: PicketNotScraped
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: picket, instance: n1}
+            exp_annotations: {summary: "n1 gives no metrics, so its own alerts cannot fire.", runbook: "docs/runbook.md#picketnotscraped"}
+
   - name: a node is cut off
     interval: 1m
     input_series:
