@@ -13,7 +13,7 @@ const leaderPatience = 10 * time.Second
 
 // adminFlags are shared by the commands that call the managers.
 type adminFlags struct {
-	Managers []string `dev:"managers" required:"" placeholder:"HOST:PORT" help:"Every manager's address, separated by commas. Default: those of a running 'picket dev'."`
+	Managers []string `type:"addr" dev:"managers" required:"" placeholder:"HOST:PORT" help:"Every manager's address, separated by commas. Default: those of a running 'picket dev'."`
 	Certs    string   `dev:"certs" placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
 }
 

@@ -26,10 +26,10 @@ type benchCommand struct {
 }
 
 type benchRunCommand struct {
-	Addr     []string `dev:"addr" group:"Cluster" default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"Any of the nodes (default: those of a running 'picket dev', or else ${default})."`
-	Managers []string `dev:"managers" group:"Cluster" placeholder:"HOST:PORT" help:"The managers, to count their CPU time too."`
+	Addr     []string `type:"addr" dev:"addr" group:"Cluster" default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"Any of the nodes (default: those of a running 'picket dev', or else ${default})."`
+	Managers []string `type:"addr" dev:"managers" group:"Cluster" placeholder:"HOST:PORT" help:"The managers, to count their CPU time too."`
 	User     string   `group:"Cluster" help:"The user for AUTH."`
-	Password string   `dev:"password" group:"Cluster" help:"The password for AUTH."`
+	Password string   `verbatim:"" dev:"password" group:"Cluster" help:"The password for AUTH."`
 	TLSCA    string   `dev:"tls-ca" group:"Cluster" name:"tls-ca" env:"PICKET_TLS_CA" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this certificate authority."`
 	Certs    string   `dev:"certs" group:"Cluster" placeholder:"DIR" help:"Credentials from 'picket certs admin', if --managers use TLS."`
 

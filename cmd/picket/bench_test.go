@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tallow-arcade/picket/internal/cli"
 )
 
 func TestOnlyABenchThatDescribesNoLoadIsFittedToALaptop(t *testing.T) {
 	describes := func(flags string) bool {
-		cli, err := kong.Must(new(commands), kong.DefaultEnvars("PICKET")).Parse(strings.Fields("bench " + flags))
+		cli, err := kong.Must(new(commands), append(cli.Types(), kong.DefaultEnvars("PICKET"))...).Parse(strings.Fields("bench " + flags))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -57,21 +57,21 @@ func (c *certsRetireCommand) Run() error {
 
 type certsServerCommand struct {
 	issueFlags
-	Hosts []string `arg:"" name:"host" help:"Every name and IP address at which others reach the machine."`
+	Hosts []string `type:"host" arg:"" name:"host" help:"Every name and IP address at which others reach the machine."`
 }
 
 func (c *certsServerCommand) Run() error { return c.issue(transport.Server, c.Hosts[0], c.Hosts) }
 
 type certsAdminCommand struct {
 	issueFlags
-	Name string `arg:"" help:"The operator's name."`
+	Name string `type:"name" arg:"" help:"The operator's name."`
 }
 
 func (c *certsAdminCommand) Run() error { return c.issue(transport.Admin, c.Name, nil) }
 
 type certsMonitorCommand struct {
 	issueFlags
-	Name string `arg:"" help:"The monitor's name."`
+	Name string `type:"name" arg:"" help:"The monitor's name."`
 }
 
 func (c *certsMonitorCommand) Run() error { return c.issue(transport.Monitor, c.Name, nil) }

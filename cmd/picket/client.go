@@ -3,32 +3,27 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"fmt"
-	"os"
 
 	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 // clientFlags are shared by the commands that are ordinary clients of the nodes.
 type clientFlags struct {
-	Addr     []string `dev:"addr" default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"Any of the nodes (default: those of a running 'picket dev', or else ${default})."`
+	Addr     []string `type:"addr" dev:"addr" default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"Any of the nodes (default: those of a running 'picket dev', or else ${default})."`
 	User     string   `help:"The user for AUTH."`
-	Password string   `dev:"password" help:"The password for AUTH."`
+	Password string   `verbatim:"" dev:"password" help:"The password for AUTH."`
 	TLSCA    string   `dev:"tls-ca" name:"tls-ca" env:"PICKET_TLS_CA" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this certificate authority."`
 }
 
 func (f clientFlags) dial(ctx context.Context) (*client.Client, error) {
 	options := client.Options{Username: f.User, Password: f.Password}
 	if f.TLSCA != "" {
-		authority, err := os.ReadFile(f.TLSCA)
+		authorities, err := transport.LoadAuthorities(f.TLSCA)
 		if err != nil {
 			return nil, err
 		}
-		options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !options.TLS.RootCAs.AppendCertsFromPEM(authority) {
-			return nil, fmt.Errorf("%s holds no certificate", f.TLSCA)
-		}
+		options.TLS = &tls.Config{RootCAs: authorities}
 	}
 	return client.Dial(ctx, f.Addr, options)
 }

@@ -23,7 +23,7 @@ type devCommand struct {
 	Managers int    `default:"3" env:"-" help:"How many managers to run."` // Elsewhere PICKET_MANAGERS holds addresses.
 	Zones    int    `placeholder:"N" help:"Deal the nodes out to this many zones, named zone1 and so on."`
 	Dir      string `default:"picket-data" help:"The folder for data, logs and cluster.json."`
-	Host     string `default:"127.0.0.1" help:"The loopback address to listen on."`
+	Host     string `type:"host" default:"127.0.0.1" help:"The loopback address to listen on."`
 	Port     int    `default:"7000" help:"The first node's port. Each node takes four, and the managers start 100 lower."`
 	Cache    string `placeholder:"SIZE" help:"Each node's cache, such as 1GiB (default: an equal share of up to half of the machine's or container's memory)."`
 	TLS      bool   `help:"Make certificates and a password, and require them."`

@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/cli"
 )
 
 type unsyncable struct{ *os.File }
@@ -73,7 +74,7 @@ func TestTheFeedWritesOnlyWholeLines(t *testing.T) {
 
 func TestTheFeedIgnoresTheImportsSource(t *testing.T) {
 	t.Setenv("PICKET_FROM", "redis://:hunter2@redis-1:6379")
-	if _, err := kong.Must(new(feedCommand), kong.DefaultEnvars("PICKET")).Parse([]string{"--addr=picket-1:7000"}); err != nil {
+	if _, err := kong.Must(new(feedCommand), append(cli.Types(), kong.DefaultEnvars("PICKET"))...).Parse([]string{"--addr=picket-1:7000"}); err != nil {
 		t.Error(err)
 	}
 }

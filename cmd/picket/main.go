@@ -36,7 +36,7 @@ type commands struct {
 
 func main() {
 	cli.Main("picket", "A replicated key-value store that speaks the Redis Cluster protocol.", new(commands),
-		kong.Resolvers(devResolver()))
+		kong.Resolvers(devResolver()), cli.OwnsVariables())
 }
 
 const (

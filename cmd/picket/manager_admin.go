@@ -20,8 +20,8 @@ type managerCommands struct {
 
 type managerReplaceCommand struct {
 	adminFlags
-	Manager string `arg:"" help:"The manager's name. The new process takes it over."`
-	Addr    string `arg:"" help:"The new process's HOST:PORT, as it will stand in --peers."`
+	Manager string `type:"name" arg:"" help:"The manager's name. The new process takes it over."`
+	Addr    string `type:"addr" arg:"" help:"The new process's HOST:PORT, as it will stand in --peers."`
 	NoWait  bool   `help:"Return without waiting for the new process."`
 }
 
@@ -70,7 +70,7 @@ func (c *managerReplaceCommand) Run(ctx context.Context) error {
 
 type managerRebuildCommand struct {
 	adminFlags
-	Lost       []string      `placeholder:"NODE" help:"Nodes that are powered off or wiped, and will not report."`
+	Lost       []string      `type:"name" placeholder:"NODE" help:"Nodes that are powered off or wiped, and will not report."`
 	AcceptLoss string        `placeholder:"CHAINS" help:"Go on although these chains, such as 0-7,12, may lose acknowledged writes. Without it, the command names them and changes nothing."`
 	Timeout    time.Duration `help:"Give up after this long. Default: keep waiting."`
 }

@@ -21,7 +21,7 @@ type nodeCommands struct {
 
 type nodeLostCommand struct {
 	adminFlags
-	Nodes []string `arg:"" name:"node" help:"The nodes' names."`
+	Nodes []string `type:"name" arg:"" name:"node" help:"The nodes' names."`
 }
 
 func (c *nodeLostCommand) Help() string {
@@ -45,7 +45,7 @@ func (c *nodeLostCommand) Run(ctx context.Context) error {
 
 type nodeMovedCommand struct {
 	adminFlags
-	Nodes []string `arg:"" optional:"" name:"node" help:"The nodes' names (default: every node that has moved)."`
+	Nodes []string `type:"name" arg:"" optional:"" name:"node" help:"The nodes' names (default: every node that has moved)."`
 }
 
 func (c *nodeMovedCommand) Help() string {
@@ -65,7 +65,7 @@ func (c *nodeMovedCommand) Run(ctx context.Context) error {
 
 type nodeForgetCommand struct {
 	adminFlags
-	Node    string        `arg:"" help:"The node's name."`
+	Node    string        `type:"name" arg:"" help:"The node's name."`
 	Timeout time.Duration `default:"1m" help:"Give up after this long."`
 }
 
@@ -86,7 +86,7 @@ func (c *nodeForgetCommand) Run(ctx context.Context) error {
 
 type nodeDrainCommand struct {
 	adminFlags
-	Node   string `arg:"" help:"The node's name."`
+	Node   string `type:"name" arg:"" help:"The node's name."`
 	Undo   bool   `help:"Let the node take replicas again."`
 	NoWait bool   `help:"Return at once, while the replicas move."`
 }

@@ -16,9 +16,9 @@ import (
 
 type restoreCommand struct {
 	Location  string         `arg:"" help:"The backup's folder, or s3://bucket/prefix."`
-	Managers  []string       `dev:"managers" placeholder:"HOST:PORT" help:"The cluster's managers, separated by commas."`
+	Managers  []string       `type:"addr" dev:"managers" placeholder:"HOST:PORT" help:"The cluster's managers, separated by commas."`
 	To        time.Time      `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
-	Tag       string         `xor:"part" placeholder:"{TAG}" help:"Put back only this hash tag's keys, in a running cluster."`
+	Tag       string         `verbatim:"" xor:"part" placeholder:"{TAG}" help:"Put back only this hash tag's keys, in a running cluster."`
 	Chain     *view.ChainID  `xor:"part" placeholder:"N" help:"Bring back only this chain, which has lost all its disks, in a running cluster."`
 	Erase     []string       `sep:"none" placeholder:"{TAG}" help:"With --chain, erase this hash tag before the chain opens, if it belongs there. Give it once for each tag."`
 	StartOver bool           `help:"With --chain, drop what an unfinished restore of that chain from another backup has brought."`

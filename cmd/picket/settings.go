@@ -20,7 +20,7 @@ type settingsCommand struct {
 	NodeWait         *time.Duration `help:"The longest that chains wait for a node that is away before they replace it."`
 	ShortChainWrites *string        `enum:"majority,always" help:"When a chain that lacks a member takes writes: while the managers have a 'majority', or 'always'."`
 	RestartFrom      *string        `enum:"all,most" help:"How many of its disks a chain waits for after all its nodes have stopped: ${enum}. With most, it loses writes if all of those are old copies."`
-	HomeRegion       *string        `help:"The region that the heads go to, so that its writes are quickest. With '' they are spread, as by default."`
+	HomeRegion       *string        `type:"name" help:"The region that the heads go to, so that its writes are quickest. With '' they are spread, as by default."`
 }
 
 func (c *settingsCommand) Help() string {

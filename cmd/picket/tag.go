@@ -18,7 +18,7 @@ type tagCommands struct {
 
 type tagFlags struct {
 	clientFlags
-	Tag string `arg:"" help:"The hash tag with its braces, such as '{p:42}'."`
+	Tag string `verbatim:"" arg:"" help:"The hash tag with its braces, such as '{p:42}'."`
 }
 
 func (f tagFlags) with(ctx context.Context, use func(context.Context, *client.Client) error) error {

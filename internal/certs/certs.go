@@ -55,7 +55,7 @@ func NewAuthority(dir string) (*Authority, error) {
 
 // OpenAuthority reads the CA in a folder.
 func OpenAuthority(dir string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, transport.AuthorityFile), filepath.Join(dir, authorityKeyFile))
+	pair, err := transport.LoadKeyPair(filepath.Join(dir, transport.AuthorityFile), filepath.Join(dir, authorityKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s holds no usable CA: %w; make one with `picket certs ca`", dir, err)
 	}

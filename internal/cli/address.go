@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"strings"
 )
 
 // listenAddr is the flag --listen.
 type listenAddr struct{ host, port string }
 
 func (a *listenAddr) UnmarshalText(text []byte) (err error) {
-	if a.host, a.port, err = net.SplitHostPort(string(text)); err != nil {
-		return fmt.Errorf("%q is not a HOST:PORT", text)
-	}
-	return nil
+	a.host, a.port, err = splitAddr(strings.TrimSpace(string(text)))
+	return err
 }
 
 func (a listenAddr) String() string { return net.JoinHostPort(a.host, a.port) }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -27,12 +28,13 @@ func Main(name, description string, commands any, options ...kong.Option) {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	parsed := kong.Parse(commands, append(options,
+	parsed := kong.Parse(commands, append(slices.Concat(options, Types()),
 		kong.Name(name),
 		kong.Description(description),
 		kong.DefaultEnvars("PICKET"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))...)
+	parsed.FatalIfErrorf(refuseStrayCharacters(parsed))
 	err := parsed.Run()
 	if code, ok := errors.AsType[ExitCode](err); ok {
 		os.Exit(int(code))

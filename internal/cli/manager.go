@@ -10,12 +10,12 @@ import (
 
 // ManagerCommand runs a manager.
 type ManagerCommand struct {
-	Name      string            `required:"" help:"This manager's name, as in --peers."`
+	Name      string            `type:"name" required:"" help:"This manager's name, as in --peers."`
 	Dir       string            `required:"" type:"path" help:"Folder for its data. It is created if need be."`
 	Listen    listenAddr        `required:"" placeholder:"HOST:PORT" help:"First of three ports in a row: control, Raft and the status page."`
-	Peers     map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every manager, this one included: one, three or five. Default: this one alone."`
-	Advertise string            `placeholder:"HOST" help:"The host by which others reach this manager. Default: as in --peers."`
-	Region    string            `help:"The region that this manager runs in, if the cluster spans several. Nodes there ask it before any other."`
+	Peers     map[string]string `type:"peers" mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every manager, this one included: one, three or five. Default: this one alone."`
+	Advertise string            `type:"host" placeholder:"HOST" help:"The host by which others reach this manager. Default: as in --peers."`
+	Region    string            `type:"name" help:"The region that this manager runs in, if the cluster spans several. Nodes there ask it before any other."`
 	serverSecurity
 	relayFlag
 }

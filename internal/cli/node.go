@@ -30,16 +30,16 @@ type Environment struct {
 
 // NodeCommand runs a node.
 type NodeCommand struct {
-	Name      string     `required:"" help:"This node's name, unique in the cluster."`
+	Name      string     `type:"name" required:"" help:"This node's name, unique in the cluster."`
 	Dir       string     `required:"" type:"path" help:"The data folder."`
 	Listen    listenAddr `required:"" placeholder:"HOST:PORT" help:"The first of four ports: clients, clients again, peers, admin."`
-	Advertise string     `placeholder:"HOST" help:"The name by which others reach this node, if not that of --listen."`
-	Managers  []string   `required:"" placeholder:"HOST:PORT" help:"The managers' addresses."`
-	Machine   string     `help:"The machine that this node runs on. A chain's replicas are kept on different ones."`
+	Advertise string     `type:"host" placeholder:"HOST" help:"The name by which others reach this node, if not that of --listen."`
+	Managers  []string   `type:"addr" required:"" placeholder:"HOST:PORT" help:"The managers' addresses."`
+	Machine   string     `type:"name" help:"The machine that this node runs on. A chain's replicas are kept on different ones."`
 	// Zone also lets clients read in their own zone, which gave 1.6 to 1.8 times the rate of reading from all nodes
 	// (journal/scaling.md). It is off since a node cannot find out where it is. Set it on all nodes if there are several zones.
-	Zone     string   `help:"The zone that this node runs in. A chain's replicas are spread over them."`
-	Region   string   `help:"The region that this node runs in, if the cluster spans several. Each chain then has replicas in all of them."`
+	Zone     string   `type:"name" help:"The zone that this node runs in. A chain's replicas are spread over them."`
+	Region   string   `type:"name" help:"The region that this node runs in, if the cluster spans several. Each chain then has replicas in all of them."`
 	Cache    ByteSize `placeholder:"SIZE" help:"Memory for caching data. The node uses at most about 1 GB more (default: nearly half of the machine's or container's memory)."`
 	CopyRate ByteSize `default:"200MiB" help:"The most that this node sends in a second to new replicas, and to backups, and that it receives. Less while its disk is slow."`
 

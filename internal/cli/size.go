@@ -16,12 +16,15 @@ var byteUnits = map[string]float64{
 }
 
 func (s *ByteSize) UnmarshalText(text []byte) error {
-	lower := strings.ToLower(string(text))
+	lower := strings.ToLower(strings.TrimSpace(string(text)))
 	digits := strings.TrimRight(lower, "bikmgt")
-	count, err := strconv.ParseFloat(digits, 64)
+	count, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
 	bytes := count * byteUnits[lower[len(digits):]]
 	if err != nil || !(bytes >= 1 && bytes < 1<<62) {
 		return fmt.Errorf("%q is not a size such as 512MiB or 5GB", text)
+	}
+	if digits == lower && bytes < 64<<10 {
+		return fmt.Errorf("%q would be so many bytes; give a unit, as in %sMiB", text, digits)
 	}
 	*s = ByteSize(bytes)
 	return nil

@@ -1,15 +1,17 @@
 package transport
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tallow-arcade/picket/internal/textfile"
 )
 
 // The files in a folder of credentials. The names are those that cert-manager uses.
@@ -62,7 +64,7 @@ type identity struct {
 
 // LoadAuthorities reads a file of CA certificates.
 func LoadAuthorities(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +73,21 @@ func LoadAuthorities(path string) (*x509.CertPool, error) {
 		return nil, fmt.Errorf("%s holds no certificate in PEM form", path)
 	}
 	return authorities, nil
+}
+
+// LoadKeyPair reads a certificate and its key.
+func LoadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, err := textfile.Read(certificatePath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := textfile.Read(keyPath)
+	if err != nil {
+		return tls.Certificate{}, err
+	} else if bytes.Contains(key, []byte("ENCRYPTED")) {
+		return tls.Certificate{}, fmt.Errorf("%s has a passphrase; `openssl pkey` writes the key without one", keyPath)
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 // LoadCredentials reads a folder that `picket certs` made. It fails now for
@@ -124,7 +141,7 @@ func loadIdentity(dir string, roles []Role) (c *identity, err error) {
 	if c.authorities, err = LoadAuthorities(filepath.Join(dir, AuthorityFile)); err != nil {
 		return nil, err
 	}
-	if c.certificate, err = tls.LoadX509KeyPair(filepath.Join(dir, CertificateFile), filepath.Join(dir, KeyFile)); err != nil {
+	if c.certificate, err = LoadKeyPair(filepath.Join(dir, CertificateFile), filepath.Join(dir, KeyFile)); err != nil {
 		return nil, err
 	}
 	if !hasRole(c.certificate.Leaf, roles...) {

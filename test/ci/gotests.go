@@ -77,7 +77,7 @@ func (p *plan) addPackage(pkg goPackage) {
 
 	root := strings.Repeat("../", strings.Count(pkg.dir, "/")+1)
 	if !slices.Contains(sequential, pkg.dir) {
-		env = append(slices.Clone(env), "PICKET_TEST_BINARIES="+root+checkedBinaries)
+		env = append(slices.Clone(env), "TEST_BINARIES="+root+checkedBinaries)
 	}
 	run := func(j job, filter string) {
 		j.dir, j.env, j.needs = pkg.dir, env, needs

@@ -67,7 +67,7 @@ var (
 
 // builtOnce takes the binary from the folder in which CI's runner has built it for all tests, if there is one.
 func builtOnce(command string) (string, error) {
-	if dir := os.Getenv("PICKET_TEST_BINARIES"); dir != "" {
+	if dir := os.Getenv("TEST_BINARIES"); dir != "" {
 		return filepath.Abs(filepath.Join(dir, command))
 	}
 	return build(binaryDir, command)

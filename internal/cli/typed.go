@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"reflect"
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/alecthomas/kong"
+)
+
+// Types reads the flags that are tagged type:"name", "host", "addr" or "peers", and all whole numbers.
+// Spaces around a value, or around the items of a list, are dropped.
+func Types() []kong.Option {
+	return []kong.Option{
+		kong.NamedMapper("name", words(checkName)),
+		kong.NamedMapper("host", words(checkHost)),
+		kong.NamedMapper("addr", words(checkAddr)),
+		kong.NamedMapper("peers", kong.MapperFunc(readPeers)),
+		kong.KindMapper(reflect.Int, kong.MapperFunc(readDecimal)),
+	}
+}
+
+func isHidden(r rune) bool { return !unicode.IsPrint(r) }
+
+func checkName(name string) error {
+	if strings.ContainsFunc(name, isHidden) || strings.ContainsAny(name, `"'“”‘’`) {
+		return fmt.Errorf("%+q has a quotation mark, or a character that cannot be seen", name)
+	}
+	return nil
+}
+
+var hostName = regexp.MustCompile(`^[\w.-]+$`)
+
+func checkHost(host string) error {
+	if _, err := netip.ParseAddr(host); err != nil && !hostName.MatchString(host) {
+		return fmt.Errorf("%+q must be just a name or an IP address, with no port", host)
+	}
+	return nil
+}
+
+func splitAddr(addr string) (host, port string, _ error) {
+	host, port, err := net.SplitHostPort(addr)
+	if _, badPort := strconv.ParseUint(port, 10, 16); err != nil || badPort != nil || host != "" && checkHost(host) != nil {
+		return "", "", fmt.Errorf("%+q is not a HOST:PORT", addr)
+	}
+	return host, port, nil
+}
+
+func checkAddr(addr string) error {
+	_, _, err := splitAddr(addr)
+	return err
+}
+
+// items returns those of a flag's list, or all the remaining arguments.
+func items(ctx *kong.DecodeContext) (list []string, err error) {
+	var text string
+	if ctx.Value.Flag != nil {
+		err = ctx.Scan.PopValueInto("list", &text)
+	} else {
+		for _, token := range ctx.Scan.PopWhile(kong.Token.IsValue) {
+			text += token.String() + ","
+		}
+	}
+	for item := range strings.SplitSeq(text, ",") {
+		if item = strings.TrimSpace(item); item != "" {
+			list = append(list, item)
+		}
+	}
+	return list, err
+}
+
+// words reads a string, or a list of them.
+func words(check func(string) error) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, target reflect.Value) error {
+		if target.Kind() == reflect.Slice {
+			list, err := items(ctx)
+			for _, item := range list {
+				if err := check(item); err != nil {
+					return err
+				}
+			}
+			target.Set(reflect.AppendSlice(target, reflect.ValueOf(list)))
+			return err
+		}
+		var word string
+		err := ctx.Scan.PopValueInto("string", &word)
+		if word = strings.TrimSpace(word); word != "" {
+			err = check(word)
+		}
+		reflect.Indirect(target).SetString(word)
+		return err
+	}
+}
+
+func readPeers(ctx *kong.DecodeContext, target reflect.Value) error {
+	if target.IsNil() {
+		target.Set(reflect.MakeMap(target.Type()))
+	}
+	peers, named := target.Interface().(map[string]string), map[string]bool{}
+	list, err := items(ctx)
+	for _, item := range list {
+		name, addr, found := strings.Cut(item, "=")
+		name, addr = strings.TrimSpace(name), strings.TrimSpace(addr)
+		if !found || name == "" || checkName(name) != nil || checkAddr(addr) != nil {
+			return fmt.Errorf("%+q is not a NAME=HOST:PORT", item)
+		} else if named[strings.ToLower(name)] {
+			return fmt.Errorf("%s is named twice", name)
+		}
+		peers[name], named[strings.ToLower(name)] = addr, true
+	}
+	return err
+}
+
+// readDecimal takes 0400 for four hundred, where the parser's own would take it for octal.
+func readDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("number")
+	if err != nil {
+		return err
+	}
+	number, err := strconv.Atoi(strings.ReplaceAll(strings.TrimSpace(token.String()), "_", ""))
+	if err != nil {
+		return fmt.Errorf("%+q is not a whole number", token.String())
+	}
+	target.SetInt(int64(number))
+	return nil
+}
+
+// refuseStrayCharacters is for all other text, such as paths and URLs, where a space may be meant and so cannot be dropped.
+// A folder with a carriage return at its end would be a new and empty one. A flag with the tag verbatim may hold anything.
+func refuseStrayCharacters(parsed *kong.Context) error {
+	values := parsed.Selected().Positional
+	for _, flag := range parsed.Flags() {
+		values = append(values, flag.Value)
+	}
+	for _, value := range values {
+		text, _ := value.Target.Interface().(string)
+		if !value.Tag.Has("verbatim") && (strings.ContainsFunc(text, isHidden) || text != strings.TrimSpace(text)) { // It may hold a password, so it is not shown.
+			return fmt.Errorf("%s begins or ends with a space, or has a character that cannot be seen, such as a carriage return", value.ShortSummary())
+		}
+	}
+	return nil
+}
