@@ -72,8 +72,8 @@ func (h *Hub) Settled() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	m := h.feed.latest
-	return m != nil && !slices.ContainsFunc(m.Chains, func(a view.Assignment) bool {
-		return slices.ContainsFunc(a.View.Members, func(member view.Member) bool { return has(h.intro.Doubted, m.Nodes[member.Node].Addr) })
+	return m != nil && !slices.ContainsFunc(m.Chains, func(e *view.Entry) bool {
+		return slices.ContainsFunc(e.AppendNodes(nil), func(node string) bool { return has(h.intro.Doubted, m.Nodes[node].Addr) })
 	})
 }
 

@@ -13,8 +13,8 @@ import (
 
 // coalescePerNode, times the number of nodes, is how long a change may wait
 // before it goes to the nodes that it does not concern. It caps those messages
-// at 10,000 a second, whatever the cluster's size.
-const coalescePerNode = 100 * time.Microsecond
+// at 4,000 a second, whatever the cluster's size.
+const coalescePerNode = 250 * time.Microsecond
 
 // HubOptions connect a Hub to its manager.
 type HubOptions struct {
@@ -31,16 +31,25 @@ type HubOptions struct {
 type Hub struct {
 	options HubOptions
 
+	publishing sync.Mutex // guards packer; taken before mu
+	packer     packer
+
 	mu                 sync.Mutex
 	term               uint64 // the term in which this manager leads, or 0
 	intro              intro
 	feed               feed
-	updates            map[uint64][]byte // encoded messages, by the version that they follow
+	updates            map[updateKind][]byte // encoded messages
 	subscribers        map[string]*subscriber
 	heard              map[string]Heard
 	askedAt            time.Time // of the last nearbyQuestion
 	flushDue           bool
 	doubting, introDue bool
+}
+
+// updateKind is all that an update depends on, so that the nodes of one kind can share it.
+type updateKind struct {
+	after   uint64 // the version that it follows
+	patched bool
 }
 
 // Heard is the last word from a node.
@@ -60,8 +69,8 @@ type Heard struct {
 
 // NewHub returns a hub that has no map and does not lead.
 func NewHub(options HubOptions) *Hub {
-	return &Hub{options: options, intro: intro{Process: rand.Uint64(), Blank: true, Peers: options.Peers, Region: options.Region},
-		updates: map[uint64][]byte{}, subscribers: map[string]*subscriber{}, heard: map[string]Heard{}}
+	return &Hub{options: options, intro: intro{Process: rand.Uint64(), Blank: true, Patches: true, Peers: options.Peers, Region: options.Region},
+		updates: map[updateKind][]byte{}, subscribers: map[string]*subscriber{}, heard: map[string]Heard{}}
 }
 
 // Lead tells the nodes that this manager leads in the term, or with 0 that it does not.
@@ -119,11 +128,14 @@ func (h *Hub) reintroduce() {
 
 // Publish sends a committed map to the nodes: at once to those whose chains it changes.
 func (h *Hub) Publish(m *view.Map) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.feed.latest != nil && m.Version <= h.feed.latest.Version {
+	h.publishing.Lock()
+	defer h.publishing.Unlock()
+	if last := h.packer.given; last != nil && m.Version <= last.Version {
 		return
 	}
+	m = h.packer.pack(m)
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	h.belong(m.Settings.Cluster)
 	if h.doubting && h.feed.latest == nil {
 		h.doubtAll(m)

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -130,6 +129,11 @@ func (l *link) converse(ctx context.Context) (greeted bool, err error) {
 		if err := stream.receive(&message, patience); err != nil {
 			return greeted, err
 		}
+		if u := message.Update; u != nil {
+			if u.patch, err = stream.receiveBytes(u.PatchSize); err != nil {
+				return greeted, err
+			}
+		}
 		if message.Intro != nil {
 			l.compare(ctx, message.Intro)
 		}
@@ -164,7 +168,7 @@ func (l *link) open(ctx context.Context) (*stream, error) {
 type told struct {
 	term, beats, question, nearby uint64
 	watch                         bool
-	report                        []byte
+	report                        *encodedReport
 	traffic                       *Traffic
 }
 
@@ -213,8 +217,12 @@ func (l *link) compose(told *told, overdue bool) (messages []fromNode) {
 	if s.latest != nil && !s.halted { // A halted node needs to see each manager's map, even if it is no newer.
 		message.Have = s.latest.Version
 	}
-	if message.Watch && (turned || !bytes.Equal(told.report, s.report)) {
-		message.Report, told.report = s.report, s.report
+	if message.Watch && (turned || !s.report.equal(told.report)) {
+		if !l.intro.Patches {
+			told.report = nil
+		}
+		s.report.tell(&message, told.report)
+		told.report = s.report
 	}
 	if message.Watch && told.traffic != s.traffic {
 		message.Traffic, told.traffic = s.traffic, s.traffic

@@ -21,20 +21,25 @@ func (s *Session) loadSaved() (err error) {
 	return err
 }
 
-// saveMapSummary brings the stored summary up to date, before the node acts on the map.
-func (s *Session) saveMapSummary(m *view.Map) error {
+// saveMapSummary brings the stored summary up to date, before the node acts on the map. It has done so for the map before, unless that is nil.
+func (s *Session) saveMapSummary(m, before *view.Map) error {
+	if kept := s.mapSummary; kept != nil && m.Version < kept.Version+view.MapSummaryLag && m.SameOutlines(before) && len(kept.Nodes) == len(m.Nodes) &&
+		!slices.ContainsFunc(kept.Nodes, func(name string) bool { return m.Nodes[name].Name == "" }) {
+		return nil
+	}
 	gaps := map[view.ChainID][]view.Gap{}
 	var recovering []view.ChainID
 	var holdings []view.Holding
-	for _, a := range m.Chains {
+	for id, entry := range m.Chains {
+		a := entry.Outline()
 		if m.Settings.FirstChains != 0 {
 			holdings = append(holdings, a.Holding)
 		}
 		if a.Recovering {
-			recovering = append(recovering, a.View.Chain)
+			recovering = append(recovering, view.ChainID(id))
 		}
 		if len(a.Gaps) > 0 {
-			gaps[a.View.Chain] = a.Gaps
+			gaps[view.ChainID(id)] = a.Gaps
 		}
 	}
 	nodes := slices.Sorted(maps.Keys(m.Nodes))

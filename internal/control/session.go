@@ -1,7 +1,6 @@
 package control
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -66,8 +65,8 @@ type Session struct {
 	halted     bool     // a manager has raised M4's alarm, which latest may not have
 	doubted    []string // addresses that are left out of the maps delivered (I8); replaced, never changed
 	hello      hello
-	report     []byte // the newest view.NodeReport, encoded
-	beats      uint64 // counts the reports taken, changed or not
+	report     *encodedReport // the newest
+	beats      uint64         // counts the reports taken, changed or not
 	traffic    *Traffic
 	trafficAt  time.Time
 	mapSummary *view.MapSummary
@@ -200,7 +199,10 @@ func (s *Session) takeReport() {
 	default:
 	}
 	report := s.options.Report()
-	encoded := bytes.TrimSpace(encodeLine(report))
+	encoded := encodeReport(report)
+	if encoded.equal(s.report) {
+		encoded = s.report // The links can then tell at a glance.
+	}
 	traffic := s.traffic
 	if s.options.Traffic != nil && time.Since(s.trafficAt) >= trafficPeriod {
 		traffic, s.trafficAt = new(s.options.Traffic()), time.Now()
@@ -219,7 +221,7 @@ func (s *Session) takeReport() {
 
 // deliverMaps runs apart from the links, so that a slow OnMap delays no heartbeat.
 func (s *Session) deliverMaps(ctx context.Context) error {
-	var delivered *view.Map
+	var delivered, shown *view.Map // the last, as it came and as OnMap saw it
 	var deliveredHalted bool
 	var deliveredDoubts int
 	for {
@@ -242,14 +244,30 @@ func (s *Session) deliverMaps(ctx context.Context) error {
 		if err := format.Known.Check("the cluster", latest.Settings.RequiredFormat); err != nil {
 			return err
 		}
-		if err := s.saveMapSummary(latest); err != nil {
+		if err := s.saveMapSummary(latest, shown); err != nil {
 			return err
 		}
 		if err := s.options.OnMap(latest); err != nil {
 			return err
 		}
-		s.Changed()
+		if s.concerns(latest, shown) {
+			s.Changed()
+		}
+		shown = latest
 	}
+}
+
+// concerns reports whether what has changed since the map before, which is nil at first, may show in the node's report.
+func (s *Session) concerns(m, before *view.Map) bool {
+	s.mu.Lock()
+	name, report := s.hello.Node.Name, s.report
+	s.mu.Unlock()
+	for id, entry := range m.ChangedSince(before) {
+		if report.replica(id) != nil || entry.Names(name) {
+			return true
+		}
+	}
+	return before == nil || m.Settings != before.Settings
 }
 
 // receive takes a manager's message.
@@ -273,10 +291,13 @@ func (s *Session) receive(from *link, message fromManager) error {
 			return err
 		}
 		if (s.latest == nil || u.Map.Version > s.latest.Version) && s.follow(u.Map.History()) {
+			next, err := u.apply(s.latest)
+			if err != nil {
+				return err
+			}
 			if s.latest == nil {
 				s.doubted = from.intro.Doubted
 			}
-			next := u.apply(s.latest)
 			next.Index(s.latest)
 			s.latest = next
 			s.mapped.Wake()

@@ -29,24 +29,38 @@ import (
 func TestUpdatesRebuildTheMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var feeds [3]feed
+		var packers [3]packer
 		var held *view.Map
 		truth := newMap("c")
+		truths := map[uint64]*view.Map{}
 		for range 40 {
 			next := *truth
 			next.Version++
 			next.Chains = slices.Clone(truth.Chains)
-			switch a := &next.Chains[rapid.IntRange(0, 3).Draw(t, "chain")]; rapid.IntRange(0, 2).Draw(t, "change") {
+			id := view.ChainID(rapid.IntRange(0, 3).Draw(t, "chain"))
+			a, name := *next.Chain(id), rapid.SampledFrom([]string{"a", "b"}).Draw(t, "name")
+			switch rapid.IntRange(0, 6).Draw(t, "change") {
 			case 0:
-				a.View = view.View{Number: a.View.Number + 1, Members: []view.Member{{Node: fmt.Sprint(next.Version)}}}
+				a.View = view.View{Chain: id, Number: a.View.Number + 1, Members: []view.Member{{Node: fmt.Sprint(next.Version)}},
+					Arbiters: view.Arbiters{Witnesses: []string{name}}}
 			case 1:
 				a.Whole = !a.Whole
 			case 2:
-				next.Nodes = map[string]view.NodeInfo{"n1": {Addr: rapid.SampledFrom([]string{"a", "b"}).Draw(t, "addr")}}
+				next.Nodes = map[string]view.NodeInfo{"n1": {Addr: name}}
+			case 3:
+				a.Learners = []view.Learner{{Node: name}}
+			case 4:
+				a.Epoch, a.Recovering = a.Epoch+1, !a.Recovering
+			case 5:
+				next.Cells = view.Cells{{Nodes: []string{name}}}
+			case 6:
+				a, next.Cells = view.Assignment{View: a.View}, nil
 			}
-			truth = &next
+			next.Chains[id] = view.EntryOf(a)
+			truth, truths[next.Version] = &next, &next
 			for i := range feeds {
 				if rapid.Bool().Draw(t, "hears") {
-					feeds[i].advance(truth)
+					feeds[i].advance(packers[i].pack(truth))
 				}
 			}
 			var have uint64
@@ -54,17 +68,34 @@ func TestUpdatesRebuildTheMap(t *testing.T) {
 				have = held.Version - min(held.Version, rapid.Uint64Range(0, 2).Draw(t, "lag"))
 			}
 			if f := &feeds[rapid.IntRange(0, 2).Draw(t, "sender")]; f.latest != nil && (held == nil || f.latest.Version > held.Version) {
-				if held = f.since(have).apply(held); !reflect.DeepEqual(held, f.latest) {
-					t.Fatalf("got %+v, want %+v", held, f.latest)
+				var err error
+				if held, err = f.since(have, rapid.Bool().Draw(t, "patched")).apply(held); err != nil {
+					t.Fatal(err)
+				}
+				if got, want := unpacked(held), unpacked(truths[f.latest.Version]); !reflect.DeepEqual(got, want) {
+					t.Fatalf("got %+v, want %+v", got, want)
 				}
 			}
 		}
 	})
 }
 
+func unpacked(m *view.Map) []any {
+	rest := *m
+	rest.Chains = nil
+	all := []any{rest}
+	for _, entry := range m.Chains {
+		all = append(all, *entry.Assignment(), *entry.Outline())
+	}
+	return all
+}
+
 func newMap(cluster string) *view.Map {
-	return &view.Map{Version: 1, Settings: view.Settings{Cluster: cluster, Chains: 4, Lease: time.Second},
-		Nodes: map[string]view.NodeInfo{"n1": {}}, Chains: make([]view.Assignment, 4)}
+	m := &view.Map{Version: 1, Settings: view.Settings{Cluster: cluster, Chains: 4, Lease: time.Second}, Nodes: map[string]view.NodeInfo{"n1": {}}}
+	for id := range view.ChainID(4) {
+		m.Chains = append(m.Chains, view.EntryOf(view.Assignment{View: view.View{Chain: id}}))
+	}
+	return m
 }
 
 func newTestHub(t *testing.T, confirm func(context.Context) error) (*Hub, string) {
@@ -247,7 +278,7 @@ func TestNoFlippedBitChangesWhatAProcessRemembers(t *testing.T) {
 	go s.keepHistory(ctx)
 	eventually(t, "the history is on disk", func() bool { kept, _ := load[view.History](dir, historyFile); return kept != nil })
 	witness, _ := OpenWitness(dir)
-	if _, err := witness.Hold(NoteRequest{Manager: "m1", Note: note}); errors.Join(err, s.saveMapSummary(newMap("c"))) != nil {
+	if _, err := witness.Hold(NoteRequest{Manager: "m1", Note: note}); errors.Join(err, s.saveMapSummary(newMap("c"), nil)) != nil {
 		t.Fatal("cannot write the files")
 	}
 	for file, read := range map[string]func() any{
@@ -287,7 +318,7 @@ func TestAHaltEndsOnlyUnderALeaderThatKnowsTheNodesMap(t *testing.T) {
 			old.mu.Unlock()
 		} else {
 			go NewSession(SessionOptions{Managers: []string{server.Listener.Addr().String()}, Network: transport.TCP{}, Logger: slog.New(slog.DiscardHandler),
-				Report: func() view.NodeReport { return nodeAt("a:1") }, OnMap: func(m *view.Map) error { halted.Store(m.Chains[0].Halted); return nil }}).Run(t.Context())
+				Report: func() view.NodeReport { return nodeAt("a:1") }, OnMap: func(m *view.Map) error { halted.Store(m.Chain(0).Halted); return nil }}).Run(t.Context())
 		}
 		eventually(t, "the leader hears the node", heardFrom(hub, "a:1", 1))
 		time.Sleep(100 * time.Millisecond)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -16,13 +17,11 @@ import (
 // stream carries one JSON value a line. One goroutine may send while another receives.
 type stream struct {
 	net.Conn
-	lines *bufio.Scanner
+	input *bufio.Reader
 }
 
 func newStream(conn net.Conn, reader io.Reader) *stream {
-	lines := bufio.NewScanner(reader)
-	lines.Buffer(nil, maxMessage)
-	return &stream{Conn: conn, lines: lines}
+	return &stream{Conn: conn, input: bufio.NewReader(reader)}
 }
 
 // openStream turns a request to a manager into a stream, which is closed when ctx ends.
@@ -86,21 +85,40 @@ func (s *stream) sendLine(line []byte) error {
 
 func (s *stream) receive(message any, patience time.Duration) error {
 	s.SetReadDeadline(time.Now().Add(patience))
-	if s.lines.Scan() {
-		return json.Unmarshal(s.lines.Bytes(), message)
+	line, err := s.input.ReadSlice('\n')
+	var start []byte // of a line that is longer than the buffer
+	for err == bufio.ErrBufferFull && len(start) < maxMessage {
+		start = append(start, line...)
+		line, err = s.input.ReadSlice('\n')
 	}
-	if err := s.lines.Err(); err != nil {
+	if err != nil {
 		return err
 	}
-	return io.EOF
+	if start != nil {
+		line = append(start, line...)
+	}
+	return json.Unmarshal(line, message)
 }
 
-func encodeLine(message any) []byte {
-	line, err := json.Marshal(message)
+// receiveBytes reads those that the last message has announced.
+func (s *stream) receiveBytes(size int) ([]byte, error) {
+	if size < 0 || size > maxMessage {
+		return nil, fmt.Errorf("it announced %d bytes", size)
+	}
+	s.SetReadDeadline(time.Now().Add(silenceLimit))
+	data := make([]byte, size)
+	_, err := io.ReadFull(s.input, data)
+	return data, err
+}
+
+func encodeLine(message any) []byte { return append(encodeJSON(message), '\n') }
+
+func encodeJSON(message any) []byte {
+	encoded, err := json.Marshal(message)
 	if err != nil {
 		panic(err) // Our bug: every message is plain data.
 	}
-	return append(line, '\n')
+	return encoded
 }
 
 // peerCaller makes calls to a node's peer port, one at a time, over a stream that it keeps.

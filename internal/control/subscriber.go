@@ -3,12 +3,12 @@ package control
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"io"
 	"math"
 	"net/http"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
@@ -21,8 +21,9 @@ const quietAnswers = 750 * time.Millisecond
 type subscriber struct {
 	hello
 	stream *stream
-	due    wait.Signal // there may be something to send
-	asking wait.Signal // question has grown
+	due    wait.Signal      // there may be something to send
+	asking wait.Signal      // question has grown
+	report *view.NodeReport // the last on this stream; only the goroutine that receives uses it
 
 	spoke, answered             time.Time
 	watch, introduced, reported bool
@@ -129,11 +130,11 @@ func (h *Hub) remove(sub *subscriber) {
 func (h *Hub) receive(sub *subscriber, message fromNode) error {
 	var report *view.NodeReport
 	if message.Report != nil {
-		report = new(view.NodeReport)
-		if err := json.Unmarshal(message.Report, report); err != nil {
+		var err error
+		if report, err = decodeReport(&message, sub.report); err != nil {
 			return err
 		}
-		report.Node = sub.Node
+		report.Node, sub.report = sub.Node, report
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -213,10 +214,12 @@ func (h *Hub) compose(sub *subscriber) (lines [][]byte) {
 		sub.confirmed, sub.denied, sub.stood, sub.introduced = 0, 0, 0, true
 	}
 	if h.behind(sub) {
-		if h.updates[sub.version] == nil {
-			h.updates[sub.version] = encodeLine(fromManager{Term: h.term, Update: h.feed.since(sub.version)})
+		kind := updateKind{after: sub.version, patched: sub.Knows.Newest >= format.Nine}
+		if h.updates[kind] == nil {
+			u := h.feed.since(kind.after, kind.patched)
+			h.updates[kind] = append(encodeLine(fromManager{Term: h.term, Update: u}), u.patch...)
 		}
-		lines = append(lines, h.updates[sub.version])
+		lines = append(lines, h.updates[kind])
 		sub.version = h.feed.latest.Version
 	}
 	return lines

@@ -73,6 +73,9 @@ type fromNode struct {
 	Have  uint64 `json:"have,omitempty"`
 	// Report is a view.NodeReport. It is left out if it has not changed.
 	Report json.RawMessage `json:"report,omitempty"`
+	// Partial says that its Replicas are only those that have changed since the stream's last report, and Dropped lists those that are gone.
+	Partial bool           `json:"partial,omitempty"`
+	Dropped []view.ChainID `json:"dropped,omitempty"`
 	// MapSummary goes once to a leader that has no map.
 	MapSummary *view.MapSummary `json:"recollection,omitempty"`
 	// History goes with the first report to each leader (M4).
@@ -114,6 +117,8 @@ type intro struct {
 	Region string `json:"region,omitempty"`
 	// Doubted lists, in order, the addresses in its map that may be another cluster's (I8).
 	Doubted []string `json:"doubted,omitempty"`
+	// Patches says that it takes partial reports. The release before format 9 does not.
+	Patches bool `json:"patches,omitempty"`
 
 	foreign bool // most of the node's --managers are not among Peers, however they are spelled
 }

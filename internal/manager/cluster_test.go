@@ -294,7 +294,7 @@ func (n *fakeNode) view(id view.ChainID) *view.View {
 	if n.latest == nil {
 		return new(view.View)
 	}
-	return &n.latest.Chains[id].View
+	return &n.latest.Chain(id).View
 }
 
 func (n *fakeNode) version() uint64 {
@@ -314,7 +314,8 @@ func (n *fakeNode) report() view.NodeReport {
 		return report
 	}
 	report.Cluster = n.latest.Settings.Cluster
-	for id, a := range n.latest.Chains {
+	for id, entry := range n.latest.Chains {
+		a := entry.Assignment()
 		r := view.Report{Chain: view.ChainID(id), Incarnation: 1, View: a.View.Number}
 		if place := a.View.Index(n.info.Name, 1); place >= 0 {
 			r.Opened, r.Writable = r.View, place == 0 && !a.View.Provisional

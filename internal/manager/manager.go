@@ -26,6 +26,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/monitor"
 	"github.com/tallow-arcade/picket/internal/notes"
+	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -74,6 +75,9 @@ type manager struct {
 	deciding sync.Mutex
 	// introducing keeps an older list of moves from overtaking a newer one.
 	introducing sync.Mutex
+
+	mapping sync.Mutex // guards mapper
+	mapper  plan.Mapper
 }
 
 // Run runs a manager until ctx ends, and then returns nil.
@@ -265,7 +269,9 @@ func (m *manager) publish(s *state) {
 		return
 	}
 	if m.noteReplicator.atFloor() && s.Plan.Initialized() && !s.Plan.Outdated() {
-		m.hub.Publish(s.Plan.Map())
+		m.mapping.Lock()
+		defer m.mapping.Unlock()
+		m.hub.Publish(m.mapper.Map(s.Plan))
 	}
 }
 

@@ -26,6 +26,8 @@ type cluster struct {
 	found []view.ChainID
 	// assigning is held while replicas are started, or told of a map.
 	assigning sync.Mutex
+	assigned  *view.Map             // the last that they were told of
+	short     map[view.ChainID]bool // its chains that name this node, and lack a member
 }
 
 // onMap takes the manager's word. The session calls it from one goroutine.
@@ -45,38 +47,42 @@ func (n *node) onMap(m *view.Map) error {
 	c.chains.grow(len(m.Chains))
 	c.changeMap(func(old *view.Map) *view.Map { return m.WithReleased(old.Released()...) })
 	c.mesh.SetFormat(m.Settings.Format)
-	for id := range m.Chains {
-		n.assign(c, view.ChainID(id), m)
+	if c.assigned != nil && c.assigned.Settings != m.Settings {
+		c.assigned = nil // The settings concern every chain.
 	}
+	for id := range m.ChangedSince(c.assigned) {
+		n.assign(c, id, m)
+	}
+	c.assigned = m
 	n.movesChanged.Wake()
-	n.store.KeepMissed(slices.ContainsFunc(m.Chains, func(a view.Assignment) bool {
-		return len(a.View.Members) < m.Settings.Replicas && a.View.Names(n.Info.Name)
-	}))
+	n.store.KeepMissed(len(c.short) > 0)
 	n.flush()
 	return nil
 }
 
 // assign passes on the map's word on one chain. The caller holds assigning.
 func (n *node) assign(c *cluster, id view.ChainID, m *view.Map) {
-	a := &m.Chains[id]
-	learns := slices.ContainsFunc(a.Learners, func(l view.Learner) bool { return l.Node == n.Info.Name })
-	if learns || a.View.Names(n.Info.Name) {
+	delete(c.short, id)
+	if m.Chains[id].Names(n.Info.Name) {
 		n.startReplica(c, id, m.Settings)
+		if v := &m.Chain(id).View; len(v.Members) < m.Settings.Replicas && v.Names(n.Info.Name) {
+			c.short[id] = true
+		}
 	}
 	if r := c.replica(id); r != nil {
 		r.step(func(logic *chain.Replica) {
 			logic.Configure(m.Settings)
-			logic.Assign(now(), a)
+			logic.Assign(now(), m.Chain(id))
 		})
-	} else if a.View.Number > c.chains.view(id).Number {
-		c.noteView(new(a.View))
+	} else {
+		c.chains.noteEntry(id, m.Chains[id])
 	}
 }
 
 // startReplica does nothing if the chain has one, or while damage has taken part of its log (D4).
 func (n *node) startReplica(c *cluster, id view.ChainID, settings view.Settings) {
 	if c.replica(id) == nil && !n.store.Chain(id).Lacking() {
-		c.chains.rows()[id].replica.Store(n.newReplica(id, settings))
+		c.chains.setReplica(id, n.newReplica(id, settings))
 		n.session.Changed()
 	}
 }
@@ -99,7 +105,7 @@ func (n *node) holdLinks(on bool) {
 }
 
 func (n *node) join(m *view.Map) *cluster {
-	c := new(cluster)
+	c := &cluster{short: map[view.ChainID]bool{}}
 	c.found = n.store.Chains()
 	c.chains.grow(len(m.Chains))
 	c.latest.Store(m)
@@ -119,8 +125,8 @@ func (n *node) join(m *view.Map) *cluster {
 		Led: n.session.HasLeader, Marks: n.session.Marks, Believe: n.session.Believe,
 	})
 	// Clients are served from the moment that c is stored, and would take a chain with no view for one that is not ours.
-	for id := range m.Chains {
-		c.noteView(new(m.Chains[id].View))
+	for id, entry := range m.Chains {
+		c.chains.noteEntry(view.ChainID(id), entry)
 	}
 	memo := n.recallJump() // before any replica hears a peer
 	n.background(func() { n.keepJump(memo) })
@@ -160,14 +166,6 @@ func (c *cluster) changeMap(change func(*view.Map) *view.Map) {
 	}
 }
 
-func (c *cluster) noteView(v *view.View) {
-	for newest := &c.chains.rows()[v.Chain].view; ; {
-		if known := newest.Load(); v.Number <= known.Number || newest.CompareAndSwap(known, v) {
-			return
-		}
-	}
-}
-
 func (c *cluster) replica(id view.ChainID) *replica {
 	if c != nil {
 		if rows := c.chains.rows(); int(id) < len(rows) {
@@ -199,14 +197,11 @@ func (n *node) onRefused(node string) {
 
 // replicas yields this node's replicas.
 func (n *node) replicas() iter.Seq[*replica] {
-	return func(yield func(*replica) bool) {
-		c := n.cluster.Load()
-		for id := view.ChainID(0); c != nil && int(id) < len(c.chains.rows()); id++ {
-			if r := c.replica(id); r != nil && !yield(r) {
-				return
-			}
-		}
+	var own []*replica
+	if c := n.cluster.Load(); c != nil {
+		own = c.chains.ownReplicas()
 	}
+	return slices.Values(own)
 }
 
 // These methods make a node a backend.Backend.

@@ -23,7 +23,7 @@ func TestANodeJoinsWithTheViewsOfItsFirstMap(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { n.workers.Wait(); n.store.Close() })
-	n.join(&view.Map{Settings: view.Settings{Chains: 1}, Chains: []view.Assignment{{View: view.View{Number: 7, Members: []view.Member{{Node: "n1"}}}}}})
+	n.join(&view.Map{Settings: view.Settings{Chains: 1}, Chains: view.Entries(view.Assignment{View: view.View{Number: 7, Members: []view.Member{{Node: "n1"}}}})})
 	if v := n.View(0); v.Number != 7 {
 		t.Errorf("it serves with view %+v", v)
 	}

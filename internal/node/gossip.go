@@ -42,7 +42,7 @@ func (n *node) gossip(ctx context.Context) {
 func (n *node) fetchViews(ctx context.Context, c *cluster, from string) {
 	known := make([]view.Number, len(c.chains.rows()))
 	for id := range known {
-		known[id] = c.chains.view(view.ChainID(id)).Number
+		known[id] = c.chains.number(view.ChainID(id))
 	}
 	for _, v := range c.mesh.NewerViews(ctx, from, known) {
 		if n.Deaf != nil && n.Deaf(from, v.Chain) {
@@ -51,7 +51,7 @@ func (n *node) fetchViews(ctx context.Context, c *cluster, from string) {
 		if r := c.replica(v.Chain); r != nil {
 			r.step(func(logic *chain.Replica) { logic.Hear(now(), v) })
 		} else {
-			c.noteView(v)
+			c.chains.noteView(v)
 		}
 	}
 	n.flush()

@@ -34,7 +34,7 @@ type holders struct {
 
 func (h holders) Holders(id view.ChainID) []string {
 	nodes := h.View(id).Nodes()
-	for _, l := range h.Map().Chains[id].Learners {
+	for _, l := range h.Map().Chain(id).Learners {
 		nodes = append(nodes, l.Node)
 	}
 	if r := h.cluster.replica(id); r != nil {
@@ -65,7 +65,7 @@ func (h holders) heeds(node string, id view.ChainID, at view.Position) bool {
 	return !past.Ambiguous(at) || h.View(id).Names(node)
 }
 
-func (h holders) Past(id view.ChainID) lineage.Past { return lineage.PastOf(&h.Map().Chains[id]) }
+func (h holders) Past(id view.ChainID) lineage.Past { return lineage.PastOf(h.Map().Chain(id)) }
 
 func (h holders) Ask(ctx context.Context, node string, need store.Need) (supply store.Supply, err error) {
 	conn, err := h.cluster.mesh.Dial(ctx, node, transport.Supply)

@@ -19,7 +19,7 @@ func TestAChainAsksEveryNodeButTakesNoKeysFromBeforeAFork(t *testing.T) { // D2
 	t.Cleanup(func() { n.workers.Wait(); n.store.Close() })
 	short := view.Assignment{View: view.View{Number: 7, Members: []view.Member{{Node: "member"}}}, Learners: []view.Learner{{Node: "spare"}}, Forked: 5}
 	whole := view.Assignment{View: view.View{Chain: 1, Number: 7, Members: short.View.Members}, Whole: true}
-	n.join(&view.Map{Settings: view.Settings{Chains: 2}, Chains: []view.Assignment{short, whole},
+	n.join(&view.Map{Settings: view.Settings{Chains: 2}, Chains: view.Entries(short, whole),
 		Nodes: map[string]view.NodeInfo{"self": {}, "member": {}, "spare": {}, "drained": {}}})
 	h := holders{n, n.cluster.Load()}
 	if !slices.Equal(h.Others(0), []string{"drained"}) || !slices.Equal(h.Others(1), []string{"drained", "spare"}) {

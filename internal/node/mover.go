@@ -56,7 +56,7 @@ func (n *node) runMovers(ctx context.Context) {
 
 // dueWork returns what the replica should do about moves now, or nil.
 func (r *replica) dueWork(m *view.Map) func(context.Context) error {
-	a, t := &m.Chains[r.id], r.tenure()
+	a, t := m.Chain(r.id), r.tenure()
 	taking := func(step move.Step) func(context.Context) error {
 		return func(ctx context.Context) error { _, err := r.take(ctx, step); return err }
 	}
@@ -87,7 +87,7 @@ func (r *replica) dueWork(m *view.Map) func(context.Context) error {
 		return taking(move.Cancel(*a.Move))
 	case a.Move != nil && a.Move.To == r.id:
 		return func(ctx context.Context) error { return r.takeSlots(ctx, *a.Move) }
-	case t.Leftover && t.Settled == a.Epoch && m.Chains[m.ChainOf(t.Move.Slots.First)].Whole: // S8
+	case t.Leftover && t.Settled == a.Epoch && m.Chain(m.ChainOf(t.Move.Slots.First)).Whole: // S8
 		return func(ctx context.Context) error { _, err := r.dropLeftovers(ctx, t); return err }
 	}
 	return nil

@@ -139,7 +139,7 @@ type rangeCopy struct {
 // catchUp returns once it has every row, and the changes that it lacks would fit one entry.
 func (c *rangeCopy) catchUp(ctx context.Context) error {
 	for {
-		if a := &c.node.Map().Chains[c.id]; a.Cancel || a.Epoch > c.source.move.Epoch {
+		if a := c.node.Map().Chain(c.id); a.Cancel || a.Epoch > c.source.move.Epoch {
 			return errMoveEnded
 		}
 		reply, err := c.source.ask(moveRequest{Ask: askRows})

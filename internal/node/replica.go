@@ -269,7 +269,7 @@ func (h host) Changed() {
 		h.node.movesChanged.Wake()
 	}
 	h.disk.SetUrgency(h.urgency())
-	h.node.cluster.Load().noteView(h.logic.View())
+	h.node.cluster.Load().chains.noteView(h.logic.View())
 	h.node.noteChange()
 }
 

@@ -13,9 +13,11 @@ func (n *node) freeIfGone(r *replica) {
 	}
 	r.step(func(logic *chain.Replica) {
 		if logic.Dissolve(now()) {
-			c.chains.rows()[r.id].replica.Store(nil)
+			c.chains.setReplica(r.id, nil)
 		}
 	})
 }
 
-func isGone(m *view.Map, id view.ChainID) bool { return int(id) < len(m.Chains) && m.Chains[id].Gone }
+func isGone(m *view.Map, id view.ChainID) bool {
+	return int(id) < len(m.Chains) && m.Chains[id].Outline().Gone
+}

@@ -147,7 +147,8 @@ func (c *cluster) spreadBars() {
 
 func (c *cluster) report() {
 	m := c.state.Map()
-	for _, a := range m.Chains {
+	for _, entry := range m.Chains {
+		a := entry.Assignment()
 		named := a.View.Nodes()
 		for _, l := range a.Learners {
 			named = append(named, l.Node)
@@ -170,7 +171,7 @@ func (c *cluster) report() {
 		}
 		n.trails -= min(n.gains, n.trails)
 		for id, r := range n.replicas {
-			a := &m.Chains[id]
+			a := m.Chain(id)
 			if a.View.Index(n.info.Name, r.incarnation) >= 0 && !a.Recovering {
 				report.Replicas = append(report.Replicas, c.asMember(n, r, a))
 			} else if a.Whole && !learns(n, a) && !a.View.Names(n.info.Name) && !view.InGap(a.Gaps, r.log) {

@@ -48,7 +48,7 @@ func TestD4TheMapTellsWhoHasStayedThroughRestartsThatNeverOpened(t *testing.T) {
 		for i := 0; i < 100 && c.state.Chains[0].View.Number == number; i++ {
 			c.run(step)
 		}
-		a := c.state.Map().Chains[0]
+		a := c.state.Map().Chain(0)
 		for _, m := range was.Members {
 			now := a.View.Members[slices.Index(a.View.Nodes(), m.Node)]
 			if first := view.FirstView(a.Stays, now); now.Since != number+1 || first != m.Since {

@@ -15,7 +15,7 @@ func TestFormerHeadsOutlastEveryTour(t *testing.T) {
 	c.run(5 * time.Second)
 	expect := func(when string, want ...string) {
 		t.Helper()
-		if got := c.state.Map().Chains[0].FormerHeads; !slices.Equal(got, want) {
+		if got := c.state.Map().Chain(0).FormerHeads; !slices.Equal(got, want) {
 			t.Fatalf("%s the former heads are %v, want %v", when, got, want)
 		}
 	}

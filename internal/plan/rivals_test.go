@@ -72,7 +72,7 @@ func TestC5AHaltOutlastsAnyNumberOfRestarts(t *testing.T) {
 	for range 2 * maxGaps {
 		c.cutPower()
 	}
-	if a := c.state.Map().Chains[0]; !a.Halted || !view.InGap(a.Gaps, lost) || len(a.Gaps) > maxGaps {
+	if a := c.state.Map().Chain(0); !a.Halted || !view.InGap(a.Gaps, lost) || len(a.Gaps) > maxGaps {
 		t.Errorf("halted is %t, and %v is in none of these, or they are too many: %v", a.Halted, lost, a.Gaps)
 	}
 }
@@ -132,7 +132,7 @@ func TestC5ADamagedLogThatEndsInAGapHaltsItsChain(t *testing.T) {
 		only := []view.ChainID{0}
 		c.seen.Hear(&view.NodeReport{Node: c.byName["e"].info, Stored: only, Damaged: only, Tips: map[view.ChainID]view.Position{0: {View: number, Seq: seq}}}, c.now)
 		c.run(2 * step)
-		if halted := c.state.Map().Chains[0].Halted; halted != (seq > 100) {
+		if halted := c.state.Map().Chain(0).Halted; halted != (seq > 100) {
 			t.Errorf("the chain went on from entry 100, and a damaged log ends at %d: halted is %t", seq, halted)
 		}
 	}
@@ -151,7 +151,7 @@ func TestC5ADamagedLogHaltsItsChainOnlyForWhatItKnowsToHaveCommitted(t *testing.
 		c.seen.Hear(&view.NodeReport{Node: c.byName["e"].info, Stored: only, Damaged: only,
 			Tips: map[view.ChainID]view.Position{0: {View: number, Seq: 102}}, Sure: map[view.ChainID]view.Position{0: {View: number, Seq: sure}}}, c.now)
 		c.run(2 * step)
-		if halted := c.state.Map().Chains[0].Halted; halted != (sure > 100) {
+		if halted := c.state.Map().Chain(0).Halted; halted != (sure > 100) {
 			t.Errorf("the chain went on from entry 100, and a damaged log is sure of %d: halted is %t", sure, halted)
 		}
 	}
@@ -241,7 +241,7 @@ func TestM5NoLogFollowsAnotherAfterAFork(t *testing.T) {
 	}
 	c.command(Rebuild(c.state, c.seen, []*view.MapSummary{summary}, nil, view.Chains{0}, c.now))
 	c.run(step)
-	if a := c.state.Map().Chains[0]; a.Recovering || len(a.View.Members) != 1 || a.Forked == 0 {
+	if a := c.state.Map().Chain(0); a.Recovering || len(a.View.Members) != 1 || a.Forked == 0 {
 		t.Errorf("%+v", a)
 	}
 }
@@ -254,7 +254,7 @@ func TestM5ADiskThatARebuildDidWithoutIsNotContinued(t *testing.T) {
 		c.seen.Hear(&view.NodeReport{Node: n.info, Stored: []view.ChainID{0}}, c.now)
 	}
 	c.command(Rebuild(c.state, c.seen, []*view.MapSummary{summary}, []string{"a"}, view.Chains{0}, c.now))
-	if a := c.state.Map().Chains[0]; a.Forked != a.View.Number {
+	if a := c.state.Map().Chain(0); a.Forked != a.View.Number {
 		t.Errorf("%+v", a)
 	}
 

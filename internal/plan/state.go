@@ -145,35 +145,6 @@ func (s *State) History() view.History {
 	return view.History{Cluster: s.Settings.Cluster, Version: s.Version, Timelines: s.Timelines}
 }
 
-// Map returns what the nodes are to be told.
-func (s *State) Map() *view.Map {
-	m := &view.Map{
-		Version:    s.Version,
-		Settings:   s.Settings,
-		Nodes:      make(map[string]view.NodeInfo, len(s.Nodes)),
-		Chains:     make([]view.Assignment, len(s.Chains)),
-		Cells:      s.Cells,
-		Timelines:  s.Timelines,
-		RoundTrips: s.RoundTrips,
-	}
-	for name, n := range s.Nodes {
-		m.Nodes[name] = n.NodeInfo
-	}
-	for id, c := range s.Chains {
-		a := view.Assignment{View: c.View, Recovering: c.Recovering, Fallback: len(c.Former) > 0, Gaps: c.Gaps, Forked: max(c.Forked, c.Unchecked), Halted: len(c.Rivals) > 0}
-		a.Holding, a.FormerHeads, a.Stays = c.Holding, c.FormerHeads, c.Stays
-		a.Whole = c.open() && !c.View.Provisional && !c.Recovering && len(c.View.Members) >= s.Settings.Replicas
-		for _, l := range c.Learners {
-			a.Learners = append(a.Learners, l.Learner)
-		}
-		m.Chains[id] = a
-	}
-	if s.Forgotten != "" {
-		return m.Alarmed()
-	}
-	return m
-}
-
 // open reports whether the newest view is known to have opened.
 func (c *Chain) open() bool { return c.View.Number > 0 && c.Opened == c.View.Number }
 

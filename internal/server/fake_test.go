@@ -74,7 +74,7 @@ func (c *cluster) tell(nodes ...string) {
 	for _, chain := range c.chains {
 		v := chain.view.Load()
 		m.Version += uint64(v.Number)
-		m.Chains = append(m.Chains, view.Assignment{View: *v})
+		m.Chains = append(m.Chains, view.EntryOf(view.Assignment{View: *v}))
 	}
 	for _, name := range nodes {
 		c.nodes[name].known.Store(m)
@@ -107,7 +107,7 @@ func (n *fakeNode) AwaitNewestMap(context.Context) bool { return !n.unled.Load()
 func (n *fakeNode) NoteScan() {}
 
 func (n *fakeNode) View(id view.ChainID) *view.View {
-	return cmp.Or(n.heard[id].Load(), &n.Map().Chains[id].View)
+	return cmp.Or(n.heard[id].Load(), &n.Map().Chain(id).View)
 }
 
 func (n *fakeNode) Replica(id view.ChainID) backend.Replica {

@@ -18,7 +18,7 @@ func TestAMasterScansWhatAClientMayTakeItToHead(t *testing.T) {
 	c.connect("b").send("KEYS *", "DBSIZE").want("*1 $1 b", ":0")
 
 	// Or it may be older, and name a node that no longer holds the chain.
-	c.nodes["d"].Map().Chains[0].FormerHeads = []string{"d"}
+	c.nodes["d"].Map().Chain(0).FormerHeads = []string{"d"}
 	c.connect("d").send("KEYS *", "DBSIZE").want("*1 $1 b", ":0")
 }
 

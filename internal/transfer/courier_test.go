@@ -32,7 +32,7 @@ type home struct {
 }
 
 func (h *home) Map() *view.Map {
-	return &view.Map{Chains: make([]view.Assignment, 1), Settings: view.Settings{Chains: 1, Format: format.Known.Newest}}
+	return &view.Map{Chains: view.Entries(view.Assignment{}), Settings: view.Settings{Chains: 1, Format: format.Known.Newest}}
 }
 func (h *home) View(view.ChainID) *view.View         { return &view.View{Members: []view.Member{{Node: "n1"}}} }
 func (h *home) Replica(view.ChainID) backend.Replica { return homeReplica{home: h} }

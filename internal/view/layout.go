@@ -129,7 +129,7 @@ func (m *Map) SlotsOf(id ChainID) (Range, bool) {
 	if int(id) >= len(m.Chains) {
 		return Range{}, false
 	}
-	return m.Chains[id].Range(id, &m.Settings)
+	return m.Chains[id].outline.Range(id, &m.Settings)
 }
 
 // slotIndex is a layout, and a table that spares each request a search of it. With an entry for each slot, that would not stay in the processor's cache.
@@ -143,18 +143,18 @@ type slotIndex struct {
 
 // Index makes Layout and ChainOf cheap. It is the last step in building a map. The map before, which may be nil, lends its table if that still holds.
 func (m *Map) Index(before *Map) {
-	layout := NewLayout(len(m.Chains), m.SlotsOf)
-	if before != nil && before.index != nil && len(before.released) == 0 && slices.Equal(before.index.layout, layout) {
+	if before != nil && before.index != nil && len(before.released) == 0 && m.SameOutlines(before) {
 		m.index = before.index
 		return
 	}
+	layout := NewLayout(len(m.Chains), m.SlotsOf)
 	m.index = &slotIndex{layout: layout}
 	var table slotTable
 	for _, share := range layout {
 		table.route(share.Range, share.Chain)
 	}
 	for _, move := range m.released {
-		if int(move.To) < len(m.Chains) && len(m.Chains[move.To].View.Members) > 0 { // If not, the source's members will name its head.
+		if int(move.To) < len(m.Chains) && len(m.Chain(move.To).View.Members) > 0 { // If not, the source's members will name its head.
 			table.route(move.Slots, move.To)
 		}
 	}

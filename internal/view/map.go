@@ -13,7 +13,7 @@ type Map struct {
 	Version  uint64              `json:"version"`
 	Settings Settings            `json:"settings"`
 	Nodes    map[string]NodeInfo `json:"nodes"`
-	Chains   []Assignment        `json:"chains"` // indexed by ChainID, so it has the retired ones too
+	Chains   []*Entry            `json:"-"` // indexed by ChainID, so it has the retired ones too
 	// Cells is empty while the cluster is one cell, and below format 9.
 	Cells Cells `json:"cells,omitempty"`
 	// RoundTrips are those between the regions (M9).
@@ -30,8 +30,10 @@ type Map struct {
 // Alarmed returns the same map under M4's alarm. Nobody knows then which chains have two histories.
 func (m Map) Alarmed() *Map {
 	m.Alarm, m.Chains = true, slices.Clone(m.Chains)
-	for id := range m.Chains {
-		m.Chains[id].Halted = true
+	for id, e := range m.Chains {
+		a := *e.Assignment()
+		a.Halted = true
+		m.Chains[id] = EntryOf(a)
 	}
 	return &m
 }

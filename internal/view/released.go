@@ -27,7 +27,7 @@ func (m *Map) WithReleased(moves ...Move) *Map {
 }
 
 func (m *Map) hasEnded(move Move) bool {
-	return int(move.From) < len(m.Chains) && m.Chains[move.From].Epoch > move.Epoch
+	return int(move.From) < len(m.Chains) && m.Chains[move.From].outline.Epoch > move.Epoch
 }
 
 // Released returns the moves that have been added, oldest first. The caller must not change them.
@@ -45,7 +45,7 @@ func (m *Map) ReleaseOf(slot Slot) *Move {
 
 // MoveOf returns the move of a slot that the managers have yet to end, or nil.
 func (m *Map) MoveOf(slot Slot) *Move {
-	if move := m.Chains[m.ChainOf(slot)].Move; move != nil && move.Slots.Has(slot) {
+	if move := m.Chains[m.ChainOf(slot)].outline.Move; move != nil && move.Slots.Has(slot) {
 		return move
 	}
 	return m.ReleaseOf(slot)

@@ -4,8 +4,8 @@ import "testing"
 
 func TestAReleaseRoutesSlotsUntilTheManagersEndItsMove(t *testing.T) {
 	mapAt := func(epoch Epoch) *Map {
-		m := &Map{Settings: Settings{Chains: 2, FirstChains: 1}, Chains: make([]Assignment, 2)}
-		m.Chains[0].Epoch, m.Chains[1].View.Members = epoch, []Member{{Node: "a"}}
+		m := &Map{Settings: Settings{Chains: 2, FirstChains: 1},
+			Chains: Entries(Assignment{Holding: Holding{Epoch: epoch}}, Assignment{View: View{Members: []Member{{Node: "a"}}}})}
 		m.Index(nil)
 		return m
 	}

@@ -163,7 +163,7 @@ func (n *node) newestView(id view.ChainID) *view.View {
 	if n.latest == nil || int(id) >= len(n.latest.Chains) {
 		return &view.View{}
 	}
-	return &n.latest.Chains[id].View
+	return &n.latest.Chain(id).View
 }
 
 // crashArbiters stops some of the managers' arbiters.

@@ -145,7 +145,7 @@ func (o *oracle) isWhole() bool {
 	if o.manager.current == nil {
 		return false
 	}
-	a := &o.manager.current.Chains[o.id]
+	a := o.manager.current.Chain(o.id)
 	return a.Whole && a.View.Number == o.current.Number && proven == o.shape.settings.Replicas && o.sizesOf(o.current) == o.shape.settings.Sizes()
 }
 

@@ -113,7 +113,7 @@ func (n *node) startMending() {
 
 func (m *mender) begin() {
 	if s := m.disk.chains[m.id]; s.lacking() {
-		m.judge = lineage.Mend(lineage.PastOf(&m.latest.Chains[m.id]), *s.damagedCopy())
+		m.judge = lineage.Mend(lineage.PastOf(m.latest.Chain(m.id)), *s.damagedCopy())
 		m.goOn()
 	}
 }
@@ -149,7 +149,7 @@ func (m *mender) ask(want view.Position, nodes []*node, peers []lineage.Peer) {
 				m.goOn()
 				return
 			}
-			if from.isNamedIn(&m.latest.Chains[m.id]) {
+			if from.isNamedIn(m.latest.Chain(m.id)) {
 				peers = append(peers, s.asPeer(from.info.Name))
 			}
 		}
@@ -179,7 +179,7 @@ func (m *mender) carryOut(v lineage.Verdict) {
 	m.tracef("%v/chain %d mends its log, which ended at %v and now ends at %v", m.node, m.id, s.tip(), mended.tip())
 	m.reachIf(mended.tip() != s.tip() && !o.committed(s.tip()), LostWriteGivenUp)
 	m.reachIf(int(mended.tip().Seq) < len(s.entries) && o.committed(positionAt(s.entries, mended.tip().Seq+1)), DamagedLogGaveWay)
-	m.reachIf(view.InGap(m.latest.Chains[m.id].Gaps, s.tip()), DamagedLogInGap)
+	m.reachIf(view.InGap(m.latest.Chain(m.id).Gaps, s.tip()), DamagedLogInGap)
 	o.checkDestroyed(m.node, s.entries, mended.entries)
 	m.disk.chains[m.id] = mended
 	o.noteRestart(m.node)
@@ -188,6 +188,6 @@ func (m *mender) carryOut(v lineage.Verdict) {
 
 func (n *node) startMended(id view.ChainID) {
 	r := n.startReplica(id)
-	r.logic.Assign(n.time(), n.withGapsAged(&n.latest.Chains[id]))
+	r.logic.Assign(n.time(), n.withGapsAged(n.latest.Chain(id)))
 	r.inspect()
 }

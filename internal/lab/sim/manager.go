@@ -167,7 +167,7 @@ func (m *manager) adopt(next *plan.State) {
 			m.tracef("chain %d: members are asked for their logs", id)
 		}
 		if m.options.Trace != nil && !slices.Equal(is.Learners, was.Learners) && len(is.Learners) > 0 {
-			m.tracef("chain %d: learners %v", id, m.state.Map().Chains[id].Learners)
+			m.tracef("chain %d: learners %v", id, m.state.Map().Chain(view.ChainID(id)).Learners)
 		}
 		if len(is.Rivals) > 0 {
 			m.fail(NoFalseAlarm, "chain %d has lost no write, but is halted for the copy on %v", id, is.Rivals)

@@ -22,7 +22,7 @@ func (m *mover) noteProgress() { m.busyUntil = m.now + 200*ms + 20*(m.shape.late
 // work starts what the map and the chain's tenure call for.
 func (m *mover) work() {
 	id := m.oracle.id
-	a, t := &m.latest.Chains[id], m.logic.Tenure()
+	a, t := m.latest.Chain(id), m.logic.Tenure()
 	if t.Stage == view.Ready && m.place() >= 0 {
 		m.learnOfRelease(t.Move)
 	}
@@ -44,7 +44,7 @@ func (m *mover) work() {
 	case m.now < m.busyUntil:
 	case a.Move != nil && a.Move.To == id:
 		m.startCopy(*a.Move, t)
-	case t.Leftover && t.Settled == a.Epoch && m.latest.Chains[m.latest.ChainOf(t.Move.Slots.First)].Whole:
+	case t.Leftover && t.Settled == a.Epoch && m.latest.Chain(m.latest.ChainOf(t.Move.Slots.First)).Whole:
 		m.drop(t, move.Dropping{}, func(view.Tenure) {})
 	}
 }

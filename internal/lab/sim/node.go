@@ -205,7 +205,7 @@ func (n *node) onMap(m *view.Map, state *plan.State) {
 	}
 	n.mapVersion, n.latest = m.Version, m
 	for id := range m.Chains {
-		a, r := &m.Chains[id], n.replica(view.ChainID(id))
+		a, r := m.Chain(view.ChainID(id)), n.replica(view.ChainID(id))
 		if s := n.disk.chains[a.View.Chain]; r == nil && !s.lacking() && (n.isNamedIn(a) || len(s.log()) > 0) {
 			r = n.startReplica(a.View.Chain)
 		}

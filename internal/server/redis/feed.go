@@ -29,7 +29,7 @@ func (s *Session) parseFeed(args [][]byte) (command.Feed, error) {
 	} else if int(feed.Chain) >= len(m.Chains) {
 		return feed, command.ErrNoSuchChain
 	}
-	a := &m.Chains[feed.Chain]
+	a := m.Chain(feed.Chain)
 	slots, _ := m.SlotsOf(feed.Chain)
 	feed.Life = command.Life{IDs: len(m.Chains), Slot: cmp.Or(a.Slots, &slots).First, Retired: a.Retired, Gone: a.Gone, Unborn: a.Retired && a.Slots == nil}
 	return feed, nil

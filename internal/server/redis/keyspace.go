@@ -92,7 +92,7 @@ func (s *Session) confirmMap() bool {
 // mastersOf returns each node that a client may take for a chain's master. Its map may be older than this node's.
 // Unless that is known to be the newest, the client's may also be newer, and have any member or learner at the head.
 func (s *Session) mastersOf(m *view.Map, id view.ChainID, newest bool) []string {
-	a := &m.Chains[id]
+	a := m.Chain(id)
 	masters := slices.Clone(a.FormerHeads)
 	for _, v := range []*view.View{&a.View, s.node.View(id)} {
 		master := s.masterOf(v)
@@ -129,7 +129,7 @@ func (s *Session) headed() coverage {
 	m, standsFor := s.node.Map(), map[string]bool{}
 	if s.conn.Port == view.ReplicaPort {
 		for id := range view.ChainID(len(m.Chains)) {
-			if _, listed := m.SlotsOf(id); (listed || !newest || m.Chains[id].Retired) && s.lists(s.node.View(id)) {
+			if _, listed := m.SlotsOf(id); (listed || !newest || m.Chain(id).Retired) && s.lists(s.node.View(id)) {
 				for _, master := range s.mastersOf(m, id, newest) {
 					standsFor[master] = true
 				}
