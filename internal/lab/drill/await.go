@@ -36,7 +36,7 @@ func (r *run) poll(what string, pace time.Duration, amiss func() error) {
 // await returns the first status of a leading manager that satisfies done.
 func (r *run) await(what string, done func(*control.Status) bool) (status *control.Status) {
 	r.poll(what, 100*time.Millisecond, func() (err error) {
-		if status, err = r.cluster.Status(r.ctx); err != nil || status.Leader != "" && done(status) {
+		if status, err = r.askStatus(); err != nil || status.Leader != "" && done(status) {
 			return err
 		}
 		return fmt.Errorf("the leader is %q, and reports %v", status.Leader, status.Problems)

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -52,7 +53,13 @@ func (g group) names() []string {
 	return names
 }
 
-func (g group) String() string { return strings.Join(slices.Sorted(slices.Values(g.names())), " ") }
+func (g group) String() string {
+	const longest = 20
+	if len(g) > longest {
+		return fmt.Sprint(len(g), " processes")
+	}
+	return strings.Join(slices.Sorted(slices.Values(g.names())), " ")
+}
 
 // anyIn reports whether one of the group is among these names.
 func (g group) anyIn(names []string) bool {

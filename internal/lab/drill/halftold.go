@@ -22,7 +22,7 @@ const leastHalfTold = 30
 // Left alone, that state lasts a millisecond (V3). So no node hears the managers
 // until they have issued the views. Then half of the nodes do, and the others lose
 // what these say about the changed chains, until a lease after the majority is gone.
-func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) bool) {
+func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) bool) (count int) {
 	live := o.shuffled(o.nodes().without(o.failed...))
 	told, untold := live[:len(live)/2], live[len(live)/2:]
 
@@ -33,7 +33,7 @@ func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) b
 
 	deafness := fault.Deafness{Nodes: told.names(), Chains: map[view.ChainID]bool{}}
 	for id := range changing {
-		deafness.Chains[id] = true
+		deafness.Chains[o.trueID(id)] = true
 	}
 	o.board.Change(untold.names(), func(_ string, faults *fault.Faults) { faults.Deafness = deafness })
 	o.setLanes(o.managers(), told, open)
@@ -66,12 +66,13 @@ func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) b
 	if len(o.failed) > 0 {
 		o.expectEveryPlace(halfTold)
 	}
+	return len(halfTold)
 }
 
 func (o *outage) expectEveryPlace(halfTold chains) {
 	places := map[int]int{}
 	for id := range halfTold {
-		places[slices.Index(o.before.Chains[id].Members, o.failed[0].Name)]++
+		places[slices.IndexFunc(o.before.Chains[id].Members, func(name string) bool { return o.failed.anyIn([]string{name}) })]++
 	}
 	o.claim(history.Tested, "those chains were losing heads, middles and tails").
 		Case(len(places) == o.settings.Replicas, "the chains by the place that they lost: %v", places)

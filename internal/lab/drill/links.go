@@ -19,17 +19,21 @@ var (
 func (r *run) setLanes(from, to group, lane fault.Lane) {
 	r.board.Change(slices.Concat(from, to.without(from...)).names(), func(name string, faults *fault.Faults) {
 		self := r.cluster.Process(name)
-		for _, peer := range r.everyone().without(self) {
-			for _, addr := range internalAddrs(peer) {
-				link := faults.Links[addr]
-				if slices.Contains(from, self) && slices.Contains(to, peer) {
-					link.Out = lane
+		sends, receives := slices.Contains(from, self), slices.Contains(to, self)
+		change := func(peers group, direction func(*fault.Link)) {
+			for _, peer := range peers.without(self) {
+				for _, addr := range internalAddrs(peer) {
+					link := faults.Links[addr]
+					direction(&link)
+					faults.Links[addr] = link
 				}
-				if slices.Contains(from, peer) && slices.Contains(to, self) {
-					link.In = lane
-				}
-				faults.Links[addr] = link
 			}
+		}
+		if sends {
+			change(to, func(link *fault.Link) { link.Out = lane })
+		}
+		if receives {
+			change(from, func(link *fault.Link) { link.In = lane })
 		}
 	})
 }

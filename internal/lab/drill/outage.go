@@ -62,7 +62,9 @@ func (o *outage) endure() {
 	late := o.census(live)
 	o.expectNoNewView(early, late)
 	frozen := o.frozenViews(late)
-	o.expectShelfServed(live, frozen)
+	if !o.narrowed { // The shelf is read for every chain at every node.
+		o.expectShelfServed(live, frozen)
+	}
 
 	isFull := func(c control.ChainStatus) bool {
 		return len(c.Members) >= o.settings.Replicas && !o.failed.anyIn(c.Members)

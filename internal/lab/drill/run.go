@@ -35,6 +35,9 @@ type run struct {
 	store   *wire.Store
 	// players has the run's own, and then any that the script has loaded and driven.
 	players []*workload.Workload
+	// sample has the chains with probes, if not all have them. See narrow.
+	sample   view.Layout
+	narrowed bool
 
 	stopTraffic func()
 	cleanups    []func()

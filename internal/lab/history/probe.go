@@ -33,6 +33,8 @@ type Config struct {
 	Follows bool
 	// SharesIDs has another hash tag of each account's slot use some of its request IDs. That needs format 9.
 	SharesIDs bool
+	// Only, if set, has the chains to work on. The record numbers them by their place in it, so it rules out Follows.
+	Only view.Layout
 }
 
 const (
@@ -102,27 +104,30 @@ func spawn(ctx context.Context, tasks []func(context.Context)) (stop func()) {
 }
 
 func (p *Probe) openAccounts(ctx context.Context) error {
-	var members map[view.Slot][]string
-	err := errors.New("no address was given")
+	var members slotMembers
+	layout, err := p.config.Only, errors.New("no address was given")
 	for i := 0; i < len(p.config.Seeds) && err != nil; i++ {
 		members, err = p.askMembers(ctx, p.config.Seeds[i])
+		if err == nil && layout == nil {
+			layout, err = p.askEvenLayout(ctx, p.config.Seeds[i])
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("no node would list the chains: %w", err)
 	}
-	p.accounts = make([]*account, len(members))
-	for n, missing := 0, len(members); missing > 0; n++ {
+	p.accounts = make([]*account, len(layout))
+	for n, missing := 0, len(layout); missing > 0; n++ {
 		tag := fmt.Sprintf("{probe:%s:%d}", p.config.Run, n)
-		chain := view.EvenChain(view.SlotOf([]byte(tag)), len(members))
-		if p.accounts[chain] != nil {
+		slot := view.SlotOf([]byte(tag))
+		chain := view.ChainID(layout.Index(slot))
+		if int(chain) == len(layout) || !layout[chain].Has(slot) || p.accounts[chain] != nil {
 			continue
 		}
-		first := view.EvenSlots(chain, len(members)).First
-		if members[first] == nil {
+		if members.of(slot) == nil {
 			return errors.New("some chains have no members yet; wait until `picket status` shows them all")
 		}
 		a := &account{chain: chain, tag: tag, balanceKey: tag + ":balance", receiptsKey: tag + ":receipts",
-			tenantTag: p.tenantTag(chain), cursor: oldest, pace: p.config.Pace, stir: make(chan struct{}), route: route{chain: chain, members: members[first]}}
+			tenantTag: p.tenantTag(chain), cursor: oldest, pace: p.config.Pace, stir: make(chan struct{}), route: route{chain: layout[chain].Chain, members: members.of(slot)}}
 		a.namesakeKey = sync.OnceValue(func() string { return keyInSlotOf(tag) })
 		if chain%hotEvery == 0 {
 			a.pace /= hotFactor

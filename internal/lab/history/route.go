@@ -1,11 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -73,7 +75,7 @@ func (p *Probe) reroute(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	var members map[view.Slot][]string
+	var members slotMembers
 	for i, a := range p.accounts {
 		if sights[i] == nil || !a.currentRoute().isOverruledBy(sights[i]) {
 			continue
@@ -83,22 +85,53 @@ func (p *Probe) reroute(ctx context.Context) {
 				return
 			}
 		}
-		first := view.EvenSlots(a.chain, len(p.accounts)).First
-		if r := a.currentRoute(); r.moved || sights[i].Chain != r.chain {
-			for first = view.SlotOf([]byte(a.tag)); first > 0 && members[first] == nil; {
-				first--
-			}
-		}
+		listed := members.of(view.SlotOf([]byte(a.tag)))
 		a.mu.Lock()
-		if a.route.isOverruledBy(sights[i]) && len(members[first]) > 0 {
-			a.route = a.route.succeededBy(sights[i], members[first])
+		if a.route.isOverruledBy(sights[i]) && len(listed) > 0 {
+			a.route = a.route.succeededBy(sights[i], listed)
 		}
 		a.mu.Unlock()
 	}
 }
 
-// askMembers returns each chain's members by its first slot, as CLUSTER SLOTS lists them.
-func (p *Probe) askMembers(ctx context.Context, node string) (map[view.Slot][]string, error) {
+// askEvenLayout returns the layout that `picket init` gives as many chains as the node knows of.
+// CLUSTER SLOTS would not do, since it may list several chains as one.
+func (p *Probe) askEvenLayout(ctx context.Context, node string) (view.Layout, error) {
+	c, err := p.borrow(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	replies, err := c.do([]string{"INFO", "picket"})
+	p.giveBack(node, c, err)
+	if err != nil {
+		return nil, err
+	}
+	_, field, _ := strings.Cut(fmt.Sprint(replies[0]), "picket_chains:")
+	var chains int
+	if _, err := fmt.Sscan(field, &chains); err != nil {
+		return nil, fmt.Errorf("%s answered INFO with %v", node, replies[0])
+	}
+	return view.NewLayout(chains, func(id view.ChainID) (view.Range, bool) { return view.EvenSlots(id, chains), true }), nil
+}
+
+// slotMembers is a reply to CLUSTER SLOTS, in the order of its slots.
+type slotMembers []rangeMembers
+
+type rangeMembers struct {
+	view.Range
+	addrs []string // head first
+}
+
+// of returns nil for a slot that is not listed.
+func (s slotMembers) of(slot view.Slot) []string {
+	i, _ := slices.BinarySearchFunc(s, slot, func(r rangeMembers, slot view.Slot) int { return cmp.Compare(r.Last, slot) })
+	if i == len(s) || !s[i].Has(slot) {
+		return nil
+	}
+	return s[i].addrs
+}
+
+func (p *Probe) askMembers(ctx context.Context, node string) (slotMembers, error) {
 	c, err := p.borrow(ctx, node)
 	if err != nil {
 		return nil, err
@@ -109,22 +142,25 @@ func (p *Probe) askMembers(ctx context.Context, node string) (map[view.Slot][]st
 		return nil, err
 	}
 	ranges, _ := replies[0].([]any)
-	members := map[view.Slot][]string{}
+	var members slotMembers
 	for _, item := range ranges {
 		// Each is its first slot, its last, and then a host, port and ID for each member.
 		parts, _ := item.([]any)
-		var first view.Slot
+		var listed rangeMembers
 		for i, part := range parts {
 			if i == 0 {
-				fmt.Sscan(fmt.Sprint(part), &first)
+				fmt.Sscan(fmt.Sprint(part), &listed.First)
+			} else if i == 1 {
+				fmt.Sscan(fmt.Sprint(part), &listed.Last)
 			} else if place, _ := part.([]any); len(place) >= 2 {
 				addr := net.JoinHostPort(fmt.Sprint(place[0]), fmt.Sprint(place[1]))
-				if len(members[first]) > 0 {
+				if len(listed.addrs) > 0 {
 					addr = (view.HeadPort - view.ReplicaPort).At(addr)
 				}
-				members[first] = append(members[first], addr)
+				listed.addrs = append(listed.addrs, addr)
 			}
 		}
+		members = append(members, listed)
 	}
 	if len(members) == 0 {
 		return nil, fmt.Errorf("%s answered CLUSTER SLOTS with %v", node, replies[0])
