@@ -80,3 +80,23 @@ func (r *Replica) violated(invariant string) {
 	panic(fmt.Sprintf("chain %d on %s: broken invariant: %s; view=%d place=%d marker=%d mark=%d sent=%d applied=%d applying=%d committed=%d synced=%d last=%d",
 		r.chain, r.node, invariant, r.view.Number, r.place, r.marker, r.mark, r.sent, l.applied.Seq, l.applying, l.committed, l.synced, l.last().Seq))
 }
+
+// Overcounts reports whether this replica may rely on a mate's promise for longer than the mate
+// keeps it, at some rates of their clocks (L2, L9). It is for the simulator, which can read both clocks at once.
+func (r *Replica) Overcounts(now Time, giver *Replica, giversNow Time) bool {
+	m := r.mate(giver.node, giver.incarnation)
+	if m == nil || !r.isMember() {
+		return false
+	}
+	renewed, _ := r.pairs.renewed(m.standing)
+	held, kept := max(m.promisedUntil, renewed.until), giversNow
+	for _, p := range giver.given {
+		if p.incarnation == r.incarnation {
+			kept = max(kept, p.until)
+			if p.standsTo != nil {
+				kept = max(kept, p.standsTo.until)
+			}
+		}
+	}
+	return float64(held-now)/(1-MaxDrift) > float64(kept-giversNow)/(1+MaxDrift)
+}

@@ -34,6 +34,7 @@ const (
 	OneHistory    Check = "every replica holds the same committed history"
 	GateCurrent   Check = "no replica admits a read that would miss a committed write"
 	OnlyMembers   Check = "a promise is given only to a member of the newest view"
+	PromiseKept   Check = "no member counts on a promise for longer than its giver keeps it"
 	ViewsSpread   Check = "a view that any node holds reaches the chain's replicas without a leader"
 	BarHolds      Check = "an arbiter has no promise to keep for a view that it has released, and makes none"
 	TakeoverWaits Check = "no view leaves out a member that could hold a lease without those that stay"

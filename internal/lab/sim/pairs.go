@@ -25,5 +25,19 @@ func (h pairHost) Send(name string, m chain.Message) {
 		if to.pairs.Receive(to.time(), h.info.Name, &m) {
 			to.tickWithin(to.upTo(2 * ms))
 		}
+		if m.Kind == chain.PairAsk {
+			h.checkPromises(h.node, to)
+		} else {
+			h.checkPromises(to, h.node)
+		}
 	})
+}
+
+// checkPromises catches a wrong count at once. It would do harm only if the asker were removed just then.
+func (w *world) checkPromises(asker, giver *node) {
+	for _, r := range asker.replicas {
+		if g := giver.replica(r.oracle.id); g != nil && r.logic.Overcounts(r.time(), g.logic, g.time()) {
+			w.fail(PromiseKept, "%v counts on %v", r, g)
+		}
+	}
 }
