@@ -105,7 +105,7 @@ const deadDiskAfter = 30 * time.Second
 // cutAtDeadDisk runs until ctx ends. A large read, a scan and a write's own reads cannot be called back from
 // the disk. So the node ends its connections, as a crash would have. It does so again for as long as the disk hangs, since clients come back.
 func cutAtDeadDisk(ctx context.Context, stall func() time.Duration, cut func()) {
-	for cuts := 0; wait.Sleep(ctx, time.Second); {
+	for cuts := 0; wait.Sleep(ctx, wait.Round(time.Second)); {
 		due := int(stall() / deadDiskAfter)
 		if due > cuts {
 			cut()

@@ -34,7 +34,7 @@ func (n *node) recallJump() (memo timeofday.Memo) {
 
 // keepJump keeps the file within a minute of the clock's memo. It may have to wait for the disk, which a tick must not.
 func (n *node) keepJump(stored timeofday.Memo) {
-	for wait.Sleep(n.ctx, time.Second) {
+	for wait.Sleep(n.ctx, wait.Round(time.Second)) {
 		memo := n.clock.Read().Memo
 		if (memo.Shown-stored.Shown).Abs() < time.Minute && (memo.Jump-stored.Jump).Abs() < time.Minute {
 			continue

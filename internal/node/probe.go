@@ -18,7 +18,7 @@ const probeFile = "probe"
 // nothing, and one that waits for its own disk looks just like one that waits for its source.
 // Nor does a read log anything, or a head while its write is still reading.
 func (n *node) probeDisk(ctx context.Context) {
-	for wait.Sleep(ctx, time.Second) {
+	for wait.Sleep(ctx, wait.Round(time.Second)) {
 		n.reads.sample()
 		if n.store.OnlyRead() || len(n.copiesIn.semaphore) > 0 {
 			n.probedAt.Store(int64(now()))

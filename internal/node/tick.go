@@ -16,6 +16,7 @@ func (n *node) tick(ctx context.Context) {
 	defer timer.Stop()
 	var disk diskWatch
 	var doubted bool
+	var garbage footprint.Garbage
 	threads := footprint.NewThreads(now())
 	next := now()
 	for {
@@ -43,6 +44,7 @@ func (n *node) tick(ctx context.Context) {
 		n.askArbiters()
 		doubted = n.watchClock(doubted)
 		threads.Adjust(at, !n.loaded.Load())
+		garbage.Adjust(at)
 		if m := n.Map(); m != nil {
 			lease := m.Settings.Lease
 			n.slowDisk.Store(disk.sample(at, n.store.Backlog() > 0, n.store.SyncLag(), lease))

@@ -13,7 +13,7 @@ import (
 
 // measureUsage keeps n.usage and n.keys up to date. It may have to wait for the disk, which a report must not.
 func (n *node) measureUsage() {
-	for wait.Sleep(n.ctx, time.Second) {
+	for wait.Sleep(n.ctx, wait.Round(time.Second)) {
 		m := n.Map()
 		if m == nil {
 			continue
@@ -45,7 +45,7 @@ func (r *replica) countKeys() int64 {
 // yieldToClients tells the copies how many requests miss the limits of latency: 5 ms for a read, and 25 for a write.
 func (n *node) yieldToClients() {
 	var requests, late uint64
-	for wait.Sleep(n.ctx, 250*time.Millisecond) {
+	for wait.Sleep(n.ctx, wait.Round(250*time.Millisecond)) {
 		reads, writes := n.server.Latencies()
 		all, slow := reads.Over(0)+writes.Over(0), reads.Over(5*time.Millisecond)+writes.Over(25*time.Millisecond)
 		n.yield.Note(all-requests, slow-late)

@@ -10,7 +10,11 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 )
 
-const readBuffer = 128 << 10
+// A connection's buffer starts small, since most carry little, and doubles whenever a read fills it.
+const (
+	firstReadBuffer = 4 << 10
+	readBuffer      = 128 << 10
+)
 
 // GroupSize is how many messages are delivered together: about as many misses as a processor can await at once.
 const GroupSize = 16
@@ -30,7 +34,7 @@ type Receiver struct {
 
 // NewReceiver is for a connection on which ReadHello has returned from.
 func (m *Mesh) NewReceiver(from string) *Receiver {
-	usual := make([]byte, readBuffer)
+	usual := make([]byte, firstReadBuffer)
 	return &Receiver{mesh: m, from: from, usual: usual, buffer: usual, group: make([]chain.Message, 0, GroupSize)}
 }
 
@@ -62,6 +66,9 @@ func (r *Receiver) Receive(conn io.Reader) error {
 	}
 	r.deliverGroup()
 	r.mesh.Flush()
+	if r.filled+n == len(r.buffer) && len(r.usual) < readBuffer {
+		r.usual = make([]byte, 2*len(r.usual))
+	}
 	if needed <= len(r.usual) {
 		r.buffer = r.usual
 	} else if needed > len(r.buffer) {

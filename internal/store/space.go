@@ -153,7 +153,7 @@ func (s *Store) roomForCopy(bytes int64) error {
 
 // watchSpace runs until ctx ends. Other programs use the disk too, and an operator may enlarge it.
 func (s *Store) watchSpace(ctx context.Context) {
-	for wait.Sleep(ctx, time.Second) {
+	for wait.Sleep(ctx, wait.Round(time.Second)) {
 		s.opts.keepBallast()
 		s.engine.Measure()
 		s.fitFeed(s.lookAtSpace())
@@ -176,7 +176,7 @@ func (s *Store) reclaimWhenDue(ctx context.Context) {
 			s.engine.Compact(ctx)
 			compacted = applied
 		}
-		rest = time.Second + time.Since(began)
+		rest = wait.Round(time.Second) + time.Since(began).Round(time.Second)
 	}
 }
 

@@ -53,7 +53,7 @@ func (s *Store) growthPerSweep() int64 { return max(s.blobs.Size()/20, s.opts.Lo
 // do not grow: seldom enough to cost next to nothing, unless the disk is nearly full.
 func (s *Store) sweepWhenDue(ctx context.Context) {
 	last, walk, putBefore := time.Now(), time.Duration(0), s.newValueBytes()
-	for wait.Sleep(ctx, 250*time.Millisecond) {
+	for wait.Sleep(ctx, wait.Round(250*time.Millisecond)) {
 		since, grown := time.Since(last), s.newValueBytes()-putBefore
 		rested := since > 25*walk+10*time.Second || s.NearlyFull() && since > time.Second
 		// A node often loses replicas because its disk is filling, so their room must come back soon.
