@@ -167,7 +167,7 @@ func (r *Replica) onAsk(from string, sender *mate, m *Message) {
 		grant.Promised = true
 		p := r.promise(from, m.From, r.now+m.Lease)
 		if m.Term != 0 && r.isMember() {
-			p.standsTo, grant.Term = r.pairs.offer(r.chain, from, view.Incarnation(m.Term))
+			grant.Term = r.letStand(p, view.Incarnation(m.Term))
 		}
 	}
 	if asksToDrop := m.Lease == 0; r.isOpen() && (!asksToDrop || !r.host.MayNeed(from)) {

@@ -3,6 +3,8 @@ package chain
 import (
 	"slices"
 	"sync/atomic"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // This file is a replica's side of the promises that Pairs renews (L9 to L12).
@@ -45,6 +47,16 @@ func (r *Replica) publishStanding() {
 		lease.held[i] = r.mates[i].standing
 	}
 	r.gate.paired.Store(lease)
+}
+
+// letStand has Pairs renew a promise to the given process, and returns the term (L9).
+func (r *Replica) letStand(p *promise, process view.Incarnation) uint64 {
+	to, term := r.pairs.offer(r.chain, p.node, process)
+	if p.standsTo != nil && p.standsTo != to { // Pairs has disowned it, and has since forgotten what it promised.
+		p.until = max(p.until, r.pairs.withdraw(r.chain, p.standsTo))
+	}
+	p.standsTo = to
+	return term
 }
 
 // holdStanding takes up a mate's offer to have its promise renewed with the pair's.

@@ -72,7 +72,6 @@ var edits = []edit{
 	{"L11 skip no withdrawal", "chain/pairs.go", "m.ID != g.term", "false"},
 	{"L11 a grant renews only its own term", "chain/pairs.go", "m.Term != g.term", "false"},
 	{"L11 hold a promise only in its own term", "chain/pairs.go", "g.term != term", "false"},
-	{"L12 ask for a commit that was missed", "chain/standing.go", "!mayHaveMissedCommit", "(true || mayHaveMissedCommit)"},
 	{"L12 an event wakes a replica", "chain/replica.go", "if r.resting {", "if false {"},
 	{"L8 a member goes by its view's sizes", "chain/views.go", "r.settings.SizesOf(r.view)", "r.settings.Sizes()"},
 	{"L8 the manager goes by the view's sizes", "plan/resize.go", "newest := c.settings.SizesOf(&c.View)", "newest := c.settings.Sizes()"},

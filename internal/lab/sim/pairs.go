@@ -22,6 +22,9 @@ func (h pairHost) Send(name string, m chain.Message) {
 		if h.options.Verbose {
 			h.tracef("    %v <- %v: %s chain=%d term=%d", to, h.node, describe(&m), m.Chain, m.Term)
 		}
+		if flaky := h.network.loss+h.network.straggle > 0; flaky && h.chance(0.02) { // as if a replica had been slow to take a tick
+			to.pairs.Disown(oneOf(h.world, h.chains...).id)
+		}
 		if to.pairs.Receive(to.time(), h.info.Name, &m) {
 			to.tickWithin(to.upTo(2 * ms))
 		}

@@ -86,3 +86,22 @@ func TestQuietChainsFailOverWithinALease(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuietMemberLearnsOfACommitThatItMissed(t *testing.T) {
+	withQuietCluster(t, format.Nine, func(w *world) {
+		o := w.chains[0]
+		second, tail := w.byName[o.current.Members[1].Node], w.byName[o.current.Members[4].Node]
+		uncommitted := func() int { return second.replica(o.id).logic.Status(second.time()).Uncommitted }
+		w.network.cuts = []*cut{{from: map[*node]bool{tail: true}, to: map[*node]bool{second: true}}}
+		for before := o.last(); o.last() == before; w.run(20 * ms) {
+			o.accounts[0].newOrder().send()
+		}
+		w.network.cuts = nil
+		if uncommitted() == 0 {
+			t.Fatal("it missed none")
+		}
+		if w.run(w.leases(0.3)); uncommitted() > 0 {
+			t.Error("it still waits, two beats later")
+		}
+	})
+}
