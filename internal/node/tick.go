@@ -7,6 +7,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/prefetch"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // tick lets time pass for all replicas that are awake at once, so that their messages
@@ -37,6 +38,7 @@ func (n *node) tick(ctx context.Context) {
 		for _, id := range awake {
 			if r := n.cluster.Load().replica(id); r != nil {
 				next = min(next, r.tick(at))
+				n.courier.Stirred(id)
 				n.freeIfGone(r)
 			}
 		}
@@ -45,6 +47,7 @@ func (n *node) tick(ctx context.Context) {
 		doubted = n.watchClock(doubted)
 		threads.Adjust(at, !n.loaded.Load())
 		garbage.Adjust(at)
+		wait.AlignRounds(now())
 		if m := n.Map(); m != nil {
 			lease := m.Settings.Lease
 			n.slowDisk.Store(disk.sample(at, n.store.Backlog() > 0, n.store.SyncLag(), lease))

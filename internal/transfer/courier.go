@@ -45,11 +45,12 @@ type Courier struct {
 	running sync.WaitGroup
 
 	done, refunded, unclaimed atomic.Uint64
-	latest                    atomic.Pointer[view.Map] // as of the last look at all chains
+	latest                    atomic.Pointer[view.Map] // no older than lookEvery
 	complainedAt              atomic.Int64             // an uptime
 
 	mu       sync.Mutex
 	due      map[view.ChainID]bool // chains whose outbox is worth a look now
+	stirred  map[view.ChainID]bool // and within lookEvery
 	outboxes map[view.ChainID]*outbox
 }
 
@@ -72,35 +73,46 @@ func NewCourier(name string, node backend.Backend, logger *slog.Logger) *Courier
 	links := forward.NewLinks(n, logger)
 	return &Courier{
 		node: n, links: links, send: forward.Router{Links: links, View: n.View}.Write, logger: logger,
-		wake: wait.NewSignal(), due: map[view.ChainID]bool{}, outboxes: map[view.ChainID]*outbox{},
+		wake: wait.NewSignal(), due: map[view.ChainID]bool{}, stirred: map[view.ChainID]bool{}, outboxes: map[view.ChainID]*outbox{},
 	}
+}
+
+// Stirred says that a chain's replica has had an event, so that it may have become the head, or got transfers by a move or a restore.
+func (c *Courier) Stirred(id view.ChainID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stirred[id] = true
 }
 
 // Run returns once ctx has ended and no replica is in use.
 func (c *Courier) Run(ctx context.Context) {
 	defer c.links.Close()
 	defer c.running.Wait()
-	all := time.NewTicker(lookEvery)
+	all := time.NewTimer(lookEvery)
 	defer all.Stop()
 	for {
 		select {
 		case <-all.C:
 			c.wanted.forgetOld()
 			c.latest.Store(c.node.Map())
-			for id := range c.node.Chains() {
-				c.look(ctx, view.ChainID(id))
-			}
+			c.lookAtAll(ctx, &c.stirred)
+			all.Reset(wait.Round(lookEvery))
 		case <-c.wake:
-			c.mu.Lock()
-			due := c.due
-			c.due = map[view.ChainID]bool{}
-			c.mu.Unlock()
-			for id := range due {
-				c.look(ctx, id)
-			}
+			c.lookAtAll(ctx, &c.due)
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// lookAtAll empties the set.
+func (c *Courier) lookAtAll(ctx context.Context, set *map[view.ChainID]bool) {
+	c.mu.Lock()
+	chains := *set
+	*set = map[view.ChainID]bool{}
+	c.mu.Unlock()
+	for id := range chains {
+		c.look(ctx, id)
 	}
 }
 
@@ -128,11 +140,15 @@ func (c *Courier) look(ctx context.Context, id view.ChainID) {
 	o.mu.Unlock()
 	if !o.replica.Confirm(o.ticket) { // The state may have been replaced meanwhile.
 		c.drop(id)
+		c.Stirred(id)
 		return
 	}
 	if damage != nil && o.damagedAt.IsZero() {
 		o.damagedAt = time.Now()
 		c.logger.Warn("a transfer cannot be read, and waits to be mended; the chain's others go on", "from", id, "error", damage)
+	}
+	if !o.damagedAt.IsZero() { // Mending is no event of the replica.
+		c.Stirred(id)
 	}
 	if passed {
 		c.lookSoon(id)

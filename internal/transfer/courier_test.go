@@ -96,6 +96,7 @@ func TestASettledTransferIsNotSentAgain(t *testing.T) {
 		apply(h.state, parse(t, fields("SET {a}coins 5")))
 		apply(h.state, parse(t, fields("TRANSFER {a} id NOWAIT 4 GIVE {a}coins {b}coins 1")))
 		courier := NewCourier("n1", h, slog.New(slog.DiscardHandler))
+		courier.Stirred(0)
 		go courier.Run(t.Context())
 		if time.Sleep(5 * time.Second); courier.Stats().Pending != 1 || h.dials.Load() == 0 {
 			t.Fatal("the transfer has not set out")
@@ -153,6 +154,7 @@ func TestADamagedParcelHoldsUpNoOther(t *testing.T) {
 			send(id)
 		}
 		courier := NewCourier("n1", h, slog.New(slog.DiscardHandler))
+		courier.Stirred(0)
 		go courier.Run(t.Context())
 		want := func(underWay int, floor command.Serial) {
 			t.Helper()

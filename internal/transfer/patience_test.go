@@ -56,6 +56,7 @@ func claimHeldUnit(t *testing.T, claims int, holderLater time.Duration) (outcome
 		}
 		return h.run(t, words), nil
 	}
+	courier.Stirred(0)
 	go courier.Run(t.Context())
 	time.Sleep(5 * time.Second)
 	for id := range claims {

@@ -42,6 +42,7 @@ func carryAll(t *testing.T, outage time.Duration, commands ...string) (outcome f
 		h.Replica(0).Write(courier.Receive(w.request, w))
 		return w.reply, nil
 	}
+	courier.Stirred(0)
 	go courier.Run(t.Context())
 	return func(homeAndID string) string {
 		return strings.TrimSpace(string(h.run(t, fields("OUTCOME "+homeAndID))))
