@@ -154,6 +154,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} syncs so slowly that it holds up its chains."
           runbook: docs/runbook.md#picketdiskslow
+      - alert: PicketFeedShort
+        expr: picket_feed_reach_seconds < 3600 and picket_feed_cut_short == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The feed of {{ $labels.instance }} reaches back only {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#picketfeedshort
       - alert: PicketCertificateExpiring
         expr: picket_certificate_remaining_seconds < 30 * 86400
         labels: {severity: ticket}

@@ -374,6 +374,23 @@ tests:
           - exp_labels: {severity: ticket, instance: n1, reason: unfinished}
             exp_annotations: {summary: n1 cannot compare the replicas of 2 chains., runbook: "docs/runbook.md#picketscrubunfinished"}
 
+  - name: one feed is full, one is new, and one is full but long enough
+    interval: 1m
+    input_series:
+      - {series: 'picket_feed_reach_seconds{instance="n1"}', values: 120x10}
+      - {series: 'picket_feed_cut_short{instance="n1"}', values: 1x10}
+      - {series: 'picket_feed_reach_seconds{instance="n2"}', values: 0+60x10}
+      - {series: 'picket_feed_cut_short{instance="n2"}', values: 0x10}
+      - {series: 'picket_feed_reach_seconds{instance="n3"}', values: 7200x10}
+      - {series: 'picket_feed_cut_short{instance="n3"}', values: 1x10}
+    alert_rule_test:
+      - {alertname: PicketFeedShort, eval_time: 4m}
+      - alertname: PicketFeedShort
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: n1}
+            exp_annotations: {summary: The feed of n1 reaches back only 2m 0s., runbook: "docs/runbook.md#picketfeedshort"}
+
   - name: an archive starts, and stops after its cut of minute 20
     interval: 1m
     input_series:

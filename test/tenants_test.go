@@ -15,6 +15,7 @@ import (
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/top"
 )
 
 // addTenants gives each the cluster's one password.
@@ -93,4 +94,25 @@ func TestTwoTitlesShareACluster(t *testing.T) {
 		t.Errorf("the whole feed has %v, want %v", got, all)
 	}
 	picket(t, c, "verify")
+	expectBusiest(t, c, "t2", stores["t2"])
+}
+
+// expectBusiest has one client pull a large value, which `picket top` must then name.
+func expectBusiest(t *testing.T, c *cluster.Cluster, user string, store *client.Client) {
+	key := user + ":{guild}:<b>roster"
+	_, err := store.Commit(clustertest.Context(t), client.NewTxn().HSet(key, "all", strings.Repeat("v", 500_000)))
+	must(t, err)
+	eventually(t, func(ctx context.Context) error {
+		if _, err := store.HGetAll(ctx, key); err != nil {
+			return err
+		}
+		var report top.Report
+		must(t, json.Unmarshal([]byte(picket(t, c, "top", "--once", "--json")), &report))
+		for kind, name := range map[top.Kind]string{top.Keys: key, top.Users: user, top.Commands: "hgetall"} {
+			if rows := report.Rows[kind]; len(rows) == 0 || rows[0].Name != name {
+				return fmt.Errorf("the busiest %s are %v", kind, rows)
+			}
+		}
+		return nil
+	})
 }

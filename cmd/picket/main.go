@@ -16,6 +16,7 @@ type commands struct {
 	Manager  managerCommands `cmd:"" help:"Run a manager, which issues the chains' views."`
 	Init     initCommand     `cmd:"" help:"Create the cluster once its nodes are running."`
 	Status   statusCommand   `cmd:"" help:"Say whether all is well, and what mends it if not."`
+	Top      topCommand      `cmd:"" help:"Show the busiest keys, tags, chains, users, clients and commands."`
 	Settings settingsCommand `cmd:"" help:"Print the cluster's settings, or change them."`
 	Chain    chainCommands   `cmd:"" help:"Split one chain."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Start to use a new release's formats, once every process runs it."`

@@ -46,7 +46,7 @@ var catalog = byCommand(map[string]string{
 
 	"write slow": "txn transfer",
 	"read fast":  "outcome",
-	"read slow":  "picket|feed picket|chains",
+	"read slow":  "memory|usage picket|feed picket|chains",
 
 	"fast transaction": "discard multi unwatch watch",
 	"slow transaction": "exec",
@@ -56,17 +56,19 @@ var catalog = byCommand(map[string]string{
 	"slow connection": "client|caching client|getname client|help client|id client|info client|no-touch client|setinfo client|setname client|tracking " +
 		"command command|count command|getkeys command|help command|info command|list",
 	"slow blocking connection":        "wait waitaof",
-	"admin slow dangerous connection": "client|no-evict",
+	"admin slow dangerous connection": "client|kill client|list client|no-evict",
+	"admin slow dangerous":            "slowlog|get slowlog|len slowlog|reset",
 
-	"fast":           "time",
-	"slow":           "acl|cat acl|help acl|whoami cluster|help cluster|info cluster|keyslot cluster|myid cluster|nodes cluster|slots picket|help picket|view",
+	"fast": "time",
+	"slow": "acl|cat acl|help acl|whoami cluster|help cluster|info cluster|keyslot cluster|myid cluster|nodes cluster|slot-stats cluster|slots " +
+		"slowlog|help picket|help picket|view",
 	"slow dangerous": "info",
 })
 
 // needs has the access that a command needs to its first key, and then to its others if that differs. "-" is neither to read nor to write.
 // A command that is missing needs to read if it is in @read, and otherwise to read and write.
 var needs = byCommand(map[string]string{
-	"-": "exists hexists hlen hstrlen object scard sismember strlen touch type watch xlen zcard",
+	"-": "exists hexists hlen hstrlen memory object scard sismember strlen touch type watch xlen zcard",
 	"R": "eval_ro evalsha_ro",
 	"W": "append del delifeq expire expireat hdel hexpire hexpireat hmset hpersist hpexpire hpexpireat hset hsetex hsetnx mset msetnx persist pexpire " +
 		"pexpireat psetex sadd set setex setnx setrange srem unlink xadd xtrim zadd zrem zremrangebylex zremrangebyrank zremrangebyscore",

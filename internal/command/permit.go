@@ -41,7 +41,7 @@ func (s step) permit(user *acl.User, carrier, name string) error {
 	}
 	first, others := acl.Needs(name)
 	switch name {
-	case "object":
+	case "object", "memory":
 		name += "|" + string(bytes.ToLower(clip(c.args[0], 32)))
 	case "set":
 		if slices.ContainsFunc(c.args[2:], func(option []byte) bool { return Is(option, "get") }) {

@@ -198,7 +198,7 @@ const MovableKeys = "movablekeys"
 // them, since they span chains: see Scan and Size.
 func Table() []Info {
 	var table []Info
-	for _, s := range specs {
+	for _, s := range append(slices.Clip(specs), memorySpec) {
 		info := Info{Name: s.name, Arity: 1 + len(s.args), Flags: []string{"readonly"}, Step: 1}
 		info.FirstKey, info.LastKey = 1+strings.Index(s.args, "k"), 1+strings.LastIndex(s.args, "k")
 		if strings.Contains(s.args, "n") { // The first key is enough to route by.

@@ -41,6 +41,7 @@ const (
 	ArbiterPath  = "/arbiter"
 	BriefingPath = "/briefing"
 	StatusPath   = "/status"
+	TopPath      = "/top"
 	InitPath     = "/init"
 	LostPath     = "/lost"
 	MovedPath    = "/moved"

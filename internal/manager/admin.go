@@ -27,6 +27,7 @@ func (m *manager) controlAPI() http.Handler {
 	mux.Handle(control.ArbiterPath, transport.Only(transport.Server, control.Handle(m.answerAsArbiter)))
 	mux.Handle(control.BriefingPath, transport.Only(transport.Server, control.Handle(m.brief)))
 	mux.Handle(control.StatusPath, control.Handle(m.status))
+	mux.Handle(control.TopPath, control.Handle(m.busiest))
 	mux.Handle(control.InitPath, command(m, m.initialize))
 	mux.Handle(control.LostPath, control.HandleAction(m.Logger, m.declareLost))
 	mux.Handle(control.MovedPath, command(m, confirmMoves))

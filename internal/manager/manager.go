@@ -78,6 +78,8 @@ type manager struct {
 
 	mapping sync.Mutex // guards mapper
 	mapper  plan.Mapper
+
+	lastTop lastTop
 }
 
 // Run runs a manager until ctx ends, and then returns nil.

@@ -30,6 +30,7 @@ func (m *manager) adminSite() http.Handler {
 		}
 		writeJSON(w, status)
 	})
+	site.HandleFunc("GET /top.json", m.serveBusiest)
 	site.HandleFunc("GET /history/{chain}", func(w http.ResponseWriter, r *http.Request) {
 		chains := m.machine.state().Plan.Chains
 		id, err := strconv.Atoi(r.PathValue("chain"))

@@ -54,6 +54,9 @@ func (n *node) measure(m monitor.Metrics) {
 
 	m.Gauge("archive_cut_timestamp_seconds", "When an archive last told this process of a cut that it had stored, or 0. Only chain 0's members are told.", float64(n.archivedAt.Load()))
 	m.Gauge("feed_bytes", "What the change feed takes on disk.", float64(n.store.FeedSize()))
+	reach, cutShort := n.store.FeedReach()
+	m.Gauge("feed_reach_seconds", "How far back the change feed goes on this node, in running time.", reach.Seconds())
+	m.Flag("feed_cut_short", "Whether --feed-size keeps that below --feed-retention.", cutShort)
 	m.Flag("disk_slow", "Whether the node tells the managers that its disk is slow.", n.slowDisk.Load())
 	m.Gauge("disk_backlog_bytes", "Entries that wait to be synced.", float64(n.store.Backlog()))
 	m.Gauge("disk_sync_lag_seconds", "How long entries wait to be synced.", n.store.SyncLag().Seconds())

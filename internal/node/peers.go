@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -47,6 +48,9 @@ func (n *node) acceptPeers(listener net.Listener) {
 	}
 }
 
+// topTimeout is longer than a manager waits.
+const topTimeout = 5 * time.Second
+
 func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 	if purpose != transport.Operator && !transport.Holds(transport.Server, conn) {
 		return fmt.Errorf("only a server may ask for %q", purpose)
@@ -82,6 +86,9 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 		return n.serveMove(c, conn)
 	case transport.Views:
 		return c.serveViews(conn)
+	case transport.Top:
+		conn.SetDeadline(time.Now().Add(topTimeout))
+		return json.NewEncoder(conn).Encode(n.server.Busiest())
 	case transport.Operator:
 		return n.serveOperator(c, conn)
 	case transport.Forward:

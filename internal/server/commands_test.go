@@ -38,7 +38,7 @@ func TestConnectionCommands(t *testing.T) {
 			{"CLIENT SETINFO LIB-NAME go", "+OK"},
 			{"CLIENT ID", ":1"},
 			{"CLIENT INFO", "$..."},
-			{"CLIENT HELP", "*9 +CLIENT ID +CLIENT GETNAME..."},
+			{"CLIENT HELP", "*11 +CLIENT ID +CLIENT GETNAME..."},
 			{"TIME", "*2 $..."},
 			{"COMMAND COUNT", ":..."},
 			{"COMMAND LIST", "*..."},

@@ -75,6 +75,7 @@ type Server struct {
 	unauthenticated list.List // the clients that have yet to log in, oldest first
 	lastID          int64
 	closed          traffic.Stats // the counts of connections that are gone
+	closedCalls     map[string]traffic.Calls
 	serving         sync.WaitGroup
 }
 
@@ -89,9 +90,14 @@ func New(options Options) *Server {
 		shared:  pipeline.NewShared(node, cmp.Or(options.WriteWindow, throttle.WriteWindow), options.Logger),
 		conns:   map[*conn]struct{}{},
 		closed:  traffic.NewStats(),
+
+		closedCalls: map[string]traffic.Calls{},
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	s.commands = &redis.Node{Node: node, Zone: s.Zone, MaxClients: s.MaxClients, Stats: s.Stats}
+	s.commands = &redis.Node{
+		Node: node, Zone: s.Zone, MaxClients: s.MaxClients,
+		Stats: s.Stats, Calls: s.calls, Connections: s.connections, Observers: &s.shared.Observers,
+	}
 	if s.Users != nil {
 		s.commands.Logins = auth.NewLogins(s.Users)
 	}
@@ -169,9 +175,7 @@ func (s *Server) evictUnauthenticated() bool {
 	if oldest == nil {
 		return false
 	}
-	c := s.unauthenticated.Remove(oldest).(*conn)
-	c.stop()
-	c.out.Close()
+	s.unauthenticated.Remove(oldest).(*conn).cut()
 	s.closed.Rejected++
 	return true
 }
@@ -194,6 +198,7 @@ func (s *Server) release(c *conn) {
 	}
 	delete(s.conns, c)
 	c.counters.AddTo(&s.closed)
+	c.addCallsTo(s.closedCalls)
 	s.serving.Done()
 }
 

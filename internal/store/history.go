@@ -49,6 +49,9 @@ func (h applied) GiveUp(seq view.Seq) { h.feed.GiveUp(seq) }
 // FeedSize is what the feeds of all chains take on disk.
 func (s *Store) FeedSize() int64 { return s.feed.Size() }
 
+// FeedReach is how far back the feeds go, and whether their size has cut that short.
+func (s *Store) FeedReach() (reach time.Duration, cutShort bool) { return s.feed.Reach() }
+
 // FeedStays is the most running time for which the feed's files hold on to a change.
 func (s *Store) FeedStays() time.Duration { return s.opts.Feed.Stays() }
 

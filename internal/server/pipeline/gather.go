@@ -174,7 +174,7 @@ func (p *Pipeline) answerAtOnce(reads []*call) (count int, stuck bool) {
 			break
 		}
 		p.count(out.Bytes()[end:ends[i]], false)
-		p.sample(c)
+		p.meter(c, out.Bytes()[end:ends[i]])
 		end = ends[i]
 	}
 	p.number += uint64(count)

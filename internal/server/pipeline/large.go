@@ -164,6 +164,7 @@ func (p *Pipeline) sendPiece(c *call) {
 		p.send(c.reply)
 	}
 	p.endClaim(c.claim, len(c.reply))
+	c.sent += len(c.reply)
 	c.freeReply()
 	c.claim, c.begun = nil, true
 }

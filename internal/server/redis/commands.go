@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/server/traffic"
 )
 
 // Command is a command that the server runs itself, as against a data command on one slot.
@@ -21,6 +22,7 @@ type Command struct {
 	sub        []Command
 	beforeAuth bool
 	changes    bool // what all users share, so it is only for those who may write every key
+	countsAll  bool // keys, so it is only for those who may read every key
 	needsMap   bool
 	inMulti    inMulti
 	needs      Needs
@@ -71,13 +73,15 @@ func init() {
 		{name: "randomkey", arity: 1, run: (*Session).randomKey, needs: EarlierReplies, needsMap: true},
 		{name: "info", arity: -1, run: (*Session).info, needs: Time, inMulti: queued},
 		{name: "scan", arity: -2, run: (*Session).scan, needs: Room, needsMap: true},
-		{name: "dbsize", arity: 1, run: (*Session).dbSize, needs: EarlierReplies, needsMap: true},
+		{name: "dbsize", arity: 1, run: (*Session).dbSize, needs: EarlierReplies, needsMap: true, countsAll: true},
 		{name: "client", arity: -2, sub: []Command{
 			{name: "id", arity: 2, run: (*Session).clientID},
 			{name: "getname", arity: 2, run: (*Session).clientGetName},
 			{name: "setname", arity: 3, run: (*Session).clientSetName},
 			{name: "setinfo", arity: 4, run: (*Session).clientSetInfo},
 			{name: "info", arity: 2, run: (*Session).clientInfo},
+			{name: "list", arity: -2, run: (*Session).clientList, needs: Room},
+			{name: "kill", arity: -3, run: (*Session).clientKill, needs: Time},
 			{name: "tracking", arity: -3, run: (*Session).clientTracking},
 			{name: "caching", arity: 3, run: (*Session).clientCaching},
 			{name: "no-evict", arity: 3, run: (*Session).clientSwitch},
@@ -88,6 +92,11 @@ func init() {
 			{name: "count", arity: 2, run: (*Session).commandCount},
 			{name: "list", arity: 2, run: (*Session).commandList},
 			{name: "getkeys", arity: -3, run: (*Session).commandGetKeys},
+		}},
+		{name: "slowlog", arity: -2, sub: []Command{
+			{name: "get", arity: -2, run: (*Session).slowLogGet, needs: Room},
+			{name: "len", arity: 2, run: (*Session).slowLogLen, needs: EarlierReplies},
+			{name: "reset", arity: 2, run: (*Session).slowLogReset, needs: EarlierReplies},
 		}},
 		{name: "acl", arity: -2, sub: []Command{
 			{name: "whoami", arity: 2, run: (*Session).aclWhoAmI},
@@ -104,6 +113,7 @@ func init() {
 			{name: "nodes", arity: 2, run: (*Session).clusterNodes, needs: Time},
 			{name: "info", arity: 2, run: (*Session).clusterInfo, needs: Time},
 			{name: "keyslot", arity: 3, run: (*Session).clusterKeySlot},
+			{name: "slot-stats", arity: -4, run: (*Session).clusterSlotStats, needs: Room, needsMap: true, countsAll: true},
 			{name: "myid", arity: 2, run: (*Session).clusterMyID},
 		}},
 		{name: "picket", arity: -2, sub: []Command{
@@ -148,11 +158,33 @@ func (c *Command) takes(words int) bool { return words == c.arity || c.arity < 0
 // The deadline is in the node's uptime.
 func (s *Session) Run(c *Command, words [][]byte, out []byte, deadline time.Duration) ([]byte, error) {
 	s.deadline = deadline
+	start, size := s.node.Uptime(), len(out)
+	s.conn.Meter.Publish()
 	reply, err := s.run(c, words)
 	if err == nil || err == ErrQuit {
 		out = encode(out, s.Protocol, reply)
 	}
+	name, _ := c.resolve(words)
+	if c.beforeAuth { // Its words may have a password.
+		words = nil
+	}
+	if err != ErrSubmitted {
+		s.conn.Meter.CountOwn(name, words, traffic.Reply{Arrived: start, Made: s.node.Uptime(), Bytes: len(out) - size, Failed: err != nil && err != ErrQuit})
+	}
+	s.identify()
 	return out, err
+}
+
+// resolve returns the command or subcommand that the words name, with a name such as "client|list". It returns nil for an unknown subcommand.
+func (c *Command) resolve(words [][]byte) (string, *Command) {
+	if c.sub == nil || len(words) == 1 {
+		return c.name, c
+	} else if sub := find(c.sub, words[1]); sub != nil {
+		return c.name + "|" + sub.name, sub
+	} else if command.Is(words[1], "help") {
+		return c.name + "|help", c
+	}
+	return c.name, nil
 }
 
 func (s *Session) run(c *Command, words [][]byte) (any, error) {

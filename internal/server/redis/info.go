@@ -41,8 +41,10 @@ var infoSections = []struct {
 		return infoLines("role", "master")
 	}},
 	{"CPU", cpuInfo},
+	{"Commandstats", commandInfo},
 	{"Errorstats", errorInfo},
 	{"Cluster", func(*Session) string { return infoLines("cluster_enabled", 1) }},
+	{"Keyspace", keyspaceInfo},
 	{"Picket", picketInfo},
 }
 
@@ -50,10 +52,10 @@ func (s *Session) info(args [][]byte) (any, error) {
 	asked := func(name string) bool {
 		return slices.ContainsFunc(args, func(arg []byte) bool { return command.Is(arg, name) })
 	}
-	all := len(args) == 0 || asked("all") || asked("default") || asked("everything")
+	usual, all := len(args) == 0 || asked("default"), asked("all") || asked("everything")
 	var sections []string
 	for _, section := range infoSections {
-		if all || asked(strings.ToLower(section.title)) {
+		if all || usual && section.title != "Commandstats" || asked(strings.ToLower(section.title)) {
 			sections = append(sections, "# "+section.title+"\r\n"+section.lines(s))
 		}
 	}

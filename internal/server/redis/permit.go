@@ -55,25 +55,16 @@ func (s *Session) AdmitNine(request *command.Request) error {
 
 // permitOwn is Permit for one of the session's commands. It lets an unknown subcommand pass, to get its own error.
 func (s *Session) permitOwn(c *Command, words [][]byte) error {
-	name, changes := c.name, c.changes
-	if c.sub != nil && len(words) > 1 {
-		if sub := find(c.sub, words[1]); sub != nil {
-			name, changes = name+"|"+sub.name, sub.changes
-		} else if command.Is(words[1], "help") {
-			name += "|help"
-		} else {
-			return nil
-		}
-	}
-	if c.beforeAuth {
+	name, c := c.resolve(words)
+	if c == nil || c.beforeAuth {
 		return nil
 	} else if err := s.rules.Permit("", name); err != nil {
 		return err
 	}
 	switch keys := s.rules.Keys(); {
-	case changes && !s.writesAll():
+	case c.changes && !s.writesAll():
 		return acl.ErrCommand(s.user, name)
-	case name == "dbsize" && !s.readsAll():
+	case c.countsAll && !s.readsAll():
 		return acl.ErrKey
 	case name == "watch" && slices.ContainsFunc(words[1:], func(key []byte) bool { return !keys.Allow(key, 0) }):
 		return acl.ErrKey

@@ -4,13 +4,11 @@ package traffic
 import (
 	"bytes"
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -112,9 +110,6 @@ func NewStats() Stats {
 	return stats
 }
 
-// Sampled picks requests at random, since a fixed stride would lock on to a client's pattern.
-func Sampled() bool { return rand.Uint32()%SampleEvery == 0 }
-
 const (
 	hotKeysKept  = 64
 	hotKeysShown = 10
@@ -135,11 +130,7 @@ type Sampler struct {
 }
 
 // Add records a data command that has just been answered.
-func (s *Sampler) Add(words [][]byte, write bool, arrived, now time.Duration) {
-	key := words[1]
-	if command.Is(words[0], "fcall") {
-		key = words[3]
-	}
+func (s *Sampler) Add(key []byte, write bool, arrived, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := &s.reads

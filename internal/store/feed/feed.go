@@ -97,6 +97,10 @@ func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, opened: time.Now(), wake: wait.NewSignal(), stop: func() {}, files: files{opts: opts}, chains: map[view.ChainID]*Chain{}}
 	err := s.files.open(func(b *block) { s.found = append(s.found, b) })
 	s.loadAges()
+	s.files.lostUpTo.Store(int64(s.ranBefore))
+	if len(s.files.all) > 0 { // Only the end of the oldest file is known.
+		s.files.lostUpTo.Store(int64(s.files.all[0].stored))
+	}
 	return s, err
 }
 
@@ -151,6 +155,12 @@ func (s *Store) Backlog() int64 { return max(s.backlog.Load()-2*disk.SyncBytes, 
 
 // Size is what the files counted for at the last Trim.
 func (s *Store) Size() int64 { return s.files.bytes.Load() }
+
+// Reach returns the running time for which the node has kept every entry, and whether the limit on size has made that less than the retention.
+func (s *Store) Reach() (reach time.Duration, cutShort bool) {
+	reach = max(0, min(s.opts.Retention, s.running()-time.Duration(s.files.lostUpTo.Load())))
+	return reach, reach < s.opts.Retention && s.files.cutShort.Load()
+}
 
 // Stretch lets the files take so many bytes, if that is more than the Limits say.
 func (s *Store) Stretch(bytes int64) { s.files.stretched.Store(bytes) }

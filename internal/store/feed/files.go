@@ -167,6 +167,10 @@ type files struct {
 	stretched atomic.Int64 // see Store.Stretch
 	bad       sync.Map     // has the place of each block that Damaged was told of
 
+	// lostUpTo is the running time of the newest entry that has been removed, and cutShort says that it went for lack of room.
+	lostUpTo atomic.Int64
+	cutShort atomic.Bool
+
 	opts  Options
 	all   []file // oldest first
 	next  uint32
@@ -371,6 +375,8 @@ func (f *files) trim(since time.Duration, firstInUse uint32) (firstKept uint32, 
 		if oldest.stored > since && size <= max(f.opts.Bytes, f.stretched.Load()) && f.opts.Retention > 0 && oldest.number >= firstInUse {
 			return oldest.number, removed, nil
 		}
+		f.lostUpTo.Store(max(f.lostUpTo.Load(), int64(oldest.stored)))
+		f.cutShort.Store(oldest.stored > since && oldest.number >= firstInUse)
 		if len(f.all) == 1 {
 			err = f.close()
 		}

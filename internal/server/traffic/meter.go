@@ -1,0 +1,145 @@
+package traffic
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// Client is who is on a connection. It never changes: a login or a new name makes another.
+type Client struct {
+	ID                            int64
+	Addr, LocalAddr               string
+	Name, Library, LibraryVersion string
+	User                          string
+	Keys                          *acl.Keys // the user's
+	Protocol                      command.Protocol
+	IsNode                        bool // another node, which forwards its clients' requests
+}
+
+// Calls counts one command. Its time is how long each reply kept its connection waiting, once the one before had been made.
+type Calls struct {
+	Command                 string
+	Count, Failed, Rejected uint64
+	Time                    time.Duration
+}
+
+// Usage is what a connection has done. Its times are the node's uptime.
+type Usage struct {
+	*Client
+	Opened, Answered  time.Duration
+	BytesIn, BytesOut uint64
+	Calls             []Calls
+	Last              int // in Calls
+}
+
+// Observers are what all of a node's meters report to.
+type Observers struct {
+	Sampler Sampler
+	Recent  Recent
+	SlowLog SlowLog
+	Clock   interface {
+		Uptime() time.Duration
+		Timing() view.Timing
+	}
+}
+
+// Meter counts one connection's requests. It takes no lock for each: its task publishes the counts once for a batch of replies.
+type Meter struct {
+	Usage
+	Observers *Observers
+
+	mu        sync.Mutex
+	published Usage
+}
+
+// Publish shows the counts to other goroutines.
+func (m *Meter) Publish() {
+	m.mu.Lock()
+	calls := append(m.published.Calls[:0], m.Calls...)
+	m.published = m.Usage
+	m.published.Calls = calls
+	m.mu.Unlock()
+}
+
+// Published may be called from any goroutine.
+func (m *Meter) Published() Usage {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	usage := m.published
+	usage.Calls = slices.Clone(usage.Calls)
+	return usage
+}
+
+func (m *Meter) callsOf(command string) *Calls {
+	if m.Last < len(m.Calls) && m.Calls[m.Last].Command == command {
+		return &m.Calls[m.Last]
+	}
+	m.Last = slices.IndexFunc(m.Calls, func(calls Calls) bool { return calls.Command == command })
+	if m.Last < 0 {
+		m.Last, m.Calls = len(m.Calls), append(m.Calls, Calls{Command: command})
+	}
+	return &m.Calls[m.Last]
+}
+
+// Reject counts a command that was not started.
+func (m *Meter) Reject(command string) { m.callsOf(command).Rejected++ }
+
+// Reply is what became of a request.
+type Reply struct {
+	Arrived, Made time.Duration
+	Bytes         int
+	Failed        bool
+}
+
+// count returns the time that the reply took. The requests behind a slow one are not blamed for it.
+func (m *Meter) count(command string, reply Reply) time.Duration {
+	took := max(0, reply.Made-max(reply.Arrived, m.Answered))
+	m.Answered = max(m.Answered, reply.Made)
+	m.BytesOut += uint64(reply.Bytes)
+	calls := m.callsOf(command)
+	calls.Count++
+	calls.Time += took
+	if reply.Failed {
+		calls.Failed++
+	}
+	return took
+}
+
+// CountOwn counts one of the server's own commands. With no words, it stays out of the slow log.
+func (m *Meter) CountOwn(command string, words [][]byte, reply Reply) {
+	if took := m.count(command, reply); took >= slowRead && words != nil {
+		m.logIfSlow(words, took, slowRead)
+	}
+}
+
+// CountData counts a data command, whose words take so many bytes.
+func (m *Meter) CountData(request *command.Request, words [][]byte, size int, reply Reply) {
+	// After an AUTH in mid-pipeline, the log would show one user's request to the next.
+	if took := m.count(request.Name(), reply); took >= slowRead && request.User().Keys() == m.Keys {
+		limit := slowRead
+		if request.IsWrite() {
+			limit = slowWrite
+		}
+		m.logIfSlow(words, took, limit)
+	}
+	// A fixed stride would lock on to a client's pattern.
+	o, draw := m.Observers, rand.Uint64()
+	if draw%SampleEvery == 0 && !m.IsNode {
+		o.Sampler.Add(request.FirstKey(), request.IsWrite(), reply.Arrived, o.Clock.Uptime())
+	}
+	if draw := uint32(draw >> 32); o.Recent.wants(size+reply.Bytes, draw, reply.Made) {
+		o.Recent.add(sample{m.Client, request.Name(), string(request.FirstKey()), request.Slot(), draw, size, reply.Bytes}, reply.Made)
+	}
+}
+
+func (m *Meter) logIfSlow(words [][]byte, took, limit time.Duration) {
+	if !m.IsNode && took >= limit+m.Observers.Clock.Timing().Write() {
+		m.Observers.SlowLog.add(m.Client, words, took)
+	}
+}
