@@ -24,10 +24,15 @@ type arbitration struct {
 	witnesses, managers []string
 	released            map[view.Arbiter]map[view.ChainID]view.Number
 	declaredLost        map[string]time.Time
+	barred              []*Chain // of barredIn
+	barredIn            *State
 }
 
 // Appoint names the managers and their present witnesses (M3), from whom new views take their arbiters.
 func (o *Observations) Appoint(witnesses, managers []string) {
+	if !slices.Equal(o.witnesses, witnesses) || !slices.Equal(o.managers, managers) {
+		o.news()
+	}
 	o.witnesses, o.managers = witnesses, managers
 }
 
@@ -38,18 +43,20 @@ func (o *Observations) HearReleased(by view.Arbiter, views []view.Ref) {
 	}
 	for _, v := range views {
 		o.released[by][v.Chain] = max(o.released[by][v.Chain], v.Number)
+		o.news()
 	}
 }
 
 // PendingBars returns the bars that a takeover is waiting for, by the arbiter that has yet to release them.
 func (o *Observations) PendingBars(s *State) map[view.Arbiter][]view.Ref {
 	pending := map[view.Arbiter][]view.Ref{}
-	for _, c := range s.Chains {
-		if !c.barred() {
-			continue
-		}
+	if o.barredIn != s {
+		o.barredIn, o.barred = s, without(s.Chains, func(c *Chain) bool { return !c.barred() })
+	}
+	for _, c := range o.barred {
 		for _, a := range slices.Concat(c.View.Arbiters.All(), c.Outgoing.All()) {
-			if o.released[a][c.View.Chain] < c.Bar && !slices.Contains(pending[a], c.View.Ref()) {
+			listed := len(pending[a]) > 0 && pending[a][len(pending[a])-1] == c.View.Ref()
+			if o.released[a][c.View.Chain] < c.Bar && !listed {
 				pending[a] = append(pending[a], c.View.Ref())
 			}
 		}

@@ -142,15 +142,6 @@ func living(nodes []*node) []*node { return without(nodes, func(n *node) bool { 
 
 func countLiving(nodes []*node) int { return count(nodes, (*node).living) }
 
-func count[T any](list []T, match func(T) bool) (matches int) {
-	for _, item := range list {
-		if match(item) {
-			matches++
-		}
-	}
-	return matches
-}
-
 // known is false while a new leader cannot tell whether one of the cell's nodes has been away for long. It would undo the last leader's work.
 func (k *cell) known() bool {
 	return !slices.ContainsFunc(k.nodes, func(n *node) bool { return n.heard == nil && n.living() })

@@ -170,7 +170,8 @@ func (c *cluster) report() {
 			report.DiskStall, report.StallsInReads = c.now.Sub(n.hungAt).Truncate(time.Second), n.hungInReads
 		}
 		n.trails -= min(n.gains, n.trails)
-		for id, r := range n.replicas {
+		for _, id := range slices.Sorted(maps.Keys(n.replicas)) {
+			r := n.replicas[id]
 			a := m.Chain(id)
 			if a.View.Index(n.info.Name, r.incarnation) >= 0 && !a.Recovering {
 				report.Replicas = append(report.Replicas, c.asMember(n, r, a))

@@ -207,7 +207,7 @@ func (c *draft) diagnoseShort() Diagnosis {
 	for _, l := range c.Learners {
 		d.WaitingFor = append(d.WaitingFor, l.Node)
 	}
-	spares := without(c.nodes, func(n *node) bool { return !n.usable() || c.View.Names(n.Name) })
+	isSpare := func(n *node) bool { return n.usable() && !c.View.Names(n.Name) }
 	vacancies := c.settings.Replicas - len(c.members)
 	awaited, until := c.awaited()
 	switch {
@@ -215,9 +215,9 @@ func (c *draft) diagnoseShort() Diagnosis {
 		d.Problem, d.WaitingFor, d.Until = "lacks the members of a region that is out, and keeps their places", namesOf(awaited), until
 		d.Remedy = "none needed if the region will return; to replace its nodes now, run `picket node drain NAME`, " +
 			"or if they are powered off or wiped for good, `picket node lost NAME...`"
-	case len(spares) == 0:
+	case !atLeast(1, c.nodes, isSpare):
 		d.Problem, d.Remedy = "lacks a member, and no node is spare", "restart the missing node, or start a new one"
-	case len(spares) < vacancies:
+	case !atLeast(vacancies, c.nodes, isSpare):
 		d.Problem, d.Remedy = "lacks several members, and too few nodes are spare", "restart the missing nodes, or start new ones"
 	case len(awaited) > 0 && len(without(c.candidates(), c.stuck)) < vacancies:
 		d.Problem, d.WaitingFor, d.Until = "lacks a member, and keeps its place to save a copy", namesOf(awaited), until
@@ -226,7 +226,7 @@ func (c *draft) diagnoseShort() Diagnosis {
 	case slices.ContainsFunc(c.candidates(), c.stuck):
 		d.Problem = "lacks a member, and its replacement is overdue"
 		d.Remedy = "read the replacement's log and check its links to the members, or start a new node"
-	case len(without(spares, c.keepsOut)) < vacancies:
+	case !atLeast(vacancies, c.nodes, func(n *node) bool { return isSpare(n) && !c.keepsOut(n) }):
 		d.Problem = "lacks a member, and keeps out a node that is in quarantine"
 		d.Remedy = "mend that node, which returns once it is steady; or start a new node"
 	case slices.ContainsFunc(c.candidates(), func(l Learner) bool { return l.Returning && c.byName[l.Node].loading() }):

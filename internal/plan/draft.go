@@ -30,6 +30,8 @@ type member struct {
 	node *node
 	// says is its testimony on this view, if the leader reaches it and it has one.
 	says *testimony
+	// word is its node's latest on this chain, about any view.
+	word *testimony
 	// gone says that this incarnation has certainly ended.
 	gone bool
 }
@@ -40,29 +42,32 @@ type group uint16
 func (g group) has(i int) bool { return g&(1<<i) != 0 }
 func (g group) size() int      { return bits.OnesCount16(uint16(g)) }
 
-func (p *planner) newDraft(stored *Chain) *draft {
-	c := &draft{planner: p, Chain: *stored}
+// read starts the draft afresh from a stored record.
+func (c *draft) read(p *planner, stored *Chain) {
+	room := c.members[:0]
+	*c = draft{}
+	c.planner, c.Chain = p, *stored
 	if n := len(c.History); n > 0 {
 		c.changedAt = c.History[n-1].At
 	}
 	c.History = nil
-	c.readMembers()
+	c.readMembers(room)
 	c.noteOpened()
-	return c
 }
 
-func (c *draft) readMembers() {
-	c.members = make([]member, len(c.View.Members))
+func (c *draft) readMembers(room []member) {
+	c.members = slices.Grow(room, len(c.View.Members))[:len(c.View.Members)]
 	for i, named := range c.View.Members {
-		m := member{Member: named, node: c.byName[named.Node]}
+		m := &c.members[i]
+		*m = member{Member: named, node: c.byName[named.Node]}
+		m.word = c.lastWordOf(m.node)
 		// A view is issued after its members have started. So another incarnation
 		// that knows this view is a later one, however long its report was delayed.
-		t := c.testimonyOf(m.node)
-		m.gone = m.node.Lost || t != nil && t.Incarnation != m.Incarnation || c.restartedDamaged(&m)
+		t := c.ifCurrent(m.word)
+		m.gone = m.node.Lost || t != nil && t.Incarnation != m.Incarnation || c.restartedDamaged(m)
 		if !m.gone && m.node.reached {
 			m.says = t
 		}
-		c.members[i] = m
 	}
 }
 
@@ -75,8 +80,10 @@ func (c *draft) lastWordOf(n *node) *testimony {
 }
 
 // testimonyOf returns the node's latest report on this chain, if it is about the newest view.
-func (c *draft) testimonyOf(n *node) *testimony {
-	if t := c.lastWordOf(n); t != nil && t.View == c.View.Number {
+func (c *draft) testimonyOf(n *node) *testimony { return c.ifCurrent(c.lastWordOf(n)) }
+
+func (c *draft) ifCurrent(t *testimony) *testimony {
+	if t != nil && t.View == c.View.Number {
 		return t
 	}
 	return nil
@@ -94,7 +101,7 @@ func (c *draft) outsiderReport(n *node) *testimony {
 func (c *draft) noteOpened() {
 	opened := c.Opened
 	for _, m := range c.members {
-		if t := c.lastWordOf(m.node); t != nil && t.Opened <= c.View.Number {
+		if t := m.word; t != nil && t.Opened <= c.View.Number {
 			opened = max(opened, t.Opened)
 		}
 	}
@@ -158,7 +165,7 @@ func (c *draft) reporting() group {
 // its members are gone. To keep those would remove the others one by one after a power cut, and leave the last at the head of all its chains.
 func (c *draft) alive() group {
 	return c.present() & c.those(func(m *member) bool {
-		t := c.lastWordOf(m.node)
+		t := m.word
 		return t != nil && t.Incarnation == m.Incarnation
 	})
 }
@@ -230,7 +237,7 @@ func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
 	c.Learners = without(c.Learners, func(l Learner) bool { return next.Names(l.Node) })
 	c.View, c.History = next, []Event{{View: next.Number, At: c.now, Members: next.Nodes(), Reason: reason}}
 	c.changedAt, c.changed, c.issued = c.now, true, true
-	c.readMembers()
+	c.readMembers(nil)
 }
 
 func (c *draft) setLearners(learners []Learner) {
@@ -247,4 +254,23 @@ func without[T any](list []T, match func(T) bool) (rest []T) {
 		}
 	}
 	return rest
+}
+
+func count[T any](list []T, match func(T) bool) (matches int) {
+	for _, item := range list {
+		if match(item) {
+			matches++
+		}
+	}
+	return matches
+}
+
+// atLeast reports whether so many items match, and looks no further than it must.
+func atLeast[T any](wanted int, list []T, match func(T) bool) bool {
+	for i := 0; i < len(list) && wanted > 0; i++ {
+		if match(list[i]) {
+			wanted--
+		}
+	}
+	return wanted <= 0
 }

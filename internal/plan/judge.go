@@ -94,7 +94,7 @@ func (c *draft) fileAbout(from *node, names []string, fault Fault, filed map[com
 		return
 	}
 	for _, m := range c.among(c.named(names) & c.running()) {
-		if t := c.lastWordOf(m.node); m.node.reached && (t == nil || t.Incarnation != m.Incarnation) {
+		if t := m.word; m.node.reached && (t == nil || t.Incarnation != m.Incarnation) {
 			continue // The node has restarted, and does not answer for its last process.
 		}
 		m.node.blamed = true
@@ -166,6 +166,9 @@ func (p *planner) verdict(n *node, accusers map[*node][]*node) (fault Fault, evi
 // hasRoomFor bounds the harm of wrong verdicts: nodes that run are quarantined on at most a fifth of the
 // machines, rounded up. Beyond that M2 still removes a member that is silent, for as long as it is.
 func (p *planner) hasRoomFor(n *node) bool {
+	if !n.connected {
+		return true
+	}
 	machines, out := map[*domain]bool{}, map[*domain]bool{n.machine: true}
 	for _, o := range p.nodes {
 		if o.Lost || o.Drained && !o.reached {
@@ -175,7 +178,7 @@ func (p *planner) hasRoomFor(n *node) bool {
 			out[o.machine] = true
 		}
 	}
-	return !n.connected || len(out) <= (len(machines)+4)/5
+	return len(out) <= (len(machines)+4)/5
 }
 
 // accusers returns the peers that complain of the node now, or have lately found it silent.

@@ -11,6 +11,15 @@ import (
 // Next returns the changes that the leader should make now, as one batch. They
 // hold at most one new view for each chain.
 func Next(s *State, seen *Observations, now time.Time) []Change {
+	if seen.skips(s, now) {
+		return nil
+	}
+	changes := round(s, seen, now)
+	seen.noteRound(s, changes, now)
+	return changes
+}
+
+func round(s *State, seen *Observations, now time.Time) []Change {
 	changes := register(s, seen, now)
 	if !s.Initialized() || s.Forgotten != "" {
 		return changes

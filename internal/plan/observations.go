@@ -19,6 +19,8 @@ type Observations struct {
 	cellsReviewedAt time.Time
 	arbitration
 	weights
+	rest
+	desk desk
 }
 
 // longestGap is more than ever passes between two hearings of a node that runs, whatever the
@@ -36,7 +38,10 @@ type heard struct {
 	busyAt       time.Time // when it last reported that it was short of CPU
 	diskStallAt  time.Time // when it last reported a write that was waiting for its disk
 	disconnected bool
-	replicas     []testimony // sorted by chain
+	hasLost      bool           // packets, at some time
+	replicas     []testimony    // sorted by chain
+	ids          []view.ChainID // of the replicas, side by side for a quick search
+	eventful     bool           // some replica complains, copies or is behind, so each report adds to its story
 	episodes     map[grievance]episode
 }
 
@@ -74,12 +79,13 @@ func NewObservations(now time.Time) *Observations {
 // Hear records a node's report, which must not be changed afterwards.
 func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 	before := o.nodes[report.Node.Name]
+	o.noteReport(before, report, now)
 	restarted := before != nil && before.report.Process != report.Process
 	if before == nil || restarted {
 		before = &heard{report: report, at: now, startedAt: now, episodes: map[grievance]episode{}}
 	}
 	h := new(*before)
-	h.report, h.at, h.disconnected, h.replicas = report, now, false, make([]testimony, len(report.Replicas))
+	h.report, h.at, h.disconnected = report, now, false
 	h.reports++
 	if report.Loading {
 		h.copyingAt = now
@@ -106,6 +112,12 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 		}
 	}
 	note(Lossy, report.Lossy)
+	h.hasLost = h.hasLost || len(report.Lossy) > 0
+	o.nodes[report.Node.Name] = h
+	if n := len(report.Replicas); n > 0 && n == len(h.replicas) && &report.Replicas[0] == &before.report.Replicas[0] && !h.eventful && !report.Loading {
+		return
+	}
+	h.replicas, h.ids, h.eventful = make([]testimony, len(report.Replicas)), make([]view.ChainID, len(report.Replicas)), false
 	for i := range report.Replicas {
 		t := testimony{Report: &report.Replicas[i], silentSince: now}
 		if was := before.replica(t.Chain); was != nil {
@@ -129,20 +141,27 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 			h.copyingAt = now
 		}
 		h.replicas[i] = t
+		h.eventful = h.eventful || len(t.Silent)+len(t.Slow) > 0 || t.Copy != nil || t.Behind > 0
 	}
 	slices.SortFunc(h.replicas, func(a, b testimony) int { return cmp.Compare(a.Chain, b.Chain) })
-	o.nodes[report.Node.Name] = h
+	for i, t := range h.replicas {
+		h.ids[i] = t.Chain
+	}
 }
 
 // HearHistory records the newest map that a node has known, in this run or an earlier one (M4).
 // It must come no later than the node's first report to this leader.
-func (o *Observations) HearHistory(node string, h view.History) { o.histories[node] = h }
+func (o *Observations) HearHistory(node string, h view.History) {
+	o.histories[node] = h
+	o.news()
+}
 
 // Disconnect records that the node's connection to the leader has closed. Calling
 // it is optional: it spares the planner the wait for the last report to grow old.
 func (o *Observations) Disconnect(node string) {
 	if h := o.nodes[node]; h != nil {
 		h.disconnected = true
+		o.news()
 	}
 }
 
@@ -166,7 +185,7 @@ func (o *Observations) quietFor(node string, now time.Time) time.Duration {
 }
 
 func (h *heard) replica(chain view.ChainID) *testimony {
-	i, ok := slices.BinarySearchFunc(h.replicas, chain, func(t testimony, c view.ChainID) int { return cmp.Compare(t.Chain, c) })
+	i, ok := slices.BinarySearch(h.ids, chain)
 	if !ok {
 		return nil
 	}

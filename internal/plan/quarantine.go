@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"time"
 )
@@ -67,7 +69,7 @@ func (p *planner) term(n *node) leases {
 		return 0
 	}
 	term := firstTerm * leases(int(1)<<(strikes-1))
-	if len(without(p.nodes, func(o *node) bool { return !o.usable() || o.Quarantined })) < p.settings.Replicas {
+	if !atLeast(p.settings.Replicas, p.nodes, func(o *node) bool { return o.usable() && !o.Quarantined }) {
 		return min(term, neededTerm)
 	}
 	return term
@@ -96,7 +98,7 @@ func (p *planner) steadyFor(n *node) time.Duration {
 // lastLoss is when packets were last being lost between the node and a sound one, in either direction.
 func (p *planner) lastLoss(n *node) (last time.Time) {
 	for _, o := range p.nodes {
-		if !o.Quarantined && !o.troubled {
+		if !o.Quarantined && !o.troubled && (n.hasLost || o.hasLost) {
 			last = later(last, later(o.episode(n, Lossy).ended, n.episode(o, Lossy).ended))
 		}
 	}
@@ -166,9 +168,12 @@ func (c *draft) hungInWrites() group {
 // If others' disks have lately stalled too, they may all be returning one after another, and it waits.
 func (c *draft) removeHung() bool {
 	hung := c.hung()
+	if hung == 0 {
+		return false
+	}
 	keep := c.running() &^ hung
 	sound := c.alive() & c.those(func(m *member) bool { return m.node.reached && c.now.Sub(m.node.heard.diskStallAt) >= minHang })
-	if hung == 0 || keep == 0 || keep&^sound != 0 || !c.mayKeep(keep) {
+	if keep == 0 || keep&^sound != 0 || !c.mayKeep(keep) {
 		return false
 	}
 	c.issue(keep, nil, c.list(hung)+" had a disk that hung")
@@ -187,6 +192,9 @@ type Quarantine struct {
 // Quarantines returns the quarantined nodes that still run. Of one that is down, that says it all.
 func Quarantines(s *State, seen *Observations, now time.Time) map[string]*Quarantine {
 	all := map[string]*Quarantine{}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(s.Standings)), func(s Standing) bool { return s.Quarantined }) {
+		return all
+	}
 	p := survey(s, seen, now)
 	for _, n := range p.nodes {
 		if n.Quarantined && n.heard != nil && n.connected {

@@ -171,10 +171,10 @@ func (p *planner) holders(chains []*draft) map[view.ChainID][]*node {
 			continue
 		}
 		for _, t := range n.heard.replicas {
-			if int(t.Chain) >= len(p.chains) {
+			if t.Log == nil || int(t.Chain) >= len(p.chains) {
 				continue
 			}
-			if c := p.chains[t.Chain]; t.View == c.View.Number && !c.View.Names(n.Name) && t.Log != nil && t.Log.Seq > 0 {
+			if c := p.chains[t.Chain]; t.View == c.View.Number && !c.View.Names(n.Name) && t.Log.Seq > 0 {
 				holders[t.Chain] = append(holders[t.Chain], n)
 			}
 		}

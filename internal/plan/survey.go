@@ -48,6 +48,7 @@ type node struct {
 	present, reporting, reached, away, longAway bool
 	leaving                                     bool
 	hung                                        bool // it runs, but its disk does not answer
+	hasLost                                     bool // packets, at some time
 	soleMember                                  bool // of some chain
 	// connected is more patient than reached, since a busy node's reports are late too.
 	connected bool
@@ -70,6 +71,17 @@ type domain struct {
 
 func (d *domain) has(n *node) bool { return n.machine == d || n.zone == d || n.region == d }
 
+// desk has the drafts' memory. Each survey uses it again, and so ends the one before.
+type desk []*draft
+
+func (d *desk) drafts(chains int) []*draft {
+	more := make([]draft, max(chains-len(*d), 0))
+	for i := range more {
+		*d = append(*d, &more[i])
+	}
+	return (*d)[:chains]
+}
+
 func survey(s *State, seen *Observations, now time.Time) *planner {
 	p := &planner{settings: s.Settings, now: now, leading: now.Sub(seen.began), byName: make(map[string]*node, len(s.Nodes))}
 	machines, zones := map[string]*domain{}, map[string]*domain{}
@@ -82,6 +94,7 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 		n.machine, n.zone, n.region = enter(machines, cmp.Or(n.Machine, name)), enter(zones, n.fullZone()), enter(p.regions, n.Region)
 		quiet := seen.quietFor(name, now)
 		n.leaving = n.heard != nil && n.heard.report.Leaving
+		n.hasLost = n.heard != nil && n.heard.hasLost
 		n.reached = seen.Reaches(s, name, now)
 		timing := s.Settings.Timing()
 		n.present = n.reached && !p.exceeds(quiet-timing.Resend(), presentFor)
@@ -94,8 +107,9 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 	}
 	p.arbitration = &seen.arbitration
 	p.arbiters = p.chooseArbiters()
-	for _, c := range s.Chains {
-		p.chains = append(p.chains, p.newDraft(c))
+	p.chains = seen.desk.drafts(len(s.Chains))
+	for id, c := range s.Chains {
+		p.chains[id].read(p, c)
 		if members := c.View.Members; len(members) == 1 {
 			p.byName[members[0].Node].soleMember = true
 		}

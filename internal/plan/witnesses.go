@@ -22,7 +22,7 @@ func Witnesses(s *State, seen *Observations, sitting []string, now time.Time) []
 		return reached(name) || slices.Contains(sitting, name) && seen.quietFor(name, now) < witnessPatience
 	}
 	justElected := now.Sub(seen.began) < awayAfter.of(s.Settings.Lease)
-	if len(sitting) > 0 && justElected || slices.Equal(chooseWitnesses(s.Nodes, sitting, staying), sitting) {
+	if len(sitting) > 0 && (justElected || seen.skippedAt.Equal(now)) || slices.Equal(chooseWitnesses(s.Nodes, sitting, staying), sitting) {
 		return sitting
 	}
 	// One that has missed two reports may have just died. It would keep its seat through this change, so wait to see.

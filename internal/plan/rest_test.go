@@ -1,0 +1,74 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestARestingPlannerSkipsRoundsButMissesNoNewsAndNoWait(t *testing.T) {
+	t.Parallel()
+	c := inCells(t, 2000, 6)
+	c.run(4 * time.Second)
+	c.step = step
+	skipped := 0
+	for range 20 {
+		if c.run(step); c.seen.skippedAt.Equal(c.now) {
+			skipped++
+		}
+	}
+	if skipped < 10 || skipped == 20 {
+		t.Errorf("%d of 20 idle rounds were skipped", skipped)
+	}
+	c.do("kill", []string{"n1"})
+	if c.run(500 * time.Millisecond); slices.ContainsFunc(c.state.Chains, func(c *Chain) bool { return c.View.Names("n1") }) {
+		t.Error("the first accusations did not remove the dead node")
+	}
+	c.story = nil
+	if c.run(grace.of(time.Second) * (restOneIn + 1) / restOneIn); c.copiesTold() == 0 {
+		t.Error("no repair began once the grace was over")
+	}
+}
+
+// BenchmarkAThousandNodes times rounds at 16,384 chains. Each starts from the same state, and applies nothing.
+func BenchmarkAThousandNodes(b *testing.B) {
+	c := inCells(b, 16384, 1000)
+	c.run(10 * time.Second)
+	b.Logf("after %d copies: %+v", c.copiesTold(), c.shape())
+	measure := func(name string, f func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				f()
+			}
+		})
+	}
+	whole := func() { round(c.state, c.seen, c.now) }
+	empty, _ := (&State{Nodes: c.state.Nodes}).Apply([]Change{{Init: &c.state.Settings}})
+	fresh := newCluster(b)
+	fresh.join(1000)
+	fresh.report()
+	measure("bootstrap", func() { round(empty, fresh.seen, fresh.now) })
+	measure("idle", func() { Next(c.state, c.seen, c.now) })
+	measure("report", func() { c.seen.Hear(c.seen.nodes["n1"].report, c.now) })
+	measure("settled", whole)
+	measure("witnesses", func() { Witnesses(c.state, c.seen, nil, c.now) })
+	for _, death := range []struct {
+		name  string
+		every int
+	}{{"node", 1000}, {"zone", 3}} {
+		for i := 0; i < 1000; i += death.every {
+			c.doTo("kill", c.nodes[i].info.Name)
+		}
+		c.now = c.now.Add(600 * time.Millisecond)
+		c.report()
+		measure(death.name+" died", whole)
+		c.copyTime = time.Hour
+		c.run(3750 * time.Millisecond)
+		c.now = c.now.Add(time.Second)
+		c.report()
+		measure(death.name+" repair begins", whole)
+		c.run(2 * time.Second)
+		measure(death.name+" repair goes on", whole)
+		measure(death.name+" diagnosis", func() { Diagnose(c.state, c.seen, c.now) })
+	}
+}
