@@ -98,6 +98,8 @@ func (c *draft) hasLearner(n *node) bool {
 // steady reports whether it is time to even things out. A large cluster waits until nodes have stopped
 // coming and going: while they are restarted in turn, each would undo the evening out that followed the last.
 func (p *planner) steady() bool {
-	unsteady := func(c *draft) bool { return c.waits() || !p.passed(later(c.Vacated, c.Restored), steadyAfter) }
+	unsteady := func(c *draft) bool { return c.waits() || !c.steadied() }
 	return !p.large || !slices.ContainsFunc(p.chains, unsteady) && !slices.ContainsFunc(p.nodes, (*node).loading)
 }
+
+func (c *draft) steadied() bool { return c.passed(later(c.Vacated, c.Restored), steadyAfter) }

@@ -48,7 +48,11 @@ func (h *heard) knowsMore(s *State, theirs view.History) string {
 	if cluster := h.report.Cluster; cluster != "" && cluster != s.Settings.Cluster {
 		return ""
 	}
-	for _, t := range h.replicas {
+	replicas := h.replicas
+	if h.vettedAt != 0 && h.vettedAt <= s.Version { // A leader's views only grow.
+		replicas = nil
+	}
+	for _, t := range replicas {
 		// A restarted replica knows only the view that it is told, but its log may
 		// come from a later one, which it had from a chain-mate and never saw in a map.
 		newest := t.View
@@ -59,6 +63,7 @@ func (h *heard) knowsMore(s *State, theirs view.History) string {
 			return fmt.Sprintf("view %d of chain %d", newest, t.Chain)
 		}
 	}
+	h.vettedAt = s.Version
 	if ours := s.History(); theirs.Ahead(ours) || theirs.Forked(ours) {
 		return fmt.Sprintf("a map of version %d", theirs.Version)
 	}

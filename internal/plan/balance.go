@@ -36,7 +36,9 @@ func (p *planner) moveReplicas() {
 	undecided := p.undecided()
 	rooms := map[*cell]*room{}
 	for _, k := range p.cells {
-		rooms[k] = p.room(k.nodes)
+		if len(k.chains) > 0 {
+			rooms[k] = p.room(k.nodes)
+		}
 	}
 	for _, c := range p.chains {
 		if c.strays() != 0 && !c.Recovering && c.sources() != 0 && !undecided[c.View.Chain] {
@@ -44,8 +46,11 @@ func (p *planner) moveReplicas() {
 		}
 	}
 	for _, c := range p.chains {
+		if !c.quiet() || undecided[c.View.Chain] {
+			continue
+		}
 		restless := c.restless(rooms[c.cell], anywhere)
-		if restless == 0 && len(c.members) <= p.settings.Replicas || !c.quiet() || undecided[c.View.Chain] {
+		if restless == 0 && len(c.members) <= p.settings.Replicas {
 			continue
 		}
 		members := c.nodesOf(c.everyone())

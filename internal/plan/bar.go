@@ -43,7 +43,7 @@ func (o *Observations) HearReleased(by view.Arbiter, views []view.Ref) {
 	}
 	for _, v := range views {
 		o.released[by][v.Chain] = max(o.released[by][v.Chain], v.Number)
-		o.news()
+		o.idle = false
 	}
 }
 

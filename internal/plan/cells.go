@@ -40,13 +40,7 @@ func (p *planner) readCells(stored view.Cells) {
 	}
 	var places [view.SlotCount]uint16
 	for i, record := range stored {
-		var nodes []*node
-		for _, name := range record.Nodes {
-			if n := p.byName[name]; n != nil {
-				nodes = append(nodes, n)
-			}
-		}
-		p.cells = append(p.cells, newCell(record.ID, nodes, nil))
+		p.cells = append(p.cells, newCell(record.ID, p.nodesNamed(record.Nodes), nil))
 		for _, run := range record.Slots {
 			for slot := run.First; slot <= run.Last; slot++ {
 				places[slot] = uint16(i)
@@ -56,6 +50,16 @@ func (p *planner) readCells(stored view.Cells) {
 	for _, c := range p.chains {
 		p.cells[places[c.firstSlot()]].add(nil, c)
 	}
+}
+
+// nodesNamed leaves out those that have been forgotten.
+func (p *planner) nodesNamed(names []string) (nodes []*node) {
+	for _, name := range names {
+		if n := p.byName[name]; n != nil {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
 }
 
 func newCell(id view.CellID, nodes []*node, chains []*draft) *cell {

@@ -42,8 +42,9 @@ type group uint16
 func (g group) has(i int) bool { return g&(1<<i) != 0 }
 func (g group) size() int      { return bits.OnesCount16(uint16(g)) }
 
-// read starts the draft afresh from a stored record.
-func (c *draft) read(p *planner, stored *Chain) {
+// read starts a draft afresh from a stored record.
+func (p *planner) read(stored *Chain) *draft {
+	c := p.desk[stored.View.Chain]
 	room := c.members[:0]
 	*c = draft{}
 	c.planner, c.Chain = p, *stored
@@ -53,6 +54,11 @@ func (c *draft) read(p *planner, stored *Chain) {
 	c.History = nil
 	c.readMembers(room)
 	c.noteOpened()
+	if len(c.members) == 1 {
+		c.members[0].node.soleMember = true
+	}
+	p.chains = append(p.chains, c)
+	return c
 }
 
 func (c *draft) readMembers(room []member) {

@@ -67,8 +67,17 @@ func (c *draft) burden(n *node, of []gauge, sign int) {
 	}
 }
 
-// setNorms comes after the chains have been weighed, and before they are tallied. A node of unknown capacity is not gauged.
-func (p *planner) setNorms(w *weights) {
+// setCapacities leaves a node of unknown capacity ungauged.
+func (p *planner) setCapacities(w *weights) {
+	for _, n := range p.nodes {
+		if usage := w.usages[n.Name]; usage != nil && n.usable() {
+			n.capacity = amounts{float64(usage.Capacity), 1, 1}
+		}
+	}
+}
+
+// setNorms comes after the chains have been weighed, and before they are tallied.
+func (p *planner) setNorms() {
 	var total, capacity amounts
 	for _, c := range p.chains {
 		for g, amount := range c.amounts() {
@@ -80,9 +89,6 @@ func (p *planner) setNorms(w *weights) {
 		total[g] *= float64(p.settings.Replicas)
 	}
 	for _, n := range p.nodes {
-		if usage := w.usages[n.Name]; usage != nil && n.usable() {
-			n.capacity = amounts{float64(usage.Capacity), 1, 1}
-		}
 		for g := range gauges {
 			capacity[g] += n.capacity[g]
 		}

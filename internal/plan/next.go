@@ -30,7 +30,11 @@ func round(s *State, seen *Observations, now time.Time) []Change {
 	if s.Outdated() {
 		return raiseFormat(s)
 	}
-	p := survey(s, seen, now)
+	look := survey
+	if seen.focus.narrows(s, now) {
+		look = surveyAwake
+	}
+	p := look(s, seen, now)
 	p.judge()
 	p.noteSuspects()
 	for _, c := range p.chains {
@@ -39,20 +43,19 @@ func round(s *State, seen *Observations, now time.Time) []Change {
 			c.mend()
 		}
 	}
-	made := p.reshape(s)
-	if len(made) == 0 {
-		made = p.splitOutgrown(s)
+	if p.narrow {
+		p.tally()
+	} else {
+		changes = append(changes, p.reviewCluster(s, seen)...)
 	}
-	changes = append(changes, made...)
-	p.endMoves()
-	p.tally()
-	changes = append(changes, p.reviewCells(s, seen)...)
 	p.place()
 	if p.repair() {
 		p.moveReplicas()
 	}
 	p.rearrange()
-	changes = append(changes, p.settleMoves(s)...)
+	if !p.narrow {
+		changes = append(changes, p.settleMoves(s)...)
+	}
 	for _, n := range p.nodes {
 		if n.Standing != s.Standings[n.Name] {
 			changes = append(changes, Change{Standing: &StandingChange{Node: n.Name, To: n.Standing}})
@@ -66,7 +69,19 @@ func round(s *State, seen *Observations, now time.Time) []Change {
 			changes = append(changes, Change{Chain: &record})
 		}
 	}
+	seen.focus.remember(p, s, changes)
 	return append(changes, measure(s, seen, now)...)
+}
+
+// reviewCluster takes the steps that need every chain, and tallies them.
+func (p *planner) reviewCluster(s *State, seen *Observations) []Change {
+	made := p.reshape(s)
+	if len(made) == 0 {
+		made = p.splitOutgrown(s)
+	}
+	p.endMoves()
+	p.tally()
+	return append(made, p.reviewCells(s, seen)...)
 }
 
 // mend takes the one most urgent step that concerns this chain alone.

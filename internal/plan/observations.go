@@ -20,7 +20,8 @@ type Observations struct {
 	arbitration
 	weights
 	rest
-	desk desk
+	focus focus
+	desk  desk
 }
 
 // longestGap is more than ever passes between two hearings of a node that runs, whatever the
@@ -41,7 +42,10 @@ type heard struct {
 	hasLost      bool           // packets, at some time
 	replicas     []testimony    // sorted by chain
 	ids          []view.ChainID // of the replicas, side by side for a quick search
-	eventful     bool           // some replica complains, copies or is behind, so each report adds to its story
+	logs         []*view.Report // those of the replicas that are not members, and tell where their logs end
+	diverged     []view.ChainID
+	vettedAt     uint64 // the version of a State that has every view which the replicas know (M4), or 0
+	eventful     bool   // some replica complains, copies or is behind, so each report adds to its story
 	episodes     map[grievance]episode
 }
 
@@ -79,7 +83,13 @@ func NewObservations(now time.Time) *Observations {
 // Hear records a node's report, which must not be changed afterwards.
 func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 	before := o.nodes[report.Node.Name]
-	o.noteReport(before, report, now)
+	if o.isNews(before, report, now) {
+		o.newsOf(report.Node.Name)
+		// Another history may be of any chain (C5).
+		if len(report.Damaged) > 0 || slices.ContainsFunc(report.Replicas, func(r view.Report) bool { return r.Diverged }) {
+			o.news()
+		}
+	}
 	restarted := before != nil && before.report.Process != report.Process
 	if before == nil || restarted {
 		before = &heard{report: report, at: now, startedAt: now, episodes: map[grievance]episode{}}
@@ -144,24 +154,31 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 		h.eventful = h.eventful || len(t.Silent)+len(t.Slow) > 0 || t.Copy != nil || t.Behind > 0
 	}
 	slices.SortFunc(h.replicas, func(a, b testimony) int { return cmp.Compare(a.Chain, b.Chain) })
+	h.logs, h.diverged, h.vettedAt = nil, nil, 0
 	for i, t := range h.replicas {
 		h.ids[i] = t.Chain
+		if t.Log != nil {
+			h.logs = append(h.logs, t.Report)
+		}
+		if t.Diverged {
+			h.diverged = append(h.diverged, t.Chain)
+		}
 	}
 }
 
 // HearHistory records the newest map that a node has known, in this run or an earlier one (M4).
 // It must come no later than the node's first report to this leader.
 func (o *Observations) HearHistory(node string, h view.History) {
+	o.idle = o.idle && o.histories[node].Version == h.Version
 	o.histories[node] = h
-	o.news()
 }
 
 // Disconnect records that the node's connection to the leader has closed. Calling
 // it is optional: it spares the planner the wait for the last report to grow old.
 func (o *Observations) Disconnect(node string) {
-	if h := o.nodes[node]; h != nil {
+	if h := o.nodes[node]; h != nil && !h.disconnected {
 		h.disconnected = true
-		o.news()
+		o.newsOf(node)
 	}
 }
 

@@ -19,7 +19,7 @@ func (p *planner) rearrange() {
 		}
 		return
 	}
-	share, steady := len(p.chains)/max(count(p.nodes, (*node).usable), 1)+1, p.steady()
+	share, steady := len(p.desk)/max(count(p.nodes, (*node).usable), 1)+1, p.steady()
 	for _, k := range p.cells {
 		p.rearrangeIn(k, share, steady)
 	}

@@ -84,7 +84,7 @@ func (p *planner) steadyFor(n *node) time.Duration {
 	faltered := later(n.heard.stalledAt, p.lastLoss(n))
 	for _, t := range n.heard.replicas {
 		// A chain that is broken anyway gives anyone cause to complain.
-		if t.complainedAt.After(faltered) && int(t.Chain) < len(p.chains) && !p.chains[t.Chain].disputed() {
+		if t.complainedAt.After(faltered) && (p.chain(t.Chain) == nil || !p.chain(t.Chain).disputed()) {
 			faltered = t.complainedAt
 		}
 	}

@@ -170,11 +170,8 @@ func (p *planner) holders(chains []*draft) map[view.ChainID][]*node {
 		if !n.usable() {
 			continue
 		}
-		for _, t := range n.heard.replicas {
-			if t.Log == nil || int(t.Chain) >= len(p.chains) {
-				continue
-			}
-			if c := p.chains[t.Chain]; t.View == c.View.Number && !c.View.Names(n.Name) && t.Log.Seq > 0 {
+		for _, t := range n.heard.logs {
+			if c := p.chain(t.Chain); c != nil && t.View == c.View.Number && !c.View.Names(n.Name) && t.Log.Seq > 0 {
 				holders[t.Chain] = append(holders[t.Chain], n)
 			}
 		}

@@ -7,28 +7,38 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// A round reads every chain. If the last one changed nothing, and there has been no news since, only a wait that has run out
+// If the last round changed nothing, and there has been no news since, only a wait that has run out
 // can give the next one work. So rounds grow rarer while the calm lasts, and an idle cluster of any size costs a few percent of a core.
 const (
 	// A rest lasts at most one part in restOneIn of the calm so far, so no wait is longer by more than that.
 	restOneIn    = 8
 	restForChain = 100 * time.Microsecond
-	longestRest  = weighEvery
+	longestRest  = 1500 * time.Millisecond
 )
 
 // rest is what a leader remembers in order to skip rounds.
 type rest struct {
-	idleIn             *State // what the last round found nothing to do about; nil after news
+	state              *State // of the last round
+	idle               bool   // that round changed nothing, and there has been no news since
 	calmSince, roundAt time.Time
 	skippedAt          time.Time
 }
 
-func (r *rest) news() { r.idleIn = nil }
+// news calls for a whole round, and newsOf for one of the node's cell.
+func (o *Observations) news() {
+	o.idle = false
+	o.focus.wakeAll()
+}
+
+func (o *Observations) newsOf(node string) {
+	o.idle = false
+	o.focus.wake(node)
+}
 
 // skips reports whether this round is not needed.
 func (r *rest) skips(s *State, now time.Time) bool {
 	longest := min(now.Sub(r.calmSince)/restOneIn, time.Duration(len(s.Chains))*restForChain, longestRest)
-	if r.idleIn != s || now.Sub(r.roundAt).Abs() >= longest {
+	if r.state != s || !r.idle || now.Sub(r.roundAt).Abs() >= longest {
 		return false
 	}
 	r.skippedAt = now
@@ -36,24 +46,16 @@ func (r *rest) skips(s *State, now time.Time) bool {
 }
 
 func (r *rest) noteRound(s *State, changes []Change, now time.Time) {
-	if r.idleIn != s {
+	if r.state != s || !r.idle {
 		r.calmSince = now
 	}
-	r.idleIn, r.roundAt = s, now
-	if len(changes) > 0 {
-		r.news()
-	}
+	r.state, r.idle, r.roundAt = s, len(changes) == 0, now
 }
 
-// noteReport finds news in a report that differs from the last, or that ends a silence.
-func (r *rest) noteReport(last *heard, report *view.NodeReport, now time.Time) {
-	if r.idleIn == nil {
-		return
-	}
-	if last == nil || last.disconnected || now.Sub(last.at) >= presentFor.of(r.idleIn.Settings.Lease) ||
-		!reflect.DeepEqual(withoutMeasures(*last.report), withoutMeasures(*report)) {
-		r.news()
-	}
+// isNews reports whether a report differs from the last, or ends a silence.
+func (r *rest) isNews(last *heard, report *view.NodeReport, now time.Time) bool {
+	return r.state == nil || last == nil || last.disconnected || now.Sub(last.at) >= presentFor.of(r.state.Settings.Lease) ||
+		!reflect.DeepEqual(withoutMeasures(*last.report), withoutMeasures(*report))
 }
 
 // withoutMeasures leaves out what changes all the time, and can wait for the next round.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -30,6 +31,35 @@ func TestARestingPlannerSkipsRoundsButMissesNoNewsAndNoWait(t *testing.T) {
 	}
 }
 
+func TestRoundsThatPassOverSleepingCellsChangeWhatWholeOnesWould(t *testing.T) {
+	t.Parallel()
+	c, narrow := inCells(t, 480, 48), 0
+	c.rest()
+	c.copyTime = time.Second
+	for _, event := range [][]string{{"kill", "n1"}, {"restart", "n30"}, {"restart", "n1"}, {"slow", "n40"}, {"heal"}, {"drain", "n7"}, {"stop", "n20"}} {
+		c.do(event[0], event[1:])
+		for range 60 {
+			c.now = c.now.Add(c.step)
+			c.report()
+			c.spreadBars()
+			wholeAt := c.seen.focus.wholeAt
+			changes := round(c.state, c.seen, c.now)
+			if f := &c.seen.focus; f.last != nil && f.wholeAt == wholeAt {
+				narrow += len(changes)
+				other := *c.seen
+				other.focus, other.cellsReviewedAt = focus{}, c.now
+				if whole := round(c.state, &other, c.now); !reflect.DeepEqual(changes, whole) {
+					t.Fatalf("after %v: %d changes, and %d others by a whole round", event, len(changes), len(whole))
+				}
+			}
+			c.apply(changes)
+		}
+	}
+	if narrow < 200 {
+		t.Errorf("only %d changes came from narrow rounds", narrow)
+	}
+}
+
 // BenchmarkAThousandNodes times rounds at 16,384 chains. Each starts from the same state, and applies nothing.
 func BenchmarkAThousandNodes(b *testing.B) {
 	c := inCells(b, 16384, 1000)
@@ -42,15 +72,15 @@ func BenchmarkAThousandNodes(b *testing.B) {
 			}
 		})
 	}
-	whole := func() { round(c.state, c.seen, c.now) }
+	next := func() { round(c.state, c.seen, c.now) }
 	empty, _ := (&State{Nodes: c.state.Nodes}).Apply([]Change{{Init: &c.state.Settings}})
 	fresh := newCluster(b)
 	fresh.join(1000)
 	fresh.report()
 	measure("bootstrap", func() { round(empty, fresh.seen, fresh.now) })
 	measure("idle", func() { Next(c.state, c.seen, c.now) })
-	measure("report", func() { c.seen.Hear(c.seen.nodes["n1"].report, c.now) })
-	measure("settled", whole)
+	measure("report", func() { c.seen.Hear(new(*c.seen.nodes["n1"].report), c.now) })
+	measure("whole", func() { c.seen.news(); next() })
 	measure("witnesses", func() { Witnesses(c.state, c.seen, nil, c.now) })
 	for _, death := range []struct {
 		name  string
@@ -61,14 +91,14 @@ func BenchmarkAThousandNodes(b *testing.B) {
 		}
 		c.now = c.now.Add(600 * time.Millisecond)
 		c.report()
-		measure(death.name+" died", whole)
+		measure(death.name+" died", next)
 		c.copyTime = time.Hour
 		c.run(3750 * time.Millisecond)
 		c.now = c.now.Add(time.Second)
 		c.report()
-		measure(death.name+" repair begins", whole)
+		measure(death.name+" repair begins", next)
 		c.run(2 * time.Second)
-		measure(death.name+" repair goes on", whole)
+		measure(death.name+" repair goes on", next)
 		measure(death.name+" diagnosis", func() { Diagnose(c.state, c.seen, c.now) })
 	}
 }

@@ -75,20 +75,15 @@ func (c *draft) mayHold(n *node, g view.Gap) bool {
 // noteSuspects gives each chain the nodes that speak of a copy which may be another history.
 func (p *planner) noteSuspects() {
 	suspect := func(id view.ChainID, n *node) {
-		if int(id) < len(p.chains) {
-			p.chains[id].suspects = append(p.chains[id].suspects, n.Name)
+		if c := p.chain(id); c != nil {
+			c.suspects = append(c.suspects, n.Name)
 		}
 	}
 	for _, n := range p.nodes {
 		if n.heard == nil {
 			continue
 		}
-		for _, t := range n.heard.replicas {
-			if t.Diverged {
-				suspect(t.Chain, n)
-			}
-		}
-		for _, id := range n.heard.report.Damaged {
+		for _, id := range slices.Concat(n.heard.diverged, n.heard.report.Damaged) {
 			suspect(id, n)
 		}
 	}

@@ -18,10 +18,13 @@ type planner struct {
 	leading  time.Duration
 	nodes    []*node // sorted by name
 	byName   map[string]*node
-	chains   []*draft
-	regions  map[string]*domain
-	zones    []*domain
-	cells    []*cell
+	// chains is indexed by ID, unless narrow says that it has only those of the cells that are awake.
+	chains  []*draft
+	narrow  bool
+	desk    []*draft
+	regions map[string]*domain
+	zones   []*domain
+	cells   []*cell
 
 	// large says that some node has enough data to be waited for (C6). Moving data is then worth avoiding.
 	large bool
@@ -83,6 +86,20 @@ func (d *desk) drafts(chains int) []*draft {
 }
 
 func survey(s *State, seen *Observations, now time.Time) *planner {
+	p := surveyNodes(s, seen, now)
+	p.chains = make([]*draft, 0, len(s.Chains))
+	for _, c := range s.Chains {
+		p.read(c)
+	}
+	p.readCells(s.Cells)
+	p.weigh(&seen.weights, len(s.Chains))
+	p.setCapacities(&seen.weights)
+	p.setNorms()
+	p.assess(seen)
+	return p
+}
+
+func surveyNodes(s *State, seen *Observations, now time.Time) *planner {
 	p := &planner{settings: s.Settings, now: now, leading: now.Sub(seen.began), byName: make(map[string]*node, len(s.Nodes))}
 	machines, zones := map[string]*domain{}, map[string]*domain{}
 	p.regions = map[string]*domain{}
@@ -107,26 +124,24 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 	}
 	p.arbitration = &seen.arbitration
 	p.arbiters = p.chooseArbiters()
-	p.chains = seen.desk.drafts(len(s.Chains))
-	for id, c := range s.Chains {
-		p.chains[id].read(p, c)
-		if members := c.View.Members; len(members) == 1 {
-			p.byName[members[0].Node].soleMember = true
-		}
+	p.desk, p.zones = seen.desk.drafts(len(s.Chains)), make([]*domain, len(zones))
+	return p
+}
+
+// chain returns nil for a chain that does not exist, or is asleep.
+func (p *planner) chain(id view.ChainID) *draft {
+	if int(id) >= len(p.desk) || p.desk[id].planner != p {
+		return nil
 	}
-	p.weigh(&seen.weights, len(s.Chains))
-	p.setNorms(&seen.weights)
+	return p.desk[id]
+}
+
+// assess works out what the chains, once read, show of the nodes.
+func (p *planner) assess(seen *Observations) {
 	p.noteOutages(seen)
 	p.weighAbsences()
 	p.noteHungDisks()
 	p.gatherComplaints()
-	p.listZones(len(zones))
-	p.readCells(s.Cells)
-	return p
-}
-
-func (p *planner) listZones(zones int) {
-	p.zones = make([]*domain, zones)
 	for _, n := range p.nodes {
 		p.zones[n.zone.index] = n.zone
 		if n.usable() {
