@@ -71,7 +71,10 @@ type benchRunCommand struct {
 	StartAt int64  `group:"Many machines" placeholder:"UNIX-SECONDS" help:"After loading, start the warm-up at this time."`
 	// OwnChains kept 96% of linear growth from 10 machines to 200, where reading near kept 43% at 100 (journal/scaling.md).
 	// It is off since an application has to be built that way. Turn it on if each of your back ends serves only some chains' players.
-	OwnChains bool `group:"Many machines" help:"Give each part the players of its own share of the chains."`
+	OwnChains bool `group:"Many machines" xor:"own" help:"Give each part the players of its own share of the chains."`
+	// OwnCell keeps an operation about as cheap in a large cluster as in a small one (journal/cells.md).
+	// It is off since an application has to be built that way. Turn it on if each of your back ends keeps to a cell.
+	OwnCell   bool `group:"Many machines" xor:"own" help:"Give each part the players of one cell. Use as many parts as cells, or a multiple."`
 	Unmetered bool `group:"Many machines" help:"Do not ask every node for its CPU time."`
 
 	Interval    time.Duration `group:"Output" default:"1s" help:"The step of the timeline."`
@@ -104,6 +107,11 @@ func (b *benchRunCommand) Run(ctx context.Context, cli *kong.Context) error {
 		}
 	}
 
+	if b.OwnCell {
+		if runs[0].config.Cells, err = stores[0].Cells(ctx); err != nil {
+			return err
+		}
+	}
 	loading, stop := progress.watch(ctx, b.Patience)
 	w, err := workload.Load(loading, stores[0], runs[0].config)
 	if stop(); err != nil {
@@ -175,7 +183,7 @@ func (b *benchRunCommand) config() (workload.Config, error) {
 		RepeatPercent: b.RepeatPercent, LateRepeat: b.LateRepeat, Job: b.Job, JobRate: b.JobRate, JobAgain: b.JobAgain,
 		Rate: b.Rate, Shape: b.Shape, InFlight: b.InFlight, Lanes: b.Lanes, Tick: b.Tick,
 		Warmup: b.Warmup, Duration: b.Duration, Interval: b.Interval, Parts: 1,
-		OwnChains: b.OwnChains, Unmetered: b.Unmetered,
+		OwnChains: b.OwnChains, OwnCell: b.OwnCell, Unmetered: b.Unmetered,
 	}
 	if b.Part != "" {
 		if _, err := fmt.Sscanf(b.Part, "%d/%d", &c.Part, &c.Parts); err != nil || c.Part < 0 || c.Part >= c.Parts {

@@ -52,7 +52,7 @@ var catalog = byCommand(map[string]string{
 	"slow transaction": "exec",
 	"slow scripting":   "eval eval_ro evalsha evalsha_ro fcall script|exists script|flush script|help script|kill script|load",
 
-	"fast connection": "asking auth echo hello ping quit readonly readwrite select picket|cluster picket|direct picket|nowait",
+	"fast connection": "asking auth echo hello ping quit readonly readwrite select picket|cell picket|cells picket|cluster picket|direct picket|nowait",
 	"slow connection": "client|caching client|getname client|help client|id client|info client|no-touch client|setinfo client|setname client|tracking " +
 		"command command|count command|getkeys command|help command|info command|list",
 	"slow blocking connection":        "wait waitaof",

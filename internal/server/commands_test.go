@@ -51,6 +51,7 @@ func TestConnectionCommands(t *testing.T) {
 			{"COMMAND GETKEYS MSET k 1 l 2", "*2 $1 k $1 l"},
 			{"COMMAND GETKEYS FCALL txn 1 k id", "*1 $1 k"},
 			{"COMMAND GETKEYS GET", "-ERR Invalid number..."},
+			{"PICKET CELL a", ":1"},
 			{"PICKET VIEW a", "*12 $5 chain :1 $4 view :1 $4 role $6 middle $5 lease :1 $9 committed :9 $11 uncommitted :0"},
 
 			{"CLIENT TRACKING ON OPTIN", "+OK"},

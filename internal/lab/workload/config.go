@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // The limits on the 99th percentile of latency.
@@ -61,6 +63,9 @@ type Config struct {
 	Parts int `json:"parts"`
 	// OwnChains puts this part's players on chains of its own, so that it talks to few nodes.
 	OwnChains bool `json:"own_chains,omitempty"`
+	// OwnCell does the same with Cells, which has the slots of each.
+	OwnCell bool           `json:"own_cell,omitempty"`
+	Cells   [][]view.Range `json:"-"`
 	// Unmetered leaves the servers' CPU time uncounted, which spares part 0 a connection to every node.
 	Unmetered bool `json:"unmetered,omitempty"`
 

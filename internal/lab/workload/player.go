@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/view"
@@ -53,7 +54,7 @@ func newPlayers(c Config, store Store) []Player {
 		p := &players[i]
 		p.number = i*c.Parts + c.Part
 		p.setTag(fmt.Sprintf("{p%x:%d}", c.Seed, p.number), store)
-		for try := 0; c.OwnChains && !c.owns(p.chain, store.Chains()); try++ {
+		for try := 0; !c.mayHave(p, store); try++ {
 			p.setTag(fmt.Sprintf("{p%x:%d.%d}", c.Seed, p.number, try), store)
 		}
 		p.opening = 1000 + random.Int64N(19_000)
@@ -79,7 +80,15 @@ func (p *Player) setTag(tag string, store Store) {
 	p.chain = store.ChainOf(p.Slot)
 }
 
-// owns deals the chains out among the parts. If there are fewer chains than parts, parts share one.
+func (c *Config) mayHave(p *Player, store Store) bool {
+	if c.OwnCell {
+		hasIt := func(run view.Range) bool { return run.Has(p.Slot) }
+		return c.owns(slices.IndexFunc(c.Cells, func(runs []view.Range) bool { return slices.ContainsFunc(runs, hasIt) }), len(c.Cells))
+	}
+	return !c.OwnChains || c.owns(p.chain, store.Chains())
+}
+
+// owns deals the chains, or the cells, out among the parts. If there are fewer chains than parts, parts share one.
 func (c Config) owns(chain, chains int) bool {
 	owners := min(c.Parts, chains)
 	return chain%owners == c.Part%owners

@@ -122,6 +122,8 @@ func init() {
 			{name: "cluster", arity: 2, run: (*Session).picketCluster, needsMap: true},
 			{name: "view", arity: 3, run: (*Session).picketView, needsMap: true},
 			{name: "scan", arity: -3, run: (*Session).picketScan, needs: Room, needsMap: true},
+			{name: "cell", arity: 3, run: (*Session).picketCell, needsMap: true},
+			{name: "cells", arity: 2, run: (*Session).picketCells, needs: Time, needsMap: true},
 			{name: "chains", arity: 2, run: (*Session).picketChains, needsMap: true},
 			{name: "feed", arity: -4, run: (*Session).picketFeed, needs: Room, needsMap: true},
 		}},
