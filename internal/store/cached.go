@@ -34,6 +34,9 @@ func (c *Chain) cached(buffer *[]byte, key []byte) (record.Record, cache.Result)
 // fill caches a key, given its record in the tables. That must still be so, and the key have no frozen change.
 func (c *Chain) fill(key []byte, stored record.Record) {
 	ch := c.changeOf(key)
+	if ch.delta == nil && !stored.IsSmall() { // It has grown unread. A change of nothing has it made rows.
+		ch.delta = record.NewDelta()
+	}
 	if ch.delta == nil || stored.IsStub() {
 		c.store.small.Put(c.id, key, stored)
 		return

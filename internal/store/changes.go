@@ -42,6 +42,8 @@ type change struct {
 	delta record.Record
 	// blind says that the delta can be written without reading the key: see engine.Batch.ChangeRecord.
 	blind bool
+	// outgrown says that the key has been seen to pass record.MaxSmallBytes, so the write-back is to make rows of it.
+	outgrown bool
 	// indexed is the delta, if that is long. Every read of the key looks in it first, and a sorted set's makes ten lookups.
 	indexed record.Indexed
 }
@@ -62,7 +64,7 @@ func changeTo(whole, delta record.Record) change {
 	if record.Shorter(whole, delta).IsWhole() {
 		return change{delta: bytes.Clone(whole), blind: true}
 	}
-	return change{delta: delta, blind: whole.IsSmall()}
+	return change{delta: delta, blind: whole.IsSmall(), outgrown: !whole.IsSmall()}
 }
 
 // followedBy returns the net effect of the change and then the notes.
@@ -77,7 +79,7 @@ func (ch change) followedBy(notes []note) change {
 			whole, first = true, i
 		}
 	}
-	return change{delta: record.Merged(ch.delta, mergeNotes(notes[first:])), blind: blind}
+	return change{delta: record.Merged(ch.delta, mergeNotes(notes[first:])), blind: blind, outgrown: ch.outgrown}
 }
 
 // mergeNotes merges by halves. One by one would take quadratic time for a key that keeps gaining fields.

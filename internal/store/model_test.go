@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -142,6 +143,8 @@ func (m *model) Commit(t *rapid.T) {
 func (m *model) Flush(t *rapid.T) { must(t, m.store.flush()) }
 
 func (m *model) Sweep(t *rapid.T) { must(t, m.store.sweep()) }
+
+func (m *model) Upgrade(t *rapid.T) { must(t, m.store.RequireFormat(format.Nine)) }
 
 func (m *model) Warm(*rapid.T) { m.store.Warm(context.Background()) }
 

@@ -190,6 +190,9 @@ func (l *loader) readBatch(from []byte) (next []byte) {
 			next = bytes.Clone(key)
 			return false
 		}
+		if !stored.IsSmall() {
+			stored = uncached
+		}
 		l.batch.Add(key, stored)
 		return true
 	})
@@ -200,7 +203,7 @@ func (l *loader) cacheBatch() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.batch.Put(func(key, stored []byte) bool {
-		changed := l.active.has(key)
+		changed := len(stored) > 0 && l.active.has(key)
 		if changed {
 			l.fill(key, stored)
 		}

@@ -28,6 +28,9 @@ const (
 	maxWriteBacks = 4
 	// maxBatchReads bounds the records that a write-back has read, and holds until they are cached.
 	maxBatchReads = 256
+	// A key that is written and never read could grow for ever as one record. So it is read about once in bytesPerSizeCheck
+	// of its deltas. Chance decides, since a count would take memory for each idle key. It must not exceed record.MaxSmallBytes.
+	bytesPerSizeCheck = record.MaxSmallBytes / 2
 )
 
 // writeBacks are those of all chains that run in the background.
@@ -116,7 +119,7 @@ func (c *Chain) writeBackLocked() {
 		committed = 0
 	}
 	// Only this goroutine changes c.frozen, so it may look without the lock.
-	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id), bundles: c.store.Format() >= format.Nine}
+	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id), format: c.store.Format()}
 	w.forget(c.frozen.forgotten)
 	for key, ch := range c.frozen.inOrder() {
 		if w.write(key, ch); w.batch.Full() || w.reads >= maxBatchReads {
@@ -136,7 +139,7 @@ type writeBack struct {
 	batch   *engine.Batch
 	written []written // by the batch
 	reads   int
-	bundles bool // New request IDs may go into those.
+	format  format.Level
 
 	last, firstID, lastID []byte // of the batch's keys, and of those in kv.SpaceTimed
 	finished              bool   // The batch is the last.
@@ -165,7 +168,7 @@ func (w *writeBack) forget(below []byte) {
 func (w *writeBack) write(key []byte, ch change) {
 	var stored record.Record
 	switch {
-	case w.bundles && key[0] == kv.SpaceTimed && bytes.Compare(key, w.lastTimed) > 0 && w.batch.Bundle(key, ch.delta):
+	case w.format >= format.Nine && key[0] == kv.SpaceTimed && bytes.Compare(key, w.lastTimed) > 0 && w.batch.Bundle(key, ch.delta):
 	case !engine.HasRecord(key):
 		w.batch.ChangeRows(key, ch.delta)
 	case ch.blind:
@@ -173,18 +176,32 @@ func (w *writeBack) write(key []byte, ch change) {
 			stored = record.Stub
 		}
 	default:
-		// Only a write-back moves a key between a record and rows, so a stub in the cache is still true.
-		cached, _ := w.cached(new([]byte), key)
-		stored = w.batch.Change(key, ch.delta, cached.IsStub())
-		if stored == nil { // It is in a hole, so what the cache has may be a stub that is no longer true.
-			w.mu.Lock()
-			w.store.small.Put(w.id, key, uncached)
-			w.mu.Unlock()
-		}
-		w.store.large.change(w.id, key, ch.delta, stored.IsStub())
-		w.reads++
+		stored = w.writeUnknown(key, ch)
 	}
 	w.wrote(key, stored)
+}
+
+// writeUnknown writes a key that Apply did not see as a small record. It returns the key's record in the tables, if it learns that.
+func (w *writeBack) writeUnknown(key []byte, ch change) (stored record.Record) {
+	// Only a write-back moves a key between a record and rows, so a stub in the cache is still true.
+	cached, _ := w.cached(new([]byte), key)
+	checksSize := ch.outgrown || rand.N(bytesPerSizeCheck) < len(ch.delta)
+	if w.format >= format.Nine && !cached.IsStub() && !checksSize && w.batch.ChangeUnread(key, ch.delta) {
+		if !ch.delta.IsWhole() {
+			return nil
+		}
+		w.reads++ // The cache is to learn of it, as of a record that was read.
+		return ch.delta
+	}
+	stored = w.batch.Change(key, ch.delta, cached.IsStub())
+	if stored == nil { // It is in a hole, so what the cache has may be a stub that is no longer true.
+		w.mu.Lock()
+		w.store.small.Put(w.id, key, uncached)
+		w.mu.Unlock()
+	}
+	w.store.large.change(w.id, key, ch.delta, stored.IsStub())
+	w.reads++
+	return stored
 }
 
 // wrote must follow each key of the batch, in order.

@@ -317,17 +317,13 @@ func (s *salvage) copyPast(path string, bad Span) bool {
 }
 
 // hasRows reports whether one of Pebble's keys is the record of a key that is known to have rows. That can only be a stub.
-func (s *salvage) hasRows(recordKey []byte) (has bool) {
+func (s *salvage) hasRows(recordKey []byte) bool {
 	if recordKey[0] != sectionRecords {
 		return false
 	}
 	r := s.engine.Read(view.ChainID(binary.BigEndian.Uint16(recordKey[1:])))
 	defer r.Close()
-	r.Rows(recordKey[prefixLen:], nil, func(_, _ []byte) bool {
-		has = true
-		return false
-	})
-	return has && r.Err() == nil
+	return r.hasRows(recordKey[prefixLen:]) && r.Err() == nil
 }
 
 // copyUntilDamage returns how far it got.

@@ -251,7 +251,13 @@ func (m *merger) MergeOlder(value []byte) error {
 	return nil
 }
 
-func (m *merger) Finish(bool) ([]byte, io.Closer, error) { return m.merged, m, nil }
+// Finish makes a whole record of deltas that have none beneath them: Batch.ChangeUnread may have made the key.
+func (m *merger) Finish(includesBase bool) ([]byte, io.Closer, error) {
+	if includesBase && !m.merged.IsWhole() {
+		m.merged, m.spare = record.Merge(m.spare, record.Empty, m.merged), m.merged
+	}
+	return m.merged, m, nil
+}
 
 func (m *merger) Close() error {
 	mergers.Put(m)

@@ -127,7 +127,7 @@ func (r *Reader) get(key []byte) ([]byte, bool) {
 	return value, r.ok(err)
 }
 
-// Record returns the whole record of a key that HasRecord, or a stub.
+// Record returns the whole record of a key that HasRecord, or a stub. The record need not be small: see Batch.ChangeUnread.
 func (r *Reader) Record(key []byte) record.Record {
 	r.lower = appendRecordKey(r.lower[:0], r.chain, key)
 	if stored, found := r.get(key); found {
@@ -170,6 +170,14 @@ func (r *Reader) Rows(key, from []byte, yield func(field, value []byte) bool) {
 	if found && !stopped {
 		r.meet(gapHole(gap.Span))
 	}
+}
+
+func (r *Reader) hasRows(key []byte) (has bool) {
+	r.Rows(key, nil, func(_, _ []byte) bool {
+		has = true
+		return false
+	})
+	return has
 }
 
 // Records yields the keys that have a record and are at least from, with their records.

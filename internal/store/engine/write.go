@@ -94,6 +94,33 @@ func (b *Batch) ChangeRecord(key []byte, delta record.Record) {
 	}
 }
 
+// ChangeUnread changes a key of which the caller knows nothing, without reading its record, and reports whether it could.
+// It cannot if the key has rows or is in a Hole, or if the delta may take its last field. The filters of the tables of rows
+// tell the first, and they are tiny. The record may grow beyond record.MaxSmallBytes, until the next Change.
+//
+// It needs format 9: earlier releases know neither such a record, nor a delta with none beneath it.
+func (b *Batch) ChangeUnread(key []byte, delta record.Record) bool {
+	if !delta.IsWhole() && !putsAny(delta) {
+		return false
+	}
+	r, hasRows := b.read(), false
+	sound := r.Try(func() { hasRows = r.hasRows(key) })
+	if !sound || hasRows {
+		return false
+	}
+	b.ChangeRecord(key, delta)
+	return true
+}
+
+func putsAny(delta record.Record) bool {
+	for c := delta.Fields(); c.Next(); {
+		if !c.Deleted {
+			return true
+		}
+	}
+	return false
+}
+
 // Change changes any key that HasRecord, and returns what Reader.Record will then.
 // It reads the key's record first, unless the caller knows that to be a stub.
 // For a key in a Hole it does nothing and returns nil, since the fill will have the change.
@@ -166,10 +193,8 @@ func (b *Batch) putRows(key []byte, delta record.Record) {
 
 // keepsRows reports whether a key that has rows will have any after the delta.
 func (b *Batch) keepsRows(key []byte, delta record.Record) (keeps bool) {
-	for c := delta.Fields(); c.Next(); {
-		if !c.Deleted {
-			return true
-		}
+	if putsAny(delta) {
+		return true
 	}
 	deleted, r := delta.Fields(), b.read()
 	var hidden error

@@ -1,0 +1,153 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func TestColdWritesReadNoRecordsFromFormatNine(t *testing.T) {
+	t.Parallel()
+	const players = 1000
+	for _, level := range []format.Level{format.Nine - 1, format.Nine} {
+		var reads atomic.Int64
+		opts := testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+				reads.Add(1)
+			}
+			return nil
+		})))
+		first, second := asRows(inGroup(players/2, "ledger")), []kv.Op{put(inGroup(players/2, "ledger"), "line", nil)}
+		for p := range players {
+			first = append(first, bulk(inGroup(p, "items"), 4096)...) // a block each
+			second = append(second, put(inGroup(p, "items"), "sword", []byte("1")), put(inGroup(p, "new"), "", []byte("2")))
+		}
+		log := []kv.Entry{entry(1, first...), entry(2, second...)}
+		s := open(t, opts)
+		must(t, s.RequireFormat(level))
+		s.commit(1, log[0])
+		must(t, s.Close())
+
+		s = open(t, opts)
+		reads.Store(0)
+		s.commit(1, log[1])
+		s.Chain(1).writeBack()
+		if got := reads.Load(); level == format.Nine && got > players/20 || level < format.Nine && got < players/2 {
+			t.Errorf("at format %d, writes to %d idle players took %d reads", level, players, got)
+		}
+		t.Logf("format %d: %d reads", level, reads.Load())
+		if !bytes.Equal(s.dump(1), stateAfter(log).Dump()) {
+			t.Errorf("at format %d, the state is wrong", level)
+		}
+		must(t, s.Close())
+	}
+}
+
+func (s *testStore) isRows(c view.ChainID, key string) bool {
+	tables := s.engine.Read(c)
+	defer tables.Close()
+	return tables.Record([]byte(key)).IsStub()
+}
+
+func TestAKeyThatIsNeverReadStillBecomesRows(t *testing.T) {
+	t.Parallel()
+	s, _ := coldStore(t, put("dledger", "", nil))
+	must(t, s.RequireFormat(format.Nine))
+	for seq := view.Seq(2); !s.isRows(1, "dledger"); seq++ {
+		if seq > 1000 { // The chance of that is e to the -59.
+			t.Fatal("a megabyte is still one record")
+		}
+		s.commit(1, entry(seq, put("dledger", fmt.Sprint(seq), make([]byte, 1000))))
+		s.Chain(1).writeBack()
+	}
+}
+
+func TestARecordThatGrewUnreadIsReadWholeAndThenBecomesRows(t *testing.T) {
+	t.Parallel()
+	key := inGroup(0, "ledger")
+	for _, before := range []string{"", "load", "write", "write load"} {
+		s, _ := coldStore(t, put(key, "", nil))
+		must(t, s.RequireFormat(format.Nine))
+		log := []kv.Entry{entry(1, append(bulk(key, 200<<10), put(key, "", nil))...)}
+		batch := s.engine.NewBatch(1)
+		for key, delta := range record.Deltas(new(record.Record), bulk(key, 200<<10)) {
+			batch.ChangeUnread(key, delta)
+		}
+		batch.Commit(s.Chain(1).checkpoint)
+		if strings.Contains(before, "write") {
+			log = append(log, entry(2, put(key, "new", []byte("line"))))
+			s.commit(1, log[1])
+		}
+		if strings.Contains(before, "load") {
+			s.Warm(t.Context())
+		}
+		for _, layout := range []string{"a record", "rows"} {
+			for op := range stateAfter(log).Dump().Ops() {
+				if s.get(1, key, string(op.Field)) != string(op.Value) {
+					t.Fatalf("after %q, as %s, field %q is wrong", before, layout, op.Field)
+				}
+			}
+			if s.Chain(1).writeBack(); !s.isRows(1, key) {
+				t.Fatalf("after %q, it is still a record", before)
+			}
+		}
+	}
+}
+
+// The keys are mostly out of the cache here, while they are made, grow into rows, shrink and go.
+func TestUnreadWritesAgainstModel(t *testing.T) {
+	t.Parallel()
+	s, _ := coldStore(t)
+	must(t, s.RequireFormat(format.Nine))
+	want, seq, random := kv.NewMemory(), view.Seq(1), rand.New(rand.NewPCG(3, 4))
+	commit := func(ops ...kv.Op) {
+		seq++
+		s.commit(1, entry(seq, ops...))
+		want.Apply(entry(seq, ops...).Effects)
+	}
+	for step := range 10_000 {
+		key, field := inGroup(random.IntN(3), random.IntN(3)), fmt.Sprint("bulk", random.IntN(2))
+		switch n := random.IntN(100); {
+		case n < 25:
+			commit(put(key, field, noise(step, 8)))
+		case n < 45:
+			commit(kv.Op{Kind: pick(random, kv.Delete, kv.Delete, kv.Clear), Key: []byte(key), Field: []byte(field)})
+		case n < 55:
+			ops := bulk(key, pick(random, 6000, 12_000, 40_000))
+			for i := range ops {
+				ops[i].Field = fmt.Append(nil, step, i)
+			}
+			commit(ops...)
+		case n < 85:
+			s.Chain(1).writeBack()
+		case n < 99:
+			r := s.Chain(1).Read()
+			if !slices.Equal(probe(r, []byte(key), []byte(field)), probe(want, []byte(key), []byte(field))) {
+				t.Fatalf("%s is wrong at step %d", key, step)
+			}
+			r.Close()
+			continue // and leave it cached for one more step
+		default:
+			if must(t, s.flush()); random.IntN(3) == 0 {
+				s.engine.Compact(t.Context())
+			}
+			if !bytes.Equal(s.dump(1), want.Dump()) {
+				t.Fatalf("the state is wrong at step %d", step)
+			}
+		}
+		s.evictRoster(1, key)
+		s.small.Delete(1, []byte(key))
+	}
+}
