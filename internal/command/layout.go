@@ -20,7 +20,7 @@ import (
 //	                              'l' number(8)         a stream's entry: its ID(16), names and values
 //	                              (empty)               'z' count of members, root's number, next page's, height
 //	                              'z' hash(3) member    its score(8), made sortable
-//	                              'p' page's number     a leaf's entries, or a branch's children's numbers and bounds: see ranking.go
+//	                              'p' page's number     a leaf's entries, or a branch's children's numbers and bounds: see rankingpages.go
 //	                              'q' page's number     the count of entries under each of that branch's children
 //	                              'a'                   the time(8) of its alarm: see deadlines.go
 //	                              'b' time(8) member    (empty): its members' deadlines, in order

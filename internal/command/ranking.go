@@ -16,7 +16,8 @@ import (
 // Each page is a value under a number (see layout.go), so nothing here scans. A scan would have to pass the tombstones that
 // pops and rising scores leave, and in a write would sort all of the key's pending changes. journal/sorted-sets.md has the figures.
 //
-// A ranking lasts for one command. It reads pages as it needs them, and flush writes those that have changed.
+// A ranking lasts for one command. It unpacks the pages that it edits, and flush writes those that have changed.
+// Counts and ranges go through the pages as they are stored, so they must not come between an edit and flush.
 type ranking struct {
 	x        *execution
 	key      []byte
@@ -46,6 +47,7 @@ type page struct {
 // beside its key, unless its bounds are so long that the tree would then grow tall.
 const (
 	maxLeafBytes   = 512
+	maxLeafEntries = maxLeafBytes / scoreLen
 	maxBranchBytes = 1000
 	maxChildren    = 64
 	minChildren    = 4
@@ -81,32 +83,6 @@ func (r *ranking) headerBody() []byte {
 	return body
 }
 
-// unpacker reads numbers and items from stored bytes, which a restore may have brought from anywhere.
-type unpacker struct {
-	rest   []byte
-	broken bool
-}
-
-func (u *unpacker) number() uint64 {
-	n, size := binary.Uvarint(u.rest)
-	if size <= 0 {
-		u.rest, u.broken = nil, true
-		return 0
-	}
-	u.rest = u.rest[size:]
-	return n
-}
-
-func (u *unpacker) item() (item []byte) {
-	size := u.number()
-	if size > uint64(len(u.rest)) {
-		u.rest, u.broken = nil, true
-		return nil
-	}
-	item, u.rest = u.rest[:size:size], u.rest[size:]
-	return item
-}
-
 // field is valid until the execution next needs one.
 func (r *ranking) field(kind byte, number uint64) []byte {
 	r.x.field = binary.AppendUvarint(append(r.x.field[:0], kind), number)
@@ -120,28 +96,18 @@ func (r *ranking) read(t *subtree, level int) *page {
 	} else if t.page != nil {
 		return t.page
 	}
-	var items, counts unpacker
-	items.rest, _ = r.x.get(r.key, r.field(fieldPage, t.number))
-	p, count := &page{}, 0
+	p := &page{}
 	if level == 0 {
-		p.items = make([][]byte, 0, min(max(t.count, 0), maxLeafBytes/scoreLen)+1)
-		for ; len(items.rest) > 0; count++ {
-			entry := items.item()
-			p.items, items.broken = append(p.items, entry), items.broken || len(entry) < scoreLen
-		}
+		p.items = r.readLeaf(*t)
 	} else {
-		p.storedCounts, _ = r.x.get(r.key, r.field(fieldCounts, t.number))
-		counts.rest = p.storedCounts
-		room := min(len(counts.rest), maxChildren) + 1
-		p.items, p.children = make([][]byte, 0, room), make([]subtree, 0, room)
-		for len(items.rest) > 0 {
-			child := subtree{number: items.number(), count: int(counts.number())}
-			p.items, p.children, count = append(p.items, items.item()), append(p.children, child), count+child.count
-			counts.broken = counts.broken || child.count <= 0
-		}
+		p.items, p.children = make([][]byte, 0, maxChildren), make([]subtree, 0, maxChildren)
+		r.eachInBranch(*t, func(child subtree, bound []byte) bool {
+			p.items, p.children = append(p.items, bound), append(p.children, child)
+			return true
+		})
+		p.storedCounts = appendCounts(make([]byte, 0, 3*len(p.children)), p)
 	}
-	if items.broken || counts.broken || count != t.count || count == 0 {
-		r.x.fail(errBrokenRanking)
+	if r.x.err != nil {
 		return nil
 	}
 	return p
@@ -160,21 +126,30 @@ func (p *page) childFor(entry []byte) int {
 
 // countBelow returns how many entries are less than the limit, which need not be an entry.
 func (r *ranking) countBelow(limit []byte) (count int) {
-	t := &r.root
-	for level := r.height; ; level-- {
-		p := r.load(t, level)
-		if p == nil {
-			return 0
-		} else if level == 0 {
-			within, _ := slices.BinarySearchFunc(p.items, limit, bytes.Compare)
-			return count + within
-		}
-		i := p.childFor(limit)
-		for _, earlier := range p.children[:i] {
-			count += earlier.count
-		}
-		t = &p.children[i]
+	t := r.root
+	if t.count == 0 {
+		return 0
 	}
+	for range r.height {
+		var last subtree
+		r.eachInBranch(t, func(child subtree, bound []byte) bool {
+			if bytes.Compare(bound, limit) > 0 {
+				return false
+			}
+			count, last = count+last.count, child
+			return true
+		})
+		t = last
+	}
+	r.eachInLeaf(t, func(entry []byte) {
+		if bytes.Compare(entry, limit) < 0 {
+			count++
+		}
+	})
+	if r.x.err != nil {
+		return 0
+	}
+	return count
 }
 
 // span is the ranks from first up to, and not including, end.
@@ -185,38 +160,44 @@ func (s span) size() int { return max(0, s.end-s.first) }
 // each yields the entries that have these ranks, until the execution fails. It holds on to no page, so it can stream any number.
 func (r *ranking) each(ranks span, reversed bool, yield func(entry []byte)) {
 	if ranks.size() > 0 {
-		r.eachUnder(&r.root, r.height, ranks, reversed, yield)
+		r.eachUnder(r.root, r.height, ranks, reversed, yield)
 	}
 }
 
 // eachUnder takes ranks that count from the subtree's first entry.
-func (r *ranking) eachUnder(t *subtree, level int, ranks span, reversed bool, yield func(entry []byte)) {
-	p := r.read(t, level)
-	if p == nil {
+func (r *ranking) eachUnder(t subtree, level int, ranks span, reversed bool, yield func(entry []byte)) {
+	if level == 0 {
+		entries := r.readLeaf(t)
+		if r.x.err != nil {
+			return
+		}
+		entries = entries[max(ranks.first, 0):min(ranks.end, t.count)]
+		if reversed {
+			slices.Reverse(entries)
+		}
+		for i := 0; i < len(entries) && r.x.err == nil; i++ {
+			r.x.doWork(1)
+			yield(entries[i])
+		}
 		return
 	}
-	passed := 0
-	for n := 0; n < len(p.items) && r.x.err == nil; n++ {
-		i, count := n, 1
-		if reversed {
-			i = len(p.items) - 1 - n
+	type part struct {
+		child subtree
+		ranks span
+	}
+	parts, first := make([]part, 0, 4), 0
+	r.eachInBranch(t, func(child subtree, _ []byte) bool {
+		if first+child.count > ranks.first {
+			parts = append(parts, part{child, span{ranks.first - first, ranks.end - first}})
 		}
-		if level > 0 {
-			count = p.children[i].count
-		}
-		first := passed
-		if reversed {
-			first = t.count - passed - count
-		}
-		passed += count
-		switch {
-		case first >= ranks.end || first+count <= ranks.first:
-		case level == 0:
-			r.x.doWork(1)
-			yield(p.items[i])
-		default:
-			r.eachUnder(&p.children[i], level-1, span{ranks.first - first, ranks.end - first}, reversed, yield)
-		}
+		first += child.count
+		return first < ranks.end
+	})
+	if reversed {
+		slices.Reverse(parts)
+	}
+	for _, p := range parts {
+		r.eachUnder(p.child, level-1, p.ranks, reversed, yield)
 	}
 }
 
@@ -268,7 +249,7 @@ func (r *ranking) editUnder(t *subtree, level int, entry []byte, by int) {
 	r.split(p, i) // Even a deletion may need that: it can lengthen a bound.
 }
 
-// size is about what the page's items take when they are stored, and no less.
+// size is at least what a branch's items take when they are stored, and about what a leaf's would if they shared nothing.
 func (p *page) size() (bytes int) {
 	const perItem, perChild = 2, 4
 	for _, item := range p.items {
@@ -316,11 +297,7 @@ func (r *ranking) split(parent *page, i int) {
 
 // shortestBound returns the shortest start of above that is greater than below.
 func shortestBound(below, above []byte) []byte {
-	same := 0
-	for same < len(below) && same < len(above)-1 && below[same] == above[same] {
-		same++
-	}
-	return above[:same+1]
+	return above[:sharedStart(below, above[:len(above)-1])+1]
 }
 
 // merge has a branch's i'th child, which is at the given level, take in the next.
@@ -377,20 +354,15 @@ func (r *ranking) flushUnder(t *subtree) {
 		return
 	}
 	if p.itemsChanged {
-		x.value = x.value[:0]
-		for i, item := range p.items {
-			if p.children != nil {
-				x.value = binary.AppendUvarint(x.value, p.children[i].number)
-			}
-			x.value = append(binary.AppendUvarint(x.value, uint64(len(item))), item...)
+		if p.children == nil {
+			x.value = appendLeaf(x.value[:0], p.items)
+		} else {
+			x.value = appendBounds(x.value[:0], p)
 		}
 		x.change(kv.Put, r.key, r.field(fieldPage, t.number), x.value)
 	}
 	if p.countsChanged {
-		x.value = x.value[:0]
-		for _, child := range p.children {
-			x.value = binary.AppendUvarint(x.value, uint64(child.count))
-		}
+		x.value = appendCounts(x.value[:0], p)
 		// A score that moves within one child leaves the counts as they were.
 		if !bytes.Equal(p.storedCounts, x.value) {
 			x.change(kv.Put, r.key, r.field(fieldCounts, t.number), x.value)
