@@ -144,11 +144,7 @@ class Cluster:
 
     def __exit__(self, *_):
         self.ended.set()
-        for child in self.children:
-            child.kill()
-        stop(self.processes or self.listed())
-        for child in self.children:
-            child.wait()
+        self.end_processes()
         if keep := setting("KEEP"):
             folder = Path(keep) / f"{self.name}-{time.strftime('%H%M%S')}"
             folder.mkdir(parents=True)
@@ -184,6 +180,20 @@ class Cluster:
         moved = {}  # by process ID, so that a node which was killed keeps its share
         self.every(0.2, lambda: self.sample(moved))
         self.every(0.02, self.time_sync)
+
+    def start_anew(self, cache: str) -> None:
+        """Puts an empty cluster in this one's place, and ends every other process that it has started."""
+        self.end_processes()
+        shutil.rmtree(self.dir)
+        (self.root / "dev.log").unlink()
+        self.start(cache)
+
+    def end_processes(self) -> None:
+        for child in self.children:
+            child.kill()
+        stop(self.processes + self.listed())
+        for child in self.children:
+            child.wait()
 
     def delay_peers(self, round_trip, nodes):
         """Has the firewall send all connections to the nodes' peer ports through a relay. Clients use other ports."""

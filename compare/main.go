@@ -24,7 +24,7 @@ import (
 const copies = 5
 
 type comparison struct {
-	Systems       []string           `enum:"picket,valkey,etcd" default:"picket,valkey,etcd" help:"The systems to run."`
+	Systems       []string           `enum:"picket,valkey,etcd,kvrocks" default:"picket,valkey,etcd" help:"The systems to run."`
 	Repeats       int                `default:"3" help:"Rounds. Each runs every system once, on a new cluster with new players."`
 	Duration      time.Duration      `default:"5s" help:"How long each rate is measured."`
 	Warmup        time.Duration      `default:"1s" help:"How long each rate runs before that."`
@@ -33,6 +33,8 @@ type comparison struct {
 	Players       int                `default:"20000" help:"Players to load, about 50 KB each."`
 	SaveBytes     int                `default:"10500" help:"The mean size of a saved game."`
 	ReadsPerWrite float64            `default:"24" help:"The mix. With 0 there are only writes."`
+	IdlePercent   int                `help:"The share of the players who have no traffic."`
+	CacheMiB      int                `name:"cache-mib" help:"For Picket and Kvrocks, each server's cache (default: its own)."`
 	HotShift      time.Duration      `help:"Make other players the popular ones this often."`
 	Lanes         int                `help:"Pipelined connections to each server, for reads and again for writes (default: to suit the rate)."`
 	Clients       int                `help:"For Picket and Valkey, use so many connections with one request in flight each."`
@@ -42,6 +44,7 @@ type comparison struct {
 	Valkey        string `default:"valkey-server" help:"The Valkey executable. Redis's will do too."`
 	ValkeyShards  int    `default:"${shards}" help:"Valkey's primaries, each with four replicas."`
 	ValkeyThreads int    `default:"1" help:"The io-threads of each of those servers."`
+	Kvrocks       string `default:"kvrocks" help:"The Kvrocks executable."`
 	Host          string `default:"127.0.0.1" help:"The loopback address for every server. They use ports 16900 to 17999 and 27000 to 27999."`
 	Dir           string `type:"path" help:"Where the data goes while a system runs; it needs a real disk (default: the temporary folder)."`
 	Out           string `type:"path" default:"results" help:"The folder for table.md, chart.svg and runs.json."`
@@ -55,9 +58,10 @@ type system struct {
 }
 
 var systems = map[string]system{
-	"picket": {"Picket", "linearizable from every replica; on five disks before the reply", 625_000, startPicket},
-	"valkey": {"Valkey", "not linearizable: a pause or failover can serve stale reads and lose writes", 140_000, startValkey},
-	"etcd":   {"etcd", "linearizable; on three of five disks before the reply; one group, no shards", 12_000, startEtcd},
+	"picket":  {"Picket", "linearizable from every replica; on five disks before the reply", 625_000, startPicket},
+	"valkey":  {"Valkey", "not linearizable: a pause or failover can serve stale reads and lose writes", 140_000, startValkey},
+	"etcd":    {"etcd", "linearizable; on three of five disks before the reply; one group, no shards", 12_000, startEtcd},
+	"kvrocks": {"Kvrocks", "not linearizable, like Valkey; it has no failover of its own", 12_000, startKvrocks},
 }
 
 func main() {
@@ -118,6 +122,7 @@ func (c *comparison) measure(ctx context.Context, s system, rate float64) (*work
 	config := workload.DefaultConfig()
 	config.Players, config.Rate, config.Warmup, config.Duration = c.Players, rate, c.Warmup, c.Duration
 	config.SaveBytes, config.HotShift, config.Lanes, config.ReadsPerWrite = c.SaveBytes, c.HotShift, c.Lanes, c.ReadsPerWrite
+	config.IdlePercent = c.IdlePercent
 	log.Printf("loading %s players", workload.Grouped(c.Players))
 	w, err := workload.Load(starting, store, config)
 	if err != nil {

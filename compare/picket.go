@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/workload"
@@ -10,7 +11,11 @@ import (
 
 // startPicket runs what `picket dev` runs: five nodes, three managers and 400 chains, all with their defaults.
 func startPicket(ctx context.Context, c *comparison, dir string) (workload.Store, func(), error) {
-	picket, err := cluster.Start(ctx, cluster.Config{Dir: dir, Binary: c.Picket, Host: c.Host, Port: firstPort, Nodes: copies})
+	config := cluster.Config{Dir: dir, Binary: c.Picket, Host: c.Host, Port: firstPort, Nodes: copies}
+	if c.CacheMiB > 0 {
+		config.Cache = fmt.Sprint(c.CacheMiB, "MiB")
+	}
+	picket, err := cluster.Start(ctx, config)
 	if err != nil {
 		return nil, nil, err
 	}
