@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -48,7 +49,8 @@ func startKvrocks(ctx context.Context, c *comparison, dir string) (_ workload.St
 	if err := formKvrocksCluster(ctx, servers, addrs, strings.Join(layout, "\n")); err != nil {
 		return nil, nil, err
 	}
-	store, err := wire.Dial(ctx, wire.Options{Addrs: addrs[:1], ReadFrom: wire.Head, Clients: c.Clients, RedisReplicas: copies - 1})
+	const timeout = time.Minute // It runs one function at a time, so the writes that load the players queue for long.
+	store, err := wire.Dial(ctx, wire.Options{Addrs: addrs[:1], ReadFrom: wire.Head, Clients: c.Clients, RedisReplicas: copies - 1, Timeout: timeout})
 	if err != nil {
 		return nil, nil, err
 	}

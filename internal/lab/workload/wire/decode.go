@@ -24,6 +24,7 @@ type decoder struct {
 	timeout time.Duration
 	// failedOver, if set, is asked while a reply is overdue, and ends the wait for it.
 	failedOver func() bool
+	bulkOK     bool // Kvrocks sends a function's OK as a bulk string.
 
 	buffer  []byte
 	unread  []byte // within buffer
@@ -83,7 +84,11 @@ func (d *decoder) steps(want int64) *decoder {
 }
 
 func (d *decoder) ok() *decoder {
-	if text := d.line(); string(text) != "+OK" {
+	text, want := d.line(), "+OK"
+	if d.bulkOK && string(text) == "$2" {
+		text, want = d.line(), "OK"
+	}
+	if string(text) != want {
 		d.garbled("%.40q in place of OK", text)
 	}
 	return d
