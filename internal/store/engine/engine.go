@@ -58,6 +58,7 @@ type Engine struct {
 	demand *demand
 
 	usage    usage
+	sizes    atomic.Pointer[sync.Map] // of chains, as Size has found them since the tables last changed
 	fresh    freshKeys
 	incoming atomic.Uint64 // names the tables that are being received
 	watched  atomic.Int64  // when watchDepth last looked, in Unix seconds
@@ -91,6 +92,7 @@ type Engine struct {
 func Open(opts Options) (*Engine, error) {
 	e := &Engine{opts: opts, demand: newDemand(), cutter: wait.NewSignal(), suspects: map[string]bool{}}
 	e.failedReads.spoiled = map[int]bool{}
+	e.forgetSizes()
 	if err := opts.FS.RemoveAll(opts.IncomingDir); err != nil {
 		return nil, err
 	}
@@ -121,17 +123,6 @@ func (e *Engine) Close() error {
 
 // Flush makes all that has been written outlast a crash.
 func (e *Engine) Flush() { e.check(e.demand.hurry(e.db.Flush)) }
-
-// Size estimates what a chain takes on disk.
-func (e *Engine) Size(chain view.ChainID) (bytes int64) {
-	for _, section := range dataSections {
-		size, err := e.db.EstimateDiskUsage(prefix(section, chain), prefixEnd(section, chain))
-		if !e.isDamage(err) {
-			bytes += int64(size)
-		}
-	}
-	return bytes
-}
 
 // RecordBytes estimates what the records of all chains take on disk.
 func (e *Engine) RecordBytes() int64 {
@@ -203,6 +194,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 			WriteStallEnd: func() { e.demand.hurrying.Add(-1) },
 		},
 	}
+	o.AddEventListener(e.sizeListener())
 	// The other levels follow from these.
 	o.TargetFileSizes[0] = 16 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
