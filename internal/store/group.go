@@ -208,24 +208,11 @@ func (r *Reading) fetch(s *source) record.Record {
 	if s.tables.Err() == nil {
 		r.ifStillStored(s, func() { c.fill(s.key, stored) })
 	}
-	if !stored.IsEmpty() && c.hasProvenRoster(&r.copies, s.key) {
-		c.store.small.Prove(c.id, s.key)
-	}
 	return stored
 }
 
-// hasProvenRoster is hasProven for a key that is fetched alone. A group over the limits has too many keys to keep them all.
-func (c *Chain) hasProvenRoster(buffer *[]byte, key []byte) bool {
-	g := kv.GroupOf(key)
-	if name := rosterName(g); !hasGroup(key) || !c.store.small.IsProven(c.id, name[:]) {
-		return false
-	}
-	r, _ := c.roster(buffer, g)
-	return r != fullRoster
-}
-
-// fetchGroup reports whether r.fetched has all of the source's group. A group that has a roster has been fetched before.
-// Its keys that have left the cache since are those that were not read, so it is not fetched again.
+// fetchGroup reports whether r.fetched has all of the source's group. It fetches a group again though that has
+// a roster: a player's keys leave the cache one by one, and all of them cost the same read of the disk as one does.
 func (r *Reading) fetchGroup(s *source) bool {
 	if !hasGroup(s.key) {
 		return false
@@ -234,7 +221,7 @@ func (r *Reading) fetchGroup(s *source) bool {
 	if r.fetchedFrom == s.tables && r.fetched.group == g {
 		return r.fetched.whole
 	}
-	if _, found := c.roster(&r.copies, g); found {
+	if known, found := c.roster(&r.copies, g); found && known == fullRoster {
 		return false
 	}
 	r.fetchedFrom = s.tables
