@@ -32,11 +32,12 @@ type Reader[N Node] struct {
 	router *Router[N]
 	seed   maphash.Seed
 	choice atomic.Pointer[choice[N]]
+	heat   heat
 }
 
 type choice[N Node] struct {
 	of    *layout[N]
-	nodes [][]N // by range
+	nodes [][]candidate[N] // by range
 }
 
 // Pick returns a node to read the slot from, unless it knows of none.
@@ -46,15 +47,21 @@ func (r *Reader[N]) Pick(slot view.Slot) (node N, ok bool) {
 		return node, false
 	}
 	if c == nil || c.of != l {
-		c = &choice[N]{l, r.choose(l.members)}
+		c = &choice[N]{of: l}
+		for _, nodes := range r.choose(l.members) {
+			c.nodes = append(c.nodes, candidatesOf(nodes))
+		}
 		r.choice.Store(c)
 	}
 	nodes := c.nodes[l.rangeOf[slot]-1]
-	return nodes[rand.IntN(len(nodes))], true
+	if r.heat.note(slot) {
+		return nodes[rand.IntN(len(nodes))].node, true
+	}
+	return favourite(nodes, slot), true
 }
 
 // choose ranks the nodes in this reader's own order. It takes the first few, and then the first member
-// of each chain that those do not hold. A chain's reads are spread over all its members that were taken.
+// of each chain that those do not hold. A chain's slots are spread over all its members that were taken.
 func (r *Reader[N]) choose(chains [][]N) [][]N {
 	byRank := func(a, b N) int { return cmp.Compare(maphash.Comparable(r.seed, a), maphash.Comparable(r.seed, b)) }
 	eligible := make([][]N, len(chains))
