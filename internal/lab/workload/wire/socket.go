@@ -54,7 +54,7 @@ func (s *Store) connect(ctx context.Context, addr string) (*socket, error) {
 		secure := tls.Client(raw, config)
 		k.conn, err = secure, secure.HandshakeContext(dialing)
 	}
-	k.in = decoder{conn: k.conn, timeout: s.options.Timeout}
+	k.in = decoder{conn: k.conn, timeout: s.options.Timeout, bulkOK: s.isRedis()}
 	if err == nil && s.options.Password != "" {
 		if s.options.User == "" {
 			_, err = k.ask("AUTH", s.options.Password)
