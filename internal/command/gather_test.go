@@ -152,6 +152,7 @@ func TestAlgebraOnLargeSets(t *testing.T) {
 type briefOnly struct{ refused bool }
 
 func (*briefOnly) Spill([]byte) bool   { return false }
+func (*briefOnly) IsFar() bool         { return false }
 func (b *briefOnly) MayTakeLong() bool { b.refused = true; return false }
 
 // The event loop tries each read first, and a short reply says nothing of the work behind it.

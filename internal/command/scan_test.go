@@ -106,6 +106,7 @@ func TestASlowPatternEndsItsPageAndSpendsTheBudget(t *testing.T) {
 type sizer int
 
 func (s *sizer) Spill(piece []byte) bool { *s += sizer(len(piece)); return true }
+func (*sizer) IsFar() bool               { return false }
 func (s *sizer) MayTakeLong() bool       { return true }
 
 // In an EXEC, what was read before a scan must neither lift the limit on its page nor use it up.

@@ -15,6 +15,8 @@ type Sink interface {
 	Spill(piece []byte) bool
 	// MayTakeLong is asked by a read that has much work to do, whatever its reply. If not, it ends likewise.
 	MayTakeLong() bool
+	// IsFar reports whether each piece costs a long round trip. All pieces are then as large as the first.
+	IsFar() bool
 }
 
 // SpillTo has a read pass all but the end of its reply to the sink, until the next Parse.
@@ -52,7 +54,7 @@ func (x *execution) spillPiece(out []byte) []byte {
 	if x.bytesRead >= 0 {
 		x.bytesRead = unlimited
 	}
-	if x.spilled == 0 && len(out) < MaxValue && !x.pieceIsLate() && x.sink.MayTakeLong() {
+	if len(out) < MaxValue && (x.spilled == 0 || x.sink.IsFar()) && !x.pieceIsLate() && x.sink.MayTakeLong() {
 		return out
 	}
 	x.bytesRead = unlimited

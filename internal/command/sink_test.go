@@ -10,6 +10,7 @@ import (
 type leaver struct{ pieces int }
 
 func (l *leaver) Spill([]byte) bool { l.pieces++; return false }
+func (*leaver) IsFar() bool         { return false }
 func (*leaver) MayTakeLong() bool   { return true }
 
 func TestAStreamThatReadsMuchForLittleGivesUpItsTurn(t *testing.T) {

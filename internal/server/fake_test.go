@@ -93,6 +93,8 @@ type fakeNode struct {
 	gagged   atomic.Bool // what it sends on its links is lost
 	slow     atomic.Bool // or takes slowBy
 
+	wrapLink func(net.Conn) net.Conn // if set, has this node's end of each link that it dials
+
 	mu      sync.Mutex
 	down    bool
 	mute    bool // it says nothing after its greeting
@@ -157,6 +159,9 @@ func (n *fakeNode) DialForward(_ context.Context, name string) (net.Conn, error)
 		go io.WriteString(theirs, "+OK\r\n")
 	default:
 		go far.server.ServeForwarded(gaggable{theirs, &far.gagged, &far.slow})
+	}
+	if n.wrapLink != nil {
+		ours = n.wrapLink(ours)
 	}
 	n.links.Add(1)
 	return countedLink{ours, sync.OnceFunc(func() { n.links.Add(-1) })}, nil

@@ -405,12 +405,21 @@ func (l *Link) giveBack(reads bool) {
 // unwanted takes the place of a call that has been given back, whose reply may yet come.
 type unwanted struct{}
 
-func (unwanted) Words() [][]byte                    { return nil }
-func (unwanted) Credit() (uint64, int)              { return 0, 0 }
-func (unwanted) Pause(far *Paused, _ int, _ []byte) { far.Resume() }
-func (unwanted) IsWrite() bool                      { return false }
-func (unwanted) Deliver([]byte)                     {}
-func (unwanted) Done(error)                         {}
+func (unwanted) Words() [][]byte       { return nil }
+func (unwanted) Credit() (uint64, int) { return 0, 0 }
+func (unwanted) IsWrite() bool         { return false }
+func (unwanted) Deliver([]byte)        {}
+func (unwanted) Done(error)            {}
+
+// Pause drops a read, whose reply may be of any length, since its next try may be waiting behind it.
+// A write goes on, or those behind it would be refused.
+func (unwanted) Pause(far *Paused, _ int, _ []byte) {
+	if far.link.Writes {
+		far.Resume()
+	} else {
+		far.Drop()
+	}
+}
 
 // deliver ends or pauses a call, and reports whether there was one of that number.
 func (l *Link) deliver(number uint64, pauses bool, value []byte) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/lane"
 )
 
 // pieceRoom is what making a piece takes: one that ends in the largest value, and the store's copy of that value.
@@ -79,6 +80,9 @@ func (c *call) MayTakeLong() bool {
 	c.outgrown = c.stream.spill == nil
 	return !c.outgrown
 }
+
+// IsFar is true of a stream for another node, if that may be in another region. Its credit covers a piece of a MiB.
+func (c *call) IsFar() bool { return c.pipeline.conn.FromNode && c.pipeline.node.Timing().Distant() }
 
 // readPiece takes a streamed read one piece further.
 func (c *call) readPiece() {
@@ -199,6 +203,19 @@ func (p *Pipeline) relay(c *call) bool {
 	c.far = nil
 	far.Resume()
 	return true
+}
+
+// dropPaused is for a lane that must start again once all its calls have reported. It reports whether one was paused.
+// The other node would not answer those behind a paused call, and this one resumes only a lane's first.
+func (l *slotLane) dropPaused() bool {
+	for c := range l.All() {
+		if c.State() == lane.Paused {
+			c.endLarge()
+			l.Report(&c.Call, lane.Outcome{State: lane.Again})
+			return true
+		}
+	}
+	return false
 }
 
 // noteRoom gives later writes the room that this one turned out to need, so that they need not run twice too.
