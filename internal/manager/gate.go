@@ -19,7 +19,7 @@ import (
 
 const (
 	raftTimeout  = 5 * time.Second
-	raftPoolSize = 2
+	raftPoolSize = 3 // for heartbeats, entries, and an append that those have overtaken
 	raftRedial   = 50 * time.Millisecond
 )
 
@@ -29,8 +29,8 @@ var (
 	errDiskHangs  = errors.New("this manager's disk does not answer")
 )
 
-// gate is Raft's transport, with rule M3 in it: nothing leaves before a quorum
-// holds this manager's note, and no candidate below its floor gets a hearing.
+// gate is Raft's transport, with rule M3 in it: this manager counts toward no majority before
+// a quorum holds its note, and no candidate below its floor gets a hearing.
 type gate struct {
 	*raft.NetworkTransport
 	ctx      context.Context
@@ -77,14 +77,43 @@ func (g *gate) judgeVote(request any) error {
 	return nil
 }
 
-// vouch waits until the note covers what the request, or the reply to it, could
-// claim. A heartbeat claims only a term, so a slow sync of the log deposes nobody.
-func (g *gate) vouch(request any) error {
+// vouch waits until a quorum holds so much of the note.
+func (g *gate) vouch(claim notes.Note) error {
 	ctx, cancel := context.WithTimeout(g.ctx, raftTimeout)
 	defer cancel()
-	r, isAppend := request.(*raft.AppendEntriesRequest)
-	heartbeat := isAppend && r.PrevLogEntry == 0 && len(r.Entries) == 0
-	return g.manager.noteReplicator.sync(ctx, !heartbeat)
+	return g.manager.noteReplicator.sync(ctx, claim)
+}
+
+// noteFor returns what a request, or the reply to it, could rest on.
+// A heartbeat rests only on a term, so a slow sync of the log deposes nobody.
+func (g *gate) noteFor(request any) notes.Note {
+	note := g.manager.noteReplicator.note()
+	if r, isAppend := request.(*raft.AppendEntriesRequest); isAppend && isHeartbeat(r) {
+		return notes.Note{Term: note.Term}
+	}
+	return note
+}
+
+func isHeartbeat(r *raft.AppendEntriesRequest) bool {
+	return r.PrevLogEntry == 0 && len(r.Entries) == 0
+}
+
+// exchange makes one call. Entries and requests for votes travel beside their note, and Raft gets the answer once both are through.
+func (g *gate) exchange(request any, call func() error) error {
+	note, step := g.noteFor(request), notes.Speak
+	switch request.(type) {
+	case *raft.AppendEntriesRequest:
+		step = notes.Lead
+	case *raft.RequestVoteRequest:
+		step = notes.Canvass
+	}
+	if err := g.vouch(note.Claim(step)); err != nil {
+		return err
+	}
+	if err := call(); err != nil {
+		return err
+	}
+	return g.vouch(note.Claim(notes.Count))
 }
 
 func (g *gate) Consumer() <-chan raft.RPC { return g.incoming }
@@ -167,7 +196,7 @@ func (g *gate) holdReply(rpc raft.RPC) raft.RPC {
 				g.candidacy.giveWay(time.Now())
 			}
 		}
-		if err := g.vouch(rpc.Command); err != nil {
+		if err := g.vouch(g.noteFor(rpc.Command).Claim(notes.Speak)); err != nil {
 			reply = raft.RPCResponse{Error: err}
 		}
 		rpc.RespChan <- reply
@@ -180,11 +209,8 @@ func (g *gate) holdReply(rpc raft.RPC) raft.RPC {
 // interrupt that when the follower returns.
 func (g *gate) insist(term uint64, request any, call func() error) error {
 	for {
-		err := g.vouch(request)
-		if err == nil {
-			err = call()
-		}
-		if err == nil || !wait.Sleep(g.ctx, raftRedial) {
+		err := g.exchange(request, call)
+		if err == nil || err == errOvertaken || !wait.Sleep(g.ctx, raftRedial) {
 			return err
 		}
 		if r := g.manager.raft.Load(); r == nil || r.State() != raft.Leader || r.CurrentTerm() != term {
@@ -195,32 +221,31 @@ func (g *gate) insist(term uint64, request any, call func() error) error {
 
 // attempt makes a call that is soon out of date. It tries again only to get past
 // pooled connections to a process that has since restarted.
-func (g *gate) attempt(request any, call func() error) (err error) {
+func (g *gate) attempt(request any, call func() error) error {
 	if err := g.judgeVote(request); err != nil {
 		return err
 	}
-	if err := g.vouch(request); err != nil {
-		return err
-	}
-	for range raftPoolSize + 1 {
-		if err = call(); err == nil {
-			break
+	return g.exchange(request, func() (err error) {
+		for range raftPoolSize + 1 {
+			if err = call(); err == nil {
+				break
+			}
 		}
-	}
-	return err
+		return err
+	})
 }
 
 func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
-	if g.isOvertaken(request) {
-		return errOvertaken
-	}
 	return g.insist(request.Term, request, func() error {
 		// Heartbeats need no disk, and would keep a leader in place that can commit nothing.
 		if g.manager.writes.hung() {
 			return errDiskHangs
 		}
-		ticket := g.manager.majority.ticket()
-		err := g.NetworkTransport.AppendEntries(id, to, request, reply)
+		send, ticket := g.NetworkTransport.AppendEntries, g.manager.majority.ticket()
+		if g.manager.timing().Distant() {
+			send = g.appendUnlessOvertaken
+		}
+		err := send(id, to, request, reply)
 		if err == nil && reply.Term == request.Term {
 			g.manager.majority.followed(id, request.Term, ticket)
 		}
@@ -228,14 +253,28 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 	})
 }
 
-// isOvertaken reports whether a distant leader has decided something while its first, empty entry waited for the note.
-// If that append fails, the library sends the two together, which saves the decision over a round trip.
-func (g *gate) isOvertaken(request *raft.AppendEntriesRequest) bool {
-	if !g.manager.timing().Distant() || len(request.Entries) != 1 || request.Entries[0].Type != raft.LogNoop {
-		return false
+// appendUnlessOvertaken gives up on an append with nothing to decide as soon as the log grows. The library has one under way
+// at a time, and a decision would wait up to two trips behind it. If it fails, the library sends all that it has at once.
+func (g *gate) appendUnlessOvertaken(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+	end := notes.LogPosition{Term: request.PrevLogTerm, Index: request.PrevLogEntry}
+	if len(request.Entries) == 1 && request.Entries[0].Type == raft.LogNoop {
+		end = notes.LogPosition{Term: request.Entries[0].Term, Index: request.Entries[0].Index}
+	} else if len(request.Entries) > 0 || isHeartbeat(request) {
+		return g.NetworkTransport.AppendEntries(id, to, request, reply)
 	}
-	r := g.manager.raft.Load()
-	return r != nil && r.LastIndex() == request.Entries[0].Index && g.vouch(request) == nil && r.LastIndex() > request.Entries[0].Index
+	// The call may outlive this one, and the library uses its request and reply again.
+	sent, answer, outcome := *request, raft.AppendEntriesResponse{}, make(chan error, 1)
+	underWay, ended := context.WithCancel(context.Background())
+	go func() {
+		defer ended()
+		outcome <- g.NetworkTransport.AppendEntries(id, to, &sent, &answer)
+	}()
+	if g.manager.noteReplicator.awaitEntryAfter(underWay, end) == nil {
+		return errOvertaken
+	}
+	err := <-outcome
+	*reply = answer
+	return err
 }
 
 // AppendEntriesPipeline declines: a leader has one decision in flight at a time.

@@ -36,7 +36,7 @@ type noteReplicator struct {
 	foreseen  uint64 // see foresee
 	managers  map[string]*acceptor
 	witnesses map[string]*acceptor
-	news      chan struct{} // closed and replaced when an acceptor answers or fails
+	news      chan struct{} // closed and replaced when the note grows, or an acceptor answers or fails
 }
 
 func newNoteReplicator(m *manager) (*noteReplicator, error) {
@@ -124,10 +124,8 @@ func (n *noteReplicator) awaitRefusal(ctx context.Context) (reason error) {
 // stored is told of each term and entry, once it is on this manager's disk.
 func (n *noteReplicator) stored(note notes.Note) {
 	n.update(func() {
-		below := !n.keeper.AtFloor()
-		if n.keeper.Stored(note); below {
-			n.announce()
-		}
+		n.keeper.Stored(note)
+		n.announce()
 	})
 }
 
@@ -198,16 +196,21 @@ func (n *noteReplicator) atFloor() bool {
 // awaitFloor returns once atFloor is true, which it then is for good.
 func (n *noteReplicator) awaitFloor(ctx context.Context) error { return n.await(ctx, n.keeper.AtFloor) }
 
-// sync returns once a quorum holds the term, and the log position if asked, as they are now.
-func (n *noteReplicator) sync(ctx context.Context, log bool) error {
+// note returns the note as it is now.
+func (n *noteReplicator) note() notes.Note {
 	n.mu.Lock()
-	note := n.keeper.Note()
-	n.mu.Unlock()
-	claim := notes.Note{Term: note.Term}
-	if log {
-		claim.Log = note.Log
-	}
+	defer n.mu.Unlock()
+	return n.keeper.Note()
+}
+
+// sync returns once a quorum holds so much.
+func (n *noteReplicator) sync(ctx context.Context, claim notes.Note) error {
 	return n.await(ctx, func() bool { return n.keeper.Synced(claim) })
+}
+
+// awaitEntryAfter returns once this manager has stored one.
+func (n *noteReplicator) awaitEntryAfter(ctx context.Context, end notes.LogPosition) error {
+	return n.await(ctx, func() bool { return end.Less(n.keeper.Note().Log) })
 }
 
 // await returns once done, which runs under the lock, is true.

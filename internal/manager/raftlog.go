@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +27,7 @@ type raftSink struct {
 }
 
 func (s *raftSink) Accept(_ string, level hclog.Level, message string, args ...any) {
-	if level < hclog.Warn {
+	if level < hclog.Warn || slices.Contains(args, any(errOvertaken)) {
 		return
 	}
 	s.mu.Lock()

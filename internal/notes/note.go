@@ -1,7 +1,7 @@
 // Package notes is rule M3, which keeps a manager with an old or empty disk from voting as if nothing had happened.
 //
 // Raft trusts each voter's disk, and a manager cannot tell that its own is old. So before
-// any Raft message leaves it, it has a quorum of acceptors store a note of how far it has got.
+// it counts toward any majority, it has a quorum of acceptors store a note of how far it has got.
 // The acceptors are the other managers and some nodes, the witnesses. When the manager starts,
 // it reads the note back as its floor, and helps to elect no leader that knows less.
 //
@@ -72,6 +72,32 @@ func (n Note) Merge(o Note) Note {
 // Covers reports whether o would add nothing to n.
 func (n Note) Covers(o Note) bool {
 	return n.Term >= o.Term && !n.Log.Less(o.Log) && n.Panel.Epoch >= o.Panel.Epoch && n.NextEpoch >= o.NextEpoch
+}
+
+// Step is something that a manager does in Raft.
+type Step uint8
+
+const (
+	// Lead is sending a heartbeat or entries. A leader may forget entries that it has only sent, since it never leads that term again.
+	Lead Step = iota
+	// Canvass is asking for a vote. A candidate may forget a term that it has not won. It must not come back
+	// to that term with less of a log, since a voter repeats its vote without a second look.
+	Canvass
+	// Count is acting on the answer to either. The manager then counts itself toward the majority too.
+	Count
+	// Speak is sending any other request, or a reply.
+	Speak
+)
+
+// Claim returns the part of the note that a quorum must hold before a step.
+func (n Note) Claim(step Step) Note {
+	switch step {
+	case Lead:
+		return Note{Term: n.Term}
+	case Canvass:
+		return Note{Log: n.Log}
+	}
+	return Note{Term: n.Term, Log: n.Log}
 }
 
 // AllowsVote reports whether a manager with this floor may hear a candidate, itself included.

@@ -68,7 +68,7 @@ func (t Timing) Exchange(local time.Duration) time.Duration { return local + t.T
 func (t Timing) Dial(local time.Duration) time.Duration { return t.Exchange(local) + 2*t.Trip }
 
 // Patience is how long a request may wait for a chain in trouble (W7). It outlasts a node's failover, in which the managers
-// commit twice, at three trips each (M3). A write that started later would likely end INDOUBT, where it can still be refused.
+// commit twice, at up to three trips each (M3). A write that started later would likely end INDOUBT, where it can still be refused.
 func (t Timing) Patience() time.Duration { return 1300*time.Millisecond + 6*t.Trip + t.Lap }
 
 // AnswerWithin is when a request that is held up gets its error. In one region it leaves a little of the promised 1.5 s for the way back.
@@ -83,7 +83,7 @@ func (t Timing) Transfer(local time.Duration) time.Duration {
 	return local + 4*t.Write() + 2*t.Resend()
 }
 
-// Commit is what distance adds to a decision of the managers: the leader's note, the entry, and a follower's note (M3).
+// Commit is the most that distance adds to a decision of the managers: the entry, a follower's note (M3), and a call that the note waits behind.
 func (t Timing) Commit() time.Duration { return 3 * t.Trip }
 
 // Election is what distance adds to a round of votes: a commit's trips, and a new connection.

@@ -82,7 +82,7 @@ type call struct {
 	failed   bool
 }
 
-// claimed is a Raft message that waits for a quorum to hold the note that covers it.
+// claimed is a step of Raft that waits for a quorum to hold the note that covers it.
 type claimed struct {
 	claim notes.Note
 	send  func()
@@ -212,9 +212,8 @@ func (v *voter) send(to *voter, deliver func()) {
 }
 
 // sendRaft is send for a Raft message, which waits for the note.
-func (v *voter) sendRaft(to *voter, deliver func()) {
-	note := v.keeper.Note()
-	v.outbox = append(v.outbox, claimed{notes.Note{Term: note.Term, Log: note.Log}, func() {
+func (v *voter) sendRaft(step notes.Step, to *voter, deliver func()) {
+	v.outbox = append(v.outbox, claimed{v.keeper.Note().Claim(step), func() {
 		v.send(to, func() {
 			if to.floor != nil {
 				deliver()
@@ -222,6 +221,15 @@ func (v *voter) sendRaft(to *voter, deliver func()) {
 			}
 		})
 	}})
+}
+
+// answer sends a reply. The asker acts on it once a quorum holds the note that it had when it asked.
+func (v *voter) answer(asker *voter, life int, asked notes.Note, act func()) {
+	v.sendRaft(notes.Speak, asker, func() {
+		if asker.life == life {
+			asker.outbox = append(asker.outbox, claimed{asked.Claim(notes.Count), act})
+		}
+	})
 }
 
 func (v *voter) store(term uint64, log *entry) {
@@ -241,8 +249,9 @@ func (v *voter) campaign() {
 	term, won := v.disk.term+1, false
 	v.disk.votedIn = term
 	v.store(term, v.disk.log)
+	asked := v.keeper.Note()
 	for _, o := range v.others() {
-		v.sendRaft(o, func() {
+		v.sendRaft(notes.Canvass, o, func() {
 			if !o.floor.AllowsVote(term, last) || term < o.disk.term {
 				return
 			}
@@ -250,9 +259,10 @@ func (v *voter) campaign() {
 				return
 			}
 			o.disk.votedIn = term
-			o.sendRaft(v, func() {
-				if v.life == life && v.disk.term == term && v.leader == nil && !won {
+			o.answer(v, life, asked, func() {
+				if v.disk.term == term && v.leader == nil && !won {
 					won = true
+					v.checkClaim(v, notes.Note{Term: term, Log: last})
 					v.win(v, o)
 				}
 			})
@@ -271,12 +281,12 @@ func (v *voter) replicate() {
 	if len(v.outbox) > 0 {
 		return
 	}
-	term, log := v.disk.term, v.disk.log
+	term, log, life, asked := v.disk.term, v.disk.log, v.life, v.keeper.Note()
 	for _, o := range v.others() {
 		if o.disk.log == log && v.committed == log {
 			continue
 		}
-		v.sendRaft(o, func() {
+		v.sendRaft(notes.Lead, o, func() {
 			if term >= o.disk.term {
 				if !o.disk.log.contains(log) {
 					o.disk.log = log
@@ -284,8 +294,9 @@ func (v *voter) replicate() {
 				o.store(term, o.disk.log)
 			}
 			theirs := o.disk.term
-			o.sendRaft(v, func() {
+			o.answer(v, life, asked, func() {
 				if v.store(theirs, v.disk.log); v.leader == v && v.disk.term == term && v.disk.log == log && v.committed != log {
+					v.checkClaim(v, notes.Note{Term: term, Log: log.LogPosition})
 					v.commit(v, o)
 				}
 			})
