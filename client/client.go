@@ -51,6 +51,7 @@ type Options struct {
 // Client is a handle on one cluster. It is safe for concurrent use, and calls
 // from many goroutines share pipelined connections, so a program needs only one.
 type Client struct {
+	pages  near.Pages
 	links  *links
 	router *near.Router[*node]
 	reader *near.Reader[*node]

@@ -105,11 +105,36 @@ func (c *Client) checkSeeds(ctx context.Context, addrs []string, ranges []near.R
 	return nil
 }
 
-func (c *Client) layout(ctx context.Context, addr string) (ranges []near.Range, err error) {
-	reply, err := c.links.send(ctx, linkID{addr, read}, []string{"CLUSTER", "SLOTS"}, unwatched{})
-	if err != nil {
-		return nil, err
+func (c *Client) layout(ctx context.Context, addr string) ([]near.Range, error) {
+	ask := func(words ...string) (rueidis.RedisMessage, error) {
+		return c.links.send(ctx, linkID{addr, read}, words, unwatched{})
 	}
+	ranges, err := c.pages.Fetch(func() ([]near.Range, error) {
+		reply, err := ask("CLUSTER", "SLOTS")
+		if err != nil {
+			return nil, err
+		}
+		return parseRanges(reply)
+	}, func(digests string) (string, []near.Range, error) {
+		reply, err := ask("PICKET", "SLOTS", digests)
+		if _, refused := rueidis.IsRedisErr(err); err != nil && !refused {
+			return "", nil, err
+		}
+		parts, _ := reply.ToArray()
+		if len(parts) != 2 {
+			return "", nil, near.ErrNoPages
+		}
+		digests, _ = parts[0].ToString()
+		ranges, err := parseRanges(parts[1])
+		return digests, ranges, err
+	})
+	if err == nil && len(ranges) == 0 {
+		return nil, errors.New("it knows of no chains yet")
+	}
+	return ranges, err
+}
+
+func parseRanges(reply rueidis.RedisMessage) (ranges []near.Range, err error) {
 	rows, _ := reply.ToArray()
 	for _, row := range rows {
 		chain, ok := parseRange(row)
@@ -117,9 +142,6 @@ func (c *Client) layout(ctx context.Context, addr string) (ranges []near.Range, 
 			return nil, errors.New("its reply to CLUSTER SLOTS is malformed")
 		}
 		ranges = append(ranges, chain)
-	}
-	if len(ranges) == 0 {
-		return nil, errors.New("it knows of no chains yet")
 	}
 	return ranges, nil
 }

@@ -61,7 +61,7 @@ var catalog = byCommand(map[string]string{
 
 	"fast": "time",
 	"slow": "acl|cat acl|help acl|whoami cluster|help cluster|info cluster|keyslot cluster|myid cluster|nodes cluster|slot-stats cluster|slots " +
-		"slowlog|help picket|help picket|view",
+		"slowlog|help picket|help picket|slots picket|view",
 	"slow dangerous": "info",
 })
 

@@ -329,13 +329,23 @@ func (s survey) status() (*Status, error) {
 // survey asks every manager for its status. The first cluster that is found
 // beyond doubt is the client's for good, and an answer from any other is then a failure.
 func (c *Client) survey(ctx context.Context) (survey, error) {
+	found, err := c.surveyWith(ctx, StatusRequest{AsksLeader: true})
+	abridged := slices.ContainsFunc(found.answers, func(a answer[Status]) bool { return a.reply.Abridged })
+	led := slices.ContainsFunc(found.answers, func(a answer[Status]) bool { return a.err == nil && a.cluster == found.cluster && a.reply.Leader != "" })
+	if abridged && !led {
+		return c.surveyWith(ctx, StatusRequest{})
+	}
+	return found, err
+}
+
+func (c *Client) surveyWith(ctx context.Context, request StatusRequest) (survey, error) {
 	var answers []answer[Status]
 	var cluster string
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	meant, hurried := c.meant(), false
 	runs := map[string][]string{} // addresses by cluster
-	arriving := askAll[Status](asking, c, c.managers, "", StatusPath, StatusRequest{})
+	arriving := askAll[Status](asking, c, c.managers, "", StatusPath, request)
 	for range c.managers {
 		a := <-arriving
 		a.cluster = cmp.Or(a.reply.Settings.Cluster, a.cluster)
@@ -346,7 +356,7 @@ func (c *Client) survey(ctx context.Context) (survey, error) {
 		}
 		// An answer that might be refused below has to wait for the others.
 		suspect := meant == "" && a.cluster != "" && len(runs[a.cluster]) <= len(c.managers)/2 && mostlyForeign(c.managers, a.reply.managerAddrs())
-		if !hurried && a.err == nil && !suspect {
+		if !hurried && a.err == nil && !suspect && !a.reply.Abridged {
 			hurried = true
 			defer time.AfterFunc(stragglerWait, cancel).Stop()
 		}

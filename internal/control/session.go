@@ -52,6 +52,7 @@ type Session struct {
 	changed  wait.Signal // the report is out of date
 	mapped   wait.Signal // latest has not been handed to OnMap
 	followed wait.Signal // history is not on disk yet
+	unled    wait.Signal // the leader has gone
 	start    func(*link) // set by Run
 	began    time.Time   // likewise
 
@@ -83,7 +84,7 @@ type Session struct {
 func NewSession(options SessionOptions) *Session {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	return &Session{options: options, changed: wait.NewSignal(), mapped: wait.NewSignal(), followed: wait.NewSignal(),
-		answered: make(chan struct{})}
+		unled: wait.NewSignal(), answered: make(chan struct{})}
 }
 
 // Run keeps in touch with the managers until ctx ends, and then returns nil.
@@ -128,6 +129,13 @@ func (s *Session) HasLeader() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.leader != nil
+}
+
+// AwaitNoLeader waits while the node has a leader, and reports whether ctx goes on. Only one goroutine may call it.
+func (s *Session) AwaitNoLeader(ctx context.Context) bool {
+	for s.HasLeader() && s.unled.Wait(ctx, time.Hour) {
+	}
+	return ctx.Err() == nil
 }
 
 // ConfirmMajority returns nil once the leader, asked after this call began, has
@@ -362,5 +370,6 @@ func (s *Session) setTerm(of *link, term uint64) {
 	}
 	if s.leader == nil {
 		s.answer(0, s.asked)
+		s.unled.Wake()
 	}
 }

@@ -13,6 +13,10 @@ import (
 type StatusRequest struct {
 	// Relayed says that a follower asks on a caller's behalf, so the request goes no further.
 	Relayed bool `json:"relayed,omitempty"`
+	// AsksLeader says that the caller asks every manager, so a follower need not pass a large status on.
+	AsksLeader bool `json:"asks_leader,omitempty"`
+	// Around asks for Tallies, and in a large cluster for only the chains of this one's cell.
+	Around *view.ChainID `json:"around,omitempty"`
 }
 
 // Status is the cluster as a manager sees it, and what `picket status --json` prints.
@@ -36,6 +40,12 @@ type Status struct {
 	Nodes    []NodeStatus    `json:"nodes"`
 	// Chains are those that have slots, in the order of their slots. A chain's place is not its ID: see [Status.Chain].
 	Chains []ChainStatus `json:"chains"`
+	// Cells says where the chains belong. A small cluster has one.
+	Cells view.Cells `json:"cells,omitempty"`
+	// Tallies count every chain. Only the status page asks for them.
+	Tallies []Tally `json:"tallies,omitempty"`
+	// Abridged marks a follower's answer to AsksLeader, which tells only of the managers.
+	Abridged bool `json:"abridged,omitempty"`
 	// Slotless are the chains that await their first slots, and the retired ones that still serve their feeds.
 	Slotless []ChainStatus `json:"slotless_chains,omitempty"`
 	// Moves are the splits and merges under way. More follow until there are as many chains as the settings say.
@@ -48,6 +58,16 @@ type Status struct {
 	Traffic Traffic `json:"traffic"`
 	// Alarm says that a node knows a view which the managers do not (M4), or holds entries that its chain lacks (C5).
 	Alarm bool `json:"alarm,omitempty"`
+}
+
+// Tally counts the chains of one cell that are in the same state.
+type Tally struct {
+	Cell     view.CellID  `json:"cell"`
+	Health   string       `json:"health"`
+	Writable bool         `json:"writable"`
+	Silent   bool         `json:"silent,omitempty"`
+	Chains   int          `json:"chains"`
+	Example  view.ChainID `json:"example"`
 }
 
 // Problem is something that is wrong, and what mends it.

@@ -270,7 +270,7 @@ func (c *cluster) startNode(n *fakeNode) {
 					if purpose, _ := transport.ReadGreeting(conn); purpose != transport.Views {
 						n.witness.Serve(conn, name, n.session.TakesNote)
 					} else if peer.ReadJSON(conn, new(any)) == nil {
-						peer.ServeViews(conn, testSettings.Chains, n.view)
+						peer.ServeViews(conn, peer.NewViewNumbers(testSettings.Chains, func(id view.ChainID) view.Number { return n.view(id).Number }), n.view)
 					}
 				})
 			}

@@ -2,7 +2,6 @@ package manager
 
 import (
 	"context"
-	"encoding/json"
 	"log/slog"
 	"maps"
 	"slices"
@@ -162,7 +161,7 @@ func (m *manager) decide(ctx context.Context, choose func(*state, sight) (decisi
 	if err != nil {
 		return err
 	}
-	entry, err := json.Marshal(d)
+	entry, err := encodeDecision(d, before.Settings.Format)
 	if err != nil || string(entry) == "{}" {
 		return err
 	}

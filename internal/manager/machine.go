@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -78,8 +77,8 @@ func (m *machine) Apply(entry *raft.Log) any {
 	if entry.Index <= m.state().Applied.Index {
 		return nil
 	}
-	var d decision
-	if err := json.Unmarshal(entry.Data, &d); err != nil {
+	d, err := decodeDecision(entry.Data)
+	if err != nil {
 		// To skip it would leave this manager with other views than the rest.
 		panic(fmt.Sprintf("manager: Raft entry %d is damaged (%v); empty this manager's folder and start it again", entry.Index, err))
 	}
@@ -93,8 +92,12 @@ func (m *machine) Snapshot() (raft.FSMSnapshot, error) { return m.state(), nil }
 
 func (m *machine) Restore(contents io.ReadCloser) error {
 	defer contents.Close()
-	restored := new(state)
-	if err := json.NewDecoder(contents).Decode(restored); err != nil {
+	data, err := io.ReadAll(contents)
+	if err != nil {
+		return err
+	}
+	restored, err := decodeState(data)
+	if err != nil {
 		return err
 	}
 	m.advance(restored)
@@ -102,7 +105,11 @@ func (m *machine) Restore(contents io.ReadCloser) error {
 }
 
 func (s *state) Persist(sink raft.SnapshotSink) error {
-	if err := json.NewEncoder(sink).Encode(s); err != nil {
+	data, err := encodeState(*s)
+	if err == nil {
+		_, err = sink.Write(data)
+	}
+	if err != nil {
 		return errors.Join(err, sink.Cancel())
 	}
 	return sink.Close()

@@ -23,7 +23,11 @@ func (m *manager) adminSite() http.Handler {
 	site := http.NewServeMux()
 	site.Handle("GET /", http.FileServerFS(files))
 	site.HandleFunc("GET /status.json", func(w http.ResponseWriter, r *http.Request) {
-		status, err := m.status(r.Context(), control.StatusRequest{})
+		var request control.StatusRequest
+		if id, err := strconv.ParseUint(r.FormValue("around"), 10, 16); err == nil {
+			request.Around = new(view.ChainID(id))
+		}
+		status, err := m.status(r.Context(), request)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return

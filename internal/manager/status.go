@@ -17,18 +17,27 @@ import (
 // relayTimeout is how long a follower waits for its leader's status before it gives its own.
 const relayTimeout = 350 * time.Millisecond
 
+// relayPerChain adds the time that a large status takes to make and to read.
+const relayPerChain = 40 * time.Microsecond
+
 func (m *manager) status(ctx context.Context, request control.StatusRequest) (*control.Status, error) {
 	if err := m.ready(); err != nil {
 		return nil, err
 	}
 	status := new(control.Status)
 	_, leader := m.raft.Load().LeaderWithID()
-	if leader == "" || string(leader) == m.Name || request.Relayed || m.askLeader(ctx, string(leader), status) != nil ||
+	follows := leader != "" && string(leader) != m.Name
+	if s := m.machine.state().Plan; follows && request.AsksLeader && len(s.Chains) > largeStatus {
+		status = &control.Status{Abridged: true, Settings: s.Settings, Managers: m.managerStatuses()}
+	} else if !follows || request.Relayed || m.askLeader(ctx, string(leader), request, status) != nil ||
 		status.Settings.Cluster != m.cluster() { // Another cluster's manager may have the leader's address by now.
 		m.noteReplicator.recheck(ctx)
 		if status = m.ownStatus(m.majority.confirm(ctx) == nil); status.Leader == "" {
 			m.showNodesViews(ctx, status)
 		}
+	}
+	if request.Around != nil && status.Tallies == nil { // The leader has seen to that, unless it is of an earlier release.
+		narrow(status, *request.Around)
 	}
 	status.Marks = m.hub.Marks()
 	status.From, status.Time = m.Name, time.Now()
@@ -40,10 +49,10 @@ func (m *manager) status(ctx context.Context, request control.StatusRequest) (*c
 	return status, nil
 }
 
-func (m *manager) askLeader(ctx context.Context, leader string, status *control.Status) error {
-	ctx, cancel := context.WithTimeout(ctx, m.timing().Confirmation(relayTimeout))
+func (m *manager) askLeader(ctx context.Context, leader string, request control.StatusRequest, status *control.Status) error {
+	ctx, cancel := context.WithTimeout(ctx, m.timing().Confirmation(relayTimeout)+time.Duration(len(m.machine.state().Plan.Chains))*relayPerChain)
 	defer cancel()
-	return m.client.Call(ctx, m.roster.addr(leader), control.StatusPath, control.StatusRequest{Relayed: true}, status)
+	return m.client.Call(ctx, m.roster.addr(leader), control.StatusPath, control.StatusRequest{Relayed: true, Around: request.Around}, status)
 }
 
 // showNodesViews fetches the views that this manager has missed from nodes that report them. They are only shown: it learns views from a leader alone.
@@ -64,9 +73,10 @@ func (m *manager) showNodesViews(ctx context.Context, status *control.Status) {
 	defer cancel()
 	mesh := peer.NewMesh(ctx, peer.Options{Network: m.Network, Cluster: status.Settings.Cluster, Lookup: m.locate})
 	nodes := slices.Compact(slices.Sorted(maps.Values(holders)))
+	numbers := peer.NewViewNumbers(len(known), func(id view.ChainID) view.Number { return known[id] })
 	answers := make(chan []*view.View)
 	for _, node := range nodes {
-		go func() { answers <- mesh.NewerViews(ctx, node, known) }()
+		go func() { answers <- mesh.NewerViews(ctx, node, numbers) }()
 	}
 	for range nodes {
 		for _, v := range <-answers {
@@ -78,13 +88,17 @@ func (m *manager) showNodesViews(ctx context.Context, status *control.Status) {
 	}
 }
 
-func (m *manager) ownStatus(leading bool) *control.Status {
-	status := new(control.Status)
+func (m *manager) managerStatuses() (managers []control.ManagerStatus) {
 	formats := m.formatsOfManagers()
 	for _, name := range m.roster.names {
 		up := name == m.Name || m.noteReplicator.answering(name)
-		status.Managers = append(status.Managers, control.ManagerStatus{Name: name, Addr: m.roster.addr(name), Up: up, Formats: formats[name]})
+		managers = append(managers, control.ManagerStatus{Name: name, Addr: m.roster.addr(name), Up: up, Formats: formats[name]})
 	}
+	return managers
+}
+
+func (m *manager) ownStatus(leading bool) *control.Status {
+	status := &control.Status{Managers: m.managerStatuses()}
 	var f findings
 	if problem, waits := m.noteReplicator.awaited(); waits {
 		f.awaited = &problem
@@ -98,6 +112,7 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 		}
 		if s.Initialized() {
 			status.Version, status.Settings, status.RoundTrips = s.Version, s.Settings, s.RoundTrips
+			status.Cells = s.Cells.OrWhole(slices.Sorted(maps.Keys(s.Nodes)))
 		}
 		f.diagnoses = plan.Diagnose(s, v.seen, v.now)
 		markOutdated(s, v, f.diagnoses)

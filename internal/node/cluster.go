@@ -219,6 +219,8 @@ func (n *node) NoteReleased(move view.Move) {
 
 func (n *node) View(id view.ChainID) *view.View { return n.cluster.Load().chains.view(id) }
 
+func (n *node) ViewNumber(id view.ChainID) view.Number { return n.cluster.Load().chains.number(id) }
+
 func (n *node) Replica(id view.ChainID) backend.Replica {
 	if r := n.cluster.Load().replica(id); r != nil {
 		return r

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/peer"
-	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -21,7 +20,7 @@ const gossipEvery = 250 * time.Millisecond
 // for newer views. The order is random, so those that know a view about double with each round.
 func (n *node) gossip(ctx context.Context) {
 	var unasked []string
-	for wait.Sleep(ctx, gossipEvery) {
+	for n.session.AwaitNoLeader(ctx) && wait.Sleep(ctx, gossipEvery) {
 		c := n.cluster.Load()
 		if c == nil || n.session.HasLeader() {
 			continue
@@ -40,11 +39,7 @@ func (n *node) gossip(ctx context.Context) {
 
 // fetchViews gives up without a word, since many nodes may be down.
 func (n *node) fetchViews(ctx context.Context, c *cluster, from string) {
-	known := make([]view.Number, len(c.chains.rows()))
-	for id := range known {
-		known[id] = c.chains.number(view.ChainID(id))
-	}
-	for _, v := range c.mesh.NewerViews(ctx, from, known) {
+	for _, v := range c.mesh.NewerViews(ctx, from, c.chains.allNumbers()) {
 		if n.Deaf != nil && n.Deaf(from, v.Chain) {
 			continue
 		}
@@ -59,5 +54,5 @@ func (n *node) fetchViews(ctx context.Context, c *cluster, from string) {
 
 // serveViews is the other side of fetchViews.
 func (c *cluster) serveViews(conn net.Conn) error {
-	return peer.ServeViews(conn, len(c.chains.rows()), c.chains.view)
+	return peer.ServeViews(conn, c.chains.allNumbers(), c.chains.view)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -18,6 +19,7 @@ type chainTable struct {
 
 	mu       sync.Mutex // held to change a row
 	replicas map[view.ChainID]*replica
+	numbers  *peer.ViewNumbers // nil if a row has changed since they were listed
 }
 
 type chainRow struct {
@@ -38,10 +40,12 @@ func (t *chainTable) rows() []*chainRow {
 
 // grow makes sure of so many rows. Only one goroutine calls it at a time.
 func (t *chainTable) grow(ids int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	rows := t.rows()
 	added := make([]chainRow, max(ids-len(rows), 0))
 	for i := range added {
-		rows = append(rows, &added[i])
+		rows, t.numbers = append(rows, &added[i]), nil
 	}
 	t.all.Store(&rows)
 }
@@ -74,6 +78,15 @@ func (t *chainTable) number(id view.ChainID) view.Number {
 	return 0
 }
 
+func (t *chainTable) allNumbers() peer.ViewNumbers {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.numbers == nil {
+		t.numbers = new(peer.NewViewNumbers(len(t.rows()), t.number))
+	}
+	return *t.numbers
+}
+
 // noteView keeps a view if it is the newest.
 func (t *chainTable) noteView(v *view.View) {
 	if v.Number > t.number(v.Chain) {
@@ -88,7 +101,7 @@ func (t *chainTable) note(id view.ChainID, number view.Number, v *view.View, e *
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if row := t.rows()[id]; number > 0 && number >= t.number(id) {
-		row.entry = e
+		row.entry, t.numbers = e, nil
 		row.view.Store(v)
 		row.number.Store(uint64(number))
 	}

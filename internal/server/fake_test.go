@@ -102,6 +102,8 @@ type fakeNode struct {
 	sockets []net.Conn
 }
 
+func (n *fakeNode) ViewNumber(id view.ChainID) view.Number { return n.View(id).Number }
+
 func (n *fakeNode) Map() *view.Map { return n.known.Load() }
 
 func (n *fakeNode) AwaitNewestMap(context.Context) bool { return !n.unled.Load() }

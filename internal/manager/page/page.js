@@ -2,6 +2,7 @@
 // keys come from outside, so they only ever become text nodes, never markup.
 
 const pollEvery = 500; // ms
+const pollPerChain = 0.2; // ms, since the leader takes longer over a large status
 const samplesKept = 240;
 
 const $ = id => document.getElementById(id);
@@ -19,6 +20,7 @@ const chainLink = id => el("a", {href: `#${id}`}, id);
 const number = n => Math.round(n).toLocaleString("en");
 const short = n => n.toLocaleString("en", {notation: n < 1e6 ? "standard" : "compact", maximumFractionDigits: 1});
 const percent = (part, whole) => whole ? `${Math.round(100 * part / whole)}%` : "–";
+const chainsIn = tallies => tallies.reduce((sum, t) => sum + t.chains, 0);
 const withCode = text => text.split("`").map((part, i) => i % 2 ? el("code", {}, part) : part);
 
 function drawTable(id, headings, rows, ifEmpty) {
@@ -35,11 +37,11 @@ function drawVerdict(tone, headline, problems) {
   $("problems").replaceChildren(...problems.map(p => el("li", {}, p.what, " ", span("faint", ...withCode(p.fix)))));
 }
 
-function drawSummary({problems, notices = [], leader, from, managers, settings, nodes, chains}) {
-  const writable = chains.filter(c => c.writable).length;
+function drawSummary({problems, notices = [], leader, from, managers, settings, nodes, tallies}) {
+  const all = chainsIn(tallies), writable = chainsIn(tallies.filter(t => t.writable));
   if (problems.length === 0) problems = notices.filter(n => n.what.startsWith("Replicas share a machine"));
-  if (problems.length === 0) drawVerdict("good", `All is well: ${chains.length} chains take reads and writes`, []);
-  else drawVerdict(leader && writable === chains.length ? "warn" : "bad", `${writable} of ${chains.length} chains take writes`, problems);
+  if (problems.length === 0) drawVerdict("good", `All is well: ${all} chains take reads and writes`, []);
+  else drawVerdict(leader && writable === all ? "warn" : "bad", `${writable} of ${all} chains take writes`, problems);
 
   $("cluster").textContent = settings
     ? `cluster ${settings.cluster} · ${nodes.length} nodes · ${settings.replicas} replicas · seen from ${from}` : "";
@@ -98,6 +100,26 @@ function toneOf(chain) {
   return ["short", "restoring"].includes(chain.health) ? "warn" : "bad";
 }
 
+// byTone gives each condition that some of the chains are in, gravest last.
+const byTone = tallies => Object.keys(conditions).map(tone => [tone, tallies.filter(t => toneOf(t) === tone)]).filter(([, own]) => own.length);
+
+function drawCells({cells = [], tallies, chains, nodes}) {
+  $("cells-card").hidden = cells.length < 2;
+  const up = new Set(nodes.filter(n => n.up).map(n => n.name));
+  const slot = (chains.find(c => c.id === chosen()) ?? chains[0])?.slots[0];
+  const current = cells.find(cell => cell.slots?.some(run => run.first <= slot && slot <= run.last));
+  $("chains-title").textContent = current && chains.length < chainsIn(tallies) ? `Chains of cell ${current.id}` : "Chains";
+  $("cells").replaceChildren(...cells.map(cell => {
+    const tones = byTone(tallies.filter(t => t.cell === cell.id)), [worst, examples] = tones.at(-1) ?? ["unknown", []];
+    const link = el("a", {class: worst, href: `#${examples[0]?.example ?? 0}`,
+      title: `${tones.map(([tone, own]) => `${chainsIn(own)} ${conditions[tone]}`).join("; ")}\n${cell.nodes.join(" ")}`},
+    span("dot", cell.id), span("faint", `${cell.nodes.filter(name => up.has(name)).length}/${cell.nodes.length}`));
+    link.ariaCurrent = cell === current ? "true" : null;
+    return link;
+  }));
+  $("cells-legend").replaceChildren(...byTone(tallies).map(([tone, own]) => span(`dot ${tone}`, `${number(chainsIn(own))} ${conditions[tone]}`)));
+}
+
 function drawChains({chains, settings, moves = []}) {
   const fences = $("chains");
   if (fences.children.length !== chains.length) fences.replaceChildren(...chains.map(() => el("a", {})));
@@ -129,7 +151,7 @@ function drawChains({chains, settings, moves = []}) {
     m.ordered ? el("progress", {value: m.done, max: Math.max(m.total, m.done, 1)}) : span("faint", "waits for both to be whole")]), "");
 }
 
-const chosen = () => Number(location.hash.slice(1)) || 0;
+const chosen = () => Number(location.hash.slice(1)) & 0xffff;
 
 async function drawDetail({chains}) {
   const chain = chains.find(c => c.id === chosen());
@@ -177,11 +199,16 @@ async function ask(path) {
   return response.json();
 }
 
+let nextPoll;
+
 async function poll() {
+  let pause = pollEvery;
   try {
-    const status = await ask("status.json");
+    const status = {tallies: [], ...await ask(`status.json?around=${chosen()}`)};
+    pause = Math.max(pause, pollPerChain * chainsIn(status.tallies));
     drawSummary(status);
     drawTraffic(status.traffic);
+    drawCells(status);
     drawChains(status);
     drawRegions(status);
     drawNodes(status);
@@ -191,7 +218,8 @@ async function poll() {
     document.body.className = "stale";
     drawVerdict("unknown", "This manager gives no status", [{what: `${error.message}.`, fix: "Every manager serves this page; try another."}]);
   }
-  setTimeout(poll, pollEvery);
+  clearTimeout(nextPoll);
+  nextPoll = setTimeout(poll, pause);
 }
 
 // lookUp shows the chain of the key in the address, so that a lookup can be sent to someone as a link.
@@ -207,5 +235,6 @@ async function lookUp() {
   }
 }
 
+addEventListener("hashchange", poll);
 lookUp();
 poll();

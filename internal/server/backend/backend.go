@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"time"
 
@@ -29,8 +30,10 @@ type Backend interface {
 	// NoteScan has the managers keep the chains' former heads, since a client may be touring the masters.
 	NoteScan()
 	// View returns the newest view of the chain that this node knows, which may be
-	// newer than the map's (V3). It takes no lock. Map must have returned a map.
+	// newer than the map's (V3). It takes no lock, but to unpack a view at its first use. Map must have returned a map.
 	View(view.ChainID) *view.View
+	// ViewNumber returns that view's number, and leaves it packed.
+	ViewNumber(view.ChainID) view.Number
 	// Replica returns this node's replica of the chain, or nil. It takes no lock.
 	// The replica need not be a member.
 	Replica(view.ChainID) Replica
@@ -177,10 +180,20 @@ func (n *Node) View(id view.ChainID) *view.View {
 	return &view.View{Chain: id}
 }
 
+// AppendMembers appends the nodes of View, for a chain that the map has. It is for walks of all chains, since it seldom unpacks one.
+func (n *Node) AppendMembers(nodes []string, m *view.Map, id view.ChainID) []string {
+	if entry := m.Chains[id]; entry.Number() == n.ViewNumber(id) {
+		return entry.AppendNodes(nodes)
+	}
+	return append(nodes, n.View(id).Nodes()...)
+}
+
 // IsMember reports whether the named node is in any chain.
 func (n *Node) IsMember(name string) bool {
+	var nodes []string
 	for id := range view.ChainID(n.Chains()) {
-		if n.View(id).Names(name) {
+		nodes = n.AppendMembers(nodes[:0], n.Map(), id)
+		if slices.Contains(nodes, name) {
 			return true
 		}
 	}

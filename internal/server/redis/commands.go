@@ -120,6 +120,7 @@ func init() {
 			{name: "direct", arity: 2, run: (*Session).picketDirect},
 			{name: "nowait", arity: 2, run: (*Session).picketNoWait},
 			{name: "cluster", arity: 2, run: (*Session).picketCluster, needsMap: true},
+			{name: "slots", arity: 3, run: (*Session).picketSlots, needs: Time},
 			{name: "view", arity: 3, run: (*Session).picketView, needsMap: true},
 			{name: "scan", arity: -3, run: (*Session).picketScan, needs: Room, needsMap: true},
 			{name: "cell", arity: 3, run: (*Session).picketCell, needsMap: true},

@@ -13,7 +13,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// numberChains takes each range for a chain, and checks that every slot has one.
+// numberChains takes each range for a chain, though a large cluster lists neighbours with the same nodes as one. It also checks that every slot has one.
 func (s *Store) numberChains(ranges []near.Range) error {
 	slices.SortFunc(ranges, func(a, b near.Range) int { return cmp.Compare(a.First, b.First) })
 	var slot view.Slot
@@ -32,10 +32,23 @@ func (s *Store) numberChains(ranges []near.Range) error {
 var errLayout = errors.New("its reply to CLUSTER SLOTS is malformed")
 
 func (s *Store) askLayout(ctx context.Context, addr string) ([]near.Range, error) {
-	reply, err := s.ask(ctx, addr, "CLUSTER", "SLOTS")
-	if err != nil {
-		return nil, err
-	}
+	return s.pages.Fetch(func() ([]near.Range, error) {
+		reply, err := s.ask(ctx, addr, "CLUSTER", "SLOTS")
+		if err != nil {
+			return nil, err
+		}
+		return s.parseRanges(reply)
+	}, func(digests string) (string, []near.Range, error) {
+		reply, _ := s.ask(ctx, addr, "PICKET", "SLOTS", digests)
+		if len(reply.elements) != 2 {
+			return "", nil, near.ErrNoPages
+		}
+		ranges, err := s.parseRanges(reply.elements[1])
+		return reply.elements[0].text, ranges, err
+	})
+}
+
+func (s *Store) parseRanges(reply tree) ([]near.Range, error) {
 	var ranges []near.Range
 	for _, row := range reply.elements {
 		if len(row.elements) < 3 {

@@ -55,6 +55,7 @@ type Options struct {
 
 // Store is a cluster, as a workload.Store.
 type Store struct {
+	pages   near.Pages
 	options Options
 	admin   *control.Client // nil without managers
 	chains  int
