@@ -11,7 +11,8 @@ import (
 )
 
 type faultFlags struct {
-	Faults string `required:"" env:"-" placeholder:"HOST:PORT" help:"Take faults from the drill that listens here."`
+	Faults    string   `required:"" env:"-" placeholder:"HOST:PORT" help:"Take faults from the drill that listens here."`
+	Breakable []string `env:"-" placeholder:"HOST:PORT" help:"Let only the links to these addresses be broken, so that the others cost what they do in production."`
 }
 
 // nodeCommand is `picket node`, on a network and a disk that a drill can break.
@@ -25,7 +26,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.RunIn(ctx, cli.Environment{Network: injector.Network(transport.TCP{}), FS: injector.FS(vfs.Default), Deaf: injector.Deaf, ClockSkew: injector.ClockSkew})
+	return c.RunIn(ctx, cli.Environment{Network: injector.Network(transport.TCP{}, c.Breakable...), FS: injector.FS(vfs.Default), Deaf: injector.Deaf, ClockSkew: injector.ClockSkew})
 }
 
 // managerCommand is `picket manager`, on a network that a drill can break.
@@ -39,5 +40,5 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.RunOn(ctx, injector.Network(transport.TCP{}))
+	return c.RunOn(ctx, injector.Network(transport.TCP{}, c.Breakable...))
 }

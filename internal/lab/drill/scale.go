@@ -44,7 +44,7 @@ func (s Scale) Run(parent context.Context, options Options) (*Result, error) {
 		r.background(func(ctx context.Context) { s.guardMemory(ctx, r.everyone(), giveUp) })
 		r.must(r.cluster.Init(ctx))
 		r.note("every node has reported, and the cluster is created")
-		r.awaitWhole()
+		r.must(r.cluster.WaitWhole(ctx))
 		r.figure("From the first process until every chain is whole", "%v", history.Now().Sub(r.timeline.start).Round(100*time.Millisecond))
 		r.settle()
 		r.measureRest()
@@ -60,6 +60,7 @@ func (s Scale) Run(parent context.Context, options Options) (*Result, error) {
 }
 
 func (s Scale) launch(r *run) {
+	var managers []string
 	var err error
 	r.board, err = fault.NewBoard()
 	r.must(err)
@@ -68,9 +69,13 @@ func (s Scale) launch(r *run) {
 		Dir: r.options.Dir, Binary: r.options.Binary, Nodes: s.Nodes, Zones: scaleZones, Settings: r.options.Settings, Cache: fmt.Sprint(cacheMiB, "MiB"),
 		Prepare: func(p *cluster.Process) {
 			p.Argv = append(p.Argv, "--faults", r.board.Addr())
-			if p.Role == cluster.Node { // With GOMEMLIMIT it does without huge pages.
-				p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", nodeThreads), "GOMEMLIMIT=1GiB")
+			if p.Role == cluster.Manager { // They are prepared first.
+				managers = append(managers, p.Addr)
+				return
 			}
+			// Managers have machines of their own in production. Here each would get a thousandth of a busy one.
+			p.Argv = slices.Concat([]string{"nice"}, p.Argv, []string{"--breakable", strings.Join(managers, ",")})
+			p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", nodeThreads), "GOMEMLIMIT=1GiB") // The limit spares it huge pages.
 		},
 	})
 	r.must(err)

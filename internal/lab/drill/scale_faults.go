@@ -18,8 +18,8 @@ import (
 
 var scaleFaults = map[string]func(Scale, *run){"node": Scale.killNode, "moment": Scale.moment, "zone": Scale.killZone}
 
-// bystanders is how many chains are probed at random, beside those that a fault is aimed at.
-const bystanders = 200
+// One chain in bystanderOdds is probed, beside those that a fault is aimed at.
+const bystanderOdds = 64
 
 // The probes run for probeSpan before a fault and after it, so that each has enough writes to be judged by.
 const (
@@ -64,7 +64,7 @@ func (Scale) killZone(r *run) {
 		died := time.Now()
 		r.timeDeath("a zone's death", zone)
 		r.measureAnswers("After a zone's death")
-		r.awaitWhole()
+		r.must(r.cluster.WaitWhole(r.ctx))
 		r.figure("After a zone's death, every chain is whole in", "%v", time.Since(died).Round(100*time.Millisecond))
 	})
 }
@@ -163,7 +163,7 @@ func (r *run) probeSample(victims group, act func()) {
 	status := r.status()
 	r.sample = nil
 	for i, share := range status.Layout() {
-		if victims.anyIn(status.Chains[i].Members) || r.random.IntN(len(status.Chains)) < bystanders {
+		if victims.anyIn(status.Chains[i].Members) || i%bystanderOdds == 0 {
 			r.sample = append(r.sample, share)
 		}
 	}

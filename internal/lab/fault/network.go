@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,18 +31,24 @@ func (l Lane) stall() (losses uint32, total time.Duration) {
 	return losses, total
 }
 
-// Network returns the network as the Link faults leave it.
-func (i *Injector) Network(inner transport.Network) transport.Network { return network{inner, i} }
+// Network returns the network as the Link faults leave it. If any addresses are given, the links to all others take no faults.
+func (i *Injector) Network(inner transport.Network, breakable ...string) transport.Network {
+	return network{inner, i, breakable}
+}
 
 type network struct {
 	transport.Network
-	injector *Injector
+	injector  *Injector
+	breakable []string
 }
 
 func outward(l Link) Lane { return l.Out }
 func inward(l Link) Lane  { return l.In }
 
 func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if len(n.breakable) > 0 && !slices.Contains(n.breakable, addr) {
+		return n.Network.Dial(ctx, addr)
+	}
 	if _, err := n.injector.awaitOpen(ctx, addr, outward); err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
