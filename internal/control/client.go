@@ -226,7 +226,7 @@ func (c *Client) Await(ctx context.Context, done func(*Status) bool) (*Status, e
 		if err != nil && !passes(err) {
 			return nil, err
 		}
-		if !wait.Sleep(ctx, 2*retryDelay) {
+		if !wait.Sleep(ctx, status.Pause()) {
 			if err == nil && len(status.Problems) > 0 {
 				err = errors.New(status.Problems[0].What)
 			}

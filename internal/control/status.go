@@ -187,6 +187,15 @@ type MoveStatus struct {
 	view.Progress
 }
 
+// Pause returns how long to wait before asking again, so that a large status takes little of the leader's time. s may be nil.
+func (s *Status) Pause() time.Duration {
+	const least, perChain = 100 * time.Millisecond, 50 * time.Microsecond
+	if s == nil {
+		return least
+	}
+	return max(least, time.Duration(len(s.Chains))*perChain)
+}
+
 // Reshaped reports whether no split or merge is left to do.
 func (s *Status) Reshaped() bool {
 	return s.Settings.FirstChains == 0 || len(s.Moves) == 0 && len(s.Chains) == s.Settings.Chains

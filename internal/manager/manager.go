@@ -218,6 +218,7 @@ func (m *manager) startRaft(ctx context.Context, listener net.Listener, floor no
 	config.SnapshotInterval = 5 * time.Second
 	config.SnapshotThreshold = 256
 	config.TrailingLogs = 256
+	config.NoSnapshotRestoreOnStart = true // folder.replay has restored it.
 
 	store := notedStore{m.folder.log, m.noteReplicator, &m.timers, &m.writes}
 	gate := newGate(ctx, m, listener, floor, config.Logger)
