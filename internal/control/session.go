@@ -179,16 +179,15 @@ func (s *Session) NewestVersion(ctx context.Context) (uint64, error) {
 }
 
 func (s *Session) takeReports(ctx context.Context) {
-	for {
+	for last := time.Now(); ; last = time.Now() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.changed:
-			wait.Sleep(ctx, gatherDelay)
-		case <-time.After(s.beat() - reportGap):
+			wait.Sleep(ctx, max(reportGap-time.Since(last), 0)+gatherDelay)
+		case <-time.After(s.beat()):
 		}
 		s.takeReport()
-		wait.Sleep(ctx, reportGap)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"reflect"
 	"slices"
+	"strings"
 	"sync/atomic"
 )
 
@@ -91,6 +92,9 @@ func (e *Entry) AppendNamed(nodes []string) []string {
 
 // Names reports whether the node is a member or a learner.
 func (e *Entry) Names(node string) bool {
+	if p := &e.packed; p.Terms != "" && !strings.Contains(p.Members, node) && !strings.Contains(p.Learners, node) {
+		return false
+	}
 	return slices.Contains(e.AppendNamed(make([]string, 0, 12)), node)
 }
 

@@ -66,7 +66,8 @@ func (p Packed) Entry(before *Entry) (*Entry, error) {
 		return before, nil
 	}
 	members, learners := fieldReader{rest: p.Members}, fieldReader{rest: p.Learners}
-	for members.more() {
+	checked := before != nil && before.packed.Members == p.Members
+	for !checked && members.more() {
 		members.member()
 	}
 	for learners.more() {
@@ -125,6 +126,10 @@ func (r *fieldReader) member() Member {
 func (r *fieldReader) learner() Learner { return Learner{r.take(r.number()), r.take(r.number())} }
 
 func (r *fieldReader) number() uint64 {
+	if rest := r.rest; rest != "" && rest[0] < 0x80 { // Every node reads ten of these for each chain of a map.
+		r.rest = rest[1:]
+		return uint64(rest[0])
+	}
 	value, size := binary.Uvarint([]byte(r.rest[:min(len(r.rest), binary.MaxVarintLen64)]))
 	if size <= 0 {
 		r.rest, r.cut = "", true
