@@ -100,7 +100,7 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 		w.Ready(0, r.whySealed())
 	case r.Proven() && r.isCurrentFor(w) && r.hasLease(): // R1
 		return r.admit(w)
-	case r.waitsInVain():
+	case r.waitsInVain(), r.anySilent && r.hasLeft(w.Read):
 		w.Ready(0, ErrElsewhere)
 	case r.now >= w.deadline && !r.moving():
 		w.Ready(0, cmp.Or(r.blockage(), ErrStalled))
@@ -131,7 +131,7 @@ func (r *Replica) isCurrentFor(w *waitingRead) bool {
 		w.needs = min(w.needs, r.log.committed)
 	}
 	if r.anySilent && w.needs > r.log.committed && seesOnlyKeys(w.Read) {
-		w.needs = min(w.needs, r.newestExactly(w.Read))
+		w.needs = min(w.needs, r.newestExactly(w))
 	}
 	if w.needs > r.log.committed && r.shouldAsk(w) {
 		r.askTail()
@@ -141,8 +141,8 @@ func (r *Replica) isCurrentFor(w *waitingRead) bool {
 
 // newestExactly is Gate.newest without its false matches. Those cost a moment as a rule, but
 // with a member silent the entries may stay in doubt for as long as the manager has no majority.
-func (r *Replica) newestExactly(read Read) (newest view.Seq) {
-	passed := r.gate.newest(nil)
+func (r *Replica) newestExactly(w *waitingRead) (newest view.Seq) {
+	read, passed := w.Read, r.gate.newest(nil)
 	if r.dirty.keys == nil || r.dirty.upTo <= r.log.applied.Seq {
 		r.dirty = dirtyKeys{keys: map[uint64]view.Seq{}, groups: map[kv.Group]view.Seq{}, upTo: r.log.applied.Seq}
 	}
@@ -155,7 +155,7 @@ func (r *Replica) newestExactly(read Read) (newest view.Seq) {
 			r.dirty.keys[xxhash.Sum64(op.Key)], r.dirty.groups[kv.GroupOf(op.Key)], r.dirty.anyKey = e.Seq, e.Seq, e.Seq
 		}
 	}
-	if slotted, ok := read.(Slotted); ok && r.dirty.release > r.log.applied.Seq && r.hasStep(func(t view.Tenure) bool { return t.Move.Slots.Has(slotted.Slot()) }) {
+	if r.dirty.release > r.log.applied.Seq && r.mayHaveLeft(w) {
 		return r.dirty.anyKey
 	}
 	if group, ok := groupOf(read); ok {

@@ -11,8 +11,9 @@ import (
 // which are called steps here. This file has what a member does about them.
 
 type tenancy struct {
-	tenure   view.Tenure // as applied
-	released view.Move   // see HearReleased
+	tenure     view.Tenure // as applied
+	released   view.Move   // see HearReleased
+	unacquired targetsWord
 	// parked are the writes whose slots are changing hands, oldest first. Other slots' writes pass them.
 	parked []heldWrite
 	// draining are the slots from which no transfer may begin, so that those under way can end before a freeze.
@@ -192,7 +193,7 @@ func (r *Replica) servesUnacquired() bool {
 		!r.hasStep(func(t view.Tenure) bool { return t.Stage != view.Acquired })
 }
 
-// HearReleased tells a member of the target that the source has committed its release.
+// HearReleased tells a member of either chain that the source has committed its release.
 func (r *Replica) HearReleased(now Time, move view.Move) {
 	r.observe(now)
 	r.released, r.readsMayMove = move, true

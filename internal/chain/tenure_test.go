@@ -212,13 +212,16 @@ func (m *moving) released(order view.Move) {
 }
 
 func (m *moving) drop(id view.ChainID, t view.Tenure, then func(view.Tenure)) {
-	next := new(move.Dropping)
-	m.take(id, move.Drop(t, move.Dropping{}, next), func(t view.Tenure) {
-		if next.Done {
-			then(t)
-		} else {
-			m.drop(id, t, then)
-		}
+	state := m.chains[id].head().state
+	closed := command.ClosedRanges(state)
+	if applied, _ := kv.TenureOf(state); applied != t || len(closed) == 0 {
+		m.take(id, move.Tidy(t), then)
+		return
+	}
+	all, _ := command.LeftoversOf(state, closed[0], nil)
+	m.take(id, move.Drop(t, command.ClosedKeys(state, all.Slots), all), func(view.Tenure) {
+		m.take(id, move.Dropped(t, all.Slots), func(view.Tenure) {})
+		m.take(id, move.Tidy(t), then)
 	})
 }
 

@@ -99,12 +99,23 @@ func (x *execution) raiseNumber(key, field, to []byte) {
 	}
 }
 
-// Drop returns the effects that remove the next of a range's own rows. With the last of them the range is no longer closed.
-// The shared rows stay, since they are still true.
-func Drop(state kv.Reader, slots view.Range, from Bookmark) (effects kv.Batch, next Bookmark) {
+// Leftovers are some of a closed range's own rows. The shared rows are never among them, since they are still true.
+type Leftovers struct {
+	Slots    view.Range
+	Removals kv.Batch
+	Keys     int64 // how many users' keys those remove
+}
+
+// Drop returns the effects that remove them.
+func (l Leftovers) Drop(state kv.Reader) kv.Batch {
+	return append(putClosed(l.Slots, ClosedKeys(state, l.Slots)-l.Keys), l.Removals...)
+}
+
+// LeftoversOf lists the next of a range's own rows. There may be none, though more follow. Once all are dropped, OpenRange ends its closure.
+func LeftoversOf(state kv.Reader, slots view.Range, from Bookmark) (_ Leftovers, next Bookmark) {
 	const maxBytes = 256 << 10
 	var removals kv.Batch
-	keys, fields := ClosedKeys(state, slots), 0
+	keys, fields := int64(0), 0
 	next = walk(state, slots, from, func(key, first []byte) (rest []byte, stop bool) {
 		if len(removals) >= maxBytes {
 			return first, true
@@ -123,18 +134,12 @@ func Drop(state kv.Reader, slots view.Range, from Bookmark) (effects kv.Batch, n
 		}
 		if key[0] == kv.SpaceData {
 			_, counted := state.FirstByte(key, nil) // A copy that was cut short may have fields with no header.
-			keys -= boolean(counted).number
+			keys += boolean(counted).number
 		}
 		if _, hasSlot := slotOfKey(key); hasSlot {
 			removals.Add(kv.Op{Kind: kv.Clear, Key: key})
 		}
 		return nil, false
 	})
-	switch {
-	case next == nil:
-		return append(endClosure(state, slots, keys), removals...), nil
-	case len(removals) == 0:
-		return nil, next
-	}
-	return append(putClosed(slots, keys), removals...), next
+	return Leftovers{slots, removals, keys}, next
 }

@@ -37,11 +37,12 @@ func moveSlots(from, to *db, slots view.Range, meanwhile func() kv.Batch) {
 }
 
 func (d *db) drop(slots view.Range) {
-	var effects kv.Batch
+	var some Leftovers
 	for next, more := Bookmark(nil), true; more; more = next != nil {
-		effects, next = Drop(d.state, slots, next)
-		d.state.Apply(effects)
+		some, next = LeftoversOf(d.state, slots, next)
+		d.state.Apply(some.Drop(d.state))
 	}
+	d.state.Apply(OpenRange(d.state, slots))
 }
 
 func TestChainsThatTradeSlotsAnswerAsOneChainDoes(t *testing.T) {

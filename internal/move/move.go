@@ -5,10 +5,13 @@
 //	                               └─ Thaw        either: Cancel ───┘
 //
 // A step runs at a chain's head, against its newest state, and checks all that it relies on. So it does no harm if it
-// comes late, twice, or from a mover that has been replaced. The package does no I/O and reads no clock.
+// comes late, twice, or from a mover that has been replaced. A Mover takes the steps.
+// The package does no I/O and reads no clock: all of that goes through a Host.
 package move
 
 import (
+	"slices"
+
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -166,23 +169,31 @@ func Settle(epoch view.Epoch, slots view.Range) Step {
 	}
 }
 
-// Dropping is how far a chain has got with removing the rows of slots that it does not own (S8).
-type Dropping struct {
-	from command.Bookmark
-	Done bool
+// mayDrop reports whether a chain has settled, or has just begun a copy. Its closed ranges are then of slots that it does not own.
+func mayDrop(t *view.Tenure, was view.Tenure) bool {
+	return *t == was && (t.Stage == view.Idle || t.Stage == view.Copying)
 }
 
-// Drop removes the next of those rows, and says in next where to go on. It is for a chain that has settled, or has just begun a copy.
-func Drop(was view.Tenure, at Dropping, next *Dropping) Step {
-	return func(t *view.Tenure, state kv.Reader, _ kv.Turn) (effects kv.Batch, applies bool) {
-		if *t != was || t.Stage != view.Idle && t.Stage != view.Copying {
-			return nil, false
-		}
-		if closed := command.ClosedRanges(state); len(closed) > 0 {
-			effects, next.from = command.Drop(state, closed[0], at.from)
-		} else {
-			t.Leftover, next.Done = false, true
-		}
-		return effects, true
+// Drop removes some rows of a closed range (S8). They were listed at this tenure, when the range had so many keys.
+func Drop(was view.Tenure, keys int64, some command.Leftovers) Step {
+	return func(t *view.Tenure, state kv.Reader, _ kv.Turn) (kv.Batch, bool) {
+		unchanged := slices.Contains(command.ClosedRanges(state), some.Slots) && command.ClosedKeys(state, some.Slots) == keys
+		return some.Drop(state), mayDrop(t, was) && unchanged
+	}
+}
+
+// Dropped ends a range's closure. Every Drop of a whole walk through it must have committed.
+func Dropped(was view.Tenure, slots view.Range) Step {
+	return func(t *view.Tenure, state kv.Reader, _ kv.Turn) (kv.Batch, bool) {
+		return command.OpenRange(state, slots), mayDrop(t, was)
+	}
+}
+
+// Tidy records that no closed range is left.
+func Tidy(was view.Tenure) Step {
+	return func(t *view.Tenure, state kv.Reader, _ kv.Turn) (kv.Batch, bool) {
+		applies := mayDrop(t, was) && len(command.ClosedRanges(state)) == 0
+		t.Leftover = false
+		return nil, applies
 	}
 }

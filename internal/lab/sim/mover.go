@@ -1,85 +1,116 @@
 package sim
 
 import (
-	"slices"
+	"errors"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/move"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// mover stands in for a node's, and takes the same steps of package move. No safety may rest on a mover, so this one is
-// worse than the real one: it thaws at any moment, and an attempt that it has given up goes on beside the next.
+// mover is the move.Host of one replica. Steps must be safe however they come, so amid the faults it is worse
+// than a node: it thaws at any moment, repeats a release late, and starts a job beside one that is still running.
 type mover struct {
 	*replica
-	busyUntil time.Duration
+	real                *move.Mover
+	stepping, inquiring int // jobs under way
 }
 
-func (m *mover) noteProgress() { m.busyUntil = m.now + 200*ms + 20*(m.shape.latency+m.shape.syncTime) }
+// release is one that a process has heard of.
+type release struct {
+	node *node
+	life int
+	move view.Move
+}
 
-// work starts what the map and the chain's tenure call for.
+var errNoAnswer = errors.New("no answer has come")
+
+func (m *moves) moverOf(r *replica) *mover {
+	if m.movers[r] == nil {
+		host := &mover{replica: r}
+		// The pieces are tiny, so that writes fall between them.
+		host.real = &move.Mover{Host: host, Chain: r.oracle.id, Node: r.info.Name, Sizes: move.Sizes{ReplyBytes: oneOf(m.world, 200, 2000), EntryBytes: 256, EntryRows: 4}}
+		m.movers[r] = host
+	}
+	return m.movers[r]
+}
+
+// work starts the jobs that are due.
 func (m *mover) work() {
-	id := m.oracle.id
-	a, t := m.latest.Chain(id), m.logic.Tenure()
-	if t.Stage == view.Ready && m.place() >= 0 {
-		m.learnOfRelease(t.Move)
+	wild := !m.nemesis.over
+	if t := m.logic.Tenure(); wild && t.Stage == view.Frozen && m.chance(0.25) {
+		m.intrude(move.Request{Ask: move.AskThaw, Move: t.Move, Freeze: t.Freeze})
 	}
-	switch {
-	case m.place() != 0:
-	case t.Stage == view.Frozen:
-		if m.chance(0.25) {
-			m.take(move.Thaw(t.Move, t.Freeze), nil)
-		}
-	case a.Move == nil && t.Settled < a.Epoch:
-		slots, any := m.latest.SlotsOf(id)
-		if !any {
-			slots = view.NoSlots
-		}
-		m.take(move.Settle(a.Epoch, slots), nil)
-	case a.Move != nil && (t.Settled > a.Epoch || t.Move == *a.Move && (t.HandedOver() || t.Stage == view.Cancelled)):
-	case a.Cancel:
-		m.take(move.Cancel(*a.Move), nil)
-	case m.now < m.busyUntil:
-	case a.Move != nil && a.Move.To == id:
-		m.startCopy(*a.Move, t)
-	case t.Leftover && t.Settled == a.Epoch && m.latest.Chain(m.latest.ChainOf(t.Move.Slots.First)).Whole:
-		m.drop(t, move.Dropping{}, func(view.Tenure) {})
+	if m.stepping == 0 || wild && m.chance(0.02) {
+		m.startJob(&m.stepping, m.real.DueStep())
+	}
+	if m.inquiring == 0 {
+		m.startJob(&m.inquiring, m.real.DueInquiry())
 	}
 }
 
-// take calls then, unless that is nil, once the step has applied and committed.
-func (r *replica) take(step move.Step, then func(view.Tenure)) {
-	r.try(step, func(after view.Tenure, applied bool) {
-		if applied && then != nil {
-			then(after)
+func (m *mover) startJob(count *int, job move.Job) {
+	if job != nil {
+		*count++
+		m.moves.tasks.start(func() {
+			job()
+			*count--
+		})
+	}
+}
+
+// intrude has the replica answer a request for which nobody is waiting any more.
+func (m *mover) intrude(request move.Request) {
+	m.moves.tasks.start(func() { m.real.Respond(request.Move).Answer(request) })
+}
+
+func (m *mover) Map() *view.Map                  { return m.latest }
+func (m *mover) View(id view.ChainID) *view.View { return m.newestView(id) }
+func (m *mover) Now() chain.Time                 { return m.time() }
+func (m *mover) Pace(kv.Batch) bool              { return m.Sleep(m.upTo(m.shape.latency)) }
+func (m *mover) Applied() view.Position          { return positionAt(m.log, m.stored().applied) }
+func (m *mover) Peek(look func(*chain.Replica))  { look(m.logic) }
+
+func (m *mover) TookOver(view.Move, int64, time.Duration) {}
+
+func (m *mover) NoteReleased(order view.Move) {
+	m.moves.releases[release{m.node, int(m.life), order}] = true
+}
+
+func (m *mover) KnowsReleased(order view.Move) bool {
+	return m.moves.releases[release{m.node, int(m.life), order}]
+}
+
+func (m *mover) With(event func(*chain.Replica)) {
+	event(m.logic)
+	m.inspect()
+}
+
+func (m *mover) Sleep(d time.Duration) bool {
+	done, wait := m.Expect()
+	m.after(d, func() { done(nil) })
+	return wait() == nil
+}
+
+// Expect heeds only the first call of done, so that a timeout can race an answer.
+func (m *mover) Expect() (done func(error), wait func() error) {
+	var outcome *error
+	var resume func()
+	done = func(err error) {
+		if outcome == nil {
+			outcome = &err
+			if resume != nil {
+				m.after(0, resume)
+			}
 		}
-	})
-}
-
-// try calls then with the committed tenure, whether or not the step applied.
-func (r *replica) try(step move.Step, then func(view.Tenure, bool)) {
-	r.logic.Write(r.time(), &stepWrite{at: r, step: step, then: then})
-	r.inspect()
-}
-
-type stepWrite struct {
-	at      *replica
-	step    move.Step
-	then    func(view.Tenure, bool)
-	after   view.Tenure
-	applies bool
-}
-
-func (w *stepWrite) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
-	effects, w.after, w.applies = w.step.Execute(state, turn)
-	return effects
-}
-
-func (w *stepWrite) Done(err error) {
-	if err == nil {
-		w.at.after(0, func() { w.then(w.after, w.applies) })
+	}
+	return done, func() error {
+		if outcome == nil {
+			m.moves.tasks.suspend(&resume)
+		}
+		return *outcome
 	}
 }
 
@@ -94,143 +125,90 @@ func (r *replica) tellOnce(to *replica, hear func()) {
 	})
 }
 
-func (m *mover) drop(t view.Tenure, at move.Dropping, then func(view.Tenure)) {
-	m.noteProgress()
-	next := new(move.Dropping)
-	m.take(move.Drop(t, at, next), func(t view.Tenure) {
-		if next.Done {
-			then(t)
-		} else {
-			m.drop(t, *next, then)
+// moveLink is both ends of a move.Link.
+type moveLink struct {
+	from, to  *mover
+	node      *node
+	responder *move.Responder
+	// A responder hears of the link's end only between requests.
+	answering, closed bool
+}
+
+func (m *mover) Dial(node string) (move.Link, error) {
+	return &moveLink{from: m, node: m.byName[node]}, nil
+}
+
+func (m *mover) Canvass(nodes []string, request move.Request, suits func(move.Reply) bool) (first move.Link, reply move.Reply) {
+	done, wait := m.Expect()
+	left := len(nodes)
+	for _, node := range nodes {
+		link := &moveLink{from: m, node: m.byName[node]}
+		link.send(request, func(r move.Reply, err error) {
+			left--
+			if first == nil && err == nil && suits(r) {
+				first, reply = link, r
+			}
+			if first != nil || left == 0 {
+				done(nil)
+			}
+		})
+	}
+	m.giveUpLater(done)
+	wait()
+	return first, reply
+}
+
+func (m *mover) giveUpLater(done func(error)) {
+	m.after(200*ms+20*(m.shape.latency+m.shape.syncTime), func() { done(errNoAnswer) })
+}
+
+func (l *moveLink) Ask(request move.Request) (reply move.Reply, err error) {
+	done, wait := l.from.Expect()
+	l.send(request, func(r move.Reply, err error) {
+		reply = r
+		done(err)
+	})
+	l.from.giveUpLater(done)
+	err = wait()
+	return reply, err
+}
+
+func (l *moveLink) send(request move.Request, hear func(move.Reply, error)) {
+	if l.to == nil {
+		r := l.node.replica(request.Chain)
+		if r == nil {
+			return
 		}
-	})
-}
-
-func (m *mover) learnOfRelease(order view.Move) {
-	for _, source := range m.world.chains[order.From].replicas {
-		m.tellOnce(source, func() {
-			if t := source.logic.Tenure(); t.StageOf(order) == view.Released {
-				source.tellOnce(m.replica, func() { m.acquire(order) })
-			}
-		})
+		l.to = l.from.moves.moverOf(r)
+		l.responder = l.to.real.Respond(request.Move)
 	}
-}
-
-func (m *mover) acquire(order view.Move) {
-	m.logic.HearReleased(m.time(), order)
-	m.take(move.Acquire(order, positionAt(m.log, m.stored().applied)), nil)
-}
-
-// rangeCopy is one attempt at a move: both ends of a connection from the target's head to the source's.
-type rangeCopy struct {
-	target  *mover
-	source  *replica
-	order   view.Move
-	portion command.Portion
-	at      view.Tenure // the target's
-
-	tapping bool
-	changes kv.Batch
-}
-
-func (m *mover) startCopy(order view.Move, was view.Tenure) {
-	m.noteProgress()
-	source := m.byName[m.newestView(order.From).Members[0].Node].replica(order.From)
-	if source == nil {
-		return
-	}
-	c := &rangeCopy{target: m, source: source, order: order}
-	c.portion = command.Portion{Slots: order.Slots, Chain: order.From, Districts: m.latest.Settings.ChainsAtInit()}
-	begin := func() {
-		m.take(move.Begin(order, was), func(t view.Tenure) { m.drop(t, move.Dropping{}, c.open) })
-	}
-	if was.StageOf(order) != view.Ready {
-		begin()
-		return
-	}
-	c.ask(func() {
-		source.try(move.Thaw(order, was.Freeze), func(t view.Tenure, _ bool) {
-			if t.StageOf(order) != view.Released {
-				c.answer(begin)
-			}
+	to := l.to
+	l.from.tellOnce(to.replica, func() {
+		if request.Ask == move.AskRelease { // The source may have frozen again by then.
+			to.after(to.upTo(oneOf(to.world, 40*to.shape.latency, time.Second)), func() { to.intrude(request) })
+		}
+		to.moves.tasks.start(func() {
+			l.answering = true
+			reply, err := l.responder.Answer(request)
+			to.moves.checkStanding(request.Move, reply)
+			to.tellOnce(l.from.replica, func() { hear(reply, err) })
+			l.answering = false
+			l.endIfClosed()
 		})
 	})
 }
 
-func (c *rangeCopy) ask(atSource func()) {
-	c.target.noteProgress()
-	c.target.tellOnce(c.source, atSource)
-}
-
-func (c *rangeCopy) answer(atTarget func()) { c.source.tellOnce(c.target.replica, atTarget) }
-
-func (c *rangeCopy) open(t view.Tenure) {
-	c.at = t
-	c.ask(func() {
-		c.tapping = c.source.logic.Tap(func(applied []kv.Entry) {
-			c.tapping = applied != nil
-			for _, e := range applied {
-				c.changes = append(c.changes, c.portion.Filter(e.Effects)...)
-			}
+func (l *moveLink) Close() {
+	if l.to != nil {
+		l.from.tellOnce(l.to.replica, func() {
+			l.closed = true
+			l.to.moves.tasks.start(l.endIfClosed)
 		})
-		c.sendRows(nil)
-	})
-}
-
-func (c *rangeCopy) takeChanges() (changes kv.Batch) {
-	changes, c.changes = c.changes, nil
-	return changes
-}
-
-// sendRows sends few at a time, so that writes fall between them.
-func (c *rangeCopy) sendRows(from command.Bookmark) {
-	if !c.tapping {
-		return
 	}
-	rows, next := c.portion.Rows(c.source.State(), from, 64)
-	rows = slices.Concat(c.takeChanges(), rows)
-	c.answer(func() {
-		c.target.take(move.Install(c.at, rows), func(view.Tenure) {
-			if next == nil {
-				c.ask(c.freeze)
-			} else {
-				c.ask(func() { c.sendRows(next) })
-			}
-		})
-	})
 }
 
-func (c *rangeCopy) freeze() {
-	c.source.take(move.Freeze(c.order), func(t view.Tenure) { c.sendLastChanges(t.Freeze) })
-}
-
-func (c *rangeCopy) sendLastChanges(freeze view.Position) {
-	if !c.tapping {
-		return
+func (l *moveLink) endIfClosed() {
+	if l.closed && !l.answering {
+		l.responder.End()
 	}
-	if c.source.stored().applied < freeze.Seq {
-		c.source.after(ms, func() { c.sendLastChanges(freeze) })
-		return
-	}
-	changes, keys := c.takeChanges(), new(int64)
-	c.answer(func() {
-		c.target.take(move.Ready(c.at, changes, freeze, keys), func(t view.Tenure) {
-			c.at = t
-			c.ask(func() { c.release(move.Release(c.order, freeze, *keys)) })
-		})
-	})
-}
-
-// release also repeats the step later, when the source may have frozen again.
-func (c *rangeCopy) release(step move.Step) {
-	c.source.after(c.source.upTo(40*c.source.shape.latency), func() { c.source.take(step, nil) })
-	c.source.try(step, func(t view.Tenure, _ bool) {
-		c.answer(func() {
-			if t.StageOf(c.order) == view.Released {
-				c.target.acquire(c.order)
-			} else {
-				c.ask(c.freeze)
-			}
-		})
-	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/move"
 	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -19,6 +20,9 @@ type moves struct {
 	movers   map[*replica]*mover
 	tenures  map[view.ChainID]view.Tenure // as committed
 	decided  map[view.Move]bool           // a chain has committed Acquire or Cancel
+	handed   map[view.Move]view.Stage     // Released or Acquired, as committed
+	releases map[release]bool
+	tasks    tasks
 }
 
 const (
@@ -30,6 +34,8 @@ const (
 // moving is the story of an operator who keeps changing the number of chains amid the faults (S1 to S8).
 func (w *world) moving() {
 	m := &moves{world: w, movers: map[*replica]*mover{}, tenures: map[view.ChainID]view.Tenure{}, decided: map[view.Move]bool{}}
+	m.handed, m.releases = map[view.Move]view.Stage{}, map[release]bool{}
+	defer m.tasks.stop()
 	w.moves = m
 	w.boot()
 	for i := range 12 {
@@ -55,10 +61,7 @@ func (m *moves) keepMoving() {
 	}
 	for _, o := range m.chains {
 		for _, r := range o.replicas {
-			if m.movers[r] == nil {
-				m.movers[r] = &mover{replica: r}
-			}
-			r.after(m.upTo(50*ms), m.movers[r].work)
+			r.after(m.upTo(50*ms), m.moverOf(r).work)
 		}
 	}
 	m.after(50*ms, m.keepMoving)
@@ -115,6 +118,9 @@ func (m *moves) noteCommit(o *oracle, e kv.Entry) {
 func (m *moves) noteStep(o *oracle, t view.Tenure) {
 	m.tracef("chain %d commits %+v", o.id, t)
 	m.tenures[o.id] = t
+	if t.HandedOver() {
+		m.handed[t.Move] = t.Stage
+	}
 	if target := m.tenureOf(t.Move.To); t.Stage == view.Released && target.Settled < t.Move.Epoch {
 		if stage := target.StageOf(t.Move); stage != view.Cancelled && (stage != view.Ready || target.Freeze != t.Freeze) {
 			m.fail(ReadyFirst, "chain %d releases at freeze %v, and its target has %+v", o.id, t.Freeze, target)
@@ -136,6 +142,13 @@ func (m *moves) noteStep(o *oracle, t view.Tenure) {
 				oneOf(m.world, m.nemesis.mix...)(m.world, m.victims(m.nodes))
 			}
 		})
+	}
+}
+
+// checkStanding sees that what a member says of a move is true as it says it (S5, S9).
+func (m *moves) checkStanding(order view.Move, reply move.Reply) {
+	if stage := m.handed[order]; reply.Released && stage == view.Idle || reply.Unacquired && stage == view.Acquired {
+		m.fail(OneOwner, "a member says %+v of %+v, which is at the stage %q", reply, order, stage)
 	}
 }
 
@@ -171,21 +184,36 @@ func (m *moves) checkServed(check Check, promised func(*counter) bool) {
 }
 
 // checkTheMoment takes the managers' majority and a node in the middle of a hand-over.
+// Half of the time that is the source's tail, while the release is on its way to it.
 func (m *moves) checkTheMoment() {
 	m.reshape()
 	frozen := func(o *oracle) bool { return m.tenureOf(o.id).Stage == view.Frozen }
 	for end := m.now + resumeWithin; m.now < end && !slices.ContainsFunc(m.chains, frozen); {
 		m.run(ms)
 	}
-	m.run(m.upTo(15 * m.shape.latency))
-	m.manager.loseMajority()
 	victim := m.byName[oneOf(m.world, m.chains[0].current.Members...).Node]
+	if i := slices.IndexFunc(m.chains, frozen); i >= 0 && m.chance(0.5) {
+		source := m.chains[i]
+		for end := m.now + time.Second; m.now < end && frozen(source) && !slices.ContainsFunc(source.replicas, (*replica).hasPassedRelease); {
+			m.run(m.shape.latency / 4)
+		}
+		victim = m.byName[source.current.Members[len(source.current.Members)-1].Node]
+	} else {
+		m.run(m.upTo(15 * m.shape.latency))
+	}
+	m.manager.loseMajority()
 	m.tracef("%v dies", victim)
 	victim.crash()
 	m.checkServed(WholeServes, m.needsNoManager)
 	m.checkReadsGoOn()
 	victim.start()
 	m.manager.elect()
+}
+
+// hasPassedRelease reports whether the replica is frozen, and a key that nobody writes is dirty (S4).
+func (r *replica) hasPassedRelease() bool {
+	_, clean := r.logic.Gate().Admit([][]byte{[]byte("unwritten")}, chain.JustNow)
+	return !clean && r.logic.Proven() && r.logic.Tenure().Stage == view.Frozen
 }
 
 // heirOf returns the chain that has the counter's slot, or that can learn that the slot has been released to it. There may be none.
@@ -208,19 +236,27 @@ func (m *moves) needsNoManager(c *counter) bool {
 	return heir != nil && heir.needsNoManager()
 }
 
-// checkReadsGoOn sees that a member with a lease serves a clean key, though its chain may be unable to commit Acquire (S5).
+// checkReadsGoOn sees that a member with a lease serves a clean key, though its chain may be unable to commit Acquire (S5),
+// or to tell whether it has committed Release (S9). A key is clean unless an entry that the member has yet to apply writes it.
 func (m *moves) checkReadsGoOn() {
 	since := m.now
 	unread := func(c *counter) bool {
 		heir := m.heirOf(c)
 		return c.lastRead <= since && heir != nil && slices.ContainsFunc(heir.replicas, func(r *replica) bool {
 			ticket, clean := r.logic.Gate().Admit(c.get.Keys(), chain.JustNow)
+			if !clean && r.hasPassedRelease() && m.hasLeaseholder(r.logic.Tenure().Move.To) {
+				clean = !slices.ContainsFunc(r.log[r.stored().applied:], c.isWrittenBy)
+			}
 			return clean && r.logic.Gate().Confirm(r.time(), ticket)
 		})
 	}
 	if !m.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(m.counters, unread) }) {
 		m.fail(ReadsGoOn, "%s is not read, and the tenures are %+v", m.counters[slices.IndexFunc(m.counters, unread)].key, m.tenures)
 	}
+}
+
+func (m *moves) hasLeaseholder(id view.ChainID) bool {
+	return slices.ContainsFunc(m.chains[id].replicas, func(r *replica) bool { return r.logic.Proven() && r.logic.Status(r.time()).Lease })
 }
 
 // counter is a key that only rises. So each reply must be at least what any client had seen when its request was sent.
@@ -234,6 +270,15 @@ type counter struct {
 
 func (c *counter) countIn(state kv.Reader) int {
 	return number(c.get.Read(state, nil, command.RESP2, nil))
+}
+
+func (c *counter) isWrittenBy(e kv.Entry) bool {
+	for op := range e.Effects.Ops() {
+		if slices.Equal(op.Key, c.get.Keys()[0]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *counter) admitAt(r *replica) (chain.Ticket, bool) {
