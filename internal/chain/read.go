@@ -102,7 +102,7 @@ func (r *Replica) settleRead(w *waitingRead) bool {
 		return r.admit(w)
 	case r.waitsInVain(), r.anySilent && r.hasLeft(w.Read):
 		w.Ready(0, ErrElsewhere)
-	case r.now >= w.deadline && !r.moving():
+	case r.now >= w.deadline && !r.moving() && !r.expectsWord(w):
 		w.Ready(0, cmp.Or(r.blockage(), ErrStalled))
 	default:
 		return false

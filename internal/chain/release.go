@@ -43,6 +43,14 @@ func (r *Replica) mayHaveLeft(w *waitingRead) bool {
 	})
 }
 
+// expectsWord reports whether a read should outlast its deadline, which on a blocked chain is at once, since the target is answering.
+func (r *Replica) expectsWord(w *waitingRead) bool {
+	return r.unacquired.move == r.tenure.Move && r.now < w.arrived+r.patience && r.ReleaseInDoubt() && r.mayHaveLeft(w)
+}
+
+// TargetIsSilent says that no member of the target gives its word, so that reads need not wait for it.
+func (r *Replica) TargetIsSilent() { r.unacquired = targetsWord{} }
+
 // hasLeft reports whether the read's slot is frozen here, and known from elsewhere to have been released.
 func (r *Replica) hasLeft(read Read) bool {
 	slotted, ok := read.(Slotted)

@@ -63,6 +63,7 @@ func (m *Mover) readPastRelease(move view.Move) (err error) {
 	request, asked := Request{Ask: AskStanding, Chain: move.To, Move: move}, m.Now()
 	link, reply := m.Canvass(m.View(move.To).Nodes(), request, func(r Reply) bool { return r.Released || r.Unacquired })
 	if link == nil {
+		m.With((*chain.Replica).TargetIsSilent)
 		return errNoWord
 	}
 	defer link.Close()
