@@ -163,7 +163,9 @@ func (g *Gate) pass(l *log, mark view.Seq) {
 			}
 			continue
 		}
-		g.touchKeys(e)
+		if !carriesRows(e) {
+			g.touchKeys(e)
+		}
 	}
 	g.passed.Store(uint64(mark))
 }

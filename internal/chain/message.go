@@ -70,7 +70,8 @@ type Message struct {
 	Cold      bool // the sender has yet to load the chain's keys
 	TooFar    bool // the logs do not meet, so the learner needs a snapshot
 
-	// Opening says that the sender's view has yet to open, which reads may be waiting for. It is for the sender's own link, and is not sent.
+	// Opening says that the sender's view has yet to open, or a step of a move to commit, which requests may be waiting for.
+	// It is for the sender's own link, and is not sent.
 	Opening bool
 }
 
@@ -87,7 +88,7 @@ func (r *Replica) reply(node string, to *Message, m Message) {
 
 func (r *Replica) post(node string, to view.Incarnation, knowsView view.Number, m *Message) {
 	m.Chain, m.From, m.To, m.View = r.chain, r.incarnation, to, r.view.Number
-	m.Opening = !r.isOpen()
+	m.Opening = !r.isOpen() || r.lastStep > r.log.applied.Seq
 	if knowsView < r.view.Number {
 		m.NewView = r.view
 	}

@@ -88,6 +88,10 @@ func releases(e kv.Entry) bool {
 	return t.Stage == view.Released
 }
 
+// carriesRows reports whether an entry only installs or drops rows of slots that the chain does not serve. It makes no key dirty,
+// since any read of those waits for a step. Its hundreds of keys would fill the gate, and send all the chain's reads to the tail.
+func carriesRows(e kv.Entry) bool { return kv.CarriesRows(e.Effects) }
+
 // upToStep has each step applied, and its tickets voided, before any later entry can drop rows.
 func (r *Replica) upToStep(upTo view.Seq) view.Seq {
 	if r.lastStep > r.log.applied.Seq {

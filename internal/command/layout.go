@@ -79,7 +79,7 @@ const (
 
 var (
 	horizonKey    = kv.HorizonKey
-	closedKey     = []byte{kv.SpaceChain, 'k'}
+	closedKey     = kv.ClosedKey
 	escrowKey     = []byte{kv.SpaceChain, 'e'}
 	labelsKey     = []byte{kv.SpaceChain, 'm'}
 	recountKey    = []byte{kv.SpaceChain, 'c'}

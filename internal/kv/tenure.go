@@ -33,6 +33,14 @@ func IsMoveStep(effects Batch) bool {
 	return false
 }
 
+// ClosedKey lists the ranges of slots whose rows a chain holds, and does not serve.
+var ClosedKey = []byte{SpaceChain, 'k'}
+
+// CarriesRows reports whether the effects install or drop a closed range's rows. Those begin with the range's count of keys.
+func CarriesRows(effects Batch) bool {
+	return len(effects) > 0 && bytes.Equal(effects.First().Key, ClosedKey)
+}
+
 // TenureIn finds a tenure among an entry's effects, or a snapshot's rows.
 func TenureIn(rows Batch) (view.Tenure, bool) {
 	for op := range rows.Ops() {

@@ -23,8 +23,9 @@ type Host interface {
 	Now() chain.Time
 	// Sleep returns false if the node is stopping.
 	Sleep(time.Duration) bool
-	// Pace returns when it is the turn of an entry with these rows, or false if the node is stopping.
-	Pace(rows kv.Batch) bool
+	// PaceIn returns when it is the turn of an entry with these rows, and PaceOut when a source may send them. Both return false if the node is stopping.
+	PaceIn(rows kv.Batch) bool
+	PaceOut(rows kv.Batch) bool
 
 	// With runs an event of the replica. Peek is for one that leads to no message.
 	With(func(*chain.Replica))
@@ -201,7 +202,7 @@ func (c *convoy) add(step Step) {
 
 // addPaced is add for a step that can wait its turn, and whose entry will have these rows.
 func (c *convoy) addPaced(step Step, rows kv.Batch) {
-	if c.err == nil && !c.mover.Pace(rows) {
+	if c.err == nil && !c.mover.PaceIn(rows) {
 		c.err = errStopping
 	}
 	c.add(step)

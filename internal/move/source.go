@@ -84,6 +84,9 @@ func (g *Responder) Answer(request Request) (reply Reply, err error) {
 		err = g.open()
 	case AskRows:
 		reply, err = g.rows(request.MaxBytes)
+		if len(reply.Rows) > 0 && !g.PaceOut(reply.Rows) { // The target's head may have no clients yet, and so see no reason to slow down.
+			err = errStopping
+		}
 	case AskFreeze:
 		reply, err = g.freeze()
 	case AskRelease:

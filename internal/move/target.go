@@ -21,7 +21,7 @@ type Sizes struct {
 }
 
 func (m *Mover) sizes() Sizes {
-	return cmp.Or(m.Sizes, Sizes{ReplyBytes: 512 << 10, EntryBytes: 32 << 10, EntryRows: 512})
+	return cmp.Or(m.Sizes, Sizes{ReplyBytes: 256 << 10, EntryBytes: 32 << 10, EntryRows: 512})
 }
 
 const (
@@ -110,7 +110,7 @@ func (c *rangeCopy) catchUp() error {
 		}
 		size := c.sizes().ReplyBytes
 		if c.Map().Timing().Distant() { // Each reply takes a trip, and a lap of the regions.
-			size *= 4
+			size *= 8
 		}
 		reply, err := c.ask(Request{Ask: AskRows, MaxBytes: size})
 		if err == nil {

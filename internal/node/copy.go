@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -43,9 +45,47 @@ type copyRequest struct {
 type copies struct {
 	semaphore chan struct{}
 	rate      *pacer.Stream
+	leisure   *pacer.Leisure // see mayDawdle
 }
 
-func (n *node) newCopies() copies { return copies{make(chan struct{}, maxCopies), n.newCopyStream()} }
+func (n *node) newCopies() copies {
+	return copies{make(chan struct{}, maxCopies), n.newCopyStream(), n.newLeisure()}
+}
+
+func (n *node) newLeisure() *pacer.Leisure {
+	return &pacer.Leisure{Pacer: n.store.Pacer(), BytesPerSecond: float64(n.CopyBytesPerSecond), Requests: func() uint64 {
+		reads, writes := n.server.Latencies()
+		return traffic.SampleEvery * (reads.Over(0) + writes.Over(0))
+	}}
+}
+
+// mayDawdle reports whether this node's copies only move replicas about. They take
+// turns, so all must hurry if any of its chains lacks a member, or room on a member's disk.
+func (n *node) mayDawdle() bool {
+	for r := range n.replicas() {
+		sound := true
+		r.tryStep(func(logic *chain.Replica) { sound = logic.NeedsNoRepair() }) // A copy may hold a lock that the replica waits for.
+		if !sound {
+			return false
+		}
+	}
+	return true
+}
+
+// pacing returns what one copy calls for each of its pieces.
+func (n *node) pacing(ctx context.Context, limits copies) func(bytes int) error {
+	var dawdles bool
+	var lookedAt time.Time
+	return func(bytes int) error {
+		if time.Since(lookedAt) > time.Second/2 {
+			dawdles, lookedAt = n.mayDawdle(), time.Now()
+		}
+		if dawdles {
+			return limits.leisure.Wait(ctx, bytes)
+		}
+		return limits.rate.Wait(ctx, bytes)
+	}
+}
 
 func (n *node) newCopyStream() *pacer.Stream {
 	return n.store.Pacer().Stream(n.yield.Rate(n.store.Pacer(), float64(n.CopyBytesPerSecond)))
@@ -84,7 +124,7 @@ func (r *replica) copyFrom(source string) error {
 	if err := peer.WriteJSON(conn, copyRequest{Chain: r.id, WithLost: true, InUse: true}); err != nil {
 		return err
 	}
-	stream := bufio.NewReaderSize(paced{ctx, conn, n.copiesIn.rate}, copyChunk)
+	stream := bufio.NewReaderSize(paced{conn, n.pacing(ctx, n.copiesIn)}, copyChunk)
 	if err := awaitStart(stream); err != nil {
 		return err
 	}
@@ -141,7 +181,7 @@ func (n *node) serveCopy(conn net.Conn) error {
 	if err := peer.ReadJSON(conn, &request); err != nil {
 		return err
 	}
-	stream := paced{n.ctx, conn, n.copiesOut.rate}
+	stream := paced{conn, n.pacing(n.ctx, n.copiesOut)}
 	for queued := true; queued; {
 		select {
 		case n.copiesOut.semaphore <- struct{}{}:
@@ -173,9 +213,8 @@ func (n *node) serveCopy(conn net.Conn) error {
 
 // paced holds a connection to the pacer's rate, and gives up on it when it falls silent.
 type paced struct {
-	ctx  context.Context
 	conn net.Conn
-	rate *pacer.Stream
+	wait func(bytes int) error
 }
 
 func (p paced) Read(b []byte) (int, error) {
@@ -184,10 +223,22 @@ func (p paced) Read(b []byte) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	return n, p.rate.Wait(p.ctx, n)
+	return n, p.wait(n)
 }
 
-func (p paced) Write(b []byte) (int, error) { return p.rate.Writer(p.ctx, impatient{p.conn}).Write(b) }
+func (p paced) Write(b []byte) (written int, err error) {
+	for piece := range slices.Chunk(b, copyChunk) {
+		if err := p.wait(len(piece)); err != nil {
+			return written, err
+		}
+		n, err := impatient{p.conn}.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
 
 type impatient struct{ conn net.Conn }
 

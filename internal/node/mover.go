@@ -9,6 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/move"
+	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
@@ -77,15 +78,18 @@ func (h moveHost) Applied() (at view.Position) {
 }
 
 // rowCost is how many bytes take a member as long as one more row does.
-const rowCost = 64
+const rowCost = 32
 
-// Pace charges each byte twice for each member, which writes it to its log and to its tables.
-func (h moveHost) Pace(rows kv.Batch) bool {
+func (h moveHost) PaceIn(rows kv.Batch) bool  { return h.pace(h.movesIn, rows) }
+func (h moveHost) PaceOut(rows kv.Batch) bool { return h.pace(h.movesOut, rows) }
+
+// pace charges the rows once for each member.
+func (h moveHost) pace(leisure *pacer.Leisure, rows kv.Batch) bool {
 	cost := len(rows)
 	for range rows.Ops() {
 		cost += rowCost
 	}
-	return h.movesIn.Wait(h.ctx, 2*h.Map().Settings.Replicas*cost) == nil
+	return leisure.Wait(h.ctx, h.Map().Settings.Replicas*cost) == nil
 }
 
 func (h moveHost) Expect() (done func(error), wait func() error) {

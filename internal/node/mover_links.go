@@ -20,8 +20,9 @@ const (
 
 // moveReply is a move.Reply on the wire.
 type moveReply struct {
-	Error string
-	Reply move.Reply
+	Error  string
+	Queued bool // Another reply follows.
+	Reply  move.Reply
 }
 
 // moveLink is a move.Link.
@@ -55,7 +56,8 @@ func (l moveLink) Ask(request move.Request) (move.Reply, error) {
 	}
 	var answer moveReply
 	err := sendChecked(l.conn, request)
-	if err == nil {
+	for queued := true; err == nil && queued; queued = answer.Queued {
+		answer = moveReply{}
 		err = receiveChecked(l.conn, &answer)
 	}
 	if err == nil && answer.Error != "" {
@@ -120,12 +122,32 @@ func (n *node) serveMove(c *cluster, conn net.Conn) error {
 			responder = r.moves().Respond(request.Move)
 			defer responder.End()
 		}
-		reply, err := responder.Answer(request)
+		reply, err := answerAudibly(conn, responder, request)
 		if err != nil {
 			return sendChecked(conn, moveReply{Error: err.Error()})
 		}
 		if err := sendChecked(conn, moveReply{Reply: reply}); err != nil {
 			return err
+		}
+	}
+}
+
+// answerAudibly keeps the other end from giving up on rows that wait for their turn at the pacer.
+func answerAudibly(conn net.Conn, responder *move.Responder, request move.Request) (reply move.Reply, err error) {
+	if request.Ask != move.AskRows {
+		return responder.Answer(request)
+	}
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		reply, err = responder.Answer(request)
+	}()
+	for {
+		select {
+		case <-answered:
+			return reply, err
+		case <-time.After(supplySilence / 3):
+			sendChecked(conn, moveReply{Queued: true}) // If this fails, so will the reply.
 		}
 	}
 }

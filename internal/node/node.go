@@ -88,8 +88,7 @@ type node struct {
 	changed                 wait.Signal // a replica wants a tick soon
 	pairNews                wait.Signal // some want one at once
 	movesChanged            wait.Signal // a mover may have work
-	moveTurn                sync.Mutex  // see paceMove
-	movesIn                 *pacer.Stream
+	movesIn, movesOut       *pacer.Leisure
 	majorityQuestions       chan majorityQuestion
 	nearby                  nearbyQuestions
 	loss                    lossWatch
@@ -156,7 +155,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer n.store.Close()
 	n.copiesIn, n.copiesOut, n.backups = n.newCopies(), n.newCopies(), n.newCopyStream()
-	n.movesIn = n.newCopyStream()
+	n.movesIn, n.movesOut = n.newLeisure(), n.newLeisure()
 	// Only now, holding the folder's lock, is it certain that the last process has ended (L3).
 	n.started, n.ended = now(), n.recallEnded()
 	n.readTimeOfDay()
