@@ -1,9 +1,11 @@
 package chain
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // A broken invariant is a bug in this package, so the replica panics. That is the
@@ -59,7 +61,8 @@ func (r *Replica) checkOpenGate() {
 		dirty := r.gate.newest(nil) >= e.Seq
 		left := maxOpsInside
 		for op := range e.Effects.Ops() {
-			dirty = dirty && r.gate.newest([][]byte{op.Key}) >= e.Seq
+			unread := carriesRows(e) && (op.Key[0] != kv.SpaceData || !r.gate.Served().Has(view.Slot(binary.BigEndian.Uint16(op.Key[1:]))))
+			dirty = dirty && (unread || r.gate.newest([][]byte{op.Key}) >= e.Seq)
 			if left--; left == 0 {
 				break
 			}

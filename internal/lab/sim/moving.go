@@ -22,6 +22,8 @@ type moves struct {
 	decided  map[view.Move]bool           // a chain has committed Acquire or Cancel
 	handed   map[view.Move]view.Stage     // Released or Acquired, as committed
 	releases map[release]bool
+	vouched  map[view.Move]time.Duration // when a member of the target last said that it has not acquired
+	longDead *node                       // so long that none of its answers still counts (R6)
 	tasks    tasks
 }
 
@@ -34,7 +36,7 @@ const (
 // moving is the story of an operator who keeps changing the number of chains amid the faults (S1 to S8).
 func (w *world) moving() {
 	m := &moves{world: w, movers: map[*replica]*mover{}, tenures: map[view.ChainID]view.Tenure{}, decided: map[view.Move]bool{}}
-	m.handed, m.releases = map[view.Move]view.Stage{}, map[release]bool{}
+	m.handed, m.releases, m.vouched = map[view.Move]view.Stage{}, map[release]bool{}, map[view.Move]time.Duration{}
 	defer m.tasks.stop()
 	w.moves = m
 	w.boot()
@@ -150,6 +152,9 @@ func (m *moves) checkStanding(order view.Move, reply move.Reply) {
 	if stage := m.handed[order]; reply.Released && stage == view.Idle || reply.Unacquired && stage == view.Acquired {
 		m.fail(OneOwner, "a member says %+v of %+v, which is at the stage %q", reply, order, stage)
 	}
+	if reply.Unacquired {
+		m.vouched[order] = m.now
+	}
 }
 
 // checkMovesEnd waits until every chain is whole, and has just the slots and the rows that the map gives it.
@@ -204,8 +209,11 @@ func (m *moves) checkTheMoment() {
 	m.manager.loseMajority()
 	m.tracef("%v dies", victim)
 	victim.crash()
+	m.run(100 * ms)
+	m.longDead = victim
 	m.checkServed(WholeServes, m.needsNoManager)
 	m.checkReadsGoOn()
+	m.longDead = nil
 	victim.start()
 	m.manager.elect()
 }
@@ -312,6 +320,8 @@ type counting struct {
 	request      *command.Request
 	began        time.Duration
 	least, count int
+	// needsWord is the move whose target alone can let this read go ahead, if there is one (S9).
+	needsWord *view.Move
 }
 
 func (q *counting) Slot() view.Slot     { return q.request.Slot() }
@@ -326,6 +336,10 @@ func (q *counting) start() {
 	} else if ticket, ok := q.admitAt(q.at); ok {
 		q.Ready(ticket, nil)
 	} else {
+		if t, nodes := q.at.logic.Tenure(), q.at.logic.View().Members; t.Move.Slots.Has(q.Slot()) && q.at.logic.ReleaseInDoubt() &&
+			q.at.hasPassedRelease() && q.at.byName[nodes[len(nodes)-1].Node] == q.at.moves.longDead {
+			q.needsWord = &t.Move
+		}
 		q.at.logic.Await(q.at.time(), q)
 	}
 	q.at.inspect()
@@ -341,6 +355,9 @@ func (q *counting) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 func (q *counting) Ready(ticket chain.Ticket, err error) {
 	if err != nil {
 		return
+	}
+	if q.needsWord != nil && q.at.moves.vouched[*q.needsWord] < q.began && q.at.moves.longDead != nil {
+		q.at.fail(OneOwner, "%v reads %s, and no member of the target has given its word since the read came", q.at, q.key)
 	}
 	q.at.after(q.at.upTo(oneOf(q.at.world, ms, ms, ms, time.Second)), func() {
 		q.count = q.countIn(q.at.State())
