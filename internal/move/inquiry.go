@@ -19,7 +19,7 @@ var errNoWord = errors.New("no member of the target can say whether it has acqui
 
 // DueInquiry returns what any member should do so that reads go on, or nil. It must not wait for a job of DueStep.
 func (m *Mover) DueInquiry() Job {
-	a := &m.Map().Chains[m.Chain]
+	a := m.Map().Chain(m.Chain)
 	switch t := m.tenure(); {
 	case t.Stage == view.Ready && a.Epoch <= t.Move.Epoch && a.View.Names(m.Node):
 		return func() error {

@@ -79,7 +79,7 @@ var errStopping = errors.New("the node is stopping")
 // DueStep returns what the replica should do as its chain's head, or nil.
 func (m *Mover) DueStep() Job {
 	latest := m.Map()
-	a, t := &latest.Chains[m.Chain], m.tenure()
+	a, t := latest.Chain(m.Chain), m.tenure()
 	taking := func(step Step) Job {
 		return func() error { _, err := m.take(step); return err }
 	}
@@ -102,7 +102,7 @@ func (m *Mover) DueStep() Job {
 		return taking(Cancel(*a.Move))
 	case a.Move != nil && a.Move.To == m.Chain:
 		return func() error { return m.takeSlots(*a.Move) }
-	case t.Leftover && t.Settled == a.Epoch && latest.Chains[latest.ChainOf(t.Move.Slots.First)].Whole: // S8
+	case t.Leftover && t.Settled == a.Epoch && latest.Chain(latest.ChainOf(t.Move.Slots.First)).Whole: // S8
 		return func() error { _, err := m.dropLeftovers(t); return err }
 	}
 	return nil

@@ -105,7 +105,7 @@ func (c *rangeCopy) untilReleased() (err error) {
 // catchUp returns once it has every row, and the changes that it lacks would fit one entry.
 func (c *rangeCopy) catchUp() error {
 	for {
-		if a := &c.Map().Chains[c.Chain]; a.Cancel || a.Epoch > c.move.Epoch {
+		if a := c.Map().Chain(c.Chain); a.Cancel || a.Epoch > c.move.Epoch {
 			return errMoveEnded
 		}
 		size := c.sizes().ReplyBytes
