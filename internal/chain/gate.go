@@ -163,7 +163,9 @@ func (g *Gate) pass(l *log, mark view.Seq) {
 			}
 			continue
 		}
-		if !carriesRows(e) {
+		if carriesRows(e) {
+			g.touchShared(e)
+		} else {
 			g.touchKeys(e)
 		}
 	}

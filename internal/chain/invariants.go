@@ -61,7 +61,7 @@ func (r *Replica) checkOpenGate() {
 		dirty := r.gate.newest(nil) >= e.Seq
 		left := maxOpsInside
 		for op := range e.Effects.Ops() {
-			unread := carriesRows(e) && (op.Key[0] != kv.SpaceData || !r.gate.Served().Has(view.Slot(binary.BigEndian.Uint16(op.Key[1:]))))
+			unread := carriesRows(e) && hasSlot(op.Key) && (op.Key[0] != kv.SpaceData || !r.gate.Served().Has(view.Slot(binary.BigEndian.Uint16(op.Key[1:]))))
 			dirty = dirty && (unread || r.gate.newest([][]byte{op.Key}) >= e.Seq)
 			if left--; left == 0 {
 				break

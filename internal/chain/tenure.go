@@ -3,6 +3,8 @@ package chain
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -88,9 +90,22 @@ func releases(e kv.Entry) bool {
 	return t.Stage == view.Released
 }
 
-// carriesRows reports whether an entry only installs or drops rows of slots that the chain does not serve. It makes no key dirty,
-// since any read of those waits for a step. Its hundreds of keys would fill the gate, and send all the chain's reads to the tail.
+// carriesRows reports whether an entry only installs or drops rows of slots that the chain does not serve.
 func carriesRows(e kv.Entry) bool { return kv.CarriesRows(e.Effects) }
+
+// touchShared is touchKeys for an entry that carriesRows. It leaves out the slots' own keys, since any read of
+// those waits for a step. They are hundreds, and would fill the gate and send all of the chain's reads to the tail.
+func (g *Gate) touchShared(e kv.Entry) {
+	for op := range e.Effects.Ops() {
+		if !hasSlot(op.Key) {
+			g.touch(xxhash.Sum64(op.Key), e.Seq)
+		}
+	}
+}
+
+func hasSlot(key []byte) bool {
+	return key[0] == kv.SpaceData || key[0] == kv.SpaceReceipt || key[0] == kv.SpaceTimed || key[0] == kv.SpaceIDList
+}
 
 // upToStep has each step applied, and its tickets voided, before any later entry can drop rows.
 func (r *Replica) upToStep(upTo view.Seq) view.Seq {

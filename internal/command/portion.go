@@ -34,6 +34,12 @@ func slotOfKey(key []byte) (view.Slot, bool) {
 	return 0, false
 }
 
+// IsOutside reports whether a kv key belongs to a slot, and to none of these.
+func IsOutside(key []byte, slots view.Range) bool {
+	slot, hasSlot := slotOfKey(key)
+	return hasSlot && !slots.Has(slot)
+}
+
 // slotOfRow also knows the schedule, whose one key has rows of every slot.
 func slotOfRow(key, field []byte) (view.Slot, bool) {
 	if key[0] == kv.SpaceExpiry && len(field) > timeLen {

@@ -114,6 +114,9 @@ func (o *oracle) checkNoneWouldMiss(e kv.Entry) {
 	for op := range e.Effects.Ops() {
 		for _, r := range o.replicas {
 			gate := r.logic.Gate()
+			if kv.CarriesRows(e.Effects) && command.IsOutside(op.Key, gate.Served()) { // A reader checks that too (S1).
+				continue
+			}
 			if ticket, ok := gate.Admit([][]byte{op.Key}, r.time()); ok && gate.Confirm(r.time(), ticket) {
 				o.fail(GateCurrent, "%v commits, and %v would still read %q from the state before it", e.Position, r, op.Key)
 			}
