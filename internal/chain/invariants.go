@@ -61,8 +61,7 @@ func (r *Replica) checkOpenGate() {
 		dirty := r.gate.newest(nil) >= e.Seq
 		left := maxOpsInside
 		for op := range e.Effects.Ops() {
-			unread := carriesRows(e) && hasSlot(op.Key) && (op.Key[0] != kv.SpaceData || !r.gate.Served().Has(view.Slot(binary.BigEndian.Uint16(op.Key[1:]))))
-			dirty = dirty && (unread || r.gate.newest([][]byte{op.Key}) >= e.Seq)
+			dirty = dirty && (r.gate.newest([][]byte{op.Key}) >= e.Seq || carriesRows(e) && r.isUnread(op.Key))
 			if left--; left == 0 {
 				break
 			}
@@ -102,4 +101,12 @@ func (r *Replica) Overcounts(now Time, giver *Replica, giversNow Time) bool {
 		}
 	}
 	return float64(held-now)/(1-MaxDrift) > float64(kept-giversNow)/(1+MaxDrift)
+}
+
+// isUnread reports whether no read could now see a moved row. A release that is yet to be applied hides it too.
+func (r *Replica) isUnread(key []byte) bool {
+	if key[0] != kv.SpaceData {
+		return hasSlot(key)
+	}
+	return !r.gate.Served().Has(view.Slot(binary.BigEndian.Uint16(key[1:]))) || r.gate.newest([][]byte{key}) > r.log.applied.Seq
 }

@@ -76,6 +76,12 @@ const (
 
 var errStopping = errors.New("the node is stopping")
 
+// AtRest reports whether no job can be due until the map or the tenure changes.
+func (m *Mover) AtRest() bool {
+	a, t := m.Map().Chain(m.Chain), m.tenure()
+	return a.Gone || a.Move == nil && t.Stage == view.Idle && !t.Leftover && (t.Settled >= a.Epoch || !m.View(m.Chain).Names(m.Node))
+}
+
 // DueStep returns what the replica should do as its chain's head, or nil.
 func (m *Mover) DueStep() Job {
 	latest := m.Map()

@@ -30,13 +30,15 @@ func (r *replica) moves() *move.Mover {
 
 // runMovers runs until ctx ends.
 func (n *node) runMovers(ctx context.Context) {
-	for n.movesChanged.Wait(ctx, move.Tick) {
+	for pause := move.Tick; n.movesChanged.Wait(ctx, pause); {
+		pause = wait.Round(time.Second)
 		m := n.Map()
 		if m == nil || m.Settings.FirstChains == 0 {
 			continue
 		}
 		for r := range n.replicas() {
-			if int(r.id) < len(m.Chains) {
+			if int(r.id) < len(m.Chains) && !r.moves().AtRest() {
+				pause = move.Tick
 				r.startJob(&r.mover.stepping, r.moves().DueStep)
 				r.startJob(&r.mover.inquiring, r.moves().DueInquiry)
 			}

@@ -265,7 +265,7 @@ func (h host) ConfirmMajority(q chain.MajorityQuestion) { h.node.askMajority(h.r
 func (h host) Changed() {
 	if t := h.logic.Tenure(); t.HandedOver() {
 		h.node.NoteReleased(t.Move)
-	} else if t.Leftover {
+	} else if t.Leftover || t.Stage != view.Idle {
 		h.node.movesChanged.Wake()
 	}
 	h.disk.SetUrgency(h.urgency())

@@ -16,6 +16,7 @@ type mover struct {
 	*replica
 	real                *move.Mover
 	stepping, inquiring int // jobs under way
+	lastRelease         move.Request
 }
 
 // release is one that a process has heard of.
@@ -58,6 +59,19 @@ func (m *mover) startJob(count *int, job move.Job) {
 			job()
 			*count--
 		})
+	}
+}
+
+// meddle follows a source's answer. It repeats a release later and after the next freeze, and may undo a freeze.
+func (m *mover) meddle(request move.Request, reply move.Reply) {
+	switch {
+	case request.Ask == move.AskRelease:
+		m.lastRelease = request
+		m.after(m.upTo(oneOf(m.world, 40*m.shape.latency, time.Second)), func() { m.intrude(request) })
+	case reply.Froze && !m.nemesis.over && m.chance(0.25):
+		m.after(m.upTo(10*m.shape.latency), func() { m.intrude(move.Request{Ask: move.AskThaw, Move: request.Move, Freeze: reply.Tenure.Freeze}) })
+	case reply.Froze:
+		m.intrude(m.lastRelease)
 	}
 }
 
@@ -185,13 +199,11 @@ func (l *moveLink) send(request move.Request, hear func(move.Reply, error)) {
 	}
 	to := l.to
 	l.from.tellOnce(to.replica, func() {
-		if request.Ask == move.AskRelease { // The source may have frozen again by then.
-			to.after(to.upTo(oneOf(to.world, 40*to.shape.latency, time.Second)), func() { to.intrude(request) })
-		}
 		to.moves.tasks.start(func() {
 			l.answering = true
 			reply, err := l.responder.Answer(request)
 			to.moves.checkStanding(request.Move, reply)
+			to.meddle(request, reply)
 			to.tellOnce(l.from.replica, func() { hear(reply, err) })
 			l.answering = false
 			l.endIfClosed()

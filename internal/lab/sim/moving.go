@@ -189,7 +189,7 @@ func (m *moves) checkServed(check Check, promised func(*counter) bool) {
 }
 
 // checkTheMoment takes the managers' majority and a node in the middle of a hand-over.
-// Half of the time that is the source's tail, while the release is on its way to it.
+// That is mostly the source's tail or a member of the target, while the release is on its way.
 func (m *moves) checkTheMoment() {
 	m.reshape()
 	frozen := func(o *oracle) bool { return m.tenureOf(o.id).Stage == view.Frozen }
@@ -197,12 +197,15 @@ func (m *moves) checkTheMoment() {
 		m.run(ms)
 	}
 	victim := m.byName[oneOf(m.world, m.chains[0].current.Members...).Node]
-	if i := slices.IndexFunc(m.chains, frozen); i >= 0 && m.chance(0.5) {
+	if i := slices.IndexFunc(m.chains, frozen); i >= 0 && m.chance(0.7) {
 		source := m.chains[i]
 		for end := m.now + time.Second; m.now < end && frozen(source) && !slices.ContainsFunc(source.replicas, (*replica).hasPassedRelease); {
 			m.run(m.shape.latency / 4)
 		}
 		victim = m.byName[source.current.Members[len(source.current.Members)-1].Node]
+		if m.chance(0.4) {
+			victim = m.byName[oneOf(m.world, m.chains[m.tenureOf(source.id).Move.To].current.Members...).Node]
+		}
 	} else {
 		m.run(m.upTo(15 * m.shape.latency))
 	}
