@@ -97,7 +97,7 @@ func carriesRows(e kv.Entry) bool { return kv.CarriesRows(e.Effects) }
 // those waits for a step. They are hundreds, and would fill the gate and send all of the chain's reads to the tail.
 func (g *Gate) touchShared(e kv.Entry) {
 	for op := range e.Effects.Ops() {
-		if !hasSlot(op.Key) {
+		if op.Kind == kv.Forget || !hasSlot(op.Key) {
 			g.touch(xxhash.Sum64(op.Key), e.Seq)
 		}
 	}

@@ -85,5 +85,7 @@ func (m *Mover) readPastRelease(move view.Move) (err error) {
 }
 
 func (m *Mover) standing(move view.Move) Reply {
-	return Reply{Released: m.knowsReleased(move), Unacquired: m.is(func(r *chain.Replica) bool { return r.HasNotAcquired(m.Now(), move) })}
+	reply := Reply{Released: m.knowsReleased(move)}
+	m.With(func(r *chain.Replica) { reply.Unacquired = r.HasNotAcquired(m.Now(), move) })
+	return reply
 }
