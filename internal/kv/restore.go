@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -56,6 +57,7 @@ func RestoreStep(r Restoration, rows Batch) (effects Batch) {
 	}
 	stored = append(binary.BigEndian.AppendUint64(stored, r.Chunks), r.Backup...)
 	effects.Add(Op{Kind: Put, Key: restorationKey, Value: stored})
+	effects = slices.Grow(effects, len(rows))
 	for op := range rows.Ops() {
 		if !bytes.Equal(op.Key, restorationKey) { // The backed-up chain may itself have been restored.
 			effects.Add(op)
