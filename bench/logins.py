@@ -3,7 +3,7 @@ import report
 from rig import PEAK, Cluster, setting
 
 
-def logins_alone(cluster: Cluster, name: str) -> None:
+def measure(cluster: Cluster, name: str) -> None:
     """Runs 5,000 logins a second and next to nothing else on a single node, whose files leave the page cache ten times a second."""
     cluster.start(cache="100MiB", nodes=1, replicas=1)
     node, rate = cluster.nodes[0], float(setting("RATE", 10))
