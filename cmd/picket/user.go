@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/tallow-arcade/picket/internal/auth"
+	"github.com/tallow-arcade/picket/internal/textfile"
 )
 
 // There is no --password: other users of a machine can read its command lines.
@@ -50,9 +52,11 @@ func (c *userCommand) line(password string) (string, error) {
 func (c *userCommand) Run() error {
 	password := rand.Text()
 	if c.PasswordStdin {
-		lines := bufio.NewScanner(os.Stdin)
+		lines := bufio.NewScanner(textfile.Decoded(os.Stdin))
 		lines.Scan() // With no line the password is empty, and refused below.
-		password = lines.Text()
+		if password = lines.Text(); password != strings.TrimSpace(password) {
+			return errors.New("the password begins or ends with a space, which is seldom meant")
+		}
 	}
 	line, err := c.line(password)
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"unicode"
 
 	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/textfile"
 )
 
 // Access is what a user may do.
@@ -123,7 +123,7 @@ func (us *Users) Reload() error {
 }
 
 func readUsers(path string) (map[string]*User, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

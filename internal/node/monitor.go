@@ -22,11 +22,11 @@ func (n *node) ready() error {
 	case n.leaving.Load():
 		return errors.New("this node is leaving its chains, and will stop")
 	}
-	return nil
+	return n.unserved()
 }
 
 func (n *node) measure(m monitor.Metrics) {
-	m.Flag("node_ready", "Whether the node has a map and is not stopping.", n.ready() == nil)
+	m.Flag("node_ready", "Whether the node has a map, can serve, and is not stopping.", n.ready() == nil)
 	m.Flag("node_has_leader", "Whether the node is in touch with a leading manager.", n.session.HasLeader())
 	m.Certificate(n.Network)
 	n.measureClients(m)

@@ -105,6 +105,7 @@ type node struct {
 	recountPacer            duty.Pacer
 	operators               atomic.Int32
 	slowDisk, leaving, busy atomic.Bool
+	servesNothing           atomic.Bool
 	probedAt                atomic.Int64 // when the probe of the disk began, while it is under way
 	loaded                  atomic.Bool  // its small keys
 	busyUntil               atomic.Int64 // a chain.Time
@@ -181,8 +182,8 @@ func Run(ctx context.Context, options Options) error {
 	n.flusher = n.loop.NewTask()
 	n.flusher.Start(n.flush)
 	n.server = server.New(server.Options{Name: n.Info.Name, Zone: n.Info.Zone, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users,
-		FolderFormat: n.store.Format,
-		Loop:         n.loop, WriteWindow: n.WriteWindow})
+		FolderFormat: n.store.Format, Unserved: n.unserved,
+		Loop: n.loop, WriteWindow: n.WriteWindow})
 
 	var stop context.CancelFunc
 	n.ctx, stop = context.WithCancel(context.WithoutCancel(ctx))
@@ -203,6 +204,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { cutAtDeadDisk(n.ctx, n.diskStall, n.server.Cut) })
 	n.background(func() { n.runMovers(n.ctx) })
 	n.background(n.warm)
+	n.background(n.watchService)
 	n.background(n.measureUsage)
 	n.background(n.yieldToClients)
 	n.background(func() {

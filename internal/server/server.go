@@ -42,6 +42,8 @@ const errStopping chain.TryAgain = "this node is shutting down"
 type Options struct {
 	// FolderFormat returns the level that the node's folder is marked with.
 	FolderFormat func() format.Level
+	// Unserved, if set, says why the node can serve nothing, for clients that check its health.
+	Unserved func() error
 
 	Name    string // the node's
 	Zone    string // as its clients are told, or ""
@@ -95,7 +97,7 @@ func New(options Options) *Server {
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.commands = &redis.Node{
-		Node: node, Zone: s.Zone, MaxClients: s.MaxClients,
+		Node: node, Zone: s.Zone, MaxClients: s.MaxClients, Unserved: s.Unserved,
 		Stats: s.Stats, Calls: s.calls, Connections: s.connections, Observers: &s.shared.Observers,
 	}
 	if s.Users != nil {
