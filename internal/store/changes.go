@@ -27,6 +27,8 @@ type changes struct {
 	forgotten []byte
 	// writtenUpTo is the last key that the tables have got, if the changes take several batches.
 	writtenUpTo []byte
+	// lookedUp has the keys that have been read since they were frozen.
+	lookedUp map[string]*frozenDelta
 
 	// newestID is the highest timeOf any key of kv.SpaceTimed in them. Nearly
 	// every request ID is newer, so the head's look for it needs no index.
@@ -114,17 +116,6 @@ func (ch *changes) notesOf(key []byte) (notes []note) {
 	}
 	slices.Reverse(notes)
 	return notes
-}
-
-// deltaOf returns what frozen changes do to a key, or nil. It folds nothing, since a write-back is reading them.
-func (ch *changes) deltaOf(key []byte) (delta record.Record) {
-	if !ch.cannotHave(key) {
-		delta = ch.folded[string(key)].followedBy(ch.notesOf(key)).delta
-	}
-	if ch.forgets(key) {
-		return record.Merged(record.Empty, delta)
-	}
-	return delta
 }
 
 func (ch *changes) forgets(key []byte) bool {

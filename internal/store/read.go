@@ -52,8 +52,8 @@ type Reading struct {
 type source struct {
 	key   []byte
 	delta record.Indexed
-	// frozen lies between the two, until it is merged into delta. That can take long, so it waits until the lock is let go.
-	frozen record.Record
+	// frozen, if any, lies between the two.
+	frozen *frozenDelta
 	// base is a whole record, or a stub if the fields are rows in tables, or nil until tables have been asked.
 	base   record.Indexed
 	tables *engine.Reader
@@ -181,9 +181,6 @@ func (r *Reading) source(key []byte) *source {
 			r.chain.mu.Unlock()
 		}
 	}
-	if s.frozen != nil {
-		s.delta, s.frozen = record.Indexed{Record: record.Merged(s.frozen, s.delta.Record)}, nil
-	}
 	if s.lookups++; s.lookups == fewLookups {
 		if !s.delta.HasIndex() {
 			s.delta = record.Index(s.delta.Record)
@@ -211,9 +208,11 @@ func (r *Reading) fix(s *source) {
 	if r.fromCache(s).IsWhole() {
 		return
 	}
-	s.frozen, s.delta = c.frozen.deltaOf(s.key), c.activeDeltaOf(s.key)
+	if s.delta = c.activeDeltaOf(s.key); !s.delta.IsWhole() {
+		s.frozen = c.frozen.deltaOf(s.key)
+	}
 	switch {
-	case s.frozen.IsWhole(), s.delta.IsWhole(), s.key[0] == kv.SpaceTimed && bytes.Compare(s.key, c.lastTimed) > 0:
+	case s.delta.IsWhole(), s.frozen != nil && s.frozen.whole, c.frozen.forgets(s.key), s.key[0] == kv.SpaceTimed && bytes.Compare(s.key, c.lastTimed) > 0:
 		s.base.Record = record.Empty
 		return
 	case !engine.HasRecord(s.key):
@@ -336,10 +335,8 @@ func (r *Reading) FirstByte(key, field []byte) (byte, bool) {
 
 func (r *Reading) stored(key, field []byte) ([]byte, bool) {
 	s := r.source(key)
-	if s.delta.Record != nil {
-		if c, changed := s.delta.Find(field); changed {
-			return c.Value, !c.Deleted
-		}
+	if c, changed := s.changed(field); changed {
+		return c.Value, !c.Deleted
 	}
 	base, lasts := r.base(s)
 	c, found := base.Find(field)
@@ -358,7 +355,7 @@ func (r *Reading) stored(key, field []byte) ([]byte, bool) {
 func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool) {
 	s := r.source(key)
 	base, _ := r.base(s)
-	changes := s.delta.From(from)
+	changes := s.changesFrom(from)
 	changed, more := changes.Next(), true
 	yieldValue := func(field, stored []byte) bool {
 		if !blob.IsRef(stored) {
