@@ -88,6 +88,13 @@ func (h *Hub) tryAdmit(sub *subscriber, arrived time.Time) (bool, error) {
 			return false, err
 		}
 	}
+	if sub.Cluster == "" {
+		for _, other := range h.subscribers {
+			if err := checkSpelling(sub.Node, other.Node); err != nil && other.Node.Name != sub.Node.Name {
+				return false, err
+			}
+		}
+	}
 	if old := h.subscribers[sub.Node.Name]; old != nil {
 		// Either may turn out to be a stranger, so neither is told to stop.
 		if h.intro.Cluster == "" && old.Cluster != sub.Cluster && old.Node.Addr != sub.Node.Addr {
