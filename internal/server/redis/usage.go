@@ -16,12 +16,14 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// listedShares returns the chains that DBSIZE counts.
+// listedShares returns the node's own chains for which CLUSTER SLOTS lists this port.
 func (s *Session) listedShares() []view.Share {
 	if s.node.Chains() == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(s.node.Map().Layout()), func(share view.Share) bool { return !s.lists(s.node.View(share.Chain)) })
+	return slices.DeleteFunc(slices.Clone(s.node.Map().Layout()), func(share view.Share) bool {
+		return s.node.Replica(share.Chain) == nil || !s.lists(s.node.View(share.Chain))
+	})
 }
 
 func commandInfo(s *Session) (text string) {
