@@ -174,7 +174,7 @@ func (p *Pipeline) answerAtOnce(reads []*call) (count int, stuck bool) {
 			break
 		}
 		p.count(out.Bytes()[end:ends[i]], false)
-		p.meter(c, out.Bytes()[end:ends[i]])
+		p.meter(c, ends[i]-end, out.Bytes()[end] == '-')
 		end = ends[i]
 	}
 	p.number += uint64(count)

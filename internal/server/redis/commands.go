@@ -172,7 +172,7 @@ func (s *Session) Run(c *Command, words [][]byte, out []byte, deadline time.Dura
 		words = nil
 	}
 	if err != ErrSubmitted {
-		s.conn.Meter.CountOwn(name, words, traffic.Reply{Arrived: start, Made: s.node.Uptime(), Bytes: len(out) - size, Failed: err != nil && err != ErrQuit})
+		s.conn.Meter.CountOwn(name, words, &traffic.Reply{Arrived: start, Made: s.node.Uptime(), Bytes: len(out) - size, Failed: err != nil && err != ErrQuit})
 	}
 	s.identify()
 	return out, err

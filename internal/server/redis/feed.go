@@ -40,6 +40,9 @@ const errChainUnheardOf chain.TryAgain = "this node has not heard of that chain,
 // picketFeed replies with a page of one chain's change feed. That is a read of every key (R1, R2),
 // so an empty page means that the reader has had every write that was acknowledged before it asked.
 func (s *Session) picketFeed(args [][]byte) (any, error) {
+	if !s.fromNode() && slices.ContainsFunc(args, func(arg []byte) bool { return command.Is(arg, "keys") }) { // Only a user's rules give those.
+		return nil, errSyntax
+	}
 	args = command.FeedOf(s.rules.Keys(), args)
 	for managed := false; ; managed = true {
 		page, err := s.feedPage(args)

@@ -53,6 +53,8 @@ type Observers struct {
 type Meter struct {
 	Usage
 	Observers *Observers
+	// hints are places in Calls, by a hash of the command. With mixed commands, the processor cannot predict where a search ends.
+	hints [32]uint16
 
 	mu        sync.Mutex
 	published Usage
@@ -77,14 +79,20 @@ func (m *Meter) Published() Usage {
 }
 
 func (m *Meter) callsOf(command string) *Calls {
-	if m.Last < len(m.Calls) && m.Calls[m.Last].Command == command {
-		return &m.Calls[m.Last]
+	hint := &m.hints[(len(command)*9+int(command[0])+3*int(command[len(command)-2]))%len(m.hints)]
+	if int(*hint) >= len(m.Calls) || m.Calls[*hint].Command != command {
+		*hint = uint16(m.find(command))
 	}
-	m.Last = slices.IndexFunc(m.Calls, func(calls Calls) bool { return calls.Command == command })
-	if m.Last < 0 {
-		m.Last, m.Calls = len(m.Calls), append(m.Calls, Calls{Command: command})
-	}
+	m.Last = int(*hint)
 	return &m.Calls[m.Last]
+}
+
+func (m *Meter) find(command string) int {
+	if i := slices.IndexFunc(m.Calls, func(calls Calls) bool { return calls.Command == command }); i >= 0 {
+		return i
+	}
+	m.Calls = append(m.Calls, Calls{Command: command})
+	return len(m.Calls) - 1
 }
 
 // Reject counts a command that was not started.
@@ -98,7 +106,7 @@ type Reply struct {
 }
 
 // count returns the time that the reply took. The requests behind a slow one are not blamed for it.
-func (m *Meter) count(command string, reply Reply) time.Duration {
+func (m *Meter) count(command string, reply *Reply) time.Duration {
 	took := max(0, reply.Made-max(reply.Arrived, m.Answered))
 	m.Answered = max(m.Answered, reply.Made)
 	m.BytesOut += uint64(reply.Bytes)
@@ -112,14 +120,14 @@ func (m *Meter) count(command string, reply Reply) time.Duration {
 }
 
 // CountOwn counts one of the server's own commands. With no words, it stays out of the slow log.
-func (m *Meter) CountOwn(command string, words [][]byte, reply Reply) {
+func (m *Meter) CountOwn(command string, words [][]byte, reply *Reply) {
 	if took := m.count(command, reply); took >= slowRead && words != nil {
 		m.logIfSlow(words, took, slowRead)
 	}
 }
 
 // CountData counts a data command, whose words take so many bytes.
-func (m *Meter) CountData(request *command.Request, words [][]byte, size int, reply Reply) {
+func (m *Meter) CountData(request *command.Request, words [][]byte, size int, reply *Reply) {
 	// After an AUTH in mid-pipeline, the log would show one user's request to the next.
 	if took := m.count(request.Name(), reply); took >= slowRead && request.User().Keys() == m.Keys {
 		limit := slowRead

@@ -25,8 +25,8 @@ const (
 
 // Recent has a sample of the last seconds' requests, and adds them up only when it is asked.
 //
-// Each second starts by keeping every request. Whenever it is full, it doubles its bar, which drops about half of the samples.
-// A request's chance is its weight over the bar, and large ones weigh more. So a quiet node's figures are
+// A request's chance is its weight over a bar, and large ones weigh more. Each second starts with the bar that would have nearly
+// filled the last. Whenever it is full, it doubles its bar, which drops about half of the samples. So a quiet node's figures are
 // exact, and on a busy one, ten huge replies among a million small ones are all seen.
 type Recent struct {
 	// These repeat the newest second's, for the many requests that are not sampled and take no lock.
@@ -89,8 +89,12 @@ func (r *Recent) add(s sample, now time.Duration) {
 func (r *Recent) startSecond(now time.Duration) {
 	r.slots = r.withNewest(r.slots)
 	r.seconds = slices.DeleteFunc(r.seconds, func(s second) bool { return now-s.start > RecentWindow })
-	r.seconds = append(r.seconds, second{start: now, bar: requestWeight})
-	r.bar.Store(requestWeight)
+	bar := uint64(requestWeight)
+	if n := len(r.seconds); n > 0 && now-r.seconds[n-1].start < 2*time.Second {
+		bar = max(bar, r.seconds[n-1].bar*uint64(len(r.seconds[n-1].samples))/(samplesKept*7/8))
+	}
+	r.seconds = append(r.seconds, second{start: now, bar: bar})
+	r.bar.Store(bar)
 	r.ends.Store(int64(now + time.Second))
 }
 

@@ -1,0 +1,48 @@
+package command
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+)
+
+// Three tenants use the same IDs under the same two tags of one slot. Each must be answered as if it had the chain to itself.
+func TestATenantCannotTellThatOthersShareItsIDs(t *testing.T) {
+	tags := []string{"{p:42}", "{p:14039}"}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		shared, alone := kv.NewMemory(), []*kv.Memory{kv.NewMemory(), kv.NewMemory(), kv.NewMemory()}
+		for range 60 {
+			tenant, id := random.IntN(len(alone)), random.IntN(3)
+			key := func() string { return fmt.Sprintf("t%d:%s", tenant, tags[random.IntN(2)]) }
+			from, to := fmt.Sprintf("t%d:%s", tenant, tags[0]), fmt.Sprintf("t%d:%s", tenant, tags[1])
+			request := []string{
+				fmt.Sprintf("TXN %s %d 2 INCR %s", key(), id, key()),
+				fmt.Sprintf("TXN %s %d 5 REQUIRE GE 1 GET %s 2 INCR %s", key(), id, key(), key()),
+				fmt.Sprintf("TRANSFER %s %d NOWAIT 4 GIVE %s %s 1", key(), id, from, to),
+				fmt.Sprintf("OUTCOME %s %d", key(), id),
+			}[random.IntN(4)]
+			user, _ := acl.Limited("u", fmt.Sprintf("~t%d:* +@all", tenant))
+			if got, want := runAs(t, user, shared, request), runAs(t, nil, alone[tenant], request); got != want {
+				t.Fatalf("seed %d: %s got %s, and alone %s", seed, request, got, want)
+			}
+		}
+	}
+}
+
+func runAs(t *testing.T, user *acl.User, state *kv.Memory, request string) string {
+	var r Request
+	if err := r.Parse(bytes.Fields([]byte(request))); err != nil {
+		t.Fatal(err)
+	}
+	r.SetUser(user)
+	effects, reply := r.Execute(state, kv.Turn{Format: format.Nine}, RESP2, nil)
+	state.Apply(effects)
+	return strings.TrimSpace(string(reply))
+}
