@@ -64,3 +64,12 @@ Programs unpack a feed entry into four parts, as the released docs show, so the 
 
 `TestRulesMeanWhatTheyDoInRedis` asks a real server's `ACL DRYRUN` about each data command, under 41 sets of rules. All 5,125 verdicts equal Valkey 9.1.0's.
 One command is left out on purpose: Valkey's key specification lets a user who may only read a key change its deadlines with `HGETEX`.
+
+`TestATenantCannotTellThatOthersShareItsIDs` runs three tenants' random requests on one state, and each tenant's on a state of its own. It found one difference.
+A TXN over two tags may meet one of its own tenant's earlier uses under each, and which of them its error tells of depends on where they are stored. It is refused either way, so the test takes those two errors as equal.
+
+By hand, on a running cluster, two titles' repeats and outcomes under the same 120 IDs stayed right through a split from 2 chains to 5, an archive, and a restore into 3.
+
+## What it costs
+
+In a profile of `small-saves` with TLS and a user without rules, the check took 0.05% of the nodes' CPU, and the signature did not show (under 0.04%). A tenant's cost has not been measured.

@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -21,7 +20,7 @@ type rates struct{ reads, writes float64 }
 
 // heat has the rates of the slots that have lately been sampled. Each sample counts for less and less.
 type heat struct {
-	slots   map[view.Slot]rates
+	slots   []rates // by slot, or nil while all are cold
 	fadedAt time.Duration
 }
 
@@ -29,13 +28,15 @@ func (h *heat) add(slot view.Slot, write bool, now time.Duration) {
 	if h.slots == nil || now-h.fadedAt > heatHorizon {
 		h.fade(now)
 	}
-	r, weight := h.slots[slot], SampleEvery/heatHorizon.Seconds()/h.left(now)
+	if h.slots == nil {
+		h.slots = make([]rates, view.SlotCount)
+	}
+	r, weight := &h.slots[slot], SampleEvery/heatHorizon.Seconds()/h.left(now)
 	if write {
 		r.writes += weight
 	} else {
 		r.reads += weight
 	}
-	h.slots[slot] = r
 }
 
 // left is the part of the stored rates that still counts.
@@ -44,14 +45,16 @@ func (h *heat) left(now time.Duration) float64 {
 }
 
 func (h *heat) fade(now time.Duration) {
-	if h.slots == nil {
-		h.slots = map[view.Slot]rates{}
-	}
-	left := h.left(now)
+	left, warm := h.left(now), false
 	for slot, r := range h.slots {
-		if h.slots[slot] = (rates{r.reads * left, r.writes * left}); (r.reads+r.writes)*left < 0.25 {
-			delete(h.slots, slot)
+		if (r.reads+r.writes)*left < 0.25 {
+			h.slots[slot] = rates{}
+		} else {
+			h.slots[slot], warm = rates{r.reads * left, r.writes * left}, true
 		}
+	}
+	if !warm {
+		h.slots = nil
 	}
 	h.fadedAt = now
 }
@@ -60,12 +63,15 @@ func (h *heat) fade(now time.Duration) {
 func (s *Sampler) ByChain(chainOf func(view.Slot) view.ChainID, now time.Duration) map[view.ChainID]view.ChainUsage {
 	s.mu.Lock()
 	s.heat.fade(now)
-	all := maps.Clone(s.heat.slots)
+	all := slices.Clone(s.heat.slots)
 	s.mu.Unlock()
 
 	slots := map[view.ChainID][]view.Slot{}
-	for _, slot := range slices.Sorted(maps.Keys(all)) {
-		slots[chainOf(slot)] = append(slots[chainOf(slot)], slot)
+	for slot, r := range all {
+		if r != (rates{}) {
+			id := chainOf(view.Slot(slot))
+			slots[id] = append(slots[id], view.Slot(slot))
+		}
 	}
 	chains := make(map[view.ChainID]view.ChainUsage, len(slots))
 	for id, own := range slots {
