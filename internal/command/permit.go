@@ -63,7 +63,6 @@ func (s step) permit(user *acl.User, carrier, name string) error {
 	return nil
 }
 
-//lint:ignore ST1005 It starts as Valkey's.
 var errSharedTag = errors.New("NOPERM No permissions to access a key: an erasure takes all that has the hash tag, " +
 	"so its user needs a pattern that covers {tag}*, and to write each of the tag's keys")
 
