@@ -855,7 +855,7 @@ The machine was overloaded: up to three clusters shared five cores.
 | With no fault, [about 1% of transfers got `INDOUBT`](bugs/record_moves_put_transfers_in_doubt.md) | Open |
 | With no fault, [a new chain's feed was refused](bugs/record_new_chain_feed_refused.md) | Fixed |
 | With no fault, [a new node refused its first requests](bugs/record_new_node_refuses.md) | Open |
-| [A read of 10 MB across regions](bugs/record_slow_stream_across_regions.md) had not ended after 25 s | Open |
+| [A read of 10 MB across regions](bugs/record_slow_stream_across_regions.md) had not ended after 25 s | Mended |
 
 In one region, writes resumed within 3.4 s of the majority's return. After a region's loss, every chain took a write at every other node within 2.5 to 4.9 s in eight cases of twelve.
 **The other four took 7.1 to 9.1 s,** where regions.md says 3 to 5. Three of those shared their cores with other clusters and tests. The cause was not established.
@@ -878,7 +878,7 @@ Neither run had a wrong answer, and each caught all 21 planted faults. Both ende
 | Build | Requests | What broke |
 |---|--:|---|
 | `24550767` | 964,940 | 37 probes of promise 4 had neither a reply nor an error. Their threads had started after the window closed, so they were never sent |
-| `9c921fb0` | 1,028,609 | One read of 10 MB in three regions had [no answer in 25 s](bugs/record_slow_stream_across_regions.md). That is open |
+| `9c921fb0` | 1,028,609 | One read of 10 MB in three regions had [no answer in 25 s](bugs/record_slow_stream_across_regions.md). That has since been mended |
 
 The first mend of the probe let a late thread ask once. A second reader agreed with the cause, but found that looser: an outage of the whole window could pass.
 As that reader proposed, the threads now start together within the same window, and one that is late fails the run.

@@ -49,7 +49,7 @@ The old path still runs beside it, for a region with no manager.
 
 ## Losing a region
 
-A commit of the managers is three trips, because of the notes (M3), and a failover needs two. The first design's estimate for the worst case was 7.2 s. These were made together, so each one's gain is reasoned, but for the last:
+A commit of the managers was three trips, because of the notes (M3), and a failover needs two. The first design's estimate for the worst case was 7.2 s. These were made together, so each one's gain is reasoned, but for the last:
 
 | Change | Gain |
 |---|---|
@@ -121,8 +121,8 @@ The drill holds a region's loss to 5 s again. To find the time, `us` was frozen 
 At the drill's full load the same case took 4.03, 4.04 and 4.27 s, and writes then took 1.41 to 1.45 times the usual. The majority's return took 1.52 to 1.76 s, with survivors 160 ms apart.
 A write that ends INDOUBT at 3.5 s and is repeated comes to about 4.1 s, so quicker managers would now gain little.
 
-- **Still over the aim:** a leader that is lost during a commit. Its successor needs the barrier, and led after 2.2 to 2.4 s. Writes took 5.05 s, and 5.8 and 6.3 s with six clusters on the cores, before the race below was mended.
-  Sending an entry while the leader's note travels, and holding only the reply, would save a trip in each commit (reasoned). It changes M3 and the simulator, and was not built.
+- **Still over the aim then:** a leader that is lost during a commit. Its successor needs the barrier, and led after 2.2 to 2.4 s. Writes took 5.05 s, and 5.8 and 6.3 s with six clusters on the cores, before the race below was mended.
+  Sending an entry while the leader's note travels, and holding only the reply, would save a trip in each commit (reasoned). That was [built later](#entries-beside-their-note).
 - **Failed: the candidate noted its term at the pre-vote too.** That term never came, the manager restarted with it as its floor, and it refused the next vote. The drill caught that, at 3.19 s against 3.
 - **Failed: gathering before the round.** A report could come between the look and the round, and take a commit for itself (reasoned from two slow runs). The round now judges its own changes.
 - **The probes were the wrong clock for the majority's return.** They repeat old requests at random, and took 0.8 to 2.1 s to cover chains that took writes. The drill now writes to every chain, with the same 3 s.
@@ -157,3 +157,62 @@ One fault was mended: eight answers in 40 ms counted as a measurement, so one st
 - The status page, in Chromium.
 
 The kernel had no netem, so real TCP under loss is still unmeasured. Nor was redis-py tried.
+
+## Entries beside their note
+
+**Decision.** A leader sends entries, and a candidate asks for votes, while its note travels. Only the answers wait for it (M3).
+
+At 4.05 s, the drill had less slack than one more commit takes. The timeline, with `us` and the leader lost, and a trip of 220 ms between the others:
+
+| Step | Before | Now, from the logs |
+|---|--:|--:|
+| A follower gives up on the leader | 0.5 s | 0.5 s |
+| Pre-vote, note, vote | 3 trips | 2 trips, 0.44 s |
+| The nodes turn to the new leader | | 0.15 s |
+| The views commit | 0.7 s | 0.46 s |
+| They open, and are reported (by subtraction) | | 0.5 to 0.7 s |
+| That they opened commits (not logged) | 3 trips | 2 trips |
+| The map, word of a majority, and a write from the other region (reasoned) | | 0.55 s |
+
+The note stands in for a disk, and Raft allows a leader to write its disk while it sends, as long as it does not count itself before. A candidate is different in one way.
+The library repeats a vote for the same candidate and term without looking at the log again. So a candidate that forgot its term could come back to it with a shorter log, and the request still waits for the note of the log (reasoned).
+
+That alone would have gained little in a commit (reasoned). The library has one append under way at a time, and between regions an empty one nearly always is. The wait for the note had hidden the wait for that.
+So an append with nothing to decide now gives way as soon as the log grows. That replaces the special case for a new leader's empty entry. The two changes were measured only together.
+
+`CHAINS=12 bench/regions loss`, with three to six clusters on three cores:
+
+| Writes resume after | Before | Now |
+|---|--:|--:|
+| At rest | 3.71, 4.61 s | 3.13, 3.20, 3.25, 3.26 s |
+| Amid a commit, whose command then asks the new leader again | 7.80 s | 4.40 s |
+| Amid a commit alone | not run | 3.47 s |
+| At 12, 50 and 60 ms, at rest and amid a commit | not run | 1.36, 1.51 s |
+
+A first try at "amid a commit" froze the leader before the command had reached it, and gave 4.16 s before, and 2.96 and 2.98 s now.
+The unchanged drill, at a quarter of its full load, took 2.93 s. Writes then took 342 ms, which is 1.46 times the usual 234.
+In the recorded check, while chains split and merged, four losses took 2.9 to 3.9 s, where it had seen 6 to 9.
+
+| Not built (reasoned) | Why |
+|---|---|
+| The leader writes the follower's note for it, so that a commit is one trip | If the entry then survived only at a dead leader, the follower's floor would refuse every candidate |
+| No second commit | A short chain would acknowledge writes that a restart from its former members lacks (W5) |
+| Planning before the barrier, after a loss amid a commit | It would save 0.45 s, but the planner would work from a state that may never commit |
+
+## The remaining targets
+
+One run each, at 80, 160 and 220 ms unless it says otherwise. Every ledger was correct.
+
+| What was run | Outcome |
+|---|---|
+| Transfers from all six nodes, two backups, an archive and the feed, while 6 chains split into 12; default flags, 10 ms of jitter and 0.1% loss | No error. All 428 transfers were DONE, in a median of 0.96 s and at most 3.1, and the feed had 428 deliveries. The split took 9 s. The commands themselves were not behind a relay |
+| A region dead for 15 and for 45 s, with a node wait of 3 s | No place was filled. It was back in 6 and 10 s, on the same nodes, and the node whose log was read had copied nothing |
+| The same, with no feed, and the logs emptied by `picket purge` | Back in 9 s, on the same nodes, by copies |
+| The same, with 600 values of 1 MB in the logs | **Back in 51 and 64 s, and with 6 of its 10 places.** See below |
+| A roll from `f1a3a4a` into regions with a lease of 3 s, `picket upgrade`, and then a lease of 1 s | No error from the upgrade on, and each chain entered each region once. While nodes restarted at format 8, whose waits ignore distance, 13 writes were INDOUBT |
+| 1,500 purchases a second, beside clean reads | The reads' p99 was 3.4 to 4.0 ms. At 12, 50 and 60 ms, on busier cores, it was 5.5 to 6.2 |
+| The hot key, with 278 writes and 3,000 reads a second from each region | All carried, and none stale. Reads took 0.6, 82 and 225 ms, with a p99 of 232. At 12, 50 and 60 ms they took 0.8, 14 and 63 |
+
+- **A learner's gain is counted in entries.** It fetches a MiB in each trip, so it passed four large entries a second while its chain added 25 small ones. After ten leases it counted as stuck (C6), and a spare nearby finished first.
+  Chains still lay 2+2+1. Counting the lag in the entries' time would tell the two apart (reasoned), and was not built. Whether the places are evened out later was not watched.
+- **The hot key's reads first took 3.6 s in one region.** Reading at a member cured that. The likely cause is that a forwarded read sets 64 KiB aside, so a connection has about 60 under way, and each waits for the tail.

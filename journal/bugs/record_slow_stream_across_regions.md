@@ -1,11 +1,21 @@
-# A large reply from another region comes at 64 KiB a round trip, or stalls
+# A large reply from another region came at 64 KiB a round trip, or stalled
 
-**Open.** It has no script in the project.
+**Mended.** The tests are in `internal/server/distant_test.go`, and each fails without its fix.
 
 - **Found by** the [recorded check](../independent-check.md) of `fbfe39b9`. A read of 10 MB had not ended after 25 s. It was sent to a node that had just woken, and whose region had no members.
-- **Cause, by reading.** A forwarded stream is resumed for [each piece](../large-replies.md). At a round trip of 160 ms, its 160 pieces take 26 s. The record did not show whether bytes were arriving, so a hang is not ruled out.
-- **Measured.** With `picket dev --regions --replicas 2`, an `HGETALL` of 1.3 MB took from 9 ms to 1.5 s, by the node that was asked. The latter fits 20 pieces of 80 ms.
-- **Seen again on `9c921fb0`, and there it looks like a hang.** An EXEC of seven `HGETALL`s of 1.3 MB went to a node in `asia`, 0.7 s after `eu` was killed, while chains merged.
-  After 25 s it had not ended, and no byte had come in the last second. The two requests behind it waited too. The cause of that is not known.
-- **A fix** for the pace would let a stream have several pieces under way, with room set aside for them.
-- **Remedy.** Read large keys in pages, or at a member. Give requests a timeout.
+- **Seen again on `9c921fb0`.** An EXEC of seven `HGETALL`s of 1.3 MB went to a node in `asia`, 0.7 s after `eu` was killed, while chains merged.
+  After 25 s it had not ended, and no byte had come in the last second.
+
+Reading the path for a hang found three faults:
+
+| Fault | Measured, on a fake clock | Fix |
+|---|---|---|
+| A forwarded stream is resumed for [each piece](../large-replies.md), and all but the first had 64 KiB | 131 trips for 10 MB, which is 21 s at 160 ms | Between regions, every piece for another node has a MiB: 13 trips at most |
+| A read that was given up, when its member fell silent, still drew its whole reply. Its next try waited behind that, so the client got no byte | 12 MB sent for a reply of 3 | It is dropped, and the reads behind it start again |
+| A read that was turned away waited for those behind it to report. If one was paused for room, the rest never did | UNAVAILABLE, once its patience had run out | The paused one is dropped |
+
+Both nodes already set 2.5 MiB aside for each piece, since any may end in the largest value, so the bound on memory is what it was.
+Several pieces under way would be quicker still, but need a new note on the link, and a queue in each call. In one region pieces stay small, so that a slow client holds less.
+
+**Which fault stalled the second sighting is not known,** since its record was not kept. The second fault fits. So does the first, if the next region froze in the last second.
+No wait without an end was found. The same scenario has since been run once, with four losses of a region, and every request was answered.
