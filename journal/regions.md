@@ -205,6 +205,7 @@ One run each, at 80, 160 and 220 ms unless it says otherwise. Every ledger was c
 
 | What was run | Outcome |
 |---|---|
+| 22 minutes at 300 operations a second, with 20 ms of jitter and 0.1% loss, on `f119db84` | No error, quarantine, view change or election |
 | Transfers from all six nodes, two backups, an archive and the feed, while 6 chains split into 12; default flags, 10 ms of jitter and 0.1% loss | No error. All 428 transfers were DONE, in a median of 0.96 s and at most 3.1, and the feed had 428 deliveries. The split took 9 s. The commands themselves were not behind a relay |
 | A region dead for 15 and for 45 s, with a node wait of 3 s | No place was filled. It was back in 6 and 10 s, on the same nodes, and the node whose log was read had copied nothing |
 | The same, with no feed, and the logs emptied by `picket purge` | Back in 9 s, on the same nodes, by copies |
