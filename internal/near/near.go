@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -19,6 +20,12 @@ import (
 // few is how many nodes a client spreads its reads over even if fewer would hold every chain,
 // so that a small cluster with few clients is still loaded evenly.
 const few = 8
+
+// With more than many nodes, a client has too few reads for each to fill packets. It then favours some, for favourFor at a time.
+const (
+	many      = 15
+	favourFor = 10 * time.Millisecond
+)
 
 // Node is the caller's own handle on a node, which embeds a Health.
 type Node interface {
@@ -57,7 +64,22 @@ func (r *Reader[N]) Pick(slot view.Slot) (node N, ok bool) {
 	if r.heat.note(slot) {
 		return nodes[rand.IntN(len(nodes))].node, true
 	}
-	return favourite(nodes, slot), true
+	if len(l.nodes) <= many {
+		return favourite(nodes, slot), true
+	}
+	return r.inTurn(nodes, now()/int64(favourFor)), true
+}
+
+// inTurn returns the first of the nodes in an order that is the same for all chains, and new in each turn.
+// So the reads of one moment gather on few nodes and share packets, while over a second all get their part.
+func (r *Reader[N]) inTurn(nodes []candidate[N], turn int64) N {
+	type entry struct {
+		node N
+		turn int64
+	}
+	return slices.MinFunc(nodes, func(a, b candidate[N]) int {
+		return cmp.Compare(maphash.Comparable(r.seed, entry{a.node, turn}), maphash.Comparable(r.seed, entry{b.node, turn}))
+	}).node
 }
 
 // choose ranks the nodes in this reader's own order. It takes the first few, and then the first member
