@@ -3,33 +3,10 @@ package near
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
-
-func TestInALargeClusterAMomentsReadsGatherAndASecondsSpread(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		epoch = time.Now()
-		router, _ := cluster(t, 30, "")
-		reader, reads := router.NewReader(), map[*node]int{}
-		busiest := func(turns int) (share float64) {
-			for range turns {
-				readEverySlot(reader, reads)
-				time.Sleep(favourFor)
-			}
-			for _, count := range reads {
-				share = max(share, float64(count)/float64(turns*view.SlotCount))
-			}
-			clear(reads)
-			return share
-		}
-		if moment, second := busiest(1), busiest(200); moment < 0.11 || second > 0.11 {
-			t.Errorf("the busiest node has %.2f of a moment's reads, and %.2f of two seconds'", moment, second)
-		}
-	})
-}
 
 func BenchmarkChoosingAmongAThousandNodes(b *testing.B) {
 	var ranges []Range

@@ -9,10 +9,11 @@ package near
 import (
 	"cmp"
 	"hash/maphash"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -20,12 +21,6 @@ import (
 // few is how many nodes a client spreads its reads over even if fewer would hold every chain,
 // so that a small cluster with few clients is still loaded evenly.
 const few = 8
-
-// With more than many nodes, a client has too few reads for each to fill packets. It then favours some, for favourFor at a time.
-const (
-	many      = 15
-	favourFor = 10 * time.Millisecond
-)
 
 // Node is the caller's own handle on a node, which embeds a Health.
 type Node interface {
@@ -36,10 +31,11 @@ type Node interface {
 // Reader is one client's choice. Each makes its own at random, so many load the nodes evenly.
 // It is safe for concurrent use.
 type Reader[N Node] struct {
-	router *Router[N]
-	seed   maphash.Seed
-	choice atomic.Pointer[choice[N]]
-	heat   heat
+	router   *Router[N]
+	seed     maphash.Seed
+	choosing sync.Mutex
+	choice   atomic.Pointer[choice[N]]
+	heat     heat
 }
 
 type choice[N Node] struct {
@@ -54,48 +50,45 @@ func (r *Reader[N]) Pick(slot view.Slot) (node N, ok bool) {
 		return node, false
 	}
 	if c == nil || c.of != l {
+		c = r.choiceFor(l)
+	}
+	nodes := c.nodes[l.rangeOf[slot]-1]
+	if r.heat.note(slot) {
+		return nodes[rand.IntN(len(nodes))].node, true
+	}
+	return favourite(nodes, slot), true
+}
+
+// choiceFor has one of the callers choose, since that takes milliseconds in a large cluster.
+func (r *Reader[N]) choiceFor(l *layout[N]) *choice[N] {
+	r.choosing.Lock()
+	defer r.choosing.Unlock()
+	c := r.choice.Load()
+	if c == nil || c.of != l {
 		c = &choice[N]{of: l}
 		for _, nodes := range r.choose(l.members) {
 			c.nodes = append(c.nodes, candidatesOf(nodes))
 		}
 		r.choice.Store(c)
 	}
-	nodes := c.nodes[l.rangeOf[slot]-1]
-	if r.heat.note(slot) {
-		return nodes[rand.IntN(len(nodes))].node, true
-	}
-	if len(l.nodes) <= many {
-		return favourite(nodes, slot), true
-	}
-	return r.inTurn(nodes, now()/int64(favourFor)), true
-}
-
-// inTurn returns the first of the nodes in an order that is the same for all chains, and new in each turn.
-// So the reads of one moment gather on few nodes and share packets, while over a second all get their part.
-func (r *Reader[N]) inTurn(nodes []candidate[N], turn int64) N {
-	type entry struct {
-		node N
-		turn int64
-	}
-	return slices.MinFunc(nodes, func(a, b candidate[N]) int {
-		return cmp.Compare(maphash.Comparable(r.seed, entry{a.node, turn}), maphash.Comparable(r.seed, entry{b.node, turn}))
-	}).node
+	return c
 }
 
 // choose ranks the nodes in this reader's own order. It takes the first few, and then the first member
 // of each chain that those do not hold. A chain's slots are spread over all its members that were taken.
 func (r *Reader[N]) choose(chains [][]N) [][]N {
 	byRank := func(a, b N) int { return cmp.Compare(maphash.Comparable(r.seed, a), maphash.Comparable(r.seed, b)) }
-	eligible := make([][]N, len(chains))
+	eligible, anyChain := make([][]N, len(chains)), map[N]bool{}
 	zone := r.router.options.Zone
 	for i, members := range chains {
 		up := preferably(members, func(n N) bool { return !n.health().Down() })
 		quick := preferably(nearest(&r.router.regions, up), func(n N) bool { return n.health().state.Load() == prompt })
 		eligible[i] = preferably(quick, func(n N) bool { return n.health().Zone == zone || zone == "" })
+		for _, n := range eligible[i] {
+			anyChain[n] = true
+		}
 	}
-	all := slices.Concat(eligible...)
-	slices.SortFunc(all, byRank)
-	all = slices.Compact(all)
+	all := slices.SortedFunc(maps.Keys(anyChain), byRank)
 
 	taken := map[N]bool{}
 	isTaken := func(n N) bool { return taken[n] }
@@ -115,7 +108,11 @@ func (r *Reader[N]) choose(chains [][]N) [][]N {
 
 // preferably returns the nodes that are good, or all of them if none is.
 func preferably[N any](nodes []N, good func(N) bool) []N {
-	if kept := slices.DeleteFunc(slices.Clone(nodes), func(n N) bool { return !good(n) }); len(kept) > 0 {
+	bad := func(n N) bool { return !good(n) }
+	if !slices.ContainsFunc(nodes, bad) {
+		return nodes
+	}
+	if kept := slices.DeleteFunc(slices.Clone(nodes), bad); len(kept) > 0 {
 		return kept
 	}
 	return nodes

@@ -24,6 +24,9 @@ func (r *regions) delay(region string) time.Duration {
 
 // nearest returns those of the nodes that are in the nearest of their regions.
 func nearest[N Node](r *regions, nodes []N) []N {
+	if !slices.ContainsFunc(nodes, func(n N) bool { return n.health().Region != nodes[0].health().Region }) {
+		return nodes
+	}
 	region := slices.MinFunc(nodes, func(a, b N) int { return int(r.delay(a.health().Region) - r.delay(b.health().Region)) }).health().Region
 	return preferably(nodes, func(n N) bool { return view.SameRegion(n.health().Region, region) })
 }
