@@ -30,11 +30,12 @@ func (p *planner) discoverCells() {
 	holders := func(c *draft) []*node {
 		return without(c.nodesOf(c.everyone()), func(n *node) bool { return n.Drained || n.Lost })
 	}
-	if slices.ContainsFunc(whole.chains, func(c *draft) bool { return len(holders(c)) == 0 }) {
+	held := without(whole.chains, func(c *draft) bool { return len(holders(c)) == 0 })
+	if len(held) == 0 {
 		return
 	}
 	p.cells = nil
-	for _, c := range whole.chains {
+	for _, c := range held {
 		k := p.addCell(nil)
 		k.add(without(holders(c), func(n *node) bool { return n.cell != whole }), c)
 		for _, n := range holders(c) {
@@ -45,6 +46,7 @@ func (p *planner) discoverCells() {
 			}
 		}
 	}
+	p.cells[0].add(nil, without(whole.chains, func(c *draft) bool { return c.cell != whole })...)
 	for i, k := range p.cells {
 		k.id = view.CellID(i + 1)
 	}
@@ -104,11 +106,10 @@ func surpluses(nodes []*node, shares []float64) []float64 {
 }
 
 // mergeCells joins each cell that is too small to the smallest other, which copies nothing.
+// Nodes that are away still count here, since the split that would follow their return copies much.
 func (p *planner) mergeCells() {
 	few := count(p.nodes, func(n *node) bool { return !n.Drained && !n.Lost }) <= p.largestCell()
-	tooSmall := func(k *cell) bool {
-		return few || len(k.nodes) < p.smallestCell() || countLiving(k.nodes) < p.settings.Replicas
-	}
+	tooSmall := func(k *cell) bool { return few || len(k.nodes) < p.smallestCell() }
 	for len(p.cells) > 1 && slices.ContainsFunc(p.cells, tooSmall) {
 		small := p.cells[slices.IndexFunc(p.cells, tooSmall)]
 		others := without(p.cells, func(k *cell) bool { return k == small })

@@ -95,6 +95,7 @@ func (c *draft) firstSlot() view.Slot {
 // It waits while nodes are arriving: those that come together make better cells than they would one by one.
 func (p *planner) reviewCells(s *State, seen *Observations) []Change {
 	if p.settings.Format < format.Nine || len(s.Cells) == 0 && countLiving(p.nodes) <= p.largestCell() {
+		seen.cellsReviewedAt = p.now
 		return nil
 	}
 	placed := slices.ContainsFunc(p.chains, func(c *draft) bool { return len(c.members)+len(c.Learners) > 0 })
@@ -139,8 +140,11 @@ func (p *planner) cellWait() time.Duration {
 	return max(p.settings.NodeWait, steadyAfter.of(p.settings.Lease))
 }
 
-// living reports whether a cell can count on the node. A restart or a region's outage changes no cell.
-func (n *node) living() bool { return !n.Drained && !n.Lost && (!n.longAway || n.region.out) }
+// living reports whether a cell counts on the node. A restart or a region's outage changes no cell.
+// Nor does a power cut, however long: the chains have not replaced those nodes.
+func (n *node) living() bool {
+	return !n.Drained && !n.Lost && (!n.longAway || n.region.out || n.replicas > 0)
+}
 
 func living(nodes []*node) []*node { return without(nodes, func(n *node) bool { return !n.living() }) }
 

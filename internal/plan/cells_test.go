@@ -240,6 +240,39 @@ func TestAZonesDeathAndReturnChangeNoCell(t *testing.T) {
 	}
 }
 
+func TestALongPowerCutAndASlowReturnChangeNoCell(t *testing.T) {
+	t.Parallel()
+	c := inCells(t, 60, 36)
+	c.rest()
+	cells := c.state.Cells
+	for _, n := range c.nodes {
+		c.doTo("kill", n.info.Name)
+	}
+	c.run(70 * time.Second)
+	for _, n := range c.nodes {
+		c.doTo("restart", n.info.Name)
+		c.run(4 * time.Second)
+		if len(c.state.Cells) != len(cells) || !slices.Equal(c.state.Cells[0].Nodes, cells[0].Nodes) {
+			t.Fatalf("with %s back the cells are %v", n.info.Name, c.state.Cells)
+		}
+	}
+	c.wantCells(300)
+}
+
+func TestNodesThatStartMomentsApartMakeCellsTogether(t *testing.T) {
+	t.Parallel()
+	c := inCells(t, 72, 12)
+	c.run(70 * time.Second)
+	c.copyTime = 3 * time.Second
+	for range 24 {
+		c.join(1)
+		c.run(c.step)
+	}
+	if s := c.wantCells(72 * 5 * 3 / 4); s.runs != 3 {
+		t.Errorf("the cells are %v", c.state.Cells)
+	}
+}
+
 func TestManagersThatLostTheCellsFindThemAgain(t *testing.T) {
 	t.Parallel()
 	c := inCells(t, 120, 24)
