@@ -36,48 +36,42 @@ func (c *draft) issueFirstView() {
 
 // place chooses the nodes of each chain that has none, and lists them as its learners.
 func (p *planner) place() {
+	starting := count(p.chains, func(c *draft) bool { return c.bootstrapping() && !c.unplaced() })
 	for _, k := range p.cells {
 		// Placing while a node is neither might leave a healthy one empty.
-		if !slices.ContainsFunc(k.nodes, func(n *node) bool { return !n.reached && !n.away }) {
-			p.placeIn(k)
-		}
-	}
-}
-
-// runsToHead is how many runs of neighbouring chains with the same members a node heads in a new cluster of several cells.
-// Clients are told of a run as one range. With fewer, a node would share its chains with too few of its cell.
-const runsToHead = 2
-
-func (p *planner) placeIn(k *cell) {
-	nodes := max(count(k.nodes, (*node).usable), 1)
-	heads, replicas := len(k.chains)/nodes, len(k.chains)*p.settings.Replicas/nodes
-	var run []*node // the last chain's nodes, from its head on
-	length := 0
-	for _, c := range k.chains {
-		if c.issued || len(c.Learners) > 0 || !c.needsFirstView() {
+		if slices.ContainsFunc(k.nodes, func(n *node) bool { return !n.reached && !n.away }) {
 			continue
 		}
-		// The last of each node's share is placed a chain at a time, so that the shares come out even.
-		goesOn := len(p.cells) > 1 && c.Awaits == nil && len(run) > 0 && length < heads/runsToHead && run[0].heads < heads &&
-			!slices.ContainsFunc(run, func(n *node) bool { return n.replicas >= replicas-heads/runsToHead })
-		if goesOn {
-			for _, n := range run {
-				c.addReplica(n, 1)
+		chains := without(k.chains, func(c *draft) bool { return !c.unplaced() })
+		if len(p.cells) > 1 && len(chains) == len(k.chains) && len(chains) > 0 {
+			if starting >= maxStarting {
+				continue
 			}
-			run, length = c.order(run, run[0]), length+1
-		} else {
-			run, length = c.order(c.chooseNodes(), nil), 1
+			starting += len(chains)
+			chains = placeRuns(k)
 		}
-		var learners []Learner
-		for _, n := range run {
-			learners = append(learners, Learner{Learner: view.Learner{Node: n.Name}, Since: p.now})
+		for _, c := range chains {
+			c.startOn(c.order(c.chooseNodes(nil), nil))
 		}
-		c.setLearners(learners)
 	}
 }
 
-func (c *draft) chooseNodes() (chosen []*node) {
-	for range c.settings.Replicas {
+func (c *draft) unplaced() bool { return !c.issued && len(c.Learners) == 0 && c.needsFirstView() }
+
+func (c *draft) startOn(nodes []*node) {
+	var learners []Learner
+	for _, n := range nodes {
+		learners = append(learners, Learner{Learner: view.Learner{Node: n.Name}, Since: c.now})
+	}
+	c.setLearners(learners)
+}
+
+// chooseNodes adds to those that have been chosen until they are enough for the chain, and counts it on all.
+func (c *draft) chooseNodes(chosen []*node) []*node {
+	for _, n := range chosen {
+		c.addReplica(n, 1)
+	}
+	for range c.settings.Replicas - len(chosen) {
 		v := c.vacancy(chosen)
 		n := v.best(c.cell.nodes, c.sound)
 		if n == nil {

@@ -116,8 +116,8 @@ func (c *cluster) wantCells(mostCopies int) shape {
 func TestANewClusterLiesInCellsWithARunOfSlotsEach(t *testing.T) {
 	t.Parallel()
 	for nodes, cells := range map[int]int{15: 1, 16: 2, 31: 3, 50: 4} {
-		s := inCells(t, 16*nodes, nodes).wantCells(nodes)
-		if s.cells != cells || s.runs != cells || cells > 1 && s.ranges > 5*nodes {
+		s := inCells(t, 16*nodes, nodes).wantCells(nodes / 4)
+		if s.cells != cells || s.runs != cells || cells > 1 && s.ranges > 2*nodes {
 			t.Errorf("%d nodes: %+v", nodes, s)
 		}
 	}

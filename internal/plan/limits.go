@@ -106,6 +106,10 @@ const (
 	// writes for a moment, so a large cluster takes one at a time.
 	maxRearranging = 16
 
+	// No further cell of a new cluster is started while maxStarting chains are being created.
+	// All at once, their reports and maps would delay nodes enough to have them removed.
+	maxStarting = 2048
+
 	// followWithin is how many entries an absent member may lack and still be part of a recovered view, which has to wait for it.
 	followWithin = 1000
 )

@@ -63,8 +63,8 @@ func TestRoundsThatPassOverSleepingCellsChangeWhatWholeOnesWould(t *testing.T) {
 // BenchmarkAThousandNodes times rounds at 16,384 chains. Each starts from the same state, and applies nothing.
 func BenchmarkAThousandNodes(b *testing.B) {
 	c := inCells(b, 16384, 1000)
-	c.run(10 * time.Second)
-	b.Logf("after %d copies: %+v", c.copiesTold(), c.shape())
+	c.run(25 * time.Second)
+	b.Logf("after %d copies and %d views: %+v", c.copiesTold(), c.views, c.shape())
 	measure := func(name string, f func()) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
