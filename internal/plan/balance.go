@@ -39,37 +39,66 @@ func (p *planner) moveReplicas() {
 		if len(k.chains) > 0 {
 			rooms[k] = p.room(k.nodes)
 		}
+		if len(p.cells) > 1 {
+			k.mean = meanReplicas(k.nodes)
+		}
 	}
 	for _, c := range p.chains {
 		if c.strays() != 0 && !c.Recovering && c.sources() != 0 && !undecided[c.View.Chain] {
 			c.noteShifts()
 		}
 	}
+	var unmoved []*draft
 	for _, c := range p.chains {
 		if !c.quiet() || undecided[c.View.Chain] {
 			continue
 		}
 		restless := c.restless(rooms[c.cell], anywhere)
-		if restless == 0 && len(c.members) <= p.settings.Replicas {
-			continue
-		}
-		members := c.nodesOf(c.everyone())
-		slices.SortStableFunc(members, func(a, b *node) int { return -c.compareMisplaced(a, b, members) })
-		if len(members) > p.settings.Replicas {
-			c.addReplica(members[0], -1)
-			c.issue(c.everyone()&^c.named([]string{members[0].Name}), nil, members[0].Name+" was replaced")
-			continue
-		}
-		for _, from := range members {
-			if restless&c.named([]string{from.Name}) == 0 || !steady && !from.Drained && !from.filling() {
-				continue
-			}
-			if to := c.betterThan(from, members); to != nil {
-				c.addLearner(to, Learner{Replaces: from.Name})
-				break
-			}
+		if (restless != 0 || len(c.members) > p.settings.Replicas) && !c.moveOne(restless, steady) {
+			unmoved = append(unmoved, c)
 		}
 	}
+	// A run of chains has the same members, which would give up all that the cell has to, and then be filled again.
+	// So counts are first evened out only across the mean, and otherwise once the cell copies nothing.
+	for _, k := range p.cells {
+		if !slices.ContainsFunc(k.nodes, func(n *node) bool { return n.copiesIn+n.copiesDone > 0 }) {
+			k.mean = 0
+		}
+	}
+	for _, c := range unmoved {
+		if len(p.cells) > 1 && c.cell.mean == 0 {
+			c.moveOne(c.restless(rooms[c.cell], anywhere), steady)
+		}
+	}
+}
+
+// moveOne drops a member that is too many, or starts to replace one of the restless, and reports whether it has.
+func (c *draft) moveOne(restless group, steady bool) bool {
+	members := c.nodesOf(c.everyone())
+	slices.SortStableFunc(members, func(a, b *node) int { return -c.compareMisplaced(a, b, members) })
+	if len(members) > c.settings.Replicas {
+		c.addReplica(members[0], -1)
+		c.issue(c.everyone()&^c.named([]string{members[0].Name}), nil, members[0].Name+" was replaced")
+		return true
+	}
+	for _, from := range members {
+		if restless&c.named([]string{from.Name}) == 0 || !steady && !from.Drained && !from.filling() {
+			continue
+		}
+		if to := c.betterThan(from, members); to != nil {
+			c.addLearner(to, Learner{Replaces: from.Name})
+			return true
+		}
+	}
+	return false
+}
+
+func meanReplicas(nodes []*node) (mean float64) {
+	nodes = without(nodes, func(n *node) bool { return !n.usable() })
+	for _, n := range nodes {
+		mean += float64(n.replicas)
+	}
+	return mean / float64(max(len(nodes), 1))
 }
 
 // undecided returns the chains whose replicas differ, with no majority. A move might copy a wrong one, and drop the right one (D7).
@@ -192,8 +221,12 @@ func (r replacement) gains(to *node) bool {
 		return !r.overfills(from, to)
 	case from.cell == r.cell && to.cell != r.cell:
 		return from.filling() && r.norms[diskGauge].excess(&from.gauged, diskGauge, 0) > 0 && (!r.cell.shifting || from.full()) && r.relieves(from, to)
+	case r.cell.shifting && !from.filling():
+		return false
+	case r.cell.mean > 0 && (float64(from.replicas) <= r.cell.mean || float64(to.replicas) >= r.cell.mean):
+		return r.evens(replicaGauges, from, to, 0, 0)
 	default:
-		return (!r.cell.shifting || from.filling()) && r.evens(replicaGauges, from, to, from.replicas, to.replicas)
+		return r.evens(replicaGauges, from, to, from.replicas, to.replicas)
 	}
 }
 

@@ -19,6 +19,8 @@ type cell struct {
 	chains []*draft
 	// shifting says that replicas are about to come or go. To even out its nodes meanwhile would copy some twice.
 	shifting bool
+	// mean, unless it is 0, is a count of replicas. One moves for the counts' sake only from a node above it to one below.
+	mean float64
 }
 
 // largestCell leaves each of three zones enough nodes to hold a whole chain.

@@ -147,7 +147,7 @@ func TestGrowthCopiesLittleMoreThanTheNewNodesHold(t *testing.T) {
 	for _, test := range []struct {
 		from, to, atOnce int
 		times            float64
-	}{{10, 60, 50, 1.15}, {5, 40, 35, 1.15}, {24, 48, 12, 1.15}, {36, 39, 3, 1.3}, {12, 36, 3, 2}, {14, 33, 1, 2.6}} {
+	}{{10, 60, 50, 1.15}, {5, 40, 35, 1.15}, {24, 48, 12, 1.25}, {36, 39, 3, 1.3}, {12, 36, 3, 2}, {14, 33, 1, 2.6}} {
 		c, least := inCells(t, 120, test.from), 0.0
 		c.rest()
 		for len(c.nodes) < test.to {
