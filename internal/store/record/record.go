@@ -112,14 +112,14 @@ func split(fields []byte) (name, value, end int, deleted bool) {
 }
 
 // skipBelow returns the fields whose names are at least this one. Most reads spend their time
-// here, so it compares four bytes at once where it can, which nearly always settles the order.
+// here, so it compares eight bytes at once where it can, which nearly always settles the order.
+// The bytes behind a shorter name can only make it seem higher, and it is then compared in full.
 func skipBelow(fields, target []byte) []byte {
-	var start uint32
-	if len(target) >= 4 {
-		start = binary.BigEndian.Uint32(target)
-	}
+	var padded [8]byte
+	copy(padded[:], target)
+	start := binary.BigEndian.Uint64(padded[:])
 	for len(fields) > 0 {
-		if n, v := int(fields[0]), int(fields[1]); n >= 4 && n|v < 0x80 && binary.BigEndian.Uint32(fields[2:]) < start {
+		if n, v := int(fields[0]), int(fields[1]); len(fields) >= 2+8 && n|v < 0x80 && binary.BigEndian.Uint64(fields[2:]) < start {
 			fields = fields[1+n+max(v, 1):]
 			continue
 		}
