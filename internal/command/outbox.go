@@ -81,6 +81,12 @@ type Parcel struct {
 	args   [][]byte
 }
 
+// IsUnsettled reports whether a transfer is in the outbox.
+func IsUnsettled(state kv.Reader, number Serial) bool {
+	_, found := state.Get(outboxKey, number.field())
+	return found
+}
+
 // ParcelIn returns a copy of an unsettled transfer.
 func ParcelIn(state kv.Reader, number Serial) (Parcel, bool) {
 	stored, found := state.Get(outboxKey, number.field())

@@ -118,17 +118,18 @@ func newUnsigned(args [][]byte) (*transfer, error) {
 		return nil, WrongArity("transfer")
 	}
 	key, id, words := args[0], args[1], args[2:]
+	scratch := make([]byte, 0, 512) // Each stage parses the words again.
 	switch {
 	case view.TagOf(key) == nil:
 		return nil, errNoHomeTag
 	case len(id) == 0 || len(id) > MaxID:
 		return nil, errIDLength
-	case len(packWords(nil, args)) > maxTransferSize:
+	case len(packWords(scratch, args)) > maxTransferSize:
 		return nil, errTransferTooLarge
 	}
 	t := &transfer{args: args, claim: claimFor(appendReceiptKey(nil, view.SlotOf(key), id), markOfKey(key))}
 	// No TXN's digest is of bytes that start like this. What follows is part of the disk format.
-	sum := sha256.Sum256(packWords([]byte("transfer"), words))
+	sum := sha256.Sum256(packWords(append(scratch, "transfer"...), words))
 	t.digest = digest(sum[:])
 
 	gives := false

@@ -55,14 +55,14 @@ func (c *caller) Done(err error) {
 		c.Write.Done(err)
 		return
 	}
-	go func() {
+	c.courier.hands.do(func() {
 		id := c.request.TransferID()
 		if err == nil {
 			err = c.awaitOutcome()
 		}
 		c.courier.callers.leave(id, c.settled)
 		c.Write.Done(err)
-	}()
+	})
 }
 
 // awaitOutcome returns nil once the client's write has the outcome as its reply. The goods have been

@@ -42,6 +42,7 @@ type Courier struct {
 	callers callers
 	wanted  wanted
 	wake    wait.Signal
+	hands   hands
 	running sync.WaitGroup
 
 	done, refunded, unclaimed atomic.Uint64
@@ -88,12 +89,14 @@ func (c *Courier) Stirred(id view.ChainID) {
 func (c *Courier) Run(ctx context.Context) {
 	defer c.links.Close()
 	defer c.running.Wait()
+	defer c.hands.dismissIdle(false)
 	all := time.NewTimer(lookEvery)
 	defer all.Stop()
 	for {
 		select {
 		case <-all.C:
 			c.wanted.forgetOld()
+			c.hands.dismissIdle(true)
 			c.latest.Store(c.node.Map())
 			c.lookAtAll(ctx, &c.stirred)
 			all.Reset(wait.Round(lookEvery))
@@ -154,7 +157,11 @@ func (c *Courier) look(ctx context.Context, id view.ChainID) {
 		c.lookSoon(id)
 	}
 	for _, d := range deliveries {
-		c.running.Go(func() { c.carry(id, o, d) })
+		c.running.Add(1)
+		c.hands.do(func() {
+			defer c.running.Done()
+			c.carry(id, o, d)
+		})
 	}
 }
 
@@ -245,7 +252,7 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 // isSettled asks the committed state. A settlement that ended in doubt, or an earlier head's, may have committed since.
 func (o *outbox) isSettled(d Delivery) (bool, error) {
 	state := o.replica.State()
-	_, unsettled := command.ParcelIn(state, d.Number)
+	unsettled := command.IsUnsettled(state, d.Number)
 	err := state.Err()
 	if state.Close(); err == nil && !o.replica.Confirm(o.ticket) {
 		err = chain.ErrNoLease
@@ -272,7 +279,9 @@ func (c *Courier) try(o *outbox, d Delivery, patient bool) error {
 	if err != nil {
 		return err
 	}
-	backend.Fetch(o.replica, request, nil)
+	if !o.replica.Holds(request.Keys()) {
+		backend.Fetch(o.replica, request, nil)
+	}
 	s := &settlement{request: request, callers: &c.callers, done: make(chan error, 1)}
 	o.replica.Write(s)
 	select {

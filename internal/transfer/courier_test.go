@@ -49,6 +49,7 @@ type homeReplica struct {
 
 func (homeReplica) Status() chain.Status                            { return chain.Status{Role: chain.Head} }
 func (homeReplica) Admit([][]byte, chain.Time) (chain.Ticket, bool) { return 1, true }
+func (homeReplica) Holds([][]byte) bool                             { return false }
 func (homeReplica) Confirm(chain.Ticket) bool                       { return true }
 
 func (r homeReplica) State(...[]byte) kv.Reading {
