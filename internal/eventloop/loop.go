@@ -219,7 +219,8 @@ func (l *Loop) poll(w *worker) bool {
 
 // keepBeat follows the cadence, and reports whether a beat has come. The leader keeps its core between beats, so there are none without cores to spare.
 func (l *Loop) keepBeat() bool {
-	l.cadence.advance(time.Duration(l.epoch.UnixNano()) + l.now)
+	timeOfDay := time.Duration(l.epoch.UnixNano()) + l.now
+	l.cadence.advance(timeOfDay)
 	if on := l.cadence.on && l.crew.cores-l.crew.size >= spareCores; on != l.onBeat {
 		l.onBeat = on
 		l.poller.heedPatient(!on)
@@ -228,7 +229,7 @@ func (l *Loop) keepBeat() bool {
 	if !l.onBeat || l.now < l.nextBeat {
 		return false
 	}
-	l.nextBeat = l.now + beat
+	l.nextBeat = l.now + beat - timeOfDay%beat // A late poll does not put off the next.
 	return true
 }
 

@@ -6,7 +6,7 @@ import "time"
 // waits in a queue of its own. The two queues share the time equally, so a client that asks for
 // little waits for about one heavy task, however many there are.
 //
-// An urgent task that is not heavy goes before both for up to a time slice, since other nodes' reads wait for it.
+// An urgent task that is not heavy goes before both for up to a time slice, since other nodes' reads wait for it. So does a hurried one.
 type queues struct {
 	urgent       queue
 	light, heavy queue
@@ -26,7 +26,7 @@ func (q *queues) push(t *Task) {
 	queue := &q.light
 	if t.heavy() {
 		queue = &q.heavy
-	} else if t.urgent {
+	} else if t.goesFirst() {
 		queue = &q.urgent
 	}
 	if queue.first == nil {
@@ -53,15 +53,17 @@ func (q *queues) pop() *Task {
 
 // charge follows each run of a task.
 func (q *queues) charge(t *Task, took time.Duration) {
-	if !t.heavy() && !t.urgent {
+	if !t.heavy() && !t.goesFirst() {
 		q.lightTime += took
 	}
-	if t.urgent {
+	if t.goesFirst() {
 		q.urgentTime += took
 	} else {
 		q.urgentTime = 0
 	}
-	t.took = took
+	t.took, t.hurried = took, false
 }
+
+func (t *Task) goesFirst() bool { return t.urgent || t.hurried }
 
 func (t *Task) heavy() bool { return t.took >= timeSlice }

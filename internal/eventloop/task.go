@@ -21,6 +21,7 @@ type Task struct {
 	// The loop's lock guards these.
 	run          func() // nil before Start and after End
 	woken        bool   // since its last run began
+	hurried      bool   // until its next run has ended
 	wokenCond    sync.Cond
 	role         role
 	took         time.Duration // its last run
@@ -47,10 +48,18 @@ func (t *Task) Start(run func()) {
 }
 
 // Wake has the task run soon, or again if it is running. Any goroutine may call it.
-func (t *Task) Wake() {
+func (t *Task) Wake() { t.wake(false) }
+
+// Hurry is Wake for work that an earlier request waits for. The task goes before those that a beat has brought all at once.
+func (t *Task) Hurry() { t.wake(true) }
+
+func (t *Task) wake(hurry bool) {
 	l := t.loop
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if hurry && l.onBeat && !t.woken && t.role == notRunning {
+		t.hurried = true
+	}
 	l.schedule(t)
 	if !l.ready.empty() && !(l.onBeat && t.waitsForBeat) {
 		l.interrupt()

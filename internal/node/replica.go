@@ -143,9 +143,10 @@ func (r *replica) write(write chain.Write) {
 }
 
 // flushSoon flushes the links after the loop's tasks that are ready, so that their questions and writes share packets.
+// Amid a beat, which makes all clients ready at once, it waits only for the present task.
 func (n *node) flushSoon() {
 	if n.cluster.Load().mesh.FlushDue() {
-		n.flusher.Wake()
+		n.flusher.Hurry()
 	}
 }
 
