@@ -16,6 +16,10 @@ const (
 	worthAWake = 40 * time.Microsecond
 	// helpAfter is how long the workers may be busy without a break before one joins them whom their load did not call for.
 	helpAfter = beat
+	// These replace the last two while a small crew has only patient work waiting. A helper starts with
+	// cold caches, and takes the replicas' memory from the leader's, which costs far more than its wake-up does.
+	worthAWakeIfPatient = timeSlice
+	helpAfterIfPatient  = 4 * time.Millisecond
 )
 
 // crew decides how many workers run tasks. Each one more costs wake-ups, and passes the
@@ -59,10 +63,14 @@ func (c *crew) resize(busy float64) {
 }
 
 // wantsAnother reports whether one more should join so many busy workers, while so much work waits.
-func (c *crew) wantsAnother(now time.Duration, busy int, waiting time.Duration) bool {
-	if now >= c.helpAt {
+func (c *crew) wantsAnother(now time.Duration, busy int, waiting time.Duration, patient bool) bool {
+	worth, helpAt := worthAWake, c.helpAt
+	if patient && c.size <= smallCrew {
+		worth, helpAt = worthAWakeIfPatient, helpAt+helpAfterIfPatient-helpAfter
+	}
+	if now >= helpAt {
 		c.helpAt = now + 2*timeSlice
 		return busy < c.cores
 	}
-	return busy < c.size && waiting >= worthAWake*time.Duration(busy)
+	return busy < c.size && waiting >= worth*time.Duration(busy)
 }

@@ -281,7 +281,7 @@ func (l *Loop) findHelp() (wake bool) {
 		busy--
 	}
 	switch {
-	case l.ready.empty() || !l.crew.wantsAnother(l.now, busy, l.ready.work):
+	case l.ready.empty() || !l.crew.wantsAnother(l.now, busy, l.ready.work, l.onBeat && l.ready.impatient == 0):
 	case l.asleep:
 		l.interrupt()
 	case l.resting > 0:

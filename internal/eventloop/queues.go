@@ -13,6 +13,7 @@ type queues struct {
 	lightTime    time.Duration // used since a heavy task last started
 	urgentTime   time.Duration // used since any other last ended
 	work         time.Duration // what the tasks in all took when they last ran
+	impatient    int           // how many of the tasks serve a client that may be waiting for each reply
 }
 
 type queue struct{ first, last *Task }
@@ -23,6 +24,9 @@ func (q *queues) empty() bool {
 
 func (q *queues) push(t *Task) {
 	q.work += t.took
+	if t.impatient() {
+		q.impatient++
+	}
 	queue := &q.light
 	if t.heavy() {
 		queue = &q.heavy
@@ -48,6 +52,9 @@ func (q *queues) pop() *Task {
 	t := queue.first
 	queue.first, t.next = t.next, nil
 	q.work -= t.took
+	if t.impatient() {
+		q.impatient--
+	}
 	return t
 }
 
@@ -65,5 +72,7 @@ func (q *queues) charge(t *Task, took time.Duration) {
 }
 
 func (t *Task) goesFirst() bool { return t.urgent || t.hurried }
+
+func (t *Task) impatient() bool { return t.socket != nil && !t.urgent && !t.waitsForBeat }
 
 func (t *Task) heavy() bool { return t.took >= timeSlice }
