@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
 	"runtime"
@@ -146,6 +147,20 @@ func block(fd int, d time.Duration) bool {
 	watched, timeout := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(d))
 	n, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	return n != 0
+}
+
+// These operations of futex are for the threads of one process.
+const futexWait, futexWake = 128, 129
+
+// doze waits as block does, for keepCoreFor at most, unless the count has changed. It may also return for no reason.
+func doze(count *atomic.Uint32, before uint32) {
+	timeout := unix.NsecToTimespec(int64(keepCoreFor))
+	unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(count)), futexWait, uintptr(before), uintptr(unsafe.Pointer(&timeout)), 0, 0)
+}
+
+// rouse follows a change of the count, and ends every doze on it.
+func rouse(count *atomic.Uint32) {
+	unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(count)), futexWake, math.MaxInt32)
 }
 
 // park waits for an event in Go's poller, and passes through that even if there is one already.

@@ -4,6 +4,7 @@ package eventloop
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,9 @@ type (
 )
 
 func (*Task) attachToPoller(net.Conn) net.Conn { return nil }
+
+func doze(*atomic.Uint32, uint32) {}
+func rouse(*atomic.Uint32)        {}
 
 func (*socket) setPatient(bool) error { return nil }
 func (*events) full() bool            { return false }

@@ -19,6 +19,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -52,6 +53,8 @@ type Loop struct {
 	crew             crew
 	helpers, resting int // those at work, and the others
 	called           sync.Cond
+	dozing           bool // a helper that is in neither count: see rest
+	rousings         atomic.Uint32
 
 	coalescer coalescer
 	cadence   cadence
@@ -116,14 +119,34 @@ func (l *Loop) help() {
 	defer l.mu.Unlock()
 	for !l.closed && l.work(w) {
 		if l.ready.empty() && !l.closed {
-			l.helpers--
-			l.resting++
-			l.called.Wait() // It keeps its stack, which a new goroutine would have to grow again.
+			l.rest()
 		} else if l.freeCores() < spareCores {
 			l.unlocked(runtime.Gosched)
 		}
 		l.readClock()
 	}
+}
+
+// rest returns once the helper is called again. It keeps its stack, which a new goroutine would have to grow again.
+//
+// The next beat may well need it, so one helper first dozes in the kernel, and keeps its core as the leader does.
+// Waking it through Go's scheduler would wake two threads, and move it to another core.
+func (l *Loop) rest() {
+	mayDoze := l.onBeat && l.crew.size > 1 && !l.dozing && l.freeCores() >= spareCores
+	l.helpers--
+	if mayDoze {
+		before := l.rousings.Load()
+		l.dozing = true
+		l.mu.Unlock()
+		doze(&l.rousings, before)
+		l.relock()
+		if l.rousings.Load() != before || l.closed {
+			return
+		}
+		l.dozing = false
+	}
+	l.resting++
+	l.called.Wait()
 }
 
 // relock tries for some microseconds before it sleeps. The lock is held only briefly, and waking a worker takes as long as several tasks.
@@ -274,8 +297,8 @@ func (l *Loop) take(as role) *Task {
 	return t
 }
 
-// findHelp has one more worker join, if the tasks that are left need it. It reports whether the caller must wake a helper that rests.
-func (l *Loop) findHelp() (wake bool) {
+// findHelp has one more worker join, if the tasks that are left need it. If that is a helper at rest, the caller must wake it, once it has let go of the lock.
+func (l *Loop) findHelp() (wake func(*Loop)) {
 	busy := l.helpers + 1
 	if l.asleep {
 		busy--
@@ -284,23 +307,28 @@ func (l *Loop) findHelp() (wake bool) {
 	case l.ready.empty() || !l.crew.wantsAnother(l.now, busy, l.ready.work, l.onBeat && l.ready.impatient == 0):
 	case l.asleep:
 		l.interrupt()
+	case l.dozing:
+		l.helpers++
+		l.dozing = false
+		l.rousings.Add(1)
+		return func(l *Loop) { rouse(&l.rousings) }
 	case l.resting > 0:
 		l.helpers++
 		l.resting--
-		return true
+		return func(l *Loop) { l.called.Signal() }
 	default:
 		l.helpers++
 		go l.help()
 	}
-	return false
+	return nil
 }
 
 // run runs a task that has been taken, and returns the role in which it ended.
 func (l *Loop) run(t *Task) role {
 	run, wake := t.run, l.findHelp()
 	l.mu.Unlock()
-	if wake {
-		l.called.Signal()
+	if wake != nil {
+		wake(l)
 	}
 	run()
 	ended := time.Since(l.epoch)
