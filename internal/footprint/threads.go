@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	minThreads = 4
+	// minThreads are for the loop's two workers, the log, and a flush and a compaction with their writers.
+	minThreads = 6
 	// spareThreads keep a compaction or the collector from holding up the network.
 	spareThreads = 2
 	// diskThreads are for goroutines that wait for the disk. Each keeps its thread until Go notices, which can take 10 ms.

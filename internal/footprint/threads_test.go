@@ -10,7 +10,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 	for _, phase := range []struct {
 		cores         float64
 		samples, want int
-	}{{0.1, 40, minThreads}, {2.7, 100, 5}, {5, 2, 7}, {100, 5, 32}, {6, 40, 10}} {
+	}{{0.1, 40, minThreads}, {3.9, 100, 7}, {7, 2, 10}, {100, 5, 32}, {6, 40, 10}} {
 		for range phase.samples {
 			u.at += samplePeriod
 			u.cpu += time.Duration(float64(samplePeriod) * min(phase.cores, float64(threads.count)))
