@@ -89,14 +89,14 @@ func (c *Courier) Stirred(id view.ChainID) {
 func (c *Courier) Run(ctx context.Context) {
 	defer c.links.Close()
 	defer c.running.Wait()
-	defer c.hands.dismissIdle(false)
+	defer c.hands.review(false)
 	all := time.NewTimer(lookEvery)
 	defer all.Stop()
 	for {
 		select {
 		case <-all.C:
 			c.wanted.forgetOld()
-			c.hands.dismissIdle(true)
+			c.hands.review(true)
 			c.latest.Store(c.node.Map())
 			c.lookAtAll(ctx, &c.stirred)
 			all.Reset(wait.Round(lookEvery))

@@ -1,14 +1,18 @@
 package transfer
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // hands runs each job on a goroutine of its own, and may keep that goroutine for a later job.
 // Running a write takes a deep stack, which a new goroutine would have to grow several times.
 // The zero hands keeps none.
 type hands struct {
-	mu    sync.Mutex
-	keeps bool
-	idle  []chan func()
+	mu     sync.Mutex
+	keeps  bool
+	idle   []chan func()
+	unused int // so many of the first have been idle since the last review
 }
 
 // do never waits for another job.
@@ -21,7 +25,7 @@ func (h *hands) do(job func()) {
 		return
 	}
 	jobs := h.idle[last] // Its stack is the likeliest to be in the processor's cache.
-	h.idle = h.idle[:last]
+	h.idle, h.unused = h.idle[:last], min(h.unused, last)
 	h.mu.Unlock()
 	jobs <- job
 }
@@ -46,13 +50,16 @@ func (h *hands) keep(jobs chan func()) bool {
 	return h.keeps
 }
 
-// dismissIdle ends the goroutines that have no job, and says whether to keep any from now on.
-func (h *hands) dismissIdle(keepLater bool) {
+// review ends the goroutines that have had no job since the last review. If none are to be kept from now on, it ends all idle ones.
+func (h *hands) review(keeps bool) {
 	h.mu.Lock()
-	idle := h.idle
-	h.idle, h.keeps = nil, keepLater
-	h.mu.Unlock()
-	for _, jobs := range idle {
+	defer h.mu.Unlock()
+	if !keeps {
+		h.unused = len(h.idle)
+	}
+	for _, jobs := range h.idle[:h.unused] {
 		close(jobs)
 	}
+	h.idle = slices.Delete(h.idle, 0, h.unused)
+	h.keeps, h.unused = keeps, len(h.idle)
 }

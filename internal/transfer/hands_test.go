@@ -10,8 +10,8 @@ import (
 func TestJobsRunSideBySideOnGoroutinesThatAreKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var h hands
-		h.dismissIdle(true)
-		for _, jobs := range []int{3, 5, 5} {
+		h.review(true)
+		for _, jobs := range []int{3, 5, 5, 2} {
 			var started atomic.Int32
 			release := make(chan struct{})
 			for range jobs {
@@ -23,11 +23,11 @@ func TestJobsRunSideBySideOnGoroutinesThatAreKept(t *testing.T) {
 			}
 			close(release)
 			synctest.Wait()
-			if len(h.idle) != jobs {
+			if h.review(true); len(h.idle) != jobs {
 				t.Errorf("%d jobs have left %d goroutines", jobs, len(h.idle))
 			}
 		}
-		h.dismissIdle(false)
+		h.review(false)
 		ran := make(chan struct{})
 		h.do(func() { close(ran) })
 		<-ran
