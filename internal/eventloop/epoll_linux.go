@@ -152,9 +152,9 @@ func block(fd int, d time.Duration) bool {
 // These operations of futex are for the threads of one process.
 const futexWait, futexWake = 128, 129
 
-// doze waits as block does, for keepCoreFor at most, unless the count has changed. It may also return for no reason.
-func doze(count *atomic.Uint32, before uint32) {
-	timeout := unix.NsecToTimespec(int64(keepCoreFor))
+// doze waits as block does, unless the count has changed. It may also return for no reason.
+func doze(count *atomic.Uint32, before uint32, d time.Duration) {
+	timeout := unix.NsecToTimespec(int64(d))
 	unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(count)), futexWait, uintptr(before), uintptr(unsafe.Pointer(&timeout)), 0, 0)
 }
 

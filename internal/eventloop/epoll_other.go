@@ -17,8 +17,8 @@ type (
 
 func (*Task) attachToPoller(net.Conn) net.Conn { return nil }
 
-func doze(*atomic.Uint32, uint32) {}
-func rouse(*atomic.Uint32)        {}
+func doze(*atomic.Uint32, uint32, time.Duration) {}
+func rouse(*atomic.Uint32)                       {}
 
 func (*socket) setPatient(bool) error { return nil }
 func (*events) full() bool            { return false }

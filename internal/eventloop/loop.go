@@ -127,23 +127,28 @@ func (l *Loop) help() {
 	}
 }
 
-// rest returns once the helper is called again. It keeps its stack, which a new goroutine would have to grow again.
+// rest returns once the helper is needed again. It keeps its stack, which a new goroutine would have to grow again.
 //
 // The next beat may well need it, so one helper first dozes in the kernel, and keeps its core as the leader does.
 // Waking it through Go's scheduler would wake two threads, and move it to another core.
+// That helper also steps in if the leader misses a beat, as it does when the kernel gives its core to another thread.
 func (l *Loop) rest() {
-	mayDoze := l.onBeat && l.crew.size > 1 && !l.dozing && l.freeCores() >= spareCores
 	l.helpers--
-	if mayDoze {
+	for l.onBeat && l.crew.size > 1 && !l.dozing && l.freeCores() > spareCores {
 		before := l.rousings.Load()
 		l.dozing = true
 		l.mu.Unlock()
-		doze(&l.rousings, before)
+		doze(&l.rousings, before, beat)
 		l.relock()
 		if l.rousings.Load() != before || l.closed {
 			return
 		}
 		l.dozing = false
+		l.readClock()
+		if l.onBeat && l.now >= l.nextBeat+beat {
+			l.helpers++
+			return
+		}
 	}
 	l.resting++
 	l.called.Wait()

@@ -10,7 +10,7 @@ import (
 // Helpers are called while they doze, as their doze runs out, and after that. Each call must bring just one back.
 func TestEachCallWakesOneHelperThatRests(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	l := &Loop{onBeat: true, crew: crew{cores: 8, size: 8, helpAt: time.Hour}}
+	l := &Loop{epoch: time.Now(), onBeat: true, nextBeat: time.Hour, crew: crew{cores: 8, size: 8, helpAt: time.Hour}}
 	l.called.L = &l.mu
 	l.ready.push(&Task{took: time.Second})
 	var helpers sync.WaitGroup
@@ -26,7 +26,7 @@ func TestEachCallWakesOneHelperThatRests(t *testing.T) {
 	}
 	for i := range 60 {
 		rest()
-		time.Sleep(keepCoreFor * time.Duration(i%6) / 4)
+		time.Sleep(beat * time.Duration(i%6) / 2)
 		for range 2 {
 			l.mu.Lock()
 			wake := l.findHelp()
@@ -41,7 +41,14 @@ func TestEachCallWakesOneHelperThatRests(t *testing.T) {
 			t.Fatalf("%d helpers at work and %d at rest; dozing: %v", l.helpers, l.resting, l.dozing)
 		}
 	}
+
 	rest()
+	l.mu.Lock()
+	l.nextBeat = 0 // It has been missed, so the one that dozes comes uncalled.
+	for l.helpers == 0 {
+		l.unlocked(func() { time.Sleep(beat) })
+	}
+	l.mu.Unlock()
 	l.Close()
 	helpers.Wait()
 }
