@@ -186,9 +186,10 @@ So an append with nothing to decide now gives way as soon as the log grows. That
 |---|--:|--:|
 | At rest | 3.71, 4.61 s | 3.13, 3.20, 3.25, 3.26 s |
 | Amid a commit, whose command then asks the new leader again | 7.80 s | 4.40 s |
-| Amid a commit alone | not run | 3.47 s |
+| Amid a commit alone | not run | 3.47 s, and **4.21 s** with 60 chains |
 | At 12, 50 and 60 ms, at rest and amid a commit | not run | 1.36, 1.51 s |
 
+In the run of 4.21 s the views had committed after 2.0 s. The rest was not traced: it fits a write that was given up at 3.5 s, and repeated.
 A first try at "amid a commit" froze the leader before the command had reached it, and gave 4.16 s before, and 2.96 and 2.98 s now.
 The unchanged drill, at a quarter of its full load, took 2.93 s. Writes then took 342 ms, which is 1.46 times the usual 234.
 In the recorded check, while chains split and merged, four losses took 2.9 to 3.9 s, where it had seen 6 to 9.
@@ -205,7 +206,7 @@ One run each, at 80, 160 and 220 ms unless it says otherwise. Every ledger was c
 
 | What was run | Outcome |
 |---|---|
-| 22 minutes at 300 operations a second, with 20 ms of jitter and 0.1% loss, on `f119db84` | No error, quarantine, view change or election |
+| 22 minutes at 300 operations a second, with 20 ms of jitter and 0.1% loss, on `f119db84`; and 5 minutes on `71bca312`, with leases by pairs | No error, quarantine, view change or election |
 | Transfers from all six nodes, two backups, an archive and the feed, while 6 chains split into 12; default flags, 10 ms of jitter and 0.1% loss | No error. All 428 transfers were DONE, in a median of 0.96 s and at most 3.1, and the feed had 428 deliveries. The split took 9 s. The commands themselves were not behind a relay |
 | A region dead for 15 and for 45 s, with a node wait of 3 s | No place was filled. It was back in 6 and 10 s, on the same nodes, and the node whose log was read had copied nothing |
 | The same, with no feed, and the logs emptied by `picket purge` | Back in 9 s, on the same nodes, by copies |
