@@ -153,7 +153,7 @@ func (m *moving) order() {
 	for _, w := range m.chains {
 		if t := w.head().Tenure(); t.Settled < m.epoch || t.Leftover {
 			tidy = false
-			settle := move.Settle(m.epoch, m.slotsOf(w.id))
+			settle := move.Settle(m.epoch, m.slotsOf(w.id), view.Release{}, view.Position{})
 			m.say(func() { m.take(w.id, settle, func(view.Tenure) {}) })
 			if t.Leftover {
 				m.drop(w.id, t, func(view.Tenure) {})

@@ -45,7 +45,7 @@ func Begin(move view.Move, was view.Tenure) Step {
 	return func(t *view.Tenure, _ kv.Reader, turn kv.Turn) (kv.Batch, bool) {
 		stage := t.StageOf(move)
 		applies := *t == was && !turn.Restoring && isOpen(t, turn, move) && stage != view.Acquired && stage != view.Cancelled
-		t.Move, t.Stage, t.Copy = move, view.Copying, turn.Position
+		t.Move, t.Stage, t.Copy, t.Freeze = move, view.Copying, turn.Position, view.Position{}
 		return nil, applies
 	}
 }
@@ -113,21 +113,28 @@ func Acquire(move view.Move, applied view.Position) Step {
 		if !isOpen(t, turn, move) || t.StageOf(move) != view.Ready {
 			return nil, false
 		}
-		if t.Unborn {
-			t.Unborn, t.Born = false, applied
-		}
-		t.Stage, t.Slots = view.Acquired, t.Slots.Join(move.Slots)
-		return command.OpenRange(state, move.Slots), true
+		return acquire(t, state, applied), true
 	}
 }
 
-// Cancel is either chain's word that it will not hand the slots over (S7).
+func acquire(t *view.Tenure, state kv.Reader, applied view.Position) kv.Batch {
+	if t.Unborn {
+		t.Unborn, t.Born = false, applied
+	}
+	t.Stage, t.Slots = view.Acquired, t.Slots.Join(t.Move.Slots)
+	return command.OpenRange(state, t.Move.Slots)
+}
+
+// Cancel is either chain's word that it will take the move no further by itself (S7).
 func Cancel(move view.Move) Step {
 	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
 		if t.Settled > move.Epoch || t.Move == move && t.HandedOver() {
 			return nil, false
 		}
 		effects, _ := Thaw(move, t.Freeze)(t, state, turn)
+		if t.Move != move {
+			t.Freeze = view.Position{}
+		}
 		t.Move, t.Stage = move, view.Cancelled
 		return effects, true
 	}
@@ -135,10 +142,14 @@ func Cancel(move view.Move) Step {
 
 // Settle brings a chain in line with the managers' end of a move, by which it has these slots (S7).
 // If old disks lack the rows of some, those stay closed until the chain is restored.
-func Settle(epoch view.Epoch, slots view.Range) Step {
-	return func(t *view.Tenure, state kv.Reader, _ kv.Turn) (effects kv.Batch, applies bool) {
+// For a target that has the rows of a release that is owed to it, the step is Acquire instead, and must then be taken again.
+func Settle(epoch view.Epoch, slots view.Range, owed view.Release, applied view.Position) Step {
+	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (effects kv.Batch, applies bool) {
 		if t.Settled >= epoch || t.Move.Epoch > epoch {
 			return nil, false
+		}
+		if owed != (view.Release{}) && owed == (view.Release{To: turn.Chain, Freeze: t.Freeze}) && t.Move.Epoch+1 == epoch && !t.HandedOver() {
+			return acquire(t, state, applied), true
 		}
 		held := t.Slots
 		if t.Stage == view.Released && t.Move.Epoch+1 == epoch {

@@ -102,13 +102,13 @@ func (m *Mover) DueStep() Job {
 		if !any {
 			slots = view.NoSlots
 		}
-		return taking(Settle(a.Epoch, slots))
+		return taking(Settle(a.Epoch, slots, a.Owed, m.Applied()))
 	case a.Move != nil && (t.Settled > a.Epoch || t.Move == *a.Move && (t.HandedOver() || t.Stage == view.Cancelled)):
 	case a.Cancel:
 		return taking(Cancel(*a.Move))
 	case a.Move != nil && a.Move.To == m.Chain:
 		return func() error { return m.takeSlots(*a.Move) }
-	case t.Leftover && t.Settled == a.Epoch && latest.Chain(latest.ChainOf(t.Move.Slots.First)).Whole: // S8
+	case t.Leftover && t.Settled == a.Epoch && (a.Owed == view.Release{} || a.Owed.To == m.Chain) && latest.Chain(latest.ChainOf(t.Move.Slots.First)).Whole: // S8
 		return func() error { _, err := m.dropLeftovers(t); return err }
 	}
 	return nil

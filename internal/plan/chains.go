@@ -157,7 +157,7 @@ func (p *planner) reshape(s *State) (made []Change) {
 
 // mayMove lets repairs go first.
 func (c *draft) mayMove() bool {
-	return c.Move == nil && c.healthy() && len(c.Rivals) == 0 && c.members[0].says.Writable && c.tidy()
+	return c.Move == nil && c.Owed == view.Release{} && c.healthy() && len(c.Rivals) == 0 && c.members[0].says.Writable && c.tidy()
 }
 
 func (c *draft) restoring() bool {
@@ -169,7 +169,7 @@ func (c *draft) lost() bool { return c.Recovering && c.diagnose().Lost }
 // dissolve gives a retired chain a last view, with no members, once nobody can need it:
 // its feed has run out, and the chain that has its slots is whole.
 func (c *draft) dissolve(layout view.Layout) {
-	if c.Gone || c.issued || len(c.Rivals) > 0 {
+	if c.Gone || c.issued || len(c.Rivals) > 0 || c.Owed != (view.Release{}) {
 		return
 	}
 	if c.Slots != nil {

@@ -12,6 +12,11 @@ func (p *planner) orderMove(source, target *draft, slots view.Range) {
 }
 
 func (p *planner) endMoves() {
+	for _, c := range p.chains {
+		if c.Owed != (view.Release{}) && p.chains[c.Owed.To].tidy() {
+			c.Owed, c.changed = view.Release{}, true
+		}
+	}
 	for _, target := range p.chains {
 		if target.Move != nil && target.Move.To == target.View.Chain {
 			endMove(p.chains[target.Move.From], target, *target.Move)
@@ -19,21 +24,24 @@ func (p *planner) endMoves() {
 	}
 }
 
-// endMove goes by the target's word. The source's will do if it cannot have forgotten a release, or if the target's disks are lost.
+// endMove holds a release to be final. The target may have taken writes that its disks no longer show, so the source's rows must never pass for current again.
+// A source that has restarted may have forgotten a release, so its word calls a move off only with the target's. A chain whose disks are lost has none to give.
 func endMove(source, target *draft, move view.Move) {
 	gave, took := source.stageOf(move), target.stageOf(move)
-	done := took == view.Acquired
-	calledOff := took == view.Cancelled || gave == view.Cancelled && (!source.restartedIn(move) || target.lost())
-	if !done && gave == view.Released && target.lost() { // It may have taken writes, so the source's rows must not pass for current.
-		done = true
+	stopped := took == view.Cancelled || target.lost()
+	var owed view.Release
+	if gave == view.Released && stopped {
+		owed = view.Release{To: move.To, Freeze: source.tenure().Freeze}
 	}
+	done := took == view.Acquired || owed != view.Release{}
+	calledOff := gave == view.Cancelled && (stopped || !source.restartedIn(move)) || took == view.Cancelled && source.lost()
 	if done {
 		target.takeOver(source, move)
 	}
 	hopeless := source.restartedIn(move) || target.restartedIn(move) || source.lost() || target.lost()
 	for _, c := range []*draft{source, target} {
 		if done || calledOff {
-			c.Move, c.Cancel, c.Epoch, c.changed = nil, false, move.Epoch+1, true
+			c.Move, c.Cancel, c.Owed, c.Epoch, c.changed = nil, false, owed, move.Epoch+1, true
 		} else if hopeless && !c.Cancel {
 			c.Cancel, c.changed = true, true
 		}

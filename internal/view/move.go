@@ -11,6 +11,12 @@ type Move struct {
 	Slots Range   `json:"slots"`
 }
 
+// Release names the freeze at which a source gave slots up, and their target.
+type Release struct {
+	To     ChainID  `json:"to"`
+	Freeze Position `json:"freeze"`
+}
+
 // Stage is how far a chain has got with a move.
 type Stage string
 
@@ -21,7 +27,7 @@ const (
 	Copying   Stage = "copying"   // The target takes in their rows.
 	Ready     Stage = "ready"     // The target has every row up to a freeze.
 	Acquired  Stage = "acquired"  // The target serves them.
-	Cancelled Stage = "cancelled" // The chain will never release them, or never acquire them.
+	Cancelled Stage = "cancelled" // The source will never release them. The target acquires them only if the managers say so.
 )
 
 // Tenure is what a chain's replicated state says of its slots (S1).
@@ -31,6 +37,7 @@ type Tenure struct {
 	Move    Move  `json:"move,omitzero"`     // its latest
 	Stage   Stage `json:"stage,omitempty"`
 	// Freeze names an entry of the source's log, after which that has no change to the moving slots.
+	// A target has one only while it has every row up to it.
 	Freeze Position `json:"freeze,omitzero"`
 	// Copy tells one attempt at copying from another.
 	Copy Position `json:"copy,omitzero"`

@@ -120,6 +120,9 @@ func (m *moves) noteCommit(o *oracle, e kv.Entry) {
 func (m *moves) noteStep(o *oracle, t view.Tenure) {
 	m.tracef("chain %d commits %+v", o.id, t)
 	m.tenures[o.id] = t
+	if m.handed[t.Move] != view.Idle && o.id == t.Move.From && t.Slots.Has(t.Move.Slots.First) {
+		m.fail(ChainsDecide, "chain %d takes back slots that it has released", o.id)
+	}
 	if t.HandedOver() {
 		m.handed[t.Move] = t.Stage
 	}

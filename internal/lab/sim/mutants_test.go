@@ -207,6 +207,8 @@ var edits = []edit{
 	{"S9 a target that may have acquired gives no such word", "chain/release.go", " && !r.KnowsReleased(move)", ""},
 	{"S2 a copy takes the changes as well as the rows", "move/target.go", "c.install(reply.Changes, reply.Rows)", "c.install(nil, reply.Rows)"},
 	{"S3 a target discards a ready copy only after a thaw", "move/target.go", "if c.at.StageOf(c.move) == view.Ready {", "if false {"},
+	{"S7 a release is final", "plan/moves.go", "stopped := took", "if gave == view.Released && took == view.Cancelled {\ngave = took\n}\nstopped := took"},
+	{"S7 a target takes the slots that are owed to it", "move/move.go", "if owed != (view.Release{}) && ", "if false && "},
 	{"S7 cancel a move that a restart has cut short", "plan/moves.go", "hopeless && !c.Cancel", "hopeless && false"},
 	{"S7 only a chain's word calls a move off", "plan/moves.go", "if done || calledOff {", "if done || calledOff || hopeless {"},
 	{"M2 remove the silent", "plan/failover.go", "best != 0 && c.heardEnough(best, accused, accusers)", "false"},
