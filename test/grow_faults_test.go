@@ -119,10 +119,8 @@ func TestALostHalfOfASplitIsRestored(t *testing.T) {
 		must(t, node.Wipe())
 		must(t, node.Start())
 		await(t, c, "the chain is lost", func(s *control.Status) bool { return s.Chains[id].Lost })
-		if id == 0 { // Nobody else knew of its transfers between the two halves.
-			expectRefusal(t, "give --partial; nothing was changed", "restore", location, "--chain=0", "--managers", managers(c))
-			expectRefusal(t, "restored chain 0", "restore", location, "--chain=0", "--partial", "--managers", managers(c))
-			reshape(t, c, "status")
+		if id == 0 {
+			reshape(t, c, fmt.Sprint("restore ", location, " --chain=0"))
 		} else {
 			picket(t, c, "restore", dir+"/before", "--chain=1", "--check")
 			reshape(t, c, fmt.Sprint("restore ", location, " --chain=1"))

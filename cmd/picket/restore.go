@@ -209,6 +209,8 @@ func printCrossings(m *backup.Mended) {
 			fmt.Printf("  %q: only its %s is undone, as it was pending; its steps are %s\n", t.ID, t.Undone, t.Steps)
 		} else if t.Steps != "" {
 			fmt.Printf("  %q: its %s half is undone; its steps are %s\n", t.ID, t.Undone, t.Steps)
+		} else if len(t.Keys) == 0 {
+			fmt.Printf("  %q: its %s half is undone; its steps are known only to your own records\n", t.ID, t.Undone)
 		} else {
 			fmt.Printf("  %q: its %s half is undone; its away half changed %q\n", t.ID, t.Undone, t.Keys)
 		}

@@ -23,6 +23,7 @@ type Crossing struct {
 	// It is "unasked" if the other chain could not be asked for that. It then stays pending, for good if that chain has forgotten it.
 	Undone string
 	// Steps are the transfer's, if its home is still known. Otherwise Keys are those that its away half changed.
+	// A transfer that ran within a lost chain has neither.
 	Steps string
 	Keys  []string
 	// These say that a restore of one tag has come since: of the same one, or of the transfer's other one. That has undone its half too, if its cut was early enough.

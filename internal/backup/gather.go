@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -132,24 +131,4 @@ func (l *loss) settleAdopted(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-var errHandedOver = errors.New("the chain has given slots away since, and only it knew of the transfers between those and the slots that it kept")
-
-// noteMove takes another chain's entry. Slots that have left the lost chain took their halves of its inner transfers with them.
-func (l *loss) noteMove(effects kv.Batch) {
-	if !acquires(effects) {
-		return
-	}
-	acquired, _ := kv.TenureIn(effects)
-	move := acquired.Move
-	releases := func(effects kv.Batch) bool {
-		own, found := kv.TenureIn(effects)
-		return found && own.Move == move && own.Stage == view.Released
-	}
-	if move.From == l.chain && move.Slots.Intersect(l.slots()) != move.Slots && !slices.ContainsFunc(l.source.recentOf(l.chain), releases) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.unknowable = errHandedOver
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -58,7 +59,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	}
 	s.widen(c.ids())
 	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, now: c.layout, outcomes: map[command.Serial][]byte{},
-		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}}
+		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}, horizons: map[view.ChainID]time.Time{}}
 	for _, key := range erase {
 		if tag := view.TagOf([]byte(key)); tag == nil {
 			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
@@ -203,6 +204,8 @@ type loss struct {
 	inner []command.Serial
 	// outcomes are those of the transfers in its outbox that have been delivered. An empty one is known to nobody.
 	outcomes map[command.Serial][]byte
+	// horizons are the other chains', as of the entry that each has been read to.
+	horizons map[view.ChainID]time.Time
 	// unknowable says why no chain can tell of some transfers.
 	unknowable error
 	// hasErased is set once this run has seen to that, in a chain that was still sealed.
@@ -407,12 +410,16 @@ func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(ef
 func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, since *command.Excerpt) error {
 	defer since.Apply(effects)
 	l.noteReports(effects)
-	l.noteMove(effects)
+	l.noteMove(other, effects)
 	if slot, _, found := command.RestoredSlotIn(effects); found {
 		l.noteRestored(slot)
 	}
 	if d, found := command.DeliveryIn(effects); found && (d.Origin == l.chain || l.strayed) {
-		l.noteDelivery(other, d)
+		var slot *view.Slot
+		if len(d.Keys) > 0 {
+			slot = new(view.SlotOf([]byte(d.Keys[0])))
+		}
+		l.noteDelivery(other, d, slot)
 	}
 	s, found := command.SettlementIn(effects)
 	if !found || l.keepsHalf(transferName{other, s.Number}, l.slots()) {
@@ -504,29 +511,27 @@ func (l *loss) list(name transferName, c Crossing) {
 	}
 }
 
-func (l *loss) noteDelivery(away view.ChainID, d command.Delivered) {
+// noteDelivery is given the slot of the away half, if that is known.
+func (l *loss) noteDelivery(away view.ChainID, d command.Delivered, slot *view.Slot) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	name := transferName{d.Origin, d.Number}
 	if adopted := l.adoptionOf(name); adopted != nil {
 		adopted.outcome = d.Outcome()
 	} else if d.Origin != l.chain || d.Number > command.LastSerial(l.excerpt.State()) {
-		if len(d.Keys) > 0 && l.loses(view.SlotOf([]byte(d.Keys[0]))) { // No half stands.
+		if slot != nil && l.loses(*slot) { // No half stands.
 			return
 		}
-		t := listedTransfer{Home: d.Origin, Away: away, Number: d.Number}
+		t := listedTransfer{Home: d.Origin, Away: away, Slot: slot, Number: d.Number}
 		if !d.SpendID(&t.Receipt, l.slots()) { // Another chain has its home, with all that it had done.
 			return
-		}
-		if len(d.Keys) > 0 {
-			t.Slot = new(view.SlotOf([]byte(d.Keys[0])))
 		}
 		if !l.spent[name] {
 			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}
 		if !d.Refused {
-			if len(d.Keys) > 0 {
-				l.expectStanding(otherHalf{name: name, slot: view.SlotOf([]byte(d.Keys[0]))})
+			if slot != nil {
+				l.expectStanding(otherHalf{name: name, slot: *slot})
 			}
 			l.listHalf(t, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
 		}

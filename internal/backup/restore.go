@@ -11,10 +11,13 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Restored is the outcome of a restore.
@@ -48,14 +51,15 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	} else if slices.ContainsFunc(options.Empty, func(id view.ChainID) bool { return !slices.Contains(missing, id) }) {
 		return nil, unchanged(fmt.Errorf("--empty is only for the chains that the backup lacks, which are %v", missing))
 	}
-	if !c.status.Load().Reshaped() {
-		return nil, unchanged(errors.New("the cluster's chains are being split or merged; run `picket status --wait 1h` first"))
-	} else if !c.fits(s.Manifest) && c.settings.Format < format.Nine {
+	if !c.fits(s.Manifest) && c.settings.Format < format.Nine {
 		return nil, unchanged(fmt.Errorf("the backup has %d chains and the cluster has %d; run `picket upgrade` first", s.ChainCount(), len(c.layout)))
 	}
 	held, err := c.restorations(ctx)
 	if err != nil {
 		return nil, unchanged(err)
+	}
+	if !c.status.Load().Reshaped() && !slices.ContainsFunc(held, kv.Restoration.UnderWay) { // Otherwise the moves wait for the restore.
+		return nil, unchanged(errReshaping)
 	}
 	restored := new(Restored)
 	name := fmt.Sprint(s.ID(), atCut, s.cuts)
@@ -106,7 +110,11 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	}
 
 	// Every chain is sealed before any is filled, or a client could take one that is still empty for restored.
-	if err = c.tellHeads(ctx, "sealing", actSeal, name); isFinal(err) { // A client has written since the first look.
+	err = c.tellHeads(ctx, "sealing", actSeal, name)
+	if err == nil && !slices.ContainsFunc(held, hasRows) {
+		err = c.expectSameSlots(ctx)
+	}
+	if isFinal(err) { // A client has written since the first look, or a move has begun.
 		return nil, c.refuse(ctx, name, err)
 	} else if err == nil {
 		err = eachChain(ctx, chainsIn(c.layout), c.Parallel, func(ctx context.Context, id view.ChainID) error {
@@ -121,6 +129,28 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 		return nil, unfinished(err)
 	}
 	return restored, nil
+}
+
+func hasRows(at kv.Restoration) bool { return at.Chunks > 0 }
+
+var errReshaping = errors.New("the cluster's chains are being split or merged; run `picket status --wait 1h` first")
+
+// expectSameSlots follows the sealing. The managers order no move once they have heard of a seal, so the slots then
+// stay where they are until the restore ends, unless a move was ordered before. A chain's other troubles may hide its seal in the status.
+func (c *cluster) expectSameSlots(ctx context.Context) error {
+	sealed := func(chain control.ChainStatus) bool { return chain.Health == string(plan.Restoring) }
+	for due := time.Now().Add(c.settings.Lease); c.settings.Format >= format.Nine; wait.Sleep(ctx, 20*time.Millisecond) {
+		if err := c.awaitNewStatus(ctx); err != nil {
+			return err
+		}
+		status := c.status.Load()
+		if !slices.Equal(status.Layout(), c.layout) || slices.ContainsFunc(status.Moves, func(m control.MoveStatus) bool { return m.Ordered }) {
+			return final(errReshaping)
+		} else if slices.ContainsFunc(status.Chains, sealed) || time.Now().After(due) {
+			break
+		}
+	}
+	return nil
 }
 
 // filling is what a restore has for its chains.
@@ -206,7 +236,7 @@ func (c *cluster) refuse(ctx context.Context, name string, why error) error {
 	}
 	why = fmt.Errorf("%w; a restore needs a new, empty cluster", why)
 	held, err := c.restorations(ctx)
-	filled := slices.ContainsFunc(held, func(at kv.Restoration) bool { return at.Chunks > 0 })
+	filled := slices.ContainsFunc(held, hasRows)
 	if err == nil && !filled && strings.Contains(name, atCut) && slices.Contains(held, kv.Restoration{Backup: name}) {
 		err = c.tellHeads(ctx, "unsealing", actUnseal, name)
 	}

@@ -88,7 +88,7 @@ func TestTwoChainsThatAreLostByTurnsKeepListingATransfer(t *testing.T) {
 	delivered.SpendID(&spent, view.EvenSlots(home.chain, 2))
 
 	last := lossOf("{a}")
-	last.noteDelivery(away.chain, delivered)
+	last.noteDelivery(away.chain, delivered, nil)
 	for i, tag := range []string{"{b}", "{a}", "{b}", "{a}"} {
 		next := lossOf(tag)
 		next.noteListed(last.receipts)

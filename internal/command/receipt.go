@@ -20,9 +20,10 @@ import (
 //	zeros, emptied, applied, marks                                        once it has been erased
 //	zeros, pointer, field                                                 in place of one that is in another field
 //	zeros, scope, key patterns                                            beside a tenant's: see scope.go
+//	zeros, trace, a transfer                                              under no client's ID: see inner.go
 //
 // The outcome is each step's packed result, or else one error, or a transfer's status. The marks are those of its owners:
-// see claim.go. A release of format 8 reads all but the last two forms. It wrote marks only for the tags in a TXN's steps,
+// see claim.go. A release of format 8 reads all but the last three forms. It wrote marks only for the tags in a TXN's steps,
 // and a TXN that had none as its digest and outcome.
 type receipt []byte
 
@@ -32,6 +33,7 @@ const (
 	receiptEmptied = 0xfe
 	receiptPointer = 0xfd
 	receiptScope   = 0xfc
+	receiptTrace   = 0xfb
 )
 
 const pointerSize = digestLen + 1 + maxUseField
@@ -78,10 +80,10 @@ func (r receipt) pointsTo() []byte {
 	return r[digestLen+1:]
 }
 
-// isReceipt reports whether the Op stores one, and not merely a pointer or a scope.
+// isReceipt reports whether the Op stores one, and not merely a pointer, a scope or a trace.
 func isReceipt(op kv.Op) bool {
 	return op.Kind == kv.Put && (op.Key[0] == kv.SpaceReceipt || op.Key[0] == kv.SpaceTimed) &&
-		receipt(op.Value).pointsTo() == nil && !receipt(op.Value).isScope()
+		receipt(op.Value).pointsTo() == nil && !receipt(op.Value).isScope() && !receipt(op.Value).isTrace()
 }
 
 // marks returns those of its owners, packed.

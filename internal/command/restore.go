@@ -411,7 +411,7 @@ func DeliveryIn(effects kv.Batch) (d Delivered, found bool) {
 				Origin: view.ChainID(binary.BigEndian.Uint16(op.Key[2:])), Number: serialIn(op.Field), ID: string(id), Refused: !outcome.is(outcomeDone),
 				receiptHash: binary.BigEndian.Uint64(op.Field[8:]), receipt: outcome.pack(make([]byte, digestLen)),
 			}, true
-		case found && op.Kind == kv.Put && op.Key[0] == kv.SpaceTimed: // This copy has the digest too.
+		case found && op.Key[0] == kv.SpaceTimed && isReceipt(op): // This copy has the digest too.
 			d.receipt = bytes.Clone(op.Value)
 		case found && bytes.Equal(op.Key, digestKey) && len(op.Field) >= digestLen:
 			d.receipt = transferReceipt(op.Field[:digestLen], d.receipt.first(), op.Field[digestLen:])

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 )
 
@@ -202,6 +203,9 @@ func (x *execution) deliver(t *transfer) result {
 			x.draft.add(kv.Op{Kind: kv.Put, Key: copyKey, Value: t.receipt(first)})
 		} else { // A restore of the home makes its receipt from this entry.
 			x.draft.add(kv.Op{Kind: kv.Delete, Key: digestKey, Field: slices.Concat(t.digest[:], t.owners[0].field())})
+		}
+		if t.origin == x.turn.Chain && t.home.slot != t.away.slot && first.is(outcomeDone) && x.turn.Format >= format.Nine && !expired(x.state, copyKey) {
+			x.leaveTraces(t)
 		}
 		x.raiseFloor(route, t.floor)
 	}
