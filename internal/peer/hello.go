@@ -71,7 +71,7 @@ func (m *Mesh) follow(h hello) error {
 	if shared && m.Believe != nil {
 		m.Believe(h.From.Addr)
 	}
-	mapped := m.Lookup(h.From.Name)
+	mapped := m.awaitAddress(h.From.Name)
 	if h.From.Addr == mapped {
 		m.heardAt.Delete(h.From.Name)
 		return nil
@@ -82,6 +82,15 @@ func (m *Mesh) follow(h hello) error {
 	}
 	m.heardAt.Store(h.From.Name, move{mapped, h.From.Addr})
 	return nil
+}
+
+// awaitAddress gives the map a moment to name a new node, which may have had that same map first. Its clients' requests are waiting.
+func (m *Mesh) awaitAddress(node string) string {
+	const within, lookEvery = 300 * time.Millisecond, 2 * time.Millisecond
+	for due := time.Now().Add(within); m.Lookup(node) == "" && m.led() && time.Now().Before(due); {
+		time.Sleep(lookEvery)
+	}
+	return m.Lookup(node)
 }
 
 func isAddress(mark string) bool { return strings.Contains(mark, ":") }

@@ -70,10 +70,21 @@ func (c *caller) Done(err error) {
 func (c *caller) awaitOutcome() error {
 	late := time.NewTimer(c.courier.latest.Load().Timing().Transfer(outcomeWithin) - time.Since(c.began))
 	defer late.Stop()
-	select {
-	case <-c.settled:
-	case <-late.C:
-		return stillPending{}
+	var look <-chan time.Time
+	if _, ok := c.Write.(Portable); ok {
+		look = time.Tick(askEvery)
+	}
+	for settled := false; !settled; {
+		select {
+		case <-c.settled:
+			settled = true
+		case <-look:
+			if c.headHasMoved() {
+				return c.askNewHead()
+			}
+		case <-late.C:
+			return stillPending{}
+		}
 	}
 	r := &repeat{Write: c.Write, request: c.request, done: make(chan error, 1)}
 	c.submit(r)
@@ -81,6 +92,8 @@ func (c *caller) awaitOutcome() error {
 	case err := <-r.done:
 		if err == nil && c.request.HasOutcome() {
 			return nil
+		} else if err != nil {
+			return c.askNewHead()
 		}
 	case <-late.C:
 		r.abandon()

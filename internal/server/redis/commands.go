@@ -145,6 +145,15 @@ func (s *Session) Needs(c *Command, words [][]byte) Needs {
 	return c.needs
 }
 
+// WaitsForMap reports whether a command reads data, and so should wait for a starting node's first map as a key's read does.
+// Those that ask for the topology fail at once, since clients then ask another node.
+func (s *Session) WaitsForMap(c *Command, words [][]byte) bool {
+	if len(words) > 1 {
+		c = cmp.Or(find(c.sub, words[1]), c)
+	}
+	return s.LoggedIn() && !s.PicksNodes() && (c.needsMap && c.needs >= Time || c.name == "watch")
+}
+
 func find(table []Command, name []byte) *Command {
 	for i := range table {
 		if command.Is(name, table[i].name) {

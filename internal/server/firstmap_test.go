@@ -1,0 +1,18 @@
+package server
+
+import (
+	"testing"
+	"time"
+)
+
+func TestReadsOfManyKeysWaitForANodesFirstMap(t *testing.T) {
+	for request, reply := range map[string]string{"SCAN 0": "*2...", "DBSIZE": ":0", "WATCH b": "+OK"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			first := c.nodes["a"].known.Swap(nil)
+			client := c.connect("a").send(request)
+			time.Sleep(100 * time.Millisecond)
+			c.nodes["a"].known.Store(first)
+			client.want(reply)
+		})
+	}
+}
