@@ -55,7 +55,9 @@ All that broke was in `restore --chain` from a backup older than a move. Chains 
 | The chain had given slots away. A transfer between its two halves was in no other log, so one half stood, the ID could be free, and the list passed for complete | Reading | The list is called incomplete, which takes `--partial` |
 | A source was lost with its split's new chain, and was told to wait for that one's restore, which cannot be run | Wiping a node amid a split | The error and the manual say to give `--partial` |
 
-The third is flagged, not cured. The new chain has the source's recent receipts and outcomes, from which part of that list could be made.
+The third was later cured by traces (B9): two rows for each transfer within one chain, which a split carries away with the slots. They last for `request-retention`, so an older backup still takes `--partial`.
+The copy of each outcome that the away slot has anyway would not do: it has only a hash of the ID, and the home's receipt does not say where the other half is.
+Sending the source's feed along would reach as far, but would log erased players' changes anew. Traces that last for good would cost each such transfer space for good. A trace has no steps, so an erasure need not find it.
 A gathered chain leaves out the recent changes: its parts would be of different instants, and one part's floor would hide deliveries that another lacks.
 
 What held, on real processes, in scripts that are not in CI:

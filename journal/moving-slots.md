@@ -109,12 +109,15 @@ The rules are S1 to S8 in `docs/protocol.md`. [slot-map.md](slot-map.md) has the
 - **Held writes wait for Acquire to be applied,** not only logged. That is one commit more, and spares the head a second tenure, that of its log.
 - **Each step compares the whole tenure with the one that its mover last saw.** So movers need no fence of their own.
 
-Not built: a halt of the target (C5) does not reach slots that its source has taken back. Those go on from the source's rows, without the writes that only the target's returned disk has.
+**A release became final.** In the model, and as first built, the target's Cancel gave released slots back to the source. A target on old disks then lost the writes since, and its halt (C5) did not reach them.
+Making a halt spread would have needed a record of every move that was called off. Instead the source never takes them back: they are *owed* to the target, which acquires them if it has the released freeze, and otherwise keeps them closed.
+The target's old disks are then an ordinary case of C5. The source keeps its rows until the target shows that it has them. The price is that calling a move off now waits for the source's word, but its slots are down until then anyway.
+If both chains' disks are old, neither knows of the release, and each is halted only when its own newer disk returns.
 
 ## What the simulator found
 
-Its story of splits and merges found no fault in the product in 4,000 runs, of about 0.2 s each. It runs the shipped planner, steps, filter and installer. The node's mover has goroutines and sockets, so the story has a stand-in.
-A pure mover for both would be better, and was not built: a mistake in the order in which the real one sends rows and changes shows only on real processes.
+Its story of splits and merges found no fault in the product in 4,000 runs, of about 0.2 s each. It runs the shipped planner, steps, filter and installer. The mover was at first a stand-in, and the table is from then.
+It is now the shipped one. A state machine would have turned its straight-line copy into a dozen states. So it still blocks, on a `Host`, and the simulator runs it on coroutines, which keeps a seed exact.
 
 | Without this rule | Runs that fail, of 234 |
 |---|---|
@@ -135,7 +138,7 @@ The fifth and the last were at first caught in only 2 and 5 runs, when their eff
 - The first check for lost writes raised false alarms. A head can answer several writes in one event, and the oracle hears of their commits only after it. A reply now counts from the end of its event, at the same simulated instant, as in the other stories.
 - A second reading took it that a `WATCH` from the source could pass at the target, and put an offset for versions into the tenure. Each chain's versions were far apart already. The offset also aborted watches on the target's other slots, so it is gone.
 
-The story leaves out transfers, deadlines, request IDs, a rebuild, and a chain whose disks are all old. So the model stays: it alone has disks that go back and then forward again.
+The story leaves out deadlines, a rebuild, and a chain whose disks are all old. So the model stays: it alone has disks that go back and then forward again.
 
 ## Independent testing
 

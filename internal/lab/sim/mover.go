@@ -32,7 +32,7 @@ func (m *moves) moverOf(r *replica) *mover {
 	if m.movers[r] == nil {
 		host := &mover{replica: r}
 		// The pieces are tiny, so that writes fall between them.
-		host.real = &move.Mover{Host: host, Chain: r.oracle.id, Node: r.info.Name, Sizes: move.Sizes{ReplyBytes: oneOf(m.world, 200, 2000), EntryBytes: 256, EntryRows: 4}}
+		host.real = &move.Mover{Host: host, Chain: r.oracle.id, Node: r.info.Name, Sizes: move.Sizes{ReplyBytes: oneOf(m.world, 300, 4000), EntryBytes: 512, EntryRows: 8}}
 		m.movers[r] = host
 	}
 	return m.movers[r]

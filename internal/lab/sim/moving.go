@@ -17,6 +17,7 @@ import (
 type moves struct {
 	*world
 	counters []*counter
+	gifts    []*gift
 	movers   map[*replica]*mover
 	tenures  map[view.ChainID]view.Tenure // as committed
 	decided  map[view.Move]bool           // a chain has committed Acquire or Cancel
@@ -33,7 +34,7 @@ const (
 	firstMovingSeed, movingEvery = 43, 128
 )
 
-// moving is the story of an operator who keeps changing the number of chains amid the faults (S1 to S8).
+// moving is the story of an operator who keeps changing the number of chains amid the faults (S1 to S9).
 func (w *world) moving() {
 	m := &moves{world: w, movers: map[*replica]*mover{}, tenures: map[view.ChainID]view.Tenure{}, decided: map[view.Move]bool{}}
 	m.handed, m.releases, m.vouched = map[view.Move]view.Stage{}, map[release]bool{}, map[view.Move]time.Duration{}
@@ -47,10 +48,12 @@ func (w *world) moving() {
 		m.keepAsking(c)
 	}
 	m.keepMoving()
+	m.keepGiving()
 	w.run(w.upTo(w.leases(5)))
 	w.injectFaults(faults)
 	w.endFaults()
 	m.checkMovesEnd()
+	m.checkGifts()
 	if s := w.shape.settings; s.Replicas > s.MinReplicas {
 		m.checkTheMoment()
 		m.checkMovesEnd()
@@ -64,6 +67,9 @@ func (m *moves) keepMoving() {
 	for _, o := range m.chains {
 		for _, r := range o.replicas {
 			r.after(m.upTo(50*ms), m.moverOf(r).work)
+			if r.place() == 0 {
+				r.after(m.upTo(50*ms), func() { m.carryGifts(r) })
+			}
 		}
 	}
 	m.after(50*ms, m.keepMoving)

@@ -209,6 +209,8 @@ var edits = []edit{
 	{"S3 a target discards a ready copy only after a thaw", "move/target.go", "if c.at.StageOf(c.move) == view.Ready {", "if false {"},
 	{"S7 a release is final", "plan/moves.go", "stopped := took", "if gave == view.Released && took == view.Cancelled {\ngave = took\n}\nstopped := took"},
 	{"S7 a target takes the slots that are owed to it", "move/move.go", "if owed != (view.Release{}) && ", "if false && "},
+	{"S2 no slots leave while a transfer from them is pending", "command/portion.go", "found = slots.Has(", "found = slots.Len() == view.SlotCount && slots.Has("},
+	{"S2 a move copies the inboxes (T8)", "command/portion.go", "return p.Districts > 0 && ", "return false && "},
 	{"S7 cancel a move that a restart has cut short", "plan/moves.go", "hopeless && !c.Cancel", "hopeless && false"},
 	{"S7 only a chain's word calls a move off", "plan/moves.go", "if done || calledOff {", "if done || calledOff || hopeless {"},
 	{"M2 remove the silent", "plan/failover.go", "best != 0 && c.heardEnough(best, accused, accusers)", "false"},

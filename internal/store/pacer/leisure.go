@@ -32,6 +32,8 @@ const (
 	// A node with fewer than busyRequests a second copies at the full rate.
 	busyRequests = 2500
 	lookEvery    = 250 * time.Millisecond
+	// harmlessRate takes a few percent of a core, so no copy is held below it.
+	harmlessRate = 6 << 20
 	// A run of copies begins at firstLeisure, and has ended after a pause of leisureLapses.
 	firstLeisure  = 1.0 / 16
 	leastLeisure  = 1.0 / 32
@@ -69,11 +71,10 @@ func (l *Leisure) pay(now time.Time) time.Duration {
 		requests := l.Requests()
 		l.requests, l.lookedAt, l.busy = requests, now, float64(requests-l.requests) >= busyRequests*since.Seconds()
 	}
-	share := l.Pacer.Share(now)
+	rate := l.BytesPerSecond * l.Pacer.Share(now)
 	if l.busy {
-		share = max(share*l.share, leastLeisure)
+		rate = max(rate*l.share, min(rate, harmlessRate))
 	}
-	rate := l.BytesPerSecond * share
 	l.owed, l.paidAt = max(l.owed-rate*now.Sub(l.paidAt).Seconds(), -rate*nap.Seconds()), now
 	return time.Duration(l.owed / rate * float64(time.Second))
 }

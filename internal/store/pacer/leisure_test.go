@@ -7,7 +7,7 @@ import (
 )
 
 func TestLeisureGivesWayOnlyWhileClientsWaitForCores(t *testing.T) {
-	const full, piece = 32 << 20, 16 << 10
+	const full, piece = 200 << 20, 64 << 10
 	for name, c := range map[string]struct {
 		requests uint64 // a second
 		late     time.Duration
