@@ -62,7 +62,7 @@ func (r *Replica) hasLeft(read Read) bool {
 func (r *Replica) HasNotAcquired(now Time, move view.Move) bool {
 	r.observe(now)
 	current := r.Proven() && r.hasLease() && !r.halted && !r.sealUnknown && !r.view.Restart.Doubts(&r.tenure)
-	return current && r.tenure.Settled < move.Epoch && !r.KnowsReleased(move)
+	return current && r.chain == move.To && r.tenure.Settled < move.Epoch && !r.KnowsReleased(move)
 }
 
 // KnowsReleased reports whether this replica of either chain can tell that the source has committed its release. No head logs Acquire before that.

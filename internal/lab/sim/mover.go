@@ -99,8 +99,10 @@ func (m *mover) KnowsReleased(order view.Move) bool {
 }
 
 func (m *mover) With(event func(*chain.Replica)) {
-	event(m.logic)
-	m.inspect()
+	if !m.moves.tasks.stopped {
+		event(m.logic)
+		m.inspect()
+	}
 }
 
 func (m *mover) Sleep(d time.Duration) bool {

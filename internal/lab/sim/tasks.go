@@ -6,6 +6,8 @@ import "iter"
 type tasks struct {
 	running *task
 	all     map[*task]bool // that have yet to end
+	// stopped says that the story is over. What a task has deferred must then not run, since its process may have crashed.
+	stopped bool
 }
 
 type task struct {
@@ -56,6 +58,7 @@ func (ts *tasks) suspend(resume *func()) {
 
 // stop frees the tasks that are still blocked, such as those of processes that crashed.
 func (ts *tasks) stop() {
+	ts.stopped = true
 	for t := range ts.all {
 		t.stop()
 	}
