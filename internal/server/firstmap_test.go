@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -13,6 +14,19 @@ func TestReadsOfManyKeysWaitForANodesFirstMap(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			c.nodes["a"].known.Store(first)
 			client.want(reply)
+		})
+	}
+}
+
+func TestOnlyANewNodeHasADirectClientWaitForItsMap(t *testing.T) {
+	for isNew, reply := range map[bool]string{true: "$-1", false: "-UNAVAILABLE..."} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, Options{IsNew: isNew})
+			first := c.nodes["a"].known.Swap(nil)
+			client := c.connect("a").send("PICKET DIRECT", "GET b")
+			time.Sleep(100 * time.Millisecond)
+			c.nodes["a"].known.Store(first)
+			client.want("+OK", reply)
 		})
 	}
 }

@@ -42,6 +42,8 @@ const errStopping chain.TryAgain = "this node is shutting down"
 type Options struct {
 	// FolderFormat returns the level that the node's folder is marked with.
 	FolderFormat func() format.Level
+	// IsNew says that the node has started on an empty folder.
+	IsNew bool
 	// Unserved, if set, says why the node can serve nothing, for clients that check its health.
 	Unserved func() error
 

@@ -227,7 +227,9 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 			o.mu.Lock()
 			queued = o.queue.Newest()
 			o.mu.Unlock()
+			held = heldBefore(d, began)
 		}
+		pause = pauseWhileAwaited(d, pause)
 		if !wait.Sleep(o.ctx, pause) {
 			return
 		}

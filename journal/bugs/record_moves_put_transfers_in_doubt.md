@@ -8,5 +8,7 @@
 - **The other 17** were swaps that block each other on purpose, and so spend half of that second waiting anyway. They took 0.9 to 1.5 s.
 - **The easy fix is wrong.** If the request were turned away and routed again, its next try could end in `UNAVAILABLE` or `MOVED`, which say that it had no effect ([as once before](record_transfer_tryagain.md)).
 - **Mend.** A waiting caller looks every 25 ms whether its head has moved. It then repeats its request at the new head over the courier's links, and heeds no answer but an outcome.
-  The repeat also has that head look at its outbox at once. Such a caller waits 1.3 s in place of 1, since a new head starts a blocked swap's half second again.
+  The repeat also has that head look at its outbox at once. Such a caller waits 1.3 s in place of 1.
   `TestACallerGetsItsOutcomeFromTheNewHead` shows it.
+- **That left the blocked swaps.** Doubling pauses made their half second 620 ms, a missed look cost 500 more, and each new head began the wait afresh.
+  A delivery is now tried every 50 ms while its caller may be waiting, and a new head counts the time since the take.

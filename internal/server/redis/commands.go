@@ -151,7 +151,7 @@ func (s *Session) WaitsForMap(c *Command, words [][]byte) bool {
 	if len(words) > 1 {
 		c = cmp.Or(find(c.sub, words[1]), c)
 	}
-	return s.LoggedIn() && !s.PicksNodes() && (c.needsMap && c.needs >= Time || c.name == "watch")
+	return s.LoggedIn() && (c.needsMap && c.needs >= Time || c.name == "watch")
 }
 
 func find(table []Command, name []byte) *Command {
