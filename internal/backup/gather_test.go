@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/backup"
@@ -28,8 +29,13 @@ func (s *shop) awaitApart() {
 //
 //ci:long
 func TestALostChainKeepsNoRowsThatItHadGivenAway(t *testing.T) {
+	t.Run("the traces reach back to the backup", func(t *testing.T) { restoreAfterASplit(t, 24*time.Hour) })
+	t.Run("they may not", func(t *testing.T) { restoreAfterASplit(t, time.Minute) })
+}
+
+func restoreAfterASplit(t *testing.T, retention time.Duration) {
 	config := withChains(1)
-	config.Nodes = 6
+	config.Nodes, config.Settings.RequestRetention = 6, retention
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, config)
 	const ann, bob = "{a}coins", "{b}coins"
 	s.commit(client.NewTxn().Set(ann, "100"))
@@ -43,12 +49,18 @@ func TestALostChainKeepsNoRowsThatItHadGivenAway(t *testing.T) {
 	must(t, err)
 	s.lose(0)
 	options := s.options()
-	_, err = backup.RestoreChain(ctx, options, dir, 0, nil)
-	expectError(t, err, "has given slots away", "--partial", "nothing was changed")
-	options.Partial = true
 	mended, err := backup.RestoreChain(ctx, options, dir, 0, nil)
+	if retention == time.Minute {
+		expectError(t, err, "has given slots away", "--partial", "nothing was changed")
+		options.Partial = true
+		mended, err = backup.RestoreChain(ctx, options, dir, 0, nil)
+		must(t, err)
+		expectError(t, mended.Unlisted, "has given slots away")
+	}
 	must(t, err)
-	expectError(t, mended.Unlisted, "has given slots away")
+	if len(mended.Crossings) != 1 {
+		t.Errorf("it lists %v", mended.Crossings)
+	}
 	eventually(t, "only his key is left", func() bool { return keysIn(s.states()) == 1 })
 	s.reshape(1, func() {})
 	s.expectNumber(bob, 7)

@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"testing"
 
@@ -29,10 +28,7 @@ func TestAChainThatHasSplitSinceItsBackupPaysNoTransferTwice(t *testing.T) {
 	must(t, s.store.Transfer(ctx, sent))
 	must(t, s.store.Transfer(ctx, got))
 	s.reshape(2, func() {})
-	_, err = s.Await(ctx, func(s *control.Status) bool {
-		return s.Whole() && !slices.ContainsFunc(s.Chains[0].Members, func(node string) bool { return slices.Contains(s.Chains[1].Members, node) })
-	})
-	must(t, err)
+	s.awaitApart()
 	s.lose(0)
 
 	s.expectOutput([]string{"2 transfers cross", `"sent": its home half is undone`, `"got": its away half is undone`}, "restore", dir, "--chain", "0")

@@ -89,7 +89,7 @@ func surveyAwake(s *State, seen *Observations, now time.Time) *planner {
 func (f *focus) remember(p *planner, s *State, changes []Change) {
 	f.last = nil
 	if len(s.Cells) == 0 || slices.ContainsFunc(changes, func(c Change) bool { return c.Cells != nil }) ||
-		slices.ContainsFunc(p.chains, func(c *draft) bool { return c.Move != nil || c.Awaits != nil }) {
+		slices.ContainsFunc(p.chains, func(c *draft) bool { return c.Move != nil || c.Awaits != nil || c.Owed != view.Release{} }) {
 		return
 	}
 	if !p.narrow {

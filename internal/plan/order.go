@@ -50,7 +50,7 @@ func (p *planner) rearrangeIn(k *cell, share int, steady bool) {
 		limit = 1
 	}
 	for _, c := range k.chains {
-		if busy < limit && c.Heir == "" && c.quiet() && c.chooseHeir() {
+		if busy < limit && c.Heir == "" && c.Move == nil && c.quiet() && c.chooseHeir() { // A new head would start a move's copy again.
 			busy, heirs = busy+1, heirs+1
 		}
 	}
