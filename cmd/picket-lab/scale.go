@@ -17,7 +17,7 @@ type scaleCommand struct {
 	Chains   int      `default:"1640" help:"How many chains."`
 	HalfTold int      `default:"300" help:"How many chains are to be part-way through a change at the moment."`
 	Faults   []string `default:"node,moment,zone" enum:"node,moment,zone,none" help:"Which faults to cause, in order: ${enum}."`
-	MemoryGB int      `name:"memory-gb" default:"80" help:"Give up if the processes take more memory than this."`
+	MemoryGB int      `name:"memory-gb" default:"80" help:"Give up if the machine's spare memory falls by more than this."`
 	Rate     float64  `default:"1000" help:"The store workload's operations a second, during the faults."`
 	Seed     uint64   `help:"Chooses the victims and the traffic (default: a new one)."`
 	Dir      string   `help:"Where to make the cluster's folder, which is kept if a promise is broken (default: the temporary folder)."`

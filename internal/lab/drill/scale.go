@@ -14,6 +14,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/fault"
 	"github.com/tallow-arcade/picket/internal/lab/history"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Scale measures what a large cluster costs at rest, and how soon it gets over its faults. It holds
@@ -22,7 +23,7 @@ type Scale struct {
 	Nodes    int
 	HalfTold int      // chains, at the moment
 	Faults   []string // keys of scaleFaults
-	MemoryGB int      // the most that the processes may take
+	MemoryGB int      // the most that the cluster may take
 }
 
 const (
@@ -39,15 +40,18 @@ func (s Scale) Run(parent context.Context, options Options) (*Result, error) {
 	r := newRun(ctx, options)
 	defer r.close()
 	r.timeline.start = history.Now()
+	spare := availableGB()
+	takenGB := func() float64 { return spare - availableGB() }
 	r.perform(func(r *run) {
+		r.background(func(ctx context.Context) { s.guardMemory(ctx, takenGB, giveUp) })
 		s.launch(r)
-		r.background(func(ctx context.Context) { s.guardMemory(ctx, r.everyone(), giveUp) })
 		r.must(r.cluster.Init(ctx))
 		r.note("every node has reported, and the cluster is created")
 		r.must(r.cluster.WaitWhole(ctx))
 		r.figure("From the first process until every chain is whole", "%v", history.Now().Sub(r.timeline.start).Round(100*time.Millisecond))
 		r.settle()
 		r.measureRest()
+		r.figure("The fall in the machine's spare memory", "%.1f GB", takenGB())
 		r.measureAnswers("At rest")
 		s.causeFaults(r)
 		r.figure("The sum of each process's most memory", "%.1f GB", r.everyone().sumGB("VmHWM")-r.everyone().sumGB("RssFile"))
@@ -84,12 +88,21 @@ func (s Scale) launch(r *run) {
 	r.note("every process has started; the managers are at %s", strings.Join(r.cluster.ManagerAddrs(), ","))
 }
 
-func (s Scale) guardMemory(ctx context.Context, processes group, giveUp func(error)) {
-	for ; ctx.Err() == nil; time.Sleep(time.Second) {
-		if taken := processes.sumGB("RssAnon"); taken > float64(s.MemoryGB) {
-			giveUp(fmt.Errorf("the processes took %.0f GB, which is over --memory-gb", taken))
+func (s Scale) guardMemory(ctx context.Context, takenGB func() float64, giveUp func(error)) {
+	for wait.Sleep(ctx, time.Second/2) {
+		if taken := takenGB(); taken > float64(s.MemoryGB) {
+			giveUp(fmt.Errorf("the cluster took %.0f GB, which is over --memory-gb", taken))
 		}
 	}
+}
+
+// availableGB returns the machine's spare memory. Its fall takes in the kernel's part, and files that are kept in memory.
+func availableGB() float64 {
+	info, _ := os.ReadFile("/proc/meminfo")
+	_, line, _ := strings.Cut(string(info), "MemAvailable:")
+	var kiB float64
+	fmt.Sscan(line, &kiB)
+	return kiB * 1024 / 1e9
 }
 
 // sumGB adds up a field of memoryMiB over the processes that run.
