@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"encoding/binary"
 	"net"
 	"slices"
 	"sync"
@@ -40,11 +41,37 @@ type ArbiterRequest struct {
 	Knows view.History `json:"knows,omitzero"`
 	// Lease is how long the promises are to last (L7).
 	Lease time.Duration `json:"lease,omitempty"`
+	// PackedViews takes the place of Views from format 9 on. It has each one's chain and number, as varints.
+	PackedViews []byte `json:"packed_views,omitempty"`
+}
+
+// Packed returns the same request, in the form of format 9.
+func (r ArbiterRequest) Packed() ArbiterRequest {
+	r.PackedViews = make([]byte, 0, 4*len(r.Views))
+	for _, v := range r.Views {
+		r.PackedViews = binary.AppendUvarint(binary.AppendUvarint(r.PackedViews, uint64(v.Chain)), uint64(v.Number))
+	}
+	r.Views = nil
+	return r
+}
+
+// views returns those of either form, in a list of the caller's own.
+func (r ArbiterRequest) views() []view.Ref {
+	views := append(make([]view.Ref, 0, len(r.Views)+len(r.PackedViews)/2), r.Views...)
+	for packed := (patchReader{rest: r.PackedViews}); len(packed.rest) > 0; {
+		views = append(views, view.Ref{Chain: view.ChainID(packed.number()), Number: view.Number(packed.number())})
+		if packed.malformed {
+			return nil
+		}
+	}
+	return views
 }
 
 // ArbiterReply lists the views that were promised for, or released.
 type ArbiterReply struct {
 	Views []view.Ref `json:"views,omitempty"`
+	// All stands for every view of a packed request.
+	All bool `json:"all,omitempty"`
 }
 
 // BriefingRequest asks the leading manager for what an arbiter starts from (L6).
@@ -55,8 +82,8 @@ type BriefingRequest struct {
 
 // Arbiter puts an arbiter.Arbiter on the network. Every node and every manager has one.
 type Arbiter struct {
-	// Newest, if set, returns the newest view of a chain that this process knows, or nil. It must not block.
-	Newest func(view.ChainID) *view.View
+	// Newest, if set, returns the newest view that this process knows of a view's chain. It may return nil if that is no newer, and must not block.
+	Newest func(view.Ref) *view.View
 
 	self    view.Arbiter
 	started time.Duration
@@ -110,11 +137,15 @@ func (a *Arbiter) Answer(_ context.Context, request ArbiterRequest) (reply Arbit
 	case request.Bar:
 		reply.Views = a.logic.Bar(now, request.Views)
 	default:
-		views := request.Views
+		views := request.views()
+		asked := len(views)
 		if a.Newest != nil && request.Asker != "" {
-			views = slices.DeleteFunc(slices.Clone(views), func(v view.Ref) bool { return arbiter.Removed(request.Asker, v, a.Newest(v.Chain)) })
+			views = slices.DeleteFunc(views, func(v view.Ref) bool { return arbiter.Removed(request.Asker, v, a.Newest(v)) })
 		}
 		reply.Views = a.logic.Promise(now, request.Lease, views)
+		if request.PackedViews != nil && asked > 0 && len(reply.Views) == asked {
+			reply = ArbiterReply{All: true}
+		}
 	}
 	return reply, nil
 }
@@ -207,6 +238,9 @@ func (c *ArbiterClient) work(addr string, queue chan arbiterCall) {
 				err = manager.Call(ctx, addr, ArbiterPath, call.request, &reply)
 			} else {
 				err = witness.call(ctx, call.request, &reply)
+			}
+			if reply.All {
+				reply.Views = call.request.views()
 			}
 			if cancel(); err == nil && len(reply.Views) > 0 {
 				call.answered(reply.Views)

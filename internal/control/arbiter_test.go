@@ -4,10 +4,14 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/arbiter"
+	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -44,7 +48,7 @@ func TestAWitnessPromisesNothingToANodeThatItKnowsToBeRemoved(t *testing.T) {
 	n1 := view.Arbiter{Name: "n1"}
 	a := NewArbiter(n1)
 	a.cluster, a.logic = "ours", arbiter.New(arbiter.Briefing{Settings: view.DefaultSettings(), Bars: []view.Number{3}}, -time.Hour)
-	a.Newest = func(view.ChainID) *view.View { return &view.View{Number: 5, Members: []view.Member{{Node: "n5"}}} }
+	a.Newest = func(view.Ref) *view.View { return &view.View{Number: 5, Members: []view.Member{{Node: "n5"}}} }
 	for _, test := range []struct {
 		asker    string
 		view     view.Number
@@ -53,6 +57,26 @@ func TestAWitnessPromisesNothingToANodeThatItKnowsToBeRemoved(t *testing.T) {
 		reply, _ := a.Answer(t.Context(), ArbiterRequest{Cluster: "ours", To: n1, Asker: test.asker, Views: []view.Ref{{Number: test.view}}})
 		if (len(reply.Views) > 0) != test.promised {
 			t.Errorf("%+v: the answer lists %v", test, reply.Views)
+		}
+	}
+}
+
+func TestAPackedAskIsPromisedOnlyTheViewsThatAreNotBarred(t *testing.T) {
+	m1 := view.Arbiter{Name: "m1", Manager: true}
+	a := NewArbiter(m1)
+	a.cluster, a.logic = "ours", arbiter.New(arbiter.Briefing{Settings: view.DefaultSettings(), Bars: []view.Number{3}}, -time.Hour)
+	server := httptest.NewServer(Handle(a.Answer))
+	defer server.Close()
+	client := NewArbiterClient(t.Context(), transport.TCP{})
+	for number, barred := range map[view.Number]int{3: 1, 4: 0} {
+		views := []view.Ref{{Number: number}, {Chain: 300, Number: 1 << 40}}
+		var promised atomic.Pointer[[]view.Ref]
+		eventually(t, "it answers", func() bool {
+			client.Call(server.Listener.Addr().String(), ArbiterRequest{Cluster: "ours", To: m1, Views: views}.Packed(), func(v []view.Ref) { promised.Store(&v) })
+			return promised.Load() != nil
+		})
+		if got := *promised.Load(); !slices.Equal(got, views[barred:]) {
+			t.Errorf("of %v, it promised %v", views, got)
 		}
 	}
 }

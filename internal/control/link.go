@@ -10,7 +10,11 @@ import (
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-const redialDelay = 100 * time.Millisecond
+const (
+	redialDelay = 100 * time.Millisecond
+	// redialPerNode is added for each node of the cluster, so that a manager which is down or starting gets at most 4,000 calls a second.
+	redialPerNode = 250 * time.Microsecond
+)
 
 // link keeps a stream open to one manager. Its session's lock guards it.
 type link struct {
@@ -96,6 +100,10 @@ func (l *link) run(ctx context.Context) error {
 		l.foreign = code == WrongCluster || code == NameTaken && !l.learned
 		// A manager that was started wrongly must not stop nodes that serve.
 		fatal := code == NameTaken && (l.learned || s.misdirected()) || code != Unavailable && s.latest == nil && (!l.foreign || s.misdirected())
+		delay := redialDelay
+		if s.latest != nil {
+			delay += time.Duration(len(s.latest.Nodes)) * redialPerNode
+		}
 		s.mu.Unlock()
 		if ctx.Err() != nil || errors.Is(err, errDuplicate) {
 			return nil
@@ -109,7 +117,7 @@ func (l *link) run(ctx context.Context) error {
 			complained = true
 			s.options.Logger.Warn("cannot reach a manager; still trying", "manager", l.addr, "error", err)
 		}
-		if !wait.Sleep(ctx, redialDelay) {
+		if !wait.Sleep(ctx, delay) {
 			return nil
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	planGap       = 10 * time.Millisecond
 	planTick      = 50 * time.Millisecond
 	quietPlanTick = 500 * time.Millisecond
+
+	longestPlanRest = 100 * time.Millisecond
 )
 
 // followLeadership runs lead for as long as Raft says that this manager leads.
@@ -92,8 +94,8 @@ func (m *manager) lead(ctx context.Context, r *raft.Raft) {
 		if err != nil && ctx.Err() == nil {
 			m.Logger.Warn("a round of changes was not committed", "error", err)
 		}
-		// However many reports come, planning takes at most a third of a core.
-		wait.Sleep(ctx, max(planGap, 3*thought)-time.Since(began))
+		// However many reports come, planning takes at most a third of a core, unless that would hold a large failover up.
+		wait.Sleep(ctx, max(planGap, thought+min(2*thought, longestPlanRest))-time.Since(began))
 	}
 }
 

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -16,6 +18,26 @@ type arbiterAsks struct {
 	mu    sync.Mutex
 	views []*view.View
 	asked chain.Time // the earliest, since a promise counts from the asking
+
+	// These are of the last batch that was sent. Only the ticker uses them.
+	sent   map[view.Ref]bool
+	sentAt chain.Time
+}
+
+// fewNodes is how many nodes may all ask the same 18 arbiters at each beat. After a zone's
+// loss, a thousand would keep 40 cores busy with that, and hold up the very failover that ends it.
+const fewNodes = 64
+
+// due reports whether a node of a larger cluster sends this batch: if it has a new view, or else three times a lease.
+func (a *arbiterAsks) due(views []*view.View, asked, lease chain.Time) bool {
+	if asked < a.sentAt+lease/3 && !slices.ContainsFunc(views, func(v *view.View) bool { return !a.sent[v.Ref()] }) {
+		return false
+	}
+	a.sent, a.sentAt = map[view.Ref]bool{}, asked
+	for _, v := range views {
+		a.sent[v.Ref()] = true
+	}
+	return true
 }
 
 func (h host) AskArbiters(v *view.View, asked chain.Time) {
@@ -34,7 +56,8 @@ func (n *node) askArbiters() {
 	views, asked := n.asks.views, n.asks.asked
 	n.asks.views = nil
 	n.asks.mu.Unlock()
-	if len(views) == 0 {
+	m := n.Map()
+	if len(views) == 0 || len(m.Nodes) > fewNodes && !n.asks.due(views, asked, m.Settings.Lease) {
 		return
 	}
 
@@ -48,7 +71,6 @@ func (n *node) askArbiters() {
 			wanted[anyManager] = append(wanted[anyManager], v.Ref())
 		}
 	}
-	m := n.Map()
 	for to, refs := range wanted {
 		addrs := []string{m.Nodes[to.Name].Addr}
 		if to.Manager {
@@ -56,6 +78,9 @@ func (n *node) askArbiters() {
 		}
 		for _, addr := range addrs {
 			request := control.ArbiterRequest{Cluster: m.Settings.Cluster, To: to, Asker: n.Info.Name, Views: refs, Lease: m.Settings.Lease}
+			if m.Settings.Format >= format.Nine {
+				request = request.Packed()
+			}
 			n.asks.client.Call(addr, request, func(promised []view.Ref) { n.onPromises(to, asked, request.Lease, promised) })
 		}
 	}
@@ -73,10 +98,10 @@ func (n *node) onPromises(by view.Arbiter, asked, lease chain.Time, promised []v
 	n.flush()
 }
 
-// newestView is View for a chain that another process has named, perhaps before this one has joined.
-func (n *node) newestView(id view.ChainID) *view.View {
-	if c := n.cluster.Load(); c != nil {
-		return c.chains.view(id)
+// newestView returns a view that is newer than the one which another process has named, or nil. This one may not have joined yet.
+func (n *node) newestView(named view.Ref) *view.View {
+	if c := n.cluster.Load(); c != nil && c.chains.number(named.Chain) > named.Number {
+		return c.chains.view(named.Chain)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
@@ -13,16 +14,21 @@ import (
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-const gossipEvery = 250 * time.Millisecond
+const (
+	gossipEvery = 250 * time.Millisecond
+	// gossipRest is how many turns a node sits out after a full answer, which takes it and the other about 10 ms.
+	gossipRest = 4
+)
 
 // gossip is V3 between nodes that share no chain. A leader that loses its majority may have told
 // a new view only to nodes outside it. So while there is no leader, each node asks the others in turn
 // for newer views. The order is random, so those that know a view about double with each round.
 func (n *node) gossip(ctx context.Context) {
 	var unasked []string
+	var resting atomic.Int64
 	for n.session.AwaitNoLeader(ctx) && wait.Sleep(ctx, gossipEvery) {
 		c := n.cluster.Load()
-		if c == nil || n.session.HasLeader() {
+		if c == nil || n.session.HasLeader() || resting.Add(-1) >= 0 {
 			continue
 		}
 		if len(unasked) == 0 {
@@ -32,14 +38,19 @@ func (n *node) gossip(ctx context.Context) {
 		if len(unasked) > 0 {
 			from := unasked[0]
 			unasked = unasked[1:]
-			n.background(func() { n.fetchViews(ctx, c, from) })
+			n.background(func() {
+				if n.fetchViews(ctx, c, from) >= peer.MostViews {
+					resting.Store(gossipRest)
+				}
+			})
 		}
 	}
 }
 
-// fetchViews gives up without a word, since many nodes may be down.
-func (n *node) fetchViews(ctx context.Context, c *cluster, from string) {
-	for _, v := range c.mesh.NewerViews(ctx, from, c.chains.allNumbers()) {
+// fetchViews returns how many it got. It gives up without a word, since many nodes may be down.
+func (n *node) fetchViews(ctx context.Context, c *cluster, from string) int {
+	newer := c.mesh.NewerViews(ctx, from, c.chains.allNumbers())
+	for _, v := range newer {
 		if n.Deaf != nil && n.Deaf(from, v.Chain) {
 			continue
 		}
@@ -50,6 +61,7 @@ func (n *node) fetchViews(ctx context.Context, c *cluster, from string) {
 		}
 	}
 	n.flush()
+	return len(newer)
 }
 
 // serveViews is the other side of fetchViews.

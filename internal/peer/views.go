@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ const (
 	viewsTimeout = time.Second
 	// maxViewsBytes is far above the views of 16,384 chains.
 	maxViewsBytes = 32 << 20
+	// MostViews is how many one answer gives. An overloaded node loses its leader, and to pass it 16,384 would overload both.
+	MostViews = 512
 )
 
 // ViewNumbers has the number of each chain's view, as varints. Nodes that agree, as nearly all do, need only compare the bytes.
@@ -97,13 +100,19 @@ func ServeViews(conn net.Conn, ours ViewNumbers, newest func(view.ChainID) *view
 	if err != nil {
 		return err
 	}
-	var newer []*view.View
+	var behind []view.ChainID
 	if len(theirs) > 0 {
 		for id, number := range ours.list() {
 			if id < len(theirs) && number > theirs[id] {
-				newer = append(newer, newest(view.ChainID(id)))
+				behind = append(behind, view.ChainID(id))
 			}
 		}
+	}
+	// Each asker gets others, so that a chain's members have them all the sooner between them.
+	rand.Shuffle(len(behind), func(i, j int) { behind[i], behind[j] = behind[j], behind[i] })
+	var newer []*view.View
+	for _, id := range behind[:min(len(behind), MostViews)] {
+		newer = append(newer, newest(id))
 	}
 	return json.NewEncoder(conn).Encode(newer)
 }

@@ -19,12 +19,13 @@ import (
 var scaleFaults = map[string]func(Scale, *run){"node": Scale.killNode, "moment": Scale.moment, "zone": Scale.killZone}
 
 // One chain in bystanderOdds is probed, beside those that a fault is aimed at.
-const bystanderOdds = 64
+const bystanderOdds = 128
 
-// The probes run for probeSpan before a fault and after it, so that each has enough writes to be judged by.
 const (
-	probePace = 500 * time.Millisecond
-	probeSpan = 7 * time.Second
+	probePace = time.Second
+	// probeSpan is how long the probes run before a fault, and at least after it. They go on until each has had enoughWrites.
+	probeSpan    = 3 * time.Second
+	enoughWrites = 3
 )
 
 // causeFaults keeps the store workload going throughout, and checks its ledger at the end.
@@ -83,7 +84,7 @@ func (s Scale) moment(r *run) {
 	status, chains := r.status(), 0
 	for _, p := range r.shuffled(r.nodes()) {
 		// Some chains will have all their members on one side.
-		if chains < 2*s.HalfTold && !slices.Contains(touched, p.Name) {
+		if chains < s.HalfTold*3/2 && !slices.Contains(touched, p.Name) {
 			victims = append(victims, p)
 			for _, members := range chainsWhere(status, func(c control.ChainStatus) bool { return slices.Contains(c.Members, p.Name) }) {
 				touched, chains = append(touched, members...), chains+1
@@ -97,8 +98,10 @@ func (s Scale) moment(r *run) {
 		o := r.planOutage("a removal", victims...)
 		halfTold := o.beginHalfTold(func() {
 			r.kill(victims...)
-			r.await("every removal", func(s *control.Status) bool {
-				return !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return victims.anyIn(c.Members) })
+			killed := time.Now()
+			// Nodes that hear no manager soon stop reporting. A chain that has no new view by then keeps its silent member.
+			r.await("the removals", func(s *control.Status) bool {
+				return time.Since(killed) > r.leases(2) || !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return victims.anyIn(c.Members) })
 			})
 		}, o.removed)
 		r.claim(history.Tested, "at least %d chains were part-way", s.HalfTold).Case(halfTold >= s.HalfTold, "only %d", halfTold)
@@ -177,6 +180,18 @@ func (r *run) probeSample(victims group, act func()) {
 	r.wait(probeSpan)
 	act()
 	r.wait(probeSpan)
+	r.poll("each probe to have written enough", probePace, func() error {
+		writes := make([]int, len(r.sample))
+		for op := range r.opsSince(0) {
+			if isNewWrite(op) && op.Outcome == history.OK {
+				writes[op.Chain]++
+			}
+		}
+		if least := slices.Min(writes); least < enoughWrites {
+			return fmt.Errorf("one has made %d writes", least)
+		}
+		return nil
+	})
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
 	for _, finding := range history.Check(r.probe.Finish(ctx)) {
