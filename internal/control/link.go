@@ -100,10 +100,6 @@ func (l *link) run(ctx context.Context) error {
 		l.foreign = code == WrongCluster || code == NameTaken && !l.learned
 		// A manager that was started wrongly must not stop nodes that serve.
 		fatal := code == NameTaken && (l.learned || s.misdirected()) || code != Unavailable && s.latest == nil && (!l.foreign || s.misdirected())
-		delay := redialDelay
-		if s.latest != nil {
-			delay += time.Duration(len(s.latest.Nodes)) * redialPerNode
-		}
 		s.mu.Unlock()
 		if ctx.Err() != nil || errors.Is(err, errDuplicate) {
 			return nil
@@ -117,7 +113,7 @@ func (l *link) run(ctx context.Context) error {
 			complained = true
 			s.options.Logger.Warn("cannot reach a manager; still trying", "manager", l.addr, "error", err)
 		}
-		if !wait.Sleep(ctx, delay) {
+		if !wait.Sleep(ctx, redialDelay+s.forEachNode(redialPerNode)) {
 			return nil
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	// changes that one event causes in many replicas share the first.
 	reportGap   = 10 * time.Millisecond
 	gatherDelay = 2 * time.Millisecond
+	// reportGapPerNode is added for each node of the cluster, so that the leader gets at most 20,000 reports a second.
+	reportGapPerNode = 50 * time.Microsecond
 
 	longestBeat     = 500 * time.Millisecond
 	trafficPeriod   = 900 * time.Millisecond
@@ -184,11 +186,22 @@ func (s *Session) takeReports(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.changed:
-			wait.Sleep(ctx, max(reportGap-time.Since(last), 0)+gatherDelay)
+			gap := reportGap + s.forEachNode(reportGapPerNode)
+			wait.Sleep(ctx, max(gap-time.Since(last), 0)+gatherDelay)
 		case <-time.After(s.beat()):
 		}
 		s.takeReport()
 	}
+}
+
+// forEachNode multiplies a time by the number of nodes in the map.
+func (s *Session) forEachNode(d time.Duration) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.latest == nil {
+		return 0
+	}
+	return d * time.Duration(len(s.latest.Nodes))
 }
 
 func (s *Session) beat() time.Duration {

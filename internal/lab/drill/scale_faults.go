@@ -145,11 +145,7 @@ func (r *run) prepareWrites(victims group) (await func(title string, since time.
 		for l, requests := range lines {
 			writing.Go(func() error {
 				defer l.Close()
-				replies, err := l.insistOnAll(requests)
-				if i := slices.IndexFunc(replies, func(reply string) bool { return reply != "+OK\r\n" }); err == nil && i >= 0 {
-					return fmt.Errorf("%q was answered with %q", requests[i], replies[i])
-				}
-				return err
+				return l.writeAll(r.ctx, requests)
 			})
 		}
 		r.must(writing.Wait())
@@ -158,6 +154,37 @@ func (r *run) prepareWrites(victims group) (await func(title string, since time.
 		r.figure(title, "%v, on the last of %d chains", took, count)
 		return took
 	}
+}
+
+// writeAll is insistOnAll for writes, on hundreds of lines at once. It tries less often, or the tries would slow what they measure.
+func (l *line) writeAll(ctx context.Context, pending [][]byte) error {
+	const pause = 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for count := len(pending); len(pending) > 0; {
+		batch := pending[:count]
+		if err := l.send(slices.Concat(batch...)); err != nil {
+			return err
+		}
+		var refused [][]byte
+		for _, request := range batch {
+			switch reply, err := l.receive(); {
+			case err != nil:
+				return err
+			case retryable(reply) && ctx.Err() == nil:
+				refused = append(refused, request)
+			case string(reply) != "+OK\r\n":
+				return fmt.Errorf("%q was answered with %q", request, reply)
+			}
+		}
+		pending = append(refused, pending[count:]...)
+		count = len(pending)
+		if len(refused) > 0 {
+			count = 1
+			time.Sleep(pause)
+		}
+	}
+	return nil
 }
 
 // probeSample records clients while an act runs, and checks their record. Probes of every chain
