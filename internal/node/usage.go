@@ -20,7 +20,7 @@ func (n *node) measureUsage() {
 		}
 		chains, keys := n.server.TrafficByChain(m), int64(0)
 		for r := range n.replicas() {
-			if r.Status().Role != chain.Head {
+			if members := n.View(r.id).Members; len(members) == 0 || members[0].Node != n.Info.Name || r.Status().Role != chain.Head {
 				continue
 			}
 			usage := chains[r.id]
