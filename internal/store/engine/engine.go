@@ -198,12 +198,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	// The other levels follow from these.
 	o.TargetFileSizes[0] = 16 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// Only data blocks are compressed, since readSeparators reads an index as it lies. L0 is soon written again.
-	packed := *pebble.DBCompressionNone.Levels[0]
-	packed.Name, packed.DataBlocks = "ZSTD", pebble.DBCompressionBalanced.Levels[6].DataBlocks
-	compression := pebble.UniformDBCompressionSettings(&packed)
-	compression.Levels[0] = pebble.DBCompressionNone.Levels[0]
-	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	// The tables are a small part of the data, and compressing them was 40% of what compactions cost.
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 
 	o.Experimental.ReadSamplingMultiplier = -1 // no compactions for reads' sake
 	o.Experimental.EnableColumnarBlocks = func() bool { return true }
