@@ -29,3 +29,9 @@ player, which makes that one round trip with no conflicts. Several back ends sha
 ## Not done
 
 The number of Redis shards (one for every two cores) is a guess, not the result of a sweep; `--redis-shards` changes it.
+
+## Kvrocks
+
+Kvrocks 2.14 runs the workload with Valkey's function, once the generator takes a function's `OK` as a bulk string. It has had only a trial: 1,000 players at 3,000 operations a second for 2 s, on three busy cores and a RAM disk.
+The ledger was correct, and reads had a p99 of 4.6 ms. **Writes had a median of 0.96 s and a p99 of 2.0 s,** though in an earlier trial its functions took 0.1 ms. So the time is presumably `WAIT`'s, for replicas that confirm only now and then.
+Its `INFO` gave the generator no CPU time. Neither was looked into, so there is no fair comparison yet, and none with idle players.

@@ -1,4 +1,4 @@
-# Fewer bytes on the disk: looked at, and not done
+# Fewer bytes on the disk: both aims are missed
 
 The aims were half the bytes written for each byte of saves, and half the tables' size. **Neither is met.**
 
@@ -20,6 +20,22 @@ The tests of purging also look for plain text in the files, and would have to re
 
 The same table's index was 0.35% of it, and its filter 0.40%. That is where the share of Pebble's blocks in the cache comes from.
 
+### The second try: zstd in a running node
+
+"engine: compress the tables below L0 with zstd" gives the data blocks zstd's first level, and the next commit removes it. Two nodes were loaded with 250,000 players each, with saves of 100 bytes, on three busy cores.
+All their tables were then written again, as a purge does. Each figure is of one run, but for the logins.
+
+| | Plain | zstd | |
+|---|--:|--:|--:|
+| Tables just after loading, MB | 678 | 599 | 88% |
+| Once all had been written again | 685 | 387 | **57%** |
+| CPU for that, s | 14.0 | 26.2 | 187% |
+| CPU for a sweep's walk, s | 1.35 | 2.46 | 182% |
+| CPU for a cold login, µs: the median of 15 rounds, in three turns | 196 | 214 | 109% |
+| KB read for it | 8.0 | 5.8 | 73% |
+
+It misses half, and it doubles the two background jobs that take most CPU, to save 2% of a disk with real saves. It would suit a cluster with no saves whose disks are its limit.
+
 ## Saves
 
 This part is reasoned. A byte of saves is written once to the log, once to a blob file, and 0.6 to 1.3 times by sweeps. Half of that is 1.3 to 1.65, so no change to sweeps can reach it:
@@ -29,3 +45,27 @@ the log and the blob file must become one write.
 - **A segment of the log becomes a blob file.** There is one write and one sync. But segments are used again in place, which keeps their syncs cheap. And a segment that stays would keep erased players' small writes too.
 
 Either changes recovery, mending, purging and the feed's links together. There was no time to build one and test it against crashes, so neither was begun.
+
+### Sweeps are not the lever
+
+A simulation had 100,000 values of one size in files of 500, writes by Zipf 0.8 whose popular keys shift, and the store's choice of files. These are the bytes moved for each new one:
+
+| Garbage allowed | All players active | The same, with moved values in files of their own | Nine players in ten idle |
+|---|--:|--:|--:|
+| A quarter | 1.27 | 1.25 | 0.10 |
+| Two fifths | 0.62 | 0.62 | 0.01 |
+
+I had expected separate files to save a third, and they saved nothing, with or without the shifts. But the benchmark flatters the problem: `real-saves` has no idle players.
+With them, garbage gathers in files that empty by themselves, and a save is written 2.0 to 2.1 times.
+
+### What the bare disk allows
+
+Fewer bytes were wanted because of the disk's stalls. `bench/bare-disk` makes the writes of five nodes with no Picket: 33 MB/s each to a log, in rounds with two syncs, and 35 MB/s to files.
+On a quiet machine of 32 cores, for 6 s each:
+
+| | A write's wait, ms: p50 | p99 | Longest |
+|---|--:|--:|--:|
+| As a node writes today | 2.9 | 4.2 | 6.9 |
+| With no files at all, which is the best that one write for each save could do | 2.8 | 3.4 | 7.1 |
+
+So while that disk is healthy, half the bytes would gain under a millisecond of the limit's 25. Six seconds say nothing of its stalls. Thirty minutes of it beside thirty of `real-saves` will.

@@ -32,7 +32,7 @@ So after an upgrade, cold logins read the disk more than before, until compactio
 | **A roster: a bloom filter of the keys that exist** | It says nothing of what is cached, so no eviction can make it wrong, and tags that share a hash simply share one |
 
 Only the making of a key can falsify a roster. So Apply enrols the key first, in the roster if there is one, and also in the chain's changes, for a roster that is made before the tables have the key.
-A group that meets damage or is over the bounds gets a roster with all bits set. A group that has a roster is not fetched whole again, which bounds what a large tag wastes.
+A group that meets damage or is over the bounds gets a roster with all bits set. Such a group is not fetched whole again, which bounds what a large tag wastes.
 
 ## Eviction
 
@@ -96,12 +96,30 @@ Two more pairs had caches that do hold the active players. In each, both cluster
 | First version | 25,000 | 30,000 and 240 | 18 MiB | 5 | 22,100 against 26,300 | 84% |
 | Mended | 40,000 | 25,000 and 200 | 24 MiB | 6 | 15,600 against 21,300 | 73% |
 
-They differ too much to compare the versions. The nodes still read 29 and 33 KB for each login, where a login alone takes 10, and that is unexplained. **The aim is not shown at ten times the cache.**
+They differ too much to compare the versions. The nodes still read 29 and 33 KB for each login, where a login alone takes 10, since [each read went to any member](read-affinity.md). **The aim is not shown at ten times the cache.**
 
-## Not done: members that write a cold key without reading it
+## Logins at 5,000 a second
 
-A member must know whether a key is a record or rows before it writes a delta. The head cannot tell it: a key that has shrunk stays rows, except on a replica that was copied since.
-So that needs layouts that are the same on all replicas, or a merge that can land on a stub. The read is in the background, once for each key and write-back.
+The logins above came one at a time. These came at the aim's rate, on 64 connections, each a pipeline of one player's 7.5 keys. One node had 250,000 players, and shared three cores of a busy machine with the client.
+Its tables left the page cache ten times a second. Each row is five rounds of 10,000 on one process, and the last is three such. The client checked only that each key was there. `bench/measure logins-alone` is the same load with every answer checked.
+
+| | Cache | CPU a login, µs | p99, ms |
+|---|--:|---|---|
+| Before | 300 MiB | 200 to 214 | 7 to 15 |
+| Before | 48 MiB | 441 to 547 | 35 to 43 |
+| Nobody spins at a shard for which a goroutine sleeps | 48 MiB | 237 to 276 | 15 to 30 |
+| And a chain's size is kept until the tables change; the tables had been compacted too | 48 MiB | 178 to 243 | 8 to 28 |
+
+**So 250 µs is met at that rate, and with the larger cache it had been met all along.** The p99 of 10 ms was kept in 8 rounds of 15, with no other load beside them. A login read 6 to 9 KB.
+
+- **Spinning was 42% of the profile.** A cache of 48 MiB has two shards. A goroutine that slept for one was handed it, and then waited for a core while 32 disk readers each spun for 20 µs.
+- **Estimating the chains' sizes was 7%,** on a node that heads 400. Pebble parses a table's properties for each estimate.
+- **Lookups of single keys were 11%** just after the players had been loaded, since a group whose roster was still cached was fetched key by key. A miss now fetches the group again, which also replaced the rule about proven rosters.
+  The runs in the table followed a restart and had no such lookups, so that gain is not measured.
+
+What is left: `pread` 19%, the rest of Pebble 22%, caching 13%, and the event loop with its sockets 29%.
+
+Members now [write a cold key without reading it](unread-writes.md).
 
 ## Independent testing
 

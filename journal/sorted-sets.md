@@ -83,6 +83,22 @@ Pebble's point reads, most of that to seeks in memtables. The tree's own work wa
 - `store.applyTo` copies a large key's whole delta at each write, and indexes it anew. During a write-back, each reading also merges it with the one before. All three grow with the pages that are written.
 - The cache will not shrink the log. Entries that carry an edit to a page, in place of the page, would, but every Op now says what a field ends up as, and the overlay relies on that.
 
+## Packed leaves, and reading in place
+
+A changed score logs two leaves, which were half of its 1.4 KB. Smaller leaves would add a level at a million members, and so two lookups to each rank (calculated).
+Instead each entry now leaves out what its score and its name share with the one before, and its score's last zeros. The tree keeps its shape. Random names and fractional scores gain little.
+
+Ranks and ranges had unpacked every branch on their way into two slices. They now walk the stored bytes.
+`bench/features ranks` with 200,000 members ran both builds at once on three busy cores, and compared 1,000 answers of each kind with Valkey's. These are µs of the server's CPU, in three rounds:
+
+| | Before | Valkey | After | Valkey | Over Valkey |
+|---|---|---|---|---|---|
+| `ZSCORE` | 12, 12, 14 | 9, 10, 10 | 14, 12, 13 | 9, 9, 9 | 1.3, then 1.4 |
+| `ZREVRANK` | 33, 35, 36 | 13, 15, 16 | 29, 30, 31 | 12, 16, 14 | 2.4, then **2.2** |
+| The top ten | 32, 29, 32 | 12, 11, 13 | 28, 26, 26 | 11, 12, 13 | 2.5, then **2.3** |
+
+**Twice Valkey's is still missed,** and a million members were not run again. A rank still makes nine lookups in the store.
+
 ## Formats
 
 Writes are refused below format 9, and so is a transfer that has any of these commands as a step, since a release of format 8 could not parse its outbox.
