@@ -100,3 +100,19 @@ of the restore, a forgotten gift was given twice, and a known ID was refused.
 
 A restore has one chunk in flight for each chain, so it is slow on few chains or distant replicas. It replays every change since the backup, and nothing folds an archive into a new backup.
 The commands keep the list of an archive's files in memory.
+
+## Restoring small keys, profiled
+
+The aim is 75 MB/s, **and it is missed.** `bench/features restore` ran five nodes and the command on three busy cores, once for each row:
+
+| Backup | `--parallel` | Disk | MB/s | The nodes' CPU |
+|--:|--:|---|--:|--:|
+| 288 MB | 4 | RAM | 19 | 23 s |
+| 192 MB | 4 | real | 17 | 21 s |
+| 192 MB | 16 | real | 21 | 20 s |
+
+So a node restores 45 to 63 MB for each CPU second, and five need 6 to 8 cores for the aim. It has not been run on that many, where four chains at a time may be the limit.
+
+In a profile of one node, of only 1 s of samples, system calls were 37%, applying 18%, writing back 8%, and growing slices 7%. The head now makes room for an entry at once, and no gain from that shows in the last two rows.
+Each row repeats its key, so a player takes 7.2 KB in a backup and 2.4 KB in the tables. A node receives that, sends it on, logs it into segments that it has first zeroed, and writes it to the feed.
+An Op that leaves out a repeated key would save most of that, but the head's overlay needs each Op to stand alone. Installing tables as a copy of a chain does would bypass the feed, which shows restores. Neither was built.

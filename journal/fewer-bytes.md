@@ -22,7 +22,7 @@ The same table's index was 0.35% of it, and its filter 0.40%. That is where the 
 
 ### The second try: zstd in a running node
 
-"engine: compress the tables below L0 with zstd" gives the data blocks zstd's first level, and the next commit removes it. Two nodes were loaded with 250,000 players each, with saves of 100 bytes, on three busy cores.
+`ccaea660` gives the data blocks zstd's first level, and the next commit removes it. Two nodes were loaded with 250,000 players each, with saves of 100 bytes, on three busy cores.
 All their tables were then written again, as a purge does. Each figure is of one run, but for the logins.
 
 | | Plain | zstd | |
@@ -55,7 +55,7 @@ A simulation had 100,000 values of one size in files of 500, writes by Zipf 0.8 
 | A quarter | 1.27 | 1.25 | 0.10 |
 | Two fifths | 0.62 | 0.62 | 0.01 |
 
-I had expected separate files to save a third, and they saved nothing, with or without the shifts. But the benchmark flatters the problem: `real-saves` has no idle players.
+I had expected separate files to save a third, and they saved nothing, with or without the shifts. But the benchmark overstates the problem: `real-saves` has no idle players.
 With them, garbage gathers in files that empty by themselves, and a save is written 2.0 to 2.1 times.
 
 ### What the bare disk allows
@@ -68,4 +68,5 @@ On a quiet machine of 32 cores, for 6 s each:
 | As a node writes today | 2.9 | 4.2 | 6.9 |
 | With no files at all, which is the best that one write for each save could do | 2.8 | 3.4 | 7.1 |
 
-So while that disk is healthy, half the bytes would gain under a millisecond of the limit's 25. Six seconds say nothing of its stalls. Thirty minutes of it beside thirty of `real-saves` will.
+So while that disk is healthy, half the bytes would gain under a millisecond of the limit's 25. Six seconds say nothing of its stalls, and such machines do stall:
+just after players had been loaded, a bare `fdatasync` [took up to 171 ms](read-affinity.md#what-it-gains).

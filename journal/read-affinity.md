@@ -20,6 +20,18 @@ A slot is spread as before once a client reads it 32 times within 4,096 reads an
 
 ## What it gains
 
+`cold-logins` with `--read-from near` ran with two sizes of cache side by side, on 16 cores each of a machine of 32: 50,000 players, 150,000 operations and 1,200 logins a second, for 7 s, once.
+The cores waited 60 s for their host. Both ledgers were correct.
+
+| Cache | Operations a CPU second | Read for each login | Read p99 | Write p99 | Logins' p99 |
+|---|--:|--:|--:|--:|--:|
+| 16 MiB, about a tenth of the data | 27,600 | 6.1 KB | 5.5 ms | 398 ms | 126 ms |
+| 2 GiB | 37,700 | 0 | 5.3 ms | 398 ms | 4.4 ms |
+
+Five nodes now read about what one does, where earlier runs read 29 to 33 KB. But at this size Pebble's own cache can hold most blocks, and no run without the change stood beside it.
+**73% of the work misses the aim of 75%, and neither cluster kept the limits.** In every second a bare `fdatasync` took over 10 ms, and up to 171.
+A first try with 130,000 players ran out of time. Its writes had a p99 of 0.9 to 1.8 s with either cache. The disk was not probed, so that it stalled is a guess.
+
 **The memory is calculated, and not measured:** a player is cached by the head, and by one member of each zone that reads it. That is 1.8 to 3.4 copies, or 25 to 48 GB against the aim of 60.
 A client that reads from any member at random still needs 70. So does `picket bench`, unless it is given `--read-from near`.
 

@@ -38,6 +38,23 @@ Its players lie closer together, which should help, but **10 s is not shown at t
 `restart-all-idle` and `restart-one-idle` ran once each, with 25,000 players, a cache of 18 MiB and 30,000 operations a second. Five nodes and the generator shared four busy cores. Both ledgers were correct.
 After the kill of all, the full rate was back in 5 s, with a read p99 of 5 to 10 ms from a second later. **Neither came back within the limits,** which both had only just kept before.
 
+## At ten times the data
+
+`bench/measure restarts-idle restarts-idle-tenfold` restarts one node, and then kills every process and starts them again. Their files leave the page cache meanwhile.
+Each row ran once, with five nodes on one disk, and each ledger was correct. Times count from the start of the processes.
+
+| Machine | Operations a second | Players, and active ones | One node: within the limits | All: serving | All: within the limits |
+|---|--:|--:|---|--:|---|
+| 32 cores, which waited 137 s for their host | 300,000 | 40,000 and 4,000 | after 5.5 s | 3 s | after 4.8 s |
+| 32 quiet cores | 300,000 | 400,000 and 4,000 | **not in the next 8 s** | 5 s | **first after 10 s, and never for three seconds in a row** |
+| Three busy cores | 15,000 | 5,000 and 500 | **not in the next 11 s** | 3 s | after 3.9 s |
+| Three busy cores | 15,000 | 50,000 and 500 | **not in the next 10 s** | 5 to 6 s | after 8.5 s |
+
+**So 10 s is shown only at the smaller size, and ten times the data is later.** The restart of one node never lowered the rate.
+In the second row writes had been outside the limit before any restart, and a bare `fdatasync` took over 10 ms in 16 of the 22 slow seconds. A node took 6.2 s to load its list there, and the list filled its cache: players who had just been made count as in use.
+
+The time until a node serves grew because the larger runs had fuller logs, and a start reads all of its log. That stops growing at 1 GiB.
+
 ## Independent testing
 
 **A node that had once evicted a key stayed partial for good,** unless its cache was twice its records: it loaded only the list, so it kept a list. Raising `--cache` until all fitted changed nothing.
