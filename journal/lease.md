@@ -5,8 +5,8 @@ failover time, and the detector has to have the next view out before the survivo
 
 **One second, asked for eight times, silent after four unanswered asks.** That leaves a third of a lease for the manager,
 whose round takes 15 to 45 ms (measured). The first design's 2 s could not meet 1.5 s. Half a second was run too: writes came back after 0.5 s at peak, and nobody was removed in two minutes. But pauses of a
-second are common on [real networks](scaling.md), and already remove members at this length. Asks are
-most of an idle node's CPU, 6% of a core with 400 replicas (measured), and `picket dev` is already near its budget of half a
+second are common on [real networks](scaling.md), and already remove members at this length. Until [pairs](pair-leases.md), asks were
+most of an idle node's CPU, 6% of a core with 400 replicas (measured), and `picket dev` was already near its budget of half a
 core. And the slowest stalls seen at peak, 100 to 200 ms on a crowded host, should stay well clear of the 500 ms that counts as silence.
 
 **The survivors' reads stopped anyway.** With a node killed under pipelined load, reads on the other four fell to a fifth
