@@ -43,7 +43,7 @@ The real planner against idealized nodes in three zones (`cells_test.go`), with 
 | 14 to 33, one at a time | 1,212 | 502 | 3 cells, 3 runs |
 | 48 shrink to 30 | 296 | 225 | 3 cells, 5 runs |
 | 36 nodes and 144 chains, placed as at format 8 | 478 | | 3 cells, 11 peers |
-| A node of 36 dies, with 83 replicas that take 3 s each | about 115 | 83 | no change of cells |
+| A node of 36 dies, with 83 replicas that take 3 s each | 116 | 83 | no change of cells |
 | One cell of three has four times the load, 150 chains | 135 | | loads within 15% |
 | Disks grow to 80%, and one cell's are a quarter the size, 240 chains | 458 | | 77 to 83% full, 1 replica outside its cell |
 | The same, but small only in one zone of that cell | 418 | | 77 to 82%, 51 of 1,200 outside, 21 peers |
