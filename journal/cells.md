@@ -136,3 +136,5 @@ For a client that cannot keep to a cell:
 
 Does throughput grow by 90% of linear from 10 machines upward, at a fixed load for each client, if clients keep to cells? And does the cluster stay calm while it grows, and through a machine's death, the moment and a power cut?
 `bench/machine` runs each machine's part.
+A rehearsal as local processes, at 2,000 operations a second, grew from 10 nodes to 22 and had every chain inside one of two cells 17 s later. It then killed a node, killed two managers while two nodes were paused, and killed everything.
+Its ledgers were correct, and its record of 78,744 requests kept every promise that a record can speak to.
