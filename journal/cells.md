@@ -35,18 +35,18 @@ The real planner against idealized nodes in three zones (`cells_test.go`), with 
 
 | | Copies | Least | Ends with |
 |---|--:|--:|---|
-| 10 nodes grow to 60 at once | 507 | 500 | 5 cells, 5 runs |
-| 5 to 40 at once | 526 | 525 | 3 cells, 3 runs |
-| 24 to 48, by twelve | 421 | 350 | 4 cells, 7 runs |
+| 10 nodes grow to 60 at once | 507 | 500 | 6 cells, 6 runs |
+| 5 to 40 at once | 528 | 525 | 4 cells, 4 runs |
+| 24 to 48, by twelve | 413 | 350 | 4 cells, 7 runs |
 | 36 to 39 | 57 | 46 | no change of slots |
 | 12 to 36, by three | 1,095 | 612 | 4 cells, 5 runs |
-| 14 to 33, one at a time | 1,212 | 502 | 3 cells, 3 runs |
-| 48 shrink to 30 | 296 | 225 | 3 cells, 5 runs |
-| 36 nodes and 144 chains, placed as at format 8 | 478 | | 3 cells, 11 peers |
-| A node of 36 dies, with 83 replicas that take 3 s each | 116 | 83 | no change of cells |
+| 14 to 33, one at a time | 1,216 | 502 | 3 cells, 3 runs |
+| 48 shrink to 30 | 323 | 225 | 3 cells, 5 runs |
+| 36 nodes and 144 chains, placed as at format 8 | 482 | | 3 cells, 11 peers |
+| A node of 36 dies, with 83 replicas that take 3 s each | 115 | 83 | no change of cells |
 | One cell of three has four times the load, 150 chains | 135 | | loads within 15% |
-| Disks grow to 80%, and one cell's are a quarter the size, 240 chains | 458 | | 77 to 83% full, 1 replica outside its cell |
-| The same, but small only in one zone of that cell | 418 | | 77 to 82%, 51 of 1,200 outside, 21 peers |
+| Disks grow to 80%, and one cell's are a quarter the size, 240 chains | 457 | | 77 to 83% full, 1 replica outside its cell |
+| The same, but small only in one zone of that cell | 414 | | 77 to 82%, 52 of 1,200 outside, 21 peers |
 
 A split is what costs: a chain's five members lie all over the old cell, so about half are in the wrong half. Letting the halves drift apart before the split would avoid that, and was not built.
 
@@ -54,6 +54,8 @@ A split is what costs: a chain's five members lie all over the old cell, so abou
 
 - We expected noise to move nothing once the hot cell had been relieved. It moved one more chain: a dip in the load left room to even out the counts. That is a ratchet and not a swing, and the test now checks that no chain goes back.
 - A cell was at first merged once under five of its nodes had been heard for `node-wait`. A long power cut would thus have merged all cells, and the nodes' return would have dealt them out anew and moved all data. We found that by reading. Now only drained and lost nodes make a cell small.
+- All new cells had 12 nodes at first. The simulator's moment on 2,000 nodes with 400 chains then failed, since healthy members were moved after the repair. A cell had two chains or three, so nodes had from no replica to two.
+  Where chains are few, the size is now chosen so that they divide evenly. A cluster with under four replicas a node that grows a little at a time can still be that uneven between cells.
 - The wait for a batch of new nodes was bounded from the last review of the cells, which a cluster of one cell never had. So it split at the sixteenth node, in the middle of the batch.
 
 ## What cells cost and gain

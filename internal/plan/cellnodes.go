@@ -117,13 +117,13 @@ func (p *planner) mergeCells() {
 	}
 }
 
-// splitCell deals the nodes out to cells of the usual size, and gives each a run of the chains.
+// splitCell deals the nodes out to smaller cells, and gives each a run of the chains.
 // Among nodes that are alike in their domains the fullest stay together, since their chains then need not move.
 func (p *planner) splitCell(k *cell) {
 	nodes, chains, size := k.nodes, k.chains, countLiving(k.nodes)
 	k.nodes, k.chains = nil, nil
 	parts := []*cell{k}
-	for len(parts) < (size+p.usualCell()/2)/p.usualCell() || len(parts)*p.largestCell() < size {
+	for range p.partsFor(size) - 1 {
 		parts = append(parts, p.addCell(nil))
 	}
 	slices.SortFunc(nodes, func(a, b *node) int {
@@ -147,6 +147,24 @@ func (p *planner) splitCell(k *cell) {
 		served += countLiving(part.nodes)
 		part.add(nil, chains[from:len(chains)*served/size]...)
 	}
+}
+
+// partsFor returns how many cells so many nodes should make. Where chains are few, the usual size may not do:
+// if twelve nodes are due 2.4 chains, some cells get half as much again as others, where cells of ten would all get two.
+func (p *planner) partsFor(nodes int) int {
+	due := float64(p.settings.Chains*nodes) / float64(countLiving(p.nodes))
+	fullest := func(parts int) float64 { // the most replicas on a node
+		return math.Ceil(math.Ceil(due/float64(parts)) * float64(p.settings.Replicas) / float64(nodes/parts))
+	}
+	fewest := (nodes + p.largestCell() - 1) / p.largestCell()
+	usual := max((nodes+p.usualCell()/2)/p.usualCell(), fewest)
+	best := usual
+	for parts := fewest; parts*(p.smallestCell()+2) <= nodes; parts++ {
+		if fullest(parts) < min(fullest(best), fullest(usual)*(1-countBand)) {
+			best = parts
+		}
+	}
+	return best
 }
 
 // compareKinds finds two nodes equal if either would do as well for a cell's spread.

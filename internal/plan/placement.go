@@ -177,11 +177,26 @@ func (c *draft) emptier(a, b *node) bool {
 	if a.replicas != b.replicas {
 		return a.replicas < b.replicas
 	}
+	if order := c.compareZones(a, b); order != 0 {
+		return order < 0
+	}
 	// Machines fill up evenly, or the last chains would find room on only one.
 	if x, y := a.machine.replicas*b.machine.nodes, b.machine.replicas*a.machine.nodes; x != y {
 		return x < y
 	}
 	return c.lot(a) < c.lot(b)
+}
+
+// compareZones puts first the node whose zone has more nodes in the cell that are as empty.
+// A chain can use only so many of a zone, so the last chains of a cell would leave some of those empty.
+func (c *draft) compareZones(a, b *node) int {
+	if len(c.cells) == 1 || a.zone == b.zone {
+		return 0
+	}
+	asEmpty := func(n *node) int {
+		return count(c.cell.nodes, func(o *node) bool { return o.zone == n.zone && o.replicas <= n.replicas && o.usable() })
+	}
+	return cmp.Compare(asEmpty(b), asEmpty(a))
 }
 
 // cramped reports whether this chain, on top of the copies that the node has been given, would take its disk into the reserve.
