@@ -91,7 +91,8 @@ def add_node(cluster: Cluster, env: dict[str, str]) -> None:
 
 def print_phases(result: dict[str, Any], spans: dict[str, tuple[float, float]]) -> None:
     """Prints the p99 of each phase's median second and of its worst, and its longest request."""
-    start, usual = report.started(result), {}
+    start = report.started(result)
+    usual: dict[str, float] = {}
     for phase, (began, ended) in spans.items():
         during = [second for second in result["timeline"] if began - 1 < start + second["at_seconds"] < ended]
         figures = []

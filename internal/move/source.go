@@ -49,8 +49,10 @@ const (
 	walksPerReading = 32
 	// maxTappedBytes of changes may wait for a target. Its copy then starts again.
 	maxTappedBytes = 32 << 20
-	// longestDrain is how long new transfers wait for the pending ones to end, before a freeze is put off.
-	longestDrain = 100 * time.Millisecond
+	// firstDrain is how long new transfers wait for the pending ones to end, before a freeze is put off.
+	// Each later try waits a quarter longer, up to longestDrain, so that slow disks cannot put it off for good.
+	firstDrain   = 50 * time.Millisecond
+	longestDrain = 250 * time.Millisecond
 )
 
 var errTapEnded = errors.New("this node does not head the source in that move, or the copy has fallen too far behind")
@@ -58,11 +60,12 @@ var errTapEnded = errors.New("this node does not head the source in that move, o
 // Responder answers the requests of one Link, one at a time.
 type Responder struct {
 	*Mover
-	move    view.Move
-	portion command.Portion
-	next    command.Bookmark
-	walked  bool
-	froze   view.Position
+	move     view.Move
+	portion  command.Portion
+	next     command.Bookmark
+	walked   bool
+	froze    view.Position
+	drainFor time.Duration
 
 	// These are used only within the replica's events.
 	tapping     bool
@@ -71,7 +74,9 @@ type Responder struct {
 }
 
 // Respond is for a new link, whose requests are about this move.
-func (m *Mover) Respond(move view.Move) *Responder { return &Responder{Mover: m, move: move} }
+func (m *Mover) Respond(move view.Move) *Responder {
+	return &Responder{Mover: m, move: move, drainFor: firstDrain}
+}
 
 // Answer may wait for a commit. After an error the link must be closed.
 func (g *Responder) Answer(request Request) (reply Reply, err error) {
@@ -169,7 +174,7 @@ func (g *Responder) freeze() (reply Reply, err error) {
 	drain := func(slots view.Range) { g.With(func(r *chain.Replica) { r.Drain(g.Now(), slots) }) }
 	drain(g.move.Slots)
 	defer drain(view.NoSlots)
-	for due := g.Now() + g.Map().Timing().Transfer(longestDrain); !reply.Froze; {
+	for due := g.Now() + g.Map().Timing().Transfer(g.drainFor); !reply.Froze; {
 		// The applied state comes first, so that those who wait for a transfer have had their answers.
 		if !g.hasTransfers() {
 			if reply.Tenure, err = g.take(Freeze(g.move)); err != nil && err != errStepRefused {
@@ -178,6 +183,7 @@ func (g *Responder) freeze() (reply Reply, err error) {
 			reply.Froze = err == nil
 		}
 		if !reply.Froze && (g.Now() > due || !g.Sleep(time.Millisecond)) {
+			g.drainFor = min(g.drainFor*5/4, longestDrain)
 			return reply, nil
 		}
 	}

@@ -147,6 +147,13 @@ func (m *moves) noteStep(o *oracle, t view.Tenure) {
 	} else if t.Settled == t.Move.Epoch+1 && !m.decided[t.Move] {
 		m.fail(ChainsDecide, "%+v has ended", t.Move)
 	}
+	if t.Stage == view.Released && m.chance(0.1) {
+		m.after(0, func() {
+			if !m.nemesis.over {
+				m.cutPower(nil)
+			}
+		})
+	}
 	if m.chance(m.nemesis.trap / 5) {
 		m.after(m.upTo(10*m.shape.latency), func() {
 			if m.nemesis.trap > 0 {
