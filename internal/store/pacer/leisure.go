@@ -25,12 +25,14 @@ type Leisure struct {
 	sleptAt  time.Time
 	requests uint64 // as of lookedAt
 	lookedAt time.Time
+	looks    int     // in this run of copies
+	load     float64 // requests a second
 	busy     bool
 }
 
 const (
 	// A node with fewer than busyRequests a second copies at the full rate.
-	busyRequests = 2500
+	busyRequests = 1500
 	lookEvery    = 250 * time.Millisecond
 	// harmlessRate takes a few percent of a core, so no copy is held below it.
 	harmlessRate = 6 << 20
@@ -66,10 +68,13 @@ func (l *Leisure) Wait(ctx context.Context, bytes int) error {
 // pay counts the time that has passed against what is owed, and returns how long the rest will take.
 func (l *Leisure) pay(now time.Time) time.Duration {
 	if since := now.Sub(l.lookedAt); since > leisureLapses { // The node counts as busy until the next look shows otherwise.
-		l.requests, l.lookedAt, l.busy, l.share = l.Requests(), now, true, firstLeisure
+		l.requests, l.lookedAt, l.looks, l.busy, l.share = l.Requests(), now, 0, true, firstLeisure
 	} else if since >= lookEvery {
 		requests := l.Requests()
-		l.requests, l.lookedAt, l.busy = requests, now, float64(requests-l.requests) >= busyRequests*since.Seconds()
+		l.looks++
+		// The count is of samples. By one look alone, a busy node would often pass for idle, and copy at the full rate.
+		l.load += (float64(requests-l.requests)/since.Seconds() - l.load) / float64(min(l.looks, 8))
+		l.requests, l.lookedAt, l.busy = requests, now, l.load >= busyRequests
 	}
 	rate := l.BytesPerSecond * l.Pacer.Share(now)
 	if l.busy {
