@@ -2,8 +2,11 @@ package manager
 
 import (
 	"encoding/json"
+	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/plan"
@@ -41,5 +44,32 @@ func checkEncoding[T any](t *testing.T, want T, level format.Level, encode func(
 	var old T
 	if level < format.Nine && (json.Unmarshal(ours, &old) != nil || !reflect.DeepEqual(old, want)) {
 		t.Errorf("an earlier release would misread %.100q", ours)
+	}
+}
+
+// BenchmarkLargeEntry reads the entry of a zone's death.
+func BenchmarkLargeEntry(b *testing.B) {
+	var d decision
+	for id := range view.SlotCount {
+		c := &plan.Chain{Revision: 5, Opened: 2, View: view.View{Chain: view.ChainID(id), Number: 3}, Vacated: time.Now()}
+		for i := range 15 {
+			c.View.Arbiters.Witnesses = append(c.View.Arbiters.Witnesses, fmt.Sprint("n", 100+i))
+		}
+		for i := range 3 {
+			c.View.Members = append(c.View.Members, view.Member{Node: fmt.Sprint("n", id/16+i), Incarnation: view.Incarnation(rand.Uint64()), Since: 1})
+		}
+		c.History = []plan.Event{{View: 3, At: c.Vacated, Members: c.View.Nodes(), Reason: "n1, n4 silent or cut off"}}
+		d.Changes = append(d.Changes, plan.Change{Chain: c})
+	}
+	plain, _ := json.Marshal(d)
+	lined, _ := encodeDecision(d, 8)
+	compressed, _ := encodeDecision(d, format.Nine)
+	for name, data := range map[string][]byte{"plain": plain, "lined": lined, "compressed": compressed} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				decodeDecision(data)
+			}
+			b.ReportMetric(float64(len(data)), "bytes")
+		})
 	}
 }
