@@ -21,6 +21,9 @@ func (t *Transfer) XAdd(key string, pairs ...string) *Transfer {
 	return t
 }
 
+// LineCount is the number of lines in a stream.
+func LineCount(key string) Operand { return Operand{command: "XLEN", key: key} }
+
 // Line is one entry of a stream.
 type Line struct {
 	ID     string

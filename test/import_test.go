@@ -160,15 +160,18 @@ func TestImport(t *testing.T) {
 			source.Set(ctx, "wallet", "old", 0).Err(), target.Set(ctx, "wallet", "new", 0).Err()))
 
 		from := redisURL(source.Options().Addrs[0])
-		expectImport(t, importing(t, c, from, dir), 3, "Imported 302 keys", "1 were in Picket already", "5 cannot be imported", "importing: 100%",
-			`"queue" is of type list`, `"log" is of type stream`, `"too-large" has a value of over 1 MiB`, `in the field "c"`, `"wallet" is in Picket`)
+		expectImport(t, importing(t, c, from, dir), 3, "Imported 303 keys", "1 were in Picket already", "4 cannot be imported", "importing: 100%",
+			`"queue" is of type list`, `"too-large" has a value of over 1 MiB`, `in the field "c"`, `"wallet" is in Picket`)
 		expectSame(t, source, target, keys, 0)
+		if got, want := fmt.Sprint(target.XRange(ctx, "log", "-", "+").Val()), fmt.Sprint(source.XRange(ctx, "log", "-", "+").Val()); got != want {
+			t.Errorf("the stream is %s, want %s", got, want)
+		}
 		if wallet, unfit := target.Get(ctx, "wallet").Val(), target.Exists(ctx, "bad-save").Val(); wallet != "new" || unfit != 0 {
 			t.Errorf("the wallet is %q, and the hash that does not fit exists: %d", wallet, unfit)
 		}
 
 		must(t, source.Persist(ctx, keys[0]).Err())
-		expectImport(t, importing(t, c, from, dir, "--replace"), 3, "Imported 303 keys")
+		expectImport(t, importing(t, c, from, dir, "--replace"), 3, "Imported 304 keys")
 		expectSame(t, source, target, append(keys, "wallet"), 0)
 	})
 

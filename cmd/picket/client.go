@@ -16,14 +16,20 @@ type clientFlags struct {
 	TLSCA    string   `dev:"tls-ca" name:"tls-ca" env:"PICKET_TLS_CA" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this certificate authority."`
 }
 
-func (f clientFlags) dial(ctx context.Context) (*client.Client, error) {
+func (f clientFlags) options() (client.Options, error) {
 	options := client.Options{Username: f.User, Password: f.Password}
-	if f.TLSCA != "" {
-		authorities, err := transport.LoadAuthorities(f.TLSCA)
-		if err != nil {
-			return nil, err
-		}
-		options.TLS = &tls.Config{RootCAs: authorities}
+	if f.TLSCA == "" {
+		return options, nil
+	}
+	authorities, err := transport.LoadAuthorities(f.TLSCA)
+	options.TLS = &tls.Config{RootCAs: authorities}
+	return options, err
+}
+
+func (f clientFlags) dial(ctx context.Context) (*client.Client, error) {
+	options, err := f.options()
+	if err != nil {
+		return nil, err
 	}
 	return client.Dial(ctx, f.Addr, options)
 }

@@ -14,10 +14,10 @@ import (
 	"strings"
 	"syscall"
 	"time"
-	"unicode/utf8"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/durable"
+	"github.com/tallow-arcade/picket/internal/jsonline"
 )
 
 type feedCommand struct {
@@ -217,15 +217,7 @@ func printPage(out *bufio.Writer, page client.Page) error {
 	return out.Flush()
 }
 
-// word is any bytes. JSON has it as a string if it is UTF-8, and otherwise as {"base64": "..."}.
-type word string
-
-func (w word) MarshalJSON() ([]byte, error) {
-	if utf8.ValidString(string(w)) {
-		return json.Marshal(string(w))
-	}
-	return json.Marshal(map[string][]byte{"base64": []byte(w)})
-}
+type word = jsonline.Word
 
 func wordsOf(change client.Change) []word {
 	words := []word{word(change.Command), word(change.Key)}

@@ -2,11 +2,15 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/redis/rueidis"
 
@@ -17,66 +21,134 @@ import (
 )
 
 type importCommand struct {
-	From   string `required:"" placeholder:"URL" help:"The Redis, or any node of the Redis Cluster: HOST:PORT, or redis://USER:PASSWORD@HOST:PORT/DB. For TLS, rediss://."`
-	FromCA string `name:"from-ca" env:"PICKET_FROM_CA" type:"existingfile" placeholder:"FILE" help:"Trust this certificate authority for rediss://, in place of the system's."`
+	From         string `required:"" placeholder:"URL|FILE" help:"The Redis, or any node of the Redis Cluster: HOST:PORT, or redis://USER:PASSWORD@HOST:PORT/DB. For TLS, rediss://. Or a file of JSON lines from 'picket export', with - for standard input."`
+	FromPassword string `verbatim:"" help:"The source's password, as it is, in place of one in the URL."`
+	FromCA       string `name:"from-ca" env:"PICKET_FROM_CA" type:"existingfile" placeholder:"FILE" help:"Trust this certificate authority for rediss://, in place of the system's."`
+	FromCert     string `and:"from-pair" type:"existingfile" placeholder:"FILE" help:"Show this client certificate to the source."`
+	FromKey      string `and:"from-pair" type:"existingfile" placeholder:"FILE" help:"That certificate's key."`
 	clientFlags
-	Dir      string `env:"PICKET_IMPORT_DIR" type:"path" default:"picket-import" help:"Where to keep the progress, and the list of keys that were left out."`
-	Replace  bool   `help:"Overwrite the keys that Picket has already, in place of leaving them alone."`
-	Parallel int    `default:"4096" help:"Keys to copy at a time."`
+	// Follow spares the shop a stop for the whole copy. It is off since it never ends by itself, deletes keys, and copies
+	// more slowly (journal/following-redis.md). Turn it on unless the source's writers can be stopped for the whole import.
+	Follow   bool          `env:"PICKET_IMPORT_FOLLOW" help:"Keep up with a Redis that is being written to, deletions included, until interrupted. Show the lag, and say when it is safe to switch."`
+	QuietFor time.Duration `default:"3s" help:"With --follow, how long the source must have had no write before that is said."`
+	Rewrite  []string      `sep:"none" placeholder:"REGEXP=NAME" help:"Rename the keys whose whole name matches, as in 'wallet:([0-9]+)={p:$$1}:wallet'. Give it once for each rule; the first that matches applies."`
+	Dir      string        `env:"PICKET_IMPORT_DIR" type:"path" default:"picket-import" help:"Where to keep the progress, and the list of keys that were left out."`
+	Replace  bool          `help:"Overwrite the keys that Picket has already, in place of leaving them alone."`
+	Parallel int           `default:"4096" help:"Keys to copy at a time."`
 }
 
 func (c *importCommand) Help() string {
-	return "It copies strings, hashes, sets and sorted sets, with their deadlines, and changes nothing in Redis. Stop writing to Redis first: " +
-		"each key is read once. If this command is interrupted, run it again: it carries on. " +
+	return "It copies strings, hashes, sets, sorted sets and streams, with their deadlines, and changes nothing in Redis. Without --follow, " +
+		"stop writing to Redis first: each key is read once. If this command is interrupted, run it again: it carries on. " +
 		"The exit code is 3 if Redis has keys that cannot be imported."
 }
 
-func (c *importCommand) Run(ctx context.Context) error {
-	source, err := c.source()
+func (c *importCommand) Run(ctx context.Context) (err error) {
+	o := importer.Options{TargetName: strings.Join(c.Addr, ","), Dir: c.Dir, Replace: c.Replace, Parallel: max(c.Parallel, 1),
+		Notice: func(text string) { fmt.Println(text) }}
+	if o.Rewrite, err = importer.ParseRules(c.Rewrite); err != nil {
+		return err
+	}
+	lines, err := c.openLines()
+	if lines != nil {
+		defer lines.Close()
+	} else if err == nil {
+		o.Source, err = c.source()
+	}
 	if err != nil {
 		return err
 	}
-	target, err := c.dial(ctx)
-	if err != nil {
+	if o.Target, err = c.dial(ctx); err != nil {
 		return err
 	}
-	defer target.Close()
+	defer o.Target.Close()
+	if c.Follow {
+		return c.follow(ctx, o)
+	}
 
 	bars := newStageBars("keys")
-	result, err := importer.Run(ctx, importer.Options{
-		Source: source, Target: target, TargetName: strings.Join(c.Addr, ","), Dir: c.Dir, Replace: c.Replace, Parallel: max(c.Parallel, 1),
-		Progress: func(more, total int64) { bars.advance(backup.Progress{Stage: "importing", Done: more, Total: total}) },
-	})
-	bars.close()
-	if errors.Is(err, context.Canceled) {
-		return errors.New("interrupted; run the same command again to carry on")
-	} else if err != nil {
-		return fmt.Errorf("%w; run the same command again to carry on", err)
+	o.Progress = func(more, total int64) { bars.advance(backup.Progress{Stage: "importing", Done: more, Total: total}) }
+	var result *importer.Result
+	if lines != nil {
+		result, err = importer.Load(ctx, o, lines)
+	} else {
+		result, err = importer.Run(ctx, o)
 	}
-	return describeImport(result)
+	bars.close()
+	switch {
+	case err == nil:
+		return describeImport(result)
+	case errors.Is(err, context.Canceled):
+		return errors.New("interrupted; run the same command again to carry on")
+	case errors.As(err, new(importer.Refusal)):
+		return err
+	}
+	return fmt.Errorf("%w; run the same command again to carry on", err)
+}
+
+// openLines returns nil if --from is a server's address.
+func (c *importCommand) openLines() (*os.File, error) {
+	info, err := os.Stat(c.From)
+	isPath := !strings.ContainsAny(c.From, ":@") && (filepath.IsAbs(c.From) || strings.HasPrefix(c.From, ".") || strings.Contains(filepath.Ext(c.From), "json"))
+	switch isFile := c.From == "-" || isPath || err == nil && !info.IsDir(); {
+	case !isFile:
+		return nil, nil
+	case c.Follow:
+		return nil, errors.New("--follow needs a Redis as --from, and not a file")
+	case c.From == "-":
+		return os.Stdin, nil
+	}
+	return os.Open(c.From)
 }
 
 func (c *importCommand) source() (rueidis.ClientOption, error) {
-	url := c.From
-	if !strings.Contains(url, "://") {
-		url = "redis://" + url
-	}
-	source, err := rueidis.ParseURL(url)
+	source, err := importer.ParseAddress(c.From)
 	switch {
-	case err != nil: // Its text would show the password.
-		return source, errors.New("--from is neither HOST:PORT nor a redis:// or rediss:// URL")
-	case source.TLSConfig == nil && c.FromCA != "":
-		return source, errors.New("--from-ca needs a --from that starts with rediss://")
-	case source.TLSConfig != nil:
-		source.TLSConfig.ServerName = "" // Each master has a name of its own.
+	case err != nil:
+		return source, fmt.Errorf("--from %w", err)
+	case source.TLSConfig == nil && c.FromCA+c.FromCert != "":
+		return source, errors.New("--from-ca and --from-cert need a --from that starts with rediss://")
+	case source.Password != "" && c.FromPassword != "":
+		return source, errors.New("both --from and --from-password have a password; give one")
 	}
-	if source.DialCtxFn == nil { // A unix:// URL has its own.
-		source.DialCtxFn = dial.Server
+	source.Password = cmp.Or(c.FromPassword, source.Password)
+	if c.FromCert != "" {
+		pair, err := transport.LoadKeyPair(c.FromCert, c.FromKey)
+		if err != nil {
+			return source, err
+		}
+		source.TLSConfig.Certificates = []tls.Certificate{pair}
 	}
 	if c.FromCA != "" {
 		source.TLSConfig.RootCAs, err = transport.LoadAuthorities(c.FromCA)
 	}
 	return source, err
+}
+
+func (c *importCommand) follow(ctx context.Context, o importer.Options) error {
+	if c.QuietFor <= 0 {
+		return errors.New("--quiet-for must be more than 0")
+	}
+	access, err := c.options()
+	if err != nil {
+		return err
+	}
+	last, err := importer.Follow(ctx, importer.FollowOptions{
+		Options: o,
+		Picket:  rueidis.ClientOption{InitAddress: c.Addr, Username: c.User, Password: c.Password, TLSConfig: access.TLS, DialCtxFn: dial.Server},
+		Quiet:   c.QuietFor,
+		Report:  func(s importer.Status) { fmt.Println(time.Now().Format(time.TimeOnly), s) },
+	})
+	switch {
+	case err != nil:
+		return err
+	case last.State == importer.Safe:
+		fmt.Println("Stopped. Picket has all that the source has.")
+		return nil
+	case last.State == importer.Incomplete:
+		return cmp.Or(showLeftOut(last.List), error(exitLeftOut))
+	}
+	return errors.New("stopped while Picket may lack some of the source's writes, so do not switch; run the same command again to carry on")
 }
 
 func describeImport(r *importer.Result) error {
@@ -102,18 +174,22 @@ func describeImport(r *importer.Result) error {
 	if r.Present+r.Unfit == 0 {
 		return nil
 	}
-	list, err := os.Open(r.List)
+	if err := showLeftOut(r.List); err != nil || r.Unfit == 0 {
+		return err
+	}
+	return exitLeftOut
+}
+
+func showLeftOut(path string) error {
+	list, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer list.Close()
-	fmt.Printf("%s names every key that was left out. It begins:\n", r.List)
+	fmt.Printf("%s names every key that was left out. It begins:\n", path)
 	lines := bufio.NewScanner(list)
 	for shown := 0; shown < 10 && lines.Scan(); shown++ {
 		fmt.Printf("  %.200s\n", lines.Text())
-	}
-	if r.Unfit > 0 {
-		return exitLeftOut
 	}
 	return nil
 }

@@ -24,7 +24,8 @@ type commands struct {
 	Backup   backupCommand   `cmd:"" help:"Copy the cluster as of one instant to a folder or S3, while it serves."`
 	Archive  archiveCommand  `cmd:"" help:"Keep adding every change to a backup, so that any of its cuts can be restored."`
 	Restore  restoreCommand  `cmd:"" help:"Fill a new cluster from a backup, or put back one chain or one player."`
-	Import   importCommand   `cmd:"" help:"Copy the keys of a running Redis or Redis Cluster."`
+	Import   importCommand   `cmd:"" help:"Copy the keys of a running Redis or Redis Cluster, and keep up with it; or load an export."`
+	Export   exportCommand   `cmd:"" help:"Print a backup's keys as JSON lines, with no cluster."`
 	Verify   verifyCommand   `cmd:"" help:"Compare each chain's replicas, while they serve."`
 	Feed     feedCommand     `cmd:"" help:"Print every chain's committed changes as JSON lines, and wait for more."`
 	Tag      tagCommands     `cmd:"" help:"List, export or erase the keys of one hash tag, such as a player's."`

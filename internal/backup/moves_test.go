@@ -91,6 +91,16 @@ func TestBackupsAndAnArchiveGoThroughSplitsAndMerges(t *testing.T) {
 		if got != keys || coins != traders*each {
 			t.Errorf("restore %d has %d keys of %d, and %d coins", i, got, keys, coins)
 		}
+		var lines strings.Builder
+		exported, err := backup.Export(clustertest.Context(t), options, from.dir, "*", &lines)
+		must(t, err)
+		for n := range traders {
+			has, err := fresh.store.Get(clustertest.Context(t), wallet(n))
+			must(t, err)
+			if line := fmt.Sprintf(`["SET",%q,%q]`, wallet(n), has); strings.Count(lines.String(), line) != 1 || exported.Keys != int64(keys) {
+				t.Errorf("export %d has %d keys of %d, and should have %s once", i, exported.Keys, keys, line)
+			}
+		}
 		fresh.KillAll()
 	}
 }

@@ -46,50 +46,19 @@ func (m *Manifest) portions(slots view.Range) (portions []command.Portion) {
 // regroup reads the whole backup, and so checks it too.
 func (s *source) regroup(ctx context.Context, c *cluster) (*regrouping, error) {
 	g := &regrouping{source: s, to: c.layout, transfers: command.NewReposting(c.layout, c.settings.ChainsAtInit()), ended: map[view.ChainID][]command.Serial{}}
-	excerpts := make([]*command.Excerpt, len(s.Chains))
-	for id := range excerpts {
-		excerpts[id] = command.NewExcerpt(nil)
-	}
-	if err := s.check(ctx, c.Options, func(id view.ChainID, effects kv.Batch) { excerpts[id].Apply(effects) }); err != nil {
+	excerpts, err := s.excerpts(ctx, c.Options)
+	if err != nil {
 		return nil, err
 	}
-	type pending struct {
-		command.Parcel
-		home view.ChainID
-		away kv.Turn
-	}
-	var transfers []pending
-	layout, deeper := s.layout(), map[view.ChainID]*command.Excerpt{}
-	for home, excerpt := range excerpts {
-		for _, parcel := range excerpt.Pending() {
-			if layout.ChainOf(parcel.Home()) != view.ChainID(home) { // With no cut, another chain may have a later copy of its home.
-				continue
-			}
-			t := pending{parcel, view.ChainID(home), kv.Turn{Chain: layout.ChainOf(parcel.Away()), Chains: s.Settings.ChainsAtInit()}}
-			transfers = append(transfers, t)
-			if _, forgotten, _ := excerpts[t.away.Chain].Recall(t.away, t.home, parcel); forgotten {
-				if deeper[t.away.Chain] == nil {
-					deeper[t.away.Chain] = command.NewExcerpt(nil)
-				}
-				deeper[t.away.Chain].Seek(t.away, t.home, parcel)
-			}
-		}
-	}
-	for id, excerpt := range deeper {
-		excerpts[id] = excerpt
-		if err := s.scan(ctx, id, func(effects kv.Batch, _ int64) error { excerpt.Apply(effects); return ctx.Err() }); err != nil {
-			return nil, err
-		}
+	transfers, err := s.pendingTransfers(ctx, excerpts)
+	if err != nil {
+		return nil, err
 	}
 	for _, t := range transfers {
-		outcome, forgotten, err := excerpts[t.away.Chain].Recall(t.away, t.home, t.Parcel)
+		home, number, err := g.transfers.Add(t.Parcel, t.Outcome)
 		if err != nil {
 			return nil, err
-		}
-		home, number, err := g.transfers.Add(t.Parcel, outcome)
-		if err != nil {
-			return nil, err
-		} else if forgotten {
+		} else if t.forgotten {
 			g.ended[home] = append(g.ended[home], number)
 			g.crossings = append(g.crossings, Crossing{ID: t.ID(), Undone: "outcome", Steps: t.Steps()})
 		}

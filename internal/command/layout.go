@@ -78,20 +78,21 @@ const (
 )
 
 var (
-	horizonKey    = kv.HorizonKey
-	closedKey     = kv.ClosedKey
-	escrowKey     = []byte{kv.SpaceChain, 'e'}
-	labelsKey     = []byte{kv.SpaceChain, 'm'}
-	recountKey    = []byte{kv.SpaceChain, 'c'}
-	digestKey     = []byte{kv.SpaceChain, 'd'}
-	refundKey     = []byte{kv.SpaceChain, 'u'}
-	outboxKey     = []byte{kv.SpaceChain, 'o'}
-	sizeKey       = []byte{kv.SpaceChain, 'n'}
-	sizeChangeKey = []byte{kv.SpaceChain, 'N'}
-	spellingKey   = []byte{kv.SpaceChain, 's'}
-	scheduleKey   = []byte{kv.SpaceExpiry}
-	alarmField    = []byte{'a'}
-	erasuresField = []byte{'e'} // of horizonKey, which most TXNs read anyway
+	horizonKey     = kv.HorizonKey
+	closedKey      = kv.ClosedKey
+	escrowKey      = []byte{kv.SpaceChain, 'e'}
+	labelsKey      = []byte{kv.SpaceChain, 'm'}
+	recountKey     = []byte{kv.SpaceChain, 'c'}
+	digestKey      = []byte{kv.SpaceChain, 'd'}
+	refundKey      = []byte{kv.SpaceChain, 'u'}
+	outboxKey      = []byte{kv.SpaceChain, 'o'}
+	restorationKey = []byte{kv.SpaceChain, 'r'}
+	sizeKey        = []byte{kv.SpaceChain, 'n'}
+	sizeChangeKey  = []byte{kv.SpaceChain, 'N'}
+	spellingKey    = []byte{kv.SpaceChain, 's'}
+	scheduleKey    = []byte{kv.SpaceExpiry}
+	alarmField     = []byte{'a'}
+	erasuresField  = []byte{'e'} // of horizonKey, which most TXNs read anyway
 )
 
 // A key's place has 46 bits, so that it survives clients that hold a cursor in a float.

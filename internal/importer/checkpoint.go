@@ -30,6 +30,7 @@ type job struct {
 	Cluster string `json:"cluster"` // the one that is there
 	Layout  string `json:"source"`
 	Replace bool   `json:"replace"`
+	Rewrite string `json:"rewrite,omitempty"`
 	// Writes is the source's, with Replace: the keys that have been copied must still be current.
 	Writes string `json:"writes,omitempty"`
 }
@@ -71,11 +72,7 @@ func mixed(key []byte) partial { return partial{Key: key, Before: -1, After: -1,
 
 // openCheckpoint starts the scans over unless the folder has this very job.
 func openCheckpoint(dir string, j job) (c *checkpoint, resumed bool, err error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, false, err
-	}
-	c = &checkpoint{path: filepath.Join(dir, "progress.json")}
-	if c.list, err = os.OpenFile(filepath.Join(dir, "left-out.txt"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+	if c, err = lockCheckpoint(dir); err != nil {
 		return nil, false, err
 	}
 	if resumed, err = c.load(j); err != nil {
@@ -85,10 +82,23 @@ func openCheckpoint(dir string, j job) (c *checkpoint, resumed bool, err error) 
 	return c, resumed, nil
 }
 
-func (c *checkpoint) load(j job) (resumed bool, err error) {
-	if unix.Flock(int(c.list.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
-		return false, fmt.Errorf("another import is using %s", filepath.Dir(c.path))
+// lockCheckpoint keeps other imports out of the folder, and reads nothing yet.
+func lockCheckpoint(dir string) (c *checkpoint, err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
 	}
+	c = &checkpoint{path: filepath.Join(dir, "progress.json")}
+	if c.list, err = os.OpenFile(filepath.Join(dir, "left-out.txt"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+		return nil, err
+	}
+	if unix.Flock(int(c.list.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+		c.close()
+		return nil, fmt.Errorf("another import is using %s", dir)
+	}
+	return c, nil
+}
+
+func (c *checkpoint) load(j job) (resumed bool, err error) {
 	data, err := os.ReadFile(c.path)
 	if err == nil {
 		err = json.Unmarshal(data, &c.progress)
@@ -152,7 +162,7 @@ func (c *checkpoint) count(outcomes []outcome) (sum Counts, err error) {
 	var lines []byte
 	for _, o := range outcomes {
 		if sum.add(o.Counts); o.reason != "" {
-			lines = fmt.Appendf(lines, "%q %s\n", o.key, o.reason)
+			lines = appendListLine(lines, o.key, o.reason)
 		}
 	}
 	if len(lines) > 0 {
@@ -164,6 +174,10 @@ func (c *checkpoint) count(outcomes []outcome) (sum Counts, err error) {
 	c.ListBytes += int64(len(lines))
 	c.Counts.add(sum)
 	return sum, nil
+}
+
+func appendListLine(out []byte, key, reason string) []byte {
+	return fmt.Appendf(out, "%q %s\n", key, reason)
 }
 
 func (c *checkpoint) indexOf(key string) int {

@@ -1,18 +1,19 @@
-// Package importer copies strings, hashes, sets and sorted sets, with their deadlines, from a running
-// Redis or Redis Cluster into Picket. It is an ordinary client of both. docs/import.md is its guide.
+// Package importer copies keys, with their deadlines, into Picket: from a running Redis or Redis Cluster, once or for as long
+// as it is written to, or from the lines of an export. It is an ordinary client of both sides. docs/import.md is its guide.
 package importer
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/redis/rueidis"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tallow-arcade/picket/client"
 )
@@ -28,10 +29,55 @@ type Options struct {
 	Dir string
 	// Replace overwrites the keys that the target has already.
 	Replace bool
+	// Rewrite gives the keys their names in the target.
+	Rewrite Rules
 	// Parallel is how many keys are copied at a time.
 	Parallel int
 	// Progress is told of more keys that have been dealt with, and about how many there are.
 	Progress func(more, total int64)
+	// Notice is told what the user should know, in whole sentences. It may be called concurrently.
+	Notice func(string)
+
+	groupsNoticed *sync.Once
+}
+
+const noRequestIDs = "Request IDs do not come along from another Picket, so an order that is sent again here is applied again. " +
+	"`picket backup` and `picket restore` bring them."
+
+func (o *Options) setDefaults() {
+	o.groupsNoticed = new(sync.Once)
+	if o.Notice == nil {
+		o.Notice = func(string) {}
+	}
+}
+
+func (o *Options) warnOfGroups(c *contents) {
+	if c.hasGroups {
+		o.groupsNoticed.Do(func() {
+			o.Notice(fmt.Sprintf("Picket has no consumer groups, so streams such as %.100q come without theirs.", c.key))
+		})
+	}
+}
+
+// job lacks what only the source can say.
+func (o *Options) job(ctx context.Context) (job, error) {
+	cluster, err := clusterOf(ctx, o.Target)
+	if err != nil {
+		err = fmt.Errorf("reaching Picket: %w", err)
+	}
+	return job{Target: o.TargetName, Cluster: cluster, Replace: o.Replace, Rewrite: o.Rewrite.String()}, err
+}
+
+// unreachable adds the likely cause if the source has hung up, which is all that Redis does when TLS is not as it wants.
+func (o *Options) unreachable(err error) error {
+	hint := ""
+	hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || strings.Contains(err.Error(), "remote error: tls")
+	if hungUp && o.Source.TLSConfig == nil {
+		hint = " (if it wants TLS, use rediss://)"
+	} else if hungUp {
+		hint = " (if it wants a client certificate, give one that it trusts with --from-cert and --from-key)"
+	}
+	return fmt.Errorf("reaching the source: %w%s", err, hint)
 }
 
 // Counts say what became of the source's keys.
@@ -57,28 +103,24 @@ type Result struct {
 	OtherDatabases []string
 }
 
-const (
-	// pageKeys is about how many keys lie between two checkpoints.
-	pageKeys = 1000
-	// keysReadTogether share two round trips to the source.
-	keysReadTogether = 64
-	// At most maxBulky of the keys under way are being read, or have over bulkyBytes. That bounds the command's memory.
-	maxBulky, bulkyBytes = 256, 32 << 10
-)
+// pageKeys is about how many keys lie between two checkpoints.
+const pageKeys = 1000
 
 // Run copies every key. After an error, or if ctx ends, another Run with the same options carries on.
 func Run(ctx context.Context, o Options) (*Result, error) {
+	o.setDefaults()
 	source, err := openSource(ctx, o.Source)
 	if err != nil {
-		return nil, fmt.Errorf("reaching the source: %w", err)
+		return nil, o.unreachable(err)
 	}
 	defer source.close()
-	j := job{Target: o.TargetName, Layout: source.layout, Replace: o.Replace}
+	j, err := o.job(ctx)
+	if err != nil {
+		return nil, err
+	}
+	j.Layout = source.layout
 	if o.Replace {
 		j.Writes = source.writes
-	}
-	if j.Cluster, err = clusterOf(ctx, o.Target); err != nil {
-		return nil, fmt.Errorf("reaching Picket: %w", err)
 	}
 	saved, resumed, err := openCheckpoint(o.Dir, j)
 	if err != nil {
@@ -86,11 +128,16 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	}
 	defer saved.close()
 
-	r := newRun(o, saved, source.keys)
-	if err := r.forgetUnsent(ctx); err != nil {
-		return nil, fmt.Errorf("reaching Picket: %w", err)
+	if err := o.checkNames(ctx, source); err != nil {
+		return nil, err
 	}
-	r.report(saved.Counts)
+	if source.shards[0].isPicket {
+		o.Notice(noRequestIDs)
+	}
+	r := newRun(o, saved, source.keys)
+	if err := r.begin(ctx); err != nil {
+		return nil, err
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, s := range source.shards {
 		group.Go(func() error { return r.copyShard(groupCtx, s) })
@@ -104,11 +151,24 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("reaching the source: %w", err)
 	}
+	return r.end(ctx, &Result{Resumed: resumed, OtherDatabases: source.otherDatabases})
+}
+
+func (r *run) begin(ctx context.Context) error {
+	if err := r.forgetUnsent(ctx); err != nil {
+		return fmt.Errorf("reaching Picket: %w", err)
+	}
+	r.report(r.checkpoint.Counts)
+	return nil
+}
+
+// end completes the result.
+func (r *run) end(ctx context.Context, result *Result) (*Result, error) {
 	if err := r.listPartial(ctx); err != nil {
 		return nil, err
 	}
-	result := &Result{Counts: saved.Counts, Resumed: resumed, List: saved.list.Name(), OtherDatabases: source.otherDatabases}
-	return result, saved.startOver()
+	result.Counts, result.List = r.checkpoint.Counts, r.checkpoint.list.Name()
+	return result, r.checkpoint.startOver()
 }
 
 // clusterOf returns what tells the cluster from any other: the stamp that ends a cursor of its feed.
@@ -125,26 +185,40 @@ func clusterOf(ctx context.Context, target *client.Client) (string, error) {
 func stampOf(cursor string) string { return cursor[strings.LastIndexByte(cursor, '-')+1:] }
 
 // forgetUnsent is for a run that was killed between noting a key's first part and sending it. Whatever that key holds is a client's.
-// Another TXN with the same request ID runs only if the part has not, and then the part never will.
 func (r *run) forgetUnsent(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
 	for _, p := range slices.Clone(r.checkpoint.Partial) {
 		if p.First == "" {
 			continue
 		}
-		_, err := r.Target.Commit(ctx, client.NewTxnWithID(p.First).Require(client.Exists(string(p.Key))))
-		switch {
-		case err == nil, errors.Is(err, client.ErrRefused):
+		unsent, err := forestall(ctx, r.Target, string(p.Key), p.First)
+		if unsent {
 			err = r.checkpoint.forgetPartial(string(p.Key))
-		case errors.Is(err, client.ErrIDReused), errors.Is(err, client.ErrIDExpired), errors.Is(err, client.ErrIDErased):
-			err = nil
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// forestall makes sure that a TXN which may be on its way has either run or never will, by sending another with its request ID.
+// It reports whether the first is known to have had no effect.
+func forestall(ctx context.Context, target *client.Client, key, id string) (unsent bool, _ error) {
+	switch err := commit(ctx, target, client.NewTxnWithID(id).Require(client.Exists(key))); {
+	case errors.Is(err, client.ErrIDReused), errors.Is(err, client.ErrIDExpired), errors.Is(err, client.ErrIDErased):
+		return errors.Is(err, client.ErrFirstRefused), nil
+	case err == nil, errors.Is(err, client.ErrRefused):
+		return true, nil
+	default:
+		return false, err
+	}
+}
+
+func commit(ctx context.Context, target *client.Client, txn *client.Txn) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := target.Commit(ctx, txn)
+	return err
 }
 
 // listPartial counts the keys that could not be finished as unfit. Every later run does so too, until they are dealt with.
@@ -171,14 +245,12 @@ type run struct {
 	Options
 	checkpoint *checkpoint
 	total      int64
-	turns      *semaphore.Weighted // for Parallel
-	bulky      *semaphore.Weighted // for maxBulky
-	huge       sync.Mutex          // held by the one key of over hugeBytes that is in memory
+	room       *room
 	sortedSets sortedSetSupport
 }
 
 func newRun(o Options, saved *checkpoint, total int64) *run {
-	return &run{Options: o, checkpoint: saved, total: total, turns: semaphore.NewWeighted(int64(o.Parallel)), bulky: semaphore.NewWeighted(maxBulky)}
+	return &run{Options: o, checkpoint: saved, total: total, room: newRoom(o.Parallel)}
 }
 
 func (r *run) report(c Counts) {

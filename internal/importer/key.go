@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 
@@ -24,8 +23,6 @@ const (
 	partBytes = 256 << 10
 	// A key of up to wholeBytes fits in one TXN, if it must, even with a deadline for each member.
 	wholeBytes = 2 << 20
-	// Only one key of over hugeBytes is in memory at a time.
-	hugeBytes = 4 << 20
 )
 
 var (
@@ -34,29 +31,27 @@ var (
 )
 
 // copyKey reads a key whole, and then writes it. The end of interrupted stops only a key that takes several TXNs.
-// It takes over one of the places for bulky keys.
-func (r *run) copyKey(interrupted context.Context, s *shard, first beginning) (outcome, error) {
-	ctx, key, huge := context.WithoutCancel(interrupted), first.key, false
-	c, err := s.read(ctx, first, func(bytes int) error {
-		if bytes > hugeBytes && !huge {
-			r.huge.Lock()
-			huge = true
-		}
+func (r *run) copyKey(interrupted context.Context, s *shard, p *place, first beginning) (outcome, error) {
+	c, err := s.read(context.WithoutCancel(interrupted), first, func(bytes int) error {
+		p.grow(bytes)
 		if bytes > partBytes {
 			return interrupted.Err()
 		}
 		return nil
 	})
-	if huge {
-		defer r.huge.Unlock()
+	p.settle(c.weight())
+	if err == nil {
+		r.warnOfGroups(c)
+		err = c.rename(r.Rewrite.apply(first.key))
 	}
-	if err != nil || len(c.value)+c.bytes <= bulkyBytes {
-		r.bulky.Release(1)
-	} else {
-		defer r.bulky.Release(1)
-	}
-	if err == nil && c.kind == collectionKinds["zset"] {
-		err = r.sortedSets.check(ctx, r.Target, key)
+	return r.writeKey(interrupted, first.key, c, err)
+}
+
+// writeKey takes a key's name in the source, and either its contents or why there are none.
+func (r *run) writeKey(interrupted context.Context, key string, c *contents, err error) (outcome, error) {
+	ctx := context.WithoutCancel(interrupted)
+	if err == nil {
+		err = r.sortedSets.check(ctx, r.Target, c)
 	}
 	if err == nil {
 		w := writer{run: r, contents: c, ctx: ctx, interrupted: interrupted}
@@ -64,9 +59,9 @@ func (r *run) copyKey(interrupted context.Context, s *shard, first beginning) (o
 	}
 	switch reason, isUnfit := errors.AsType[unfit](err); {
 	case err == nil:
-		return outcome{Counts: Counts{Copied: 1}}, r.checkpoint.forgetPartial(key)
+		return outcome{Counts: Counts{Copied: 1}}, r.checkpoint.forgetPartial(c.key)
 	case err == errPresent:
-		return outcome{Counts{Present: 1}, key, err.Error()}, r.checkpoint.forgetPartial(key)
+		return outcome{Counts{Present: 1}, key, err.Error()}, r.checkpoint.forgetPartial(c.key)
 	case err == errTouched: // It stays partial, and is listed at the end.
 		return outcome{}, nil
 	case err == errVanished:
@@ -106,10 +101,8 @@ func (w *writer) write() error {
 }
 
 func (w *writer) writeWhole(txn *client.Txn) error {
-	if w.kind == nil {
-		txn.Set(w.key, w.value)
-	}
-	return w.commitIfMissing(w.put(txn, slices.Collect(maps.Keys(w.members))))
+	w.putBare(txn)
+	return w.commitIfMissing(w.put(txn, w.names()))
 }
 
 // commitIfMissing commits a TXN whose only condition, if it has one, is that the key is missing.
@@ -140,7 +133,7 @@ func (w *writer) carryOn(left partial) error {
 	}
 	if len(held) == 0 {
 		return w.fill(nil, 0)
-	} else if copied == 0 || !left.isLeftWith(copied, sum) {
+	} else if copied == 0 || !left.isLeftWith(copied, sum) || w.isStream() && copied < len(held) { // No line goes before a client's.
 		return errTouched
 	}
 	// The deadline must be the import's own too. It then gives way to the source's present one.
@@ -156,7 +149,7 @@ func (w *writer) carryOn(left partial) error {
 // fill adds the members that the target lacks. It overwrites none, and stops if a client adds one meanwhile.
 // The sum is that of the source's members among those held.
 func (w *writer) fill(held map[string]string, sum uint64) error {
-	lacking := slices.DeleteFunc(slices.Collect(maps.Keys(w.members)), func(name string) bool { _, found := held[name]; return found })
+	lacking := w.namesBut(func(name string) bool { _, found := held[name]; return found })
 	count, size := w.kind.count(w.key), len(held)
 	copied := len(w.members) - len(lacking)
 	for names := range w.parts(lacking) {
@@ -194,7 +187,10 @@ func (w *writer) overwrite() error {
 	} else if err != nil {
 		return err
 	}
-	for names := range w.parts(slices.Collect(maps.Keys(w.members))) {
+	if w.isStream() {
+		return w.replaceStream()
+	}
+	for names := range w.parts(w.names()) {
 		if err := w.announce(mixed([]byte(w.key))); err != nil {
 			return err
 		}
@@ -207,6 +203,24 @@ func (w *writer) overwrite() error {
 		if err := w.commit(client.NewTxn().Do(w.kind.remove, w.key, names...)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// replaceStream has to delete the target's first, since lines can be added only at the end.
+func (w *writer) replaceStream() error {
+	if w.bytes <= wholeBytes {
+		return w.writeWhole(client.NewTxn().Del(w.key))
+	}
+	txn := client.NewTxn().Del(w.key)
+	for names := range w.parts(w.names()) {
+		if err := w.announce(mixed([]byte(w.key))); err != nil {
+			return err
+		}
+		if err := w.commit(w.put(txn, names)); err != nil {
+			return err
+		}
+		txn = client.NewTxn()
 	}
 	return nil
 }
@@ -226,34 +240,10 @@ func (w *writer) held() (map[string]string, error) {
 	return w.kind.held(w.Target, ctx, w.key)
 }
 
-// parts splits names into those of each TXN.
-func (w *writer) parts(names []string) iter.Seq[[]string] {
-	return func(yield func([]string) bool) {
-		start, bytes := 0, 0
-		for i, name := range names {
-			if bytes += w.size(name, w.members[name].value); bytes >= partBytes || i == len(names)-1 {
-				if !yield(names[start : i+1]) {
-					return
-				}
-				start, bytes = i+1, 0
-			}
-		}
-	}
-}
-
 // put adds members to a TXN. Every part has the key's deadline, in case the key runs out between two of them.
 func (w *writer) put(txn *client.Txn, names []string) *client.Txn {
-	for _, name := range names {
-		m := w.members[name]
-		w.kind.put(txn, w.key, name, m.value, w.Replace)
-		if m.deadline != noDeadline {
-			txn.Do("HPEXPIREAT", w.key, fmt.Sprint(m.deadline), "FIELDS", "1", name)
-		}
-	}
-	if w.deadline != noDeadline {
-		txn.Do("PEXPIREAT", w.key, fmt.Sprint(w.deadline))
-	}
-	return txn
+	w.putMembers(txn, names, w.Replace)
+	return w.putDeadline(txn)
 }
 
 // announce comes before each part. An interruption stops the key here, so that the checkpoint names no part that is never sent.
@@ -264,9 +254,4 @@ func (w *writer) announce(p partial) error {
 	return w.checkpoint.notePartial(p)
 }
 
-func (w *writer) commit(txn *client.Txn) error {
-	ctx, cancel := context.WithTimeout(w.ctx, patience)
-	defer cancel()
-	_, err := w.Target.Commit(ctx, txn)
-	return err
-}
+func (w *writer) commit(txn *client.Txn) error { return commit(w.ctx, w.Target, txn) }

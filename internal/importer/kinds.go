@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
+
+	"github.com/redis/rueidis"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -16,32 +19,60 @@ import (
 type collectionKind struct {
 	scan, remove string // commands
 	count        func(key string) client.Operand
-	// take adds a page of the scan to the contents.
-	take func(s *shard, ctx context.Context, c *contents, page []string) error
+	// take adds a page to the contents, and returns the request for the next, or nil after the last.
+	take pageTaker
 	// put adds the step that writes a member. Unless it is to replace one that is there, it leaves that alone.
-	put func(txn *client.Txn, key, name, value string, replace bool)
+	put func(txn *client.Txn, key, name string, m member, replace bool)
 	// held returns the members that the target's key has, with values that are written as take writes them.
 	held func(target *client.Client, ctx context.Context, key string) (map[string]string, error)
 }
 
 // collectionKinds goes by the names that TYPE gives.
 var collectionKinds = map[string]*collectionKind{
-	"hash": {scan: "HSCAN", remove: "HDEL", count: client.FieldCount, take: (*shard).addFields, put: putField, held: (*client.Client).HGetAll},
-	"set":  {scan: "SSCAN", remove: "SREM", count: client.MemberCount, take: addMembers, put: putMember, held: heldMembers},
-	"zset": {scan: "ZSCAN", remove: "ZREM", count: client.ScoreCount, take: addScores, put: putScore, held: heldScores},
+	"hash":   {scan: "HSCAN", remove: "HDEL", count: client.FieldCount, take: scanned((*shard).addFields), put: putField, held: (*client.Client).HGetAll},
+	"set":    {scan: "SSCAN", remove: "SREM", count: client.MemberCount, take: scanned(plainly((*contents).addMembers)), put: putMember, held: heldMembers},
+	"zset":   {scan: "ZSCAN", remove: "ZREM", count: client.ScoreCount, take: scanned(plainly((*contents).addScores)), put: putScore, held: heldScores},
+	"stream": {scan: "XRANGE", remove: "XTRIM", count: client.LineCount, take: (*shard).addLines, put: putLine, held: heldLines},
+}
+
+type (
+	pageTaker func(s *shard, ctx context.Context, c *contents, reply rueidis.RedisResult) (next []string, _ error)
+	// An adder takes the elements of a page of HSCAN or its kin.
+	adder func(s *shard, ctx context.Context, c *contents, elements []string) error
+)
+
+func (k *collectionKind) askPage(key string, cursor uint64) []string {
+	return []string{k.scan, key, strconv.FormatUint(cursor, 10), "COUNT", "256"}
+}
+
+func scanned(add adder) pageTaker {
+	return func(s *shard, ctx context.Context, c *contents, reply rueidis.RedisResult) (next []string, _ error) {
+		page, err := reply.AsScanEntry()
+		if err != nil {
+			return nil, err
+		} else if page.Cursor != 0 {
+			next = c.kind.askPage(c.key, page.Cursor)
+		}
+		return next, add(s, ctx, c, page.Elements)
+	}
+}
+
+// plainly is for a type that has nothing more to ask the source.
+func plainly(add func(*contents, []string) error) adder {
+	return func(_ *shard, _ context.Context, c *contents, elements []string) error { return add(c, elements) }
 }
 
 const errLongMember = unfit("has a member of over 1 KiB")
 
-func putField(txn *client.Txn, key, name, value string, replace bool) {
+func putField(txn *client.Txn, key, name string, m member, replace bool) {
 	if replace {
-		txn.HSet(key, name, value)
+		txn.HSet(key, name, m.value)
 	} else {
-		txn.Do("HSETNX", key, name, value)
+		txn.Do("HSETNX", key, name, m.value)
 	}
 }
 
-func addMembers(_ *shard, _ context.Context, c *contents, names []string) error {
+func (c *contents) addMembers(names []string) error {
 	for _, name := range names {
 		if len(name) > command.MaxKey {
 			return errLongMember
@@ -51,7 +82,7 @@ func addMembers(_ *shard, _ context.Context, c *contents, names []string) error 
 	return nil
 }
 
-func putMember(txn *client.Txn, key, name, _ string, _ bool) { txn.SAdd(key, name) }
+func putMember(txn *client.Txn, key, name string, _ member, _ bool) { txn.SAdd(key, name) }
 
 func heldMembers(target *client.Client, ctx context.Context, key string) (map[string]string, error) {
 	names, err := target.SMembers(ctx, key)
@@ -64,33 +95,39 @@ func heldMembers(target *client.Client, ctx context.Context, key string) (map[st
 
 // sortedSetSupport asks the target once whether it takes sorted sets. If not, they are left out, and the other keys still go in.
 type sortedSetSupport struct {
-	once sync.Once
-	err  error
+	mu      sync.Mutex
+	known   bool
+	refusal error
 }
 
-func (s *sortedSetSupport) check(ctx context.Context, target *client.Client, key string) error {
-	s.once.Do(func() {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		_, err := target.Commit(ctx, client.NewTxn().Do("ZREMRANGEBYRANK", key, "1", "0")) // That range is empty.
+// check passes any other type.
+func (s *sortedSetSupport) check(ctx context.Context, target *client.Client, c *contents) error {
+	if c.kind != collectionKinds["zset"] {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.known {
+		err := commit(ctx, target, client.NewTxn().Do("ZREMRANGEBYRANK", c.key, "1", "0")) // That range is empty.
 		if errors.Is(err, client.ErrInvalid) {
-			s.err = unfit("is of type zset, which Picket takes only from format 9 on; run `picket upgrade`, and import again")
-		} else if !errors.Is(err, client.ErrWrongType) {
-			s.err = err
+			s.refusal = unfit("is of type zset, which Picket takes only from format 9 on; run `picket upgrade`, and import again")
+		} else if err != nil && !errors.Is(err, client.ErrWrongType) {
+			return err
 		}
-	})
-	return s.err
+		s.known = true
+	}
+	return s.refusal
 }
 
-func addScores(_ *shard, _ context.Context, c *contents, pairs []string) error {
+func (c *contents) addScores(pairs []string) error {
 	for pair := range slices.Chunk(pairs, 2) {
 		score, err := strconv.ParseFloat(pair[1], 64)
-		if err != nil {
-			return fmt.Errorf("the score of %.100q: %w", pair[0], err)
+		if err != nil || math.IsNaN(score) {
+			return fmt.Errorf("has %.40q in place of the score of %.100q", pair[1], pair[0])
 		} else if len(pair[0]) > command.MaxKey {
 			return errLongMember
 		}
-		c.add(pair[0], member{scoreText(score), noDeadline})
+		c.add(pair[0], member{value: scoreText(score), deadline: noDeadline})
 	}
 	return nil
 }
@@ -103,11 +140,11 @@ func scoreText(score float64) string {
 	return strconv.FormatFloat(score, 'g', -1, 64)
 }
 
-func putScore(txn *client.Txn, key, name, score string, replace bool) {
+func putScore(txn *client.Txn, key, name string, m member, replace bool) {
 	if replace {
-		txn.Do("ZADD", key, score, name)
+		txn.Do("ZADD", key, m.value, name)
 	} else {
-		txn.Do("ZADD", key, "NX", score, name)
+		txn.Do("ZADD", key, "NX", m.value, name)
 	}
 }
 

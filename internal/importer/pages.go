@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // page is what one step of a scan has named.
@@ -66,18 +64,24 @@ func (t *tour) startPages(ctx context.Context) error {
 	return nil
 }
 
-func (t *tour) scan(ctx context.Context, cursor uint64) (*page, error) {
+// scanKeys is one step of a scan.
+func (s *shard) scanKeys(ctx context.Context, cursor uint64) (keys []string, next uint64, _ error) {
 	request := []string{"SCAN", fmt.Sprint(cursor), "COUNT", fmt.Sprint(pageKeys)}
-	if t.shard.isPicket {
+	if s.isPicket {
 		request = slices.Insert(request, 0, "PICKET")
 	}
-	replies, err := t.shard.scan(ctx, request)
+	replies, err := s.scan(ctx, request)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	entry, err := replies[0].AsScanEntry()
-	p := &page{cursor: entry.Cursor, done: make(chan struct{})}
-	for _, key := range entry.Elements {
+	return entry.Elements, entry.Cursor, err
+}
+
+func (t *tour) scan(ctx context.Context, cursor uint64) (*page, error) {
+	keys, next, err := t.shard.scanKeys(ctx, cursor)
+	p := &page{cursor: next, done: make(chan struct{})}
+	for _, key := range keys {
 		if !t.named[key] {
 			t.named[key], p.keys = true, append(p.keys, key)
 		}
@@ -106,26 +110,14 @@ func (t *tour) finishPage() error {
 // copyPage goes on when ctx ends, unless it meets a large key. The next run
 // would otherwise find half of the page in the target, and list it as present.
 func (r *run) copyPage(ctx context.Context, s *shard, keys []string) ([]outcome, error) {
-	outcomes, regardless := make([]outcome, len(keys)), context.WithoutCancel(ctx)
-	group, healthy := errgroup.WithContext(regardless)
-	step := min(keysReadTogether, max(r.Parallel/4, 1))
-	for start := 0; start < len(keys) && healthy.Err() == nil; start += step {
-		some := keys[start:min(start+step, len(keys))]
-		// Neither can fail, since that context never ends.
-		_ = r.turns.Acquire(regardless, int64(len(some)))
-		_ = r.bulky.Acquire(regardless, int64(len(some)))
-		group.Go(func() error {
-			for i, first := range s.beginReads(regardless, some) {
-				group.Go(func() (err error) {
-					defer r.turns.Release(1)
-					if outcomes[start+i], err = r.copyKey(ctx, s, first); err != nil {
-						return fmt.Errorf("copying %.100q from %s: %w", first.key, s.addr, err)
-					}
-					return nil
-				})
+	outcomes := make([]outcome, len(keys))
+	return outcomes, r.room.each(len(keys), func(start, end int) func(int, *place) error {
+		firsts := s.beginReads(context.WithoutCancel(ctx), keys[start:end])
+		return func(i int, p *place) (err error) {
+			if outcomes[i], err = r.copyKey(ctx, s, p, firsts[i-start]); err != nil {
+				return fmt.Errorf("copying %.100q from %s: %w", keys[i], s.addr, err)
 			}
 			return nil
-		})
-	}
-	return outcomes, group.Wait()
+		}
+	})
 }

@@ -21,28 +21,11 @@ func (u unfit) Error() string { return string(u) }
 
 var errVanished = errors.New("the key has gone")
 
-// contents is all that the source has of one key. Nothing is written until it is complete.
-type contents struct {
-	key      string
-	kind     *collectionKind // nil for a string
-	deadline int64
-	value    string            // of a string
-	members  map[string]member // of a collection, by name
-	bytes    int               // the sum of their sizes
-}
-
-type member struct {
-	value    string // empty in a set, and the score in a sorted set
-	deadline int64
-}
-
-// memberOverhead keeps a TXN to about a thousand members.
-const memberOverhead = 256
-
-// size is what a member adds to a TXN. The store repeats the key for each.
-func (c *contents) size(name, value string) int {
-	return len(c.key) + len(name) + len(value) + memberOverhead
-}
+const (
+	errLongName  = unfit("has a name of over 1 KiB")
+	errLongValue = unfit("has a value of over 1 MiB")
+	errRetyped   = unfit("changed its type while it was read")
+)
 
 // beginning is the start of a key's read, and for most keys all of it.
 type beginning struct {
@@ -57,22 +40,22 @@ func (s *shard) beginReads(ctx context.Context, keys []string) []beginning {
 	all, ends := make([]beginning, len(keys)), make([]int, len(keys))
 	var types, requests [][]string
 	for _, key := range keys {
-		types = append(types, []string{"TYPE", key[:min(len(key), command.MaxKey)]})
+		types = append(types, []string{"TYPE", key})
 	}
 	for i, reply := range s.pipeline(ctx, types...) {
 		name, err := reply.ToString()
 		b := beginning{key: keys[i], kind: collectionKinds[name]}
 		switch {
-		case len(b.key) > command.MaxKey:
-			b.err = unfit("has a name of over 1 KiB")
 		case err != nil:
 			b.err = err
 		case name == "none":
 			b.err = errVanished
+		case len(b.key) > command.MaxKey:
+			b.err = errLongName
 		case name != "string" && b.kind == nil:
 			b.err = unfit("is of type " + name)
 		default:
-			requests = append(requests, s.askContents(b.key, b.kind, 0)...)
+			requests = append(requests, s.askContents(b.key, b.kind)...)
 		}
 		all[i], ends[i] = b, len(requests)
 	}
@@ -87,12 +70,14 @@ func (s *shard) beginReads(ctx context.Context, keys []string) []beginning {
 	return all
 }
 
-// askContents returns the requests for a string, or for a page of a collection, and then for its deadline.
-func (s *shard) askContents(key string, kind *collectionKind, cursor uint64) [][]string {
+// askContents returns the requests for a string, or for the first page of a collection, and then for its deadline.
+func (s *shard) askContents(key string, kind *collectionKind) [][]string {
 	// A byte more than fits shows that a string is too long, without reading up to 512 MB.
 	request := []string{"GETRANGE", key, "0", strconv.Itoa(command.MaxValue)}
-	if kind != nil {
-		request = []string{kind.scan, key, strconv.FormatUint(cursor, 10), "COUNT", "256"}
+	if kind == collectionKinds["stream"] {
+		request = askLines(key, streamID{})
+	} else if kind != nil {
+		request = kind.askPage(key, 0)
 	}
 	return append([][]string{request}, s.askDeadline(key)...)
 }
@@ -109,7 +94,7 @@ func (s *shard) read(ctx context.Context, first beginning, more func(bytes int) 
 		err = s.readMembers(ctx, c, first.replies, more)
 	}
 	if reply, ok := rueidis.IsRedisErr(err); ok && strings.HasPrefix(reply.Error(), "WRONGTYPE") {
-		return nil, unfit("changed its type while it was read")
+		return nil, errRetyped
 	}
 	return c, err
 }
@@ -118,7 +103,7 @@ func (s *shard) takeString(c *contents, replies []rueidis.RedisResult) (err erro
 	if c.value, err = replies[0].ToString(); err != nil {
 		return err
 	} else if len(c.value) > command.MaxValue {
-		return unfit("has a value of over 1 MiB")
+		return errLongValue
 	}
 	c.deadline, err = s.deadline(replies[1:])
 	return err
@@ -127,35 +112,27 @@ func (s *shard) takeString(c *contents, replies []rueidis.RedisResult) (err erro
 func (s *shard) readMembers(ctx context.Context, c *contents, replies []rueidis.RedisResult, more func(bytes int) error) error {
 	c.members = map[string]member{}
 	for {
-		page, err := replies[0].AsScanEntry()
+		next, err := c.kind.take(s, ctx, c, replies[0])
 		if err != nil {
 			return err
 		}
 		if c.deadline, err = s.deadline(replies[1:]); err != nil {
 			return err
 		}
-		if err := c.kind.take(s, ctx, c, page.Elements); err != nil {
-			return err
-		}
-		if page.Cursor == 0 {
+		if next == nil {
 			break
 		}
 		if err := more(c.bytes); err != nil {
 			return err
 		}
-		if replies, err = s.scan(ctx, s.askContents(c.key, c.kind, page.Cursor)...); err != nil {
+		if replies, err = s.scan(ctx, append([][]string{next}, s.askDeadline(c.key)...)...); err != nil {
 			return err
 		}
 	}
-	if len(c.members) == 0 {
+	if len(c.members) == 0 && !c.isStream() {
 		return errVanished
 	}
 	return nil
-}
-
-func (c *contents) add(name string, m member) {
-	c.members[name] = m
-	c.bytes += c.size(name, m.value)
 }
 
 func (s *shard) addFields(ctx context.Context, c *contents, pairs []string) error {
@@ -164,17 +141,25 @@ func (s *shard) addFields(ctx context.Context, c *contents, pairs []string) erro
 		return err
 	}
 	for i, deadline := range deadlines {
-		switch field, value := pairs[2*i], pairs[2*i+1]; {
-		case deadline == noSuchKey: // It has just expired.
-		case len(field) > command.MaxKey:
-			return unfit("has a field whose name is over 1 KiB")
-		case len(value) > command.MaxValue:
-			return unfit(fmt.Sprintf("has a value of over 1 MiB in the field %.100q", field))
-		default:
-			c.add(field, member{value, deadline})
+		if deadline == noSuchKey { // It has just expired.
+			continue
+		}
+		if err := c.addField(pairs[2*i], pairs[2*i+1], deadline); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (c *contents) addField(field, value string, deadline int64) error {
+	if len(field) > command.MaxKey {
+		return unfit("has a field whose name is over 1 KiB")
+	} else if len(value) > command.MaxValue {
+		return unfit(fmt.Sprintf("has a value of over 1 MiB in the field %.100q", field))
+	}
+	m := member{value: value, deadline: deadline}
+	c.add(field, m)
+	return m.checkDeadline()
 }
 
 func (s *shard) fieldDeadlines(ctx context.Context, key string, pairs []string) ([]int64, error) {

@@ -14,17 +14,25 @@ import (
 	"time"
 
 	"github.com/redis/rueidis"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // patience bounds each request, to either side.
 const patience = time.Minute
 
 var (
-	errSourceChanged = errors.New("a server of the source restarted, or slots moved, so keys may have been missed")
+	errSourceChanged = errors.New("a server of the source restarted or failed over, or slots or databases moved, so keys may have been missed")
 	errUnsynced      = errors.New("it is a replica that is out of touch with its master, so it may lack keys; wait for it, or give the master as --from")
 	errDisputed      = errors.New("the source's nodes disagree on who is a master, as after a failover, so keys could be missed; wait, or give another node as --from")
 	errOpenSlot      = errors.New("a slot is being moved, so its keys could be missed; let that end, or see `redis-cli --cluster fix`")
 )
+
+// unsyncedError is errUnsynced, with the master's address.
+type unsyncedError struct{ master string }
+
+func (unsyncedError) Error() string { return errUnsynced.Error() }
+func (unsyncedError) Unwrap() error { return errUnsynced }
 
 // source is a Redis, or the masters of a Redis Cluster.
 type source struct {
@@ -37,21 +45,57 @@ type source struct {
 	writes         string
 	keys           int64
 	otherDatabases []string
+	// bySlot and nodes are nil outside a cluster.
+	bySlot []*shard
+	nodes  map[string]string
+	// master is the address of a replica's.
+	master string
+	// marks are the addresses and replication IDs by which the same data can be known again.
+	marks []string
+}
+
+func (src *source) shardOf(key string) *shard {
+	if src.bySlot == nil {
+		return src.shards[0]
+	}
+	return src.bySlot[view.SlotOf([]byte(key))]
+}
+
+// beginReads is quickest if the keys of each shard lie together.
+func (src *source) beginReads(ctx context.Context, keys []string) (all []beginning) {
+	for len(keys) > 0 {
+		s, count := src.shardOf(keys[0]), 1
+		for count < len(keys) && src.shardOf(keys[count]) == s {
+			count++
+		}
+		all, keys = append(all, s.beginReads(ctx, keys[:count])...), keys[count:]
+	}
+	return all
 }
 
 // shard is one master, or all of a Picket.
 type shard struct {
 	addr, runID string
 	conn        rueidis.Client
+	options     rueidis.ClientOption // that conn was made with
 	isPicket    bool
+	// anyProcess says that its cursors need no check of whose they are.
+	anyProcess bool
+	// nodes has the name, or "", that each address in its cluster announces. It is set by masters.
+	nodes map[string]string
 	// cluster is a Picket's, if it tells. Its cursors are then good on any of its nodes.
 	cluster string
 	// Redis tells a key's deadline from 7.0 on, and before that only the time left. Fields have deadlines from 7.4 on.
 	tellsDeadlines, hasFieldDeadlines bool
 }
 
-func openSource(ctx context.Context, options rueidis.ClientOption) (_ *source, err error) {
-	seed, err := dialShard(ctx, options, options.InitAddress[0])
+func openSource(ctx context.Context, options rueidis.ClientOption) (*source, error) {
+	return openSourceAt(ctx, options, options.InitAddress[0], "")
+}
+
+// openSourceAt begins at any of its servers, which may have announced a name.
+func openSourceAt(ctx context.Context, options rueidis.ClientOption, addr, name string) (*source, error) {
+	seed, err := dialShard(ctx, reaching(options, addr, name), addr)
 	if err != nil {
 		return nil, err
 	}
@@ -60,13 +104,14 @@ func openSource(ctx context.Context, options rueidis.ClientOption) (_ *source, e
 	if err != nil {
 		return nil, err
 	}
-	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners}
+	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes}
+	src.marks = slices.Sorted(maps.Keys(seed.nodes))
 	if seed.isPicket { // A tour of its masters would miss keys if a head moved. Any node can scan and read all.
 		delete(masters, seed.addr)
 		src.keys, masters = countKeys(ctx, options, masters), map[string][]string{seed.addr: nil}
 	}
 	for _, addr := range slices.Sorted(maps.Keys(masters)) {
-		if err := src.add(ctx, options, addr, masters[addr]); err != nil {
+		if err := src.add(ctx, reaching(options, addr, seed.nodes[addr]), addr, masters[addr]); err != nil {
 			src.close()
 			return nil, fmt.Errorf("%s: %w", addr, err)
 		}
@@ -87,17 +132,21 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	slices.Sort(slots)
 	epoch := ""
 	if !s.isPicket && info["role"] == "slave" { // So is a master that has failed over, and it comes back empty.
+		src.master = net.JoinHostPort(info["master_host"], info["master_port"])
 		if info["master_link_status"] != "up" {
-			return errUnsynced
+			return unsyncedError{src.master}
 		}
 		epoch = info["master_replid"] // With another master, it may have been filled anew.
 	}
-	if slots != nil {
-		if epoch, err = s.epoch(ctx); err != nil {
-			return err
+	src.marks = append(src.marks, addr)
+	for _, id := range []string{info["master_replid"], info["master_replid2"]} {
+		if strings.Trim(id, "0") != "" {
+			src.marks = append(src.marks, id)
 		}
-		moves, err := s.moves(ctx)
-		if epoch += moves; err != nil {
+	}
+	if slots != nil {
+		src.assign(s, slots)
+		if epoch, err = s.epoch(ctx); err != nil {
 			return err
 		}
 		// An old master may be back, empty, and not yet know that it has been replaced. The others do.
@@ -106,6 +155,13 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		} else if !maps.Equal(owners, src.owners) {
 			return errDisputed
 		}
+	}
+	if !s.isPicket {
+		moves, err := s.moves(ctx, slots != nil)
+		if err != nil {
+			return err
+		}
+		epoch += moves
 	}
 	s.runID = info["run_id"]
 	if s.cluster, err = s.askCluster(ctx); err != nil {
@@ -124,6 +180,19 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	keys, err := s.do(ctx, "DBSIZE").AsInt64()
 	src.keys += keys
 	return err
+}
+
+func (src *source) assign(s *shard, ranges []string) {
+	if src.bySlot == nil {
+		src.bySlot = make([]*shard, view.SlotCount)
+	}
+	for _, slots := range ranges {
+		var first, last int
+		fmt.Sscanf(slots, "%d-%d", &first, &last)
+		for slot := first; slot <= last; slot++ {
+			src.bySlot[slot] = s
+		}
+	}
 }
 
 // askCluster returns "" for a Redis, and for a Picket that refuses its feed.
@@ -186,7 +255,7 @@ func (src *source) close() {
 func dialShard(ctx context.Context, options rueidis.ClientOption, addr string) (s *shard, err error) {
 	options.InitAddress, options.ForceSingleClient = []string{addr}, true
 	options.AlwaysRESP2, options.DisableCache, options.DisableRetry = true, true, true
-	s = &shard{addr: addr}
+	s = &shard{addr: addr, options: options}
 	if s.conn, err = rueidis.NewClient(options); err != nil {
 		return nil, err
 	}
@@ -246,7 +315,7 @@ func (s *shard) masters(ctx context.Context) (masters map[string][]string, owner
 	if err != nil {
 		return nil, nil, err
 	}
-	masters, owners = map[string][]string{}, map[string]string{}
+	masters, owners, s.nodes = map[string][]string{}, map[string]string{}, map[string]string{}
 	uncovered := int64(16384)
 	for _, r := range ranges {
 		// Each is its first slot, its last, and then its master's host, port and ID.
@@ -260,12 +329,12 @@ func (s *shard) masters(ctx context.Context) (masters map[string][]string, owner
 		}
 		first, _ := parts[0].AsInt64()
 		last, _ := parts[1].AsInt64()
-		host, _ := master[0].ToString()
-		port, _ := master[1].AsInt64()
-		if host == "" { // A node may not know its own address.
-			host, _, _ = net.SplitHostPort(s.addr)
+		addr := s.noteNode(master)
+		for _, part := range parts[3:] {
+			if replica, _ := part.ToArray(); len(replica) >= 2 {
+				s.noteNode(replica)
+			}
 		}
-		addr := net.JoinHostPort(host, strconv.FormatInt(port, 10))
 		slots := fmt.Sprint(first, "-", last)
 		masters[addr] = append(masters[addr], slots)
 		if len(master) > 2 {
@@ -277,6 +346,22 @@ func (s *shard) masters(ctx context.Context) (masters map[string][]string, owner
 		return nil, nil, fmt.Errorf("%d of the cluster's slots have no master", uncovered)
 	}
 	return masters, owners, nil
+}
+
+// noteNode takes a node of CLUSTER SLOTS, and returns its address.
+func (s *shard) noteNode(node []rueidis.RedisMessage) string {
+	host, _ := node[0].ToString()
+	port, _ := node[1].AsInt64()
+	if host == "" { // A node may not know its own address.
+		host, _, _ = net.SplitHostPort(s.addr)
+	}
+	var more map[string]string
+	if len(node) > 3 {
+		more, _ = node[3].AsStrMap()
+	}
+	addr := net.JoinHostPort(host, strconv.FormatInt(port, 10))
+	s.nodes[addr] = more["hostname"]
+	return addr
 }
 
 // epoch returns a master's config epoch, which grows whenever it gains a slot. It fails if a slot is on
@@ -295,9 +380,14 @@ func (s *shard) epoch(ctx context.Context) (string, error) {
 }
 
 // moves counts the keys that have left or reached a master. A slot's move that was taken back leaves no other trace.
-func (s *shard) moves(ctx context.Context) (moves string, _ error) {
+// Outside a cluster it counts SWAPDB, which changes every key and names none.
+func (s *shard) moves(ctx context.Context, inCluster bool) (moves string, _ error) {
 	stats, err := parseInfo(s.do(ctx, "INFO", "commandstats"))
-	for _, name := range []string{"cmdstat_migrate", "cmdstat_restore-asking"} {
+	names := []string{"cmdstat_swapdb"}
+	if inCluster {
+		names = []string{"cmdstat_migrate", "cmdstat_restore-asking"}
+	}
+	for _, name := range names {
 		if calls, _, _ := strings.Cut(stats[name], ","); calls != "" {
 			moves += " " + name + ":" + calls
 		}
@@ -308,6 +398,9 @@ func (s *shard) moves(ctx context.Context) (moves string, _ error) {
 // scan is pipeline for requests that take or return cursors. A Redis's cursor means nothing to another
 // process, and a connection may be made anew at any time, so each page must show whose it is.
 func (s *shard) scan(ctx context.Context, requests ...[]string) ([]rueidis.RedisResult, error) {
+	if s.anyProcess {
+		return s.pipeline(ctx, requests...), nil
+	}
 	replies := s.pipeline(ctx, append([][]string{{"INFO", "server"}}, requests...)...)
 	info, err := parseInfo(replies[0])
 	if err == nil && info["run_id"] != s.runID {

@@ -1,0 +1,269 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/redis/rueidis"
+
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// FollowOptions say what to keep up with.
+type FollowOptions struct {
+	Options
+	// Picket reaches the same nodes as Target, to read what they hold.
+	Picket rueidis.ClientOption
+	// Quiet is how long the source must have had no write, for it to be safe to switch.
+	Quiet time.Duration
+	// Report is called about once a second, and whenever the state changes.
+	Report func(Status)
+}
+
+const (
+	// roundPause lets changes gather, so that a busy key is copied once for many of them.
+	roundPause = 20 * time.Millisecond
+	retryPause = 500 * time.Millisecond
+	// lastLook is how long a follower that is told to stop may take to find out how things stand, beyond Quiet.
+	lastLook = 5 * time.Second
+)
+
+// follower works in rounds. Each takes the names of the keys that have changed, adds some more from the pass
+// over all keys if that has not ended, and has the mirror compare them. No key is thus ever in two hands.
+type follower struct {
+	FollowOptions
+	origin *origin
+	ledger *ledger
+	saved  *checkpoint // only for its lock and its list
+	board  *statusBoard
+	picket *shard // nil after an error
+
+	stop      <-chan struct{}
+	stoppedAt time.Time
+	hasBegun  bool
+}
+
+// Follow copies every key, and then every change, until ctx ends. It returns how things stood just after that.
+// Once it has begun, it rides out any trouble on either side.
+func Follow(ctx context.Context, o FollowOptions) (_ Status, err error) {
+	o.setDefaults()
+	j, err := o.job(ctx)
+	if err != nil {
+		return Status{}, err
+	}
+	f := &follower{FollowOptions: o, stop: ctx.Done()}
+	if f.saved, err = lockCheckpoint(o.Dir); err != nil {
+		return Status{}, err
+	}
+	defer f.saved.close()
+	if f.origin, err = loadOrigin(filepath.Join(o.Dir, "source.json"), o.Source); err != nil {
+		return Status{}, err
+	}
+	if f.ledger, err = openLedger(filepath.Join(o.Dir, "ledger"), fmt.Sprintln(j.Cluster, o.Source.SelectDB, j.Rewrite)); err != nil {
+		return Status{}, err
+	}
+	defer f.ledger.table.Close()
+	f.board = startStatusBoard(o.Report, f.saved.list.Name())
+
+	working, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(o.Quiet+lastLook, giveUp) })()
+	err = f.keepFollowing(working)
+	return f.board.close(), cmp.Or(err, f.ledger.writeList(f.saved.list))
+}
+
+func (f *follower) keepFollowing(ctx context.Context) error {
+	defer f.hangUp()
+	for {
+		err := f.followOnce(ctx)
+		if err == nil {
+			return nil
+		}
+		wasListening := f.board.status().State != Unheard
+		f.board.update(func(s *Status) { s.State, s.Trouble = Unheard, err })
+		if _, final := errors.AsType[Refusal](err); final || !f.hasBegun {
+			return err
+		} else if f.isStopping() {
+			return nil
+		} else if wasListening {
+			f.Notice(fmt.Sprintf("Changes may have been missed: %v. Every key will be compared again, deletions included.", err))
+		}
+		wait.Sleep(ctx, retryPause)
+	}
+}
+
+func (f *follower) isStopping() bool {
+	select {
+	case <-f.stop:
+		if f.stoppedAt.IsZero() {
+			f.stoppedAt = time.Now()
+		}
+		return true
+	default:
+		return false
+	}
+}
+
+// followOnce goes on for as long as it surely hears of every change. It returns nil if it was told to stop.
+func (f *follower) followOnce(ctx context.Context) error {
+	src, err := f.origin.open(ctx)
+	if err != nil {
+		return f.unreachable(err)
+	}
+	defer src.close()
+	if !f.hasBegun {
+		if err := f.checkNames(ctx, src); err != nil {
+			return err
+		}
+		if len(src.otherDatabases) > 0 {
+			f.Notice(fmt.Sprintf("Redis also has keys in %s, which are not followed.", strings.Join(src.otherDatabases, ", ")))
+		}
+	}
+	// The watch comes before the pass, so that whatever the pass reads too early is heard of.
+	changes, err := startWatch(ctx, src)
+	if err != nil {
+		return err
+	}
+	defer changes.close()
+	f.hasBegun = true
+	s := &stint{follower: f, changes: changes, pass: newPass(src, f.ledger), chores: chores{}, lastWrite: time.Now()}
+	s.mirror = &mirror{Options: &f.Options, room: newRoom(f.Parallel), ledger: f.ledger, source: src, pass: s.pass.id}
+	f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
+	for {
+		if over, err := s.round(ctx); over || err != nil {
+			return err
+		}
+	}
+}
+
+// stint is a time in which the follower hears of every change.
+type stint struct {
+	*follower
+	changes *watch
+	pass    *pass
+	mirror  *mirror
+	chores  chores
+	// lastWrite is no earlier than the last write that has been heard of.
+	lastWrite, lastVerdict time.Time
+	// through is when the last round began that left nothing undone. lag is the oldest that has been since the last verdict.
+	through time.Time
+	lag     time.Duration
+}
+
+func (s *stint) round(ctx context.Context) (over bool, _ error) {
+	stopping := s.isStopping()
+	began := time.Now()
+	changed, err := s.changes.take(ctx)
+	if err != nil {
+		return false, err
+	}
+	heard := time.Now()
+	for key := range changed {
+		s.chores.add(s.Rewrite, key, true)
+	}
+	if s.board.status().State != Stalled {
+		keys, err := s.pass.next(ctx, 4*s.Parallel)
+		if err != nil {
+			return false, err
+		}
+		for _, key := range keys {
+			s.chores.add(s.Rewrite, key, false)
+		}
+	} else if len(s.chores) > maxChangedBytes/(4*nameOverhead) {
+		return false, errTooMany
+	}
+
+	err = s.doChores(ctx)
+	if s.mirror.sawWrite.Swap(false) {
+		s.lastWrite = heard
+	}
+	if errors.As(err, new(Refusal)) || errors.As(err, new(sourceError)) {
+		return false, err
+	} else if err != nil {
+		s.hangUp()
+		s.board.update(func(s *Status) { s.State, s.Trouble = Stalled, err })
+		wait.Sleep(ctx, retryPause)
+		return false, ctx.Err()
+	}
+	if !s.pass.isOver() {
+		s.board.update(func(status *Status) { status.State, status.Compared = Comparing, s.pass.scanned })
+		return stopping, nil
+	}
+	if len(s.chores) == 0 {
+		over = stopping && (began.Sub(s.lastWrite) >= s.Quiet || began.Sub(s.stoppedAt) >= s.Quiet+time.Second)
+		if err := s.judge(ctx, began, over); err != nil {
+			return false, err
+		}
+	}
+	wait.Sleep(ctx, roundPause)
+	return over, nil
+}
+
+// judge follows a round that has left nothing undone. Picket then has every write from before the round began,
+// provided that the masters which were listened to are still the source's.
+func (s *stint) judge(ctx context.Context, began time.Time, last bool) error {
+	s.lag, s.through = max(s.lag, time.Since(cmp.Or(s.through, began))), began
+	state, leftOut := Following, s.ledger.leftOut.Load()
+	if quiet := began.Sub(s.lastWrite) >= s.Quiet; quiet && leftOut > 0 {
+		state = Incomplete
+	} else if quiet {
+		state = Safe
+	}
+	before := s.board.status().State
+	if state == before && !last && time.Since(s.lastVerdict) < reportEvery {
+		return nil
+	}
+	if err := s.origin.confirm(ctx, s.mirror.source); err != nil {
+		return err
+	}
+	if err := s.ledger.writeList(s.saved.list); err != nil {
+		return Refusal{err}
+	}
+	s.lastVerdict = time.Now()
+	s.board.publish(func(status *Status) {
+		status.State, status.Through, status.Lag, status.LeftOut = state, began, s.lag, leftOut
+		status.QuietFor = began.Sub(s.lastWrite)
+	})
+	s.lag = 0
+	return nil
+}
+
+func (s *stint) doChores(ctx context.Context) error {
+	if s.picket == nil {
+		if err := s.dialPicket(ctx); err != nil {
+			return err
+		}
+	}
+	s.mirror.picket = s.picket
+	return s.mirror.do(ctx, s.chores)
+}
+
+// dialPicket tries the next node. Any node reads any key, and every read is current.
+func (f *follower) dialPicket(ctx context.Context) error {
+	addrs := f.Picket.InitAddress
+	f.Picket.InitAddress = slices.Concat(addrs[1:], addrs[:1])
+	node, err := dialShard(ctx, f.Picket, addrs[0])
+	if err != nil {
+		return err
+	}
+	f.picket, node.anyProcess = node, true
+	if _, _, err := node.masters(ctx); err == nil { // The nodes that the user gave may all go.
+		others := slices.DeleteFunc(slices.Collect(maps.Keys(node.nodes)), func(addr string) bool { return slices.Contains(addrs, addr) })
+		f.Picket.InitAddress = append(f.Picket.InitAddress, others...)
+	}
+	return nil
+}
+
+func (f *follower) hangUp() {
+	if f.picket != nil {
+		f.picket.conn.Close()
+		f.picket = nil
+	}
+}

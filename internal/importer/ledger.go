@@ -1,0 +1,167 @@
+package importer
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallow-arcade/picket/internal/scratch"
+)
+
+// ledger is a follower's record of each key that it has met, by its name in Picket. It is how the follower knows
+// what it may change or delete there, and which keys have left the source while it was not listening.
+// Different keys may be used concurrently.
+type ledger struct {
+	table       *scratch.Table
+	leftOut     atomic.Int64
+	listIsStale atomic.Bool
+}
+
+// A row's first byte says what it holds.
+const (
+	rowJob     = 'j' // what the ledger is of
+	rowRecord  = 'k'
+	rowLeftOut = 'l' // a line of the list
+)
+
+func row(kind byte, name string) []byte { return append([]byte{kind}, name...) }
+
+// claim says whose a key in Picket is.
+type claim uint8
+
+const (
+	notBrought  claim = iota
+	brought           // It is the follower's for as long as it has one of the record's sums.
+	halfWritten       // It is the follower's whatever it holds, since its TXNs have not all been sent.
+)
+
+type record struct {
+	exists bool
+	from   string // the key's name in the source
+	// pending is the request ID of a TXN that may yet commit. It is on disk before the TXN is sent.
+	pending string
+	leftOut string // why Picket does not have what the source has
+	claim   claim
+	// before and after are the sums of the key's contents, without and with the pending TXN.
+	before, after uint64
+	// due is the first deadline in the key. It is 0, and so has passed, if a TXN has left that unknown.
+	due int64
+	// pass is the last one that has compared the key.
+	pass uint64
+}
+
+// owns reports whether Picket's key is as the follower has left it, or is missing by no client's doing.
+func (r record) owns(held *contents) bool {
+	if held == nil {
+		wasThere := r.claim == brought && r.before != 0 && r.after != 0 && r.leftOut != leftForeign && r.leftOut != leftOrphan
+		return !wasThere || isDue(r.due, time.Now().Add(time.Minute).UnixMilli()) // Picket's clock may be ahead.
+	}
+	sum := held.sum()
+	return r.claim == halfWritten || r.claim == brought && (sum == r.before || sum == r.after)
+}
+
+func openLedger(dir, job string) (*ledger, error) {
+	table, err := scratch.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	l := &ledger{table: table}
+	l.listIsStale.Store(true)
+	earlier, found, err := table.Lookup(row(rowJob, ""))
+	if found && string(earlier) != job {
+		err = refuse("%s is of an import with another Picket cluster, database or --rewrite; use another --dir", dir)
+	}
+	if err == nil {
+		err = cmp.Or(table.Set(row(rowJob, ""), []byte(job), pebble.Sync), l.eachLeftOut(func([]byte) { l.leftOut.Add(1) }))
+	}
+	if err != nil {
+		table.Close()
+	}
+	return l, err
+}
+
+func (l *ledger) get(name string) (record, error) {
+	value, found, err := l.table.Lookup(row(rowRecord, name))
+	if !found {
+		return record{due: noDeadline}, err
+	}
+	return decodeRecord(value), nil
+}
+
+func decodeRecord(value []byte) record {
+	number := func(i int) uint64 { return binary.BigEndian.Uint64(value[1+8*i:]) }
+	words := unpack(string(value[1+8*4:]))
+	return record{true, words[0], words[1], words[2], claim(value[0]), number(0), number(1), int64(number(2)), number(3)}
+}
+
+func (r record) encode() []byte {
+	out := []byte{byte(r.claim)}
+	for _, number := range []uint64{r.before, r.after, uint64(r.due), r.pass} {
+		out = binary.BigEndian.AppendUint64(out, number)
+	}
+	return pack(out, r.from, r.pending, r.leftOut)
+}
+
+// replace stores a key's next record in place of its present one.
+func (l *ledger) replace(name string, present *record, next record, durability *pebble.WriteOptions) error {
+	if next == *present || !next.exists && !present.exists {
+		return nil
+	}
+	batch := l.table.NewBatch() // Its methods fail only if it has an index.
+	defer batch.Close()
+	if next.exists {
+		_ = batch.Set(row(rowRecord, name), next.encode(), nil)
+	} else {
+		_ = batch.Delete(row(rowRecord, name), nil)
+	}
+	more := int64(0)
+	if present.leftOut != "" {
+		_ = batch.Delete(row(rowLeftOut, name), nil)
+		more--
+	}
+	if next.leftOut != "" {
+		_ = batch.Set(row(rowLeftOut, name), appendListLine(nil, next.from, next.leftOut), nil)
+		more++
+	}
+	if err := batch.Commit(durability); err != nil {
+		return err
+	}
+	if next.leftOut != present.leftOut {
+		l.leftOut.Add(more)
+		l.listIsStale.Store(true)
+	}
+	*present = next
+	return nil
+}
+
+// unvisited returns the source's names of some keys that a pass has not compared, and the row to go on from, which is nil at the end.
+func (l *ledger) unvisited(pass uint64, from []byte) (keys []string, next []byte, err error) {
+	seen := 0
+	err = l.table.Walk(from, row(rowRecord+1, ""), func(place, value []byte) bool {
+		if seen++; len(keys) == pageKeys || seen > 100*pageKeys {
+			next = append(next, place...)
+		} else if r := decodeRecord(value); r.pass != pass {
+			keys = append(keys, r.from)
+		}
+		return next == nil
+	})
+	return keys, next, err
+}
+
+func (l *ledger) eachLeftOut(use func(line []byte)) error {
+	return l.table.Walk(row(rowLeftOut, ""), row(rowLeftOut+1, ""), func(_, line []byte) bool { use(line); return true })
+}
+
+// writeList brings the list of the keys that are left out up to date.
+func (l *ledger) writeList(list *os.File) error {
+	if !l.listIsStale.Swap(false) {
+		return nil
+	}
+	out := bufio.NewWriter(list)
+	return cmp.Or(list.Truncate(0), l.eachLeftOut(func(line []byte) { out.Write(line) }), out.Flush())
+}

@@ -1,0 +1,49 @@
+package importer
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+const exported = `["PEXPIREAT","é","4000000000000"]
+["SET","é",{"base64":"/wA="}]
+["HSET","items","sword","1"]
+["SADD",{"base64":"/g=="},"a","\ufffd"]
+["ZADD","board","-inf","ann",0.1,"bob"]
+["XADD","log","10-0","b","1","a","2"]
+["XADD","log","9-0","b","1"]
+["XADD","empty","MAXLEN","0","7-0","",""]
+["hset","items","rental",9007199254740993]
+["HPEXPIREAT","items","4000000000001","FIELDS","1","rental"]
+`
+
+func TestLinesAreReadHoweverTheyWereSaved(t *testing.T) {
+	s := newSides(t)
+	s.run(s.redis, "SET é \xff\x00 PXAT 4000000000000", "HSET items sword 1 rental 9007199254740993", "SADD \xfe a \ufffd", "ZADD board -inf ann 0.1 bob",
+		"XADD log 9-0 b 1", "XADD log 10-0 b 1 a 2", "XADD empty MAXLEN 0 7-0 a 1")
+	want := s.dump(s.redis)
+	windows := strings.ReplaceAll(exported, "\n", " \r\n\r\n")
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)
+	for _, text := range []string{strings.TrimSpace(exported), "\ufeff" + windows, wide} {
+		result, err := Load(t.Context(), s.Options, strings.NewReader(text))
+		must(t, err)
+		s.expectInPicket(want)
+		if at := s.picket.HPExpireTime(t.Context(), "items", "rental", "sword").Val(); result.Counts != (Counts{Copied: 6}) || at[0] != 4000000000001 || at[1] != -1 {
+			t.Errorf("got %+v, and the fields' deadlines are %v", result.Counts, at)
+		}
+		for key := range want {
+			must(t, s.picket.Del(t.Context(), key).Err())
+		}
+	}
+
+	for _, bad := range []string{`["SET","a"`, `["SET","a",null]`, `{"a":1}`, `["SET","a","` + "\xe9" + `"]`, `["SET","a","\ud800"]`, `["DEL","a","b"]`,
+		`["SET","items","1"]`, `["HSET","items","sword","2"]`, `["PEXPIREAT","a","5"]`, `["ZADD","a","nan","b"]`, `["XADD","a","*","b","c"]`} {
+		if _, err := Load(t.Context(), s.Options, strings.NewReader(exported+bad)); !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), "line 11") {
+			t.Errorf("%s gives %v", bad, err)
+		}
+	}
+	s.expectInPicket(nil)
+}

@@ -1,0 +1,223 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/command"
+)
+
+// mirror makes keys in Picket what they are in the source. It reads both sides and writes the difference,
+// so it does not matter how often a key is given to it, or what has become of an earlier try.
+type mirror struct {
+	*Options
+	room       *room
+	ledger     *ledger
+	source     *source
+	picket     *shard
+	pass       uint64
+	sortedSets sortedSetSupport
+	// sawWrite is set when the source has changed by more than its deadlines account for.
+	sawWrite atomic.Bool
+}
+
+// chores are the keys to compare, by their names in Picket.
+type chores map[string]*chore
+
+type chore struct {
+	name    string
+	from    []string // the source's keys that have that name. At most one may exist.
+	changed bool     // The source has said so.
+	record  record
+	done    bool
+}
+
+func (all chores) add(rules Rules, key string, changed bool) {
+	name := rules.apply(key)
+	if all[name] == nil {
+		all[name] = &chore{name: name}
+	}
+	all[name].addSource(key)
+	all[name].changed = all[name].changed || changed
+}
+
+func (c *chore) addSource(key string) {
+	if !slices.Contains(c.from, key) {
+		c.from = append(c.from, key)
+	}
+}
+
+// sourceError is one after which changes may have been missed.
+type sourceError struct{ error }
+
+const (
+	leftForeign = "is in Picket with other contents, which this import did not write; delete it there and run this again, or give --replace"
+	leftDeleted = "has been deleted in Picket since it was brought; --replace brings it again"
+	leftOrphan  = "has left the source, but is in Picket with contents that this import did not write; delete it there, and run this again"
+)
+
+// do removes the chores that it has done. Others may be left even with no error, if their keys changed meanwhile.
+func (m *mirror) do(ctx context.Context, all chores) error {
+	defer maps.DeleteFunc(all, func(_ string, c *chore) bool { return c.done })
+	byShard := map[*shard][]*chore{}
+	for _, c := range all {
+		if err := m.prepare(ctx, c); err != nil {
+			return err
+		}
+		s := m.source.shardOf(c.from[0])
+		byShard[s] = append(byShard[s], c)
+	}
+	list := slices.Concat(slices.Collect(maps.Values(byShard))...)
+	return m.room.each(len(list), func(start, end int) func(int, *place) error {
+		var keys, names []string
+		for _, c := range list[start:end] {
+			keys, names = append(keys, c.from[0]), append(names, c.name)
+		}
+		wanted, held := m.source.beginReads(ctx, keys), m.picket.beginReads(ctx, names)
+		return func(i int, p *place) error {
+			err := m.compare(ctx, list[i], p, wanted[i-start], held[i-start])
+			list[i].done = err == nil
+			if errors.Is(err, errRetyped) || errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrWrongType) {
+				return nil
+			}
+			return err
+		}
+	})
+}
+
+// prepare loads a chore's record, and leaves it one key in the source and no TXN in doubt.
+func (m *mirror) prepare(ctx context.Context, c *chore) (err error) {
+	if c.record, err = m.ledger.get(c.name); err != nil {
+		return err
+	} else if c.record.exists {
+		c.addSource(c.record.from)
+	}
+	for len(c.from) > 1 {
+		// The first is asked for twice, so that its RENAME to the second does not pass for a collision.
+		var found [3]bool
+		for i := range found {
+			key := c.from[i%2]
+			if found[i], err = m.source.shardOf(key).do(ctx, "EXISTS", key).AsBool(); err != nil {
+				return sourceError{err}
+			}
+		}
+		if found == [3]bool{true, true, true} {
+			return collision(c.from[0], c.from[1], c.name)
+		} else if found[2] {
+			c.from[1] = c.from[0]
+		}
+		c.from = c.from[1:]
+	}
+	if c.record.pending == "" {
+		return nil
+	}
+	unsent, err := forestall(ctx, m.Target, c.name, c.record.pending)
+	if err != nil {
+		return err
+	}
+	next := c.record
+	next.pending = ""
+	if unsent {
+		next.after = next.before
+	}
+	return m.ledger.replace(c.name, &c.record, next, pebble.NoSync)
+}
+
+func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPicket beginning) error {
+	grow := func(bytes int) error { p.grow(bytes); return nil }
+	wanted, err := m.source.shardOf(inSource.key).read(ctx, inSource, grow)
+	if err == nil {
+		m.warnOfGroups(wanted)
+		err = wanted.rename(c.name)
+	} else if err != errVanished && !errors.As(err, new(unfit)) {
+		return sourceError{fmt.Errorf("reading %.100q: %w", inSource.key, err)}
+	}
+	if err == nil {
+		err = m.sortedSets.check(ctx, m.Target, wanted)
+	}
+	reason, isUnfit := errors.AsType[unfit](err)
+	if isUnfit && err != errRetyped || err == errVanished {
+		wanted = nil
+	} else if err != nil {
+		return err
+	}
+	held, err := m.picket.read(ctx, inPicket, grow)
+	if err == errVanished || len(c.name) > command.MaxKey {
+		held = nil
+	} else if err != nil {
+		return err
+	}
+	p.settle(wanted.weight() + held.weight())
+	if c.changed && !(isUnfit && c.record.leftOut == string(reason)) && m.isWrite(c.record, held, wanted) {
+		m.sawWrite.Store(true)
+	}
+
+	sum := wanted.sum()
+	next := record{exists: wanted != nil || isUnfit, from: inSource.key, leftOut: string(reason),
+		before: sum, after: sum, due: wanted.firstDeadline(), pass: m.pass}
+	mayWrite := c.record.owns(held) || m.Replace && (wanted != nil || c.record.claim != notBrought)
+	if mayWrite && wanted != nil {
+		next.claim = brought
+	} else if !mayWrite {
+		next.claim, next.before, next.after = c.record.claim, c.record.before, c.record.after
+	}
+	switch {
+	case held.equal(wanted):
+	case mayWrite:
+		if err := m.write(ctx, c, differenceOf(c.name, held, wanted)); err != nil {
+			return fmt.Errorf("writing %.100q: %w", c.name, err)
+		}
+	case held == nil:
+		next.leftOut = leftDeleted
+	case wanted != nil:
+		next.leftOut = leftForeign
+	case c.record.exists:
+		next.exists, next.leftOut = true, cmp.Or(next.leftOut, leftOrphan)
+	}
+	return m.ledger.replace(c.name, &c.record, next, pebble.NoSync)
+}
+
+// clockLeeway is how far either side's clock may be ahead, before a key that runs out passes for a write.
+const clockLeeway = time.Second
+
+// isWrite tells a client's write from the other reasons for which Redis names a key: a deadline, or a write to another database.
+func (m *mirror) isWrite(r record, held, wanted *contents) bool {
+	now := time.Now().Add(clockLeeway).UnixMilli()
+	ranOut := isDue(r.due, now) && wanted.firstDeadline() != r.due && (wanted == nil || wanted.kind == collectionKinds["hash"])
+	if ranOut {
+		return !held.at(now).equal(wanted.at(now))
+	}
+	return len(m.source.otherDatabases) == 0 || !held.equal(wanted)
+}
+
+// write puts each TXN in the ledger before it sends it. So no key is in Picket without its record, whenever the command dies.
+func (m *mirror) write(ctx context.Context, c *chore, d *difference) error {
+	intent := record{exists: true, from: c.from[0], claim: brought, before: d.held.sum(), after: d.wanted.sum()}
+	earlier, first := c.record, true
+	for txn, alone := range d.txns() {
+		intent.pending = txn.ID()
+		if !alone {
+			intent.claim = halfWritten
+		}
+		if err := m.ledger.replace(c.name, &c.record, intent, pebble.Sync); err != nil {
+			return err
+		}
+		err := commit(ctx, m.Target, txn)
+		if err != nil && first && !errors.Is(err, client.ErrInDoubt) {
+			return cmp.Or(m.ledger.replace(c.name, &c.record, earlier, pebble.Sync), err)
+		} else if err != nil {
+			return err
+		}
+		first = false
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/redis/rueidis"
+
+	"github.com/tallow-arcade/picket/internal/durable"
+)
+
+// origin finds a follower's source again after a failover. It also keeps the follower from taking
+// another Redis for it, since that would have it delete every key that it has brought.
+type origin struct {
+	path    string
+	options rueidis.ClientOption
+
+	// From is the address that the user gave.
+	From string `json:"from"`
+	// Nodes are a cluster's addresses, each with the name that it announces.
+	Nodes map[string]string `json:"nodes,omitempty"`
+	// Marks are the source's addresses and replication IDs.
+	Marks []string `json:"marks"`
+}
+
+func loadOrigin(path string, options rueidis.ClientOption) (*origin, error) {
+	o := &origin{path: path, options: options}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return o, nil
+	} else if err = cmp.Or(err, json.Unmarshal(data, o)); err != nil {
+		return nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	return o, nil
+}
+
+// open returns the source's masters as they are now.
+func (o *origin) open(ctx context.Context) (*source, error) {
+	from := o.options.InitAddress[0]
+	src, err := openSourceAt(ctx, o.options, from, "")
+	if err != nil && from == o.From {
+		for addr, name := range o.Nodes { // Each call tries one, at random.
+			if other, failed := openSourceAt(ctx, o.options, addr, name); failed == nil {
+				src, err = other, nil
+			}
+			break
+		}
+	}
+	unsynced, _ := errors.AsType[unsyncedError](err)
+	master := unsynced.master
+	if err == nil && src.master != "" {
+		src.close()
+		master = src.master
+	}
+	if master != "" { // A replica is always a little behind, and cannot say how far.
+		if src, err = openSourceAt(ctx, o.options, master, ""); err != nil {
+			err = fmt.Errorf("%s is a replica, so its master %s is followed: %w", from, master, err)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := o.accept(src); err != nil {
+		src.close()
+		return nil, err
+	}
+	return src, nil
+}
+
+func (o *origin) accept(src *source) error {
+	from := o.options.InitAddress[0]
+	switch {
+	case src.shards[0].isPicket:
+		return refuse("--follow reads Redis and Valkey; to move a Picket, use `picket archive` and `picket restore`, which also bring its request IDs")
+	case src.master != "":
+		return errors.New("it is a replica of a replica; give the master as --from")
+	case o.From != "" && o.From != from && !slices.ContainsFunc(src.marks, func(mark string) bool { return slices.Contains(o.Marks, mark) }):
+		return refuse("this --dir is of an import from %s, whose keys would now be deleted; use another --dir, "+
+			"or if %s has the same data, delete %s", o.From, from, o.path)
+	case o.From == from && slices.Equal(o.Marks, src.marks) && maps.Equal(o.Nodes, src.nodes):
+		return nil
+	}
+	o.From, o.Marks, o.Nodes = from, src.marks, src.nodes
+	data, err := json.Marshal(o)
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(o.path, data)
+}
+
+// confirm fails unless the source still has the same masters, with the same slots.
+func (o *origin) confirm(ctx context.Context, src *source) (err error) {
+	var now *source
+	if addr := src.shards[0].addr; src.nodes != nil { // The node that the user gave may be gone for good.
+		now, err = openSourceAt(ctx, o.options, addr, src.nodes[addr])
+	} else {
+		now, err = o.open(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	defer now.close()
+	if now.layout != src.layout {
+		return errSourceChanged
+	}
+	src.otherDatabases = now.otherDatabases
+	return o.accept(now)
+}

@@ -1,0 +1,113 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/redis/rueidis"
+	"golang.org/x/sync/errgroup"
+)
+
+// watch hears the name of every key that changes in the source. It uses what Redis has for clients' caches, CLIENT TRACKING
+// with BCAST, which needs no setting changed and no administrator's command.
+type watch struct {
+	conns   []rueidis.DedicatedClient // one for each master. None is ever made anew, so one that answers has missed nothing.
+	closers []func()
+
+	mu      sync.Mutex
+	changed map[string]struct{}
+	bytes   int
+	missed  error
+}
+
+// maxChangedBytes bounds the names that wait. Beyond it they are dropped, and all keys are compared again.
+const maxChangedBytes, nameOverhead = 256 << 20, 64
+
+var (
+	errFlushed = errors.New("the source was flushed, or a connection to it broke")
+	errTooMany = errors.New("more keys have changed than this command can keep in memory")
+)
+
+func startWatch(ctx context.Context, src *source) (*watch, error) {
+	w := &watch{changed: map[string]struct{}{}}
+	for _, s := range src.shards {
+		if err := w.add(ctx, s); err != nil {
+			w.close()
+			return nil, fmt.Errorf("asking %s for its changes, with HELLO 3 and CLIENT TRACKING (Redis 6 or later): %w", s.addr, err)
+		}
+	}
+	return w, nil
+}
+
+func (w *watch) add(ctx context.Context, s *shard) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	options := s.options
+	options.AlwaysRESP2 = false
+	pool, err := rueidis.NewClient(options)
+	if err != nil {
+		return err
+	}
+	conn, _ := pool.Dedicate()
+	w.conns, w.closers = append(w.conns, conn), append(w.closers, conn.Close, pool.Close)
+	conn.SetOnInvalidations(w.hear)
+	// The library would silently do without RESP3, and Redis would then accept the tracking and send nothing.
+	replies := conn.DoMulti(ctx, conn.B().Arbitrary("HELLO", "3").Build(),
+		conn.B().Arbitrary("CLIENT", "TRACKING", "ON", "BCAST").Build(), conn.B().Arbitrary("INFO", "server").Build())
+	info, err := parseInfo(replies[2])
+	if err := cmp.Or(replies[0].Error(), replies[1].Error(), err); err != nil {
+		return err
+	} else if info["run_id"] != s.runID {
+		return errSourceChanged
+	}
+	return nil
+}
+
+func (w *watch) hear(keys []rueidis.RedisMessage) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if keys == nil {
+		w.missed = errFlushed
+	}
+	for _, message := range keys {
+		key, _ := message.ToString()
+		if _, known := w.changed[key]; known || w.missed != nil {
+			continue
+		}
+		w.changed[key] = struct{}{}
+		w.bytes += len(key) + nameOverhead
+		if w.bytes > maxChangedBytes {
+			w.missed = errTooMany
+		}
+	}
+}
+
+// take returns the keys that have changed since the last call. Those include every write that was acknowledged before this one.
+func (w *watch) take(ctx context.Context) (map[string]struct{}, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var group errgroup.Group
+	for _, conn := range w.conns {
+		// Redis sends the names at the end of a turn of its loop, so they may follow the reply to the first PING, but not to the second.
+		ping := func() error { return conn.Do(ctx, conn.B().Ping().Build()).Error() }
+		group.Go(func() error { return cmp.Or(ping(), ping()) })
+	}
+	err := group.Wait()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	changed := w.changed
+	w.changed, w.bytes = map[string]struct{}{}, 0
+	if err != nil {
+		return nil, fmt.Errorf("a connection to the source broke: %w", err)
+	}
+	return changed, w.missed
+}
+
+func (w *watch) close() {
+	for _, closeOne := range w.closers {
+		closeOne()
+	}
+}
