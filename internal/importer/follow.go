@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/redis/rueidis"
@@ -39,11 +40,13 @@ const (
 // over all keys if that has not ended, and has the mirror compare them. No key is thus ever in two hands.
 type follower struct {
 	FollowOptions
-	origin *origin
-	ledger *ledger
-	saved  *checkpoint // only for its lock and its list
-	board  *statusBoard
-	picket *shard // nil after an error
+	origin       *origin
+	ledger       *ledger
+	saved        *checkpoint // only for its lock and its list
+	board        *statusBoard
+	picket       *shard // nil after an error
+	cluster      string // the Picket that the ledger is of
+	noteStranger func()
 
 	stop      <-chan struct{}
 	stoppedAt time.Time
@@ -58,7 +61,11 @@ func Follow(ctx context.Context, o FollowOptions) (_ Status, err error) {
 	if err != nil {
 		return Status{}, err
 	}
-	f := &follower{FollowOptions: o, stop: ctx.Done()}
+	f := &follower{FollowOptions: o, cluster: j.Cluster, stop: ctx.Done()}
+	f.noteStranger = sync.OnceFunc(func() {
+		o.Notice("Picket has some of the source's keys already. If another import brought them, it may also have keys that the source " +
+			"has deleted since. Those cannot be told from Picket's own, and stay.")
+	})
 	if f.saved, err = lockCheckpoint(o.Dir); err != nil {
 		return Status{}, err
 	}
@@ -84,6 +91,10 @@ func (f *follower) keepFollowing(ctx context.Context) error {
 	for {
 		err := f.followOnce(ctx)
 		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil { // Its last look has taken too long.
+			f.board.update(func(s *Status) { s.State = min(s.State, Following) })
 			return nil
 		}
 		wasListening := f.board.status().State != Unheard
@@ -134,7 +145,7 @@ func (f *follower) followOnce(ctx context.Context) error {
 	defer changes.close()
 	f.hasBegun = true
 	s := &stint{follower: f, changes: changes, pass: newPass(src, f.ledger), chores: chores{}, lastWrite: time.Now()}
-	s.mirror = &mirror{Options: &f.Options, room: newRoom(f.Parallel), ledger: f.ledger, source: src, pass: s.pass.id}
+	s.mirror = &mirror{Options: &f.Options, room: newRoom(f.Parallel), ledger: f.ledger, source: src, pass: s.pass.id, noteStranger: f.noteStranger}
 	f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
 	for {
 		if over, err := s.round(ctx); over || err != nil {
@@ -151,7 +162,8 @@ type stint struct {
 	mirror  *mirror
 	chores  chores
 	// lastWrite is no earlier than the last write that has been heard of.
-	lastWrite, lastVerdict time.Time
+	lastWrite                   time.Time
+	lastVerdict, lastIdentified time.Time
 	// through is when the last round began that left nothing undone. lag is the oldest that has been since the last verdict.
 	through time.Time
 	lag     time.Duration
@@ -240,6 +252,14 @@ func (s *stint) doChores(ctx context.Context) error {
 		if err := s.dialPicket(ctx); err != nil {
 			return err
 		}
+	}
+	if time.Since(s.lastIdentified) >= reportEvery {
+		if cluster, err := s.picket.askCluster(ctx); err != nil {
+			return err
+		} else if cluster != "" && cluster != s.cluster {
+			return refuse("another Picket cluster now answers at %s; to fill that one, use another --dir", s.picket.addr)
+		}
+		s.lastIdentified = time.Now()
 	}
 	s.mirror.picket = s.picket
 	return s.mirror.do(ctx, s.chores)

@@ -26,8 +26,7 @@ func (s *sides) dump(servers ...*redis.Client) map[string]string {
 	ctx, all := s.Context(), map[string]string{}
 	for _, r := range servers {
 		keys := r.Scan(ctx, 0, "", 1000).Iterator()
-		for keys.Next(ctx) {
-			key := keys.Val()
+		for key := range keys.Vals(ctx) {
 			var value any
 			kind := r.Type(ctx, key).Val()
 			switch kind {
@@ -239,6 +238,14 @@ func TestAFollowerGoesToTheNewMasterAndToNoStranger(t *testing.T) {
 	s.Source.InitAddress = []string{stranger.Options().Addr}
 	s.follow().expectRefusal("would now be deleted")
 	s.expectInPicket(s.dump(replica))
+}
+
+func TestAFollowerDoesNotVouchForAnotherPicket(t *testing.T) {
+	s := newSides(t)
+	first := s.Target
+	s.startPicket()
+	s.Target = first
+	s.follow().expectRefusal("another Picket cluster")
 }
 
 func TestAFollowerGoesThroughAResharding(t *testing.T) {

@@ -26,6 +26,8 @@ type mirror struct {
 	picket     *shard
 	pass       uint64
 	sortedSets sortedSetSupport
+	// noteStranger is called for each key that both sides have, and the ledger does not.
+	noteStranger func()
 	// sawWrite is set when the source has changed by more than its deadlines account for.
 	sawWrite atomic.Bool
 }
@@ -161,8 +163,16 @@ func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPi
 		m.sawWrite.Store(true)
 	}
 
+	if held != nil && wanted != nil && !c.record.exists {
+		m.noteStranger()
+	}
+	return m.reconcile(ctx, c, held, wanted, reason)
+}
+
+// reconcile gives Picket what is wanted if the key is the follower's to change, and otherwise lists it. An unfit key is wanted gone.
+func (m *mirror) reconcile(ctx context.Context, c *chore, held, wanted *contents, reason unfit) error {
 	sum := wanted.sum()
-	next := record{exists: wanted != nil || isUnfit, from: inSource.key, leftOut: string(reason),
+	next := record{exists: wanted != nil || reason != "", from: c.from[0], leftOut: string(reason),
 		before: sum, after: sum, due: wanted.firstDeadline(), pass: m.pass}
 	mayWrite := c.record.owns(held) || m.Replace && (wanted != nil || c.record.claim != notBrought)
 	if mayWrite && wanted != nil {
