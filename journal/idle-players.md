@@ -101,7 +101,7 @@ They differ too much to compare the versions. The nodes still read 29 and 33 KB 
 ## Logins at 5,000 a second
 
 The logins above came one at a time. These came at the aim's rate, on 64 connections, each a pipeline of one player's 7.5 keys. One node had 250,000 players, and shared three cores of a busy machine with the client.
-Its tables left the page cache ten times a second. Each row is five rounds of 10,000 on one process, and the last is three such. The client checked only that each key was there. `bench/measure logins-alone` is the same load with every answer checked.
+Its tables left the page cache ten times a second. Each row is five rounds of 10,000 on one process, and the last is three such. The client checked only that each key was there. `bench/measure logins-alone` is the same load with every answer checked. One run of that, with 100,000 players and 40 MiB, gave 203 µs and a p99 of 9.2 ms.
 
 | | Cache | CPU a login, µs | p99, ms |
 |---|--:|---|---|

@@ -87,6 +87,7 @@ Pebble's point reads, most of that to seeks in memtables. The tree's own work wa
 
 A changed score logs two leaves, which were half of its 1.4 KB. Smaller leaves would add a level at a million members, and so two lookups to each rank (calculated).
 Instead each entry now leaves out what its score and its name share with the one before, and its score's last zeros. The tree keeps its shape. Random names and fractional scores gain little.
+In `bench/features scores` with 40,000 members, five nodes wrote 18.6 KB to files and sockets for each change, and now 11.4. That is one run each, and the builds differ in other work too.
 
 Ranks and ranges had unpacked every branch on their way into two slices. They now walk the stored bytes.
 `bench/features ranks` with 200,000 members ran both builds at once on three busy cores, and compared 1,000 answers of each kind with Valkey's. These are µs of the server's CPU, in three rounds:
