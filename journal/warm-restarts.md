@@ -53,7 +53,9 @@ Each row ran once, with five nodes on one disk, and each ledger was correct. Tim
 **So 10 s is shown only at the smaller size, and ten times the data is later.** The restart of one node never lowered the rate.
 In the second row writes had been outside the limit before any restart, and a bare `fdatasync` took over 10 ms in 16 of the 22 slow seconds. A node took 6.2 s to load its list there, and the list filled its cache: players who had just been made count as in use.
 
-The time until a node serves grew because the larger runs had fuller logs, and a start reads all of its log. That stops growing at 1 GiB.
+The time until a node serves grew because the larger runs had fuller logs, and a start reads all of its log. That stops growing at 1 GiB. (This cause is reasoned from the bytes read.)
+A start now reads four segments side by side. With 1.1 GB of log out of the page cache, a store opened in 0.81, 0.61 and 0.72 s, in turn with 1.18, 1.12 and 1.06 s before. The table's runs were not repeated.
+Reading only what the tables lack would save more, but the log's index and its check for damage need the rest.
 
 ## Independent testing
 

@@ -43,17 +43,12 @@ func (l *Log) recover() error {
 	if err != nil {
 		return err
 	}
-	var data []byte
+	if err := eachSegment(o, segments, r.scanSegment); err != nil {
+		return err
+	}
 	var last segmentID
-	for _, s := range segments {
-		last = s.segmentID
-		data = slices.Grow(data[:0], s.size)[:s.size]
-		if err := readFile(o.FS, o.segmentPath(s.segmentID), data, 0); err != nil {
-			return err
-		}
-		if err := r.scanSegment(data, s.segmentID); err != nil {
-			return err
-		}
+	if len(segments) > 0 {
+		last = segments[len(segments)-1].segmentID
 	}
 	if err := r.heedSynced(last); err != nil {
 		return err
