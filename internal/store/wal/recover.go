@@ -75,7 +75,7 @@ func (r *recovery) startWriter(segments []segment) (err error) {
 	last := max(r.lastPlace.segment.number, r.suspect.segment.number)
 	used := slices.IndexFunc(segments, func(s segment) bool { return s.number == last }) + 1
 	w.full, w.frame.number = segments[:used:used], max(r.lastFrame, r.syncedFrame)
-	if w.current, err = prepareSegment(o, number, o.segmentSizeAfter(0), segments[used:], true); err != nil {
+	if w.current, err = prepareSegment(o, number, o.segmentSizeAfter(0), segments[used:], true, func() {}); err != nil {
 		return err
 	}
 	if used > 0 || r.syncedFrame > 0 {
@@ -85,7 +85,7 @@ func (r *recovery) startWriter(segments []segment) (err error) {
 		}
 	}
 	w.noteOldestFull()
-	w.prepareSpare(nil, false)
+	w.prepareSpare(nil, false, 0)
 	return nil
 }
 

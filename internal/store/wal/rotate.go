@@ -1,11 +1,14 @@
 package wal
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // spare is the next segment, and what the tables had flushed when it was ready.
@@ -17,7 +20,11 @@ type spare struct {
 
 // rotate moves on to the spare segment, and retires the oldest.
 func (w *writer) rotate() error {
-	old, next := w.current, <-w.spare
+	old, next := w.current, w.takeSpare()
+	var spread time.Duration
+	if old.used >= old.size { // Otherwise the rotation was asked for, and another may follow at once.
+		spread = min(time.Since(w.spareBegan)/2, longestSpread)
+	}
 	old.size = old.used
 	w.full, w.current = append(w.full, old.segment), next.openSegment
 	if err := old.file.Close(); err != nil {
@@ -40,8 +47,13 @@ func (w *writer) rotate() error {
 		}
 	}
 	w.full = w.full[len(retired):]
-	w.prepareSpare(retired, unflushed >= 0)
+	w.prepareSpare(retired, unflushed >= 0, spread)
 	return nil
+}
+
+func (w *writer) takeSpare() spare {
+	w.hurrySpare()
+	return <-w.spare
 }
 
 // needs reports whether the segments up to this one may have applied entries that the tables lack.
@@ -51,14 +63,22 @@ func (c *Chain) needs(s segment, flushed disk.Checkpoint) bool {
 	return ok && (flushed.Generation != c.index.generation.Load() || min(seq, c.Applied()) > flushed.Seq)
 }
 
-func (w *writer) prepareSpare(retired []segment, flush bool) {
+// longestSpread is enough to make the zeros of the largest segment a trickle.
+const longestSpread = 2 * time.Second
+
+// prepareSpare spreads the writing of any zeros over some time, unless hurrySpare is called. The log's syncs would queue behind a burst.
+func (w *writer) prepareSpare(retired []segment, flush bool, spread time.Duration) {
 	o, after := w.log.opts, w.current.segment
 	recycle := len(retired) > 0 && retired[len(retired)-1].number > w.unrecycled.Load()
+	size := o.segmentSizeAfter(after.size)
+	unhurried, hurry := context.WithCancel(context.Background())
+	w.spareBegan, w.hurrySpare = time.Now(), hurry
+	pause := func() { wait.Sleep(unhurried, spread*disk.SyncBytes/time.Duration(size)) }
 	go func() {
 		if flush {
 			o.Tables.Flush()
 		}
-		next, err := prepareSegment(o, after.number+1, o.segmentSizeAfter(after.size), retired, recycle)
+		next, err := prepareSegment(o, after.number+1, size, retired, recycle, pause)
 		o.Check(err)
 		w.spare <- spare{next, o.Tables.Flushed()}
 	}()

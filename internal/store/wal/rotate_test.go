@@ -1,7 +1,12 @@
 package wal
 
 import (
+	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -26,4 +31,55 @@ func TestWhatWasFlushedSaysNothingOfAReplacedChain(t *testing.T) {
 	if fill(1, 2); !c.needs(segment{}, flushed) {
 		t.Error("the new log's entries pass for the old one's")
 	}
+}
+
+type emptyTables struct{}
+
+func (emptyTables) Flushed() map[view.ChainID]disk.Checkpoint { return nil }
+func (emptyTables) Flush()                                    {}
+
+func TestASparesZerosAreSpreadOutButHoldUpNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, err := Open(Options{
+			Dir: "log", FS: vfs.NewMem(), Bytes: segmentsPerLog * 4 * disk.SyncBytes, Logger: slog.Default(), Tables: emptyTables{},
+			Synced: func(view.ChainID, uint64) {}, Wrote: func(int, time.Duration) {},
+			Check: func(err error) {
+				if err != nil {
+					panic(err)
+				}
+			},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		entry := kv.Entry{Effects: make(kv.Batch, 256<<10)}
+		fill := func(segments uint32) {
+			for until := l.writer.currentNumber.Load() + segments; l.writer.currentNumber.Load() < until; l.Drain() {
+				entry.Seq++
+				l.Chain(0).Append([]kv.Entry{entry}, 0)
+			}
+			synctest.Wait()
+		}
+		fillInASecond := func() {
+			time.Sleep(time.Second)
+			fill(1)
+			if len(l.writer.spare) > 0 {
+				t.Error("the zeros were written at once")
+			}
+		}
+		fill(4)
+		fillInASecond()
+		time.Sleep(time.Second / 2)
+		if len(l.writer.spare) == 0 {
+			t.Error("the spare was not ready in half the time")
+		}
+
+		fillInASecond()
+		began := time.Now()
+		fill(2)
+		fillInASecond()
+		if err := l.Close(); err != nil || time.Since(began) != time.Second {
+			t.Errorf("a burst and closing waited %v for zeros; the error is %v", time.Since(began)-time.Second, err)
+		}
+	})
 }

@@ -71,8 +71,8 @@ type openSegment struct {
 
 // prepareSegment makes a segment out of the last of the retired ones, if it may recycle that, and
 // deletes the others. Every block of it has been written before, so that its
-// syncs carry no metadata and need not wait for the file system's journal.
-func prepareSegment(o Options, number uint32, size int, retired []segment, recycle bool) (*openSegment, error) {
+// syncs carry no metadata and need not wait for the file system's journal. It calls pause between two pieces of zeros.
+func prepareSegment(o Options, number uint32, size int, retired []segment, recycle bool, pause func()) (*openSegment, error) {
 	s := &openSegment{segment: segment{segmentID: segmentID{number, rand.Uint32()}}}
 	path, dir := o.segmentPath(s.segmentID), o.Dir
 	for i, old := range retired {
@@ -94,7 +94,7 @@ func prepareSegment(o Options, number uint32, size int, retired []segment, recyc
 		return nil, err
 	}
 	bypassPageCache(s.file)
-	if err = s.growTo(size); err == nil && (len(retired) == 0 || !recycle) {
+	if err = s.growTo(size, pause); err == nil && (len(retired) == 0 || !recycle) {
 		err = disk.SyncDir(o.FS, dir)
 	}
 	if err != nil {
@@ -103,7 +103,7 @@ func prepareSegment(o Options, number uint32, size int, retired []segment, recyc
 	return s, nil
 }
 
-func (s *openSegment) growTo(size int) error {
+func (s *openSegment) growTo(size int, pause func()) error {
 	if s.size >= size {
 		return nil
 	}
@@ -114,6 +114,9 @@ func (s *openSegment) growTo(size int) error {
 			return err
 		}
 		s.size += len(step)
+		if s.size < size {
+			pause()
+		}
 	}
 	return nil
 }

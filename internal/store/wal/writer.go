@@ -40,9 +40,11 @@ type writer struct {
 	// sealDue says that a call to seal is on its way.
 	sealDue atomic.Bool
 
-	full    []segment // oldest first
-	current *openSegment
-	spare   chan spare // the next, which is prepared in the background
+	full       []segment // oldest first
+	current    *openSegment
+	spare      chan spare // the next, which is prepared in the background
+	spareBegan time.Time
+	hurrySpare func()
 
 	frame  frame
 	chains []*Chain // of frame.records
@@ -100,6 +102,9 @@ func (w *writer) write(jobs []job) {
 	w.timer.stop() // after every write, since a disk that hangs may do so in any
 	if entries > 0 {
 		l.opts.Wrote(int(size), w.timer.lag())
+	}
+	if w.current.used >= w.current.size/4*3 {
+		w.hurrySpare()
 	}
 
 	l.backlog.Add(-size)
@@ -211,5 +216,5 @@ func (w *writer) close() (err error) {
 		w.seal()
 		err = w.commit()
 	}
-	return errors.Join(err, w.synced.close(), w.current.file.Close(), (<-w.spare).file.Close())
+	return errors.Join(err, w.synced.close(), w.current.file.Close(), w.takeSpare().file.Close())
 }
