@@ -21,7 +21,7 @@ A loop for each core shares nothing. But a node's load is often ten busy connect
 measurement, and a light client would wait behind whichever heavy one shared its loop. One queue needs no balancing, and keeps [fair shares](fair-shares.md) as they are.
 So I mended the queue first. The other design was not built.
 
-`crew` measures the workers' busy time every 10 ms. The leader works alone up to 70%, and a larger crew is kept under 65% ([since changed](peak.md)). Within the crew, a helper is
+`crew` measures the workers' busy time every 10 ms. The leader works alone up to 70%, and a larger crew is kept under 65% (since changed [once](peak.md) and [again](lone-leader.md)). Within the crew, a helper is
 woken once the waiting tasks' last runs add up to 40 µs for each busy worker. Beyond it, one joins after 0.5 ms without a break.
 
 Polling without the lock means that a descriptor may be closed and reused before its event is looked at. So events name their sockets by serial numbers.

@@ -5,6 +5,8 @@ and a worker spins for a briefly held lock before it sleeps.
 
 **The aim of twice the work of `f1a3a4a` is missed.** A node does 1.24 times as much. **With real saves, the reads' p99 was 5.2 ms in the one run made, which is over the limit.**
 
+[A later entry](lone-leader.md) calls the second worker less often, and has newer figures.
+
 ## The problem, and how we knew
 
 To bring the reads' p99 under 5 ms, the loop had been made to call helpers sooner. That cost a third of its work for each CPU second, which is far more than some wake-ups should.

@@ -4,7 +4,8 @@ What the hardware allows, against what a node takes.
 
 ## The whole node at the peak
 
-**An operation takes 15 µs of CPU, against 18.5 for `f1a3a4a`** ([measured](peak.md#against-the-last-release-measured)). The hardware needs about 3.2 (reasoned). The aim of half the old cost is missed.
+**An operation of `many-players` takes 13.6 µs of CPU** ([measured](lone-leader.md#before-and-after-measured)), **against about 18.5 for `f1a3a4a`** ([on another day](peak.md#against-the-last-release-measured)).
+The hardware needs about 3.2 (reasoned). The aim of half the old cost is missed.
 The sections after this one are older than `f1a3a4a`, and their prices still hold.
 
 What each change since `f1a3a4a` gained by itself is below. The loads and the methods differ, so the gains do not multiply. Each entry has its runs.
@@ -24,25 +25,44 @@ What each change since `f1a3a4a` gained by itself is below. The loads and the me
 | Spinning at a shard or a replica | 1.06 and 1.11 | [peak](peak.md) |
 | Shared packets for questions; the links first | 0.99 and 1.03, which is within the noise | |
 | Two workers, which keeps the beat on | 1.05 to 1.16 | |
+| Dirty reads first, and beats on the time of day | 1.01, and 12% off the reads' p99 | [lone-leader](lone-leader.md) |
+| A helper that dozes, and steps in for a missed beat | 1.00, and 10% off that p99 | |
+| Six threads | 1.03, which is in doubt | |
+| A helper only for 250 µs of patient work, or after 4 ms | 1.03 for the step from 130 µs, and 1.02; about 1.1 from the old settings | |
 
-Where the time goes is below. It is from 9 s of one node's profile, with a beat of 1 ms, on a busy host, and before the spinning. A second profile, of all five nodes, agreed within about 2 points.
+Where the time goes is below. It is from 6 s of all five nodes of f119db84 at the real peak, with 300,000 players. That is before the last four rows above.
+An operation took 15.6 µs in that run. The host was busy for part of it, and the run missed the limits by far.
 
-| | Share of a node |
-|---|--:|
-| Answering reads, with fetching their memory and queueing the dirty ones | 17% |
-| Parsing requests | 7% |
-| Running writes at the head | 8% |
-| Peers' messages and leases, of which applying is 5.5 and fetching ahead 5 | 16% |
-| Receiving from sockets | 6.5% |
-| Sending to peers | 7% |
-| Sending to clients | 5% |
-| The log, without its sends | 5.5% |
-| Write-backs, and the feed | 4% |
-| Go's scheduler | 4% |
-| The rest: lanes and replies, decoding, polling, ticks, counting usage, the collector | about 20% |
+| | Share of a node | µs for each operation | Needs (reasoned) |
+|---|--:|--:|--:|
+| Parsing and answering reads, of which asking for memory is 5.6 points | 22.6% | 3.5 | 0.3 |
+| Finishing dirty reads and writes | 3.6% | 0.6 | 0.3 |
+| Clients' packets | 9.4% | 1.5 | 0.8 |
+| Parsing and running writes at the head | 9.1% | 1.4 | 0.16 |
+| The chain's logic and codec | 9.5% | 1.5 | 0.1 |
+| Applying, with its fetching | 7.6% | 1.2 | 0.3 |
+| Peers' packets | 8.5% | 1.3 | 0.2 |
+| The log's writes and syncs | 4.1% | 0.6 | 0.12 |
+| Write-backs, compactions and the feed | 5.8% | 0.9 | 0.3 |
+| Go's scheduler and monitor, and the loop's polls and sleeps | 12.6% | 2.0 | 0.6 |
+| Leases, and measuring the chains' sizes; both have changed since | 4.4% | 0.7 | 0.05 |
+| The rest | 2.8% | 0.4 | |
 
-The profile is flat. System calls are a quarter of it, and waiting for memory that was asked for ahead is 5%. No other function of Picket's is over 2%.
-Runs so short have no deep compactions.
+The profile is flat. The kernel is 36% of it, and waiting for memory that was asked for ahead is 6%. No other function of Picket's is over 1.5%.
+
+**Much of the gap is the price of small batches** (reasoned). A connection brings about 20 reads or a few writes at a time, and finds its code and data cold.
+A write takes the head 35 µs here, against 13 with writes alone. A send to a client takes 15 µs, against 3.9 in a tight loop.
+Larger batches are to be had, but each percent of work costs about two of the reads' p99. With a leader that is nearly always alone, a node reaches 96,000 operations per CPU second, and misses the limit.
+
+| Still out of reach | Where the time goes |
+|---|---|
+| Twice the work at the peak | Above |
+| 2.5 times under heavy writes | [Five replicas' events, none of them large](write-path.md#where-the-time-goes-now) |
+| Three times for reads alone | [One general path, and the misses](read-path.md#where-the-time-goes-now) |
+| 1.5 times with 1,000 connections | [The kernel, at 59%](loops.md#left) |
+| Half of a lone write | [Two syncs in a row, of five nodes on one disk](write-path.md#where-the-time-goes-now) |
+| 95% for a hot key's reads | [Its writes' CPU, and not the pause between standstills](write-path.md#a-killed-node-and-a-hot-key) |
+| 50,000 transfers a second | [Three entries, and a dozen keys on each replica](transfers.md#speed) |
 
 ## The kernel and Go's scheduler
 

@@ -68,3 +68,27 @@ With `picket dev` (400 chains, 5 nodes) at a load average of 140, one Python cli
 To a single player they took 10.1 s, since only 64 are under way between two chains.
 
 The simulator caught each of eight broken T rules within its first four seeds.
+
+## Speed
+
+**Five nodes carry about 43,000 transfers a second, and the aim of 50,000 is missed.** `bench/features transfers` sends gifts between 20,000 players of uneven popularity on 40 connections, and checks every wallet.
+These are single runs on quiet machines of 32 cores. An earlier figure of 15,000 was from 11 busy cores, at about the same cost for each.
+
+| | Transfers | A second | µs of the nodes' CPU for each |
+|---|--:|--:|--:|
+| f119db84 | 200,000 | 39,500 | 626 |
+| With the changes below, and the other work of their day | 200,000 | 43,700 | 564 |
+| The same, while it was profiled | 500,000 | 43,000 | 571 |
+| Redis, as a script, with one copy and no log | | 110,000 to 114,000 | |
+
+| Change | Its share of a profile on five crowded cores |
+|---|---|
+| A settlement gets a dry run only if its keys are not in memory, like any write | From 3.8% to none. But the real run now meets the misses, and rose from 3.4 to 5.5 |
+| Goroutines are kept for the next transfer, with their stacks | Growing stacks fell from 3.8% to 2.2, and ending goroutines from 1.2 to under 1 |
+| A record's search compares eight bytes at once. An outbox's serials share their first four | Patching records fell from 3.5% to 2.0 |
+
+On the quiet machine, applying is now 19% with its fetching, the take 10, the delivery 4, the settlement with its carrying 11, the caller's repeat 4, write-backs and flushes 10, and the log 6.
+A transfer changes about a dozen keys on each of five replicas: wallets, the outbox, the inbox, labels and the escrow. Each change to an outbox checks, shifts and sums the whole record, which a deep pipeline makes several KB.
+4 points of the take are lookups of request IDs in the tables, since the benchmark makes its IDs seconds ahead.
+
+**Several deliveries or settlements in one entry** were not built. Among 400 chains, each has 125 transfers a second at the aim, which is under one for each group commit (reasoned). Their packets and syncs are shared already.

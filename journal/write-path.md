@@ -69,7 +69,10 @@ The same machine, `f1a3a4a` and 83c063c in turn, but only two runs each. The CPU
 
 With five nodes every chain has the killed one, so this does not show whether other chains keep the limits. The runs with 1 ms between nodes did not start, since that machine has no `nft`.
 
-Nothing was built for hot keys. Their 833 writes a second are too few for rounds, so each has its own syncs although the tail stands still. Batching those is the next thing to try.
+Nothing was built for hot keys. Their 833 writes a second are too few for rounds, so each has its own syncs although the tail stands still.
+Two things were tried later on a quiet machine, in one run each, where the unchanged build kept 89% with a write p99 of 15.1 ms.
+A standstill of 14 ms kept 89% too, at 18.7 ms, so I was wrong to blame the pause between two. Rounds from 500 writes a second kept 92%, at 22.7 ms,
+and would slow every other write of a lightly loaded node. Neither was kept.
 With 1 ms between nodes, a round trip and the allowance for drift take 1.3 ms of each standstill of 10, so 90% needs a longer one (reasoned).
 
 ## What failed, or was not built
