@@ -109,7 +109,7 @@ func TestARecordThatGrewUnreadIsReadWholeAndThenBecomesRows(t *testing.T) {
 // The keys are mostly out of the cache here, while they are made, grow into rows, shrink and go.
 //
 //ci:long
-func TestUnreadWritesAgainstModel(t *testing.T) {
+func TestUnreadWritesMatchAModel(t *testing.T) {
 	t.Parallel()
 	s, _ := coldStore(t)
 	must(t, s.RequireFormat(format.Nine))
