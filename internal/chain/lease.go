@@ -85,8 +85,11 @@ func (r *Replica) joinBeat(beats uint64) bool {
 		unasked--
 	}
 	for i := 0; i < len(r.mates) && unasked > 0; i++ {
-		if _, stands := r.pairs.renewed(r.mates[i].standing); !stands {
-			r.mates[i].answered += unasked
+		m := &r.mates[i]
+		if _, stands := r.pairs.renewed(m.standing); !stands {
+			m.answered += unasked
+		} else if m.standing.since > r.beats { // The node has asked for this replica only from then on.
+			m.answered += min(unasked, m.standing.since-r.beats)
 		}
 	}
 	r.beats = beats

@@ -77,6 +77,7 @@ type diskState struct{ slow, nearlyFull, exhausted bool }
 type standing struct {
 	chain   view.ChainID
 	members int
+	since   uint64  // the beat in which it was taken up
 	giver   *giver  // nil once the promise no longer stands
 	last    renewal // what it had come to by then
 }
@@ -243,7 +244,7 @@ func (p *Pairs) hold(v *view.View, node string, term uint64) *standing {
 	}
 	s := g.chains[v.Chain]
 	if s == nil {
-		s = &standing{chain: v.Chain, giver: g}
+		s = &standing{chain: v.Chain, since: p.beats, giver: g}
 		g.chains[v.Chain] = s
 	}
 	if s.members != len(v.Members) {
