@@ -109,19 +109,12 @@ func (n *node) join(m *view.Map) *cluster {
 	c.found = n.store.Chains()
 	c.chains.grow(len(m.Chains))
 	c.latest.Store(m)
-	deliver := func(now chain.Time, from string, m *chain.Message) {
-		if m.IsForPair() {
-			n.deliverToPairs(now, from, m)
-		} else if n.Deaf == nil || !n.Deaf(from, m.Chain) {
-			c.deliver(now, from, m)
-		}
-	}
 	c.mesh = peer.NewMesh(n.ctx, peer.Options{
 		Network: n.Network, Logger: n.Logger, Cluster: m.Settings.Cluster, Self: n.Info,
 		Lookup:         func(node string) string { return n.locate(c.latest.Load(), node) },
 		Doubted:        func(node string) bool { return doubted(c.latest.Load(), node) },
 		RequiredFormat: func() format.Level { return c.latest.Load().Settings.RequiredFormat },
-		Deliver:        deliver, Expect: c.expectMessages, Refused: n.onRefused, Now: now,
+		Deliver:        n.deliver, Expect: c.expectMessages, Refused: n.onRefused, Now: now,
 		Led: n.session.HasLeader, Marks: n.session.Marks, Believe: n.session.Believe,
 	})
 	// Clients are served from the moment that c is stored, and would take a chain with no view for one that is not ours.
@@ -173,6 +166,16 @@ func (c *cluster) replica(id view.ChainID) *replica {
 		}
 	}
 	return nil
+}
+
+func (n *node) deliver(now chain.Time, from string, m *chain.Message) {
+	switch {
+	case (m.Kind == chain.Ask || m.Kind == chain.PairAsk) && n.tickerHangs(now):
+	case m.IsForPair():
+		n.deliverToPairs(now, from, m)
+	case n.Deaf == nil || !n.Deaf(from, m.Chain):
+		n.cluster.Load().deliver(now, from, m)
+	}
 }
 
 func (c *cluster) deliver(now chain.Time, from string, m *chain.Message) {

@@ -85,9 +85,10 @@ type node struct {
 	courier *transfer.Courier
 	cluster atomic.Pointer[cluster]
 
-	changed                 wait.Signal // a replica wants a tick soon
-	pairNews                wait.Signal // some want one at once
-	movesChanged            wait.Signal // a mover may have work
+	changed                 wait.Signal  // a replica wants a tick soon
+	pairNews                wait.Signal  // some want one at once
+	tickBegan               atomic.Int64 // when the ticker turned to the replica that it is in, or 0
+	movesChanged            wait.Signal  // a mover may have work
 	movesIn, movesOut       *pacer.Leisure
 	majorityQuestions       chan majorityQuestion
 	nearby                  nearbyQuestions

@@ -306,6 +306,7 @@ func (r *replica) onAlarm() {
 func (r *replica) tickNow() {
 	r.with(func(logic *chain.Replica) {
 		if r.node.ctx.Err() == nil {
+			r.node.pairs.Wake(r.id) // The replica may be resting, and the ticker must notice if this tick hangs (L10).
 			logic.Tick(now())
 		}
 	})

@@ -74,6 +74,13 @@ func (n *node) noteDelay(due chain.Time) {
 // stuckAfter is how long a replica may leave a tick waiting before the node stops answering for it (L10).
 const stuckAfter = 2 * chain.TickEvery
 
+// tickerHangs reports whether one replica's tick has lasted for a lease, as when a duty reads from a dead disk.
+// The node has then lost the leases of all its chains. It must answer no ask, or nobody would find it silent (L10).
+func (n *node) tickerHangs(at chain.Time) bool {
+	began := chain.Time(n.tickBegan.Load())
+	return began != 0 && at-began > n.Map().Settings.Lease
+}
+
 // tick returns when the replica wants the next.
 func (r *replica) tick(at chain.Time) (next chain.Time) {
 	prefetch.Value(r.logic)
@@ -82,7 +89,10 @@ func (r *replica) tick(at chain.Time) (next chain.Time) {
 		logic.PrefetchPromises()
 		next = logic.Tick(at)
 	}
-	if r.tryStep(tick) {
+	r.node.tickBegan.Store(int64(now()))
+	ticked := r.tryStep(tick)
+	r.node.tickBegan.Store(0)
+	if ticked {
 		return next
 	}
 	if r.tickPosted.CompareAndSwap(0, int64(at)) {
