@@ -66,3 +66,28 @@ For the same reason a promise stands to a process, and not to a node: a restarte
 - **One thread while idle** gave 1.4% in place of 2.2%, and 193 wake-ups in place of 326 (one run each). It was rejected: the first requests, and the leases, would wait behind any sync or collection.
 
 **Still by the replica:** the report, three times a lease, which was 28% of the samples at 1,700 replicas; and once a second, each head's size and the feed's share of the disk.
+
+## Independent testing
+
+The proof was done again from the code. No way was found for a member to count a promise for longer than its giver keeps it. Two faults of availability were found, and mended.
+
+- **A new replica accused healthy mates.** It took up a standing promise before its first tick, from a node that its own had never asked. That tick took all of the node's earlier beats for unanswered.
+  A hold now knows the beat in which it began. This was found by reading, and shown in a staged test.
+- **A tick that hung took all of its node's chains down.** The ticker is what disowns a stuck replica, and nothing watched the ticker. Its node asked for no promises, and went on giving them.
+  With a hang compiled into the horizon's duty, 10 of 12 chains took no write for as long as it lasted, while the status said that all was well. On `f1a3a4a` it was 9: only the stuck replica fell silent.
+  Such a node now answers no ask after a lease, and no chain stays down. [Its report still freezes](bugs/stuck_replica_freezes_report.md).
+  A tick from an alarm or a fetch could also hang a resting replica unseen, so it now wakes that first.
+
+These held on real processes before the fixes, in one run each, with 7 nodes and 14 chains that had no writes between the faults. In all but the last two, each node was read throughout, and none of about 2 million reads was stale.
+
+| Tried | Outcome |
+|---|---|
+| A node cut off: at rest, amid splits, half rolled from `f1a3a4a`, and after `picket upgrade` | Writes resumed after 1.0 s |
+| The same, when it had not heard that the lease had gone from 6 s to 1 | After 5.6 s, as L7 requires |
+| A node killed while the managers had no majority | No read failed |
+| All nodes paused for 3 s, three times | No view changed |
+| Keys that expire in resting chains | Gone within 0.1 s |
+| A pending transfer, whose home lost its head and was then paused | Delivered 0.13 s after the other chain was back |
+| An ID that outlives the retention in a resting chain | `IDEXPIRED` |
+
+Only read, and not run: an upgrade that some nodes have not heard of, and a full mailbox.

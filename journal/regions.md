@@ -218,3 +218,15 @@ One run each, at 80, 160 and 220 ms unless it says otherwise. Every ledger was c
 - **A learner's gain is counted in entries.** It fetches a MiB in each trip, so it passed four large entries a second while its chain added 25 small ones. After ten leases it counted as stuck (C6), and a spare nearby finished first.
   Chains still lay 2+2+1. Counting the lag in the entries' time would tell the two apart (reasoned), and was not built. Whether the places are evened out later was not watched.
 - **The hot key's reads first took 3.6 s in one region.** Reading at a member cured that. The likely cause is that a forwarded read sets 64 KiB aside, so a connection has about 60 under way, and each waits for the tail.
+
+## Independent testing of the notes and the streams
+
+Nothing broke. Each was one run on real processes, on crowded cores.
+
+- **Managers on old and empty disks,** at 80, 160 and 220 ms, while a setting was changed without a break. In 33 rounds, a manager was killed within 150 ms of a write to its log, and came back on an old copy or with none.
+  It was the leader, or the first or the second to write after the leader had been killed. No acknowledged change was lost, and all was well again within 3.2 s.
+- **Pipelines through a node outside the chain,** of 3 MB reads, 320 KB writes with as large a reply, and counters. A node was paused every two or three seconds, for 0.5 to 1.8 s, while 2 chains were told to split into 8 and merge again.
+  All of 53,000 replies in one region, and of 28,000 in three, were whole, current and in order. The longest wait for one was 1.5 s and 5.5 s.
+  In one region four connections were closed, which is how a reply ends if its member falls silent part of the way through.
+
+The simulator's voter never repeats a vote, as the library's does. So only `TestARequestTravelsBesideItsNoteAndItsAnswerWaits` shows that a request for a vote waits for the log's note.
