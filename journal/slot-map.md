@@ -79,7 +79,7 @@ The `grow` drill has ten nodes and three managers on those four cores, and adds 
 11 ms while the cluster doubled, and 58 ms while it halved. The longest write took 293 ms.
 
 **A wrong guess:** that the copies' pacer would do. It has a floor of an eighth of `--copy-rate`, and a moved byte costs ten writes where a snapshot's costs one. The cores were simply full.
-A profile showed no hot spot but one: listing 512 keys for each batch of a few takes 8% of a node. That is still there.
+A profile showed no hot spot but one: listing 512 keys for each batch of a few takes 8% of a node. [growing-under-load.md](growing-under-load.md) has what replaced this pacing.
 
 ## What the first runs found
 

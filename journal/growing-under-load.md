@@ -1,0 +1,54 @@
+# What growing costs clients, and how copies are paced
+
+**Decision.** A copy that repairs nothing slows down by how late its own sleeps end. A move's entries are small, commit side by side, and do their reading outside the head's lock.
+
+**The aim** is that a cluster at half of its highest rate doubles its nodes and chains and goes back, with no failed request, at most twice its usual p99, and the moved slots' writes held for 100 ms at most.
+`bench/measure grow` prints those figures. **The aim for p99 is missed on the machine below.**
+
+## Causes
+
+These were found by reading. They were mended together, so only the pacing has figures of its own.
+
+| Cause | Mend |
+|---|---|
+| Each step of a drop listed keys under the head's lock, and listing waits for a write-back | The mover lists them, and the step only checks that the range's count of keys is as it was |
+| Each 64 KiB of a copy cost the source a write-back, and a listing of 512 keys | One reading serves 256 KiB |
+| A copy had one entry under way on each node, and then rested | Up to 64 entries of 512 rows commit side by side |
+| An entry of moved rows filled the gate's 512 places, so all reads of a merge's target, or a split's source, asked the tail | Keys of slots that the chain does not serve are not made dirty |
+| The four commits of a hand-over waited for a round at each hop | Their messages go at once |
+| New transfers waited 100 ms for a freeze, and then for the hand-over | 50 ms at first, and a quarter more at each try |
+| Evening out heads started copies again | A chain in a move is not chosen for that |
+| Copies never went below an eighth of `--copy-rate`, and could not see that they filled the cores | See below |
+
+## Pacing
+
+The copies' pacer went by the share of requests that took over 5 or 25 ms. But a read is timed from when the node has read it, and it waits for a core before that, in its socket.
+Writes do show the wait, but are one request in 25, and one in 64 is sampled.
+
+| Signal | |
+|---|---|
+| The commit time of the move's own entries | It covers every member. But it changes tenfold as nodes begin or cease to work in rounds, and snapshots have none |
+| The kernel's count of time spent waiting for a core | Linux only, and it misses the wait for one of Go's own threads |
+| **How late the copy's own sleeps end** | Chosen. It is the very wait that a read has, and costs nothing while nothing is copied |
+
+Both ends of a copy pace it, since a new node has no clients and would see no reason to. A target's other members have no say.
+Repairs keep the old floor, and so does any node with a chain that lacks a member or room.
+
+## Measured
+
+Five nodes that became ten, three managers and the generator shared **four cores** of a noisy machine, with their data in memory. They carried 30,000 operations a second for 30,000 players.
+32 chains became 64 and then 32, which copied 240 MB, and five nodes were drained. Each row is one run. The figures are the p99 of reads and of writes in the median second, in ms, and how long the phase took.
+
+| | As usual | Splitting | Merging | Draining | Writes held: median, longest |
+|---|---|---|---|---|---|
+| Before | 3.3, 22 | 28, 59; 15 s | 32, 48; 14 s | 161, 243; 35 s | not logged |
+| The first three mends, at the old floor | 1.4, 16 | 139, 353; 6 s | 82, 174; 11 s | 70, 165; 32 s | 207, 471 |
+| Paced by late sleeps, with the gate's and the rounds' mends | 1.9, 17 | 8.0, 27; 22 s | 16, 33; 18 s | 17, 45; 61 s | 28, 125 |
+| The same, with more load from others | 3.9, 21 | 18, 43; 26 s | 44, 70; 14 s | 14, 44; 62 s | 42, 317 |
+LAST
+
+No request failed in any run, and the ledger was right. Ten nodes take most of those four cores with no copy at all, so the new nodes bring no capacity here.
+
+**A wrong guess:** that mending the causes would do. Faster copies at the old floor only filled the cores sooner. A profile of a merge and one of a drain show no hot spot: the cost is that of applying rows, and of compactions.
+
+**A second one:** that one look at the load would tell a busy node from an idle one. At 3,000 requests a second, a look has a dozen samples, and the threshold was ten. The load is now averaged over two seconds.
