@@ -3,7 +3,7 @@
 **Decision.** A copy that repairs nothing slows down by how late its own sleeps end. A move's entries are small, commit side by side, and do their reading outside the head's lock.
 
 **The aim** is that a cluster at half of its highest rate doubles its nodes and chains and goes back, with no failed request, at most twice its usual p99, and the moved slots' writes held for 100 ms at most.
-`bench/measure grow` prints those figures. **The aim for p99 is missed on the machine below.**
+`bench/measure grow` prints those figures. **On the machine below, reads miss the aim for p99.**
 
 ## Causes
 
@@ -45,9 +45,11 @@ Five nodes that became ten, three managers and the generator shared **four cores
 | The first three mends, at the old floor | 1.4, 16 | 139, 353; 6 s | 82, 174; 11 s | 70, 165; 32 s | 207, 471 |
 | Paced by late sleeps, with the gate's and the rounds' mends | 1.9, 17 | 8.0, 27; 22 s | 16, 33; 18 s | 17, 45; 61 s | 28, 125 |
 | The same, with more load from others | 3.9, 21 | 18, 43; 26 s | 44, 70; 14 s | 14, 44; 62 s | 42, 317 |
-LAST
+| **With the load averaged, and heads left in place** | 1.4, 17 | 6.5, 24; 23 s | 7.3, 24; 24 s | 8.4, 31; 58 s | 26, 51 |
 
-No request failed in any run, and the ledger was right. Ten nodes take most of those four cores with no copy at all, so the new nodes bring no capacity here.
+In the last run, writes stay within twice their usual p99, and are held for half of the 100 ms. Reads take five or six times theirs, and 264 ms in the drain's worst second.
+The ledger was right in every run. **One read failed,** in the last drain: a node refuses a read that has waited 20 ms in a failover, and took a drained member's late hand-back (L3) for one. It now waits a beat for that.
+Ten nodes take most of those four cores with no copy at all, so the new nodes bring no capacity here.
 
 **A wrong guess:** that mending the causes would do. Faster copies at the old floor only filled the cores sooner. A profile of a merge and one of a drain show no hot spot: the cost is that of applying rows, and of compactions.
 

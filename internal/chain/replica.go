@@ -395,9 +395,14 @@ func (r *Replica) noteBlockage() {
 	} else {
 		r.blockedSince = min(r.blockedSince, r.now)
 	}
-	if failing := r.anySilent || !r.isOpen() && r.boundByPromise(); failing != r.gate.FailingOver() {
+	if failing := r.anySilent || !r.isOpen() && r.boundByPromise() && !r.expectsHandBack(); failing != r.gate.FailingOver() {
 		r.gate.failingOver.Store(failing)
 	}
+}
+
+// expectsHandBack is for a view that waits for promises to end (L3). A member that was not silent has most likely left by plan, and hands them back within a beat.
+func (r *Replica) expectsHandBack() bool {
+	return !r.gate.FailingOver() && r.now-r.blockedSince < r.beatEvery()
 }
 
 // deadline is when a request that arrives now gives up. Once a chain has been
