@@ -125,7 +125,15 @@ While a split or merge of chains is under way, every round is whole.
 | Reads in its zone | 1.23 | 2.38 | 1.9 |
 | Reads anywhere | 1.55 | 3.26 | 2.1 |
 
-**That run says nothing of CPU.** All six figures lay between 106 and 115 µs, since nodes that wait for a core wake less often. A run of 24 nodes even seemed to cost half as much as one of 5. It takes a machine with cores to spare.
+The same at 100 nodes needed `NODE_RATE=100 TICK=400ms` to fit those cores, so that idle costs are about half of each figure:
+
+| An operation's packets, and µs | 5 nodes | 100 nodes, in 8 cells | Times |
+|---|--:|--:|--:|
+| Keeps to a cell, and reads in its zone | 2.07, 185 | 2.36, 162 | 1.14, 0.88 |
+| Reads in its zone | 2.08, 189 | 3.79, 225 | 1.8, 1.19 |
+| Reads anywhere | 2.41, 190 | 4.74, 219 | 2.0, 1.15 |
+
+**These runs do not settle the aims for CPU, of 1.25 and 2 times.** Nodes that wait for a core wake less often: in the first run all six figures lay between 106 and 115 µs, and in another 24 nodes seemed to cost half as much as 5. It takes a machine with cores to spare.
 
 For a client that cannot keep to a cell:
 
