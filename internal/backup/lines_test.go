@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
+
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -47,12 +49,12 @@ func (h handMade) deliverNewest(home view.ChainID) {
 	h.execute(parcel.Delivery(home, 0))
 }
 
-func (h handMade) backUp(change func(*Manifest)) (dir string) {
+func (h handMade) backUp(change func(*Manifest), recipients ...age.Recipient) (dir string) {
 	ctx, dir := h.Context(), h.TempDir()
 	files, err := openStorage(ctx, dir, true)
 	m := &Manifest{Version: unmovedFormat, CutAt: time.UnixMilli(2000), Settings: view.Settings{Chains: 2}, Chains: make([]ChainFiles, 2)}
 	for id := view.ChainID(0); id < 2 && err == nil; id++ {
-		m.Chains[id].Content, err = files.putStream(ctx, snapshotName(id, File{}), nil, func(out io.Writer) error {
+		m.Chains[id].Content, err = files.putStream(ctx, snapshotName(id, File{}), recipients, func(out io.Writer) error {
 			rows, err := snapshot.NewWriter(out, snapshot.Header{Chain: id})
 			return errors.Join(err, rows.Chunk(h.states[id].Dump()), rows.Finish())
 		})
@@ -93,6 +95,10 @@ func TestAnExportFinishesTransfersAndLeavesOutWhatHadRunOut(t *testing.T) {
 	expectLines(t, Options{}, dir, "*", append(coins, `["HSET","{a}:items","sword","2"]`,
 		`["HSET","{b}:items","sword","0","lease","1"]`, `["HPEXPIREAT","{b}:items","2001","FIELDS","1","lease"]`,
 		`["SET",{"base64":"e2J9OgD/"},{"base64":"/g=="}]`, `["PEXPIREAT",{"base64":"e2J9OgD/"},"2001"]`)...)
+
+	key, _ := age.GenerateX25519Identity()
+	encrypted := h.backUp(func(m *Manifest) { m.Encrypted = true }, key.Recipient())
+	expectLines(t, Options{Identities: []age.Identity{key}}, encrypted, "*:coins", coins...)
 
 	partial := h.backUp(func(m *Manifest) { m.Chains[0] = ChainFiles{Missing: "it was down"} })
 	if _, err := Export(t.Context(), Options{}, partial, "*", io.Discard); err == nil || !strings.Contains(err.Error(), "order-1000") {

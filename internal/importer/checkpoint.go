@@ -125,7 +125,7 @@ func (c *checkpoint) load(j job) (resumed bool, err error) {
 // startOver has the next run read everything again. The list stays until then.
 func (c *checkpoint) startOver() error {
 	if len(c.Partial) == 0 {
-		return os.Remove(c.path)
+		return os.RemoveAll(c.path) // An empty file of lines has made no checkpoint.
 	}
 	c.progress = progress{job: job{Target: c.Target, Cluster: c.Cluster}, Partial: c.Partial}
 	return c.save()

@@ -20,9 +20,9 @@ func (c *contents) sum() uint64 {
 	if c == nil {
 		return 0
 	} else if c.kind == nil {
-		return xxhash.Sum64String(c.value)
+		return xxhash.Sum64String(c.value) + uint64(c.deadline)
 	}
-	sum := xxhash.Sum64String(c.kind.scan)
+	sum := xxhash.Sum64String(c.kind.scan) + uint64(c.deadline)
 	var packed []byte
 	for name, m := range c.members {
 		if m.deadline == noDeadline {

@@ -235,7 +235,7 @@ func (s *stint) judge(ctx context.Context, began time.Time, last bool) error {
 	if err := s.origin.confirm(ctx, s.mirror.source); err != nil {
 		return err
 	}
-	if err := s.ledger.writeList(s.saved.list); err != nil {
+	if err := cmp.Or(s.ledger.sync(), s.ledger.writeList(s.saved.list)); err != nil {
 		return Refusal{err}
 	}
 	s.lastVerdict = time.Now()

@@ -21,7 +21,7 @@ import (
 	"github.com/tallow-arcade/picket/client"
 )
 
-// dump reads all of some servers, with none of the importer's code.
+// dump reads all of some servers, with none of the importer's code. It skips keys that are running out, which each side deletes in its own time.
 func (s *sides) dump(servers ...*redis.Client) map[string]string {
 	ctx, all := s.Context(), map[string]string{}
 	for _, r := range servers {
@@ -43,7 +43,11 @@ func (s *sides) dump(servers ...*redis.Client) map[string]string {
 			case "stream":
 				value = r.Do(ctx, "XRANGE", key, "-", "+").Val()
 			}
-			all[key] = fmt.Sprintf("%s until %v: %#v", kind, r.Do(ctx, "PEXPIRETIME", key).Val(), value)
+			deadline, err := r.Do(ctx, "PEXPIRETIME", key).Int64()
+			must(s, err)
+			if deadline == -1 || deadline > time.Now().Add(time.Minute).UnixMilli() {
+				all[key] = fmt.Sprintf("%s until %d: %#v", kind, deadline, value)
+			}
 		}
 		must(s, keys.Err())
 	}

@@ -157,6 +157,8 @@ func (l *ledger) eachLeftOut(use func(line []byte)) error {
 	return l.table.Walk(row(rowLeftOut, ""), row(rowLeftOut+1, ""), func(_, line []byte) bool { use(line); return true })
 }
 
+func (l *ledger) sync() error { return l.table.LogData(nil, pebble.Sync) }
+
 // writeList brings the list of the keys that are left out up to date.
 func (l *ledger) writeList(list *os.File) error {
 	if !l.listIsStale.Swap(false) {

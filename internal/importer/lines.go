@@ -67,8 +67,8 @@ func spoolLines(ctx context.Context, lines io.Reader, sorted *spool) error {
 	for number := uint64(1); ctx.Err() == nil; number++ {
 		var line []jsonline.Word
 		err := decoder.Decode(&line)
-		if _, otherShape := errors.AsType[*json.UnmarshalTypeError](err); otherShape || err == nil && len(line) < 3 {
-			err = errors.New(`it is not an array of a command, a key and more, such as ["SET","wallet","100"]`)
+		if errors.As(err, new(*json.UnmarshalTypeError)) || err == jsonline.ErrNoWord || err == nil && len(line) < 3 {
+			err = errors.New(`it is not an array of a command, a key and more, such as ["SET","wallet","100"], with strings, numbers or {"base64":"..."}`)
 		}
 		if err == io.EOF {
 			return nil

@@ -45,5 +45,7 @@ func TestLinesAreReadHoweverTheyWereSaved(t *testing.T) {
 			t.Errorf("%s gives %v", bad, err)
 		}
 	}
+	_, err := Load(t.Context(), s.Options, strings.NewReader(""))
+	must(t, err)
 	s.expectInPicket(nil)
 }

@@ -47,8 +47,10 @@ func (o *origin) open(ctx context.Context) (*source, error) {
 	src, err := openSourceAt(ctx, o.options, from, "")
 	if err != nil && from == o.From {
 		for addr, name := range o.Nodes { // Each call tries one, at random.
-			if other, failed := openSourceAt(ctx, o.options, addr, name); failed == nil {
+			if other, failed := openSourceAt(ctx, o.options, addr, name); failed == nil && other.nodes != nil {
 				src, err = other, nil
+			} else if failed == nil { // It is no cluster, so the address has gone to another Redis.
+				other.close()
 			}
 			break
 		}

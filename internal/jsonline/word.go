@@ -20,6 +20,9 @@ func (w Word) MarshalJSON() ([]byte, error) {
 	return json.Marshal(map[string][]byte{"base64": []byte(w)})
 }
 
+// ErrNoWord is the error for any other JSON value.
+var ErrNoWord = errors.New(`a word must be a string, a number or {"base64": "..."}`)
+
 // UnmarshalJSON also takes a number, as it is spelled.
 func (w *Word) UnmarshalJSON(data []byte) error {
 	var encoded map[string][]byte
@@ -31,7 +34,7 @@ func (w *Word) UnmarshalJSON(data []byte) error {
 	case json.Unmarshal(data, &encoded) == nil && len(encoded) == 1 && encoded["base64"] != nil:
 		*w = Word(encoded["base64"])
 	default:
-		return errors.New(`a word must be a string, a number or {"base64": "..."}`)
+		return ErrNoWord
 	}
 	return nil
 }

@@ -1,0 +1,29 @@
+# Exporting a backup
+
+**Problem.** A backup is an exact cut, but only a cluster could read it. And a sum over its wallets is short by the transfers that were under way.
+
+**Decision.** `picket export` prints the keys as a cluster would hold them if it were restored at the instant of the cut. [docs/import.md](../docs/import.md#exporting-a-backup) is its guide. The options are reasoned, and only the chosen ones were built.
+
+## Transfers under way
+
+| | |
+|---|---|
+| Print them as lines of another kind | every reader must know of them, or is silently short; and an import could not take them |
+| Refund the undelivered, and pay out the delivered | the total is right, but players differ from a restore of the same cut |
+| **Deliver and settle them, with the nodes' own code** | Chosen. Their tags' keys are held back in one table, whatever their chain, and are printed last |
+
+Where two such transfers want the same last unit, the older gets it. A cluster might choose the other.
+
+## Time, and erased players
+
+Deadlines are judged at the cut, so an export gives the same lines on any day. A player who was erased after the cut stays in, since the total would otherwise be of no instant. The command names them, as a restore does.
+
+## Memory
+
+An archive is a snapshot and then changes, so a chain must be put together somewhere. Merging the changes into the streamed snapshot would need less disk, but format 1's rows are in another order,
+and expiry and transfers need lookups. So one chain at a time goes into a temporary Pebble table, with only the keys that match.
+
+## Measured
+
+One run on three shared cores: a million keys in one chain took 18 s and 113 MB, for 563 MB of lines. Importing those took 38 s and 190 MB. Neither was tuned.
+Of 16 ways to save a small file, 11 were read rightly, and four that are not JSON lines were refused with the line's number. An empty file failed on a missing checkpoint, which is mended.
