@@ -47,6 +47,7 @@ The follower was killed at its first `safe`, and every key, value and deadline w
 | Source | Faults | Writes | `safe` too early | `safe` after the last write, with `--quiet-for 1s` | Keys that differ |
 |---|---|---|---|---|---|
 | Three masters with replicas | 10: kills of the follower, of its connections, of a master and of a node; a paused node; a failover; slots moved in both ways | 63,000 | never | 1.1 s | 0 of 13,078 |
+| The same | 15 of the same | 91,000 | never | 1.4 s | 0 of 15,586 |
 | One, evicting | 10: the same kills and pause, FLUSHALL, SWAPDB and a paused follower | 372,000 | never | 1.2 s | 250 of 4,874: see below |
 | One, evicting until the writer stopped | 16 of the same | 411,000 | never | 1.2 s | 0 of 5,044 |
 
