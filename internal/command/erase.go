@@ -92,7 +92,8 @@ func (x *execution) erase(t tag) (removed int, more bool) {
 	return len(keys), more
 }
 
-// usesBy returns every tenant's use of an ID under one owner.
+// usesBy returns every tenant's use of an ID whose reply goes with a tag. Another tenant may have used
+// the same ID for a transfer, or for a TXN that the tag only routed, and those outlast the erasure.
 func (x *execution) usesBy(key []byte, owner mark) []use {
 	first := x.useAt(key, nil)
 	if first.receipt == nil {
@@ -102,7 +103,9 @@ func (x *execution) usesBy(key []byte, owner mark) []use {
 	if first.receipt.listsAny([]mark{owner}) || len(uses) == 0 && len(first.receipt.marks()) == 0 {
 		uses = append(uses, first)
 	}
-	return uses
+	return slices.DeleteFunc(uses, func(u use) bool {
+		return !u.receipt.isTagged() || !slices.Contains(slices.Collect(u.receipt.owners()), owner)
+	})
 }
 
 // erasures returns how many the chain has had.

@@ -47,3 +47,30 @@ func runAs(t *testing.T, user *acl.User, state *kv.Memory, request string) strin
 	// A TXN on two tags may meet an earlier use under each. Neither lets it run, and it is told of whichever is stored first.
 	return strings.Replace(string(reply), errReusedPending.Error(), errReusedApplied.Error(), 1)
 }
+
+// An erasure leaves alone a transfer's outcome, and that of a TXN which the tag has only routed. Another tenant's TXN under the same ID must not change that.
+func TestAnErasureSparesOtherUsesOfAListedID(t *testing.T) {
+	one, _ := acl.Limited("one", "~t1:* +@all")
+	two, _ := acl.Limited("two", "~t2:* +@all")
+	const purchase = "TXN t1:{p:42} order 2 INCR t1:{p:42}"
+	for _, spared := range []string{
+		"TRANSFER t2:{p:42} order 4 GIVE t2:{p:42} t2:{p:7} 1",
+		"TXN t2:{p:42} order 2 INCR t2:{p:14039}",
+	} {
+		for _, purchaseFirst := range []bool{true, false} {
+			state := kv.NewMemory()
+			if purchaseFirst {
+				runAs(t, one, state, purchase)
+			}
+			want := runAs(t, two, state, spared)
+			runAs(t, one, state, purchase)
+			runAs(t, nil, state, "TAGERASE {p:42}")
+			if got := runAs(t, two, state, spared); got != want {
+				t.Errorf("a repeat of %s got %q, and at first %q", spared, got, want)
+			}
+			if got := runAs(t, one, state, purchase); !strings.Contains(got, errErasedApplied.Error()) {
+				t.Errorf("a repeat of the erased purchase got %q", got)
+			}
+		}
+	}
+}
