@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
@@ -33,6 +34,8 @@ type followed struct {
 	tenure tenure
 	// renewed says that the files do not go on from the last cut.
 	renewed bool
+	// erased says that the changes have an erasure.
+	erased bool
 }
 
 func newFollower(c *cluster, s *storage) *follower {
@@ -135,6 +138,7 @@ func (f *follower) storeChanges(ctx context.Context, id view.ChainID, files *fol
 		file.Content, err = f.storage.putStream(ctx, changesName(id, file), f.Recipients, func(w io.Writer) error {
 			return f.copyStream(ctx, w, entries, func(effects kv.Batch) kv.Batch {
 				tenure.note(effects)
+				files.erased = files.erased || command.ErasureIn(effects) != nil
 				return effects
 			})
 		})

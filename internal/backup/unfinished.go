@@ -95,10 +95,12 @@ func (f *follower) writeNote(ctx context.Context, id view.ChainID, saved *follow
 }
 
 // carryOn brings an earlier snapshot of the chain up to date. It returns nil if the chain must be copied.
+// So it must if the snapshot may have a player who has been erased since, here or on a chain that has got some of its slots.
 func (f *follower) carryOn(ctx context.Context, id view.ChainID) *followed {
 	note, found := f.earlier[id]
-	kept := &followed{ChainFiles: ChainFiles{File: note.File}, tenure: tenure{note.Slots, note.Any, note.Moved, note.Heir}}
-	if !found || f.storeChanges(ctx, id, kept, view.Position{}) != nil {
+	before := tenure{note.Slots, note.Any, note.Moved, note.Heir}
+	kept := &followed{ChainFiles: ChainFiles{File: note.File}, tenure: before}
+	if !found || f.storeChanges(ctx, id, kept, view.Position{}) != nil || kept.erased || kept.tenure != before {
 		return nil
 	}
 	return kept

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
@@ -22,16 +23,7 @@ func TestABackupThatWasStoppedIsCarriedOn(t *testing.T) {
 		}
 	}
 	pay(1)
-	stopped, stop := context.WithCancel(ctx)
-	defer stop()
-	options := old.options()
-	options.Progress = func(p backup.Progress) {
-		if p.Done > 0 {
-			stop()
-		}
-	}
-	_, err := backup.Take(stopped, options, dir)
-	expectError(t, err, "carry on")
+	stopAfterOneChain(ctx, old, dir)
 	first, err := os.Stat(filepath.Join(dir, "chain-00000.snapshot"))
 	must(t, err)
 	must(t, os.WriteFile(filepath.Join(dir, "chain-00001.snapshot"), []byte("as if it had been killed before the note"), 0o600))
@@ -58,4 +50,40 @@ func TestABackupThatWasStoppedIsCarriedOn(t *testing.T) {
 			t.Errorf("player %d has %q: %v", player, wallet, err)
 		}
 	}
+}
+
+func TestABackupThatIsCarriedOnHasNoPlayerWhoWasErasedMeanwhile(t *testing.T) {
+	ctx, dir := clustertest.Context(t), t.TempDir()
+	s := start(t, cluster.Config{})
+	erased := s.on(0, players+1, "coins")
+	_, err := s.store.Commit(ctx, client.NewTxn().IncrBy(erased, 1))
+	must(t, err)
+	stopAfterOneChain(ctx, s, dir)
+	stale := filepath.Join(dir, "chain-00000.snapshot")
+	_, err = os.Stat(stale)
+	must(t, err)
+
+	_, err = s.store.EraseTag(ctx, erased)
+	must(t, err)
+	m, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	if _, err := os.Stat(stale); err == nil {
+		t.Error("the snapshot from before the erasure was kept")
+	}
+	if changes, _ := os.ReadDir(filepath.Join(dir, "changes", "00000")); len(changes) != len(m.Chains[0].Changes) {
+		t.Errorf("changes from before the new snapshot are left: %v", changes)
+	}
+}
+
+func stopAfterOneChain(ctx context.Context, s *shop, dir string) {
+	stopped, stop := context.WithCancel(ctx)
+	defer stop()
+	options := s.options()
+	options.Progress = func(p backup.Progress) {
+		if p.Done > 0 {
+			stop()
+		}
+	}
+	_, err := backup.Take(stopped, options, dir)
+	expectError(s.t, err, "carry on")
 }
