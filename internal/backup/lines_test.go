@@ -96,7 +96,7 @@ func TestAnExportFinishesTransfersAndLeavesOutWhatHadRunOut(t *testing.T) {
 		`["HSET","{b}:items","sword","0","lease","1"]`, `["HPEXPIREAT","{b}:items","2001","FIELDS","1","lease"]`,
 		`["SET",{"base64":"e2J9OgD/"},{"base64":"/g=="}]`, `["PEXPIREAT",{"base64":"e2J9OgD/"},"2001"]`)...)
 
-	key, _ := age.GenerateX25519Identity()
+	key, _ := age.GenerateHybridIdentity()
 	encrypted := h.backUp(func(m *Manifest) { m.Encrypted = true }, key.Recipient())
 	expectLines(t, Options{Identities: []age.Identity{key}}, encrypted, "*:coins", coins...)
 
