@@ -213,11 +213,14 @@ func (l *link) compose(told *told, overdue bool) (messages []fromNode) {
 		told.nearby = s.askedNearby
 		messages = append(messages, fromNode{Nearby: s.askedNearby})
 	}
-	turned := told.term != l.term || told.watch != l.watched()
+	// Each message that watches says that the last report still holds. A node whose report hangs,
+	// as on a replica that is stuck, cannot know that, and must come to count as away.
+	watch := l.watched() && time.Since(s.reportAt) < reportHangsAfter
+	turned := told.term != l.term || told.watch != watch
 	if !turned && !overdue && told.beats == s.beats {
 		return messages
 	}
-	message := fromNode{Term: l.term, Watch: l.watched(), CPUSeconds: CPUSeconds()}
+	message := fromNode{Term: l.term, Watch: watch, CPUSeconds: CPUSeconds()}
 	if s.latest != nil && !s.halted { // A halted node needs to see each manager's map, even if it is no newer.
 		message.Have = s.latest.Version
 	}

@@ -22,6 +22,8 @@ const (
 	gatherDelay = 2 * time.Millisecond
 	// reportGapPerNode is added for each node of the cluster, so that the leader gets at most 20,000 reports a second.
 	reportGapPerNode = 50 * time.Microsecond
+	// reportHangsAfter is how long a node stands by its last report while the next is being taken.
+	reportHangsAfter = 5 * time.Second
 
 	longestBeat     = 500 * time.Millisecond
 	trafficPeriod   = 900 * time.Millisecond
@@ -69,6 +71,7 @@ type Session struct {
 	doubted    []string // addresses that are left out of the maps delivered (I8); replaced, never changed
 	hello      hello
 	report     *encodedReport // the newest
+	reportAt   time.Time      // when that was finished
 	beats      uint64         // counts the reports taken, changed or not
 	traffic    *Traffic
 	trafficAt  time.Time
@@ -231,6 +234,7 @@ func (s *Session) takeReport() {
 	defer s.mu.Unlock()
 	s.traffic = traffic
 	s.report, s.hello = encoded, hello{Node: report.Node, Cluster: report.Cluster, Knows: format.Known}
+	s.reportAt = time.Now()
 	s.beats++
 	for _, l := range s.links {
 		if l.watched() {

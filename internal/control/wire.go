@@ -69,7 +69,7 @@ type fromNode struct {
 	// Term is the term in which the node takes this manager to lead, or 0.
 	Term uint64 `json:"term,omitempty"`
 	// Watch asks for maps after version Have. A node watches the leader, or
-	// every manager while there is none.
+	// every manager while there is none. It watches none while its report hangs.
 	Watch bool   `json:"watch,omitempty"`
 	Have  uint64 `json:"have,omitempty"`
 	// Report is a view.NodeReport. It is left out if it has not changed.
