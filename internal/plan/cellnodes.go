@@ -60,15 +60,39 @@ func (p *planner) enrol() {
 		p.addCell(newcomers)
 		return
 	}
+	domainOf := p.setDomain()
 	for _, n := range newcomers {
 		crowding := func(k *cell) []float64 {
 			nodes := living(k.nodes)
 			sharing := func(d *domain) float64 { return float64(count(nodes, d.has)) }
 			chains := float64(len(k.chains) + 1)
+			if domainOf != nil { // Of equals, the cell with most other nodes has a set to complete.
+				return []float64{sharing(n.machine), (sharing(domainOf(n)) + 0.5) / chains, -float64(len(nodes))}
+			}
 			return []float64{sharing(n.machine), (sharing(n.zone) + 0.5) / chains, (sharing(n.region) + 0.5) / chains, float64(len(nodes)) / chains}
 		}
 		slices.MinFunc(p.cells, func(a, b *cell) int { return slices.Compare(crowding(a), crowding(b)) }).add([]*node{n})
 	}
+}
+
+// setDomain returns nil unless every chain has equally many members in each region, or in each zone of the only one,
+// as five members have in five zones. A cell should then be made of whole sets, with a node from each such domain:
+// two nodes of one would bear as much as three of another. The function that it returns gives a node's.
+func (p *planner) setDomain() func(*node) *domain {
+	for _, domainOf := range []func(*node) *domain{func(n *node) *domain { return n.region }, func(n *node) *domain { return n.zone }} {
+		domains := map[*domain]bool{}
+		for _, n := range living(p.nodes) {
+			domains[domainOf(n)] = true
+		}
+		switch {
+		case len(domains) < 2:
+		case p.settings.Replicas%len(domains) == 0:
+			return domainOf
+		default:
+			return nil
+		}
+	}
+	return nil
 }
 
 // wellMixed reports whether the nodes have about their share of each zone, and enough machines to spread a chain over.
@@ -129,10 +153,11 @@ func (p *planner) splitCell(k *cell) {
 	slices.SortFunc(nodes, func(a, b *node) int {
 		return cmp.Or(compareKinds(a, b), cmp.Compare(b.replicas, a.replicas), cmp.Compare(a.Name, b.Name))
 	})
+	dealt := p.deal(nodes, len(parts))
 	for first := 0; first < len(nodes); {
 		var turns []int
 		for i := first; i < len(nodes) && compareKinds(nodes[first], nodes[i]) == 0; i++ {
-			turns = append(turns, i%len(parts))
+			turns = append(turns, dealt[i])
 		}
 		slices.Sort(turns)
 		for _, turn := range turns {
@@ -147,6 +172,27 @@ func (p *planner) splitCell(k *cell) {
 		served += countLiving(part.nodes)
 		part.add(nil, chains[from:len(chains)*served/size]...)
 	}
+}
+
+// deal returns a part for each of the nodes, which are sorted by kind. It keeps sets whole, if that gives cells of proper sizes.
+func (p *planner) deal(nodes []*node, parts int) []int {
+	dealt := make([]int, len(nodes))
+	if domainOf := p.setDomain(); domainOf != nil {
+		turns, sizes := map[*domain]int{}, make([]int, parts)
+		for i, n := range nodes {
+			dealt[i] = turns[domainOf(n)] % parts
+			if turns[domainOf(n)]++; n.living() {
+				sizes[dealt[i]]++
+			}
+		}
+		if slices.Min(sizes) > p.smallestCell() && slices.Max(sizes) <= p.largestCell() {
+			return dealt
+		}
+	}
+	for i := range dealt {
+		dealt[i] = i % parts
+	}
+	return dealt
 }
 
 // partsFor returns how many cells so many nodes should make. Where chains are few, the usual size may not do:

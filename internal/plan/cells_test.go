@@ -173,6 +173,22 @@ func TestGrowthByOneZoneAtATimeEndsInMixedCells(t *testing.T) {
 	c.wantCells(200)
 }
 
+func TestNodesAreEvenWhereEachChainHasAMemberInEveryZone(t *testing.T) {
+	t.Parallel()
+	for _, sizes := range [][]int{{25}, {40}, {20, 25, 30, 35}} {
+		c := newCluster(t)
+		for _, size := range sizes {
+			for len(c.nodes) < size {
+				c.joinZone(len(c.nodes) % 5)
+			}
+			if !c.state.Initialized() {
+				c.start(120)
+			}
+			c.wantCells(300)
+		}
+	}
+}
+
 func TestShrinkingMergesCellsDownToOne(t *testing.T) {
 	t.Parallel()
 	c := inCells(t, 120, 48)
