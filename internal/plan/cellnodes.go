@@ -130,10 +130,12 @@ func surpluses(nodes []*node, shares []float64) []float64 {
 }
 
 // mergeCells joins each cell that is too small to the smallest other, which copies nothing.
-// Nodes that are away still count here, since the split that would follow their return copies much.
+// Nodes that are away still count here, since the split that would follow their return copies much, unless the rest cannot hold a chain.
 func (p *planner) mergeCells() {
 	few := count(p.nodes, func(n *node) bool { return !n.Drained && !n.Lost }) <= p.largestCell()
-	tooSmall := func(k *cell) bool { return few || len(k.nodes) < p.smallestCell() }
+	tooSmall := func(k *cell) bool {
+		return few || len(k.nodes) < p.smallestCell() || countLiving(k.nodes) < p.settings.Replicas
+	}
 	for len(p.cells) > 1 && slices.ContainsFunc(p.cells, tooSmall) {
 		small := p.cells[slices.IndexFunc(p.cells, tooSmall)]
 		others := without(p.cells, func(k *cell) bool { return k == small })

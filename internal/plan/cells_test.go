@@ -219,6 +219,22 @@ func TestACellThatLosesAZoneBorrowsFromOthersAndThenTakesTheirNodes(t *testing.T
 	c.wantStill(70 * time.Second)
 }
 
+func TestACellWhoseNodesDieOneByOneIsMerged(t *testing.T) {
+	t.Parallel()
+	c := inCells(t, 54, 27)
+	dead := c.state.Cells[0].Nodes[1:]
+	for _, name := range dead {
+		c.doTo("kill", name)
+		c.run(7 * time.Second)
+	}
+	c.run(time.Minute)
+	c.wantCells(400)
+	c.do("restart", dead)
+	c.wantCells(200)
+	c.do("elect", nil)
+	c.wantStill(70 * time.Second)
+}
+
 func TestARepairStaysInItsCellUnlessItWouldHaveToWait(t *testing.T) {
 	t.Parallel()
 	for chains, spills := range map[int]bool{60: false, 600: true} {
