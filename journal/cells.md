@@ -148,3 +148,29 @@ Does throughput grow by 90% of linear from 10 machines upward, at a fixed load f
 `bench/machine` runs each machine's part.
 A rehearsal as local processes, at 2,000 operations a second, grew from 10 nodes to 22 and had every chain inside one of two cells 17 s later. It then killed a node, killed two managers while two nodes were paused, and killed everything.
 Its ledgers were correct, and its record of 78,744 requests kept every promise that a record can speak to.
+
+## Independent testing
+
+Someone who wrote neither the cells nor the reports and maps by difference read both, and aimed at them. Two faults of placement were found and mended. Neither lost data or left a chain short.
+
+- **Five zones made uneven cells.** Each chain then has one member in each zone, so in a cell of 12 a zone's two nodes bore as much as another's three. Every test had used three zones, or had not looked at evenness.
+  With a mean of 30 replicas, new clusters of 25, 40 and 60 nodes had up to 39, 42 and 36 on a node. Cells are now dealt and grown in whole sets wherever the zones or regions divide the replicas, and all three have 30 on every node.
+- **A cell whose nodes died one by one was never merged,** unless they were declared lost. It kept chains that it could not hold, even with no node left. It is now merged once too few are left for a chain.
+  The price is a split if they all return after `node-wait`.
+
+**Still uneven.** Zones come before counts, and a cell has few nodes of each. Eighteen nodes in six zones hold 27 to 36 replicas. Where sets would make a cell of under eight, they are not kept.
+The planner ran 200 random histories against idealized nodes, with up to 15 zones, in which cells were drained, killed and filled, and the replicas changed.
+All came to rest with every chain at strength and spread, and a new leader then moved nothing. In 19 the fullest node had over half as many again as the emptiest. They were not compared with one cell, and some of them have uneven zones as a whole.
+
+These held on real processes, in one run each, on a crowded machine. Clients checked about 160,000 answers, and none was wrong.
+At each rest, every node's `PICKET CELLS` and `PICKET CELL` were compared with the status, and without regions its `CLUSTER SLOTS` too. The first three ran before the fixes.
+
+| Cluster | Tried |
+|---|---|
+| 18 nodes of `f1a3a4a` | Half rolled, with a node and a manager killed; the managers rolled back, one onto a new snapshot; all rolled; `picket upgrade` with the leader killed; a power cut. It made two even cells |
+| 16 nodes, 40 chains | Grown to 27 amid splits; a whole cell drained, and undone amid merges; a cell killed zone by zone, declared lost and forgotten |
+| 16 nodes, 1,100 chains | A node and the leader killed and restarted. Merged ranges and `PICKET SLOTS` were right, and the sizes added up. With a lease of 3 s, evening out took 91 s and 54 s, and the 28 ranges became 390 |
+| 18 nodes in three regions | A quarantine in an idle cluster ended on time; a region out and back changed no cell; one cell's nodes of a region drained |
+| 16 nodes, 600 chains, the Go client | Two deaths and growth to 25, with the layout in pages. No call failed, and `Cells` followed |
+
+Only read: gossip's limits, and a resting planner's node wait, overdue learners and splits by size. No rest lasts over 1.5 s, and every cell is read at least every 5 s or so. Full disks met only idealized nodes.
