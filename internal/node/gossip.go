@@ -16,8 +16,11 @@ import (
 
 const (
 	gossipEvery = 250 * time.Millisecond
-	// gossipRest is how many turns a node sits out after a full answer, which takes it and the other about 10 ms.
-	gossipRest = 4
+	// A node of a cluster of over fewNodes sits a turn out for so many views that it is given. Each costs it and the
+	// giver about 25 µs, so a thousand nodes that are behind take about two cores between them.
+	viewsPerTurn = 16
+	// It also sits one out for so many nodes of the cluster, since each ask takes a new connection.
+	nodesPerTurn = 500
 )
 
 // gossip is V3 between nodes that share no chain. A leader that loses its majority may have told
@@ -39,8 +42,9 @@ func (n *node) gossip(ctx context.Context) {
 			from := unasked[0]
 			unasked = unasked[1:]
 			n.background(func() {
-				if n.fetchViews(ctx, c, from) >= peer.MostViews {
-					resting.Store(gossipRest)
+				got := n.fetchViews(ctx, c, from)
+				if nodes := len(c.latest.Load().Nodes); nodes > fewNodes {
+					resting.Store(int64(got/viewsPerTurn + nodes/nodesPerTurn))
 				}
 			})
 		}
