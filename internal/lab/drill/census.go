@@ -14,7 +14,10 @@ type census map[*cluster.Process][]*history.Sight
 
 func (r *run) census(nodes group) census {
 	sights, errs := make([][]*history.Sight, len(nodes)), make([]error, len(nodes))
+	asking := make(chan struct{}, 8) // To ask a thousand at once would starve them.
 	nodes.each(func(p *cluster.Process) {
+		asking <- struct{}{}
+		defer func() { <-asking }()
 		i := slices.Index(nodes, p)
 		sights[i], errs[i] = r.probe.Look(r.ctx, p.Addr)
 	})

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -43,6 +44,12 @@ func (r *run) membersOf(key string) (members group) {
 
 func (g group) without(others ...*cluster.Process) group {
 	return slices.DeleteFunc(slices.Clone(g), func(p *cluster.Process) bool { return slices.Contains(others, p) })
+}
+
+// membersOf returns those of the group that are in any of the chains.
+func (g group) membersOf(chains chains) group {
+	names := slices.Concat(slices.Collect(maps.Values(chains))...)
+	return slices.DeleteFunc(slices.Clone(g), func(p *cluster.Process) bool { return !slices.Contains(names, p.Name) })
 }
 
 func (g group) names() []string {

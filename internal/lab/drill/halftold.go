@@ -38,7 +38,7 @@ func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) b
 	o.board.Change(untold.names(), func(_ string, faults *fault.Faults) { faults.Deafness = deafness })
 	o.setLanes(o.managers(), told, open)
 	o.poll("half of the nodes to be told", 10*time.Millisecond, func() error {
-		for p, sights := range o.census(told) {
+		for p, sights := range o.census(told.membersOf(changing)) {
 			for id, members := range changing {
 				if slices.Contains(members, p.Name) && (sights[id] == nil || sights[id].View < issued.Chains[id].View) {
 					return fmt.Errorf("%s has not heard about chain %d", p.Name, id)
@@ -50,7 +50,7 @@ func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) b
 	o.begin()
 	o.sleep(1) // Clients now work on chains whose members disagree.
 	// Views only grow, so whoever is behind now was behind when the majority went.
-	behind := o.census(untold)
+	behind := o.census(untold.membersOf(changing))
 	o.board.Change(untold.names(), func(_ string, faults *fault.Faults) { faults.Deafness = fault.Deafness{} })
 
 	halfTold := chainsWhere(issued, func(c control.ChainStatus) bool {
