@@ -51,8 +51,11 @@ func (b Batch) Ops() iter.Seq[Op] {
 	}
 }
 
-// Sign says who has made the Ops, and must follow the last of them.
+// Sign says who has made the Ops, and must follow the last of them. An empty signature adds nothing.
 func (b *Batch) Sign(signature string) {
+	if signature == "" {
+		return
+	}
 	*b = append(append(binary.AppendUvarint(append(*b, byte(signed)), uint64(len(signature))), signature...), 0, 0)
 }
 

@@ -54,6 +54,7 @@ func withRefs(buffer, effects kv.Batch, refs []reference) (kv.Batch, []reference
 		}
 		buffer.Add(op)
 	}
+	buffer.Sign(effects.Signature())
 	return buffer, refs
 }
 
@@ -73,6 +74,7 @@ func (f *files) withValues(number uint32, stored kv.Batch) (effects kv.Batch, er
 		}
 		effects.Add(op)
 	}
+	effects.Sign(stored.Signature())
 	return effects, nil
 }
 
