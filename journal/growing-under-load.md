@@ -46,11 +46,22 @@ Five nodes that became ten, three managers and the generator shared **four cores
 | Paced by late sleeps, with the gate's and the rounds' mends | 1.9, 17 | 8.0, 27; 22 s | 16, 33; 18 s | 17, 45; 61 s | 28, 125 |
 | The same, with more load from others | 3.9, 21 | 18, 43; 26 s | 44, 70; 14 s | 14, 44; 62 s | 42, 317 |
 | **With the load averaged, and heads left in place** | 1.4, 17 | 6.5, 24; 23 s | 7.3, 24; 24 s | 8.4, 31; 58 s | 26, 51 |
+| Again, with the mend of the failed read below | 2.4, 17 | 8.5, 25; 28 s | 9.7, 24; 27 s | 7.6, 30; 61 s | 29, 87 |
 
-In the last run, writes stay within twice their usual p99, and are held for half of the 100 ms. Reads take five or six times theirs, and 264 ms in the drain's worst second.
-The ledger was right in every run. **One read failed,** in the last drain: a node refuses a read that has waited 20 ms in a failover, and took a drained member's late hand-back (L3) for one. It now waits a beat for that.
+In the last two runs, the median second's writes stay within twice their usual p99, and none is held for 100 ms. Reads take three to six times theirs. The drains' worst seconds had a p99 of 264 and 610 ms for reads, and much the same for writes.
+The ledger was right in every run. **One read failed,** in the fifth run's drain: a node refuses a read that has waited 20 ms in a failover, and took a drained member's late hand-back (L3) for one. It now waits a beat for that.
 Ten nodes take most of those four cores with no copy at all, so the new nodes bring no capacity here.
 
 **A wrong guess:** that mending the causes would do. Faster copies at the old floor only filled the cores sooner. A profile of a merge and one of a drain show no hot spot: the cost is that of applying rows, and of compactions.
 
 **A second one:** that one look at the load would tell a busy node from an idle one. At 3,000 requests a second, a look has a dozen samples, and the threshold was ten. The load is now averaged over two seconds.
+
+**A third:** that a node with few clients may move slots at the full rate. These runs had 1,000 operations a second:
+
+| | As usual | Splitting | Merging | Writes held: median, longest |
+|---|---|---|---|---|
+| Before | 2.8, 5.2 | 14, 31; 10 s | 12, 24; 8 s | not logged |
+| At the full rate | 2.5, 4.7 | 49, 107; 8 s | 169, 283; 5 s | 312, 560 |
+| **Paced too, down to a sixteenth** | 4.0, 5.5 | 4.6, 9.5; 15 s | 4.5, 12; 15 s | 14, 49 |
+
+So on crowded cores a move is slower than it was. Its ceiling is far higher, but no run here had the spare cores to reach that.

@@ -49,11 +49,11 @@ type copies struct {
 }
 
 func (n *node) newCopies() copies {
-	return copies{make(chan struct{}, maxCopies), n.newCopyStream(), n.newLeisure()}
+	return copies{make(chan struct{}, maxCopies), n.newCopyStream(), n.newLeisure(1)}
 }
 
-func (n *node) newLeisure() *pacer.Leisure {
-	return &pacer.Leisure{Pacer: n.store.Pacer(), BytesPerSecond: float64(n.CopyBytesPerSecond), Requests: func() uint64 {
+func (n *node) newLeisure(quietShare float64) *pacer.Leisure {
+	return &pacer.Leisure{Pacer: n.store.Pacer(), BytesPerSecond: float64(n.CopyBytesPerSecond), QuietShare: quietShare, Requests: func() uint64 {
 		reads, writes := n.server.Latencies()
 		return traffic.SampleEvery * (reads.Over(0) + writes.Over(0))
 	}}

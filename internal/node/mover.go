@@ -79,6 +79,9 @@ func (h moveHost) Applied() (at view.Position) {
 	return at
 }
 
+// quietMoveShare has moves give way even to a few clients. Their entries share the log and the loop with those clients' requests, and with other moves' hand-overs.
+const quietMoveShare = 1.0 / 16
+
 // rowCost is how many bytes take a member as long as one more row does.
 const rowCost = 32
 

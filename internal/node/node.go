@@ -157,7 +157,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer n.store.Close()
 	n.copiesIn, n.copiesOut, n.backups = n.newCopies(), n.newCopies(), n.newCopyStream()
-	n.movesIn, n.movesOut = n.newLeisure(), n.newLeisure()
+	n.movesIn, n.movesOut = n.newLeisure(quietMoveShare), n.newLeisure(quietMoveShare)
 	// Only now, holding the folder's lock, is it certain that the last process has ended (L3).
 	n.started, n.ended = now(), n.recallEnded()
 	n.readTimeOfDay()

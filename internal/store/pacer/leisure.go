@@ -15,6 +15,8 @@ import (
 type Leisure struct {
 	Pacer          *Pacer
 	BytesPerSecond float64
+	// QuietShare is the least part of the rate that it takes while the node has few clients.
+	QuietShare float64
 	// Requests returns about how many the node has answered so far.
 	Requests func() uint64
 
@@ -31,7 +33,7 @@ type Leisure struct {
 }
 
 const (
-	// A node with fewer than busyRequests a second copies at the full rate.
+	// A node with fewer than busyRequests a second has few clients.
 	busyRequests = 1500
 	lookEvery    = 250 * time.Millisecond
 	// harmlessRate takes a few percent of a core, so no copy is held below it.
@@ -53,7 +55,7 @@ func (l *Leisure) Wait(ctx context.Context, bytes int) error {
 	defer l.mu.Unlock()
 	for now := time.Now(); ctx.Err() == nil; now = time.Now() {
 		pause := l.pay(now)
-		if pause <= 0 && (!l.busy || now.Sub(l.sleptAt) < 2*nap) { // A copy that is behind must still notice what it does to clients.
+		if pause <= 0 && now.Sub(l.sleptAt) < 2*nap { // A copy that is behind must still notice what it does to clients.
 			break
 		}
 		pause = min(max(pause, time.Millisecond), nap)
@@ -72,24 +74,24 @@ func (l *Leisure) pay(now time.Time) time.Duration {
 	} else if since >= lookEvery {
 		requests := l.Requests()
 		l.looks++
-		// The count is of samples. By one look alone, a busy node would often pass for idle, and copy at the full rate.
+		// The count is of samples. By one look alone, a busy node would often pass for idle, and copy too fast.
 		l.load += (float64(requests-l.requests)/since.Seconds() - l.load) / float64(min(l.looks, 8))
 		l.requests, l.lookedAt, l.busy = requests, now, l.load >= busyRequests
 	}
 	rate := l.BytesPerSecond * l.Pacer.Share(now)
-	if l.busy {
-		rate = max(rate*l.share, min(rate, harmlessRate))
+	share := l.share
+	if !l.busy {
+		share = max(share, l.QuietShare)
 	}
+	rate = max(rate*share, min(rate, harmlessRate))
 	l.owed, l.paidAt = max(l.owed-rate*now.Sub(l.paidAt).Seconds(), -rate*nap.Seconds()), now
 	return time.Duration(l.owed / rate * float64(time.Second))
 }
 
 func (l *Leisure) noteWake(late time.Duration) {
-	switch {
-	case !l.busy:
-	case late > lateWake:
+	if late > lateWake {
 		l.share = max(l.share*afterLateWake, leastLeisure)
-	default:
+	} else {
 		l.share = min(l.share*afterTimelyWake, 1)
 	}
 }

@@ -19,7 +19,7 @@ func TestLeisureGivesWayOnlyWhileClientsWaitForCores(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			l := &Leisure{Pacer: new(Pacer), BytesPerSecond: full, Requests: func() uint64 { return uint64(time.Since(began).Seconds() * float64(c.requests)) }}
+			l := &Leisure{Pacer: new(Pacer), BytesPerSecond: full, QuietShare: 1, Requests: func() uint64 { return uint64(time.Since(began).Seconds() * float64(c.requests)) }}
 			copied := 0.0 // in the tenth second
 			for time.Since(began) < 10*time.Second {
 				l.Wait(t.Context(), piece)
