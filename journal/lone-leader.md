@@ -3,7 +3,7 @@
 **The decision.** On [the beat](loops.md), dirty reads and their questions go before other work. The slack that this gives the p99 is spent on
 calling the helper less than half as often. The helper dozes on its own core, and steps in when the leader misses a beat. A node keeps six threads.
 
-**A node does 1.13 to 1.2 times the work that it did, with a read p99 that is lower or the same. The aim of twice the work of `f1a3a4a` is still missed.**
+**At the peak a node does 1.13 to 1.2 times the work that it did, with a read p99 that is lower or the same. The aim of twice the work of `f1a3a4a` is still missed.**
 
 All figures are from quiet machines of 32 cores, at 625,000 operations a second, and every ledger was correct. "Before" is f119db84.
 
@@ -36,7 +36,7 @@ One trial asked the kernel about each task that took over 1.5 ms. This is 80 s o
 A trace of 5 s showed who took the core: another node's thread for 196 ms, one of the same node's for 124, and all others for 58. That kernel ticks every 4 ms,
 and two threads on one core wait about that long for each other. So half of it comes of five nodes sharing a machine.
 
-Collections coincided with under a tenth of those tasks' time, but with the three worst tenths of a second, in which a flush ran too. No write-back was among the longest waits for a lock.
+Collections coincided with under a tenth of those tasks' time, but with the three worst tenths of a second, in which a flush ran too. The longest waits for locks were for those of shards, replicas and links.
 
 **The writes' p99 is the disk's.** In the tenths of a second with the most late writes, a group commit had taken 13 to 154 ms, mostly while Pebble flushed, and mostly in the first 25 s after the players were loaded.
 Five traces of the device caught no stall over 17 ms, so the cause of the long ones is **not known.** Deleting tables discarded up to 260 MB at a time, which made hardly any write late.
@@ -95,6 +95,23 @@ In turn, for 10 s after 3, while the disk was being traced. The host's wait was 
 | | After | 65,300 | 1.56 / 4.60 | 11.3 / 15.8 |
 
 So soon after loading, the nodes of `many-players` still compact, and write 220 to 330 MB a second.
+
+Other loads ran **once each** on f119db84 and 87aa0ee0, in turn, with 20,000 players or fewer, for 2 to 4 s.
+
+| | The host's wait | Before | After |
+|---|---|---|---|
+| `write-heavy` at 150,000: per CPU second; p99s in ms | 0.2%, 0.3% | 19,200; 3.4, 15.6 | 22,100; **4.0, 18.1** |
+| `thousand-clients`, likewise | | 24,300; 3.9, 17.5 | 24,100; 3.7, 16.9 |
+| `light`, likewise | | 2,600; 1.0, 5.2 | 2,800; 0.6, 3.6 |
+| `reads-alone`: per CPU second | 1.7%, 3% | 434,000 | 422,000 |
+| `writes-alone`: per CPU second; a second | | 12,600; 279,000 | 12,800; **261,000** |
+| `lone-write`: the median, ms | | 1.74 | **2.03** |
+| `small-saves`: per CPU second; p99s | 24%, 14% | 66,000; 4.95, 17.3 | 76,300; 4.4, 16.2 |
+| A PING beside that, whose client waits for each: p50, p99 in µs | | 353, 1,990 | 343, 1,660 |
+| `small-saves` with TLS | | 64,100; **32, 64** | 68,700; **6.6**, 19.5 |
+
+So heavy writes pay for their gain with some latency. The lone write was then repeated three times in memory, on crowded cores.
+It took 0.83, 0.92 and 0.91 ms before; 0.87, 0.92 and 0.92 after, with four threads; and 0.95, 0.94 and 0.94 with six.
 
 ## The zeros of a new log
 

@@ -91,4 +91,6 @@ On the quiet machine, applying is now 19% with its fetching, the take 10, the de
 A transfer changes about a dozen keys on each of five replicas: wallets, the outbox, the inbox, labels and the escrow. Each change to an outbox checks, shifts and sums the whole record, which a deep pipeline makes several KB.
 4 points of the take are lookups of request IDs in the tables, since the benchmark makes its IDs seconds ahead.
 
+**A shallower pipeline lost.** I expected a third of the write window to shrink the outboxes, and so the cost. It gave 29,800 a second at 635 µs, against 38,600 at 573, on a busy host.
+
 **Several deliveries or settlements in one entry** were not built. Among 400 chains, each has 125 transfers a second at the aim, which is under one for each group commit (reasoned). Their packets and syncs are shared already.
