@@ -3,14 +3,21 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 var errServesNothing = errors.New("this node can serve no chain; it may be cut off from the others")
+
+// timeToJoin is how long a node that has just started answers PING without a map.
+const timeToJoin = 6 * time.Second
 
 // watchService keeps servesNothing, for the probes. It takes three looks in a row, so that no failover takes a node out of a load balancer.
 func (n *node) watchService() {
@@ -24,7 +31,9 @@ func (n *node) watchService() {
 
 // unserved is nil as soon as there is a lease again, without waiting for the next look.
 func (n *node) unserved() error {
-	if n.servesNothing.Load() {
+	if n.Map() == nil && now()-n.started > timeToJoin {
+		return errNotJoined
+	} else if n.servesNothing.Load() {
 		if leased, _ := n.holdsALease(); !leased {
 			return errServesNothing
 		}
@@ -42,24 +51,41 @@ func (n *node) holdsALease() (leased, member bool) {
 	return false, member
 }
 
-// mayServe reports whether this node answers for some chain (L4), or else could pass requests on to another's head.
+// mayServe reports whether this node answers for some chain (L4), or else could pass a read on to one that does.
 func (n *node) mayServe() bool {
 	leased, member := n.holdsALease()
-	if leased || member && !n.session.HasLeader() { // Whom it can still reach are then likely to be cut off with it.
-		return leased
+	if leased {
+		return true
 	}
 	m := n.Map()
-	for range 4 {
-		v := n.View(m.ChainOf(rand.N[view.Slot](view.SlotCount)))
+	ctx, cancel := context.WithTimeout(n.ctx, m.Settings.Lease)
+	defer cancel()
+	var asking sync.WaitGroup
+	var answered atomic.Bool
+	for i, first := 0, rand.N(1<<16); i < 5; i++ {
+		key := fmt.Append(nil, "probe:", rand.Uint32())
+		v := n.View(m.ChainOf(view.SlotOf(key)))
 		if len(v.Members) == 0 || member && v.Names(n.Info.Name) {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(n.ctx, m.Settings.Lease)
-		conn, err := n.DialForward(ctx, v.Members[0].Node)
-		if cancel(); err == nil {
-			conn.Close()
-			return true
-		}
+		asking.Go(func() {
+			if n.getsAnswer(ctx, v.Members[(first+i)%len(v.Members)].Node, key) {
+				answered.Store(true)
+			}
+		})
 	}
-	return false
+	asking.Wait()
+	return answered.Load()
+}
+
+// getsAnswer sends a real read, since a connection alone can also be made to a node that hangs, or has no lease.
+func (n *node) getsAnswer(ctx context.Context, from string, key []byte) bool {
+	conn, err := n.DialForward(ctx, from)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	deadline, _ := ctx.Deadline()
+	reply, err := forward.Exchange(conn, deadline, []byte("type"), key)
+	return err == nil && reply[0] != '-'
 }

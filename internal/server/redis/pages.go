@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/server/forward"
 )
 
 const (
@@ -136,13 +136,7 @@ func (l *pageLink) ping(deadline time.Time) error {
 
 // exchange closes the link if it fails. The reply has a buffer of its own, so an idle link holds none.
 func (l *pageLink) exchange(deadline time.Time, words ...[]byte) (reply []byte, err error) {
-	l.SetDeadline(deadline)
-	_, err = l.Write(resp.AppendRequest(nil, words))
-	// A node puts the request's number before a reply. With one request at a time, it can be skipped.
-	for replies := resp.NewReplyReader(l); err == nil && (reply == nil || reply[0] == ':'); {
-		reply, err = replies.Await()
-	}
-	if err != nil {
+	if reply, err = forward.Exchange(l, deadline, words...); err != nil {
 		l.Close()
 	}
 	return reply, err
