@@ -13,7 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// Types reads the flags that are tagged type:"name", "host", "addr" or "peers", and all whole numbers.
+// Types reads the flags that are tagged type:"name", "host", "addr", "peers" or "path", and all whole numbers.
 // Spaces around a value, or around the items of a list, are dropped.
 func Types() []kong.Option {
 	return []kong.Option{
@@ -21,6 +21,7 @@ func Types() []kong.Option {
 		kong.NamedMapper("host", words(checkHost)),
 		kong.NamedMapper("addr", words(checkAddr)),
 		kong.NamedMapper("peers", kong.MapperFunc(readPeers)),
+		kong.NamedMapper("path", kong.MapperFunc(readPath)),
 		kong.KindMapper(reflect.Int, kong.MapperFunc(readDecimal)),
 	}
 }
@@ -116,6 +117,17 @@ func readPeers(ctx *kong.DecodeContext, target reflect.Value) error {
 	return err
 }
 
+// readPath leaves one that is empty, or begins with a space, for refuseStrayCharacters. Made absolute, it would pass, and name the working folder or one in it.
+func readPath(ctx *kong.DecodeContext, target reflect.Value) error {
+	var path string
+	err := ctx.Scan.PopValueInto("path", &path)
+	if path != "" && path == strings.TrimSpace(path) {
+		path = kong.ExpandPath(path)
+	}
+	target.SetString(path)
+	return err
+}
+
 // readDecimal takes 0400 for four hundred, where the parser's own would take it for octal.
 func readDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
 	token, err := ctx.Scan.PopValue("number")
@@ -141,6 +153,9 @@ func refuseStrayCharacters(parsed *kong.Context) error {
 		text, _ := value.Target.Interface().(string)
 		if !value.Tag.Has("verbatim") && (strings.ContainsFunc(text, isHidden) || text != strings.TrimSpace(text)) { // It may hold a password, so it is not shown.
 			return fmt.Errorf("%s begins or ends with a space, or has a character that cannot be seen, such as a carriage return", value.ShortSummary())
+		}
+		if kind := value.Target.Kind(); value.Required && !value.Tag.Has("verbatim") && (kind == reflect.String || kind == reflect.Slice) && value.Target.Len() == 0 {
+			return fmt.Errorf("%s is empty", value.ShortSummary())
 		}
 	}
 	return nil

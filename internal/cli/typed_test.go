@@ -50,12 +50,15 @@ func TestWhatIsTypedIsReadAsMeant(t *testing.T) {
 func TestWhatCouldBeMisreadIsRefused(t *testing.T) {
 	for _, c := range [][3]string{
 		{"node", "--advertise=h:7000", "no port"},
+		{"node", "--managers= , ", "--managers is empty"},
 		{"node", "--managers=a", "HOST:PORT"},
 		{"node", "--managers=a:1 b:2", "HOST:PORT"},
 		{"node", "--managers=http://a:1", "HOST:PORT"},
 		{"node", `--zone="east"`, "quotation mark"},
 		{"node", "--region=\ufeffeu", "cannot be seen"},
 		{"node", "--dir=/data\r", "carriage return"},
+		{"node", "--dir= /data", "space"},
+		{"node", "--dir=", "--dir is empty"},
 		{"node", "--users=users ", "space"},
 		{"node", "--copy-rate=200", "unit"},
 		{"manager", "--peers=a=h:1,A=h:5,b=h:9", "twice"},
