@@ -76,7 +76,9 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 		m.Finished, m.Settings.RequiredFormat = time.Now(), c.requiredFormat(ctx)
 		err = s.putJSON(ctx, manifestName, m)
 	}
-	if err != nil {
+	if errors.Is(err, errExists) {
+		return nil, fmt.Errorf("%w; another backup has taken %s over, and `picket restore --check` says whether it has finished", err, location)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w; the cluster is unchanged, and %s holds no usable backup; run the same command again to carry on", err, location)
 	}
 	f.tidy(ctx, m)

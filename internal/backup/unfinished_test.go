@@ -75,6 +75,14 @@ func TestABackupThatIsCarriedOnHasNoPlayerWhoWasErasedMeanwhile(t *testing.T) {
 	}
 }
 
+func TestABackupThatWasOvertakenDoesNotCallTheOtherUnusable(t *testing.T) {
+	dir := t.TempDir()
+	options := start(t, cluster.Config{}).options()
+	options.Progress = func(backup.Progress) { os.WriteFile(filepath.Join(dir, "manifest.json"), []byte("the other's"), 0o600) }
+	_, err := backup.Take(clustertest.Context(t), options, dir)
+	expectError(t, err, "another backup has taken")
+}
+
 func stopAfterOneChain(ctx context.Context, s *shop, dir string) {
 	stopped, stop := context.WithCancel(ctx)
 	defer stop()
