@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tallow-arcade/picket/internal/acl"
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -279,7 +280,7 @@ func HasReceipts(rows kv.Batch) bool {
 }
 
 // SpendAgain returns the effects that add rows to a restored chain. The receipts among them come from other chains,
-// which cannot know whether the ID has other uses in its slot. So each is given its place here.
+// which cannot know whether the ID has other uses in its slot. So each is given its place here. A tenant's comes with its signature as the field.
 func SpendAgain(state kv.Reader, turn kv.Turn, rows kv.Batch) (kv.Batch, error) {
 	if turn.Format < format.Nine {
 		return rows, nil
@@ -287,7 +288,7 @@ func SpendAgain(state kv.Reader, turn kv.Turn, rows kv.Batch) (kv.Batch, error) 
 	return restoreStep(state, turn, func(x *execution) {
 		for op := range rows.Ops() {
 			if isReceipt(op) {
-				x.spendAgain(op.Key, op.Value)
+				x.spendAgain(op.Key, op.Value, signature(op.Field).scope())
 			} else {
 				x.draft.add(op)
 			}
@@ -295,7 +296,7 @@ func SpendAgain(state kv.Reader, turn kv.Turn, rows kv.Batch) (kv.Batch, error) 
 	})
 }
 
-func (x *execution) spendAgain(key []byte, r receipt) {
+func (x *execution) spendAgain(key []byte, r receipt, scope *acl.Keys) {
 	if owners := slices.Collect(r.owners()); len(owners) > 0 {
 		c := claimFor(key, owners[0])
 		c.digest = r.digest()
@@ -305,6 +306,7 @@ func (x *execution) spendAgain(key []byte, r receipt) {
 		}
 		if u.receipt == nil || u.isOf(&c) {
 			x.keep(key, use{r, u.field})
+			x.keepScope(key, u, scope)
 		}
 		return
 	}

@@ -16,7 +16,7 @@ import (
 // the two slots and is lost, its restore would undo one half and free the ID. So the delivery leaves a trace in each slot,
 // which moves with that slot, and is forgotten at the horizon (B9). A trace is stored among the UUIDv7 receipts:
 //
-//	zeros, trace, the chain, the home's slot, the away slot, the words of the home's receipt and the request ID
+//	zeros, trace, the chain, the home's slot, the away slot, the words of the home's receipt, the request ID and a tenant's signature
 
 const traceHeaderLen = digestLen + 1 + 3*2
 
@@ -27,7 +27,7 @@ func (x *execution) leaveTraces(t *transfer) {
 	for _, number := range [...]uint16{uint16(t.origin), uint16(t.home.slot), uint16(t.away.slot)} {
 		trace = binary.BigEndian.AppendUint16(trace, number)
 	}
-	trace = packWords(trace, [][]byte{t.receipt(outcomeDone), t.args[1]})
+	trace = packWords(trace, [][]byte{t.receipt(outcomeDone), t.args[1], t.signature.ifScoped()})
 	for _, slot := range [...]view.Slot{t.home.slot, t.away.slot} {
 		key := append([]byte{kv.SpaceTimed}, t.number.field()...)
 		key = binary.BigEndian.AppendUint64(key, ^xxhash.Sum64(t.receiptKey)) // The copy of the outcome has the hash itself.
@@ -53,11 +53,11 @@ func InnerIn(effects kv.Batch) iter.Seq[Inner] {
 			}
 			number := func(i int) uint16 { return binary.BigEndian.Uint16(op.Value[digestLen+1+2*i:]) }
 			words := unpackWords(op.Value[traceHeaderLen:])
-			if len(words) != 2 {
+			if len(words) != 3 {
 				continue
 			}
 			d := Delivered{Origin: view.ChainID(number(0)), Number: serialIn(op.Key[1:]), ID: string(words[1]),
-				receiptHash: ^binary.BigEndian.Uint64(op.Key[1+8:]), receipt: bytes.Clone(words[0])}
+				receiptHash: ^binary.BigEndian.Uint64(op.Key[1+8:]), receipt: bytes.Clone(words[0]), signature: signature(words[2])}
 			if !yield(Inner{d, view.Slot(number(1)), view.Slot(number(2))}) {
 				return
 			}

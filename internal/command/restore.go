@@ -397,6 +397,7 @@ type Delivered struct {
 
 	receiptHash uint64
 	receipt     receipt
+	signature   signature
 }
 
 // DeliveryIn finds the delivery in an entry's effects, if it is one.
@@ -424,6 +425,7 @@ func DeliveryIn(effects kv.Batch) (d Delivered, found bool) {
 	for _, key := range keys {
 		d.Keys = append(d.Keys, string(key))
 	}
+	d.signature = signature(effects.Signature())
 	slices.Sort(d.Keys)
 	d.Keys = slices.Compact(d.Keys)
 	return d, true
@@ -452,7 +454,7 @@ func (d Delivered) HomeAmong(slots view.Range) (view.Slot, bool) {
 func (d Delivered) SpendID(effects *kv.Batch, slots view.Range) bool {
 	slot, found := d.HomeAmong(slots)
 	if found {
-		effects.Add(kv.Op{Kind: kv.Put, Key: appendReceiptKey(nil, slot, []byte(d.ID)), Value: d.receipt})
+		effects.Add(kv.Op{Kind: kv.Put, Key: appendReceiptKey(nil, slot, []byte(d.ID)), Field: d.signature.ifScoped(), Value: d.receipt})
 	}
 	return found
 }
@@ -472,7 +474,7 @@ func (p Parcel) Pack() []byte { return packWords(nil, p.args) }
 // DoneReceipt returns the effect that has its home answer a repeat with DONE.
 func (p Parcel) DoneReceipt() (effects kv.Batch) {
 	if t, err := newTransfer(p.args); err == nil {
-		effects.Add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Value: t.receipt(outcomeDone)})
+		effects.Add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Field: t.signature.ifScoped(), Value: t.receipt(outcomeDone)})
 	}
 	return effects
 }

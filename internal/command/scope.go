@@ -106,6 +106,14 @@ func (s signature) scope() *acl.Keys {
 	return scope
 }
 
+// ifScoped returns nil unless the signature is a tenant's.
+func (s signature) ifScoped() []byte {
+	if s.user() == string(s) {
+		return nil
+	}
+	return []byte(s)
+}
+
 // signatureMark starts a word between a parcel's request ID and its steps, which carries the signature to the later stages.
 const signatureMark = "@"
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/acl"
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Three tenants use the same IDs under the same two tags of one slot. Each must be answered as if it had the chain to itself.
@@ -70,6 +71,46 @@ func TestAnErasureSparesOtherUsesOfAListedID(t *testing.T) {
 			}
 			if got := runAs(t, one, state, purchase); !strings.Contains(got, errErasedApplied.Error()) {
 				t.Errorf("a repeat of the erased purchase got %q", got)
+			}
+		}
+	}
+}
+
+// The home chain is lost, and its restore has only the away chain's entries to spend the IDs from.
+func TestARestoredChainKeepsTenantsIDsApart(t *testing.T) {
+	turn := kv.Turn{Format: format.Nine}
+	home, away, restored := kv.NewMemory(), kv.NewMemory(), kv.NewMemory()
+	as := func(title string, state *kv.Memory, request string) string {
+		user, _ := acl.Limited(title, "~"+title+":* +@all")
+		return runAs(t, user, state, strings.ReplaceAll(request, "{", title+":{"))
+	}
+	const gift = "TRANSFER {a} order NOWAIT 4 GIVE {a} {b} 1"
+	as("refused", away, "SADD {b} no-wallet")
+	var rows kv.Batch
+	for _, title := range []string{"refused", "done"} {
+		as(title, home, "SET {a} 1")
+		as(title, home, gift)
+		parcel, _ := ParcelIn(home, LastSerial(home))
+		var delivery Request
+		if err := delivery.Parse(parcel.Delivery(1, 0)); err != nil {
+			t.Fatal(err)
+		}
+		effects, _ := delivery.Execute(away, turn, RESP2, nil)
+		delivered, _ := DeliveryIn(effects)
+		delivered.SpendID(&rows, view.Range{Last: view.SlotCount - 1})
+	}
+	for range 2 { // A restore may be run again.
+		effects, err := SpendAgain(restored, turn, rows)
+		if err != nil {
+			t.Fatal(err)
+		}
+		restored.Apply(effects)
+		for _, c := range [][3]string{
+			{"refused", gift, "-WRONGTYPE"}, {"done", gift, "+DONE"}, {"done", "OUTCOME {a} order", "+DONE"},
+			{"third", "TXN {a} order 2 INCR {a}", "*1\r\n:1"},
+		} {
+			if got := as(c[0], restored, c[1]); !strings.HasPrefix(got, c[2]) {
+				t.Errorf("%s of the title %q got %q, want %q", c[1], c[0], got, c[2])
 			}
 		}
 	}
