@@ -40,3 +40,16 @@ Refusing every unknown `PICKET_` variable was the first plan. But Kubernetes set
 
 `data/` was set aside by one rename, which a mount refuses, and which for a link would have put the new data on the wrong disk. Its parts now move into a folder within it.
 That is no longer one step, so a store does not open while that folder exists, and the next start finishes the move.
+
+## Independent testing
+
+**Backups** were stopped, killed or paused, and carried on: after an erasure, a split, a merge, the restore of a lost chain and a change of keys, and two at once.
+On a mock S3 they met a quarter of requests failing, and lost replies to writes that had been stored. Each one's export equalled a fresh backup's, and no upload stayed open.
+
+| What broke | Mended by |
+|---|---|
+| A backup that was carried on kept a player who had been erased before that run began | A chain that has had an erasure or a move since is copied again |
+| A paused backup that had been overtaken said that the location held nothing usable | It says that another has taken over |
+| A node in no chain passed every probe while the heads hung, had no lease, or were cut off with it. With a dead head and no managers it failed them, though it served reads | It sends real reads to members, where it only connected to a head |
+| A node that restarted without managers answered `PONG` for ever | It has 6 s to get a map |
+| `--dir ''`, as from an unset variable, meant the working folder. A blank `--name` passed too | A path is checked before it is made absolute, and a required value must not be empty |

@@ -73,3 +73,22 @@ By hand, on a running cluster, two titles' repeats and outcomes under the same 1
 ## What it costs
 
 In a profile of `small-saves` with TLS and a user without rules, the check took 0.05% of the nodes' CPU, and the signature did not show (under 0.04%). A tenant's cost has not been measured.
+
+## Independent testing
+
+**Every command.** The list came from a running node: `COMMAND LIST`, each `HELP`, and a dozen internal or absent names. Generic arguments made 15,399 requests of them, of which 6,269 named another title's key.
+Each was sent by itself, as a step of `TXN`, `FCALL txn` and either half of a transfer, in `REQUIRE`, in `MULTI` after `WATCH`, and from scripts with undeclared keys in eight ways.
+A second title, a shop, a reader and a writer sent them to a head, a replica's second port and a node outside the chain, and a user with no keys to the last. That is 3 million tries, many of them malformed.
+No reply had the other title's values, unsent names or IDs, and its keys stayed the same. So it was with `AUTH` in mid-pipeline, `SLOWLOG`, `CLIENT KILL`, and the feed while keys ran out.
+A key with escapes and markup was quoted in `top` and absent from metrics. The page's script was read, and not run in a browser.
+
+**Request IDs.** Two titles made 796 purchases, nearly all in pairs under one ID and tag, and repeated them under other rules. That went through a roll from `f1a3a4a`, `picket upgrade`,
+a split to 6 chains and a merge to 2, with a node killed in each move. Each was applied once.
+
+| What broke | Mended by |
+|---|---|
+| `restore --chain` spent lost transfers' IDs with no scope. Another title's lost TXN under that ID got `NOPERM` for ever. Its transfer that was done got that too, or `IDREUSED refused` if a user with every key asked | The receipt comes with the signature of its delivery, parcel or trace |
+| `TAGERASE` emptied another title's transfer under a listed ID, whose repeat then got `IDREUSED` | Only receipts with the tag's own mark are emptied |
+
+One limit stays, and is in the manual. With `~*:t2`, an unclaimed key was named `{a}:e:t2:unclaimed:x:t1`, which its maker could not see, and which `~*:t1` matches.
+Refusing such transfers would stop every shop whose patterns name exact keys, for an event that is rare and touches no key of another name.
