@@ -17,6 +17,7 @@ import (
 var errServesNothing = errors.New("this node can serve no chain; it may be cut off from the others")
 
 // timeToJoin is how long a node that has just started answers PING without a map.
+// One that waits only for `picket init` goes on doing so, since a script may wait for that answer first.
 const timeToJoin = 6 * time.Second
 
 // watchService keeps servesNothing, for the probes. It takes three looks in a row, so that no failover takes a node out of a load balancer.
@@ -31,7 +32,7 @@ func (n *node) watchService() {
 
 // unserved is nil as soon as there is a lease again, without waiting for the next look.
 func (n *node) unserved() error {
-	if n.Map() == nil && now()-n.started > timeToJoin {
+	if n.Map() == nil && now()-n.started > timeToJoin && !n.session.HasLeader() {
 		return errNotJoined
 	} else if n.servesNothing.Load() {
 		if leased, _ := n.holdsALease(); !leased {
