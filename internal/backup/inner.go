@@ -20,11 +20,13 @@ var errHandedOver = errors.New("the chain has given slots away, over request-ret
 func (l *loss) noteMove(other view.ChainID, effects kv.Batch) {
 	for t := range command.InnerIn(effects) {
 		switch kept := l.slots(); {
-		case t.Origin != l.chain || kept.Has(t.Home) == kept.Has(t.Away):
-		case kept.Has(t.Home):
-			l.noteDelivery(other, t.Delivered, &t.Away)
-		default:
-			l.noteLostDelivery(t)
+		case kept.Has(t.Home) == kept.Has(t.Away):
+		case t.Origin == l.chain:
+			l.noteTrace(t)
+		case l.strayed:
+			l.mu.Lock()
+			l.inherited.traces = append(l.inherited.traces, t)
+			l.mu.Unlock()
 		}
 	}
 	l.mu.Lock()
@@ -34,6 +36,18 @@ func (l *loss) noteMove(other view.ChainID, effects kv.Batch) {
 	}
 	if l.takesSlotsAway(effects) && !l.tracesReach(l.horizons[other]) {
 		l.unknowable = errHandedOver
+	} else if acquires(effects) && !l.tracesReach(l.horizons[other]) {
+		acquired, _ := kv.TenureIn(effects)
+		l.inherited.untraced = append(l.inherited.untraced, acquired.Move.From)
+	}
+}
+
+// noteTrace is for a transfer of which the lost chain has one slot.
+func (l *loss) noteTrace(t command.Inner) {
+	if l.slots().Has(t.Home) {
+		l.noteDelivery(l.now.ChainOf(t.Away), t.Delivered, &t.Away)
+	} else {
+		l.noteLostDelivery(t)
 	}
 }
 
@@ -45,7 +59,8 @@ func (l *loss) noteLostDelivery(t command.Inner) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	listed := listedTransfer{Home: t.Origin, Away: l.chain, Slot: &t.Away, Number: t.Number}
+	listed := listedTransfer{Home: t.Origin, Away: l.chain, Slot: &t.Away, Standing: &t.Home, Number: t.Number}
+	t.SpendID(&listed.Receipt, view.Range{First: t.Home, Last: t.Home})
 	l.expectStanding(otherHalf{name: name, slot: t.Home})
 	l.listHalf(listed, Crossing{ID: t.ID, Undone: "away"})
 }

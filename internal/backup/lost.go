@@ -206,6 +206,8 @@ type loss struct {
 	outcomes map[command.Serial][]byte
 	// horizons are the other chains', as of the entry that each has been read to.
 	horizons map[view.ChainID]time.Time
+	// inherited is what is left of the transfers that other chains ran in its slots.
+	inherited inheritance
 	// unknowable says why no chain can tell of some transfers.
 	unknowable error
 	// hasErased is set once this run has seen to that, in a chain that was still sealed.
@@ -247,6 +249,9 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 		}
 	}
 	if err := l.survey(ctx); err != nil {
+		return err
+	}
+	if err := l.tolerate(l.listInherited(ctx), c.Options); err != nil {
 		return err
 	}
 	if err := l.tolerate(l.unknowable, c.Options); err != nil {
@@ -385,6 +390,9 @@ func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
 
 // readRestored is for a chain that was lost and restored before this one. It began again with what the archive has, and has served since.
 func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(effects kv.Batch) error) error {
+	l.mu.Lock()
+	l.inherited.restored = append(l.inherited.restored, other)
+	l.mu.Unlock()
 	began := false
 	var earlier []listedTransfer // by attempts from other files
 	useSince := func(effects kv.Batch) error {
@@ -446,7 +454,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 			s.Remember(&l.receipts, l.routeTo(away, other), parcel)
 		}
 		if !s.Refunded {
-			t := listedTransfer{Home: other, Away: l.chain, Slot: &away, Number: s.Number, Receipt: parcel.DoneReceipt()}
+			t := listedTransfer{Home: other, Away: l.chain, Slot: &away, Standing: new(parcel.Home()), Number: s.Number, Receipt: parcel.DoneReceipt()}
 			l.expectStanding(otherHalf{name: name, slot: command.SlotOfTag(parcel.HomeTag())})
 			l.listHalf(t, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
 		}

@@ -23,6 +23,8 @@ type listedTransfer struct {
 	ID     []byte         `json:"id"`
 	// Slot is that of the away half, if it is known.
 	Slot *view.Slot `json:"slot,omitempty"`
+	// Standing is the slot of its home, if that half stood and the other was undone.
+	Standing *view.Slot `json:"standing,omitempty"`
 	// Receipt is the row that spends the ID at home.
 	Receipt kv.Batch `json:"receipt,omitempty"`
 	// Ended says that its home has kept its half, and has ended it with no outcome.
@@ -57,8 +59,16 @@ func (l *loss) noteStep(step kv.Batch) (lines []listedTransfer) {
 	l.noteRemembered(step)
 	for op := range step.Ops() {
 		var t listedTransfer
-		if bytes.Equal(op.Key, listedKey) && json.Unmarshal(op.Field, &t) == nil && (t.Home == l.chain || t.Away == l.chain) {
+		if !bytes.Equal(op.Key, listedKey) || json.Unmarshal(op.Field, &t) != nil {
+			continue
+		}
+		if t.Standing == nil && t.Slot != nil && l.loses(*t.Slot) { // The half that stood has moved here.
+			t.Away = l.chain
+		}
+		if t.Home == l.chain || t.Away == l.chain {
 			lines = append(lines, t)
+		} else if t.Standing != nil && l.loses(*t.Standing) {
+			l.inherited.lines = append(l.inherited.lines, t)
 		}
 	}
 	return lines
