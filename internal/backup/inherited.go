@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -15,8 +17,22 @@ type inheritance struct {
 	traces []command.Inner
 	// lines are of transfers whose away half another restore has undone, and whose home the lost chain has now.
 	lines []listedTransfer
-	// untraced are the chains that gave slots away when they may have forgotten some traces.
-	restored, untraced []view.ChainID
+	// restored are the other chains that have been lost and restored since the cut.
+	restored []view.ChainID
+	// released and acquired are the moves of which the other chains' logs show that step.
+	released, acquired []view.Move
+}
+
+func (in *inheritance) noteHandOver(effects kv.Batch) {
+	if !kv.IsMoveStep(effects) {
+		return
+	}
+	switch t, _ := kv.TenureIn(effects); t.Stage {
+	case view.Released:
+		in.released = append(in.released, t.Move)
+	case view.Acquired:
+		in.acquired = append(in.acquired, t.Move)
+	}
 }
 
 // listInherited follows the survey, since a log says more of a transfer than a trace does.
@@ -27,15 +43,26 @@ func (l *loss) listInherited(ctx context.Context) (incomplete error) {
 	}
 	slices.Sort(origins)
 	for _, origin := range slices.Compact(origins) {
-		restored := slices.Contains(l.inherited.restored, origin)
-		if err := l.inheritFrom(ctx, origin, restored); err != nil {
-			incomplete = err
-		} else if restored && slices.Contains(l.inherited.untraced, origin) && slices.ContainsFunc(l.parts(), func(p part) bool { return p.Chain == origin }) {
-			incomplete = fmt.Errorf("its slots come from chain %d, which was lost before it: %w", origin, errHandedOver)
-		}
+		incomplete = cmp.Or(incomplete, l.inheritFrom(ctx, origin, slices.Contains(l.inherited.restored, origin)))
 	}
 	l.markReported()
-	return incomplete
+	return cmp.Or(incomplete, l.expectNoHalfEscaped())
+}
+
+// expectNoHalfEscaped is for the transfers between two chains whose logs are both lost. Those need no list, since
+// both halves are undone, unless one half has moved to a third chain. Nothing there tells of it.
+func (l *loss) expectNoHalfEscaped() error {
+	others := slices.Concat(l.inherited.restored, l.AlsoLost)
+	own, _ := slotsIn(l.layout(), l.chain)
+	for _, move := range l.inherited.acquired {
+		switch {
+		case len(others) == 0, slices.Contains(l.inherited.released, move), move.Slots.Intersect(l.slots()) == move.Slots:
+		case slices.Contains(others, move.From), move.From == l.chain && move.Slots.Intersect(own) != move.Slots:
+			return fmt.Errorf("several chains have been lost since the backup, and slots %d-%d may have taken halves of the transfers between them to chain %d",
+				move.Slots.First, move.Slots.Last, move.To)
+		}
+	}
+	return nil
 }
 
 func (l *loss) inheritFrom(ctx context.Context, origin view.ChainID, restored bool) error {

@@ -51,7 +51,11 @@ func TestAChainThatIsLostAfterItsParentPaysNoTransferTwice(t *testing.T) {
 	s.awaitOwnNodes()
 	s.lose(1)
 
-	mended, err := backup.RestoreChain(ctx, s.options(), dir, 1, nil)
+	options := s.options()
+	_, err := backup.RestoreChain(ctx, options, dir, 1, nil)
+	expectError(t, err, "several chains have been lost", "--partial", "nothing was changed")
+	options.Partial = true
+	mended, err := backup.RestoreChain(ctx, options, dir, 1, nil)
 	must(t, err)
 	undone := map[string]string{}
 	for _, crossing := range mended.Crossings {
@@ -65,4 +69,28 @@ func TestAChainThatIsLostAfterItsParentPaysNoTransferTwice(t *testing.T) {
 	}
 	s.expectNumber(ann, 20-5+10-3)
 	s.expectNumber(dan, 100-20+5)
+}
+
+// B9. Only the logs of chains 0 and 1 knew of the transfer, but its away half stands in chain 2.
+//
+//ci:long
+func TestARestoreOwnsUpToHalvesThatLeftAnotherLostChain(t *testing.T) {
+	config := withChains(2)
+	config.Nodes = 9
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, config)
+	const ann, cat = "{a}coins", "{c}coins"
+	s.commit(client.NewTxn().Set(ann, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	must(t, s.store.Transfer(ctx, gift("sent", ann, cat, 10)))
+	s.expectOutput(nil, "chain", "split", "0")
+	s.reshape(3, func() {})
+	s.awaitOwnNodes()
+	s.lose(0)
+	s.expectOutput([]string{"0 transfers cross"}, "restore", dir, "--chain", "0")
+	s.awaitOwnNodes()
+	s.lose(1)
+
+	_, err = backup.RestoreChain(ctx, s.options(), dir, 1, nil)
+	expectError(t, err, "several chains have been lost", "slots 4096-8191", "--partial", "nothing was changed")
 }

@@ -36,10 +36,8 @@ func (l *loss) noteMove(other view.ChainID, effects kv.Batch) {
 	}
 	if l.takesSlotsAway(effects) && !l.tracesReach(l.horizons[other]) {
 		l.unknowable = errHandedOver
-	} else if acquires(effects) && !l.tracesReach(l.horizons[other]) {
-		acquired, _ := kv.TenureIn(effects)
-		l.inherited.untraced = append(l.inherited.untraced, acquired.Move.From)
 	}
+	l.inherited.noteHandOver(effects)
 }
 
 // noteTrace is for a transfer of which the lost chain has one slot.
