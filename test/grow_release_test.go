@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -43,13 +42,12 @@ func TestCleanKeysAreReadWhileTheirReleaseIsInDoubt(t *testing.T) {
 	for _, p := range []*cluster.Process{c.Process(members[len(members)-1]), c.Managers()[0], c.Managers()[1]} {
 		p.Kill()
 	}
-	head.Set(ctx, "{b}other", "dirty", 0) // By the time that this is given up, the release has made every key dirty.
+	overdue := time.After(5 * time.Second) // Clean reads may stop for 2 s, and every lease from before has run out by then.
+	head.Set(ctx, "{b}other", "dirty", 0)
+	<-overdue
 	for _, key := range keys {
-		eventually(t, func(ctx context.Context) error {
-			if value, err := head.Get(ctx, key).Result(); value != "clean" {
-				return fmt.Errorf("%s is %q: %w", key, value, err)
-			}
-			return nil
-		})
+		if value, err := head.Get(ctx, key).Result(); value != "clean" {
+			t.Errorf("%s is %q: %v", key, value, err)
+		}
 	}
 }
