@@ -57,7 +57,7 @@ func (l *loss) noteLostDelivery(t command.Inner) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	listed := listedTransfer{Home: t.Origin, Away: l.chain, Slot: &t.Away, Standing: &t.Home, Number: t.Number}
+	listed := listedTransfer{Home: t.Origin, Away: l.chain, Slot: &t.Away, HomeSlot: &t.Home, Number: t.Number}
 	t.SpendID(&listed.Receipt, view.Range{First: t.Home, Last: t.Home})
 	l.expectStanding(otherHalf{name: name, slot: t.Home})
 	l.listHalf(listed, Crossing{ID: t.ID, Undone: "away"})

@@ -454,7 +454,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 			s.Remember(&l.receipts, l.routeTo(away, other), parcel)
 		}
 		if !s.Refunded {
-			t := listedTransfer{Home: other, Away: l.chain, Slot: &away, Standing: new(parcel.Home()), Number: s.Number, Receipt: parcel.DoneReceipt()}
+			t := listedTransfer{Home: other, Away: l.chain, Slot: &away, HomeSlot: new(parcel.Home()), Number: s.Number, Receipt: parcel.DoneReceipt()}
 			l.expectStanding(otherHalf{name: name, slot: command.SlotOfTag(parcel.HomeTag())})
 			l.listHalf(t, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
 		}
@@ -534,6 +534,8 @@ func (l *loss) noteDelivery(away view.ChainID, d command.Delivered, slot *view.S
 		if !d.SpendID(&t.Receipt, l.slots()) { // Another chain has its home, with all that it had done.
 			return
 		}
+		home, _ := d.HomeAmong(l.slots())
+		t.HomeSlot = &home
 		if !l.spent[name] {
 			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}

@@ -23,8 +23,9 @@ type listedTransfer struct {
 	ID     []byte         `json:"id"`
 	// Slot is that of the away half, if it is known.
 	Slot *view.Slot `json:"slot,omitempty"`
-	// Standing is the slot of its home, if that half stood and the other was undone.
-	Standing *view.Slot `json:"standing,omitempty"`
+	// HomeSlot and Undone, which is a Crossing's, serve a chain that has got either slot since. Format 8's lines have neither.
+	HomeSlot *view.Slot `json:"home_slot,omitempty"`
+	Undone   string     `json:"undone,omitempty"`
 	// Receipt is the row that spends the ID at home.
 	Receipt kv.Batch `json:"receipt,omitempty"`
 	// Ended says that its home has kept its half, and has ended it with no outcome.
@@ -35,7 +36,7 @@ type listedTransfer struct {
 func (l *loss) listHalf(t listedTransfer, c Crossing) {
 	name := transferName{t.Home, t.Number}
 	if !l.listed[name] {
-		t.ID = []byte(c.ID)
+		t.ID, t.Undone = []byte(c.ID), c.Undone
 		line, _ := json.Marshal(t)
 		l.receipts.Add(kv.Op{Kind: kv.Delete, Key: listedKey, Field: line})
 	}
@@ -62,13 +63,14 @@ func (l *loss) noteStep(step kv.Batch) (lines []listedTransfer) {
 		if !bytes.Equal(op.Key, listedKey) || json.Unmarshal(op.Field, &t) != nil {
 			continue
 		}
-		if t.Standing == nil && t.Slot != nil && l.loses(*t.Slot) { // The half that stood has moved here.
+		if t.Undone != "away" && t.Slot != nil && l.loses(*t.Slot) { // That slot has moved here.
 			t.Away = l.chain
+		}
+		if t.Home != l.chain && t.Undone != "home" && t.HomeSlot != nil && l.loses(*t.HomeSlot) {
+			l.inherited.lines = append(l.inherited.lines, t)
 		}
 		if t.Home == l.chain || t.Away == l.chain {
 			lines = append(lines, t)
-		} else if t.Standing != nil && l.loses(*t.Standing) {
-			l.inherited.lines = append(l.inherited.lines, t)
 		}
 	}
 	return lines
@@ -84,7 +86,7 @@ func (l *loss) noteLines(lines []listedTransfer, dropped bool) {
 		if t.Slot != nil {
 			away = view.Range{First: *t.Slot, Last: *t.Slot}
 		}
-		lacksTake := t.Home == l.chain && t.Number > command.LastSerial(l.excerpt.State())
+		lacksTake := t.Home == l.chain && (t.HomeSlot == nil || l.slots().Has(*t.HomeSlot)) && t.Number > command.LastSerial(l.excerpt.State())
 		if lacksTake && !l.spent[name] {
 			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
 		}

@@ -112,3 +112,23 @@ func TestASecondLostChainLearnsTheOutcomesThatTheFirstHasPutBack(t *testing.T) {
 		}
 	}
 }
+
+// Both slots have left the chains that ran the transfer, so the lines name neither lost chain as its home.
+func TestLinesFollowTheirSlotsToOtherChains(t *testing.T) {
+	_, _, number, parcel := pendingSwap(t)
+	last := lossOf("{a}")
+	line := listedTransfer{Home: 7, Away: 8, Number: number, HomeSlot: new(parcel.Home()), Slot: new(parcel.Away()), Receipt: parcel.DoneReceipt()}
+	last.listHalf(line, Crossing{ID: "swap", Undone: "home"})
+	for i, tag := range []string{"{b}", "{a}", "{b}", "{a}"} {
+		next := lossOf(tag)
+		next.widen(9)
+		next.source, next.cluster, next.strayed = &source{Manifest: next.Manifest}, new(cluster), true
+		next.noteListed(last.receipts)
+		if err := next.listInherited(t.Context()); err != nil || len(next.Crossings) != 1 || next.Crossings[0].Undone != "both" {
+			t.Fatalf("restore %d lists %v: %v", i+2, next.Crossings, err)
+		} else if tag == "{a}" && !bytes.Contains(next.receipts, line.Receipt) {
+			t.Fatalf("restore %d frees the ID", i+2)
+		}
+		last = next
+	}
+}
