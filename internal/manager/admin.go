@@ -17,6 +17,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/transport"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 func (m *manager) controlAPI() http.Handler {
@@ -35,8 +36,8 @@ func (m *manager) controlAPI() http.Handler {
 	mux.Handle(control.ReplacePath, command(m, m.replace))
 	mux.Handle(control.RebuildPath, command(m, m.rebuild))
 	mux.Handle(control.UpgradePath, control.HandleAction(m.Logger, m.upgrade))
-	mux.Handle(control.SettingsPath, command(m, configure))
-	mux.Handle(control.SplitPath, command(m, split))
+	mux.Handle(control.SettingsPath, commandAfterRestore(m, configure))
+	mux.Handle(control.SplitPath, commandAfterRestore(m, split))
 	mux.Handle(control.ForgetPath, command(m, m.forget))
 	return control.ForCluster(m.cluster, mux)
 }
@@ -152,6 +153,19 @@ func drain(request control.DrainRequest, s *state, _ sight) (decision, error) {
 
 // errRestoring keeps a move from waiting for a restore that would in turn wait for it.
 var errRestoring = control.Errorf(control.Invalid, "chains cannot split or merge while one is being restored; let `picket restore` finish, or run it again")
+
+// commandAfterRestore is command for a call that may get errRestoring. It first gives the nodes time to report that a restore has just ended.
+func commandAfterRestore[Request any](m *manager, choose func(Request, *state, sight) (decision, error)) http.Handler {
+	const reportsWithin, lookEvery = 2 * time.Second, 50 * time.Millisecond
+	return control.HandleAction(m.Logger, func(ctx context.Context, request Request) (struct{}, error) {
+		for due := time.Now().Add(reportsWithin); ; {
+			err := m.obey(ctx, func(s *state, v sight) (decision, error) { return choose(request, s, v) })
+			if err != errRestoring || time.Now().After(due) || !wait.Sleep(ctx, lookEvery) {
+				return struct{}{}, err
+			}
+		}
+	})
+}
 
 func (v sight) restoring(s *state) bool {
 	for name, heard := range v.heard {
