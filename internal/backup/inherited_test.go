@@ -78,19 +78,19 @@ func TestARestoreOwnsUpToHalvesThatLeftAnotherLostChain(t *testing.T) {
 	config := withChains(2)
 	config.Nodes = 9
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, config)
-	const ann, cat = "{a}coins", "{c}coins"
-	s.commit(client.NewTxn().Set(ann, "100"))
+	const ann, bob = "{a}coins", "{b}coins"
+	s.commit(client.NewTxn().Set(bob, "100"))
 	_, err := backup.Take(ctx, s.options(), dir)
 	must(t, err)
-	must(t, s.store.Transfer(ctx, gift("sent", ann, cat, 10)))
-	s.expectOutput(nil, "chain", "split", "0")
+	must(t, s.store.Transfer(ctx, gift("sent", bob, ann, 10)))
+	s.expectOutput(nil, "chain", "split", "1")
 	s.reshape(3, func() {})
 	s.awaitOwnNodes()
-	s.lose(0)
-	s.expectOutput([]string{"0 transfers cross"}, "restore", dir, "--chain", "0")
-	s.awaitOwnNodes()
 	s.lose(1)
+	s.expectOutput([]string{"0 transfers cross"}, "restore", dir, "--chain", "1")
+	s.awaitOwnNodes()
+	s.lose(0)
 
-	_, err = backup.RestoreChain(ctx, s.options(), dir, 1, nil)
-	expectError(t, err, "several chains have been lost", "slots 4096-8191", "--partial", "nothing was changed")
+	_, err = backup.RestoreChain(ctx, s.options(), dir, 0, nil)
+	expectError(t, err, "several chains have been lost", "slots 12288-16383", "--partial", "nothing was changed")
 }
