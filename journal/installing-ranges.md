@@ -70,3 +70,21 @@ What held, on real processes, in scripts that are not in CI:
 
 **Speed.** 400,000 keys of 100 bytes (51 MB) went into three nodes, all on three busy cores. `f1a3a4a` took 2.1, 4.1 and 4.1 s. This build took 2.8, 3.1 and 3.4 s, and 3.9, 3.1 and 4.0 s from 8 chains into 5.
 That is no gain beyond the noise. The nodes used about 5 CPU seconds, or 4 microseconds for each key and replica. Nothing was changed for speed.
+
+### Traces, with several losses
+
+Traces ended the need for `--partial` after a split. That flag had also stood for every later restore from the same backup, and those now called their lists complete when they were not.
+
+| What broke | Found by | Mend |
+|---|---|---|
+| A chain split twice, and was lost and restored. Then a child was lost. Its restore passed over the parent's traces and list, which name the parent, and a repeat paid twice | Reading, then a failing test | It takes both, by slot |
+| Two chains were lost in turn, and the first had split. A transfer between the two was in no log and left no trace, but its half stood in the new chain | The story below, in 3 runs of 6 | The restore asks for `--partial`. To trace every transfer would cure it, at two more rows for each |
+| A transfer that two restores had listed had its ID freed by a third, since its home had moved | The same story, in 1 run of 20 | A line has both slots, and says which half was undone |
+| `picket settings --chains` was refused straight after a restore, before the nodes had reported its end | A test on crowded cores | The manager waits up to 2 s for that news |
+
+The story ran on twelve real nodes: one backup, then splits, merges and lost chains at random, with 80 transfers between steps, each with two keys of its own.
+After each restore that needed no `--partial`, every transfer with one half newly undone had to be listed, and no repeat could move anything.
+With the mends it held in 16 runs with 56 such restores. Twelve more asked for `--partial`. Beside a running archive, it held in 3 runs and none of 14 restores asked for it. Two faults are [left](bugs/backup_list_names_one_half_of_two.md).
+
+Wiping a merge's source, its target, or both amid the copy also held: `--chain` brought every key back, and the merge ended by itself.
+Reading S7, S9 and the mover found nothing. Old disks amid a move were left to the simulator.

@@ -32,3 +32,14 @@ Having compactions report large records would be exact, but half a gigabyte of d
 Its gain to a whole cluster was not measured by itself.
 
 The store's tests open folders at format 8, so I also ran them once with every folder at 9, but for those that stall a write-back in its read. Only the four that assert format 8's own behaviour failed.
+
+## Independent testing
+
+Nothing broke.
+
+- Five real nodes with 1 MiB of cache each took 71,000 TXNs on 1,500 players' hashes, sorted sets, saves and expiring keys, and 12,000 transfers, in one run of 150 s. About 685 hashes ended over 32 KiB.
+  Chains split and merged throughout, amid kills of one node and of all, a pause, losses of the managers' majority, backups and three damaged tables. Every read matched a model, every wallet was exact, and `picket verify` passed.
+  The purges in that run came amid moves, and reported failure, so they show nothing.
+- A wrong guess: that a delta with no record beneath it would keep deleted fields' names for good, and through a purge. Pebble makes it a record once it reaches the last level.
+- Sharing the frozen changes, packing the leaves and reading the log ahead were read, and ran in the same story.
+- Setting data aside now has a test that cuts the power before each rename and sync, also with `data` on a disk of its own.
