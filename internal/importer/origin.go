@@ -10,8 +10,10 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/redis/rueidis"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/internal/durable"
 )
@@ -28,10 +30,17 @@ type origin struct {
 	Nodes map[string]string `json:"nodes,omitempty"`
 	// Marks are the source's addresses and replication IDs.
 	Marks []string `json:"marks"`
+	// Replicas are all that a master outside a cluster has had, each with the replication ID that it last followed.
+	Replicas map[string]string `json:"replicas,omitempty"`
 }
 
+var errTwoMasters = errors.New("a replica of the source has become a master too, and may be taking the writes")
+
+// replicaPatience is short, since a replica that has left is most often dead, and each verdict waits for it.
+const replicaPatience = 300 * time.Millisecond
+
 func loadOrigin(path string, options rueidis.ClientOption) (*origin, error) {
-	o := &origin{path: path, options: options}
+	o := &origin{path: path, options: options, Replicas: map[string]string{}}
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return o, nil
@@ -69,15 +78,49 @@ func (o *origin) open(ctx context.Context) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := o.accept(src); err != nil {
+	if from == o.From { // Another address is checked once it has been accepted, before the first verdict.
+		err = o.checkFormerReplicas(ctx, src)
+	}
+	if err == nil {
+		err = o.accept(src)
+	}
+	if err != nil {
 		src.close()
 		return nil, err
 	}
 	return src, nil
 }
 
+// checkFormerReplicas fails if one has been promoted. Outside a cluster, the old master is not told of that.
+func (o *origin) checkFormerReplicas(ctx context.Context, src *source) error {
+	var group errgroup.Group
+	for addr, followed := range o.Replicas {
+		if src.replicas[addr] != "" {
+			continue
+		}
+		group.Go(func() error {
+			options := reaching(o.options, addr, "")
+			options.Dialer.Timeout = replicaPatience
+			ctx, cancel := context.WithTimeout(ctx, 2*replicaPatience)
+			defer cancel()
+			s, err := dialShard(ctx, options, addr)
+			if err != nil {
+				return nil
+			}
+			defer s.conn.Close()
+			if info, _ := s.info(ctx); info["role"] != "master" || info["master_replid2"] != followed || info["run_id"] == src.shards[0].runID {
+				return nil
+			}
+			return fmt.Errorf("%w; give %s as --from, or if no client uses it, delete %s and run this again", errTwoMasters, addr, o.path)
+		})
+	}
+	return group.Wait()
+}
+
 func (o *origin) accept(src *source) error {
 	from := o.options.InitAddress[0]
+	replicas := maps.Clone(o.Replicas)
+	maps.Copy(replicas, src.replicas)
 	switch {
 	case src.shards[0].isPicket:
 		return refuse("--follow reads Redis and Valkey; to move a Picket, use `picket archive` and `picket restore`, which also bring its request IDs")
@@ -86,10 +129,10 @@ func (o *origin) accept(src *source) error {
 	case o.From != "" && o.From != from && !slices.ContainsFunc(src.marks, func(mark string) bool { return slices.Contains(o.Marks, mark) }):
 		return refuse("this --dir is of an import from %s, whose keys would now be deleted; use another --dir, "+
 			"or if %s has the same data, delete %s", o.From, from, o.path)
-	case o.From == from && slices.Equal(o.Marks, src.marks) && maps.Equal(o.Nodes, src.nodes):
+	case o.From == from && slices.Equal(o.Marks, src.marks) && maps.Equal(o.Nodes, src.nodes) && maps.Equal(o.Replicas, replicas):
 		return nil
 	}
-	o.From, o.Marks, o.Nodes = from, src.marks, src.nodes
+	o.From, o.Marks, o.Nodes, o.Replicas = from, src.marks, src.nodes, replicas
 	data, err := json.Marshal(o)
 	if err != nil {
 		return err
@@ -109,8 +152,11 @@ func (o *origin) confirm(ctx context.Context, src *source) (err error) {
 		return err
 	}
 	defer now.close()
-	if now.layout != src.layout {
+	if now.layout != src.layout || now.wasResetSince(src) {
 		return errSourceChanged
+	}
+	for i, s := range src.shards {
+		s.commands, s.connections = now.shards[i].commands, now.shards[i].connections
 	}
 	src.otherDatabases = now.otherDatabases
 	return o.accept(now)

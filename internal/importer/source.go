@@ -52,6 +52,8 @@ type source struct {
 	master string
 	// marks are the addresses and replication IDs by which the same data can be known again.
 	marks []string
+	// replicas has the replication ID that each follows, by its address. It is empty in a cluster.
+	replicas map[string]string
 }
 
 func (src *source) shardOf(key string) *shard {
@@ -79,6 +81,8 @@ type shard struct {
 	conn        rueidis.Client
 	options     rueidis.ClientOption // that conn was made with
 	isPicket    bool
+	// These count from when its statistics were last reset.
+	commands, connections int64
 	// anyProcess says that its cursors need no check of whose they are.
 	anyProcess bool
 	// nodes has the name, or "", that each address in its cluster announces. It is set by masters.
@@ -104,7 +108,7 @@ func openSourceAt(ctx context.Context, options rueidis.ClientOption, addr, name 
 	if err != nil {
 		return nil, err
 	}
-	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes}
+	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes, replicas: map[string]string{}}
 	src.marks = slices.Sorted(maps.Keys(seed.nodes))
 	if seed.isPicket { // A tour of its masters would miss keys if a head moved. Any node can scan and read all.
 		delete(masters, seed.addr)
@@ -144,6 +148,12 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 			src.marks = append(src.marks, id)
 		}
 	}
+	for i := 0; slots == nil && info[fmt.Sprint("slave", i)] != ""; i++ {
+		var host, port string
+		if _, err := fmt.Sscanf(strings.ReplaceAll(info[fmt.Sprint("slave", i)], ",", " "), "ip=%s port=%s", &host, &port); err == nil {
+			src.replicas[net.JoinHostPort(host, port)] = info["master_replid"]
+		}
+	}
 	if slots != nil {
 		src.assign(s, slots)
 		if epoch, err = s.epoch(ctx); err != nil {
@@ -162,6 +172,12 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 			return err
 		}
 		epoch += moves
+		totals, err := parseInfo(s.do(ctx, "INFO", "stats")) // These come second, so that they show any reset that has wiped those counts.
+		if err != nil {
+			return err
+		}
+		s.commands, _ = strconv.ParseInt(totals["total_commands_processed"], 10, 64)
+		s.connections, _ = strconv.ParseInt(totals["total_connections_received"], 10, 64)
 	}
 	s.runID = info["run_id"]
 	if s.cluster, err = s.askCluster(ctx); err != nil {
@@ -244,6 +260,13 @@ func (src *source) checkUnchanged(ctx context.Context, options rueidis.ClientOpt
 		return errSourceChanged
 	}
 	return nil
+}
+
+// wasResetSince reports whether CONFIG RESETSTAT has wiped the counts of moves. Both have the same masters.
+func (src *source) wasResetSince(earlier *source) bool {
+	return !slices.EqualFunc(src.shards, earlier.shards, func(now, then *shard) bool {
+		return now.commands >= then.commands && now.connections >= then.connections
+	})
 }
 
 func (src *source) close() {
