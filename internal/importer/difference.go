@@ -22,12 +22,24 @@ func (c *contents) sum() uint64 {
 	} else if c.kind == nil {
 		return xxhash.Sum64String(c.value) + uint64(c.deadline)
 	}
-	sum := xxhash.Sum64String(c.kind.scan) + uint64(c.deadline)
+	return xxhash.Sum64String(c.kind.scan) + uint64(c.deadline) + c.sumOf(maps.Keys(c.members), false)
+}
+
+// timedSum is of the fields that sum leaves out.
+func (c *contents) timedSum() uint64 {
+	if c == nil {
+		return 0
+	}
+	return c.sumOf(maps.Keys(c.members), true)
+}
+
+// sumOf counts either the members that have deadlines, or the others.
+func (c *contents) sumOf(names iter.Seq[string], timed bool) (sum uint64) {
 	var packed []byte
-	for name, m := range c.members {
-		if m.deadline == noDeadline {
+	for name := range names {
+		if m, found := c.members[name]; found && timed == (m.deadline != noDeadline) {
 			packed = pack(packed[:0], name, m.value, m.line)
-			sum += xxhash.Sum64(packed)
+			sum += xxhash.Sum64(packed) + uint64(m.deadline)
 		}
 	}
 	return sum
@@ -102,39 +114,50 @@ func (d *difference) onlyAppendsAndTrims() bool {
 	return len(held) > len(d.surplus) && slices.Equal(held[:len(d.surplus)], d.surplus) && (len(d.put) == 0 || d.put[0] > held[len(held)-1])
 }
 
-// txns yields the TXNs that apply the difference, each with whether it is the only one. The first is refused if the key
+// txns yields the TXNs that apply the difference, each with the key's sum after it. The first is refused if the key
 // has come or gone, or changed its value or its count of members, since it was read.
-func (d *difference) txns() iter.Seq2[*client.Txn, bool] {
+func (d *difference) txns() iter.Seq2[*client.Txn, uint64] {
 	var parts []func(*client.Txn)
+	var gains []uint64 // what each part adds to the sum
 	bytes := 0
 	for names := range d.wanted.parts(d.put) {
 		bytes += d.wanted.sizeOf(names)
 		parts = append(parts, func(txn *client.Txn) { d.wanted.putMembers(txn, names, true) })
+		gain := d.wanted.sumOf(slices.Values(names), false)
+		if !d.anew {
+			gain -= d.held.sumOf(slices.Values(names), false)
+		}
+		gains = append(gains, gain)
 	}
 	left := len(d.surplus)
 	for names := range d.wanted.parts(d.surplus) {
 		bytes, left = bytes+d.wanted.sizeOf(names), left-len(names)
+		gains = append(gains, -d.held.sumOf(slices.Values(names), false))
 		if d.wanted.isStream() {
 			names = []string{"MAXLEN", fmt.Sprint(len(d.wanted.members) + left)}
 		}
 		parts = append(parts, func(txn *client.Txn) { txn.Do(d.wanted.kind.remove, d.key, names...) })
 	}
 	alone := bytes <= wholeBytes
-	return func(yield func(*client.Txn, bool) bool) {
-		txn := d.opening()
+	return func(yield func(*client.Txn, uint64) bool) {
+		txn, sum := d.opening(), d.wanted.sum()
+		for _, gain := range gains {
+			sum -= gain
+		}
 		for i, part := range parts {
 			if i > 0 && !alone {
-				if !yield(d.wanted.putDeadline(txn), false) {
+				if !yield(d.wanted.putDeadline(txn), sum) {
 					return
 				}
 				txn = client.NewTxn().Require(client.Exists(d.key))
 			}
 			part(txn)
+			sum += gains[i]
 		}
 		if d.wanted != nil {
 			d.wanted.putDeadline(txn)
 		}
-		yield(txn, alone)
+		yield(txn, sum)
 	}
 }
 

@@ -31,6 +31,8 @@ type FollowOptions struct {
 const (
 	// roundPause lets changes gather, so that a busy key is copied once for many of them.
 	roundPause = 20 * time.Millisecond
+	// quietPause is for a quiet source, where each round asks every chain of Picket.
+	quietPause = 200 * time.Millisecond
 	retryPause = 500 * time.Millisecond
 	// lastLook is how long a follower that is told to stop may take to find out how things stand, beyond Quiet.
 	lastLook = 5 * time.Second
@@ -147,6 +149,11 @@ func (f *follower) followOnce(ctx context.Context) error {
 	s := &stint{follower: f, changes: changes, pass: newPass(src, f.ledger), chores: chores{}, lastWrite: time.Now()}
 	s.mirror = &mirror{Options: &f.Options, room: newRoom(f.Parallel), ledger: f.ledger, source: src, pass: s.pass.id, noteStranger: f.noteStranger}
 	f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
+	defer func() {
+		if s.mirror.touches != nil {
+			s.mirror.touches.close()
+		}
+	}()
 	for {
 		if over, err := s.round(ctx); over || err != nil {
 			return err
@@ -161,6 +168,8 @@ type stint struct {
 	pass    *pass
 	mirror  *mirror
 	chores  chores
+	// feedMissed is why changes in Picket may have been missed.
+	feedMissed error
 	// lastWrite is no earlier than the last write that has been heard of.
 	lastWrite                   time.Time
 	lastVerdict, lastIdentified time.Time
@@ -192,7 +201,7 @@ func (s *stint) round(ctx context.Context) (over bool, _ error) {
 		return false, errTooMany
 	}
 
-	err = s.doChores(ctx)
+	err = s.doChores(ctx, s.pass.isOver() && began.Sub(s.lastWrite) >= s.Quiet)
 	if s.mirror.sawWrite.Swap(false) {
 		s.lastWrite = heard
 	}
@@ -208,13 +217,20 @@ func (s *stint) round(ctx context.Context) (over bool, _ error) {
 		s.board.update(func(status *Status) { status.State, status.Compared = Comparing, s.pass.scanned })
 		return stopping, nil
 	}
+	if s.feedMissed != nil { // The pass has ended first, or its own writes could keep outrunning a short feed.
+		return false, fmt.Errorf("reading Picket's feed: %w", s.feedMissed)
+	}
 	if len(s.chores) == 0 {
 		over = stopping && (began.Sub(s.lastWrite) >= s.Quiet || began.Sub(s.stoppedAt) >= s.Quiet+time.Second)
 		if err := s.judge(ctx, began, over); err != nil {
 			return false, err
 		}
 	}
-	wait.Sleep(ctx, roundPause)
+	pause := roundPause
+	if s.board.status().State >= Incomplete {
+		pause = quietPause
+	}
+	wait.Sleep(ctx, pause)
 	return over, nil
 }
 
@@ -247,7 +263,7 @@ func (s *stint) judge(ctx context.Context, began time.Time, last bool) error {
 	return nil
 }
 
-func (s *stint) doChores(ctx context.Context) error {
+func (s *stint) doChores(ctx context.Context, mayBeSafe bool) error {
 	if s.picket == nil {
 		if err := s.dialPicket(ctx); err != nil {
 			return err
@@ -261,8 +277,34 @@ func (s *stint) doChores(ctx context.Context) error {
 		}
 		s.lastIdentified = time.Now()
 	}
+	if err := s.addTouched(ctx, mayBeSafe); err != nil {
+		return err
+	}
 	s.mirror.picket = s.picket
 	return s.mirror.do(ctx, s.chores)
+}
+
+// addTouched adds a chore for each of the ledger's keys that has changed in Picket. Its first call comes before any key is compared.
+func (s *stint) addTouched(ctx context.Context, upToNow bool) (err error) {
+	if s.mirror.touches == nil {
+		s.mirror.touches, err = startTouches(ctx, s.Target)
+	}
+	if err == nil && upToNow {
+		err = s.mirror.touches.catchUp(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	var names map[string]struct{}
+	names, s.feedMissed = s.mirror.touches.drain()
+	for name := range names {
+		if r, err := s.ledger.get(name); err != nil {
+			return Refusal{err}
+		} else if r.exists && s.chores[name] == nil {
+			s.chores[name] = &chore{name: name, from: []string{r.from}, onlyLook: true}
+		}
+	}
+	return nil
 }
 
 // dialPicket tries the next node. Any node reads any key, and every read is current.

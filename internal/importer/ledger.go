@@ -35,9 +35,8 @@ func row(kind byte, name string) []byte { return append([]byte{kind}, name...) }
 type claim uint8
 
 const (
-	notBrought  claim = iota
-	brought           // It is the follower's for as long as it has one of the record's sums.
-	halfWritten       // It is the follower's whatever it holds, since its TXNs have not all been sent.
+	notBrought claim = iota
+	brought          // It is the follower's for as long as it has one of the record's sums.
 )
 
 type record struct {
@@ -49,6 +48,8 @@ type record struct {
 	claim   claim
 	// before and after are the sums of the key's contents, without and with the pending TXN.
 	before, after uint64
+	// timed is the sum of the fields that have deadlines, and holds until due.
+	timed uint64
 	// due is the first deadline in the key. It is 0, and so has passed, if a TXN has left that unknown.
 	due int64
 	// pass is the last one that has compared the key.
@@ -57,12 +58,14 @@ type record struct {
 
 // owns reports whether Picket's key is as the follower has left it, or is missing by no client's doing.
 func (r record) owns(held *contents) bool {
+	foreign := r.leftOut == leftForeign || r.leftOut == leftOrphan
+	due := isDue(r.due, time.Now().Add(time.Minute).UnixMilli()) // Picket's clock may be ahead.
 	if held == nil {
-		wasThere := r.claim == brought && r.before != 0 && r.after != 0 && r.leftOut != leftForeign && r.leftOut != leftOrphan
-		return !wasThere || isDue(r.due, time.Now().Add(time.Minute).UnixMilli()) // Picket's clock may be ahead.
+		wasThere := r.claim == brought && r.before != 0 && r.after != 0 && !foreign
+		return !wasThere || due
 	}
 	sum := held.sum()
-	return r.claim == halfWritten || r.claim == brought && (sum == r.before || sum == r.after)
+	return r.claim == brought && (sum == r.before || sum == r.after) && (due && !foreign || held.timedSum() == r.timed)
 }
 
 func openLedger(dir, job string) (*ledger, error) {
@@ -95,13 +98,13 @@ func (l *ledger) get(name string) (record, error) {
 
 func decodeRecord(value []byte) record {
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(value[1+8*i:]) }
-	words := unpack(string(value[1+8*4:]))
-	return record{true, words[0], words[1], words[2], claim(value[0]), number(0), number(1), int64(number(2)), number(3)}
+	words := unpack(string(value[1+8*5:]))
+	return record{true, words[0], words[1], words[2], claim(value[0]), number(0), number(1), number(2), int64(number(3)), number(4)}
 }
 
 func (r record) encode() []byte {
 	out := []byte{byte(r.claim)}
-	for _, number := range []uint64{r.before, r.after, uint64(r.due), r.pass} {
+	for _, number := range []uint64{r.before, r.after, r.timed, uint64(r.due), r.pass} {
 		out = binary.BigEndian.AppendUint64(out, number)
 	}
 	return pack(out, r.from, r.pending, r.leftOut)

@@ -24,6 +24,7 @@ type mirror struct {
 	ledger     *ledger
 	source     *source
 	picket     *shard
+	touches    *touches
 	pass       uint64
 	sortedSets sortedSetSupport
 	// noteStranger is called for each key that both sides have, and the ledger does not.
@@ -39,8 +40,10 @@ type chore struct {
 	name    string
 	from    []string // the source's keys that have that name. At most one may exist.
 	changed bool     // The source has said so.
-	record  record
-	done    bool
+	// onlyLook is set if only Picket's key has changed. That may be a purchase after the switch, which not even Replace may undo.
+	onlyLook bool
+	record   record
+	done     bool
 }
 
 func (all chores) add(rules Rules, key string, changed bool) {
@@ -49,6 +52,7 @@ func (all chores) add(rules Rules, key string, changed bool) {
 		all[name] = &chore{name: name}
 	}
 	all[name].addSource(key)
+	all[name].onlyLook = false
 	all[name].changed = all[name].changed || changed
 }
 
@@ -64,6 +68,7 @@ type sourceError struct{ error }
 const (
 	leftForeign = "is in Picket with other contents, which this import did not write; delete it there and run this again, or give --replace"
 	leftDeleted = "has been deleted in Picket since it was brought; --replace brings it again"
+	leftTouched = "has been changed in Picket by a client; to overwrite that, run this again with --replace"
 	leftOrphan  = "has left the source, but is in Picket with contents that this import did not write; delete it there, and run this again"
 )
 
@@ -159,6 +164,9 @@ func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPi
 		return err
 	}
 	p.settle(wanted.weight() + held.weight())
+	if c.onlyLook {
+		return m.listIfTouched(c, held, wanted)
+	}
 	if c.changed && !(isUnfit && c.record.leftOut == string(reason)) && m.isWrite(c.record, held, wanted) {
 		m.sawWrite.Store(true)
 	}
@@ -169,16 +177,26 @@ func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPi
 	return m.reconcile(ctx, c, held, wanted, reason)
 }
 
+func (m *mirror) listIfTouched(c *chore, held, wanted *contents) error {
+	next, now := c.record, time.Now().Add(clockLeeway).UnixMilli()
+	if !held.at(now).equal(wanted.at(now)) {
+		next.leftOut = cmp.Or(next.leftOut, leftTouched)
+	} else if next.leftOut == leftTouched {
+		next.leftOut = ""
+	}
+	return m.ledger.replace(c.name, &c.record, next, pebble.NoSync)
+}
+
 // reconcile gives Picket what is wanted if the key is the follower's to change, and otherwise lists it. An unfit key is wanted gone.
 func (m *mirror) reconcile(ctx context.Context, c *chore, held, wanted *contents, reason unfit) error {
 	sum := wanted.sum()
 	next := record{exists: wanted != nil || reason != "", from: c.from[0], leftOut: string(reason),
-		before: sum, after: sum, due: wanted.firstDeadline(), pass: m.pass}
+		before: sum, after: sum, timed: wanted.timedSum(), due: wanted.firstDeadline(), pass: m.pass}
 	mayWrite := c.record.owns(held) || m.Replace && (wanted != nil || c.record.claim != notBrought)
 	if mayWrite && wanted != nil {
 		next.claim = brought
 	} else if !mayWrite {
-		next.claim, next.before, next.after = c.record.claim, c.record.before, c.record.after
+		next.claim, next.before, next.after, next.timed = c.record.claim, c.record.before, c.record.after, c.record.timed
 	}
 	switch {
 	case held.equal(wanted):
@@ -211,13 +229,11 @@ func (m *mirror) isWrite(r record, held, wanted *contents) bool {
 
 // write puts each TXN in the ledger before it sends it. So no key is in Picket without its record, whenever the command dies.
 func (m *mirror) write(ctx context.Context, c *chore, d *difference) error {
-	intent := record{exists: true, from: c.from[0], claim: brought, before: d.held.sum(), after: d.wanted.sum()}
+	intent := record{exists: true, from: c.from[0], claim: brought, after: d.held.sum()}
 	earlier, first := c.record, true
-	for txn, alone := range d.txns() {
-		intent.pending = txn.ID()
-		if !alone {
-			intent.claim = halfWritten
-		}
+	for txn, sum := range d.txns() {
+		intent.pending, intent.before, intent.after = txn.ID(), intent.after, sum
+		m.touches.expect(txn.ID())
 		if err := m.ledger.replace(c.name, &c.record, intent, pebble.Sync); err != nil {
 			return err
 		}

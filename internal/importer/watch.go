@@ -16,7 +16,11 @@ import (
 type watch struct {
 	conns   []rueidis.DedicatedClient // one for each master. None is ever made anew, so one that answers has missed nothing.
 	closers []func()
+	heard
+}
 
+// heard gathers the names of keys that have changed.
+type heard struct {
 	mu      sync.Mutex
 	changed map[string]struct{}
 	bytes   int
@@ -32,7 +36,7 @@ var (
 )
 
 func startWatch(ctx context.Context, src *source) (*watch, error) {
-	w := &watch{changed: map[string]struct{}{}}
+	w := &watch{heard: heard{changed: map[string]struct{}{}}}
 	for _, s := range src.shards {
 		if err := w.add(ctx, s); err != nil {
 			w.close()
@@ -74,15 +78,27 @@ func (w *watch) hear(keys []rueidis.RedisMessage) {
 	}
 	for _, message := range keys {
 		key, _ := message.ToString()
-		if _, known := w.changed[key]; known || w.missed != nil {
-			continue
-		}
-		w.changed[key] = struct{}{}
-		w.bytes += len(key) + nameOverhead
-		if w.bytes > maxChangedBytes {
-			w.missed = errTooMany
-		}
+		w.note(key)
 	}
+}
+
+// note needs the lock.
+func (h *heard) note(key string) {
+	if _, known := h.changed[key]; known || h.missed != nil {
+		return
+	}
+	h.changed[key] = struct{}{}
+	h.bytes += len(key) + nameOverhead
+	if h.bytes > maxChangedBytes {
+		h.missed = errTooMany
+	}
+}
+
+func (h *heard) drain() (changed map[string]struct{}, missed error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	changed, h.changed, h.bytes = h.changed, map[string]struct{}{}, 0
+	return changed, h.missed
 }
 
 // take returns the keys that have changed since the last call. Those include every write that was acknowledged before this one.
@@ -95,15 +111,10 @@ func (w *watch) take(ctx context.Context) (map[string]struct{}, error) {
 		ping := func() error { return conn.Do(ctx, conn.B().Ping().Build()).Error() }
 		group.Go(func() error { return cmp.Or(ping(), ping()) })
 	}
-	err := group.Wait()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	changed := w.changed
-	w.changed, w.bytes = map[string]struct{}{}, 0
-	if err != nil {
+	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("a connection to the source broke: %w", err)
 	}
-	return changed, w.missed
+	return w.drain()
 }
 
 func (w *watch) close() {
