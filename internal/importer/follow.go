@@ -311,12 +311,13 @@ func (s *stint) addTouched(ctx context.Context, upToNow bool) (err error) {
 func (f *follower) dialPicket(ctx context.Context) error {
 	addrs := f.Picket.InitAddress
 	f.Picket.InitAddress = slices.Concat(addrs[1:], addrs[:1])
-	node, err := dialShard(ctx, f.Picket, addrs[0])
+	node, err := connect(f.Picket, addrs[0]) // A tenant may lack INFO.
 	if err != nil {
 		return err
 	}
-	f.picket, node.anyProcess = node, true
-	if _, _, err := node.masters(ctx); err == nil { // The nodes that the user gave may all go.
+	f.picket = node
+	node.isPicket, node.anyProcess, node.tellsDeadlines, node.hasFieldDeadlines = true, true, true, true
+	if _, _, err := node.clusterMasters(ctx); err == nil { // The nodes that the user gave may all go.
 		others := slices.DeleteFunc(slices.Collect(maps.Keys(node.nodes)), func(addr string) bool { return slices.Contains(addrs, addr) })
 		f.Picket.InitAddress = append(f.Picket.InitAddress, others...)
 	}

@@ -275,11 +275,17 @@ func (src *source) close() {
 	}
 }
 
-func dialShard(ctx context.Context, options rueidis.ClientOption, addr string) (s *shard, err error) {
+// connect asks the server nothing about itself.
+func connect(options rueidis.ClientOption, addr string) (s *shard, err error) {
 	options.InitAddress, options.ForceSingleClient = []string{addr}, true
 	options.AlwaysRESP2, options.DisableCache, options.DisableRetry = true, true, true
 	s = &shard{addr: addr, options: options}
-	if s.conn, err = rueidis.NewClient(options); err != nil {
+	s.conn, err = rueidis.NewClient(options)
+	return s, err
+}
+
+func dialShard(ctx context.Context, options rueidis.ClientOption, addr string) (s *shard, err error) {
+	if s, err = connect(options, addr); err != nil {
 		return nil, err
 	}
 	if s.tellsDeadlines, err = s.knows(ctx, "PEXPIRETIME"); err == nil {
@@ -334,6 +340,10 @@ func (s *shard) masters(ctx context.Context) (masters map[string][]string, owner
 	if info, err := s.info(ctx); err != nil || info["cluster_enabled"] != "1" {
 		return map[string][]string{s.addr: nil}, nil, err
 	}
+	return s.clusterMasters(ctx)
+}
+
+func (s *shard) clusterMasters(ctx context.Context) (masters map[string][]string, owners map[string]string, _ error) {
 	ranges, err := s.do(ctx, "CLUSTER", "SLOTS").ToArray()
 	if err != nil {
 		return nil, nil, err
