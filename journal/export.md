@@ -27,3 +27,9 @@ and expiry and transfers need lookups. So one chain at a time goes into a tempor
 
 One run on three shared cores: a million keys in one chain took 18 s and 113 MB, for 563 MB of lines. Importing those took 38 s and 190 MB. Neither was tuned.
 Of 16 ways to save a small file, 11 were read rightly, and four that are not JSON lines were refused with the line's number. An empty file failed on a missing checkpoint, which is mended.
+
+## Independent testing
+
+32 connections sent 62,601 gifts and swaps among 24 players, of which a quarter were refused. Three nodes were killed or paused in turn, and once killed together.
+Nine backups each caught 23 to 61 transfers under way. Every export had exactly the 24,000 coins, with and without `--match`, and every whole one had the 48 items.
+At the end each node's wallets and items were what the clients' outcomes add up to, and 1,000 repeats got their first replies.

@@ -23,7 +23,7 @@
 - **A verdict is never repeated by a timer.** If a round is stuck, the line falls back to `following`, with a growing lag.
 - **Expiry is not a write,** or a source with sessions would never be quiet. A change that nets to nothing is one, since it shows a live writer.
 
-It assumes that a server which accepts tracking names every change. It cannot see a SWAPDB whose count `CONFIG RESETSTAT` wipes within a second, or a change in Picket to a key that the source leaves alone.
+It assumes that a server which accepts tracking names every change. [Independent testing](#independent-testing) closed some other gaps.
 
 ## Whose key is it? (reasoned)
 
@@ -62,3 +62,28 @@ One run each, with 500,000 strings of 100 bytes and one node, on those cores:
 | A later pass, with nothing to write | 12.0 |
 
 I had expected a later pass to be several times quicker. It still reads both sides. No managed service was tried.
+
+## Independent testing
+
+Each of these was shown on real processes, and then mended.
+
+| Fault | Fix |
+|---|---|
+| Killed amid a large key, the next run deleted a field that a client had added, and said `safe` | A half-written key was the follower's whatever it held. Each part now has its own sum |
+| A client's field with a deadline was deleted with its key | Such fields have a second sum, which holds until a minute before the first deadline |
+| `safe`, though a client had changed or deleted a key in Picket | It reads Picket's feed, and to its end before each `safe`. A key that only the feed names is listed and never written, or a follower with `--replace` that was left running would undo purchases at once |
+| `safe` after SWAPDB with `CONFIG RESETSTAT` | A fall in the totals of commands or connections begins a new pass. A reset so soon after the last that both totals catch up is still missed |
+| `safe` from an old master whose replica had been promoted | Replicas that have left are asked for their `master_replid2`. One that cannot be reached passes for dead, or a dead replica would stop the move for good |
+| With the rules of the guide's tenants, it waited for ever on `NOPERM` for INFO | It no longer asks Picket for that |
+
+An idle writer still cannot be told from one that has stopped.
+
+These held afterwards:
+
+- Kills amid a hash, a set, a sorted set and a stream of 40,000 members. With all four busy, the lag was about 4 s on crowded cores, and `safe` did not come early.
+- The guide's steps for cutting over and going back, with its Python loader, into one Valkey and into a cluster of one node.
+- TLS, two tenants' rules, a split while it followed, and a Picket of the last release. A key that the tenant may not write stalls it, with `NOPERM`.
+- The faults of the table above: 0 of 13,143 keys differed with three masters, and 0 of 4,796 with an evicting source.
+
+**The evicting source.** The first script was wrong, since its own reads evicted keys after the follower was dead. But its replacement was weaker: it lifted the limit before `safe`, so the follower never had to reach a verdict on a full source.
+This run lifted it only after `safe` and the kill. There were 45,494 evictions before the comparison, and none during it.
