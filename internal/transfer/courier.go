@@ -215,6 +215,7 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 	var queued command.Serial // the newest transfer when that began
 	patient := true
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		tried := time.Now()
 		err := c.try(o, d, patient)
 		if err == nil {
 			break
@@ -234,7 +235,7 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 			return
 		}
 		if err == command.ErrInEscrow {
-			held += pause
+			held += min(time.Since(tried), pause+command.AwayPatience/4) // A longer try has likely waited out a failover.
 		}
 		if held >= command.AwayPatience {
 			patient = held < longestWait && !c.wanted.anyOf(d.Parcel.Holds())

@@ -13,6 +13,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 type incoming struct {
@@ -79,6 +80,33 @@ func TestSwapsThatBlockEachOtherEndSoonAndAlone(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		if got := outcome("{rich} claim"); got != "+DONE" {
 			t.Errorf("the claim beside them is %q", got)
+		}
+	})
+}
+
+func TestBlockedSwapsEndInTimeThoughEachTryIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &home{state: kv.NewMemory()}
+		for _, words := range []string{"SET {a}x 1", "SET {b}y 1",
+			"TRANSFER {a} swap NOWAIT 4 GIVE {a}x {b}x 1 4 GIVE {b}y {a}y 1", "TRANSFER {b} swap NOWAIT 4 GIVE {b}y {a}y 1 4 GIVE {a}x {b}x 1"} {
+			h.run(t, fields(words))
+		}
+		courier := NewCourier("n1", h, slog.New(slog.DiscardHandler))
+		courier.send = func(ctx context.Context, _ view.ChainID, words [][]byte) ([]byte, error) {
+			if !wait.Sleep(ctx, 60*time.Millisecond) {
+				return nil, ctx.Err()
+			}
+			w := &incoming{request: parse(t, words)}
+			h.Replica(0).Write(courier.Receive(w.request, w))
+			return w.reply, nil
+		}
+		courier.Stirred(0)
+		go courier.Run(t.Context())
+		time.Sleep(outcomeWithin)
+		for _, tag := range []string{"{a}", "{b}"} {
+			if got := h.run(t, fields("OUTCOME "+tag+" swap")); string(got) == "+PENDING\r\n" {
+				t.Errorf("the swap of %s is still pending", tag)
+			}
 		}
 	})
 }

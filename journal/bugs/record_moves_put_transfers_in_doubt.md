@@ -1,6 +1,6 @@
 # While a cluster grows, some transfers get INDOUBT with no fault
 
-**Mended, but for blocked swaps on crowded cores.** No answer was wrong, and a repeat with the same ID got the outcome.
+**Mended.** No answer was wrong, and a repeat with the same ID got the outcome.
 
 - **Found by** the [recorded check](../independent-check.md) of `fbfe39b9`. Chains doubled or halved every two seconds, and two nodes were added. 23 of about 2,150 `TRANSFER`s got `INDOUBT`. With no moves and no new nodes, none did.
 - **Six had settled within 0.4 s of their take,** and their callers were still held for the whole second. By reading `internal/transfer/caller.go`: only a settlement on its own node wakes a caller,
@@ -12,4 +12,5 @@
   `TestACallerGetsItsOutcomeFromTheNewHead` shows it.
 - **That left the blocked swaps.** Doubling pauses made their half second 620 ms, a missed look cost 500 more, and each new head began the wait afresh.
   A delivery is now tried every 50 ms while its caller may be waiting, and a new head counts the time since the take.
-- **What is left.** The same recorded run then had no failed request on six cores. On three crowded ones, 20 blocked swaps still outlasted their callers, whose second they half spend waiting.
+- **On crowded cores.** The same recorded run then had no failed request on six cores. On three crowded ones, 20 blocked swaps still outlasted their callers, whose second they half spend waiting.
+  That half counted only the pauses, and not the tries, which there took 50 ms each. Now it counts both (`TestBlockedSwapsEndInTimeThoughEachTryIsSlow`). A cluster that is slow enough can still make any transfer outlast its caller.
