@@ -93,7 +93,7 @@ func TestBlockedSwapsEndInTimeThoughEachTryIsSlow(t *testing.T) {
 		}
 		courier := NewCourier("n1", h, slog.New(slog.DiscardHandler))
 		courier.send = func(ctx context.Context, _ view.ChainID, words [][]byte) ([]byte, error) {
-			if !wait.Sleep(ctx, 60*time.Millisecond) {
+			if !wait.Sleep(ctx, 100*time.Millisecond) {
 				return nil, ctx.Err()
 			}
 			w := &incoming{request: parse(t, words)}
