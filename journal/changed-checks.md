@@ -132,3 +132,47 @@ The same reviewer read these for lost data, wrong answers, crashes and hangs. Th
 | Chains that split by themselves | **A hang, and mended.** A large chain that a restore had opened could be split while others were sealed. The split waited for the restore, which, once interrupted, refused to go on. `TestNoChainIsSplitAmidARestore` shows the split. An operator's `picket chain split` at that moment can still do it |
 | The rest of placement by region, bytes and load | No fault found |
 | A jump of exactly an hour (E1) | Sound, but the status kept the old threshold, and could say that the cluster waits when it does not. Mended |
+
+## Tests changed with pair leases, cells, tenants and final releases
+
+By a reviewer who wrote none of them, from the whole diff between `f119db84` and `fb9c458e`. **All of it is by reading:** no test or mutant was run for it.
+
+### Those that ask less, or something else
+
+| Change | Verdict |
+|---|---|
+| The simulator's voters send entries and requests for votes before the whole note is held (M3) | **The check of those two sends is weaker, as the rule is.** It moved to where it matters: each win and commit checks the whole note, by the simulator's own sum, and two mutants cover that. The rule is sound, since a forgotten entry was never counted, and a forgotten candidacy never won. But a send's claim now comes from the product's `Note.Claim`, and no mutant empties that of `Lead` or `Canvass` |
+| `checkNoneWouldMiss` and the invariant of dirty keys pass over moved rows | Narrower, and rightly: only in an entry that installs or drops rows, and at a replica that does not serve the slot. The story's readers check the slot too, and a mutant of S1 or S5 must still show in their replies. The invariant alone also excuses all such rows that are not data; the oracle does not |
+| Four seeds in five use pair leases | Every check stays, and one is added. **Leases without pairs, as a cluster has before its upgrade, now get a fifth of the seeds,** and the first 3 s of another fifth |
+| `checkTheMoment` aims at the release in 70% of runs | Stricter where it aims, and `checkReadsGoOn` excuses less. The earlier random strike gets the other 30% |
+| `TestALostHalfOfASplitIsRestored` restores without `--partial` | Stricter. `TestALostChainKeepsNoRowsThatItHadGivenAway` keeps all of the old refusal, with a short retention. That calls the library, so this test no longer checks the command's exit code for a list that may be incomplete |
+| `TestAgainstRedis` does not compare `COMMAND INFO memory` | Only the new command is exempt, for the reason that `OBJECT` is |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `record_release_stops_clean_reads.py` became `TestCleanKeysAreReadWhileTheirReleaseIsInDoubt` | As strict now: it reads after 5 s. Its first form waited for up to two minutes. It can miss its aim and pass if the release commits first, where the script gave no verdict |
+| The simulator runs the shipped mover | Stricter. It still thaws at any moment, repeats a release late, and runs two jobs side by side |
+| Mutants | None is gone. R1, W10 and C1 follow their lines, and break the same thing. `catching-seeds` is only a hint, and lacks the two new ones of M3 |
+| CI deals the tests of `store` and `backup` into several jobs | **It drops none.** Each short test goes to exactly one job. The first job skips only what the others name, with anchors, so it still runs examples and fuzz seeds. A job fails if one of its tests gives no verdict. The flags and the race detector are the same |
+| CI's summary; `TEST_BINARIES`; `.ci/release` and `.ci/times` | No verdict depends on them. Both ends of the variable were renamed |
+| The drills' `narrow` and `--breakable` | Only `picket-lab scale` uses them, so CI's drills still probe every chain, read the shelf, and can break every link |
+| `setLanes`; the census, eight nodes at a time, and of members only | The same lanes and claims. Only members' views were ever read there |
+| `Deaf` lets the messages of pairs through | It disowns the deaf chains' promises first, and 30 half-told chains are still counted from the nodes' answers |
+| The probes count chains by `INFO`, and find members by slot | The same account on every chain |
+| The generator takes a bulk `OK` | Only from Redis and its like |
+| The couriers' tests call `Stirred` first | The same assertions. They no longer show that a new head finds its outbox unasked: that rests on tests of real nodes |
+| `TestThreadsFollowTheLoad` | The floor rose to six threads, so two phases rose to stay above it. The counts are still exact |
+| `TestImport`, `TestUpdatesRebuildTheMap`, the store's model, the backups through splits | Stricter: a stream's entries, more kinds of change, an upgrade at any step, and an export of each backup |
+| The sorted set's scenario; `CLIENT HELP` | Exact, as before |
+| The other tests of `chain`, `command`, `control`, `eventloop`, `manager`, `node`, `peer`, `plan`, `server`, `view`, `wal`, the commands and the alerts; `bench/` | They follow new signatures, or only add |
+
+### New tests that were loosened after they first landed
+
+| Change | Verdict |
+|---|---|
+| `TestGrowthCopiesLittleMoreThanTheNewNodesHold`: 1.25 times the least from 24 nodes to 48, for 1.15 | **Looser.** It has no fault in it, and follows a price that the planner now pays for runs of chains. The test of a new cluster was tightened |
+| `TestUnreadWritesMatchAModel`: 3,000 steps, for 10,000 | **Lighter,** with the same checks |
+| `TestCleanKeysAreReadWhileTheirReleaseIsInDoubt` ignores the reply to its write | **Looser:** it had demanded that the chain refuse. The script had no such claim, and the `moment` drill makes it |
+| `TestInALargeClusterAMomentsReadsGatherAndASecondsSpread` is deleted | It went with the design that it tested |
