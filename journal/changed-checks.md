@@ -135,7 +135,7 @@ The same reviewer read these for lost data, wrong answers, crashes and hangs. Th
 
 ## Tests changed with pair leases, cells, tenants and final releases
 
-By a reviewer who wrote none of them, from the whole diff between `f119db84` and `fb9c458e`. **All of it is by reading:** no test or mutant was run for it.
+By a reviewer who wrote none of them, from the whole diff between `f119db84` and `5bd5d478`. **All of it is by reading:** no test or mutant was run for it.
 
 ### Those that ask less, or something else
 
@@ -154,7 +154,7 @@ By a reviewer who wrote none of them, from the whole diff between `f119db84` and
 |---|---|
 | `record_release_stops_clean_reads.py` became `TestCleanKeysAreReadWhileTheirReleaseIsInDoubt` | As strict now: it reads after 5 s. Its first form waited for up to two minutes. It can miss its aim and pass if the release commits first, where the script gave no verdict |
 | The simulator runs the shipped mover | Stricter. It still thaws at any moment, repeats a release late, and runs two jobs side by side |
-| Mutants | None is gone. R1, W10 and C1 follow their lines, and break the same thing. `catching-seeds` is only a hint, and lacks the two new ones of M3 |
+| Mutants | None is gone. R1, W10 and C1 follow their lines, and break the same thing. `catching-seeds` is only a hint |
 | CI deals the tests of `store` and `backup` into several jobs | **It drops none.** Each short test goes to exactly one job. The first job skips only what the others name, with anchors, so it still runs examples and fuzz seeds. A job fails if one of its tests gives no verdict. The flags and the race detector are the same |
 | CI's summary; `TEST_BINARIES`; `.ci/release` and `.ci/times` | No verdict depends on them. Both ends of the variable were renamed |
 | The drills' `narrow` and `--breakable` | Only `picket-lab scale` uses them, so CI's drills still probe every chain, read the shelf, and can break every link |

@@ -884,3 +884,48 @@ The first mend of the probe let a late thread ask once. A second reader agreed w
 As that reader proposed, the threads now start together within the same window, and one that is late fails the run.
 
 Both runs also showed the two open bugs of requests that fail with no fault. Writes resumed after up to 6.3 s. In the second run, four losses of a region took 2.7, 4.1, 4.4 and 6.0 s, all while chains were moving.
+
+## Pair leases, cells, tenants and backups that are carried on
+
+By another reader who wrote none of the system. The four bugs that the recorder knew by name now fail it like any other. It keeps its seven scenarios and gains two, with a cache of 2 MiB, scripts and sorted sets:
+
+- **Tenants.** Seven users take turns on each connection, amid splits, merges and faults. Three tenants share tags and request IDs, and the model holds each to what it would see if it had the tag to itself. Everything is killed twice as slots change hands.
+- **Cells.** 20 nodes and then 28 hold 256 chains, most of them quiet. After a write to a quiet chain, every node is asked for it unforwarded, paused and cut-off ones too. Faults include an outage of the managers, and the drain of a node that cannot hear them.
+
+All of it ran on three cores of an overloaded machine, mostly two clusters at a time. The counts are of the one whole run, at `fb9c458e`, with 1,213,508 requests. **It had no wrong answer, and ended as broken.**
+
+| Promise | Checked | Verdict |
+|---|---|---|
+| Promises 1, 2, 3, 5 and 6; scripts, sorted sets, `WATCH`, expiry, the feed and scans | 458,766 reads, 262,777 entries and 18,951 transfers | Held |
+| A resting chain serves no stale read (L9 to L12) | every member's read after each write that woke a chain | Held |
+| With no majority, short chains refuse writes, and whole ones serve | resting chains too | **One write to a whole chain got `INDOUBT`** |
+| Writes resume within 10 s | ten recoveries | Nine took 1.5 to 6.3 s, and **one 10.0 s** |
+| With no fault, no request fails amid moves and new nodes | 102,395 requests | **22 blocked swaps got `INDOUBT`.** New nodes refused nothing |
+| A release is final (S7) | 350 hand-overs, and two kills of everything amid them | Held |
+| Chains come to lie in cells of 7 to 15 nodes, and every node tells of the same cells | three cells, after the faults | Held |
+| Tenants of one tag have their own keys, IDs and feed | 1,269 trespasses; 1,792 TXNs under a shared ID; 725 entries shown and 65,086 hidden | Held |
+| The feed names the user, at each stage of a transfer too | 82,779 entries | Held, after the mend below |
+| A backup that is stopped and run again is a cut, and its totals are exact | two exports, one amid moves, against the record. One had kept earlier files | Held |
+| `/readyz`, `PING` and `CLUSTER INFO` fail at a node that is cut off, and only there | 20 nodes | Held |
+
+The doubtful write and the 10.0 s both came in the cells' first outage, with 33 processes on the three cores. The generator itself woke over a beat late 82 times in that run.
+With the cores to itself, the same scenario had no such write, and resumed in 2.1 s. So starvation is the likely cause, but that is not proved. The time was rounded to a tenth and so passed; it now has three places.
+
+| Finding, at `89550d10` | |
+|---|---|
+| **A wrong answer:** with no fault, [the feed lost the users](bugs/feed_loses_users_beside_large_values.md) of 7,680 entries in 16,151 once they were on disk. A tenant then missed its own refused TXNs | Mended, and checked |
+| [Nodes dropped their links when a chain retired](bugs/record_retired_view_drops_links.md) | Mended after the whole run |
+| [Blocked swaps still got `INDOUBT`](bugs/record_moves_put_transfers_in_doubt.md): 20 and 15 in two runs, and none in 2,318 transfers with no moves | Mended after the whole run |
+| In one of those runs, seven transfers deep in one pipeline got `UNAVAILABLE` within 2.2 s, with no fault | Cause not established |
+
+**Can it fail?** All 27 forgeries were caught. The six new ones are a trespass that succeeds, another tenant's feed or reply, a wrong user, a stale read of a quiet chain, and a backup with one old tag.
+
+The new checks were changed after they had failed, and **nobody else had read these changes** when this was written:
+
+- A script's trespass gets Redis's `ERR ACL failure in script`, where the check wanted `NOPERM`. It now takes that exact text too.
+- A write that changes nothing may still delete keys that have run out, under its user's name, as feed.md says. Such an entry now needs a write by that user to that tag at that time.
+- Six first logins failed after 5 s, as security.md allows, while 20 nodes each made seven slow hashes. A request behind one ran as the user before, and the feed rightly said so.
+  The passwords now have a cheap hash, and every login must still succeed.
+
+**Not checked:** what the earlier sections list, but for users and backups amid moves; restores, and so B9; a backup that is killed, or is in a bucket; deadlines, hashes and sets in backups, but for the traders' goods;
+rules that change or overlap; cells with zones or regions, or that merge; pair leases with clocks that drift; imports; and anything at full size. The starved run of cells ended before its later faults, which only the earlier run had.
