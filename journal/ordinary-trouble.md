@@ -25,7 +25,8 @@ At the peak the feed reaches back only minutes, so a backup that is carried on h
 
 "It has no leader" is the wrong test, since whole chains need none. "It hears from no other node" misses two nodes that are cut off together.
 By L4, a member serves exactly while it has a lease, so one lease is enough. A node with none can still forward, so it tries to reach a head of a chain that it is not in.
-Three misses, 2 s apart, are needed, so that no failover empties a load balancer. The first lease ends it at once.
+It must fail for four seconds, so that no failover empties a load balancer. The first lease ends it at once.
+At first it counted three misses, 2 s apart. The independent record showed that each also waits a lease for its answers, which made ten seconds.
 
 Redis answers `PONG` when it is cut off. We do not, since many load balancers ask nothing else. `/healthz` stays as it was: a restart mends no network.
 

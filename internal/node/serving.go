@@ -20,13 +20,13 @@ var errServesNothing = errors.New("this node can serve no chain; it may be cut o
 // One that waits only for `picket init` goes on doing so, since a script may wait for that answer first.
 const timeToJoin = 6 * time.Second
 
-// watchService keeps servesNothing, for the probes. It takes three looks in a row, so that no failover takes a node out of a load balancer.
+// watchService keeps servesNothing, for the probes. It waits for four seconds, so that no failover takes a node out of a load balancer.
 func (n *node) watchService() {
-	for misses := 0; wait.Sleep(n.ctx, 2*time.Second); {
-		if misses++; n.Map() == nil || n.mayServe() {
-			misses = 0
+	for served := now(); wait.Sleep(n.ctx, wait.Round(time.Second)); {
+		if n.Map() == nil || n.mayServe() {
+			served = now()
 		}
-		n.servesNothing.Store(misses >= 3)
+		n.servesNothing.Store(now()-served > 4*time.Second)
 	}
 }
 
