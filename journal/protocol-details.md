@@ -57,7 +57,7 @@ again unasked, a hot key's reads wait for one round trip in each period, and its
 
 ## C3
 
-If no disk is missing, absent members (C6) whose logs end within 1,000 entries below the chosen one follow it too, since machines lose their power seconds apart.
+If no disk is missing, absent members (C6) whose logs end within 1,000 entries below the log that C3 chose follow it too, since machines lose their power seconds apart.
 A chain that would restart with three members or fewer waits three leases for them. No safety rule rests on either.
 
 ## C5
@@ -69,7 +69,7 @@ A disk knows how far its chain was applied because each entry says so. So does a
 
 ## C6
 
-- A node that is back keeps its place beyond that time, while it is loading its keys or gaining on the chain. After ten leases of neither, a spare is copied.
+- A node that is back keeps its place beyond C6's wait, while it is loading its keys or gaining on the chain. After ten leases of neither, a spare is copied.
   It joins once it has loaded all of its keys, or, if the chain is down to three, those of that chain.
 - A cluster is *large* if any node's replicas take over four leases to copy. It evens out replicas, heads and tails only when no place is kept, no node is loading its keys, and no chain has lost
   or regained a member for 60 leases. It then reorders one chain at a time. Any other cluster does sixteen at a time, at once. A drain does not wait.
@@ -155,5 +155,5 @@ If the addresses are new, those that `picket manager replace` gave until then ar
 
 ## T3
 
-The 15 s count from when the delivering head first hears that the half must wait. A delivery gives up after half a second if a delivery to its home
+The 15 s count from when the delivering head first hears that the half must wait. A half that waits in this way gives up after half a second if a delivery to its home
 is waiting for goods that it has taken, or if transfers are queued behind its window. Those that were queued from the start spend the same half second.
