@@ -1,7 +1,7 @@
 # Fair shares, in place of refusals
 
 **Decision: load is never a reason to refuse. Each connection gets a share of a node's time, memory and disks, and one that has used up a share is not read for a while.**
-[The architecture](../docs/architecture.md#fair-shares) says how, and [commands.md](../docs/commands.md#connections) has the rules. It came in `d5f9240`.
+[The architecture](../docs/architecture.md#fair-shares) says how, and the rules are [below](#the-rules-in-full). It came in `d5f9240`.
 [A later entry](impatient-clients.md) makes the window adapt, and deals with clients that give up.
 
 ## The problem
@@ -149,3 +149,22 @@ Designs that would save hundreds of lines [all cost clients something](large-rep
 - What a stream keeps between its pieces is an estimate. One of a hash with values of 1 MiB may keep 2 MiB.
 - A page of the feed is counted as 1 MiB, even if it has one entry that is larger.
 - Requests that wait behind a paused call are read whatever the memory. Their own node holds each client to its share.
+
+## The rules in full
+
+[commands.md](../docs/commands.md#connections) has what a client needs of them.
+
+1. A client that asks for more than its share of a node's time, memory or disks is read more slowly.
+2. Light and heavy clients share the time equally, and heavy ones take turns.
+3. A client may always have one write of up to 15 KiB under way, and several small ones while few others write. Beyond that, a node's clients take turns at a window, where each write counts about 1 KiB more than its size.
+4. The window is `--write-window` (512 KiB), and as much again for each 25 ms that a write may travel between regions. It grows up to eightfold while lone writes take under 25 ms, and shrinks as much while a forwarded one takes over 250, or every one waits that long to be run.
+5. Requests and replies have 680 MiB, and each connection a little of its own: up to 64 KiB while a large request waits. Those of over 64 KiB or 16,384 words, and pages of scans and of the feed, wait their turn for it.
+   Both limits fall as connections grow in number, to 16 KiB and 256 words with over 4,096.
+6. A read of over 1 MiB is streamed, as of one instant, and takes a turn for each piece. A node streams about 120 at a time, or 8 of a thousand keys, and one of up to 8 MiB never waits for longer ones. If it dies part of the way through, the connection is closed.
+7. A client may leave up to 64 MiB of replies unread, or less when others do too.
+8. One that holds memory, and does not send or read another 64 KiB in 30 s, is cut off; after 1 s if others need the memory. The node logs that, and counts it in `picket_clients_stalled_total`.
+9. Once a connection is reset, or a reply finds it closed, its requests that have not begun are dropped. A client that only stops sending, as `nc` does, is served to the end.
+
+Open transactions whose clients have stalled are cut off 38 MiB at a time.
+
+Dirty reads wait side by side, for one round trip to their chain's tail. Only behind a run of reads of a [hot key](../docs/protocol.md#reads) do requests start later: when the first of that run has been answered, or after 20 ms.

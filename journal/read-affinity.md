@@ -39,3 +39,11 @@ A client that reads from any member at random still needs 70. So does `picket be
 
 - When a node fails, its players are cold on the members that take over.
 - A key that a thousand clients each read 30 times a second is hot to none of them, so one member of each zone serves it.
+
+## Zones and misrouted reads, in detail
+
+- A node's zone is `availability_zone` in `HELLO` and `INFO`, as in Valkey 8. In `CLUSTER SLOTS` it is
+  `availability-zone`, beside the node's `region`.
+- A node that forwards a read prefers a member in its own zone, and leaves one that has been silent for 0.6 s.
+- A read on a replica's port is not misrouted, and gets no `MOVED`, if the node is in any chain with the same head. Some
+  clients keep one list of replicas for each master.

@@ -41,4 +41,14 @@ A short reply says nothing of the work behind it, so a read asks its `Sink` befo
 
 `TestAgainstRedis` sends random sequences to both. With all commands drawn evenly, most would only meet a key of another type, so a sequence usually keeps to one family.
 6,000 sequences of 150 commands matched Redis 7.0.15. Two cases are left out: 7.0 says "Elements are too large" when `XADD 1-*` runs out of sequence numbers, where we say that the ID is too small;
-and `INCRBYFLOAT` can make a string of 5,000 digits, which is over our limit for `LCS`. [commands.md](../docs/commands.md#checked-against-redis) says what that version cannot check.
+and `INCRBYFLOAT` can make a string of 5,000 digits, which is over our limit for `LCS`. [The next section](#what-redis-70-cannot-check) says what that version cannot check.
+
+## What Redis 7.0 cannot check
+
+Tests send random sequences of commands, in RESP2 and RESP3, to Picket's executor and to whatever `redis-server` is installed, and compare the replies
+(`internal/command/redis_test.go`, and for transactions `internal/server/multi_test.go`). So far that has been Debian's **7.0.15**, with no cluster mode. It could not check:
+
+- whatever 7.2 changed in a reply or an error's text, and `WAITAOF`, which 7.2 added; the `HEXPIRE` family, which came in 7.4;
+- the digits of scores, `ZRANK ... WITHSCORE` and the commands from Valkey 9, which have tests of their own;
+- what only a cluster says: `CROSSSLOT`, and the refusals of `MOVE` and `COPY DB`;
+- what Redis leaves open, which has tests of its own: which members are picked, IDs from `XADD *`, how much `~` trims, and `KEYS`, `RANDOMKEY` and `WAIT`.

@@ -84,3 +84,15 @@ The node keeps that in memory. So a tour can still be short if that node restart
 
 **Held,** with 32 chains of three on eight nodes and 3,000 keys: `SCAN`, `KEYS` and the sum of `DBSIZE` with the managers frozen, dead, or one of three. Each key then came three times, and the first tour after the freeze took 2 s in place of none.
 A sum of `DBSIZE` was 2,632 just after a planned restart, while heads were moving, as the manual allows.
+
+## What a master covers
+
+These rules lie behind the limits on [a tour of the masters](../docs/commands.md#scans).
+
+- A node goes on covering a chain of which it has headed any slot until the chain has been unchanged for an hour, and nobody has sent `SCAN` for ten minutes.
+  So a tour may take any time, if it begins within an hour of reading the cluster map, and after that hour never pauses for ten minutes.
+- A node that is in touch with no leading manager covers every chain that it holds.
+- After a restart of everything, a node lists itself as the master of each chain whose head has not come back, and covers that chain as one that it has headed.
+- Start a tour again if the client's map lacked some slots, or if such a node has restarted again, or after `picket manager rebuild`, which forgets who headed what.
+
+While a node covers more chains than it heads, `KEYS` reaches its limit sooner.

@@ -86,3 +86,11 @@ A profile showed no hot spot but one: listing 512 keys for each batch of a few t
 - A node turned another member's `RESHARDED` into `UNAVAILABLE`, so an old reader would have retried for ever.
 - redis-py 4 with `read_from_replicas` raises `IndexError` after a `MOVED` to a node that it does not list for the slot: it keeps its turn among replicas that it has just forgotten.
   Only never sending `MOVED` would avoid that. `reinitialize_steps=1` mends it, so the test and the manual use that.
+
+## The format of PICKET SLOTS
+
+`PICKET SLOTS <digests>` is `CLUSTER SLOTS`, less what the caller has. A range belongs to the page of 256 slots in which
+it starts. The reply is a string with 16 characters of digest for each page, and the ranges of the pages whose digests
+differ from those given. A caller gives an empty string at first. The Go client uses it above 512 ranges.
+
+With over 1,024 chains, `CLUSTER SLOTS` lists neighbours that have the same head and members as one range.
