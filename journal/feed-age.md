@@ -80,3 +80,10 @@ Nothing in a replayed entry says which release logged it. A stop by SIGTERM leav
 | A roll-back 5 s into the retention | `f1a3a4a` served the entry until 12.0 s, and none that had expired |
 
 A disk that was really full was not tried; the file that could not be replaced stood in for it.
+
+## Where an entry outlasts its retention
+
+- Each change of the chain's head can add five minutes, on a replica that has since restarted or copied the entry.
+- Entries that a release before format 9 has stored keep their ages, if it was stopped with SIGTERM. A replica that
+  copies them, or replays them after a crash, takes them for new. So does a quiet chain for those that have yet to
+  expire. All are gone one retention after the upgrade.

@@ -60,3 +60,11 @@ Once their sockets were full they cost nothing. But filling those did, and the l
   And the Go client had turned `OLDEST` into a cursor before reading from it, by when a busy chain would have dropped that entry (reasoned).
 - The `feed` drill wipes every disk in turn, and then reads each member's feed from its start. With the copying of the feed taken out, it fails.
   Only its busiest chain shows that: the others are short enough for a new replica to replay from the log.
+
+## What a crash leaves of picket feed's output
+
+An output file is synced before the cursors are, so a power failure repeats lines and loses none. The next run ends a
+half-written line first, or adds an empty line if it cannot read the file. Behind a pipe, only a line of over 4 KiB can
+be cut short (on Linux), and the reader must drop a last line that has no end.
+
+The 25 MB for each replica that [the manual](../docs/feed.md#retention) asks for are five minutes of the peak.
