@@ -91,3 +91,18 @@ One wrong turn: a node that was alone also stayed a newcomer at first. That hid 
 **The simulator's operator** in `checkRentalsEnd` is sound. It accepts only the true time, and a run fails if a node asks with one wrong clock among three or more. The deadline for rentals to end has not changed.
 
 Not tried: a full disk under the file, an archive in doubt, and the restore of a lost chain in doubt. By reading, that one's horizon goes by the later time, which is the safe side.
+
+## A start, in detail
+
+A node that starts, or has been in no chain, takes its time from those that it shares chains with, doubt and all. If they have all started afresh, they trust a time once three clocks
+(or `replicas`, if that is less) have answered, and most of the members agree. Until then nothing expires, and the interval ends at the latest clock that a node has heard:
+
+- If those clocks are over 10 s apart, lifetimes wait for 30 s, as after a jump back.
+- If half of them stood against the other half, the side that wins waits for as long again, up to an hour. Setting all clocks right ends that at once.
+- A node that has heard no other clock refuses lifetimes, and any write that could see a deadline. So a sole survivor that has restarted sells no rental until a second node runs, or you accept its time.
+  If the second is only a learner, a deadline can be early by the time that its message took.
+
+A jump that waits for you is also kept in each node's `clock-jump.json`, from about a second after it is seen. So it outlasts a restart of the whole cluster, even if two nodes in five have lost the file.
+Clocks that have been set back by over half of the jump meanwhile count as right.
+
+The [simulator](../docs/simulator.md) checks the bound with one wrong clock and with all jumping together, and `picket-lab drill clock` on real processes.
