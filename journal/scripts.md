@@ -140,3 +140,9 @@ Not tried on real processes: a clock in doubt, a read-only user, a rollback afte
 - Read-only scripts could use their whole tag, as `TAGEXPORT` does.
 - `coroutine`, `loadstring`, and `cjson`'s settings.
 - A TXN's digest could take the cached SHA-1 in place of the source, if long scripts turn out to be common. That changes a stored format, so it has to come before a release.
+
+## Taking turns
+
+A long script runs beside the replica, so leases, small reads and other chains go on. A node runs scripts of over 130,000
+steps on at most half of its cores, and any more of them wait their turn. That also bounds their memory. A read-only
+script of over 16,000 steps takes turns with the node's other large reads, such as those of over 64 KiB.
