@@ -157,3 +157,11 @@ All of this ran on real processes, on three cores of a busy machine.
 - Both parts of the audit, its first part while rolling from format 8's release, and `drill moment --chains 128` at 200 operations a second.
 
 The `overload` and `greedy` drills want 32 cores, and were not run. Nor were Jedis, Lettuce and redis-py 8.2.
+
+## How long a slot stays moved
+
+After a `MOVED`, the slot's later commands on that connection get it too, until the node is the slot's head again. If
+only reads were moved, the node serves reads again once it is a member, or is listed as a replica of the same master.
+
+`test/known/run redis_glide_batch_scattered redis_ioredis_retries_scattered` shows the two reorderings by libraries that
+are easy to meet. Both happen on Redis Cluster too.
