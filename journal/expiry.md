@@ -62,6 +62,10 @@ The writes' margin is thin, and at least one second had a p99 of 42 ms. The peak
 
 60,000 values of 10 KB expired together on each of five nodes. Their blob files fell from 573 MB to 29 within 10 s, and to nothing within 40. The change feed kept its own copy, for its retention.
 
+A node's heads delete 10,000 keys a second between them, and up to 40,000 while the deletions commit quickly. So a million
+keys take 6 to 20 s on five nodes, and at least 25 s if one chain has them all. The fields of one hash go 1 MiB (about
+8,000 small ones) to an entry, and a repeated TXN gets its first reply meanwhile.
+
 ## What could not be checked
 
 Random sequences of the key commands agree with Redis 7.0.15. No Redis 7.4 was to be had, so the HEXPIRE family follows its documented replies, and is checked against a model that deletes by hand.
