@@ -50,3 +50,10 @@ Another test rolls from `f1a3a4a`, back, forward and through `picket upgrade`, u
 
 **`picket upgrade` was refused by a new leader,** 12 ms into its term, for a node that "does not answer" and was running. A test met that once on a busy machine.
 For its first two leases a leader now tells the command to try again.
+
+## Trying an upgrade
+
+Releases up to `622ca45` have no format levels, so their data moves by backup and restore. For the later ones, this
+builds the real releases from the history, and tries the roll and each format's folders:
+
+    go test ./test -v -run 'TestRollFromTheLastRelease|TestDataOfFormat'
