@@ -174,3 +174,17 @@ At each rest, every node's `PICKET CELLS` and `PICKET CELL` were compared with t
 | 16 nodes, 600 chains, the Go client | Two deaths and growth to 25, with the layout in pages. No call failed, and `Cells` followed |
 
 Only read: gossip's limits, and a resting planner's node wait, overdue learners and splits by size. No rest lasts over 1.5 s, and every cell is read at least every 5 s or so. Full disks met only idealized nodes.
+
+## When the managers change a cell
+
+| When | The managers |
+|---|---|
+| Eight or more nodes start together, spread over the zones | Make new cells, usually of 12, and give them chains from the others |
+| Fewer start | Add each to the cell that most needs its zone, and split a cell that passes 15 |
+| Drained or lost nodes leave a cell with under seven, or those that stay away leave too few for a chain | Merge it with the smallest other |
+| A cell has too few nodes of a zone | Give it one from another cell, once no node has come or gone for a minute |
+| A cell is off the mean by 1.5 points of fullness, a tenth in work, or a twentieth in chains | Hand whole chains over. A cell may then have several runs |
+| A node, a zone or a region is down | Change no cell. A node that stays away for `node-wait` no longer counts, unless its region is out |
+
+Half of a cell's replicas move when it splits. With five zones, cells of 10 and 15 stay even.
+A repair stays in the cell if a node there can start it at once. Otherwise it goes to another cell, and the replica comes home later.
