@@ -43,7 +43,9 @@ func TestCleanKeysAreReadWhileTheirReleaseIsInDoubt(t *testing.T) {
 		p.Kill()
 	}
 	overdue := time.After(5 * time.Second) // Clean reads may stop for 2 s, and every lease from before has run out by then.
-	head.Set(ctx, "{b}other", "dirty", 0)
+	if head.Set(ctx, "{b}other", "dirty", 0).Err() == nil {
+		t.Fatal("a chain with a dead tail took a write")
+	}
 	<-overdue
 	for _, key := range keys {
 		if value, err := head.Get(ctx, key).Result(); value != "clean" {
