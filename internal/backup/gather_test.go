@@ -52,10 +52,17 @@ func restoreAfterASplit(t *testing.T, retention time.Duration) {
 	mended, err := backup.RestoreChain(ctx, options, dir, 0, nil)
 	if retention == time.Minute {
 		expectError(t, err, "has given slots away", "--partial", "nothing was changed")
-		options.Partial = true
+		s.expectExit(1, "give --partial; nothing was changed", "restore", dir, "--chain=0")
+		options.Partial, options.DryRun = true, true
 		mended, err = backup.RestoreChain(ctx, options, dir, 0, nil)
 		must(t, err)
 		expectError(t, mended.Unlisted, "has given slots away")
+		out := s.expectExit(3, "restored chain 0", "restore", dir, "--chain=0", "--partial")
+		for _, want := range []string{"1 transfers cross the cut", "That list is INCOMPLETE", "has given slots away"} {
+			if !strings.Contains(out, want) {
+				t.Errorf("the command does not say %q:\n%s", want, out)
+			}
+		}
 	}
 	must(t, err)
 	if len(mended.Crossings) != 1 {

@@ -16,6 +16,20 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
+// expectExit runs an admin command, and returns all that it said.
+func (s *shop) expectExit(code int, saying string, args ...string) string {
+	s.t.Helper()
+	out, err := s.picket(args...)
+	got := 0
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		got = exit.ExitCode()
+	}
+	if got != code || !strings.Contains(out, saying) {
+		s.t.Fatalf("%v: %v, want exit code %d and %q:\n%s", args, err, code, saying, out)
+	}
+	return out
+}
+
 // TestPartialBackup saves the chain that is left after the other is lost, and is told so at every step.
 //
 //ci:long
@@ -25,18 +39,7 @@ func TestPartialBackup(t *testing.T) {
 	written := old.fill()
 	spent := client.NewTxn().IncrBy(old.on(0, 0, "coins"), 1)
 	old.commit(spent)
-	expect := func(s *shop, code int, saying string, args ...string) {
-		t.Helper()
-		out, err := s.picket(args...)
-		got := 0
-		if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-			got = exit.ExitCode()
-		}
-		if got != code || !strings.Contains(out, saying) {
-			t.Fatalf("%v: %v, want exit code %d and %q:\n%s", args, err, code, saying, out)
-		}
-	}
-	expect(old, 0, "2 chains", "backup", t.TempDir(), "--partial") // Nothing is lost yet, so it is whole.
+	old.expectExit(0, "2 chains", "backup", t.TempDir(), "--partial") // Nothing is lost yet, so it is whole.
 
 	status, err := old.Await(ctx, (*control.Status).Whole)
 	must(t, err)
@@ -55,13 +58,13 @@ func TestPartialBackup(t *testing.T) {
 	must(t, err)
 
 	const warning = "lacks chain 0 (slots 0-8191)"
-	expect(old, 3, warning, "backup", dir, "--partial")
-	expect(old, 3, warning, "restore", dir, "--check")
+	old.expectExit(3, warning, "backup", dir, "--partial")
+	old.expectExit(3, warning, "restore", dir, "--check")
 	old.KillAll()
 
 	wider := start(t, withChains(3))
-	expect(wider, 3, "Chains [0 1] stay SEALED", "restore", dir, "--partial")
-	expect(wider, 3, warning, "restore", dir, "--partial", "--empty=0")
+	wider.expectExit(3, "Chains [0 1] stay SEALED", "restore", dir, "--partial")
+	wider.expectExit(3, warning, "restore", dir, "--partial", "--empty=0")
 	kept := maps.Clone(written)
 	maps.DeleteFunc(kept, func(name, _ string) bool { return old.ChainOf(name) == lost })
 	wider.expectSaves(kept)
@@ -71,19 +74,19 @@ func TestPartialBackup(t *testing.T) {
 	wider.KillAll()
 
 	fresh := start(t, cluster.Config{})
-	expect(fresh, 1, "nothing was changed", "restore", dir)
-	expect(fresh, 1, "only for the chains that the backup lacks", "restore", dir, "--partial", "--empty=1")
+	fresh.expectExit(1, "nothing was changed", "restore", dir)
+	fresh.expectExit(1, "only for the chains that the backup lacks", "restore", dir, "--partial", "--empty=1")
 	for range 2 {
-		expect(fresh, 3, warning, "restore", dir, "--partial")
+		fresh.expectExit(3, warning, "restore", dir, "--partial")
 		for _, node := range fresh.Nodes() {
 			if reply, err := direct(t, node, "EXISTS", old.on(0, 0, "coins")); err == nil {
 				t.Fatalf("%s answers %v for the missing chain", node.Name, reply)
 			}
 		}
 	}
-	expect(fresh, 3, "with --empty 0", "restore", dir, "--partial")
+	fresh.expectExit(3, "with --empty 0", "restore", dir, "--partial")
 	fresh.commit(client.NewTxn().IncrBy(fresh.on(1, 0, "coins"), 1))
-	expect(fresh, 3, warning, "restore", dir, "--partial", "--empty=0")
+	fresh.expectExit(3, warning, "restore", dir, "--partial", "--empty=0")
 	if _, err := fresh.store.Commit(ctx, spent); !errors.Is(err, client.ErrIDExpired) {
 		t.Errorf("a UUIDv7 that the missing chain had spent gives %v", err)
 	}
