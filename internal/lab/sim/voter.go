@@ -84,8 +84,20 @@ type call struct {
 
 // claimed is a step of Raft that waits for a quorum to hold the note that covers it.
 type claimed struct {
-	claim notes.Note
-	send  func()
+	note notes.Note
+	step notes.Step
+	send func()
+}
+
+// owed is what M3 asks before the step. It does not go by Note.Claim, which it checks.
+func (m claimed) owed() (owed notes.Note) {
+	if m.step != notes.Canvass {
+		owed.Term = m.note.Term
+	}
+	if m.step != notes.Lead {
+		owed.Log = m.note.Log
+	}
+	return owed
 }
 
 func (v *voter) String() string { return v.name }
@@ -174,10 +186,10 @@ func (v *voter) advance() {
 			})
 		})
 	}
-	for len(v.outbox) > 0 && v.keeper.Synced(v.outbox[0].claim) {
+	for len(v.outbox) > 0 && v.keeper.Synced(v.outbox[0].note.Claim(v.outbox[0].step)) {
 		m := v.outbox[0]
 		v.outbox = v.outbox[1:]
-		v.checkClaim(v, m.claim)
+		v.checkClaim(v, m.owed())
 		m.send()
 	}
 }
@@ -213,7 +225,7 @@ func (v *voter) send(to *voter, deliver func()) {
 
 // sendRaft is send for a Raft message, which waits for the note.
 func (v *voter) sendRaft(step notes.Step, to *voter, deliver func()) {
-	v.outbox = append(v.outbox, claimed{v.keeper.Note().Claim(step), func() {
+	v.outbox = append(v.outbox, claimed{v.keeper.Note(), step, func() {
 		v.send(to, func() {
 			if to.floor != nil {
 				deliver()
@@ -227,7 +239,7 @@ func (v *voter) sendRaft(step notes.Step, to *voter, deliver func()) {
 func (v *voter) answer(asker *voter, life int, asked notes.Note, act func()) {
 	v.sendRaft(notes.Speak, asker, func() {
 		if asker.life == life {
-			asker.outbox = append(asker.outbox, claimed{asked.Claim(notes.Count), act})
+			asker.outbox = append(asker.outbox, claimed{asked, notes.Count, act})
 		}
 	})
 }
