@@ -141,11 +141,11 @@ By a reviewer who wrote none of them, from the whole diff between `f119db84` and
 
 | Change | Verdict |
 |---|---|
-| The simulator's voters send entries and requests for votes before the whole note is held (M3) | **The check of those two sends is weaker, as the rule is.** It moved to where it matters: each win and commit checks the whole note, by the simulator's own sum, and two mutants cover that. The rule is sound, since a forgotten entry was never counted, and a forgotten candidacy never won. But a send's claim now comes from the product's `Note.Claim`, and no mutant empties that of `Lead` or `Canvass` |
+| The simulator's voters send entries and requests for votes before the whole note is held (M3) | **The check of those two sends is weaker, as the rule is.** It moved to where it matters: each win and commit checks the whole note, by the simulator's own sum, and two mutants cover that. The rule is sound, since a forgotten entry was never counted, and a forgotten candidacy never won. A send was checked against the product's own `Note.Claim`, so an empty claim would have passed. **Tightened:** the simulator now works out what each step owes, and `TestM3WhatEachStepWaitsFor` holds each claim to the rule. A leader's term is already synced by its win, so the claim of `Lead` is a second guard |
 | `checkNoneWouldMiss` and the invariant of dirty keys pass over moved rows | Narrower, and rightly: only in an entry that installs or drops rows, and at a replica that does not serve the slot. The story's readers check the slot too, and a mutant of S1 or S5 must still show in their replies. The invariant alone also excuses all such rows that are not data; the oracle does not |
 | Four seeds in five use pair leases | Every check stays, and one is added. **Leases without pairs, as a cluster has before its upgrade, now get a fifth of the seeds,** and the first 3 s of another fifth |
 | `checkTheMoment` aims at the release in 70% of runs | Stricter where it aims, and `checkReadsGoOn` excuses less. The earlier random strike gets the other 30% |
-| `TestALostHalfOfASplitIsRestored` restores without `--partial` | Stricter. `TestALostChainKeepsNoRowsThatItHadGivenAway` keeps all of the old refusal, with a short retention. That calls the library, so this test no longer checks the command's exit code for a list that may be incomplete |
+| `TestALostHalfOfASplitIsRestored` restores without `--partial` | Stricter. `TestALostChainKeepsNoRowsThatItHadGivenAway` keeps all of the old refusal, with a short retention. The command's exit codes were no longer checked. **Restored** there: 1 for the refusal, and 3 for the restore with `--partial` |
 | `TestAgainstRedis` does not compare `COMMAND INFO memory` | Only the new command is exempt, for the reason that `OBJECT` is |
 
 ### As strict, or stricter
@@ -174,5 +174,20 @@ By a reviewer who wrote none of them, from the whole diff between `f119db84` and
 |---|---|
 | `TestGrowthCopiesLittleMoreThanTheNewNodesHold`: 1.25 times the least from 24 nodes to 48, for 1.15 | **Looser.** It has no fault in it, and follows a price that the planner now pays for runs of chains. The test of a new cluster was tightened |
 | `TestUnreadWritesMatchAModel`: 3,000 steps, for 10,000 | **Lighter,** with the same checks |
-| `TestCleanKeysAreReadWhileTheirReleaseIsInDoubt` ignores the reply to its write | **Looser:** it had demanded that the chain refuse. The script had no such claim, and the `moment` drill makes it |
+| `TestCleanKeysAreReadWhileTheirReleaseIsInDoubt` ignores the reply to its write | **Looser, and restored.** It demands again that the chain refuse. No reason had been given |
 | `TestInALargeClusterAMomentsReadsGatherAndASecondsSpread` is deleted | It went with the design that it tested |
+
+### The harness of `picket-lab scale`
+
+Its author lightened it after runs at full size had failed. Another reviewer read the changes since `2697636e`, and did not run it.
+**It is not as strict as the harness that failed,** and the system changed at the same time. So its later passes do not show that the first failures are mended. No check of an answer changed.
+
+| Change | Verdict |
+|---|---|
+| About 615 probes at one write a second, for 902 at two; 3 s around a fault, for 7 | **Lighter:** a third of the probes' load. Each must now make three writes. The bystanders are always the same chains |
+| The moment's victims hold at least 450 chains, for 600 | **A smaller fault.** 300 must still be half told |
+| It waits two leases at most for the removals | **Weaker:** a removal that does not come no longer fails it. Such a chain must still refuse writes, serve reads and resume, and does not count as half told |
+| After a zone's death, it waits for whole chains as long as the run lasts | **Weaker:** the limit of two minutes is gone. The runs took 27 to 36 s |
+| Nodes run under `nice`, and only their links to managers can be broken | **Easier** for the managers. It stands in for their own machines, and thousand-nodes.md names the priority |
+| Refused writes are tried again every 50 ms | Lighter in load. The pause itself can only lengthen the time that is reported |
+| The census asks eight nodes at a time, and only members | As strict. Only members' answers were read, and a later look can only find fewer that are behind |

@@ -920,7 +920,7 @@ With the cores to itself, the same scenario had no such write, and resumed in 2.
 
 **Can it fail?** All 27 forgeries were caught. The six new ones are a trespass that succeeds, another tenant's feed or reply, a wrong user, a stale read of a quiet chain, and a backup with one old tag.
 
-The new checks were changed after they had failed, and **nobody else had read these changes** when this was written:
+The new checks were changed after they had failed, and [a second reader judged the changes](#the-three-changed-checks):
 
 - A script's trespass gets Redis's `ERR ACL failure in script`, where the check wanted `NOPERM`. It now takes that exact text too.
 - A write that changes nothing may still delete keys that have run out, under its user's name, as feed.md says. Such an entry now needs a write by that user to that tag at that time.
@@ -929,3 +929,37 @@ The new checks were changed after they had failed, and **nobody else had read th
 
 **Not checked:** what the earlier sections list, but for users and backups amid moves; restores, and so B9; a backup that is killed, or is in a bucket; deadlines, hashes and sets in backups, but for the traders' goods;
 rules that change or overlap; cells with zones or regions, or that merge; pair leases with clocks that drift; imports; and anything at full size. The starved run of cells ended before its later faults, which only the earlier run had.
+
+## The run of `8ed87192`, and a second reading
+
+By another reader who wrote neither the system nor the recorder, from that run's logs and records and the code. The reader started no cluster.
+The run had 1,846,228 requests on 32 quiet cores, and **ended as broken**, for three reasons.
+
+| Complaint | Whose fault |
+|---|---|
+| A node that was cut off was late to fail its probes | **The system's.** It is mended in `f1445739`, and the check is unchanged |
+| A short chain seemed to take writes with no majority | The check's: see below |
+| One forgery of 27, a feed with no hand-overs, counted as missed | The checker's. It printed violations, and then panicked when the false order gave an entry to a transfer. That is now a violation too. On the same record it finds 21 kinds with the forgery, and none without |
+
+### The short chain took no write
+
+Chain 15 was giving slots to chain 79 when the managers lost their majority. Chain 79 took them over 0.2 s later, and a member of chain 15 was killed 0.26 s after that.
+
+- The recorded feed has 20 increments of the probe's key in the outage, all in chain 79. They count from 86 to 105, and chain 15's last was 85.
+- Chain 15's feed has no change from its release until the managers had removed the dead node.
+- Chain 79 was whole. The status did not list the dead node in it, and its view outlived that node's removal.
+
+The check took the owner from `PICKET VIEW` at the node that it wrote to, which still named chain 15. With no manager, a node outside both chains hears of a release only when a request is turned away.
+It seems that none was, since the living members of chain 15 were all in chain 79, and served from that. This is inferred from the logs, which do not list the views.
+No document says otherwise: `PICKET VIEW` gives the chain as that node sees it, and the map only routes (S1).
+
+The check now asks every living member of both chains too, and takes the target as the owner if any names it, since a release is final (S7). A short owner must refuse, and a whole one serve, as before.
+It asks more in two ways. A node with an old map may no longer refuse writes that a whole target could take. And the owner's head must have the acknowledged increments, with no two alike.
+
+### The three changed checks
+
+| Change | Verdict |
+|---|---|
+| A script's trespass may get `ERR ACL failure in script: No permissions` | As strict. Only scripts may get it, it is still a refusal, and an effect would still show as an entry that no request explains. security.md names only `NOPERM` |
+| An entry that only expires keys may name a user | The check was wrong: feed.md allowed that before the failure. The entry must still change nothing that is live. It excused 19 entries, beside 3,204 with no user. It is a little wide, since a write in doubt excuses any later such entry of its user and tag |
+| Passwords have 1,000 rounds, for 600,000 | **A lighter load after a failure, and taken back.** It spared restarted nodes their slow logins. The six failures were within security.md, and came on three starved cores. A login amid a pipeline must succeed, but a connection whose first login fails is only dialled again |
