@@ -173,7 +173,7 @@ By a reviewer who wrote none of them, from the whole diff between `f119db84` and
 | Change | Verdict |
 |---|---|
 | `TestGrowthCopiesLittleMoreThanTheNewNodesHold`: 1.25 times the least from 24 nodes to 48, for 1.15 | **Looser.** It has no fault in it, and follows a price that the planner now pays for runs of chains. The test of a new cluster was tightened |
-| `TestUnreadWritesMatchAModel`: 3,000 steps, for 10,000 | **Lighter,** with the same checks |
+| `TestUnreadWritesMatchAModel`: 3,000 steps, for 10,000 | **Lighter, and restored.** Its commit speaks only of its length |
 | `TestCleanKeysAreReadWhileTheirReleaseIsInDoubt` ignores the reply to its write | **Looser, and restored.** It demands again that the chain refuse. No reason had been given |
 | `TestInALargeClusterAMomentsReadsGatherAndASecondsSpread` is deleted | It went with the design that it tested |
 

@@ -119,7 +119,7 @@ func TestUnreadWritesMatchAModel(t *testing.T) {
 		s.commit(1, entry(seq, ops...))
 		want.Apply(entry(seq, ops...).Effects)
 	}
-	for step := range 3000 {
+	for step := range 10_000 {
 		key, field := inGroup(random.IntN(3), random.IntN(3)), fmt.Sprint("bulk", random.IntN(2))
 		switch n := random.IntN(100); {
 		case n < 25:
