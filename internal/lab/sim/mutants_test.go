@@ -217,6 +217,7 @@ var edits = []edit{
 	{"M3 sync the note before a message leaves", "notes/keeper.go", "return k.synced.Covers(claim)", "return true"},
 	{"M3 commit only once the leader's own note is synced", "notes/note.go", "switch step {", "if step == Count {\n step = Lead\n}\nswitch step {"},
 	{"M3 lead only once the term is noted", "notes/note.go", "switch step {", "if step == Count {\n step = Canvass\n}\nswitch step {"},
+	{"M3 ask for a vote only once the log is noted", "notes/note.go", "return Note{Log: n.Log}", "return Note{}"},
 	{"M3 a quorum has another manager", "notes/keeper.go", "count(managers, counts) > 0 && ", ""},
 	{"M3 a quorum has most witnesses", "notes/keeper.go", "return most(witnesses, holds)", "return true"},
 	{"M3 every other manager is a quorum", "notes/keeper.go", "count(managers, counts) == len(managers) {", "count(managers, counts) == len(managers) && len(panel.Witnesses) == 0 {"},
