@@ -1,7 +1,7 @@
 # Backups: one instant, any time, one player
 
 A backup is each chain's snapshot, brought forward with the change feed to a *cut*: the ends of all heads' logs at one instant. To find that, heads hold their writes for two round trips.
-An archive adds a cut every 30 s. [docs/backup.md](../docs/backup.md) is for operators, and rules B1 to B5 are in [the protocol](../docs/protocol.md#backups).
+An archive adds a cut every 30 s. [docs/backup.md](../docs/backup.md) is for operators, and rules B1 to B5 are in [the protocol](../docs/protocol-features.md#backups).
 
 ## The problem
 

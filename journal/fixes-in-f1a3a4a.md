@@ -57,7 +57,7 @@ so go by the manual for what holds today. Most have a file in [bugs](bugs), and 
 - The feed has the right deadlines after a restore, does not loop from `OLDEST`, and outlasts one wrong clock, even a sole survivor's, or a step back of them all. `picket purge` waits for copies that are coming in.
   A restore that an earlier release's command left unfinished must be finished with that command.
   While two releases run side by side, they may show the changes within one entry of the feed in different orders.
-- No node destroys the last copy of an acknowledged write ([rule C7](../docs/protocol.md#repair)). Nodes that start on older disks keep them. A disk that returns with more than its chain has halts that chain,
+- No node destroys the last copy of an acknowledged write ([rule C7](../docs/protocol-recovery.md#repair)). Nodes that start on older disks keep them. A disk that returns with more than its chain has halts that chain,
   or has its last entries [set aside](../docs/runbook.md#deal-with-writes-that-were-set-aside), which status reports as a problem.
 - A member or a spare whose disk hangs is replaced, also in a chain of three. A repair prefers a node with room. A drain that would make replicas share a machine is refused, and so is `restore --chain` beside an older copy.
 - A halted chain refuses reads too, and so does every chain during the managers' alarm.
@@ -92,7 +92,7 @@ so go by the manual for what holds today. Most have a file in [bugs](bugs), and 
 - A `MULTI` that undoes or reads the same data again and again is refused, where it could hold up its chain's writes for half a minute or more.
 - `OUTCOME` no longer takes the refusal of a TXN with no hash tag for a transfer's.
 - If most clocks jump ahead together, [expiry waits](../docs/expiry.md#wrong-clocks) for up to an hour.
-- Every port, command and folder checks [whose it is](../docs/protocol.md#identity). A reused address, a manager without `--peers` or a copied disk could mix two clusters, or give one two leaders.
+- Every port, command and folder checks [whose it is](../docs/protocol-managers.md#identity). A reused address, a manager without `--peers` or a copied disk could mix two clusters, or give one two leaders.
   Admin commands now refuse a `--managers` list that leads to two clusters, and a node refuses data that may be another cluster's.
 - The Go client stays with the cluster that it dialled, so dial again after a restore into a new one. Its calls heed short deadlines and leave a silent head, and an unknown error no longer ends a doubt.
   A call that is in doubt matches no error that says it applied nothing.
