@@ -156,7 +156,7 @@ var errRestoring = control.Errorf(control.Invalid, "chains cannot split or merge
 
 // commandAfterRestore is command for a call that may get errRestoring. It first gives the nodes time to report that a restore has just ended.
 func commandAfterRestore[Request any](m *manager, choose func(Request, *state, sight) (decision, error)) http.Handler {
-	const reportsWithin, lookEvery = 2 * time.Second, 50 * time.Millisecond
+	const reportsWithin, lookEvery = 1200 * time.Millisecond, 50 * time.Millisecond // The caller waits two seconds for an answer.
 	return control.HandleAction(m.Logger, func(ctx context.Context, request Request) (struct{}, error) {
 		for due := time.Now().Add(reportsWithin); ; {
 			err := m.obey(ctx, func(s *state, v sight) (decision, error) { return choose(request, s, v) })
