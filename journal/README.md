@@ -15,11 +15,13 @@ Each is named after the script that first showed it. [test/known](../test/known)
 ## The protocol
 
 - [protocol-changes](protocol-changes.md): where the rules depart from their first design, and why
+- [protocol-details](protocol-details.md): the tuning and rare cases of the numbered rules, kept current
 - [replication](replication.md): syncing side by side or hop by hop; a goroutine for each chain, or none
 - [links](links.md): three designs for the links between replicas, when to batch, and which tricks earn their place
 - [write-path](write-path.md): packed frames, groups of events fetched ahead, and the aims that were missed
 - [second-sync](second-sync.md): half as many group commits, and why the next frame cannot be the note
 - [lease](lease.md): how long a failover takes, and keeping reads going through it
+- [pair-leases](pair-leases.md): leases for each pair of nodes, resting replicas, and what an idle node costs
 - [arbiters](arbiters.md): keeping reads through the moment, while a lone survivor can still take over
 - [upgrades](upgrades.md): one format level that rises in two steps, and a lease and sizes that can change
 - [outage-settings](outage-settings.md): what to serve while the manager has no majority
@@ -35,6 +37,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [old-formats](old-formats.md): why a release works at two formats and opens five
 - [moving-slots](moving-slots.md): the design of splits and merges, and what its model found
 - [slot-map](slot-map.md): which splits and merges, routing while the map is behind, scans and the feed
+- [growing-under-load](growing-under-load.md): why moves and drains made clients wait, and pacing by late wake-ups
 - [installing-ranges](installing-ranges.md): what a move or a restore carries, and sealing one player
 - [regions](regions.md): waits that follow distance, a region's loss, and clients that read nearby
 
@@ -42,6 +45,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 
 - [planner](planner.md): whom to remove, where to copy, and how fast
 - [placement-by-weight](placement-by-weight.md): placing by region, bytes and load without oscillation
+- [cells](cells.md): few peers for each node, a planner that rests, and clients that keep to a cell
 - [waiting-for-a-node](waiting-for-a-node.md): a restart that costs what was missed, and not what is held
 - [leaving-and-dying](leaving-and-dying.md): what clients see when a node stops on request, or falls silent
 - [restart-latency](restart-latency.md): what each slow second of a planned restart waits for
@@ -53,16 +57,20 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [election-timers](election-timers.md): why a slow disk deposed one leader after another
 - [two-histories](two-histories.md): consent for a rebuild, and a lost disk that returns with writes
 - [control-plane](control-plane.md): how nodes and managers talk, and what 2,000 nodes cost the leader
+- [thousand-nodes](thousand-nodes.md): packed maps, partial reports, routes in pages, and the runs of 1,000 nodes
 
 ## Storage
 
 - [damage](damage.md): mending bad bits in place, from peers that are damaged too
 - [lineage](lineage.md): what a damaged log may give up, decided in one pure package
 - [store](store.md): small keys in memory, and three ways to write them to disk
+- [storage-details](storage-details.md): the store's thresholds and rare cases
 - [store-costs](store-costs.md): fewer waits for memory in an apply, and more garbage for fewer writes
 - [head-and-apply](head-and-apply.md): a flat overlay, merging in place, and changes that are folded only when looked up
 - [request-id-bundles](request-id-bundles.md): what the tables cost, and request IDs many to a row
 - [idle-players](idle-players.md): a miss that fetches the player, and knowing what is absent
+- [unread-writes](unread-writes.md): how a member writes an idle key without reading it
+- [read-affinity](read-affinity.md): why the Go client keeps a slot to one member
 - [warm-restarts](warm-restarts.md): a restart that loads what was in use
 - [pages](pages.md): large keys by the page
 - [fewer-bytes](fewer-bytes.md): compression measured and left off, and why saves are still written twice
@@ -86,6 +94,8 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [event-loop](event-loop.md): a goroutine for each connection, `gnet`, or a loop of our own
 - [one-loop](one-loop.md): the peers' links in the clients' event loop, and a leader that keeps its core
 - [loops](loops.md): a crew that follows the load, and polling on a beat
+- [lone-leader](lone-leader.md): what makes the peak's p99, and a helper that stands by
+- [batching-details](batching-details.md): when a node batches writes, reads and input
 - [read-path](read-path.md): reads that are gathered, and answered from the cache in place
 - [import-and-expiry-rates](import-and-expiry-rates.md): overlapped pages, and a pace of expiry that follows the load
 - [scan](scan.md): which keys an address must return, when chains overlap and clients expect shards
@@ -103,23 +113,35 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [near-reads](near-reads.md): reads that stay in their zone, and never wait behind a dirty one
 - [go-client](go-client.md): why the Go client routes by itself
 - [security](security.md): two roles in certificates, and passwords for clients
+- [tenants](tenants.md): where ACL rules are checked, titles that share a tag, and the user in the feed
+- [seeing](seeing.md): sampling the busiest keys and clients, and what counting costs
 - [reloading](reloading.md): changing users, certificates and the CA while running, and how commands find `picket dev`
 - [operations](operations.md): rolling restarts, alerts and units, tried as an operator would
+- [ordinary-trouble](ordinary-trouble.md): a storage service's errors, probes, and what operators type and save
 - [backup](backup.md): a cut across all chains with no clock, the archive, and restoring one chain or player
+- [restore-cases](restore-cases.md): the rare cases and mechanisms of backups and restores
+- [export](export.md): a backup as JSON lines, with exact totals
 - [import](import.md): moving in from Redis by scanning, not by replication
+- [following-redis](following-redis.md): how `import --follow` hears of changes, and when "safe" is true
 
 ## Checking and measuring
 
 - [simulator](simulator.md): the shipped protocol under seeded faults, and what its mutants taught
+- [simulator-stories](simulator-stories.md): each story in detail, and runs of a million seeds
 - [drills](drills.md): breaking real processes, and checking what their clients saw
+- [drill-results](drill-results.md): each drill's full claims, and its results
 - [ci](ci.md): the same checks in one queue, each on cores of its own
 - [changed-checks](changed-checks.md): a second reading of the new CI, and of tests that were changed
 - [design-limits](design-limits.md): the limits that no fix removes, and why
+- [rare-limits](rare-limits.md): the exact conditions of the limits that take several faults at once
 - [independent-check](independent-check.md): a verdict on each promise, and on each test that was changed after it failed
 - [reading](reading.md): where a newcomer stopped in tracing a purchase and a dirty read, and the names that changed
 - [scaling](scaling.md): what 10 to 300 separate machines and all 40 million players showed, and what is still open
+- [forty-million](forty-million.md): all of the brief's players on 144 machines, through each kind of fault
+- [many-machines](many-machines.md): cells on 96 machines: growth, and faults at the peak
 - [baseline](baseline.md): the first version that did everything, and its figures
 - [cpu](cpu.md): wake-ups and waits for memory, from 20 cores and falling behind to winning back what new features cost
+- [peak](peak.md): the peak beside the last release
 - [switches](switches.md): what TLS, the costly assertions and `TRANSFER NOWAIT` cost or gain
 - [speed-history](speed-history.md): what rebuilding the store and the request path gained, and the aims that it missed
 - [load-generator](load-generator.md): offering peak load on time, and checking every answer

@@ -288,13 +288,13 @@ In `real-saves`, a bare `fdatasync` took over 10 ms in 8 of the 15 seconds whose
 | 65,000 operations per CPU second | 60,000 to 68,000 with small saves and few players; 50,000 to 57,000 with real saves. On a quicker host, for thirty minutes, 68,000 with two million players and 60,000 with real saves | **missed** with real saves |
 | The peak for 30 minutes within the limits, with no refusal | No refusal, and memory and disk level. A read p99 of 4.7 and 6.4 ms; a write p99 of 56 and 293, on a shared disk that stalls | **missed** |
 | A planned restart fails no request, and keeps the limits | None failed. Within the limits in two runs of three | **missed** once on the limits |
-| A node of 16 cores loads at 2 s a GB | 1.4 to 1.5 with no traffic, and [far slower](../docs/scaling.md#after-the-power-cut) on small, busy machines | met when quiet |
+| A node of 16 cores loads at 2 s a GB | 1.4 to 1.5 with no traffic, and [far slower](forty-million.md#after-the-power-cut) on small, busy machines | met when quiet |
 | A hot key keeps 90% of its reads on loopback | 87 to 89% | **missed** |
 | And 75% with 1 ms between nodes | 70 to 73% | **missed** |
 | Its writes stay within their limit | A p99 of 14 to 21 ms | met |
 | Its median read takes at most the tail's and one round trip | [3.5 to 3.8 ms against 1.2 to 1.3](hot-keys.md#measured), on an earlier build | **missed** |
-| Over 95% of reads stay in their zone | [All](../docs/scaling.md#the-highest-rate) | met |
-| 60% of linear growth from 10 machines to 100 | [43%](../docs/scaling.md#the-highest-rate) | **missed** |
+| Over 95% of reads stay in their zone | [All](forty-million.md#the-highest-rate) | met |
+| 60% of linear growth from 10 machines to 100 | [43%](forty-million.md#the-highest-rate) | **missed** |
 | Beside greedy clients and jobs, no ordinary client gets an error, and no view changes | None in any run | met |
 | The greedy get no error either | None from a node. In `overload` the flood's generator timed out | met |
 | Ordinary clients stay within twice the limits | Beside the three jobs, and seven greedy clients of eight | **missed** narrowly beside writes that miss the cache, and under overload |

@@ -82,6 +82,7 @@ The clients and the checker shared those cores. Each row gives all three runs.
 The third run of the moment was stopped by our limit of 100 s, during its final audit, on a host that kept the cores waiting for 60 s in all.
 Its checker then failed on 110 of 4,486 transfers that it had last seen pending, on marks and balances that did not match their known outcomes, and on a ledger that it had not read.
 An audit that is cut short gives just that. But they may also have been pending 40 s after the majority's return, and the record was not kept.
+One more run, of `5bd5d478` and with no limit, held on every claim: 491 chains were half told, writes resumed in 2.25 s, and all 2,848 transfers that began had ended. That does not decide the third.
 
 **The machine has little to spare, and overload feeds itself.** Idle nodes take 12 of its cores. Nodes that are starved call each other silent, and each removal makes more work.
 The three runs of the moment had 0, 950 and 3,600 removals from chains beyond those of the victims, and the zone's had 600 to 1,400. Whether real machines stay calm was not measured.
