@@ -64,6 +64,7 @@ type queue struct {
 	running map[*job][]int
 	passed  map[*job]bool // of those that have ended
 	free    []int
+	cores   int
 }
 
 // newQueue takes jobs that come after those that they need, and ask for no more cores than there are.
@@ -77,7 +78,7 @@ func newQueue(jobs []*job, cores []int) *queue {
 	}
 	waiting := slices.Clone(jobs)
 	slices.SortStableFunc(waiting, func(a, b *job) int { return cmp.Compare(ahead[b], ahead[a]) })
-	return &queue{waiting: waiting, running: map[*job][]int{}, passed: map[*job]bool{}, free: slices.Clone(cores)}
+	return &queue{waiting: waiting, running: map[*job][]int{}, passed: map[*job]bool{}, free: slices.Clone(cores), cores: len(cores)}
 }
 
 func (q *queue) empty() bool { return len(q.waiting)+len(q.running) == 0 }
@@ -99,6 +100,10 @@ func (q *queue) next() *job {
 		if j := q.firstReady(anytime); j != nil || now == drilling {
 			return j
 		}
+	}
+	// As the last tests end, seeds would take every core, and keep the first drills waiting for minutes.
+	if now == checking && q.runningIn(anytime) >= q.cores/3 && q.firstReady(drilling) != nil {
+		return q.firstReady(now)
 	}
 	return cmp.Or(q.firstReady(now), q.firstReady(anytime))
 }

@@ -118,3 +118,13 @@ func TestSeedsTakeTheCoresThatTheLanesLeave(t *testing.T) {
 		t.Errorf("it took %d, want 200", took)
 	}
 }
+
+func TestSeedsLeaveRoomForTheFirstDrill(t *testing.T) {
+	jobs := []*job{{cores: 1, usual: 1}, {stage: drilling, cores: 6, usual: 300}}
+	for range 9 {
+		jobs = append(jobs, &job{stage: anytime, cores: 1, usual: 100})
+	}
+	if _, took := play(t, jobs, numbered(9), never); took != 301 {
+		t.Errorf("it took %d, want 301", took)
+	}
+}
