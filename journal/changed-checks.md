@@ -191,3 +191,6 @@ Its author lightened it after runs at full size had failed. Another reviewer rea
 | Nodes run under `nice`, and only their links to managers can be broken | **Easier** for the managers. It stands in for their own machines, and thousand-nodes.md names the priority |
 | Refused writes are tried again every 50 ms | Lighter in load. The pause itself can only lengthen the time that is reported |
 | The census asks eight nodes at a time, and only members | As strict. Only members' answers were read, and a later look can only find fewer that are behind |
+
+The restored tests then passed, and seed 11 caught the mutant of `Canvass`. That of `Lead` was not caught in 150 s on eight cores, as its author had foreseen: a win has already synced the term. It was taken out again, and `TestM3WhatEachStepWaitsFor` pins that claim.
+The recorder's new check of a hand-over was read by someone else. It is as strict: a write to slots that no member says have left the short chain still fails it.

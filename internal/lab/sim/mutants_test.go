@@ -215,7 +215,6 @@ var edits = []edit{
 	{"S7 only a chain's word calls a move off", "plan/moves.go", "if done || calledOff {", "if done || calledOff || hopeless {"},
 	{"M2 remove the silent", "plan/failover.go", "best != 0 && c.heardEnough(best, accused, accusers)", "false"},
 	{"M3 sync the note before a message leaves", "notes/keeper.go", "return k.synced.Covers(claim)", "return true"},
-	{"M3 send entries only once the term is noted", "notes/note.go", "return Note{Term: n.Term}", "return Note{}"},
 	{"M3 commit only once the leader's own note is synced", "notes/note.go", "switch step {", "if step == Count {\n step = Lead\n}\nswitch step {"},
 	{"M3 lead only once the term is noted", "notes/note.go", "switch step {", "if step == Count {\n step = Canvass\n}\nswitch step {"},
 	{"M3 ask for a vote only once the log is noted", "notes/note.go", "return Note{Log: n.Log}", "return Note{}"},
