@@ -963,3 +963,8 @@ It asks more in two ways. A node with an old map may no longer refuse writes tha
 | A script's trespass may get `ERR ACL failure in script: No permissions` | As strict. Only scripts may get it, it is still a refusal, and an effect would still show as an entry that no request explains. security.md names only `NOPERM` |
 | An entry that only expires keys may name a user | The check was wrong: feed.md allowed that before the failure. The entry must still change nothing that is live. It excused 19 entries, beside 3,204 with no user. It is a little wide, since a write in doubt excuses any later such entry of its user and tag |
 | Passwords have 1,000 rounds, for 600,000 | **A lighter load after a failure, and taken back.** It spared restarted nodes their slow logins. The six failures were within security.md, and came on three starved cores. A login amid a pipeline must succeed, but a connection whose first login fails is only dialled again |
+
+## After the last fixes, at `28fea718`
+
+On 32 quiet cores, the record had 1,764,512 requests and no wrong answer, and all 27 forgeries were caught. The hand-overs and the probes now held.
+**Its verdict is still BROKEN:** with no fault, [one pair of blocked swaps got `INDOUBT`](bugs/record_moves_put_transfers_in_doubt.md). It was not run again.

@@ -1,6 +1,6 @@
 # While a cluster grows, some transfers get INDOUBT with no fault
 
-**Mended.** No answer was wrong, and a repeat with the same ID got the outcome.
+**Open for swaps that block each other, and mended for other transfers.** No answer was wrong, and a repeat with the same ID got the outcome.
 
 - **Found by** the [recorded check](../independent-check.md) of `fbfe39b9`. Chains doubled or halved every two seconds, and two nodes were added. 23 of about 2,150 `TRANSFER`s got `INDOUBT`. With no moves and no new nodes, none did.
 - **Six had settled within 0.4 s of their take,** and their callers were still held for the whole second. By reading `internal/transfer/caller.go`: only a settlement on its own node wakes a caller,
@@ -14,3 +14,5 @@
   A delivery is now tried every 50 ms while its caller may be waiting, and a new head counts the time since the take.
 - **On crowded cores.** The same recorded run then had no failed request on six cores. On three crowded ones, 20 blocked swaps still outlasted their callers, whose second they half spend waiting.
   That half counted only the pauses, and not the tries, which there took 50 ms each. Now it counts both (`TestBlockedSwapsEndInTimeThoughEachTryIsSlow`). A cluster that is slow enough can still make any transfer outlast its caller.
+- **What is left.** On 32 quiet cores, one recorded run after that had no failed request, and the next had one pair of blocked swaps. They settled 1.6 and 2.0 s after their take, just after a node was added, while one of their chains went through four views.
+  The cause is not shown. By reading, each new head starts with no record of which goods are wanted, and one that takes a transfer up after 1.3 s begins its wait afresh.
