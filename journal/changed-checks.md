@@ -194,3 +194,18 @@ Its author lightened it after runs at full size had failed. Another reviewer rea
 
 The restored tests then passed, and seed 11 caught the mutant of `Canvass`. That of `Lead` was not caught in 150 s on eight cores, as its author had foreseen: a win has already synced the term. It was taken out again, and `TestM3WhatEachStepWaitsFor` pins that claim.
 The recorder's new check of a hand-over was read by someone else. It is as strict: a write to slots that no member says have left the short chain still fails it.
+
+## CI's own changes, from `f119db84` to `28fea718`
+
+A reviewer who wrote none of them read the changes to `test/ci`, `.ci` and the Makefile, and ran nothing. **The same checks run, at the same strength.**
+The Makefile, the seeds, the mutants' job, the drills' arguments, the timeouts and the race detector are unchanged.
+
+| Change | Verdict |
+|---|---|
+| The short tests of `store` and `backup` are dealt into four jobs and two | Each test is in exactly one job, with the same flags and cores, and must still give a verdict. Tests in different jobs no longer share a process |
+| While tests run and a drill is ready, seeds take at most a third of the cores | Only the order changes. The limit ends with that stage, and the run ends only when the queue is empty. The last tests have less load beside them, which no check specifies |
+| The summary repeats each failed job's cause | Only output. A run still passes only if every job does |
+| `.ci/times` | It orders the queue and times a reminder, and selects no job. The one name that has gone is `known/record_release_stops_clean_reads`, whose replacement is judged above |
+| `TEST_BINARIES` | Both ends are renamed, so clusters still run the checked binaries |
+| `.ci/unlinted` | It follows `plot.py`, which moved unchanged. No further file is exempt |
+| `.ci/release` | It changes the archive's contents, and has no check |
