@@ -23,7 +23,7 @@ again after those that it had pipelined behind it, so 80 keys of 81 ended with a
 
 ## Measured
 
-**On a machine of its own, in three alternating pairs (`32a7082`), no ordinary client got an error, and no view changed.** [docs/speed.md](../docs/speed.md#beside-greedy-clients) has the present figures.
+**On a machine of its own, in three alternating pairs (`32a7082`), no ordinary client got an error, and no view changed.** [speed-history](speed-history.md#beside-greedy-clients) has later figures.
 Beside saves, the purchases' p99 fell from 688 to 1,131 ms to between 36 and 72, and the saves went as fast as before. Under overload the flood kept its rate, and purchases had a p99 of 81 to 124 ms.
 Beside writes that miss the cache, reads are still at 60 ms and purchases at over 300. The jobs run 14 to 23% slower at the median, and beside `credit-all` ordinary writes are slower too: a p99 of 22 to 45 ms against 19.
 

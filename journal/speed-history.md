@@ -301,3 +301,144 @@ In `real-saves`, a bare `fdatasync` took over 10 ms in 8 of the 15 seconds whose
 | Twice overloaded, 90% of the best rate | 113 to 141% of a best that was found too low | met, as far as the drill can tell |
 
 Not measured against the old on this build: `many-players`. Not measured on it at all: `starved` at full size, `highest`, `real-saves-disk`, `bench/expiry` and the cost of TLS.
+
+## c567f870 against f1a3a4a
+
+**At the peak, `c567f870` does about a quarter more for each CPU second than `f1a3a4a`. The aim was twice as much, and neither keeps the limits in every run.**
+They ran in turn, and every run is listed in its order. No request failed. The new runs waited for the host for 6, 0.2 and 1.5% of their CPU time, and the old for 1, 0.9 and 0.1%.
+In `mostly-idle` that was 2, 0.3 and 0%, and 5, 2 and 0.1%. Warm-ups were 3 s, but 8 for `mostly-idle` and 1 for `lone-write`.
+
+| `NAME`, `PLAYERS`, `FOR` | Build | Thousands per CPU second | Ratio of medians, and the aim | Read p99, ms | Write p99 | Runs within the limits |
+|---|---|---|---|---|---|--:|
+| `many-players`, 300,000, 10 s | New | 64.3, 68.4, 66.3 | 1.23; 2 | 6.9, 4.3, 5.02 | 23, 33, 19 | 0 |
+| | Old | 50.9, 53.7, 54.9 | | 5.7, 4.8, 5.2 | 34, 17, 32 | 1 |
+| `real-saves`, 20,000, 8 s | New | 56.5, 62.1, 60.1 | 1.25; 2 | 6.2, 4.2, 4.4 | 22, 14, 16 | 2 |
+| | Old | 48.2, 47.9, 51.9 | | 4.9, 5.4, 4.7 | 14, 17, 13 | 2 |
+| `mostly-idle`, 300,000, 10 s, `CACHE=165MiB` | New | 61.7, 67.2, 69.5 | 1.85 | 12, 4.3, 4.8 | 28, 16, 17 | 2 |
+| | Old | 35.7, 36.3, 39.3 | | 67, 25, 11 | 80, 66, 35 | 0 |
+| `write-heavy`, 30,000, 5 s, `RATE=150000` | New | 17.9, 19.8, 20.0 | 1.35; 2.5 | 4.0, 3.3, 3.3 | 22, 21, 16 | 3 |
+| | Old | 13.1, 14.6, 15.4 | | 5.4, 4.99, 4.7 | 20, 24, 21 | 2 |
+| `thousand-clients`, 30,000, 5 s | New | 21.4, 23.1, 23.3 | 1.25; 1.5 | 4.3, 4.0, 3.9 | 18, 18, 18 | 3 |
+| | Old | 16.8, 18.4, 20.9 | | 4.3, 4.0, 3.3 | 16, 16, 14 | 3 |
+
+The first three are the peak: 600,000 reads and 25,000 writes a second. The next two saturate the nodes, with 30,000 players for 5 s, and so keep no limit.
+
+| | New | Old | Ratio of medians, and the aim |
+|---|---|---|---|
+| `reads-alone`, thousands per CPU second | 423, 463, 421 | 276, 266, 319 | 1.53; 3 |
+| `writes-alone`, thousands per CPU second | 12.8, 13.8, 13.4 | 7.7, 8.0, 9.0 | 1.68; 2.5 |
+| `writes-alone`, thousands a second | 268, 303, 286 | 176, 187, 212 | 1.53; 2.5 |
+| `lone-write` for 2 s, median in ms | 1.83, 1.67, 1.50 | 2.38, 1.75, 1.69 | No clear gain; 0.5 |
+
+[The roofline](roofline.md) says where the time goes, and what each change gained.
+
+### Beside Valkey
+
+Both were offered the same mix, in turn, with five synced copies. Picket did 1.1 to 1.2 times the work for each core, and kept the limits in every run. Valkey 9.1 missed them in every run.
+It had one I/O thread, and the numbers of shards were not searched. The host's wait was under 3%.
+
+    make compare ARGS='--systems picket,valkey --valkey-shards 3 --steps 1 --save-bytes 256 --warmup 2s --rate "picket=100000;valkey=100000" --out /tmp/beside'
+
+| Operations a second | | Thousands per CPU second | Read p99, ms | Write p99 |
+|---|---|---|---|---|
+| 100,000 | Picket `c567f870` | 37.2, 40.4, 40.0 | 2.2, 1.9, 1.9 | 16, 15, 16 |
+| | Valkey, 3 shards | 33.4, 34.0, 35.4 | 2.8, 4.7, 2.3 | 44, 50, 45 |
+| 300,000 | Picket `b4491c01` | 56.3, 61.5, 61.9 | 3.5, 3.0, 3.0 | 16, 15, 15 |
+| | Valkey, 5 shards | 52.1, 51.8, 53.4 | 13, 24, 21 | 31, 45, 44 |
+
+## Long runs, restarts and greedy clients, on 88b7957
+
+Here "new" is `88b7957`, or where marked ‡ `9610f8a`, and "old" is `622ca45`.
+
+### Thirty minutes
+
+One run each at the peak: `PICKET_REQUEST_RETENTION=5m FOR=30m TIMELINE=1 bench/measure NAME`. The host took about 2% of the machine's time.
+Both delivered 625,000 operations a second, with **no refusal, no view change, level memory and disk, and a correct ledger. Both missed the limit for writes, mostly when the one disk stalled.**
+
+| | `real-saves` (`88b7957`) | `many-players` (`330a948`) |
+|---|---|---|
+| Operations per CPU second | 60,000 | 68,100 |
+| Reads, p50 / p99 / worst in ms | 1.1 / **6.4** / 329 | 0.96 / 4.7 / 101 |
+| Writes | 9.6 / **293** / 2,990 | 9.6 / **56** / 495 |
+| Seconds whose write p99 was over 25 ms | 781 of 1,800 | 416 |
+| Those in which a bare `fdatasync` beside the nodes took over 10 ms | 664, and up to 192 ms | 344, and up to 186 ms |
+| Of the seconds in which it did not, those within the limit for writes, and for reads | 88% and 80% | 94% and 90% |
+| Errors | 2,054 operations that the generator never sent (`BACKLOG`) | None |
+| The largest node | 1.2 GB | 8.0 GB |
+| A node's disk, from the tenth minute on | 9.6 to 10.9 GiB | 9.2 to 10.2 GiB |
+
+In `real-saves` the five nodes wrote 420 MB a second, and the disk was over 80% busy when we looked. The window of writes [made its worst stall worse](cold-writes.md), which `330a948` mends in part.
+`make test` ran on two of the cores during the first six minutes of `many-players`.
+
+With a machine and a disk for each node, [`677bd37` had no such stalls](#thirty-minutes-on-separate-machines), and p99s of 31 to 67 ms for reads and 58 to 79 for writes. But there a bare TCP echo had 7 to 21 ms, so **the limits have not been shown for thirty minutes anywhere.**
+
+### Restarts
+
+In `restart-one` ‡ (`PLAYERS=50000 FOR=16s`), the new build failed no request, where the old left 54, 37 and 49 in doubt. Its p99s were 4.8, **5.6** and 4.95 ms for reads and 16, 20 and 18 for writes, against 16, 7.2 and 8.0, and 25, 19 and 18.
+Its worst second had a read p99 of 13, 31 and 10 ms. After `restart-all` ‡ (`FOR=20s`), new was back within the limits in 4.9, 3.9 and 3.9 s, and old in over 14, 4.9 and 3.9.
+[scaling.md](../docs/scaling.md#faults-at-that-load) has restarts and a power cut at the real size.
+
+With 16 cores and no traffic, a node [loads its keys](cold-start.md#the-cost-of-loading) at 1.5 and 1.4 s a GB (`a5468ac`).
+
+### A hot key
+
+`SHAPES="4x128 32x8" ROUNDS=2 bench/measure hot-key` ‡. The key gets 50,000 writes a minute, and every read was current.
+
+| Between nodes | Connections × reads in flight | Share of the clean rate, new | Old | The writes' p99 in ms, new | Old |
+|---|---|---|---|---|---|
+| Loopback | 4 × 128 | 89, 88, 89% | 63, 62, 64% | 14, 14, 14 | 5.9, 5.1, 4.8 |
+| | 32 × 8 | 89, 87, 88% | 65, 65, 67% | 15, 15, 15 | 6.0, 7.1, 6.7 |
+| `ROUND_TRIP=1ms` | 4 × 128 | 73, 73, 73% | 30, 30, 30% | 21, 21, 20 | 9.0, 9.1, 8.4 |
+| | 32 × 8 | 71, 70, 71% | 35, 37, 34% | 21, 21, 21 | 9.7, 197, 9.4 |
+
+The clean rates were 4.8 to 5.2 and 1.9 to 2.0 million reads a second. The key's writes [pay for the gain](hot-keys.md).
+**`picket-lab drill hot-key` failed on its claim of 90%** when it [last ran at full size](#when-fair-shares-were-new).
+
+### Beside greedy clients
+
+`picket-lab drill greedy` passed three times of three, with **no error for anyone and no view change**. The first and third runs, here and in `overload`, waited for the host for 10% of their CPU time. The old build, with the drill's files copied into it, failed three times on an earlier day.
+It changed every chain's view in two runs, and gave the greedy clients over 20 million errors in each. The errors and latencies below are the ordinary clients'.
+
+| Beside | Errors, old | Read p99 in ms, new | Old | Purchase p99, new | Old | Greedy requests a second, new | Old |
+|---|---|---|---|---|---|---|---|
+| Nobody | 0, 0, † | 0.9, 0.8, 0.8 | 0.9, 0.8, † | 12, 11, 12 | 12, 11, † | | |
+| Saves of 50 KB | 708, 400, 632 | 5.4, 2.1, 2.5 | 27, 19, 39 | 47, 34, 36 | 688, 922, 1,131 | 2,736, 3,120, 2,720 | 2,784, 2,246, † |
+| Writes that miss the cache | 0, 43, 8 | 9.5, **10.6, 11.7** | 58, 38, 157 | **50.4**, 43, 46 | 631, 545, 516 | 98, 134, 106 thousand | 73, 69, 73 |
+| A flood of GETs | 88, 118, 90 | 8.8, 2.7, 8.0 | 4.8, 5.1, 6.0 | 33, 19, 40 | 18, 20, 24 | 4.6, 3.5, 3.4 million | 3.7, 3.8, 4.2 |
+| GETs of 1 MiB | 0 | 3.4, 3.0, 3.9 | 6.6, 5.5, 6.4 | 20, 15, 21 | 20, 20, 20 | 1,324, 1,426, 1,283 | 607, 639, 620 |
+| HGETALLs of 30,000 fields | 0 | 2.2, 2.0, 2.2 | 2.1, 2.7, 2.3 | 15, 14, 16 | 13, 13, 13 | 331, 374, 350 | 342, 322, 324 |
+| INCRs of one key | 0 | 1.5, 1.3, 1.8 | 1.6, 1.9, 1.6 | 16, 16, 17 | 15, 166, 133 | 50, 54, 56 thousand | 89, 85, 108 |
+| SMEMBERS of a million | 0 | 1.3, 1.0, 1.3 | 1.1, 0.9, 1.1 | 12, 12, 12 | 12, 12, 12 | 4, 5, 4 | 2, 3, 2 |
+| Stalled requests | 4, 0, 0 | 1.1, 1.1, 1.4 | 1.4, 1.4, 1.4 | 15, 19, 20 | 32, 33, 24 | | |
+
+Bold is over twice the limit. † That part of the output was lost.
+
+`picket-lab drill overload` offers nodes of one thread twice the best rate that it has found. It passed three times of three, once with seed 603722715, with which an earlier build [failed on a very busy host](one-loop.md).
+The old build ran the drill once, on an earlier day, and failed.
+
+| | Best found, thousands a second | Served under overload | Ordinary clients' errors | Their read p99, ms | Purchase p99 |
+|---|---|---|--:|---|---|
+| New | 150, 259, 136 | 201, 294, 191 | 0 | **11, 15, 12** | **91, 99, 98** |
+| Old | 81 | 78, and 6.2 million TRYAGAIN | 1,050 | 56 | 336 |
+
+What the nodes did not take, the generator never sent or gave up, with 11,000 to 73,000 timeouts a run. **Purchases are slower here than on `677bd37`,** where their p99 was 65 to 73 ms.
+
+The [jobs](../docs/benchmarks.md#jobs) ran ‡ with `RATE=50000 FOR=10s FLAGS="--job-again --job-rate=N"`. The ordinary clients got no error on either build, and no view changed.
+
+| Job, N, `PLAYERS` | Build | Thousands of turns a second | Ordinary read p99, ms | Write p99 | The job's errors |
+|---|---|---|---|---|---|
+| `logins`, 100,000, 20,000 | New | 56, 53, 58 | 3.9, 4.5, 4.1 | 14, 14, 15 | 0 |
+| | Old | 37, 41, 43 | 3.3, 2.7, 2.7 | 14, 13, 13 | 0 |
+| `collectors`, 4,000, 5,000 | New | **1.28, 1.23, 1.25** | 4.7, 4.8, 4.4 | 17, 17, 16 | 0 |
+| | Old | 1.65, 1.76, 1.79 | 7.4, 6.4, 6.4 | 21, 19, 18 | 8,017, 7,925, 7,742 TRYAGAIN |
+| `credit-all`, 400,000, 20,000 | New | **181, 174, 183** | 8.2, 7.6, 7.7 | 26, 27, 26 | 0 |
+| | Old | 173, 200, 200 | 6.5, 5.4, 5.5 | 27, 23, 24 | 0 |
+
+Old's turns include those with a refusal. `logins` offered only 1.8 times what the new build carried. In the runs marked ‡, the first old one waited for the host for 4%, and the others for 0.3% at most.
+
+### Beside etcd and Redis
+
+![The highest rate within the limits](../compare/results/chart.svg)
+
+This is the run of `fa57d44`, with 20,000 players and only 5 s for each rate. Over three rounds, Picket gave 652,000 to 805,000 a second, Redis 109,000 to 124,000, and etcd 3,500 to 6,900; others have measured 10,000 for etcd.
+[The table](../compare/results/table.md) has each one's promise, and [compare/](../compare/README.md) the set-ups.

@@ -1,0 +1,90 @@
+# Every run behind the page of figures
+
+[docs/speed.md](../docs/speed.md) needed one set of figures from the finished build, since each change had been timed by itself, and often on crowded cores. This entry has every run in its order. None was discarded.
+
+Each section had a fresh virtual machine of 32 AMD EPYC cores and one disk, which ran nothing else. **Its host was shared, and often busy.** "Wait" is how long the cores waited for the host, beside the CPU time that they got.
+Where two builds ran, they took turns, the old one first, under the new one's generator. Latencies are in ms. All is measured, unless it says otherwise.
+
+## Cells
+
+### A load that did not fit
+
+    TMPDIR=/dev/shm PACKETS=1 LOADING=8s WARMUP=2s FOR=7s KINDS="cell any cell/10ms any/10ms" bench/cells 5 100
+
+This is `699cc7b6`, at the script's 4,000 operations a second for each node. The data was in memory, since 100 nodes that sync to one disk would wait for it, and so batch more. Waits: 763 s beside 1,487; 643 beside 1,294; 710 beside 1,241.
+
+| Clients | µs an operation, 5 nodes | 100 nodes | Packets, 5 | 100 | Read p99, 100 nodes | Write p99 | Thousands a second |
+|---|---|---|---|---|---|---|---|
+| `cell` | 110, 104, 109 | 28, 29, 27 | 2.55, 2.38, 2.55 | 0.81, 0.97, 0.88 | 318, 171, 260 | 614, 341, 475 | 401, 401, 401 |
+| `any` | 110, 105, 97 | 28, 28, 27 | 2.55, 2.32, 1.51 | 0.90, 1.47, 1.41 | 3,045, 282, 282 | 6,951, 761, 611 | 343, 402, 399 |
+| `cell/10ms` | 72, 70, 77 | 44, 53, 41 | 1.07, 1.07, 0.96 | 0.87, 1.02, 0.86 | 54, 21, 52 | 112, 37, 109 | 400, 400, 400 |
+| `any/10ms` | 70, 70, 77 | 34, 25, 34 | 1.07, 1.04, 1.01 | 1.31, 0.99, 1.39 | 1,055, 2,014, 127 | 1,793, 5,648, 274 | 379, 411, 402 |
+
+**These ratios mean nothing.** Each of five nodes takes 0.43 cores, so 100 would need 43. They queued instead, and made large batches. I should have worked that out from five nodes before starting 100.
+
+It does show an overloaded machine. Clients that kept to a cell met no error in six spells. The others met errors in four of six. Every ledger was correct.
+
+| Failed attempts | UNREACHABLE | TIMEOUT | UNAVAILABLE | INDOUBT | DROPPED |
+|---|--:|--:|--:|--:|--:|
+| `any`, first run | 560,088 | 116,382 | 19,096 | 12,080 | 8,380 |
+| `any/10ms`, first run | 2,792 | 363 | 2 | 159 | |
+| `any`, second run | | | | 4 | |
+| `any/10ms`, second run | 215,354 | 34,784 | 3,189 | 4,485 | |
+
+### A load that fits
+
+    TMPDIR=/dev/shm PACKETS=1 NODE_RATE=400 LOADING=6s WARMUP=1s FOR=5s KINDS="cell any cell/100ms any/100ms" bench/cells 5 100
+
+This is `dec85040`. The 100 nodes made 8 cells, and took 5 to 12 cores. A tick of 100 ms gives each client batches of 40. There was no error, and every ledger was correct. Waits: 138 s beside 1,008; 133 beside 747; 120 beside 786.
+
+| Clients | µs an operation, 5 nodes | 100 nodes | Times | Aim | Packets, 5 | 100 |
+|---|---|---|---|--:|---|---|
+| `cell` | 305, 298, 260 | 305, 284, 300 | 1.00, 0.95, 1.15 | 1.25 | 3.28, 3.28, 3.31 | 3.51, 3.61, 3.68 |
+| `any` | 371, 240, 286 | 307, 280, 277 | 0.83, 1.17, 0.97 | 2 | 3.30, 3.37, 3.35 | 4.53, 4.47, 4.42 |
+| `cell/100ms` | 144, 110, 114 | 161, 133, 198 | 1.12, 1.21, **1.75** | 1.25 | 1.44, 1.48, 1.44 | 2.02, 2.03, 2.00 |
+| `any/100ms` | 145, 125, 120 | 227, 191, 249 | 1.57, 1.53, **2.08** | 2 | 1.56, 1.53, 1.53 | 3.43, 3.42, 3.40 |
+
+**The medians meet both aims, and the third run misses both with batches.** Its packets did not change, which points to the host (reasoned).
+The first two rows are the weaker evidence: five nodes have no batches to lose at that load, and the 100 had read p99s of 3 to 50 ms against 0.5 to 2.5, so they still queued at times.
+
+An idle node among 100 took 1.50, 1.47 and 1.16% of a core, and among five 1.00, 1.16 and 0.80. In the overloaded runs it was 1.78, 1.71 and 1.95, and 0.76, 0.76 and 1.00.
+
+## Regions
+
+`FOR=9s bench/regions speed`, with `f2ea99b2` as new and `f119db84` as old. Each cell has us / eu / asia. Every run carried 25,000 purchases a second and all the hot key's writes, with no error, stale read or view change.
+The waits of the first two new runs include their growth, below.
+
+| Run | Wait, CPU s | Purchases, median | p99 | Clean reads, median | p99 | Hot key's writes, median | Its reads, median | p99 |
+|---|---|---|---|---|---|---|---|---|
+| Old | 138, 293 | 417 / 477 / 477 | 437 / 517 / 539 | 0.6 / 0.6 / 0.6 | 4.3 / 4.5 / 4.0 | 401 / 461 / 240 | 77 / 0.3 / 217 | 82 / 1.2 / 222 |
+| New | 1,061, 3,224 | 422 / 482 / 482 | 442 / 575 / 507 | 0.8 / 0.8 / 1.0 | 6.1 / 5.5 / **228** | 401 / 461 / 241 | 77 / 0.3 / 217 | 82 / 1.4 / 223 |
+| Old | 35, 297 | 407 / 467 / 467 | 472 / 611 / 616 | 0.4 / 0.3 / 0.4 | 2.0 / 1.8 / 2.0 | 400 / 460 / 240 | 77 / 0.2 / 217 | 82 / 1.0 / 222 |
+| New | 1,307, 3,047 | 404 / 465 / 465 | 549 / 614 / 638 | 0.3 / 0.3 / 0.3 | 1.2 / 1.2 / 1.1 | 400 / 460 / 239 | 77 / 0.2 / 217 | 82 / 0.9 / 222 |
+| Old | 138, 292 | 413 / 473 / 472 | 440 / 496 / 494 | 0.5 / 0.5 / 0.5 | 3.5 / 3.3 / 3.3 | 401 / 460 / 240 | 77 / 0.3 / 217 | 83 / 1.6 / 223 |
+| New | 454, 204 | 514 / 568 / 575 | 631 / 690 / 713 | 1.9 / 2.1 / 2.5 | 25 / 27 / **212** | 440 / 500 / 277 | 85 / 2.2 / 226 | 108 / 24 / 248 |
+
+Purchases go to heads in every region, so their median includes a trip to the head. The hot key's head was in asia, and its tail in eu. Of the 10,000 reads a second offered in each region, at least 9,759 were answered each second.
+
+## Growth
+
+`PLAYERS=30000 WARMUP=3s bench/measure grow` on `f2ea99b2` followed the first two new runs above. Five nodes of two cores each gave 804,000 and 1,224,000 operations a second in the closed loop, with correct ledgers.
+**At half of that, neither run had ended when my limit of 190 s stopped it.** The script prints its phases only at the end, so they gave no figures. There was no time for a third run, or for the old build.
+
+## The main job
+
+New is `f2ea99b2`, and old is `f1a3a4a`. Warm-ups were 3 s, and 1 s for `lone-write`. No request failed, no view changed, and every ledger was correct.
+The new runs waited 21, 9 and 2 s beside about 1,100 of CPU. The old waited 224, 117 and 10 s beside about 1,400, so only their third run's latencies are a fair match.
+
+| `NAME`, `PLAYERS`, `FOR` | Build | Thousands per CPU second | Ratio of medians | Read p99 | Write p50 | Write p99 |
+|---|---|---|--:|---|---|---|
+| `many-players`, 300,000, 10 s | New | 78.6, 75.6, 78.5 | 1.49 | 4.1, 4.7, 4.3 | 15, 15, 14 | 32, 43, 172 |
+| | Old | 51.1, 52.6, 52.7 | | 19, 11, 5.3 | 21, 22, 10 | 81, 69, 37 |
+| `real-saves`, 20,000, 8 s | New | 68.2, 69.9, 68.7 | 1.36 | 5.5, 5.9, 4.7 | 15, 16, 14 | 34, 112, 27 |
+| | Old | 51.0, 50.5, 49.9 | | 9.2, 14, 7.5 | 25, 29, 16 | 51, 193, 76 |
+| `write-heavy`, 30,000, 5 s, `RATE=150000` | New | 21.0, 21.5, 20.8 | 1.46 | 3.9, 3.6, 3.9 | 14, 13, 14 | 18, 17, 18 |
+| | Old | 14.2, 14.5, 14.3 | | 8.0, 5.1, 5.1 | 16, 12, 11 | 33, 22, 21 |
+| `lone-write`, 1,000, 2 s | New | 0.37, 0.37, 0.37 | 1.24 | | 1.70, 1.75, 1.67 | 2.8, 3.0, 2.7 |
+| | Old | 0.28, 0.33, 0.30 | | | 1.98, 1.68, 1.76 | 4.4, 4.3, 4.2 |
+
+**No run of either build kept the write limit at the peak.** This machine's disk stalled. The new build's writes were over the limit in 46 of 54 seconds, and in 42 of those a bare `fdatasync` beside the nodes took over 10 ms, and up to 196.
+For the old build it was 49 of 54, and 42 of those.
