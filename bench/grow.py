@@ -54,19 +54,24 @@ def measure(cluster: Cluster, name: str) -> None:
         "merging": lambda: admin(cluster, "settings", f"--chains={CHAINS}"),
         "draining": drain,
     }
-    spans = {}
-    for phase, begin in phases.items():
-        began = time.time()
-        begin()
-        admin(cluster, "status", "--wait=" + setting("LIMIT", "30m"))
-        spans[phase] = began, time.time()
-    bench.child.send_signal(signal.SIGINT)
-    result = bench.result()
-    report.summary(name, cluster, result)
-    print_phases(result, spans)
-    print_moves(cluster)
-    if setting("TIMELINE"):
-        report.timeline(cluster, result)
+    spans, deadline = {}, time.time() + seconds(setting("WITHIN", "25m"))
+    try:
+        for phase, begin in phases.items():
+            began = time.time()
+            begin()
+            admin(cluster, "status", f"--wait={max(deadline - time.time(), 1):.0f}s")
+            spans[phase] = began, time.time()
+    except Failed:
+        spans[f"{phase}, UNFINISHED"] = began, time.time()
+        raise
+    finally:
+        bench.child.send_signal(signal.SIGINT)
+        result = bench.result()
+        report.summary(name, cluster, result)
+        print_phases(result, spans)
+        print_moves(cluster)
+        if setting("TIMELINE"):
+            report.timeline(cluster, result)
 
 
 def admin(cluster: Cluster, *words: str) -> None:
