@@ -88,3 +88,29 @@ The new runs waited 21, 9 and 2 s beside about 1,100 of CPU. The old waited 224,
 
 **No run of either build kept the write limit at the peak.** This machine's disk stalled. The new build's writes were over the limit in 46 of 54 seconds, and in 42 of those a bare `fdatasync` beside the nodes took over 10 ms, and up to 196.
 For the old build it was 49 of 54, and 42 of those.
+
+## Other loads, and features
+
+The same builds ran on another machine, whose disk was calm. The new runs waited 20, 20 and 4 s beside about 850 of CPU, and the old 121, 56 and 29 beside about 900, which flatters the ratios of rates a little.
+No request failed, no view changed, and every ledger and wallet was correct. The commands are in [docs/speed.md](../docs/speed.md).
+
+| | New | Old | Ratio of medians | Aim |
+|---|---|---|--:|--:|
+| `writes-alone`, thousands per CPU second | 12.5, 13.6, 14.6 | 6.7, 8.1, 8.8 | 1.68 | 2.5 |
+| Thousands a second | 262, 284, 310 | 141, 176, 202 | 1.61 | 2.5 |
+| `reads-alone`, thousands per CPU second | 414, 404, 507 | 240, 301, 286 | 1.45 | 3 |
+| Millions a second | 5.1, 4.9, 6.5 | 2.3, 4.3, 4.2 | 1.24 | |
+| `thousand-clients`, thousands per CPU second | 24.1, 24.6, 26.0 | 18.0, 17.6, 19.1 | 1.37 | 1.5 |
+| Read p99 | 3.9, 4.8, 3.5 | 4.1, 13, 5.8 | | |
+| Write p99 | 17, 19, 17 | 16, 39, 24 | | |
+| `thousand-clients-one-node`, thousands a second | 468, 484, 552 | 69, 111, 109 | 4.45 | 3 |
+| Thousands per CPU second | 46, 47, 53 | 26, 35, 35 | 1.35 | |
+| Transfers, thousands a second | 41.1, 39.8, 43.6 | 26.5, 23.1, 27.1 | 1.55 | |
+| µs of CPU for each | 571, 590, 546 | 904, 924, 825 | | |
+| Valkey 9.1's script in the same runs, with one copy and no log, thousands a second | 130, 135, 130 | 86, 112, 82 | | |
+| Restoring 191.5 MB of small keys, MB/s | 44, 44, 47 | 37, 37, 38 | 1.20 | |
+
+## Idle players
+
+**Three runs were lost, by my mistake.** I put all the measurements of idle players into one command, which outlasted its limit of 245 s each time, and a filter still held their output. They waited 42, 15 and 4 s beside about 3,100 of CPU.
+Nothing is known of their results, their ledgers included.
