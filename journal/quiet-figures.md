@@ -114,3 +114,50 @@ No request failed, no view changed, and every ledger and wallet was correct. The
 
 **Three runs were lost, by my mistake.** I put all the measurements of idle players into one command, which outlasted its limit of 245 s each time, and a filter still held their output. They waited 42, 15 and 4 s beside about 3,100 of CPU.
 Nothing is known of their results, their ledgers included.
+
+Each then ran **once**, on `28fea718`, with no old build beside it. Every ledger was correct. The first three rows have `PLAYERS=100000 WARMUP=4s FOR=6s FLAGS=--read-from=near`, at the peak.
+
+| | Wait, CPU s | Thousands a second | Per CPU second | Reads p50 / p99 | Writes | Errors |
+|---|---|--:|--:|---|---|---|
+| `mostly-idle`, `CACHE=32MiB` | 34, 954, with the next | 622 | 47.4 | 16 / **738** | 827 / **1,627** | None |
+| `mostly-idle`, `CACHE=8GiB` | | 625 | 66.2 | 1.0 / 3.7 | 10 / 14 | None |
+| `cold-logins`, `CACHE=32MiB` | 2, 668, with `logins-alone` | **509** | 39.2 | 721 / **2,820** | 2,476 / **4,477** | 18,919 BACKLOG, 77,915 DROPPED, 572 TIMEOUT |
+
+**With a cache of a tenth of the data, the cluster fell behind the peak,** and neither the host nor the disk's syncs were to blame. The cause was not found.
+[Earlier runs that kept up](speed-history.md#c567f870-against-f1a3a4a) had 1.7 times the cache for each player and twice the warm-up, so this does not show a regression, nor rule one out.
+
+The logins of the third row had a p99 of 797 ms at 4,600 a second, and took 1.08 reads and 8.7 KB each. In `logins-alone` (`PLAYERS=80000 CACHE=24MiB WARMUP=1s FOR=5s`) they had 5.6 ms at 5,000, and took 282 µs, 0.61 reads and 5.1 KB. The tables had 2,326 bytes a player.
+
+The restarts ran with `CACHE=16MiB RATE=300000 WARMUP=2s FOR=31s`, and waited 10 s beside 1,370. Both runs had millions of UNREACHABLE attempts, as is to be expected while every node is down.
+
+| Players | One node: within the limits after | Later seconds outside them | All | Later seconds outside |
+|--:|--:|--:|--:|--:|
+| 12,000 | 6.2 s | 0 | 5.9 s | 2 |
+| 120,000 | 7.2 s | 1 | 8.5 s | 0 |
+
+`KEYS=200000 bench/features ranks` did not wait for the host. These are µs of CPU, in three rounds:
+
+| | Picket | Valkey 9.1 |
+|---|---|---|
+| `ZSCORE` | 19.2, 17.6, 17.2 | 12.5, 12.5, 12.1 |
+| `ZREVRANK` | 27.0, 29.8, 27.0 | 11.4, 11.3, 13.4 |
+| The top ten | 26.0, 26.8, 25.4 | 11.5, 11.1, 11.0 |
+
+## Growth and regions again
+
+Each ran once, on `28fea718`. `PLAYERS=15000 WARMUP=3s bench/measure grow` waited 22 s beside 5,920. The closed loop gave 1,194,000 a second, so it was offered 597,000. **No request failed, and the ledger was correct. The aims of twice the usual p99, and of 100 ms, are missed.**
+64 moves copied 356 MB, and held their slots' writes for 59 ms at the median, and 228 at most.
+
+| Phase | Seconds | Read p99: median second, worst | Write p99 | Longest read, write |
+|---|--:|---|---|---|
+| As usual | 15 | 3.3, 8.2 | 16, 31 | 19, 40 |
+| Adding nodes | 1 | 13, 18 | 35, 38 | 32, 55 |
+| Splitting | 68 | 31, 377 | 54, 299 | 416, 350 |
+| Doubled | 5 | 8.0, 16 | 27, 50 | 47, 71 |
+| Merging | 42 | 37, 247 | 65, 223 | 330, 297 |
+| Draining | 156 | 14, 262 | 33, 291 | 295, 311 |
+
+Ten nodes at rest were already slower than five, so moves are not the whole cause.
+
+`FOR=9s bench/regions speed` waited 1 s beside 308. Purchases had medians of 405 / 466 / 466 and p99s of 493 / 637 / 616, with no error. Clean reads had 0.3, and a p99 of 1.3 everywhere. The hot key's writes took 400 / 460 / 240, and its reads 77 / 0.2 / 217.
+So the slow clean reads in asia have been seen only on a busy host. But the old build never had them there. A lease that lapses is my guess, and is untested.
